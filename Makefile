@@ -1,0 +1,23 @@
+export CGO_ENABLED = 0
+
+TOOLS := $(CURDIR)/bin/tools
+
+.PHONY: build demo test test-integration lint proto
+
+build:
+	go build -o bin/rangefeed ./cmd/rangefeed
+
+demo: build
+	bin/rangefeed demo
+
+test:
+	go test ./...
+
+# The generated code is committed, so only a change to proto/ needs this.
+proto: $(TOOLS)/buf
+	cd proto && $(TOOLS)/buf generate
+
+$(TOOLS)/buf:
+	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
+	GOBIN=$(TOOLS) go install google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.5.1
+	GOBIN=$(TOOLS) go install github.com/bufbuild/buf/cmd/buf@v1.75.0
