@@ -1,0 +1,101 @@
+// Package cursor reads one shard's feed: the changes above a timestamp, with
+// checkpoints that prove them complete.
+//
+// # Promises
+//
+//   - Each change that matches the request comes exactly once, and a key's
+//     changes come oldest first.
+//   - A checkpoint follows every change at or below it, and none follows it.
+//   - Checkpoints strictly increase, exceed From and never exceed Until. They
+//     keep coming during a replay and when nothing is written.
+//   - History that is gone ends the cursor with a *TooOldError, never a gap.
+//
+// Checking a request against the oracle and the horizon is left to the caller.
+package cursor
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// An Order says when a change is delivered.
+type Order int
+
+const (
+	// ByCommit delivers by (timestamp, key), once the checkpoint has passed.
+	ByCommit Order = iota
+	// ByKey delivers a change as soon as it arrives, ordered only per key.
+	ByKey
+)
+
+// A Request selects the changes above From and at or below Until.
+type Request struct {
+	From timestamp.TS
+	// Until is timestamp.Max for a feed without end. It may lie in the future.
+	Until     timestamp.TS
+	Span      span.Span
+	Partition change.Partition
+	Order     Order
+}
+
+// MaxBatchBytes bounds a batch's changes, unless it holds a single larger one.
+const MaxBatchBytes = 128 << 10
+
+// A Batch is some changes and then, optionally, a checkpoint. It has at least
+// one of the two.
+type Batch struct {
+	// Changes is read-only, and valid until the cursor's next Next or Close.
+	Changes change.Block
+	// Checkpoint is 0 if the batch has none.
+	Checkpoint timestamp.TS
+	// Sum covers the request's changes above the previous checkpoint, or From,
+	// and at or below Checkpoint. With ByKey, those are not the changes that
+	// were delivered between the two.
+	Sum change.Sum
+}
+
+// A Hold is what keeps a checkpoint back.
+type Hold struct {
+	// Store is 0 if no store serves the range.
+	Store   uint64
+	Laggard *pb.Laggard
+}
+
+// A Cursor is one reader's position. It is not safe for concurrent use.
+type Cursor interface {
+	// Next waits for the next batch. After the checkpoint at Until, or at once
+	// if Until equals From, it returns io.EOF. If ctx ends first, it returns
+	// ctx.Err() and the cursor stays usable with no work lost, so a deadline
+	// can time heartbeats. Any other error is final.
+	Next(ctx context.Context) (Batch, error)
+	// HeldBy returns what holds back the checkpoint of the request's span, or
+	// nil if that is not known or the cursor is only replaying.
+	HeldBy() *Hold
+	// Close releases the cursor.
+	Close()
+}
+
+// An Opener opens cursors on the changes of this node's own shard.
+type Opener interface {
+	// Open does not block. The cursor yields the keys that are in both the
+	// shard and the request.
+	Open(req Request) Cursor
+}
+
+// A TooOldError ends a cursor whose next changes were garbage-collected.
+type TooOldError struct {
+	// Resume is the cursor's last checkpoint, or From.
+	Resume timestamp.TS
+	// Horizon is the oldest resume point that is still accepted.
+	Horizon timestamp.TS
+}
+
+func (e *TooOldError) Error() string {
+	return fmt.Sprintf("cannot resume from %s: history before %s was garbage-collected; "+
+		"reload with snapshot=true, then resume from its checkpoint", e.Resume, e.Horizon)
+}
