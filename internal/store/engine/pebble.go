@@ -1,0 +1,171 @@
+package engine
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	cacheBytes    = 128 << 20
+	memTableBytes = 32 << 20
+	// timeProperty names the least and greatest timestamp of each block and table.
+	timeProperty = "rangefeed.time"
+)
+
+// PebbleConfig says where a Pebble engine lives and how it complains.
+type PebbleConfig struct {
+	Dir string
+	// FS defaults to the real file system.
+	FS  vfs.FS
+	Log *slog.Logger
+	// Fatal is told of a full or failing disk, and must not return.
+	Fatal func(error)
+}
+
+// Pebble is an Engine on disk.
+type Pebble struct {
+	cfg   PebbleConfig
+	opts  *pebble.Options
+	db    *pebble.DB
+	batch *pebble.Batch
+}
+
+// OpenPebble opens or creates an engine.
+func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
+	if cfg.FS == nil {
+		cfg.FS = vfs.Default
+	}
+	opts := &pebble.Options{
+		FS:                          cfg.FS,
+		Logger:                      pebbleLogger{cfg},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   cacheBytes,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		// A write stall would stop every range of the store, and with them the checkpoint.
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector {
+			return sstable.NewBlockIntervalCollector(timeProperty, timeMapper{}, nil)
+		}},
+		// Pebble would retry a flush to a full disk for ever.
+		EventListener: &pebble.EventListener{BackgroundError: cfg.Fatal},
+	}
+	opts.Levels[0].IndexBlockSize = 32 << 10
+	opts.Levels[0].BlockSize = 8 << 10
+	opts.TargetFileSizes[0] = 8 << 20
+	opts.EnsureDefaults()
+	e := &Pebble{cfg: cfg, opts: opts}
+	if err := cfg.FS.RemoveAll(e.stageDir()); err != nil {
+		return nil, err
+	}
+	var err error
+	if e.db, err = pebble.Open(cfg.Dir, opts); err != nil {
+		return nil, err
+	}
+	e.batch = e.db.NewBatch()
+	return e, cfg.FS.MkdirAll(e.stageDir(), 0o755)
+}
+
+// Close requires that every view and iterator is closed and every sync awaited.
+func (e *Pebble) Close() error { return e.db.Close() }
+
+// DB exposes Pebble itself, for its metrics and for benchmarks.
+func (e *Pebble) DB() *pebble.DB { return e.db }
+
+func (e *Pebble) must(err error) {
+	if err != nil {
+		e.cfg.Fatal(err)
+	}
+}
+
+// Set implements Engine.
+func (e *Pebble) Set(key, value []byte) { e.must(e.batch.Set(key, value, nil)) }
+
+// Delete implements Engine.
+func (e *Pebble) Delete(key []byte) { e.must(e.batch.Delete(key, nil)) }
+
+// DeleteRange implements Engine.
+func (e *Pebble) DeleteRange(b Bounds) { e.must(e.batch.DeleteRange(b.Lower, b.Upper, nil)) }
+
+// Commit implements Engine.
+func (e *Pebble) Commit() {
+	if !e.batch.Empty() {
+		e.must(e.batch.Commit(pebble.NoSync))
+		e.must(e.batch.Close())
+		e.batch = e.db.NewBatch()
+	}
+}
+
+// Sync implements Engine.
+func (e *Pebble) Sync() func() {
+	b := e.batch
+	e.batch = e.db.NewBatch()
+	if b.Empty() {
+		e.must(b.LogData(nil, nil)) // Pebble would not sync for an empty batch.
+	}
+	e.must(e.db.ApplyNoSyncWait(b, pebble.Sync))
+	return func() {
+		e.must(b.SyncWait())
+		e.must(b.Close())
+	}
+}
+
+// Iter implements Reader.
+func (e *Pebble) Iter(b Bounds) Iterator { return e.iter(e.db, b) }
+
+// View implements Engine.
+func (e *Pebble) View() View { return pebbleView{e, e.db.NewSnapshot()} }
+
+func (e *Pebble) iter(r pebble.Reader, b Bounds) Iterator {
+	opts := &pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper}
+	if b.Until != 0 {
+		window := sstable.NewBlockIntervalFilter(timeProperty, uint64(b.After+1), exclusive(b.Until), nil)
+		opts.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), window)
+	}
+	it, err := r.NewIter(opts)
+	e.must(err)
+	return it
+}
+
+type pebbleView struct {
+	e    *Pebble
+	snap *pebble.Snapshot
+}
+
+func (v pebbleView) Iter(b Bounds) Iterator { return v.e.iter(v.snap, b) }
+func (v pebbleView) Close()                 { v.e.must(v.snap.Close()) }
+
+// exclusive turns an inclusive bound into Pebble's kind. No version is at Max.
+func exclusive(ts timestamp.TS) uint64 { return uint64(min(ts, timestamp.Max-1)) + 1 }
+
+type timeMapper struct{}
+
+func (timeMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	if ts, ok := versionTS(key.UserKey); ok {
+		return sstable.BlockInterval{Lower: uint64(ts), Upper: exclusive(ts)}, nil
+	}
+	return sstable.BlockInterval{}, nil
+}
+
+func (timeMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
+	return sstable.BlockInterval{}, nil
+}
+
+type pebbleLogger struct{ cfg PebbleConfig }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.cfg.Log.Error("storage engine: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.cfg.Fatal(fmt.Errorf(format, args...)) }
