@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/internal/node"
+)
+
+// Where `rangefeed up` puts its first control and capture nodes.
+const (
+	defaultControl = "127.0.0.1:7400"
+	defaultCapture = "127.0.0.1:7500"
+)
+
+// nodeFlags adds the flags of every node. The verb's name is the node's role.
+func nodeFlags(cmd *cobra.Command) *node.Config {
+	cfg := &node.Config{Role: cmd.Name()}
+	f := cmd.Flags()
+	f.StringVar(&cfg.Data, "data", "", "`DIR` for this node's data, created if missing (required)")
+	f.StringVar(&cfg.Listen, "listen", "", "`HOST:PORT` to serve gRPC and HTTP on (required)")
+	f.StringVar(&cfg.Advertise, "advertise", "", "`HOST:PORT` that others dial, if not the one listened on")
+	f.StringVar(&cfg.Certs, "certs", "", "`DIR` with a node certificate, which turns on mutual TLS")
+	f.BoolVar(&cfg.Insecure, "insecure", false, "allow plaintext beyond loopback")
+	require(cmd, "data", "listen")
+	return cfg
+}
+
+// runNode opens a node and runs its role until the process is told to stop.
+func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *node.Node) error) error {
+	if err := cfg.CheckListen(cfg.Listen); err != nil {
+		return exitError{err, exitUsage}
+	}
+	n, err := node.Open(*cfg)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	n.Log.Info("starting", "role", cfg.Role, "address", n.Addr, "data", n.Dir, "version", version)
+	err = role(cmd.Context(), n)
+	if cmd.Context().Err() != nil && errors.Is(err, cmd.Context().Err()) {
+		return nil
+	}
+	return err
+}
+
+// require makes leaving out one of the named flags bad usage.
+func require(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
+
+func controlFlag(cmd *cobra.Command) *[]string {
+	addrs := []string{defaultControl}
+	cmd.Flags().Var((*addressList)(&addrs), "control", "addresses of the control nodes")
+	return &addrs
+}
+
+func captureFlag(cmd *cobra.Command) *[]string {
+	addrs := []string{defaultCapture}
+	cmd.Flags().Var((*addressList)(&addrs), "capture", "addresses of the capture nodes")
+	return &addrs
+}
+
+// certsFlag is for clients; a node's is among nodeFlags.
+func certsFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("certs", "", "`DIR` with a client certificate, for a cluster that uses TLS")
+}
+
+func jsonFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("json", false, "print JSON, whose form is stable")
+}
+
+// printJSON writes v to stdout as one line.
+func printJSON(cmd *cobra.Command, v any) error {
+	enc := json.NewEncoder(cmd.OutOrStdout())
+	enc.SetEscapeHTML(false)
+	return enc.Encode(v)
+}
+
+// An addressList is a flag of addresses with commas between them.
+type addressList []string
+
+func (*addressList) Type() string     { return "HOST:PORT,..." }
+func (l *addressList) String() string { return strings.Join(*l, ",") }
+
+func (l *addressList) Set(text string) error {
+	*l = nil
+	for addr := range strings.SplitSeq(text, ",") {
+		addr = strings.TrimSpace(addr)
+		_, port, _ := net.SplitHostPort(addr) // A failure leaves no port.
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+			return fmt.Errorf("%q is not HOST:PORT", addr)
+		}
+		*l = append(*l, addr)
+	}
+	return nil
+}
+
+// A byteSize is a flag such as 512MiB.
+type byteSize int64
+
+func (*byteSize) Type() string     { return "SIZE" }
+func (s *byteSize) String() string { return strings.ReplaceAll(humanize.IBytes(uint64(*s)), " ", "") }
+
+func (s *byteSize) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 512MiB or 20GiB", text)
+	}
+	*s = byteSize(n)
+	return nil
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const version = "0.1.0"
+
+// verbs holds the constructors of the commands, by the name of their parent.
+var verbs = map[string][]func() *cobra.Command{}
+
+// register adds a verb.
+func register(verb func() *cobra.Command) { registerUnder("", verb) }
+
+// registerUnder adds a verb below one that another file registers.
+func registerUnder(parent string, verb func() *cobra.Command) {
+	verbs[parent] = append(verbs[parent], verb)
+}
+
+// newRoot builds the command tree. It calls began once the command line has
+// been accepted, so that every earlier error counts as bad usage.
+func newRoot(began func()) *cobra.Command {
+	root := &cobra.Command{
+		Use:   "rangefeed",
+		Short: "A transactional key-value store with a change feed you can trust",
+		Long: `Rangefeed is a sharded, transactional key-value store that streams every
+committed change, with checkpoints that promise nothing earlier is missing.
+
+Every flag has an environment twin: --control is RANGEFEED_CONTROL.
+Exit codes: 0 success, 1 failure, 2 bad usage, 3 resume point too old.`,
+		Example: `  rangefeed up                       # a local cluster
+  rangefeed tail                     # in a second terminal
+  rangefeed kv put load/17 booked    # in a third`,
+		Version:       fullVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	var level slog.Level
+	root.PersistentFlags().TextVar(&level, "log-level", slog.LevelInfo, "least severe `LEVEL` to log: debug, info, warn or error")
+	logJSON := root.PersistentFlags().Bool("log-json", false, "write logs as JSON lines")
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		if err := readEnvironment(cmd.Flags()); err != nil {
+			return err
+		}
+		opts := &slog.HandlerOptions{Level: level}
+		var logs slog.Handler = slog.NewTextHandler(cmd.ErrOrStderr(), opts)
+		if *logJSON {
+			logs = slog.NewJSONHandler(cmd.ErrOrStderr(), opts)
+		}
+		slog.SetDefault(slog.New(logs))
+		return nil
+	}
+	for _, verb := range verbs[""] {
+		cmd := verb()
+		for _, sub := range verbs[cmd.Name()] {
+			cmd.AddCommand(sub())
+		}
+		root.AddCommand(cmd)
+	}
+	makeStrict(root, began)
+	return root
+}
+
+// makeStrict closes the gaps through which cobra lets bad usage succeed.
+func makeStrict(cmd *cobra.Command, began func()) {
+	if cmd.Args == nil && cmd.HasParent() {
+		cmd.Args = cobra.NoArgs
+	}
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if run == nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), cmd.UsageString())
+			return errors.New("a command is required")
+		}
+		began()
+		return run(cmd, args)
+	}
+	for _, sub := range cmd.Commands() {
+		makeStrict(sub, began)
+	}
+}
+
+// readEnvironment sets each flag that the command line left out from its twin.
+func readEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		twin := "RANGEFEED_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		if value := os.Getenv(twin); value != "" && !f.Changed && f.Name != "help" && f.Name != "version" {
+			if e := flags.Set(f.Name, value); e != nil {
+				err = fmt.Errorf("%s: %w", twin, e)
+			}
+		}
+	})
+	return err
+}
+
+func fullVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				return fmt.Sprintf("%s (%.12s, %s)", version, s.Value, info.GoVersion)
+			}
+		}
+	}
+	return version
+}

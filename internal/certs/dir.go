@@ -1,0 +1,106 @@
+// Package certs makes and loads the certificates of a cluster, and says who
+// the holder of one is.
+//
+// Each holder has a directory of three PEM files: the authority to trust, its
+// own certificate and its key. The files are read again for every new
+// connection, so replacing them needs no restart.
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+const (
+	caFile   = "ca.crt"
+	certFile = "tls.crt"
+	keyFile  = "tls.key"
+)
+
+// A Dir is one holder's certificate directory. A nil *Dir means plaintext.
+type Dir struct {
+	path string
+
+	mu    sync.Mutex
+	seen  [][]byte // The files as last read, usable or not.
+	cert  tls.Certificate
+	roots *x509.CertPool
+}
+
+// Open loads the directory at path. It returns nil for an empty path.
+func Open(path string) (*Dir, error) {
+	if path == "" {
+		return nil, nil
+	}
+	d := &Dir{path: path}
+	if err := d.reloadLocked(); err != nil {
+		return nil, fmt.Errorf("load certificates from %s (`rangefeed cert` makes such directories): %w", path, err)
+	}
+	return d, nil
+}
+
+// Files returns the paths of the three files, for libraries that want paths.
+func (d *Dir) Files() (ca, cert, key string) {
+	return filepath.Join(d.path, caFile), filepath.Join(d.path, certFile), filepath.Join(d.path, keyFile)
+}
+
+// ClientConfig returns the settings for dialling one connection.
+func (d *Dir) ClientConfig() *tls.Config {
+	cert, roots := d.current()
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{cert}, RootCAs: roots}
+}
+
+// ServerConfig returns the settings for accepting one connection.
+func (d *Dir) ServerConfig() *tls.Config {
+	cert, roots := d.current()
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS12,
+		Certificates:           []tls.Certificate{cert},
+		ClientCAs:              roots,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled: true, // A ticket would not outlive this config.
+	}
+}
+
+// current returns the newest usable files. Three files cannot be replaced at
+// once, so a set that does not fit together is passed over.
+func (d *Dir) current() (tls.Certificate, *x509.CertPool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.reloadLocked(); err != nil {
+		slog.Warn("keeping the previous certificates", "dir", d.path, "err", err)
+	}
+	return d.cert, d.roots
+}
+
+func (d *Dir) reloadLocked() error {
+	var files [][]byte
+	for _, name := range []string{caFile, certFile, keyFile} {
+		b, err := os.ReadFile(filepath.Join(d.path, name))
+		if err != nil {
+			return err
+		}
+		files = append(files, b)
+	}
+	if slices.EqualFunc(files, d.seen, bytes.Equal) {
+		return nil
+	}
+	d.seen = files
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(files[0]) {
+		return fmt.Errorf("%s holds no certificate", caFile)
+	}
+	cert, err := tls.X509KeyPair(files[1], files[2])
+	if err != nil {
+		return err
+	}
+	d.cert, d.roots = cert, roots
+	return nil
+}

@@ -1,0 +1,184 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// bodyTimeout is how long a caller may take to send a request's body.
+const bodyTimeout = 30 * time.Second
+
+// Params are the named inputs of a request. Ask for each one that the endpoint
+// knows, then check Err before using any:
+//
+//	p := httpapi.Query(r)
+//	from, hasFrom := p.Timestamp("from")
+//	keys, partition := p.KeyFilter()
+//	if err := p.Err(); err != nil {
+//		return err
+//	}
+type Params struct {
+	values map[string][]byte // Text from a query, JSON from a body.
+	isJSON bool
+	asked  map[string]bool
+	err    error
+}
+
+// Query reads the request's query string.
+func Query(r *http.Request) *Params {
+	p := &Params{values: map[string][]byte{}, asked: map[string]bool{}}
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		p.Fail("malformed query: %v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		for _, v := range query[name] {
+			p.add(name, []byte(v))
+		}
+	}
+	return p
+}
+
+// Body reads the request's body, a JSON object of at most maxBytes. The
+// request may have no query. A field that is null counts as left out.
+func Body(w http.ResponseWriter, r *http.Request, maxBytes int64) *Params {
+	p := &Params{values: map[string][]byte{}, asked: map[string]bool{}, isJSON: true}
+	rc := http.NewResponseController(w)
+	_ = rc.SetReadDeadline(time.Now().Add(bodyTimeout)) // Not every writer has a connection.
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBytes))
+	switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case tooLarge:
+		p.err = Errorf(http.StatusRequestEntityTooLarge, "too_large", "the body is over the limit of %d bytes", maxBytes)
+	case err != nil:
+		p.Fail("cannot read the body: %v", err)
+	default:
+		_ = rc.SetReadDeadline(time.Time{})
+		p.err = Query(r).Err()
+		p.addFields(body)
+	}
+	return p
+}
+
+func (p *Params) addFields(body []byte) {
+	dec := json.NewDecoder(bytes.NewReader(body))
+	// Decoding would turn invalid UTF-8 into other characters, and so other keys.
+	if open, _ := dec.Token(); open != json.Delim('{') || !json.Valid(body) || !utf8.Valid(body) {
+		p.Fail("the body must be one JSON object, in UTF-8")
+		return
+	}
+	for dec.More() {
+		var value json.RawMessage
+		name, err := dec.Token()
+		if err != nil || dec.Decode(&value) != nil {
+			p.Fail("the body must be one JSON object")
+			return
+		}
+		p.add(name.(string), value)
+	}
+}
+
+func (p *Params) add(name string, value []byte) {
+	if _, twice := p.values[name]; twice {
+		p.Fail("%q is given more than once", name)
+	}
+	p.values[name] = value
+}
+
+// Fail makes Err a 400 with this message, unless something failed earlier.
+func (p *Params) Fail(format string, args ...any) {
+	if p.err == nil {
+		p.err = BadRequest(format, args...)
+	}
+}
+
+// Err names an input that nobody asked for, or else the first mistake.
+func (p *Params) Err() error {
+	for _, name := range slices.Sorted(maps.Keys(p.values)) {
+		switch {
+		case p.asked[name]:
+		case p.isJSON:
+			return BadRequest("unknown field %q", name)
+		default:
+			return BadRequest("unknown parameter %q", name)
+		}
+	}
+	return p.err
+}
+
+// Require fails unless each name is given, as NAME or NAME_base64.
+func (p *Params) Require(names ...string) {
+	for _, name := range names {
+		if !p.given(name) && !p.given(name+base64Suffix) {
+			p.Fail("%q is required", name)
+		}
+	}
+}
+
+func (p *Params) given(name string) bool {
+	v, ok := p.values[name]
+	return ok && (!p.isJSON || string(v) != "null")
+}
+
+func (p *Params) raw(name string) ([]byte, bool) {
+	p.asked[name] = true
+	return p.values[name], p.given(name)
+}
+
+// String returns an input, and whether it was given.
+func (p *Params) String(name string) (s string, given bool) {
+	v, given := p.raw(name)
+	if !p.isJSON {
+		return string(v), given
+	}
+	if given && json.Unmarshal(v, &s) != nil {
+		p.Fail("%q must be a string", name)
+	}
+	return s, given
+}
+
+// Bool returns an input that is true or false, and false if it is left out.
+func (p *Params) Bool(name string) bool {
+	v, given := p.raw(name)
+	if given && string(v) != "true" && string(v) != "false" {
+		p.Fail("%q must be true or false", name)
+	}
+	return string(v) == "true"
+}
+
+// Uint returns a whole number, and whether it was given.
+func (p *Params) Uint(name string) (n uint64, given bool) {
+	v, given := p.raw(name)
+	if !given {
+		return 0, false
+	}
+	n, err := strconv.ParseUint(string(v), 10, 64)
+	if err != nil {
+		p.Fail("%q must be a whole number, not below zero", name)
+	}
+	return n, true
+}
+
+// Timestamp returns a decimal timestamp or RFC 3339 time, and whether it was
+// given. A JSON number is refused, since it may have been rounded on its way.
+func (p *Params) Timestamp(name string) (ts timestamp.TS, given bool) {
+	s, given := p.String(name)
+	if !given {
+		return 0, false
+	}
+	ts, err := timestamp.Parse(s)
+	if err != nil {
+		p.Fail("%s: %v", name, err)
+	}
+	return ts, true
+}

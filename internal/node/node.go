@@ -1,0 +1,191 @@
+// Package node is what control, store and capture have in common: a locked
+// data directory, and one port that serves gRPC and HTTP/1.1, with health,
+// metrics and the profiler.
+//
+// A role opens a Node, registers its services on GRPC and HTTP, calls Serve,
+// and calls SetReady once it can answer.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/rpc"
+)
+
+const (
+	maxHeaderBytes = 64 << 10
+	idleTimeout    = 2 * time.Minute
+	// stopGrace is how long HTTP handlers get to say goodbye.
+	stopGrace = 500 * time.Millisecond
+)
+
+// Config says where a node keeps its data and where it listens.
+type Config struct {
+	Role      string // "control", "store" or "capture". A directory serves one role for life.
+	Data      string // Created if missing.
+	Listen    string // Port 0 picks a free one.
+	Advertise string // The address that others dial. Default: Listen.
+	Security
+	Log *slog.Logger // Default: slog.Default.
+}
+
+// Security says how a node may be reached. The zero value is plaintext, on
+// loopback only.
+type Security struct {
+	Certs    string // A certificate directory, which turns on mutual TLS and roles.
+	Insecure bool   // Allow plaintext beyond loopback.
+}
+
+// A Node is one process's directory, port and servers.
+type Node struct {
+	GRPC    *grpc.Server
+	HTTP    *httpapi.Mux
+	Metrics *prometheus.Registry
+	Log     *slog.Logger
+	// Dir is the data directory. Its files named rangefeed.* belong to this
+	// package, so a role that wipes its data should keep it in a subdirectory.
+	Dir      string
+	Addr     string // Advertised.
+	Security Security
+	Certs    *certs.Dir // Nil on a plaintext node.
+
+	lock     *flock.Flock
+	listener net.Listener
+	health   *health.Server
+	ready    atomic.Bool
+}
+
+// Open locks the directory and binds the port. Connections wait until Serve.
+func Open(cfg Config) (_ *Node, err error) {
+	if err := cfg.CheckListen(cfg.Listen); err != nil {
+		return nil, err
+	}
+	n := &Node{Dir: cfg.Data, Security: cfg.Security, Log: cfg.Log}
+	if n.Log == nil {
+		n.Log = slog.Default()
+	}
+	defer func() {
+		if err != nil {
+			n.Close()
+		}
+	}()
+	if n.Certs, err = certs.Open(cfg.Certs); err != nil {
+		return nil, err
+	}
+	if n.lock, err = claimDir(cfg.Data, cfg.Role); err != nil {
+		return nil, err
+	}
+	if n.listener, err = listen(cfg.Listen); err != nil {
+		return nil, err
+	}
+	if n.Addr, err = advertised(cfg, n.listener.Addr().(*net.TCPAddr)); err != nil {
+		return nil, err
+	}
+	n.GRPC = grpc.NewServer(append(rpc.ServerOptions(), grpc.WaitForHandlers(true))...)
+	n.HTTP = httpapi.NewMux()
+	n.Metrics = prometheus.NewRegistry()
+	n.registerCommon()
+	return n, nil
+}
+
+func (n *Node) registerCommon() {
+	n.health = health.NewServer()
+	n.SetReady(false)
+	grpc_health_v1.RegisterHealthServer(n.GRPC, n.health)
+	n.HTTP.Route("GET /healthz", func(w http.ResponseWriter, _ *http.Request) error {
+		if !n.ready.Load() {
+			return httpapi.Unavailable("this node is not serving yet; its log says what it waits for")
+		}
+		fmt.Fprintln(w, "ok")
+		return nil
+	})
+
+	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.HTTP.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+
+	n.HTTP.HandleFunc("GET /debug/pprof/", pprof.Index)
+	n.HTTP.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	n.HTTP.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+}
+
+// SetReady sets what /healthz and gRPC's health service say. A node starts
+// out not ready.
+func (n *Node) SetReady(ready bool) {
+	n.ready.Store(ready)
+	status := grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	if ready {
+		status = grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	n.health.SetServingStatus("", status)
+}
+
+// Serve answers until ctx ends, then cancels the calls in progress, waits for
+// the gRPC handlers and returns nil. Register every gRPC service first.
+func (n *Node) Serve(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	web := &http.Server{
+		Handler:           n.HTTP,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: greetingTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelError),
+	}
+	toGRPC, toHTTP := newHandoff(n.listener.Addr()), newHandoff(n.listener.Addr())
+	var wg sync.WaitGroup
+	// A handoff never fails, so these return only when they are stopped.
+	wg.Go(func() { _ = n.GRPC.Serve(toGRPC) })
+	wg.Go(func() { _ = web.Serve(toHTTP) })
+
+	context.AfterFunc(ctx, func() { n.listener.Close() })
+	n.accept(ctx, toGRPC, toHTTP)
+	err := ctx.Err()
+
+	cancel()
+	wg.Go(n.GRPC.Stop)
+	grace, stop := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
+	defer stop()
+	if web.Shutdown(grace) != nil {
+		web.Close()
+	}
+	wg.Wait()
+	if err == nil {
+		return errors.New("the node was closed while serving")
+	}
+	return nil
+}
+
+// Dial returns a connection to another node, which the caller closes.
+func (n *Node) Dial(addr string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return rpc.Dial(addr, n.Certs, opts...)
+}
+
+// Close releases the port and the directory.
+func (n *Node) Close() {
+	if n.listener != nil {
+		n.listener.Close()
+	}
+	if n.lock != nil {
+		n.lock.Close()
+	}
+}

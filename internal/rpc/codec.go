@@ -1,0 +1,36 @@
+package rpc
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// codec lets a message with its own Marshal and Unmarshal methods, as TiKV's
+// have, bypass protobuf's reflection. The slice that Marshal returns must not
+// change afterwards. Unmarshal owns the slice that it is given, and may keep it.
+type codec struct{}
+
+var standard = encoding.GetCodecV2(proto.Name)
+
+func (codec) Name() string { return proto.Name }
+
+func (codec) Marshal(v any) (mem.BufferSlice, error) {
+	if m, ok := v.(interface{ Marshal() ([]byte, error) }); ok {
+		b, err := m.Marshal()
+		return mem.BufferSlice{mem.SliceBuffer(b)}, err
+	}
+	return standard.Marshal(v)
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, v any) error {
+	m, ok := v.(interface{ Unmarshal([]byte) error })
+	if !ok {
+		return standard.Unmarshal(data, v)
+	}
+	// Generated Unmarshal methods merge, but gRPC promises to replace.
+	if r, ok := v.(interface{ Reset() }); ok {
+		r.Reset()
+	}
+	return m.Unmarshal(data.Materialize())
+}
