@@ -1,0 +1,129 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// heartbeatInterval is the longest that a stream to control stays silent.
+	heartbeatInterval = 400 * time.Millisecond
+	// maxSilence is how long control may be silent before the stream is redone.
+	maxSilence = 4 * time.Second
+	// reattendPause separates streams, each of which resends the full state.
+	reattendPause = 200 * time.Millisecond
+	// complainInterval is how often a lasting trouble is logged.
+	complainInterval = 30 * time.Second
+)
+
+var errJoined = errors.New("the store has a new identity")
+
+// keepAttending holds a stream open to one control node.
+func (l *Link) keepAttending(ctx context.Context, c *control) error {
+	lastHeard := time.Now()
+	var complained time.Time
+	for {
+		err := l.attend(ctx, c, &lastHeard)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if errors.Is(err, errJoined) {
+			continue
+		}
+		l.forgetCaptures(c)
+		refused := status.Code(err) == codes.FailedPrecondition
+		c.refused.Store(refused)
+		why := status.Convert(err).Message()
+		if refused && !l.accepted.Load() && l.refusedByMost() {
+			return fmt.Errorf("control at %s: %s", c.address, why)
+		}
+		if (refused || time.Since(lastHeard) > maxSilence) && time.Since(complained) > complainInterval {
+			complained = time.Now()
+			if refused {
+				l.log.Error("refusing to work with a control node", "control", c.address, "why", why)
+			} else {
+				l.log.Warn("waiting for a control node", "control", c.address, "why", why)
+			}
+		}
+		if !sleep(ctx, reattendPause) {
+			return nil
+		}
+		// A control node that has come back must not wait out gRPC's backoff.
+		c.conn.ResetConnectBackoff()
+	}
+}
+
+func (l *Link) refusedByMost() bool {
+	refused := 0
+	for _, c := range l.controls {
+		if c.refused.Load() {
+			refused++
+		}
+	}
+	return 2*refused > len(l.controls)
+}
+
+// attend runs one stream until it fails.
+func (l *Link) attend(ctx context.Context, c *control, lastHeard *time.Time) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(maxSilence, cancel)
+	defer watchdog.Stop()
+	g, ctx := errgroup.WithContext(ctx)
+	stream, err := c.client.Attend(ctx)
+	if err != nil {
+		return err
+	}
+	box, greeting := l.reporter.open()
+	defer l.reporter.close(box)
+	greeting.Memory = l.memory.get()
+
+	g.Go(func() error {
+		heartbeat := time.NewTimer(heartbeatInterval)
+		defer heartbeat.Stop()
+		for reports := []*pb.Report{{Greeting: greeting}}; ; reports = l.reporter.take(box) {
+			for _, report := range reports {
+				if stream.Send(report) != nil {
+					return nil // Recv returns the reason.
+				}
+			}
+			heartbeat.Reset(heartbeatInterval)
+			select {
+			case <-box.filled:
+			case <-heartbeat.C:
+			case <-box.outdated:
+				return errJoined
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	})
+	g.Go(func() error {
+		for {
+			notice, err := stream.Recv()
+			if err != nil {
+				return err
+			}
+			watchdog.Reset(maxSilence)
+			if err := l.memory.hear(&pb.Memory{ClusterId: notice.ClusterId, Revision: notice.Revision, Horizon: notice.Horizon}); err != nil {
+				return err
+			}
+			*lastHeard = time.Now()
+			l.accepted.Store(true)
+			c.refused.Store(false)
+			if notice.Oracle {
+				l.preferred.Store(c)
+			}
+			l.absorb(c, notice)
+		}
+	})
+	return g.Wait()
+}

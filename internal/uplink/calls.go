@@ -1,0 +1,205 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// callHedge is how long one control node gets before all are asked.
+	callHedge = 250 * time.Millisecond
+	// rangesPerPage bounds one reply of the directory.
+	rangesPerPage = 2048
+)
+
+// ErrNoConsumer says that no consumer has that name.
+var ErrNoConsumer = errors.New("no such consumer")
+
+// A RefusedError is control's final answer. Retrying cannot help.
+type RefusedError struct {
+	// Code is InvalidArgument for bad input, ResourceExhausted at a limit, and
+	// FailedPrecondition if this node does not fit the cluster.
+	Code    codes.Code
+	Message string
+}
+
+func (e *RefusedError) Error() string { return e.Message }
+
+// A TooOldError refuses a new consumer below the horizon.
+type TooOldError struct{ TS, Horizon timestamp.TS }
+
+func (e *TooOldError) Error() string {
+	return fmt.Sprintf("cannot hold %s: history before %s was garbage-collected; "+
+		"reload from a snapshot, then acknowledge its timestamp", e.TS, e.Horizon)
+}
+
+// Join admits this start of a store, waiting for control if need be. The Link
+// fills in the token and memory. If the response's Wipe is set, wipe the data
+// and join again; otherwise the Reporter, emptied, now speaks for that store.
+func (l *Link) Join(ctx context.Context, req *pb.JoinRequest) (*pb.JoinResponse, error) {
+	req = proto.CloneOf(req)
+	req.Token, req.Memory = rand.Uint64()|1, l.memory.get()
+	resp, err := call(ctx, l, pb.ControlClient.Join, req)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.memory.hear(&pb.Memory{ClusterId: resp.ClusterId}); err != nil {
+		return nil, err
+	}
+	if resp.Wipe == "" {
+		l.reporter.identify(resp.StoreId, resp.Incarnation)
+	}
+	return resp, nil
+}
+
+// Locate returns the range that holds key, or nil if control knows of none.
+// The answer was once true, but may be behind.
+func (l *Link) Locate(ctx context.Context, key []byte) (*pb.RangeState, error) {
+	ranges, err := l.Ranges(ctx, span.Key(key))
+	if len(ranges) == 0 {
+		return nil, err
+	}
+	return ranges[0], nil
+}
+
+// Ranges returns the ranges that overlap sp, in key order. They may be behind,
+// with gaps where control knows of none, and overlaps if they change meanwhile.
+func (l *Link) Ranges(ctx context.Context, sp span.Span) ([]*pb.RangeState, error) {
+	var all []*pb.RangeState
+	for {
+		page, err := call(ctx, l, pb.ControlClient.ListRanges, &pb.ListRangesRequest{Start: sp.Start, End: sp.End, Limit: rangesPerPage})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, page.Ranges...)
+		if !page.More || len(page.Ranges) == 0 {
+			return all, nil
+		}
+		sp.Start = all[len(all)-1].GetRange().GetEnd()
+	}
+}
+
+// Horizon returns a horizon at least as high as any shown anywhere before the
+// call began.
+func (l *Link) Horizon(ctx context.Context) (timestamp.TS, error) {
+	resp, err := call(ctx, l, pb.ControlClient.GetHorizon, &pb.GetHorizonRequest{})
+	if err != nil {
+		return 0, err
+	}
+	if err := l.memory.hear(&pb.Memory{ClusterId: resp.ClusterId, Horizon: resp.Horizon}); err != nil {
+		return 0, err
+	}
+	return timestamp.TS(l.memory.get().Horizon), nil
+}
+
+// Ack creates or advances a named consumer, and returns its hold, which never
+// falls. It returns a *TooOldError if that would be below the horizon, and a
+// *RefusedError for a bad name or a timestamp ahead of the oracle.
+func (l *Link) Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error) {
+	resp, err := call(ctx, l, pb.ControlClient.AckHold, &pb.AckHoldRequest{Name: name, Ts: uint64(ts)})
+	if err != nil {
+		return nil, err
+	}
+	if resp.Hold == nil {
+		return nil, &TooOldError{ts, timestamp.TS(resp.Horizon)}
+	}
+	return resp.Hold, nil
+}
+
+// Consumer returns a named consumer's hold, or ErrNoConsumer. A hold that has
+// lapsed or was overridden may be below the horizon.
+func (l *Link) Consumer(ctx context.Context, name string) (*pb.Hold, error) {
+	resp, err := call(ctx, l, pb.ControlClient.ListHolds, &pb.ListHoldsRequest{Name: name})
+	if err != nil {
+		return nil, err
+	}
+	if name == "" || len(resp.Holds) == 0 {
+		return nil, ErrNoConsumer
+	}
+	return resp.Holds[0], nil
+}
+
+// Consumers returns all holds, by name.
+func (l *Link) Consumers(ctx context.Context) ([]*pb.Hold, error) {
+	resp, err := call(ctx, l, pb.ControlClient.ListHolds, &pb.ListHoldsRequest{})
+	return resp.GetHolds(), err
+}
+
+// DeleteConsumer removes a named consumer, or returns ErrNoConsumer.
+func (l *Link) DeleteConsumer(ctx context.Context, name string) error {
+	// The deletion's own answer will not do: a hedged copy may have got there first.
+	if _, err := l.Consumer(ctx, name); err != nil {
+		return err
+	}
+	_, err := call(ctx, l, pb.ControlClient.DeleteHold, &pb.DeleteHoldRequest{Name: name})
+	return err
+}
+
+// call asks the preferred control node, and all of them if that one is slow or
+// fails, until one gives a final answer.
+func call[Req, Resp any](ctx context.Context, l *Link,
+	method func(pb.ControlClient, context.Context, *Req, ...grpc.CallOption) (*Resp, error), req *Req,
+) (*Resp, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		from *control
+		resp *Resp
+		err  error
+	}
+	results := make(chan result, len(l.controls))
+	start := func(c *control, pause time.Duration) {
+		go func() {
+			if sleep(ctx, pause) {
+				resp, err := method(c.client, ctx, req)
+				results <- result{c, resp, err}
+			}
+		}()
+	}
+	first := l.preferred.Load()
+	start(first, 0)
+	hedge, hedged := time.NewTimer(callHedge), false
+	defer hedge.Stop()
+	why := "no answer"
+	for {
+		select {
+		case r := <-results:
+			switch s := status.Convert(r.err); s.Code() {
+			case codes.OK:
+				if !r.from.refused.Load() {
+					return r.resp, nil
+				}
+				why = r.from.address + " contradicts what this node knows; see the log"
+			case codes.InvalidArgument, codes.FailedPrecondition, codes.ResourceExhausted, codes.PermissionDenied, codes.Unimplemented:
+				return nil, &RefusedError{s.Code(), s.Message()}
+			default:
+				why = s.Message()
+			}
+			start(r.from, retryPause)
+			if !hedged {
+				hedge.Reset(0)
+			}
+		case <-hedge.C:
+			hedged = true
+			for _, c := range l.controls {
+				if c != first {
+					start(c, 0)
+				}
+			}
+		case <-ctx.Done():
+			return nil, fmt.Errorf("control is unavailable (%s): %w", why, context.Cause(ctx))
+		}
+	}
+}

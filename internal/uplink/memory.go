@@ -1,0 +1,150 @@
+package uplink
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// MemoryFile is the one file that a Link keeps in Config.Dir.
+const MemoryFile = "cluster"
+
+const (
+	memoryFormat = 1
+	// saveInterval is how far the file may trail what was heard.
+	saveInterval = 2 * time.Second
+)
+
+var errDamaged = errors.New("damaged")
+
+// memory holds the most that this node has heard from control.
+type memory struct {
+	path string // Empty if nothing is saved.
+	met  chan struct{}
+
+	mu    sync.Mutex
+	known *pb.Memory // Replaced, never modified.
+}
+
+func openMemory(dir string, log *slog.Logger) (*memory, error) {
+	m := &memory{known: &pb.Memory{}, met: make(chan struct{}, 1)}
+	if dir == "" {
+		return m, nil
+	}
+	m.path = filepath.Join(dir, MemoryFile)
+	data, err := os.ReadFile(m.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, nil
+	} else if err != nil {
+		return nil, err
+	}
+	switch known, err := decodeMemory(data); {
+	case errors.Is(err, errDamaged):
+		log.Warn("ignoring a damaged file", "file", m.path)
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", m.path, err)
+	default:
+		m.known = known
+	}
+	return m, nil
+}
+
+func (m *memory) get() *pb.Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.known
+}
+
+// hear raises the memory, unless heard comes from another cluster.
+func (m *memory) hear(heard *pb.Memory) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	known := m.known
+	if known.ClusterId == 0 {
+		select {
+		case m.met <- struct{}{}:
+		default:
+		}
+	} else if heard.ClusterId != known.ClusterId {
+		return status.Errorf(codes.FailedPrecondition, "control serves cluster %d, but this node belongs to cluster %d", heard.ClusterId, known.ClusterId)
+	}
+	m.known = &pb.Memory{
+		ClusterId: heard.ClusterId,
+		Revision:  max(known.Revision, heard.Revision),
+		Timestamp: max(known.Timestamp, heard.Timestamp),
+		Horizon:   max(known.Horizon, heard.Horizon),
+	}
+	return nil
+}
+
+// keep saves the memory until ctx ends, and at once on first meeting a cluster.
+func (m *memory) keep(ctx context.Context) error {
+	if m.path == "" {
+		return nil
+	}
+	tick := time.NewTicker(saveInterval)
+	defer tick.Stop()
+	for saved := (*pb.Memory)(nil); ctx.Err() == nil; {
+		select {
+		case <-tick.C:
+		case <-m.met:
+		case <-ctx.Done():
+		}
+		if known := m.get(); known != saved && known.ClusterId != 0 {
+			// The directory may be absent for a moment while a store wipes itself.
+			if err := m.save(known); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("the disk is full or failing: %w", err)
+			}
+			saved = known
+		}
+	}
+	return nil
+}
+
+// save does not sync the directory: an older memory is weaker, but never wrong.
+func (m *memory) save(known *pb.Memory) error {
+	f, err := os.Create(m.path + ".tmp")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(encodeMemory(known))
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), m.path)
+}
+
+// encodeMemory returns the format byte, the message, and a checksum of both.
+func encodeMemory(known *pb.Memory) []byte {
+	data, _ := proto.MarshalOptions{}.MarshalAppend([]byte{memoryFormat}, known) // Integers cannot fail.
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+func decodeMemory(data []byte) (*pb.Memory, error) {
+	end := len(data) - crc32.Size
+	if end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return nil, errDamaged
+	}
+	if data[0] != memoryFormat {
+		return nil, fmt.Errorf("it has format %d, and this version reads only %d; run the version that wrote it", data[0], memoryFormat)
+	}
+	known := &pb.Memory{}
+	if proto.Unmarshal(data[1:end], known) != nil {
+		return nil, errDamaged
+	}
+	return known, nil
+}

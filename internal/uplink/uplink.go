@@ -1,0 +1,129 @@
+// Package uplink is how a store or a capture node talks to control.
+//
+// A Link gets past a silent control node by asking the others, so no call waits
+// for a timeout while a quorum works. Calls retry until their context ends.
+//
+// # Invariants
+//
+//   - A timestamp was taken after the call for it began, and is above every one
+//     that the Link had returned by then.
+//   - The horizon never falls, and a store's entry never goes back.
+//   - A control node of another cluster, or one that knows less than this node
+//     has already heard, is refused.
+//   - At each control node, a watermark covers exactly the ranges that had been
+//     set and not dropped when SetWatermark was called.
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// retryPause separates attempts on a control node that failed or refused.
+const retryPause = 50 * time.Millisecond
+
+// Config says how to reach control.
+type Config struct {
+	// Addresses are the control nodes' --listen addresses.
+	Addresses []string
+	// Dial is usually Node.Dial. The Link never closes what it returns.
+	Dial func(address string) (*grpc.ClientConn, error)
+	// Dir is where the Link remembers its cluster, in the file MemoryFile. If
+	// empty, it remembers only while the process lives.
+	Dir string
+	Log *slog.Logger
+}
+
+// A Link is a connection to all control nodes. It is safe for concurrent use,
+// and works while Run does.
+type Link struct {
+	log       *slog.Logger
+	controls  []*control
+	preferred atomic.Pointer[control] // Asked first: the oracle, as far as is known.
+	accepted  atomic.Bool             // Some control node has accepted this process.
+	memory    *memory
+	reporter  *Reporter
+
+	mu       sync.Mutex
+	view     *View
+	changed  chan struct{} // Closed when view is replaced.
+	captures map[*control][]*pb.CaptureInfo
+}
+
+// A control is one control node.
+type control struct {
+	address string
+	conn    *grpc.ClientConn
+	client  pb.ControlClient
+	asks    chan *ask
+	refused atomic.Bool
+}
+
+// New returns a Link. It does not wait for control.
+func New(cfg Config) (*Link, error) {
+	if len(cfg.Addresses) == 0 {
+		return nil, errors.New("no control address: pass --control HOST:PORT,...")
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.Default()
+	}
+	memory, err := openMemory(cfg.Dir, cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	l := &Link{
+		log:      cfg.Log,
+		memory:   memory,
+		reporter: newReporter(),
+		view:     &View{},
+		changed:  make(chan struct{}),
+		captures: map[*control][]*pb.CaptureInfo{},
+	}
+	for _, address := range cfg.Addresses {
+		conn, err := cfg.Dial(address)
+		if err != nil {
+			return nil, fmt.Errorf("control address %q: %w", address, err)
+		}
+		l.controls = append(l.controls, &control{
+			address: address, conn: conn, client: pb.NewControlClient(conn), asks: make(chan *ask, maxWaitingAsks),
+		})
+	}
+	l.preferred.Store(l.controls[0])
+	return l, nil
+}
+
+// Run keeps the Link working until ctx ends, and then returns nil. It returns
+// an error if control refuses this node from the start, as it does a directory
+// of another cluster, or if Dir cannot be written.
+func (l *Link) Run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return l.memory.keep(ctx) })
+	for _, c := range l.controls {
+		g.Go(func() error { return l.keepAttending(ctx, c) })
+		g.Go(func() error { l.keepAsking(ctx, c); return nil })
+	}
+	return g.Wait()
+}
+
+// Reporter returns what tells control about this node.
+func (l *Link) Reporter() *Reporter { return l.reporter }
+
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
