@@ -36,8 +36,8 @@ const retryPause = 50 * time.Millisecond
 type Config struct {
 	// Addresses are the control nodes' --listen addresses.
 	Addresses []string
-	// Dial is usually Node.Dial. The Link never closes what it returns.
-	Dial func(address string) (*grpc.ClientConn, error)
+	// Dial is usually Node.Dial. Run closes the connections when it returns.
+	Dial func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
 	// Dir is where the Link remembers its cluster, in the file MemoryFile. If
 	// empty, it remembers only while the process lives.
 	Dir string
@@ -109,6 +109,7 @@ func (l *Link) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return l.memory.keep(ctx) })
 	for _, c := range l.controls {
+		defer c.conn.Close()
 		g.Go(func() error { return l.keepAttending(ctx, c) })
 		g.Go(func() error { l.keepAsking(ctx, c); return nil })
 	}
