@@ -33,6 +33,9 @@ const (
 	Cause_CAUSE_CATCHING_UP Cause = 3
 	Cause_CAUSE_MERGING     Cause = 4
 	Cause_CAUSE_NO_LEADER   Cause = 5
+	// The store is heard from, but its watermark stands still: it cannot reach
+	// the oracle, or is overloaded.
+	Cause_CAUSE_STALLED Cause = 6
 )
 
 // Enum value maps for Cause.
@@ -44,6 +47,7 @@ var (
 		3: "CAUSE_CATCHING_UP",
 		4: "CAUSE_MERGING",
 		5: "CAUSE_NO_LEADER",
+		6: "CAUSE_STALLED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -52,6 +56,7 @@ var (
 		"CAUSE_CATCHING_UP": 3,
 		"CAUSE_MERGING":     4,
 		"CAUSE_NO_LEADER":   5,
+		"CAUSE_STALLED":     6,
 	}
 )
 
@@ -451,7 +456,7 @@ const file_range_proto_rawDesc = "" +
 	"\aprimary\x18\a \x01(\fR\aprimary\"N\n" +
 	"\tWatermark\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x121\n" +
-	"\blaggards\x18\x02 \x03(\v2\x15.rangefeed.v1.LaggardR\blaggards*\x82\x01\n" +
+	"\blaggards\x18\x02 \x03(\v2\x15.rangefeed.v1.LaggardR\blaggards*\x95\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -459,7 +464,8 @@ const file_range_proto_rawDesc = "" +
 	"\x0fCAUSE_NO_QUORUM\x10\x02\x12\x15\n" +
 	"\x11CAUSE_CATCHING_UP\x10\x03\x12\x11\n" +
 	"\rCAUSE_MERGING\x10\x04\x12\x13\n" +
-	"\x0fCAUSE_NO_LEADER\x10\x05B)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\x0fCAUSE_NO_LEADER\x10\x05\x12\x11\n" +
+	"\rCAUSE_STALLED\x10\x06B)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_range_proto_rawDescOnce sync.Once
