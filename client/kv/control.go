@@ -1,0 +1,70 @@
+package kv
+
+import (
+	"context"
+	"time"
+
+	pd "github.com/tikv/pd/client"
+	"github.com/tikv/pd/client/clients/tso"
+	"github.com/tikv/pd/client/opt"
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/pdconn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// oraclePatience bounds the wait for one timestamp, which outlasts any election.
+const oraclePatience = 15 * time.Second
+
+// control is the stock PD client with its traffic sent through a pdconn.Conn.
+type control struct {
+	pd.Client
+	conn *pdconn.Conn
+}
+
+func newControl(conn *pdconn.Conn, cfg Config) (control, error) {
+	hedge := func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		if r, ok := reply.(pdconn.Reply); ok {
+			return conn.Invoke(ctx, method, req, r)
+		}
+		return invoke(ctx, method, req, reply, cc, opts...)
+	}
+	stock, err := pd.NewClient(cfg.Control, pd.SecurityOption{CAPath: cfg.CA, CertPath: cfg.Cert, KeyPath: cfg.Key},
+		opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hedge)), opt.WithMaxErrorRetry(10))
+	return control{stock, conn}, err
+}
+
+// GetTS implements pd.Client.
+func (c control) GetTS(ctx context.Context) (physical, logical int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, oraclePatience)
+	defer cancel()
+	ts, err := c.conn.Timestamp(ctx)
+	return int64(ts >> timestamp.LogicalBits), int64(ts & (1<<timestamp.LogicalBits - 1)), err
+}
+
+// GetTSAsync implements pd.Client.
+func (c control) GetTSAsync(ctx context.Context) tso.TSFuture {
+	f := &future{done: make(chan struct{})}
+	go func() {
+		defer close(f.done)
+		f.physical, f.logical, f.err = c.GetTS(ctx)
+	}()
+	return f
+}
+
+// Close implements pd.Client.
+func (c control) Close() {
+	c.conn.Close()
+	c.Client.Close()
+}
+
+type future struct {
+	done              chan struct{}
+	physical, logical int64
+	err               error
+}
+
+func (f *future) Wait() (physical, logical int64, err error) {
+	<-f.done
+	return f.physical, f.logical, f.err
+}

@@ -1,0 +1,93 @@
+// Package kv opens TiKV's own Go client on a Rangefeed cluster.
+//
+// The client is unmodified, and txnkv.NewClient works as well. What Open adds
+// is speed in failures: with its defaults the client needs 14 to 31 seconds to
+// get past a store that has fallen silent, and from here about a second.
+//
+//	db, err := kv.Open(ctx, kv.Config{Control: []string{"127.0.0.1:7400"}})
+//	...
+//	txn, err := db.Begin()
+//	...
+//	err = txn.Set([]byte("load/17"), []byte("booked"))
+//	...
+//	err = txn.Commit(ctx)
+//
+// The client keeps its backoffs and its logger in global variables, so the
+// first Open changes them for the whole process.
+package kv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pingcap/log"
+	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/config/retry"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/txnkv"
+	"go.uber.org/zap"
+
+	"github.com/rangefeed/rangefeed/internal/pdconn"
+)
+
+// Config says where the cluster is.
+type Config struct {
+	// Control lists the control nodes. Give all of them, so that any may fail.
+	Control []string
+	// CA, Cert and Key are the paths of PEM files, for a cluster that uses TLS.
+	CA, Cert, Key string
+}
+
+// Open connects to a cluster. It waits for a control node until ctx ends.
+// The caller closes the client.
+func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
+	tuneClient()
+	security := config.NewSecurity(cfg.CA, cfg.Cert, cfg.Key, nil)
+	tlsConfig, err := security.ToTLSConfig()
+	if err != nil {
+		return nil, fmt.Errorf("load certificates: %w", err)
+	}
+	if tlsConfig != nil {
+		// The client's health checks read their certificates from here.
+		config.UpdateGlobal(func(c *config.Config) { c.Security = security })
+	}
+	conn, err := pdconn.Open(ctx, cfg.Control, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	control, err := newControl(conn, cfg)
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("connect to control: %w", err)
+	}
+	horizon, err := tikv.NewEtcdSafePointKV(cfg.Control, tlsConfig)
+	if err != nil {
+		control.Close()
+		return nil, fmt.Errorf("connect to control: %w", err)
+	}
+	encoded := tikv.NewCodecPDClient(tikv.ModeTxn, control)
+	stores := newStores(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec())), tlsConfig)
+	store, err := tikv.NewKVStore(fmt.Sprintf("rangefeed-%d", conn.Header().GetClusterId()), encoded, horizon, stores)
+	if err != nil {
+		control.Close()
+		return nil, errors.Join(fmt.Errorf("reach the oracle: %w", err), horizon.Close(), stores.Close())
+	}
+	return &txnkv.Client{KVStore: store}, nil
+}
+
+// Elections here take well under a second, so no backoff may sleep for long.
+var tuneClient = sync.OnceFunc(func() {
+	const baseMillis, capMillis = 10, 100
+	for _, b := range []*retry.Config{
+		retry.BoTiKVRPC, retry.BoPDRPC, retry.BoRegionMiss, retry.BoRegionScheduling, retry.BoStaleCmd,
+		retry.BoTiKVServerBusy, retry.BoTxnLock, retry.BoTxnLockFast, retry.BoTxnNotFound,
+	} {
+		b.SetBackoffFnCfg(retry.NewBackoffFnCfg(baseMillis, capMillis, retry.EqualJitter))
+	}
+	tikv.SetStoreLivenessTimeout(500 * time.Millisecond)
+	// All that matters comes back as an error; the log narrates every retry.
+	log.ReplaceGlobals(zap.NewNop(), &log.ZapProperties{Level: zap.NewAtomicLevelAt(zap.FatalLevel)})
+})

@@ -1,0 +1,99 @@
+// Package clustertest gives a test the rangefeed binary, built from the tree
+// that the test is in, and clusters that end with the test.
+package clustertest
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+const readyTimeout = 90 * time.Second
+
+// Binary returns the path of an up-to-date rangefeed binary.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Start returns a ready cluster. If the test fails, it shows the nodes' logs.
+// A node that has crashed by the end of the test fails it.
+func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
+	t.Helper()
+	cfg.Binary = Binary(t)
+	c, err := cluster.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := c.Crashed(); err != nil {
+			t.Error(err)
+		}
+		if t.Failed() {
+			for _, n := range c.Nodes() {
+				t.Logf("the log of %s ends with:\n%s", n.Name, n.LogTail())
+			}
+		}
+		if err := c.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
+	defer cancel()
+	if err := c.Start(); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// build shares one binary among the packages of a test run: the first links
+// it, and the others wait for the lock and find it up to date.
+var build = sync.OnceValues(func() (string, error) {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the module: %w", err)
+	}
+	root := filepath.Dir(strings.TrimSpace(string(goMod)))
+	// Listing the sources makes them inputs of the test, so that go test does
+	// not show a cached result after they change.
+	for _, dir := range []string{"client", "cmd", "internal", "proto"} {
+		if err := filepath.WalkDir(filepath.Join(root, dir), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			return "", err
+		}
+	}
+	binary := filepath.Join(root, "bin", "test", "rangefeed")
+	if err := os.MkdirAll(filepath.Dir(binary), 0o750); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(filepath.Dir(binary))
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", fmt.Errorf("lock %s: %w", lock.Name(), err)
+	}
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "./cmd/rangefeed")
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build rangefeed: %w\n%s", err, out)
+	}
+	return binary, nil
+})

@@ -1,0 +1,183 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	stopGrace    = 10 * time.Second // After this, Stop kills.
+	logTailBytes = 4 << 10
+)
+
+// A Node is one process of a cluster, running or not. Changes to its fields
+// take effect at its next start.
+type Node struct {
+	Role  Role
+	Index int    // Among the nodes of its role, from 0.
+	Name  string // Such as "store2".
+	Dir   string // Its data directory.
+	Log   string // The file that collects its output, across restarts.
+
+	Listen, Advertise         string
+	PeerListen, PeerAdvertise string   // Only with several control nodes.
+	Control                   []string // Replaces the control nodes' advertised addresses for this node.
+	Rack, Shard               string
+	Args                      []string // Extra flags.
+	Env                       []string // Extra NAME=value pairs.
+
+	cluster *Cluster
+	mu      sync.Mutex
+	process *process // The latest, or nil.
+}
+
+type process struct {
+	cmd    *exec.Cmd
+	told   atomic.Bool // Whether we asked it to exit.
+	exited chan struct{}
+}
+
+func (p *process) running() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// signal ignores the one possible error, which says that the process is gone.
+func (p *process) signal(s syscall.Signal) {
+	if p != nil {
+		_ = p.cmd.Process.Signal(s)
+	}
+}
+
+// Addr returns the address that other nodes dial.
+func (n *Node) Addr() string { return cmp.Or(n.Advertise, n.Listen) }
+
+func (n *Node) peerAddr() string { return cmp.Or(n.PeerAdvertise, n.PeerListen) }
+
+func (n *Node) current() *process {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process
+}
+
+// Running reports whether the node has a process, paused or not.
+func (n *Node) Running() bool { return n.current().running() }
+
+// PID returns the id of the node's process, or 0 if it has none.
+func (n *Node) PID() int {
+	if p := n.current(); p.running() {
+		return p.cmd.Process.Pid
+	}
+	return 0
+}
+
+// Start starts the node's process, unless it is running.
+func (n *Node) Start() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process.running() {
+		return nil
+	}
+	log, err := os.OpenFile(n.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	defer log.Close()
+	cmd := exec.Command(n.cluster.cfg.Binary, n.cluster.commandLine(n)...)
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env = append(os.Environ(), n.Env...)
+	cmd.SysProcAttr = childAttributes()
+	p := &process{cmd: cmd, exited: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		// The kernel kills the child when the thread that forked it ends, so
+		// that thread is kept for as long as the child lives.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer close(p.exited)
+		err := cmd.Start()
+		started <- err
+		if err == nil {
+			_ = cmd.Wait() // Crashed reports the exit status.
+		}
+	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	n.process = p
+	return nil
+}
+
+// Stop asks the node to stop, as a planned restart does, and waits until it has.
+func (n *Node) Stop() { n.end(syscall.SIGTERM) }
+
+// Kill ends the node as a crash would, and waits until it is gone.
+func (n *Node) Kill() { n.end(syscall.SIGKILL) }
+
+func (n *Node) end(s syscall.Signal) {
+	p := n.current()
+	if !p.running() {
+		return
+	}
+	p.told.Store(true)
+	p.signal(s)
+	p.signal(syscall.SIGCONT)
+	select {
+	case <-p.exited:
+	case <-time.After(stopGrace):
+		p.signal(syscall.SIGKILL)
+		<-p.exited
+	}
+}
+
+// Restart stops the node in the planned way and starts it again.
+func (n *Node) Restart() error {
+	n.Stop()
+	return n.Start()
+}
+
+// Pause freezes the node. Its connections stay open and fall silent.
+func (n *Node) Pause() { n.current().signal(syscall.SIGSTOP) }
+
+// Resume wakes a paused node.
+func (n *Node) Resume() { n.current().signal(syscall.SIGCONT) }
+
+// Crashed returns an error if the node's latest process exited without being told to.
+func (n *Node) Crashed() error {
+	p := n.current()
+	if p == nil || p.running() || p.told.Load() {
+		return nil
+	}
+	return fmt.Errorf("%s ended by itself (%s); %s ends with:\n%s", n.Name, p.cmd.ProcessState, n.Log, n.LogTail())
+}
+
+// LogTail returns the last few kilobytes of the node's log.
+func (n *Node) LogTail() string {
+	f, err := os.Open(n.Log)
+	if err != nil {
+		return err.Error()
+	}
+	defer f.Close()
+	_, _ = f.Seek(-logTailBytes, io.SeekEnd) // A shorter log is read from its start.
+	tail, err := io.ReadAll(f)
+	if err != nil {
+		return err.Error()
+	}
+	return strings.TrimSpace(string(tail))
+}

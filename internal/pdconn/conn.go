@@ -1,0 +1,169 @@
+// Package pdconn is a transaction client's connection to the control nodes,
+// in TiKV's PD protocol.
+//
+// The stock PD client talks to one node, and takes seconds to give up on a
+// silent one. A Conn asks the others too as soon as an answer is late, so a
+// failover costs its callers the election and little more.
+package pdconn
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	hedgeDelay      = 50 * time.Millisecond // How long the favourite node may take before the others are asked.
+	callTimeout     = 2 * time.Second
+	maxMessageBytes = 64 << 20
+	windowBytes     = 16 << 20
+)
+
+// A Conn reaches whichever control node answers. It is safe for concurrent use.
+type Conn struct {
+	nodes     []*grpc.ClientConn
+	favourite atomic.Int32 // The node that answered last.
+	header    *pdpb.RequestHeader
+
+	mu      sync.Mutex
+	waiting []request
+	wake    chan struct{}
+
+	stop    context.CancelFunc
+	closed  <-chan struct{}
+	workers sync.WaitGroup
+}
+
+// Open connects to the control nodes, and waits until one has answered or ctx ends.
+// A nil tlsConfig means plain text.
+func Open(ctx context.Context, addrs []string, tlsConfig *tls.Config) (*Conn, error) {
+	if len(addrs) == 0 {
+		return nil, errors.New("no control address was given")
+	}
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	c := &Conn{wake: make(chan struct{}, 1), stop: stop, closed: life.Done()}
+	for _, addr := range addrs {
+		node, err := Dial(addr, tlsConfig)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.nodes = append(c.nodes, node)
+	}
+	for {
+		var members pdpb.GetMembersResponse
+		err := c.Invoke(ctx, "/pdpb.PD/GetMembers", &pdpb.GetMembersRequest{}, &members)
+		if err == nil {
+			c.header = &pdpb.RequestHeader{ClusterId: members.GetHeader().GetClusterId()}
+			break
+		}
+		select {
+		case <-ctx.Done():
+			c.Close()
+			return nil, fmt.Errorf("no control node answers at %v; is the cluster running? %w", addrs, err)
+		case <-time.After(hedgeDelay):
+		}
+	}
+	c.workers.Go(func() { c.serveTimestamps(life) })
+	return c, nil
+}
+
+// Dial returns a connection for TiKV's protocol that reconnects promptly.
+func Dial(addr string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+	creds := insecure.NewCredentials()
+	if tlsConfig != nil {
+		creds = credentials.NewTLS(tlsConfig)
+	}
+	return grpc.NewClient("passthrough:///"+addr,
+		grpc.WithTransportCredentials(creds),
+		grpc.WithNoProxy(),
+		// Fixed windows spare the pings with which gRPC would size them.
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
+			MinConnectTimeout: 5 * time.Second,
+		}))
+}
+
+// Close ends the connection. Requests for timestamps that still wait are never answered.
+func (c *Conn) Close() {
+	c.stop()
+	for _, node := range c.nodes {
+		_ = node.Close()
+	}
+	c.workers.Wait()
+}
+
+// Header returns the header that requests must carry.
+func (c *Conn) Header() *pdpb.RequestHeader { return c.header }
+
+// A Reply is any answer of the PD protocol.
+type Reply interface {
+	GetHeader() *pdpb.ResponseHeader
+}
+
+// Invoke makes a call that changes nothing, and fills reply with the first good answer.
+func (c *Conn) Invoke(ctx context.Context, method string, req any, reply Reply) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	type answer struct {
+		node  int
+		reply Reply
+		err   error
+	}
+	answers := make(chan answer, len(c.nodes))
+	first, asked := int(c.favourite.Load()), 0
+	askUpTo := func(n int) {
+		for ; asked < n; asked++ {
+			a := answer{node: (first + asked) % len(c.nodes), reply: reflect.New(reflect.TypeOf(reply).Elem()).Interface().(Reply)}
+			go func() {
+				a.err = c.nodes[a.node].Invoke(ctx, method, req, a.reply)
+				answers <- a
+			}()
+		}
+	}
+	askUpTo(1)
+	late := time.NewTimer(hedgeDelay)
+	defer late.Stop()
+	var err error
+	for failed := 0; failed < len(c.nodes); askUpTo(len(c.nodes)) {
+		select {
+		case <-late.C:
+		case a := <-answers:
+			if err = refusal(a.reply, a.err); err == nil {
+				c.favourite.Store(int32(a.node))
+				reflect.ValueOf(reply).Elem().Set(reflect.ValueOf(a.reply).Elem())
+				return nil
+			}
+			if failed++; status.Code(err) == codes.Unimplemented {
+				return err // The others would say the same.
+			}
+		}
+	}
+	return err
+}
+
+func refusal(reply Reply, err error) error {
+	if err != nil {
+		return err
+	}
+	if e := reply.GetHeader().GetError(); e != nil {
+		return fmt.Errorf("control refused: %s (%s)", e.GetMessage(), e.GetType())
+	}
+	return nil
+}

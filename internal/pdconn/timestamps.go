@@ -1,0 +1,188 @@
+package pdconn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// MaxTimestamps is the most that one request may ask for.
+const MaxTimestamps = 10_000
+
+type request struct {
+	count   int
+	deliver func(first timestamp.TS)
+}
+
+// Timestamps calls deliver, on the Conn's goroutine, with the first of count
+// consecutive timestamps that the oracle handed out after this call began. It
+// tries for as long as the Conn is open.
+func (c *Conn) Timestamps(count int, deliver func(first timestamp.TS)) {
+	c.mu.Lock()
+	c.waiting = append(c.waiting, request{count, deliver})
+	c.mu.Unlock()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Timestamp returns a timestamp that the oracle handed out after this call began.
+func (c *Conn) Timestamp(ctx context.Context) (timestamp.TS, error) {
+	answer := make(chan timestamp.TS, 1)
+	c.Timestamps(1, func(ts timestamp.TS) { answer <- ts })
+	select {
+	case ts := <-answer:
+		return ts, nil
+	case <-ctx.Done():
+		return 0, fmt.Errorf("wait for the oracle: %w", ctx.Err())
+	case <-c.closed:
+		return 0, errors.New("the connection to control is closed")
+	}
+}
+
+// nextBatch takes as many waiting requests as fit one message.
+func (c *Conn) nextBatch() (batch []request, count int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := 0
+	for ; n < len(c.waiting) && (n == 0 || count+c.waiting[n].count <= MaxTimestamps); n++ {
+		count += c.waiting[n].count
+	}
+	batch, c.waiting = c.waiting[:n], c.waiting[n:]
+	return batch, count
+}
+
+// A question is one batch, put to one or more nodes.
+type question struct {
+	count   int
+	answers chan grant
+}
+
+type grant struct {
+	node  int
+	first timestamp.TS
+}
+
+// An asker puts questions to one node, one at a time.
+type asker struct {
+	busy      atomic.Bool
+	questions chan question
+}
+
+func (a *asker) offer(q question) {
+	if a.busy.CompareAndSwap(false, true) {
+		a.questions <- q
+	}
+}
+
+func (c *Conn) serveTimestamps(ctx context.Context) {
+	askers := make([]asker, len(c.nodes))
+	for i := range askers {
+		askers[i].questions = make(chan question, 1)
+		c.workers.Go(func() { c.ask(ctx, i, &askers[i]) })
+	}
+	oracle := 0
+	late := time.NewTimer(hedgeDelay)
+	defer late.Stop()
+	for {
+		batch, count := c.nextBatch()
+		if count == 0 {
+			select {
+			case <-c.wake:
+				continue
+			case <-ctx.Done():
+				return
+			}
+		}
+		q := question{count, make(chan grant, 1)}
+		askers[oracle].offer(q)
+		late.Reset(hedgeDelay)
+		var g grant
+		for g.first == 0 {
+			select {
+			case g = <-q.answers:
+			case <-late.C:
+				for i := range askers {
+					askers[i].offer(q)
+				}
+				late.Reset(hedgeDelay)
+			case <-ctx.Done():
+				return
+			}
+		}
+		oracle = g.node
+		for _, r := range batch {
+			r.deliver(g.first)
+			g.first += timestamp.TS(r.count)
+		}
+	}
+}
+
+func (c *Conn) ask(ctx context.Context, node int, a *asker) {
+	s := tsoStream{conn: c.nodes[node], header: c.header}
+	defer s.close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case q := <-a.questions:
+			first, err := s.take(ctx, q.count)
+			a.busy.Store(false)
+			if err != nil {
+				s.close() // Most often this node is just not the oracle.
+				continue
+			}
+			select {
+			case q.answers <- grant{node, first}:
+			default:
+			}
+		}
+	}
+}
+
+// A tsoStream opens on first use, and again after close.
+type tsoStream struct {
+	conn   *grpc.ClientConn
+	header *pdpb.RequestHeader
+	stream pdpb.PD_TsoClient
+	cancel context.CancelFunc
+}
+
+func (s *tsoStream) take(ctx context.Context, count int) (_ timestamp.TS, err error) {
+	if s.stream == nil {
+		ctx, s.cancel = context.WithCancel(ctx)
+	}
+	defer time.AfterFunc(callTimeout, s.cancel).Stop()
+	if s.stream == nil {
+		if s.stream, err = pdpb.NewPDClient(s.conn).Tso(ctx); err != nil {
+			return 0, err
+		}
+	}
+	if err := s.stream.Send(&pdpb.TsoRequest{Header: s.header, Count: uint32(count)}); err != nil {
+		return 0, err
+	}
+	reply, err := s.stream.Recv()
+	if err := refusal(reply, err); err != nil {
+		return 0, err
+	}
+	if int(reply.GetCount()) != count {
+		return 0, fmt.Errorf("asked the oracle for %d timestamps and got %d", count, reply.GetCount())
+	}
+	last := timestamp.TS(reply.GetTimestamp().GetPhysical()<<timestamp.LogicalBits + reply.GetTimestamp().GetLogical())
+	return last - timestamp.TS(count-1), nil
+}
+
+func (s *tsoStream) close() {
+	if s.cancel != nil {
+		s.cancel()
+	}
+	s.stream = nil
+}
