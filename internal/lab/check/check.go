@@ -1,0 +1,153 @@
+// Package check judges recorded histories against the promises, each by name.
+//
+// It first works out what was committed from the writers' records alone, and then
+// holds every feed, read and audit to that. It shares no code with the product,
+// does no I/O, and gives the same report for the same histories, so a seeded
+// simulation can call it as well as a run of real processes.
+//
+// The histories must hold every transaction that wrote the keys that they read.
+package check
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+)
+
+// maxExamples bounds the violations that one checker spells out.
+const maxExamples = 5
+
+// checkers lists the eleven promises in order, and then the other checks.
+var checkers = []struct {
+	name string
+	run  func(*world, *Result)
+}{
+	{"complete", complete},
+	{"nothing-else", nothingElse},
+	{"duplicates-identical", duplicatesIdentical},
+	{"ordered", ordered},
+	{"checkpoint-complete", checkpointComplete},
+	{"checkpoint-final", checkpointFinal},
+	{"checkpoints-increase", checkpointsIncrease},
+	{"resume-exact", resumeExact},
+	{"refusal-never-gaps", refusalNeverGaps},
+	{"recovers", recovers},
+	{"timestamps-real-time", timestampsRealTime},
+
+	{"protocol", protocol},
+	{"digests", digests},
+	{"filters", filters},
+	{"snapshots", snapshots},
+	{"before-values", beforeValues},
+	{"audits", audits},
+	{"captures-agree", capturesAgree},
+	{"replay-equals-store", replayEqualsStore},
+	{"no-commit-lost", noCommitLost},
+	{"snapshot-isolation", snapshotIsolation},
+	{"bank-total", bankTotal},
+	{"oracle-linearizable", oracleLinearizable},
+	{"keys-linearizable", keysLinearizable},
+}
+
+// promises is how many of the checkers are numbered promises.
+const promises = 11
+
+// Options tune a check. The zero value is ready to use.
+type Options struct {
+	// SearchTimeout bounds each search for a linearization. Zero is no bound,
+	// which keeps the report independent of the machine's speed.
+	SearchTimeout time.Duration
+}
+
+// A Result is one checker's verdict.
+type Result struct {
+	Name       string   `json:"name"`
+	Promise    int      `json:"promise,omitzero"` // 1 to 11, or zero for another check.
+	Checked    int      `json:"checked"`          // Zero means that the run proved nothing here.
+	Violations int      `json:"violations"`
+	Timeouts   int      `json:"timeouts"` // Searches given up: neither passes nor violations.
+	Examples   []string `json:"examples,omitzero"`
+}
+
+// expect counts one check, and reports whether it held. The caller explains a
+// failure with explain, so that a passing check formats nothing.
+func (r *Result) expect(ok bool) bool {
+	r.Checked++
+	if !ok {
+		r.Violations++
+	}
+	return ok
+}
+
+func (r *Result) explain(format string, args ...any) {
+	if len(r.Examples) < maxExamples {
+		r.Examples = append(r.Examples, fmt.Sprintf(format, args...))
+	}
+}
+
+// A Report holds every checker's verdict, and says how much there was to judge.
+type Report struct {
+	Committed   int      `json:"committed"`
+	Aborted     int      `json:"aborted"`
+	Unknown     int      `json:"unknown"`   // Of those two, how many the client never learned.
+	Unsettled   int      `json:"unsettled"` // Of those, how many the store was not asked about.
+	Connections int      `json:"connections"`
+	Refusals    int      `json:"refusals"`
+	Results     []Result `json:"results"`
+}
+
+// Run checks the histories of one run, one for each process that took part.
+func Run(opts Options, histories ...*history.History) Report {
+	var report Report
+	w := newWorld(opts, histories, &report)
+	for i, c := range checkers {
+		result := Result{Name: c.name}
+		if i < promises {
+			result.Promise = i + 1
+		}
+		c.run(w, &result)
+		report.Results = append(report.Results, result)
+	}
+	return report
+}
+
+// Err describes the violations, or is nil if there are none.
+func (r Report) Err() error {
+	var errs []error
+	for _, res := range r.Results {
+		if res.Violations > 0 {
+			errs = append(errs, fmt.Errorf("%s is broken %d times, first: %s", res.Name, res.Violations, res.Examples[0]))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// String lays the report out for a terminal.
+func (r Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d transactions committed and %d aborted; %d had an unknown outcome (%d left unsettled)\n",
+		r.Committed, r.Aborted, r.Unknown, r.Unsettled)
+	fmt.Fprintf(&b, "%d feed connections, %d refused as too old\n\n", r.Connections, r.Refusals)
+	for _, res := range r.Results {
+		number, verdict := "", "ok"
+		if res.Promise > 0 {
+			number = fmt.Sprint(res.Promise)
+		}
+		switch {
+		case res.Violations > 0:
+			verdict = fmt.Sprintf("BROKEN %d times", res.Violations)
+		case res.Timeouts > 0:
+			verdict = fmt.Sprintf("UNDECIDED: %d searches timed out", res.Timeouts)
+		case res.Checked == 0:
+			verdict = "not exercised"
+		}
+		fmt.Fprintf(&b, "%2s %-21s %9d checks  %s\n", number, res.Name, res.Checked, verdict)
+		for _, example := range res.Examples {
+			fmt.Fprintf(&b, "     %s\n", example)
+		}
+	}
+	return b.String()
+}
