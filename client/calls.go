@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A Consumer is a name under which checkpoints have been acknowledged.
+type Consumer struct {
+	Name string
+	// TS is the highest timestamp acknowledged.
+	TS Timestamp
+	// Lag is how far TS is behind the oracle.
+	Lag time.Duration
+	// HoldLeft is how long TS will still hold back garbage collection. It is
+	// zero once the hold has lapsed.
+	HoldLeft time.Duration
+}
+
+func decodeConsumer(c *pb.FeedConsumer) Consumer {
+	return Consumer{
+		Name:     c.GetName(),
+		TS:       Timestamp(c.GetTs()),
+		Lag:      time.Duration(c.GetLagMs()) * time.Millisecond,
+		HoldLeft: time.Duration(c.GetHoldLeftMs()) * time.Millisecond,
+	}
+}
+
+// Now returns a fresh timestamp, above every commit acknowledged before the call.
+func (c *Client) Now(ctx context.Context) (Timestamp, error) {
+	reply, err := call(ctx, c, pb.FeedClient.Now, &pb.FeedNowRequest{})
+	return Timestamp(reply.GetTs()), err
+}
+
+// Audit returns the count and digest of the changes above from and at or below
+// until, as the stores compute them from their own data. It should equal the
+// sum of a Reader's checkpoints over the same interval and keys.
+func (c *Client) Audit(ctx context.Context, from, until Timestamp, keys Keys) (Sum, error) {
+	encoded, err := keys.encode()
+	if err != nil {
+		return Sum{}, err
+	}
+	reply, err := call(ctx, c, pb.FeedClient.Audit, &pb.FeedAuditRequest{From: uint64(from), Until: uint64(until), Keys: encoded})
+	return reply.Decode(), err
+}
+
+// Ack records that the named consumer is done with everything at or below ts,
+// and creates it if it is new. The history above ts is kept for it, up to
+// control's --max-hold. An Ack below an earlier one changes nothing.
+func (c *Client) Ack(ctx context.Context, name string, ts Timestamp) error {
+	_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts)})
+	return err
+}
+
+// Consumers lists the named consumers, by name.
+func (c *Client) Consumers(ctx context.Context) ([]Consumer, error) {
+	reply, err := call(ctx, c, pb.FeedClient.ListConsumers, &pb.FeedListConsumersRequest{})
+	var all []Consumer
+	for _, consumer := range reply.GetConsumers() {
+		all = append(all, decodeConsumer(consumer))
+	}
+	return all, err
+}
+
+// Consumer returns the named consumer, or ErrNoConsumer.
+func (c *Client) Consumer(ctx context.Context, name string) (Consumer, error) {
+	reply, err := call(ctx, c, pb.FeedClient.GetConsumer, &pb.FeedConsumerName{Name: name})
+	return decodeConsumer(reply), naming(name, err)
+}
+
+// DeleteConsumer forgets the named consumer and releases its hold. It returns
+// ErrNoConsumer if there is none, as may also be after a retry that it made.
+func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
+	_, err := call(ctx, c, pb.FeedClient.DeleteConsumer, &pb.FeedConsumerName{Name: name})
+	return naming(name, err)
+}
+
+func naming(name string, err error) error {
+	if errors.Is(err, ErrNoConsumer) {
+		return fmt.Errorf("%w: %q", err, name)
+	}
+	return err
+}
+
+type method[Request, Reply any] func(pb.FeedClient, context.Context, Request, ...grpc.CallOption) (Reply, error)
+
+// call tries the best node until one answers.
+func call[Request, Reply any](ctx context.Context, c *Client, m method[Request, Reply], req Request) (Reply, error) {
+	for retry := (retrier{client: c}); ; {
+		reply, err := callNode(ctx, c, c.addresses()[0], m, req)
+		if err == nil {
+			return reply, nil
+		}
+		if err := retry.failed(ctx, err); err != nil {
+			return reply, err
+		}
+	}
+}
+
+// callNode waits for as long as the node shows that it is alive, because no
+// one timeout suits both an Ack and the Audit of a day.
+func callNode[Request, Reply any](ctx context.Context, c *Client, address string, m method[Request, Reply], req Request) (Reply, error) {
+	conn, err := c.conn(address)
+	if err != nil {
+		var none Reply
+		return none, err
+	}
+	var watch sync.WaitGroup
+	defer watch.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watch.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(c.cfg.Silence / 4):
+			}
+			ping, done := context.WithTimeout(ctx, c.cfg.Silence)
+			if _, err := c.describe(ping, address); errors.Is(err, errSilent) {
+				cancel(errSilent)
+			}
+			done()
+		}
+	})
+	reply, err := m(pb.NewFeedClient(conn), ctx, req)
+	if err == nil {
+		return reply, nil
+	}
+	if ctx.Err() != nil {
+		return reply, &nodeError{address, context.Cause(ctx)}
+	}
+	return reply, classify(address, err)
+}

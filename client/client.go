@@ -1,0 +1,216 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/rpc"
+)
+
+// DefaultAddress is the first capture node of `rangefeed up`.
+const DefaultAddress = "127.0.0.1:7500"
+
+const (
+	defaultSilence         = time.Second
+	readBufferBytes        = 256 << 10
+	defaultMaxEarlyChanges = 1 << 24
+	// The pause between tries doubles from the first of these to the second.
+	minRetryPause = 10 * time.Millisecond
+	maxRetryPause = 500 * time.Millisecond
+	// maxAddresses bounds the nodes that a client learns of. Beyond it, it
+	// forgets those that it learned of first.
+	maxAddresses = 256
+)
+
+// A Route says which nodes a client may read from.
+type Route int
+
+const (
+	// RouteAny reads the shards directly where it can reach them all, and else
+	// has one node merge them. It prefers the listed nodes, and learns of others.
+	RouteAny Route = iota
+	// RouteListed dials only the listed nodes, as behind a proxy.
+	RouteListed
+	// RouteShards is RouteAny, but never has a node merge.
+	RouteShards
+)
+
+// Config says how to reach the capture nodes. The zero value reaches those of
+// `rangefeed up`.
+type Config struct {
+	// Addresses are capture nodes, as host:port, in order of preference.
+	Addresses []string
+	Route     Route
+	// Certs is a directory made by `rangefeed cert`. Empty means plaintext.
+	Certs string
+	// Dial, if set, makes the connections, and Certs is not used.
+	Dial func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
+	// Silence is how long a node may send nothing before the client leaves it.
+	// It doubles while that keeps happening, as on a very slow link. Default 1s.
+	Silence time.Duration
+	// GiveUpAfter ends a call or a Reader with ErrUnavailable when no node has
+	// served it for this long. Zero means trying until the context ends.
+	GiveUpAfter time.Duration
+	// MaxEarlyChanges bounds the changes above the checkpoint that a Reader in
+	// KeyOrder remembers, at 16 bytes each. Beyond it, the Reader waits for the
+	// checkpoint as in CommitOrder. Default 16 million.
+	MaxEarlyChanges int
+	// Log hears of reconnects. Nil is silent.
+	Log *slog.Logger
+}
+
+// A Client talks to a cluster's capture nodes. It is safe for concurrent use.
+type Client struct {
+	cfg Config
+
+	mu       sync.Mutex
+	conns    map[string]*grpc.ClientConn // Nil once closed.
+	learned  []string                    // Addresses beyond cfg.Addresses.
+	failedAt map[string]time.Time
+}
+
+// New returns a client. It connects when it is first used.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.Addresses) == 0 {
+		cfg.Addresses = []string{DefaultAddress}
+	}
+	cfg.Silence = cmp.Or(cfg.Silence, defaultSilence)
+	if cfg.Dial == nil {
+		dir, err := certs.Open(cfg.Certs)
+		if err != nil {
+			return nil, err
+		}
+		cfg.Dial = func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+			return rpc.Dial(address, dir, opts...)
+		}
+	}
+	cfg.MaxEarlyChanges = cmp.Or(cfg.MaxEarlyChanges, defaultMaxEarlyChanges)
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	c := &Client{cfg: cfg, conns: map[string]*grpc.ClientConn{}, failedAt: map[string]time.Time{}}
+	for _, address := range cfg.Addresses {
+		if _, err := c.conn(address); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+	}
+	return c, nil
+}
+
+// Close ends the client's connections, and with them its Readers.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var err error
+	for _, conn := range c.conns {
+		err = errors.Join(err, conn.Close())
+	}
+	c.conns = nil
+	return err
+}
+
+func (c *Client) conn(address string) (*grpc.ClientConn, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conns == nil {
+		return nil, ErrClosed
+	}
+	if conn := c.conns[address]; conn != nil {
+		return conn, nil
+	}
+	conn, err := c.cfg.Dial(address, grpc.WithReadBufferSize(readBufferBytes))
+	if err != nil {
+		return nil, fmt.Errorf("capture address %q: %w", address, err)
+	}
+	c.conns[address] = conn
+	return conn, nil
+}
+
+// addresses returns the nodes known, best first: those that have not failed
+// lately in the order listed, and then those that failed longest ago.
+func (c *Client) addresses() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for address, at := range c.failedAt {
+		if time.Since(at) > suspectFor {
+			delete(c.failedAt, address)
+		}
+	}
+	all := slices.Concat(c.cfg.Addresses, c.learned)
+	slices.SortStableFunc(all, func(a, b string) int { return c.failedAt[a].Compare(c.failedAt[b]) })
+	return all
+}
+
+// learn remembers other nodes' addresses, shuffled so that clients spread out.
+func (c *Client) learn(peers []string) {
+	if c.cfg.Route == RouteListed {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, i := range rand.Perm(len(peers)) {
+		if !slices.Contains(c.cfg.Addresses, peers[i]) && !slices.Contains(c.learned, peers[i]) {
+			c.learned = append(c.learned, peers[i])
+		}
+	}
+	for ; len(c.learned) > maxAddresses; c.learned = c.learned[1:] {
+		if conn := c.conns[c.learned[0]]; conn != nil {
+			_ = conn.Close() // A Reader on it reconnects.
+			delete(c.conns, c.learned[0])
+		}
+	}
+}
+
+func (c *Client) suspect(address string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.failedAt[address].IsZero()
+}
+
+// A retrier paces the tries of one call or Reader.
+type retrier struct {
+	client  *Client
+	failing time.Time // Since when; zero while all is well.
+	pause   time.Duration
+}
+
+func (r *retrier) succeeded() { r.failing, r.pause = time.Time{}, 0 }
+
+// failed waits before the next try, or returns the error that ends the tries.
+func (r *retrier) failed(ctx context.Context, err error) error {
+	node, retry := errors.AsType[*nodeError](err)
+	switch {
+	case ctx.Err() != nil && retry && !r.failing.IsZero():
+		return fmt.Errorf("%w, after %s", context.Cause(ctx), err.Error())
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case !retry:
+		return err
+	}
+	c, now := r.client, time.Now()
+	c.mu.Lock()
+	c.failedAt[node.address] = now
+	c.mu.Unlock()
+	if r.failing.IsZero() {
+		r.failing = now
+		c.cfg.Log.Warn("capture node failed; trying again", "node", node.address, "error", node.err)
+	}
+	if limit := c.cfg.GiveUpAfter; limit > 0 && now.Sub(r.failing) >= limit {
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	}
+	select {
+	case <-time.After(r.pause/2 + rand.N(r.pause/2+1)):
+	case <-ctx.Done():
+		return fmt.Errorf("%w, after %s", context.Cause(ctx), err.Error())
+	}
+	r.pause = min(max(2*r.pause, minRetryPause), maxRetryPause)
+	return nil
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A connection is one try at reading a request: a stream from each shard that
+// it needs, merged. When any of them fails they all end, and the Reader makes
+// another from its checkpoint. So one rule serves for a lost node, a change of
+// replica and a change in the number of shards.
+type connection struct {
+	source
+	from      Timestamp
+	addresses []string
+
+	client    *Client
+	partition Partition
+	snapshot  bool
+	silence   time.Duration
+	ctx       context.Context
+	cancel    context.CancelFunc
+	tasks     sync.WaitGroup
+}
+
+func (c *Client) connect(ctx context.Context, req *pb.FeedRequest, silence time.Duration) (*connection, error) {
+	conn := &connection{client: c, partition: req.GetKeys().GetPartition().Decode(), snapshot: req.GetSnapshot(), silence: silence}
+	conn.ctx, conn.cancel = context.WithCancel(ctx)
+	if err := conn.open(req); err != nil {
+		conn.close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (conn *connection) open(req *pb.FeedRequest) error {
+	nodes, whole, err := conn.client.route(conn.ctx, conn.partition, conn.silence)
+	if err != nil {
+		return err
+	}
+	if conn.snapshot {
+		// Rows come from the stores, so one node reads them for all shards.
+		nodes, whole = nodes[:1], true
+	}
+	req = proto.CloneOf(req)
+	streams := make([]source, len(nodes))
+	for i, node := range nodes {
+		if !whole {
+			req.Shard = pb.NewFeedPartition(node.shard)
+		}
+		s, err := conn.openStream(node.address, req)
+		if err != nil {
+			return err
+		}
+		// The first stream settles the default for the others.
+		streams[i], conn.from, req.From = s, s.from, new(uint64(s.from))
+		conn.addresses = append(conn.addresses, node.address)
+	}
+	conn.source = streams[0]
+	if len(streams) > 1 {
+		conn.source = startMerge(conn.ctx, &conn.tasks, streams, conn.from, req.GetKeyOrder())
+	}
+	return nil
+}
+
+func (conn *connection) close() {
+	conn.cancel()
+	conn.tasks.Wait()
+}

@@ -1,0 +1,32 @@
+// Package client reads Rangefeed's feed of committed changes.
+//
+//	c, err := client.New(client.Config{Addresses: []string{"127.0.0.1:7500"}})
+//	...
+//	r, err := c.Read(ctx, client.Options{Consumer: "billing"})
+//	...
+//	defer r.Close()
+//	for b, err := range r.Batches(ctx) {
+//		...
+//		for change := range b.All() {
+//			apply(change)
+//		}
+//		if b.Checkpoint != nil {
+//			err = c.Ack(ctx, "billing", b.Checkpoint.TS)
+//		}
+//	}
+//
+// # The promise
+//
+// A [Reader] hands out each change once, whatever happens to the capture nodes.
+// It leaves a node that fails, falls silent or falls behind, resumes on another
+// from the last checkpoint, and drops what it has already handed out. It hands
+// out a checkpoint only if the count and digest agree with the changes that it
+// handed out. When capture is sharded it reads the shards directly, and merges
+// them into one order under one checkpoint.
+//
+// A Reader ends only for a reason that trying again cannot cure: a bad request,
+// a [*ResumeTooOldError] or a [*BrokenFeedError].
+//
+// To see each change once across restarts of your own process too, store the
+// checkpoint atomically with the changes' effects, and pass it as Options.From.
+package client

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+var (
+	// ErrNoConsumer is returned for a name that has never been acknowledged.
+	ErrNoConsumer = errors.New("no such consumer")
+	// ErrUnavailable is returned after Config.GiveUpAfter.
+	ErrUnavailable = errors.New("no capture node can serve")
+	// ErrClosed is returned by a Reader after Close.
+	ErrClosed = errors.New("the reader is closed")
+)
+
+// A ResumeTooOldError refuses a feed that could have gaps. Retrying cannot help:
+// read again with Options.Snapshot and no From.
+type ResumeTooOldError struct {
+	// Horizon is the oldest resume point that is still served.
+	Horizon Timestamp
+}
+
+func (e *ResumeTooOldError) Error() string {
+	return fmt.Sprintf("the resume point is too old: history before %s (%s) was garbage-collected; "+
+		"reload from a snapshot, which runs into the live feed", e.Horizon, e.Horizon.Time().Format(time.RFC3339))
+}
+
+// A BrokenFeedError says that what arrived breaks one of the feed's promises,
+// such as a digest that does not match. Nothing since the last checkpoint can
+// be trusted. It means a bug or bad hardware, so it is never retried.
+type BrokenFeedError struct {
+	Reason string
+}
+
+func (e *BrokenFeedError) Error() string { return "the feed broke a promise: " + e.Reason }
+
+func broken(format string, args ...any) error {
+	return &BrokenFeedError{Reason: fmt.Sprintf(format, args...)}
+}
+
+// A RefusedError is a request that no node will accept.
+type RefusedError struct {
+	// Code is the error code of the HTTP API, if the node gave one.
+	Code    string
+	Message string
+}
+
+func (e *RefusedError) Error() string { return e.Message }
+
+// A nodeError is a failure that another node, or a later try, may not have.
+type nodeError struct {
+	address string
+	err     error
+}
+
+func (e *nodeError) Error() string { return e.address + ": " + e.err.Error() }
+func (e *nodeError) Unwrap() error { return e.err }
+
+// classify turns the error of a call to address into one of this package's.
+func classify(address string, err error) error {
+	s := status.Convert(err)
+	var refusal *pb.FeedRefusal
+	for _, detail := range s.Details() {
+		if r, ok := detail.(*pb.FeedRefusal); ok {
+			refusal = r
+		}
+	}
+	switch s.Code() {
+	case codes.OutOfRange:
+		return &ResumeTooOldError{Horizon: Timestamp(refusal.GetHorizon())}
+	case codes.NotFound:
+		return ErrNoConsumer
+	case codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unauthenticated:
+		return &RefusedError{Code: refusal.GetCode(), Message: s.Message()}
+	case codes.Unimplemented:
+		return &RefusedError{Message: address + " does not serve the feed: give the address of a capture node"}
+	}
+	return &nodeError{address, errors.New(s.Message())}
+}

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+)
+
+// A Transaction is all of one commit's changes to the keys asked for.
+type Transaction struct {
+	TS Timestamp
+	// Changes are in key order.
+	Changes []Change
+}
+
+// Batches yields the feed batch by batch, which is the fastest way to read it.
+//
+// Like the other iterators, it ends without an error at Options.Until, and
+// yields any other reason for ending as its last item.
+func (r *Reader) Batches(ctx context.Context) iter.Seq2[Batch, error] {
+	return func(yield func(Batch, error) bool) {
+		for {
+			b, err := r.Next(ctx)
+			if errors.Is(err, io.EOF) || !yield(b, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Checkpoints yields only the checkpoints.
+func (r *Reader) Checkpoints(ctx context.Context) iter.Seq2[Checkpoint, error] {
+	return items(ctx, r, func(b Batch, yield func(Checkpoint) bool) bool {
+		r.pass(b)
+		return b.Checkpoint == nil || yield(*b.Checkpoint)
+	})
+}
+
+// Changes yields a snapshot's rows, and then each change. [Reader.Checkpoint]
+// follows behind. Leaving the loop early closes the Reader, since the rest of
+// the batch would be lost.
+func (r *Reader) Changes(ctx context.Context) iter.Seq2[Change, error] {
+	return items(ctx, r, func(b Batch, yield func(Change) bool) bool {
+		for c := range b.All() {
+			if !yield(c) {
+				r.abandon()
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// Transactions yields whole transactions in commit order, each held in memory.
+// A snapshot's rows come first, some at a time. [Reader.Checkpoint] follows
+// behind. The Reader is closed when the loop ends.
+func (r *Reader) Transactions(ctx context.Context) iter.Seq2[Transaction, error] {
+	return func(yield func(Transaction, error) bool) {
+		if r.order != CommitOrder {
+			yield(Transaction{}, errors.New("transactions arrive whole only in CommitOrder"))
+			return
+		}
+		defer r.abandon()
+		var open Transaction
+		items(ctx, r, func(b Batch, yield func(Transaction) bool) bool {
+			finish := func() bool {
+				done := open
+				open = Transaction{}
+				return len(done.Changes) == 0 || yield(done)
+			}
+			for c := range b.All() {
+				if c.TS != open.TS && !finish() {
+					return false
+				}
+				open.TS, open.Changes = c.TS, append(open.Changes, c)
+			}
+			return b.Checkpoint == nil && len(b.Rows) == 0 || finish()
+		})(yield)
+	}
+}
+
+// items yields what split finds in each batch, and passes a batch's checkpoint
+// only once the caller has had all of that.
+func items[T any](ctx context.Context, r *Reader, split func(Batch, func(T) bool) bool) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for {
+			b, err := r.receive(ctx)
+			if err != nil {
+				if !errors.Is(err, io.EOF) {
+					var none T
+					yield(none, err)
+				}
+				return
+			}
+			if !split(b, func(item T) bool { return yield(item, nil) }) {
+				return
+			}
+			r.pass(b)
+		}
+	}
+}
+
+// abandon closes the Reader so that nothing can be read beyond a gap.
+func (r *Reader) abandon() {
+	r.Close()
+	for range r.batches {
+		continue
+	}
+	r.err = ErrClosed
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"bytes"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+)
+
+// A lineage turns the batches of successive connections, each resumed from the
+// last checkpoint, into one feed with each change once. It does no I/O.
+//
+// Digests are checked over what is handed out, not over what arrives, so they
+// also vouch for the dropping of duplicates.
+type lineage struct {
+	tally tally
+	// resume is the last checkpoint received. It is above tally.checkpoint while
+	// checkpoints are withheld, and withheld is then their sum.
+	resume   Timestamp
+	withheld Sum
+
+	// During a snapshot, every row at or below after has been handed out.
+	inSnapshot bool
+	after      []byte
+
+	// In commit order: the timestamp and key of the last change handed out, and
+	// whether the connection has yet to get past it.
+	last      Record
+	repeating bool
+	// In key order: the changes handed out that the connection has yet to repeat.
+	repeats map[mark]struct{}
+}
+
+func newLineage(from Timestamp, o Options) *lineage {
+	return &lineage{
+		tally:      tally{keyOrder: o.Order == KeyOrder, checkpoint: from},
+		resume:     from,
+		inSnapshot: o.Snapshot,
+		after:      o.SnapshotAfter,
+	}
+}
+
+// reconnected prepares for a connection that starts from l.resume.
+func (l *lineage) reconnected() {
+	l.repeating = l.last != nil
+	l.repeats = make(map[mark]struct{}, len(l.tally.early))
+	for _, m := range l.tally.early {
+		l.repeats[m] = struct{}{}
+	}
+}
+
+// accept returns the part of b to hand out.
+func (l *lineage) accept(b Batch) (Batch, error) {
+	if l.inSnapshot {
+		return b, l.acceptRows(b)
+	}
+	if len(b.Rows) > 0 {
+		return Batch{}, broken("rows arrived outside a snapshot")
+	}
+	fresh, err := l.acceptChanges(b.run())
+	if err != nil {
+		return Batch{}, err
+	}
+	b.Changes, b.Before = fresh.changes, fresh.before
+	if b.Checkpoint != nil {
+		b.Checkpoint, err = l.acceptCheckpoint(*b.Checkpoint)
+	}
+	return b, err
+}
+
+func (l *lineage) acceptRows(b Batch) error {
+	after := l.after
+	for r := range b.Rows.Records() {
+		if bytes.Compare(r.Key(), after) <= 0 {
+			return broken("row %q followed row %q", r.Key(), after)
+		}
+		after = r.Key()
+	}
+	if b.Progress != nil && bytes.Compare(b.Progress.After, after) > 0 {
+		after = b.Progress.After
+	}
+	l.after = bytes.Clone(after)
+	if len(b.Changes) > 0 || b.Checkpoint != nil && *b.Checkpoint != (Checkpoint{TS: l.resume}) {
+		return broken("the snapshot at %s did not end with its checkpoint", l.resume)
+	}
+	l.inSnapshot = b.Checkpoint == nil
+	return nil
+}
+
+func (l *lineage) acceptChanges(in run) (run, error) {
+	if l.tally.keyOrder {
+		return l.acceptInKeyOrder(in)
+	}
+	for l.repeating && !in.empty() {
+		rest := in
+		r, _ := rest.cut()
+		if l.repeating = change.Compare(r, l.last) <= 0; l.repeating {
+			in = rest
+		}
+	}
+	if in.empty() {
+		return run{}, nil
+	}
+	last := l.last
+	for r := range in.changes.Records() {
+		if last != nil && change.Compare(r, last) <= 0 {
+			return run{}, broken("%q at %s followed %q at %s", r.Key(), r.TS(), last.Key(), last.TS())
+		}
+		if err := l.tally.add(markOf(r)); err != nil {
+			return run{}, err
+		}
+		last = r
+	}
+	// A copy, because the caller may write over the batch.
+	l.last, _ = Block(nil).Append(change.Change{TS: last.TS(), Key: last.Key()}).Cut()
+	return in, nil
+}
+
+func (l *lineage) acceptInKeyOrder(in run) (run, error) {
+	if len(l.repeats) == 0 {
+		return in, l.tally.addAll(in.changes)
+	}
+	var out run
+	for !in.empty() {
+		r, before := in.cut()
+		m := markOf(r)
+		if _, repeated := l.repeats[m]; repeated {
+			delete(l.repeats, m)
+			continue
+		}
+		if err := l.tally.add(m); err != nil {
+			return run{}, err
+		}
+		out.add(r, before)
+	}
+	return out, nil
+}
+
+func (l *lineage) acceptCheckpoint(c Checkpoint) (*Checkpoint, error) {
+	if c.TS <= l.resume {
+		return nil, broken("checkpoint %s followed checkpoint %s", c.TS, l.resume)
+	}
+	l.resume = c.TS
+	c.Sum, l.withheld = c.Plus(l.withheld), Sum{}
+	if l.repeating && c.TS < l.last.TS() {
+		// Another node may cut its checkpoints elsewhere. This one would follow
+		// changes above it, so it is added to the next.
+		l.withheld = c.Sum
+		return nil, nil
+	}
+	return &c, l.tally.check(c)
+}

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// readAheadBatches are received and checked while the caller is busy.
+	readAheadBatches = 2
+	// maxSilenceFactor bounds the doubling of Config.Silence.
+	maxSilenceFactor = 16
+)
+
+// A Reader hands out a feed, with each change once. Its methods other than
+// Close, From, Nodes and Reconnects are for one goroutine at a time.
+type Reader struct {
+	from       Timestamp
+	order      Order
+	checkpoint Timestamp
+	batches    chan Batch
+	err        error // Set before batches is closed.
+	cancel     context.CancelCauseFunc
+	done       chan struct{}
+	nodes      atomic.Pointer[[]string]
+	reconnects atomic.Int64
+}
+
+// Read starts a feed, which lasts until ctx ends or the Reader is closed. It
+// returns once a node has accepted the request.
+func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
+	req, err := o.encode()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	r := &Reader{order: o.Order, batches: make(chan Batch, readAheadBatches), cancel: cancel, done: make(chan struct{})}
+	f := &follower{reader: r, client: c, req: req, retry: retrier{client: c}, silence: c.cfg.Silence}
+	conn, err := f.connect(ctx)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	r.from, r.checkpoint, f.lineage = conn.from, conn.from, newLineage(conn.from, o)
+	go func() {
+		r.err = f.follow(ctx, conn)
+		close(r.batches)
+		close(r.done)
+	}()
+	return r, nil
+}
+
+// ReadShards starts a Reader for each of [Client.Shards], all from one
+// timestamp, for consumers that work in parallel and need no order across keys.
+func (c *Client) ReadShards(ctx context.Context, o Options) ([]*Reader, error) {
+	if o.Keys.Partition.Of > 1 {
+		return nil, errors.New("ReadShards chooses the partitions; use Read for one of your own")
+	}
+	shards, err := c.Shards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var readers []*Reader
+	for _, o.Keys.Partition = range shards {
+		r, err := c.Read(ctx, o)
+		if err != nil {
+			for _, r := range readers {
+				r.Close()
+			}
+			return nil, err
+		}
+		readers, o.From = append(readers, r), new(r.From())
+	}
+	return readers, nil
+}
+
+// Next waits for the next batch. After the checkpoint at Options.Until it
+// returns io.EOF. If ctx ends first, the Reader stays usable; any other error
+// is final.
+func (r *Reader) Next(ctx context.Context) (Batch, error) {
+	b, err := r.receive(ctx)
+	r.pass(b)
+	return b, err
+}
+
+func (r *Reader) receive(ctx context.Context) (Batch, error) {
+	select {
+	case b, ok := <-r.batches:
+		if !ok {
+			return Batch{}, r.err
+		}
+		return b, nil
+	case <-ctx.Done():
+		return Batch{}, context.Cause(ctx)
+	}
+}
+
+func (r *Reader) pass(b Batch) {
+	if b.Checkpoint != nil {
+		r.checkpoint = b.Checkpoint.TS
+	}
+}
+
+// From returns the feed's starting point.
+func (r *Reader) From() Timestamp { return r.from }
+
+// Checkpoint returns the last checkpoint that the caller has been taken past,
+// or From. Once a snapshot is complete, it is safe to resume from.
+func (r *Reader) Checkpoint() Timestamp { return r.checkpoint }
+
+// Nodes returns the addresses that the Reader last connected to.
+func (r *Reader) Nodes() []string { return *r.nodes.Load() }
+
+// Reconnects returns how often the Reader has lost its nodes.
+func (r *Reader) Reconnects() int { return int(r.reconnects.Load()) }
+
+// Close ends the feed.
+func (r *Reader) Close() {
+	r.cancel(ErrClosed)
+	<-r.done
+}
+
+// A follower is the Reader's goroutine.
+type follower struct {
+	reader  *Reader
+	client  *Client
+	req     *pb.FeedRequest // The current connection's.
+	lineage *lineage
+	retry   retrier
+	silence time.Duration
+}
+
+// errAskAgain ends a healthy connection, because the request has to change.
+var errAskAgain = errors.New("the request has changed")
+
+func (f *follower) follow(ctx context.Context, conn *connection) error {
+	for {
+		err := f.drain(ctx, conn)
+		conn.close()
+		if !errors.Is(err, errAskAgain) {
+			if err := f.failed(ctx, err); err != nil {
+				return err
+			}
+			f.reader.reconnects.Add(1)
+		}
+		l := f.lineage
+		f.req.From = new(uint64(l.resume))
+		f.req.KeyOrder = f.wantKeyOrder()
+		f.req.Snapshot, f.req.SnapshotOnly, f.req.SnapshotAfter = l.inSnapshot, l.inSnapshot, nil
+		if l.inSnapshot {
+			f.req.SnapshotAfter = l.after
+		}
+		l.reconnected()
+		if conn, err = f.connect(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *follower) connect(ctx context.Context) (*connection, error) {
+	for {
+		conn, err := f.client.connect(ctx, f.req, f.silence)
+		if err == nil {
+			f.reader.nodes.Store(&conn.addresses)
+			return conn, nil
+		}
+		if err := f.failed(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (f *follower) failed(ctx context.Context, err error) error {
+	if errors.Is(err, errSilent) {
+		f.silence = min(2*f.silence, maxSilenceFactor*f.client.cfg.Silence)
+	}
+	return f.retry.failed(ctx, err)
+}
+
+// wantKeyOrder falls back to commit order, which is also in order for each key,
+// while the changes above the checkpoint are too many to remember.
+func (f *follower) wantKeyOrder() bool {
+	limit := f.client.cfg.MaxEarlyChanges
+	if !f.req.GetKeyOrder() {
+		limit /= 2
+	}
+	return f.lineage.tally.keyOrder && len(f.lineage.tally.early) <= limit
+}
+
+// drain hands out conn's batches until it fails, or io.EOF if the feed is complete.
+func (f *follower) drain(ctx context.Context, conn *connection) error {
+	l := f.lineage
+	for {
+		if !l.inSnapshot {
+			switch {
+			case f.req.Until != nil && l.resume == Timestamp(f.req.GetUntil()):
+				return io.EOF
+			case f.req.GetSnapshot() || f.req.GetKeyOrder() != f.wantKeyOrder():
+				return errAskAgain
+			}
+		}
+		b, err := conn.next()
+		if errors.Is(err, io.EOF) {
+			return &nodeError{conn.addresses[0], errEndedEarly}
+		}
+		if err != nil {
+			return err
+		}
+		f.retry.succeeded()
+		if b.Checkpoint != nil {
+			// Later connections need no more patience than the first had.
+			f.silence = f.client.cfg.Silence
+		}
+		if b, err = l.accept(b); err != nil {
+			return err
+		}
+		if !b.empty() {
+			select {
+			case f.reader.batches <- b:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// suspectFor is how long a node that failed comes last in the choice.
+	suspectFor = 10 * time.Second
+	// surveyGrace is how long a survey that has enough waits for better.
+	surveyGrace = 20 * time.Millisecond
+	// behindBy is how far a node's checkpoint must trail for another to be better.
+	behindBy = 500 * time.Millisecond
+)
+
+// A captureNode is one that has just answered.
+type captureNode struct {
+	address    string
+	shard      Partition // Of is at least 1.
+	checkpoint Timestamp
+	suspect    bool
+}
+
+// cover picks, from nodes in order of preference, one for each shard that has
+// keys of p. The shards are all of one count, so while that count is being
+// changed the old set serves until the new one is whole. It returns nil if no
+// set is whole.
+func cover(nodes []captureNode, p Partition) []captureNode {
+	for _, first := range nodes {
+		// A hash can leave i by n and j by m only if i and j agree by gcd(n, m).
+		common := gcd(max(p.Of, 1), first.shard.Of)
+		var picked []captureNode
+		for _, n := range nodes {
+			if n.shard.Of == first.shard.Of && n.shard.Index%common == p.Index%common &&
+				!slices.ContainsFunc(picked, func(o captureNode) bool { return o.shard == n.shard }) {
+				picked = append(picked, n)
+			}
+		}
+		if len(picked) == int(first.shard.Of/common) {
+			return picked
+		}
+	}
+	return nil
+}
+
+func gcd(a, b uint32) uint32 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// sound returns the nodes that have not failed lately and are not behind.
+func sound(nodes []captureNode) []captureNode {
+	var newest Timestamp
+	for _, n := range nodes {
+		newest = max(newest, n.checkpoint)
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(n captureNode) bool {
+		return n.suspect || n.checkpoint < newest.Add(-behindBy)
+	})
+}
+
+var errShardMissing = errors.New("a capture shard has no node that answers")
+
+// route chooses the nodes from which to read p. If whole is set there is one,
+// which has to merge for itself.
+func (c *Client) route(ctx context.Context, p Partition, silence time.Duration) (nodes []captureNode, whole bool, err error) {
+	all, err := c.survey(ctx, silence, func(nodes []captureNode) bool { return cover(sound(nodes), p) != nil })
+	if err != nil {
+		return nil, false, err
+	}
+	good := sound(all)
+	if nodes = cover(good, p); nodes != nil {
+		return nodes, false, nil
+	}
+	all = append(good, all...)
+	if nodes = cover(all, p); nodes != nil {
+		return nodes, false, nil
+	}
+	if c.cfg.Route == RouteShards {
+		return nil, false, &nodeError{"capture", errShardMissing}
+	}
+	return all[:1], true, nil
+}
+
+// survey asks every node that is known, or becomes known, to describe itself.
+// It returns those that answer, best first, soon after they are enough. Nodes
+// are chosen only on their own word, so a dead or paused one is never waited for
+// while another will do.
+func (c *Client) survey(ctx context.Context, limit time.Duration, enough func([]captureNode) bool) ([]captureNode, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	type answer struct {
+		node captureNode
+		err  error
+	}
+	var (
+		answers = make(chan answer)
+		asked   = map[string]bool{}
+		waiting int
+		nodes   []captureNode
+		failure error
+		grace   *time.Timer
+	)
+	for {
+		order := c.addresses()
+		for _, address := range order {
+			if !asked[address] && ctx.Err() == nil {
+				asked[address] = true
+				waiting++
+				go func() {
+					node, err := c.describe(ctx, address)
+					answers <- answer{node, err}
+				}()
+			}
+		}
+		if waiting == 0 {
+			slices.SortFunc(nodes, func(a, b captureNode) int { return slices.Index(order, a.address) - slices.Index(order, b.address) })
+			break
+		}
+		a := <-answers
+		waiting--
+		if a.err != nil {
+			failure = a.err
+			continue
+		}
+		if nodes = append(nodes, a.node); grace == nil && enough(nodes) {
+			grace = time.AfterFunc(surveyGrace, cancel)
+		}
+	}
+	if grace != nil {
+		grace.Stop()
+	}
+	switch {
+	case len(nodes) > 0:
+		return nodes, nil
+	case failure != nil:
+		return nil, failure
+	}
+	return nil, &nodeError{"capture", ctx.Err()}
+}
+
+func (c *Client) describe(ctx context.Context, address string) (captureNode, error) {
+	conn, err := c.conn(address)
+	if err != nil {
+		return captureNode{}, err
+	}
+	reply, err := pb.NewFeedClient(conn).Describe(ctx, &pb.FeedDescribeRequest{})
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return captureNode{}, &nodeError{address, errSilent}
+	}
+	if err != nil {
+		return captureNode{}, classify(address, err)
+	}
+	c.learn(reply.GetPeers())
+	shard := reply.GetShard().Decode()
+	shard.Of = max(shard.Of, 1)
+	return captureNode{address, shard, Timestamp(reply.GetCheckpoint()), c.suspect(address)}, nil
+}
+
+// Shards returns one partition for each of capture's shards. Together they are
+// every key, and a Reader of one talks to that shard alone.
+func (c *Client) Shards(ctx context.Context) ([]Partition, error) {
+	for retry := (retrier{client: c}); ; {
+		nodes, _, err := c.route(ctx, Partition{}, c.cfg.Silence)
+		if err == nil {
+			shards := make([]Partition, nodes[0].shard.Of)
+			for i := range shards {
+				shards[i] = Partition{Index: uint32(i), Of: uint32(len(shards))}
+			}
+			return shards, nil
+		}
+		if err := retry.failed(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package pb
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+)
+
+// FeedVersion is the encoding of changes that this build serves and reads.
+const FeedVersion = 1
+
+// NewFeedPartition encodes p.
+func NewFeedPartition(p change.Partition) *FeedPartition {
+	return &FeedPartition{Index: p.Index, Of: p.Of}
+}
+
+// Decode returns the partition. A nil one is every key.
+func (p *FeedPartition) Decode() change.Partition {
+	return change.Partition{Index: p.GetIndex(), Of: p.GetOf()}
+}
+
+// Span returns the bounds of the keys.
+func (k *FeedKeys) Span() span.Span { return span.Span{Start: k.GetStart(), End: k.GetEnd()} }
+
+// NewFeedSum encodes s.
+func NewFeedSum(s change.Sum) *FeedSum { return &FeedSum{Count: s.Count, Digest: s.Digest} }
+
+// Decode returns the count and digest.
+func (s *FeedSum) Decode() change.Sum { return change.Sum{Count: s.GetCount(), Digest: s.GetDigest()} }
+
+// Marshal is what package rpc's codec calls. gRPC's own would round the buffer
+// up to a megabyte, which every stalled reader would then hold.
+func (m *FeedBatch) Marshal() ([]byte, error) { return proto.Marshal(m) }
+
+// Unmarshal leaves m.Changes pointing into data, which saves copying the bulk
+// of the feed.
+func (m *FeedBatch) Unmarshal(data []byte) error {
+	const changesField = 4
+	for len(data) > 0 {
+		field, kind, n := protowire.ConsumeField(data)
+		if n < 0 {
+			return protowire.ParseError(n)
+		}
+		if field == changesField && kind == protowire.BytesType {
+			_, _, tagBytes := protowire.ConsumeTag(data)
+			changes, _ := protowire.ConsumeBytes(data[tagBytes:])
+			m.Changes = changes[:len(changes):len(changes)]
+		} else if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(data[:n], m); err != nil {
+			return err
+		}
+		data = data[n:]
+	}
+	return nil
+}
