@@ -69,6 +69,15 @@ func (f *Frontier) Claim(c Claim) {
 	}
 }
 
+// Name labels the keys of sp that have never been claimed, for Status to show.
+func (f *Frontier) Name(sp span.Span, store, rangeID uint64) {
+	for _, p := range f.cut(sp) {
+		if p.claim.Version == 0 && p.source == nil {
+			p.claim = &Claim{Span: sp, Store: store, Range: rangeID}
+		}
+	}
+}
+
 // Follow puts the keys of sp that belong to store under its later watermarks.
 func (f *Frontier) Follow(store uint64, sp span.Span) {
 	s := f.source(store)

@@ -113,3 +113,19 @@ func (f *Frontier) Summary(n int) []Stretch {
 	})
 	return out
 }
+
+// A Mark is a span and the timestamp that it is resolved to.
+type Mark struct {
+	Span     span.Span
+	Resolved timestamp.TS
+}
+
+// Marks tiles the watched span, in key order. It visits every range.
+func (f *Frontier) Marks() []Mark {
+	out := make([]Mark, 0, f.pieces.Len())
+	f.pieces.Ascend(func(p *piece) bool {
+		out = append(out, Mark{p.span, p.resolved()})
+		return true
+	})
+	return out
+}

@@ -1,0 +1,130 @@
+// Package backfill reads history straight from the stores, without capture.
+//
+// It routes a span over the ranges' leaders, many ranges to a call and many
+// stores at a time. A store hands back exactly what it did not read, so through
+// splits, merges, moves and failures each key is read once and none is skipped.
+// The directory is only a hint, and no answer depends on it.
+//
+// Every call waits until its keys are resolved to the timestamp that it reads
+// at, and retries until its context ends. It fails early only with a
+// *TooOldError or its callback's error.
+package backfill
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A Directory knows the stores and ranges. *uplink.Link is one.
+type Directory interface {
+	View() (*uplink.View, <-chan struct{})
+	Ranges(context.Context, span.Span) ([]*pb.RangeState, error)
+}
+
+// Config says how to find and reach the stores.
+type Config struct {
+	Directory Directory
+	Dial      func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
+	// CallBytes is about the most that one answer holds. Default: 512 KiB.
+	CallBytes int
+	// CallTimeout is how long a silent store is waited for at first. It doubles
+	// with each retry. Default: two seconds.
+	CallTimeout time.Duration
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	cfg    Config
+	routes routes
+
+	mu    sync.Mutex
+	conns map[string]*grpc.ClientConn // By address.
+}
+
+// Keys selects the keys in both Span and Partition. The zero value is all of them.
+type Keys struct {
+	Span      span.Span
+	Partition change.Partition
+}
+
+// A TooOldError refuses a read that reaches below the horizon. Retrying cannot help.
+type TooOldError struct {
+	TS, Horizon timestamp.TS
+}
+
+func (e *TooOldError) Error() string {
+	return fmt.Sprintf("cannot read from %s: history before %s was garbage-collected", e.TS, e.Horizon)
+}
+
+// New returns a Client, which dials stores as it needs them.
+func New(cfg Config) *Client {
+	if cfg.CallBytes == 0 {
+		cfg.CallBytes = 512 << 10
+	}
+	if cfg.CallTimeout == 0 {
+		cfg.CallTimeout = 2 * time.Second
+	}
+	return &Client{cfg: cfg, routes: routes{directory: cfg.Directory, known: newRouteTree()}, conns: map[string]*grpc.ClientConn{}}
+}
+
+// Close closes the connections. No call may be in progress.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for address, conn := range c.conns {
+		_ = conn.Close()
+		delete(c.conns, address)
+	}
+}
+
+// ask makes one call to a store. An error is a reason to route again.
+func ask[R any](ctx context.Context, c *Client, store uint64, failures int,
+	call func(context.Context, pb.HistoryClient, *pb.StreamTarget) (*R, error)) (*R, error) {
+	view, _ := c.cfg.Directory.View()
+	info := view.Stores[store]
+	if !info.Reachable() {
+		return nil, fmt.Errorf("store %d has no address", store)
+	}
+	conn, err := c.conn(info.GetAddress())
+	if err != nil {
+		return nil, err
+	}
+	const maxDoublings = 4
+	ctx, cancel := context.WithTimeout(ctx, c.cfg.CallTimeout<<min(failures, maxDoublings))
+	defer cancel()
+	return call(ctx, pb.NewHistoryClient(conn), pb.NewStreamTarget(view.ClusterID, store))
+}
+
+func (c *Client) conn(address string) (*grpc.ClientConn, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn := c.conns[address]; conn != nil {
+		return conn, nil
+	}
+	conn, err := c.cfg.Dial(address)
+	if err == nil {
+		c.conns[address] = conn
+	}
+	return conn, err
+}
+
+// pause waits before a retry, for longer after more of them in a row.
+func pause(ctx context.Context, retries int) error {
+	const first, maxDoublings = 5 * time.Millisecond, 6
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(first << min(retries, maxDoublings)):
+		return nil
+	}
+}

@@ -1,0 +1,111 @@
+package backfill
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const maxKeysPerCall = 1024
+
+// Previous returns the value that each of some committed changes replaced. It
+// is nil where there was none, and empty but not nil for an empty value. The
+// changes must be above the horizon. The result takes as much memory as those
+// values do, so the caller chooses how many to ask for.
+func (c *Client) Previous(ctx context.Context, changes []change.Record) ([][]byte, error) {
+	l := &lookup{Client: c, changes: changes, values: make([][]byte, len(changes))}
+	for i := range changes {
+		l.later = append(l.later, i)
+	}
+	for round := 0; len(l.later) > 0; round++ {
+		if round > 0 {
+			if err := pause(ctx, round-1); err != nil {
+				return nil, err
+			}
+		}
+		shares, err := l.route(ctx)
+		if err != nil {
+			return nil, err
+		}
+		l.later = shares[0]
+		delete(shares, 0)
+		g, ctx := errgroup.WithContext(ctx)
+		g.SetLimit(maxStoresAtOnce)
+		for store, share := range shares {
+			g.Go(func() error { return l.askShare(ctx, store, share, round) })
+		}
+		if err := g.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	return l.values, nil
+}
+
+// A lookup is one call of Previous. Its ints are indexes of changes.
+type lookup struct {
+	*Client
+	changes []change.Record
+	values  [][]byte
+
+	mu    sync.Mutex
+	later []int
+}
+
+func (l *lookup) route(ctx context.Context) (map[uint64][]int, error) {
+	slices.SortFunc(l.later, func(a, b int) int { return bytes.Compare(l.changes[a].Key(), l.changes[b].Key()) })
+	spans := make([]span.Span, len(l.later))
+	for n, i := range l.later {
+		spans[n] = span.Key(l.changes[i].Key())
+	}
+	found, err := l.routes.find(ctx, spans)
+	shares := map[uint64][]int{}
+	for n, routes := range found {
+		shares[routes[0].store] = append(shares[routes[0].store], l.later[n])
+	}
+	return shares, err
+}
+
+func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round int) error {
+	for len(share) > 0 {
+		req, oldest := &pb.PreviousRequest{}, timestamp.Max
+		for _, i := range share[:min(len(share), maxKeysPerCall)] {
+			r := l.changes[i]
+			req.Keys, req.Timestamps, oldest = append(req.Keys, r.Key()), append(req.Timestamps, uint64(r.TS())), min(oldest, r.TS())
+		}
+		resp, err := ask(ctx, l.Client, store, round, func(ctx context.Context, h pb.HistoryClient, t *pb.StreamTarget) (*pb.PreviousResponse, error) {
+			req.Target = t
+			return h.Previous(ctx, req)
+		})
+		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
+			return &TooOldError{TS: oldest - 1, Horizon: horizon}
+		}
+		outcomes := resp.GetOutcomes()
+		if n := len(outcomes); err != nil || n == 0 || n > len(req.GetKeys()) || n != len(resp.GetValues()) {
+			outcomes = make([]pb.PreviousResponse_Outcome, len(share))
+		}
+		for n, outcome := range outcomes {
+			switch i := share[n]; outcome {
+			case pb.PreviousResponse_OUTCOME_FOUND:
+				if l.values[i] = resp.GetValues()[n]; l.values[i] == nil {
+					l.values[i] = []byte{}
+				}
+			case pb.PreviousResponse_OUTCOME_ABSENT:
+			default:
+				l.routes.forget(span.Key(l.changes[i].Key()))
+				l.mu.Lock()
+				l.later = append(l.later, i)
+				l.mu.Unlock()
+			}
+		}
+		share = share[len(outcomes):]
+	}
+	return nil
+}

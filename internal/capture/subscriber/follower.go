@@ -1,0 +1,188 @@
+package subscriber
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	minRedialPause = 10 * time.Millisecond
+	maxRedialPause = 500 * time.Millisecond
+	// maxSubscribesPerRequest keeps a request with the longest keys under 10 MB.
+	maxSubscribesPerRequest = 1024
+)
+
+// A follower keeps a stream open to one start of one store.
+type follower struct {
+	*Subscriber
+	target *pb.StreamTarget
+	done   chan struct{}
+
+	// These belong to Run's goroutine.
+	address     string
+	incarnation uint64
+	stop        func()
+}
+
+// A fatalError ends the subscriber and not only a stream.
+type fatalError struct{ error }
+
+// run waits for previous, because the core has one stream per store.
+func (f *follower) run(ctx context.Context, address string, previous *follower, fail func(error)) {
+	defer close(f.done)
+	if previous != nil {
+		<-previous.done
+	}
+	complained := false
+	for pause := minRedialPause; ctx.Err() == nil; pause = min(2*pause, maxRedialPause) {
+		frames, err := f.stream(ctx, address)
+		if fatal, ok := errors.AsType[fatalError](err); ok {
+			fail(fatal.error)
+			return
+		}
+		if frames > 0 {
+			pause, complained = minRedialPause, false
+		}
+		// A store that is down or restarting is control's to report.
+		if code := status.Code(err); !complained && ctx.Err() == nil && code != codes.Unavailable && code != codes.Canceled {
+			f.cfg.Log.Warn("the stream from a store failed; reconnecting", "store", f.target.GetStore(), "address", address, "error", err)
+			complained = true
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// stream runs one connection, and always ends in an error: a store that closes
+// its stream cleanly has not finished anything.
+func (f *follower) stream(ctx context.Context, address string) (frames int, err error) {
+	// A connection of its own, because a silent stream may mean a dead socket.
+	conn, err := f.cfg.Dial(address)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(f.cfg.RedialAfter, cancel)
+	defer silence.Stop()
+
+	rpc, err := pb.NewPublisherClient(conn).Stream(ctx)
+	if err != nil {
+		return 0, err
+	}
+	out := f.open()
+	defer f.close()
+	sender.Go(func() { f.send(ctx, rpc, out) })
+	for ; ; frames++ {
+		frame, err := rpc.Recv()
+		if err != nil {
+			return frames, err
+		}
+		silence.Stop()
+		if err := f.take(frame, out); err != nil {
+			return frames, err
+		}
+		silence.Reset(f.cfg.RedialAfter)
+	}
+}
+
+// An outbox holds what is still to be said to a store: at most a request for
+// each event that it has sent. Subscriber.mu guards it.
+type outbox struct {
+	hello     *pb.StreamHello
+	subscribe []*pb.StreamSubscribe
+	ready     chan struct{}
+}
+
+func (o *outbox) wake() {
+	select {
+	case o.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (f *follower) open() *outbox {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	out := &outbox{hello: f.core.Connect(f.target, time.Now()), ready: make(chan struct{}, 1)}
+	out.wake()
+	f.outboxes[f.target.GetStore()] = out
+	f.metrics.streams.Inc()
+	return out
+}
+
+func (f *follower) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.core.Disconnect(f.target.GetStore())
+	delete(f.outboxes, f.target.GetStore())
+	f.metrics.streams.Dec()
+}
+
+func (f *follower) send(ctx context.Context, rpc pb.Publisher_StreamClient, out *outbox) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-out.ready:
+		}
+		f.mu.Lock()
+		n := min(len(out.subscribe), maxSubscribesPerRequest)
+		req := &pb.StreamRequest{Hello: out.hello, Subscribe: out.subscribe[:n:n], Eager: f.eager}
+		if out.hello, out.subscribe = nil, out.subscribe[n:]; len(out.subscribe) > 0 {
+			out.wake()
+		}
+		f.mu.Unlock()
+		if rpc.Send(req) != nil {
+			return // Recv has the reason.
+		}
+	}
+}
+
+func (f *follower) take(frame *pb.StreamFrame, out *outbox) error {
+	store := f.target.GetStore()
+	f.mu.Lock()
+	changes, err := f.core.Check(store, frame)
+	f.mu.Unlock()
+	if _, broken := errors.AsType[*BrokenPromiseError](err); broken {
+		return fatalError{err}
+	} else if err != nil {
+		return err
+	}
+	if len(changes) > 0 {
+		if err := f.cfg.Deliver(changes); err != nil {
+			return fatalError{err}
+		}
+	}
+
+	f.mu.Lock()
+	before := f.core.Checkpoint()
+	requests, err := f.core.Apply(store, frame, time.Now())
+	after := f.core.Checkpoint()
+	if len(requests) > 0 {
+		out.subscribe = append(out.subscribe, requests...)
+		out.wake()
+	}
+	f.mu.Unlock()
+
+	f.metrics.count(frame, len(requests))
+	if after > before && f.cfg.Advanced != nil {
+		f.cfg.Advanced(after)
+	}
+	if _, tooOld := errors.AsType[*TooOldError](err); tooOld {
+		return fatalError{err}
+	}
+	return err
+}

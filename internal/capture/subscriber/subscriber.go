@@ -1,0 +1,169 @@
+package subscriber
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A Directory knows the stores and ranges. *uplink.Link is one.
+type Directory interface {
+	Watch(context.Context, func(*uplink.View))
+	Ranges(context.Context, span.Span) ([]*pb.RangeState, error)
+}
+
+// Config says which changes are wanted and where they go.
+type Config struct {
+	// Span and Partition select the shard. Their zero values are every key.
+	Span      span.Span
+	Partition change.Partition
+	// From is the first checkpoint. Only changes above it are delivered.
+	From timestamp.TS
+
+	// Deliver is given each block of changes, already checked, and may keep it.
+	// It is called on one goroutine per store, with no lock held. While it
+	// blocks, that store's stream waits. An error ends Run.
+	Deliver func(change.Block) error
+	// Advanced, if set, is called after the checkpoint rose, on those same
+	// goroutines and with no lock held, so calls may overtake each other.
+	Advanced func(checkpoint timestamp.TS)
+
+	Directory Directory
+	Dial      func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
+	// RedialAfter is the silence that ends a stream. Default: three seconds.
+	RedialAfter time.Duration
+	Log         *slog.Logger
+	// Metrics, if set, has the subscriber's collectors while Run does.
+	Metrics prometheus.Registerer
+}
+
+// A Subscriber keeps a stream open to every store. It is safe for concurrent
+// use, and reports only timestamps whose changes Deliver has returned from.
+type Subscriber struct {
+	cfg     Config
+	metrics *metrics
+
+	mu       sync.Mutex
+	core     *Core
+	eager    bool
+	outboxes map[uint64]*outbox // Of the open streams, by store.
+}
+
+// New returns a Subscriber, which does nothing until Run.
+func New(cfg Config) *Subscriber {
+	cfg.RedialAfter = cmp.Or(cfg.RedialAfter, 3*time.Second)
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	return &Subscriber{cfg: cfg, metrics: newMetrics(), core: NewCore(cfg.Span, cfg.Partition, cfg.From), outboxes: map[uint64]*outbox{}}
+}
+
+// Run follows the stores until ctx ends, and then returns nil. Otherwise it
+// returns a *TooOldError, a *BrokenPromiseError or Deliver's error. It may be
+// called once, and no callback outlives it.
+func (s *Subscriber) Run(parent context.Context) error {
+	defer s.metrics.register(s.cfg.Metrics)()
+	ctx, fail := context.WithCancelCause(parent)
+	defer fail(nil)
+	var wg sync.WaitGroup
+	wg.Go(func() { s.nameLeaderless(ctx) })
+
+	followed := map[uint64]*follower{}
+	s.cfg.Directory.Watch(ctx, func(view *uplink.View) {
+		for id, info := range view.Stores {
+			old := followed[id]
+			if old != nil && info.Reachable() && old.address == info.GetAddress() && old.incarnation == info.GetIncarnation() {
+				continue
+			}
+			if old != nil {
+				old.stop()
+			}
+			if info.Reachable() {
+				f := &follower{Subscriber: s, target: pb.NewStreamTarget(view.ClusterID, id),
+					address: info.GetAddress(), incarnation: info.GetIncarnation(), done: make(chan struct{})}
+				storeCtx, cancel := context.WithCancel(ctx)
+				f.stop = func() { f.address = ""; cancel() }
+				followed[id] = f
+				wg.Go(func() { f.run(storeCtx, info.GetAddress(), old, fail) })
+			}
+		}
+	})
+	wg.Wait()
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// nameLeaderless asks the directory about ranges that no store has claimed soon
+// after the start.
+func (s *Subscriber) nameLeaderless(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-time.After(quietAfter):
+	}
+	if s.Checkpoint() > s.cfg.From {
+		return
+	}
+	// The directory retries by itself, and names are only a courtesy.
+	ranges, _ := s.cfg.Directory.Ranges(ctx, s.cfg.Span)
+	for _, r := range ranges {
+		s.mu.Lock()
+		s.core.Name(r)
+		s.mu.Unlock()
+	}
+}
+
+// SetEager asks the stores to send changes at once, and not with their next
+// watermark. That costs each of them up to 500 messages a second.
+func (s *Subscriber) SetEager(eager bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.eager != eager {
+		s.eager = eager
+		for _, o := range s.outboxes {
+			o.wake()
+		}
+	}
+}
+
+// Checkpoint returns the timestamp up to which every change has been delivered.
+func (s *Subscriber) Checkpoint() timestamp.TS {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.core.Checkpoint()
+}
+
+// Oldest returns the checkpoint of sp, as Resolved, with the range, store and
+// cause that hold it. It takes microseconds, however wide sp is.
+func (s *Subscriber) Oldest(sp span.Span) frontier.Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.core.Oldest(sp, time.Now())
+}
+
+// Summary is Oldest for each of at most n stretches that tile the shard. It
+// visits every range.
+func (s *Subscriber) Summary(n int) []frontier.Stretch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.core.Summary(n, time.Now())
+}
+
+// Marks returns the whole frontier, in key order. It visits every range.
+func (s *Subscriber) Marks() []frontier.Mark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.core.Marks()
+}

@@ -1,0 +1,49 @@
+package pb
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+)
+
+// StreamProtocolVersion rises when a change to stream.proto would mislead an
+// older node.
+const StreamProtocolVersion = 1
+
+// NewStreamTarget names a store in this build's protocol.
+func NewStreamTarget(cluster, store uint64) *StreamTarget {
+	return &StreamTarget{Version: StreamProtocolVersion, Cluster: cluster, Store: store}
+}
+
+// Check returns the gRPC error with which a store refuses a call meant for t.
+func (t *StreamTarget) Check(cluster, store uint64) error {
+	if t.GetVersion() != StreamProtocolVersion {
+		return status.Errorf(codes.Unimplemented,
+			"the caller speaks version %d of the stream protocol and store %d speaks version %d: run the same release on both",
+			t.GetVersion(), store, StreamProtocolVersion)
+	}
+	if t.GetCluster() != cluster || t.GetStore() != store {
+		return status.Errorf(codes.FailedPrecondition, "this is store %d of cluster %d, not store %d of cluster %d",
+			store, cluster, t.GetStore(), t.GetCluster())
+	}
+	return nil
+}
+
+// Span returns the shard's keys.
+func (h *StreamHello) Span() span.Span { return span.Span{Start: h.GetStart(), End: h.GetEnd()} }
+
+// Shard returns the shard's partition.
+func (h *StreamHello) Shard() change.Partition {
+	return change.Partition{Index: h.GetPartition(), Of: h.GetPartitions()}
+}
+
+// Span returns the keys asked for.
+func (s *StreamSubscribe) Span() span.Span { return span.Span{Start: s.GetStart(), End: s.GetEnd()} }
+
+// Span returns the range's keys.
+func (e *StreamEvent) Span() span.Span { return span.Span{Start: e.GetStart(), End: e.GetEnd()} }
+
+// Span returns the part's keys.
+func (p *HistoryPart) Span() span.Span { return span.Span{Start: p.GetStart(), End: p.GetEnd()} }
