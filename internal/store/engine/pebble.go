@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangefeed/rangefeed/internal/faultseam"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -114,6 +115,7 @@ func (e *Pebble) Sync() func() {
 	}
 	e.must(e.db.ApplyNoSyncWait(b, pebble.Sync))
 	return func() {
+		faultseam.DelaySync()
 		e.must(b.SyncWait())
 		e.must(b.Close())
 	}
