@@ -31,6 +31,8 @@ func nodeFlags(cmd *cobra.Command) *node.Config {
 	f.StringVar(&cfg.Advertise, "advertise", "", "`HOST:PORT` that others dial, if not the one listened on")
 	f.StringVar(&cfg.Certs, "certs", "", "`DIR` with a node certificate, which turns on mutual TLS")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "allow plaintext beyond loopback")
+	f.IntVar(&cfg.MaxConns, "max-connections", node.DefaultMaxConns, "most connections from clients at once")
+	f.IntVar(&cfg.MaxConsumerConns, "max-consumer-connections", node.DefaultMaxConsumerConns, "most connections, and most gRPC calls, under one consumer's certificate")
 	require(cmd, "data", "listen")
 	return cfg
 }

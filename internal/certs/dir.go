@@ -51,6 +51,12 @@ func (d *Dir) Files() (ca, cert, key string) {
 	return filepath.Join(d.path, caFile), filepath.Join(d.path, certFile), filepath.Join(d.path, keyFile)
 }
 
+// Leaf returns the holder's own certificate.
+func (d *Dir) Leaf() *x509.Certificate {
+	cert, _ := d.current()
+	return cert.Leaf
+}
+
 // ClientConfig returns the settings for dialling one connection.
 func (d *Dir) ClientConfig() *tls.Config {
 	cert, roots := d.current()

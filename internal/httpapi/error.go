@@ -4,6 +4,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -98,6 +99,18 @@ func write(w http.ResponseWriter, status int, v any) {
 	enc := json.NewEncoder(w)
 	enc.SetEscapeHTML(false)
 	_ = enc.Encode(v) // The caller has gone, and there is nobody else to tell.
+}
+
+// Response returns the error as the last reply of a connection that has no
+// http.ResponseWriter.
+func (e *Error) Response() *http.Response {
+	body, _ := json.Marshal(errorBody{e}) // Strings always encode.
+	return &http.Response{
+		StatusCode: e.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
+		Header:        http.Header{"Content-Type": {"application/json"}},
+		ContentLength: int64(len(body)),
+		Body:          io.NopCloser(bytes.NewReader(body)),
+	}
 }
 
 // ReadError is the client's side of WriteError, for a reply that is not a 200.

@@ -8,14 +8,21 @@ import (
 
 // A Mux routes as http.ServeMux does, but refuses in JSON and never redirects.
 type Mux struct {
-	mux *http.ServeMux
+	mux      *http.ServeMux
+	patterns []string
 }
 
 // NewMux returns a Mux with no routes.
 func NewMux() *Mux { return &Mux{mux: http.NewServeMux()} }
 
 // Handle adds a route. The pattern names a method, as in "GET /v1/status".
-func (m *Mux) Handle(pattern string, h http.Handler) { m.mux.Handle(pattern, h) }
+func (m *Mux) Handle(pattern string, h http.Handler) {
+	m.mux.Handle(pattern, h)
+	m.patterns = append(m.patterns, pattern)
+}
+
+// Patterns lists the routes. It must not run at the same time as Handle.
+func (m *Mux) Patterns() []string { return m.patterns }
 
 // HandleFunc is Handle for a function.
 func (m *Mux) HandleFunc(pattern string, h http.HandlerFunc) { m.Handle(pattern, h) }

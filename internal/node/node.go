@@ -4,6 +4,10 @@
 //
 // A role opens a Node, registers its services on GRPC and HTTP, calls Serve,
 // and calls SetReady once it can answer.
+//
+// With certificates, every caller has a role, and an endpoint answers only the
+// roles that the table in access.go names. A handler that serves consumers
+// must still ask CheckKeys and CheckConsumer.
 package node
 
 import (
@@ -14,13 +18,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
@@ -45,6 +49,7 @@ type Config struct {
 	Listen    string // Port 0 picks a free one.
 	Advertise string // The address that others dial. Default: Listen.
 	Security
+	Limits
 	Log *slog.Logger // Default: slog.Default.
 }
 
@@ -71,6 +76,9 @@ type Node struct {
 	lock     *flock.Flock
 	listener net.Listener
 	health   *health.Server
+	door *door
+	hosts []string // The names by which a plaintext node may be asked for.
+	refused *prometheus.CounterVec
 	ready    atomic.Bool
 }
 
@@ -100,10 +108,13 @@ func Open(cfg Config) (_ *Node, err error) {
 	if n.Addr, err = advertised(cfg, n.listener.Addr().(*net.TCPAddr)); err != nil {
 		return nil, err
 	}
-	n.GRPC = grpc.NewServer(append(rpc.ServerOptions(), grpc.WaitForHandlers(true))...)
+	n.door = newDoor(cfg.Limits)
+	n.hosts = ownNames(cfg)
+	n.GRPC = grpc.NewServer(slices.Concat(rpc.ServerOptions(), n.grpcGuard(), []grpc.ServerOption{grpc.WaitForHandlers(true)})...)
 	n.HTTP = httpapi.NewMux()
 	n.Metrics = prometheus.NewRegistry()
 	n.registerCommon()
+	n.registerMetrics(cfg.Role)
 	return n, nil
 }
 
@@ -119,7 +130,6 @@ func (n *Node) registerCommon() {
 		return nil
 	})
 
-	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.HTTP.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
 
 	n.HTTP.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -144,7 +154,8 @@ func (n *Node) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	web := &http.Server{
-		Handler:           n.HTTP,
+		Handler: http.HandlerFunc(n.guardHTTP),
+ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: greetingTimeout,
 		IdleTimeout:       idleTimeout,

@@ -2,17 +2,23 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"sync"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
 )
 
 const (
 	// greetingTimeout is how long a new connection may take to say what it wants.
 	greetingTimeout = 10 * time.Second
 	acceptRetry     = 100 * time.Millisecond
+	// Closing with a request unread would reset the connection and lose our answer.
+	lingerTime = 500 * time.Millisecond
 
 	// http2Greeting begins every HTTP/2 connection and no HTTP/1.1 one.
 	http2Greeting = "PRI "
@@ -33,12 +39,15 @@ func (n *Node) accept(ctx context.Context, toGRPC, toHTTP *handoff) {
 			time.Sleep(acceptRetry)
 			continue
 		}
+		greeted := n.door.greeting(raw)
 		greeters.Go(func() {
+			defer greeted()
 			defer context.AfterFunc(ctx, func() { raw.Close() })()
-			switch c, err := greet(raw); {
+			switch c, err := n.greet(ctx, raw); {
 			case err != nil:
+				n.Log.Debug("dropped a connection", "from", raw.RemoteAddr(), "err", err)
 				raw.Close()
-			case string(c.unread) == http2Greeting:
+			case c.isGRPC():
 				toGRPC.pass(c)
 			default:
 				toHTTP.pass(c)
@@ -47,30 +56,101 @@ func (n *Node) accept(ctx context.Context, toGRPC, toHTTP *handoff) {
 	}
 }
 
-func greet(raw net.Conn) (*conn, error) {
-	c := &conn{Conn: raw, unread: make([]byte, len(http2Greeting))}
+// greet learns who is calling, and in which protocol, and admits them.
+func (n *Node) greet(ctx context.Context, raw net.Conn) (*conn, error) {
 	if err := raw.SetDeadline(time.Now().Add(greetingTimeout)); err != nil {
 		return nil, err
+	}
+	c := &conn{Conn: raw, unread: make([]byte, len(http2Greeting)), serving: ctx}
+	if n.Certs != nil {
+		if err := n.shakeHands(c); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := io.ReadFull(c.Conn, c.unread); err != nil {
 		return nil, err
 	}
-	return c, raw.SetDeadline(time.Time{})
+	if err := raw.SetDeadline(time.Time{}); err != nil {
+		return nil, err
+	}
+	if err := n.door.admit(c); err != nil {
+		n.refused.WithLabelValues(refusedLimit).Inc()
+		if !c.isGRPC() {
+			turnAway(c.Conn, httpapi.Unavailable("%v", err))
+		}
+		return nil, err
+	}
+	return c, nil
+}
+
+// shakeHands puts TLS under c and identifies the caller.
+func (n *Node) shakeHands(c *conn) error {
+	config := n.Certs.ServerConfig()
+	// A browser offers both and gets the first. gRPC offers only the second.
+	config.NextProtos = []string{"http/1.1", "h2"}
+	secure := tls.Server(c.Conn, config)
+	if err := secure.Handshake(); err != nil {
+		n.refused.WithLabelValues(refusedCertificate).Inc()
+		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+			turnAway(plain.Conn, httpapi.BadRequest("this node uses TLS: connect with https and a client certificate (--certs DIR)"))
+		}
+		return err
+	}
+	leaf := secure.ConnectionState().PeerCertificates[0]
+	caller, err := certs.Identify(leaf)
+	if err != nil {
+		n.refused.WithLabelValues(refusedCertificate).Inc()
+		turnAway(secure, httpapi.Forbidden("%v", err))
+		return err
+	}
+	c.Conn, c.caller, c.expires = secure, caller, leaf.NotAfter
+	return nil
+}
+
+// turnAway answers a connection that no server will see.
+func turnAway(c net.Conn, e *httpapi.Error) {
+	// The connection is about to be closed, so a failure changes nothing.
+	_ = c.SetDeadline(time.Now().Add(lingerTime))
+	if e.Response().Write(c) == nil {
+		_, _ = io.CopyN(io.Discard, c, maxHeaderBytes)
+	}
 }
 
 // A conn is a connection whose first bytes were read to learn its protocol.
 type conn struct {
 	net.Conn
-	unread []byte
+	unread  []byte
+	serving context.Context // Ends when the node stops.
+	caller  certs.Identity
+	expires time.Time // When the caller's certificate does. Zero in plaintext.
+
+	// Set by door.admit.
+	account *account // Nil unless the caller is a consumer.
+	leave   func()
 }
 
+// isGRPC holds only until the first Read.
+func (c *conn) isGRPC() bool { return string(c.unread) == http2Greeting }
+
 func (c *conn) Read(p []byte) (int, error) {
-	if len(c.unread) == 0 {
+	if len(c.unread) > 0 {
+		n := copy(p, c.unread)
+		c.unread = c.unread[n:]
+		return n, nil
+	}
+	if c.account == nil {
 		return c.Conn.Read(p)
 	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
+	n, err := c.Conn.Read(p[:min(len(p), c.account.upload.Burst())])
+	if err == nil {
+		err = c.account.upload.WaitN(c.serving, n)
+	}
+	return n, err
+}
+
+func (c *conn) Close() error {
+	c.leave()
+	return c.Conn.Close()
 }
 
 // A handoff is a listener that accepts what it is passed.

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"path"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/certs"
+)
+
+// A rule lists the roles that may call an endpoint.
+type rule []certs.Role
+
+var (
+	nodes     = rule{certs.Node}
+	admins    = rule{certs.Node, certs.Admin}
+	writers   = rule{certs.Node, certs.Admin, certs.Writer}
+	consumers = rule{certs.Node, certs.Admin, certs.Consumer}
+	monitors  = rule{certs.Node, certs.Admin, certs.Monitor}
+	everyone  = rule(certs.Roles())
+)
+
+// rules says who may call each HTTP route and gRPC method when TLS is on. An
+// endpoint that is not here answers nobody.
+var rules = map[string]rule{
+	// Every node.
+	"GET /healthz":                 everyone,
+	"/grpc.health.v1.Health/Check": everyone,
+	"/grpc.health.v1.Health/List":  everyone,
+	"/grpc.health.v1.Health/Watch": everyone,
+	"GET /metrics":                 monitors,
+	"GET /debug/pprof/":            admins,
+	"GET /debug/pprof/profile":     admins,
+	"GET /debug/pprof/trace":       admins,
+
+	// TiKV's protocol. Its services have scores of methods that we do not serve,
+	// and its clients fall back only on hearing Unimplemented, so these rules
+	// cover whole services. Our own services list each method.
+	"/pdpb.PD/*":         writers,
+	"/etcdserverpb.KV/*": writers, // One read-only key, not control's etcd.
+	"/tikvpb.Tikv/*":     writers,
+
+	// Control.
+	"GET /v1/status":                   monitors,
+	"POST /v1/ranges/split":            admins,
+	"POST /v1/ranges/merge":            admins,
+	"POST /v1/ranges/move":             admins,
+	"POST /v1/ranges/transfer":         admins,
+	"POST /v1/gc":                      admins,
+	"/rangefeed.v1.Control/Timestamps": nodes,
+	"/rangefeed.v1.Control/Join":       nodes,
+	"/rangefeed.v1.Control/Attend":     nodes,
+	"/rangefeed.v1.Control/ListRanges": nodes,
+	"/rangefeed.v1.Control/GetHorizon": nodes,
+	"/rangefeed.v1.Control/AckHold":    nodes,
+	"/rangefeed.v1.Control/ListHolds":  nodes,
+	"/rangefeed.v1.Control/DeleteHold": nodes,
+
+	// Stores.
+	"/rangefeed.v1.Placement/Step":     nodes,
+	"/rangefeed.v1.Placement/SplitKey": nodes,
+	"/rangefeed.v1.Publisher/Stream":   nodes,
+	"/rangefeed.v1.History/Read":       nodes,
+	"/rangefeed.v1.History/Previous":   nodes,
+
+	// The feed. These handlers also check keys and consumer names.
+	"GET /v1/feed": admins,
+}
+
+func ruleFor(endpoint string) rule {
+	if r, ok := rules[endpoint]; ok {
+		return r
+	}
+	return rules[path.Dir(endpoint)+"/*"]
+}
+
+func allowed(endpoint string, role certs.Role) bool { return slices.Contains(ruleFor(endpoint), role) }

@@ -1,0 +1,173 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/rpc"
+)
+
+// echo answers a Get with its key.
+type echo struct{ tikvpb.TikvServer }
+
+func (echo) KvGet(_ context.Context, req *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
+	return &kvrpcpb.GetResponse{Value: req.Key}, nil
+}
+
+func start(t testing.TB, cfg Config) *Node {
+	t.Helper()
+	cfg.Role, cfg.Data, cfg.Listen = "store", t.TempDir(), "127.0.0.1:0"
+	n, err := Open(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tikvpb.RegisterTikvServer(n.GRPC, echo{})
+	n.SetReady(true)
+	done := make(chan error)
+	go func() { done <- n.Serve(t.Context()) }()
+	t.Cleanup(func() {
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+		n.Close()
+	})
+	return n
+}
+
+func dial(t testing.TB, n *Node, dir *certs.Dir, opts ...grpc.DialOption) *grpc.ClientConn {
+	t.Helper()
+	cc, err := rpc.Dial(n.Addr, dir, opts...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cc.Close() })
+	return cc
+}
+
+func checkHealth(ctx context.Context, cc *grpc.ClientConn) error {
+	_, err := grpc_health_v1.NewHealthClient(cc).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err
+}
+
+// get uses a connection of its own, and returns status 0 if that fails.
+// The headers are names and values in turn.
+func get(n *Node, dir *certs.Dir, path string, headers ...string) (int, string) {
+	req, _ := http.NewRequest(http.MethodGet, rpc.BaseURL(n.Addr, dir)+path, nil)
+	req.Close = true
+	for i := 0; i < len(headers); i += 2 {
+		req.Header.Set(headers[i], headers[i+1])
+	}
+	req.Host = req.Header.Get("Host")
+	resp, err := rpc.HTTPClient(dir).Do(req)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer resp.Body.Close()
+	body, _ := io.ReadAll(resp.Body)
+	return resp.StatusCode, string(body)
+}
+
+func eventually(t *testing.T, what string, ok func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !ok(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
+}
+
+func TestOnePortServesBothProtocols(t *testing.T) {
+	n := start(t, Config{})
+	for path, want := range map[string]string{"/healthz": "ok", "/metrics": "rangefeed_node_ready", "/debug/pprof/goroutine?debug=1": "goroutine profile"} {
+		if code, body := get(n, nil, path); code != http.StatusOK || !strings.Contains(body, want) {
+			t.Errorf("%s: %d %.100s", path, code, body)
+		}
+	}
+	big := bytes.Repeat([]byte("0123456789"), 4<<20)
+	resp, err := tikvpb.NewTikvClient(dial(t, n, nil)).KvGet(t.Context(), &kvrpcpb.GetRequest{Key: big})
+	if err != nil || !bytes.Equal(resp.Value, big) {
+		t.Fatalf("40 MiB did not come back: %v", err)
+	}
+}
+
+func TestHealthFollowsReadiness(t *testing.T) {
+	n := start(t, Config{})
+	n.SetReady(false)
+	resp, err := grpc_health_v1.NewHealthClient(dial(t, n, nil)).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	if code, _ := get(n, nil, "/healthz"); code != http.StatusServiceUnavailable || resp.GetStatus() != grpc_health_v1.HealthCheckResponse_NOT_SERVING {
+		t.Fatalf("HTTP says %d, and gRPC %v, %v", code, resp, err)
+	}
+}
+
+func TestAnotherWireVersionIsRefused(t *testing.T) {
+	err := checkHealth(t.Context(), dial(t, start(t, Config{}), nil, grpc.WithUserAgent("rangefeed-wire/99")))
+	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "version 99") {
+		t.Fatal(err)
+	}
+}
+
+func TestOpenSaysWhatIsWrong(t *testing.T) {
+	running := start(t, Config{})
+	marked := func(marker string) string {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, markerFile), []byte(marker), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return dir
+	}
+	const free = "127.0.0.1:0"
+	for want, cfg := range map[string]Config{
+		"in use by another process": {Data: running.Dir, Listen: free},
+		"already in use":            {Data: t.TempDir(), Listen: running.Addr},
+		"belongs to a control node": {Data: marked(`{"role":"control","format":1}`), Listen: free},
+		"format version 7":          {Data: marked(`{"role":"store","format":7}`), Listen: free},
+		"is damaged":                {Data: marked(`{"ro`), Listen: free},
+		"0.0.0.0:0 is beyond":       {Data: t.TempDir(), Listen: "0.0.0.0:0"},
+		"--insecure":                {Data: t.TempDir(), Listen: ":0"},
+		"cannot advertise":          {Data: t.TempDir(), Listen: free, Advertise: "nowhere"},
+		"rangefeed cert":            {Data: t.TempDir(), Listen: free, Security: Security{Certs: t.TempDir()}},
+	} {
+		cfg.Role = "store"
+		if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestOtherOriginsAreRefused(t *testing.T) {
+	n := start(t, Config{})
+	for _, c := range []struct {
+		want    int
+		headers []string
+	}{
+		{200, []string{"Origin", "http://" + n.Addr, "Sec-Fetch-Site", "same-origin"}},
+		{200, []string{"Host", "localhost:1"}},
+		{200, []string{"Host", "[::1]:1"}},
+		{403, []string{"Origin", "http://evil.example"}},
+		{403, []string{"Origin", "http://127.0.0.1:1"}},
+		{403, []string{"Origin", "null"}},
+		{403, []string{"Sec-Fetch-Site", "cross-site"}}, // An image or a script tag.
+		{403, []string{"Sec-Fetch-Site", "same-site"}},
+		{403, []string{"Host", "evil.example", "Origin", "http://evil.example"}}, // DNS rebinding.
+		{403, []string{"Host", "evil.example"}},
+	} {
+		if code, body := get(n, nil, "/healthz", c.headers...); code != c.want {
+			t.Errorf("%q: %d %s, want %d", c.headers, code, body, c.want)
+		}
+	}
+}

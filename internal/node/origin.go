@@ -1,0 +1,49 @@
+package node
+
+import (
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+)
+
+// checkOrigin keeps other sites' pages from using an operator's browser, which
+// can reach loopback and may hold a client certificate. It covers GET too,
+// which http.CrossOriginProtection does not: an audit or a profile is work,
+// even if the page cannot read the answer.
+func (n *Node) checkOrigin(r *http.Request) error {
+	origin, site := r.Header.Get("Origin"), r.Header.Get("Sec-Fetch-Site")
+	foreign := site != "" && site != "same-origin" && site != "none"
+	if origin != "" {
+		u, err := url.Parse(origin)
+		foreign = foreign || err != nil || u.Host != r.Host
+	}
+	if linkToPage := r.Method == http.MethodGet && r.URL.Path == "/"; foreign && !linkToPage {
+		return httpapi.Forbidden("pages from other origins may not call this node")
+	}
+
+	// A site that points its own name at us passes for the same origin. TLS
+	// defeats that; in plaintext, only the Host header gives it away. Beyond
+	// loopback, programs may know us by any name, so only browsers are checked.
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	browser := origin != "" || strings.HasPrefix(r.UserAgent(), "Mozilla/")
+	host := strings.ToLower((&url.URL{Host: r.Host}).Hostname())
+	if n.Certs == nil && (browser || local.IP.IsLoopback()) && net.ParseIP(host) == nil && !slices.Contains(n.hosts, host) {
+		return httpapi.Forbidden("this node does not answer to the name %q: use its IP address, or start it with that name in --advertise", host)
+	}
+	return nil
+}
+
+// ownNames includes the empty name, which is all that HTTP/1.0 sends.
+func ownNames(cfg Config) []string {
+	machine, _ := os.Hostname() // One name fewer is no harm.
+	names := []string{"", "localhost", strings.ToLower(machine)}
+	for _, addr := range []string{cfg.Listen, cfg.Advertise} {
+		names = append(names, strings.ToLower((&url.URL{Host: addr}).Hostname()))
+	}
+	return names
+}

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/certs/certstest"
+)
+
+func startTLS(t testing.TB, limits Limits) (*Node, certstest.Authority) {
+	ca := certstest.New(t)
+	return start(t, Config{Security: Security{Certs: ca.Path(certs.Node, "n")}, Limits: limits}), ca
+}
+
+// trust makes dir trust the authority that other does.
+func trust(t *testing.T, dir, other *certs.Dir) {
+	to, _, _ := dir.Files()
+	from, _, _ := other.Files()
+	pem, err := os.ReadFile(from)
+	if err == nil {
+		err = os.WriteFile(to, pem, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	n, ca := startTLS(t, Limits{})
+	admin := ca.Dir(certs.Admin, "ada")
+	if code, body := get(n, admin, "/healthz"); code != http.StatusOK {
+		t.Fatalf("an admin got %d %s", code, body)
+	}
+
+	if code, body := get(n, nil, "/healthz"); code != http.StatusBadRequest || !strings.Contains(body, "--certs") {
+		t.Errorf("plain HTTP got %d %s", code, body)
+	}
+	if checkHealth(t.Context(), dial(t, n, nil)) == nil {
+		t.Error("plain gRPC was served")
+	}
+
+	forged := certstest.New(t).Dir(certs.Admin, "ada")
+	trust(t, forged, admin)
+	if code, _ := get(n, forged, "/healthz"); code != 0 || checkHealth(t.Context(), dial(t, n, forged)) == nil {
+		t.Error("another authority's certificate was served")
+	}
+
+	bare := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: admin.ClientConfig().RootCAs}}}
+	if resp, err := bare.Get("https://" + n.Addr + "/healthz"); err == nil {
+		resp.Body.Close()
+		t.Error("a client without a certificate was served")
+	}
+}
+
+func TestClientCannotPoseAsANode(t *testing.T) {
+	ca := certstest.New(t)
+	impostor := start(t, Config{Security: Security{Certs: ca.Path(certs.Writer, "w")}})
+	if code, body := get(impostor, ca.Dir(certs.Admin, "ada"), "/healthz"); code != 0 {
+		t.Fatalf("got %d %s", code, body)
+	}
+}
+
+func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
+	n, old := startTLS(t, Limits{})
+	path := old.Path(certs.Admin, "ada")
+	admin, err := certs.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	left, open := old.Dir(certs.Admin, "bob"), dial(t, n, admin)
+	if err := checkHealth(t.Context(), open); err != nil {
+		t.Fatal(err)
+	}
+
+	next := certstest.New(t)
+	for dir, id := range map[string]certs.Identity{n.Security.Certs: {Role: certs.Node, Name: "n"}, path: {Role: certs.Admin, Name: "ada"}} {
+		if err := next.Issue(dir, id, time.Hour, "127.0.0.1"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := checkHealth(t.Context(), open); err != nil {
+		t.Errorf("an open connection broke: %v", err)
+	}
+	if code, body := get(n, admin, "/healthz"); code != http.StatusOK || checkHealth(t.Context(), dial(t, n, admin)) != nil {
+		t.Errorf("the renewed client got %d %s", code, body)
+	}
+	trust(t, left, admin)
+	if code, _ := get(n, left, "/healthz"); code != 0 {
+		t.Errorf("a certificate of the old authority got %d", code)
+	}
+}
+
+func TestConnectionEndsWithItsCertificate(t *testing.T) {
+	n, ca := startTLS(t, Limits{})
+	path := t.TempDir()
+	if err := ca.Issue(path, certs.Identity{Role: certs.Admin, Name: "ada"}, 3*time.Second); err != nil {
+		t.Fatal(err)
+	}
+	dir, _ := certs.Open(path)
+	c := hold(t, n, dir)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	context.AfterFunc(ctx, func() { c.Close() })
+	if _, err := io.Copy(io.Discard, c); ctx.Err() != nil {
+		t.Fatalf("the connection outlived its certificate: %v", err)
+	}
+}
+
+func BenchmarkEcho(b *testing.B) {
+	secure, ca := startTLS(b, Limits{})
+	for name, client := range map[string]tikvpb.TikvClient{
+		"plain": tikvpb.NewTikvClient(dial(b, start(b, Config{}), nil)),
+		"tls":   tikvpb.NewTikvClient(dial(b, secure, ca.Dir(certs.Writer, "w"))),
+	} {
+		for size, bytes := range map[string]int{"256B": 256, "256KiB": 256 << 10} {
+			b.Run(name+"/"+size, func(b *testing.B) {
+				req := &kvrpcpb.GetRequest{Key: make([]byte, bytes)}
+				for b.Loop() {
+					if _, err := client.KvGet(b.Context(), req); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+	}
+}
