@@ -13,6 +13,17 @@ demo: build
 test:
 	go test ./...
 
+test-integration:
+	integration/fetch.sh
+	go test -tags integration -timeout 45m ./integration/...
+
+# The linters include gofmt and go vet.
+lint: $(TOOLS)/golangci-lint
+	$(TOOLS)/golangci-lint run ./...
+
+$(TOOLS)/golangci-lint:
+	GOBIN=$(TOOLS) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
 # The generated code is committed, so only a change to proto/ needs this.
 proto: $(TOOLS)/buf
 	cd proto && $(TOOLS)/buf generate

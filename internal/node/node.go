@@ -76,9 +76,9 @@ type Node struct {
 	lock     *flock.Flock
 	listener net.Listener
 	health   *health.Server
-	door *door
-	hosts []string // The names by which a plaintext node may be asked for.
-	refused *prometheus.CounterVec
+	door     *door
+	hosts    []string // The names by which a plaintext node may be asked for.
+	refused  *prometheus.CounterVec
 	ready    atomic.Bool
 }
 
@@ -154,8 +154,8 @@ func (n *Node) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	web := &http.Server{
-		Handler: http.HandlerFunc(n.guardHTTP),
-ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		Handler:           http.HandlerFunc(n.guardHTTP),
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: greetingTimeout,
 		IdleTimeout:       idleTimeout,
