@@ -84,7 +84,9 @@ func appendKey(b, key []byte) []byte {
 func appendAt(b []byte, ts timestamp.TS) []byte { return binary.BigEndian.AppendUint64(b, uint64(ts)) }
 
 // above returns an engine key just past key's versions at or below ts.
-func above(key []byte, ts timestamp.TS) []byte { return append(appendAt(appendKey(nil, key), ts), 0xff) }
+func above(key []byte, ts timestamp.TS) []byte {
+	return append(appendAt(appendKey(nil, key), ts), 0xff)
+}
 
 // decode shares the memory of its arguments.
 func decode(key, value []byte) (Version, error) {

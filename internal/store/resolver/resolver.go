@@ -1,0 +1,203 @@
+// Package resolver works out how far each range that a store leads is resolved:
+// the timestamp at or below which no commit is still to come.
+//
+// A range is resolved to the latest fence at which its leadership is confirmed,
+// or to just below its lowest lock if that is less. That is safe because a
+// commit timestamp is taken only after all locks are written, so a commit at or
+// below the fence already shows as a lock or has been applied.
+//
+// A round costs nothing for a range that is idle. Such ranges are represented
+// by the few distinct quorums that they have; only those with locks, or in some
+// trouble, are watched one by one.
+//
+// # Invariants
+//
+//   - A range that is not watched is resolved to at least the watermark.
+//   - Neither the watermark nor a range's resolved timestamp ever falls.
+//
+// The caller adds a range only once it has applied an entry of its own term, and
+// calls Advance only when it has applied all that it knows to be committed.
+package resolver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/support"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// farBehind is how far a range may hold the watermark back before it is left out.
+const farBehind = 200 * time.Millisecond
+
+// A Range is a led range. Call Watch before changing it or adding locks to it.
+type Range struct {
+	Range *pb.Range
+	Locks *txn.Table
+	// Frozen stops the range from advancing: its keys may pass to a neighbour.
+	Frozen bool
+
+	resolved timestamp.TS // Meaningful while watched.
+	watched  bool
+	group    *group // Nil once removed.
+	index    int    // In group.members.
+}
+
+type group struct {
+	quorum    support.Quorum
+	members   []*Range
+	confirmed timestamp.TS // As of the last Advance.
+	stuck     bool
+}
+
+// A Resolver follows the ranges that one store leads.
+type Resolver struct {
+	watermark timestamp.TS
+	groups    []*group
+	byQuorum  map[support.Quorum]*group
+	watched   []*Range
+	pusher    pusher
+}
+
+// New returns a resolver with no ranges.
+func New() *Resolver {
+	return &Resolver{byQuorum: map[support.Quorum]*group{}, pusher: pusher{txns: map[txnID]*inquiry{}}}
+}
+
+// Add starts following r, which is known to be resolved to at least floor.
+func (rs *Resolver) Add(r *Range, q support.Quorum, floor timestamp.TS) {
+	rs.Watch(r)
+	r.resolved = floor
+	rs.join(r, q)
+}
+
+// Remove stops following r for good.
+func (rs *Resolver) Remove(r *Range) {
+	members := r.group.members
+	last := members[len(members)-1]
+	members[r.index], last.index = last, r.index
+	members[len(members)-1] = nil
+	r.group.members, r.group = members[:len(members)-1], nil
+}
+
+// SetQuorum records a change in r's voters or supporters.
+func (rs *Resolver) SetQuorum(r *Range, q support.Quorum) {
+	if r.group.quorum != q {
+		rs.Watch(r)
+		rs.Remove(r)
+		rs.join(r, q)
+	}
+}
+
+func (rs *Resolver) join(r *Range, q support.Quorum) {
+	g := rs.byQuorum[q]
+	if g == nil {
+		g = &group{quorum: q}
+		rs.byQuorum[q], rs.groups = g, append(rs.groups, g)
+	}
+	r.group, r.index, g.members = g, len(g.members), append(g.members, r)
+}
+
+// Quorum returns what was last said of r's supporters.
+func (r *Range) Quorum() support.Quorum { return r.group.quorum }
+
+// Watch makes the next Advance look at r itself.
+func (rs *Resolver) Watch(r *Range) {
+	if !r.watched {
+		r.watched, r.resolved = true, rs.watermark
+		rs.watched = append(rs.watched, r)
+	}
+}
+
+// Resolved returns how far r is resolved.
+func (rs *Resolver) Resolved(r *Range) timestamp.TS {
+	if r.watched {
+		return r.resolved
+	}
+	return rs.watermark
+}
+
+// Extend records that r has taken on keys that are resolved only to floor.
+func (rs *Resolver) Extend(r *Range, floor timestamp.TS) {
+	rs.Watch(r)
+	r.resolved = min(r.resolved, floor)
+}
+
+// Confirmed reports whether there is no more support to wait for at this fence.
+func (rs *Resolver) Confirmed(own support.Probe) bool {
+	return !slices.ContainsFunc(rs.groups, func(g *group) bool {
+		return !g.stuck && len(g.members) > 0 && g.quorum.Confirmed(own).Fence < own.Fence
+	})
+}
+
+// Advance returns the watermark, and what to do about the locks that hold it back.
+func (rs *Resolver) Advance(own support.Probe, now time.Duration) (*pb.Watermark, Work) {
+	far := own.Fence.Add(-farBehind)
+	next := own.Fence
+	rs.groups = slices.DeleteFunc(rs.groups, func(g *group) bool {
+		if len(g.members) == 0 {
+			delete(rs.byQuorum, g.quorum)
+			return true
+		}
+		g.confirmed = g.quorum.Confirmed(own).Fence
+		if g.stuck = g.confirmed < far; !g.stuck {
+			next = min(next, g.confirmed)
+			return false
+		}
+		for _, r := range g.members {
+			rs.Watch(r)
+		}
+		return false
+	})
+
+	rs.pusher.begin(own.Fence, now)
+	rs.watched = slices.DeleteFunc(rs.watched, func(r *Range) bool { return r.group == nil })
+	var laggards []*pb.Laggard
+	for _, r := range rs.watched {
+		blocker := rs.advance(r)
+		if r.resolved >= max(far, rs.watermark) {
+			next = min(next, r.resolved)
+		} else {
+			laggards = append(laggards, r.laggard(blocker))
+		}
+	}
+	rs.watermark = max(rs.watermark, next)
+	rs.watched = slices.DeleteFunc(rs.watched, func(r *Range) bool {
+		r.watched = r.Frozen || r.group.stuck || len(r.Locks.Holders()) > 0 || r.resolved < rs.watermark
+		return !r.watched
+	})
+	laggards = slices.DeleteFunc(laggards, func(l *pb.Laggard) bool { return l.Resolved >= uint64(rs.watermark) })
+	return &pb.Watermark{Ts: uint64(rs.watermark), Laggards: laggards}, rs.pusher.end()
+}
+
+// advance raises r as far as it may go, and returns the locks that stop it, if any.
+func (rs *Resolver) advance(r *Range) (blocker *txn.Holder) {
+	if r.Frozen {
+		return nil
+	}
+	limit := r.group.confirmed
+	for _, h := range r.Locks.Holders() {
+		if minCommit := rs.pusher.consider(r, h); minCommit <= limit {
+			limit, blocker = minCommit-1, h // A commit may equal MinCommit.
+		}
+	}
+	// A lock may be stamped below r.resolved, having been in flight meanwhile.
+	// Its commit timestamp is taken later still.
+	r.resolved = max(r.resolved, limit)
+	return blocker
+}
+
+func (r *Range) laggard(blocker *txn.Holder) *pb.Laggard {
+	l := &pb.Laggard{RangeId: r.Range.Id, Start: r.Range.Start, End: r.Range.End, Resolved: uint64(r.resolved)}
+	switch {
+	case r.Frozen:
+		l.Cause = pb.Cause_CAUSE_MERGING
+	case blocker != nil && !r.group.stuck:
+		l.Cause, l.Txn, l.Primary = pb.Cause_CAUSE_LOCK, uint64(blocker.Start), blocker.Primary
+	default:
+		l.Cause = pb.Cause_CAUSE_NO_QUORUM
+	}
+	return l
+}

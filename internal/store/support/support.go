@@ -1,0 +1,211 @@
+// Package support lets a store confirm that it leads all of its ranges with one
+// message to each peer, and tells it which peers are alive.
+//
+// A voter grants support for a range's term to the leader's store, and withdraws
+// it before its own term changes. Grants and withdrawals travel in numbered
+// frames. Every frame also carries the sender's latest probe, and echoes the
+// last probe that it received. If no frame was lost, an echo therefore proves
+// that every grant still standing was true after that probe was made.
+//
+// After a lost frame or a restart, the receiver discards the peer's grants and
+// asks for all of them again. No clock is involved but in suspicion, which only
+// ever starts an election.
+//
+// A [Link] is also a witness: it remembers how far the peer's disk had come,
+// and refuses a peer that returns with less.
+package support
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/wire"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// A Probe is a moment in the life of one process. Both fields only rise.
+type Probe struct {
+	Round uint64
+	// Fence was taken from the oracle before the round began.
+	Fence timestamp.TS
+}
+
+// A Process is one run of a store.
+type Process struct {
+	Store uint64
+	// Incarnation rises with each start.
+	Incarnation uint64
+	// Started is the store's count of synced writes when the process began.
+	Started uint64
+}
+
+// A Header begins every frame.
+type Header struct {
+	From   Process
+	To     uint64
+	Synced uint64 // The sender's count of synced writes.
+	Seq    uint64
+	Probe  Probe
+	Urgent bool   // Echo at once, instead of with the next frame.
+	Losses uint64 // How often the sender has discarded the receiver's grants.
+
+	// The rest speaks to one incarnation of the receiver.
+	Addressee uint64
+	Echo      Probe
+	Regrant   uint64 // The Losses for which this frame holds every grant, or 0.
+	Behind    bool   // The receiver's disk has been set back.
+}
+
+// Append encodes the header.
+func (h *Header) Append(b []byte) []byte {
+	return wire.AppendUints(b, h.From.Store, h.From.Incarnation, h.From.Started, h.To, h.Synced, h.Seq,
+		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), h.Losses,
+		h.Addressee, h.Echo.Round, uint64(h.Echo.Fence), h.Regrant, wire.Flag(h.Behind))
+}
+
+// ReadHeader decodes a header.
+func ReadHeader(r *wire.Reader) Header {
+	return Header{
+		From: Process{r.Uint(), r.Uint(), r.Uint()}, To: r.Uint(), Synced: r.Uint(), Seq: r.Uint(),
+		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Losses: r.Uint(),
+		Addressee: r.Uint(), Echo: Probe{r.Uint(), timestamp.TS(r.Uint())}, Regrant: r.Uint(), Behind: r.Flag(),
+	}
+}
+
+// A Link is what one process knows of one peer.
+type Link struct {
+	Store uint64
+	// Incarnation and Synced are the highest seen, and outlive this process.
+	Incarnation, Synced uint64
+	// Echoed is our latest probe that the peer's standing grants vouch for.
+	Echoed Probe
+	// HeardAt is when the peer last echoed a new probe, which takes both directions.
+	HeardAt time.Duration
+
+	sent, received uint64
+	heardRound     uint64
+	toEcho         Probe
+	losses         uint64 // Ours.
+	regranted      bool   // The peer has answered our latest loss.
+	theirLosses    uint64
+	owesRegrant    bool
+	refused        uint64 // An incarnation that is behind.
+}
+
+// News is what a header tells, besides what it changed in the link.
+type News struct {
+	// Ignore says to drop the frame: it is stale, or its sender is behind.
+	Ignore bool
+	// Restarted says that the peer no longer leads anything it led.
+	Restarted bool
+	// Lost says that frames from the peer went missing. Its grants are void.
+	Lost bool
+	// Regrant says that frames to the peer went missing. The next one must hold
+	// every grant, and what Raft sent must be sent again.
+	Regrant bool
+	// Echoed says that the link's Echoed has risen.
+	Echoed bool
+	// Reply says that the peer is waiting for a frame.
+	Reply bool
+	// Behind says that the peer has seen more from our disk than is on it.
+	Behind bool
+}
+
+// Admit reports whether p is the peer's latest process and has lost no write.
+// Call Receive instead for a frame.
+func (l *Link) Admit(p Process) bool {
+	if p.Incarnation > l.Incarnation && p.Started < l.Synced {
+		l.refused = max(l.refused, p.Incarnation)
+		return false
+	}
+	if p.Incarnation > l.Incarnation {
+		*l = Link{Store: l.Store, Incarnation: p.Incarnation, Synced: p.Started, HeardAt: l.HeardAt, sent: l.sent, losses: l.losses}
+	}
+	return p.Incarnation == l.Incarnation
+}
+
+// Receive takes in the header of a frame sent to our incarnation self.
+func (l *Link) Receive(h *Header, self uint64, now time.Duration) (news News) {
+	forUs := h.Addressee == self
+	news.Behind = forUs && h.Behind
+	if !l.Admit(h.From) || h.Seq <= l.received {
+		news.Ignore, news.Reply = true, h.From.Incarnation == l.refused && !h.Behind
+		return news
+	}
+	if news.Restarted = l.received == 0; news.Restarted || h.Seq != l.received+1 {
+		news.Lost = true
+		l.losses, l.regranted = l.losses+1, false
+	}
+	l.received, l.Synced, l.toEcho = h.Seq, max(l.Synced, h.Synced), h.Probe
+	if forUs {
+		if news.Regrant = h.Losses > l.theirLosses; news.Regrant {
+			l.theirLosses, l.owesRegrant = h.Losses, true
+		}
+		l.regranted = l.regranted || h.Regrant == l.losses
+		if h.Echo.Round > l.heardRound {
+			l.heardRound, l.HeardAt = h.Echo.Round, now
+		}
+		if news.Echoed = l.regranted && h.Echo.Round > l.Echoed.Round; news.Echoed {
+			l.Echoed = h.Echo
+		}
+	}
+	news.Reply = h.Urgent || news.Lost || news.Regrant
+	return news
+}
+
+// Trusted reports whether grants in the frame just received may be believed.
+func (l *Link) Trusted() bool { return l.regranted }
+
+// Stamp fills in the parts of the next frame's header that belong to the link.
+func (l *Link) Stamp(h *Header) {
+	l.sent++
+	h.To, h.Seq, h.Losses = l.Store, l.sent, l.losses
+	h.Addressee, h.Echo = l.Incarnation, l.toEcho
+	if l.refused > l.Incarnation {
+		h.Addressee, h.Echo, h.Losses, h.Behind = l.refused, Probe{}, 0, true
+	} else if l.owesRegrant {
+		h.Regrant, l.owesRegrant = l.theirLosses, false
+	}
+}
+
+// MaxVoters is the most that a Quorum can describe: three, and those on the move.
+const MaxVoters = 5
+
+// A Quorum is the peers that support a range's leader, and how many of them it
+// needs. Ranges with equal quorums are confirmed together.
+type Quorum struct {
+	links [MaxVoters - 1]*Link
+	needs int
+}
+
+// NewQuorum describes a range of so many voters, the leader among them. It
+// reorders supporters.
+func NewQuorum(supporters []*Link, voters int) Quorum {
+	slices.SortFunc(supporters, func(a, b *Link) int { return int(a.Store) - int(b.Store) })
+	q := Quorum{needs: voters / 2}
+	copy(q.links[:], supporters)
+	return q
+}
+
+// Confirmed returns the latest probe at which the leader was still the leader.
+// own is the latest that it has made.
+func (q Quorum) Confirmed(own Probe) (best Probe) {
+	if q.needs == 0 {
+		return own
+	}
+	for _, l := range q.links {
+		if l == nil || l.Echoed.Round <= best.Round {
+			continue
+		}
+		asLate := 0
+		for _, other := range q.links {
+			if other != nil && other.Echoed.Round >= l.Echoed.Round {
+				asLate++
+			}
+		}
+		if asLate >= q.needs {
+			best = l.Echoed
+		}
+	}
+	return best
+}

@@ -1,0 +1,131 @@
+package txn
+
+import (
+	"fmt"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// maxResolvedLocks bounds one step of resolving all of a transaction's locks.
+// Further steps follow.
+const maxResolvedLocks = 1024
+
+// Commit turns a transaction's locks on some distinct keys into versions.
+func Commit(req *kvrpcpb.CommitRequest) Command {
+	return Command{Keys: req.Keys, Eval: func(r *Range) Outcome { return r.commit(req) }}
+}
+
+func (r *Range) commit(req *kvrpcpb.CommitRequest) Outcome {
+	e := &Effects{op: opCommit, start: timestamp.TS(req.StartVersion), ts: timestamp.TS(req.CommitVersion)}
+	for _, key := range req.Keys {
+		if l := r.Table.heldBy(key, e.start); l != nil {
+			if refusal := r.turnBack(l, e.ts); refusal != nil {
+				return Outcome{Reply: &kvrpcpb.CommitResponse{Error: refusal}}
+			}
+			e.Writes = append(e.Writes, Write{Key: key})
+			continue
+		}
+		end, err := r.ending(key, e.start)
+		switch {
+		case err != nil:
+			return Outcome{Err: err}
+		case end.Kind != 0 && end.Kind != mvcc.Rollback:
+			// An earlier try, or someone who met the lock, has committed it.
+		case e.ts <= r.Horizon:
+			return Outcome{Err: ErrForgotten}
+		default:
+			why := fmt.Sprintf("TxnLockNotFound: transaction %d holds no lock on %q; it was rolled back", e.start, key)
+			return Outcome{Reply: &kvrpcpb.CommitResponse{Error: &kvrpcpb.KeyError{Retryable: why}}}
+		}
+	}
+	return Outcome{Reply: &kvrpcpb.CommitResponse{CommitVersion: req.CommitVersion}, Effects: unlessEmpty(e)}
+}
+
+// turnBack refuses to commit a primary at a timestamp that readers or the feed
+// have been told it is above. A secondary is never refused: its fate is sealed.
+func (r *Range) turnBack(l *lock, commit timestamp.TS) *kvrpcpb.KeyError {
+	least := max(l.minCommit, r.Resolved+1)
+	if !l.primary || commit >= least {
+		return nil
+	}
+	l.holder.turnBack(commit, r.Now)
+	return &kvrpcpb.KeyError{CommitTsExpired: &kvrpcpb.CommitTsExpired{
+		StartTs: uint64(l.holder.Start), AttemptedCommitTs: uint64(commit), Key: l.Key, MinCommitTs: uint64(least),
+	}}
+}
+
+// Rollback removes a transaction's locks on some distinct keys, and bars it
+// from locking them later.
+func Rollback(req *kvrpcpb.BatchRollbackRequest) Command {
+	return Command{Keys: req.Keys, Eval: func(r *Range) Outcome {
+		e := &Effects{op: opRollback, start: timestamp.TS(req.StartVersion)}
+		for _, key := range req.Keys {
+			var end mvcc.Version
+			var err error
+			if r.Table.heldBy(key, e.start) == nil {
+				end, err = r.ending(key, e.start)
+			}
+			switch {
+			case err != nil:
+				return Outcome{Err: err}
+			case end.Kind == 0:
+				e.Writes = append(e.Writes, Write{Key: key})
+			case end.Kind != mvcc.Rollback:
+				refusal := Abort("transaction %d cannot roll back: it committed at %d", e.start, end.TS)
+				return Outcome{Reply: &kvrpcpb.BatchRollbackResponse{Error: refusal}, Certain: true}
+			}
+		}
+		return Outcome{Reply: &kvrpcpb.BatchRollbackResponse{}, Effects: unlessEmpty(e)}
+	}}
+}
+
+// Resolve finishes the locks of transactions whose fate the caller has learnt
+// from their primaries: those on the request's keys, or else all in the range.
+func Resolve(req *kvrpcpb.ResolveLockRequest) Command {
+	fates := req.TxnInfos
+	if req.StartVersion != 0 {
+		fates = []*kvrpcpb.TxnInfo{{Txn: req.StartVersion, Status: req.CommitVersion}}
+	}
+	return Command{Keys: req.Keys, Eval: func(r *Range) Outcome {
+		for _, fate := range fates {
+			e := &Effects{op: opCommit, start: timestamp.TS(fate.Txn), ts: timestamp.TS(fate.Status)}
+			if e.ts == 0 {
+				e.op = opRollback
+			}
+			for _, l := range r.locksOf(e.start, req.Keys) {
+				if e.op == opCommit {
+					if refusal := r.turnBack(l, e.ts); refusal != nil {
+						return Outcome{Reply: &kvrpcpb.ResolveLockResponse{Error: refusal}}
+					}
+				}
+				e.Writes = append(e.Writes, Write{Key: l.Key})
+			}
+			if len(e.Writes) > 0 {
+				return Outcome{Effects: e, Again: true}
+			}
+		}
+		// At worst a deposed leader leaves a lock, which the client meets again.
+		return Outcome{Reply: &kvrpcpb.ResolveLockResponse{}, Certain: true}
+	}}
+}
+
+func (r *Range) locksOf(start timestamp.TS, keys [][]byte) (locks []*lock) {
+	for _, key := range keys {
+		if l := r.Table.heldBy(key, start); l != nil {
+			locks = append(locks, l)
+		}
+	}
+	if len(keys) == 0 {
+		for l := range r.Table.within(r.Span) {
+			if l.holder.Start == start {
+				if locks = append(locks, l); len(locks) == maxResolvedLocks {
+					break
+				}
+			}
+		}
+	}
+	return locks
+}

@@ -1,0 +1,168 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// raisePause is the least time between two raises of a primary for the feed.
+	// It doubles each time the commit is turned back, so that a client of any
+	// slowness finds a gap to commit in.
+	raisePause        = 200 * time.Millisecond
+	maxPauseDoublings = 8
+	// unpushableGrace spares a client that may not know to retry its commit.
+	unpushableGrace = time.Second
+	// maxSilence is how long the feed waits, by this store's clock, before it
+	// believes the oracle's that a transaction is past its time to live.
+	maxSilence = 3 * time.Second
+)
+
+func expired(start timestamp.TS, ttlMillis uint64, now timestamp.TS) bool {
+	return now > start && uint64(now>>timestamp.LogicalBits-start>>timestamp.LogicalBits) > ttlMillis
+}
+
+// Abandoned reports whether the feed may roll the transaction back. Waiting
+// costs the feed nothing, since it can raise the transaction meanwhile.
+func (h *Holder) Abandoned(fence timestamp.TS, now time.Duration) bool {
+	silence := uint64((now - h.heardAt).Milliseconds())
+	return expired(h.Start, h.ttlMillis, fence) && silence >= min(h.ttlMillis, uint64(maxSilence.Milliseconds()))
+}
+
+func (h *Holder) turnBack(commit timestamp.TS, now time.Duration) {
+	if commit != h.refused { // One request is evaluated more than once.
+		h.refused, h.turnedBack = commit, min(h.turnedBack+1, maxPauseDoublings)
+		h.heardAt, h.raiseAt = now, now+raisePause<<h.turnedBack
+	}
+}
+
+// An Ask is a store's question about a transaction whose locks hold it back.
+type Ask struct {
+	Start   timestamp.TS
+	Primary []byte
+	// Fence was taken before the question was put.
+	Fence timestamp.TS
+	// Abandoned is the asker's own view, which decides if the primary is absent.
+	Abandoned bool
+}
+
+// A Status answers an Ask. The zero Status says nothing.
+type Status struct {
+	// MinCommit is at or below the commit timestamp, and is timestamp.Max after
+	// a rollback.
+	MinCommit timestamp.TS
+	// Final says that the transaction has committed at MinCommit, or rolled back.
+	Final bool
+}
+
+var rolledBack = Status{MinCommit: timestamp.Max, Final: true}
+
+// Push answers an Ask with a Status, moving the transaction out of the feed's
+// way if it can do so without harming a live one.
+func Push(ask Ask) Command {
+	return Command{Keys: [][]byte{ask.Primary}, Eval: func(r *Range) Outcome {
+		rollBack := Outcome{Reply: rolledBack, Effects: oneKey(opRollback, ask.Start, ask.Primary)}
+		if l := r.Table.heldBy(ask.Primary, ask.Start); l != nil {
+			h := l.holder
+			switch {
+			case !l.primary: // Its client named two primaries. Nothing can be said.
+				return Outcome{Reply: Status{}, Certain: true}
+			case h.Abandoned(ask.Fence, r.Now):
+				return rollBack
+			case l.minCommit > ask.Fence, r.Now < h.raiseAt, !h.pushable && r.Now < h.Since+unpushableGrace:
+				return Outcome{Reply: Status{MinCommit: l.minCommit}, Certain: true}
+			}
+			h.raiseAt = r.Now + raisePause<<h.turnedBack
+			e := oneKey(opExtend, ask.Start, ask.Primary)
+			e.ts = max(ask.Fence, r.Fence) + 1
+			return Outcome{Reply: Status{MinCommit: e.ts}, Effects: e}
+		}
+		end, err := r.ending(ask.Primary, ask.Start)
+		switch {
+		case err != nil:
+			return Outcome{Err: err}
+		case end.Kind == mvcc.Rollback:
+			return Outcome{Reply: rolledBack, Certain: true}
+		case end.Kind != 0:
+			return Outcome{Reply: Status{MinCommit: end.TS, Final: true}, Certain: true}
+		case ask.Abandoned:
+			return rollBack
+		}
+		// The commit timestamp is taken after the primary is locked, which is later.
+		return Outcome{Reply: Status{MinCommit: ask.Fence + 1}}
+	}}
+}
+
+// CheckStatus is Push for a client that has met one of the transaction's locks.
+func CheckStatus(req *kvrpcpb.CheckTxnStatusRequest) Command {
+	key, start := req.PrimaryKey, timestamp.TS(req.LockTs)
+	return Command{Keys: [][]byte{key}, Eval: func(r *Range) Outcome {
+		if l := r.Table.heldBy(key, start); l != nil {
+			return r.checkLocked(l, req)
+		}
+		end, err := r.ending(key, start)
+		reply := &kvrpcpb.CheckTxnStatusResponse{}
+		switch {
+		case err != nil:
+			return Outcome{Err: err}
+		case end.Kind == mvcc.Rollback:
+		case end.Kind != 0:
+			reply.CommitVersion = uint64(end.TS)
+		case req.RollbackIfNotExist:
+			reply.Action = kvrpcpb.Action_LockNotExistRollback
+			return Outcome{Reply: reply, Effects: oneKey(opRollback, start, key)}
+		default:
+			reply.Error = notFound(key, start)
+		}
+		return Outcome{Reply: reply, Certain: end.Kind != 0}
+	}}
+}
+
+func (r *Range) checkLocked(l *lock, req *kvrpcpb.CheckTxnStatusRequest) Outcome {
+	start, caller := l.holder.Start, timestamp.TS(req.CallerStartTs)
+	if !l.primary {
+		mismatch := &kvrpcpb.KeyError{PrimaryMismatch: &kvrpcpb.PrimaryMismatch{LockInfo: l.info()}}
+		return Outcome{Reply: &kvrpcpb.CheckTxnStatusResponse{Error: mismatch}}
+	}
+	if expired(start, l.ttlMillis, timestamp.TS(req.CurrentTs)) {
+		reply := &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_TTLExpireRollback}
+		return Outcome{Reply: reply, Effects: oneKey(opRollback, start, l.Key)}
+	}
+	// Clients read a time to live of zero as a rollback.
+	reply := &kvrpcpb.CheckTxnStatusResponse{LockTtl: max(l.ttlMillis, 1), LockInfo: l.info()}
+	if !l.holder.pushable || caller == 0 {
+		return Outcome{Reply: reply}
+	}
+	// The reader may now pass the transaction's locks. One that reads the latest
+	// value may do so as things stand.
+	reply.Action = kvrpcpb.Action_MinCommitTSPushed
+	if caller == timestamp.Max || l.minCommit > caller {
+		return Outcome{Reply: reply}
+	}
+	e := oneKey(opExtend, start, l.Key)
+	e.ts = caller + 1
+	return Outcome{Reply: reply, Effects: e}
+}
+
+// Heartbeat lengthens the life of a transaction that is still running.
+func Heartbeat(req *kvrpcpb.TxnHeartBeatRequest) Command {
+	key, start := req.PrimaryLock, timestamp.TS(req.StartVersion)
+	return Command{Keys: [][]byte{key}, Eval: func(r *Range) Outcome {
+		l := r.Table.heldBy(key, start)
+		if l == nil || !l.primary {
+			return Outcome{Reply: &kvrpcpb.TxnHeartBeatResponse{Error: notFound(key, start)}}
+		}
+		l.holder.heardAt = r.Now
+		e := oneKey(opExtend, start, key)
+		e.ttlMillis = max(l.ttlMillis, req.AdviseLockTtl)
+		return Outcome{Reply: &kvrpcpb.TxnHeartBeatResponse{LockTtl: e.ttlMillis}, Effects: e}
+	}}
+}
+
+func notFound(primary []byte, start timestamp.TS) *kvrpcpb.KeyError {
+	return &kvrpcpb.KeyError{TxnNotFound: &kvrpcpb.TxnNotFound{StartTs: uint64(start), PrimaryKey: primary}}
+}

@@ -1,0 +1,100 @@
+package txn
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/wire"
+)
+
+// maxKeptValueBytes is the largest value that stays in memory once its lock is
+// saved. It keeps a huge transaction's values on disk.
+const maxKeptValueBytes = 64
+
+// LockBounds returns the engine keys that hold the saved locks of sp.
+func LockBounds(sp span.Span) engine.Bounds {
+	b := engine.Prefixed(engine.LockPrefix)
+	if len(sp.End) > 0 {
+		b.Upper = lockKey(sp.End)
+	}
+	b.Lower = lockKey(sp.Start)
+	return b
+}
+
+func lockKey(key []byte) []byte { return append([]byte{engine.LockPrefix}, key...) }
+
+// Save makes the engine's locks equal to the table's. It reads nothing, so all
+// of it lands in the engine's current group.
+func (t *Table) Save(e engine.Engine) {
+	for _, key := range t.released {
+		e.Delete(lockKey(key))
+	}
+	t.released = nil
+	if !t.unsaved {
+		return
+	}
+	t.unsaved = false
+	var buf []byte
+	for l := range t.within(span.Span{}) {
+		if l.current {
+			continue
+		}
+		h := l.holder
+		saved := Effects{op: opLock, start: h.Start, ts: l.minCommit, ttlMillis: l.ttlMillis, pushable: h.pushable, primary: h.Primary, Writes: []Write{l.Write}}
+		buf = saved.Append(buf[:0])
+		e.Set(lockKey(l.Key), buf)
+		l.markSaved()
+	}
+}
+
+// markSaved lets go of the log entry that the lock came in.
+func (l *lock) markSaved() {
+	l.saved, l.current = true, true
+	// A primary keeps its value, since it is saved again whenever it is raised.
+	if l.evicted = len(l.value) > maxKeptValueBytes && !l.primary; l.evicted {
+		l.value = nil
+	}
+	l.Key, l.value = bytes.Clone(l.Key), bytes.Clone(l.value)
+}
+
+func (l *lock) readValue(r engine.Reader) ([]byte, error) {
+	if !l.evicted {
+		return l.value, nil
+	}
+	b, err := engine.Get(r, lockKey(l.Key))
+	if err != nil {
+		return nil, err
+	}
+	var saved Effects
+	if err := saved.decodeLock(b); err != nil {
+		return nil, fmt.Errorf("saved lock on %q: %w", l.Key, err)
+	}
+	return saved.Writes[0].value, nil
+}
+
+func (e *Effects) decodeLock(b []byte) error {
+	if err := e.Decode(b); err != nil || e.op != opLock || len(e.Writes) != 1 {
+		return wire.ErrMalformed
+	}
+	return nil
+}
+
+// Load adds the locks saved in sp to the tables that tableOf names for them.
+// A lock for which it names none belongs to no range, and is skipped.
+func Load(r engine.Reader, sp span.Span, now time.Duration, tableOf func(key []byte) *Table) error {
+	var saved Effects
+	it := r.Iter(LockBounds(sp))
+	for ok := it.First(); ok; ok = it.Next() {
+		if err := saved.decodeLock(it.Value()); err != nil {
+			return errors.Join(fmt.Errorf("saved lock on %q: %w", it.Key()[1:], err), it.Close())
+		}
+		if t := tableOf(saved.Writes[0].Key); t != nil {
+			t.addAll(&saved, now, true)
+		}
+	}
+	return it.Close()
+}
