@@ -1,0 +1,127 @@
+package result
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// WarmUp names a window that the closing line of a report leaves out.
+const WarmUp = "warm-up"
+
+// Counters that a report shows beside its figures. Its JSON form has them all.
+var shownCounters = []struct{ label, metric string }{
+	{"elections", "rangefeed_store_elections_total"},
+	{"catch-up scans", "rangefeed_store_catchup_scans_total"},
+}
+
+func (m Millis) String() string {
+	switch {
+	case math.IsInf(float64(m), 1):
+		return "never"
+	case m < 100:
+		return fmt.Sprintf("%.1f", float64(m))
+	}
+	return fmt.Sprintf("%.0f", float64(m))
+}
+
+func (s Spread) String() string { return fmt.Sprintf("%s / %s / %s", s.P50, s.P99, s.Max) }
+
+func count[N int | uint64 | float64](n N) string { return humanize.Comma(int64(math.Round(float64(n)))) }
+
+// String lays the report out for a terminal, a column for each window.
+func (r *Report) String() string {
+	var b strings.Builder
+	if r.Scenario != "" {
+		fmt.Fprintf(&b, "Scenario  %s\nCluster   %s\n", r.Scenario, r.Cluster)
+	}
+	fmt.Fprintf(&b, "Traffic   %s commits/s: %s\n", count(r.Plan.Rate), r.Traffic)
+	switch v := r.Check; {
+	case v.Consumers == 0:
+		b.WriteString("History   not checked, since nothing read the feed\n")
+	case len(v.Behind) > 0:
+		fmt.Fprintf(&b, "History   INCOMPLETE: some commits were never covered. %s\n", strings.Join(v.Behind, "; "))
+	default:
+		fmt.Fprintf(&b, "History   clean: %d consumers each got exactly their share of %s changes (%d intervals by count and digest, %s keys in full)\n",
+			v.Consumers, count(v.Changes), v.Intervals, count(v.Keys))
+	}
+	if r.AckStride > 1 || r.ClockMargin > 0 {
+		fmt.Fprintf(&b, "Sampling  times are of 1 commit in %d; lags include up to %s ms for the doubt between clocks\n", r.AckStride, r.ClockMargin)
+	}
+	b.WriteString("\n")
+	r.table(&b)
+	b.WriteString("\n")
+	for _, c := range r.CatchUps {
+		fmt.Fprintf(&b, "%s woke to %s waiting changes and caught up in %.1f s: %s changes/s, %.1f times the live rate, at most %s ms between checkpoints\n",
+			c.Consumer, count(c.Backlog), c.Seconds, count(c.PerSecond), c.TimesLive, c.LongestGap)
+	}
+	for _, f := range r.Facts {
+		fmt.Fprintf(&b, "%s: %s\n", f.Name, humanize.CommafWithDigits(f.Value, 2))
+	}
+	var lag, latency Millis
+	for _, w := range r.Windows {
+		if w.Name != WarmUp {
+			lag, latency = max(lag, w.Lag.P99), max(latency, w.Latency.P99)
+		}
+	}
+	if r.Plan.Rate > 0 {
+		fmt.Fprintf(&b, "Worst window: p99 commit latency %s ms", latency)
+		if r.Check.Consumers > 0 {
+			fmt.Fprintf(&b, ", p99 checkpoint lag %s ms", lag)
+		}
+		b.WriteString("\n")
+	}
+	return b.String()
+}
+
+func (r *Report) table(b *strings.Builder) {
+	t := tabwriter.NewWriter(b, 0, 0, 3, ' ', 0)
+	defer t.Flush()
+	// A row is left out if it would say nothing in any window.
+	row := func(label string, cell func(Figures) string) {
+		cells := make([]string, len(r.Windows))
+		for i, w := range r.Windows {
+			cells[i] = cell(w)
+		}
+		if line := strings.Join(cells, "\t"); strings.Trim(line, "0./ \t") != "" {
+			fmt.Fprintf(t, "%s\t%s\n", label, line)
+		}
+	}
+	row("", func(w Figures) string { return fmt.Sprintf("%s (%d-%d s)", w.Name, w.From, w.To) })
+	row("checkpoint lag, ms: p50 / p99 / max", func(w Figures) string { return w.Lag.String() })
+	row("checkpoint age, ms: max", func(w Figures) string { return w.Age.String() })
+	row("  back under 1 s after, ms", func(w Figures) string { return w.Recovery.String() })
+	row("commit latency, ms: p50 / p99 / max", func(w Figures) string { return w.Latency.String() })
+	if slices.ContainsFunc(r.Windows, func(w Figures) bool { return w.WritesResumed > 400 }) {
+		row("  first 200 ms all committed after, ms", func(w Figures) string { return w.WritesResumed.String() })
+	}
+	row("offered / committed per second", func(w Figures) string { return count(w.OfferedRate) + " / " + count(w.CommittedRate) })
+	row("  retried / gave up on conflicts", func(w Figures) string { return count(w.Retried) + " / " + count(w.Conflicted) })
+	row("  rolled back alive by others", func(w Figures) string { return count(w.Evicted) })
+	row("  unknown, then settled", func(w Figures) string { return count(w.Unknown) })
+	row("  shed by the generator", func(w Figures) string { return count(w.Shed) })
+	for i, c := range r.Windows[0].Consumers {
+		if c.Apart {
+			row(c.Name+": lag, ms", func(w Figures) string { return w.Consumers[i].Lag.String() })
+			row(c.Name+": ack to change, ms", func(w Figures) string { return w.Consumers[i].Delivery.String() })
+		}
+	}
+	roles := map[string]RoleFigures{}
+	for _, w := range r.Windows {
+		maps.Copy(roles, w.Roles)
+	}
+	for _, role := range slices.Sorted(maps.Keys(roles)) {
+		row(role+": cores / µs per commit", func(w Figures) string {
+			return fmt.Sprintf("%.2f / %.0f", w.Roles[role].Cores, w.Roles[role].MicrosPerCommit)
+		})
+		row("  MiB: all / largest", func(w Figures) string { return count(w.Roles[role].MiB) + " / " + count(w.Roles[role].LargestMiB) })
+	}
+	for _, c := range shownCounters {
+		row(c.label, func(w Figures) string { return count(w.Roles["store"].Counters[c.metric]) })
+	}
+}

@@ -1,0 +1,203 @@
+// Package lean is a two-phase-commit client for load generators.
+//
+// It speaks the same protocol as TiKV's clients, and takes both timestamps
+// from the oracle as they do, but costs a fraction of their CPU: transactions
+// are state machines under one mutex rather than goroutines, and a store gets
+// at most one message per Config.Linger. It only writes.
+//
+// # Promise
+//
+// An outcome is never a guess. A commit whose answer was lost is repeated
+// until the store says what became of it, and only then reported.
+package lean
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/pdconn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	tickInterval  = time.Millisecond
+	sweepInterval = 50 * time.Millisecond // How often links are checked for silence.
+	connectGrace  = 3 * time.Second       // How long Open waits for stores that may be down.
+)
+
+// Config says where the cluster is and how to treat it.
+type Config struct {
+	Control []string
+	TLS     *tls.Config // Nil for plain text.
+
+	// Linger is the least time between two messages to one node. Default 1 ms.
+	Linger time.Duration
+	// Silence is how long a store may owe answers and send none before its
+	// requests go to other replicas. Default 400 ms.
+	Silence time.Duration
+	// Patience is how long after its submission a transaction that meets a
+	// conflict still starts over. Default 10 s.
+	Patience time.Duration
+}
+
+// A Client runs transactions. It is safe for concurrent use.
+type Client struct {
+	cfg     Config
+	control *pdconn.Conn
+	ctx     context.Context //nolint:containedctx // Links and look-ups are started from callbacks, and end with the client.
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	mu       sync.Mutex
+	now      time.Time // When the mutex was taken.
+	routes   routeTable
+	links    map[uint64]*link
+	unsent   []*link // Those with queued calls.
+	timers   timerHeap
+	open     int // Transactions with work left, be it only tidying.
+	messages uint64
+	fault    error
+
+	unstamped []*txn // Waiting for the next request to the oracle.
+	stamping  bool
+	stampedAt time.Time
+}
+
+// Open loads the directory of ranges and connects to the stores.
+func Open(ctx context.Context, cfg Config) (*Client, error) {
+	cfg.Linger = cmp.Or(cfg.Linger, time.Millisecond)
+	cfg.Silence = cmp.Or(cfg.Silence, 400*time.Millisecond)
+	cfg.Patience = cmp.Or(cfg.Patience, 10*time.Second)
+	control, err := pdconn.Open(ctx, cfg.Control, cfg.TLS)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{cfg: cfg, control: control, routes: newRouteTable(), links: map[uint64]*link{}}
+	c.ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
+	c.workers.Go(c.tick)
+	if err := c.loadRoutes(ctx); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("load the directory of ranges: %w", err)
+	}
+	grace, cancel := context.WithTimeout(ctx, connectGrace)
+	defer cancel()
+	c.await(grace, c.allLinksUp)
+	return c, nil
+}
+
+// Close ends the client. Open transactions are abandoned without a result.
+func (c *Client) Close() {
+	c.locked(c.stop)
+	c.control.Close()
+	c.workers.Wait()
+}
+
+// Submit starts transactions. The caller bounds how many are open.
+func (c *Client) Submit(txns ...*Txn) {
+	c.locked(func() {
+		for _, t := range txns {
+			c.begin(t)
+		}
+	})
+}
+
+// Drain waits until every transaction has its result and has tidied up. It
+// also fails if a store has ever answered in a way that the protocol forbids.
+func (c *Client) Drain(ctx context.Context) (err error) {
+	c.await(ctx, func() bool { return c.open == 0 })
+	c.locked(func() {
+		if err = c.fault; err == nil && c.open > 0 {
+			err = fmt.Errorf("%d transactions are still open: %w", c.open, ctx.Err())
+		}
+	})
+	return err
+}
+
+// Messages returns how many messages have gone to and come from the cluster.
+func (c *Client) Messages() (n uint64) {
+	c.locked(func() { n = c.messages })
+	return n
+}
+
+func (c *Client) await(ctx context.Context, condition func() bool) {
+	for met := false; ctx.Err() == nil; time.Sleep(5 * tickInterval) {
+		if c.locked(func() { met = condition() }); met {
+			return
+		}
+	}
+}
+
+// locked runs f as one step of the state machine, and sends what is due.
+func (c *Client) locked(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.now = time.Now()
+	f()
+	c.flushLinks()
+	c.flushStamps()
+}
+
+func (c *Client) tick() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	c.locked(c.sweepLinks)
+	for c.ctx.Err() == nil {
+		<-ticker.C
+		c.locked(func() {
+			for len(c.timers) > 0 && !c.timers[0].at.After(c.now) {
+				heap.Pop(&c.timers).(timer).run()
+			}
+		})
+	}
+}
+
+// flushStamps asks the oracle for all waiting transactions, one request at a time.
+func (c *Client) flushStamps() {
+	if len(c.unstamped) == 0 || c.stamping || c.now.Sub(c.stampedAt) < c.cfg.Linger {
+		return
+	}
+	n := min(len(c.unstamped), pdconn.MaxTimestamps)
+	batch := c.unstamped[:n]
+	c.unstamped, c.stamping, c.stampedAt = c.unstamped[n:], true, c.now
+	c.messages += 2
+	c.control.Timestamps(n, func(first timestamp.TS) {
+		c.locked(func() {
+			c.stamping = false
+			for i, t := range batch {
+				c.stamped(t, first+timestamp.TS(i))
+			}
+		})
+	})
+}
+
+func (c *Client) after(d time.Duration, run func()) {
+	heap.Push(&c.timers, timer{c.now.Add(d), run})
+}
+
+type timer struct {
+	at  time.Time
+	run func()
+}
+
+type timerHeap []timer
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(i, j int) bool { return h[i].at.Before(h[j].at) }
+func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap) Push(x any)        { *h = append(*h, x.(timer)) }
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last] = timer{}
+	*h = (*h)[:last]
+	return t
+}

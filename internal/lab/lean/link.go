@@ -1,0 +1,218 @@
+package lean
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/rangefeed/rangefeed/internal/pdconn"
+)
+
+const (
+	maxMessageBytes   = 1 << 20
+	maxUnsentMessages = 8 // Beyond this, calls wait in the link's queue.
+	callTimeout       = 3 * time.Second
+	connectTimeout    = 2 * time.Second
+	reconnectPause    = 50 * time.Millisecond
+)
+
+// A link is the one stream to a store.
+type link struct {
+	store uint64
+	// outbox is nil while the store is down or silent.
+	outbox chan *tikvpb.BatchCommandsRequest
+	hangUp context.CancelFunc
+
+	queue     []*call
+	inFlight  map[uint64]*call
+	lastID    uint64
+	flushedAt time.Time
+	heardAt   time.Time // Or when the store came to owe an answer, if later.
+}
+
+func (l *link) up() bool { return l.outbox != nil }
+
+func (c *Client) linkTo(store uint64) *link {
+	l := c.links[store]
+	if l == nil {
+		l = &link{store: store, inFlight: map[uint64]*call{}}
+		c.links[store] = l
+		c.workers.Go(func() {
+			for c.ctx.Err() == nil {
+				_ = c.converse(l) // However the stream ended, its calls go elsewhere.
+				c.locked(func() { c.linkBroke(l) })
+				time.Sleep(reconnectPause)
+			}
+		})
+	}
+	return l
+}
+
+func (c *Client) allLinksUp() bool {
+	for _, l := range c.links {
+		if !l.up() {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Client) send(l *link, call *call) {
+	if len(l.queue) == 0 {
+		c.unsent = append(c.unsent, l)
+	}
+	l.queue = append(l.queue, call)
+}
+
+func (c *Client) flushLinks() {
+	waiting := c.unsent[:0]
+	for _, l := range c.unsent {
+		if c.now.Sub(l.flushedAt) >= c.cfg.Linger {
+			for len(l.queue) > 0 && len(l.outbox) < cap(l.outbox) {
+				l.outbox <- c.pack(l)
+			}
+		}
+		if len(l.queue) > 0 {
+			waiting = append(waiting, l)
+		}
+	}
+	c.unsent = waiting
+}
+
+// pack takes one message's worth of calls from the queue.
+func (c *Client) pack(l *link) *tikvpb.BatchCommandsRequest {
+	if len(l.inFlight) == 0 {
+		l.heardAt = c.now
+	}
+	l.flushedAt = c.now
+	c.messages++
+	m := &tikvpb.BatchCommandsRequest{
+		Requests:   make([]*tikvpb.BatchCommandsRequest_Request, 0, len(l.queue)),
+		RequestIds: make([]uint64, 0, len(l.queue)),
+	}
+	for size := 0; len(m.Requests) < len(l.queue) && size < maxMessageBytes; {
+		call := l.queue[len(m.Requests)]
+		for i := call.from; i < call.to; i++ {
+			size += call.bytesOf(i)
+		}
+		l.lastID++
+		l.inFlight[l.lastID], call.sentAt = call, c.now
+		m.Requests, m.RequestIds = append(m.Requests, call.request(c.now)), append(m.RequestIds, l.lastID)
+	}
+	left := copy(l.queue, l.queue[len(m.Requests):])
+	clear(l.queue[left:])
+	l.queue = l.queue[:left]
+	return m
+}
+
+// converse connects to the store and carries its calls until the stream breaks.
+func (c *Client) converse(l *link) error {
+	ctx, hangUp := context.WithCancel(c.ctx)
+	defer hangUp()
+	var found pdpb.GetStoreResponse
+	if err := c.control.Invoke(ctx, "/pdpb.PD/GetStore", &pdpb.GetStoreRequest{Header: c.control.Header(), StoreId: l.store}, &found); err != nil {
+		return err
+	}
+	conn, err := pdconn.Dial(found.GetStore().GetAddress(), c.cfg.TLS)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	// The kernel accepts connections for a frozen process, so only an answer shows life.
+	connecting := time.AfterFunc(connectTimeout, hangUp)
+	defer connecting.Stop()
+	if _, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{}); err != nil {
+		return err
+	}
+	stream, err := tikvpb.NewTikvClient(conn).BatchCommands(ctx)
+	if err != nil {
+		return err
+	}
+	connecting.Stop()
+
+	outbox := make(chan *tikvpb.BatchCommandsRequest, maxUnsentMessages)
+	c.locked(func() { l.outbox, l.hangUp = outbox, hangUp })
+	c.workers.Go(func() {
+		for {
+			select {
+			case m := <-outbox:
+				if stream.Send(m) != nil {
+					return // Recv has the reason.
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	for {
+		m, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if len(m.GetResponses()) != len(m.GetRequestIds()) {
+			return errors.New("a batch has not one id for each response")
+		}
+		c.locked(func() { c.received(l, m) })
+	}
+}
+
+func (c *Client) received(l *link, m *tikvpb.BatchCommandsResponse) {
+	l.heardAt = c.now
+	c.messages++
+	for i, id := range m.GetRequestIds() {
+		call := l.inFlight[id]
+		if call == nil {
+			continue // It timed out, and has been sent again.
+		}
+		delete(l.inFlight, id)
+		switch a, ok := parseAnswer(m.GetResponses()[i]); {
+		case !ok:
+			c.unanswered(call)
+		case a.misrouted != nil:
+			c.misrouted(call, a.misrouted)
+		default:
+			if call.scout {
+				c.trust(call.route)
+			}
+			c.answered(call, a)
+		}
+	}
+}
+
+func (c *Client) linkBroke(l *link) {
+	l.outbox = nil
+	queue, inFlight := l.queue, l.inFlight
+	l.queue, l.inFlight = nil, map[uint64]*call{}
+	for _, call := range inFlight {
+		c.unanswered(call)
+	}
+	for _, call := range queue {
+		c.doubt(call)
+	}
+}
+
+// sweepLinks hangs up on silent stores, and takes back calls that a store sits on.
+func (c *Client) sweepLinks() {
+	c.after(sweepInterval, c.sweepLinks)
+	for _, l := range c.links {
+		if len(l.inFlight) > 0 && c.now.Sub(l.heardAt) > c.cfg.Silence {
+			l.hangUp()
+			continue
+		}
+		for id, call := range l.inFlight {
+			if c.now.Sub(call.sentAt) > callTimeout {
+				delete(l.inFlight, id)
+				c.unanswered(call)
+			}
+		}
+	}
+}
+
+func (c *Client) unanswered(call *call) {
+	call.lost = true
+	c.doubt(call)
+}

@@ -1,0 +1,278 @@
+package lean
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	lockTTL           = 3 * time.Second // As TiKV's clients have it.
+	heartbeatInterval = time.Second
+	firstRetryPause   = 2 * time.Millisecond
+	maxRetryPause     = 500 * time.Millisecond
+)
+
+// A Write is one put or delete.
+type Write struct {
+	Key, Value []byte
+	Delete     bool
+}
+
+// An Intent is what a transaction does once it holds its locks.
+type Intent uint8
+
+// The intents. The last two are clients that vanish.
+const (
+	Commit Intent = iota
+	RollBack
+	AbandonLocks
+	AbandonSecondaries // Commits only the primary, which is the smallest key.
+)
+
+// A Txn is a transaction to run. The client owns it from Submit on.
+type Txn struct {
+	Writes []Write // At least one, with distinct keys.
+	Intent Intent
+	// Hold is how long to keep the locks before acting. It turns heartbeats on.
+	Hold time.Duration
+	// RoundTrip imitates a distant client: so much passes after every answer.
+	RoundTrip time.Duration
+	// Done is called once, with the client's mutex held.
+	Done func(Result)
+}
+
+// An Outcome is how a transaction ended. Only Committed ones wrote anything.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Committed  Outcome = iota
+	Aborted            // As it intended.
+	Conflicted         // It met conflicts until Config.Patience ran out.
+)
+
+// A Result is a transaction's outcome and what it took.
+type Result struct {
+	Outcome  Outcome
+	CommitTS timestamp.TS
+	Retries  int  // How often it started over.
+	Evicted  int  // How often that was because someone else had rolled it back.
+	Pushed   int  // How often its commit was turned back for a later timestamp.
+	Unknown  bool // An answer to its commit was lost, and the outcome settled afterwards.
+}
+
+// A txn goes through phases, each a set of calls that all end before the next begins.
+type txn struct {
+	*Txn
+	result    Result
+	submitted time.Time
+	mutations []*kvrpcpb.Mutation // By key.
+	keys      [][]byte
+
+	start, commit timestamp.TS
+	started       time.Time
+	pending       int     // Calls of this phase.
+	refused       bool    // Whether this attempt must roll back.
+	evicted       bool    // Whether someone else has begun to.
+	locked        []share // What this attempt may have locked.
+	obstacle      []byte  // Set if the txn stands for another client's: its lock in our way.
+}
+
+// A share is keys[from:to] of a transaction.
+type share struct{ from, to int }
+
+func (c *Client) begin(spec *Txn) {
+	n := len(spec.Writes)
+	t := &txn{Txn: spec, submitted: c.now, mutations: make([]*kvrpcpb.Mutation, n), keys: make([][]byte, n)}
+	slices.SortFunc(spec.Writes, func(a, b Write) int { return bytes.Compare(a.Key, b.Key) })
+	mutations := make([]kvrpcpb.Mutation, n)
+	for i, w := range spec.Writes {
+		if mutations[i].Key, mutations[i].Value = w.Key, w.Value; w.Delete {
+			mutations[i].Op = kvrpcpb.Op_Del
+		}
+		t.mutations[i], t.keys[i] = &mutations[i], w.Key
+	}
+	c.open++
+	c.stamp(t)
+}
+
+func (c *Client) stamp(t *txn) { c.unstamped = append(c.unstamped, t) }
+
+func (c *Client) stamped(t *txn, ts timestamp.TS) {
+	if t.start == 0 {
+		t.start, t.started = ts, c.now
+		c.phase(t, prewrite, share{0, len(t.keys)})
+		if t.Hold > 0 {
+			c.keepAlive(t, ts)
+		}
+		return
+	}
+	t.commit = ts
+	if t.Intent == AbandonSecondaries {
+		c.phase(t, commitPrimary, share{0, 1})
+	} else {
+		c.phase(t, commitPrimary, share{0, len(t.keys)})
+	}
+}
+
+func (c *Client) keepAlive(t *txn, start timestamp.TS) {
+	c.after(heartbeatInterval, func() {
+		if t.start == start && t.Done != nil {
+			c.dispatch(&call{txn: t, kind: heartbeat, share: share{0, 1}})
+			c.keepAlive(t, start)
+		}
+	})
+}
+
+func (c *Client) phase(t *txn, k kind, shares ...share) {
+	if t.pending = len(shares); t.pending == 0 {
+		c.phaseEnded(t, k)
+	}
+	for _, s := range shares {
+		next := &call{txn: t, kind: k, share: s}
+		if t.RoundTrip > 0 {
+			c.after(t.RoundTrip, func() { c.dispatch(next) })
+		} else {
+			c.dispatch(next)
+		}
+	}
+}
+
+// answered handles an answer that was not about routing.
+func (c *Client) answered(call *call, a answer) {
+	t := call.txn
+	switch call.kind {
+	case heartbeat:
+		return
+	case commitPrimary:
+		c.primaryAnswered(call, a)
+		return
+	case checkStatus:
+		c.statusAnswered(t, a)
+		return
+	case prewrite:
+		if len(a.refusals) == 0 || call.lost {
+			t.locked = append(t.locked, call.share)
+		}
+		for _, r := range a.refusals {
+			t.refused = true
+			t.evicted = t.evicted || r.GetConflict().GetReason() == kvrpcpb.WriteConflict_SelfRolledBack
+			c.clearIfStale(r.GetLocked(), t.start)
+		}
+	case commitSecondaries, rollback:
+		if len(a.refusals) > 0 && c.fault == nil {
+			c.fault = fmt.Errorf("a store refused to finish transaction %s at key %q, after its outcome was fixed: %s",
+				t.start, t.keys[call.from], a.refusals[0])
+		}
+	}
+	if t.pending--; t.pending == 0 {
+		c.phaseEnded(t, call.kind)
+	}
+}
+
+func (c *Client) phaseEnded(t *txn, k kind) {
+	switch {
+	case k == prewrite && t.refused:
+		c.phase(t, rollback, t.locked...)
+	case k == prewrite && t.Hold+t.RoundTrip > 0:
+		c.after(t.Hold+t.RoundTrip, func() { c.act(t) })
+	case k == prewrite:
+		c.act(t)
+	case k == rollback && t.refused:
+		c.retry(t)
+	default:
+		c.open--
+	}
+}
+
+func (c *Client) act(t *txn) {
+	switch t.Intent {
+	case Commit, AbandonSecondaries:
+		c.stamp(t)
+	case RollBack:
+		t.report(Aborted)
+		c.phase(t, rollback, t.locked...)
+	case AbandonLocks:
+		t.report(Aborted)
+		c.open--
+	}
+}
+
+func (c *Client) primaryAnswered(call *call, a answer) {
+	t := call.txn
+	t.result.Unknown = t.result.Unknown || call.lost
+	switch {
+	case len(a.refusals) == 0:
+		t.result.CommitTS = t.commit
+		t.report(Committed)
+		if call.to == len(t.keys) || t.Intent == AbandonSecondaries {
+			c.open--
+		} else {
+			c.phase(t, commitSecondaries, share{call.to, len(t.keys)})
+		}
+	case a.refusals[0].GetCommitTsExpired() != nil:
+		// The lock's bound has passed this timestamp for good, so a lost copy
+		// of the request cannot succeed either.
+		t.result.Pushed++
+		c.after(t.RoundTrip, func() { c.stamp(t) })
+	default:
+		t.refused, t.evicted = true, true
+		c.phase(t, rollback, t.locked...)
+	}
+}
+
+func (c *Client) retry(t *txn) {
+	if t.evicted {
+		t.result.Evicted++
+	}
+	if c.now.Sub(t.submitted) > c.cfg.Patience {
+		if t.Intent == RollBack || t.Intent == AbandonLocks {
+			t.report(Aborted)
+		} else {
+			t.report(Conflicted)
+		}
+		c.open--
+		return
+	}
+	pause := min(firstRetryPause<<min(t.result.Retries, 16), maxRetryPause)
+	t.result.Retries++
+	t.start, t.refused, t.evicted, t.locked = 0, false, false, nil
+	c.after(pause/2+rand.N(pause/2), func() { c.stamp(t) })
+}
+
+func (t *txn) report(o Outcome) {
+	t.result.Outcome = o
+	t.Done(t.result)
+	t.Done = nil
+}
+
+// clearIfStale asks what became of the owner of a lock that has outlived its time.
+func (c *Client) clearIfStale(lock *kvrpcpb.LockInfo, now timestamp.TS) {
+	start := timestamp.TS(lock.GetLockVersion())
+	if lock == nil || now.Sub(start) <= time.Duration(lock.GetLockTtl())*time.Millisecond {
+		return
+	}
+	c.open++
+	owner := &txn{Txn: &Txn{}, start: start, commit: now, keys: [][]byte{lock.GetPrimaryLock()}, obstacle: lock.GetKey()}
+	c.phase(owner, checkStatus, share{0, 1})
+}
+
+func (c *Client) statusAnswered(owner *txn, a answer) {
+	owner.keys = [][]byte{owner.obstacle}
+	switch {
+	case len(a.refusals) > 0 || a.status.GetLockTtl() > 0: // It lives.
+		c.open--
+	case a.status.GetCommitVersion() > 0:
+		owner.commit = timestamp.TS(a.status.GetCommitVersion())
+		c.phase(owner, commitSecondaries, share{0, 1})
+	default:
+		c.phase(owner, rollback, share{0, 1})
+	}
+}

@@ -1,0 +1,182 @@
+// Package workload makes up the traffic of a freight marketplace.
+//
+// Keys lie in three tables:
+//
+//	bid/ID          most writes fall in a hot spot, 1% of the table, which moves on by its width every 10 s
+//	load/ID         Zipfian, with the popular loads spread over the table
+//	track/ID/SEQ    append-only, one tail for each truck
+//
+// A transaction has two writes on average, nearly always in different ranges.
+// The tables grow with the rate, so that the chance of a conflict does not.
+// The package does no I/O, and a Source's output depends only on its arguments.
+package workload
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/lean"
+)
+
+// The tables, in key order.
+const (
+	Bids   = "bid/"
+	Loads  = "load/"
+	Tracks = "track/"
+)
+
+const (
+	ids = 10_000_000_000 // Every table's ids have ten digits.
+
+	abortShare = 0.01 // Of transactions, which come on top of the rate of commits.
+
+	// A pure Zipf law would send 5% of all writes to one key, ten times what
+	// any locking protocol can commit there. So the weight of rank k is
+	// (k + head)^-exponent: the head is flat, and the rest is Zipf's.
+	zipfExponent  = 0.99
+	headPerRate   = 0.01
+	loadsPerRate  = 500
+	loadShare     = 0.8 // Of transactions, those that write a load.
+	bidsPerRate   = 50
+	trucksPerRate = 5
+
+	hotSpotShare = 0.01
+	hotSpotStay  = 10 * time.Second
+
+	// WideWrites is the size of a transaction of wide traffic.
+	WideWrites = 100
+)
+
+// Traffic describes the whole of a load, however many sources share it.
+type Traffic struct {
+	Rate int  `json:"rate"`           // Commits a second.
+	Wide bool `json:"wide,omitempty"` // Appends of many small values instead of the usual mix.
+}
+
+// WritesPerCommit returns the average size of a transaction.
+func (t Traffic) WritesPerCommit() int {
+	if t.Wide {
+		return WideWrites
+	}
+	return 2
+}
+
+func (t Traffic) String() string {
+	if t.Wide {
+		return fmt.Sprintf("%d appends of small values per transaction", WideWrites)
+	}
+	z := t.zipf()
+	return fmt.Sprintf("2 writes per transaction; Zipf %.2f over %d loads with a flat head of %.0f, the hottest written %.0f times a second",
+		zipfExponent, t.Rate*loadsPerRate, z.head, z.firstShare()*loadShare*float64(t.Rate))
+}
+
+func (t Traffic) zipf() zipf {
+	return newZipf(float64(t.Rate)*loadsPerRate, max(1, float64(t.Rate)*headPerRate))
+}
+
+// A Source yields one generator's share of some traffic, as a Poisson process.
+type Source struct {
+	traffic Traffic
+	rand    *rand.Rand
+	zipf    zipf
+	values  values
+	meanGap float64 // Nanoseconds.
+	at      time.Duration
+	suffix  string // Keeps this source's appends apart from the others'.
+}
+
+// NewSource returns source number index of so many. Runs that share a cluster need different seeds.
+func NewSource(t Traffic, seed uint64, index, of int) *Source {
+	r := rand.New(rand.NewPCG(seed, uint64(index)))
+	return &Source{
+		traffic: t, rand: r, zipf: t.zipf(), values: newValues(r),
+		meanGap: float64(time.Second) * float64(of) * (1 - abortShare) / float64(t.Rate),
+		suffix:  "." + strconv.FormatUint(seed%1296, 36) + "." + strconv.Itoa(index),
+	}
+}
+
+// Next returns the next transaction and when it is due, counted from the start.
+func (s *Source) Next() (time.Duration, *lean.Txn) {
+	s.at += 1 + time.Duration(s.rand.ExpFloat64()*s.meanGap)
+	t := &lean.Txn{}
+	if s.rand.Float64() < abortShare {
+		t.Intent = lean.RollBack
+	}
+	switch kind := s.rand.IntN(5); {
+	case s.traffic.Wide:
+		t.Writes = s.telemetry()
+	case kind == 0:
+		t.Writes = []lean.Write{s.put(s.track(), "position")}
+	case kind == 1:
+		t.Writes = []lean.Write{s.put(s.bid(0, 1), "offered"), s.put(s.load(), "open")}
+	case kind == 2:
+		t.Writes = []lean.Write{{Key: s.bid(-5, 5), Delete: true}, s.put(s.load(), "booked"), s.put(s.track(), "dispatched")}
+	default:
+		t.Writes = []lean.Write{s.put(s.load(), "moving"), s.put(s.track(), "checked-in")}
+	}
+	return s.at, t
+}
+
+func (s *Source) put(key []byte, status string) lean.Write {
+	return lean.Write{Key: key, Value: s.values.next(status)}
+}
+
+func (s *Source) load() []byte { return Key(Loads, scatter(s.zipf.rank(s.rand.Float64()))) }
+
+// bid picks from a stretch of the table, measured in hot spots from the present one.
+func (s *Source) bid(from, width float64) []byte {
+	_, place := math.Modf(1 + hotSpotShare*(float64(s.at)/float64(hotSpotStay)+from+width*s.rand.Float64()))
+	bids := uint64(s.traffic.Rate) * bidsPerRate
+	return Key(Bids, uint64(place*float64(bids))*(ids/bids))
+}
+
+func (s *Source) track() []byte {
+	key := append(Key(Tracks, scatter(s.rand.Uint64N(uint64(s.traffic.Rate)*trucksPerRate))), '/')
+	return append(appendPadded(key, uint64(s.at), 14), s.suffix...)
+}
+
+func (s *Source) telemetry() []lean.Write {
+	writes := make([]lean.Write, WideWrites)
+	batch := append(s.track(), '/')
+	for i := range writes {
+		writes[i] = lean.Write{Key: appendPadded(batch[:len(batch):len(batch)], uint64(i), 2), Value: s.values.small()}
+	}
+	return writes
+}
+
+// Key returns the key of an id, which is taken modulo the size of the table.
+func Key(table string, id uint64) []byte {
+	const roomForSuffix = 24
+	return appendPadded(append(make([]byte, 0, len(table)+10+roomForSuffix), table...), id%ids, 10)
+}
+
+// Spread returns n keys that cut a table into even parts. The first begins the table.
+func Spread(table string, n int) [][]byte {
+	keys := make([][]byte, n)
+	for i := range keys {
+		keys[i] = Key(table, uint64(i)*ids/uint64(n))
+	}
+	return keys
+}
+
+// Boundaries returns the keys that cut the tables into so many ranges in all.
+func Boundaries(ranges int) [][]byte {
+	bids := ranges / 5
+	loads := (ranges - bids) / 2
+	keys := append(append(Spread(Bids, bids), Spread(Loads, loads)...), Spread(Tracks, ranges-bids-loads)...)
+	return keys[1:] // The first range starts with the keyspace.
+}
+
+func appendPadded(b []byte, n uint64, digits int) []byte {
+	b = append(b, make([]byte, digits)...)
+	for i := len(b) - 1; i >= len(b)-digits; i, n = i-1, n/10 {
+		b[i] = '0' + byte(n%10)
+	}
+	return b
+}
+
+// scatter spreads small numbers evenly over the ids, by steps of the golden ratio.
+func scatter(n uint64) uint64 { return (n + 1) * 6_180_339_887 % ids }
