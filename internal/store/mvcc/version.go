@@ -107,6 +107,12 @@ func decode(key, value []byte) (Version, error) {
 // order of key and then of time, for as long as visit returns true. It reads
 // only the blocks that hold such versions. A version lasts for its call only.
 func Versions(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(Version) bool) error {
+	return Walk(r, sp, after, until, func(v Version, within bool) bool { return !within || visit(v) })
+}
+
+// Walk is Versions for a caller that counts the work: it also visits the
+// versions outside the window that it has to step over.
+func Walk(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(v Version, within bool) bool) error {
 	if until <= after || sp.Empty() {
 		return nil
 	}
@@ -121,7 +127,9 @@ func Versions(r engine.Reader, sp span.Span, after, until timestamp.TS, visit fu
 			return errors.Join(err, it.Close())
 		case after < v.TS && v.TS <= until:
 			skipped = 0
-			ok = visit(v) && it.Next()
+			ok = visit(v, true) && it.Next()
+		case !visit(v, false):
+			ok = false
 		case skipped < maxStepsBeforeSeek:
 			skipped++
 			ok = it.Next()

@@ -1,0 +1,207 @@
+// Package history serves reads of old versions from the ranges that a store leads.
+//
+// It reads a range only up to the timestamp that it is resolved to, where every
+// replica and every later moment agree. Each call is one step under the store's
+// scan budget, checks the horizon against its own snapshot, and says exactly
+// what it left out. Nothing is kept between calls.
+package history
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/scan"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	maxCallBytes = 1 << 20
+	// A sum sends nothing back, so only the time in a slot limits it.
+	sumCallFactor = 8
+	// maxRangesPerCall bounds a call's time on the loop.
+	maxRangesPerCall = 1024
+)
+
+// Ranges is the store as its loop sees it. *publisher.Core is one.
+type Ranges interface {
+	View() (v engine.View, horizon timestamp.TS)
+	Led(span.Span) iter.Seq[scan.Range]
+}
+
+// Config says which store a Server speaks for.
+type Config struct {
+	Cluster, Store uint64
+	// Budget is shared with the store's other scans.
+	Budget *scan.Budget
+}
+
+// A Server implements pb.HistoryServer.
+type Server struct {
+	pb.UnimplementedHistoryServer
+	cfg    Config
+	ranges Ranges
+	do     func(func())
+}
+
+// NewServer returns a Server that uses ranges only inside do, which must run its
+// argument on the store's loop unless the loop has ended.
+func NewServer(ranges Ranges, do func(func()), cfg Config) *Server {
+	return &Server{cfg: cfg, ranges: ranges, do: do}
+}
+
+// Register adds the History service to g.
+func (s *Server) Register(g grpc.ServiceRegistrar) { pb.RegisterHistoryServer(g, s) }
+
+// step waits for a slot, runs plan on the loop, and then runs read with a
+// snapshot of the same moment.
+func (s *Server) step(ctx context.Context, target *pb.StreamTarget, plan func(), read func(engine.Reader, timestamp.TS) error) error {
+	if err := target.Check(s.cfg.Cluster, s.cfg.Store); err != nil {
+		return err
+	}
+	var err error
+	if waitErr := s.cfg.Budget.Gentle(ctx, func() {
+		view, horizon := s.snapshot(ctx, plan)
+		if view == nil {
+			err = status.FromContextError(ctx.Err()).Err()
+			return
+		}
+		defer view.Close()
+		if err = read(view, horizon); err != nil {
+			err = status.Errorf(codes.DataLoss, "store %d cannot read its versions: %v", s.cfg.Store, err)
+		}
+	}); waitErr != nil {
+		return status.FromContextError(waitErr).Err()
+	}
+	return err
+}
+
+// snapshot returns nil if ctx ends before the loop has come to it.
+func (s *Server) snapshot(ctx context.Context, plan func()) (view engine.View, horizon timestamp.TS) {
+	var once sync.Once // Decides between the loop and ctx, so that no view is left open.
+	taken := make(chan struct{})
+	s.do(func() {
+		once.Do(func() {
+			plan()
+			view, horizon = s.ranges.View()
+			close(taken)
+		})
+	})
+	select {
+	case <-taken:
+	case <-ctx.Done():
+		once.Do(func() {})
+	}
+	return view, horizon
+}
+
+// Read implements pb.HistoryServer.
+func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	kind := req.GetKind()
+	if _, known := pb.HistoryRequest_Kind_name[int32(kind)]; !known || kind == pb.HistoryRequest_KIND_UNSPECIFIED {
+		return nil, status.Errorf(codes.InvalidArgument, "unknown kind of read %d", kind)
+	}
+	r := &read{req: req, resp: &pb.HistoryResponse{}, from: timestamp.TS(req.GetFrom()), until: timestamp.TS(req.GetUntil())}
+	if kind == pb.HistoryRequest_KIND_ROWS {
+		r.from = r.until
+	}
+	if err := s.step(ctx, req.GetTarget(), func() { r.plan(s.ranges) }, r.run); err != nil {
+		return nil, err
+	}
+	return r.resp, nil
+}
+
+// A read is one call of Read.
+type read struct {
+	req         *pb.HistoryRequest
+	resp        *pb.HistoryResponse
+	from, until timestamp.TS
+	ready       []scan.Part // Led, resolved, and not known to be empty.
+	beyond      []*pb.HistoryPart
+}
+
+func (r *read) plan(ranges Ranges) {
+	looked := 0
+	for _, p := range r.req.GetParts() {
+		rest, finished := scan.Part{Span: p.Span(), After: timestamp.TS(p.GetAfter())}, p.Span().Empty()
+		if looked++; looked <= maxRangesPerCall && !finished {
+			for led := range ranges.Led(rest.Span) {
+				part := rest.Within(led.Span)
+				if !bytes.Equal(part.Span.Start, rest.Span.Start) {
+					r.resp.Elsewhere = append(r.resp.Elsewhere, encode(rest.Within(span.Span{End: part.Span.Start})))
+				}
+				if led.Resolved < r.until {
+					r.resp.Unresolved = append(r.resp.Unresolved, encode(part))
+				} else if led.LastWrite > r.from || r.req.GetKind() == pb.HistoryRequest_KIND_ROWS {
+					r.ready = append(r.ready, part)
+				}
+				finished = bytes.Equal(part.Span.End, rest.Span.End)
+				rest = scan.Part{Span: span.Span{Start: part.Span.End, End: rest.Span.End}}
+				if looked++; looked > maxRangesPerCall {
+					break
+				}
+			}
+		}
+		switch {
+		case finished:
+		case looked > maxRangesPerCall:
+			r.beyond = append(r.beyond, encode(rest))
+		default:
+			r.resp.Elsewhere = append(r.resp.Elsewhere, encode(rest))
+		}
+	}
+}
+
+func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
+	if r.from < horizon {
+		r.resp = &pb.HistoryResponse{Horizon: uint64(horizon)}
+		return nil
+	}
+	step := scan.Step{Reader: view, Partition: change.Partition{Index: r.req.GetPartition(), Of: r.req.GetPartitions()}, Allowance: maxCallBytes}
+	if asked := int(r.req.GetMaxBytes()); asked > 0 {
+		step.Allowance = min(asked, maxCallBytes)
+	}
+	var block change.Block
+	var sum change.Sum
+	visit := func(c change.Change) { block = block.Append(c) }
+	if r.req.GetKind() == pb.HistoryRequest_KIND_SUM {
+		step.Allowance *= sumCallFactor
+		var scratch change.Block
+		visit = func(c change.Change) {
+			scratch = scratch[:0].Append(c)
+			record, _ := scratch.Cut()
+			sum.Add(record)
+		}
+	}
+	for _, part := range r.ready {
+		var done bool
+		var err error
+		if r.req.GetKind() == pb.HistoryRequest_KIND_ROWS {
+			part, done, err = step.Rows(part.Span, r.until, visit)
+		} else {
+			part, done, err = step.Changes(part, r.from, r.until, visit)
+		}
+		if err != nil {
+			return err
+		}
+		if !done {
+			r.resp.Unread = append(r.resp.Unread, encode(part))
+		}
+	}
+	r.resp.Unread = append(r.resp.Unread, r.beyond...)
+	r.resp.Changes, r.resp.Count, r.resp.Digest = block, sum.Count, sum.Digest
+	return nil
+}
+
+func encode(p scan.Part) *pb.HistoryPart {
+	return &pb.HistoryPart{Start: p.Span.Start, End: p.Span.End, After: uint64(p.After)}
+}

@@ -1,0 +1,203 @@
+package publisher
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/store/scan"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// maxStreams is far above any number of capture nodes, so that dead
+	// connections, until keepalives find them, keep nobody out.
+	maxStreams = 256
+	// framesInFlight lie between the loop and a stream's goroutine.
+	framesInFlight = 4
+	heartbeatEvery = 150 * time.Millisecond
+	// eagerEvery is the least time between two frames that have no other reason to go.
+	eagerEvery = 2 * time.Millisecond
+)
+
+// Config says which store a Server speaks for.
+type Config struct {
+	Cluster, Store uint64
+	Limits         Limits
+	// Budget is shared with the store's other scans.
+	Budget *scan.Budget
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// A Server serves a Core, which lives on the store's loop, over gRPC.
+type Server struct {
+	pb.UnimplementedPublisherServer
+	cfg     Config
+	do      func(func())
+	metrics *metrics
+	open    atomic.Int32
+	scans   sync.WaitGroup
+
+	// These belong to the loop.
+	core    *Core
+	streams []*stream
+}
+
+// A stream joins a Session on the loop to the goroutine that sends its frames.
+type stream struct {
+	frames chan *pb.StreamFrame
+	// blocked says that the loop found frames full, and wants to be woken.
+	blocked atomic.Bool
+	fail    context.CancelCauseFunc
+
+	// These belong to the loop.
+	session *Session
+	eager   bool
+	sent    time.Time
+	alarm   *time.Timer // Wakes the loop for an eager frame.
+	armed   bool
+}
+
+// NewServer returns a Server. The function do must run its argument on the loop,
+// in the order of the calls, unless the loop has ended. It is never called from
+// the loop, and may block.
+func NewServer(source Source, do func(func()), cfg Config) *Server {
+	return &Server{cfg: cfg, do: do, core: NewCore(source, cfg.Limits), metrics: newMetrics(cfg.Metrics)}
+}
+
+// Register adds the Publisher service to g.
+func (s *Server) Register(g grpc.ServiceRegistrar) { pb.RegisterPublisherServer(g, s) }
+
+// Observer returns what the loop must tell about its ranges.
+func (s *Server) Observer() *Core { return s.core }
+
+// Close waits for the scans in progress. Call it after the loop has ended, and
+// before the engine is closed.
+func (s *Server) Close() { s.scans.Wait() }
+
+// Flush hands over the frames that are due and starts scans. The loop calls it
+// at the end of every turn. It never blocks.
+func (s *Server) Flush() {
+	for _, st := range s.streams {
+		if err := st.session.Err(); err != nil {
+			st.fail(status.Error(codes.Aborted, err.Error()))
+			continue
+		}
+		for st.session.Due() && st.offer() {
+		}
+		if st.eager && !st.armed && st.session.Pending() {
+			if wait := eagerEvery - time.Since(st.sent); wait > 0 {
+				st.armed = true
+				st.alarm.Reset(wait)
+			} else {
+				st.offer()
+			}
+		}
+	}
+	for sc := s.core.NextScan(); sc != nil; sc = s.core.NextScan() {
+		s.scans.Add(1)
+		go func() {
+			s.cfg.Budget.Urgent(sc.Run)
+			s.scans.Done()
+			s.do(func() { s.core.Finish(sc) })
+		}()
+	}
+	s.metrics.update(s.core.Counts())
+}
+
+// offer passes the next frame on if there is room.
+func (st *stream) offer() bool {
+	if len(st.frames) == cap(st.frames) {
+		st.blocked.Store(true)
+		return false
+	}
+	st.frames <- st.session.Next()
+	st.sent = time.Now()
+	return true
+}
+
+// Stream implements pb.PublisherServer.
+func (s *Server) Stream(rpc pb.Publisher_StreamServer) error {
+	defer s.open.Add(-1)
+	if s.open.Add(1) > maxStreams {
+		return status.Errorf(codes.ResourceExhausted, "store %d already has %d subscribers", s.cfg.Store, maxStreams)
+	}
+	first, err := rpc.Recv()
+	if err != nil {
+		return err
+	}
+	if err := first.GetHello().GetTarget().Check(s.cfg.Cluster, s.cfg.Store); err != nil {
+		return err
+	}
+	ctx, fail := context.WithCancelCause(rpc.Context())
+	defer fail(nil)
+	st := &stream{frames: make(chan *pb.StreamFrame, framesInFlight), fail: fail}
+	st.alarm = time.AfterFunc(eagerEvery, func() { s.do(func() { st.armed = false }) })
+	s.do(func() {
+		st.session = s.core.Open(first.GetHello())
+		s.streams = append(s.streams, st)
+		s.metrics.streams.Inc()
+	})
+	defer s.do(func() {
+		st.alarm.Stop()
+		st.session.Close()
+		st.session = nil
+		s.streams = slices.DeleteFunc(s.streams, func(o *stream) bool { return o == st })
+		s.metrics.streams.Dec()
+	})
+	// Recv returns once this handler has, so the goroutine cannot be waited for.
+	go func() { fail(s.receive(ctx, rpc, st, first)) }()
+	return s.send(ctx, rpc, st)
+}
+
+// receive takes one request at a time, so that a subscriber cannot flood the loop.
+func (s *Server) receive(ctx context.Context, rpc pb.Publisher_StreamServer, st *stream, req *pb.StreamRequest) (err error) {
+	taken := make(chan struct{}, 1)
+	for ; err == nil; req, err = rpc.Recv() {
+		eager, subscribe := req.GetEager(), req.GetSubscribe()
+		s.do(func() {
+			if st.session != nil {
+				st.eager = eager
+				st.session.Subscribe(subscribe)
+			}
+			taken <- struct{}{}
+		})
+		select {
+		case <-taken:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+func (s *Server) send(ctx context.Context, rpc pb.Publisher_StreamServer, st *stream) error {
+	heartbeat := time.NewTicker(heartbeatEvery)
+	defer heartbeat.Stop()
+	for quiet := true; ; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case frame := <-st.frames:
+			if err := rpc.Send(frame); err != nil {
+				return err
+			}
+			if quiet = false; st.blocked.Swap(false) {
+				s.do(func() {})
+			}
+		case <-heartbeat.C:
+			if quiet {
+				s.do(func() { st.offer() })
+			}
+			quiet = true
+		}
+	}
+}
