@@ -44,7 +44,7 @@ type Request struct {
 }
 
 // MaxBatchBytes bounds a batch's changes, unless it holds a single larger one.
-const MaxBatchBytes = 128 << 10
+const MaxBatchBytes = 64 << 10
 
 // A Batch is some changes and then, optionally, a checkpoint. It has at least
 // one of the two.

@@ -1,0 +1,216 @@
+package cursor
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/capture/log"
+	"github.com/rangefeed/rangefeed/internal/capture/pending"
+	"github.com/rangefeed/rangefeed/internal/capture/shard"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// pollInterval is how often a cursor looks at the frontier, if it can get
+// further than the log. The frontier has no signal for each span.
+const pollInterval = 20 * time.Millisecond
+
+// A cursor walks the feed's order. At each step it asks the log for what comes
+// after its position. Where the log has a gap it asks the stores, and where the
+// log ends short of its own keys' checkpoint it asks the pending set. The three
+// agree, so the position is all that it needs to pass from one to another.
+type cursor struct {
+	source            *Source
+	shard             *shard.Shard
+	req               Request
+	limited, filtered bool // To a span; to a span or a partition.
+
+	at         change.Position
+	checkpoint timestamp.TS
+	sum        change.Sum // Of the changes above checkpoint, up to at.
+
+	offset   log.Offset   // Saves a seek.
+	gapEnd   timestamp.TS // Of the gap that the cursor is in, or 0.
+	resolved timestamp.TS // The checkpoint of req.Span, as last polled.
+	replay   replay
+	early    *early // Nil for ByCommit.
+
+	buf    []byte
+	poll   *time.Ticker
+	err    error
+	closed bool
+}
+
+func (c *cursor) Next(ctx context.Context) (Batch, error) {
+	for c.err == nil {
+		if c.checkpoint >= c.req.Until {
+			return Batch{}, io.EOF
+		}
+		// The signals are taken first, so that none is missed after the step.
+		sealed := c.shard.Sealed()
+		var arrived <-chan struct{}
+		if c.early != nil {
+			arrived = c.shard.Arrived()
+		}
+		batch, more := c.step()
+		if len(batch.Changes) > 0 || batch.Checkpoint != 0 {
+			return batch, nil
+		}
+		if err := ctx.Err(); err != nil {
+			return Batch{}, err
+		}
+		if more {
+			continue
+		}
+		select {
+		case <-sealed:
+		case <-arrived:
+		case <-c.replay.ready():
+		case <-c.polled():
+			c.resolved = c.source.cfg.Subscription.Oldest(c.req.Span).Resolved
+			if c.early != nil {
+				c.early.mayRaise = true
+			}
+		case <-ctx.Done():
+			return Batch{}, ctx.Err()
+		}
+	}
+	return Batch{}, c.err
+}
+
+func (c *cursor) polled() <-chan time.Time {
+	if !c.limited && c.early == nil {
+		return nil
+	}
+	if c.poll == nil {
+		c.poll = time.NewTicker(pollInterval)
+	}
+	return c.poll.C
+}
+
+// step makes a bounded amount of progress, without waiting. If it yields no
+// batch, more says whether another step might.
+func (c *cursor) step() (batch Batch, more bool) {
+	if c.replay.slice != nil {
+		return c.readSlice()
+	}
+	r := c.shard.ReadLog(c.at.Complete(), c.offset, c.buf)
+	if c.gapEnd = r.GapEnd; r.GapEnd != 0 {
+		// A scan beyond the span's checkpoint would only hold memory and wait.
+		until := min(r.GapEnd, c.req.Until, c.source.cfg.Subscription.Oldest(c.req.Span).Resolved)
+		if until > c.at.Complete() {
+			c.startSlice(until)
+			return Batch{}, false
+		}
+	} else {
+		c.offset = r.Next
+		if !r.AtEnd || r.Frame.Through > c.at.Complete() {
+			return c.takeFrame(r.Frame), true
+		}
+		if r.Frame.Through < c.at.Complete() {
+			c.offset = 0 // Seek past whatever is sealed next, and not through it.
+		}
+	}
+	return c.readPending()
+}
+
+// readPending goes past the end of the log.
+func (c *cursor) readPending() (batch Batch, more bool) {
+	view := c.shard.Pending()
+	after, until := c.at.Complete(), min(c.resolved, c.req.Until)
+	var err error
+	switch {
+	case after < view.Sealed:
+		return Batch{}, true
+	case c.limited && after < until && after >= view.Lost:
+		picker := pending.NewPicker(c.at, until, c.shard.BlockBytes(), c.wants)
+		if err = view.Pick(picker, 0); err == nil {
+			c.offset = 0
+			return c.take(picker.Result()), true
+		}
+	case c.early != nil && !c.at.Inside():
+		batch.Changes, more, err = c.early.read(c, view)
+	}
+	if err != nil && !c.shard.Discard(err) {
+		c.err = err
+	}
+	return batch, more || err != nil
+}
+
+func (c *cursor) wants(r change.Record) bool {
+	return !c.filtered || c.req.Span.Contains(r.Key()) && c.req.Partition.Contains(r.Key())
+}
+
+// takeFrame is take for the log, whose frames can mostly be passed on unopened.
+func (c *cursor) takeFrame(f log.Frame) Batch {
+	through := change.Position{TS: f.Through}
+	if f.Through == 0 {
+		through = f.Changes.Last().Position()
+	}
+	if c.filtered || c.early != nil || len(f.Changes) == 0 || through.TS > c.req.Until || !c.at.Before(f.Changes.First()) {
+		return c.take(f.Changes, through)
+	}
+	c.sum = c.sum.Plus(f.Sum)
+	return c.moveTo(through, f.Changes)
+}
+
+// take turns sorted changes into a batch. They must hold all that the request
+// wants between the cursor's position and through. They may lie in c.buf.
+func (c *cursor) take(changes change.Block, through change.Position) Batch {
+	if through.Compare(c.at) <= 0 {
+		return Batch{}
+	}
+	if through.TS > c.req.Until {
+		through = change.Position{TS: c.req.Until}
+	}
+	out := change.Block(c.buf[:0])
+	for len(changes) > 0 {
+		var r change.Record
+		if r, changes = changes.Cut(); r.TS() > through.TS || !c.at.Before(r) || !c.wants(r) {
+			continue
+		}
+		c.sum.Add(r)
+		if c.early == nil || !c.early.delivered(r) {
+			out = out.AppendRecord(r)
+		}
+	}
+	return c.moveTo(through, out)
+}
+
+func (c *cursor) moveTo(through change.Position, changes change.Block) Batch {
+	batch := Batch{Changes: changes}
+	if c.at = through; !through.Inside() {
+		batch.Checkpoint, batch.Sum = through.TS, c.sum
+		c.checkpoint, c.sum = through.TS, change.Sum{}
+		if c.early != nil {
+			c.early.passed(through.TS)
+		}
+	}
+	return batch
+}
+
+func (c *cursor) HeldBy() *Hold {
+	st := c.source.cfg.Subscription.Oldest(c.req.Span)
+	// A subscription begins at the end of a gap, resolved that far or not.
+	if st.Resolved > max(c.checkpoint, c.gapEnd) {
+		return nil
+	}
+	return HoldOf(st)
+}
+
+func (c *cursor) Close() {
+	if c.closed {
+		return
+	}
+	c.closed, c.err = true, io.ErrClosedPipe
+	c.replay.endSlice()
+	if c.poll != nil {
+		c.poll.Stop()
+	}
+	if c.early != nil {
+		c.early.release()
+		c.source.countByKey(-1)
+	}
+	c.source.cursors.Add(-1)
+}

@@ -1,0 +1,150 @@
+package cursor
+
+import (
+	"errors"
+
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// The first slice is small, since the reader may be one that never reads.
+	// Each that is read to its end earns a larger one.
+	firstSliceShare = 16
+	sliceGrowth     = 4
+	// maxWidthGrowth bounds how much more time a slice covers than the last.
+	maxWidthGrowth = 16
+)
+
+// replay takes a cursor through a gap in the log, with changes from the stores.
+// They come in key order, so it asks for one slice of time after another, sorts
+// each in memory, and sizes the next by how full that was.
+type replay struct {
+	slice *slice
+	rest  int // Where the unread part of the slice begins.
+
+	maxBytes int
+	width    timestamp.TS // 0 if unknown.
+	// bounds cut the rest of a transaction that is larger than a slice, at
+	// boundsTS, into spans that are not.
+	bounds   [][]byte
+	boundsTS timestamp.TS
+}
+
+func (r *replay) ready() <-chan struct{} {
+	if r.slice == nil {
+		return nil
+	}
+	return r.slice.ready
+}
+
+func (r *replay) endSlice() {
+	if r.slice != nil {
+		r.slice.close()
+		r.slice, r.rest = nil, 0
+	}
+}
+
+// startSlice asks the stores for the cursor's next changes, at or below until.
+func (c *cursor) startSlice(until timestamp.TS) {
+	r := &c.replay
+	r.maxBytes = max(r.maxBytes, c.source.maxSliceBytes()/firstSliceShare)
+	q := query{
+		keys:  backfill.Keys{Span: c.req.Span, Partition: c.req.Partition},
+		after: c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants,
+	}
+	if own := c.shard.Partition(); own.Of > 1 {
+		q.keys.Partition = own
+	}
+	switch {
+	case c.at.Inside():
+		q.keys.Span.Start, q.through = c.at.Key, change.Position{TS: c.at.TS}
+		for len(r.bounds) > 0 && (change.Position{TS: r.boundsTS, Key: r.bounds[0]}).Compare(c.at) <= 0 {
+			r.bounds = r.bounds[1:]
+		}
+		q.sample = r.boundsTS != c.at.TS
+		if n := max(r.maxBytes*3/4/c.source.sampleBytes(), 1); n <= len(r.bounds) {
+			q.through.Key = r.bounds[n-1]
+			q.keys.Span.End = append(q.through.Key[:len(q.through.Key):len(q.through.Key)], 0)
+		}
+	case r.width != 0 && r.width < until-c.at.TS:
+		q.through.TS = c.at.TS + r.width
+	}
+	r.slice = c.source.fetch(q)
+}
+
+// readSlice returns the next batch of the slice, if it has come.
+func (c *cursor) readSlice() (batch Batch, more bool) {
+	r := &c.replay
+	s := r.slice
+	select {
+	case <-s.ready:
+	default:
+		return Batch{}, false
+	}
+	if s.err != nil {
+		r.endSlice()
+		if tooOld, ok := errors.AsType[*backfill.TooOldError](s.err); ok {
+			c.err = &TooOldError{Resume: c.checkpoint, Horizon: tooOld.Horizon}
+		} else if errors.Is(s.err, errYielded) {
+			r.width = max((s.query.through.TS-s.query.after.TS)/2, 1)
+		} else {
+			c.err = s.err
+		}
+		return Batch{}, true
+	}
+	if s.query.sample {
+		r.bounds, r.boundsTS = s.samples, s.query.after.TS
+	}
+	changes, held := s.changes()
+	if !held {
+		// The reader was too slow for a slice this large.
+		r.maxBytes, r.width = r.maxBytes/sliceGrowth, r.width/sliceGrowth
+		r.endSlice()
+		return Batch{}, true
+	}
+	head, through := cutBatch(changes[r.rest:], s.through, c.shard.BlockBytes())
+	batch = c.take(head, through)
+	if r.rest += len(head); r.rest == len(changes) {
+		r.maxBytes = min(r.maxBytes*sliceGrowth, c.source.maxSliceBytes())
+		if !s.query.after.Inside() && !s.through.Inside() {
+			r.width = nextWidth(s, changes, r.maxBytes)
+		}
+		r.endSlice()
+	}
+	return batch, true
+}
+
+// nextWidth returns the time that should hold three quarters of maxBytes, going
+// by a slice of whole transactions.
+func nextWidth(s *slice, changes change.Block, maxBytes int) timestamp.TS {
+	began := s.query.after.TS
+	if s.through.TS < s.query.through.TS {
+		// It was cut short, and may have begun with ages of nothing.
+		began = changes.First().TS() - 1
+	}
+	growth := min(float64(maxBytes*3/4)/float64(len(changes)+1), maxWidthGrowth)
+	return timestamp.TS(min(float64(s.through.TS-began)*growth+1, float64(timestamp.Max/2)))
+}
+
+// cutBatch returns the beginning of sorted changes that are complete up to end,
+// and how far that is complete. It cuts between transactions if it can.
+func cutBatch(changes change.Block, end change.Position, maxBytes int) (change.Block, change.Position) {
+	var last change.Record
+	whole := 0
+	for n := 0; n < len(changes); n += last.Size() {
+		r := changes[n:].First()
+		if last != nil && last.TS() != r.TS() {
+			whole = n
+		}
+		if last != nil && n+r.Size() > maxBytes {
+			if whole > 0 {
+				return changes[:whole], change.Position{TS: r.TS() - 1}
+			}
+			return changes[:n], last.Position()
+		}
+		last = r
+	}
+	return changes, end
+}

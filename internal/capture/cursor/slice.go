@@ -1,0 +1,177 @@
+package cursor
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/pending"
+	"github.com/rangefeed/rangefeed/internal/change"
+)
+
+const (
+	// A scan takes three times its slice's size to pick it, and one part in
+	// scanShare of the replay memory for the answers in flight. So there are
+	// fewer than scanShare scans at once, and two of the largest slices.
+	scanShare  = 12
+	sliceShare = 8
+	// maxOvershoot is how many slices' worth a scan may bring before it starts
+	// again over less time.
+	maxOvershoot = 4
+	// A scan that has brought nothing for this many times ReplayPatience yields
+	// to those that wait. It is likely waiting for a range with no quorum.
+	scanPatience = 10
+)
+
+var (
+	errTooWide = errors.New("the slice of time holds too much")
+	errYielded = errors.New("the scan made way for others")
+)
+
+func (s *Source) maxSliceBytes() int { return int(s.cfg.ReplayBytes / sliceShare) }
+func (s *Source) sampleBytes() int   { return max(s.maxSliceBytes()/firstSliceShare, 1) }
+
+// A query asks for the first maxBytes of the changes between two positions.
+type query struct {
+	keys           backfill.Keys
+	after, through change.Position
+	maxBytes       int
+	keep           func(change.Record) bool
+	// sample asks for a key in every sampleBytes of all that the scan meets.
+	sample bool
+}
+
+// A slice is changes from the stores, in the feed's order. Its goroutine fetches
+// them and then guards their memory, which it takes back from a reader that
+// dawdles while others wait. That reader just asks again from its position.
+type slice struct {
+	query query
+	stop  context.CancelCauseFunc
+	ready chan struct{}
+	done  chan struct{}
+	heard atomic.Bool
+
+	// These are set before ready closes.
+	held    atomic.Pointer[change.Block]
+	through change.Position
+	samples [][]byte
+	err     error
+}
+
+func (s *Source) fetch(q query) *slice {
+	ctx, stop := context.WithCancelCause(context.Background())
+	sl := &slice{query: q, stop: stop, ready: make(chan struct{}), done: make(chan struct{})}
+	go sl.run(ctx, s)
+	return sl
+}
+
+func (sl *slice) changes() (_ change.Block, held bool) {
+	if b := sl.held.Load(); b != nil {
+		return *b, true
+	}
+	return nil, false
+}
+
+func (sl *slice) close() {
+	sl.stop(nil)
+	<-sl.done
+}
+
+func (sl *slice) run(ctx context.Context, s *Source) {
+	defer close(sl.done)
+	reserved := 3*int64(sl.query.maxBytes) + s.cfg.ReplayBytes/scanShare
+	s.replayWaiters.Add(1)
+	err := s.replayMemory.Acquire(ctx, reserved)
+	s.replayWaiters.Add(-1)
+	if err != nil {
+		return
+	}
+	defer func() { s.replayMemory.Release(reserved) }()
+
+	scanned := make(chan change.Block, 1)
+	go func() { scanned <- sl.scan(ctx, s) }()
+	changes := sl.watchScan(s, scanned)
+	spare := max(reserved-int64(cap(changes)), 0)
+	s.replayMemory.Release(spare)
+	reserved -= spare
+	sl.held.Store(&changes)
+	close(sl.ready)
+
+	patience := time.NewTicker(s.cfg.ReplayPatience)
+	defer patience.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-patience.C:
+			if s.replayWaiters.Load() > 0 {
+				sl.held.Store(nil)
+				return
+			}
+		}
+	}
+}
+
+func (sl *slice) watchScan(s *Source, scanned <-chan change.Block) change.Block {
+	patience := time.NewTicker(scanPatience * s.cfg.ReplayPatience)
+	defer patience.Stop()
+	for {
+		select {
+		case changes := <-scanned:
+			return changes
+		case <-patience.C:
+			if !sl.heard.Swap(false) && s.replayWaiters.Load() > 0 {
+				sl.stop(errYielded)
+			}
+		}
+	}
+}
+
+// scan narrows the slice of time until a scan of it comes to its end.
+func (sl *slice) scan(ctx context.Context, s *Source) (changes change.Block) {
+	q := sl.query
+	for through := q.through; ; {
+		picker := pending.NewPicker(q.after, through.TS, q.maxBytes, q.keep)
+		picker.Lower(through)
+		seen := 0
+		err := s.cfg.History.Scan(ctx, q.keys, q.after.Complete(), through.TS, func(b change.Block) error {
+			sl.heard.Store(true)
+			s.replayedBytes.Add(uint64(len(b)))
+			if q.sample {
+				sl.sample(b, seen, s.sampleBytes())
+			}
+			picker.Offer(b)
+			if seen += len(b); seen > maxOvershoot*q.maxBytes && picker.Ceiling().TS < through.TS {
+				return errTooWide
+			}
+			return nil
+		})
+		switch {
+		case errors.Is(err, errTooWide):
+			through = change.Position{TS: picker.Ceiling().TS}
+			continue
+		case err == nil:
+			changes, sl.through = picker.Result()
+			slices.SortFunc(sl.samples, bytes.Compare)
+		case ctx.Err() != nil:
+			sl.err = context.Cause(ctx)
+		default:
+			sl.err = err
+		}
+		return changes
+	}
+}
+
+// sample keeps the keys of b, which follows seen bytes, at each multiple of every.
+func (sl *slice) sample(b change.Block, seen, every int) {
+	for r := range b.Records() {
+		for n := (seen+r.Size())/every - seen/every; n > 0; n-- {
+			sl.samples = append(sl.samples, bytes.Clone(r.Key()))
+		}
+		seen += r.Size()
+	}
+}

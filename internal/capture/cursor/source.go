@@ -1,0 +1,114 @@
+package cursor
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/log"
+	"github.com/rangefeed/rangefeed/internal/capture/shard"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A Subscription feeds the shard. It reports only timestamps whose changes the
+// shard has been given.
+type Subscription interface {
+	Oldest(span.Span) frontier.Status
+	Marks() []frontier.Mark
+	SetEager(bool)
+}
+
+// History reads the stores. *backfill.Client is one.
+type History interface {
+	Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error
+}
+
+// Config says where cursors read, and what all of them together may take.
+type Config struct {
+	Shard        *shard.Shard
+	Subscription Subscription
+	History      History
+	// ReplayBytes is the memory for changes that are read from the stores.
+	ReplayBytes int64
+	// ReplayPatience is how long a reader may sit on its part of that memory
+	// while others wait for it.
+	ReplayPatience time.Duration
+	// EarlyBytes is the memory in which ByKey cursors remember what they have
+	// delivered ahead of their checkpoints.
+	EarlyBytes int64
+}
+
+// A Source opens cursors on a shard. It is safe for concurrent use.
+type Source struct {
+	cfg Config
+
+	replayMemory  *semaphore.Weighted
+	replayWaiters atomic.Int64
+	replayedBytes atomic.Uint64
+	earlyBytes    atomic.Int64
+	cursors       atomic.Int64
+
+	mu    sync.Mutex
+	byKey int // Open cursors.
+}
+
+// NewSource returns a Source.
+func NewSource(cfg Config) *Source {
+	return &Source{cfg: cfg, replayMemory: semaphore.NewWeighted(cfg.ReplayBytes)}
+}
+
+// Stats is a Source's figures.
+type Stats struct {
+	Cursors, ReplayWaiters int64
+	// ReplayedBytes counts what was read from the stores, wanted or not.
+	ReplayedBytes uint64
+}
+
+// Stats returns the present figures.
+func (s *Source) Stats() Stats {
+	return Stats{s.cursors.Load(), s.replayWaiters.Load(), s.replayedBytes.Load()}
+}
+
+// Open implements Opener.
+func (s *Source) Open(req Request) Cursor {
+	c := &cursor{
+		source: s, shard: s.cfg.Shard, req: req,
+		at: change.Position{TS: req.From}, checkpoint: req.From,
+		buf:     make([]byte, 0, s.cfg.Shard.BlockBytes()+log.FrameHeaderBytes),
+		limited: !req.Span.Equal(span.Span{}),
+	}
+	if req.Partition.Of <= 1 || req.Partition == c.shard.Partition() {
+		c.req.Partition = change.Partition{}
+	}
+	c.filtered = c.limited || c.req.Partition.Of > 1
+	if req.Order == ByKey {
+		c.early = newEarly(s)
+		s.countByKey(1)
+	}
+	s.cursors.Add(1)
+	return c
+}
+
+// countByKey keeps the stores eager for as long as anyone gains by it.
+func (s *Source) countByKey(delta int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.byKey += delta
+	s.cfg.Subscription.SetEager(s.byKey > 0)
+}
+
+// HoldOf names what keeps some keys from being resolved further.
+func HoldOf(st frontier.Status) *Hold {
+	return &Hold{Store: st.Store, Laggard: &pb.Laggard{
+		RangeId: st.Range, Start: st.Span.Start, End: st.Span.End, Resolved: uint64(st.Resolved),
+		Cause: st.Cause, Txn: uint64(st.Txn), Primary: st.Primary,
+	}}
+}

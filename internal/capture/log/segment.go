@@ -1,0 +1,167 @@
+package log
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// A segment's file begins with the magic, a checksum of the rest of the header,
+// the version, the cluster, the shard, base and from. Frames follow.
+const (
+	magic              = "RFLG"
+	formatVersion      = 1
+	segmentHeaderBytes = 4 + 4 + 4 + 8 + 8 + 8 + 8
+)
+
+// errForeign marks a file that is of no use to this log.
+var errForeign = errors.New("not a segment of this log")
+
+type segment struct {
+	base  Offset
+	from  timestamp.TS
+	end   Offset // Of the frames that are believed sound.
+	bytes int64  // Of the file.
+}
+
+func (l *Log) path(base Offset) string {
+	return l.cfg.FS.PathJoin(l.cfg.Dir, fmt.Sprintf("%016x.seg", base))
+}
+
+func (l *Log) remove(path string) error {
+	if err := l.cfg.FS.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (l *Log) encodeHeader(s *segment) []byte {
+	b := append([]byte(magic), 0, 0, 0, 0)
+	b = binary.BigEndian.AppendUint32(b, formatVersion)
+	b = binary.BigEndian.AppendUint64(b, l.cfg.Cluster)
+	b = binary.BigEndian.AppendUint32(b, l.cfg.Shard.Index)
+	b = binary.BigEndian.AppendUint32(b, l.cfg.Shard.Of)
+	b = binary.BigEndian.AppendUint64(b, uint64(s.base))
+	b = binary.BigEndian.AppendUint64(b, uint64(s.from))
+	binary.BigEndian.PutUint32(b[4:], crc32.Checksum(b[8:], castagnoli))
+	return b
+}
+
+func (l *Log) decodeHeader(b []byte) (*segment, error) {
+	if len(b) != segmentHeaderBytes || !bytes.HasPrefix(b, []byte(magic)) ||
+		binary.BigEndian.Uint32(b[4:]) != crc32.Checksum(b[8:], castagnoli) {
+		return nil, errForeign
+	}
+	if v := binary.BigEndian.Uint32(b[8:]); v != formatVersion {
+		return nil, fmt.Errorf("the log in %s has format version %d, and this build reads version %d; "+
+			"it is only a cache, so delete that directory and start again", l.cfg.Dir, v, formatVersion)
+	}
+	shard := change.Partition{Index: binary.BigEndian.Uint32(b[20:]), Of: binary.BigEndian.Uint32(b[24:])}
+	if binary.BigEndian.Uint64(b[12:]) != l.cfg.Cluster || shard != l.cfg.Shard {
+		return nil, errForeign
+	}
+	return &segment{base: Offset(binary.BigEndian.Uint64(b[28:])), from: timestamp.TS(binary.BigEndian.Uint64(b[36:]))}, nil
+}
+
+// Open takes up what is sound of the log in cfg.Dir, and deletes every other
+// file there. It reads the newest segment, to find the last checkpoint. Damage
+// to older ones is found by whoever reads them.
+func Open(cfg Config) (*Log, error) {
+	l := &Log{cfg: cfg}
+	if err := cfg.FS.MkdirAll(cfg.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	names, err := cfg.FS.List(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		path := cfg.FS.PathJoin(cfg.Dir, name)
+		s, err := l.openSegment(path)
+		if errors.Is(err, errForeign) {
+			err = cfg.FS.RemoveAll(path)
+		} else if err == nil {
+			l.segments, l.end = append(l.segments, s), s.end
+			l.stats.Bytes += s.bytes
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return l, l.recoverHead()
+}
+
+func (l *Log) openSegment(path string) (*segment, error) {
+	info, err := l.cfg.FS.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if info.IsDir() || info.Size() < segmentHeaderBytes {
+		return nil, errForeign
+	}
+	header := make([]byte, segmentHeaderBytes)
+	if err := l.readFile(path, header, 0); err != nil {
+		return nil, err
+	}
+	s, err := l.decodeHeader(header)
+	if err != nil {
+		return nil, err
+	}
+	// A directory restored over a newer one can hold two histories of the log.
+	if path != l.path(s.base) || s.base < l.end || len(l.segments) > 0 && s.from < l.last().from {
+		return nil, errForeign
+	}
+	s.bytes = info.Size()
+	s.end = s.base + Offset(s.bytes-segmentHeaderBytes)
+	return s, nil
+}
+
+// recoverHead ends the log at its last sound checkpoint.
+func (l *Log) recoverHead() error {
+	buf := make([]byte, 1<<20)
+	for len(l.segments) > 0 {
+		s := l.last()
+		end := s.base
+		for at := s.base; at < s.end; {
+			f, next, err := l.readFrames(s.base, at, s.end, buf)
+			if err != nil {
+				break
+			}
+			if at = next; f.Through != 0 {
+				l.head, end = f.Through, next
+			}
+		}
+		if l.head != 0 {
+			s.end, l.recorded, l.reach = end, l.head, l.head
+			return nil
+		}
+		l.segments = l.segments[:len(l.segments)-1]
+		l.stats.Bytes -= s.bytes
+		if err := l.remove(l.path(s.base)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFile fills b. It opens the file each time, so that a reader that stalls
+// holds neither a descriptor nor deleted disk space.
+func (l *Log) readFile(path string, b []byte, offset int64) error {
+	f, err := l.cfg.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if n, err := f.ReadAt(b, offset); n < len(b) {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}

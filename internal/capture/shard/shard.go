@@ -1,0 +1,195 @@
+// Package shard holds one shard's changes, from their arrival until the log
+// forgets them, within a budget of memory and one of disk.
+//
+// Changes wait in a pending set. When the checkpoint passes them they are
+// sealed into the log, in the feed's order. While it is stuck they spill to
+// disk. When the disk's budget is spent too, the oldest are given up, and the
+// log gets a gap there that readers fill from the stores. So intake never waits
+// for the checkpoint, which could be waiting for intake.
+//
+// # Invariants
+//
+//   - A change leaves the pending set only after the log has it, or after the
+//     set has recorded its loss.
+//   - No disk write lies between a checkpoint and the readers that wait for it,
+//     unless the disk has fallen behind by the whole of the log's tail.
+//
+// Seal, Spill and Flush are the steps of the work, and read no clock. Run calls
+// them as they fall due; a simulation may call them itself.
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangefeed/rangefeed/internal/capture/log"
+	"github.com/rangefeed/rangefeed/internal/capture/pending"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// Config says where a shard is kept and what it may take.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// Cluster and Partition say whose changes these are.
+	Cluster   uint64
+	Partition change.Partition
+
+	// BlockBytes bounds a block of changes, unless it holds a single larger one.
+	BlockBytes int
+	// PendingBytes of waiting changes start a spill. Intake waits for it at one
+	// and a half times as much.
+	PendingBytes int64
+	// TailBytes of the log's end are kept in memory.
+	TailBytes int64
+	// DiskBytes is for the log and the spill together. The spill gets up to half.
+	DiskBytes int64
+	Log       *slog.Logger
+}
+
+const (
+	maxSegmentBytes = 8 << 20
+	minSegments     = 16
+)
+
+// A Shard is safe for concurrent use.
+type Shard struct {
+	cfg Config
+	log *log.Log
+
+	sealMu sync.Mutex
+	framer log.Framer
+
+	spillMu  sync.Mutex
+	spilling atomic.Int64 // The disk promised to the run being written.
+
+	mu         sync.Mutex // Taken last.
+	set        *pending.Set
+	checkpoint timestamp.TS
+	garbage    []*pending.Run // Whose files Flush is to remove.
+
+	sealedChanges, sealedBytes, losses atomic.Uint64
+
+	arrived, sealed, freed   signal
+	sealDue, spillDue, dirty chan struct{}
+}
+
+// Open takes up the log in cfg.Dir and discards any spill. Call Restart next.
+func Open(cfg Config) (*Shard, error) {
+	spillDir := cfg.FS.PathJoin(cfg.Dir, "spill")
+	if err := errors.Join(cfg.FS.RemoveAll(spillDir), cfg.FS.MkdirAll(spillDir, 0o755)); err != nil {
+		return nil, diskError(cfg.Dir, err)
+	}
+	l, err := log.Open(log.Config{
+		FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, "log"), Cluster: cfg.Cluster, Shard: cfg.Partition,
+		SegmentBytes: min(cfg.DiskBytes/minSegments, maxSegmentBytes), TailBytes: cfg.TailBytes,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open capture's log: %w", err)
+	}
+	s := &Shard{
+		cfg: cfg, log: l, set: pending.NewSet(cfg.FS, spillDir, cfg.BlockBytes),
+		sealDue: make(chan struct{}, 1), spillDue: make(chan struct{}, 1), dirty: make(chan struct{}, 1),
+	}
+	s.framer = log.Framer{MaxBytes: cfg.BlockBytes, Emit: s.publish}
+	return s, nil
+}
+
+func diskError(dir string, err error) error {
+	return fmt.Errorf("the disk that holds %s is full or failing: %w; free some space or lower --disk, then start again "+
+		"(nothing is lost: this directory is only a cache, and may be deleted)", dir, err)
+}
+
+// Close writes out the log. No step may be in progress.
+func (s *Shard) Close() error {
+	if err := s.log.Close(); err != nil {
+		return diskError(s.cfg.Dir, err)
+	}
+	return nil
+}
+
+// Head returns the timestamp of the last seal, or 0 if the log is new.
+func (s *Shard) Head() timestamp.TS { return s.log.Head() }
+
+// Restart prepares for a subscription to the changes above from, which is at
+// least Head. The previous subscription must have ended.
+func (s *Shard) Restart(from timestamp.TS) {
+	s.sealMu.Lock()
+	defer s.sealMu.Unlock()
+	s.spillMu.Lock()
+	defer s.spillMu.Unlock()
+	s.update(func() []*pending.Run { return s.set.Restart(from) })
+	s.log.Skip(from)
+	s.sealed.fire()
+}
+
+// Add takes changes as they come from a store. If memory is full, it first
+// waits for a spill, or until ctx ends.
+func (s *Shard) Add(ctx context.Context, b change.Block) error {
+	for {
+		s.mu.Lock()
+		if s.set.Usage().Chunks <= s.cfg.PendingBytes*3/2 {
+			break
+		}
+		freed := s.freed.next()
+		s.mu.Unlock()
+		select {
+		case <-freed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	s.set.Add(b)
+	full := s.set.Usage().Chunks > s.cfg.PendingBytes
+	s.mu.Unlock()
+	if full {
+		nudge(s.spillDue)
+	}
+	s.arrived.fire()
+	return nil
+}
+
+// Advance says that every change at or below checkpoint has been added.
+func (s *Shard) Advance(checkpoint timestamp.TS) {
+	s.mu.Lock()
+	s.checkpoint = max(s.checkpoint, checkpoint)
+	s.mu.Unlock()
+	nudge(s.sealDue)
+}
+
+// update drops something from the pending set.
+func (s *Shard) update(drop func() []*pending.Run) {
+	s.mu.Lock()
+	s.garbage = append(s.garbage, drop()...)
+	s.mu.Unlock()
+	s.freed.fire()
+	nudge(s.dirty)
+}
+
+// Stats is a shard's figures. Those of sealing and loss count from Open.
+type Stats struct {
+	Pending                    pending.Usage
+	Log                        log.Stats
+	SealedChanges, SealedBytes uint64
+	// Losses counts the parts of the log or the spill that were found damaged,
+	// or given up for want of disk.
+	Losses uint64
+}
+
+// Stats returns the present figures.
+func (s *Shard) Stats() Stats {
+	return Stats{s.usage(), s.log.Stats(), s.sealedChanges.Load(), s.sealedBytes.Load(), s.losses.Load()}
+}
+
+func (s *Shard) usage() pending.Usage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.set.Usage()
+}
