@@ -41,7 +41,9 @@ type RunError struct {
 	Err error
 }
 
-func (e *RunError) Error() string { return fmt.Sprintf("read spilled changes %s: %v", e.Run.path, e.Err) }
+func (e *RunError) Error() string {
+	return fmt.Sprintf("read spilled changes %s: %v", e.Run.path, e.Err)
+}
 func (e *RunError) Unwrap() error { return e.Err }
 
 // Spill sorts the oldest chunks, up to maxBytes of them, into a new file. It

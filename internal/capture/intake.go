@@ -1,0 +1,87 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/capture/shard"
+	"github.com/rangefeed/rangefeed/internal/capture/subscriber"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+)
+
+// maxResumeGap is the longest absence that a node makes up for by catching up.
+// Every reader's checkpoint would wait for that, so after a longer one the node
+// starts from the present, and only those who want the gap wait for it.
+const maxResumeGap = 10 * time.Second
+
+// intake keeps a subscriber feeding the shard, and replaces one that garbage
+// collection has overtaken.
+type intake struct {
+	node  *node.Node
+	link  *uplink.Link
+	shard *shard.Shard
+
+	current atomic.Pointer[subscriber.Subscriber]
+	mu      sync.Mutex // Orders a change of eager with a change of subscriber.
+	eager   bool
+}
+
+// restart readies a subscriber, which lives no longer than ctx.
+func (in *intake) restart(ctx context.Context) error {
+	horizon, err := in.link.Horizon(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := in.link.Timestamp(ctx)
+	if err != nil {
+		return err
+	}
+	from := in.shard.Head()
+	if from == 0 || from < horizon || now.Sub(from) > maxResumeGap {
+		from = max(from, now)
+	}
+	in.shard.Restart(from)
+	next := subscriber.New(subscriber.Config{
+		Partition: in.shard.Partition(), From: from,
+		Deliver:   func(b change.Block) error { return in.shard.Add(ctx, b) },
+		Advanced:  in.shard.Advance,
+		Directory: in.link, Dial: in.node.Dial, Log: in.node.Log, Metrics: in.node.Metrics,
+	})
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	next.SetEager(in.eager)
+	in.current.Store(next)
+	return nil
+}
+
+func (in *intake) run(ctx context.Context) error {
+	for {
+		err := in.current.Load().Run(ctx)
+		if _, tooOld := errors.AsType[*subscriber.TooOldError](err); !tooOld {
+			return err
+		}
+		in.node.Log.Warn("garbage collection overtook this node; it starts again from the present", "error", err)
+		if err := in.restart(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// Oldest implements cursor.Subscription, as do Marks and SetEager.
+func (in *intake) Oldest(sp span.Span) frontier.Status { return in.current.Load().Oldest(sp) }
+
+func (in *intake) Marks() []frontier.Mark { return in.current.Load().Marks() }
+
+func (in *intake) SetEager(eager bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.eager = eager
+	in.current.Load().SetEager(eager)
+}

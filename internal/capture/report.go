@@ -1,0 +1,74 @@
+package capture
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const reportInterval = 200 * time.Millisecond
+
+// report tells control how this node is doing, until ctx ends. It always names
+// what is furthest behind. Control has the oracle, and judges if that is late.
+func (c *capture) report(ctx context.Context) {
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	var changesPerSecond, counted uint64
+	for countedAt := time.Now(); ; {
+		stats, oldest := c.shard.Stats(), c.intake.Oldest(span.Span{})
+		if elapsed := time.Since(countedAt); elapsed >= time.Second {
+			changesPerSecond = uint64(float64(stats.SealedChanges-counted) / elapsed.Seconds())
+			counted, countedAt = stats.SealedChanges, time.Now()
+		}
+		hold := cursor.HoldOf(oldest)
+		c.link.Reporter().SetCapture(&pb.CaptureState{
+			Info:       &pb.CaptureInfo{Address: c.node.Addr, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
+			Checkpoint: uint64(oldest.Resolved), HeldBy: hold.Laggard, HeldByStore: hold.Store,
+			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
+		})
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *capture) registerMetrics() {
+	const prefix = "rangefeed_capture_"
+	gauge := func(name, help string, value func() float64) {
+		c.node.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, value))
+	}
+	counter := func(name, help string, value func() float64) {
+		c.node.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help}, value))
+	}
+	seconds := func(ts timestamp.TS) float64 { return float64(ts.Time().UnixMilli()) / 1000 }
+	shard, cursors := c.shard.Stats, c.cursors.Stats
+
+	gauge("checkpoint_timestamp_seconds", "The checkpoint, as Unix time.",
+		func() float64 { return seconds(c.intake.Oldest(span.Span{}).Resolved) })
+	gauge("log_oldest_timestamp_seconds", "Where the log begins, as Unix time. Older changes come from the stores.",
+		func() float64 { return seconds(shard().Log.Oldest) })
+	gauge("memory_budget_bytes", "The value of --memory.", func() float64 { return float64(c.cfg.Memory) })
+	gauge("disk_budget_bytes", "The value of --disk.", func() float64 { return float64(c.cfg.Disk) })
+	gauge("log_bytes", "Disk taken by the log.", func() float64 { return float64(shard().Log.Bytes) })
+	gauge("pending_bytes", "Memory taken by changes that wait for the checkpoint.",
+		func() float64 { return float64(shard().Pending.Chunks) })
+	gauge("spill_bytes", "Disk taken by changes that wait for the checkpoint.",
+		func() float64 { return float64(shard().Pending.Disk) })
+	gauge("cursors", "Open cursors on this node's shard.", func() float64 { return float64(cursors().Cursors) })
+	gauge("replay_waiting_cursors", "Cursors that wait their turn to read from the stores.",
+		func() float64 { return float64(cursors().ReplayWaiters) })
+	counter("sealed_changes_total", "Changes put in the log.", func() float64 { return float64(shard().SealedChanges) })
+	counter("sealed_bytes_total", "Bytes of changes put in the log.", func() float64 { return float64(shard().SealedBytes) })
+	counter("replayed_bytes_total", "Bytes read from the stores for cursors that the log could not serve.",
+		func() float64 { return float64(cursors().ReplayedBytes) })
+	counter("cache_losses_total", "Parts of the log or the spill that were damaged, or given up for want of disk.",
+		func() float64 { return float64(shard().Losses) })
+}
