@@ -1,0 +1,299 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// The replies of the admin API.
+type (
+	// ClusterStatus is the state of the whole cluster.
+	ClusterStatus = adminapi.Status
+	// StoreStatus is one store in a ClusterStatus.
+	StoreStatus = adminapi.Store
+	// CaptureStatus is one capture node in a ClusterStatus.
+	CaptureStatus = adminapi.Capture
+	// RangeStatus is a range's bounds and replicas.
+	RangeStatus = adminapi.Range
+	// AdminError is control's refusal. A Status of 409 means that the operation
+	// cannot be done; 503 that it may or may not have been, and can be tried again.
+	AdminError = httpapi.Error
+)
+
+// probeTimeout is how long a control node gets to show that it is alive.
+const probeTimeout = 500 * time.Millisecond
+
+// AdminConfig says how to reach control.
+type AdminConfig struct {
+	Control []string // The control nodes' addresses.
+	Certs   string   // A certificate directory, for a cluster that uses TLS.
+}
+
+// An Admin calls control's admin API on whichever node answers. It is safe for
+// concurrent use. Each operation returns once it has taken effect.
+type Admin struct {
+	urls []string
+	http *http.Client
+	last atomic.Int64 // The index of the node that last answered.
+}
+
+// NewAdmin returns an Admin. It does not connect yet.
+func NewAdmin(cfg AdminConfig) (*Admin, error) {
+	if len(cfg.Control) == 0 {
+		return nil, errors.New("no control address")
+	}
+	dir, err := certs.Open(cfg.Certs)
+	if err != nil {
+		return nil, err
+	}
+	a := &Admin{http: rpc.HTTPClient(dir)}
+	for _, address := range cfg.Control {
+		a.urls = append(a.urls, rpc.BaseURL(address, dir))
+	}
+	return a, nil
+}
+
+// Close releases idle connections.
+func (a *Admin) Close() { a.http.CloseIdleConnections() }
+
+// Status returns the state of the cluster.
+func (a *Admin) Status(ctx context.Context) (*ClusterStatus, error) {
+	status := &ClusterStatus{}
+	if err := a.call(ctx, http.MethodGet, "/v1/status", nil, status); err != nil {
+		return nil, err
+	}
+	return status, nil
+}
+
+// WaitReady waits until the cluster is ready and at least that many stores and
+// capture nodes are up.
+func (a *Admin) WaitReady(ctx context.Context, stores, captures int) (*ClusterStatus, error) {
+	for why := errors.New("no answer"); ; {
+		s, err := a.Status(ctx)
+		if err == nil {
+			storesUp := len(slices.DeleteFunc(slices.Clone(s.Stores), func(s StoreStatus) bool { return !s.Up }))
+			capturesUp := len(slices.DeleteFunc(slices.Clone(s.Captures), func(c CaptureStatus) bool { return !c.Up }))
+			if s.Ready && storesUp >= stores && capturesUp >= captures {
+				return s, nil
+			}
+			why = fmt.Errorf("%d stores and %d capture nodes are up; of %d ranges, %d are leaderless and %d under-replicated",
+				storesUp, capturesUp, s.Ranges, s.Leaderless, s.UnderReplicated)
+		} else if ctx.Err() == nil {
+			why = err
+		}
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the cluster is not ready: %w: %w", why, ctx.Err())
+		}
+	}
+}
+
+// Ranges returns the ranges that overlap [start, end). An empty end is no bound.
+func (a *Admin) Ranges(ctx context.Context, start, end []byte) ([]RangeStatus, error) {
+	var all []RangeStatus
+	for {
+		query := url.Values{}
+		query.Set(httpapi.Field("start", start))
+		query.Set(httpapi.Field("end", end))
+		var page adminapi.Ranges
+		if err := a.call(ctx, http.MethodGet, "/v1/ranges?"+query.Encode(), nil, &page); err != nil {
+			return nil, err
+		}
+		all = append(all, page.Ranges...)
+		if !page.More || len(page.Ranges) == 0 {
+			return all, nil
+		}
+		start = all[len(all)-1].End
+	}
+}
+
+// Split makes each key the start of a range. It takes any number of keys.
+func (a *Admin) Split(ctx context.Context, keys ...[]byte) error { return a.split(ctx, keys, false) }
+
+// SplitAndScatter is Split, and also spreads the ranges and their leaders.
+func (a *Admin) SplitAndScatter(ctx context.Context, keys ...[]byte) error {
+	return a.split(ctx, keys, true)
+}
+
+func (a *Admin) split(ctx context.Context, keys [][]byte, scatter bool) error {
+	for batch := range slices.Chunk(slices.SortedFunc(slices.Values(keys), bytes.Compare), adminapi.MaxSplitKeys) {
+		body := map[string]any{"keys_base64": batch, "scatter": scatter}
+		if err := a.call(ctx, http.MethodPost, "/v1/ranges/split", body, &adminapi.Split{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Merge joins key's range with the next one.
+func (a *Admin) Merge(ctx context.Context, key []byte) (RangeStatus, error) {
+	return a.place(ctx, "merge", key, 0, 0)
+}
+
+// Move moves a replica of key's range between stores. A from of 0 means the
+// leader's, and a to of 0 any eligible store.
+func (a *Admin) Move(ctx context.Context, key []byte, from, to uint64) (RangeStatus, error) {
+	return a.place(ctx, "move", key, from, to)
+}
+
+// Transfer passes the leadership of key's range to a store, or with 0 to any follower.
+func (a *Admin) Transfer(ctx context.Context, key []byte, to uint64) (RangeStatus, error) {
+	return a.place(ctx, "transfer", key, 0, to)
+}
+
+func (a *Admin) place(ctx context.Context, verb string, key []byte, from, to uint64) (RangeStatus, error) {
+	body := map[string]any{"key_base64": key}
+	if from != 0 {
+		body["from"] = from
+	}
+	if to != 0 {
+		body["to"] = to
+	}
+	var reply adminapi.Placed
+	err := a.call(ctx, http.MethodPost, "/v1/ranges/"+verb, body, &reply)
+	return reply.Range, err
+}
+
+// GC raises the horizon, unless that would pass the retention or a consumer's
+// hold, and returns it as it now is.
+func (a *Admin) GC(ctx context.Context, horizon timestamp.TS) (timestamp.TS, error) {
+	return a.gc(ctx, map[string]any{"horizon": horizon})
+}
+
+// ForceGC is GC without regard for the retention or for holds.
+func (a *Admin) ForceGC(ctx context.Context, horizon timestamp.TS) (timestamp.TS, error) {
+	return a.gc(ctx, map[string]any{"horizon": horizon, "force": true})
+}
+
+func (a *Admin) gc(ctx context.Context, body any) (timestamp.TS, error) {
+	var reply adminapi.Horizon
+	err := a.call(ctx, http.MethodPost, "/v1/gc", body, &reply)
+	return reply.Horizon, err
+}
+
+// An AuditQuery selects the changes above From and at or below Until.
+type AuditQuery struct {
+	From, Until timestamp.TS
+	// Give Prefix, or Start and End, or neither.
+	Prefix, Start, End []byte
+	// Partition is "I/N", or empty for all.
+	Partition string
+}
+
+// Audit returns the stores' own count and digest of some changes.
+func (a *Admin) Audit(ctx context.Context, q AuditQuery) (count, digest uint64, err error) {
+	query := url.Values{"from": {q.From.String()}, "until": {q.Until.String()}}
+	for name, value := range map[string][]byte{"prefix": q.Prefix, "start": q.Start, "end": q.End, "partition": []byte(q.Partition)} {
+		if len(value) > 0 {
+			query.Set(httpapi.Field(name, value))
+		}
+	}
+	var reply adminapi.Audit
+	if err := a.call(ctx, http.MethodGet, "/v1/audit?"+query.Encode(), nil, &reply); err != nil {
+		return 0, 0, err
+	}
+	digest, err = strconv.ParseUint(reply.Digest, 16, 64)
+	return reply.Count, digest, err
+}
+
+// DrainStore starts moving all replicas off a store. Status shows the progress.
+func (a *Admin) DrainStore(ctx context.Context, id uint64) error { return a.store(ctx, id, "drain") }
+
+// UndrainStore lets a draining store hold replicas again.
+func (a *Admin) UndrainStore(ctx context.Context, id uint64) error {
+	return a.store(ctx, id, "undrain")
+}
+
+// RemoveStore forgets a store that is stopped and holds no replica.
+func (a *Admin) RemoveStore(ctx context.Context, id uint64) error { return a.store(ctx, id, "remove") }
+
+func (a *Admin) store(ctx context.Context, id uint64, verb string) error {
+	return a.call(ctx, http.MethodPost, "/v1/stores/"+verb, map[string]any{"store": id}, &struct{}{})
+}
+
+// AbortTransaction rolls back the transaction that started at txn. If key is one
+// that it has locked, that saves a search of every range.
+func (a *Admin) AbortTransaction(ctx context.Context, txn timestamp.TS, key []byte) error {
+	body := map[string]any{"txn": txn}
+	if len(key) > 0 {
+		body["key_base64"] = key
+	}
+	return a.call(ctx, http.MethodPost, "/v1/transactions/abort", body, &struct{}{})
+}
+
+// call tries each control node once. An operation that may have begun is never
+// sent again, since a merge or move done twice is not the same as once.
+func (a *Admin) call(ctx context.Context, method, path string, body, reply any) (err error) {
+	first := int(a.last.Load())
+	for i := range a.urls {
+		at := (first + i) % len(a.urls)
+		if i < len(a.urls)-1 && !a.alive(ctx, a.urls[at]) {
+			continue
+		}
+		if err = a.send(ctx, method, a.urls[at]+path, body, reply); err == nil {
+			a.last.Store(int64(at))
+			return nil
+		}
+		if refusal, ok := errors.AsType[*AdminError](err); ok && refusal.Status != http.StatusServiceUnavailable {
+			return err
+		}
+		if op, ok := errors.AsType[*net.OpError](err); method != http.MethodGet && (!ok || op.Op != "dial") {
+			return err
+		}
+	}
+	if _, ok := errors.AsType[*url.Error](err); ok && ctx.Err() == nil {
+		return fmt.Errorf("cannot reach control (is it running, and is --control right?): %w", err)
+	}
+	return err
+}
+
+// alive keeps a call from waiting on a node that accepts connections but is paused.
+func (a *Admin) alive(ctx context.Context, base string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return a.send(ctx, http.MethodGet, base+"/healthz", nil, nil) == nil
+}
+
+func (a *Admin) send(ctx context.Context, method, address string, body, reply any) error {
+	var payload bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&payload).Encode(body); err != nil {
+			return err
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, method, address, &payload)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := a.http.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return httpapi.ReadError(resp)
+	}
+	payload.Reset()
+	if _, err := payload.ReadFrom(resp.Body); err != nil || reply == nil {
+		return err
+	}
+	return json.Unmarshal(payload.Bytes(), reply)
+}

@@ -1,0 +1,136 @@
+// Package adminapi holds the JSON replies of control's admin API, for the server
+// and the client to share. Fields are added, but never renamed or removed.
+package adminapi
+
+import "github.com/rangefeed/rangefeed/internal/timestamp"
+
+// MaxSplitKeys is the most keys that one split call takes.
+const MaxSplitKeys = 10_000
+
+// Status is the reply of GET /v1/status.
+type Status struct {
+	// Ready says that every key has a leader and three replicas on live stores.
+	Ready   bool         `json:"ready"`
+	Now     timestamp.TS `json:"now"`
+	Horizon timestamp.TS `json:"horizon"`
+	// Resolved is how far all ranges are resolved, as of about a second ago.
+	Resolved        timestamp.TS `json:"resolved"`
+	Oracle          string       `json:"oracle"`
+	Ranges          int          `json:"ranges"`
+	Leaderless      int          `json:"leaderless"`
+	UnderReplicated int          `json:"under_replicated"`
+	Stores          []Store      `json:"stores"`
+	Captures        []Capture    `json:"captures"`
+	Controls        []Control    `json:"controls"`
+	Consumers       []Consumer   `json:"consumers"`
+	ClusterID       uint64       `json:"cluster_id,string"`
+}
+
+// A Store is one store's line of Status.
+type Store struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	Rack    string `json:"rack"`
+	Up      bool   `json:"up"`
+	// State is "active", "slow", "stopping" or "draining" for a store that is up.
+	// Otherwise it is "down", and "lost" once its replicas are being replaced.
+	State    string `json:"state"`
+	Replicas int    `json:"replicas"`
+	Leaders  int    `json:"leaders"`
+	// Peers is how many stores it shares a range with.
+	Peers             int    `json:"peers"`
+	RequestsPerSecond int    `json:"requests_per_second"`
+	DiskUsedBytes     uint64 `json:"disk_used_bytes"`
+	DiskFreeBytes     uint64 `json:"disk_free_bytes"`
+}
+
+// A Capture is one capture node's line of Status.
+type Capture struct {
+	Address    string       `json:"address"`
+	Up         bool         `json:"up"`
+	Checkpoint timestamp.TS `json:"checkpoint"`
+	// HeldBy is nil unless the checkpoint is over a second old.
+	HeldBy           *HeldBy  `json:"held_by"`
+	Shard            string   `json:"shard"` // As I/N.
+	MemoryBytes      uint64   `json:"memory_bytes"`
+	DiskBytes        uint64   `json:"disk_bytes"`
+	ChangesPerSecond uint64   `json:"changes_per_second"`
+	Readers          []Reader `json:"readers,omitempty"`
+}
+
+// HeldBy names what holds a checkpoint back.
+type HeldBy struct {
+	Range uint64 `json:"range"`
+	Store uint64 `json:"store"`
+	// Cause is "lock", "no_quorum", "catching_up", "merging" or "no_leader", or
+	// "behind" if the store's whole watermark is late.
+	Cause string `json:"cause"`
+	// Txn is the start timestamp of the lock's transaction.
+	Txn timestamp.TS `json:"txn,omitempty"`
+}
+
+// A Reader is an open feed.
+type Reader struct {
+	Consumer       string       `json:"consumer,omitempty"`
+	Address        string       `json:"address"`
+	Checkpoint     timestamp.TS `json:"checkpoint"`
+	BacklogBytes   uint64       `json:"backlog_bytes"`
+	BytesPerSecond uint64       `json:"bytes_per_second"`
+}
+
+// A Control is one control node, as the one that answered sees it.
+type Control struct {
+	Address string `json:"address"`
+	Up      bool   `json:"up"`
+}
+
+// A Consumer is a named consumer's hold on the horizon.
+type Consumer struct {
+	Name       string       `json:"name"`
+	Checkpoint timestamp.TS `json:"checkpoint"`
+	Expires    timestamp.TS `json:"expires"`
+}
+
+// A Range is a range as control last heard of it.
+type Range struct {
+	ID uint64 `json:"id"`
+	// Start and End are written as NAME or NAME_base64. An empty End is no bound.
+	Start []byte `json:"-"`
+	End   []byte `json:"-"`
+	// Leader, Voters and Learners name stores. Leader is 0 if there is none.
+	Leader            uint64   `json:"leader"`
+	Voters            []uint64 `json:"voters"`
+	Learners          []uint64 `json:"learners,omitempty"`
+	Pinned            bool     `json:"pinned"`
+	Bytes             uint64   `json:"bytes"`
+	RequestsPerSecond uint32   `json:"requests_per_second"`
+}
+
+// Ranges is the reply of GET /v1/ranges.
+type Ranges struct {
+	Ranges []Range `json:"ranges"`
+	// More says that further ranges begin at the last one's end.
+	More bool `json:"more"`
+}
+
+// Placed is the reply of a merge, move or transfer.
+type Placed struct {
+	Range Range `json:"range"`
+}
+
+// Split is the reply of a split.
+type Split struct {
+	// Ranges is how many the cluster now has.
+	Ranges int `json:"ranges"`
+}
+
+// Horizon is the reply of POST /v1/gc.
+type Horizon struct {
+	Horizon timestamp.TS `json:"horizon"`
+}
+
+// Audit is the reply of GET /v1/audit.
+type Audit struct {
+	Count  uint64 `json:"count"`
+	Digest string `json:"digest"` // 16 hex digits.
+}
