@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -22,6 +23,17 @@ type Consumer struct {
 	// HoldLeft is how long TS will still hold back garbage collection. It is
 	// zero once the hold has lapsed.
 	HoldLeft time.Duration
+}
+
+// MarshalJSON gives the form of the HTTP API.
+func (c Consumer) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct {
+		Name     string    `json:"name"`
+		TS       Timestamp `json:"ts"`
+		Time     string    `json:"time"`
+		Lag      float64   `json:"lag_seconds"`
+		HoldLeft float64   `json:"hold_left_seconds"`
+	}{c.Name, c.TS, c.TS.Time().Format(TimeLayout), float64(c.Lag.Milliseconds()) / 1000, float64(c.HoldLeft.Milliseconds()) / 1000})
 }
 
 func decodeConsumer(c *pb.FeedConsumer) Consumer {

@@ -23,6 +23,9 @@ type (
 	Partition = change.Partition
 )
 
+// TimeLayout is RFC 3339 to the millisecond, which is all that a timestamp has.
+const TimeLayout = "2006-01-02T15:04:05.000Z"
+
 // ParseTimestamp reads a decimal timestamp, or an RFC 3339 time, which means
 // the last timestamp before that instant.
 func ParseTimestamp(s string) (Timestamp, error) { return timestamp.Parse(s) }

@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 )
 
@@ -58,6 +59,9 @@ func exitCode(err error) int {
 		return e.code
 	}
 	if e, ok := errors.AsType[*httpapi.Error](err); ok && e.Code == httpapi.CodeResumeTooOld {
+		return exitTooOld
+	}
+	if _, ok := errors.AsType[*client.ResumeTooOldError](err); ok {
 		return exitTooOld
 	}
 	return exitFailure

@@ -37,6 +37,8 @@ type Config struct {
 	Dial      func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
 	// CallBytes is about the most that one answer holds. Default: 512 KiB.
 	CallBytes int
+	// PreviousBytes bounds the result of Previous. Zero means no bound.
+	PreviousBytes int
 	// CallTimeout is how long a silent store is waited for at first. It doubles
 	// with each retry. Default: two seconds.
 	CallTimeout time.Duration

@@ -3,8 +3,10 @@ package backfill
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,10 +18,13 @@ import (
 
 const maxKeysPerCall = 1024
 
+// ErrTooLarge asks the caller of Previous to try fewer changes.
+var ErrTooLarge = errors.New("the previous values are too large to fetch at once")
+
 // Previous returns the value that each of some committed changes replaced. It
 // is nil where there was none, and empty but not nil for an empty value. The
-// changes must be above the horizon. The result takes as much memory as those
-// values do, so the caller chooses how many to ask for.
+// changes must be above the horizon. If there are several and their values
+// exceed Config.PreviousBytes, it returns ErrTooLarge.
 func (c *Client) Previous(ctx context.Context, changes []change.Record) ([][]byte, error) {
 	l := &lookup{Client: c, changes: changes, values: make([][]byte, len(changes))}
 	for i := range changes {
@@ -54,6 +59,7 @@ type lookup struct {
 	*Client
 	changes []change.Record
 	values  [][]byte
+	bytes   atomic.Int64 // Of values.
 
 	mu    sync.Mutex
 	later []int
@@ -96,6 +102,9 @@ func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round 
 			case pb.PreviousResponse_OUTCOME_FOUND:
 				if l.values[i] = resp.GetValues()[n]; l.values[i] == nil {
 					l.values[i] = []byte{}
+				}
+				if limit := int64(l.cfg.PreviousBytes); limit > 0 && len(l.changes) > 1 && l.bytes.Add(int64(len(l.values[i]))) > limit {
+					return ErrTooLarge
 				}
 			case pb.PreviousResponse_OUTCOME_ABSENT:
 			default:

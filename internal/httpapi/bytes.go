@@ -2,9 +2,11 @@ package httpapi
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/bits"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -27,26 +29,58 @@ func Field(name string, b []byte) (field, text string) {
 
 // AppendField appends `"NAME":"text"` or `"NAME_base64":"text"` to dst.
 func AppendField(dst []byte, name string, b []byte) []byte {
-	dst = append(append(dst, '"'), name...)
-	if !utf8.Valid(b) {
-		dst = append(dst, base64Suffix+`":"`...)
+	plain := plainPrefix(b)
+	text := plain == len(b) || utf8.Valid(b[plain:])
+	dst = AppendFieldName(dst, name, text)
+	if !text {
 		return append(base64.StdEncoding.AppendEncode(dst, b), '"')
 	}
+	return append(AppendEscaped(append(dst, b[:plain]...), b[plain:]), '"')
+}
+
+// AppendFieldName appends what AppendField does, up to the opening quote of the
+// bytes, which are text if they are valid UTF-8.
+func AppendFieldName(dst []byte, name string, text bool) []byte {
+	if dst = append(append(dst, '"'), name...); !text {
+		dst = append(dst, base64Suffix...)
+	}
+	return append(dst, `":"`...)
+}
+
+// AppendEscaped appends any part of some UTF-8 as the inside of a JSON string.
+func AppendEscaped(dst, b []byte) []byte {
 	const hex = "0123456789abcdef"
-	dst = append(dst, `":"`...)
-	done := 0
-	for i, c := range b {
-		if c >= ' ' && c != '"' && c != '\\' {
-			continue
-		}
-		dst, done = append(dst, b[done:i]...), i+1
-		if c < ' ' {
+	for len(b) > 0 {
+		switch c := b[0]; {
+		case c < ' ':
 			dst = append(dst, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
-		} else {
+		case c == '"' || c == '\\':
 			dst = append(dst, '\\', c)
+		default:
+			dst = append(dst, c)
+		}
+		plain := 1 + plainPrefix(b[1:])
+		dst, b = append(dst, b[1:plain]...), b[plain:]
+	}
+	return dst
+}
+
+// plainPrefix returns how many bytes at the start of b are ASCII that needs no
+// escape. It tests eight at a time, since this is most of the feed's work.
+func plainPrefix(b []byte) int {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	n := 0
+	for ; n+8 <= len(b); n += 8 {
+		// A subtraction sets the high bit of the first byte that it borrows for.
+		w := binary.LittleEndian.Uint64(b[n:])
+		if special := (w | (w - ' '*ones) | ((w ^ '"'*ones) - ones) | ((w ^ '\\'*ones) - ones)) & highs; special != 0 {
+			return n + bits.TrailingZeros64(special)/8
 		}
 	}
-	return append(append(dst, b[done:]...), '"')
+	for n < len(b) && b[n] >= ' ' && b[n] < utf8.RuneSelf && b[n] != '"' && b[n] != '\\' {
+		n++
+	}
+	return n
 }
 
 // Bytes returns the input NAME or NAME_base64, and whether either was given.

@@ -63,7 +63,19 @@ var rules = map[string]rule{
 	"/rangefeed.v1.History/Previous":   nodes,
 
 	// The feed. These handlers also check keys and consumer names.
-	"GET /v1/feed": admins,
+	"GET /v1/feed":                      consumers,
+	"GET /v1/consumers":                 consumers,
+	"GET /v1/consumers/{name}":          consumers,
+	"DELETE /v1/consumers/{name}":       consumers,
+	"POST /v1/consumers/{name}/ack":     consumers,
+	"/rangefeed.v1.Feed/Read":           consumers,
+	"/rangefeed.v1.Feed/Describe":       consumers,
+	"/rangefeed.v1.Feed/Now":            consumers,
+	"/rangefeed.v1.Feed/Audit":          consumers,
+	"/rangefeed.v1.Feed/Ack":            consumers,
+	"/rangefeed.v1.Feed/ListConsumers":  consumers,
+	"/rangefeed.v1.Feed/GetConsumer":    consumers,
+	"/rangefeed.v1.Feed/DeleteConsumer": consumers,
 }
 
 func ruleFor(endpoint string) rule {

@@ -1,6 +1,8 @@
 package pb
 
 import (
+	"strings"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -53,4 +55,12 @@ func (m *FeedBatch) Unmarshal(data []byte) error {
 		data = data[n:]
 	}
 	return nil
+}
+
+// Name returns the cause as the API writes it, such as "no_quorum".
+func (c Cause) Name() string {
+	if c == Cause_CAUSE_UNSPECIFIED {
+		return "unknown"
+	}
+	return strings.ToLower(strings.TrimPrefix(c.String(), "CAUSE_"))
 }

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// captureTimeout is how long a verb tries to reach a capture node.
+const captureTimeout = 5 * time.Second
+
+// feedFlags are the flags of every verb that talks to the capture nodes.
+type feedFlags struct {
+	capture *[]string
+	certs   *string
+}
+
+func newFeedFlags(cmd *cobra.Command) feedFlags {
+	return feedFlags{capture: captureFlag(cmd), certs: certsFlag(cmd)}
+}
+
+// run calls verb with a client that has reached a capture node.
+func (f feedFlags) run(cmd *cobra.Command, verb func(*client.Client) error) error {
+	c, err := client.New(client.Config{Addresses: *f.capture, Certs: *f.certs, Log: slog.Default()})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeoutCause(cmd.Context(), captureTimeout,
+		errors.New("no capture node answered (is `rangefeed up` running, and is --capture right?)"))
+	defer cancel()
+	if _, err := c.Now(ctx); err != nil {
+		return err
+	}
+	err = verb(c)
+	if e, ok := errors.AsType[*client.RefusedError](err); ok && e.Code == "bad_request" {
+		return exitError{err, exitUsage}
+	}
+	return err
+}
+
+// An optionalTimestamp is a flag that is nil until it is given.
+type optionalTimestamp struct{ ts **client.Timestamp }
+
+func (optionalTimestamp) Type() string { return "TIMESTAMP" }
+
+func (o optionalTimestamp) String() string {
+	if *o.ts == nil {
+		return ""
+	}
+	return (*o.ts).String()
+}
+
+// Set also takes a negative duration, such as -5m, to mean that long ago.
+func (o optionalTimestamp) Set(text string) error {
+	if d, err := time.ParseDuration(text); err == nil && d < 0 {
+		*o.ts = new(client.LastBefore(time.Now().Add(d)))
+		return nil
+	}
+	ts, err := client.ParseTimestamp(text)
+	*o.ts = &ts
+	return err
+}
+
+// bytesFlag adds --NAME and --NAME-base64.
+func bytesFlag(cmd *cobra.Command, b *[]byte, name, usage string) {
+	cmd.Flags().Func(name, usage, func(text string) error {
+		*b = []byte(text)
+		return nil
+	})
+	cmd.Flags().Func(name+"-base64", fmt.Sprintf("--%s in `BASE64`", name), func(text string) (err error) {
+		*b, err = base64.StdEncoding.DecodeString(text)
+		return err
+	})
+	cmd.MarkFlagsMutuallyExclusive(name, name+"-base64")
+}
+
+// keyFilterFlags adds the flags that select keys.
+func keyFilterFlags(cmd *cobra.Command, keys *client.Keys) {
+	bytesFlag(cmd, &keys.Prefix, "prefix", "only keys that begin with `KEY`")
+	bytesFlag(cmd, &keys.Start, "start", "only keys at or above `KEY`")
+	bytesFlag(cmd, &keys.End, "end", "only keys below `KEY`")
+	for _, prefix := range []string{"prefix", "prefix-base64"} {
+		for _, bound := range []string{"start", "start-base64", "end", "end-base64"} {
+			cmd.MarkFlagsMutuallyExclusive(prefix, bound)
+		}
+	}
+	cmd.Flags().Func("partition", "only keys whose XXH64 mod N is I, given as `I/N`", func(text string) (err error) {
+		keys.Partition, err = client.ParsePartition(text)
+		return err
+	})
+}
+
+// checkInterval refuses an interval that ends before it begins.
+func checkInterval(from, until *client.Timestamp) error {
+	if from != nil && until != nil && *until < *from {
+		return usageErrorf("--until is below --from")
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/ndjson"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+)
+
+// tailAckEvery paces --ack, since each one is a durable write on control.
+const tailAckEvery = time.Second
+
+func init() { register(newTail) }
+
+type tail struct {
+	options      client.Options
+	ack          bool
+	json         *bool
+	data, status io.Writer
+}
+
+func newTail() *cobra.Command {
+	var t tail
+	cmd := &cobra.Command{
+		Use:   "tail",
+		Short: "Print the feed of committed changes",
+		Long: `Print each committed change once, with the checkpoints that cover them.
+
+It checks every digest, and moves to another capture node if its own fails.
+With --json the lines are those of GET /v1/feed. Without, checkpoints that cover
+nothing are left out. A TIMESTAMP is decimal, an RFC 3339 time, or a time ago.`,
+		Example: `  rangefeed tail
+  rangefeed tail --prefix load/ --from -5m --before
+  rangefeed tail --snapshot --json
+  rangefeed tail --consumer billing --ack`,
+	}
+	nodes, o, f := newFeedFlags(cmd), &t.options, cmd.Flags()
+	f.Var(optionalTimestamp{&o.From}, "from", "print changes above this (default: the consumer's checkpoint, or now)")
+	f.Var(optionalTimestamp{&o.Until}, "until", "stop after a checkpoint at exactly this")
+	keyFilterFlags(cmd, &o.Keys)
+	f.Func("order", "`ORDER` of changes: commit (default), or key for as soon as committed", func(text string) error {
+		order, known := map[string]client.Order{"commit": client.CommitOrder, "key": client.KeyOrder}[text]
+		if o.Order = order; !known {
+			return errors.New("it must be commit or key")
+		}
+		return nil
+	})
+	f.BoolVar(&o.Before, "before", false, "add each change's previous value")
+	f.BoolVar(&o.Snapshot, "snapshot", false, "first print every live key as of --from")
+	bytesFlag(cmd, &o.SnapshotAfter, "snapshot-after", "resume the snapshot at --from with the rows above `KEY`")
+	f.StringVar(&o.Consumer, "consumer", "", "read as the consumer of this `NAME`")
+	f.BoolVar(&t.ack, "ack", false, "acknowledge what has been printed, as --consumer")
+	t.json = jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if t.ack && o.Consumer == "" {
+			return usageErrorf("--ack needs --consumer")
+		}
+		if err := checkInterval(o.From, o.Until); err != nil {
+			return err
+		}
+		t.data, t.status = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		err := nodes.run(cmd, func(c *client.Client) error { return t.run(cmd.Context(), c) })
+		if cmd.Context().Err() != nil {
+			return nil // Ctrl-C is how a tail ends.
+		}
+		return err
+	}
+	return cmd
+}
+
+func (t *tail) run(ctx context.Context, c *client.Client) error {
+	r, err := c.Read(ctx, t.options)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	fmt.Fprintf(t.status, "reading from %s (%s)\n", r.From(), r.From().Time().Format(client.TimeLayout))
+	var ackedAt time.Time
+	for b, err := range r.Batches(ctx) {
+		if e, ok := errors.AsType[*client.ResumeTooOldError](err); ok && *t.json {
+			return errors.Join(err, ndjson.WriteError(t.data, httpapi.CodeResumeTooOld, e.Error(), &e.Horizon))
+		}
+		if err != nil {
+			return err
+		}
+		if err := t.print(b, r.From()); err != nil {
+			return err
+		}
+		if t.ack && b.Checkpoint != nil && (time.Since(ackedAt) >= tailAckEvery || t.isLast(b.Checkpoint)) {
+			if err := c.Ack(ctx, t.options.Consumer, b.Checkpoint.TS); err != nil {
+				return err
+			}
+			ackedAt = time.Now()
+		}
+	}
+	if *t.json {
+		return ndjson.WriteEnd(t.data)
+	}
+	return nil
+}
+
+func (t *tail) isLast(c *client.Checkpoint) bool {
+	return t.options.Until != nil && c.TS == *t.options.Until
+}
+
+func (t *tail) print(b client.Batch, from client.Timestamp) error {
+	if p := b.Progress; p != nil {
+		fmt.Fprintf(t.status, "snapshot: %d of %d ranges, at %q\n", p.RangesDone, p.Ranges, p.After)
+	}
+	if *t.json {
+		return ndjson.Write(t.data, b)
+	}
+	w := bufio.NewWriter(t.data)
+	for c := range b.All() {
+		when := c.TS.Time().Format(client.TimeLayout)
+		switch {
+		case c.Row:
+			fmt.Fprintf(w, "%s %s row %q = %q", when, c.TS, c.Key, c.Value)
+		case c.Delete:
+			fmt.Fprintf(w, "%s %s delete %q", when, c.TS, c.Key)
+		default:
+			fmt.Fprintf(w, "%s %s put %q = %q", when, c.TS, c.Key, c.Value)
+		}
+		if c.Before != nil {
+			fmt.Fprintf(w, " (was %q)", c.Before)
+		}
+		fmt.Fprintln(w)
+	}
+	if c := b.Checkpoint; c != nil && (c.Count > 0 || c.TS == from || t.isLast(c)) {
+		fmt.Fprintf(w, "%s %s checkpoint count=%d digest=%016x\n", c.TS.Time().Format(client.TimeLayout), c.TS, c.Count, c.Digest)
+	}
+	if b.Heartbeat != nil {
+		fmt.Fprintf(t.status, "waiting for a checkpoint: %s\n", b.Heartbeat)
+	}
+	return w.Flush()
+}

@@ -1,0 +1,100 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"unicode/utf8"
+
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// maxNameBytes bounds what is passed on to control, which has the rule for names.
+const maxNameBytes = 256
+
+func checkName(name string) error {
+	if name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) {
+		return httpapi.BadRequest("a consumer's name must be 1 to %d bytes of UTF-8", maxNameBytes)
+	}
+	return nil
+}
+
+func describeConsumer(h *pb.Hold, now timestamp.TS) *pb.FeedConsumer {
+	return &pb.FeedConsumer{
+		Name:       h.GetName(),
+		Ts:         h.GetTs(),
+		LagMs:      max(0, now.Sub(timestamp.TS(h.GetTs())).Milliseconds()),
+		HoldLeftMs: max(0, timestamp.TS(h.GetExpires()).Sub(now).Milliseconds()),
+	}
+}
+
+// askAbout runs a call on one named consumer.
+func (s *Server) askAbout(ctx context.Context, name string, ask func(context.Context) error) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	if err := node.CheckConsumer(ctx, name); err != nil {
+		return err
+	}
+	return s.askControl(ctx, func(ctx context.Context) error {
+		err := ask(ctx)
+		if errors.Is(err, uplink.ErrNoConsumer) {
+			return httpapi.NotFound("there is no consumer named %q; its first ack creates it", name)
+		}
+		return err
+	})
+}
+
+func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS) (c *pb.FeedConsumer, err error) {
+	err = s.askAbout(ctx, name, func(ctx context.Context) error {
+		now, err := s.nowAtLeast(ctx, ts)
+		if err != nil {
+			return err
+		}
+		if ts > now {
+			return httpapi.BadRequest("ts (%s) is ahead of the oracle (%s)", ts, now)
+		}
+		hold, err := s.cfg.Control.Ack(ctx, name, ts)
+		c = describeConsumer(hold, now)
+		return err
+	})
+	return c, err
+}
+
+func (s *Server) consumer(ctx context.Context, name string) (c *pb.FeedConsumer, err error) {
+	err = s.askAbout(ctx, name, func(ctx context.Context) error {
+		hold, err := s.cfg.Control.Consumer(ctx, name)
+		if err != nil {
+			return err
+		}
+		now, err := s.cfg.Control.Timestamp(ctx)
+		c = describeConsumer(hold, now)
+		return err
+	})
+	return c, err
+}
+
+func (s *Server) deleteConsumer(ctx context.Context, name string) error {
+	return s.askAbout(ctx, name, func(ctx context.Context) error { return s.cfg.Control.DeleteConsumer(ctx, name) })
+}
+
+// consumers lists those that the caller may see.
+func (s *Server) consumers(ctx context.Context) (all []*pb.FeedConsumer, err error) {
+	err = s.askControl(ctx, func(ctx context.Context) error {
+		holds, err := s.cfg.Control.Consumers(ctx)
+		if err != nil {
+			return err
+		}
+		now, err := s.cfg.Control.Timestamp(ctx)
+		for _, hold := range holds {
+			if node.CheckConsumer(ctx, hold.GetName()) == nil {
+				all = append(all, describeConsumer(hold, now))
+			}
+		}
+		return err
+	})
+	return all, err
+}

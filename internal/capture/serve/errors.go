@@ -1,0 +1,88 @@
+package serve
+
+import (
+	"errors"
+	"net/http"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+var errControlUnreachable = httpapi.Unavailable("this capture node cannot reach a quorum of the control nodes; " +
+	"try again, or try another capture node")
+
+func tooOld(from, horizon timestamp.TS) *httpapi.Error {
+	e := httpapi.ResumeTooOld(from, horizon)
+	e.Message += " (ask for snapshot=true, without from)"
+	return e
+}
+
+// refusal turns an error of the layers below into an *httpapi.Error. Whatever is
+// not known to be final asks the caller to try again.
+func refusal(err error) error {
+	var (
+		api      *httpapi.Error
+		cursors  *cursor.TooOldError
+		stores   *backfill.TooOldError
+		hold     *uplink.TooOldError
+		control  *uplink.RefusedError
+		promises *client.BrokenFeedError
+	)
+	switch {
+	case err == nil:
+		return nil
+	case errors.As(err, &api):
+		return api
+	case errors.As(err, &cursors):
+		return tooOld(cursors.Resume, cursors.Horizon)
+	case errors.As(err, &stores):
+		return tooOld(stores.TS, stores.Horizon)
+	case errors.As(err, &hold):
+		return tooOld(hold.TS, hold.Horizon)
+	case errors.As(err, &control) && control.Code == codes.InvalidArgument:
+		return httpapi.BadRequest("%s", control.Message)
+	case errors.As(err, &control) && control.Code == codes.ResourceExhausted:
+		return httpapi.Conflict("%s", control.Message)
+	case errors.As(err, &promises):
+		return httpapi.Errorf(http.StatusInternalServerError, "broken_feed", "%v", err)
+	}
+	return httpapi.Unavailable("%v; try again", err)
+}
+
+var grpcCodes = map[int]codes.Code{
+	http.StatusBadRequest:          codes.InvalidArgument,
+	http.StatusForbidden:           codes.PermissionDenied,
+	http.StatusNotFound:            codes.NotFound,
+	http.StatusConflict:            codes.FailedPrecondition,
+	http.StatusGone:                codes.OutOfRange,
+	http.StatusInternalServerError: codes.DataLoss,
+}
+
+// grpcError gives gRPC the refusal that HTTP would get.
+func grpcError(err error) error {
+	e, refused := errors.AsType[*httpapi.Error](refusal(err))
+	if !refused {
+		return nil
+	}
+	code, known := grpcCodes[e.Status]
+	if !known {
+		code = codes.Unavailable
+	}
+	detail := &pb.FeedRefusal{Code: e.Code}
+	if e.Horizon != nil {
+		detail.Horizon = uint64(*e.Horizon)
+	}
+	s, err := status.New(code, e.Message).WithDetails(detail)
+	if err != nil {
+		return err
+	}
+	return s.Err()
+}

@@ -1,0 +1,227 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// pulsesPerHeartbeat is how often, in each heartbeat, an idle feed shows its
+// reader that the node is alive and looks at what holds it back.
+const pulsesPerHeartbeat = 5
+
+// A wire is one protocol's way to write a feed. It blocks while the reader does.
+type wire interface {
+	begin(from timestamp.TS) error
+	// send flushes b, and keeps none of its memory. An empty b says that the
+	// node is alive.
+	send(b client.Batch) error
+}
+
+// A feed is one admitted request being answered.
+type feed struct {
+	*Server
+	req    request
+	merged bool
+
+	heldBy     atomic.Pointer[client.Heartbeat]
+	checkpoint atomic.Uint64 // The last one sent, or from.
+	sentBytes  atomic.Uint64
+	rate       rate // Guarded by readers.mu.
+	// previousAtOnce is how many previous values to ask the stores for.
+	previousAtOnce int
+
+	mu      sync.Mutex // Held while writing.
+	wire    wire
+	sentAt  time.Time
+	spokeAt time.Time // Of the last checkpoint or heartbeat.
+}
+
+// read answers r. It returns nil after the checkpoint at r.Until.
+func (s *Server) read(ctx context.Context, r request, w wire) error {
+	if err := s.admit(ctx, &r); err != nil {
+		return err
+	}
+	f := &feed{Server: s, req: r, merged: s.spansShards(&r) && !r.snapshotOnly, wire: w, previousAtOnce: maxPreviousAtOnce}
+	f.checkpoint.Store(uint64(r.From))
+	if err := s.readers.add(f); err != nil {
+		return err
+	}
+	defer s.readers.remove(f)
+	if err := w.begin(r.From); err != nil {
+		return err
+	}
+	f.sentAt, f.spokeAt = time.Now(), time.Now()
+
+	var pulse sync.WaitGroup
+	defer pulse.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pulse.Go(func() { f.pulse(ctx) })
+
+	if r.snapshot {
+		if err := f.sendSnapshot(ctx); err != nil || r.snapshotOnly {
+			return err
+		}
+	}
+	if r.From == r.Until {
+		return nil
+	}
+	if f.merged {
+		return f.sendMerged(ctx)
+	}
+	return f.sendOwn(ctx)
+}
+
+// sendOwn sends the changes of the node's own shard.
+func (f *feed) sendOwn(ctx context.Context) error {
+	c := f.cfg.Cursors.Open(f.req.Request)
+	defer c.Close()
+	for ctx.Err() == nil {
+		if done, err := f.sendForOnePulse(ctx, c); done || err != nil {
+			return err
+		}
+		f.heldBy.Store(describeHold(c.HeldBy()))
+	}
+	return ctx.Err()
+}
+
+func (f *feed) sendForOnePulse(ctx context.Context, c cursor.Cursor) (done bool, err error) {
+	pulse, cancel := context.WithTimeout(ctx, f.cfg.Heartbeat/pulsesPerHeartbeat)
+	defer cancel()
+	for err == nil && pulse.Err() == nil {
+		var next cursor.Batch
+		switch next, err = c.Next(pulse); {
+		case errors.Is(err, io.EOF):
+			return true, nil
+		case err == nil:
+			err = f.sendChanges(ctx, next)
+		case errors.Is(err, pulse.Err()):
+			return false, nil
+		}
+	}
+	return false, err
+}
+
+func (f *feed) sendChanges(ctx context.Context, next cursor.Batch) error {
+	b := client.Batch{Changes: next.Changes}
+	if next.Checkpoint != 0 {
+		b.Checkpoint = &client.Checkpoint{TS: next.Checkpoint, Sum: next.Sum}
+	}
+	if f.req.before && len(b.Changes) > 0 {
+		return f.sendWithPrevious(ctx, b)
+	}
+	return f.send(b)
+}
+
+func describeHold(h *cursor.Hold) *client.Heartbeat {
+	if h == nil {
+		return nil
+	}
+	l := h.Laggard
+	return &client.Heartbeat{Range: l.GetRangeId(), Store: h.Store, Cause: l.GetCause().Name(), Txn: timestamp.TS(l.GetTxn())}
+}
+
+// sendMerged sends the changes of several shards, this node's included.
+func (f *feed) sendMerged(ctx context.Context) error {
+	r := f.req
+	o := client.Options{
+		From:     &r.From,
+		Until:    &r.Until,
+		Keys:     client.Keys{Start: r.Span.Start, End: r.Span.End, Partition: r.Partition},
+		Before:   r.before,
+		Consumer: r.consumer,
+	}
+	if r.Order == cursor.ByKey {
+		o.Order = client.KeyOrder
+	}
+	err := f.relay(ctx, o)
+	if e, ok := errors.AsType[*client.ResumeTooOldError](err); ok {
+		return tooOld(timestamp.TS(f.checkpoint.Load()), e.Horizon)
+	}
+	return err
+}
+
+func (f *feed) relay(ctx context.Context, o client.Options) error {
+	reader, err := f.shards.Read(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for b, err := range reader.Batches(ctx) {
+		if err != nil {
+			return err
+		}
+		if b.Heartbeat != nil || b.Checkpoint != nil {
+			f.heldBy.Store(b.Heartbeat)
+		}
+		b.Heartbeat = nil
+		if err := f.send(b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *feed) send(b client.Batch) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.sendLocked(b)
+}
+
+func (f *feed) sendLocked(b client.Batch) error {
+	if err := f.wire.send(b); err != nil {
+		return err
+	}
+	f.sentAt = time.Now()
+	if b.Checkpoint != nil || b.Heartbeat != nil {
+		f.spokeAt = f.sentAt
+	}
+	if b.Checkpoint != nil {
+		f.checkpoint.Store(uint64(b.Checkpoint.TS))
+		f.metrics.changes.Add(float64(b.Checkpoint.Count))
+	}
+	size := len(b.Rows) + len(b.Changes) + len(b.Before)
+	f.sentBytes.Add(uint64(size))
+	f.metrics.bytes.Add(float64(size))
+	return nil
+}
+
+// pulse speaks for the feed while it waits for a cursor, a store or a shard.
+func (f *feed) pulse(ctx context.Context) {
+	idle, heartbeat := f.cfg.Heartbeat/pulsesPerHeartbeat, f.cfg.Heartbeat
+	timer := time.NewTimer(idle)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		f.mu.Lock()
+		due := heartbeat
+		if f.merged && f.heldBy.Load() == nil {
+			due += idle / 2 // For the shards' own heartbeats, which say why.
+		}
+		// A failed write ends the request's context.
+		switch {
+		case time.Since(f.spokeAt) >= due:
+			b := client.Batch{Heartbeat: f.heldBy.Load()}
+			if b.Heartbeat == nil {
+				b.Heartbeat = &client.Heartbeat{}
+			}
+			_ = f.sendLocked(b)
+		case time.Since(f.sentAt) >= idle:
+			_ = f.sendLocked(client.Batch{})
+		}
+		timer.Reset(max(idle/10, min(idle-time.Since(f.sentAt), due-time.Since(f.spokeAt))))
+		f.mu.Unlock()
+	}
+}

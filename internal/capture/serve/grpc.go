@@ -1,0 +1,190 @@
+package serve
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// messageBytes of changes end a message. gRPC holds a copy of each that a
+// stalled reader has not taken: 64 KiB of them, and two more.
+const messageBytes = 32 << 10
+
+type service struct {
+	pb.UnsafeFeedServer
+	*Server
+}
+
+func remoteOf(ctx context.Context) string {
+	if p, ok := peer.FromContext(ctx); ok {
+		return p.Addr.String()
+	}
+	return ""
+}
+
+func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.FeedBatch]) error {
+	if m.GetVersion() != pb.FeedVersion {
+		return grpcError(httpapi.BadRequest("the client reads version %d of the feed, and this node serves version %d; upgrade the older one",
+			m.GetVersion(), pb.FeedVersion))
+	}
+	r := request{
+		Request: cursor.Request{
+			From:      timestamp.TS(m.GetFrom()),
+			Until:     timestamp.Max,
+			Span:      m.GetKeys().Span(),
+			Partition: m.GetKeys().GetPartition().Decode(),
+		},
+		hasFrom:       m.From != nil,
+		before:        m.GetBefore(),
+		snapshot:      m.GetSnapshot(),
+		snapshotAfter: m.GetSnapshotAfter(),
+		snapshotOnly:  m.GetSnapshotOnly(),
+		consumer:      m.GetConsumer(),
+		shard:         m.GetShard().Decode(),
+		remote:        remoteOf(stream.Context()),
+	}
+	if m.Until != nil {
+		r.Until = timestamp.TS(m.GetUntil())
+	}
+	if m.GetKeyOrder() {
+		r.Order = cursor.ByKey
+	}
+	if e := s.ended(stream.Context(), s.read(stream.Context(), r, grpcWire{s.Server, stream})); e != nil {
+		return grpcError(e)
+	}
+	return stream.Send(&pb.FeedBatch{End: true})
+}
+
+type grpcWire struct {
+	*Server
+	stream grpc.ServerStreamingServer[pb.FeedBatch]
+}
+
+func (w grpcWire) begin(from timestamp.TS) error {
+	return w.stream.Send(&pb.FeedBatch{From: new(uint64(from))})
+}
+
+func (w grpcWire) send(b client.Batch) error {
+	for len(b.Rows)+len(b.Changes)+len(b.Before) > messageBytes {
+		m, rest := cutMessage(b)
+		if len(rest.Rows)+len(rest.Changes) == 0 {
+			break
+		}
+		if err := w.stream.Send(m); err != nil {
+			return err
+		}
+		b = rest
+	}
+	m := &pb.FeedBatch{Rows: b.Rows, Changes: b.Changes, Before: b.Before}
+	if p := b.Progress; p != nil {
+		m.Progress = &pb.FeedProgress{After: p.After, RangesDone: p.RangesDone, Ranges: p.Ranges}
+	}
+	if c := b.Checkpoint; c != nil {
+		m.Checkpoint = &pb.FeedCheckpoint{Ts: uint64(c.TS), Sum: pb.NewFeedSum(c.Sum)}
+	}
+	if h := b.Heartbeat; h != nil {
+		m.Heartbeat = &pb.FeedHeartbeat{
+			HeldBy:         &pb.FeedHeldBy{Range: h.Range, Store: h.Store, Cause: h.Cause, Txn: uint64(h.Txn)},
+			NodeCheckpoint: uint64(w.cfg.Checkpoint()),
+		}
+	}
+	return w.stream.Send(m)
+}
+
+// cutMessage takes about messageBytes off the front of b, which holds either
+// rows or changes.
+func cutMessage(b client.Batch) (*pb.FeedBatch, client.Batch) {
+	rest := b
+	size := func(b client.Batch) int { return len(b.Rows) + len(b.Changes) + len(b.Before) }
+	for goal := size(b) - messageBytes; size(rest) > goal; {
+		if len(rest.Rows) > 0 {
+			_, rest.Rows = rest.Rows.Cut()
+			continue
+		}
+		if _, rest.Changes = rest.Changes.Cut(); len(rest.Before) > 0 {
+			_, rest.Before = rest.Before.Cut()
+		}
+	}
+	front := func(all, rest change.Block) []byte { return all[:len(all)-len(rest)] }
+	return &pb.FeedBatch{Rows: front(b.Rows, rest.Rows), Changes: front(b.Changes, rest.Changes), Before: front(b.Before, rest.Before)}, rest
+}
+
+func (s service) Describe(context.Context, *pb.FeedDescribeRequest) (*pb.FeedNode, error) {
+	m := &pb.FeedNode{Address: s.node.Addr, Shard: pb.NewFeedPartition(s.cfg.Shard), Checkpoint: uint64(s.cfg.Checkpoint())}
+	view, _ := s.cfg.Control.View()
+	for _, c := range view.Captures {
+		if c.GetAddress() != s.node.Addr {
+			m.Peers = append(m.Peers, c.GetAddress())
+		}
+	}
+	return m, nil
+}
+
+func (s service) Now(ctx context.Context, _ *pb.FeedNowRequest) (*pb.FeedNowResponse, error) {
+	var now timestamp.TS
+	err := s.askControl(ctx, func(ctx context.Context) (err error) {
+		now, err = s.cfg.Control.Timestamp(ctx)
+		return err
+	})
+	return &pb.FeedNowResponse{Ts: uint64(now)}, grpcError(err)
+}
+
+func (s service) Audit(ctx context.Context, m *pb.FeedAuditRequest) (*pb.FeedSum, error) {
+	r := request{hasFrom: true, Request: cursor.Request{
+		From:      timestamp.TS(m.GetFrom()),
+		Until:     timestamp.TS(m.GetUntil()),
+		Span:      m.GetKeys().Span(),
+		Partition: m.GetKeys().GetPartition().Decode(),
+	}}
+	sum, err := s.audit(ctx, &r)
+	return pb.NewFeedSum(sum), grpcError(err)
+}
+
+func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
+	if err := s.admit(ctx, r); err != nil {
+		return change.Sum{}, err
+	}
+	err := s.askControl(ctx, func(ctx context.Context) error {
+		now, err := s.nowAtLeast(ctx, r.Until)
+		if err == nil && r.Until > now {
+			return httpapi.BadRequest("until (%s) is ahead of the oracle (%s); only the past can be audited", r.Until, now)
+		}
+		return err
+	})
+	if err != nil {
+		return change.Sum{}, err
+	}
+	release, err := s.scans.acquire(ctx, callerOf(remoteOf(ctx), ""), false)
+	if err != nil {
+		return change.Sum{}, err
+	}
+	defer release()
+	return s.cfg.History.Sum(ctx, r.keys(), r.From, r.Until)
+}
+
+func (s service) Ack(ctx context.Context, m *pb.FeedAckRequest) (*pb.FeedConsumer, error) {
+	c, err := s.ack(ctx, m.GetName(), timestamp.TS(m.GetTs()))
+	return c, grpcError(err)
+}
+
+func (s service) ListConsumers(ctx context.Context, _ *pb.FeedListConsumersRequest) (*pb.FeedConsumers, error) {
+	all, err := s.consumers(ctx)
+	return &pb.FeedConsumers{Consumers: all}, grpcError(err)
+}
+
+func (s service) GetConsumer(ctx context.Context, m *pb.FeedConsumerName) (*pb.FeedConsumer, error) {
+	c, err := s.consumer(ctx, m.GetName())
+	return c, grpcError(err)
+}
+
+func (s service) DeleteConsumer(ctx context.Context, m *pb.FeedConsumerName) (*pb.FeedDeleteConsumerResponse, error) {
+	return &pb.FeedDeleteConsumerResponse{}, grpcError(s.deleteConsumer(ctx, m.GetName()))
+}

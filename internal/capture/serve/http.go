@@ -1,0 +1,170 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/ndjson"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const maxAckBytes = 4 << 10
+
+func (s *Server) registerHTTP() {
+	s.node.HTTP.Route("GET /v1/feed", s.getFeed)
+	s.node.HTTP.Route("GET /v1/consumers", s.getConsumers)
+	s.node.HTTP.Route("GET /v1/consumers/{name}", s.getConsumer)
+	s.node.HTTP.Route("DELETE /v1/consumers/{name}", s.removeConsumer)
+	s.node.HTTP.Route("POST /v1/consumers/{name}/ack", s.postAck)
+}
+
+func parseQuery(r *http.Request) (request, error) {
+	p := httpapi.Query(r)
+	req := request{before: p.Bool("before"), snapshot: p.Bool("snapshot"), remote: r.RemoteAddr}
+	var given bool
+	req.From, req.hasFrom = p.Timestamp("from")
+	if req.Until, given = p.Timestamp("until"); !given {
+		req.Until = timestamp.Max
+	}
+	req.Span, req.Partition = p.KeyFilter()
+	req.snapshotAfter, _ = p.Bytes("snapshot_after")
+	if req.consumer, given = p.String("consumer"); given && req.consumer == "" {
+		p.Fail("consumer must not be empty")
+	}
+	switch order, given := p.String("order"); {
+	case order == "key":
+		req.Order = cursor.ByKey
+	case given && order != "commit":
+		p.Fail("order must be commit or key, not %q", order)
+	}
+	return req, p.Err()
+}
+
+func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) error {
+	out := &httpWire{w: w, control: http.NewResponseController(w), headOnly: r.Method == http.MethodHead}
+	req, err := parseQuery(r)
+	if err == nil {
+		// A write to a stalled reader does not notice the context by itself.
+		defer context.AfterFunc(r.Context(), func() { _ = out.control.SetWriteDeadline(time.Now()) })()
+		err = s.read(r.Context(), req, out)
+	}
+	if errors.Is(err, errHeadOnly) {
+		return nil
+	}
+	// A failed last line means that the reader has gone.
+	switch e := s.ended(r.Context(), err); {
+	case e == nil:
+		_ = ndjson.WriteEnd(w)
+	case !out.begun:
+		return e
+	case e.Status != http.StatusServiceUnavailable:
+		_ = ndjson.WriteError(w, e.Code, e.Message, e.Horizon)
+	}
+	return nil
+}
+
+// ended accounts for the end of a feed, and returns what its reader is told.
+func (s *Server) ended(ctx context.Context, err error) *httpapi.Error {
+	e, _ := errors.AsType[*httpapi.Error](refusal(err))
+	if e != nil && ctx.Err() == nil {
+		s.metrics.refusals.WithLabelValues(e.Code).Inc()
+		if e.Status == http.StatusInternalServerError {
+			s.node.Log.Error("a feed ended", "err", err)
+		}
+	}
+	return e
+}
+
+var errHeadOnly = errors.New("only the headers were asked for")
+
+type httpWire struct {
+	w        http.ResponseWriter
+	control  *http.ResponseController
+	headOnly bool
+	begun    bool
+}
+
+func (h *httpWire) begin(from timestamp.TS) error {
+	h.begun = true
+	h.w.Header().Set("Content-Type", ndjson.ContentType)
+	h.w.Header().Set("Rangefeed-From", from.String())
+	h.w.Header().Set("Cache-Control", "no-store")
+	if h.headOnly {
+		return errHeadOnly
+	}
+	return h.control.Flush()
+}
+
+func (h *httpWire) send(b client.Batch) error {
+	if err := ndjson.Write(h.w, b); err != nil {
+		return err
+	}
+	return h.control.Flush()
+}
+
+func consumerJSON(c *pb.FeedConsumer) client.Consumer {
+	return client.Consumer{
+		Name:     c.GetName(),
+		TS:       timestamp.TS(c.GetTs()),
+		Lag:      time.Duration(c.GetLagMs()) * time.Millisecond,
+		HoldLeft: time.Duration(c.GetHoldLeftMs()) * time.Millisecond,
+	}
+}
+
+func (s *Server) postAck(w http.ResponseWriter, r *http.Request) error {
+	p := httpapi.Body(w, r, maxAckBytes)
+	p.Require("ts")
+	ts, _ := p.Timestamp("ts")
+	if err := p.Err(); err != nil {
+		return err
+	}
+	c, err := s.ack(r.Context(), r.PathValue("name"), ts)
+	if err == nil {
+		httpapi.WriteJSON(w, consumerJSON(c))
+	}
+	return err
+}
+
+func (s *Server) getConsumers(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.Query(r).Err(); err != nil {
+		return err
+	}
+	all, err := s.consumers(r.Context())
+	if err != nil {
+		return err
+	}
+	list := []client.Consumer{}
+	for _, c := range all {
+		list = append(list, consumerJSON(c))
+	}
+	httpapi.WriteJSON(w, map[string]any{"consumers": list})
+	return nil
+}
+
+func (s *Server) getConsumer(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.Query(r).Err(); err != nil {
+		return err
+	}
+	c, err := s.consumer(r.Context(), r.PathValue("name"))
+	if err == nil {
+		httpapi.WriteJSON(w, consumerJSON(c))
+	}
+	return err
+}
+
+func (s *Server) removeConsumer(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.Query(r).Err(); err != nil {
+		return err
+	}
+	err := s.deleteConsumer(r.Context(), r.PathValue("name"))
+	if err == nil {
+		httpapi.WriteJSON(w, struct{}{})
+	}
+	return err
+}

@@ -1,0 +1,154 @@
+package serve
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A caller is whom scans are counted against.
+type caller struct{ host, consumer string }
+
+func callerOf(remote, consumer string) caller {
+	host, _, _ := net.SplitHostPort(remote) // Callers with no address share one.
+	return caller{host, consumer}
+}
+
+// scanSlots admits scans of the stores, first come, first served. A caller
+// queues for its own slots first, so it can never fill the shared queue.
+type scanSlots struct {
+	perCaller int64
+	shared    *semaphore.Weighted
+
+	mu      sync.Mutex
+	callers map[caller]*callerSlots
+}
+
+type callerSlots struct {
+	*semaphore.Weighted
+	users int // Holding or waiting.
+}
+
+func newScanSlots(l Limits) *scanSlots {
+	return &scanSlots{
+		perCaller: int64(l.MaxScansPerCaller),
+		shared:    semaphore.NewWeighted(int64(l.MaxScans)),
+		callers:   map[caller]*callerSlots{},
+	}
+}
+
+// acquire waits for one of the caller's slots and, if shared is set, for one of
+// everybody's. Only a scan of bounded length may take the latter.
+func (s *scanSlots) acquire(ctx context.Context, who caller, shared bool) (release func(), err error) {
+	s.mu.Lock()
+	own := s.callers[who]
+	if own == nil {
+		own = &callerSlots{Weighted: semaphore.NewWeighted(s.perCaller)}
+		s.callers[who] = own
+	}
+	own.users++
+	s.mu.Unlock()
+
+	slots := []*semaphore.Weighted{own.Weighted}
+	if shared {
+		slots = append(slots, s.shared)
+	}
+	held := 0
+	release = func() {
+		for _, slot := range slots[:held] {
+			slot.Release(1)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if own.users--; own.users == 0 {
+			delete(s.callers, who)
+		}
+	}
+	for ; held < len(slots); held++ {
+		if err := slots[held].Acquire(ctx, 1); err != nil {
+			release()
+			return nil, err
+		}
+	}
+	return release, nil
+}
+
+// readers are the open feeds.
+type readers struct {
+	limits Limits
+
+	mu     sync.Mutex
+	open   map[*feed]struct{}
+	merged int
+}
+
+func (r *readers) add(f *feed) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case len(r.open) >= r.limits.MaxFeeds:
+		return httpapi.Unavailable("this node already serves %d feeds; try again, or try another capture node", len(r.open))
+	case f.merged && r.merged >= r.limits.MaxMergedFeeds:
+		return httpapi.Unavailable("this node already merges shards for %d feeds; try again, or read each shard's partition", r.merged)
+	case f.merged:
+		r.merged++
+	}
+	r.open[f], f.rate.since = struct{}{}, time.Now()
+	return nil
+}
+
+func (r *readers) remove(f *feed) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if delete(r.open, f); f.merged {
+		r.merged--
+	}
+}
+
+func (r *readers) count() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.open)
+}
+
+// A rate is how fast a count rose over a recent second or so.
+type rate struct {
+	since     time.Time
+	count     uint64
+	perSecond uint64
+}
+
+func (r *rate) observe(count uint64) uint64 {
+	if elapsed := time.Since(r.since); elapsed >= time.Second {
+		*r = rate{time.Now(), count, uint64(float64(count-r.count) / elapsed.Seconds())}
+	}
+	return r.perSecond
+}
+
+// Readers describes at most limit of the open feeds, the furthest behind first.
+// It leaves their backlog for the log to fill in.
+func (s *Server) Readers(limit int) []*pb.CaptureReader {
+	s.readers.mu.Lock()
+	defer s.readers.mu.Unlock()
+	all := make([]*pb.CaptureReader, 0, len(s.readers.open))
+	for f := range s.readers.open {
+		all = append(all, &pb.CaptureReader{
+			Consumer:       f.req.consumer,
+			RemoteAddress:  f.req.remote,
+			Checkpoint:     f.checkpoint.Load(),
+			BytesPerSecond: f.rate.observe(f.sentBytes.Load()),
+		})
+	}
+	slices.SortFunc(all, func(a, b *pb.CaptureReader) int {
+		return cmp.Or(cmp.Compare(a.GetCheckpoint(), b.GetCheckpoint()), cmp.Compare(a.GetRemoteAddress(), b.GetRemoteAddress()))
+	})
+	return all[:min(limit, len(all))]
+}

@@ -1,0 +1,152 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+)
+
+// clockGrace is how far ahead of the oracle a timestamp may be and still be
+// waited for. The present, written in RFC 3339, means the end of this millisecond.
+const clockGrace = 3 * time.Millisecond
+
+// A request is a feed as asked for, over either protocol.
+type request struct {
+	cursor.Request
+	hasFrom       bool
+	before        bool
+	snapshot      bool
+	snapshotAfter []byte
+	snapshotOnly  bool
+	consumer      string
+	// shard, unless it is zero, limits the feed to the node's own changes.
+	shard  change.Partition
+	remote string
+}
+
+func (r *request) keys() backfill.Keys { return backfill.Keys{Span: r.Span, Partition: r.Partition} }
+
+// check finds the mistakes that need no knowledge of the cluster.
+func (r *request) check() error {
+	switch {
+	case r.hasFrom && r.Until < r.From:
+		return httpapi.BadRequest("until (%s) is below from (%s)", r.Until, r.From)
+	case len(r.snapshotAfter) > 0 && (!r.snapshot || !r.hasFrom):
+		return httpapi.BadRequest("snapshot_after resumes a snapshot, so it needs snapshot=true and that snapshot's from")
+	case r.snapshotOnly && !r.snapshot, r.snapshot && r.shard.Of != 0:
+		return httpapi.BadRequest("snapshot_only needs snapshot, and shard excludes it")
+	}
+	if r.consumer != "" {
+		if err := checkName(r.consumer); err != nil {
+			return err
+		}
+	}
+	return checkKeys(r.keys())
+}
+
+func checkKeys(k backfill.Keys) error {
+	switch {
+	case k.Span.Empty():
+		return httpapi.BadRequest("end must be above start")
+	case k.Partition.Index >= max(k.Partition.Of, 1):
+		return httpapi.BadRequest("partition %d/%d does not exist: they count from 0", k.Partition.Index, k.Partition.Of)
+	}
+	return nil
+}
+
+// authorize decides whether the caller in ctx may read what r asks for. Every
+// feed, snapshot and audit passes it before anything is read.
+func (r *request) authorize(ctx context.Context) error {
+	if r.consumer != "" {
+		if err := node.CheckConsumer(ctx, r.consumer); err != nil {
+			return err
+		}
+	}
+	return node.CheckKeys(ctx, r.Span)
+}
+
+// admit checks r and settles where it starts.
+func (s *Server) admit(ctx context.Context, r *request) error {
+	if err := r.check(); err != nil {
+		return err
+	}
+	if err := r.authorize(ctx); err != nil {
+		return err
+	}
+	if r.shard.Of != 0 && r.shard != s.cfg.Shard {
+		return httpapi.Unavailable("this node now holds shard %d/%d", s.cfg.Shard.Index, s.cfg.Shard.Of)
+	}
+	return s.askControl(ctx, func(ctx context.Context) error { return s.settleFrom(ctx, r) })
+}
+
+func (s *Server) settleFrom(ctx context.Context, r *request) error {
+	var now, horizon timestamp.TS
+	var acked *timestamp.TS
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() (err error) {
+		// In this order, so that a default from is never below the horizon.
+		if horizon, err = s.cfg.Control.Horizon(ctx); err == nil {
+			now, err = s.nowAtLeast(ctx, r.From)
+		}
+		return err
+	})
+	if r.consumer != "" && !r.hasFrom {
+		g.Go(func() error {
+			hold, err := s.cfg.Control.Consumer(ctx, r.consumer)
+			if errors.Is(err, uplink.ErrNoConsumer) {
+				return nil
+			}
+			acked = new(timestamp.TS(hold.GetTs()))
+			return err
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	switch {
+	case r.hasFrom && r.From > now:
+		return httpapi.BadRequest("from (%s) is ahead of the oracle (%s)", r.From, now)
+	case r.hasFrom:
+	case acked != nil && (*acked >= horizon || !r.snapshot):
+		r.From = *acked
+	default:
+		// Also for a consumer that fell behind the horizon, and has come back
+		// for the snapshot that its refusal told it to take.
+		r.From = now
+	}
+	switch {
+	case r.Until < r.From:
+		return httpapi.BadRequest("until (%s) is below from, which defaults to %s; give a from to read the past", r.Until, r.From)
+	case r.From < horizon:
+		return tooOld(r.From, horizon)
+	}
+	return nil
+}
+
+// nowAtLeast returns a fresh timestamp, which is above ts unless that is more
+// than clockGrace ahead.
+func (s *Server) nowAtLeast(ctx context.Context, ts timestamp.TS) (timestamp.TS, error) {
+	now, err := s.cfg.Control.Timestamp(ctx)
+	if err != nil || ts <= now || ts > now.Add(clockGrace) {
+		return now, err
+	}
+	time.Sleep(clockGrace + time.Millisecond)
+	return s.cfg.Control.Timestamp(ctx)
+}
+
+// spansShards reports whether r has keys beyond the node's shard. All keys of
+// partition i/n are in shard j/m only if m divides n and i leaves j.
+func (s *Server) spansShards(r *request) bool {
+	p, shard := r.Partition, s.cfg.Shard
+	return r.shard.Of == 0 && (max(p.Of, 1)%shard.Of != 0 || p.Index%shard.Of != shard.Index)
+}

@@ -1,0 +1,159 @@
+// Package serve is the front of a capture node: the feed over HTTP and gRPC,
+// and the calls on named consumers.
+//
+// A request is checked against the oracle and the horizon, and then answered
+// from up to three places: a snapshot's rows and previous values from the
+// stores, this shard's changes from a cursor, and a request that spans shards
+// from package client, which merges them exactly as it does for any consumer.
+//
+// # Invariants
+//
+//   - Nothing is queued for a reader. One that stalls blocks its own goroutine,
+//     which then holds one batch and nothing that another reader needs.
+//   - A feed that stops for a reason that resuming can cure just closes. Only
+//     a final refusal is reported in the stream.
+package serve
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Control is what the front asks of control. *uplink.Link is one.
+type Control interface {
+	backfill.Directory
+	Timestamp(context.Context) (timestamp.TS, error)
+	Horizon(context.Context) (timestamp.TS, error)
+	Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error)
+	Consumer(ctx context.Context, name string) (*pb.Hold, error)
+	Consumers(context.Context) ([]*pb.Hold, error)
+	DeleteConsumer(ctx context.Context, name string) error
+}
+
+// History is what the front asks of the stores. *backfill.Client is one.
+type History interface {
+	Rows(ctx context.Context, keys backfill.Keys, at timestamp.TS, emit func(change.Block) error) error
+	Previous(ctx context.Context, changes []change.Record) ([][]byte, error)
+	Sum(ctx context.Context, keys backfill.Keys, from, until timestamp.TS) (change.Sum, error)
+}
+
+// Config connects the front to the rest of a capture node.
+type Config struct {
+	Control Control
+	Cursors cursor.Opener
+	// Shard is the keys that Cursors yields.
+	Shard change.Partition
+	// Checkpoint returns the node's checkpoint over all keys.
+	Checkpoint func() timestamp.TS
+	// History defaults to a client of the stores that reads in small pieces.
+	History History
+	Limits
+}
+
+// Limits bound what readers can take from a node. Zero means the default.
+type Limits struct {
+	// MaxFeeds may be open at once, and MaxMergedFeeds of them may span shards,
+	// which takes more memory. Beyond either, a request is told to try again.
+	// Defaults: 2,048 and 256.
+	MaxFeeds, MaxMergedFeeds int
+	// MaxScans snapshots read from the stores at once, and one caller's
+	// snapshots and audits number at most MaxScansPerCaller. The others wait
+	// their turn. Defaults: 32 and 8.
+	MaxScans, MaxScansPerCaller int
+	// ScanTurn is how long a snapshot reads before it queues again. A fifth of
+	// it spent waiting for the reader also ends the turn. Default: 5s.
+	ScanTurn time.Duration
+	// ControlTimeout is how long a request waits for control before it is told
+	// to try again. It outlasts a failover of the oracle. Default: 4s.
+	ControlTimeout time.Duration
+	// Heartbeat is how long a feed goes without a checkpoint or a heartbeat.
+	// Default: 1s.
+	Heartbeat time.Duration
+}
+
+const (
+	// rowBytes is about the most that a snapshot reads from a range at a time.
+	rowBytes = 128 << 10
+	// previousBytes bounds the previous values that a feed holds at a time.
+	previousBytes = 1 << 20
+	// What a merged feed may hold for each shard, and remember in key order.
+	mergeWindowBytes  = 256 << 10
+	mergeEarlyChanges = 1 << 21
+)
+
+// A Server answers for one node.
+type Server struct {
+	cfg     Config
+	node    *node.Node
+	stores  *backfill.Client
+	shards  *client.Client
+	scans   *scanSlots
+	readers *readers
+	metrics metrics
+}
+
+// New registers the feed's HTTP routes and gRPC service on n.
+func New(n *node.Node, cfg Config) (*Server, error) {
+	cfg.Shard.Of = max(cfg.Shard.Of, 1)
+	cfg.MaxFeeds, cfg.MaxMergedFeeds = cmp.Or(cfg.MaxFeeds, 2048), cmp.Or(cfg.MaxMergedFeeds, 256)
+	cfg.MaxScans, cfg.MaxScansPerCaller = cmp.Or(cfg.MaxScans, 32), cmp.Or(cfg.MaxScansPerCaller, 8)
+	cfg.ScanTurn = cmp.Or(cfg.ScanTurn, 5*time.Second)
+	cfg.ControlTimeout = cmp.Or(cfg.ControlTimeout, 4*time.Second)
+	cfg.Heartbeat = cmp.Or(cfg.Heartbeat, time.Second)
+	shards, err := client.New(client.Config{
+		Addresses:       []string{n.Addr},
+		Route:           client.RouteShards,
+		MaxEarlyChanges: mergeEarlyChanges,
+		Dial: func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+			return n.Dial(address, append(opts, grpc.WithInitialWindowSize(mergeWindowBytes))...)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		cfg:     cfg,
+		node:    n,
+		shards:  shards,
+		stores:  backfill.New(backfill.Config{Directory: cfg.Control, Dial: n.Dial, CallBytes: rowBytes, PreviousBytes: previousBytes}),
+		scans:   newScanSlots(cfg.Limits),
+		readers: &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
+	}
+	if cfg.History == nil {
+		s.cfg.History = s.stores
+	}
+	s.metrics = newMetrics(n.Metrics, s.readers)
+	s.registerHTTP()
+	pb.RegisterFeedServer(n.GRPC, service{Server: s})
+	return s, nil
+}
+
+// Close releases the connections to other nodes, after the node has stopped serving.
+func (s *Server) Close() {
+	s.stores.Close()
+	_ = s.shards.Close() // Nothing is in flight on them.
+}
+
+// askControl gives ask the time that control is allowed, and turns its errors
+// into the API's.
+func (s *Server) askControl(ctx context.Context, ask func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, s.cfg.ControlTimeout)
+	defer cancel()
+	err := ask(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errControlUnreachable
+	}
+	return refusal(err)
+}

@@ -1,0 +1,117 @@
+package serve
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+)
+
+// maxMilestones bounds the range boundaries that a snapshot keeps to measure
+// its progress by.
+const maxMilestones = 200
+
+// A snapshot reads rows in turns. Each turn holds a scan slot and the rows read
+// ahead, and gives up both when it ends, so neither a stalled reader nor a range
+// without a leader keeps them from other snapshots.
+type snapshot struct {
+	*feed
+	after []byte // The last row sent.
+
+	reportedAt time.Time
+	milestones []milestone
+	ranges     uint64
+}
+
+type milestone struct {
+	key          []byte
+	rangesBefore uint64
+}
+
+func (f *feed) sendSnapshot(ctx context.Context) error {
+	s := &snapshot{feed: f, after: f.req.snapshotAfter, reportedAt: time.Now()}
+	for length := f.cfg.ScanTurn; ; {
+		before := s.after
+		done, err := s.turn(ctx, length)
+		switch {
+		case err != nil:
+			return err
+		case done:
+			return f.send(client.Batch{Checkpoint: &client.Checkpoint{TS: f.req.From}})
+		case bytes.Equal(before, s.after):
+			// Or a long stretch of deleted keys would never be crossed.
+			length *= 2
+		default:
+			length = f.cfg.ScanTurn
+		}
+	}
+}
+
+func (s *snapshot) turn(ctx context.Context, length time.Duration) (done bool, err error) {
+	release, err := s.scans.acquire(ctx, callerOf(s.req.remote, s.req.consumer), true)
+	if err != nil {
+		return false, err
+	}
+	turn, cancel := context.WithTimeout(ctx, length)
+	end := sync.OnceFunc(func() {
+		cancel()
+		release()
+	})
+	defer end()
+	keys := s.req.keys()
+	if len(s.after) > 0 {
+		keys.Span = keys.Span.Intersect(span.Span{Start: span.Key(s.after).End})
+	}
+	var sendErr error
+	err = s.cfg.History.Rows(turn, keys, s.req.From, func(rows change.Block) error {
+		defer time.AfterFunc(s.cfg.ScanTurn/5, end).Stop()
+		if sendErr = s.sendRows(ctx, rows); sendErr != nil {
+			return sendErr
+		}
+		return turn.Err()
+	})
+	if err != nil && sendErr == nil && turn.Err() != nil {
+		return false, ctx.Err()
+	}
+	return err == nil, err
+}
+
+func (s *snapshot) sendRows(ctx context.Context, rows change.Block) error {
+	last := s.after
+	for r := range rows.Records() {
+		last = r.Key()
+	}
+	s.after = bytes.Clone(last)
+	b := client.Batch{Rows: rows}
+	if time.Since(s.reportedAt) >= s.cfg.Heartbeat/2 {
+		s.reportedAt, b.Progress = time.Now(), s.progress(ctx)
+	}
+	return s.send(b)
+}
+
+func (s *snapshot) progress(ctx context.Context) *client.Progress {
+	if s.ranges == 0 {
+		s.findMilestones(ctx)
+	}
+	p := &client.Progress{After: s.after, Ranges: s.ranges}
+	i, _ := slices.BinarySearchFunc(s.milestones, s.after, func(m milestone, key []byte) int { return bytes.Compare(m.key, key) })
+	if i > 0 {
+		p.RangesDone = s.milestones[i-1].rangesBefore
+	}
+	return p
+}
+
+func (s *snapshot) findMilestones(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, s.cfg.Heartbeat)
+	defer cancel()
+	ranges, _ := s.cfg.Control.Ranges(ctx, s.req.Span) // Without them, progress is only a key.
+	s.ranges = uint64(len(ranges))
+	for i := 0; i < len(ranges); i += len(ranges)/maxMilestones + 1 {
+		s.milestones = append(s.milestones, milestone{bytes.Clone(ranges[i].GetRange().GetStart()), uint64(i)})
+	}
+}
