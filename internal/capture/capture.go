@@ -25,9 +25,12 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
 
@@ -74,6 +77,12 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}
 	c := &capture{cfg: cfg, node: n, link: link, history: backfill.New(backfill.Config{Directory: link, Dial: n.Dial})}
 	defer c.history.Close()
+	c.started = make(chan struct{})
+	c.front, err = serve.New(n, serve.Config{Control: link, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started})
+	if err != nil {
+		return err
+	}
+	defer c.front.Close()
 
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Run(gctx) })
@@ -90,12 +99,19 @@ type capture struct {
 	node    *node.Node
 	link    *uplink.Link
 	history *backfill.Client
+	front   *serve.Server
 
-	// These are set once control has been heard, before the node is ready.
+	// started is closed once control has been heard, and the rest are set.
+	started chan struct{}
 	shard   *shard.Shard
 	intake  *intake
 	cursors *cursor.Source
 }
+
+// Open implements cursor.Opener.
+func (c *capture) Open(req cursor.Request) cursor.Cursor { return c.cursors.Open(req) }
+
+func (c *capture) checkpoint() timestamp.TS { return c.intake.Oldest(span.Span{}).Resolved }
 
 func (c *capture) run(ctx context.Context) (err error) {
 	cluster, err := c.awaitCluster(ctx)
@@ -122,6 +138,7 @@ func (c *capture) run(ctx context.Context) (err error) {
 		ReplayBytes: c.cfg.Memory / replayShare, ReplayPatience: replayPatience, EarlyBytes: c.cfg.Memory / earlyShare,
 	})
 	c.registerMetrics()
+	close(c.started)
 	c.node.SetReady(true)
 	g.Go(func() error { return c.shard.Run(ctx) })
 	g.Go(func() error { return c.intake.run(ctx) })

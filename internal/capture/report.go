@@ -12,7 +12,10 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-const reportInterval = 200 * time.Millisecond
+const (
+	reportInterval     = 200 * time.Millisecond
+	maxReportedReaders = 100
+)
 
 // report tells control how this node is doing, until ctx ends. It always names
 // what is furthest behind. Control has the oracle, and judges if that is late.
@@ -31,6 +34,7 @@ func (c *capture) report(ctx context.Context) {
 			Info:       &pb.CaptureInfo{Address: c.node.Addr, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
 			Checkpoint: uint64(oldest.Resolved), HeldBy: hold.Laggard, HeldByStore: hold.Store,
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
+			Readers: c.front.Readers(maxReportedReaders),
 		})
 		select {
 		case <-ticker.C:
@@ -52,7 +56,7 @@ func (c *capture) registerMetrics() {
 	shard, cursors := c.shard.Stats, c.cursors.Stats
 
 	gauge("checkpoint_timestamp_seconds", "The checkpoint, as Unix time.",
-		func() float64 { return seconds(c.intake.Oldest(span.Span{}).Resolved) })
+		func() float64 { return seconds(c.checkpoint()) })
 	gauge("log_oldest_timestamp_seconds", "Where the log begins, as Unix time. Older changes come from the stores.",
 		func() float64 { return seconds(shard().Log.Oldest) })
 	gauge("memory_budget_bytes", "The value of --memory.", func() float64 { return float64(c.cfg.Memory) })

@@ -93,7 +93,7 @@ func (w grpcWire) send(b client.Batch) error {
 	if h := b.Heartbeat; h != nil {
 		m.Heartbeat = &pb.FeedHeartbeat{
 			HeldBy:         &pb.FeedHeldBy{Range: h.Range, Store: h.Store, Cause: h.Cause, Txn: uint64(h.Txn)},
-			NodeCheckpoint: uint64(w.cfg.Checkpoint()),
+			NodeCheckpoint: uint64(w.checkpoint()),
 		}
 	}
 	return w.stream.Send(m)
@@ -118,7 +118,7 @@ func cutMessage(b client.Batch) (*pb.FeedBatch, client.Batch) {
 }
 
 func (s service) Describe(context.Context, *pb.FeedDescribeRequest) (*pb.FeedNode, error) {
-	m := &pb.FeedNode{Address: s.node.Addr, Shard: pb.NewFeedPartition(s.cfg.Shard), Checkpoint: uint64(s.cfg.Checkpoint())}
+	m := &pb.FeedNode{Address: s.node.Addr, Shard: pb.NewFeedPartition(s.cfg.Shard), Checkpoint: uint64(s.checkpoint())}
 	view, _ := s.cfg.Control.View()
 	for _, c := range view.Captures {
 		if c.GetAddress() != s.node.Addr {

@@ -86,7 +86,14 @@ func (s *Server) admit(ctx context.Context, r *request) error {
 	if r.shard.Of != 0 && r.shard != s.cfg.Shard {
 		return httpapi.Unavailable("this node now holds shard %d/%d", s.cfg.Shard.Index, s.cfg.Shard.Of)
 	}
-	return s.askControl(ctx, func(ctx context.Context) error { return s.settleFrom(ctx, r) })
+	return s.askControl(ctx, func(ctx context.Context) error {
+		select {
+		case <-s.cfg.Started:
+			return s.settleFrom(ctx, r)
+		case <-ctx.Done():
+			return httpapi.Unavailable("this capture node is not serving yet, and its log says what it waits for; try again")
+		}
+	})
 }
 
 func (s *Server) settleFrom(ctx context.Context, r *request) error {

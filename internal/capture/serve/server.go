@@ -57,6 +57,8 @@ type Config struct {
 	Shard change.Partition
 	// Checkpoint returns the node's checkpoint over all keys.
 	Checkpoint func() timestamp.TS
+	// Started is closed once Cursors and Checkpoint may be used.
+	Started <-chan struct{}
 	// History defaults to a client of the stores that reads in small pieces.
 	History History
 	Limits
@@ -144,6 +146,16 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 func (s *Server) Close() {
 	s.stores.Close()
 	_ = s.shards.Close() // Nothing is in flight on them.
+}
+
+// checkpoint returns the node's checkpoint, which is 0 until it has started.
+func (s *Server) checkpoint() timestamp.TS {
+	select {
+	case <-s.cfg.Started:
+		return s.cfg.Checkpoint()
+	default:
+		return 0
+	}
 }
 
 // askControl gives ask the time that control is allowed, and turns its errors

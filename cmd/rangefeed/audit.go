@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+)
+
+func init() { register(newAudit) }
+
+func newAudit() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "Have the stores count an interval's changes, without capture",
+		Long: `Print the count and digest of the changes above --from and at or below --until,
+as the stores compute them from their own data. They should equal the sums of a
+feed's checkpoints over the same interval and keys.
+
+A TIMESTAMP is decimal, an RFC 3339 time, or a time ago such as -5m.`,
+		Example: `  rangefeed audit --from 2027-01-01T09:00:00Z --until 2027-01-01T10:00:00Z
+  rangefeed audit --from -10m --until -1m --prefix load/ --json`,
+	}
+	var from, until *client.Timestamp
+	var keys client.Keys
+	control, certs, asJSON := controlFlag(cmd), certsFlag(cmd), jsonFlag(cmd)
+	cmd.Flags().Var(optionalTimestamp{&from}, "from", "count changes above this (required)")
+	cmd.Flags().Var(optionalTimestamp{&until}, "until", "count changes at or below this (required)")
+	require(cmd, "from", "until")
+	keyFilterFlags(cmd, &keys)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := checkInterval(from, until); err != nil {
+			return err
+		}
+		admin, err := client.NewAdmin(client.AdminConfig{Control: *control, Certs: *certs})
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		q := client.AuditQuery{From: *from, Until: *until, Prefix: keys.Prefix, Start: keys.Start, End: keys.End}
+		if p := keys.Partition; p.Of > 0 {
+			q.Partition = fmt.Sprintf("%d/%d", p.Index, p.Of)
+		}
+		count, digest, err := admin.Audit(cmd.Context(), q)
+		if err != nil {
+			return err
+		}
+		reply := adminapi.Audit{Count: count, Digest: fmt.Sprintf("%016x", digest)}
+		if *asJSON {
+			return printJSON(cmd, reply)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "count=%d digest=%s\n", reply.Count, reply.Digest)
+		return err
+	}
+	return cmd
+}
