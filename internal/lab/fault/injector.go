@@ -1,0 +1,234 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+const (
+	minGap, maxGap = 300 * time.Millisecond, 2500 * time.Millisecond
+	// Most faults last about as long as it takes to notice them. One in
+	// longEvery outlasts keepalives and the patience for a missing store.
+	minLength, maxLength = 100 * time.Millisecond, 4 * time.Second
+	longEvery, maxLong   = 12, 20 * time.Second
+	watchEvery           = 100 * time.Millisecond
+)
+
+type kind struct {
+	name    string
+	network bool
+	inject  func(*turn) error
+}
+
+var kinds = []kind{
+	{"kill", false, (*turn).kill},
+	{"pause", false, (*turn).pause},
+	{"rolling-restart", false, (*turn).rollingRestart},
+	{"kill-all", false, (*turn).killAll},
+	{"partition", true, (*turn).partition},
+	{"isolate", true, (*turn).isolate},
+	{"one-way", true, (*turn).oneWay},
+	{"cut-from-peers", true, (*turn).cutFromPeers},
+	{"slow-link", true, (*turn).slowLink},
+	{"slow-disk", false, (*turn).slowDisk},
+	{"full-disk", false, (*turn).fullDisk},
+	{"wiped-disk", false, (*turn).wipedDisk},
+	{"old-disk", false, (*turn).oldDisk},
+	{"corrupt-disk", false, (*turn).corruptDisk},
+	{"clock-skew", false, (*turn).clockSkew},
+}
+
+// Kinds lists the faults by name.
+func Kinds() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+// A Plan says which faults to inject.
+type Plan struct {
+	Seed  uint64
+	Kinds []string // Names that Kinds does not list are ignored.
+	// Overlap is how many faults may be in force at once.
+	Overlap int
+	// Spare keeps the first node of each role from being restarted, so that a
+	// leak has time to show. It suffers every other fault.
+	Spare bool
+	// Injected hears of each fault once it has been undone.
+	Injected func(kind, detail string, lasted time.Duration)
+	// Crashed hears of each node that exits by itself. The node is started again.
+	Crashed func(error)
+}
+
+type injector struct {
+	*Rig
+	Plan
+	// A role's entry is held from the loss of a disk until that is made good.
+	diskLoss map[cluster.Role]*sync.Mutex
+}
+
+// Inject carries out the plan until ctx ends, and returns with every fault
+// undone and every node started. The seed fixes which faults come in what order,
+// to whom and for how long; the processes' own timing it cannot fix.
+func (r *Rig) Inject(ctx context.Context, plan Plan) error {
+	deck := slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return !slices.Contains(plan.Kinds, k.name) })
+	if slices.ContainsFunc(deck, func(k kind) bool { return k.network }) {
+		if err := r.canTellDiallers(); err != nil {
+			return err
+		}
+	}
+	in := &injector{r, plan, map[cluster.Role]*sync.Mutex{cluster.Control: {}, cluster.Store: {}}}
+	errs := make([]error, plan.Overlap+1)
+	var lanes sync.WaitGroup
+	for lane := range plan.Overlap {
+		lanes.Go(func() { errs[lane] = in.runLane(ctx, slices.Clone(deck), lane) })
+	}
+	for sleep(ctx, watchEvery) && errs[plan.Overlap] == nil {
+		errs[plan.Overlap] = in.revive()
+	}
+	lanes.Wait()
+	for _, v := range r.victims {
+		time.Sleep(time.Until(v.mayExitUntil))
+	}
+	return errors.Join(append(errs, in.revive())...)
+}
+
+// runLane injects one fault at a time. All lanes shuffle the deck alike and
+// begin at different places in it, so that even a short run meets every kind.
+func (in *injector) runLane(ctx context.Context, deck []kind, lane int) error {
+	order := rand.New(rand.NewPCG(in.Seed, 0))
+	for number := uint64(0); len(deck) > 0; {
+		order.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		for i := range deck {
+			number++
+			k := deck[(i+lane*len(deck)/in.Overlap)%len(deck)]
+			t := &turn{injector: in, ctx: ctx, Rand: rand.New(rand.NewPCG(in.Seed, uint64(lane)<<32|number))}
+			if !sleep(ctx, t.between(minGap, maxGap)) {
+				return nil
+			}
+			began := time.Now()
+			if err := k.inject(t); err != nil {
+				return fmt.Errorf("inject %s: %w", k.name, err)
+			}
+			if t.detail != "" {
+				in.Injected(k.name, t.detail, time.Since(began))
+			}
+		}
+	}
+	return nil
+}
+
+// revive starts the nodes that have exited, and reports those with no excuse.
+func (in *injector) revive() (err error) {
+	for _, v := range in.victims {
+		if v.busy.TryLock() {
+			in.noteCrash(v)
+			err = errors.Join(err, v.Start())
+			v.busy.Unlock()
+		}
+	}
+	return err
+}
+
+func (in *injector) noteCrash(v *victim) {
+	if err := v.Node.Crashed(); err != nil && time.Now().After(v.mayExitUntil.Add(2*watchEvery)) {
+		in.Plan.Crashed(err)
+	}
+}
+
+// A turn is one fault, with dice of its own.
+type turn struct {
+	*injector
+	*rand.Rand
+	ctx    context.Context
+	detail string // Empty if nothing was done.
+}
+
+func (t *turn) did(format string, args ...any) { t.detail = fmt.Sprintf(format, args...) }
+
+func (t *turn) between(low, high time.Duration) time.Duration {
+	return (low + time.Duration(t.Int64N(int64(high-low)))).Round(time.Millisecond)
+}
+
+// last waits for as long as a fault lasts.
+func (t *turn) last() {
+	longest := maxLength
+	if t.IntN(longEvery) == 0 {
+		longest = maxLong
+	}
+	sleep(t.ctx, t.between(minLength, longest))
+}
+
+// pick draws a node. Half are stores, and of control it favours the oracle.
+func (t *turn) pick() *victim {
+	roles := []cluster.Role{cluster.Store, cluster.Store, cluster.Control, cluster.Capture}
+	return t.pickOf(roles[t.IntN(len(roles))])
+}
+
+func (t *turn) pickOf(role cluster.Role) *victim {
+	nodes := t.ofRole(role)
+	if len(nodes) == 0 { // The cluster has no capture node.
+		nodes = t.ofRole(cluster.Store)
+	}
+	v, wantOracle := nodes[t.IntN(len(nodes))], t.IntN(3) > 0
+	if role == cluster.Control && wantOracle {
+		oracle := t.status(t.ctx).Oracle
+		if i := slices.IndexFunc(nodes, func(v *victim) bool { return v.Addr() == oracle }); i >= 0 {
+			return nodes[i]
+		}
+	}
+	return v
+}
+
+func (t *turn) ofRole(role cluster.Role) []*victim {
+	return slices.DeleteFunc(slices.Clone(t.victims), func(v *victim) bool { return v.Role != role })
+}
+
+// unspared drops the nodes that are not to be restarted.
+func (t *turn) unspared(nodes ...*victim) []*victim {
+	return slices.DeleteFunc(slices.Clone(nodes), func(v *victim) bool { return t.Spare && v.Index == 0 })
+}
+
+// own runs harm with the nodes' processes to itself, and then starts them.
+func (t *turn) own(nodes []*victim, harm func() error) (err error) {
+	for _, v := range nodes {
+		v.busy.Lock()
+		defer v.busy.Unlock()
+		t.noteCrash(v)
+		err = errors.Join(err, v.Start())
+	}
+	if err != nil || len(nodes) == 0 || t.ctx.Err() != nil {
+		return err
+	}
+	err = harm()
+	for _, v := range nodes {
+		t.noteCrash(v)
+		err = errors.Join(err, v.Start())
+	}
+	return err
+}
+
+func names(nodes []*victim) (list []string) {
+	for _, v := range nodes {
+		list = append(list, v.Name)
+	}
+	return list
+}
+
+// sleep reports whether ctx outlasted it.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

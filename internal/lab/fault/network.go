@@ -1,0 +1,187 @@
+package fault
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	chunkBytes = 32 << 10
+	// maxChunksInFlight bounds what one direction of a connection holds. Beyond
+	// it the sender blocks, as it would on a real link.
+	maxChunksInFlight = 32
+)
+
+// Outside stands for every dialler that is not a node: clients and consumers.
+const Outside = "clients"
+
+// A Rule spoils the traffic from any of one set of parties to any of another.
+type Rule struct {
+	From, To []string
+	// Cut holds every byte, and even the news that the other end has closed.
+	Cut         bool
+	Delay       time.Duration
+	BytesPerSec int // Zero: no limit.
+	// Reset ends the connections that the rule held when it is lifted, as if
+	// they had timed out. Otherwise their bytes arrive late.
+	Reset bool
+}
+
+func (r *Rule) matches(from, to string) bool {
+	return from != to && slices.Contains(r.From, from) && slices.Contains(r.To, to)
+}
+
+// A Network is a proxy in front of each node, which does to the traffic what
+// its rules say. It needs no privileges.
+type Network struct {
+	whoDialled func(net.Conn) string
+	ctx        context.Context
+	stop       context.CancelFunc
+	workers    sync.WaitGroup
+
+	mu      sync.Mutex
+	rules   []*Rule
+	changed chan struct{} // Closed and replaced whenever a rule is lifted.
+}
+
+// NewNetwork returns a network that names a connection's dialler with whoDialled.
+func NewNetwork(whoDialled func(net.Conn) string) *Network {
+	n := &Network{whoDialled: whoDialled, changed: make(chan struct{})}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	return n
+}
+
+// Close ends every proxy and connection.
+func (n *Network) Close() {
+	n.stop()
+	n.workers.Wait()
+}
+
+// Apply puts a rule in force until lift is called.
+func (n *Network) Apply(rule Rule) (lift func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.rules = append(n.rules, &rule)
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.rules = slices.DeleteFunc(n.rules, func(r *Rule) bool { return r == &rule })
+		close(n.changed)
+		n.changed = make(chan struct{})
+	}
+}
+
+// Front returns a new address through which to reach the named party at target.
+func (n *Network) Front(name, target string) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	n.workers.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			n.workers.Go(func() { n.relay(conn, name, target) })
+		}
+	})
+	return listener.Addr().String(), nil
+}
+
+func (n *Network) relay(in net.Conn, name, target string) {
+	defer in.Close()
+	dialler := n.whoDialled(in)
+	if !n.passable(n.ctx, dialler, name) || !n.passable(n.ctx, name, dialler) {
+		return
+	}
+	out, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	ctx, hangUp := context.WithCancel(n.ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _, _ = in.Close(), out.Close() })
+	n.workers.Go(func() {
+		defer hangUp()
+		n.pump(ctx, out, in, name, dialler)
+	})
+	n.pump(ctx, in, out, dialler, name)
+}
+
+// pump carries one direction of a connection until it ends.
+func (n *Network) pump(ctx context.Context, src, dst net.Conn, from, to string) {
+	type chunk struct {
+		bytes []byte
+		read  time.Time
+	}
+	chunks := make(chan chunk, maxChunksInFlight)
+	n.workers.Go(func() {
+		defer close(chunks)
+		for buf := make([]byte, chunkBytes); ; {
+			size, err := src.Read(buf)
+			if err != nil {
+				return
+			}
+			select {
+			case chunks <- chunk{slices.Clone(buf[:size]), time.Now()}:
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	for c := range chunks {
+		link, _ := n.link(from, to)
+		wait := link.Delay - time.Since(c.read)
+		if link.BytesPerSec > 0 {
+			wait = max(wait, time.Duration(len(c.bytes))*time.Second/time.Duration(link.BytesPerSec))
+		}
+		time.Sleep(wait)
+		if !n.passable(ctx, from, to) {
+			return
+		}
+		if _, err := dst.Write(c.bytes); err != nil {
+			// The other direction tells the sender, once the rules let it.
+			<-ctx.Done()
+			return
+		}
+	}
+	n.passable(ctx, from, to)
+}
+
+// passable waits until the link is not cut, and reports whether a connection
+// that waited for that goes on.
+func (n *Network) passable(ctx context.Context, from, to string) bool {
+	for reset := false; ; {
+		link, changed := n.link(from, to)
+		if !link.Cut {
+			return !reset
+		}
+		reset = link.Reset
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// link adds up the rules for one direction.
+func (n *Network) link(from, to string) (sum Rule, changed <-chan struct{}) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range n.rules {
+		if r.matches(from, to) {
+			sum.Cut, sum.Reset = sum.Cut || r.Cut, sum.Reset || r.Reset
+			sum.Delay += r.Delay
+			if r.BytesPerSec > 0 {
+				sum.BytesPerSec = r.BytesPerSec
+			}
+		}
+	}
+	return sum, n.changed
+}
