@@ -1,0 +1,66 @@
+package witness
+
+import (
+	"context"
+	"errors"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+)
+
+// readLibrary reads through the Go client. It hides its reconnects, so all that
+// it hands out is held to the promises of a single connection.
+func (w *Witness) readLibrary(ctx context.Context, conn *history.Conn, receive func(history.Event)) (err error) {
+	defer func() {
+		if tooOld, ok := errors.AsType[*client.ResumeTooOldError](err); ok {
+			conn.Ending, conn.Horizon = history.TooOld, history.TS(tooOld.Horizon)
+		} else if _, broken := errors.AsType[*client.BrokenFeedError](err); broken {
+			conn.Ending = history.Garbled
+		} else if err == nil {
+			conn.Ending = history.Ended
+		} else if _, refused := errors.AsType[*client.RefusedError](err); refused || ctx.Err() == nil {
+			conn.Ending = history.Rejected
+		}
+	}()
+	reader, err := w.feed.Read(ctx, libraryOptions(conn.Request))
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	conn.Accepted, conn.From = true, history.TS(reader.From())
+	for batch, err := range reader.Batches(ctx) {
+		if err != nil {
+			return err
+		}
+		for c := range batch.All() {
+			switch {
+			case c.Row:
+				receive(history.Event{Type: history.Row, Key: history.Key(c.Key), Value: history.ValueOf(c.Value)})
+			case c.Delete:
+				receive(changeEvent(history.TS(c.TS), c.Key, nil, c.Before))
+			default:
+				receive(changeEvent(history.TS(c.TS), c.Key, append([]byte{}, c.Value...), c.Before))
+			}
+		}
+		if c := batch.Checkpoint; c != nil {
+			receive(history.Event{Type: history.Checkpoint, TS: history.TS(c.TS), Count: c.Count, Digest: uint64(c.Digest)})
+		}
+	}
+	return nil
+}
+
+func libraryOptions(r history.Request) client.Options {
+	o := client.Options{Before: r.Before, Snapshot: r.Snapshot, Consumer: r.Consumer,
+		Keys: client.Keys{Start: []byte(r.Start), End: []byte(r.End),
+			Partition: client.Partition{Index: uint32(r.Partition), Of: uint32(r.Partitions)}}}
+	if r.Resume != 0 {
+		o.From = new(client.Timestamp(r.Resume))
+	}
+	if r.Until != 0 {
+		o.Until = new(client.Timestamp(r.Until))
+	}
+	if r.ByKey {
+		o.Order = client.KeyOrder
+	}
+	return o
+}

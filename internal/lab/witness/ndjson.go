@@ -1,0 +1,163 @@
+package witness
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+)
+
+// maxSilence is how long a connection may bring no byte, not even of a
+// heartbeat, before the consumer tries another.
+const maxSilence = 3 * time.Second
+
+// readHTTP reads the feed as a user with no library would, and fills in how the
+// connection began and ended.
+func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func(history.Event)) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+conn.Node+"/v1/feed?"+feedQuery(conn.Request).Encode(), nil)
+	if err != nil {
+		return err
+	}
+	silence := time.AfterFunc(maxSilence, hangUp)
+	defer silence.Stop()
+	resp, err := w.web.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return refused(resp, conn)
+	}
+	from, err := strconv.ParseUint(resp.Header.Get("Rangefeed-From"), 10, 64)
+	if err != nil {
+		conn.Ending = history.Garbled
+		return fmt.Errorf("the header Rangefeed-From: %w", err)
+	}
+	conn.Accepted, conn.From = true, history.TS(from)
+	for lines := bufio.NewReader(watched{resp.Body, silence}); ; {
+		text, err := lines.ReadBytes('\n')
+		if err != nil {
+			return err
+		}
+		var l line
+		if err = json.Unmarshal(text, &l); err == nil && conn.Ending != history.Broken {
+			err = errors.New("it follows a last line")
+		}
+		if err == nil {
+			err = l.deliver(conn, receive)
+		}
+		if err != nil {
+			conn.Ending = history.Garbled
+			return fmt.Errorf("the line %.100q: %w", text, err)
+		}
+	}
+}
+
+// watched runs a timer during each read.
+type watched struct {
+	io.Reader
+	silence *time.Timer
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.silence.Reset(maxSilence)
+	defer w.silence.Stop()
+	return w.Reader.Read(p)
+}
+
+func refused(resp *http.Response, conn *history.Conn) error {
+	text, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return err
+	}
+	var body struct{ Error line }
+	switch bad := json.Unmarshal(text, &body) != nil || body.Error.Code == ""; {
+	case bad:
+		conn.Ending = history.Garbled
+	case resp.StatusCode == http.StatusGone && body.Error.Code == "resume_too_old":
+		conn.Ending, conn.Horizon = history.TooOld, body.Error.Horizon
+	case resp.StatusCode != http.StatusServiceUnavailable:
+		conn.Ending = history.Rejected
+	}
+	return fmt.Errorf("%s: %s", resp.Status, text)
+}
+
+// A line is any event, or the inside of an error.
+type line struct {
+	Type, Op, Digest, Code string
+	TS                     history.TS `json:",string"`
+	Horizon                history.TS `json:",string"`
+	Count                  *uint64
+
+	Key, Value, Before *string
+	KeyBase64          []byte `json:"key_base64"`
+	ValueBase64        []byte `json:"value_base64"`
+	BeforeBase64       []byte `json:"before_base64"`
+}
+
+func (l *line) deliver(conn *history.Conn, receive func(history.Event)) error {
+	key, keyErr := either(l.Key, l.KeyBase64)
+	value, valueErr := either(l.Value, l.ValueBase64)
+	before, beforeErr := either(l.Before, l.BeforeBase64)
+	if err := errors.Join(keyErr, valueErr, beforeErr); err != nil {
+		return err
+	}
+	switch l.Type {
+	case "change":
+		if l.Op != "put" && l.Op != "delete" || (l.Op == "put") != (value != nil) {
+			return errors.New("a change must be a put with a value or a delete without")
+		}
+		receive(changeEvent(l.TS, key, value, before))
+	case "row":
+		if value == nil {
+			return errors.New("a row must have a value")
+		}
+		receive(history.Event{Type: history.Row, Key: history.Key(key), Value: history.ValueOf(value)})
+	case "checkpoint":
+		digest, err := strconv.ParseUint(l.Digest, 16, 64)
+		if err != nil || len(l.Digest) != 16 || l.Count == nil {
+			return errors.New("a checkpoint must have a count and a digest of 16 hex digits")
+		}
+		receive(history.Event{Type: history.Checkpoint, TS: l.TS, Count: *l.Count, Digest: digest})
+	case "end":
+		conn.Ending = history.Ended
+	case "error":
+		if l.Code == "resume_too_old" {
+			conn.Ending, conn.Horizon = history.TooOld, l.Horizon
+		}
+	}
+	return nil
+}
+
+// changeEvent takes a nil value for a delete, and a nil before for none.
+func changeEvent(ts history.TS, key, value, before []byte) history.Event {
+	e := history.Delete(ts, key)
+	if value != nil {
+		e = history.Put(ts, key, value)
+	}
+	if before != nil {
+		e.Before = history.ValueOf(before)
+	}
+	return e
+}
+
+// either returns the bytes of a field with two forms, or nil if it is in neither.
+func either(text *string, binary []byte) ([]byte, error) {
+	switch {
+	case binary != nil && (text != nil || utf8.Valid(binary)):
+		return nil, errors.New("base64 is only for bytes that are not UTF-8")
+	case text != nil:
+		return append([]byte{}, *text...), nil
+	}
+	return binary, nil
+}

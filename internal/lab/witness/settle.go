@@ -1,0 +1,121 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/tikvrpc"
+
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+)
+
+// recentCommits is how many commit timestamps are kept to resume from.
+const recentCommits = 2048
+
+// A ledger tracks the commits whose outcome is not yet known, and the last known ones.
+type ledger struct {
+	unsettled atomic.Int64
+	// forceful lets those who settle roll back a lock past its time to live.
+	// Until then they only look, so that they do none of the stores' work.
+	forceful atomic.Bool
+
+	mu     sync.Mutex
+	pins   map[uint64]history.TS
+	recent []history.TS
+}
+
+// pin keeps the horizon below any commit timestamp taken from now on, until
+// unpin is called, so that the store can still say how that commit went.
+func (w *Witness) pin() (unpin func()) {
+	l, id := &w.ledger, w.serial.Add(1)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pins == nil {
+		l.pins = map[uint64]history.TS{}
+	}
+	l.pins[id] = w.anchored()
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.pins, id)
+	}
+}
+
+// collectable returns the highest horizon that spares the anchor and the pins.
+func (w *Witness) collectable() history.TS {
+	w.ledger.mu.Lock()
+	defer w.ledger.mu.Unlock()
+	ts := w.anchored()
+	for _, pin := range w.ledger.pins {
+		ts = min(ts, pin)
+	}
+	return ts
+}
+
+// nearCommit returns a timestamp no higher than limit, and if it can, one
+// at or right beside a recent commit's, where bounds are got wrong.
+func (w *Witness) nearCommit(dice *rand.Rand, limit history.TS) history.TS {
+	w.ledger.mu.Lock()
+	defer w.ledger.mu.Unlock()
+	recent := w.ledger.recent
+	if len(recent) == 0 {
+		return limit
+	}
+	back := dice.IntN(min(len(recent), pick(dice, 50, 300, recentCommits)))
+	return min(limit, recent[len(recent)-1-back]+pick[history.TS](dice, 0, 1, 1, 2)-1)
+}
+
+// conclude records a transaction, after asking the store about an unknown outcome.
+func (w *Witness) conclude(record history.Txn, primary string, unpin func()) {
+	file := func() {
+		unpin()
+		w.Update(func(h *history.History) { h.Txns = append(h.Txns, record) })
+	}
+	switch l := &w.ledger; record.Outcome {
+	case history.Unknown:
+		l.unsettled.Add(1)
+		w.background.Go(func() {
+			for sleep(w.life, 2*retryPause) && !w.settle(&record, primary) {
+				continue
+			}
+			file()
+			l.unsettled.Add(-1)
+		})
+		return
+	case history.Committed:
+		l.mu.Lock()
+		l.recent = append(l.recent[max(0, len(l.recent)-recentCommits+1):], record.CommitTS)
+		l.mu.Unlock()
+	case history.Aborted:
+	}
+	file()
+}
+
+// settle reports whether the primary has told the transaction's fate.
+func (w *Witness) settle(record *history.Txn, primary string) bool {
+	ctx, cancel := context.WithTimeout(w.life, callTimeout)
+	defer cancel()
+	now := record.StartTS
+	if w.ledger.forceful.Load() {
+		now, _ = w.timestamp(ctx) // Zero only looks.
+	}
+	reply, err := w.call(ctx, primary, tikvrpc.CmdCheckTxnStatus,
+		&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: []byte(primary), LockTs: uint64(record.StartTS), CurrentTs: uint64(now)})
+	if err != nil {
+		return false
+	}
+	switch status := reply.(*kvrpcpb.CheckTxnStatusResponse); {
+	case status.CommitVersion != 0:
+		record.Settled, record.SettledTS = history.Committed, history.TS(status.CommitVersion)
+	case status.Error.GetTxnNotFound() != nil, status.Error == nil && status.LockTtl == 0:
+		// The primary was locked once, and the pin would have kept a commit record.
+		record.Settled = history.Aborted
+	case status.Error != nil:
+		record.Error = fmt.Sprintf("settling: %.200s", status.Error)
+	}
+	return record.Settled != ""
+}

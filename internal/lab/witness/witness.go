@@ -1,0 +1,248 @@
+// Package witness plays every kind of client against a running cluster, and
+// writes down what each sent and got back.
+//
+// Its writers commit, roll back, dawdle and vanish. Its consumers stall, hang up
+// and resume elsewhere, over plain HTTP and through the Go client. Its operator
+// reshapes ranges and forces garbage collection. It neither injects faults nor
+// judges: the result is a history for package check.
+//
+// Several witnesses, on any machines, may share a cluster and a key prefix.
+// Nobody else may write under that prefix.
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/tikv/client-go/v2/txnkv"
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/pdconn"
+)
+
+const (
+	// callTimeout bounds one transaction, read or admin call.
+	callTimeout = 15 * time.Second
+	retryPause  = 100 * time.Millisecond
+)
+
+// Config says where the cluster is and what to do to it.
+type Config struct {
+	Control, Capture []string
+	Process          string // Unique among the witnesses of a run.
+	Prefix           string // Every key begins with it. Empty: the cluster is ours alone.
+	Seed             uint64
+	Rate             int           // Ordinary transactions offered per second.
+	Retention        time.Duration // The cluster's --gc-ttl, if known.
+	// Patience is how long each step of recovery may take once faults have healed.
+	Patience time.Duration
+	// BankOnly leaves out all but the bank, the registers and the oracle, and so
+	// needs no capture node.
+	BankOnly bool
+	Reshape  bool // Split, merge, move and transfer ranges.
+	// Collect forces garbage collection. It would take from another witness the
+	// commit records that settle its unknown outcomes, so use it only when alone.
+	Collect bool
+}
+
+// A Witness is one process's clients.
+type Witness struct {
+	*history.Recorder
+	cfg  Config
+	keys keyspace
+	db   *txnkv.Client
+	feed *client.Client
+	web  *http.Client
+	// controls reaches each control node with no failover.
+	controls []*grpc.ClientConn
+
+	began   history.TS
+	serial  atomic.Uint64 // Numbers values, lineages and dice.
+	calm    atomic.Bool   // Once set, consumers stop stalling and hanging up.
+	horizon atomic.Uint64 // The last that control showed.
+	ledger  ledger
+
+	standing []*consumer // The first is the anchor, which reads everything.
+	// Consumers, and those who settle outcomes, outlive the load.
+	life       context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// Open connects, opens the bank and starts the standing consumers.
+func Open(ctx context.Context, cfg Config) (_ *Witness, err error) {
+	w := &Witness{Recorder: history.NewRecorder(cfg.Process), cfg: cfg, keys: keyspace{cfg.Prefix, cfg.Process},
+		web: &http.Client{Transport: &http.Transport{}}}
+	w.life, w.stop = context.WithCancel(ctx)
+	opening, cancel := context.WithTimeout(ctx, cfg.Patience)
+	defer cancel()
+	if w.db, err = kv.Open(opening, kv.Config{Control: cfg.Control}); err != nil {
+		w.stop()
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			w.Close()
+		}
+	}()
+	w.Update(func(h *history.History) {
+		h.Retention = cfg.Retention
+		h.Banks = []history.Bank{{Accounts: w.keys.bank(), Total: accounts * openingBalance}}
+	})
+	for _, addr := range cfg.Control {
+		node, err := pdconn.Dial(addr, nil)
+		if err != nil {
+			return nil, err
+		}
+		w.controls = append(w.controls, node)
+	}
+	dice := w.dice()
+	if err := w.insist(func(ctx context.Context) (err error) { w.began, err = w.timestamp(ctx); return err }); err != nil {
+		return nil, fmt.Errorf("reach the oracle: %w", err)
+	}
+	if !cfg.BankOnly {
+		if w.feed, err = client.New(client.Config{Addresses: cfg.Capture}); err != nil {
+			return nil, err
+		}
+		if err := w.insist(func(ctx context.Context) error { return w.ack(ctx, dice, w.began) }); err != nil {
+			return nil, fmt.Errorf("reach a capture node: %w", err)
+		}
+		w.startConsumers()
+	}
+	if err := w.insist(w.openBank); err != nil {
+		return nil, fmt.Errorf("open the bank: %w", err)
+	}
+	return w, nil
+}
+
+// Load runs every client until ctx ends, and returns a channel that closes once
+// their last transactions have ended too, which a fault may hold up.
+func (w *Witness) Load(ctx context.Context) <-chan struct{} {
+	var clients sync.WaitGroup
+	// Each of n clients pauses for an average of mean between its acts.
+	every := func(n int, mean time.Duration, act func(context.Context, *rand.Rand)) {
+		for range n {
+			dice := w.dice()
+			clients.Go(func() {
+				for sleep(ctx, upTo(dice, 2*mean)) {
+					call, cancel := context.WithTimeout(w.life, callTimeout)
+					act(call, dice)
+					cancel()
+				}
+			})
+		}
+	}
+	const transferers = 6
+	every(transferers, 40*time.Millisecond, w.transfer)
+	every(1, 100*time.Millisecond, w.countMoney)
+	every(4, 20*time.Millisecond, w.useRegister)
+	every(2, 20*time.Millisecond, w.stamp)
+	for _, node := range w.controls {
+		every(1, 10*time.Millisecond, w.pester(pdpb.NewPDClient(node)))
+	}
+	every(1, 200*time.Millisecond, w.watchHorizon)
+	if w.cfg.Reshape {
+		every(2, 500*time.Millisecond, w.reshape)
+	}
+	if !w.cfg.BankOnly {
+		writers := max(w.cfg.Rate/10, 1)
+		every(writers, time.Duration(writers)*time.Second/time.Duration(w.cfg.Rate), w.ordinary)
+		every(1, time.Second, w.wide)
+		every(1, 3*time.Second, w.huge)
+		every(6, 100*time.Millisecond, w.misbehave)
+		every(2, time.Second, w.dawdle)
+		every(1, 200*time.Millisecond, w.scanSome)
+		every(3, 200*time.Millisecond, w.roam)
+		every(1, time.Second, w.auditSome)
+		every(1, 500*time.Millisecond, w.holdHistory)
+		if w.cfg.Collect {
+			every(1, 5*time.Second, w.collect)
+		}
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		clients.Wait()
+	}()
+	return done
+}
+
+// Close stops the consumers, which completes the history.
+func (w *Witness) Close() {
+	w.stop()
+	w.background.Wait()
+	w.web.CloseIdleConnections()
+	if w.feed != nil {
+		_ = w.feed.Close()
+	}
+	for _, node := range w.controls {
+		_ = node.Close()
+	}
+	_ = w.db.Close()
+}
+
+// dice returns a generator for one client. Those made before the clients start,
+// and so the standing clients' choices, follow from the seed.
+func (w *Witness) dice() *rand.Rand { return rand.New(rand.NewPCG(w.cfg.Seed, w.serial.Add(1))) }
+
+// insist repeats an attempt until it succeeds or patience runs out.
+func (w *Witness) insist(attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(w.life, w.cfg.Patience)
+	defer cancel()
+	for last := error(nil); ; {
+		err := attempt(ctx)
+		if err == nil {
+			return nil
+		}
+		if last == nil || !errors.Is(err, context.DeadlineExceeded) {
+			last = err
+		}
+		if !sleep(ctx, retryPause) {
+			return fmt.Errorf("still failing after %s: %w", w.cfg.Patience, last)
+		}
+	}
+}
+
+// Expect records a goal, which was missed if err is not nil, and reports whether it was met.
+func (w *Witness) Expect(what string, err error) bool {
+	goal := history.Goal{What: what}
+	if err != nil {
+		goal.Missed = fmt.Sprintf("at %.3fs: %v", w.Now().Seconds(), err)
+	}
+	w.Update(func(h *history.History) { h.Goals = append(h.Goals, goal) })
+	return err == nil
+}
+
+// Note records something that has just been done to the cluster.
+func (w *Witness) Note(kind, detail string, lasted time.Duration) {
+	fault := history.Fault{Interval: w.Since(w.Now() - lasted), Kind: kind, Detail: detail}
+	w.Update(func(h *history.History) { h.Faults = append(h.Faults, fault) })
+}
+
+func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }
+
+func oneIn(dice *rand.Rand, n int) bool { return dice.IntN(n) == 0 }
+
+func upTo(dice *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(dice.Int64N(int64(d) + 1))
+}
+
+// sleep reports whether ctx outlasted it.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return ctx.Err() == nil
+	}
+}
