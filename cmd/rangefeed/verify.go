@@ -1,0 +1,156 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/lab/verify"
+	"github.com/rangefeed/rangefeed/internal/lab/witness"
+)
+
+func init() {
+	register(newVerify)
+	registerUnder("verify", newVerifyRecord)
+	registerUnder("verify", newVerifyCheck)
+}
+
+func newVerify() *cobra.Command {
+	cfg := verify.Defaults()
+	cmd := &cobra.Command{
+		Use:   "verify",
+		Short: "Check every promise on a local cluster under load and faults",
+		Long: `Verify starts a cluster of real processes, and runs every kind of client against
+it while injecting faults. Then it heals the cluster, and checks what the clients
+saw against each promise. A failure keeps the history and the logs, and prints
+the command that repeats the run. It needs Linux, but not root.`,
+		Example: `  rangefeed verify                                # a minute, with a new seed
+  rangefeed verify --seed 7 --faults kill,reshape # only these
+  rangefeed verify --soak --duration 30m          # resources must end level too`,
+	}
+	f := cmd.Flags()
+	f.Uint64Var(&cfg.Seed, "seed", 0, "chooses the faults and the clients' actions (default: a random one)")
+	f.DurationVar(&cfg.Duration, "duration", cfg.Duration, "how long the load and the faults go on")
+	f.DurationVar(&cfg.Patience, "patience", cfg.Patience, "how long each step of recovery may take")
+	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "ordinary transactions to offer per second, beside the odd ones")
+	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject")
+	f.IntVar(&cfg.Overlap, "overlap", cfg.Overlap, "how many faults may be in force at once")
+	f.IntVar(&cfg.Stores, "stores", cfg.Stores, "number of stores")
+	f.IntVar(&cfg.Captures, "captures", cfg.Captures, "number of capture nodes; with 0, the bank tests the store alone")
+	f.IntVar(&cfg.Shards, "shards", cfg.Shards, "number of shards among the capture nodes")
+	f.BoolVar(&cfg.Soak, "soak", false, "also check that memory, disk, goroutines and file descriptors end level")
+	f.StringVar(&cfg.Dir, "dir", "", "empty `DIR` for the nodes' data, logs and the history (default: a temporary one)")
+	f.BoolVar(&cfg.Keep, "keep", false, "keep that directory after a pass too")
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		for _, name := range cfg.Faults {
+			if !slices.Contains(verify.Faults(), name) {
+				return usageErrorf("--faults: %q is not one of %s", name, strings.Join(verify.Faults(), ", "))
+			}
+		}
+		if cfg.Duration < time.Second || cfg.Patience <= 0 || cfg.Rate < 1 || cfg.Overlap < 1 || cfg.Shards < 1 {
+			return usageErrorf("--duration must be at least 1s, and --patience, --rate, --overlap and --shards above zero")
+		}
+		if cfg.Stores < 3 || cfg.Captures != 0 && cfg.Captures < cfg.Shards {
+			return usageErrorf("a cluster needs --stores of at least 3, and --captures of 0 or at least --shards")
+		}
+		if !f.Changed("seed") {
+			cfg.Seed = uint64(rand.Uint32())
+		}
+		cfg.Progress = cmd.ErrOrStderr()
+		fmt.Fprintln(cfg.Progress, cfg.Command())
+		verdict, err := verify.Run(cmd.Context(), cfg)
+		if err != nil {
+			return err
+		}
+		return printVerdict(cmd, verdict, *asJSON)
+	}
+	return cmd
+}
+
+var witnessName = regexp.MustCompile(`^[a-zA-Z0-9-]{1,20}$`)
+
+func newVerifyRecord() *cobra.Command {
+	var cfg witness.Config
+	cmd := &cobra.Command{
+		Use:   "record",
+		Short: "Run verify's clients against an existing cluster, and save their history",
+		Long: `Record runs verify's clients against a cluster whose faults you inject yourself.
+Run it on any number of machines, each with its own --name, and give all of their
+files to "verify check". Their clocks need not agree.
+
+Every key under --prefix must be written by those recorders alone, so use a new
+cluster or a new prefix. The faults must heal within --patience of the end.`,
+		Example: `  rangefeed verify record --name a --duration 2m --out a.jsonl.gz
+  rangefeed verify check a.jsonl.gz`,
+	}
+	f := cmd.Flags()
+	control, capture := controlFlag(cmd), captureFlag(cmd)
+	out := f.String("out", "", "`FILE` to save the history in (required)")
+	duration := f.Duration("duration", time.Minute, "how long the load goes on")
+	f.StringVar(&cfg.Process, "name", "a", "this recorder's name, unique in the run")
+	f.StringVar(&cfg.Prefix, "prefix", "", "write and read only keys that begin so")
+	f.Uint64Var(&cfg.Seed, "seed", 0, "chooses the clients' actions (default: a random one)")
+	f.IntVar(&cfg.Rate, "rate", verify.Defaults().Rate, "ordinary transactions to offer per second, beside the odd ones")
+	f.DurationVar(&cfg.Patience, "patience", 2*time.Minute, "how long each step of recovery may take")
+	f.DurationVar(&cfg.Retention, "gc-ttl", 0, "the cluster's retention, to check the horizon against")
+	f.BoolVar(&cfg.Reshape, "reshape", true, "split, merge, move and transfer ranges")
+	f.BoolVar(&cfg.Collect, "collect", false, "force garbage collection, which destroys the whole cluster's history; only for a lone recorder")
+	require(cmd, "out")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !witnessName.MatchString(cfg.Process) || cfg.Rate < 1 {
+			return usageErrorf("--name must be 1 to 20 letters, digits and hyphens, and --rate above zero")
+		}
+		if cfg.Control, cfg.Capture = *control, *capture; !f.Changed("seed") {
+			cfg.Seed = uint64(rand.Uint32())
+		}
+		h, err := verify.Record(cmd.Context(), cfg, *duration)
+		if h == nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "recorded %d transactions and %d connections\n", len(h.Txns), len(h.Conns))
+		return errors.Join(err, h.Save(*out))
+	}
+	return cmd
+}
+
+func newVerifyCheck() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "check FILE...",
+		Short:   "Check the saved histories of one run against every promise",
+		Example: `  rangefeed verify check a.jsonl.gz b.jsonl.gz`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		var histories []*history.History
+		for _, path := range paths {
+			h, err := history.Load(path)
+			if err != nil {
+				return err
+			}
+			histories = append(histories, h)
+		}
+		return printVerdict(cmd, verify.Judge(histories...), *asJSON)
+	}
+	return cmd
+}
+
+func printVerdict(cmd *cobra.Command, v verify.Verdict, asJSON bool) (err error) {
+	if asJSON {
+		err = printJSON(cmd, v)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), v)
+	}
+	if v.Err() != nil {
+		return errors.New("the run did not pass")
+	}
+	return err
+}

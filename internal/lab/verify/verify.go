@@ -1,0 +1,216 @@
+// Package verify runs a cluster of real processes under load and seeded faults,
+// heals it, and checks what its clients saw against every promise.
+//
+// It only ties the stages together: package fault does the harm, witness plays
+// the clients, history keeps their record, and check judges it.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/lab/witness"
+)
+
+const (
+	// retention is short, so that the horizon moves by itself during a run.
+	retention = 15 * time.Second
+	// reshape is the name in Config.Faults for splits, merges, moves and transfers.
+	reshape = "reshape"
+	// HistoryFile is the history's name in a run's directory.
+	HistoryFile = "history.jsonl.gz"
+)
+
+// smallCapture makes the last capture node spill, and serve from the stores.
+var smallCapture = []string{"--memory", "64MiB", "--disk", "16MiB"}
+
+// Config describes a run. Defaults gives a good one.
+type Config struct {
+	Seed     uint64
+	Duration time.Duration // Of the load and the faults.
+	Patience time.Duration // For each step of the recovery.
+	Rate     int           // Ordinary transactions offered per second.
+	Faults   []string      // From Faults.
+	Overlap  int           // How many faults may be in force at once.
+	Stores   int
+	Captures int // With none, only the store is tested, by the bank and the registers.
+	Shards   int
+	// Soak also demands that every node's use of memory, disk, goroutines and
+	// file descriptors ends level.
+	Soak bool
+
+	Binary   string    // Default: the running one.
+	Dir      string    // Default: a temporary one. It must be empty.
+	Keep     bool      // Keep the directory after a pass too.
+	Progress io.Writer // Hears of each fault.
+}
+
+// Faults lists what Config.Faults may name.
+func Faults() []string { return append(fault.Kinds(), reshape, witness.Collection) }
+
+// Defaults returns a run of one minute with every fault.
+func Defaults() Config {
+	return Config{Seed: 1, Duration: time.Minute, Patience: time.Minute, Rate: 200, Faults: Faults(), Overlap: 2,
+		Stores: 5, Captures: 2, Shards: 1, Progress: io.Discard}
+}
+
+// Command returns the command line that repeats the run.
+func (c Config) Command() string {
+	line := fmt.Sprintf("rangefeed verify --seed %d --duration %s", c.Seed, c.Duration)
+	flag := func(name string, value, usual any) {
+		if value != usual {
+			line += fmt.Sprintf(" --%s=%v", name, value)
+		}
+	}
+	d := Defaults()
+	flag("patience", c.Patience, d.Patience)
+	flag("rate", c.Rate, d.Rate)
+	flag("faults", strings.Join(c.Faults, ","), strings.Join(d.Faults, ","))
+	flag("overlap", c.Overlap, d.Overlap)
+	flag("stores", c.Stores, d.Stores)
+	flag("captures", c.Captures, d.Captures)
+	flag("shards", c.Shards, d.Shards)
+	flag("soak", c.Soak, d.Soak)
+	return line
+}
+
+// Run makes one run. An error means that it could not be made; what it found is
+// in the Verdict. Unless it passes, its directory stays, with logs and history.
+func Run(ctx context.Context, cfg Config) (Verdict, error) {
+	dir, err := emptyDir(cfg.Dir)
+	if err != nil {
+		return Verdict{}, err
+	}
+	h, usage, err := record(ctx, cfg, dir)
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return Verdict{}, fmt.Errorf("%w; the nodes' logs are in %s", err, dir)
+	}
+	v := Judge(h)
+	v.Usage, v.Repeat = usage, cfg.Command()
+	if v.Err() == nil && !cfg.Keep {
+		return v, os.RemoveAll(dir)
+	}
+	v.Kept = dir
+	return v, h.Save(filepath.Join(dir, HistoryFile))
+}
+
+func emptyDir(dir string) (string, error) {
+	if dir == "" {
+		return os.MkdirTemp("", "rangefeed-verify-")
+	}
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return "", fmt.Errorf("%s is not empty, and a run that passes removes its directory: choose another", dir)
+	}
+	return dir, nil
+}
+
+func record(ctx context.Context, cfg Config, dir string) (*history.History, []Usage, error) {
+	rig, err := startRig(ctx, cfg, dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer rig.Close()
+	w, err := witness.Open(ctx, witness.Config{
+		Control: advertised(rig.Controls), Capture: advertised(rig.Captures), Process: "verify",
+		Seed: cfg.Seed, Rate: cfg.Rate, Retention: rigRetention(cfg), Patience: cfg.Patience, BankOnly: cfg.Captures == 0,
+		Reshape: slices.Contains(cfg.Faults, reshape), Collect: slices.Contains(cfg.Faults, witness.Collection),
+	})
+	if err != nil {
+		return nil, nil, errors.Join(err, rig.Crashed())
+	}
+	const noExit = "no node exits by itself"
+	stormy, calm := context.WithTimeout(ctx, cfg.Duration)
+	defer calm()
+	loadEnded := w.Load(stormy)
+	var usage []Usage
+	var soak sync.WaitGroup
+	if cfg.Soak {
+		soak.Go(func() { usage = watchUsage(stormy, rig.Nodes(), cfg.Duration) })
+	}
+	err = rig.Inject(stormy, fault.Plan{Seed: cfg.Seed, Kinds: cfg.Faults, Overlap: cfg.Overlap, Spare: cfg.Soak,
+		Crashed: func(err error) { w.Expect(noExit, err) },
+		Injected: func(kind, detail string, lasted time.Duration) {
+			w.Note(kind, detail, lasted)
+			fmt.Fprintf(cfg.Progress, "%s %7.1fs  %s: %s, for %.1fs\n",
+				time.Now().Add(-lasted).Format("15:04:05.000"), (w.Now() - lasted).Seconds(), kind, detail, lasted.Seconds())
+		}})
+	calm()
+	<-loadEnded
+	soak.Wait()
+	if err == nil {
+		fmt.Fprintf(cfg.Progress, "%s %7.1fs  healed\n", time.Now().Format("15:04:05.000"), w.Now().Seconds())
+		if !w.Recover() {
+			rig.Describe(ctx)
+		}
+		w.Expect(noExit, rig.Crashed())
+		for _, u := range usage {
+			w.Expect("resources are level", u.err())
+		}
+	}
+	w.Close()
+	return w.History(), usage, err
+}
+
+// rigRetention is zero, the nodes' default, when no consumer can hold back the
+// commit records that settle unknown outcomes.
+func rigRetention(cfg Config) time.Duration { return retention * time.Duration(min(cfg.Captures, 1)) }
+
+func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
+	rig, err := fault.NewRig(cluster.Config{Binary: cfg.Binary, Dir: dir,
+		Controls: 3, Stores: cfg.Stores, Captures: cfg.Captures, Shards: cfg.Shards,
+		Customize: func(n *cluster.Node) {
+			if n.Role == cluster.Control && rigRetention(cfg) > 0 {
+				n.Args = append(n.Args, "--gc-ttl", retention.String())
+			}
+			if n.Role == cluster.Capture && n.Index == cfg.Captures-1 {
+				n.Args = append(n.Args, smallCapture...)
+			}
+		}})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cfg.Patience)
+	defer cancel()
+	if err = rig.Start(); err == nil {
+		err = rig.WaitReady(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("start the cluster: %w", err), rig.Close())
+	}
+	return rig, nil
+}
+
+func advertised(nodes []*cluster.Node) (addrs []string) {
+	for _, n := range nodes {
+		addrs = append(addrs, n.Addr())
+	}
+	return addrs
+}
+
+// Record plays the clients for a while against a cluster whose faults, if any,
+// are someone else's doing. Those must heal within the witness's patience of the end.
+func Record(ctx context.Context, cfg witness.Config, duration time.Duration) (*history.History, error) {
+	w, err := witness.Open(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	busy, stop := context.WithTimeout(ctx, duration)
+	defer stop()
+	<-w.Load(busy)
+	w.Recover()
+	err = w.Release(ctx)
+	w.Close()
+	return w.History(), err
+}
