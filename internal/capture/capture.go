@@ -44,6 +44,7 @@ const (
 // half, which leaves room for connections and for garbage.
 const (
 	pendingShare = 10 // Up to three times this, while a seal and a spill overlap.
+	indexShare   = 32
 	tailShare    = 32 // Up to twice this, if the disk is behind.
 	replayShare  = 4
 	earlyShare   = 32
@@ -121,7 +122,7 @@ func (c *capture) run(ctx context.Context) (err error) {
 	c.shard, err = shard.Open(shard.Config{
 		FS: vfs.Default, Dir: filepath.Join(c.node.Dir, "feed"), Cluster: cluster, Partition: c.cfg.Shard,
 		BlockBytes: cursor.MaxBatchBytes, PendingBytes: c.cfg.Memory / pendingShare, TailBytes: c.cfg.Memory / tailShare,
-		DiskBytes: c.cfg.Disk, Log: c.node.Log,
+		IndexBytes: c.cfg.Memory / indexShare, DiskBytes: c.cfg.Disk, Log: c.node.Log,
 	})
 	if err != nil {
 		return err

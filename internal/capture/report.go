@@ -29,12 +29,16 @@ func (c *capture) report(ctx context.Context) {
 			changesPerSecond = uint64(float64(stats.SealedChanges-counted) / elapsed.Seconds())
 			counted, countedAt = stats.SealedChanges, time.Now()
 		}
+		readers := c.front.Readers(maxReportedReaders)
+		for _, r := range readers {
+			r.BacklogBytes = c.shard.Backlog(timestamp.TS(r.GetCheckpoint()))
+		}
 		hold := cursor.HoldOf(oldest)
 		c.link.Reporter().SetCapture(&pb.CaptureState{
 			Info:       &pb.CaptureInfo{Address: c.node.Addr, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
 			Checkpoint: uint64(oldest.Resolved), HeldBy: hold.Laggard, HeldByStore: hold.Store,
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
-			Readers: c.front.Readers(maxReportedReaders),
+			Readers: readers,
 		})
 		select {
 		case <-ticker.C:

@@ -68,10 +68,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		case <-arrived:
 		case <-c.replay.ready():
 		case <-c.polled():
-			c.resolved = c.source.cfg.Subscription.Oldest(c.req.Span).Resolved
-			if c.early != nil {
-				c.early.mayRaise = true
-			}
+			c.lookAtFrontier()
 		case <-ctx.Done():
 			return Batch{}, ctx.Err()
 		}
@@ -87,6 +84,13 @@ func (c *cursor) polled() <-chan time.Time {
 		c.poll = time.NewTicker(pollInterval)
 	}
 	return c.poll.C
+}
+
+func (c *cursor) lookAtFrontier() {
+	c.resolved = c.source.cfg.Subscription.Oldest(c.req.Span).Resolved
+	if c.early != nil {
+		c.early.mayRaise = true
+	}
 }
 
 // step makes a bounded amount of progress, without waiting. If it yields no

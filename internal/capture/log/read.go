@@ -110,6 +110,23 @@ func (l *Log) seek(after timestamp.TS, stopped Offset) (at Offset, gapEnd timest
 	return 0, l.segments[i].from
 }
 
+// BytesAbove estimates how much of the feed lies above ts. It takes changes to
+// be spread evenly within a segment, and before the log as they are in it.
+func (l *Log) BytesAbove(ts timestamp.TS) uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if ts >= l.reach {
+		return 0
+	}
+	i := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].from > ts })
+	start, end, until := l.segments[max(i-1, 0)], l.end, l.reach
+	if 0 < i && i < len(l.segments) {
+		end, until = l.segments[i].base, l.segments[i].from
+	}
+	share := float64(until-ts) / float64(max(until-start.from, 1))
+	return uint64(l.end-end) + uint64(min(share*float64(end-start.base), 1<<62))
+}
+
 // readFrames reads the frames at an offset that fit in buf, or a single larger
 // one, and joins them. It fails only if the first is damaged.
 func (l *Log) readFrames(base, at, end Offset, buf []byte) (joined Frame, next Offset, err error) {

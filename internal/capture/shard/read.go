@@ -26,6 +26,9 @@ func (s *Shard) ReadLog(after timestamp.TS, at log.Offset, buf []byte) log.Read 
 	}
 }
 
+// Backlog estimates the sealed bytes above ts.
+func (s *Shard) Backlog(ts timestamp.TS) uint64 { return s.log.BytesAbove(ts) }
+
 // Pending returns the changes that are waiting. Pass any error from reading them
 // to Discard.
 func (s *Shard) Pending() pending.View {

@@ -47,6 +47,8 @@ type Config struct {
 	// PendingBytes of waiting changes start a spill. Intake waits for it at one
 	// and a half times as much.
 	PendingBytes int64
+	// IndexBytes of memory may describe the spill. Beyond that, it counts as full.
+	IndexBytes int64
 	// TailBytes of the log's end are kept in memory.
 	TailBytes int64
 	// DiskBytes is for the log and the spill together. The spill gets up to half.

@@ -132,7 +132,7 @@ func (s *Shard) Spill() error {
 	diskBytes := s.cfg.DiskBytes / 2
 	runBytes := min(s.cfg.PendingBytes*3/4, diskBytes/2)
 	for u := s.usage(); u.Chunks > s.cfg.PendingBytes; u = s.usage() {
-		if u.Disk+runBytes <= diskBytes && u.Index <= s.cfg.PendingBytes/2 {
+		if u.Disk+runBytes <= diskBytes && u.Index <= s.cfg.IndexBytes {
 			spilled, err := s.writeRun(runBytes)
 			if err != nil {
 				return err
