@@ -64,8 +64,8 @@ type Plan struct {
 	Spare bool
 	// Injected hears of each fault once it has been undone.
 	Injected func(kind, detail string, lasted time.Duration)
-	// Crashed hears of each node that exits by itself. The node is started again.
-	Crashed func(error)
+	// Exited hears of each node that exits by itself. The node is started again.
+	Exited func(error)
 }
 
 type injector struct {
@@ -139,8 +139,8 @@ func (in *injector) revive() (err error) {
 }
 
 func (in *injector) noteCrash(v *victim) {
-	if err := v.Node.Crashed(); err != nil && time.Now().After(v.mayExitUntil.Add(2*watchEvery)) {
-		in.Plan.Crashed(err)
+	if err := v.Crashed(); err != nil && time.Now().After(v.mayExitUntil.Add(2*watchEvery)) {
+		in.Exited(err)
 	}
 }
 

@@ -140,7 +140,7 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 		soak.Go(func() { usage = watchUsage(stormy, rig.Nodes(), cfg.Duration) })
 	}
 	err = rig.Inject(stormy, fault.Plan{Seed: cfg.Seed, Kinds: cfg.Faults, Overlap: cfg.Overlap, Spare: cfg.Soak,
-		Crashed: func(err error) { w.Expect(noExit, err) },
+		Exited: func(err error) { w.Expect(noExit, err) },
 		Injected: func(kind, detail string, lasted time.Duration) {
 			w.Note(kind, detail, lasted)
 			fmt.Fprintf(cfg.Progress, "%s %7.1fs  %s: %s, for %.1fs\n",

@@ -43,7 +43,7 @@ func (w *Witness) readLibrary(ctx context.Context, conn *history.Conn, receive f
 			}
 		}
 		if c := batch.Checkpoint; c != nil {
-			receive(history.Event{Type: history.Checkpoint, TS: history.TS(c.TS), Count: c.Count, Digest: uint64(c.Digest)})
+			receive(history.Event{Type: history.Checkpoint, TS: history.TS(c.TS), Count: c.Count, Digest: c.Digest})
 		}
 	}
 	return nil

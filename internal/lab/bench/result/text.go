@@ -32,7 +32,9 @@ func (m Millis) String() string {
 
 func (s Spread) String() string { return fmt.Sprintf("%s / %s / %s", s.P50, s.P99, s.Max) }
 
-func count[N int | uint64 | float64](n N) string { return humanize.Comma(int64(math.Round(float64(n)))) }
+func count[N int | uint64 | float64](n N) string {
+	return humanize.Comma(int64(math.Round(float64(n))))
+}
 
 // String lays the report out for a terminal, a column for each window.
 func (r *Report) String() string {
