@@ -33,8 +33,12 @@ const (
 	HistoryFile = "history.jsonl.gz"
 )
 
-// smallCapture makes the last capture node spill, and serve from the stores.
-var smallCapture = []string{"--memory", "64MiB", "--disk", "16MiB"}
+// Capture's budgets are small enough for a run to reach them. The last node's
+// make it spill, and serve from the stores.
+var (
+	usualCapture = []string{"--disk", "128MiB"}
+	smallCapture = []string{"--memory", "64MiB", "--disk", "8MiB"}
+)
 
 // Config describes a run. Defaults gives a good one.
 type Config struct {
@@ -171,11 +175,13 @@ func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 	rig, err := fault.NewRig(cluster.Config{Binary: cfg.Binary, Dir: dir,
 		Controls: 3, Stores: cfg.Stores, Captures: cfg.Captures, Shards: cfg.Shards,
 		Customize: func(n *cluster.Node) {
-			if n.Role == cluster.Control && rigRetention(cfg) > 0 {
-				n.Args = append(n.Args, "--gc-ttl", retention.String())
-			}
-			if n.Role == cluster.Capture && n.Index == cfg.Captures-1 {
-				n.Args = append(n.Args, smallCapture...)
+			switch {
+			case n.Role == cluster.Control && rigRetention(cfg) > 0:
+				n.Args = []string{"--gc-ttl", retention.String()}
+			case n.Role == cluster.Capture && n.Index == cfg.Captures-1:
+				n.Args = smallCapture
+			case n.Role == cluster.Capture:
+				n.Args = usualCapture
 			}
 		}})
 	if err != nil {
