@@ -158,9 +158,12 @@ func (c *Core) Split(parts []*pb.Range, term uint64) {
 	}
 	parent.span, parent.version = parts[0].Span(), parts[0].GetVersion()
 	for _, s := range c.sessions {
-		if s.span.Overlaps(parent.span) {
-			s.announce(parent.claim(pb.StreamEvent_KIND_SPLIT, parent.id))
-		} else if s.span.Overlaps(whole) {
+		if !s.span.Overlaps(whole) {
+			continue
+		}
+		// Even if it has left the shard: losing it must not take the other parts along.
+		s.announce(parent.claim(pb.StreamEvent_KIND_SPLIT, parent.id))
+		if !s.span.Overlaps(parent.span) {
 			parent.subscription(s).end()
 			s.announce(&pb.StreamEvent{Kind: pb.StreamEvent_KIND_LOST, RangeId: parent.id})
 		}

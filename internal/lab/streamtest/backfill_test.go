@@ -1,0 +1,216 @@
+package streamtest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+func (n *network) backfill(callBytes int) *backfill.Client {
+	c := backfill.New(backfill.Config{Directory: n, Dial: dial, CallBytes: callBytes})
+	n.t.Cleanup(c.Close)
+	return c
+}
+
+// answers is what the four reads should give for one window.
+type answers struct {
+	changes, rows change.Block // In key order.
+	sum           change.Sum
+	previous      [][]byte // Of changes, pairwise.
+}
+
+func (w *world) answers(sh shard, from, until timestamp.TS) (a answers) {
+	for _, key := range keys {
+		var value []byte
+		for _, c := range w.history[key] {
+			if c.TS > until || !sh.has(key) {
+				break
+			}
+			if c.TS > from {
+				a.changes, a.previous = a.changes.Append(c), append(a.previous, value)
+			}
+			value = c.Value
+		}
+		if value != nil {
+			a.rows = a.rows.Append(change.Change{TS: until, Key: []byte(key), Value: value})
+		}
+	}
+	for r := range a.changes.Records() {
+		a.sum.Add(r)
+	}
+	return a
+}
+
+func (n *network) checkReads(c *backfill.Client, sh shard, from, until timestamp.TS) {
+	n.t.Helper()
+	selected := backfill.Keys{Span: sh.span, Partition: sh.partition}
+	var scanned, rows, sorted change.Block
+	scanErr := c.Scan(n.ctx, selected, from, until, func(b change.Block) error { scanned = append(scanned, b...); return nil })
+	rowsErr := c.Rows(n.ctx, selected, until, func(b change.Block) error { rows = append(rows, b...); return nil })
+	sum, sumErr := c.Sum(n.ctx, selected, from, until)
+	// Stable, so that a key's versions out of order would show.
+	records := slices.SortedStableFunc(scanned.Records(), func(a, b change.Record) int { return bytes.Compare(a.Key(), b.Key()) })
+	for _, r := range records {
+		sorted = sorted.AppendRecord(r)
+	}
+	previous, err := c.Previous(n.ctx, records)
+	if err = errors.Join(scanErr, rowsErr, sumErr, err); err != nil {
+		n.t.Fatal(err)
+	}
+	var want answers
+	n.do(func() { want = n.answers(sh, from, until) })
+	samePrevious := slices.EqualFunc(previous, want.previous, func(a, b []byte) bool { return bytes.Equal(a, b) && (a == nil) == (b == nil) })
+	if !bytes.Equal(sorted, want.changes) || !bytes.Equal(rows, want.rows) || sum != want.sum || !samePrevious {
+		n.t.Fatalf("%v in (%d, %d]:\n got %x\nwant %x", sh, from, until, answers{sorted, rows, sum, previous}, want)
+	}
+}
+
+func TestReadsOfHistoryAreExactThroughChurnAStaleDirectoryAndLostAnswers(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 3, publisher.Limits{})
+			rng := rand.New(rand.NewPCG(seed, 3))
+			n.do(func() {
+				for range 300 {
+					n.churn(rng)
+				}
+				// The world changes between any two calls.
+				n.onAnswer = func() error {
+					if n.churn(rng); rng.IntN(20) == 0 {
+						return errors.New("lost")
+					}
+					return nil
+				}
+			})
+			n.every(func() { n.heal(); n.watermarks() })
+			c := n.backfill(1 << (seed + seed/2))
+			for _, sh := range shards {
+				var from, until timestamp.TS
+				n.do(func() {
+					// From the horizon exactly, to a moment at which a key is locked.
+					n.collect(max(n.horizon, n.now.Add(-200*time.Millisecond)))
+					from, until = n.horizon, n.lock("b")
+				})
+				n.checkReads(c, sh, from, until)
+			}
+		})
+	}
+}
+
+func TestReadsOfHistoryCoverMoreRangesThanOneCallDoes(t *testing.T) {
+	n := newNetwork(t, 2, publisher.Limits{})
+	c := n.backfill(0)
+	n.do(func() { n.put("a"); n.put("y"); n.watermarks() })
+	n.checkReads(c, shard{}, 0, n.history["y"][0].TS)
+	var until timestamp.TS
+	n.do(func() {
+		var cuts []string
+		for i := range 2500 {
+			cuts = append(cuts, fmt.Sprintf("k%04d", i))
+		}
+		n.split(cuts...)
+		n.put("k")
+		until = n.put("x")
+		n.watermarks()
+	})
+	n.checkReads(c, shard{}, 0, until)             // With the one route that it remembers.
+	n.checkReads(n.backfill(0), shard{}, 0, until) // Stale at first, too.
+	n.checkReads(n.backfill(0), shard{}, 0, until)
+}
+
+func TestReadsOfHistoryWaitForALockAndRefuseBelowTheHorizon(t *testing.T) {
+	n := newNetwork(t, 1, publisher.Limits{})
+	c := n.backfill(0)
+	var first, second, locked timestamp.TS
+	n.do(func() {
+		first, locked, second = n.put("a"), n.lock("b"), n.put("a")
+		n.collect(first)
+		n.watermarks()
+	})
+	none := func(change.Block) error { return nil }
+	record := func(ts timestamp.TS) []change.Record {
+		return slices.Collect(change.Block(nil).Append(change.Change{TS: ts, Key: []byte("a")}).Records())
+	}
+	reads := func(ctx context.Context, from, until timestamp.TS) []error {
+		_, err := c.Sum(ctx, backfill.Keys{}, from, max(until, from+1))
+		return []error{err, c.Scan(ctx, backfill.Keys{}, from, max(until, from+1), none), c.Rows(ctx, backfill.Keys{}, until, none)}
+	}
+
+	_, err := c.Previous(n.ctx, record(first))
+	for _, err := range append(reads(n.ctx, first-1, first-1), err) {
+		if tooOld, ok := errors.AsType[*backfill.TooOldError](err); !ok || tooOld.Horizon != first {
+			t.Errorf("below the horizon: got %v", err)
+		}
+	}
+	// The range is not resolved this far, but the change is there.
+	if got, err := c.Previous(n.ctx, record(second)); err != nil || !bytes.Equal(got[0], n.history["a"][0].Value) {
+		t.Errorf("the previous value at the horizon is %q, %v", got, err)
+	}
+	for i := range 3 {
+		ctx, cancel := context.WithCancel(n.ctx)
+		answers := 0
+		n.do(func() {
+			n.onAnswer = func() error {
+				if answers++; answers == i+3 {
+					cancel()
+				}
+				return nil
+			}
+		})
+		var err error
+		switch i {
+		case 0:
+			_, err = c.Sum(ctx, backfill.Keys{}, first, locked)
+		case 1:
+			err = c.Scan(ctx, backfill.Keys{}, first, locked, none)
+		default:
+			err = c.Rows(ctx, backfill.Keys{}, locked, none)
+		}
+		if cancel(); !errors.Is(err, context.Canceled) {
+			t.Errorf("read %d did not wait for the lock: %v", i, err)
+		}
+	}
+}
+
+func TestBlockedReadersOfHistoryHoldNoScanSlot(t *testing.T) {
+	n := newNetwork(t, 1, publisher.Limits{})
+	c := n.backfill(1)
+	var until timestamp.TS
+	n.do(func() {
+		for _, key := range keys {
+			until = n.put(key)
+		}
+		n.watermarks()
+	})
+	const readers = 8
+	blocked, ended := make(chan struct{}), make(chan error)
+	ctx, release := context.WithCancel(n.ctx)
+	for range readers {
+		go func() {
+			ended <- c.Scan(ctx, backfill.Keys{}, 0, until, func(change.Block) error {
+				blocked <- struct{}{}
+				<-ctx.Done()
+				return ctx.Err()
+			})
+		}()
+		<-blocked
+	}
+	n.do(func() { n.split(keys...) })
+	n.follow(0, 0).awaitNow()
+	n.checkReads(c, shard{}, 0, until)
+	release()
+	for range readers {
+		<-ended
+	}
+}
