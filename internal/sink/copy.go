@@ -1,0 +1,194 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+const (
+	// relaxedInterval is the least time between commits that nobody waits for:
+	// those with no changes, and those of a sink more than backlogAge behind.
+	relaxedInterval = time.Second
+	backlogAge      = 3 * time.Second
+
+	loadReportInterval = 5 * time.Second
+)
+
+// copy lasts as long as one connection to the destination.
+func (r *runner) copy(ctx context.Context) error {
+	w, p, err := r.destination.Open(ctx, Session{Name: r.cfg.Name, Partition: r.cfg.Keys.Partition, Admit: r.admit, Refuse: r.refuse})
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	if p.Version == 0 {
+		if p, err = r.firstProgress(ctx); err != nil {
+			return Fatal(err)
+		}
+	}
+	// The claim comes before any data, so that two copies that start together
+	// cannot load two different snapshots.
+	if p.Owner != r.owner {
+		p.Owner = r.owner
+		if err := w.Commit(ctx, p); err != nil {
+			return err
+		}
+	}
+	r.claimed = true
+	r.noteStored(p)
+	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
+	if r.cfg.Until != nil && *r.cfg.Until <= p.Checkpoint && !p.Loading {
+		return nil
+	}
+	feed, err := r.read(ctx, r.options(p))
+	if err != nil {
+		return Fatal(err)
+	}
+	defer feed.Close()
+	return r.pump(ctx, feed, w, &cutter{next: p, keyOrder: r.destination.Needs().KeyOrder, interval: r.cfg.Interval, last: time.Now()})
+}
+
+func (r *runner) options(p Progress) client.Options {
+	needs := r.destination.Needs()
+	o := client.Options{
+		From: new(p.Checkpoint), Until: r.cfg.Until, Keys: r.cfg.Keys, Before: needs.Before,
+		Snapshot: p.Loading, SnapshotAfter: p.LoadedThrough, Consumer: r.cfg.Consumer(),
+	}
+	if needs.KeyOrder {
+		o.Order = client.KeyOrder
+	}
+	return o
+}
+
+// firstProgress chooses where to begin, and makes sure that the feed will
+// serve it: a starting point that is stored stays for good.
+func (r *runner) firstProgress(ctx context.Context) (Progress, error) {
+	start, err := r.feed.Now(ctx)
+	switch {
+	case err != nil:
+		return Progress{}, err
+	case r.cfg.From != nil:
+		start = *r.cfg.From
+	case r.cfg.Until != nil:
+		start = min(start, *r.cfg.Until)
+	}
+	if err := r.ack(ctx, start); err != nil {
+		return Progress{}, err
+	}
+	p := Progress{Version: ProgressVersion, Settings: r.settings, Start: start, Checkpoint: start}
+	trial, err := r.read(ctx, r.options(p))
+	if err != nil {
+		return Progress{}, err
+	}
+	trial.Close()
+	p.Loading = r.cfg.Snapshot
+	return p, nil
+}
+
+// pump moves batches from the feed to w, and commits when the cutter says so.
+func (r *runner) pump(ctx context.Context, feed reader, w Writer, cut *cutter) error {
+	var changes []client.Change
+	reported := time.Now()
+	for {
+		b, err := nextBefore(ctx, feed, cut.due(time.Now()))
+		ended := errors.Is(err, io.EOF)
+		if err != nil && !ended {
+			return Fatal(err)
+		}
+		if changes = slices.AppendSeq(changes[:0], b.All()); len(changes) > 0 {
+			if err := w.Write(ctx, changes); err != nil {
+				return err
+			}
+		}
+		cut.wrote(b, changes)
+		if due := cut.due(time.Now()); !due.IsZero() && (ended || !time.Now().Before(due)) {
+			if err := w.Commit(ctx, cut.next); err != nil {
+				return err
+			}
+			r.pause = 0
+			r.noteStored(cut.next)
+			r.metrics.changes.Add(float64(cut.changes))
+			cut.committed(time.Now())
+		}
+		if b.Progress != nil && time.Since(reported) >= loadReportInterval {
+			r.cfg.Log.Info("loading the snapshot", "ranges", fmt.Sprintf("%d of %d", b.Progress.RangesDone, b.Progress.Ranges))
+			reported = time.Now()
+		}
+		if ended {
+			return nil
+		}
+	}
+}
+
+// nextBefore returns an empty batch if none comes by the deadline, unless that is zero.
+func nextBefore(ctx context.Context, feed reader, deadline time.Time) (client.Batch, error) {
+	if deadline.IsZero() {
+		return feed.Next(ctx)
+	}
+	errDue := errors.New("a commit is due")
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, errDue)
+	defer cancel()
+	b, err := feed.Next(ctx)
+	if errors.Is(err, errDue) {
+		return client.Batch{}, nil
+	}
+	return b, err
+}
+
+func (r *runner) noteStored(p Progress) {
+	r.stored.Store(&p)
+	if !p.Loading {
+		r.metrics.checkpoint.Set(float64(p.Checkpoint.Time().UnixMilli()) / 1000)
+	}
+}
+
+// A cutter decides where and when to commit. It does no I/O.
+type cutter struct {
+	keyOrder bool
+	interval time.Duration
+
+	next    Progress  // What a commit would store.
+	atCut   bool      // Whether next is new, and describes all that was written.
+	urgent  bool      // Whether the snapshot has just ended.
+	changes int       // Written since the last commit.
+	last    time.Time // Of that commit.
+}
+
+func (c *cutter) wrote(b client.Batch, changes []client.Change) {
+	c.changes += len(changes)
+	switch {
+	case b.Checkpoint != nil:
+		c.atCut, c.urgent = true, c.next.Loading
+		c.next.Checkpoint, c.next.Loading, c.next.LoadedThrough = b.Checkpoint.TS, false, nil
+	case len(changes) == 0:
+	case c.next.Loading:
+		c.atCut, c.next.LoadedThrough = true, slices.Clone(changes[len(changes)-1].Key)
+	case !c.keyOrder:
+		// These lie above the checkpoint, and would be written again after a
+		// restart. A destination that asks for key order does not mind that.
+		c.atCut = false
+	}
+}
+
+// due returns when to commit, or the zero time if that must wait for a checkpoint.
+func (c *cutter) due(now time.Time) time.Time {
+	switch {
+	case !c.atCut:
+		return time.Time{}
+	case c.urgent:
+		return c.last
+	case c.changes == 0 || now.Sub(c.next.Checkpoint.Time()) > backlogAge:
+		return c.last.Add(max(c.interval, relaxedInterval))
+	}
+	return c.last.Add(c.interval)
+}
+
+func (c *cutter) committed(now time.Time) {
+	c.atCut, c.urgent, c.changes, c.last = false, false, 0, now
+}

@@ -1,0 +1,122 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// A Destination is an outside system that keeps both data and a sink's progress.
+type Destination interface {
+	// Needs says how the destination wants its feed.
+	Needs() Needs
+
+	// Open connects, throws away whatever an earlier Writer of this sink left
+	// uncommitted, and returns the stored progress: the zero Progress if there
+	// is none. It calls s.Admit with that progress before it disturbs another
+	// copy, and again once no other copy can commit.
+	Open(ctx context.Context, s Session) (Writer, Progress, error)
+}
+
+// A Follower is a Destination with work that follows from its progress, but
+// must not hold up its writes.
+type Follower interface {
+	// Follow is called about once a second, never concurrently, with the stored
+	// checkpoint. The call for Config.Until is repeated until it succeeds.
+	Follow(ctx context.Context, feed Feed, cfg Config, checkpoint client.Timestamp) error
+}
+
+// Needs is what a destination asks of the feed.
+type Needs struct {
+	Before   bool // Previous values.
+	KeyOrder bool // Each change as soon as it is committed, ordered only per key.
+
+	// Settings names the options that must not change while there is progress.
+	Settings string
+}
+
+// A Writer is one connection to a destination. After any error it is only closed.
+type Writer interface {
+	// Write takes a run of changes, or of a snapshot's rows, which may begin and
+	// end inside a transaction. It must not hold on to more than a bounded
+	// amount of them: it passes them on, and blocks while the destination is slow.
+	// It may keep keys and values, but not the slice. A Commit separates the
+	// last row from the first change.
+	Write(ctx context.Context, changes []client.Change) error
+
+	// Commit makes all that was written durable and stores p, unless another
+	// copy has stored its own progress since Open. Then it fails.
+	Commit(ctx context.Context, p Progress) error
+
+	// Close abandons what was not committed.
+	Close()
+}
+
+// A Session tells a destination which sink is opening it.
+type Session struct {
+	Name      string
+	Partition client.Partition // Of is at least 1.
+
+	// Admit returns an error unless this copy may write after the stored progress.
+	Admit func(stored Progress) error
+
+	// Refuse reports a change that the destination will never take. If it
+	// returns nil the change has been set aside, and the Writer goes on without
+	// it. It is safe for concurrent use.
+	Refuse func(c client.Change, reason error) error
+}
+
+// Slot names the place of this sink's progress, in a form fit for paths and
+// topics. It leaves out the number of partitions, so that a sink started with
+// another number finds the old progress and refuses it.
+func (s Session) Slot() string { return fmt.Sprintf("%s.%d", s.Name, s.Partition.Index) }
+
+// ProgressVersion is the version of Progress, and of the layout of every
+// destination that stores one.
+const ProgressVersion = 1
+
+// Progress is what a sink keeps in its destination, for one partition.
+type Progress struct {
+	Version  int    `json:"version"`
+	Owner    string `json:"owner"`    // The copy that may write.
+	Settings string `json:"settings"` // What was asked of the feed and the destination.
+
+	// Start is where the sink's changes begin, exclusive.
+	Start client.Timestamp `json:"start"`
+	// Checkpoint says that the destination holds all changes at or below it,
+	// unless Loading.
+	Checkpoint client.Timestamp `json:"checkpoint"`
+	// Loading means that the snapshot at Checkpoint is only in as far as the
+	// key LoadedThrough, inclusive.
+	Loading       bool   `json:"loading,omitempty"`
+	LoadedThrough []byte `json:"loaded_through,omitempty"`
+}
+
+// ErrFenced ends a copy of a sink whose place another copy has taken.
+var ErrFenced = errors.New("another copy of this sink has taken over; if both are wanted, give them different names or partitions")
+
+// A RefusedError ends a sink that has no dead-letter file.
+type RefusedError struct {
+	Key    []byte
+	TS     client.Timestamp
+	Reason error
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("the destination refuses key %q at %s: %v; make it accept the record, or set such records aside with --dead-letter FILE",
+		e.Key, e.TS, e.Reason)
+}
+
+func (e *RefusedError) Unwrap() error { return e.Reason }
+
+// Fatal marks an error that trying again cannot cure. A sink answers any other
+// error by reconnecting and resuming from the stored progress.
+func Fatal(err error) error { return fatalError{err} }
+
+type fatalError struct{ error }
+
+func (e fatalError) Unwrap() error { return e.error }
+
+func isFatal(err error) bool { return errors.As(err, new(fatalError)) }

@@ -1,0 +1,27 @@
+package sink
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	changes, refused, reconnects prometheus.Counter
+	checkpoint                   prometheus.Gauge
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	with := promauto.With(registry)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		changes:    counter("rangefeed_sink_changes_total", "Changes and snapshot rows that the stored progress has passed."),
+		refused:    counter("rangefeed_sink_refused_total", "Changes written to the dead-letter file."),
+		reconnects: counter("rangefeed_sink_reconnects_total", "Times that the destination failed."),
+		checkpoint: with.NewGauge(prometheus.GaugeOpts{
+			Name: "rangefeed_sink_checkpoint_timestamp_seconds",
+			Help: "The time of the checkpoint stored in the destination. Zero during the first load.",
+		}),
+	}
+}

@@ -1,0 +1,239 @@
+// Package sink copies the feed into an outside system. The packages below it
+// are the destinations; this one is the loop that they share.
+//
+// # The promise
+//
+// A sink's progress lives in its destination, and is stored together with the
+// data that it covers, only at a checkpoint whose digest has been checked. So a
+// sink has no state of its own, and its answer to any failure is the same:
+// connect again, read the progress, and resume from there.
+//
+// The copy of a sink that started last owns the progress. Any earlier copy,
+// however long it was paused, can store nothing more, and ends with ErrFenced.
+//
+// Nothing is skipped silently. A change that the destination refuses ends the
+// sink, or goes to the dead-letter file before progress passes it.
+package sink
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+const (
+	// The pause before connecting again doubles from the first to the second.
+	minRetryPause = 20 * time.Millisecond
+	maxRetryPause = 2 * time.Second
+	// followInterval paces acknowledgements, and a Follower.
+	followInterval = time.Second
+)
+
+// Config says what to copy.
+type Config struct {
+	// Name identifies the sink, in its destination and as a consumer.
+	Name string
+	Keys client.Keys
+
+	// From and Snapshot matter only while the destination has no progress. Nil
+	// means now. With Snapshot, every key as of From is loaded first.
+	From     *client.Timestamp
+	Snapshot bool
+	// Until, if set, ends the sink once it has stored exactly this checkpoint.
+	Until *client.Timestamp
+
+	// Interval is the least time between two commits.
+	Interval time.Duration
+	// DeadLetter is the file that takes refused changes. Without it they end the sink.
+	DeadLetter string
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer // May be nil.
+}
+
+// A name becomes part of paths, topics and consumers' names.
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,47}$`)
+
+// Check reports a Config that cannot be run.
+func (cfg Config) Check() error {
+	switch {
+	case !validName.MatchString(cfg.Name):
+		return fmt.Errorf("the name %q must be 1 to 48 letters, digits, dashes or underscores", cfg.Name)
+	case len(cfg.Keys.Prefix) > 0 && len(cfg.Keys.Start)+len(cfg.Keys.End) > 0:
+		return errors.New("give either a prefix, or a start and an end")
+	case cfg.From != nil && cfg.Until != nil && *cfg.Until < *cfg.From:
+		return errors.New("until lies below from")
+	case cfg.Interval < 0:
+		return errors.New("the interval is negative")
+	}
+	return nil
+}
+
+// Consumer returns the name under which the sink acknowledges its checkpoints.
+func (cfg Config) Consumer() string {
+	if cfg.Keys.Partition.Of <= 1 {
+		return cfg.Name
+	}
+	return fmt.Sprintf("%s.%d", cfg.Name, cfg.Keys.Partition.Index)
+}
+
+// A Feed is what a sink uses of a *client.Client, apart from reading.
+type Feed interface {
+	Now(ctx context.Context) (client.Timestamp, error)
+	Ack(ctx context.Context, name string, ts client.Timestamp) error
+	Audit(ctx context.Context, from, until client.Timestamp, keys client.Keys) (client.Sum, error)
+}
+
+type reader interface {
+	Next(ctx context.Context) (client.Batch, error)
+	Close()
+}
+
+// Run copies the feed into d. It returns nil only once it has reached
+// cfg.Until, and keeps trying for as long as the feed or d is merely down.
+func Run(ctx context.Context, c *client.Client, d Destination, cfg Config) error {
+	read := func(ctx context.Context, o client.Options) (reader, error) { return c.Read(ctx, o) }
+	return run(ctx, c, read, d, cfg)
+}
+
+type runner struct {
+	cfg         Config
+	feed        Feed
+	read        func(context.Context, client.Options) (reader, error)
+	destination Destination
+	deadLetters *deadLetters
+	metrics     *metrics
+
+	owner    string // Names this copy.
+	settings string
+	claimed  bool // Whether this copy has ever been the owner.
+	pause    time.Duration
+	stored   atomic.Pointer[Progress]
+}
+
+func run(ctx context.Context, feed Feed, read func(context.Context, client.Options) (reader, error), d Destination, cfg Config) (err error) {
+	if err := cfg.Check(); err != nil {
+		return err
+	}
+	cfg.Keys.Partition.Of = max(cfg.Keys.Partition.Of, 1)
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	keys := cfg.Keys
+	r := &runner{
+		cfg: cfg, feed: feed, read: read, destination: d, metrics: newMetrics(cfg.Metrics), owner: rand.Text(),
+		settings: fmt.Sprintf("partitions=%d prefix=%q start=%q end=%q %s", keys.Partition.Of, keys.Prefix, keys.Start, keys.End, d.Needs().Settings),
+	}
+	if cfg.DeadLetter != "" {
+		if r.deadLetters, err = openDeadLetters(cfg.DeadLetter); err != nil {
+			return err
+		}
+		defer r.deadLetters.file.Close()
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	finished := make(chan struct{})
+	tasks.Go(func() error {
+		err := r.copyUntilDone(ctx)
+		if err == nil {
+			close(finished)
+		}
+		return err
+	})
+	tasks.Go(func() error { return r.follow(ctx, finished, r.ack) })
+	if f, ok := d.(Follower); ok {
+		tasks.Go(func() error {
+			return r.follow(ctx, finished, func(ctx context.Context, ts client.Timestamp) error { return f.Follow(ctx, feed, cfg, ts) })
+		})
+	}
+	return tasks.Wait()
+}
+
+func (r *runner) copyUntilDone(ctx context.Context) error {
+	for {
+		err := r.copy(ctx)
+		switch {
+		case err == nil || isFatal(err):
+			return err
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+		r.pause = min(max(2*r.pause, minRetryPause), maxRetryPause)
+		r.cfg.Log.Warn("the destination failed; connecting again", "error", err, "after", r.pause)
+		r.metrics.reconnects.Inc()
+		select {
+		case <-time.After(r.pause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// follow runs a task on the stored checkpoint, away from the writes, so that a
+// slow control node or a long audit does not delay them.
+func (r *runner) follow(ctx context.Context, finished <-chan struct{}, task func(context.Context, client.Timestamp) error) error {
+	for last := false; ; {
+		select {
+		case <-time.After(followInterval):
+		case <-finished:
+			last, finished = true, nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		p := r.stored.Load()
+		if p == nil {
+			continue
+		}
+		switch err := task(ctx, p.Checkpoint); {
+		case isFatal(err) || err == nil && last:
+			return err
+		case err != nil && ctx.Err() == nil:
+			r.cfg.Log.Warn("trying again in a second", "error", err)
+		}
+	}
+}
+
+// ack fails for good or not at all, since the client rides out what can be ridden out.
+func (r *runner) ack(ctx context.Context, ts client.Timestamp) error {
+	err := r.feed.Ack(ctx, r.cfg.Consumer(), ts)
+	if _, behind := errors.AsType[*client.ResumeTooOldError](err); err == nil || behind {
+		return nil // A reader that the horizon has overtaken may yet go on. If not, it will say so.
+	}
+	return Fatal(fmt.Errorf("acknowledge %s as consumer %q: %w", ts, r.cfg.Consumer(), err))
+}
+
+func (r *runner) admit(stored Progress) error {
+	switch {
+	case stored.Version == 0 && r.claimed:
+		return Fatal(errors.New("the sink's progress has vanished from the destination; start the sink again to load it afresh"))
+	case stored.Version == 0:
+		return nil
+	case stored.Version != ProgressVersion:
+		return Fatal(fmt.Errorf("the destination was written in format %d, and this binary knows format %d", stored.Version, ProgressVersion))
+	case r.claimed && stored.Owner != r.owner:
+		return Fatal(ErrFenced)
+	case stored.Settings != r.settings:
+		return Fatal(fmt.Errorf("the destination was loaded with [%s], not [%s]; use the old settings, or load a new destination", stored.Settings, r.settings))
+	}
+	return nil
+}
+
+func (r *runner) refuse(c client.Change, reason error) error {
+	if r.deadLetters == nil {
+		return Fatal(&RefusedError{Key: c.Key, TS: c.TS, Reason: reason})
+	}
+	if err := r.deadLetters.add(c, reason); err != nil {
+		return Fatal(fmt.Errorf("write key %q to the dead-letter file: %w", c.Key, err))
+	}
+	r.metrics.refused.Inc()
+	r.cfg.Log.Warn("set aside a change that the destination refuses", "key", c.Key, "ts", c.TS, "reason", reason)
+	return nil
+}

@@ -1,0 +1,286 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/change"
+)
+
+// The scripted feed has rows "row/0" to "row/9" at timestamp first. Each later
+// timestamp up to last is a transaction of two changes, which arrive in two
+// batches. Every third has a checkpoint.
+const (
+	first client.Timestamp = 100
+	last  client.Timestamp = 160
+)
+
+type scriptedFeed struct {
+	mu       sync.Mutex
+	acked    client.Timestamp
+	rowsRead int
+}
+
+func (*scriptedFeed) Now(context.Context) (client.Timestamp, error) { return first, nil }
+
+func (*scriptedFeed) Audit(context.Context, client.Timestamp, client.Timestamp, client.Keys) (client.Sum, error) {
+	return client.Sum{}, errors.ErrUnsupported
+}
+
+func (f *scriptedFeed) Ack(_ context.Context, _ string, ts client.Timestamp) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.acked = max(f.acked, ts)
+	return nil
+}
+
+func block(ts client.Timestamp, key string) client.Block {
+	return client.Block(nil).Append(change.Change{TS: ts, Key: []byte(key)})
+}
+
+func (f *scriptedFeed) read(_ context.Context, o client.Options) (reader, error) {
+	if *o.From < first {
+		return nil, &client.ResumeTooOldError{Horizon: first}
+	}
+	s := &script{feed: f, ends: o.Until != nil}
+	if o.Snapshot {
+		for i := range 10 {
+			if key := fmt.Sprint("row/", i); key > string(o.SnapshotAfter) {
+				s.batches = append(s.batches, client.Batch{Rows: block(*o.From, key)})
+			}
+		}
+		s.batches = append(s.batches, client.Batch{Checkpoint: &client.Checkpoint{TS: *o.From}})
+	}
+	for ts := *o.From + 1; ts <= last; ts++ {
+		s.batches = append(s.batches, client.Batch{Changes: block(ts, "a")}, client.Batch{Changes: block(ts, "b")})
+		if (ts-first)%3 == 0 {
+			s.batches[len(s.batches)-1].Checkpoint = &client.Checkpoint{TS: ts}
+		}
+	}
+	return s, nil
+}
+
+type script struct {
+	feed    *scriptedFeed
+	batches []client.Batch
+	ends    bool
+}
+
+func (s *script) Next(ctx context.Context) (client.Batch, error) {
+	next := time.After(400 * time.Millisecond)
+	if len(s.batches) == 0 {
+		if s.ends {
+			return client.Batch{}, io.EOF
+		}
+		next = nil
+	}
+	select {
+	case <-next:
+	case <-ctx.Done():
+		return client.Batch{}, context.Cause(ctx)
+	}
+	b := s.batches[0]
+	if s.batches = s.batches[1:]; len(b.Rows) > 0 {
+		s.feed.rowsRead++
+	}
+	return b, nil
+}
+
+func (*script) Close() {}
+
+func wholeScript() (all []string) {
+	for i := range 10 {
+		all = append(all, fmt.Sprintf("row/%d@%d", i, first))
+	}
+	for ts := first + 1; ts <= last; ts++ {
+		all = append(all, fmt.Sprint("a@", ts), fmt.Sprint("b@", ts))
+	}
+	return all
+}
+
+// memory is a transactional destination that fails when it is told to.
+type memory struct {
+	fails   func() bool
+	refuses string
+
+	mu       sync.Mutex
+	progress Progress
+	commits  int
+	log      []string
+}
+
+var errDown = errors.New("down")
+
+func (*memory) Needs() Needs { return Needs{} }
+
+func (m *memory) Open(_ context.Context, s Session) (Writer, Progress, error) {
+	if m.fails() {
+		return nil, Progress{}, errDown
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &memoryWriter{m: m, session: s, commits: m.commits}, m.progress, s.Admit(m.progress)
+}
+
+type memoryWriter struct {
+	m       *memory
+	session Session
+	commits int
+	written []string
+}
+
+func (w *memoryWriter) Write(_ context.Context, changes []client.Change) error {
+	for _, c := range changes {
+		if name := fmt.Sprintf("%s@%d", c.Key, c.TS); name != w.m.refuses {
+			w.written = append(w.written, name)
+		} else if err := w.session.Refuse(c, errors.New("unfit")); err != nil {
+			return err
+		}
+	}
+	if w.m.fails() {
+		return errDown
+	}
+	return nil
+}
+
+func (w *memoryWriter) Commit(_ context.Context, p Progress) error {
+	w.m.mu.Lock()
+	defer w.m.mu.Unlock()
+	if w.m.fails() || w.commits != w.m.commits {
+		return errDown
+	}
+	w.commits++
+	w.m.progress, w.m.commits, w.m.log, w.written = p, w.commits, append(w.m.log, w.written...), nil
+	if w.m.fails() { // It went through, but the answer is lost.
+		return errDown
+	}
+	return nil
+}
+
+func (*memoryWriter) Close() {}
+
+func never() bool { return false }
+
+func testConfig() Config {
+	return Config{Name: "test", Snapshot: true, Until: new(last), Log: slog.New(slog.DiscardHandler)}
+}
+
+func (f *scriptedFeed) run(ctx context.Context, m *memory, cfg Config) error {
+	return run(ctx, f, f.read, m, cfg)
+}
+
+func TestEachChangeIsStoredOnceWhateverFailsOrIsKilled(t *testing.T) {
+	for seed := range uint64(200) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			f, m := &scriptedFeed{}, &memory{fails: func() bool { return random.IntN(12) == 0 }}
+			for err := errDown; err != nil; {
+				life, kill := context.WithTimeout(t.Context(), time.Duration(random.IntN(20_000))*time.Millisecond)
+				if err = f.run(life, m, testConfig()); err != nil && life.Err() == nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+				if kill(); f.acked > max(first, m.progress.Checkpoint) {
+					t.Fatalf("seed %d: acknowledged %d, but stored only %d", seed, f.acked, m.progress.Checkpoint)
+				}
+			}
+			if !slices.Equal(m.log, wholeScript()) || f.acked != last {
+				t.Fatalf("seed %d: acknowledged %d and stored %v", seed, f.acked, m.log)
+			}
+		})
+	}
+}
+
+func TestSnapshotResumesPartWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m := &scriptedFeed{}, &memory{fails: never}
+		life, kill := context.WithTimeout(t.Context(), 3500*time.Millisecond)
+		defer kill()
+		_ = f.run(life, m, testConfig())
+		loaded := len(m.log)
+		if !m.progress.Loading || loaded == 0 {
+			t.Fatalf("stopped at %+v, which is not inside the snapshot", m.progress)
+		}
+		f.rowsRead = 0
+		if err := f.run(t.Context(), m, testConfig()); err != nil || f.rowsRead != 10-loaded {
+			t.Fatalf("read %d rows with %d loaded: %v", f.rowsRead, loaded, err)
+		}
+	})
+}
+
+func TestOlderCopyEndsAndDoesNotTakeItsPlaceBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, older := &memory{fails: never}, make(chan error, 1)
+		go func() { older <- new(scriptedFeed).run(t.Context(), m, testConfig()) }()
+		time.Sleep(10 * time.Second)
+		if err := new(scriptedFeed).run(t.Context(), m, testConfig()); err != nil {
+			t.Fatal(err)
+		}
+		if err := <-older; !errors.Is(err, ErrFenced) || !slices.Equal(m.log, wholeScript()) {
+			t.Fatalf("the older copy ended with %v, leaving %v", err, m.log)
+		}
+	})
+}
+
+func TestLastCheckpointIsStoredThoughTheFeedFallsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m, cfg := &scriptedFeed{}, &memory{fails: never}, testConfig()
+		cfg.Until, cfg.Interval = nil, 5*time.Minute
+		life, kill := context.WithTimeout(t.Context(), time.Hour)
+		defer kill()
+		if _ = f.run(life, m, cfg); m.progress.Checkpoint != last || m.commits != 3 {
+			t.Fatalf("stored %d in %d commits; want the claim, the snapshot and the rest", m.progress.Checkpoint, m.commits)
+		}
+	})
+}
+
+func TestRefusedChangeStopsTheSinkUnlessItIsSetAside(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m, cfg := &scriptedFeed{}, &memory{fails: never, refuses: "b@130"}, testConfig()
+		err := f.run(t.Context(), m, cfg)
+		if refused, ok := errors.AsType[*RefusedError](err); !ok || string(refused.Key) != "b" || m.progress.Checkpoint >= 130 {
+			t.Fatalf("ended at %d with %v", m.progress.Checkpoint, err)
+		}
+		cfg.DeadLetter = filepath.Join(t.TempDir(), "letters")
+		if err := errors.Join(os.WriteFile(cfg.DeadLetter, []byte(`{"torn`), 0o600), f.run(t.Context(), m, cfg)); err != nil {
+			t.Fatal(err)
+		}
+		const want = `{"torn` + "\n" + `{"type":"change","ts":"130","op":"put","key":"b","value":"","reason":"unfit"}` + "\n"
+		if got, _ := os.ReadFile(cfg.DeadLetter); string(got) != want || len(m.log) != len(wholeScript())-1 {
+			t.Fatalf("stored %d, and set aside %s", len(m.log), got)
+		}
+	})
+}
+
+func TestStartThatTheFeedRefusesIsNotStored(t *testing.T) {
+	m, cfg := &memory{fails: never}, testConfig()
+	cfg.From = new(first - 1)
+	err := new(scriptedFeed).run(t.Context(), m, cfg)
+	if _, ok := errors.AsType[*client.ResumeTooOldError](err); !ok || m.commits != 0 {
+		t.Fatalf("%d commits, and %v", m.commits, err)
+	}
+}
+
+func TestProgressOfAnotherFormatOrOtherSettingsIsRefused(t *testing.T) {
+	for want, p := range map[string]Progress{
+		"format 2":     {Version: ProgressVersion + 1},
+		"old settings": {Version: ProgressVersion, Settings: "partitions=2"},
+	} {
+		err := new(scriptedFeed).run(t.Context(), &memory{fails: never, progress: p}, testConfig())
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
