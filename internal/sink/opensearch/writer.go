@@ -1,0 +1,196 @@
+package opensearch
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+const (
+	// Write blocks while a bulk of this size waits and all senders are busy.
+	maxBulkBytes     = 2 << 20
+	maxBulksInFlight = 8
+
+	// A bulk that OpenSearch is too busy for is sent again after a pause that
+	// doubles. After the last try the sink resumes from its progress.
+	maxBulkTries = 8
+	firstPause   = 50 * time.Millisecond
+)
+
+type bulk struct {
+	body    []byte
+	changes []client.Change
+}
+
+// A writer sends whatever has gathered as soon as a sender is free, so a bulk
+// is one change when idle and full under load. It never waits for a checkpoint.
+type writer struct {
+	d            *Destination
+	session      sink.Session
+	progressPath string
+	revision     revision
+	stop         context.CancelFunc
+	senders      sync.WaitGroup
+
+	mu       sync.Mutex
+	changed  *sync.Cond // Of any field below.
+	waiting  bulk
+	inFlight int
+	err      error
+}
+
+func newWriter(ctx context.Context, d *Destination, s sink.Session, progressPath string, r revision) *writer {
+	w := &writer{d: d, session: s, progressPath: progressPath, revision: r}
+	w.changed = sync.NewCond(&w.mu)
+	ctx, w.stop = context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { w.finish(0, ctx.Err()) })
+	for range maxBulksInFlight {
+		w.senders.Go(func() {
+			for b, ok := w.take(); ok; b, ok = w.take() {
+				w.finish(1, w.send(ctx, b))
+			}
+		})
+	}
+	return w
+}
+
+func (w *writer) Write(_ context.Context, changes []client.Change) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer w.changed.Broadcast()
+	for _, c := range changes {
+		for len(w.waiting.body) >= maxBulkBytes && w.err == nil {
+			w.changed.Broadcast()
+			w.changed.Wait()
+		}
+		if w.err != nil {
+			return w.err
+		}
+		var refusal error
+		if w.waiting.body, refusal = appendAction(w.waiting.body, c, w.d.cfg.Text); refusal == nil {
+			w.waiting.changes = append(w.waiting.changes, c)
+		} else if err := w.session.Refuse(c, refusal); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) take() (b bulk, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.waiting.changes) == 0 && w.err == nil {
+		w.changed.Wait()
+	}
+	if w.err != nil {
+		return bulk{}, false
+	}
+	b, w.waiting = w.waiting, bulk{}
+	w.inFlight++
+	w.changed.Broadcast()
+	return b, true
+}
+
+func (w *writer) finish(bulks int, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.inFlight -= bulks
+	if w.err == nil {
+		w.err = err
+	}
+	w.changed.Broadcast()
+}
+
+// send returns once each change is in the index, superseded there, or refused.
+func (w *writer) send(ctx context.Context, b bulk) error {
+	for try := range maxBulkTries {
+		busy, err := w.sendOnce(ctx, b)
+		if err != nil || len(busy) == 0 {
+			return err
+		}
+		b = bulk{changes: busy}
+		for _, c := range busy {
+			b.body, _ = appendAction(b.body, c, w.d.cfg.Text) // It passed before.
+		}
+		select {
+		case <-time.After(firstPause << try):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return errors.New("OpenSearch keeps answering that it is too busy or out of disk")
+}
+
+func (w *writer) sendOnce(ctx context.Context, b bulk) (busy []client.Change, err error) {
+	var answer struct {
+		Items []struct {
+			Index struct {
+				Status int
+				Error  json.RawMessage
+			}
+		}
+	}
+	err = w.d.call(ctx, http.MethodPost, "/_bulk?filter_path=items.*.status,items.*.error", b.body, &answer)
+	switch {
+	case status(err) == http.StatusTooManyRequests:
+		return b.changes, nil
+	case err != nil:
+		return nil, err
+	case len(answer.Items) != len(b.changes):
+		return nil, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Items), len(b.changes))
+	}
+	for i, item := range answer.Items {
+		switch item.Index.Status {
+		case http.StatusOK, http.StatusCreated:
+		case http.StatusConflict: // The index has this version, or a later one.
+		case http.StatusTooManyRequests:
+			busy = append(busy, b.changes[i])
+		case http.StatusBadRequest:
+			if isAboutIndex(item.Index.Error) {
+				return nil, &statusError{item.Index.Status, item.Index.Error}
+			}
+			if err := w.session.Refuse(b.changes[i], &statusError{item.Index.Status, item.Index.Error}); err != nil {
+				return nil, err
+			}
+		default:
+			return nil, &statusError{item.Index.Status, item.Index.Error}
+		}
+	}
+	return busy, nil
+}
+
+// isAboutIndex recognises the one 400 that is no fault of the document.
+func isAboutIndex(reason json.RawMessage) bool {
+	var e struct{ Type string }
+	return json.Unmarshal(reason, &e) == nil && e.Type == "index_closed_exception"
+}
+
+func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
+	w.mu.Lock()
+	for (len(w.waiting.changes) > 0 || w.inFlight > 0) && w.err == nil {
+		w.changed.Wait()
+	}
+	err := w.err
+	w.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	condition := "?op_type=create"
+	if w.revision.Term != 0 {
+		condition = fmt.Sprintf("?if_seq_no=%d&if_primary_term=%d", w.revision.SeqNo, w.revision.Term)
+	}
+	body, _ := json.Marshal(progressDocument{p})
+	return w.d.call(ctx, http.MethodPut, w.progressPath+condition, body, &w.revision)
+}
+
+func (w *writer) Close() {
+	w.stop()
+	w.senders.Wait()
+}
