@@ -1,0 +1,95 @@
+package parquet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+const (
+	maxManifestBytes = 64 << 20
+	readTimeout      = time.Minute
+	uploadTimeout    = 10 * time.Minute
+)
+
+// A bucket keeps objects in S3, or in a service like it that honours If-None-Match.
+type bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+func newBucket(location, endpoint string) (*bucket, error) {
+	u, err := url.Parse(cmp.Or(endpoint, "https://s3.amazonaws.com"))
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, errors.New("the S3 endpoint must look like https://HOST[:PORT]")
+	}
+	name, prefix, _ := strings.Cut(location, "/")
+	if name == "" {
+		return nil, errors.New("the location names no bucket: write s3://BUCKET/PREFIX")
+	}
+	client, err := minio.New(u.Host, &minio.Options{
+		Secure: u.Scheme == "https",
+		Region: os.Getenv("AWS_REGION"),
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
+	})
+	return &bucket{client, name, prefix}, err
+}
+
+func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	object, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, classify(err)
+	}
+	defer object.Close()
+	data, err := io.ReadAll(io.LimitReader(object, maxManifestBytes))
+	return data, classify(err)
+}
+
+// spool unlinks the file at once, so that a crash leaves nothing to sweep.
+func (b *bucket) spool(slot string) (*os.File, error) {
+	file, err := os.CreateTemp("", "rangefeed-"+slot+"-")
+	if err != nil {
+		return nil, err
+	}
+	return file, os.Remove(file.Name())
+}
+
+func (b *bucket) sweep(string) error { return nil }
+
+func (b *bucket) create(ctx context.Context, name string, spooled *os.File) error {
+	info, err := spooled.Stat()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	// In one part: files are small enough, and a crash leaves no upload to abort.
+	options := minio.PutObjectOptions{DisableMultipart: true}
+	options.SetMatchETagExcept("*")
+	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), io.NewSectionReader(spooled, 0, info.Size()), info.Size(), options)
+	return classify(err)
+}
+
+func classify(err error) error {
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
+		return fs.ErrNotExist
+	case minio.NoSuchBucket, minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch:
+		return sink.Fatal(err)
+	}
+	return err
+}

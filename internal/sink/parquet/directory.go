@@ -1,0 +1,62 @@
+package parquet
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+// A directory keeps objects on a file system that has hard links.
+type directory string
+
+func (d directory) read(_ context.Context, path string) ([]byte, error) {
+	return os.ReadFile(filepath.Join(string(d), path))
+}
+
+func (d directory) spoolDir(slot string) string { return filepath.Join(string(d), ".spool", slot) }
+
+func (d directory) spool(slot string) (*os.File, error) {
+	if err := makeDir(d.spoolDir(slot)); err != nil {
+		return nil, err
+	}
+	// Not os.CreateTemp, whose files only their owner may read.
+	return os.OpenFile(filepath.Join(d.spoolDir(slot), rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+}
+
+func (d directory) sweep(slot string) error { return os.RemoveAll(d.spoolDir(slot)) }
+
+// create links, because a rename would replace what is there.
+func (d directory) create(_ context.Context, path string, spooled *os.File) error {
+	path = filepath.Join(string(d), path)
+	if err := makeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := spooled.Sync(); err != nil {
+		return err
+	}
+	if err := os.Link(spooled.Name(), path); err != nil {
+		return err
+	}
+	return sink.SyncDir(filepath.Dir(path))
+}
+
+// makeDir is os.MkdirAll, made durable: a manifest must not outlive the
+// directory of a file that it lists.
+func makeDir(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return sink.SyncDir(parent)
+}

@@ -1,0 +1,128 @@
+// Package parquet loads the feed into Parquet files, by hour, exactly once.
+//
+// A file counts only once a manifest lists it. Each partition's manifests are
+// numbered without gaps and created only if absent, and each holds the sink's
+// progress. So creating one is the commit, and of two copies that try the same
+// number only one goes on.
+//
+//	manifests/NAME.PARTITION/00000000000000000001.json
+//	snapshot/NAME.PARTITION-MANIFEST-RANDOM.parquet
+//	changes/2027-01-01/04/NAME.PARTITION-MANIFEST-RANDOM.parquet
+package parquet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+// Config says where to write.
+type Config struct {
+	Location   string // A directory, or s3://BUCKET/PREFIX.
+	S3Endpoint string // The URL of a service other than Amazon's.
+}
+
+// A Destination is a directory, or a prefix in a bucket.
+type Destination struct{ objects objects }
+
+// objects is a store of files that never change. Paths use slashes.
+type objects interface {
+	// read returns an error that is fs.ErrNotExist if there is no such file.
+	read(ctx context.Context, path string) ([]byte, error)
+	// spool returns a local file to fill and then create or discard. A crash may leave it
+	// behind, until sweep is called with the same slot.
+	spool(slot string) (*os.File, error)
+	sweep(slot string) error
+	// create makes a spooled file durable at path, all at once. It fails if one is there.
+	create(ctx context.Context, path string, spooled *os.File) error
+}
+
+// New checks cfg. It does not connect.
+func New(cfg Config) (*Destination, error) {
+	if rest, ok := strings.CutPrefix(cfg.Location, "s3://"); ok {
+		b, err := newBucket(rest, cfg.S3Endpoint)
+		return &Destination{b}, err
+	}
+	if cfg.Location == "" || strings.Contains(cfg.Location, "://") || cfg.S3Endpoint != "" {
+		return nil, errors.New("the location must be a directory, or s3://BUCKET/PREFIX; only the latter takes an endpoint")
+	}
+	return &Destination{directory(cfg.Location)}, nil
+}
+
+// Needs implements sink.Destination.
+func (d *Destination) Needs() sink.Needs { return sink.Needs{} }
+
+// A Manifest adds files to the destination, and moves the sink's progress.
+type Manifest struct {
+	// The files of changes hold all that lie above From and at or below Progress.Checkpoint.
+	From     client.Timestamp `json:"from"`
+	Count    uint64           `json:"count"` // Of those changes, as in a checkpoint or an audit.
+	Digest   string           `json:"digest"`
+	Files    []File           `json:"files"`
+	Progress sink.Progress    `json:"progress"`
+}
+
+// A File is one Parquet file: a part of the snapshot, or of one hour's changes.
+type File struct {
+	Path    string           `json:"path"`           // From the destination's root.
+	Hour    string           `json:"hour,omitempty"` // RFC 3339. Absent for the snapshot.
+	FirstTS client.Timestamp `json:"first_ts"`
+	LastTS  client.Timestamp `json:"last_ts"`
+	Count   uint64           `json:"count"`
+	Digest  string           `json:"digest"`
+	Bytes   int64            `json:"bytes"`
+}
+
+func manifestPath(slot string, number uint64) string {
+	return fmt.Sprintf("manifests/%s/%020d.json", slot, number)
+}
+
+// Open implements sink.Destination.
+func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
+	number, data, err := lastManifest(func(n uint64) ([]byte, error) { return d.objects.read(ctx, manifestPath(s.Slot(), n)) })
+	if err != nil {
+		return nil, sink.Progress{}, err
+	}
+	var last Manifest
+	if number > 0 {
+		if err := json.Unmarshal(data, &last); err != nil || last.Progress.Version == 0 {
+			return nil, sink.Progress{}, sink.Fatal(fmt.Errorf("%s is not a manifest of this sink; restore it, or load a new location", manifestPath(s.Slot(), number)))
+		}
+	}
+	if err := s.Admit(last.Progress); err != nil {
+		return nil, sink.Progress{}, err
+	}
+	if err := d.objects.sweep(s.Slot()); err != nil {
+		return nil, sink.Progress{}, err
+	}
+	return &writer{objects: d.objects, slot: s.Slot(), number: number + 1, from: last.Progress.Checkpoint}, last.Progress, nil
+}
+
+// lastManifest finds the highest number that read has, or zero. As there are
+// no gaps, it doubles and then halves: about 40 reads for a year of minutes,
+// where a listing would take 500 pages.
+func lastManifest(read func(number uint64) ([]byte, error)) (number uint64, data []byte, err error) {
+	var absent uint64 // The lowest number found missing; zero until one is.
+	for absent != number+1 {
+		probe := 2*number + 1
+		if absent != 0 {
+			probe = (number + absent) / 2
+		}
+		switch found, err := read(probe); {
+		case errors.Is(err, fs.ErrNotExist):
+			absent = probe
+		case err != nil:
+			return 0, nil, err
+		default:
+			number, data = probe, found
+		}
+	}
+	return number, data, nil
+}

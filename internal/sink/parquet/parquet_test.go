@@ -1,0 +1,116 @@
+package parquet
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+var session = sink.Session{Name: "test", Admit: func(sink.Progress) error { return nil }}
+
+func open(t *testing.T, dir string) sink.Writer {
+	w, _, err := (&Destination{directory(dir)}).Open(t.Context(), session)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(w.Close)
+	return w
+}
+
+func apply(t *testing.T, w sink.Writer, ts client.Timestamp, key string) error {
+	if err := w.Write(t.Context(), []client.Change{{TS: ts, Key: []byte(key)}}); err != nil {
+		return err
+	}
+	return w.Commit(t.Context(), sink.Progress{Version: sink.ProgressVersion, Checkpoint: ts})
+}
+
+// visible returns the keys in the files that manifests list.
+func visible(t *testing.T, dir string) (keys []string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "manifests", "*", "*"))
+	for _, path := range paths {
+		var m Manifest
+		data, err := os.ReadFile(path)
+		if err := errors.Join(err, json.Unmarshal(data, &m)); err != nil {
+			t.Fatal(err)
+		}
+		for _, f := range m.Files {
+			rows, err := parquet.ReadFile[Row](filepath.Join(dir, f.Path))
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, row := range rows {
+				keys = append(keys, string(row.Key))
+			}
+		}
+	}
+	return keys
+}
+
+func TestStaleCopyNeitherReplacesAFileNorAddsOne(t *testing.T) {
+	dir := t.TempDir()
+	stale := open(t, dir)
+	if err := errors.Join(apply(t, stale, 1, "first"), apply(t, open(t, dir), 2, "successor")); err != nil {
+		t.Fatal(err)
+	}
+	// The same checkpoint, so a name made from it would collide.
+	if err := apply(t, stale, 2, "stale"); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("the stale commit gave %v", err)
+	}
+	if got := visible(t, dir); !slices.Equal(got, []string{"first", "successor"}) {
+		t.Errorf("visible: %v", got)
+	}
+}
+
+func TestLargeTransactionLeavesMemoryBeforeItsCommit(t *testing.T) {
+	w := open(t, t.TempDir()).(*writer)
+	value := make([]byte, 1<<20)
+	for i := range 2 * maxRowGroupBytes / len(value) {
+		if err := w.Write(t.Context(), []client.Change{{TS: 1, Key: fmt.Append(nil, i), Value: value}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if info, err := w.open.spooled.Stat(); err != nil || info.Size() == 0 {
+		t.Errorf("nothing has been spooled: %v", err)
+	}
+}
+
+func TestLastManifestIsFoundInFewReads(t *testing.T) {
+	for _, want := range []uint64{0, 1, 2, 3, 4, 6, 7, 8, 1000, 525_600} {
+		reads := 0
+		got, data, err := lastManifest(func(n uint64) ([]byte, error) {
+			if reads++; n > want {
+				return nil, fs.ErrNotExist
+			}
+			return fmt.Append(nil, n), nil
+		})
+		if err != nil || got != want || want > 0 && string(data) != fmt.Sprint(want) || reads > 40 {
+			t.Errorf("found %d (%s) in %d reads, want %d: %v", got, data, reads, want, err)
+		}
+	}
+}
+
+func FuzzDamagedManifestIsNeverTakenForAFreshStart(f *testing.F) {
+	for _, seed := range []string{``, `{}`, `null`, `{"progress":{"version":1,"checkpoint":"7"}}`, `{"progress":{"version":1,"checkp`} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		dir := t.TempDir()
+		path := filepath.Join(dir, manifestPath(session.Slot(), 1))
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if _, p, err := (&Destination{directory(dir)}).Open(t.Context(), session); err == nil && p.Version == 0 {
+			t.Fatalf("%q was read as no progress", data)
+		}
+	})
+}
