@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+func init() { register(newSink) }
+
+func newSink() *cobra.Command {
+	return &cobra.Command{
+		Use:   "sink",
+		Short: "Copy the feed into PostgreSQL, OpenSearch, Parquet files or Kafka",
+		Long: `Copy the feed into an outside system: first a snapshot, then every change.
+
+A sink keeps its checkpoint in the destination and has no other state, so the
+same command line resumes it, on any machine. Starting a second copy makes the
+first one exit. To share the work, run one copy for each --partition.`,
+		Example: `  rangefeed sink postgres   --name billing   --url postgres://localhost/billing --table loads
+  rangefeed sink opensearch --name search    --url http://localhost:9200 --index loads
+  rangefeed sink parquet    --name warehouse --to ./warehouse
+  rangefeed sink kafka      --name everyone  --brokers localhost:9092 --topic changes`,
+	}
+}
+
+// sinkVerb gives cmd the flags of every sink, and has it run what open returns.
+func sinkVerb(cmd *cobra.Command, interval time.Duration, open func() (sink.Destination, error)) *cobra.Command {
+	var cfg sink.Config
+	f := cmd.Flags()
+	capture, certs := captureFlag(cmd), certsFlag(cmd)
+	keyFilterFlags(cmd, &cfg.Keys)
+	f.StringVar(&cfg.Name, "name", "", "the sink's `NAME`, in the destination and as a consumer (required)")
+	f.Var(optionalTimestamp{&cfg.From}, "from", "where a new destination starts (default: now)")
+	f.Var(optionalTimestamp{&cfg.Until}, "until", "exit once exactly this checkpoint is stored")
+	f.BoolVar(&cfg.Snapshot, "snapshot", false, "load a new destination with every key first (default true, unless --from is given)")
+	f.DurationVar(&cfg.Interval, "interval", interval, "the least time between commits")
+	f.StringVar(&cfg.DeadLetter, "dead-letter", "", "append what the destination refuses to this `FILE`, rather than stop")
+	metrics := f.String("metrics-listen", "", "`HOST:PORT` to serve /metrics on")
+	require(cmd, "name")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg.Snapshot = cfg.Snapshot || !f.Changed("snapshot") && cfg.From == nil
+		destination, err := open()
+		if err = errors.Join(cfg.Check(), err); err != nil {
+			return exitError{err, exitUsage}
+		}
+		if *metrics != "" {
+			registry, stop, err := serveMetrics(*metrics)
+			if err != nil {
+				return err
+			}
+			defer stop()
+			cfg.Metrics = registry
+		}
+		feed, err := client.New(client.Config{Addresses: *capture, Certs: *certs, Log: slog.Default()})
+		if err != nil {
+			return err
+		}
+		defer feed.Close()
+		return sinkExit(cmd.Context(), sink.Run(cmd.Context(), feed, destination, cfg))
+	}
+	return cmd
+}
+
+func sinkExit(ctx context.Context, err error) error {
+	if _, ok := errors.AsType[*client.ResumeTooOldError](err); ok {
+		return exitError{fmt.Errorf("%w: run the sink without --from, into a new table, index, location or topic", err), exitTooOld}
+	}
+	if ctx.Err() != nil {
+		return nil // Asked to stop. What was not committed is read again at the next start.
+	}
+	return err
+}
+
+func serveMetrics(address string) (_ *prometheus.Registry, stop func(), _ error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go func() { _ = server.Serve(listener) }()
+	return registry, func() { _ = server.Close() }, nil
+}
+
+// trusting returns TLS settings that trust the authorities in a PEM file, or
+// the system's if none is named.
+func trusting(file string) (*tls.Config, error) {
+	cfg := &tls.Config{MinVersion: tls.VersionTLS12}
+	if file == "" {
+		return cfg, nil
+	}
+	pem, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	if cfg.RootCAs = x509.NewCertPool(); !cfg.RootCAs.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", file)
+	}
+	return cfg, nil
+}

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/kafka"
+	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
+	"github.com/rangefeed/rangefeed/internal/sink/parquet"
+	"github.com/rangefeed/rangefeed/internal/sink/postgres"
+)
+
+func init() {
+	registerUnder("sink", newSinkPostgres)
+	registerUnder("sink", newSinkOpenSearch)
+	registerUnder("sink", newSinkParquet)
+	registerUnder("sink", newSinkKafka)
+}
+
+func newSinkPostgres() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "postgres",
+		Short: "Keep a PostgreSQL table equal to the store, and close audited periods",
+		Long: `Apply whole transactions to a table, exactly once. A period gets a row in
+TABLE_closed_periods once every partition has passed its end, and its count and
+digest match the stores' own audit.`,
+		Example: `  rangefeed sink postgres --name billing --url postgres://localhost/billing \
+      --table loads --prefix load/ --value-type jsonb --history`,
+	}
+	var cfg postgres.Config
+	f := cmd.Flags()
+	f.StringVar(&cfg.URL, "url", "", "the database's `URL`; PGPASSWORD and the like work too (required)")
+	f.StringVar(&cfg.Table, "table", "", "`NAME` of the table, created if missing (required)")
+	f.StringVar(&cfg.ValueType, "value-type", "bytea", "`TYPE` of the value column: bytea, text or jsonb")
+	f.BoolVar(&cfg.History, "history", false, "also append every change to TABLE_changes")
+	f.DurationVar(&cfg.Period, "period", time.Hour, "the length of closed periods, or 0 for none")
+	require(cmd, "url", "table")
+	return sinkVerb(cmd, 100*time.Millisecond, func() (sink.Destination, error) { return postgres.New(cfg) })
+}
+
+func newSinkOpenSearch() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "opensearch",
+		Short: "Keep an OpenSearch index equal to the store",
+		Long: `Write each key as a document as soon as it is committed. A replay never moves
+a document back, and never revives a deleted one.`,
+		Example: `  rangefeed sink opensearch --name search --url http://localhost:9200 \
+      --index loads --prefix load/ --dead-letter refused.ndjson`,
+	}
+	var cfg opensearch.Config
+	f := cmd.Flags()
+	f.StringVar(&cfg.URL, "url", "", "the cluster's `URL`, with user and password if it needs them (required)")
+	f.StringVar(&cfg.Index, "index", "", "`NAME` to search: an alias of NAME-storage, created if missing (required)")
+	f.BoolVar(&cfg.Text, "text", false, "index values as strings, rather than as JSON")
+	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust, in place of the system's")
+	require(cmd, "url", "index")
+	return sinkVerb(cmd, time.Second, func() (_ sink.Destination, err error) {
+		if cfg.TLS, err = trusting(*ca); err != nil {
+			return nil, err
+		}
+		return opensearch.New(cfg)
+	})
+}
+
+func newSinkParquet() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "parquet",
+		Short: "Load Parquet files by hour, in a directory or on S3",
+		Long: `Write every change to Parquet files, exactly once. A file counts only once a
+manifest lists it. For S3, credentials come from where the AWS tools find them.`,
+		Example: `  rangefeed sink parquet --name warehouse --to ./warehouse
+  rangefeed sink parquet --name warehouse --to s3://lake/rangefeed --interval 5m`,
+	}
+	var cfg parquet.Config
+	cmd.Flags().StringVar(&cfg.Location, "to", "", "a `DIR`, or s3://BUCKET/PREFIX (required)")
+	cmd.Flags().StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of an S3 service other than Amazon's")
+	require(cmd, "to")
+	return sinkVerb(cmd, time.Minute, func() (sink.Destination, error) { return parquet.New(cfg) })
+}
+
+func newSinkKafka() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "kafka",
+		Short: "Copy the feed into a Kafka topic",
+		Long: `Write every change to a topic, partitioned by key, with checkpoints on every
+partition. Readers that use isolation.level=read_committed see each change once.`,
+		Example: `  rangefeed sink kafka --name everyone --brokers localhost:9092 --topic changes
+  rangefeed sink kafka --name connect --brokers localhost:9092 --topic loads --debezium`,
+	}
+	var cfg kafka.Config
+	f := cmd.Flags()
+	f.Var((*addressList)(&cfg.Brokers), "brokers", "addresses of some brokers (required)")
+	f.StringVar(&cfg.Topic, "topic", "", "`NAME` of the topic, created if missing (required)")
+	f.Int32Var(&cfg.Partitions, "topic-partitions", -1, "how many partitions a new topic gets, or -1 for the broker's default")
+	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with transaction metadata in TOPIC.transaction")
+	f.DurationVar(&cfg.TransactionTimeout, "transaction-timeout", 5*time.Minute, "how long the largest transaction may take to send")
+	useTLS := f.Bool("tls", false, "reach the brokers over TLS")
+	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust; implies --tls")
+	mechanism := f.String("sasl", "", "`MECHANISM` to log in with: plain, scram-sha-256 or scram-sha-512")
+	user := f.String("sasl-user", "", "`NAME` to log in with")
+	password := f.String("sasl-password", "", "its `PASSWORD`; prefer RANGEFEED_SASL_PASSWORD")
+	require(cmd, "brokers", "topic")
+	return sinkVerb(cmd, 100*time.Millisecond, func() (sink.Destination, error) {
+		if *useTLS || *ca != "" {
+			trust, err := trusting(*ca)
+			if err != nil {
+				return nil, err
+			}
+			cfg.Options = append(cfg.Options, kgo.DialTLSConfig(trust))
+		}
+		if *mechanism != "" {
+			login, ok := map[string]sasl.Mechanism{
+				"plain":         plain.Auth{User: *user, Pass: *password}.AsMechanism(),
+				"scram-sha-256": scram.Auth{User: *user, Pass: *password}.AsSha256Mechanism(),
+				"scram-sha-512": scram.Auth{User: *user, Pass: *password}.AsSha512Mechanism(),
+			}[*mechanism]
+			if !ok {
+				return nil, fmt.Errorf("--sasl is %q; it must be plain, scram-sha-256 or scram-sha-512", *mechanism)
+			}
+			cfg.Options = append(cfg.Options, kgo.SASL(login))
+		}
+		return kafka.New(cfg)
+	})
+}
