@@ -99,3 +99,11 @@ func (b *portBook) release() {
 	}
 	b.marks = nil
 }
+
+// ReserveAddress returns a loopback address for a server beside a cluster,
+// which nothing else will take until it is released.
+func ReserveAddress() (addr string, release func(), err error) {
+	var b portBook
+	addr, err = b.claimAny()
+	return addr, b.release, err
+}

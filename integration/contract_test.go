@@ -1,0 +1,259 @@
+//go:build integration
+
+package integration
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// TestContract is what every sink promises. Each case runs real sink processes
+// between a real cluster under load and a real destination, which must end up
+// equal to the store.
+func TestContract(t *testing.T) {
+	t.Parallel()
+	for kind, start := range systems {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			s, l := start(t), startLab(t)
+			run := func(title, name string, story func(*trial)) {
+				t.Run(title, func(t *testing.T) { story(&trial{T: t, lab: l, system: s, name: name}) })
+			}
+			run("KilledAtAnyPoint", "killed", killedAtAnyPoint)
+			run("PausedWhileASecondCopyTakesOver", "paused", pausedWhileASecondCopyTakesOver)
+			run("DestinationCrashes", "crashed", destinationCrashes)
+			run("CaptureFails", "capture", captureFails)
+			run("RestartedWithOnePartitionLagging", "parts", restartedWithOnePartitionLagging)
+			run("KilledInAHugeTransaction", "huge", killedInAHugeTransaction)
+			run("RefusedRecordIsNeverSkippedSilently", "refused", refusedRecord)
+			run("ChangedSettingsAreRefused", "settings", changedSettings)
+			run("ResumePointTooOld", "old", resumePointTooOld) // Last, since it raises the horizon.
+		})
+	}
+}
+
+type trial struct {
+	*testing.T
+	lab    *lab
+	system system
+	name   string
+	from   client.Timestamp
+	load   workload
+}
+
+// begin fills the store, keeps writing to it, and picks the snapshot's timestamp.
+func (t *trial) begin(rows int) {
+	for first := 0; first < rows; first += 1000 {
+		must(t, t.lab.commit(t.Context(), numbered(t.name+"/", first, 1000, 100)))
+	}
+	t.load = t.lab.startWorkload(t, t.name)
+	t.from = t.lab.now(t)
+}
+
+func (t *trial) start(flags ...string) *process {
+	return t.lab.startSink(t, t.system, t.name, append(flags, "--snapshot", "--from", t.from.String())...)
+}
+
+// catchUp waits until the sinks, one for each partition, have all that is committed by now.
+func (t *trial) catchUp(sinks ...*process) client.Timestamp {
+	t.Helper()
+	now := t.lab.now(t)
+	for i, s := range sinks {
+		consumer := t.name
+		if len(sinks) > 1 {
+			consumer = fmt.Sprint(t.name, ".", i)
+		}
+		t.lab.waitForAck(t, consumer, now, s)
+	}
+	return now
+}
+
+// finish stops the load, lets the sinks catch up unaided, and compares.
+func (t *trial) finish(sinks ...*process) {
+	t.Helper()
+	t.load.stop()
+	until := t.catchUp(sinks...)
+	for _, s := range sinks {
+		s.signal(syscall.SIGTERM)
+		s.expectExit(t, 0, "")
+	}
+	audit, err := t.lab.feed.Audit(t.Context(), t.from, until, client.Keys{Prefix: []byte(t.name + "/")})
+	must(t, err)
+	if audit.Count == 0 {
+		t.Fatal("nothing was committed, so the case proves nothing")
+	}
+	// Once more, to end whatever a stopped copy left open, and to see that a repeat adds nothing.
+	for i := range sinks {
+		t.start("--until", until.String(), "--partition", fmt.Sprint(i, "/", len(sinks))).expectExit(t, 0, "")
+	}
+	got := t.system.read(t, t.name)
+	sameRows(t, got.rows, t.lab.scan(t, t.name+"/", until))
+	if got.log != nil && *got.log != audit {
+		t.Fatalf("the destination's changes add up to %+v, and the stores' to %+v", *got.log, audit)
+	}
+}
+
+func sleepUpTo(d time.Duration) { time.Sleep(rand.N(d)) }
+
+func killedAtAnyPoint(t *trial) {
+	t.begin(20_000)
+	// Lives that grow longer end in the start, the claim, the snapshot and the catch-up.
+	for life := 10 * time.Millisecond; life < 2*time.Second; life += life / 3 {
+		s := t.start()
+		time.Sleep(life)
+		if !s.running() {
+			t.Fatal("the sink has exited")
+		}
+		s.kill()
+	}
+	for range 5 {
+		s := t.start()
+		t.catchUp(s)
+		sleepUpTo(100 * time.Millisecond)
+		s.kill()
+	}
+	t.finish(t.start())
+}
+
+func pausedWhileASecondCopyTakesOver(t *trial) {
+	t.begin(1000)
+	current := t.start()
+	t.catchUp(current)
+	for round := range 5 {
+		stale := current
+		sleepUpTo(100 * time.Millisecond)
+		if round > 0 { // In the first round both run at once.
+			stale.signal(syscall.SIGSTOP)
+		}
+		current = t.start()
+		t.catchUp(current)
+		stale.signal(syscall.SIGCONT)
+		stale.expectExit(t, 1, "has taken over")
+	}
+	t.finish(current)
+}
+
+func destinationCrashes(t *trial) {
+	t.begin(1000)
+	s := t.start()
+	for range 2 {
+		t.catchUp(s)
+		sleepUpTo(100 * time.Millisecond)
+		t.system.Crash()
+		time.Sleep(time.Second)
+		t.system.Start()
+	}
+	t.finish(s)
+}
+
+func captureFails(t *trial) {
+	t.begin(1000)
+	s, a, b := t.start(), t.lab.Captures[0], t.lab.Captures[1]
+	t.catchUp(s)
+	a.Kill()
+	t.catchUp(s)
+	must(t, a.Start(), a.WaitHealthy(t.Context()))
+	b.Pause()
+	t.catchUp(s)
+	a.Kill()
+	b.Kill()
+	time.Sleep(time.Second)
+	must(t, os.RemoveAll(a.Dir), os.RemoveAll(b.Dir), a.Start(), b.Start())
+	t.finish(s)
+}
+
+func restartedWithOnePartitionLagging(t *trial) {
+	t.begin(3000)
+	sinks := make([]*process, 3)
+	startAll := func() {
+		for i := range sinks {
+			sinks[i] = t.start("--partition", fmt.Sprint(i, "/", len(sinks)))
+		}
+	}
+	startAll()
+	t.catchUp(sinks...)
+	sinks[1].signal(syscall.SIGSTOP)
+	t.lab.waitForAck(t, t.name+".0", t.lab.now(t).Add(time.Second), sinks[0])
+	for _, s := range sinks {
+		s.kill()
+	}
+	startAll()
+	t.finish(sinks...)
+}
+
+func killedInAHugeTransaction(t *trial) {
+	t.begin(0)
+	s := t.start()
+	t.catchUp(s)
+	// Larger than any sink's buffer, chunk or row group.
+	must(t, t.lab.commit(t.Context(), numbered(t.name+"/big/", 0, 40_000, 1000)))
+	for range 3 {
+		sleepUpTo(time.Second)
+		s.kill()
+		s = t.start()
+	}
+	t.finish(s)
+}
+
+func refusedRecord(t *trial) {
+	t.from = t.lab.now(t)
+	bad, unfit := t.name+"/bad", t.system.unfit()
+	want := map[string]string{t.name + "/a": `{"n":1}`, t.name + "/z": `{"n":2}`}
+	if unfit == nil { // Then even the largest value must arrive.
+		want[bad] = strings.Repeat("\xff", 4<<20)
+		must(t, t.lab.commit(t.Context(), want))
+		t.start("--until", t.lab.now(t).String()).expectExit(t, 0, "")
+		sameRows(t, t.system.read(t, t.name).rows, want)
+		return
+	}
+	want[bad] = string(unfit)
+	must(t, t.lab.commit(t.Context(), want))
+	delete(want, bad)
+	until := t.lab.now(t).String()
+	for range 2 { // A restart must not get past it either.
+		t.start("--until", until).expectExit(t, 1, `refuses key "`+bad+`"`)
+	}
+
+	file := filepath.Join(t.TempDir(), "refused.ndjson")
+	t.start("--until", until, "--dead-letter", file).expectExit(t, 0, "")
+	sameRows(t, t.system.read(t, t.name).rows, want)
+	line, err := os.ReadFile(file)
+	var letter event
+	must(t, err, json.Unmarshal(line, &letter))
+	if c := letter.change(); string(c.Key) != bad || !bytes.Equal(c.Value, unfit) {
+		t.Errorf("the dead letter is %.200s", line)
+	}
+}
+
+func changedSettings(t *trial) {
+	t.from = t.lab.now(t)
+	until := []string{"--until", t.from.String()}
+	t.start(until...).expectExit(t, 0, "")
+	t.start(slices.Concat(until, []string{"--prefix", "other/"})...).expectExit(t, 1, "load a new")
+	t.start(slices.Concat(until, []string{"--partition", "0/2"})...).expectExit(t, 1, "load a new")
+}
+
+func resumePointTooOld(t *trial) {
+	t.from = t.lab.now(t)
+	t.start("--until", t.from.String()).expectExit(t, 0, "")
+	gc := []string{"gc", "--control", t.lab.ControlAddrs()[0], "--force", "--horizon", t.lab.now(t).String()}
+	eventually(t, "the horizon rises", func() error {
+		p := t.lab.rangefeed(t, gc...)
+		if <-p.exited; !p.cmd.ProcessState.Success() {
+			return fmt.Errorf("%s", p.output())
+		}
+		return nil
+	})
+	t.start().expectExit(t, 3, "too old")
+}

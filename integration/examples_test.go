@@ -1,0 +1,76 @@
+//go:build integration
+
+package integration
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+)
+
+func TestExamples(t *testing.T) {
+	t.Parallel()
+	l, bin := startLab(t), t.TempDir()
+	start(t, exec.Command("go", "build", "-buildvcs=false", "-o", bin, "../examples/...")).expectExit(t, 0, "")
+	capture := l.CaptureAddrs()[0]
+	write := func(t *testing.T, key, value string) { must(t, l.commit(t.Context(), map[string]string{key: value})) }
+	// boundary returns an instant after every commit so far, and before every later one.
+	boundary := func(t *testing.T) time.Time {
+		at := l.now(t).Time().Add(time.Millisecond)
+		for l.now(t).Time().Before(at) || time.Now().Before(at) {
+			time.Sleep(time.Millisecond)
+		}
+		return at
+	}
+
+	t.Run("billing", func(t *testing.T) {
+		write(t, "invoice/early", `{"carrier":"acme","cents":1}`)
+		begin := boundary(t)
+		write(t, "invoice/1", `{"carrier":"acme","cents":12500}`)
+		write(t, "invoice/2", `{"carrier":"acme","cents":50}`)
+		end := boundary(t)
+		write(t, "invoice/late", `{"carrier":"acme","cents":2}`)
+		cmd := exec.Command(filepath.Join(bin, "billing"), "-capture", capture, "-start", begin.Format(time.RFC3339Nano), "-period", end.Sub(begin).String())
+		start(t, cmd).expectExit(t, 0, "acme\t125.50\nclosed: 2 changes")
+	})
+
+	t.Run("search", func(t *testing.T) {
+		write(t, "load/1", "reefer to Reno")
+		write(t, "load/2", "flatbed to Reno")
+		p := start(t, exec.Command(filepath.Join(bin, "search"), "-capture", capture))
+		shows := func(want string) {
+			eventually(t, "search shows "+want, func() error {
+				if p.output() != want {
+					return errors.New(p.output())
+				}
+				return nil
+			})
+		}
+		shows("+ load/1\treefer to Reno\n")
+		write(t, "load/1", "")
+		shows("+ load/1\treefer to Reno\n- load/1\n")
+	})
+
+	t.Run("warehouse", func(t *testing.T) {
+		dir := t.TempDir()
+		load := func(want string) {
+			boundary(t)
+			cmd := exec.Command(outside.Fetched("python", "bin", "python"), outside.Root("examples", "warehouse", "load.py"), dir)
+			path := strings.Join([]string{filepath.Dir(clustertest.Binary(t)), os.Getenv("PATH")}, ":")
+			cmd.Env = append(os.Environ(), "PATH="+path, "RANGEFEED_CAPTURE="+capture)
+			start(t, cmd).expectExit(t, 0, want)
+		}
+		write(t, "truck/1", "a")
+		write(t, "truck/2", "b")
+		load("truck\t2\n")
+		write(t, "truck/1", "")
+		load("truck\t1\n")
+	})
+}

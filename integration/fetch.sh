@@ -1,0 +1,56 @@
+#!/bin/bash
+# Fetches the outside systems and clients that the integration tests run, into
+# .cache/integration. Each is fetched again only when its recipe changes.
+set -euo pipefail
+cd "$(dirname "$0")"
+cache=$(cd .. && pwd)/.cache/integration
+mkdir -p "$cache"
+
+# once NAME RECIPE... runs fetch_NAME into a fresh directory, unless it has
+# already succeeded with these recipe files.
+once() {
+  local name=$1 stamp
+  shift
+  stamp=$(cat fetch.sh "$@" | sha256sum)
+  [ "$(cat "$cache/$name.done" 2>/dev/null)" = "$stamp" ] && return
+  echo "fetching $name" >&2
+  rm -rf "${cache:?}/$name"
+  "fetch_$name" "$cache/$name"
+  echo "$stamp" >"$cache/$name.done"
+}
+
+jars() {
+  mvn --quiet --batch-mode --file "java/$(basename "$1")/pom.xml" \
+    org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies -DoutputDirectory="$1"
+}
+
+fetch_kafka() { jars "$1"; }
+fetch_opensearch() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/opensearch/Launcher.java; }
+fetch_tikv() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/Write.java; }
+fetch_python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/requirements.txt; }
+fetch_ycsb() { (cd ycsb && CGO_ENABLED=0 go build -o "$1/go-ycsb" github.com/pingcap/go-ycsb/cmd/go-ycsb); }
+
+missing=()
+compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || command -v initdb >/dev/null || missing+=(postgresql)
+command -v javac >/dev/null || missing+=(default-jdk-headless)
+command -v mvn >/dev/null || missing+=(maven)
+python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
+if [ ${#missing[@]} -gt 0 ]; then
+  if [ "$(id -u)" != 0 ]; then
+    echo "install these first: sudo apt-get install ${missing[*]}" >&2
+    exit 1
+  fi
+  apt-get update -qq
+  DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "${missing[@]}"
+fi
+
+once ycsb ycsb/go.mod &
+ycsb=$!
+once python python/requirements.txt &
+python=$!
+# One after another, because Maven does not lock its local repository.
+once kafka java/kafka/*
+once opensearch java/opensearch/*
+once tikv java/tikv/*
+wait $python
+wait $ycsb

@@ -1,0 +1,56 @@
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.tikv.common.BytePairWrapper;
+import org.tikv.common.ByteWrapper;
+import org.tikv.common.TiConfiguration;
+import org.tikv.common.TiSession;
+import org.tikv.common.util.BackOffer;
+import org.tikv.common.util.ConcreteBackOffer;
+import org.tikv.kvproto.Kvrpcpb.KvPair;
+import org.tikv.shade.com.google.protobuf.ByteString;
+import org.tikv.txn.KVClient;
+import org.tikv.txn.TwoPhaseCommitter;
+
+/**
+ * Commits each argument after the first as one transaction, "key=value,key=value", with the stock
+ * TiKV client. Then prints what a scan of the prefix "java/" reads back.
+ */
+public final class Write {
+  private static final int TIMEOUT_MS = 20_000;
+
+  public static void main(String[] args) throws Exception {
+    try (TiSession session = TiSession.create(TiConfiguration.createDefault(args[0]))) {
+      for (int i = 1; i < args.length; i++) {
+        commit(session, args[i].split(","));
+      }
+      KVClient client = session.createKVClient();
+      long now = session.getTimestamp().getVersion();
+      for (KvPair pair : client.scan(ByteString.copyFromUtf8("java/"), ByteString.copyFromUtf8("java0"), now)) {
+        ByteString value = client.get(pair.getKey(), now);
+        System.out.println(pair.getKey().toStringUtf8() + "=" + value.toStringUtf8());
+      }
+    }
+    System.exit(0); // The client leaves threads behind.
+  }
+
+  private static void commit(TiSession session, String[] writes) throws Exception {
+    List<BytePairWrapper> pairs = new ArrayList<>();
+    List<ByteWrapper> keys = new ArrayList<>();
+    for (String write : writes) {
+      String[] pair = write.split("=", 2);
+      byte[] key = pair[0].getBytes(StandardCharsets.UTF_8);
+      pairs.add(new BytePairWrapper(key, pair[1].getBytes(StandardCharsets.UTF_8)));
+      keys.add(new ByteWrapper(key));
+    }
+    BytePairWrapper primary = pairs.get(0);
+    BackOffer backoff = ConcreteBackOffer.newCustomBackOff(TIMEOUT_MS);
+    try (TwoPhaseCommitter txn = new TwoPhaseCommitter(session, session.getTimestamp().getVersion())) {
+      txn.prewritePrimaryKey(backoff, primary.getKey(), primary.getValue());
+      txn.prewriteSecondaryKeys(primary.getKey(), pairs.subList(1, pairs.size()).iterator(), TIMEOUT_MS);
+      long commitTs = session.getTimestamp().getVersion();
+      txn.commitPrimaryKey(backoff, primary.getKey(), commitTs);
+      txn.commitSecondaryKeys(keys.subList(1, keys.size()).iterator(), commitTs, TIMEOUT_MS);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+//go:build integration
+
+package integration
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
+)
+
+type openSearchSystem struct{ *outside.OpenSearch }
+
+func startOpenSearch(t testing.TB) openSearchSystem {
+	return openSearchSystem{outside.StartOpenSearch(t)}
+}
+
+func (o openSearchSystem) flags(name string) []string {
+	return []string{"opensearch", "--url", o.URL, "--index", name}
+}
+
+func (o openSearchSystem) destination(t testing.TB, name string) sink.Destination {
+	d, err := opensearch.New(opensearch.Config{URL: o.URL, Index: name})
+	must(t, err)
+	return d
+}
+
+func (openSearchSystem) unfit() []byte { return []byte("not JSON") }
+
+func (o openSearchSystem) call(method, path string, body []byte, out any) error {
+	req, err := http.NewRequest(method, o.URL+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(resp.Body)
+	if err != nil || resp.StatusCode >= 300 {
+		return errors.Join(err, fmt.Errorf("%s %s: %s: %.300s", method, path, resp.Status, answer))
+	}
+	if out == nil {
+		return nil
+	}
+	return json.Unmarshal(answer, out)
+}
+
+func (o openSearchSystem) read(t testing.TB, name string) contents {
+	must(t, o.call("POST", "/"+name+"/_refresh", nil, nil))
+	rows := map[string]string{}
+	path, body := "/"+name+"/_search?scroll=1m", []byte(`{"size":10000,"sort":["_doc"]}`)
+	for {
+		var page struct {
+			Scroll string `json:"_scroll_id"`
+			Hits   struct {
+				Hits []struct {
+					Source struct {
+						Key       *string
+						KeyBase64 []byte `json:"key_base64"`
+						Value     json.RawMessage
+					} `json:"_source"`
+				}
+			}
+		}
+		must(t, o.call("POST", path, body, &page))
+		if len(page.Hits.Hits) == 0 {
+			return contents{rows: rows}
+		}
+		for _, hit := range page.Hits.Hits {
+			rows[string(either(hit.Source.Key, hit.Source.KeyBase64))] = string(hit.Source.Value)
+		}
+		path, body = "/_search/scroll", fmt.Appendf(nil, `{"scroll":"1m","scroll_id":%q}`, page.Scroll)
+	}
+}
+
+func TestOpenSearch(t *testing.T) {
+	t.Parallel()
+	o := startOpenSearch(t)
+
+	t.Run("ReplayDoesNotReviveADocumentAfterItsDeleteIsForgotten", func(t *testing.T) {
+		h := takeOver(t, o.destination(t, "revive"), "only")
+		must(t, o.call("PUT", "/revive-storage/_settings", []byte(`{"index.gc_deletes":"1ms"}`), nil))
+		must(t, h.apply(10, put(10, "gone", `{}`)), h.apply(20, del(20, "gone")))
+		// The control: a real delete, which the same late write does undo.
+		const control = "/revive-storage/_doc/control?version_type=external&version="
+		must(t, o.call("PUT", control+"10", []byte(`{}`), nil), o.call("DELETE", control+"20", nil, nil))
+		eventually(t, "OpenSearch forgets the real delete", func() error { return o.call("PUT", control+"10", []byte(`{}`), nil) })
+
+		must(t, h.apply(30, put(10, "gone", `{}`)))
+		sameRows(t, o.read(t, "revive").rows, nil)
+	})
+
+	t.Run("ChangesAreSearchableWithoutACheckpoint", func(t *testing.T) {
+		h := takeOver(t, o.destination(t, "fresh"), "only")
+		must(t, h.Write(t.Context(), []client.Change{put(10, "load", `{}`)}))
+		eventually(t, "the document shows", func() error { return atLeast(len(o.read(t, "fresh").rows), 1) })
+	})
+
+	t.Run("NamesTheKeyOfADocumentThatDoesNotFitTheMapping", func(t *testing.T) {
+		h := takeOver(t, o.destination(t, "mapping"), "only")
+		must(t, h.apply(10, put(10, "a", `{"price":1}`)))
+		err := h.apply(20, put(20, "b", "{\n\"price\": 2\n}"), put(20, "c", `{"price":"ask"}`))
+		if refused, ok := errors.AsType[*sink.RefusedError](err); !ok || string(refused.Key) != "c" {
+			t.Fatalf("got %v, want a refusal of c", err)
+		}
+		sameRows(t, o.read(t, "mapping").rows, map[string]string{"a": `{"price":1}`, "b": `{"price":2}`})
+	})
+
+	t.Run("ABlockedIndexIsNotTheDocumentsFault", func(t *testing.T) {
+		for index, block := range map[string]string{"closed": "POST /closed-storage/_close", "readonly": "PUT /readonly-storage/_block/write"} {
+			h := takeOver(t, o.destination(t, index), "only")
+			var method, path string
+			_, err := fmt.Sscan(block, &method, &path)
+			must(t, err, o.call(method, path, nil, nil))
+			err = h.apply(10, put(10, "a", `{}`))
+			if _, refused := errors.AsType[*sink.RefusedError](err); refused || err == nil {
+				t.Errorf("%s: got %v, want an error that is no refusal", index, err)
+			}
+		}
+	})
+}

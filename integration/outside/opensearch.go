@@ -1,0 +1,45 @@
+//go:build integration
+
+package outside
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os/exec"
+	"testing"
+)
+
+// OpenSearch is a cluster of one node.
+type OpenSearch struct {
+	*server
+	URL string
+}
+
+// StartOpenSearch starts a node for the length of the test.
+func StartOpenSearch(t testing.TB) *OpenSearch {
+	addr, port := address(t)
+	o := &OpenSearch{server: newServer(t), URL: "http://" + addr}
+	o.command = func() *exec.Cmd {
+		return Java("opensearch", "Launcher", "path.home="+o.dir, "node.name=test", "network.host=127.0.0.1",
+			"http.port="+port, "transport.port=0", "discovery.type=single-node",
+			"http.type=netty4", "transport.type=netty4", "cluster.routing.allocation.disk.threshold_enabled=false")
+	}
+	o.ready = func(ctx context.Context) error {
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, o.URL+"/_cluster/health?wait_for_status=yellow&timeout=1s", nil)
+		if err != nil {
+			return err
+		}
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		if resp.StatusCode != http.StatusOK {
+			return errors.New(resp.Status)
+		}
+		return nil
+	}
+	o.Start()
+	return o
+}

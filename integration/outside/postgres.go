@@ -1,0 +1,65 @@
+//go:build integration
+
+package outside
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Postgres is a server with fsync on and one database.
+type Postgres struct {
+	*server
+	URL string
+}
+
+// StartPostgres starts a server for the length of the test.
+func StartPostgres(t testing.TB) *Postgres {
+	addr, port := address(t)
+	p := &Postgres{server: newServer(t), URL: "postgres://postgres@" + addr + "/postgres"}
+	p.crash = syscall.SIGQUIT // Takes the backends down too, and forces recovery from the log.
+	owner := unprivileged(t, p.dir)
+	command := func(name string, args ...string) *exec.Cmd {
+		if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/" + name); len(debian) > 0 {
+			name = debian[len(debian)-1]
+		}
+		cmd := exec.Command(name, append(args, "-D", filepath.Join(p.dir, "data"))...)
+		cmd.Dir, cmd.SysProcAttr = p.dir, &syscall.SysProcAttr{Credential: owner}
+		return cmd
+	}
+	run(t, command("initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"))
+	p.command = func() *exec.Cmd {
+		return command("postgres", "-h", "127.0.0.1", "-p", port, "-k", "", "-c", "shared_buffers=1GB", "-c", "max_wal_size=4GB")
+	}
+	p.ready = func(ctx context.Context) error {
+		conn, err := pgx.Connect(ctx, p.URL)
+		if err != nil {
+			return err
+		}
+		return conn.Close(ctx)
+	}
+	p.Start()
+	return p
+}
+
+// unprivileged gives dir to the user that the server will run as, because
+// PostgreSQL refuses to run as root. Nil means the current user.
+func unprivileged(t testing.TB, dir string) *syscall.Credential {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	nobody, err := user.Lookup("nobody")
+	must(t, err)
+	uid, _ := strconv.Atoi(nobody.Uid)
+	gid, _ := strconv.Atoi(nobody.Gid)
+	must(t, os.Chown(dir, uid, gid))
+	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+}

@@ -1,0 +1,196 @@
+//go:build integration
+
+package integration
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/postgres"
+)
+
+type postgresSystem struct{ *outside.Postgres }
+
+func startPostgres(t testing.TB) postgresSystem { return postgresSystem{outside.StartPostgres(t)} }
+
+func (p postgresSystem) flags(name string) []string {
+	return []string{"postgres", "--url", p.URL, "--table", name, "--value-type", "text", "--history", "--period", "2s"}
+}
+
+func (p postgresSystem) destination(t testing.TB, name string) sink.Destination {
+	d, err := postgres.New(postgres.Config{URL: p.URL, Table: name, ValueType: "text", History: true, Period: 2 * time.Second})
+	must(t, err)
+	return d
+}
+
+func (postgresSystem) unfit() []byte { return []byte("\xff") }
+
+func (p postgresSystem) connect(t testing.TB) *pgx.Conn {
+	conn, err := pgx.Connect(t.Context(), p.URL)
+	must(t, err)
+	t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return conn
+}
+
+func (p postgresSystem) read(t testing.TB, name string) contents {
+	conn := p.connect(t)
+	return contents{tableRows(t, conn, name), new(historySum(t, conn, name, 0, 1<<63-1))}
+}
+
+func tableRows(t testing.TB, conn *pgx.Conn, table string) map[string]string {
+	var key, value []byte
+	found := map[string]string{}
+	rows, _ := conn.Query(t.Context(), `SELECT key, value FROM `+table)
+	_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error {
+		found[string(key)] = string(value)
+		return nil
+	})
+	must(t, err)
+	return found
+}
+
+func historySum(t testing.TB, conn *pgx.Conn, table string, from, until int64) (sum client.Sum) {
+	var ts int64
+	var key, value []byte
+	rows, _ := conn.Query(t.Context(), `SELECT ts, key, value FROM `+table+`_changes WHERE ts > $1 AND ts <= $2`, from, until)
+	_, err := pgx.ForEachRow(rows, []any{&ts, &key, &value}, func() error {
+		sum = sum.Plus(client.Change{TS: client.Timestamp(ts), Key: key, Value: value, Delete: value == nil}.Sum())
+		return nil
+	})
+	must(t, err)
+	return sum
+}
+
+func TestPostgresNamesTheKeyOfWhateverItRefuses(t *testing.T) {
+	t.Parallel()
+	p := startPostgres(t)
+	d, err := postgres.New(postgres.Config{URL: p.URL, Table: "loads", ValueType: "jsonb"})
+	must(t, err)
+	takeOver(t, d, "creator")
+	_, err = p.connect(t).Exec(t.Context(), `ALTER TABLE loads ADD CHECK (value->>'price' <> '-1')`)
+	must(t, err)
+	var incompressible strings.Builder
+	for incompressible.Len() < 4000 {
+		incompressible.WriteString(rand.Text())
+	}
+	for name, unfit := range map[string][]client.Change{
+		"not JSON":                {put(10, "bad", `{"price":`)},
+		"empty":                   {put(10, "bad", ``)},
+		"replaced in the chunk":   {put(10, "bad", `{`), put(11, "bad", `{}`)},
+		"JSON that jsonb refuses": {put(10, "bad", `"\u0000"`)},
+		"the user's constraint":   {put(10, "bad", `{"price":-1}`)},
+		"a key too long to index": {put(10, incompressible.String(), `{}`)},
+	} {
+		changes := append(append([]client.Change{put(5, "a", `1`), put(5, "b", `2`)}, unfit...), put(12, "c", `3`))
+		refused, ok := errors.AsType[*sink.RefusedError](takeOver(t, d, name).apply(20, changes...))
+		if !ok || string(refused.Key) != string(unfit[0].Key) {
+			t.Errorf("%s: got %v", name, refused)
+		}
+	}
+	sameRows(t, tableRows(t, p.connect(t), "loads"), nil)
+
+	h := takeOver(t, p.destination(t, "texts"), "only")
+	must(t, h.apply(10, client.Change{TS: 10, Key: []byte("empty")}))
+	sameRows(t, p.read(t, "texts").rows, map[string]string{"empty": ""})
+}
+
+func TestPostgresClosesPeriods(t *testing.T) {
+	t.Parallel()
+	const period = 2 * time.Second
+	p, l := startPostgres(t), startLab(t)
+	conn := p.connect(t)
+	w := l.startWorkload(t, "billing")
+	from := l.now(t)
+	partition := func(i int) *process {
+		return l.startSink(t, p, "billing", "--from", from.String(), "--snapshot", "--partition", fmt.Sprintf("%d/2", i))
+	}
+	closed := func() (n int) {
+		_ = conn.QueryRow(t.Context(), `SELECT count(*) FROM billing_closed_periods`).Scan(&n) // Zero until the table exists.
+		return n
+	}
+
+	first := partition(0)
+	l.waitForAck(t, "billing.0", l.now(t).Add(3*period), first)
+	if n := closed(); n != 0 {
+		t.Fatalf("%d periods were closed while a partition had not even started", n)
+	}
+	second := partition(1)
+	eventually(t, "periods are closed", func() error { return atLeast(closed(), 4) })
+	second.kill()
+	first.kill()
+	first, second = partition(0), partition(1)
+	before := closed()
+	eventually(t, "more are closed", func() error { return atLeast(closed(), before+2) })
+	w.stop()
+	before = closed()
+	eventually(t, "empty ones are closed", func() error { return atLeast(closed(), before+3) })
+
+	type row struct {
+		Start, End         time.Time
+		From, Until, Count int64
+		Digest             string
+	}
+	rows, _ := conn.Query(t.Context(), `SELECT period_start, period_end, from_ts, until_ts, count, digest FROM billing_closed_periods ORDER BY 1`)
+	periods, err := pgx.CollectRows(rows, pgx.RowToStructByPos[row])
+	must(t, err)
+	next := from.Time().Truncate(period).Add(period)
+	for _, r := range periods {
+		if !r.Start.Equal(next) || r.End.Sub(r.Start) != period || r.From != r.Start.UnixMilli()<<18-1 || r.Until != r.End.UnixMilli()<<18-1 {
+			t.Fatalf("period %+v does not have the exact bounds of the one from %s", r, next)
+		}
+		if sum := historySum(t, conn, "billing", r.From, r.Until); int64(sum.Count) != r.Count || sink.Hex(sum.Digest) != r.Digest {
+			t.Fatalf("period %+v, but the table has %+v", r, sum)
+		}
+		next = r.End
+	}
+	if periods[0].Count == 0 {
+		t.Error("the first period is empty, so the sums prove little")
+	}
+
+	// A period whose sums are wrong must stay open, and loudly so.
+	spoiled := l.now(t).Time().Truncate(period).Add(3 * period)
+	_, err = conn.Exec(t.Context(), `INSERT INTO billing_period_sums VALUES ('billing', $1, 1, 0, 1, 0)`, spoiled)
+	must(t, err)
+	first.expectExit(t, 1, "the stores count")
+	second.kill()
+	var lastEnd time.Time
+	must(t, conn.QueryRow(t.Context(), `SELECT max(period_end) FROM billing_closed_periods`).Scan(&lastEnd))
+	if !lastEnd.Equal(spoiled) {
+		t.Errorf("periods are closed up to %s, want %s", lastEnd, spoiled)
+	}
+}
+
+func TestPostgresShowsOnlyWholeTransactions(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLab(t)
+	conn := p.connect(t)
+	s := l.startSink(t, p, "whole", "--from", l.now(t).String())
+	l.waitForAck(t, "whole", l.now(t), s)
+	const keys = 50_000 // More than two chunks.
+	done := make(chan error, 1)
+	go func() { done <- l.commit(t.Context(), numbered("whole/", 0, keys, 20)) }()
+	for n, deadline := 0, time.Now().Add(patience); n != keys; {
+		must(t, conn.QueryRow(t.Context(), `SELECT count(*) FROM whole`).Scan(&n))
+		if n != 0 && n != keys || time.Now().After(deadline) {
+			t.Fatalf("the table shows %d of the transaction's %d keys", n, keys)
+		}
+	}
+	must(t, <-done)
+}
+
+func atLeast(n, want int) error {
+	if n < want {
+		return fmt.Errorf("%d of %d", n, want)
+	}
+	return nil
+}
