@@ -108,6 +108,15 @@ func Get(r Reader, key []byte) ([]byte, error) {
 	return value, it.Close()
 }
 
+// Clear deletes the committed keys within b. It looks first, because each range
+// deletion slows every iterator until it is flushed.
+func Clear(e Engine, b Bounds) {
+	it := e.Iter(b)
+	if occupied := it.First(); it.Close() != nil || occupied {
+		e.DeleteRange(b)
+	}
+}
+
 // Prefixed returns the bounds of one kind of key.
 func Prefixed(prefix byte) Bounds { return Bounds{Lower: []byte{prefix}, Upper: []byte{prefix + 1}} }
 

@@ -42,11 +42,7 @@ func (b *buffer) Discard()      {}
 
 func (b *buffer) install(e Engine, others []Pair) {
 	for _, bounds := range b.bounds {
-		// Every range deletion slows every iterator until it is flushed.
-		it := e.Iter(bounds)
-		if occupied := it.First(); it.Close() != nil || occupied {
-			e.DeleteRange(bounds)
-		}
+		Clear(e, bounds)
 	}
 	for _, p := range slices.Concat(b.pairs, others) {
 		e.Set(p.Key, p.Value)

@@ -57,6 +57,15 @@ func FindGarbage(r engine.Reader, sp span.Span, horizon timestamp.TS, limit int)
 	return s, err
 }
 
+// Size returns about what Write reported for the versions of sp. It reads them all.
+func Size(r engine.Reader, sp span.Span) (bytes uint64, err error) {
+	it := r.Iter(Bounds(sp))
+	for ok := it.First(); ok; ok = it.Next() {
+		bytes += uint64(len(it.Key()) + len(it.Value()))
+	}
+	return bytes, it.Close()
+}
+
 // Middle returns a key that about halves the bytes of sp, or nil if it holds
 // fewer than two keys. It reads all of sp.
 func Middle(r engine.Reader, sp span.Span) ([]byte, error) {

@@ -80,14 +80,10 @@ func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
 		if p.now >= q.finishAt {
 			q.finishing, q.finishAt = p.round, p.now+finishEvery
 		}
-		f := Finish{Range: r.Range.Id, Start: h.Start}
-		if q.status.MinCommit != timestamp.Max {
-			f.Commit = q.status.MinCommit
-		}
+		f := Finish{Range: r.Range.Id, Start: h.Start, Commit: q.status.MinCommit}
 		if n := len(p.work.Finishes); q.finishing == p.round && (n == 0 || p.work.Finishes[n-1] != f) {
 			p.work.Finishes = append(p.work.Finishes, f)
 		}
-		return q.status.MinCommit
 	case !q.asking && p.now >= q.askAt && p.inFlight < maxAsksInFlight:
 		q.asking = true
 		p.inFlight++

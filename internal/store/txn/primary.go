@@ -52,14 +52,17 @@ type Ask struct {
 
 // A Status answers an Ask. The zero Status says nothing.
 type Status struct {
-	// MinCommit is at or below the commit timestamp, and is timestamp.Max after
-	// a rollback.
+	// MinCommit is at or below the commit timestamp.
 	MinCommit timestamp.TS
-	// Final says that the transaction has committed at MinCommit, or rolled back.
+	// Final says that the transaction has committed at MinCommit, or rolled back
+	// if that is zero.
 	Final bool
 }
 
-var rolledBack = Status{MinCommit: timestamp.Max, Final: true}
+// rolledBack gives no bound, so the asker advances only once its own rollback
+// has gone through Raft. A deposed leader may hold a lock that was committed and
+// then collected long ago, and must not advance past it.
+var rolledBack = Status{Final: true}
 
 // Push answers an Ask with a Status, moving the transaction out of the feed's
 // way if it can do so without harming a live one.
@@ -89,7 +92,7 @@ func Push(ask Ask) Command {
 			return Outcome{Reply: rolledBack, Certain: true}
 		case end.Kind != 0:
 			return Outcome{Reply: Status{MinCommit: end.TS, Final: true}, Certain: true}
-		case ask.Abandoned:
+		case ask.Abandoned, ask.Start <= r.Horizon:
 			return rollBack
 		}
 		// The commit timestamp is taken after the primary is locked, which is later.

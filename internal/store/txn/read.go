@@ -15,7 +15,7 @@ import (
 
 // maxReplyBytes bounds a read's reply. The protocol cannot say "there is more",
 // so a larger one is refused.
-const maxReplyBytes = 256 << 20
+const maxReplyBytes = 192 << 20
 
 // A shadow is a lock's say in what a reader gets for its key.
 type shadow struct {

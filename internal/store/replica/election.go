@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/resolver"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// settleTime is the wait for an election that may already be under way.
+	settleTime = 200 * time.Millisecond
+	// restartSettleTime lets the leaders find a restarted store before it campaigns.
+	restartSettleTime = 500 * time.Millisecond
+	// rankStep is each voter's head start on the next, so that they do not duel.
+	rankStep = 100 * time.Millisecond
+	// maxCampaignDoublings lets elections outlast a slow disk or link.
+	maxCampaignDoublings = 3
+	// maxCampaignsPerTick keeps a restart of many ranges from filling a turn.
+	maxCampaignsPerTick = 1000
+	// emptyLife is how long a replica without data or leader stays in memory.
+	emptyLife = 10 * time.Second
+	// transferTime is how long writes wait for a successor to take over.
+	transferTime = 500 * time.Millisecond
+	// maxShedPerTick spreads a stopping store's transfers over a few ticks.
+	maxShedPerTick = 200
+)
+
+// awaitLeader makes r campaign unless it hears of a leader within wait, and the
+// head start of the voters ranked before it.
+func (h *Host) awaitLeader(r *replica, wait time.Duration) {
+	h.leaderless.add(r)
+	if r.desc == nil {
+		r.campaignAt = h.now + emptyLife
+		return
+	}
+	// The ranking differs by range, which spreads a lost store's leaders.
+	voters := r.desc.Voters
+	for i := range voters {
+		id := voters[(uint64(i)+r.rangeID*0x9e3779b97f4a7c15>>40)%uint64(len(voters))]
+		if id == r.id {
+			break
+		}
+		if h.alive(id) && id != r.lead {
+			wait += rankStep
+		}
+	}
+	r.campaignAt = h.now + wait
+}
+
+func (r *replica) patience() time.Duration {
+	return settleTime << min(r.campaigns, maxCampaignDoublings)
+}
+
+func (h *Host) forgetLeader(r *replica, wait time.Duration) {
+	if r.lead != 0 && r.leader == nil {
+		h.awaitLeader(r, wait)
+		r.lead = 0
+		h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+		h.drain(r)
+	}
+}
+
+func (h *Host) abandonLeadersOn(p *peer) {
+	h.drainAll()
+	h.each(func(r *replica) {
+		if pb.StoreOf(r.lead) == p.Store {
+			h.forgetLeader(r, 0)
+		}
+	})
+}
+
+// hearCandidate comes before Raft's own handling of a request for a vote.
+func (h *Host) hearCandidate(r *replica, m *message) {
+	h.drain(r)
+	if r.leader != nil {
+		if m.raftType == raftpb.MsgPreVote {
+			h.dismissIfRemoved(r, m.from)
+			h.poke(r, m.from) // It only needs to hear from us.
+		}
+		return
+	}
+	// The candidate's suspicion may be a moment ahead of ours.
+	if r.lead != 0 && (r.lead == m.from || r.desc == nil || h.quiet(r.lead)) {
+		h.forgetLeader(r, 0)
+	}
+	if r.lead != 0 || r.desc == nil {
+		return
+	}
+	lastTerm, _ := r.log.Term(r.log.last())
+	if m.logTerm < lastTerm || m.logTerm == lastTerm && m.index < r.log.last() {
+		if r.campaigns == 0 { // It cannot have our vote, so there is nothing to wait for.
+			r.campaignAt = h.now
+		}
+	} else if m.term > r.term && r.deferrals < maxCampaignDoublings {
+		// A candidate that cannot hear our answer must not hold us back for ever.
+		r.deferrals++
+		r.campaignAt = max(r.campaignAt, h.now+r.patience())
+	}
+}
+
+func (h *Host) holdElections() {
+	budget := maxCampaignsPerTick
+	h.leaderless.keep(func(r *replica) bool {
+		switch {
+		case r.lead != 0:
+			return false
+		case h.now < r.campaignAt:
+		case r.desc == nil:
+			h.unload(r)
+		case budget > 0 && !h.stopping && slices.Contains(r.desc.Voters, r.id) && h.quorumAlive(r.desc.Voters):
+			budget--
+			h.counts.Campaigns++
+			_ = r.raft.Campaign() // It fails only for proposals.
+			h.dirty.add(r)
+			h.awaitLeader(r, r.patience())
+			r.campaigns, r.deferrals = r.campaigns+1, 0
+		}
+		return true
+	})
+}
+
+// followRole brings r in line with Raft's term, leader and role.
+func (h *Host) followRole(r *replica, lead uint64) {
+	if r.leader != nil && (lead != r.id || r.leader.term != r.term) {
+		h.resign(r)
+	}
+	if lead == 0 && r.lead != 0 {
+		h.awaitLeader(r, settleTime)
+	}
+	if r.lead = lead; lead != 0 {
+		r.campaigns, r.deferrals = 0, 0
+		h.activate(lead)
+	}
+	if lead == r.id && r.leader == nil {
+		r.leader = &leadership{term: r.term, proposed: r.log.last()}
+	}
+	h.updateGrant(r)
+}
+
+// serve begins to take requests, and to resolve from floor.
+func (h *Host) serve(r *replica, floor timestamp.TS) {
+	l := r.leader
+	l.serving, l.resolved = true, resolver.Range{Range: r.desc, Locks: r.table, Frozen: r.frozen}
+	h.resolver.Add(&l.resolved, h.quorum(r), floor)
+	h.leaders++
+	h.env.Report(r.state())
+}
+
+func (h *Host) resign(r *replica) {
+	l := r.leader
+	r.leader = nil
+	for _, id := range l.supporters {
+		h.sendNote(message{kind: kindNotLeading, rangeID: r.rangeID, to: id, term: l.term})
+	}
+	if l.serving {
+		h.leaders--
+		h.resolver.Remove(&l.resolved)
+		h.observer.Unlead(r.rangeID)
+		h.env.Unreport(r.rangeID)
+	}
+}
+
+// transfer hands over to a voter. Requests are parked meanwhile.
+func (h *Host) transfer(r *replica, to uint64) {
+	r.raft.TransferLeader(to)
+	r.leader.transferUntil = h.now + transferTime
+	h.dirty.add(r)
+	h.replicating.add(r)
+}
+
+// Stop makes the host hand over all that it leads, and never campaign again.
+func (h *Host) Stop() { h.stopping = true }
+
+func (h *Host) shedLeaders() {
+	budget := maxShedPerTick
+	h.each(func(r *replica) {
+		if budget == 0 || !r.serving() || r.leader.transferUntil != 0 {
+			return
+		}
+		// The choice turns with time, in case a successor is stopping too.
+		voters, turn := r.desc.Voters, r.rangeID+uint64(h.now/transferTime)
+		for i := range uint64(len(voters)) {
+			if id := voters[(turn+i)%uint64(len(voters))]; id != r.id && h.caughtUp(r, id) {
+				h.transfer(r, id)
+				budget--
+				return
+			}
+		}
+	})
+}

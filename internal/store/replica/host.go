@@ -1,0 +1,328 @@
+// Package replica is a store as a step machine: requests, frames from peers,
+// fences and ticks go in; writes, frames, changes and watermarks come out.
+//
+// One [Host] holds all of a store's replicas. Its caller works in turns: feed in
+// whatever has arrived, then call Flush, which handles each replica that has
+// news and yields one sync and one frame for each peer, however many ranges were
+// busy. A range with nothing to do costs no message, timer or work.
+//
+// The path of a write is request.go (evaluate and propose), ready.go (append,
+// send, apply) and journal.go (make durable). The path of a watermark is
+// peers.go (support) and resolve.go.
+//
+// # Invariants
+//
+//   - Raft's acknowledgements and votes leave only after the sync that covers them.
+//   - At the end of a turn, every entry known to be committed has been applied.
+//   - The spans of the replicas that have data do not overlap.
+//   - A request is refused only if it has had no effect and never will.
+//
+// The package has no goroutines, locks, clock or randomness, and does not depend
+// on the order of maps. It is not safe for concurrent use.
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/resolver"
+	"github.com/rangefeed/rangefeed/internal/store/support"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// TickInterval is how often Tick should be called.
+const TickInterval = 20 * time.Millisecond
+
+// maxTick is the most that one tick advances the host's clock. A process that
+// was paused must not blame its peers for the silence.
+const maxTick = 100 * time.Millisecond
+
+// An Env is the world outside the host. None of its methods may block, or call
+// the host before returning.
+type Env interface {
+	// Send takes a frame for a peer. Frames may be lost, but not reordered.
+	Send(store uint64, frame []byte)
+	// Sync calls wait elsewhere, and then Host.Synced.
+	Sync(wait func())
+	// Read calls read elsewhere.
+	Read(read func())
+	// Ask puts each question to the leader of its primary, and then calls Host.Answer.
+	Ask([]txn.Ask)
+	// SendSnapshot calls Host.OpenSnapshot when it has room, and at last Host.SnapshotSent.
+	SendSnapshot(Transfer)
+	// Report tells control of a range that is led here, and Unreport that it is not.
+	Report(*pb.RangeState)
+	Unreport(rangeID uint64)
+	// Behind says that a peer has seen writes that this disk lacks. The store
+	// must stop at once, and rejoin empty.
+	Behind(witness uint64)
+	// Fatal is told that the engine cannot be read. It does not return.
+	Fatal(error)
+}
+
+// An Observer hears, in order, what happens to the ranges that are led here.
+type Observer interface {
+	// Lead says that every earlier commit of r is in the engine.
+	Lead(r *pb.Range, term uint64)
+	Unlead(rangeID uint64)
+	// Split says that parts[0] has shrunk, and that the rest are led at term.
+	Split(parts []*pb.Range, term uint64)
+	Merge(merged *pb.Range, rightID uint64)
+	// Commit must copy what it keeps.
+	Commit(rangeID uint64, c change.Change)
+	// Watermark follows every Commit that it covers.
+	Watermark(*pb.Watermark)
+}
+
+// Limits bound what a host holds. Tests shrink them to reach rare paths.
+type Limits struct {
+	// LogBytes bounds the entries kept for followers that lag. Beyond it, the
+	// furthest behind get snapshots.
+	LogBytes int
+	// JournalBytes is how much is journalled before the replicas are saved.
+	JournalBytes int
+	// AppendBytes bounds one message of entries.
+	AppendBytes uint64
+	// UncommittedBytes and WaitingRequests bound one range's backlog. Beyond
+	// them, requests are refused as busy.
+	UncommittedBytes uint64
+	WaitingRequests  int
+	// SweepVersions bounds the garbage deleted in one turn.
+	SweepVersions int
+}
+
+// DefaultLimits suit a real store.
+func DefaultLimits() Limits {
+	return Limits{
+		LogBytes: 192 << 20, JournalBytes: 16 << 20, AppendBytes: 1 << 20,
+		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024,
+	}
+}
+
+// Config is what a host needs to run.
+type Config struct {
+	Store, Incarnation uint64
+	Engine             engine.Engine
+	Env                Env
+	Observer           Observer
+	Limits             Limits
+}
+
+// Counts are totals since the host began.
+type Counts struct {
+	Campaigns, Suspicions             uint64
+	Proposals, Changes, Syncs, Frames uint64
+	Splits, Merges, MergesAborted     uint64
+	SnapshotsInstalled, Destroyed     uint64
+	Asks, GarbageBytes                uint64
+}
+
+// A Host is all the replicas of one store.
+type Host struct {
+	self     support.Process
+	env      Env
+	observer Observer
+	limits   Limits
+	disk     *journal
+	applier  txn.Applier
+	effects  txn.Effects // Reused for each entry.
+	view     txn.Range   // Reused for each evaluation.
+	scratch  []byte      // Reused for each proposal.
+	resolver *resolver.Resolver
+	counts   Counts
+
+	now      time.Duration
+	horizon  timestamp.TS
+	stopping bool
+
+	replicas map[uint64]*replica
+	ordered  *btree.BTreeG[*replica] // Those that have data, by start key.
+	leaders  int
+	logBytes int
+
+	// Each set lets a turn or a tick visit only the replicas that need it.
+	dirty       set // Raft has news.
+	replicating set // A leader whose followers do not have everything.
+	leaderless  set
+	waiting     set // Has requests parked, or a step under way.
+	confirming  set // Has requests parked until support is confirmed.
+	merging     set // Is the left of a merge.
+	unsaved     set // Needs something that is only in the journal.
+
+	retries []*Request // Their proposals came to nothing, or their range is gone.
+
+	peers   []*peer // By store.
+	probe   support.Probe
+	probeAt time.Duration
+	// nextFence awaits the end of the turn; stamp is the highest heard of at all.
+	nextFence, stamp timestamp.TS
+	roundWanted      bool
+	echoed           bool // Some peer has echoed a later probe in this turn.
+	watermarkOwed    bool
+
+	syncing           bool
+	synced, syncingTo uint64 // Records of the journal.
+	held, heldInSync  []heldMessage
+
+	saveAt, upkeepAt time.Duration
+	sweepFrom        []byte
+	doubtRound       uint64
+	mergeNews        bool // Some merge can go on without waiting for a tick.
+}
+
+// Open recovers a host from its engine. The caller must first make sure, with
+// [SyncedWrites], that the engine has not been set back.
+func Open(cfg Config) (*Host, error) {
+	h := &Host{
+		self: support.Process{Store: cfg.Store, Incarnation: cfg.Incarnation},
+		env:  cfg.Env, observer: cfg.Observer, limits: cfg.Limits,
+		disk:     &journal{Engine: cfg.Engine},
+		resolver: resolver.New(),
+		replicas: map[uint64]*replica{},
+		ordered:  btree.NewG(16, func(a, b *replica) bool { return bytes.Compare(a.desc.Start, b.desc.Start) < 0 }),
+	}
+	h.applier.Engine = h.disk
+	for i, s := range []*set{&h.dirty, &h.replicating, &h.leaderless, &h.waiting, &h.confirming, &h.merging, &h.unsaved} {
+		s.bit = 1 << i
+	}
+	return h, h.recover()
+}
+
+// Flush ends a turn.
+func (h *Host) Flush() {
+	h.settle()
+	h.resolve()
+	h.settle()
+	h.sync()
+	h.sendFrames()
+}
+
+// settle handles Raft's news until there is none.
+func (h *Host) settle() {
+	if h.echoed {
+		h.echoed = false
+		h.drainAll()
+		h.confirming.keep(func(r *replica) bool {
+			h.retryParked(r)
+			return len(r.parked) > 0
+		})
+	}
+	for h.drainAll(); h.mergeNews; h.drainAll() {
+		h.mergeNews = false
+		h.merging.keep(h.advanceMerge)
+	}
+}
+
+func (h *Host) drainAll() {
+	for len(h.dirty.members) > 0 || len(h.retries) > 0 {
+		h.dirty.keep(func(r *replica) bool {
+			h.drain(r)
+			return false
+		})
+		retries := h.retries
+		h.retries = nil
+		for _, req := range retries {
+			h.run(req)
+		}
+	}
+}
+
+// Tick says how much time has passed. No answer depends on its being right.
+func (h *Host) Tick(elapsed time.Duration) {
+	h.now += min(elapsed, maxTick)
+	h.drainAll()
+	h.watchPeers()
+	h.holdElections()
+	h.replicating.keep(h.tendFollowers)
+	h.merging.keep(h.advanceMerge)
+	h.waiting.keep(func(r *replica) bool {
+		h.attend(r)
+		return len(r.parked) > 0 || r.step != nil
+	})
+	if h.stopping {
+		h.shedLeaders()
+	}
+	if h.logBytes > h.limits.LogBytes {
+		h.shortenLogs()
+	}
+	if h.now >= h.upkeepAt {
+		h.upkeep()
+	}
+	if h.now >= h.saveAt && len(h.unsaved.members) > 0 {
+		h.saveAll()
+	}
+}
+
+// RaiseHorizon lets the host collect garbage up to a horizon that control has
+// durably published, and makes it refuse reads and new locks below that.
+func (h *Host) RaiseHorizon(horizon timestamp.TS) {
+	if horizon > h.horizon {
+		h.horizon = horizon
+		h.write(h.storeRecord())
+	}
+}
+
+// View returns a view that holds every commit applied so far, and its horizon.
+func (h *Host) View() (engine.View, timestamp.TS) { return h.disk.View(), h.horizon }
+
+// LastWrite returns a timestamp that no version of the range is above.
+func (h *Host) LastWrite(rangeID uint64) timestamp.TS {
+	if r := h.replicas[rangeID]; r != nil && r.desc != nil {
+		return r.table.LastWrite
+	}
+	return timestamp.Max
+}
+
+// floor returns the last replica with data that starts at or below key.
+func (h *Host) floor(key []byte) (found *replica) {
+	h.ordered.DescendLessOrEqual(&replica{desc: &pb.Range{Start: key}}, func(r *replica) bool {
+		found = r
+		return false
+	})
+	return found
+}
+
+// holding returns the replica whose span has key, or nil.
+func (h *Host) holding(key []byte) *replica {
+	if r := h.floor(key); r != nil && r.desc.Span().Contains(key) {
+		return r
+	}
+	return nil
+}
+
+// overlapping returns up to limit replicas that have keys of sp, in order.
+func (h *Host) overlapping(sp span.Span, limit int) (found []*replica) {
+	first := h.holding(sp.Start)
+	if first == nil {
+		first = &replica{desc: &pb.Range{Start: sp.Start}}
+	}
+	h.ordered.AscendGreaterOrEqual(first, func(r *replica) bool {
+		if !sp.EndsAfter(r.desc.Start) {
+			return false
+		}
+		found = append(found, r)
+		return len(found) < limit
+	})
+	return found
+}
+
+// each visits the replicas that have data. It must not add or remove any.
+func (h *Host) each(visit func(*replica)) {
+	h.ordered.Ascend(func(r *replica) bool {
+		visit(r)
+		return true
+	})
+}
+
+func (h *Host) must(err error) {
+	if err != nil {
+		h.env.Fatal(err)
+	}
+}

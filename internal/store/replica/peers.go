@@ -1,0 +1,244 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/support"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// probeInterval keeps liveness going when no fences come.
+	probeInterval = 100 * time.Millisecond
+	// suspectAfter is the silence after which a peer's followers campaign.
+	suspectAfter = 500 * time.Millisecond
+	// quietAfter is the silence after which we expect to suspect a peer soon.
+	quietAfter = suspectAfter / 2
+	// maxFrameBytes is where a turn's messages spill into a further frame.
+	maxFrameBytes = 2 << 20
+)
+
+// A peer is another store.
+type peer struct {
+	support.Link
+	outbox
+	// active says that we share a range, and so probe it.
+	active, suspected bool
+	// roundTrip is by the age of echoed fences, so it is only as fine as their interval.
+	roundTrip time.Duration
+}
+
+func (h *Host) peer(store uint64) *peer {
+	i, found := slices.BinarySearchFunc(h.peers, store, func(p *peer, store uint64) int { return cmp.Compare(p.Store, store) })
+	if !found {
+		h.peers = slices.Insert(h.peers, i, &peer{Link: support.Link{Store: store}})
+	}
+	return h.peers[i]
+}
+
+func (h *Host) peerOf(replica uint64) *peer { return h.peer(pb.StoreOf(replica)) }
+
+func (h *Host) local(replica uint64) bool { return pb.StoreOf(replica) == h.self.Store }
+
+// alive reports whether a replica's store is this one, or is not suspected.
+func (h *Host) alive(replica uint64) bool { return h.local(replica) || !h.peerOf(replica).suspected }
+
+func (h *Host) quiet(replica uint64) bool {
+	return !h.local(replica) && h.now-h.peerOf(replica).HeardAt >= quietAfter
+}
+
+func (h *Host) quorumAlive(voters []uint64) bool {
+	alive := 0
+	for _, id := range voters {
+		if h.alive(id) {
+			alive++
+		}
+	}
+	return alive > len(voters)/2
+}
+
+// meet starts probing the stores of a range.
+func (h *Host) meet(desc *pb.Range) {
+	for _, id := range desc.Replicas() {
+		h.activate(id)
+	}
+}
+
+func (h *Host) activate(replica uint64) {
+	if h.local(replica) {
+		return
+	}
+	if p := h.peerOf(replica); !p.active {
+		p.active, p.suspected, p.HeardAt = true, false, h.now
+	}
+}
+
+// Witness reports whether a starting peer has every write that we have seen of
+// it. If so, its earlier processes are ignored from now on.
+func (h *Host) Witness(p support.Process) bool { return h.peer(p.Store).Admit(p) }
+
+// Receive takes a frame from a peer.
+func (h *Host) Receive(encoded []byte) error {
+	f, err := decodeFrame(encoded)
+	if err != nil || f.header.To != h.self.Store { // It may be for a store that once had our address.
+		return err
+	}
+	p := h.peer(f.header.From.Store)
+	news := p.Receive(&f.header, h.self.Incarnation, h.now)
+	p.due = p.due || news.Reply
+	if news.Behind {
+		h.env.Behind(p.Store)
+	}
+	if news.Ignore || news.Behind {
+		return nil
+	}
+	if news.Echoed && p.Echoed.Fence != 0 {
+		p.roundTrip += (h.probe.Fence.Sub(p.Echoed.Fence) - p.roundTrip) / 8
+	}
+	h.echoed = h.echoed || news.Echoed
+	if news.Lost {
+		h.each(func(r *replica) { h.setSupport(r, p.Store, 0) })
+	}
+	if p.Trusted() {
+		for _, g := range f.grants {
+			h.receiveGrant(g)
+		}
+	}
+	if news.Restarted {
+		h.abandonLeadersOn(p)
+	}
+	if revived := p.suspected && p.HeardAt == h.now; revived || news.Regrant {
+		p.suspected = p.suspected && !revived
+		h.each(func(r *replica) {
+			if id := r.desc.ReplicaOn(p.Store); id != 0 && r.leader != nil {
+				h.poke(r, id)
+			}
+		})
+	}
+	for i := range f.messages {
+		h.receive(&f.messages[i])
+	}
+	return nil
+}
+
+// watchPeers probes, and suspects those that have stopped echoing.
+func (h *Host) watchPeers() {
+	if h.now >= h.probeAt {
+		h.probeAll()
+	}
+	for _, p := range slices.Clone(h.peers) {
+		if p.active && !p.suspected && h.now-p.HeardAt >= suspectAfter {
+			p.suspected = true
+			h.counts.Suspicions++
+			h.abandonLeadersOn(p)
+		}
+	}
+}
+
+func (h *Host) probeAll() {
+	h.roundWanted, h.probeAt = true, h.now+probeInterval
+	for _, p := range h.peers {
+		p.urgent = p.urgent || p.active
+	}
+}
+
+// send queues a message for the end of the turn.
+func (h *Host) send(m *message) {
+	p := h.peerOf(m.to)
+	if p.add(m); len(p.messages) > maxFrameBytes {
+		// The turn is not over, so our grants may be out of date: echo nothing.
+		h.sendFrame(p, false)
+	}
+}
+
+// sendNote sends one of our own kinds of message, to any store.
+func (h *Host) sendNote(m message) {
+	if h.local(m.to) {
+		h.receive(&m)
+	} else {
+		h.send(&m)
+	}
+}
+
+func (h *Host) sendFrames() {
+	if h.roundWanted {
+		h.roundWanted = false
+		h.probe.Round++
+	}
+	for _, p := range h.peers {
+		if p.due || p.urgent {
+			h.sendFrame(p, true)
+		}
+	}
+}
+
+func (h *Host) sendFrame(p *peer, settled bool) {
+	header := support.Header{From: h.self, Synced: h.synced, Probe: h.probe, Urgent: p.urgent}
+	if p.Stamp(&header); header.Regrant != 0 {
+		h.each(func(r *replica) {
+			if r.grantedTo == p.Store {
+				p.addGrant(grant{r.rangeID, r.id, r.grantedTerm})
+			}
+		})
+	}
+	if !settled {
+		header.Echo = support.Probe{}
+	}
+	h.counts.Frames++
+	h.env.Send(p.Store, p.seal(&header))
+	p.due, p.urgent = !settled, !settled && header.Urgent
+}
+
+// updateGrant makes r's support follow its term. It runs before the turn's
+// frames are sealed, and before any vote in a later term can leave.
+func (h *Host) updateGrant(r *replica) {
+	if r.grantedTo != 0 && (r.gone || r.grantedTerm != r.term) {
+		h.peer(r.grantedTo).addGrant(grant{r.rangeID, r.id, 0})
+		r.grantedTo = 0
+	}
+	if r.grantedTo == 0 && !r.gone && r.desc != nil && r.lead != 0 && r.lead != r.id {
+		r.grantedTo, r.grantedTerm = pb.StoreOf(r.lead), r.term
+		h.peer(r.grantedTo).addGrant(grant{r.rangeID, r.id, r.term})
+	}
+}
+
+func (h *Host) receiveGrant(g grant) {
+	r := h.replicas[g.rangeID]
+	switch {
+	case r != nil && r.leader != nil && r.leader.term == g.term:
+		h.setSupport(r, pb.StoreOf(g.from), g.from)
+		h.dismissIfRemoved(r, g.from)
+	case g.term != 0:
+		h.sendNote(message{kind: kindNotLeading, rangeID: g.rangeID, to: g.from, term: g.term})
+	case r != nil:
+		h.setSupport(r, pb.StoreOf(g.from), 0)
+	}
+}
+
+// setSupport records which replica on a store supports r's leader, if any.
+func (h *Host) setSupport(r *replica, store, supporter uint64) {
+	l := r.leader
+	if l == nil {
+		return
+	}
+	l.supporters = slices.DeleteFunc(l.supporters, func(id uint64) bool { return pb.StoreOf(id) == store })
+	if supporter != 0 {
+		l.supporters = append(l.supporters, supporter)
+	}
+	if l.serving {
+		h.resolver.SetQuorum(&l.resolved, h.quorum(r))
+		h.echoed = true // A new grant makes use of an echo that we already have.
+	}
+}
+
+func (h *Host) quorum(r *replica) support.Quorum {
+	links := make([]*support.Link, 0, support.MaxVoters)
+	for _, id := range r.leader.supporters {
+		if slices.Contains(r.desc.Voters, id) {
+			links = append(links, &h.peerOf(id).Link)
+		}
+	}
+	return support.NewQuorum(links, len(r.desc.Voters))
+}

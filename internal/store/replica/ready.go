@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
+
+// The first byte of an entry's data says what follows.
+const (
+	entryEffects = iota + 1
+	entryCommand
+)
+
+// drain does all that Raft asks of r.
+func (h *Host) drain(r *replica) {
+	for !r.gone && r.raft.HasReady() {
+		for !r.gone && r.raft.HasReady() {
+			h.handleReady(r, r.raft.Ready())
+		}
+		if !r.gone {
+			h.logBytes -= r.log.forget(min(r.shared, r.applied))
+			h.attend(r)
+		}
+	}
+}
+
+// attend gives whatever waits on r another chance.
+func (h *Host) attend(r *replica) {
+	h.retryParked(r)
+	if r.step != nil {
+		h.advanceStep(r)
+	}
+}
+
+func (h *Host) handleReady(r *replica, rd raft.Ready) {
+	if hs := rd.HardState; hs != nil {
+		r.commit = hs.GetCommit()
+		if hs.GetTerm() != r.term || hs.GetVote() != r.vote {
+			r.term, r.vote = hs.GetTerm(), hs.GetVote()
+			h.save(r)
+		}
+	}
+	if !raft.IsEmptySnap(rd.Snapshot) {
+		h.install(r)
+	}
+	if len(rd.Entries) > 0 {
+		r.replayTo = min(r.replayTo, rd.Entries[0].GetIndex()-1)
+		h.logBytes += r.log.append(rd.Entries)
+		h.disk.add(r, rd.Entries)
+		h.unsaved.add(r)
+	}
+	if rd.SoftState != nil {
+		h.followRole(r, rd.Lead)
+	} else if rd.HardState != nil {
+		h.followRole(r, r.lead)
+	}
+	if r.leader != nil {
+		h.replicating.add(r)
+	}
+	for _, m := range rd.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			h.hold(r, m.Responses)
+		case raftpb.MsgStorageApply:
+			for _, e := range m.Entries {
+				h.apply(r, e)
+			}
+			h.unsaved.add(r)
+			_ = r.raft.Step(m.Responses[0])
+		default:
+			h.sendRaft(r, m)
+		}
+	}
+}
+
+// hold keeps back the responses that promise something is on disk.
+func (h *Host) hold(r *replica, responses []*raftpb.Message) {
+	for _, m := range responses {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppendResp:
+			// This only says that Raft can read the entries back. A leader can thus
+			// apply what its followers have synced before it has done so itself.
+			_ = r.raft.Step(m)
+		case raftpb.MsgPreVoteResp:
+			h.deliver(r, m)
+		default:
+			h.held = append(h.held, heldMessage{r: r, raft: m})
+		}
+	}
+}
+
+func (h *Host) deliver(r *replica, m *raftpb.Message) {
+	if m.GetTo() == r.id {
+		h.stepRaft(r, m)
+		return
+	}
+	out := fromRaft(r, m)
+	h.send(&out)
+}
+
+func (h *Host) sendRaft(r *replica, m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgHeartbeatResp: // To a notice.
+	case raftpb.MsgApp:
+		h.sendAppend(r, m)
+	case raftpb.MsgSnap:
+		h.env.SendSnapshot(Transfer{Range: r.rangeID, To: m.GetTo(), term: m.GetTerm()})
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if r.leader == nil { // Otherwise it is a new range, which has inherited its leader.
+			h.deliver(r, m)
+		}
+	default:
+		h.deliver(r, m)
+	}
+}
+
+// apply carries out one committed entry, and tells its proposer.
+func (h *Host) apply(r *replica, e *raftpb.Entry) {
+	r.applied = e.GetIndex()
+	data, tookEffect := e.Data, false
+	switch {
+	case !r.member():
+	case e.GetType() == raftpb.EntryConfChangeV2:
+		tookEffect = h.applyMembers(r, data)
+	case len(data) == 0:
+	case data[0] == entryEffects:
+		h.must(h.effects.Decode(data[1:]))
+		tookEffect = h.applyEffects(r, &h.effects)
+	default:
+		tookEffect = h.applyCommand(r, data[1:])
+	}
+	if l := r.leader; l != nil && !l.serving && e.GetTerm() == l.term {
+		h.serve(r, 0)
+		h.observer.Lead(r.desc, l.term)
+	}
+	h.settleProposals(r, e, tookEffect)
+}
+
+// applyEffects refuses effects that a split or a freeze has overtaken in the log.
+func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
+	sp := r.desc.Span()
+	for _, w := range e.Writes {
+		if r.frozen || !sp.Contains(w.Key) {
+			return false
+		}
+	}
+	serving := r.serving()
+	if serving && e.Locks() {
+		h.resolver.Watch(&r.leader.resolved)
+	}
+	h.must(h.applier.Apply(r.table, e, h.now, func(c change.Change) {
+		if serving {
+			h.counts.Changes++
+			h.observer.Commit(r.rangeID, c)
+		}
+	}))
+	return true
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func (h *Host) receive(m *message) {
+	invites := m.kind == kindRaft && (m.raftType == raftpb.MsgApp || m.raftType == raftpb.MsgPreVote || m.raftType == raftpb.MsgVote)
+	r := h.replicas[m.rangeID]
+	if invites && (r == nil || r.id < m.to) {
+		r = h.welcome(m.rangeID, m.to)
+	}
+	if r == nil || r.id != m.to {
+		return
+	}
+	switch m.kind {
+	case kindRaft, kindNotice:
+		h.receiveRaft(r, m)
+	case kindNotLeading:
+		if h.drain(r); r.term == m.term && r.leader == nil {
+			h.forgetLeader(r, settleTime)
+		}
+	case kindRemoved:
+		h.destroy(r, r.id+1)
+	case kindFrozen:
+		h.receiveFrozen(r, m)
+	}
+}
+
+// welcome returns the replica that a peer has named, making an empty one if need
+// be. It returns nil if that replica is gone for good.
+func (h *Host) welcome(rangeID, id uint64) *replica {
+	h.drainAll() // The split that creates the range may have arrived just before.
+	r := h.replicas[rangeID]
+	if r != nil && r.id >= id {
+		return r
+	}
+	if r != nil { // It was removed without our noticing, and has been added again.
+		h.destroy(r, id)
+	}
+	record := h.recordOf(rangeID)
+	if id < max(record.GoneBelow, record.Replica) || !h.local(id) {
+		return nil
+	}
+	r = &replica{rangeID: rangeID, id: id}
+	if record.Replica == id {
+		r.term, r.vote = record.Term, record.Vote
+	}
+	h.start(r)
+	return r
+}
+
+func (h *Host) receiveRaft(r *replica, m *message) {
+	switch m.raftType {
+	case raftpb.MsgApp:
+		if m.term >= r.term {
+			r.shared = max(r.shared, m.shared)
+		}
+		// As a heartbeat, a notice moves the commit index and draws no acknowledgement.
+		// That skips Raft's check of the log, so no append may be pending.
+		if m.kind == kindNotice && m.term == r.term && r.sets&h.dirty.bit == 0 && r.log.has(m.index, m.logTerm) {
+			m.raftType, m.commit = raftpb.MsgHeartbeat, min(m.commit, m.index)
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		h.hearCandidate(r, m)
+	case raftpb.MsgTimeoutNow:
+		if h.stopping {
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	default:
+		return
+	}
+	h.stepRaft(r, m.toRaft())
+}
+
+// removedFrom reports whether desc shows that a replica has left its range.
+func removedFrom(desc *pb.Range, id uint64) bool {
+	return id < pb.ReplicaID(desc.ConfVersion, 0) && desc.ReplicaOn(pb.StoreOf(id)) != id
+}
+
+// dismissIfRemoved tells a replica that still acts as a member to go away. Only
+// a leader with no change in flight knows that its vote is no longer needed.
+func (h *Host) dismissIfRemoved(r *replica, id uint64) {
+	if r.serving() && !r.leader.reshaping && removedFrom(r.desc, id) {
+		h.sendNote(message{kind: kindRemoved, rangeID: r.rangeID, to: id})
+	}
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/store/wire"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// SyncedWrites returns a count that is at least any that this engine's store
+// has shown to anyone, unless the engine has been set back.
+func SyncedWrites(r engine.Reader) (n uint64, err error) {
+	b := engine.Prefixed(engine.JournalPrefix)
+	it := r.Iter(b)
+	if it.SeekLT(b.Upper) {
+		n, err = numberIn(it.Key())
+	}
+	return n, errors.Join(err, it.Close())
+}
+
+func numberIn(key []byte) (uint64, error) {
+	if len(key) != 9 {
+		return 0, wire.ErrMalformed
+	}
+	return binary.BigEndian.Uint64(key[1:]), nil
+}
+
+// scan visits the numbered keys of one kind.
+func (h *Host) scan(prefix byte, visit func(n uint64, value []byte) error) error {
+	it := h.disk.Iter(engine.Prefixed(prefix))
+	for ok := it.First(); ok; ok = it.Next() {
+		n, err := numberIn(it.Key())
+		if err == nil {
+			err = visit(n, it.Value())
+		}
+		if err != nil {
+			return errors.Join(fmt.Errorf("key %q: %w", it.Key(), err), it.Close())
+		}
+	}
+	return it.Close()
+}
+
+func (h *Host) load(key []byte, m proto.Message) error {
+	b, err := engine.Get(h.disk, key)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(b, m)
+}
+
+// recordOf returns what the engine has on a range, which may be nothing.
+func (h *Host) recordOf(rangeID uint64) *pb.ReplicaRecord {
+	record := &pb.ReplicaRecord{}
+	h.must(h.load(replicaKey(rangeID), record))
+	return record
+}
+
+func (h *Host) recover() error {
+	var store pb.StoreRecord
+	if err := h.load(storeKey(), &store); err != nil {
+		return err
+	}
+	h.horizon = timestamp.TS(store.Horizon)
+	for _, seen := range store.Peers {
+		p := h.peer(seen.Store)
+		p.Incarnation, p.Synced = seen.Incarnation, seen.Synced
+	}
+	var all []*replica
+	err := h.scan(engine.ReplicaPrefix, func(rangeID uint64, value []byte) error {
+		var record pb.ReplicaRecord
+		if err := proto.Unmarshal(value, &record); err != nil || record.Image.GetRange() == nil {
+			return err // An empty replica is loaded when a message comes for it.
+		}
+		r := &replica{rangeID: rangeID, id: record.Replica, term: record.Term, vote: record.Vote, logFrom: record.LogFrom}
+		r.restore(record.Image)
+		h.replicas[rangeID], all = r, append(all, r)
+		return nil
+	})
+	if err == nil {
+		err = h.scan(engine.JournalPrefix, h.replay)
+	}
+	if err != nil {
+		return err
+	}
+	h.synced, h.self.Started = h.disk.last, h.disk.last
+	for _, r := range all {
+		r.replayTo = r.log.last()
+		h.start(r)
+		h.awaitLeader(r, restartSettleTime)
+	}
+	return txn.Load(h.disk, span.Span{}, h.now, func(key []byte) *txn.Table {
+		if r := h.holding(key); r != nil {
+			return r.table
+		}
+		return nil
+	})
+}
+
+// restore makes r the range in the image, with no log and no locks yet.
+func (r *replica) restore(image *pb.RangeImage) {
+	r.desc, r.merge, r.frozen = image.Range, image.Merge, image.Frozen
+	r.table = &txn.Table{LastWrite: timestamp.TS(image.LastWrite), Bytes: image.Bytes}
+	r.log = raftLog{base: image.Index, baseTerm: image.Term}
+	r.applied, r.commit, r.replayTo = image.Index, image.Index, 0
+}
+
+// replay puts one record's entries back in their logs. Raft applies them again.
+func (h *Host) replay(n uint64, record []byte) error {
+	h.disk.last = n
+	in := wire.NewReader(record)
+	for in.More() {
+		r, commit := h.replicas[in.Uint()], in.Uint()
+		entries := readEntries(&in, in.Uint())
+		if in.Err() == nil && len(entries) > 0 && r != nil && n >= r.logFrom {
+			h.logBytes += r.log.append(entries)
+			r.commit = max(r.commit, min(commit, r.log.last()))
+			h.unsaved.add(r)
+		}
+	}
+	return in.Err()
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"io"
+	"log"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/resolver"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A new range's log begins after this entry. That it is not zero makes a replica
+// without the range's data too far behind for anything but a snapshot.
+const (
+	firstIndex = 5
+	firstTerm  = 5
+)
+
+// maxAppendsInFlight bounds the messages of entries that a follower has not acknowledged.
+const maxAppendsInFlight = 512
+
+// A replica is one range on this store. Until it has received the range it is
+// empty: it has no descriptor and no log, but it votes.
+type replica struct {
+	rangeID, id uint64
+	desc        *pb.Range // Replaced, never changed.
+	table       *txn.Table
+	merge       *pb.MergeIntent
+	frozen      bool
+	// frozenNoteAt is when next to tell the leader that this store can merge.
+	frozenNoteAt time.Duration
+
+	raft *raft.RawNode
+	log  raftLog
+	// These mirror Raft as of the last drain.
+	term, vote, lead, commit uint64
+	applied                  uint64
+	// shared is the last entry that every replica is known to have.
+	shared uint64
+	// logFrom is the first record of the journal whose entries count.
+	logFrom uint64
+	// replayTo is the last entry whose versions may have been in the engine at
+	// the restart, ahead of applied.
+	replayTo uint64
+	incoming *arrival
+
+	leader    *leadership // Nil unless Raft is the leader.
+	proposals []proposal  // In log order. They outlive the leadership.
+	parked    []*Request
+	step      *step
+
+	grantedTo, grantedTerm uint64 // The store that we support, or 0.
+	campaigns, deferrals   int    // Since a leader was last known.
+	campaignAt, doubtAt    time.Duration
+	unmeasured             bool // A split has made table.Bytes a guess.
+
+	sets uint8
+	gone bool
+}
+
+// A leadership is one term as leader.
+type leadership struct {
+	term uint64
+	// serving says that every earlier term's entry has been applied.
+	serving  bool
+	resolved resolver.Range // In the resolver while serving.
+	// supporters are the replicas whose grants for this term stand.
+	supporters []uint64
+	followers  []follower
+
+	proposed uint64          // The index of our last entry.
+	latches  map[uint64]bool // Hashes of the keys that have effects in flight.
+	// reshaping says that a command on the range itself is in flight.
+	reshaping     bool
+	transferUntil time.Duration // Zero unless handing over.
+	merge         mergeProgress
+	load          load
+}
+
+func (r *replica) serving() bool { return r.leader != nil && r.leader.serving }
+
+// member is false once a replica has applied its own removal.
+func (r *replica) member() bool { return r.desc.ReplicaOn(pb.StoreOf(r.id)) == r.id }
+
+func (r *replica) state() *pb.RangeState {
+	s := &pb.RangeState{Range: r.desc, Leader: pb.StoreOf(r.lead), Term: r.term, Bytes: r.table.Bytes}
+	if r.leader != nil {
+		s.RequestsPerSecond = r.leader.load.rate
+	}
+	return s
+}
+
+// quietRaft drops Raft's chatter, but still panics when Raft does.
+var quietRaft = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// start gives r a Raft state machine, and makes it one of the host's.
+func (h *Host) start(r *replica) {
+	r.log.hardState = &raftpb.HardState{Term: new(r.term), Vote: new(r.vote), Commit: new(r.commit)}
+	r.log.members = membersOf(r.desc)
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: &r.log, Applied: r.applied, Logger: quietRaft,
+		// Raft is never ticked. With CheckQuorum, a follower then ignores candidates
+		// until it is told to forget its leader, which is what liveness does.
+		ElectionTick: math.MaxInt32, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: h.limits.AppendBytes, MaxInflightMsgs: maxAppendsInFlight, MaxInflightBytes: 16 * h.limits.AppendBytes,
+		MaxCommittedSizePerReady: math.MaxUint64 / 2, MaxUncommittedEntriesSize: h.limits.UncommittedBytes,
+	})
+	if err != nil {
+		panic(err)
+	}
+	r.log.hardState, r.log.members = nil, nil
+	h.replicas[r.rangeID] = r
+	if r.desc != nil {
+		h.ordered.ReplaceOrInsert(r)
+		h.meet(r.desc)
+	}
+	if r.merge != nil {
+		h.merging.add(r)
+	}
+	if r.commit > r.applied {
+		h.dirty.add(r)
+	}
+	r.doubtAt = h.now + doubtAfter
+	h.awaitLeader(r, settleTime)
+}
+
+func membersOf(desc *pb.Range) *raftpb.ConfState {
+	return &raftpb.ConfState{Voters: slices.Sorted(slices.Values(desc.GetVoters())), Learners: slices.Sorted(slices.Values(desc.GetLearners())), AutoLeave: new(false)}
+}
+
+// stepRaft hands Raft a message. Raft refuses only responses from replicas that
+// have left, which are of no use.
+func (h *Host) stepRaft(r *replica, m *raftpb.Message) {
+	_ = r.raft.Step(m)
+	h.dirty.add(r)
+}
+
+// A set is some replicas, in the order in which they were added.
+type set struct {
+	bit            uint8
+	members, spare []*replica
+}
+
+func (s *set) add(r *replica) {
+	if r.sets&s.bit == 0 {
+		r.sets |= s.bit
+		s.members = append(s.members, r)
+	}
+}
+
+// keep visits the members, and removes those that it is not told to keep.
+// The visitor may add members, which wait for the next call.
+func (s *set) keep(visit func(*replica) bool) {
+	visiting := s.members
+	s.members, s.spare = s.spare, nil
+	for _, r := range visiting {
+		r.sets &^= s.bit
+		if !r.gone && visit(r) {
+			s.add(r)
+		}
+	}
+	clear(visiting)
+	s.spare = visiting[:0]
+}

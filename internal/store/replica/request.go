@@ -1,0 +1,274 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// maxParkedTime is how long a request waits out an election, a transfer or a
+	// merge. That is usually quicker than the client's backoff.
+	maxParkedTime = 700 * time.Millisecond
+	// maxRangesInError bounds the ranges that a StaleError describes.
+	maxRangesInError = 16
+)
+
+// ErrUnknown says that a request may or may not have taken effect.
+var ErrUnknown = errors.New("the replica was replaced before the outcome of the request was known")
+
+// These, and the two types below, say that a request has had no effect.
+var (
+	ErrNoRange = errors.New("this store holds no replica of that range")
+	ErrBusy    = errors.New("the range has too many requests waiting")
+)
+
+// A NotLeaderError names the replica to ask instead, or 0.
+type NotLeaderError struct{ Range, Leader uint64 }
+
+func (e *NotLeaderError) Error() string {
+	return fmt.Sprintf("this store does not lead range %d", e.Range)
+}
+
+// A StaleError gives the range as it now is, and some that follow it. The store leads them all.
+type StaleError struct{ Ranges []*pb.Range }
+
+func (e *StaleError) Error() string { return "the range has split or merged" }
+
+// A Request is a command for one range.
+type Request struct {
+	// Range, if not zero, is the range that the sender means, and Version, if not
+	// zero, the version that it must have. Otherwise the first key decides.
+	Range, Version uint64
+	Command        txn.Command
+	// Done is called once: in a turn, or for a read from within Env.Read.
+	Done func(reply any, err error)
+
+	deadline time.Duration
+	round    uint64 // The probe that must be confirmed first, or 0.
+	// These are set while its effects are in flight.
+	outcome txn.Outcome
+	leader  *leadership
+}
+
+// Submit starts a request.
+func (h *Host) Submit(req *Request) {
+	req.deadline = h.now + maxParkedTime
+	h.run(req)
+}
+
+func (h *Host) run(req *Request) {
+	r := h.route(req)
+	if r == nil {
+		req.Done(nil, ErrNoRange)
+		return
+	}
+	l := r.leader
+	switch {
+	case l == nil && r.lead != 0 && !h.quiet(r.lead):
+		req.Done(nil, &NotLeaderError{r.rangeID, r.lead})
+	case !r.serving() || l.transferUntil != 0 || !h.quorumAlive(r.desc.Voters):
+		h.park(r, req, &NotLeaderError{Range: r.rangeID})
+	case !req.fits(r.desc):
+		req.Done(nil, h.staleError(r, req.Version))
+	case r.frozen || slices.ContainsFunc(req.Command.Keys, l.latched):
+		h.park(r, req, ErrBusy)
+	case req.round > l.resolved.Quorum().Confirmed(h.probe).Round:
+		h.confirming.add(r)
+		h.park(r, req, ErrBusy)
+	default:
+		h.evaluate(r, req)
+	}
+}
+
+// route returns the replica that req names or, failing that, the leader that now
+// has its keys and can say what became of the range.
+func (h *Host) route(req *Request) *replica {
+	r := h.replicas[req.Range]
+	if (r == nil || r.desc == nil) && len(req.Command.Keys) > 0 {
+		if r = h.holding(req.Command.Keys[0]); r != nil && req.Range != 0 && !r.serving() {
+			return nil
+		}
+	}
+	if r == nil || r.desc == nil || !r.member() {
+		return nil
+	}
+	return r
+}
+
+func (req *Request) fits(desc *pb.Range) bool {
+	sp := desc.Span()
+	return (req.Range == 0 || req.Range == desc.Id) && (req.Version == 0 || req.Version == desc.Version) &&
+		!slices.ContainsFunc(req.Command.Keys, func(key []byte) bool { return !sp.Contains(key) })
+}
+
+// staleError adds to r the ranges that may have split from it since version.
+func (h *Host) staleError(r *replica, version uint64) *StaleError {
+	e := &StaleError{Ranges: []*pb.Range{r.desc}}
+	for len(r.desc.End) > 0 && len(e.Ranges) < maxRangesInError {
+		if r = h.holding(r.desc.End); r == nil || !r.serving() || r.desc.Version <= version {
+			break
+		}
+		e.Ranges = append(e.Ranges, r.desc)
+	}
+	return e
+}
+
+// park keeps req for another try, or refuses it if it has waited long enough.
+func (h *Host) park(r *replica, req *Request, refusal error) {
+	if h.now >= req.deadline || len(r.parked) >= h.limits.WaitingRequests {
+		req.Done(nil, refusal)
+		return
+	}
+	r.parked = append(r.parked, req)
+	h.waiting.add(r)
+}
+
+func (h *Host) retryParked(r *replica) {
+	parked := r.parked
+	r.parked = nil
+	for _, req := range parked {
+		h.run(req)
+	}
+}
+
+func (h *Host) evaluate(r *replica, req *Request) {
+	l := r.leader
+	h.view = txn.Range{
+		Span: r.desc.Span(), Table: r.table, Reader: h.disk,
+		Fence: h.stamp, Resolved: h.resolver.Resolved(&l.resolved), Horizon: h.horizon, Now: h.now,
+	}
+	out := req.Command.Eval(&h.view)
+	if req.round == 0 {
+		l.load.add(req.Command.Keys)
+	}
+	switch {
+	case errors.Is(out.Err, txn.ErrForgotten):
+		req.Done(nil, out.Err)
+	case out.Err != nil:
+		h.env.Fatal(out.Err)
+	case out.Effects != nil:
+		h.proposeEffects(r, req, out)
+	case !out.Certain && req.round == 0:
+		req.round, h.roundWanted = h.probe.Round+1, true
+		for _, id := range r.desc.Voters {
+			if id != r.id {
+				h.peerOf(id).urgent = true
+			}
+		}
+		h.confirming.add(r)
+		h.park(r, req, ErrBusy)
+	case out.Read != nil:
+		view := h.disk.View()
+		h.env.Read(func() {
+			reply, err := out.Read(view)
+			view.Close()
+			h.must(err)
+			req.Done(reply, nil)
+		})
+	default:
+		req.Done(out.Reply, nil)
+	}
+}
+
+func (l *leadership) latched(key []byte) bool {
+	return len(l.latches) > 0 && l.latches[xxhash.Sum64(key)]
+}
+
+func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
+	l, writes := r.leader, out.Effects.Writes
+	if len(req.Command.Keys) == 0 && slices.ContainsFunc(writes, func(w txn.Write) bool { return l.latched(w.Key) }) {
+		h.park(r, req, ErrBusy)
+		return
+	}
+	// Raft copies the entry, so the buffer can be used again.
+	h.scratch = out.Effects.Append(append(h.scratch[:0], entryEffects))
+	if !h.propose(r, r.raft.Propose(h.scratch), req) {
+		h.park(r, req, ErrBusy)
+		return
+	}
+	if l.latches == nil {
+		l.latches = map[uint64]bool{}
+	}
+	for _, w := range writes {
+		l.latches[xxhash.Sum64(w.Key)] = true
+	}
+	req.outcome, req.leader = out, l
+}
+
+func (req *Request) settle(h *Host, f fate) {
+	out := req.outcome
+	for _, w := range out.Effects.Writes {
+		delete(req.leader.latches, xxhash.Sum64(w.Key))
+	}
+	req.outcome, req.leader = txn.Outcome{}, nil
+	switch {
+	case f == unknown:
+		req.Done(nil, ErrUnknown)
+	case f == took && !out.Again:
+		req.Done(out.Reply, nil)
+	default:
+		// It waits for the end of the drain, since more entries may be committed.
+		h.retries = append(h.retries, req)
+	}
+}
+
+// A fate is what became of a proposal.
+type fate int
+
+const (
+	took    fate = iota
+	void         // It never will take effect.
+	unknown      // Its place in the log was skipped.
+)
+
+type proposer interface{ settle(*Host, fate) }
+
+type proposal struct {
+	index, term uint64
+	proposer    proposer
+}
+
+// propose follows an entry that Raft has just taken, unless it refused with err.
+func (h *Host) propose(r *replica, err error, p proposer) bool {
+	if err != nil {
+		return false
+	}
+	r.leader.proposed++
+	r.proposals = append(r.proposals, proposal{r.leader.proposed, r.leader.term, p})
+	h.counts.Proposals++
+	h.dirty.add(r)
+	return true
+}
+
+// settleProposals tells those whose fate an applied entry decides. One of an
+// earlier term can no longer be committed, wherever it stood.
+func (h *Host) settleProposals(r *replica, e *raftpb.Entry, tookEffect bool) {
+	for len(r.proposals) > 0 && (r.proposals[0].index <= e.GetIndex() || r.proposals[0].term < e.GetTerm()) {
+		p := r.proposals[0]
+		r.proposals[0] = proposal{}
+		if r.proposals = r.proposals[1:]; len(r.proposals) == 0 {
+			r.proposals = nil
+		}
+		if tookEffect && p.index == e.GetIndex() && p.term == e.GetTerm() {
+			p.proposer.settle(h, took)
+		} else {
+			p.proposer.settle(h, void)
+		}
+	}
+}
+
+func (h *Host) dropProposals(r *replica, f fate) {
+	dropped := r.proposals
+	r.proposals = nil
+	for _, p := range dropped {
+		p.proposer.settle(h, f)
+	}
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// Fence takes a timestamp that the oracle has just handed out. Leadership is
+// confirmed after this call, and a watermark follows.
+func (h *Host) Fence(fence timestamp.TS) {
+	h.nextFence, h.stamp = max(h.nextFence, fence), max(h.stamp, fence)
+}
+
+// resolve yields one watermark for each fence: as soon as every quorum has
+// confirmed it, or else when the next fence comes.
+func (h *Host) resolve() {
+	fresh := h.nextFence > h.probe.Fence
+	if h.watermarkOwed && (fresh || h.resolver.Confirmed(h.probe)) {
+		h.watermarkOwed = false
+		h.publishWatermark()
+	}
+	if fresh {
+		h.probe.Round++
+		h.probe.Fence, h.watermarkOwed = h.nextFence, true
+		h.probeAll()
+	}
+}
+
+func (h *Host) publishWatermark() {
+	watermark, work := h.resolver.Advance(h.probe, h.now)
+	h.observer.Watermark(watermark)
+	if len(work.Asks) > 0 {
+		h.counts.Asks += uint64(len(work.Asks))
+		h.env.Ask(work.Asks)
+	}
+	for _, f := range work.Finishes {
+		command := txn.Resolve(&kvrpcpb.ResolveLockRequest{StartVersion: uint64(f.Start), CommitVersion: uint64(f.Commit)})
+		// The resolver sees for itself whether the locks have gone.
+		h.Submit(&Request{Range: f.Range, Command: command, Done: func(any, error) {}})
+	}
+}
+
+// Push answers another store's question, if the primary's range is led here.
+func (h *Host) Push(ask txn.Ask, done func(txn.Status, error)) {
+	h.stamp = max(h.stamp, ask.Fence)
+	h.Submit(&Request{Command: txn.Push(ask), Done: func(reply any, err error) {
+		status, _ := reply.(txn.Status)
+		done(status, err)
+	}})
+}
+
+// Answer takes the outcome of one of Env.Ask's questions: the zero Status if it failed.
+func (h *Host) Answer(ask txn.Ask, status txn.Status) { h.resolver.Answer(ask, status, h.now) }

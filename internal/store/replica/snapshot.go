@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/support"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A Transfer is a leader's wish to send its range to a replica.
+type Transfer struct {
+	Range, To uint64
+	term      uint64
+}
+
+// A Snapshot is a range at one moment. It may be read from any goroutine.
+type Snapshot struct {
+	Header *pb.SnapshotHeader
+	view   engine.View
+}
+
+// Read visits the snapshot's keys in order, and then frees it.
+func (s *Snapshot) Read(visit func(key, value []byte) error) error {
+	defer s.view.Close()
+	for _, b := range SnapshotBounds(s.Header) {
+		var err error
+		it := s.view.Iter(b)
+		for ok := it.First(); ok && err == nil; ok = it.Next() {
+			err = visit(it.Key(), it.Value())
+		}
+		if err = errors.Join(err, it.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SnapshotBounds returns the bounds of the stage that a snapshot goes into.
+func SnapshotBounds(header *pb.SnapshotHeader) []engine.Bounds {
+	return boundsOf(header.Image.Range.Span())
+}
+
+// OpenSnapshot takes the snapshot for t, or returns nil if it is no longer
+// wanted. The caller must Read it.
+func (h *Host) OpenSnapshot(t Transfer) *Snapshot {
+	h.drainAll()
+	r := h.replicas[t.Range]
+	if r == nil || !r.serving() || r.term != t.term || r.desc.ReplicaOn(pb.StoreOf(t.To)) != t.To || !h.alive(t.To) {
+		return nil
+	}
+	h.save(r)
+	return &Snapshot{view: h.disk.View(), Header: &pb.SnapshotHeader{
+		Sender: &pb.PeerProcess{Store: h.self.Store, Incarnation: h.self.Incarnation, Synced: h.self.Started},
+		From:   r.id, To: t.To, Term: r.term, Image: r.image(), Horizon: uint64(h.horizon),
+	}}
+}
+
+// SnapshotSent ends a transfer, whether or not it worked. If the replica has the
+// snapshot it says so itself, and otherwise it is probed again.
+func (h *Host) SnapshotSent(t Transfer) {
+	if r := h.replicas[t.Range]; r != nil && r.leader != nil && r.leader.term == t.term {
+		r.raft.ReportSnapshot(t.To, raft.SnapshotFailure)
+		h.replicating.add(r)
+	}
+}
+
+// An arrival is a snapshot that Raft has been offered.
+type arrival struct {
+	header *pb.SnapshotHeader
+	stage  engine.Stage
+	// absorbed are replicas of ranges that have since merged into this one.
+	absorbed []*replica
+}
+
+// CheckSnapshot says why a snapshot would be refused, before its keys are sent.
+func (h *Host) CheckSnapshot(header *pb.SnapshotHeader) error {
+	_, _, err := h.admit(header)
+	return err
+}
+
+func (h *Host) admit(header *pb.SnapshotHeader) (r *replica, absorbed []*replica, err error) {
+	desc, sender := header.GetImage().GetRange(), header.GetSender()
+	if desc.ReplicaOn(h.self.Store) != header.GetTo() || header.GetTo() == 0 {
+		return nil, nil, errors.New("the snapshot is not for this store")
+	}
+	if !h.Witness(support.Process{Store: sender.GetStore(), Incarnation: sender.GetIncarnation(), Started: sender.GetSynced()}) {
+		return nil, nil, errors.New("the sender has restarted, or its disk is behind")
+	}
+	if r = h.welcome(desc.Id, header.To); r == nil || r.id != header.To {
+		return nil, nil, errors.New("the replica is gone")
+	}
+	if r.desc != nil && r.applied >= header.Image.Index {
+		return r, nil, nil // Raft will only acknowledge it.
+	}
+	for _, other := range h.overlapping(desc.Span(), math.MaxInt) {
+		if other == r {
+			continue
+		}
+		if left := h.absorber(other); !supersedes(desc, other.desc) || left != nil && left != r {
+			return nil, nil, fmt.Errorf("range %d still holds some of its keys here", other.rangeID)
+		}
+		absorbed = append(absorbed, other)
+	}
+	return r, absorbed, nil
+}
+
+// InstallSnapshot offers Raft a snapshot whose keys are in a finished stage.
+func (h *Host) InstallSnapshot(header *pb.SnapshotHeader, stage engine.Stage) error {
+	r, absorbed, err := h.admit(header)
+	if err != nil {
+		return err
+	}
+	image := header.Image
+	r.incoming = &arrival{header, stage, absorbed}
+	h.stepRaft(r, &raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: &header.From, To: &header.To, Term: &header.Term,
+		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &image.Index, Term: &image.Term, ConfState: membersOf(image.Range)}},
+	})
+	h.drain(r)
+	r.incoming = nil
+	return nil
+}
+
+// install replaces r with the snapshot that Raft has accepted, in one group.
+func (h *Host) install(r *replica) {
+	in, desc := r.incoming, r.incoming.header.Image.Range
+	var records []engine.Pair
+	var vacated []*pb.Range
+	for _, other := range in.absorbed {
+		h.unload(other)
+		records, vacated = append(records, tombstone(other.rangeID, math.MaxUint64)), append(vacated, other.desc)
+	}
+	if r.desc != nil {
+		vacated = append(vacated, r.desc)
+	}
+	h.dropProposals(r, unknown)
+	h.disk.Commit()
+	h.logBytes -= r.log.bytes
+	r.restore(in.header.Image)
+	r.logFrom = h.disk.last + 1
+	h.horizon = max(h.horizon, timestamp.TS(in.header.Horizon))
+	h.disk.Install(in.stage, append(records, r.record(), h.storeRecord()))
+
+	h.ordered.ReplaceOrInsert(r)
+	h.meet(desc)
+	if r.merge != nil {
+		h.merging.add(r)
+	}
+	h.must(txn.Load(h.disk, desc.Span(), h.now, func([]byte) *txn.Table { return r.table }))
+	for _, old := range vacated {
+		if span.CompareEnds(old.End, desc.End) > 0 {
+			h.clear(span.Span{Start: desc.End, End: old.End})
+		}
+	}
+	h.counts.SnapshotsInstalled++
+}

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// inheritedTerm is a new range's first. No replica votes in it, so it has
+	// no leader but the one that proposed the split.
+	inheritedTerm = firstTerm + 1
+	// minRemeasuredBytes is the least size worth reading a range for after a split.
+	minRemeasuredBytes = 4 << 20
+	// nobody is a vote that no candidate can claim.
+	nobody = 1 << 32
+)
+
+// Found creates the cluster's first range, if this store is named in it and has
+// not yet heard of it some other way.
+func (h *Host) Found(first *pb.Range) {
+	id := first.ReplicaOn(h.self.Store)
+	if id == 0 || h.ordered.Len() > 0 {
+		return
+	}
+	if record := h.recordOf(first.Id); max(record.GoneBelow, record.Replica) <= id {
+		h.create(first, &txn.Table{}, record, false)
+	}
+}
+
+// partsOf returns the ranges that a split makes of desc, the first under its own id.
+func partsOf(desc *pb.Range, split *pb.Split) []*pb.Range {
+	parts := []*pb.Range{proto.CloneOf(desc)}
+	parts[0].Pinned = desc.Pinned || split.PinStart
+	if len(split.Keys) == 0 {
+		parts[0].ConfVersion++
+		return parts
+	}
+	parts[0].Version++
+	for i, key := range split.Keys {
+		parts[i].End = key
+		parts = append(parts, &pb.Range{
+			Id: split.RangeIds[i], Start: key, End: desc.End, Version: desc.Version + 1, ConfVersion: desc.ConfVersion,
+			Voters: desc.Voters, Learners: desc.Learners, Pinned: split.Pin,
+		})
+	}
+	return parts
+}
+
+func (h *Host) applySplit(r *replica, split *pb.Split) {
+	parts := partsOf(r.desc, split)
+	news := parts[1:]
+	// Read first: the parent and all its parts are saved in one group.
+	records := make([]*pb.ReplicaRecord, len(news))
+	for i, part := range news {
+		records[i] = h.recordOf(part.Id)
+	}
+
+	share, unmeasured := r.table.Bytes/uint64(len(parts)), r.table.Bytes >= minRemeasuredBytes
+	r.table.Save(h.disk)
+	r.unmeasured = r.unmeasured || unmeasured
+	var made []*replica
+	var unwanted []*pb.Range
+	for i, part := range news {
+		table, record := r.table.SplitOff(part.Span(), share), records[i]
+		if max(record.GoneBelow, record.Replica) > r.id {
+			unwanted = append(unwanted, part) // It has moved on while we lagged.
+			continue
+		}
+		// Only the proposer, still in its term, may lead. A restart ends the term,
+		// so it cannot do so twice.
+		child := h.create(part, table, record, r.serving() && h.replicas[part.Id] == nil && record.Replica == 0)
+		child.unmeasured, made = r.unmeasured, append(made, child)
+	}
+	h.redescribe(r, parts[0])
+	for _, part := range unwanted {
+		h.clear(part.Span())
+	}
+	h.counts.Splits++
+	if r.serving() && len(news) > 0 {
+		h.serveParts(r, parts, made)
+	}
+}
+
+// serveParts carries the parent's leadership, and its place in the feed, over to
+// the new ranges.
+func (h *Host) serveParts(parent *replica, parts []*pb.Range, made []*replica) {
+	floor := h.resolver.Resolved(&parent.leader.resolved)
+	for _, child := range made {
+		if h.drain(child); child.leader != nil {
+			h.serve(child, floor)
+		}
+	}
+	h.observer.Split(parts, inheritedTerm)
+	for _, part := range parts[1:] {
+		if child := h.replicas[part.Id]; child == nil || !child.serving() {
+			h.observer.Unlead(part.Id)
+		}
+	}
+}
+
+// create starts a replica of a new range, in place of any empty one that record
+// describes. With inherit, it is the leader without an election.
+func (h *Host) create(desc *pb.Range, table *txn.Table, record *pb.ReplicaRecord, inherit bool) *replica {
+	r := &replica{rangeID: desc.Id, id: desc.ReplicaOn(h.self.Store), term: inheritedTerm, vote: nobody}
+	r.restore(&pb.RangeImage{Range: desc, Index: firstIndex, Term: firstTerm})
+	r.table = table
+	if record.Term > inheritedTerm {
+		r.term, r.vote = record.Term, record.Vote
+	}
+	empty := h.replicas[desc.Id]
+	if empty != nil {
+		if empty.lead != 0 { // The leader has been refused, and would send a snapshot.
+			ack := &message{rangeID: r.rangeID, to: empty.lead, from: r.id, term: empty.term, raftType: raftpb.MsgAppResp, index: firstIndex}
+			h.held = append(h.held, heldMessage{r: r, note: ack})
+		}
+		h.unload(empty)
+	}
+	if inherit {
+		r.term, r.vote = firstTerm, 0
+	}
+	h.start(r)
+	if inherit {
+		_ = r.raft.Campaign()
+		for _, kind := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
+			for _, id := range desc.Voters {
+				h.stepRaft(r, &raftpb.Message{Type: &kind, From: &id, To: &r.id, Term: new(uint64(inheritedTerm))})
+			}
+		}
+		r.term, r.vote = inheritedTerm, r.id
+	}
+	h.save(r)
+	return r
+}

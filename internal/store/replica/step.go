@@ -1,0 +1,233 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/store/support"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// stepTime is how long a step waits to begin before it is refused as busy.
+	stepTime = time.Second
+	// promoteTime leaves room for a large snapshot.
+	promoteTime = 20 * time.Second
+)
+
+const (
+	stepDone  = pb.StepResponse_REFUSAL_NONE
+	notLeader = pb.StepResponse_REFUSAL_NOT_LEADER
+	stale     = pb.StepResponse_REFUSAL_STALE
+	busy      = pb.StepResponse_REFUSAL_BUSY
+	invalid   = pb.StepResponse_REFUSAL_INVALID
+)
+
+// A step is one of control's orders, under way.
+type step struct {
+	*pb.StepRequest
+	done     func(*pb.StepResponse)
+	deadline time.Duration
+	// begun says that the step has been proposed, or the transfer begun.
+	begun bool
+}
+
+// Step carries out one of control's orders, and calls done in some later turn or this one.
+func (h *Host) Step(req *pb.StepRequest, done func(*pb.StepResponse)) {
+	h.drainAll()
+	r := h.replicas[req.GetRange().GetId()]
+	switch {
+	case r == nil || r.desc == nil:
+		done(&pb.StepResponse{Refusal: notLeader, Reason: ErrNoRange.Error()})
+	case r.step != nil:
+		done(&pb.StepResponse{Refusal: busy, Reason: "another step is under way"})
+	default:
+		r.step = &step{StepRequest: req, done: done, deadline: h.now + stepTime}
+		if req.GetPromote() != 0 {
+			r.step.deadline = h.now + promoteTime
+		}
+		h.waiting.add(r)
+		h.advanceStep(r)
+	}
+}
+
+func (h *Host) finishStep(r *replica, refusal pb.StepResponse_Refusal, reason string) {
+	s := r.step
+	r.step = nil
+	response := &pb.StepResponse{Refusal: refusal, Reason: reason, Leader: pb.StoreOf(r.lead)}
+	if !r.gone {
+		response.Ranges = []*pb.RangeState{r.state()}
+	}
+	for _, id := range s.GetSplit().GetRangeIds() {
+		if part := h.replicas[id]; refusal == stepDone && part != nil && part.desc != nil {
+			response.Ranges = append(response.Ranges, part.state())
+		}
+	}
+	s.done(response)
+}
+
+func (h *Host) advanceStep(r *replica) {
+	s := r.step
+	switch {
+	case s.begun:
+		h.awaitStep(r)
+	case r.leader == nil:
+		h.finishStep(r, notLeader, "this store does not lead the range")
+	case r.serving() && !r.desc.SameEpoch(s.Range):
+		h.finishStep(r, stale, "the range has changed")
+	case !h.quorumAlive(r.desc.Voters):
+		h.finishStep(r, busy, "the range has no quorum")
+	default:
+		refusal, reason := busy, "the range is in the middle of another change"
+		if r.mayReshape() && !r.frozen && r.merge == nil {
+			refusal, reason = h.beginStep(r)
+		}
+		if s.begun = refusal == stepDone; !s.begun && (refusal != busy || h.now >= s.deadline) {
+			h.finishStep(r, refusal, reason)
+		}
+	}
+}
+
+// awaitStep ends the steps that outlast their first proposal.
+func (h *Host) awaitStep(r *replica) {
+	s := r.step
+	switch {
+	case s.GetTransfer() != 0 && r.leader == nil && (r.lead != 0 || h.now >= s.deadline):
+		h.finishStep(r, stepDone, "")
+	case s.GetTransfer() != 0 && r.leader != nil && r.leader.transferUntil == 0:
+		h.finishStep(r, busy, "the successor did not take over")
+	case s.GetMerge() != nil && r.merge == nil && !r.desc.SameEpoch(s.Range):
+		if r.desc.Span().Contains(s.GetMerge().Start) {
+			h.finishStep(r, stepDone, "")
+		} else {
+			h.finishStep(r, busy, "the merge was called off: a replica was slow, or the right range changed")
+		}
+	}
+}
+
+// beginStep returns stepDone if the step has begun, and busy if it may yet.
+func (h *Host) beginStep(r *replica) (pb.StepResponse_Refusal, string) {
+	s := r.step
+	finish := func(f fate) {
+		switch {
+		case r.step != s:
+		case f != took:
+			h.finishStep(r, busy, "the step was overtaken")
+		case s.GetMerge() == nil:
+			h.finishStep(r, stepDone, "")
+		}
+	}
+	var command *pb.RangeCommand
+	switch order := s.Step.(type) {
+	case *pb.StepRequest_Split:
+		if !validSplit(r.desc, order.Split) {
+			return invalid, "split keys must ascend, lie inside the range, and have an id each"
+		}
+		command = &pb.RangeCommand{Kind: pb.RangeCommand_KIND_SPLIT, Split: order.Split}
+	case *pb.StepRequest_Merge:
+		if refusal, reason := h.checkMerge(r, order.Merge); refusal != stepDone {
+			return refusal, reason
+		}
+		command = &pb.RangeCommand{Kind: pb.RangeCommand_KIND_BEGIN_MERGE, Other: h.replicas[order.Merge.Id].desc}
+	case *pb.StepRequest_Transfer:
+		to := r.desc.ReplicaOn(order.Transfer)
+		if !slices.Contains(r.desc.Voters, to) || to == r.id {
+			return invalid, "leadership can pass only to another voter"
+		}
+		if !h.caughtUp(r, to) {
+			return busy, "the successor is down or behind"
+		}
+		h.transfer(r, to)
+		s.deadline = h.now + stepTime
+		return stepDone, ""
+	default:
+		return h.beginMembersStep(r, finish)
+	}
+	return proposed(h.command(r, command, finish))
+}
+
+func proposed(ok bool) (pb.StepResponse_Refusal, string) {
+	if !ok {
+		return busy, "the range has too much in flight"
+	}
+	return stepDone, ""
+}
+
+func validSplit(desc *pb.Range, split *pb.Split) bool {
+	last := desc.Start
+	for _, key := range split.GetKeys() {
+		if bytes.Compare(key, last) <= 0 || !desc.Span().Contains(key) || len(key) > change.MaxKeyBytes {
+			return false
+		}
+		last = key
+	}
+	return split != nil && len(split.Keys) == len(split.RangeIds)
+}
+
+func (h *Host) checkMerge(left *replica, desc *pb.Range) (pb.StepResponse_Refusal, string) {
+	right := h.replicas[desc.GetId()]
+	if right == nil || right.desc == nil || !right.desc.SameEpoch(desc) {
+		return stale, "the right range has changed"
+	}
+	if len(left.desc.End) == 0 || !bytes.Equal(left.desc.End, right.desc.Start) {
+		return invalid, "the ranges are not neighbours"
+	}
+	if len(left.desc.Learners)+len(right.desc.Learners) > 0 || len(left.desc.Voters) != len(right.desc.Voters) {
+		return invalid, "a replica of one of the ranges is on the move"
+	}
+	if !right.mayReshape() || right.frozen || right.merge != nil {
+		return busy, "the right range is led elsewhere, or in the middle of another change"
+	}
+	for _, id := range left.desc.Voters {
+		twin := right.desc.ReplicaOn(pb.StoreOf(id))
+		if twin == 0 {
+			return invalid, "the ranges are on different stores"
+		}
+		if !h.caughtUp(left, id) || !h.caughtUp(right, twin) {
+			return busy, "a replica is down or behind"
+		}
+	}
+	return stepDone, ""
+}
+
+func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_Refusal, string) {
+	s, next := r.step, successor(r.desc)
+	id := r.desc.ReplicaOn(s.GetAddLearner() | s.GetPromote() | s.GetRemove())
+	isID := func(other uint64) bool { return other == id }
+	switch {
+	case s.GetAddLearner() != 0 && id == 0:
+		id = pb.ReplicaID(next.ConfVersion, s.GetAddLearner())
+		next.Learners = append(next.Learners, id)
+		return proposed(h.changeMembers(r, next, raftpb.ConfChangeAddLearnerNode, id, finish))
+	case slices.Contains(next.Learners, id) && s.GetPromote() != 0 && len(next.Voters) < support.MaxVoters:
+		if !h.caughtUp(r, id) {
+			if !h.alive(id) && r.progress(id).State != tracker.StateSnapshot {
+				s.deadline = h.now
+			}
+			return busy, "the learner has not caught up"
+		}
+		next.Learners, next.Voters = slices.DeleteFunc(next.Learners, isID), append(next.Voters, id)
+		return proposed(h.changeMembers(r, next, raftpb.ConfChangeAddNode, id, finish))
+	case s.GetRemove() != 0 && id != 0 && id != r.id:
+		next.Learners, next.Voters = slices.DeleteFunc(next.Learners, isID), slices.DeleteFunc(next.Voters, isID)
+		if !h.quorumAlive(next.Voters) {
+			return busy, "the range would be left without a quorum"
+		}
+		return proposed(h.changeMembers(r, next, raftpb.ConfChangeRemoveNode, id, func(f fate) {
+			// Until a quorum knows that the removal is committed, an election may need
+			// the old replica's vote. One more entry carries that knowledge.
+			if f != took || !r.serving() || !h.reshape(r, r.raft.Propose(nil), func(fate) {
+				h.dismissIfRemoved(r, id)
+				finish(took)
+			}) {
+				finish(f)
+			}
+		}))
+	}
+	return invalid, "the step does not fit the range's replicas"
+}

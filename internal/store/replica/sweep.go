@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// sweepsPerRetention is how often a range that is being written is swept in the
+// time that versions are kept. Garbage thus adds about a tenth to them.
+const sweepsPerRetention = 10
+
+// A Sweep collects one replica's garbage, a piece at a time. Each replica does
+// so by itself: no read that a store accepts can tell the difference.
+type Sweep struct {
+	r       *replica
+	table   *txn.Table // A snapshot replaces it, which voids the sweep.
+	version uint64
+	horizon timestamp.TS
+	limit   int
+
+	rest    span.Span
+	view    engine.View
+	measure bool
+	found   mvcc.Sweep
+	bytes   uint64
+}
+
+// NextSweep returns the next sweep that is due, or nil at the end of a pass over
+// all replicas. Call its Run elsewhere, and then FinishSweep.
+func (h *Host) NextSweep() (s *Sweep) {
+	h.ordered.AscendGreaterOrEqual(&replica{desc: &pb.Range{Start: h.sweepFrom}}, func(r *replica) bool {
+		t := r.table
+		due := t.Swept < min(h.horizon, t.LastWrite) &&
+			(h.horizon >= t.LastWrite || h.horizon-t.Swept >= (max(h.stamp, h.horizon)-h.horizon)/sweepsPerRetention)
+		// Applying entries again could put back what a collected delete was hiding.
+		if (due || r.unmeasured) && r.applied >= r.replayTo {
+			s = &Sweep{r: r, table: t, version: r.desc.Version, horizon: h.horizon, limit: h.limits.SweepVersions, rest: r.desc.Span(), measure: r.unmeasured}
+		}
+		return s == nil
+	})
+	if h.sweepFrom = nil; s != nil {
+		h.sweepFrom, s.view = span.Key(s.rest.Start).End, h.disk.View()
+		s.table.Swept = s.horizon // A late commit below the horizon lowers it again.
+	}
+	return s
+}
+
+// Run reads the next piece. It may be called from any goroutine.
+func (s *Sweep) Run() (err error) {
+	defer s.view.Close()
+	if s.measure {
+		if s.bytes, err = mvcc.Size(s.view, s.rest); err != nil {
+			return err
+		}
+	}
+	s.found, err = mvcc.FindGarbage(s.view, s.rest, s.horizon, s.limit)
+	return err
+}
+
+// FinishSweep deletes what Run found, and reports whether to Run again.
+func (h *Host) FinishSweep(s *Sweep) (more bool) {
+	r := s.r
+	if r.gone || r.table != s.table || r.desc.Version != s.version {
+		for _, heir := range h.overlapping(s.rest, math.MaxInt) {
+			heir.table.Swept = 0
+		}
+		return false
+	}
+	if s.measure {
+		r.table.Bytes, r.unmeasured, s.measure = s.bytes, false, false
+	}
+	r.table.Bytes -= min(r.table.Bytes, s.found.Bytes)
+	h.counts.GarbageBytes += s.found.Bytes
+	if len(s.found.Garbage) > 0 {
+		h.save(r) // So that no entry whose version is deleted here is applied again.
+		for _, key := range s.found.Garbage {
+			h.disk.Delete(key)
+		}
+		h.disk.Commit()
+	}
+	if more = s.found.Resume != nil; more {
+		s.rest.Start, s.view = s.found.Resume, h.disk.View()
+	}
+	return more
+}

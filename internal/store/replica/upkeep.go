@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// upkeepInterval paces the one periodic walk over all replicas.
+	upkeepInterval = 2 * time.Second
+	// A hot range keeps every sampleStride-th key, and the last maxSamples of those.
+	sampleStride = 32
+	maxSamples   = 64
+)
+
+// A load is what a leader has seen of its requests.
+type load struct {
+	requests uint32 // Since the last upkeep.
+	samples  [][]byte
+	// These were last reported.
+	rate  uint32
+	bytes uint64
+}
+
+func (l *load) add(keys [][]byte) {
+	if l.requests++; l.requests%sampleStride == 0 && len(keys) > 0 {
+		l.samples = append(l.samples[max(0, len(l.samples)+1-maxSamples):], bytes.Clone(keys[0]))
+	}
+}
+
+// SplitKey returns a range's span, and a key that about halves its requests. The
+// key is nil if there is none, as when one key is hot or the keys only ascend.
+func (h *Host) SplitKey(rangeID uint64) (sp span.Span, key []byte, err error) {
+	r := h.replicas[rangeID]
+	if r == nil || !r.serving() {
+		return sp, nil, &NotLeaderError{Range: rangeID}
+	}
+	sp, samples := r.desc.Span(), r.leader.load.samples
+	if len(samples) < maxSamples {
+		return sp, nil, nil
+	}
+	// Choose by the older samples, and test the choice on the newer.
+	older, newer := slices.SortedFunc(slices.Values(samples[:maxSamples/2]), bytes.Compare), samples[maxSamples/2:]
+	key, below := older[len(older)/2], 0
+	for _, sample := range newer {
+		if bytes.Compare(sample, key) < 0 {
+			below++
+		}
+	}
+	if below < len(newer)/5 || below > len(newer)*4/5 || !sp.Contains(key) || bytes.Equal(key, sp.Start) {
+		key = nil
+	}
+	return sp, key, nil
+}
+
+// differs ignores changes too small to sway placement, so that reports stay rare.
+func differs(a, b, slack uint64) bool { return max(a, b)-min(a, b) > slack+max(a, b)/4 }
+
+func (h *Host) upkeep() {
+	elapsed := h.now - h.upkeepAt + upkeepInterval
+	h.upkeepAt = h.now + upkeepInterval
+	shared := map[uint64]bool{}
+	var last []uint64
+	h.each(func(r *replica) {
+		if !slices.Equal(r.desc.Voters, last) || len(r.desc.Learners) > 0 {
+			for _, id := range r.desc.Replicas() {
+				shared[pb.StoreOf(id)] = true
+			}
+			last = r.desc.Voters
+		}
+		if r.lead != 0 && r.desc.ReplicaOn(pb.StoreOf(r.lead)) == 0 { // We lag behind its joining.
+			shared[pb.StoreOf(r.lead)] = true
+		}
+		if !r.serving() {
+			return
+		}
+		l := r.leader
+		rate := uint32(time.Duration(l.load.requests) * time.Second / elapsed)
+		if differs(uint64(rate), uint64(l.load.rate), 20) || rate == 0 && l.load.rate != 0 || differs(r.table.Bytes, l.load.bytes, 256<<10) {
+			l.load.rate, l.load.bytes = rate, r.table.Bytes
+			h.env.Report(r.state())
+		}
+		if l.load.requests == 0 && len(l.latches) == 0 {
+			l.latches, l.load.samples = nil, nil
+		}
+		l.load.requests = 0
+	})
+	for _, p := range h.peers {
+		p.active = p.active && shared[p.Store]
+	}
+}
+
+// Stats is a host's state in numbers.
+type Stats struct {
+	Counts
+	Replicas, Leaders, LogBytes int
+	// Synced is the count of synced writes.
+	Synced uint64
+	Peers  []*pb.PeerStats
+}
+
+// Stats costs nothing for each range.
+func (h *Host) Stats() Stats {
+	s := Stats{Counts: h.counts, Replicas: h.ordered.Len(), Leaders: h.leaders, LogBytes: h.logBytes, Synced: h.synced}
+	for _, p := range h.peers {
+		if p.active {
+			s.Peers = append(s.Peers, &pb.PeerStats{StoreId: p.Store, Suspected: p.suspected, RoundTripMicros: uint64(p.roundTrip.Microseconds())})
+		}
+	}
+	return s
+}
