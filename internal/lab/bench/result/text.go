@@ -40,7 +40,10 @@ func count[N int | uint64 | float64](n N) string {
 func (r *Report) String() string {
 	var b strings.Builder
 	if r.Scenario != "" {
-		fmt.Fprintf(&b, "Scenario  %s\nCluster   %s\n", r.Scenario, r.Cluster)
+		fmt.Fprintf(&b, "Scenario  %s\n", r.Scenario)
+	}
+	if r.Cluster != "" {
+		fmt.Fprintf(&b, "Cluster   %s\n", r.Cluster)
 	}
 	fmt.Fprintf(&b, "Traffic   %s commits/s: %s\n", count(r.Plan.Rate), r.Traffic)
 	switch v := r.Check; {

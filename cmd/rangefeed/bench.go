@@ -1,0 +1,143 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/rangefeed/rangefeed/internal/lab/bench"
+	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+)
+
+// benchGCPercent trades memory for CPU, which the load shares with the cluster.
+const benchGCPercent = 400
+
+func init() { register(newBench) }
+
+func newBench() *cobra.Command {
+	scenarios := bench.Scenarios()
+	var list strings.Builder
+	for _, sc := range scenarios {
+		fmt.Fprintf(&list, "\n  %-20s %s", sc.Name, sc.About)
+	}
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure checkpoint lag under load, and check the run's history",
+		Long: `Bench offers open-loop freight traffic to a local cluster of its own, or to an
+existing one that nothing else writes to, while consumers read the feed. It
+prints figures only if every consumer got exactly what was committed.
+
+The defaults shown are the reference load, which wants about 32 cores. A scenario
+may have others, and a flag overrides both. The commands below spread a run over
+many machines.
+
+Scenarios:` + list.String(),
+		Example: `  rangefeed bench --rate 2000 --stores 3 --ranges 100   # on a laptop
+  rangefeed bench --scenario rack-loss --json > run.json
+  rangefeed bench --captures 0                          # the stores alone
+  rangefeed bench --control 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
+	}
+	name := cmd.Flags().String("scenario", scenarios[0].Name, "`NAME` of what to do during the run")
+	asJSON := jsonFlag(cmd)
+	svg := cmd.Flags().String("plot", "", "also draw lag over time into this SVG `FILE`")
+	cfg := scenarios[0].Config()
+	benchFlags(cmd.Flags(), &cfg)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		i := slices.IndexFunc(scenarios, func(sc bench.Scenario) bool { return sc.Name == *name })
+		if i < 0 {
+			return usageErrorf("there is no scenario %q", *name)
+		}
+		// The flags that were given are set again, on top of this scenario's sizes.
+		given := map[*pflag.Flag]string{}
+		cmd.Flags().Visit(func(f *pflag.Flag) { given[f] = f.Value.String() })
+		cfg = scenarios[i].Config()
+		for f, value := range given {
+			if err := f.Value.Set(value); err != nil {
+				return err
+			}
+		}
+		if err := checkBenchConfig(&cfg); err != nil {
+			return err
+		}
+		debug.SetGCPercent(benchGCPercent)
+		report, err := bench.Run(cmd.Context(), scenarios[i], cfg, cmd.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		return printReport(cmd, report, *asJSON, *svg)
+	}
+	return cmd
+}
+
+func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
+	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "commits to offer each second")
+	f.BoolVar(&cfg.Wide, "wide", cfg.Wide, "write 100 small values per transaction instead of the usual mix")
+	f.Var((*wholeSeconds)(&cfg.Seconds), "duration", "length of the scenario's main window")
+	f.IntVar(&cfg.Ranges, "ranges", cfg.Ranges, "ranges to split the keys into")
+	f.IntVar(&cfg.Consumers, "consumers", cfg.Consumers, "consumers that read the whole feed")
+	f.DurationVar(&cfg.Linger, "linger", cfg.Linger, "least time between two messages from a generator to one node")
+	f.Var((*addressList)(&cfg.Existing.Control), "control", "control nodes of an existing cluster to drive")
+	f.Var((*addressList)(&cfg.Existing.Capture), "capture", "its capture nodes (default: those that control knows)")
+	f.StringVar(&cfg.Existing.Certs, "certs", "", "`DIR` with an admin's certificate, if it uses TLS")
+	f.StringVar(&cfg.Local.Dir, "data", "", "`DIR` in which to keep the local cluster and its logs (default: a temporary one)")
+	f.IntVar(&cfg.Local.Stores, "stores", cfg.Local.Stores, "stores of the local cluster")
+	f.IntVar(&cfg.Local.Racks, "racks", cfg.Local.Racks, "racks that they are in")
+	f.IntVar(&cfg.Local.Captures, "captures", cfg.Local.Captures, "its capture nodes; 0 also means no consumers")
+	f.IntVar(&cfg.Local.Shards, "shards", 1, "shards that they divide the keys into")
+	f.Var((*byteSize)(&cfg.CaptureMemory), "capture-memory", "their --memory, if not the default")
+	f.Var((*byteSize)(&cfg.CaptureDisk), "capture-disk", "their --disk, if not the default")
+}
+
+func checkBenchConfig(cfg *bench.Config) error {
+	switch local := cfg.Local; {
+	case cfg.Rate < 1 || cfg.Ranges < 1 || cfg.Seconds < 1:
+		return usageErrorf("--rate, --ranges and --duration must be above 0")
+	case cfg.Consumers < 0 || local.Captures < 0 || local.Racks < 0:
+		return usageErrorf("--consumers, --captures and --racks cannot be negative")
+	case local.Stores < 3:
+		return usageErrorf("--stores must be at least 3, for three replicas")
+	case local.Captures == 0:
+		cfg.Consumers = 0
+	case local.Shards > local.Captures:
+		return usageErrorf("--shards %d needs at least as many --captures", local.Shards)
+	}
+	return nil
+}
+
+func printReport(cmd *cobra.Command, report *result.Report, asJSON bool, svgFile string) (err error) {
+	if asJSON {
+		fmt.Fprint(cmd.ErrOrStderr(), "\n", report)
+		err = printJSON(cmd, report)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), "\n", report)
+	}
+	if svgFile != "" {
+		err = errors.Join(err, os.WriteFile(svgFile, []byte(report.SVG()), 0o600))
+	}
+	if behind := report.Check.Behind; len(behind) > 0 {
+		err = errors.Join(err, fmt.Errorf("some commits were never covered by a checkpoint: %s", strings.Join(behind, "; ")))
+	}
+	return err
+}
+
+// wholeSeconds is a flag such as 90s or 10m.
+type wholeSeconds int
+
+func (*wholeSeconds) Type() string     { return "DURATION" }
+func (s *wholeSeconds) String() string { return (time.Duration(*s) * time.Second).String() }
+
+func (s *wholeSeconds) Set(text string) error {
+	d, err := time.ParseDuration(text)
+	if err != nil || d < 0 || d%time.Second != 0 {
+		return fmt.Errorf("%q is not a whole number of seconds, such as 90s or 10m", text)
+	}
+	*s = wholeSeconds(d / time.Second)
+	return nil
+}

@@ -1,0 +1,264 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
+	"github.com/tikv/client-go/v2/txnkv/transaction"
+
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	kvConnectTimeout = 5 * time.Second
+	kvMaxAttempts    = 10 // Of a transaction that conflicts with others.
+	kvScanBatch      = 32 // Values may be 4 MiB each.
+)
+
+func init() {
+	register(func() *cobra.Command { return &cobra.Command{Use: "kv", Short: "Read and write keys"} })
+	for _, verb := range []func() *cobra.Command{newKVGet, newKVPut, newKVDelete, newKVScan} {
+		registerUnder("kv", verb)
+	}
+}
+
+// kvFlags are the flags of every kv verb.
+type kvFlags struct {
+	control      *[]string
+	certs        *string
+	json, base64 *bool
+}
+
+func newKVFlags(cmd *cobra.Command) kvFlags {
+	return kvFlags{controlFlag(cmd), certsFlag(cmd), jsonFlag(cmd), cmd.Flags().Bool("base64", false, "the arguments are in base64")}
+}
+
+// decode checks arguments, of which every stride-th is a key and the others values.
+func (f kvFlags) decode(args []string, stride int) (decoded [][]byte, err error) {
+	for i, arg := range args {
+		b := []byte(arg)
+		if *f.base64 {
+			if b, err = base64.StdEncoding.DecodeString(arg); err != nil {
+				return nil, usageErrorf("argument %d is not base64: %v", i+1, err)
+			}
+		}
+		if i%stride == 0 && (len(b) == 0 || len(b) > change.MaxKeyBytes) {
+			return nil, usageErrorf("a key must have 1 to %d bytes, and argument %d has %d", change.MaxKeyBytes, i+1, len(b))
+		}
+		decoded = append(decoded, b)
+	}
+	return decoded, nil
+}
+
+// transact runs f in a transaction, and again if that conflicts with another.
+func (f kvFlags) transact(ctx context.Context, do func(*transaction.KVTxn) error) error {
+	cfg := kv.Config{Control: *f.control}
+	if dir, err := certs.Open(*f.certs); err != nil {
+		return err
+	} else if dir != nil {
+		cfg.CA, cfg.Cert, cfg.Key = dir.Files()
+	}
+	connecting, cancel := context.WithTimeout(ctx, kvConnectTimeout)
+	defer cancel()
+	db, err := kv.Open(connecting, cfg)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	// The client finishes a commit in the background, which closing it would cut short.
+	var background sync.WaitGroup
+	defer background.Wait()
+	for attempt := 1; ; attempt++ {
+		txn, err := db.Begin()
+		if err != nil {
+			return err
+		}
+		txn.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { background.Add(1) }, Post: background.Done})
+		if err := do(txn); !tikverr.IsErrWriteConflict(err) || attempt == kvMaxAttempts {
+			return err
+		}
+	}
+}
+
+func (f kvFlags) write(cmd *cobra.Command, stage func(*transaction.KVTxn) error) error {
+	return f.transact(cmd.Context(), func(txn *transaction.KVTxn) error {
+		if err := stage(txn); err != nil {
+			return err
+		}
+		if err := txn.Commit(cmd.Context()); err != nil {
+			return err
+		}
+		ts := timestamp.TS(transaction.TxnProbe{KVTxn: txn}.GetCommitTS())
+		if *f.json {
+			return printJSON(cmd, map[string]any{"ts": ts})
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), "committed at", ts)
+		return err
+	})
+}
+
+// scan prints up to limit keys of a span, and returns how many it printed.
+func (f kvFlags) scan(cmd *cobra.Command, keys span.Span, limit int, plain func(key, value []byte) string) (n int, err error) {
+	out := bufio.NewWriter(cmd.OutOrStdout())
+	err = f.transact(cmd.Context(), func(txn *transaction.KVTxn) error {
+		txn.GetSnapshot().SetScanBatchSize(kvScanBatch)
+		rows, err := txn.GetSnapshot().Iter(keys.Start, keys.End)
+		for ; err == nil && rows.Valid() && (limit == 0 || n < limit); n++ {
+			line := plain(rows.Key(), rows.Value())
+			if *f.json {
+				line = fmt.Sprintf("{%s,%s}", httpapi.AppendField(nil, "key", rows.Key()), httpapi.AppendField(nil, "value", rows.Value()))
+			}
+			if _, err = fmt.Fprintln(out, line); err == nil {
+				err = errors.Join(rows.Next(), cmd.Context().Err())
+			}
+		}
+		return err
+	})
+	return n, errors.Join(err, out.Flush())
+}
+
+func newKVGet() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "get KEY", Short: "Print a key's value, or fail if it has none", Args: cobra.ExactArgs(1),
+		Example: "  rangefeed kv get load/17",
+	}
+	f := newKVFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		keys, err := f.decode(args, 1)
+		if err != nil {
+			return err
+		}
+		// The client's Get would take an empty value for none.
+		n, err := f.scan(cmd, span.Key(keys[0]), 1, func(_, value []byte) string { return string(value) })
+		if err == nil && n == 0 {
+			return fmt.Errorf("key %q not found", keys[0])
+		}
+		return err
+	}
+	return cmd
+}
+
+func newKVPut() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "put KEY VALUE [KEY VALUE]...", Short: "Write keys in one transaction", Args: cobra.MinimumNArgs(2),
+		Example: "  rangefeed kv put load/17 booked\n  rangefeed kv put load/17 delivered invoice/17 due",
+	}
+	f := newKVFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args)%2 != 0 {
+			return usageErrorf("key %q has no value", args[len(args)-1])
+		}
+		pairs, err := f.decode(args, 2)
+		if err != nil {
+			return err
+		}
+		return f.write(cmd, func(txn *transaction.KVTxn) error { return stagePuts(txn, pairs) })
+	}
+	return cmd
+}
+
+// stagePuts gets empty values, which the protocol allows, past the client, which
+// does not: it stages a placeholder, and puts the true value into the request.
+func stagePuts(txn *transaction.KVTxn, pairs [][]byte) error {
+	values := map[string][]byte{}
+	for i := 0; i < len(pairs); i += 2 {
+		values[string(pairs[i])] = pairs[i+1]
+		staged := pairs[i+1]
+		if len(staged) == 0 {
+			staged = []byte{0}
+		}
+		if err := txn.Set(pairs[i], staged); err != nil {
+			return err
+		}
+	}
+	txn.SetRPCInterceptor(interceptor.NewRPCInterceptor("empty values", func(next interceptor.RPCInterceptorFunc) interceptor.RPCInterceptorFunc {
+		return func(store string, req *tikvrpc.Request) (*tikvrpc.Response, error) {
+			if req.Type == tikvrpc.CmdPrewrite {
+				for _, m := range req.Prewrite().GetMutations() {
+					m.Value = values[string(m.GetKey())]
+				}
+			}
+			return next(store, req)
+		}
+	}))
+	return nil
+}
+
+func newKVDelete() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "delete KEY...", Short: "Delete keys in one transaction", Args: cobra.MinimumNArgs(1),
+		Example: "  rangefeed kv delete bid/90 bid/91",
+	}
+	f := newKVFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		keys, err := f.decode(args, 1)
+		if err != nil {
+			return err
+		}
+		return f.write(cmd, func(txn *transaction.KVTxn) (err error) {
+			for _, key := range keys {
+				err = errors.Join(err, txn.Delete(key))
+			}
+			return err
+		})
+	}
+	return cmd
+}
+
+func newKVScan() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "scan [PREFIX]", Short: "Print keys and values in order, as of one moment", Args: cobra.MaximumNArgs(1),
+		Example: "  rangefeed kv scan load/\n  rangefeed kv scan --start load/10 --end load/20 --limit 5 --json",
+	}
+	f := newKVFlags(cmd)
+	var prefix []byte
+	var keys span.Span
+	bytesFlag(cmd, &prefix, "prefix", "only keys that begin with `KEY`")
+	bytesFlag(cmd, &keys.Start, "start", "only keys at or above `KEY`")
+	bytesFlag(cmd, &keys.End, "end", "only keys below `KEY`")
+	limit := cmd.Flags().Uint("limit", 0, "stop after so many keys; 0 means never")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 1 && args[0] != "" {
+			given, err := f.decode(args, 1)
+			if err != nil {
+				return err
+			}
+			prefix = given[0]
+		}
+		switch {
+		case len(prefix) > 0 && len(keys.Start)+len(keys.End) > 0:
+			return usageErrorf("give a prefix, or --start and --end, but not both")
+		case keys.Empty():
+			return usageErrorf("--end is not above --start")
+		case len(prefix) > 0:
+			keys = span.Prefix(prefix)
+		}
+		_, err := f.scan(cmd, keys, int(*limit), func(key, value []byte) string { return quoteIfOdd(key) + "\t" + quoteIfOdd(value) })
+		return err
+	}
+	return cmd
+}
+
+// quoteIfOdd keeps a row on one line, and control characters off the terminal.
+func quoteIfOdd(b []byte) string {
+	if s := string(b); strconv.CanBackquote(s) && !strings.Contains(s, "\t") {
+		return s
+	}
+	return strconv.Quote(string(b))
+}

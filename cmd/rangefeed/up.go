@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+const (
+	upTimeout       = 2 * time.Minute
+	upWatchInterval = 250 * time.Millisecond
+)
+
+func init() { register(newUp) }
+
+func newUp() *cobra.Command {
+	cfg := cluster.Config{Controls: 3, Customize: takeDefaultAddress}
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a cluster on this machine until Ctrl-C",
+		Long: `Up starts three control nodes, the stores and the capture nodes, each as a
+process of its own, and stops them all on Ctrl-C. The first control node listens
+on ` + defaultControl + ` and the first capture node on ` + defaultCapture + `, where the other
+verbs look by default. Each node's log is beside its directory.`,
+		Example: `  rangefeed up
+  rangefeed up --data ./cluster --stores 6`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cfg.Stores < 3 || cfg.Captures < 0 {
+				return usageErrorf("--stores must be at least 3, for three replicas, and --captures at least 0")
+			}
+			return up(cmd, cfg)
+		},
+	}
+	cmd.Flags().StringVar(&cfg.Dir, "data", "", "`DIR` that keeps the cluster for the next time (default: a temporary one)")
+	cmd.Flags().IntVar(&cfg.Stores, "stores", 3, "number of stores")
+	cmd.Flags().IntVar(&cfg.Captures, "captures", 2, "number of capture nodes")
+	return cmd
+}
+
+func takeDefaultAddress(n *cluster.Node) {
+	switch {
+	case n.Index == 0 && n.Role == cluster.Control:
+		n.Listen = defaultControl
+	case n.Index == 0 && n.Role == cluster.Capture:
+		n.Listen = defaultCapture
+	}
+}
+
+func up(cmd *cobra.Command, cfg cluster.Config) (err error) {
+	c, err := cluster.New(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.Close()) }()
+	for _, n := range c.Nodes() {
+		if conn, err := net.Dial("tcp", n.Listen); err == nil {
+			_ = conn.Close()
+			return fmt.Errorf("%s is in use, perhaps by another `rangefeed up`; stop that first", n.Listen)
+		}
+	}
+	ctx, log := cmd.Context(), cmd.ErrOrStderr()
+	fmt.Fprintf(log, "Starting %d nodes in %s\n", len(c.Nodes()), c.Dir)
+	if err := c.Start(); err != nil {
+		return err
+	}
+	starting, cancel := context.WithTimeout(ctx, upTimeout)
+	defer cancel()
+	if err := c.WaitReady(starting); err == nil {
+		describeCluster(cmd.OutOrStdout(), c)
+		if err := reportExits(ctx, log, c); err != nil {
+			return err
+		}
+	} else if ctx.Err() == nil {
+		return err
+	}
+	fmt.Fprintln(log, "Stopping")
+	c.Stop()
+	return nil
+}
+
+func describeCluster(out io.Writer, c *cluster.Cluster) {
+	for _, n := range c.Nodes() {
+		fmt.Fprintf(out, "  %-9s %-16s pid %d\n", n.Name, n.Listen, n.PID())
+	}
+	fmt.Fprintf(out, "\nThe cluster is ready. Ctrl-C stops it.\n\n  Watch it:    http://%s/\n", defaultControl)
+	if len(c.Captures) > 0 {
+		fmt.Fprintf(out, "  Read it:     curl -N http://%s/v1/feed\n", defaultCapture)
+	}
+	fmt.Fprintf(out, "  Write to it: rangefeed kv put load/17 booked\n  PD endpoints for TiKV clients: %s\n", strings.Join(c.ControlAddrs(), ","))
+}
+
+// reportExits leaves the rest of the cluster running when a node exits, since
+// killing one is a fair thing to try.
+func reportExits(ctx context.Context, log io.Writer, c *cluster.Cluster) error {
+	exited := map[*cluster.Node]bool{}
+	for len(exited) < len(c.Nodes()) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(upWatchInterval):
+		}
+		for _, n := range c.Nodes() {
+			if !n.Running() && !exited[n] {
+				exited[n] = true
+				fmt.Fprintf(log, "%s has exited; its log is %s\n", n.Name, n.Log)
+			}
+		}
+	}
+	return errors.New("every node has exited")
+}

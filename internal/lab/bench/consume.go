@@ -1,0 +1,209 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// feedPatience is how long after the planned end a consumer still waits with no new checkpoint.
+const feedPatience = time.Minute
+
+// A Consumer describes one reader of the feed. It reads capture's shards in parallel.
+type Consumer struct {
+	Name      string
+	Table     string           // If set, the only one to read.
+	Partition client.Partition // For a consumer spread over several processes of one Name.
+	KeyOrder  bool
+	// Stall is when it reads nothing. If that is from the start, it connects only afterwards.
+	Stall result.Window
+	// Prefer is the index of the capture node to try first.
+	Prefer int
+	// Only, if set, is the one capture node that it may use.
+	Only string
+}
+
+// consuming is a Consumer at work.
+type consuming struct {
+	Consumer
+	session *Session
+
+	mu      sync.Mutex
+	record  result.Consumer
+	reached []timestamp.TS // By shard.
+}
+
+// broken marks a promise that the feed broke, as opposed to a failure to read it.
+type broken struct{ error }
+
+// Consume reads and checks the feed until EndFeeds. What goes wrong with the
+// feed itself is not returned but recorded, for the merge to judge.
+func (s *Session) Consume(ctx context.Context, spec Consumer) error {
+	feeds, err := s.feedClient(ctx, spec)
+	if err != nil {
+		return err
+	}
+	defer feeds.Close()
+	c := &consuming{Consumer: spec, session: s, record: result.Consumer{
+		Name: spec.Name, Table: spec.Table, Apart: spec.Table != "" || spec.KeyOrder || spec.Stall.To > 0,
+		Woke:        micros(seconds(spec.Stall.To)),
+		Checkpoints: []result.Mark{{At: s.now(), TS: s.from}},
+		Ledger:      result.NewLedger(s.plan),
+	}}
+	err = c.read(ctx, feeds)
+	_, wrong := errors.AsType[broken](err)
+	_, rejected := errors.AsType[*client.BrokenFeedError](err)
+	if wrong || rejected {
+		c.record.Broken = err.Error()
+	} else if err != nil {
+		c.record.Problem = err.Error()
+	}
+	s.record(func(p *result.Part) { p.Consumers = append(p.Consumers, &c.record) })
+	return ctx.Err()
+}
+
+func (s *Session) feedClient(ctx context.Context, spec Consumer) (*client.Client, error) {
+	if spec.Only != "" {
+		return client.New(client.Config{Addresses: []string{spec.Only}, Route: client.RouteListed, Certs: s.target.Certs})
+	}
+	addrs, err := s.captures(ctx)
+	if err != nil {
+		return nil, err
+	}
+	first := spec.Prefer % len(addrs)
+	return client.New(client.Config{Addresses: slices.Concat(addrs[first:], addrs[:first]), Certs: s.target.Certs})
+}
+
+func (s *Session) captures(ctx context.Context) (addrs []string, err error) {
+	if len(s.target.Capture) > 0 {
+		return s.target.Capture, nil
+	}
+	status, err := s.admin.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range status.Captures {
+		if c.Up {
+			addrs = append(addrs, c.Address)
+		}
+	}
+	if len(addrs) == 0 {
+		return nil, errors.New("the cluster has no capture node to read from; start one, or run with no consumers")
+	}
+	return addrs, nil
+}
+
+func (c *consuming) read(ctx context.Context, feeds *client.Client) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go c.giveUpIfStuck(ctx, cancel)
+	if c.Stall.From == 0 && c.Stall.To > 0 {
+		c.session.sleepUntil(ctx, c.Stall.To)
+	}
+	options := client.Options{From: &c.session.from, Keys: client.Keys{Partition: c.Partition}}
+	if c.Table != "" {
+		options.Keys.Prefix = []byte(c.Table)
+	}
+	if c.KeyOrder {
+		options.Order = client.KeyOrder
+	}
+	readers, err := openReaders(ctx, feeds, options)
+	if err != nil {
+		return errors.Join(err, context.Cause(ctx))
+	}
+	c.reached = slices.Repeat([]timestamp.TS{c.session.from}, len(readers))
+	group, reading := errgroup.WithContext(ctx)
+	for shard, r := range readers {
+		group.Go(func() error { return c.follow(reading, shard, r) })
+	}
+	if err = group.Wait(); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func openReaders(ctx context.Context, feeds *client.Client, o client.Options) ([]*client.Reader, error) {
+	if o.Keys.Partition.Of <= 1 {
+		return feeds.ReadShards(ctx, o)
+	}
+	r, err := feeds.Read(ctx, o)
+	return []*client.Reader{r}, err
+}
+
+func (c *consuming) follow(ctx context.Context, shard int, r *client.Reader) error {
+	s := c.session
+	stream := result.NewStream(s.plan, s.from, !c.KeyOrder)
+	defer func() {
+		r.Close()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.record.Absorb(stream)
+	}()
+	for {
+		if second := int(s.now() / result.Second); second >= c.Stall.From && second < c.Stall.To {
+			s.sleepUntil(ctx, c.Stall.To)
+		}
+		batch, err := r.Next(ctx)
+		if err != nil {
+			return err
+		}
+		now := s.now()
+		for change := range batch.All() {
+			if err := stream.Change(now, change.TS, change.Key, change.Value, change.Delete); err != nil {
+				return broken{err}
+			}
+		}
+		if beat := batch.Heartbeat; beat != nil && beat.Cause != "" {
+			s.explained.Add(1)
+		} else if beat != nil {
+			s.unexplained.Add(1)
+		}
+		if batch.Checkpoint == nil {
+			continue
+		}
+		if err := stream.Checkpoint(batch.Checkpoint.TS); err != nil {
+			return broken{err}
+		}
+		if c.reach(shard, batch.Checkpoint.TS); uint64(batch.Checkpoint.TS) >= s.until.Load() {
+			return nil
+		}
+	}
+}
+
+func (c *consuming) reach(shard int, ts timestamp.TS) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reached[shard] = ts
+	if all := slices.Min(c.reached); all > c.lastLocked() {
+		c.record.Reached(c.session.plan, c.session.now(), all)
+		if uint64(all) > c.session.checkpoint.Load() {
+			c.session.checkpoint.Store(uint64(all))
+		}
+	}
+}
+
+func (c *consuming) lastLocked() timestamp.TS {
+	return c.record.Checkpoints[len(c.record.Checkpoints)-1].TS
+}
+
+func (c *consuming) giveUpIfStuck(ctx context.Context, cancel context.CancelCauseFunc) {
+	var before timestamp.TS
+	for waiting := c.session.sleepUntil(ctx, c.session.plan.Seconds); waiting; waiting = sleep(ctx, feedPatience) {
+		c.mu.Lock()
+		last := c.lastLocked()
+		c.mu.Unlock()
+		if last == before {
+			cancel(fmt.Errorf("its checkpoint stood at %s for %s", last, feedPatience))
+		}
+		before = last
+	}
+}

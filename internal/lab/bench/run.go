@@ -1,0 +1,205 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/workload"
+)
+
+const (
+	startTimeout   = 2 * time.Minute
+	prepareTimeout = 20 * time.Minute
+	localSamples   = 4_000_000 // In one process there is no file to keep small.
+	// One generator's mutex serves about this many commits a second with ease.
+	ratePerGenerator  = 30_000
+	warmUpSeconds     = 3
+	minCatchUpSeconds = 3
+)
+
+// Config is the size of a run. Start from Scenario.Config.
+type Config struct {
+	workload.Traffic
+	Seconds   int // Of the scenario's main window.
+	Ranges    int
+	Consumers int
+	Linger    time.Duration
+
+	// Existing, if it names control nodes, is driven instead of a local cluster.
+	Existing Target
+	Local    cluster.Config
+	// CaptureMemory and CaptureDisk, if set, are the local capture nodes' budgets in bytes.
+	CaptureMemory, CaptureDisk int64
+}
+
+// A stage is what a scenario acts on.
+type stage struct {
+	*Session
+	cfg       Config
+	cluster   *cluster.Cluster // Nil for an existing one.
+	network   *fault.Network   // Nil unless the scenario asks for proxies.
+	consumers []Consumer
+	windows   []result.Window // One for each act.
+	silenced  []*cluster.Node
+}
+
+// Run plays a scenario in this process, and returns its checked figures.
+func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *result.Report, err error) {
+	st := &stage{cfg: cfg}
+	plan := st.layOut(sc)
+	target, where := cfg.Existing, fmt.Sprintf("an existing one, %d ranges", cfg.Ranges)
+	if len(target.Control) == 0 {
+		where = fmt.Sprintf("%d stores, %d ranges, %d control and %d capture nodes, all on this machine", cfg.Local.Stores, cfg.Ranges, cfg.Local.Controls, cfg.Local.Captures)
+		fmt.Fprintln(progress, "starting", where)
+		defer func() { err = errors.Join(err, st.tearDown()) }()
+		if target, err = st.startCluster(ctx, sc); err != nil {
+			return nil, err
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = endOnCrash(ctx, st.cluster)
+		defer cancel()
+	} else if sc.NeedsOwnCluster {
+		return nil, fmt.Errorf("scenario %s acts on the nodes themselves, so it needs its own local cluster; leave out --control", sc.Name)
+	}
+	if sc.setUp != nil {
+		if err := sc.setUp(st); err != nil {
+			return nil, err
+		}
+	}
+	preparing, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	stores := 0
+	if st.cluster != nil {
+		stores = cfg.Local.Stores
+	}
+	took, err := Prepare(preparing, target, stores, cfg.Ranges, progress)
+	if err != nil {
+		return nil, err
+	}
+	if st.Session, err = Join(ctx, target, plan); err != nil {
+		return nil, err
+	}
+	st.note(fmt.Sprintf("seconds to split and scatter to %d ranges", cfg.Ranges), took.Seconds())
+	err = st.play(ctx, sc, progress)
+	part := st.Finish()
+	if err != nil {
+		return nil, err
+	}
+	report, err := result.Merge([]*result.Part{part}, nil)
+	if err != nil {
+		return nil, err
+	}
+	report.Scenario, report.Cluster = sc.Name, where
+	return report, nil
+}
+
+func (st *stage) layOut(sc Scenario) result.Plan {
+	at := 0
+	for _, a := range sc.acts {
+		w := result.Window{Name: a.window, From: at, To: at + cmp.Or(a.seconds, st.cfg.Seconds)}
+		if a.seconds == quarterOfMain {
+			w.To = at + max(st.cfg.Seconds/4, minCatchUpSeconds)
+		}
+		st.windows, at = append(st.windows, w), w.To
+	}
+	teams := []string{"billing", "search", "warehouse"}
+	for i := range st.cfg.Consumers {
+		c := Consumer{Name: teams[i%len(teams)], Prefer: i * max(st.cfg.Local.Shards, 1)}
+		if i >= len(teams) {
+			c.Name += strconv.Itoa(i/len(teams) + 1)
+		}
+		st.consumers = append(st.consumers, c)
+	}
+	return result.Plan{Seconds: at, Traffic: st.cfg.Traffic, Generators: (st.cfg.Rate + ratePerGenerator - 1) / ratePerGenerator, MaxSamples: localSamples}
+}
+
+func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err error) {
+	local := st.cfg.Local
+	local.Args = map[cluster.Role][]string{}
+	for flag, size := range map[string]int64{"--memory": st.cfg.CaptureMemory, "--disk": st.cfg.CaptureDisk} {
+		if size > 0 {
+			local.Args[cluster.Capture] = append(local.Args[cluster.Capture], flag, strconv.FormatInt(size, 10))
+		}
+	}
+	if st.cluster, err = cluster.New(local); err != nil {
+		return Target{}, err
+	}
+	if sc.proxied {
+		if err := st.putProxies(); err != nil {
+			return Target{}, err
+		}
+	}
+	if err := st.cluster.Start(); err != nil {
+		return Target{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return Target{Control: st.cluster.ControlAddrs(), Capture: st.cluster.CaptureAddrs()}, st.cluster.WaitReady(ctx)
+}
+
+func (st *stage) tearDown() error {
+	if st.network != nil {
+		defer st.network.Close()
+	}
+	if st.cluster == nil {
+		return nil
+	}
+	return errors.Join(st.cluster.Crashed(), st.cluster.Close())
+}
+
+// endOnCrash spares the wait for a run whose figures would be void.
+func endOnCrash(ctx context.Context, c *cluster.Cluster) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	nodes := c.Nodes()
+	go every(ctx, pollInterval, func(int) {
+		for _, n := range nodes {
+			if n.Crashed() != nil {
+				cancel()
+			}
+		}
+	})
+	return ctx, cancel
+}
+
+// play runs the writers and the acts to their end, and the readers until they have everything.
+func (st *stage) play(ctx context.Context, sc Scenario, progress io.Writer) error {
+	all, reading := errgroup.WithContext(ctx)
+	var late []string
+	for _, c := range st.consumers {
+		if all.Go(func() error { return st.Consume(reading, c) }); c.Only != "" {
+			late = append(late, c.Only)
+		}
+	}
+	all.Go(func() error { return st.WatchNodes(reading, 1, late...) })
+	all.Go(func() error { st.WatchSelf(reading, "bench"); return nil })
+	all.Go(func() error { st.ShowProgress(reading, progress); return nil })
+	all.Go(func() error {
+		writers, writing := errgroup.WithContext(reading)
+		for i := range st.plan.Generators {
+			writers.Go(func() error { return st.Generate(writing, i, st.cfg.Linger) })
+		}
+		for i, a := range sc.acts {
+			writers.Go(func() error {
+				return st.During(writing, st.windows[i], func(ctx context.Context) error { return a.do(st, ctx) })
+			})
+		}
+		if err := writers.Wait(); err != nil {
+			return err
+		}
+		return st.EndFeeds(reading)
+	})
+	if err := all.Wait(); err != nil || sc.afterwards == nil {
+		return err
+	}
+	return sc.afterwards(st, ctx)
+}

@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/workload"
+)
+
+// A Scenario is a row of windows, and what happens in each.
+type Scenario struct {
+	Name, About     string
+	NeedsOwnCluster bool
+
+	resize     func(*Config) // Departures from the reference load.
+	proxied    bool
+	setUp      func(*stage) error // Before the run.
+	acts       []act
+	afterwards deed // Once the load has ended.
+}
+
+// A deed is done from the start of a window. Its context ends with the window.
+type deed func(*stage, context.Context) error
+
+type act struct {
+	window  string
+	seconds int
+	do      deed
+}
+
+// Lengths of windows that follow Config.Seconds.
+const (
+	mainWindow    = 0
+	quarterOfMain = -1 // Enough to catch up at five times the live rate.
+)
+
+// Config returns the scenario's full size, which is the reference load unless it says otherwise.
+func (sc Scenario) Config() Config {
+	cfg := Config{
+		Traffic: workload.Traffic{Rate: 20_000}, Seconds: 30, Ranges: 3000, Consumers: 3, Linger: time.Millisecond,
+		Local: cluster.Config{Controls: 3, Stores: 9, Racks: 3, Captures: 2},
+	}
+	if sc.resize != nil {
+		sc.resize(&cfg)
+	}
+	return cfg
+}
+
+func nothing(*stage, context.Context) error { return nil }
+
+func lasting(seconds int) func(*Config) { return func(c *Config) { c.Seconds = seconds } }
+
+// disturbed puts acts between a window to compare with and one to recover in.
+func disturbed(acts ...act) []act {
+	return append(append([]act{warmUp, before}, acts...), act{"after", 5, nothing})
+}
+
+var (
+	warmUp = act{result.WarmUp, warmUpSeconds, nothing}
+	before = act{"before", 10, nothing}
+	steady = []act{warmUp, {"steady", mainWindow, nothing}}
+)
+
+// A fourth rack gives the lost replicas somewhere to go. The first still has a third of the stores.
+func rackOf3000Leaders(c *Config) { c.Ranges, c.Local.Racks, c.Seconds = 9300, 4, 120 }
+
+func rackLoss(silence deed) []act {
+	return []act{warmUp, before, {"rack silent", 10, silence}, {"re-replication", mainWindow, (*stage).awaitRepair}, {"rack returns", 30, (*stage).wake}}
+}
+
+// 3,000 transactions of 100 writes a second leave 150 million changes waiting after 500 s.
+func backlogOf150Million(c *Config) {
+	c.Traffic, c.Seconds = workload.Traffic{Rate: 3000, Wide: true}, 500
+}
+
+func stall(during, catchingUp deed) []act {
+	return []act{warmUp, before, {"stalled", mainWindow, during}, {"catching up", quarterOfMain, catchingUp}, {"after", 10, nothing}}
+}
+
+// Scenarios lists what `rangefeed bench` can run. The first is the default.
+func Scenarios() []Scenario {
+	return []Scenario{
+		{Name: "steady", About: "the reference load and nothing else", acts: steady},
+		{
+			Name: "key-order", About: "a fourth consumer with order=key, timed from commit to change",
+			setUp: also(Consumer{Name: "key-order", KeyOrder: true}), acts: steady,
+		}, {
+			Name: "locks", About: "a ten-minute transaction, one over 1,000 ranges, orphans and abandoned secondaries",
+			resize: lasting(600), acts: disturbed(act{"locks", mainWindow, (*stage).Locks}),
+		}, {
+			Name: "slow-client", About: "a client with a 300 ms round trip",
+			acts: disturbed(act{"slow client", mainWindow, (*stage).slowClient}),
+		}, {
+			Name: "no-quorum", About: "one range without a quorum, with a filtered and an order=key consumer", NeedsOwnCluster: true,
+			setUp: also(Consumer{Name: "loads-only", Table: workload.Loads}, Consumer{Name: "key-order", KeyOrder: true}),
+			acts:  disturbed(act{"isolating", 10, (*stage).strandOneRange}, act{"no quorum", mainWindow, (*stage).askWhatHolds}, act{"healed", 10, (*stage).wake}),
+		}, {
+			Name: "splits", About: "5,000 splits a minute: alone, then with merges and moves",
+			resize: lasting(60), acts: disturbed(act{"splits only", 10, (*stage).splitsOnly}, act{"storm", mainWindow, (*stage).Storm}),
+		}, {
+			Name: "rack-loss", About: "a rack with 3,000 leaders goes silent, is re-replicated and returns", NeedsOwnCluster: true,
+			resize: rackOf3000Leaders, acts: rackLoss(silence(firstRack)),
+		}, {
+			Name: "rack-loss-oracle", About: "the same, with the oracle in that rack", NeedsOwnCluster: true,
+			resize: rackOf3000Leaders, acts: rackLoss(silence(firstRack, theOracle)),
+		}, {
+			Name: "silent-store", About: "one store goes silent", NeedsOwnCluster: true,
+			resize: lasting(10), acts: disturbed(act{"store silent", mainWindow, silence(firstStore)}, act{"store returns", 10, (*stage).wake}),
+		}, {
+			Name: "silent-oracle", About: "the oracle goes silent", NeedsOwnCluster: true,
+			resize: lasting(10), acts: disturbed(act{"oracle silent", mainWindow, silence(theOracle)}, act{"oracle returns", 10, (*stage).wake}),
+		}, {
+			Name: "planned-restart", About: "the stores are stopped and started, one after another", NeedsOwnCluster: true,
+			resize: lasting(60), acts: disturbed(act{"restarts", mainWindow, (*stage).restartStores}),
+		}, {
+			Name: "jitter", About: "80% of 40,000 commits/s, with up to 20 ms of jitter between nodes", NeedsOwnCluster: true, proxied: true,
+			resize: func(c *Config) { c.Rate, c.Seconds = 32_000, 600 }, acts: disturbed(act{"jitter", mainWindow, (*stage).jitter}),
+		}, {
+			Name: "stall", About: "one consumer stops until 150 million changes are waiting",
+			resize: backlogOf150Million, setUp: stallOne, acts: stall(nothing, nothing),
+		}, {
+			Name: "stall-capture-dies", About: "the same, and its capture node dies while it catches up", NeedsOwnCluster: true,
+			resize: backlogOf150Million, setUp: stallOne, acts: stall(nothing, (*stage).killStalledOnesCapture),
+		}, {
+			Name: "stall-small-disk", About: "the same, with a --disk too small for the backlog", NeedsOwnCluster: true,
+			resize: func(c *Config) { backlogOf150Million(c); c.CaptureDisk = 256 << 20 }, setUp: stallOne, acts: stall(nothing, nothing),
+		}, {
+			Name: "stall-new-capture", About: "the same, catching up on a capture node that has only just started", NeedsOwnCluster: true,
+			resize: backlogOf150Million, setUp: stallForNewCapture, acts: stall((*stage).startNewCapture, nothing),
+		}, {
+			Name: "capture-paused", About: "a capture node is frozen under load, and wakes", NeedsOwnCluster: true,
+			resize: lasting(60), acts: disturbed(act{"capture paused", mainWindow, silence(firstCapture)}, act{"capture returns", 20, (*stage).wake}),
+		}, {
+			Name: "huge-transaction", About: "one transaction a quarter larger than capture's memory",
+			acts: disturbed(act{"huge transaction", mainWindow, (*stage).outgrowCapture}),
+		}, {
+			Name: "stalled-connections", About: "1,000 HTTP feeds that are never read",
+			resize: lasting(60), acts: disturbed(act{"1,000 stalled", mainWindow, (*stage).stallConnections}),
+		}, {
+			Name: "scatter", About: "the time to split and scatter to 5,000 ranges",
+			resize: func(c *Config) { c.Ranges, c.Seconds = 5000, 5 }, acts: steady,
+		}, {
+			Name: "idle", About: "150,000 ranges on 12 stores, with only enough commits to time the lag",
+			resize: func(c *Config) { c.Rate, c.Ranges, c.Local.Stores = 10, 150_000, 12 },
+			acts:   []act{{result.WarmUp, 15, nothing}, {"idle", mainWindow, nothing}}, afterwards: (*stage).noteMemoryPerReplica,
+		}, {
+			Name: "store-restart", About: "a store with 10,000 replicas is killed and started", NeedsOwnCluster: true,
+			resize: func(c *Config) { c.Rate, c.Ranges, c.Local.Stores, c.Seconds = 5000, 10_000, 3, 20 },
+			acts:   disturbed(act{"restart", mainWindow, (*stage).crashStore}),
+		}, {
+			Name: "replay", About: "after the load, one consumer reads it all again, over gRPC and over HTTP",
+			resize: lasting(60), acts: steady, afterwards: (*stage).replay,
+		},
+	}
+}
