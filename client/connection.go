@@ -15,9 +15,10 @@ import (
 // another from its checkpoint. So one rule serves for a lost node, a change of
 // replica and a change in the number of shards.
 type connection struct {
-	source
 	from      Timestamp
 	addresses []string
+	batches   chan Batch
+	err       error // Set before batches is closed.
 
 	client    *Client
 	partition Partition
@@ -61,11 +62,36 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 		streams[i], conn.from, req.From = s, s.from, new(uint64(s.from))
 		conn.addresses = append(conn.addresses, node.address)
 	}
-	conn.source = streams[0]
+	only := streams[0]
 	if len(streams) > 1 {
-		conn.source = startMerge(conn.ctx, &conn.tasks, streams, conn.from, req.GetKeyOrder())
+		only = startMerge(conn.ctx, &conn.tasks, streams, conn.from, req.GetKeyOrder())
 	}
+	conn.batches = make(chan Batch, 1)
+	conn.tasks.Go(func() { conn.err = conn.receive(only); close(conn.batches) })
 	return nil
+}
+
+// receive has a goroutine of its own because copying batches out of gRPC costs
+// more than checking them does, and a replay can then do both at once.
+func (conn *connection) receive(from source) error {
+	for {
+		b, err := from.next()
+		if err != nil {
+			return err
+		}
+		select {
+		case conn.batches <- b:
+		case <-conn.ctx.Done():
+			return conn.ctx.Err()
+		}
+	}
+}
+
+func (conn *connection) next() (Batch, error) {
+	if b, ok := <-conn.batches; ok {
+		return b, nil
+	}
+	return Batch{}, conn.err
 }
 
 func (conn *connection) close() {

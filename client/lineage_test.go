@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -271,7 +273,7 @@ func FuzzBatchFromTheNetwork(f *testing.F) {
 		{Changes: blockOf(a, a), Before: blockOf(a)},
 		{Changes: blockOf(a)[:9]},
 	} {
-		data, _ := m.Marshal()
+		data, _ := proto.Marshal(m)
 		f.Add(data)
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {

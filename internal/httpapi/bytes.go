@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -51,19 +52,30 @@ func AppendFieldName(dst []byte, name string, text bool) []byte {
 func AppendEscaped(dst, b []byte) []byte {
 	const hex = "0123456789abcdef"
 	for len(b) > 0 {
-		switch c := b[0]; {
-		case c < ' ':
-			dst = append(dst, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
-		case c == '"' || c == '\\':
-			dst = append(dst, '\\', c)
-		default:
-			dst = append(dst, c)
+		// Room for a run of quotes, and for the byte that ends the run.
+		run := b[:min(len(b), 512)]
+		n, i := len(dst), 0
+		out := slices.Grow(dst, 2*len(run)+6)
+		out = out[:cap(out)]
+		// Values are often JSON themselves, where a branch on each quote would
+		// be mispredicted. So a backslash is always written, and kept if needed.
+		for ; i < len(run) && run[i] >= ' '; i++ {
+			c := run[i]
+			out[n] = '\\'
+			n += int(needsBackslash[c])
+			out[n] = c
+			n++
 		}
-		plain := 1 + plainPrefix(b[1:])
-		dst, b = append(dst, b[1:plain]...), b[plain:]
+		if dst = out[:n]; i < len(run) {
+			dst = append(dst, '\\', 'u', '0', '0', hex[run[i]>>4], hex[run[i]&15])
+			i++
+		}
+		b = b[i:]
 	}
 	return dst
 }
+
+var needsBackslash = [256]uint8{'"': 1, '\\': 1}
 
 // plainPrefix returns how many bytes at the start of b are ASCII that needs no
 // escape. It tests eight at a time, since this is most of the feed's work.

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"bytes"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -9,6 +11,7 @@ import (
 // codec lets a message with its own Marshal and Unmarshal methods, as TiKV's
 // have, bypass protobuf's reflection. The slice that Marshal returns must not
 // change afterwards. Unmarshal owns the slice that it is given, and may keep it.
+// A message sent in bulk may have MarshalPooled instead, to reuse its buffers.
 type codec struct{}
 
 var standard = encoding.GetCodecV2(proto.Name)
@@ -16,6 +19,10 @@ var standard = encoding.GetCodecV2(proto.Name)
 func (codec) Name() string { return proto.Name }
 
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
+	if m, ok := v.(interface{ MarshalPooled() (mem.Buffer, error) }); ok {
+		b, err := m.MarshalPooled()
+		return mem.BufferSlice{b}, err
+	}
 	if m, ok := v.(interface{ Marshal() ([]byte, error) }); ok {
 		b, err := m.Marshal()
 		return mem.BufferSlice{mem.SliceBuffer(b)}, err
@@ -32,5 +39,10 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if r, ok := v.(interface{ Reset() }); ok {
 		r.Reset()
 	}
-	return m.Unmarshal(data.Materialize())
+	// Unlike data.Materialize, Join does not clear the memory before filling it.
+	frames := make([][]byte, 0, 16)
+	for _, frame := range data {
+		frames = append(frames, frame.ReadOnlyData())
+	}
+	return m.Unmarshal(bytes.Join(frames, nil))
 }

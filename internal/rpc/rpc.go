@@ -48,6 +48,10 @@ const (
 	streamWindowBytes = 2 << 20
 	connWindowBytes   = 16 << 20
 
+	// writeBufferBytes go to the kernel at a time, which is what limits a replay.
+	// A connection holds the buffer only while it has something to write.
+	writeBufferBytes = 128 << 10
+
 	// A silent peer is pinged, and dropped if that goes unanswered. Ten seconds
 	// is the least that gRPC allows a client, and what TiKV's clients use.
 	pingAfter   = 10 * time.Second
@@ -62,6 +66,7 @@ func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
 		grpc.InitialConnWindowSize(connWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: 2 * pingTimeout}),

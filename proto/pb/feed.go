@@ -2,7 +2,9 @@ package pb
 
 import (
 	"strings"
+	"sync"
 
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -32,9 +34,38 @@ func NewFeedSum(s change.Sum) *FeedSum { return &FeedSum{Count: s.Count, Digest:
 // Decode returns the count and digest.
 func (s *FeedSum) Decode() change.Sum { return change.Sum{Count: s.GetCount(), Digest: s.GetDigest()} }
 
-// Marshal is what package rpc's codec calls. gRPC's own would round the buffer
-// up to a megabyte, which every stalled reader would then hold.
-func (m *FeedBatch) Marshal() ([]byte, error) { return proto.Marshal(m) }
+// MarshalPooled is what package rpc's codec calls. gRPC's own would round the
+// buffer up to a megabyte, which every stalled reader would then hold.
+func (m *FeedBatch) MarshalPooled() (mem.Buffer, error) {
+	size := proto.Size(m)
+	if size < minPooledBytes || size > maxPooledBytes {
+		b, err := proto.Marshal(m)
+		return mem.SliceBuffer(b), err
+	}
+	buf := batchBuffers.Get(size)
+	var err error
+	*buf, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buf)[:0], m)
+	return mem.NewBuffer(buf, &batchBuffers), err
+}
+
+// Buffers are pooled in steps of minPooledBytes.
+const minPooledBytes, maxPooledBytes = 8 << 10, 256 << 10
+
+var batchBuffers bufferPool
+
+// A bufferPool is a mem.BufferPool that does not clear what it hands out.
+type bufferPool [maxPooledBytes/minPooledBytes + 1]sync.Pool
+
+func (p *bufferPool) Get(size int) *[]byte {
+	steps := (size + minPooledBytes - 1) / minPooledBytes
+	if buf, ok := p[steps].Get().(*[]byte); ok {
+		*buf = (*buf)[:size]
+		return buf
+	}
+	return new(make([]byte, size, steps*minPooledBytes))
+}
+
+func (p *bufferPool) Put(buf *[]byte) { p[cap(*buf)/minPooledBytes].Put(buf) }
 
 // Unmarshal leaves m.Changes pointing into data, which saves copying the bulk
 // of the feed.

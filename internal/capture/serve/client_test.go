@@ -328,7 +328,7 @@ func TestTransactionsArriveWholeAndAheadOfTheCheckpoint(t *testing.T) {
 	for n := 1; n < 200; n += 13 {
 		var changes []change.Change
 		for i := range n {
-			changes = append(changes, put(fmt.Sprint(i), string(make([]byte, 2000))))
+			changes = append(changes, put(fmt.Sprint(i), string(make([]byte, 10_000))))
 		}
 		sizes[w.commit(changes...)] = n
 	}

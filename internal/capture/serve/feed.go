@@ -188,11 +188,12 @@ func (f *feed) sendLocked(b client.Batch) error {
 		f.checkpoint.Store(uint64(b.Checkpoint.TS))
 		f.metrics.changes.Add(float64(b.Checkpoint.Count))
 	}
-	size := len(b.Rows) + len(b.Changes) + len(b.Before)
-	f.sentBytes.Add(uint64(size))
-	f.metrics.bytes.Add(float64(size))
+	f.sentBytes.Add(uint64(size(b)))
+	f.metrics.bytes.Add(float64(size(b)))
 	return nil
 }
+
+func size(b client.Batch) int { return len(b.Rows) + len(b.Changes) + len(b.Before) }
 
 // pulse speaks for the feed while it waits for a cursor, a store or a shard.
 func (f *feed) pulse(ctx context.Context) {

@@ -14,9 +14,13 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// messageBytes of changes end a message. gRPC holds a copy of each that a
-// stalled reader has not taken: 64 KiB of them, and two more.
-const messageBytes = 32 << 10
+// Large messages replay faster. But gRPC holds a copy of 64 KiB of messages and
+// two more for a stalled reader, so they are kept small once readers are many.
+const (
+	largeMessageBytes = 256 << 10
+	smallMessageBytes = 16 << 10
+	manyFeeds         = 64
+)
 
 type service struct {
 	pb.UnsafeFeedServer
@@ -73,9 +77,13 @@ func (w grpcWire) begin(from timestamp.TS) error {
 }
 
 func (w grpcWire) send(b client.Batch) error {
-	for len(b.Rows)+len(b.Changes)+len(b.Before) > messageBytes {
-		m, rest := cutMessage(b)
-		if len(rest.Rows)+len(rest.Changes) == 0 {
+	limit := largeMessageBytes
+	if size(b) > smallMessageBytes && w.readers.count() > manyFeeds {
+		limit = smallMessageBytes
+	}
+	for size(b) > limit {
+		m, rest := cutMessage(b, limit)
+		if size(rest) == 0 {
 			break
 		}
 		if err := w.stream.Send(m); err != nil {
@@ -99,12 +107,11 @@ func (w grpcWire) send(b client.Batch) error {
 	return w.stream.Send(m)
 }
 
-// cutMessage takes about messageBytes off the front of b, which holds either
+// cutMessage takes about limit bytes off the front of b, which holds either
 // rows or changes.
-func cutMessage(b client.Batch) (*pb.FeedBatch, client.Batch) {
+func cutMessage(b client.Batch, limit int) (*pb.FeedBatch, client.Batch) {
 	rest := b
-	size := func(b client.Batch) int { return len(b.Rows) + len(b.Changes) + len(b.Before) }
-	for goal := size(b) - messageBytes; size(rest) > goal; {
+	for goal := size(b) - limit; size(rest) > goal; {
 		if len(rest.Rows) > 0 {
 			_, rest.Rows = rest.Rows.Cut()
 			continue
