@@ -91,6 +91,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.IntVar(&cfg.Local.Racks, "racks", cfg.Local.Racks, "racks that they are in")
 	f.IntVar(&cfg.Local.Captures, "captures", cfg.Local.Captures, "its capture nodes; 0 also means no consumers")
 	f.IntVar(&cfg.Local.Shards, "shards", 1, "shards that they divide the keys into")
+	f.BoolVar(&cfg.Local.TLS, "tls", false, "run the local cluster with mutual TLS")
 	f.Var((*byteSize)(&cfg.CaptureMemory), "capture-memory", "their --memory, if not the default")
 	f.Var((*byteSize)(&cfg.CaptureDisk), "capture-disk", "their --disk, if not the default")
 }

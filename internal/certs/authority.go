@@ -73,7 +73,7 @@ func (a *Authority) Issue(dir string, id Identity, validFor time.Duration, hosts
 		return err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: id.Role.CommonName(), OrganizationalUnit: []string{id.Name}},
+		Subject:     pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{"rangefeed " + string(id.Role)}},
 		URIs:        []*url.URL{id.uri()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

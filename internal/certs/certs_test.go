@@ -32,7 +32,7 @@ func identify(uri string) (certs.Identity, error) {
 func TestDoubtfulIdentitiesAreRefused(t *testing.T) {
 	for _, uri := range []string{
 		"spiffe://admin/ada", "rangefeed://root/ada", "rangefeed:///ada", "rangefeed://admin/",
-		"rangefeed://consumer/search", "rangefeed://writer/w?prefix=a", "rangefeed://consumer/search?prefix=a&until=5",
+		"rangefeed://consumer/a.b?prefix=", "rangefeed://consumer/search", "rangefeed://writer/w?prefix=a", "rangefeed://consumer/search?prefix=a&until=5",
 	} {
 		if id, err := identify(uri); err == nil {
 			t.Errorf("%s passed as %v", uri, id)

@@ -75,6 +75,21 @@ func (d *Dir) ServerConfig() *tls.Config {
 	}
 }
 
+// PeerConfig returns the settings for a listener that admits only nodes.
+func (d *Dir) PeerConfig() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		config := d.ServerConfig()
+		config.VerifyConnection = func(s tls.ConnectionState) error {
+			id, err := Identify(s.PeerCertificates[0])
+			if err == nil && id.Role != Node {
+				return fmt.Errorf("%s is not a node", id)
+			}
+			return err
+		}
+		return config, nil
+	}}
+}
+
 // current returns the newest usable files. Three files cannot be replaced at
 // once, so a set that does not fit together is passed over.
 func (d *Dir) current() (tls.Certificate, *x509.CertPool) {

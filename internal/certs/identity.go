@@ -27,10 +27,6 @@ const (
 // Roles lists every role.
 func Roles() []Role { return []Role{Node, Admin, Writer, Consumer, Monitor} }
 
-// CommonName is the subject of every certificate with this role. etcd knows
-// nothing of roles, and admits its peers by this name.
-func (r Role) CommonName() string { return "rangefeed-" + string(r) }
-
 const identityScheme = "rangefeed"
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
@@ -54,6 +50,8 @@ func (id Identity) Validate() error {
 		return fmt.Errorf("%q is not one of the roles %v", id.Role, Roles())
 	case !validName.MatchString(id.Name):
 		return fmt.Errorf("the name %q is not 1 to 128 letters, digits, dots, dashes and underscores", id.Name)
+	case id.Role == Consumer && strings.Contains(id.Name, "."):
+		return fmt.Errorf("the name %q has a dot, which would put it among another consumer's names", id.Name)
 	case id.Role == Consumer && len(id.Prefixes) == 0:
 		return errors.New("a consumer needs a prefix; the empty one is every key")
 	case id.Role != Consumer && len(id.Prefixes) > 0:
@@ -89,4 +87,8 @@ func (id Identity) MayRead(keys span.Span) bool {
 }
 
 // MayActAs reports whether the holder may use or move the named consumer's checkpoint.
-func (id Identity) MayActAs(consumer string) bool { return id.Role != Consumer || id.Name == consumer }
+// A consumer has its own name and, for its partitions, those that add a dot and more.
+func (id Identity) MayActAs(consumer string) bool {
+	owner, _, _ := strings.Cut(consumer, ".")
+	return id.Role != Consumer || id.Name == owner
+}

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"net/http"
 	"path"
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
 )
 
 // A rule lists the roles that may call an endpoint.
@@ -28,6 +30,7 @@ var rules = map[string]rule{
 	"/grpc.health.v1.Health/List":  everyone,
 	"/grpc.health.v1.Health/Watch": everyone,
 	"GET /metrics":                 monitors,
+	"GET /debug/access":            admins,
 	"GET /debug/pprof/":            admins,
 	"GET /debug/pprof/profile":     admins,
 	"GET /debug/pprof/trace":       admins,
@@ -86,3 +89,18 @@ func ruleFor(endpoint string) rule {
 }
 
 func allowed(endpoint string, role certs.Role) bool { return slices.Contains(ruleFor(endpoint), role) }
+
+// listAccess answers with every endpoint that the node serves, and who may call it.
+func (n *Node) listAccess(w http.ResponseWriter, _ *http.Request) {
+	access := map[string]rule{}
+	for _, pattern := range n.HTTP.Patterns() {
+		access[pattern] = ruleFor(pattern)
+	}
+	for service, info := range n.GRPC.GetServiceInfo() {
+		for _, m := range info.Methods {
+			method := "/" + service + "/" + m.Name
+			access[method] = ruleFor(method)
+		}
+	}
+	httpapi.WriteJSON(w, access)
+}

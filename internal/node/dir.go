@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -28,6 +30,11 @@ const (
 type marker struct {
 	Role   string `json:"role"`
 	Format int    `json:"format"`
+	Check  uint32 `json:"check"` // Tells damage from another role or format.
+}
+
+func newMarker(role string, format int) marker {
+	return marker{role, format, crc32.ChecksumIEEE(fmt.Append(nil, role, format))}
 }
 
 // claimDir locks dir, and marks it as role's unless it is already.
@@ -51,7 +58,7 @@ func claimDir(dir, role string) (*flock.Flock, error) {
 			return nil, fmt.Errorf("data directory %s is in use by another process: stop that, or give this node its own --data", dir)
 		}
 	}
-	if err := checkMarker(dir, marker{role, diskFormat}); err != nil {
+	if err := checkMarker(dir, newMarker(role, diskFormat)); err != nil {
 		lock.Close()
 		return nil, err
 	}
@@ -69,8 +76,11 @@ func checkMarker(dir string, want marker) error {
 	}
 	var got marker
 	switch err := json.Unmarshal(b, &got); {
-	case err != nil:
-		return fmt.Errorf("%s is damaged (%w): empty the directory, and the node will rejoin as new", path, err)
+	case err != nil || got != newMarker(got.Role, got.Format):
+		// The marker guards against mistakes and holds no data. Each role's own
+		// files have their own checksums and versions.
+		slog.Warn("replacing a damaged file", "file", path)
+		return writeMarker(path, want)
 	case got.Role != want.Role:
 		return fmt.Errorf("data directory %s belongs to a %s node, not a %s node: choose another --data", dir, got.Role, want.Role)
 	case got.Format != want.Format:

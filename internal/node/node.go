@@ -132,6 +132,7 @@ func (n *Node) registerCommon() {
 
 	n.HTTP.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
 
+	n.HTTP.HandleFunc("GET /debug/access", n.listAccess)
 	n.HTTP.HandleFunc("GET /debug/pprof/", pprof.Index)
 	n.HTTP.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	n.HTTP.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -3,6 +3,8 @@ package node
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -123,9 +125,9 @@ func TestAnotherWireVersionIsRefused(t *testing.T) {
 
 func TestOpenSaysWhatIsWrong(t *testing.T) {
 	running := start(t, Config{})
-	marked := func(marker string) string {
+	marked := func(role string, format int) string {
 		dir := t.TempDir()
-		if err := os.WriteFile(filepath.Join(dir, markerFile), []byte(marker), 0o600); err != nil {
+		if err := writeMarker(filepath.Join(dir, markerFile), newMarker(role, format)); err != nil {
 			t.Fatal(err)
 		}
 		return dir
@@ -134,9 +136,8 @@ func TestOpenSaysWhatIsWrong(t *testing.T) {
 	for want, cfg := range map[string]Config{
 		"in use by another process": {Data: running.Dir, Listen: free},
 		"already in use":            {Data: t.TempDir(), Listen: running.Addr},
-		"belongs to a control node": {Data: marked(`{"role":"control","format":1}`), Listen: free},
-		"format version 7":          {Data: marked(`{"role":"store","format":7}`), Listen: free},
-		"is damaged":                {Data: marked(`{"ro`), Listen: free},
+		"belongs to a control node": {Data: marked("control", diskFormat), Listen: free},
+		"format version 7":          {Data: marked("store", 7), Listen: free},
 		"0.0.0.0:0 is beyond":       {Data: t.TempDir(), Listen: "0.0.0.0:0"},
 		"--insecure":                {Data: t.TempDir(), Listen: ":0"},
 		"cannot advertise":          {Data: t.TempDir(), Listen: free, Advertise: "nowhere"},
@@ -170,4 +171,21 @@ func TestOtherOriginsAreRefused(t *testing.T) {
 			t.Errorf("%q: %d %s, want %d", c.headers, code, body, c.want)
 		}
 	}
+}
+
+func FuzzDamagedMarkerIsReplaced(f *testing.F) {
+	f.Add(0, byte(0xff))
+	f.Add(len(`{"role":"c`), byte(1))
+	f.Add(len(`{"role":"capture","format":`), byte(2))
+	f.Fuzz(func(t *testing.T, at int, flip byte) {
+		dir, want := t.TempDir(), newMarker("capture", diskFormat)
+		b, _ := json.Marshal(want)
+		b[uint(at)%uint(len(b))] ^= flip
+		if err := errors.Join(os.WriteFile(filepath.Join(dir, markerFile), b, 0o600), checkMarker(dir, want)); err != nil {
+			t.Fatalf("%s: %v", b, err)
+		}
+		if checkMarker(dir, newMarker("store", diskFormat)) == nil {
+			t.Fatal("the directory is no longer marked")
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"context"
 	"errors"
 	"net/http"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -55,6 +58,19 @@ func refusal(err error) error {
 		return httpapi.Errorf(http.StatusInternalServerError, "broken_feed", "%v", err)
 	}
 	return httpapi.Unavailable("%v; try again", err)
+}
+
+// limited reports whether there are keys that the caller may not read.
+func limited(ctx context.Context) bool { return node.CheckKeys(ctx, span.Span{}) != nil }
+
+// discreet keeps the words of the layers below from a limited caller, because
+// they may quote a range's bounds or another's key.
+func discreet(ctx context.Context, err error) error {
+	e, refused := errors.AsType[*httpapi.Error](refusal(err))
+	if _, own := errors.AsType[*httpapi.Error](err); refused && !own && e.Status >= http.StatusInternalServerError && limited(ctx) {
+		return httpapi.Errorf(e.Status, e.Code, "this node cannot serve the request now; an admin's certificate is told why")
+	}
+	return err
 }
 
 var grpcCodes = map[int]codes.Code{

@@ -28,8 +28,10 @@ type wire interface {
 // A feed is one admitted request being answered.
 type feed struct {
 	*Server
-	req    request
-	merged bool
+	req       request
+	merged    bool
+	certified string // See certifiedConsumer.
+	limited   bool   // The caller may not read every key.
 
 	heldBy     atomic.Pointer[client.Heartbeat]
 	checkpoint atomic.Uint64 // The last one sent, or from.
@@ -50,6 +52,7 @@ func (s *Server) read(ctx context.Context, r request, w wire) error {
 		return err
 	}
 	f := &feed{Server: s, req: r, merged: s.spansShards(&r) && !r.snapshotOnly, wire: w, previousAtOnce: maxPreviousAtOnce}
+	f.certified, f.limited = certifiedConsumer(ctx), limited(ctx)
 	f.checkpoint.Store(uint64(r.From))
 	if err := s.readers.add(f); err != nil {
 		return err
@@ -214,15 +217,22 @@ func (f *feed) pulse(ctx context.Context) {
 		// A failed write ends the request's context.
 		switch {
 		case time.Since(f.spokeAt) >= due:
-			b := client.Batch{Heartbeat: f.heldBy.Load()}
-			if b.Heartbeat == nil {
-				b.Heartbeat = &client.Heartbeat{}
-			}
-			_ = f.sendLocked(b)
+			_ = f.sendLocked(client.Batch{Heartbeat: f.nextHeartbeat()})
 		case time.Since(f.sentAt) >= idle:
 			_ = f.sendLocked(client.Batch{})
 		}
 		timer.Reset(max(idle/10, min(idle-time.Since(f.sentAt), due-time.Since(f.spokeAt))))
 		f.mu.Unlock()
 	}
+}
+
+func (f *feed) nextHeartbeat() *client.Heartbeat {
+	var h client.Heartbeat
+	if held := f.heldBy.Load(); held != nil {
+		h = *held
+	}
+	if f.limited {
+		h.Txn = 0 // A lock holds its whole range, and may be on a key that the caller may not see.
+	}
+	return &h
 }

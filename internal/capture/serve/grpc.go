@@ -152,7 +152,7 @@ func (s service) Audit(ctx context.Context, m *pb.FeedAuditRequest) (*pb.FeedSum
 		Partition: m.GetKeys().GetPartition().Decode(),
 	}}
 	sum, err := s.audit(ctx, &r)
-	return pb.NewFeedSum(sum), grpcError(err)
+	return pb.NewFeedSum(sum), grpcError(discreet(ctx, err))
 }
 
 func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
@@ -169,7 +169,7 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 	if err != nil {
 		return change.Sum{}, err
 	}
-	release, err := s.scans.acquire(ctx, callerOf(remoteOf(ctx), ""), false)
+	release, err := s.scans.acquire(ctx, callerOf(ctx, remoteOf(ctx), ""), false)
 	if err != nil {
 		return change.Sum{}, err
 	}

@@ -71,7 +71,7 @@ func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) error {
 
 // ended accounts for the end of a feed, and returns what its reader is told.
 func (s *Server) ended(ctx context.Context, err error) *httpapi.Error {
-	e, _ := errors.AsType[*httpapi.Error](refusal(err))
+	e, _ := errors.AsType[*httpapi.Error](refusal(discreet(ctx, err)))
 	if e != nil && ctx.Err() == nil {
 		s.metrics.refusals.WithLabelValues(e.Code).Inc()
 		if e.Status == http.StatusInternalServerError {

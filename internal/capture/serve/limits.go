@@ -10,16 +10,30 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A caller is whom scans are counted against.
 type caller struct{ host, consumer string }
 
-func callerOf(remote, consumer string) caller {
+// callerOf prefers a consumer's certificate, which it cannot vary at will.
+func callerOf(ctx context.Context, remote, consumer string) caller {
+	if name := certifiedConsumer(ctx); name != "" {
+		return caller{consumer: name}
+	}
 	host, _, _ := net.SplitHostPort(remote) // Callers with no address share one.
 	return caller{host, consumer}
+}
+
+// certifiedConsumer returns the caller's name if its certificate is a consumer's.
+func certifiedConsumer(ctx context.Context) string {
+	if id := node.Caller(ctx); id.Role == certs.Consumer {
+		return id.Name
+	}
+	return ""
 }
 
 // scanSlots admits scans of the stores, first come, first served. A caller
@@ -93,7 +107,9 @@ type readers struct {
 func (r *readers) add(f *feed) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch {
+	switch own, ownMerged := r.heldByLocked(f.certified); {
+	case 2*own >= r.limits.MaxFeeds, f.merged && 2*ownMerged >= r.limits.MaxMergedFeeds:
+		return httpapi.Unavailable("consumer %q already has half of the feeds that this node can serve; close some", f.certified)
 	case len(r.open) >= r.limits.MaxFeeds:
 		return httpapi.Unavailable("this node already serves %d feeds; try again, or try another capture node", len(r.open))
 	case f.merged && r.merged >= r.limits.MaxMergedFeeds:
@@ -103,6 +119,21 @@ func (r *readers) add(f *feed) error {
 	}
 	r.open[f], f.rate.since = struct{}{}, time.Now()
 	return nil
+}
+
+func (r *readers) heldByLocked(certified string) (all, merged int) {
+	if certified == "" {
+		return 0, 0
+	}
+	for f := range r.open {
+		if f.certified != certified {
+			continue
+		}
+		if all++; f.merged {
+			merged++
+		}
+	}
+	return all, merged
 }
 
 func (r *readers) remove(f *feed) {

@@ -68,7 +68,7 @@ type Config struct {
 type Limits struct {
 	// MaxFeeds may be open at once, and MaxMergedFeeds of them may span shards,
 	// which takes more memory. Beyond either, a request is told to try again.
-	// Defaults: 2,048 and 256.
+	// One consumer's certificate may take half. Defaults: 2,048 and 256.
 	MaxFeeds, MaxMergedFeeds int
 	// MaxScans snapshots read from the stores at once, and one caller's
 	// snapshots and audits number at most MaxScansPerCaller. The others wait

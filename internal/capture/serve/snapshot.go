@@ -53,7 +53,7 @@ func (f *feed) sendSnapshot(ctx context.Context) error {
 }
 
 func (s *snapshot) turn(ctx context.Context, length time.Duration) (done bool, err error) {
-	release, err := s.scans.acquire(ctx, callerOf(s.req.remote, s.req.consumer), true)
+	release, err := s.scans.acquire(ctx, callerOf(ctx, s.req.remote, s.req.consumer), true)
 	if err != nil {
 		return false, err
 	}

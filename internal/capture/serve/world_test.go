@@ -28,6 +28,9 @@ import (
 // The fronts that it starts are real, on real ports.
 type world struct {
 	t testing.TB
+	// Set before the first front starts.
+	security  node.Security
+	heldByTxn uint64
 
 	mu          sync.Mutex
 	history     []change.Record
@@ -223,7 +226,7 @@ type front struct {
 
 func (w *world) start(shard change.Partition, edit ...func(*serve.Config)) *front {
 	w.t.Helper()
-	n, err := node.Open(node.Config{Role: "capture", Data: w.t.TempDir(), Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)})
+	n, err := node.Open(node.Config{Role: "capture", Data: w.t.TempDir(), Listen: "127.0.0.1:0", Security: w.security, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -330,7 +333,7 @@ func (c *sliceCursor) read() (b cursor.Batch, idle bool) {
 }
 
 func (c *sliceCursor) HeldBy() *cursor.Hold {
-	return &cursor.Hold{Store: 5, Laggard: &pb.Laggard{RangeId: 88, Cause: pb.Cause_CAUSE_NO_QUORUM}}
+	return &cursor.Hold{Store: 5, Laggard: &pb.Laggard{RangeId: 88, Cause: pb.Cause_CAUSE_NO_QUORUM, Txn: c.heldByTxn}}
 }
 
 func (c *sliceCursor) Close() {}

@@ -144,7 +144,7 @@ func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err e
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	return Target{Control: st.cluster.ControlAddrs(), Capture: st.cluster.CaptureAddrs()}, st.cluster.WaitReady(ctx)
+	return Target{Control: st.cluster.ControlAddrs(), Capture: st.cluster.CaptureAddrs(), Certs: st.cluster.AdminCerts}, st.cluster.WaitReady(ctx)
 }
 
 func (st *stage) tearDown() error {

@@ -36,6 +36,9 @@ type Config struct {
 	Captures int // May be 0.
 	Shards   int // Capture node i serves shard i mod Shards. With 0 or 1, each serves all keys.
 
+	// TLS turns on mutual TLS, with an authority that is kept in Dir.
+	TLS bool
+
 	// Args are extra flags for every node of a role.
 	Args map[Role][]string
 	// Customize, if set, sees each node once, before its command line is first
@@ -48,7 +51,11 @@ type Cluster struct {
 	Dir                        string
 	Controls, Stores, Captures []*Node
 
+	// AdminCerts is a certificate directory for clients, or empty without TLS.
+	AdminCerts string
+
 	cfg   Config
+	tls   *security // Nil without TLS.
 	ports *portBook
 }
 
@@ -80,6 +87,11 @@ func (c *Cluster) layOut() error {
 	if err := c.ports.load(); err != nil {
 		return err
 	}
+	if c.cfg.TLS {
+		if err := c.secure(); err != nil {
+			return err
+		}
+	}
 	if c.cfg.Stores == 0 {
 		c.cfg.Stores = 3
 	}
@@ -107,6 +119,9 @@ func (c *Cluster) Add(role Role) (n *Node, err error) {
 	}
 	if n.Listen, err = c.ports.address(name); err != nil {
 		return nil, err
+	}
+	if c.tls != nil {
+		n.Args = append(n.Args, "--certs", c.tls.nodeCerts)
 	}
 	switch {
 	case role == Control && c.cfg.Controls > 1:

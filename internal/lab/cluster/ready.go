@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/rpc"
 )
 
 const (
@@ -74,12 +76,13 @@ func poll(ctx context.Context, fatal, check func() error) error {
 func (n *Node) get(ctx context.Context, path string, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Listen+path, nil)
+	admin := n.cluster.admin()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.BaseURL(n.Listen, admin)+path, nil)
 	if err != nil {
 		return err
 	}
 	req.Close = true
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := rpc.HTTPClient(admin).Do(req)
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}
