@@ -61,6 +61,10 @@ var rules = map[string]rule{
 	// Stores.
 	"/rangefeed.v1.Placement/Step":     nodes,
 	"/rangefeed.v1.Placement/SplitKey": nodes,
+	"/rangefeed.v1.Peer/Frames":        nodes,
+	"/rangefeed.v1.Peer/Snapshot":      nodes,
+	"/rangefeed.v1.Peer/Witness":       nodes,
+	"/rangefeed.v1.Peer/Push":          nodes,
 	"/rangefeed.v1.Publisher/Stream":   nodes,
 	"/rangefeed.v1.History/Read":       nodes,
 	"/rangefeed.v1.History/Previous":   nodes,

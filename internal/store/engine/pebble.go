@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 
@@ -81,6 +82,22 @@ func (e *Pebble) Close() error { return e.db.Close() }
 
 // DB exposes Pebble itself, for its metrics and for benchmarks.
 func (e *Pebble) DB() *pebble.DB { return e.db }
+
+// Usage returns the bytes that the engine takes, and that its disk has left or 0.
+func (e *Pebble) Usage() (used, free uint64) {
+	usage, _ := e.cfg.FS.GetDiskUsage(e.cfg.Dir)
+	return e.db.Metrics().DiskSpaceUsage(), usage.AvailBytes
+}
+
+// TableBytes is Usage without the write-ahead log.
+func (e *Pebble) TableBytes() uint64 { return uint64(e.db.Metrics().Total().TablesSize) }
+
+// Compact gives back the space of deleted keys. It may be called from any goroutine.
+func (e *Pebble) Compact(ctx context.Context) {
+	if err := e.db.Compact(ctx, []byte{0}, []byte{0xff}, false); ctx.Err() == nil {
+		e.must(err)
+	}
+}
 
 func (e *Pebble) must(err error) {
 	if err != nil {

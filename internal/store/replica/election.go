@@ -176,6 +176,17 @@ func (h *Host) transfer(r *replica, to uint64) {
 // Stop makes the host hand over all that it leads, and never campaign again.
 func (h *Host) Stop() { h.stopping = true }
 
+// CanHandOver reports whether some led range has a quorum without this store.
+func (h *Host) CanHandOver() (can bool) {
+	h.each(func(r *replica) {
+		if r.leader != nil && !can {
+			others := slices.DeleteFunc(slices.Clone(r.desc.Voters), func(id uint64) bool { return id == r.id || h.quiet(id) })
+			can = len(others) > len(r.desc.Voters)/2
+		}
+	})
+	return can
+}
+
 func (h *Host) shedLeaders() {
 	budget := maxShedPerTick
 	h.each(func(r *replica) {

@@ -7,9 +7,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 )
 
-// A frame is all that one store has for another in one turn. Its grants come
+// A Frame is all that one store has for another in one turn. Its grants come
 // first, so that nothing is done on the word of its header before they are read.
-type frame struct {
+type Frame struct {
 	header   support.Header
 	grants   []grant
 	messages []message
@@ -74,9 +74,10 @@ func (m *message) append(b []byte) []byte {
 	return appendEntries(wire.AppendBytes(b, m.context), m.entries)
 }
 
-func decodeFrame(b []byte) (frame, error) {
+// DecodeFrame reads what Env.Send was given. It may be called from any goroutine.
+func DecodeFrame(b []byte) (Frame, error) {
 	in := wire.NewReader(b)
-	f := frame{header: support.ReadHeader(&in)}
+	f := Frame{header: support.ReadHeader(&in)}
 	f.grants = make([]grant, in.Count())
 	for i := range f.grants {
 		f.grants[i] = grant{in.Uint(), in.Uint(), in.Uint()}

@@ -80,10 +80,9 @@ func (h *Host) activate(replica uint64) {
 func (h *Host) Witness(p support.Process) bool { return h.peer(p.Store).Admit(p) }
 
 // Receive takes a frame from a peer.
-func (h *Host) Receive(encoded []byte) error {
-	f, err := decodeFrame(encoded)
-	if err != nil || f.header.To != h.self.Store { // It may be for a store that once had our address.
-		return err
+func (h *Host) Receive(f *Frame) {
+	if f.header.To != h.self.Store { // It is for a store that once had our address.
+		return
 	}
 	p := h.peer(f.header.From.Store)
 	news := p.Receive(&f.header, h.self.Incarnation, h.now)
@@ -92,7 +91,7 @@ func (h *Host) Receive(encoded []byte) error {
 		h.env.Behind(p.Store)
 	}
 	if news.Ignore || news.Behind {
-		return nil
+		return
 	}
 	if news.Echoed && p.Echoed.Fence != 0 {
 		p.roundTrip += (h.probe.Fence.Sub(p.Echoed.Fence) - p.roundTrip) / 8
@@ -120,7 +119,6 @@ func (h *Host) Receive(encoded []byte) error {
 	for i := range f.messages {
 		h.receive(&f.messages[i])
 	}
-	return nil
 }
 
 // watchPeers probes, and suspects those that have stopped echoing.

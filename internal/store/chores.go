@@ -1,0 +1,166 @@
+package store
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// Fences come quickly while there are writes, when probes ride on frames that
+	// are sent anyway. In a large cluster every fence is a message to the oracle
+	// and to each capture node, so the interval grows with the number of stores.
+	busyFenceInterval     = 10 * time.Millisecond
+	idleFenceInterval     = 30 * time.Millisecond
+	fenceIntervalPerStore = 125 * time.Microsecond
+
+	reportInterval    = 500 * time.Millisecond
+	reconcileInterval = time.Second
+	// redialInterval is how often a suspected peer is tried on a new connection.
+	redialInterval = 3 * time.Second
+
+	sweepInterval = time.Second
+	// sweepRest is how many times as long the sweeper rests as it has worked.
+	sweepRest = 4
+	// minCompactedBytes is the least garbage that is worth a compaction of its own.
+	minCompactedBytes = 1 << 20
+)
+
+func (s *store) fenceForever() {
+	var proposals uint64
+	var busyUntil time.Time
+	for {
+		began := time.Now()
+		fence, err := s.link.Timestamp(s.ctx)
+		if err != nil {
+			return
+		}
+		s.do(func() { s.host.Fence(fence) })
+		if n := s.stats.Load().Proposals; n != proposals {
+			proposals, busyUntil = n, began.Add(4*reportInterval)
+		}
+		interval := idleFenceInterval
+		if began.Before(busyUntil) {
+			interval = busyFenceInterval
+		}
+		view, _ := s.link.View()
+		if !s.pause(max(interval, time.Duration(len(view.Stores))*fenceIntervalPerStore) - time.Since(began)) {
+			return
+		}
+	}
+}
+
+func (s *store) reportForever() {
+	redialAt := map[uint64]time.Time{} // For the peers that are suspected.
+	for retired := true; s.pause(reportInterval); {
+		stats := s.report()
+		for _, peer := range stats.Peers {
+			at, was := redialAt[peer.StoreId]
+			switch {
+			case !peer.Suspected && was:
+				s.node.Log.Info("a peer is answering again", "peer", peer.StoreId)
+				delete(redialAt, peer.StoreId)
+			case peer.Suspected && time.Now().After(at):
+				if was {
+					s.transport.Redial(peer.StoreId)
+				} else {
+					s.node.Log.Warn("a peer has stopped answering", "peer", peer.StoreId)
+				}
+				redialAt[peer.StoreId] = time.Now().Add(redialInterval)
+			}
+		}
+		if retired && stats.Replicas > 0 {
+			retired = os.RemoveAll(s.retiredDir()) != nil
+		}
+	}
+}
+
+// report tells control how the store is doing. It does not wait for the loop,
+// because a loop that is stuck is what control most needs to hear of.
+func (s *store) report() *replica.Stats {
+	if s.loopDelay.begin() {
+		s.wg.Go(func() {
+			s.do(func() {
+				s.stats.Store(new(s.host.Stats()))
+				s.loopDelay.end()
+			})
+		})
+	}
+	stats := s.stats.Load()
+	used, free := s.disk.Usage()
+	s.link.Reporter().SetStats(&pb.StoreStats{
+		Counter: stats.Synced, Peers: stats.Peers, Stopping: s.stopping.Load(), DiskUsedBytes: used, DiskFreeBytes: free,
+		SyncDelayMicros: uint64(s.syncDelay.get().Microseconds()), LoopDelayMicros: uint64(s.loopDelay.get().Microseconds()),
+	})
+	return stats
+}
+
+// A delay is how long something usually takes.
+type delay struct {
+	usual atomic.Int64
+	began atomic.Pointer[time.Time] // Nil unless under way.
+}
+
+// begin reports false if the last one has not ended.
+func (d *delay) begin() bool { return d.began.CompareAndSwap(nil, new(time.Now())) }
+
+func (d *delay) end() time.Duration {
+	took := time.Since(*d.began.Swap(nil))
+	d.usual.Add((int64(took) - d.usual.Load()) / 4)
+	return took
+}
+
+// get returns the usual time, or the age of the one under way if that is more.
+func (d *delay) get() time.Duration {
+	usual := time.Duration(d.usual.Load())
+	if began := d.began.Load(); began != nil {
+		return max(usual, time.Since(*began))
+	}
+	return usual
+}
+
+// reconcileForever removes the replicas that missed their own removal.
+func (s *store) reconcileForever() {
+	for s.pause(reconcileInterval) {
+		keys, _ := get(s, s.host.Doubts)
+		ctx, cancel := context.WithTimeout(s.ctx, reconcileInterval)
+		for _, key := range keys {
+			if known, err := s.link.Locate(ctx, key); err == nil && known != nil {
+				s.do(func() { s.host.Reconcile(key, known.Range) })
+			}
+		}
+		cancel()
+	}
+}
+
+// sweepForever collects garbage, in passes over all replicas.
+func (s *store) sweepForever() {
+	var compacted uint64 // The garbage that had been collected at the last compaction.
+	for s.pause(sweepInterval) {
+		for s.sweepOne() {
+		}
+		// Pebble reclaims deleted keys in its own time, which without writes is never.
+		collected := s.stats.Load().GarbageBytes
+		if pending := collected - compacted; pending > max(minCompactedBytes, s.disk.TableBytes()/3) {
+			s.disk.Compact(s.ctx)
+			compacted = collected
+		}
+	}
+}
+
+func (s *store) sweepOne() (found bool) {
+	sweep, _ := get(s, s.host.NextSweep)
+	for more := sweep != nil; more; {
+		began := time.Now()
+		if err := sweep.Run(); err != nil {
+			s.fatal(err)
+		}
+		s.pause(sweepRest * time.Since(began))
+		more, _ = get(s, func() bool { return s.host.FinishSweep(sweep) })
+	}
+	return sweep != nil
+}

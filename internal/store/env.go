@@ -1,0 +1,73 @@
+package store
+
+import (
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	maxSnapshotsSent       = 8
+	snapshotBytesPerSecond = 64 << 20
+	snapshotBurstBytes     = 8 << 20
+	// watermarkReportInterval is how often control hears one, for the horizon.
+	watermarkReportInterval = 500 * time.Millisecond
+)
+
+// The methods in this file are replica.Env and publisher.Source. They run on the loop.
+
+func (s *store) Send(store uint64, frame []byte) { s.transport.Send(store, frame) }
+func (s *store) Report(state *pb.RangeState)     { s.link.Reporter().SetRange(state) }
+func (s *store) Unreport(rangeID uint64)         { s.link.Reporter().DropRange(rangeID) }
+func (s *store) Behind(witness uint64)           { s.end(s.behind(witness)) }
+func (s *store) Fatal(err error)                 { s.fatal(err) }
+func (s *store) Read(read func())                { s.wg.Go(read) }
+func (s *store) Sync(wait func())                { s.syncs <- wait }
+
+func (s *store) View() (engine.View, timestamp.TS)     { return s.host.View() }
+func (s *store) LastWrite(rangeID uint64) timestamp.TS { return s.host.LastWrite(rangeID) }
+
+func (s *store) syncForever() {
+	synced := s.host.Synced
+	for wait := range s.syncs {
+		s.syncDelay.begin()
+		wait()
+		s.metrics.syncSeconds.Observe(s.syncDelay.end().Seconds())
+		s.do(synced)
+	}
+}
+
+func (s *store) SendSnapshot(t replica.Transfer) {
+	s.wg.Go(func() {
+		select {
+		case s.snapshotSlots <- struct{}{}:
+			defer func() { <-s.snapshotSlots }()
+		case <-s.ctx.Done():
+			return
+		}
+		if snapshot, _ := get(s, func() *replica.Snapshot { return s.host.OpenSnapshot(t) }); snapshot != nil {
+			if err := s.transport.SendSnapshot(s.ctx, snapshot.Header, s.snapshotPace, snapshot.Read); err != nil {
+				s.node.Log.Debug("a snapshot was not installed", "range", t.Range, "store", pb.StoreOf(t.To), "error", err)
+			}
+		}
+		s.do(func() { s.host.SnapshotSent(t) })
+	})
+}
+
+// An observer is the publisher, with some watermarks copied to control.
+type observer struct {
+	*publisher.Core
+	s *store
+}
+
+func (o observer) Watermark(w *pb.Watermark) {
+	o.Core.Watermark(w)
+	if now := time.Now(); now.After(o.s.reportWatermarkAt) {
+		o.s.reportWatermarkAt = now.Add(watermarkReportInterval)
+		o.s.link.Reporter().SetWatermark(w)
+	}
+}

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// format rises when an older binary would misread the engine's keys.
+	format = 1
+	// witnessTimeout is how long a start waits for a peer that does not answer.
+	witnessTimeout = 500 * time.Millisecond
+)
+
+// A lostDiskError says that a store's data may lack writes that it acknowledged.
+type lostDiskError struct {
+	store  uint64
+	reason string
+}
+
+func (e *lostDiskError) Error() string { return e.reason }
+
+func (p *process) dataDir() string { return filepath.Join(p.node.Dir, "data") }
+
+// retiredDir keeps a store's last data until its successor has been given a
+// replica, which shows that the cluster has lived on without it.
+func (p *process) retiredDir() string { return filepath.Join(p.node.Dir, "retired") }
+
+func (p *process) retireData() error {
+	if err := os.RemoveAll(p.retiredDir()); err != nil {
+		return err
+	}
+	return os.Rename(p.dataDir(), p.retiredDir())
+}
+
+func (p *process) fatal(err error) {
+	p.cfg.Fatal(fmt.Errorf("the disk under %s is full or failing: %w; nothing that was acknowledged is lost: "+
+		"free some space, or replace the disk, and start the store again", p.node.Dir, err))
+}
+
+// runStore runs the store that is on the disk, or a new one, until ctx ends.
+// previous is the id of the store that this process has just given up, or 0.
+func (p *process) runStore(ctx context.Context, previous uint64) error {
+	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: p.dataDir(), Log: p.node.Log, Fatal: p.fatal})
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+		return &lostDiskError{reason: "its files are damaged: " + err.Error()}
+	} else if err != nil {
+		return fmt.Errorf("open %s: %w", p.dataDir(), err)
+	}
+	defer func() {
+		if err := disk.Close(); err != nil {
+			p.node.Log.Warn("closing the storage engine", "error", err)
+		}
+	}()
+	joined, err := p.join(ctx, disk, previous)
+	if err != nil {
+		return err
+	}
+	s, err := newStore(p, disk, joined)
+	if err != nil {
+		return fmt.Errorf("recover %s: %w; if it is damaged, remove it, and the store rejoins empty", p.dataDir(), err)
+	}
+	defer s.close()
+	if err := s.askWitnesses(ctx); err != nil {
+		return err
+	}
+	return s.run(ctx)
+}
+
+// join has control admit this start, and writes down a new store's identity.
+func (p *process) join(ctx context.Context, disk engine.Engine, previous uint64) (*pb.JoinResponse, error) {
+	key := []byte{engine.MetaPrefix, 'i'}
+	var identity pb.StoreIdentity
+	saved, err := engine.Get(disk, key)
+	if err = errors.Join(err, proto.Unmarshal(saved, &identity)); err != nil {
+		return nil, err
+	}
+	if saved != nil && identity.Format != format {
+		return nil, fmt.Errorf("%s has format %d and this binary reads format %d: run the release that wrote it", p.dataDir(), identity.Format, format)
+	}
+	synced, err := replica.SyncedWrites(disk)
+	if err != nil {
+		return nil, err
+	}
+	joined, err := p.link.Join(ctx, &pb.JoinRequest{
+		StoreId: identity.StoreId, ClusterId: identity.ClusterId, PreviousId: previous,
+		Address: p.node.Addr, Rack: p.cfg.Rack, Counter: synced,
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case joined.Wipe != "":
+		return nil, &lostDiskError{identity.StoreId, joined.Wipe}
+	case saved == nil:
+		if saved, err = proto.Marshal(&pb.StoreIdentity{Format: format, ClusterId: joined.ClusterId, StoreId: joined.StoreId}); err != nil {
+			return nil, err
+		}
+		disk.Set(key, saved)
+		disk.Sync()()
+	}
+	return joined, nil
+}
+
+// askWitnesses checks the disk with every peer that answers. Control's record
+// may be a second old; theirs is exact.
+func (s *store) askWitnesses(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	for view, changed := s.link.View(); view.ClusterID == 0 && ctx.Err() == nil; view, changed = s.link.View() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	stats := s.host.Stats()
+	self := &pb.PeerProcess{Store: s.id, Incarnation: s.incarnation, Synced: stats.Synced}
+	var g errgroup.Group
+	for _, witness := range stats.Peers {
+		g.Go(func() error {
+			if peer, err := s.transport.Peer(witness.StoreId); err == nil {
+				if seen, _ := peer.Witness(ctx, self); seen.GetBehind() {
+					return s.behind(witness.StoreId)
+				}
+			}
+			return nil // It checks us when it next gets a frame.
+		})
+	}
+	return g.Wait()
+}
+
+func (s *store) behind(witness uint64) error {
+	return &lostDiskError{s.id, fmt.Sprintf("its disk is older than store %d has seen it", witness)}
+}

@@ -1,0 +1,221 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/history"
+	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/scan"
+	"github.com/rangefeed/rangefeed/internal/store/transport"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// maxWaitingInputs bounds the loop's inbox. Beyond it, sockets are not read.
+	maxWaitingInputs = 1024
+	// maxHandoverTime bounds a planned stop. Ranges still led then have an election.
+	maxHandoverTime = 3 * time.Second
+)
+
+// A store is one store id's host, and the goroutines around it. Only the loop
+// touches the host; everyone else goes through do.
+type store struct {
+	*process
+	id, incarnation uint64
+	disk            *engine.Pebble
+	host            *replica.Host
+	transport       *transport.Transport
+	publisher       *publisher.Server
+	history         *history.Server
+	asker           asker
+
+	inbox     chan func()
+	ctx       context.Context // Its end stops the loop.
+	loopEnded chan struct{}
+	end       context.CancelCauseFunc
+	wg        sync.WaitGroup
+	calls     sync.RWMutex // Held for reading by calls that use the engine.
+
+	syncs         chan func()
+	snapshotSlots chan struct{}
+	snapshotPace  *rate.Limiter
+
+	stats                atomic.Pointer[replica.Stats]
+	syncDelay, loopDelay delay
+	stopping             atomic.Bool
+	reportWatermarkAt    time.Time
+}
+
+func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse) (s *store, err error) {
+	s = &store{
+		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk,
+		inbox: make(chan func(), maxWaitingInputs), syncs: make(chan func(), 1), loopEnded: make(chan struct{}),
+		snapshotSlots: make(chan struct{}, maxSnapshotsSent), snapshotPace: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes),
+	}
+	s.ctx, s.end = context.WithCancelCause(context.Background())
+	s.transport = transport.New(transport.Config{Dial: p.node.Dial, Address: func(store uint64) string {
+		if view, _ := p.link.View(); view.Stores[store].Reachable() {
+			return view.Stores[store].Address
+		}
+		return ""
+	}})
+	budget := scan.NewBudget()
+	s.publisher = publisher.NewServer(s, s.do, publisher.Config{Cluster: joined.ClusterId, Store: s.id, Budget: budget, Metrics: p.metrics})
+	s.history = history.NewServer(s.publisher.Observer(), s.do, history.Config{Cluster: joined.ClusterId, Store: s.id, Budget: budget})
+	s.host, err = replica.Open(replica.Config{
+		Store: s.id, Incarnation: s.incarnation, Engine: disk, Limits: replica.DefaultLimits(),
+		Env: s, Observer: observer{s.publisher.Observer(), s},
+	})
+	return s, err
+}
+
+// close waits for everything that may use the engine.
+func (s *store) close() {
+	s.end(nil)
+	s.publisher.Close()
+	s.calls.Lock()
+	defer s.calls.Unlock()
+	s.wg.Wait()
+	s.transport.Close()
+}
+
+// run serves until ctx ends or the store finds that it must be replaced.
+func (s *store) run(ctx context.Context) error {
+	s.stats.Store(new(s.host.Stats()))
+	s.current.Store(s)
+	defer s.current.Store(nil)
+	s.node.SetReady(true)
+	defer s.node.SetReady(false)
+	s.node.Log.Info("serving", "store", s.id, "replicas", s.stats.Load().Replicas)
+
+	for _, task := range []func(){s.syncForever, s.fenceForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl} {
+		s.wg.Go(task)
+	}
+	s.wg.Go(func() {
+		select {
+		case <-ctx.Done():
+			s.handOver()
+			s.end(nil)
+		case <-s.ctx.Done():
+		}
+	})
+	s.loop()
+	close(s.syncs)
+	close(s.loopEnded)
+	return context.Cause(s.ctx)
+}
+
+// loop runs turns. A turn takes all that has arrived, so batches grow with load.
+func (s *store) loop() {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for lastTick := time.Now(); s.ctx.Err() == nil; {
+		select {
+		case input := <-s.inbox:
+			input()
+			for n := len(s.inbox); n > 0 && s.ctx.Err() == nil; n-- {
+				(<-s.inbox)()
+			}
+		case <-ticker.C:
+			now := time.Now()
+			s.host.Tick(now.Sub(lastTick))
+			lastTick = now
+		case <-s.ctx.Done():
+		}
+		if s.ctx.Err() == nil { // A store that has just learnt that it is behind must say nothing more.
+			s.host.Flush()
+			s.publisher.Flush()
+		}
+	}
+}
+
+// do runs f on the loop, unless the store ends first.
+func (s *store) do(f func()) {
+	select {
+	case s.inbox <- f:
+	case <-s.ctx.Done():
+	}
+}
+
+// await runs f on the loop, and returns what f passes to its argument, then or later.
+func await[T any](ctx context.Context, s *store, f func(reply func(T))) (result T, err error) {
+	replies := make(chan T, 1)
+	s.do(func() { f(func(v T) { replies <- v }) })
+	select {
+	case result = <-replies:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	case <-s.loopEnded:
+		return result, errNotRunning
+	}
+}
+
+// get returns what f returns on the loop, or false if the store has ended.
+func get[T any](s *store, f func() T) (T, bool) {
+	result, err := await(context.Background(), s, func(reply func(T)) { reply(f()) })
+	return result, err == nil
+}
+
+// pause reports whether the store is still running after d.
+func (s *store) pause(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-s.ctx.Done():
+		return false
+	}
+}
+
+func (s *store) followControl() {
+	s.link.Watch(s.ctx, func(view *uplink.View) {
+		if view.Stores[s.id].Gone() {
+			s.end(&lostDiskError{s.id, fmt.Sprintf("store %d has been removed from the cluster", s.id)})
+		}
+		s.do(func() {
+			s.host.RaiseHorizon(view.Horizon)
+			if view.FirstRange != nil {
+				s.host.Found(view.FirstRange)
+			}
+		})
+	})
+}
+
+// handOver passes on every range that the store leads, so that a planned stop
+// costs no election.
+func (s *store) handOver() {
+	s.stopping.Store(true)
+	s.do(s.host.Stop)
+	s.report()
+	for deadline := time.Now().Add(maxHandoverTime); time.Now().Before(deadline) && s.pause(2*replica.TickInterval); {
+		if able, _ := get(s, s.host.CanHandOver); !able {
+			// Let clients hear who leads now, instead of a broken connection.
+			s.pause(5 * replica.TickInterval)
+			return
+		}
+	}
+}
+
+// ID implements tikv.Store.
+func (s *store) ID() uint64 { return s.id }
+
+// Stopped implements tikv.Store.
+func (s *store) Stopped() <-chan struct{} { return s.ctx.Done() }
+
+// Submit implements tikv.Store.
+func (s *store) Submit(requests []*replica.Request) {
+	s.do(func() {
+		for _, req := range requests {
+			s.host.Submit(req)
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+)
+
+// metrics is also the registry of a store's parts. A new store's collectors take
+// the place of its predecessor's.
+type metrics struct {
+	prometheus.Registerer
+	syncSeconds prometheus.Histogram
+}
+
+func (m *metrics) Register(c prometheus.Collector) error {
+	err := m.Registerer.Register(c)
+	if taken, ok := errors.AsType[prometheus.AlreadyRegisteredError](err); ok && m.Unregister(taken.ExistingCollector) {
+		return m.Registerer.Register(c)
+	}
+	return err
+}
+
+func (m *metrics) MustRegister(collectors ...prometheus.Collector) {
+	for _, c := range collectors {
+		if err := m.Register(c); err != nil {
+			panic(err)
+		}
+	}
+}
+
+func newMetrics(registry prometheus.Registerer, p *process) *metrics {
+	const prefix = "rangefeed_store_"
+	m := &metrics{Registerer: registry, syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: prefix + "sync_seconds", Help: "How long syncs of the disk take.", Buckets: prometheus.ExponentialBuckets(250e-6, 2, 14),
+	})}
+	m.MustRegister(m.syncSeconds)
+	type stats = *replica.Stats
+	reader := func(read func(stats) uint64) func() float64 {
+		return func() float64 {
+			if s := p.current.Load(); s != nil {
+				return float64(read(s.stats.Load()))
+			}
+			return 0
+		}
+	}
+	counter := func(name, help string, read func(stats) uint64) {
+		m.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help}, reader(read)))
+	}
+	gauge := func(name, help string, read func(stats) uint64) {
+		m.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, reader(read)))
+	}
+	gauge("replicas", "Replicas held.", func(s stats) uint64 { return uint64(s.Replicas) })
+	gauge("leaders", "Ranges led.", func(s stats) uint64 { return uint64(s.Leaders) })
+	gauge("peers", "Stores with which a range is shared.", func(s stats) uint64 { return uint64(len(s.Peers)) })
+	gauge("log_bytes", "Memory in Raft logs, most of it kept for followers that lag.", func(s stats) uint64 { return uint64(s.LogBytes) })
+	counter("elections", "Campaigns begun because no leader was known.", func(s stats) uint64 { return s.Campaigns })
+	counter("suspicions", "Times that a peer stopped answering.", func(s stats) uint64 { return s.Suspicions })
+	counter("proposals", "Entries proposed.", func(s stats) uint64 { return s.Proposals })
+	counter("changes", "Committed changes in led ranges.", func(s stats) uint64 { return s.Changes })
+	counter("syncs", "Syncs of the disk.", func(s stats) uint64 { return s.Syncs })
+	counter("peer_frames", "Frames sent to other stores.", func(s stats) uint64 { return s.Frames })
+	counter("splits", "Splits applied.", func(s stats) uint64 { return s.Splits })
+	counter("merges", "Merges applied.", func(s stats) uint64 { return s.Merges })
+	counter("merges_aborted", "Merges called off.", func(s stats) uint64 { return s.MergesAborted })
+	counter("snapshots_installed", "Snapshots received and installed.", func(s stats) uint64 { return s.SnapshotsInstalled })
+	counter("replicas_destroyed", "Replicas removed from this store.", func(s stats) uint64 { return s.Destroyed })
+	counter("lock_asks", "Questions put to the primaries of old locks.", func(s stats) uint64 { return s.Asks })
+	counter("garbage_bytes", "Bytes of old versions collected.", func(s stats) uint64 { return s.GarbageBytes })
+	return m
+}

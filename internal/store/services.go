@@ -1,0 +1,117 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/support"
+	"github.com/rangefeed/rangefeed/internal/store/transport"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+type peerService struct {
+	pb.UnimplementedPeerServer
+	*process
+}
+
+func (p peerService) Frames(stream pb.Peer_FramesServer) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		s, err := p.running()
+		if err != nil {
+			return err
+		}
+		frames := make([]replica.Frame, len(batch.Frames))
+		for i, encoded := range batch.Frames {
+			if frames[i], err = replica.DecodeFrame(encoded); err != nil {
+				return status.Error(codes.InvalidArgument, err.Error())
+			}
+		}
+		s.do(func() {
+			for i := range frames {
+				s.host.Receive(&frames[i])
+			}
+		})
+	}
+}
+
+func (p peerService) Snapshot(stream pb.Peer_SnapshotServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	done, err := serve(stream.Context(), p.process, func(_ context.Context, s *store) (*pb.PeerDone, error) {
+		onLoop := func(f func() error) error {
+			if refusal, ran := get(s, f); ran {
+				return refusal
+			}
+			return errNotRunning
+		}
+		if err := onLoop(func() error { return s.host.CheckSnapshot(first.Header) }); err != nil {
+			return nil, err
+		}
+		stage := s.disk.NewStage(replica.SnapshotBounds(first.Header)...)
+		defer stage.Discard()
+		if err := transport.ReceiveSnapshot(first, stream, stage); err != nil {
+			return nil, err
+		}
+		return &pb.PeerDone{}, onLoop(func() error { return s.host.InstallSnapshot(first.Header, stage) })
+	})
+	if err != nil {
+		return err
+	}
+	return stream.SendAndClose(done)
+}
+
+func (p peerService) Witness(ctx context.Context, peer *pb.PeerProcess) (*pb.WitnessResponse, error) {
+	return serve(ctx, p.process, func(ctx context.Context, s *store) (*pb.WitnessResponse, error) {
+		return await(ctx, s, func(reply func(*pb.WitnessResponse)) {
+			reply(&pb.WitnessResponse{Behind: !s.host.Witness(support.Process{Store: peer.Store, Incarnation: peer.Incarnation, Started: peer.Synced})})
+		})
+	})
+}
+
+func (p peerService) Push(ctx context.Context, req *pb.PushRequest) (*pb.PushResponse, error) {
+	return serve(ctx, p.process, func(ctx context.Context, s *store) (*pb.PushResponse, error) { return s.push(ctx, req) })
+}
+
+type placementService struct {
+	pb.UnimplementedPlacementServer
+	*process
+}
+
+func (p placementService) Step(ctx context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	return serve(ctx, p.process, func(ctx context.Context, s *store) (*pb.StepResponse, error) {
+		return await(ctx, s, func(reply func(*pb.StepResponse)) { s.host.Step(req, reply) })
+	})
+}
+
+func (p placementService) SplitKey(ctx context.Context, req *pb.SplitKeyRequest) (*pb.SplitKeyResponse, error) {
+	return serve(ctx, p.process, func(_ context.Context, s *store) (*pb.SplitKeyResponse, error) {
+		var sp span.Span
+		var key []byte
+		refusal, ran := get(s, func() (err error) {
+			sp, key, err = s.host.SplitKey(req.RangeId)
+			return err
+		})
+		if refusal != nil || !ran {
+			return nil, status.Error(codes.FailedPrecondition, errors.Join(refusal, s.ctx.Err()).Error())
+		}
+		var err error
+		if !req.ByLoad {
+			view := s.disk.View()
+			defer view.Close()
+			key, err = mvcc.Middle(view, sp)
+		}
+		return &pb.SplitKeyResponse{Key: key}, err
+	})
+}

@@ -1,0 +1,142 @@
+// Package store is the store role: the shell that gives a [replica.Host] its
+// disk, sockets, clock and goroutines.
+//
+// A write comes in through tikv, is evaluated by txn, replicated by replica and
+// written by mvcc to the engine. The resolver then works out watermarks, and the
+// publisher streams changes and watermarks to capture.
+//
+// A process usually runs one store for life. If its disk proves to be empty, old
+// or damaged, it sets the data aside and runs a new store, under a new id.
+package store
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/store/tikv"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Config is what a store needs besides its node.
+type Config struct {
+	Control []string
+	// Rack is empty for a rack of its own.
+	Rack string
+	// Fatal is told of a full or failing disk. It must end the process: going on
+	// could acknowledge what was never written.
+	Fatal func(error)
+}
+
+// A process is what outlasts one store id.
+type process struct {
+	cfg     Config
+	node    *node.Node
+	link    *uplink.Link
+	metrics *metrics
+	current atomic.Pointer[store] // Nil between stores.
+}
+
+var errNotRunning = status.Error(codes.Unavailable, "this store is starting or stopping")
+
+func (p *process) running() (*store, error) {
+	if s := p.current.Load(); s != nil {
+		return s, nil
+	}
+	return nil, errNotRunning
+}
+
+// Run serves until ctx ends, and then hands over the ranges that it leads.
+func Run(ctx context.Context, n *node.Node, cfg Config) error {
+	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Log: n.Log})
+	if err != nil {
+		return err
+	}
+	p := &process{cfg: cfg, node: n, link: link}
+	p.metrics = newMetrics(n.Metrics, p)
+	tikvpb.RegisterTikvServer(n.GRPC, &tikv.Server{Store: func() (tikv.Store, error) { return p.running() }})
+	pb.RegisterPeerServer(n.GRPC, peerService{process: p})
+	pb.RegisterPlacementServer(n.GRPC, placementService{process: p})
+	pb.RegisterPublisherServer(n.GRPC, feedService{process: p})
+	pb.RegisterHistoryServer(n.GRPC, feedService{process: p})
+
+	// The handover needs the network, so that outlives ctx.
+	network, disconnect := context.WithCancel(context.WithoutCancel(ctx))
+	defer disconnect()
+	g, network := errgroup.WithContext(network)
+	ctx, stop := context.WithCancel(ctx)
+	defer context.AfterFunc(network, stop)()
+	g.Go(func() error { return n.Serve(network) })
+	g.Go(func() error { return link.Run(network) })
+	g.Go(func() error {
+		defer disconnect()
+		var previous uint64
+		for {
+			err := p.runStore(ctx, previous)
+			lost, ok := errors.AsType[*lostDiskError](err)
+			if !ok {
+				if ctx.Err() != nil {
+					return nil
+				}
+				return err
+			}
+			n.Log.Warn("setting this store's data aside and rejoining as a new store", "store", lost.store, "reason", lost.reason)
+			if previous = lost.store; ctx.Err() == nil {
+				if err := p.retireData(); err != nil {
+					return err
+				}
+			}
+		}
+	})
+	return g.Wait()
+}
+
+// feedService passes the feed's calls to whichever store is running.
+type feedService struct {
+	pb.UnimplementedPublisherServer
+	pb.UnimplementedHistoryServer
+	*process
+}
+
+func (f feedService) Stream(stream pb.Publisher_StreamServer) error {
+	s, err := f.running()
+	if err != nil {
+		return err
+	}
+	return s.publisher.Stream(stream)
+}
+
+func (f feedService) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	return serve(ctx, f.process, func(ctx context.Context, s *store) (*pb.HistoryResponse, error) { return s.history.Read(ctx, req) })
+}
+
+func (f feedService) Previous(ctx context.Context, req *pb.PreviousRequest) (*pb.PreviousResponse, error) {
+	return serve(ctx, f.process, func(ctx context.Context, s *store) (*pb.PreviousResponse, error) { return s.history.Previous(ctx, req) })
+}
+
+// serve runs a call on the running store. The store's end cancels the call, and
+// waits for it before closing the engine.
+func serve[T any](ctx context.Context, p *process, call func(context.Context, *store) (T, error)) (result T, err error) {
+	s, err := p.running()
+	if err != nil {
+		return result, err
+	}
+	if !s.calls.TryRLock() {
+		return result, errNotRunning
+	}
+	defer s.calls.RUnlock()
+	if s.ctx.Err() != nil {
+		return result, errNotRunning
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	return call(ctx, s)
+}

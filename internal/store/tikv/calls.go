@@ -1,0 +1,180 @@
+package tikv
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// maxPrewriteBytes bounds one entry of a range's log. Clients send large
+// transactions in batches far smaller than this.
+const maxPrewriteBytes = 64 << 20
+
+func get(req *kvrpcpb.GetRequest) call {
+	return call{
+		context: req.Context, command: txn.Get(req),
+		invalid: checkKeys(req.Key),
+		refuse:  func(r *errorpb.Error, k *kvrpcpb.KeyError) any { return &kvrpcpb.GetResponse{RegionError: r, Error: k} },
+	}
+}
+
+func batchGet(req *kvrpcpb.BatchGetRequest) call {
+	req.Keys = distinct(req.Keys)
+	return call{
+		context: req.Context, command: txn.BatchGet(req),
+		invalid: checkKeys(req.Keys...),
+		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
+			return &kvrpcpb.BatchGetResponse{RegionError: r, Error: k}
+		},
+	}
+}
+
+func scan(req *kvrpcpb.ScanRequest) call {
+	return call{
+		context: req.Context, command: txn.Scan(req),
+		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
+			return &kvrpcpb.ScanResponse{RegionError: r, Error: k}
+		},
+	}
+}
+
+func scanLocks(req *kvrpcpb.ScanLockRequest) call {
+	return call{
+		context: req.Context, command: txn.ScanLocks(req),
+		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
+			return &kvrpcpb.ScanLockResponse{RegionError: r, Error: k}
+		},
+	}
+}
+
+func prewrite(req *kvrpcpb.PrewriteRequest) call {
+	return call{
+		context: req.Context, command: txn.Prewrite(req),
+		invalid: cmp.Or(checkStart(req.StartVersion), checkKeys(req.PrimaryLock), checkMutations(req)),
+		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
+			if k != nil {
+				return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{k}}
+			}
+			return &kvrpcpb.PrewriteResponse{RegionError: r}
+		},
+	}
+}
+
+func commit(req *kvrpcpb.CommitRequest) call {
+	req.Keys = distinct(req.Keys)
+	return call{
+		context: req.Context, command: txn.Commit(req),
+		invalid: cmp.Or(checkCommit(req.StartVersion, req.CommitVersion), checkKeys(req.Keys...)),
+		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
+			return &kvrpcpb.CommitResponse{RegionError: r, Error: k}
+		},
+	}
+}
+
+func rollback(req *kvrpcpb.BatchRollbackRequest) call {
+	req.Keys = distinct(req.Keys)
+	return call{
+		context: req.Context, command: txn.Rollback(req),
+		invalid: cmp.Or(checkStart(req.StartVersion), checkKeys(req.Keys...)),
+		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
+			return &kvrpcpb.BatchRollbackResponse{RegionError: r, Error: k}
+		},
+	}
+}
+
+func checkStatus(req *kvrpcpb.CheckTxnStatusRequest) call {
+	return call{
+		context: req.Context, command: txn.CheckStatus(req),
+		invalid: cmp.Or(checkStart(req.LockTs), checkKeys(req.PrimaryKey)),
+		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
+			return &kvrpcpb.CheckTxnStatusResponse{RegionError: r, Error: k}
+		},
+	}
+}
+
+func heartbeat(req *kvrpcpb.TxnHeartBeatRequest) call {
+	return call{
+		context: req.Context, command: txn.Heartbeat(req),
+		invalid: cmp.Or(checkStart(req.StartVersion), checkKeys(req.PrimaryLock)),
+		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
+			return &kvrpcpb.TxnHeartBeatResponse{RegionError: r, Error: k}
+		},
+	}
+}
+
+func resolve(req *kvrpcpb.ResolveLockRequest) call {
+	req.Keys = distinct(req.Keys)
+	var invalid *kvrpcpb.KeyError
+	for _, fate := range append(req.TxnInfos, &kvrpcpb.TxnInfo{Txn: req.StartVersion, Status: req.CommitVersion}) {
+		if fate.Status != 0 {
+			invalid = cmp.Or(invalid, checkCommit(fate.Txn, fate.Status))
+		}
+	}
+	return call{
+		context: req.Context, command: txn.Resolve(req),
+		invalid: invalid,
+		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
+			return &kvrpcpb.ResolveLockResponse{RegionError: r, Error: k}
+		},
+	}
+}
+
+func distinct(keys [][]byte) [][]byte {
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+func checkKeys(keys ...[]byte) *kvrpcpb.KeyError {
+	for _, key := range keys {
+		if len(key) == 0 || len(key) > change.MaxKeyBytes {
+			return txn.Abort("a key of %d bytes: keys must have 1 to %d bytes", len(key), change.MaxKeyBytes)
+		}
+	}
+	return nil
+}
+
+func checkStart(start uint64) *kvrpcpb.KeyError {
+	if start == 0 || timestamp.TS(start) == timestamp.Max {
+		return txn.Abort("%d is not a start timestamp: take one from the oracle", start)
+	}
+	return nil
+}
+
+func checkCommit(start, commit uint64) *kvrpcpb.KeyError {
+	if commit <= start || timestamp.TS(commit) == timestamp.Max {
+		return txn.Abort("a transaction that began at %d cannot commit at %d: take a timestamp from the oracle after its prewrites", start, commit)
+	}
+	return checkStart(start)
+}
+
+func checkMutations(req *kvrpcpb.PrewriteRequest) *kvrpcpb.KeyError {
+	if req.ForUpdateTs != 0 {
+		return txn.Abort("pessimistic transactions are not served: use optimistic mode")
+	}
+	size, keys := 0, make([][]byte, len(req.Mutations))
+	for i, m := range req.Mutations {
+		switch m.Op {
+		case kvrpcpb.Op_Put, kvrpcpb.Op_Insert, kvrpcpb.Op_Del, kvrpcpb.Op_Lock, kvrpcpb.Op_CheckNotExists:
+		default:
+			return txn.Abort("the operation %s is not served: use Put, Insert, Del, Lock or CheckNotExists", m.Op)
+		}
+		if len(m.Value) > change.MaxValueBytes {
+			return txn.Abort("the value of %.64q has %d bytes: values may have at most %d, so spread it over several keys", m.Key, len(m.Value), change.MaxValueBytes)
+		}
+		size, keys[i] = size+len(m.Key)+len(m.Value), m.Key
+	}
+	if size > maxPrewriteBytes {
+		return txn.Abort("a prewrite of %d bytes: send it in batches of at most %d MiB", size, maxPrewriteBytes>>20)
+	}
+	if len(distinct(keys)) < len(req.Mutations) {
+		return txn.Abort("a prewrite names a key twice: send only its last mutation")
+	}
+	return checkKeys(keys...)
+}
