@@ -1,0 +1,38 @@
+"""The reasons for which a call or a feed ends. Anything else is retried."""
+
+from typing import Any
+
+
+class Error(Exception):
+    """The base of this package's exceptions."""
+
+
+class Refused(Error):
+    """A request that no node will accept."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class ResumeTooOld(Refused):
+    """History below `horizon` is gone. Read again with snapshot=True and no from_ts."""
+
+    def __init__(self, message: str, horizon: int) -> None:
+        super().__init__("resume_too_old", message)
+        self.horizon = horizon
+
+
+class BrokenFeed(Error):
+    """What arrived breaks a promise. Nothing since the last checkpoint can be trusted."""
+
+
+class Unavailable(Error):
+    """No node has served for the client's `give_up_after` seconds."""
+
+
+def refusal(error: dict[str, Any]) -> Refused:
+    """Decodes the API's error object."""
+    if error["code"] == "resume_too_old":
+        return ResumeTooOld(error["message"], int(error["horizon"]))
+    return Refused(error["code"], error["message"])

@@ -1,0 +1,87 @@
+"""Turns successive connections, each resumed from the last checkpoint, into one feed.
+
+It does no I/O. Digests are checked over what is handed out rather than over what
+arrives, so they also vouch for the dropping of duplicates.
+"""
+
+import heapq
+
+from .errors import BrokenFeed
+from .events import Change, Checkpoint, Event, Row
+
+_MASK = 2**64 - 1
+
+
+class Lineage:
+    def __init__(self, start: int, key_order: bool, snapshot: bool, after: bytes) -> None:
+        self.resume = start
+        """The last checkpoint received."""
+        self.in_snapshot = snapshot
+        self.after = after
+        """The last row handed out."""
+        self.early: list[tuple[int, int]] = []
+        """In key order, a heap of the timestamps and digests of changes above `resume`."""
+        self._key_order = key_order
+        self._repeats: set[tuple[int, int]] = set()  # Of `early`, those that this connection has yet to repeat.
+        self._last = (start, b"")  # In commit order, the last change handed out,
+        self._repeating = False  # and whether this connection has yet to get past it.
+        self._handed = [0, 0]  # The count and digest of changes since the last checkpoint handed out,
+        self._promised = [0, 0]  # and of the checkpoints received since.
+
+    def reconnected(self) -> None:
+        self._repeating = True
+        self._repeats = set(self.early)
+
+    def accept(self, event: Event) -> Event | None:
+        """Returns what to hand out for an event that has arrived."""
+        match event:
+            case Change():
+                return event if self._is_new(event) else None
+            case Checkpoint():
+                return self._checkpoint(event)
+            case Row():
+                if not self.in_snapshot or event.key <= self.after:
+                    raise BrokenFeed(f"row {event.key!r} is out of place")
+                self.after = event.key
+        return event
+
+    def _is_new(self, change: Change) -> bool:
+        if self.in_snapshot or change.ts <= self.resume:
+            raise BrokenFeed(f"a change at {change.ts} arrived with the checkpoint at {self.resume}")
+        if self._key_order:
+            mark = (change.ts, change.digest())
+            if mark in self._repeats:
+                self._repeats.remove(mark)
+                return False
+            heapq.heappush(self.early, mark)
+            return True
+        if (change.ts, change.key) <= self._last:
+            if self._repeating:
+                return False
+            raise BrokenFeed(f"{change.key!r} at {change.ts} is out of order")
+        self._last, self._repeating = (change.ts, change.key), False
+        _add(self._handed, 1, change.digest())
+        return True
+
+    def _checkpoint(self, checkpoint: Checkpoint) -> Checkpoint | None:
+        ts = checkpoint.ts
+        if ts != self.resume if self.in_snapshot else ts <= self.resume:
+            raise BrokenFeed(f"checkpoint {ts} followed {self.resume}")
+        self.resume, self.in_snapshot = ts, False
+        _add(self._promised, checkpoint.count, checkpoint.digest)
+        if self._repeating and ts < self._last[0]:
+            # Another node may cut its checkpoints elsewhere. This one would follow
+            # changes above it, so it is added to the next.
+            return None
+        while self.early and self.early[0][0] <= ts:
+            _add(self._handed, 1, heapq.heappop(self.early)[1])
+        if self._handed != self._promised:
+            raise BrokenFeed(f"checkpoint {ts} has count and digest {self._promised}, but what arrived has {self._handed}")
+        count, digest = self._handed
+        self._handed, self._promised = [0, 0], [0, 0]
+        return Checkpoint(ts, count, digest)
+
+
+def _add(total: list[int], count: int, digest: int) -> None:
+    total[0] += count
+    total[1] = (total[1] + digest) & _MASK
