@@ -19,9 +19,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 )
 
-// fileSamples keeps a result file under 1 MB.
-const fileSamples = 40_000
-
 const examplePlan = "--control $CONTROL --start $START --duration 5m --rate 250000 --generators 32"
 
 func init() {
@@ -59,7 +56,7 @@ type partFlags struct {
 }
 
 func newPartFlags(cmd *cobra.Command) *partFlags {
-	p := &partFlags{plan: result.Plan{Seconds: 60, MaxSamples: fileSamples}}
+	p := &partFlags{plan: result.Plan{Seconds: 60, MaxSamples: result.FileSamples}}
 	f := cmd.Flags()
 	f.Var((*addressList)(&p.target.Control), "control", "addresses of the control nodes (required)")
 	f.StringVar(&p.target.Certs, "certs", "", "`DIR` with an admin's certificate, for a cluster that uses TLS")

@@ -97,6 +97,9 @@ func Join(ctx context.Context, target Target, plan result.Plan) (_ *Session, err
 	return s, nil
 }
 
+// Start returns when the run starts, by the oracle's clock.
+func (s *Session) Start() time.Time { return s.plan.Start }
+
 func (s *Session) tls() *tls.Config {
 	if s.certs == nil {
 		return nil

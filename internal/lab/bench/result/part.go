@@ -27,6 +27,9 @@ const (
 	sampledWrites = 8000 // About so many writes of a run are to keys whose whole history is kept.
 )
 
+// FileSamples is the Plan.MaxSamples that keeps the file of a ten-minute run under 1 MB.
+const FileSamples = 30_000
+
 // Micros is a time on one process's clock, counted from the start of the run.
 type Micros int64
 
@@ -75,7 +78,7 @@ type Part struct {
 // A Probe is one request to the oracle, which handed TS out between the two times.
 type Probe struct {
 	Sent, Received Micros
-	TS             timestamp.TS `json:",omitzero"`
+	TS             timestamp.TS
 }
 
 // A Writer is the record of one load generator, or of some other source of commits.

@@ -1,0 +1,111 @@
+package lean
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+func open(t *testing.T, f *fake, patience time.Duration) *Client {
+	c, err := Open(t.Context(), Config{Control: f.addrs, Patience: patience})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func drain(t *testing.T, c *Client) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := c.Drain(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runOne(t *testing.T, c *Client, intent Intent, keys ...string) (r Result) {
+	txn := &Txn{Intent: intent, Done: func(got Result) { r = got }}
+	for _, key := range keys {
+		txn.Writes = append(txn.Writes, Write{Key: []byte(key)})
+	}
+	c.Submit(txn)
+	drain(t, c)
+	return r
+}
+
+func TestReportedOutcomesAreExactlyTheStores(t *testing.T) {
+	f := startFake(t)
+	c := open(t, f, time.Minute)
+	f.with(func() { f.mishaps = 0.02 })
+	reported := map[version]bool{} // By key and commit timestamp.
+	var seen Result
+	r := rand.New(rand.NewPCG(2, 2))
+	for round := range 40 {
+		f.with(func() { f.silent = map[int]uint64{10: 1, 20: 3}[round] })
+		for i := range 20 {
+			txn := &Txn{Intent: map[int]Intent{0: RollBack}[i]}
+			for _, k := range r.Perm(300)[:1+i%4] {
+				txn.Writes = append(txn.Writes, Write{Key: fmt.Appendf(nil, "%03d", k)})
+			}
+			txn.Done = func(got Result) {
+				if (got.Outcome == Committed) != (txn.Intent == Commit) {
+					t.Errorf("intent %d ended as %+v", txn.Intent, got)
+				}
+				for _, w := range txn.Writes {
+					if got.Outcome == Committed {
+						reported[version{string(w.Key), uint64(got.CommitTS)}] = true
+					}
+				}
+				seen = Result{Retries: seen.Retries + got.Retries, Evicted: seen.Evicted + got.Evicted, Pushed: seen.Pushed + got.Pushed, Unknown: seen.Unknown || got.Unknown}
+			}
+			c.Submit(txn)
+		}
+		drain(t, c)
+	}
+	f.with(func() {
+		stored := map[version]bool{}
+		for v, commit := range f.outcomes {
+			if commit > 0 {
+				stored[version{v.key, commit}] = true
+			}
+		}
+		if !maps.Equal(stored, reported) || len(f.locks) > 0 {
+			t.Errorf("%d writes were reported and %d stored, or not the same; %d locks are left", len(reported), len(stored), len(f.locks))
+		}
+		if seen.Retries <= seen.Evicted || seen.Evicted == 0 || seen.Pushed == 0 || !seen.Unknown || len(f.ranges) < 10 {
+			t.Errorf("the test missed a path: %+v, %d ranges", seen, len(f.ranges))
+		}
+	})
+}
+
+func TestLocksOfVanishedClientsAreClearedOnceStale(t *testing.T) {
+	f := startFake(t)
+	c := open(t, f, 100*time.Millisecond)
+	half := runOne(t, c, AbandonSecondaries, "a", "b")
+	runOne(t, c, AbandonLocks, "c", "d")
+	if r := runOne(t, c, Commit, "b", "d"); r.Outcome != Conflicted || r.Retries == 0 {
+		t.Fatalf("fresh locks were not respected: %+v", r)
+	}
+	var locks []*kvrpcpb.LockInfo
+	f.with(func() {
+		for _, l := range f.locks {
+			l.LockTtl, locks = 0, append(locks, l)
+		}
+	})
+	if r := runOne(t, open(t, f, time.Minute), Commit, "b", "d"); r.Outcome != Committed || len(locks) != 3 {
+		t.Fatalf("got %+v past %d locks", r, len(locks))
+	}
+	f.with(func() {
+		for _, l := range locks {
+			if got, want := f.outcomes[version{string(l.Key), l.LockVersion}], map[string]uint64{"b": uint64(half.CommitTS)}[string(l.Key)]; got != want {
+				t.Errorf("the lock on %s ended at %d, want %d", l.Key, got, want)
+			}
+		}
+	})
+}
