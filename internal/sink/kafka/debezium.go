@@ -17,7 +17,7 @@ const transactionSuffix = ".transaction"
 // debeziumFormat is Debezium's envelope, without schemas, for a table with the
 // columns key and value. Names of topics and sinks need no escapes in JSON.
 type debeziumFormat struct {
-	topic, name string
+	topic, boundaries, name string
 	// idSuffix tells apart the pieces of one transaction that several sinks write.
 	idSuffix string
 
@@ -26,7 +26,7 @@ type debeziumFormat struct {
 }
 
 func newDebeziumFormat(topic string, s sink.Session) *debeziumFormat {
-	f := &debeziumFormat{topic: topic, name: s.Name}
+	f := &debeziumFormat{topic: topic, boundaries: topic + transactionSuffix, name: s.Name}
 	if s.Partition.Of > 1 {
 		f.idSuffix = fmt.Sprintf(":%d", s.Partition.Index)
 	}
@@ -106,19 +106,19 @@ func (f *debeziumFormat) send(r *kgo.Record, c client.Change, produce func(*kgo.
 
 func (f *debeziumFormat) endTransaction(produce func(*kgo.Record)) {
 	if f.events > 0 {
-		produce(f.boundary("END", fmt.Sprintf(
-			`"event_count":%d,"data_collections":[{"data_collection":"rangefeed.%s","event_count":%[1]d}]`, f.events, f.topic)))
+		count := `"event_count":` + strconv.FormatInt(f.events, 10)
+		produce(f.boundary("END", count+`,"data_collections":[{"data_collection":"rangefeed.`+f.topic+`",`+count+`}]`))
 	}
 	f.events = 0
 }
 
 func (f *debeziumFormat) boundary(status, counts string) *kgo.Record {
-	id := f.appendID(nil, f.open)
-	return &kgo.Record{
-		Topic: f.topic + transactionSuffix,
-		Key:   fmt.Appendf(nil, `{%s}`, id),
-		Value: fmt.Appendf(nil, `{"status":"%s",%s,"ts_ms":%d,%s}`, status, id, f.open.Time().UnixMilli(), counts),
-	}
+	b := append(f.appendID(append(make([]byte, 0, 192+len(counts)), '{'), f.open), '}')
+	keyBytes := len(b)
+	b = f.appendID(append(append(append(b, `{"status":"`...), status...), `",`...), f.open)
+	b = strconv.AppendInt(append(b, `,"ts_ms":`...), f.open.Time().UnixMilli(), 10)
+	b = append(append(append(b, ','), counts...), '}')
+	return &kgo.Record{Topic: f.boundaries, Key: b[:keyBytes], Value: b[keyBytes:]}
 }
 
 // checkpoint uses op "m", which Debezium gives to messages that change no row.

@@ -27,7 +27,7 @@ const (
 	openTimeout = time.Minute
 	// Write blocks while this much waits to be sent.
 	maxBufferedBytes   = 64 << 20
-	maxBufferedRecords = 100_000
+	maxBufferedRecords = 32_000
 	// maxBatchBytes caps a topic's own limit. It has room for the largest
 	// value, and the one before it, with every byte escaped.
 	maxBatchBytes = 56 << 20

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ func visible(t *testing.T, dir string) (keys []string) {
 			t.Fatal(err)
 		}
 		for _, f := range m.Files {
-			rows, err := parquet.ReadFile[Row](filepath.Join(dir, f.Path))
+			rows, err := parquet.ReadFile[row](filepath.Join(dir, f.Path))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -74,7 +75,8 @@ func TestStaleCopyNeitherReplacesAFileNorAddsOne(t *testing.T) {
 func TestLargeTransactionLeavesMemoryBeforeItsCommit(t *testing.T) {
 	w := open(t, t.TempDir()).(*writer)
 	value := make([]byte, 1<<20)
-	for i := range 2 * maxRowGroupBytes / len(value) {
+	_, _ = rand.Read(value)
+	for i := range 2 * maxGroupsInFlight * maxRowGroupBytes / len(value) {
 		if err := w.Write(t.Context(), []client.Change{{TS: 1, Key: fmt.Append(nil, i), Value: value}}); err != nil {
 			t.Fatal(err)
 		}

@@ -8,30 +8,12 @@ import (
 	"os"
 	"time"
 
-	"github.com/parquet-go/parquet-go"
-
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
-// Both limits count keys and values before compression. A row group is what a
-// transaction of any size costs in memory.
-const (
-	maxRowGroupBytes = 32 << 20
-	maxFileBytes     = 512 << 20
-
-	rowOverheadBytes = 32
-	rowsPerCall      = 1024
-)
-
-// A Row is one row of a file.
-type Row struct {
-	TS    int64  `parquet:"ts,delta"`
-	Time  int64  `parquet:"time,timestamp(millisecond),delta"`
-	Op    string `parquet:"op,dict"` // put, delete, or row for the snapshot.
-	Key   []byte `parquet:"key"`
-	Value []byte `parquet:"value,optional"` // Null for a delete.
-}
+// maxFileBytes counts keys and values before compression.
+const maxFileBytes = 512 << 20
 
 type writer struct {
 	objects objects
@@ -42,17 +24,16 @@ type writer struct {
 	files []File     // Stored, and waiting for that manifest.
 	sum   client.Sum // Of their changes.
 
-	open    *openFile // The feed is in commit order, so one at a time will do.
-	encoder *parquet.GenericWriter[Row]
-	rows    []Row // Not yet given to the encoder.
+	open *openFile // The feed is in commit order, so one at a time will do.
 }
 
 type openFile struct {
 	File
-	spooled           *os.File
-	hour              time.Time // Zero for the snapshot.
-	sum               client.Sum
-	bytes, groupBytes int
+	spooled *os.File
+	hour    time.Time // Zero for the snapshot.
+	sum     client.Sum
+	bytes   int
+	encoder *encoder
 }
 
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
@@ -66,7 +47,9 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 				return err
 			}
 		}
-		if err := w.add(c); err != nil {
+		f := w.open
+		f.sum, f.LastTS, f.bytes = f.sum.Plus(c.Sum()), c.TS, f.bytes+rowBytes(c)
+		if err := f.encoder.add(c); err != nil {
 			return err
 		}
 	}
@@ -91,46 +74,8 @@ func (w *writer) turnTo(ctx context.Context, hour time.Time, first client.Timest
 	if !hour.IsZero() {
 		w.open.Path, w.open.Hour = hour.Format("changes/2006-01-02/15/")+name, hour.Format(time.RFC3339)
 	}
-	if w.encoder != nil {
-		w.encoder.Reset(spooled)
-		return nil
-	}
-	w.encoder = parquet.NewGenericWriter[Row](spooled, parquet.Compression(&parquet.Snappy),
-		// Bounds would put two whole values in the footer for each row group.
-		parquet.SkipPageBounds("value"), parquet.SkipPageStatistics("value"))
+	w.open.encoder = newEncoder(spooled)
 	return nil
-}
-
-func (w *writer) add(c client.Change) error {
-	row := Row{TS: int64(c.TS), Time: c.TS.Time().UnixMilli(), Op: "put", Key: c.Key, Value: c.Value}
-	switch {
-	case c.Delete:
-		row.Op, row.Value = "delete", nil
-	case c.Row:
-		row.Op = "row"
-	}
-	if !c.Delete && row.Value == nil {
-		row.Value = []byte{} // Nil would be written as null.
-	}
-	w.rows = append(w.rows, row)
-	f, size := w.open, len(c.Key)+len(c.Value)+rowOverheadBytes
-	f.sum = f.sum.Plus(c.Sum())
-	f.LastTS, f.bytes, f.groupBytes = c.TS, f.bytes+size, f.groupBytes+size
-	if len(w.rows) < rowsPerCall && f.groupBytes < maxRowGroupBytes {
-		return nil
-	}
-	if err := w.encode(); err != nil || f.groupBytes < maxRowGroupBytes {
-		return err
-	}
-	f.groupBytes = 0
-	return w.encoder.Flush()
-}
-
-func (w *writer) encode() error {
-	_, err := w.encoder.Write(w.rows)
-	clear(w.rows)
-	w.rows = w.rows[:0]
-	return err
 }
 
 func (w *writer) finishFile(ctx context.Context) error {
@@ -140,10 +85,7 @@ func (w *writer) finishFile(ctx context.Context) error {
 	}
 	w.open = nil
 	defer discard(f.spooled)
-	if err := w.encode(); err != nil {
-		return err
-	}
-	if err := w.encoder.Close(); err != nil {
+	if err := f.encoder.finish(); err != nil {
 		return err
 	}
 	info, err := f.spooled.Stat()
@@ -180,6 +122,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 
 func (w *writer) Close() {
 	if w.open != nil {
+		w.open.encoder.abandon()
 		discard(w.open.spooled)
 	}
 }

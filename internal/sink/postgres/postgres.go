@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -77,7 +78,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err != nil {
 		return nil, sink.Progress{}, classify(err)
 	}
-	w := &writer{d: d, session: s, conn: conn, sums: map[time.Time]*periodSum{}}
+	w := &writer{d: d, session: s, conn: conn, sums: map[time.Time]client.Sum{}, refused: map[time.Time]int{}, cancel: func() {}}
 	if err := w.open(ctx); err != nil {
 		w.Close()
 		return nil, sink.Progress{}, classify(err)

@@ -1,22 +1,23 @@
 package postgres
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 const (
-	// A chunk is sent when it reaches either limit. It is all that a
+	// A chunk is sent when it reaches either limit. Two are all that a
 	// transaction of any size costs in memory.
 	maxChunkChanges = 20_000
 	maxChunkBytes   = 8 << 20
@@ -32,12 +33,13 @@ type writer struct {
 
 	chunk      []client.Change
 	chunkBytes int
-	sums       map[time.Time]*periodSum // Of the open transaction, by the period's start.
-}
+	sums       map[time.Time]client.Sum // Of the open transaction, by the period's start.
 
-type periodSum struct {
-	client.Sum
-	refused int
+	// While a chunk is being applied, conn, refused and err are its goroutine's.
+	applying sync.WaitGroup
+	cancel   context.CancelFunc
+	refused  map[time.Time]int
+	err      error
 }
 
 func (w *writer) slot() []any {
@@ -45,13 +47,11 @@ func (w *writer) slot() []any {
 }
 
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
-	var sum *periodSum
-	var summed client.Timestamp
 	for _, c := range changes {
-		if sum == nil || c.TS != summed {
-			sum, summed = w.sumFor(c), c.TS
+		if !c.Row && w.d.cfg.Period != 0 {
+			start := periodStart(c.TS, w.d.cfg.Period)
+			w.sums[start] = w.sums[start].Plus(c.Sum())
 		}
-		sum.Sum = sum.Plus(c.Sum())
 		w.chunk = append(w.chunk, c)
 		w.chunkBytes += len(c.Key) + len(c.Value)
 		if len(w.chunk) >= maxChunkChanges || w.chunkBytes >= maxChunkBytes {
@@ -63,20 +63,12 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	return nil
 }
 
-// sumFor returns the sum that a change belongs to. Rows of a snapshot are
-// not changes, so theirs is thrown away.
-func (w *writer) sumFor(c client.Change) *periodSum {
-	if c.Row || w.d.cfg.Period == 0 {
-		return &periodSum{}
-	}
-	start := periodStart(c.TS, w.d.cfg.Period)
-	if w.sums[start] == nil {
-		w.sums[start] = &periodSum{}
-	}
-	return w.sums[start]
-}
-
+// begin waits for the connection, and opens a transaction unless one is open.
 func (w *writer) begin(ctx context.Context) error {
+	w.applying.Wait()
+	if w.cancel(); w.err != nil {
+		return w.err
+	}
 	if w.conn.PgConn().TxStatus() != 'I' {
 		return nil
 	}
@@ -84,24 +76,27 @@ func (w *writer) begin(ctx context.Context) error {
 	return err
 }
 
+// flush sends the chunk and does not wait for it, so that the next one is read
+// and encoded while the server works.
 func (w *writer) flush(ctx context.Context) error {
 	if len(w.chunk) == 0 {
 		return nil
 	}
-	err := w.begin(ctx)
-	if err == nil {
-		err = w.applyOrSplit(ctx, w.chunk)
+	chunk, statements := w.chunk, w.d.statements(w.chunk)
+	w.chunk, w.chunkBytes = make([]client.Change, 0, len(chunk)), 0
+	if err := w.begin(ctx); err != nil {
+		return classify(err)
 	}
-	clear(w.chunk)
-	w.chunk, w.chunkBytes = w.chunk[:0], 0
-	return classify(err)
+	ctx, w.cancel = context.WithCancel(ctx)
+	w.applying.Go(func() { w.err = w.applyOrSplit(ctx, chunk, statements) })
+	return nil
 }
 
 // applyOrSplit halves a chunk that PostgreSQL refuses until the changes at
 // fault stand alone. So whatever it objects to, a value, a key too long for
 // the index or the user's own constraint, the key can be named.
-func (w *writer) applyOrSplit(ctx context.Context, changes []client.Change) error {
-	refusal := w.apply(ctx, changes)
+func (w *writer) applyOrSplit(ctx context.Context, changes []client.Change, statements *pgconn.Batch) error {
+	refusal := w.conn.PgConn().ExecBatch(ctx, statements).Close()
 	if !inClass(refusal, "22", "23", "54", "P0") { // Bad data, a constraint, a limit, a trigger.
 		return refusal
 	}
@@ -109,82 +104,15 @@ func (w *writer) applyOrSplit(ctx context.Context, changes []client.Change) erro
 		return err
 	}
 	if len(changes) == 1 {
-		w.sumFor(changes[0]).refused++
+		w.refused[periodStart(changes[0].TS, w.d.cfg.Period)]++
 		return w.session.Refuse(changes[0], refusal)
 	}
-	half := len(changes) / 2
-	if err := w.applyOrSplit(ctx, changes[:half]); err != nil {
-		return err
-	}
-	return w.applyOrSplit(ctx, changes[half:])
-}
-
-// apply sends a chunk as arrays, in one round trip and under a savepoint.
-func (w *writer) apply(ctx context.Context, changes []client.Change) error {
-	// On its own, because pgx prepares a batch's statements before it runs the first.
-	if _, err := w.conn.Exec(ctx, `SAVEPOINT chunk`); err != nil {
-		return err
-	}
-	puts, deletes, replaced := lastVersions(changes)
-	var batch pgx.Batch
-	if len(deletes.keys) > 0 {
-		batch.Queue(w.d.sql(`DELETE FROM {rows} WHERE key = ANY($1::bytea[])`), deletes.keys)
-	}
-	if len(puts.keys) > 0 {
-		batch.Queue(w.d.sql(`
-			INSERT INTO {rows} (ts, key, value) SELECT ts, key, {value} FROM `+unnest+`
-			ON CONFLICT (key) DO UPDATE SET value = excluded.value, ts = excluded.ts`), puts.args()...)
-	}
-	if w.d.cfg.History && !changes[0].Row {
-		var all columns
-		for _, c := range changes {
-			all.add(c)
-		}
-		batch.Queue(w.d.sql(`INSERT INTO {changes} (ts, key, value) SELECT ts, key, {value} FROM `+unnest), all.args()...)
-	} else if w.d.cfg.ValueType != "bytea" && len(replaced.keys) > 0 {
-		// Whether a bad value is reported must not depend on where chunks end.
-		batch.Queue(w.d.sql(`SELECT count({value}) FROM `+unnest), replaced.args()...)
-	}
-	batch.Queue(`RELEASE chunk`)
-	return w.conn.SendBatch(ctx, &batch).Close()
-}
-
-const unnest = `unnest($1::bigint[], $2::bytea[], $3::bytea[]) AS c (ts, key, value)`
-
-type columns struct {
-	ts           []int64
-	keys, values [][]byte
-}
-
-func (cols *columns) add(c client.Change) {
-	value := c.Value
-	if c.Delete {
-		value = nil
-	} else if value == nil {
-		value = []byte{} // Nil would be sent as NULL.
-	}
-	cols.ts, cols.keys, cols.values = append(cols.ts, int64(c.TS)), append(cols.keys, c.Key), append(cols.values, value)
-}
-
-func (cols *columns) args() []any { return []any{cols.ts, cols.keys, cols.values} }
-
-// lastVersions separates each key's last change from those that it replaces.
-// One statement may not touch a row twice, and nobody could see the others.
-// Key order also makes the walk through the index short.
-func lastVersions(changes []client.Change) (puts, deletes, replaced columns) {
-	sorted := slices.Clone(changes)
-	slices.SortStableFunc(sorted, func(a, b client.Change) int { return bytes.Compare(a.Key, b.Key) })
-	for i, c := range sorted {
-		switch {
-		case i+1 < len(sorted) && bytes.Equal(c.Key, sorted[i+1].Key):
-			replaced.add(c)
-		case c.Delete:
-			deletes.add(c)
-		default:
-			puts.add(c)
+	for half := range slices.Chunk(changes, (len(changes)+1)/2) {
+		if err := w.applyOrSplit(ctx, half, w.d.statements(half)); err != nil {
+			return err
 		}
 	}
-	return puts, deletes, replaced
+	return nil
 }
 
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
@@ -203,12 +131,13 @@ func (w *writer) commit(ctx context.Context, p sink.Progress) error {
 			INSERT INTO {sums} AS s VALUES ($1, $2, $3, $4, $5::text::numeric, $6)
 			ON CONFLICT (sink, period_start, partition) DO UPDATE SET count = s.count + excluded.count,
 				digest = (s.digest + excluded.digest) % 18446744073709551616, refused = s.refused + excluded.refused`),
-			w.session.Name, start, w.session.Partition.Index, sum.Count, strconv.FormatUint(sum.Digest, 10), sum.refused)
+			w.session.Name, start, w.session.Partition.Index, sum.Count, strconv.FormatUint(sum.Digest, 10), w.refused[start])
 		if err != nil {
 			return err
 		}
 	}
 	clear(w.sums)
+	clear(w.refused)
 	next, _ := json.Marshal(p)
 	previous, _ := json.Marshal(w.stored)
 	var checkpoint *int64
@@ -232,6 +161,8 @@ func (w *writer) commit(ctx context.Context, p sink.Progress) error {
 }
 
 func (w *writer) Close() {
+	w.cancel()
+	w.applying.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	_ = w.conn.Close(ctx) // The server rolls back, however the connection ends.
