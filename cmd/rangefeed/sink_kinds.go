@@ -101,6 +101,7 @@ partition. Readers that use isolation.level=read_committed see each change once.
 	f.Int32Var(&cfg.Partitions, "topic-partitions", -1, "how many partitions a new topic gets, or -1 for the broker's default")
 	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with transaction metadata in TOPIC.transaction")
 	f.DurationVar(&cfg.TransactionTimeout, "transaction-timeout", 5*time.Minute, "how long the largest transaction may take to send")
+	compression := f.String("compression", "none", "`CODEC` for batches: none, snappy, lz4 or zstd")
 	useTLS := f.Bool("tls", false, "reach the brokers over TLS")
 	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust; implies --tls")
 	mechanism := f.String("sasl", "", "`MECHANISM` to log in with: plain, scram-sha-256 or scram-sha-512")
@@ -108,6 +109,13 @@ partition. Readers that use isolation.level=read_committed see each change once.
 	password := f.String("sasl-password", "", "its `PASSWORD`; prefer RANGEFEED_SASL_PASSWORD")
 	require(cmd, "brokers", "topic")
 	return sinkVerb(cmd, 100*time.Millisecond, func() (sink.Destination, error) {
+		codec, ok := map[string]kgo.CompressionCodec{
+			"none": kgo.NoCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+		}[*compression]
+		if !ok {
+			return nil, fmt.Errorf("--compression is %q; it must be none, snappy, lz4 or zstd", *compression)
+		}
+		cfg.Options = []kgo.Opt{kgo.ProducerBatchCompression(codec)}
 		if *useTLS || *ca != "" {
 			trust, err := trusting(*ca)
 			if err != nil {

@@ -42,7 +42,7 @@ type Config struct {
 	// TransactionTimeout is how long the largest transaction may take to send,
 	// and so how long a dead sink with no successor holds up readers.
 	TransactionTimeout time.Duration
-	Options            []kgo.Opt // TLS and SASL.
+	Options            []kgo.Opt // TLS, SASL and compression.
 }
 
 // A Destination is a topic.
@@ -67,7 +67,8 @@ func (d *Destination) Needs() sink.Needs {
 func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 	c, err := kgo.NewClient(slices.Concat([]kgo.Opt{
 		kgo.SeedBrokers(d.cfg.Brokers...), kgo.ClientID("rangefeed"),
-		kgo.MetadataMinAge(250 * time.Millisecond), // The default would make each change of leader cost five seconds.
+		kgo.MetadataMinAge(250 * time.Millisecond),        // The default would make each change of leader cost five seconds.
+		kgo.ProducerBatchCompression(kgo.NoCompression()), // It runs on one goroutine for each broker, and halves the rate to one.
 	}, d.cfg.Options, options)...)
 	if err != nil {
 		return nil, sink.Fatal(err)
@@ -108,7 +109,7 @@ func (d *Destination) open(ctx context.Context, w *writer) (sink.Progress, error
 	var err error
 	w.producer, err = d.connect(
 		kgo.TransactionalID("rangefeed."+d.cfg.Topic+"."+w.session.Slot()), kgo.TransactionTimeout(d.cfg.TransactionTimeout),
-		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.SnappyCompression()),
+		kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		kgo.ProducerBatchMaxBytesFn(func(topic string) int32 {
 			if topic == d.cfg.Topic {
 				return int32(w.maxBatchBytes)

@@ -1,0 +1,41 @@
+package postgres
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+func TestOnlyEachKeysLastChangeReachesTheTable(t *testing.T) {
+	var chunk []*client.Change
+	for i, write := range []string{"+b", "+a", "-b", "-c", "+c", "+a"} {
+		chunk = append(chunk, &client.Change{TS: client.Timestamp(i), Key: []byte(write[1:]), Delete: write[0] == '-'})
+	}
+	show := func(changes []*client.Change) (s string) {
+		for _, c := range changes {
+			s += fmt.Sprintf("%s%d ", c.Key, c.TS)
+		}
+		return s
+	}
+	puts, deletes, replaced := lastVersions(chunk)
+	if got := show(puts) + "| " + show(deletes) + "| " + show(replaced); got != "a5 c4 | b2 | a1 b0 c3 " {
+		t.Error(got)
+	}
+}
+
+func TestPeriodsMeetAtTheLastTimestampBeforeTheHour(t *testing.T) {
+	five := time.Date(2027, 1, 1, 5, 0, 0, 0, time.UTC)
+	boundary := client.LastBefore(five)
+	for name, c := range map[string]struct{ got, want time.Time }{
+		"the boundary's period":         {periodStart(boundary, time.Hour), five.Add(-time.Hour)},
+		"the next timestamp's":          {periodStart(boundary+1, time.Hour), five},
+		"first whole from the boundary": {firstWholePeriod(boundary, time.Hour), five},
+		"first whole from just past it": {firstWholePeriod(boundary+1, time.Hour), five.Add(time.Hour)},
+	} {
+		if !c.got.Equal(c.want) {
+			t.Errorf("%s: %s, want %s", name, c.got, c.want)
+		}
+	}
+}
