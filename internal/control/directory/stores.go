@@ -1,0 +1,140 @@
+package directory
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Replicas is how many voters a range should have.
+const Replicas = 3
+
+// A Copyset is the stores of a range's voters, in ascending order.
+type Copyset [Replicas]uint64
+
+// NewCopyset sorts the stores.
+func NewCopyset(a, b, c uint64) Copyset {
+	lo, hi := min(a, b, c), max(a, b, c)
+	return Copyset{lo, a + b + c - lo - hi, hi}
+}
+
+// Has reports whether store is one of the three.
+func (c Copyset) Has(store uint64) bool { return c[0] == store || c[1] == store || c[2] == store }
+
+// Copyset returns the range's voters, or false if they are not three.
+func (r *Range) Copyset() (Copyset, bool) {
+	if len(r.Voters) != Replicas {
+		return Copyset{}, false
+	}
+	return NewCopyset(pb.StoreOf(r.Voters[0]), pb.StoreOf(r.Voters[1]), pb.StoreOf(r.Voters[2])), true
+}
+
+// VoterOn reports whether the range has a voter on store.
+func (r *Range) VoterOn(store uint64) bool { return r.voterIndex(store) >= 0 }
+
+func (r *Range) voterIndex(store uint64) int {
+	return slices.IndexFunc(r.Voters, func(id uint64) bool { return pb.StoreOf(id) == store })
+}
+
+// A Store is what one store holds.
+type Store struct {
+	Ranges  []*Range // Those with a voter on it.
+	Leaders int
+	Rate    int // Requests a second, to the ranges that it leads.
+}
+
+// Store returns what a store holds. The list is valid until the next change.
+func (d *Directory) Store(id uint64) Store {
+	if s := d.stores[id]; s != nil {
+		return *s
+	}
+	return Store{}
+}
+
+// Copysets returns those in use, the one with the most ranges first.
+func (d *Directory) Copysets() []Copyset {
+	return slices.SortedFunc(maps.Keys(d.copysets), func(a, b Copyset) int {
+		return cmp.Or(cmp.Compare(d.copysets[b], d.copysets[a]), slices.Compare(a[:], b[:]))
+	})
+}
+
+// Peers returns, for each store, how many others it shares a range with.
+func (d *Directory) Peers() map[uint64]int {
+	pairs, peers := map[[2]uint64]bool{}, map[uint64]int{}
+	for c := range d.copysets {
+		for _, pair := range [][2]uint64{{c[0], c[1]}, {c[0], c[2]}, {c[1], c[2]}} {
+			if !pairs[pair] {
+				pairs[pair] = true
+				peers[pair[0]]++
+				peers[pair[1]]++
+			}
+		}
+	}
+	return peers
+}
+
+func (d *Directory) store(id uint64) *Store {
+	s := d.stores[id]
+	if s == nil {
+		s = &Store{}
+		d.stores[id] = s
+	}
+	return s
+}
+
+func (d *Directory) insert(r *Range) {
+	d.byStart.ReplaceOrInsert(keyed{r.Start, r})
+	d.byID[r.Id] = r
+	r.slots = make([]int, len(r.Voters))
+	for i, voter := range r.Voters {
+		s := d.store(pb.StoreOf(voter))
+		r.slots[i], s.Ranges = len(s.Ranges), append(s.Ranges, r)
+	}
+	d.count(r, +1)
+}
+
+func (d *Directory) remove(r *Range) {
+	d.byStart.Delete(keyed{start: r.Start})
+	delete(d.byID, r.Id)
+	for i, voter := range r.Voters {
+		s := d.store(pb.StoreOf(voter))
+		last := s.Ranges[len(s.Ranges)-1]
+		s.Ranges[r.slots[i]], last.slots[last.voterIndex(pb.StoreOf(voter))] = last, r.slots[i]
+		s.Ranges = s.Ranges[:len(s.Ranges)-1]
+	}
+	d.count(r, -1)
+}
+
+// count adds a range to the totals, or takes it out of them.
+func (d *Directory) count(r *Range, sign int) {
+	if c, ok := r.Copyset(); ok {
+		add(d.copysets, c, sign)
+	}
+	add(d.ragged, string(r.Start), sign)
+	add(d.ragged, string(r.End), -sign)
+	d.countLead(r, sign)
+}
+
+func (d *Directory) countLead(r *Range, sign int) {
+	if !r.Led {
+		d.unled += sign
+		return
+	}
+	s := d.store(r.Leader)
+	s.Leaders += sign
+	s.Rate += sign * int(r.Rate)
+}
+
+func (d *Directory) setLead(r *Range, s *pb.RangeState, led bool) {
+	d.countLead(r, -1)
+	r.Leader, r.Term, r.Led, r.Bytes, r.Rate = s.Leader, s.Term, led, s.Bytes, s.RequestsPerSecond
+	d.countLead(r, +1)
+}
+
+func add[K comparable](m map[K]int, key K, n int) {
+	if m[key] += n; m[key] == 0 {
+		delete(m, key)
+	}
+}

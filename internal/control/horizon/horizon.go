@@ -1,0 +1,146 @@
+// Package horizon decides how much history may be collected.
+//
+// # Invariants
+//
+//   - The horizon never falls, and never passes the resolved timestamp.
+//   - Unless forced, it never passes now minus the retention, or a hold that has
+//     not lapsed.
+//   - No hold is placed below the horizon.
+//
+// The functions change a record in place and do no I/O. Each may be run again on
+// its own result, and changes nothing if it returns an error.
+package horizon
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// MaxHolds and maxNameBytes keep the record within one write of etcd.
+	MaxHolds     = 4096
+	maxNameBytes = 200
+)
+
+// ErrTooManyHolds refuses a new consumer.
+var ErrTooManyHolds = fmt.Errorf("there are %d named consumers already; delete one with `rangefeed consumer delete`", MaxHolds)
+
+// A Policy says how long history is kept.
+type Policy struct {
+	Retention time.Duration
+	// MaxHold is the age of its timestamp at which a hold lapses.
+	MaxHold time.Duration
+}
+
+// A Moment is the cluster's progress. Resolved may be stale, but never ahead.
+type Moment struct {
+	Founded, Resolved, Now timestamp.TS
+}
+
+// Expires returns when a hold at ts lapses.
+func (p Policy) Expires(ts timestamp.TS) timestamp.TS { return ts.Add(p.MaxHold) }
+
+// lowestHold returns the lowest hold that has not lapsed, or nil.
+func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Hold) {
+	for _, h := range r.Holds {
+		if p.Expires(timestamp.TS(h.Ts)) >= now && (lowest == nil || h.Ts < lowest.Ts) {
+			lowest = h
+		}
+	}
+	return lowest
+}
+
+// Advance raises the horizon as far as the policy allows. It stays at 0 while all
+// history is within the retention, so that a young cluster serves any resume point.
+func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
+	target := min(m.Now.Add(-p.Retention), m.Resolved)
+	if h := p.lowestHold(r, m.Now); h != nil {
+		target = min(target, timestamp.TS(h.Ts))
+	}
+	if target >= m.Founded {
+		r.Horizon = max(r.Horizon, uint64(target))
+	}
+}
+
+// Permit returns why the retention or a hold forbids an operator's horizon.
+func (p Policy) Permit(r *pb.HorizonRecord, to, now timestamp.TS) error {
+	if uint64(to) <= r.Horizon {
+		return nil
+	}
+	if h := p.lowestHold(r, now); h != nil && uint64(to) > h.Ts {
+		return fmt.Errorf("horizon %s is past the hold of consumer %q at %d; use force to leave that consumer behind", to, h.Name, h.Ts)
+	}
+	if limit := now.Add(-p.Retention); to > limit {
+		return fmt.Errorf("horizon %s is within the retention of %s, which allows %s at most; use force to collect it all the same", to, p.Retention, limit)
+	}
+	return nil
+}
+
+// Raise sets the horizon to at least to. The caller has checked Permit on the
+// same record, or is forcing.
+func Raise(r *pb.HorizonRecord, to, resolved timestamp.TS) error {
+	if uint64(to) > r.Horizon && to > resolved {
+		return fmt.Errorf("horizon %s is past the resolved timestamp %s, which even force cannot override", to, resolved)
+	}
+	r.Horizon = max(r.Horizon, uint64(to))
+	return nil
+}
+
+// CheckName refuses a consumer's name that could not be shown or put in a path.
+func CheckName(name string) error {
+	if name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return errors.New("a consumer's name is 1 to 200 bytes of printable UTF-8")
+	}
+	return nil
+}
+
+// Ack creates or advances a hold, and returns where it now is. It returns false,
+// and changes nothing, if that would be below the horizon.
+func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok bool, err error) {
+	i, found := search(r, name)
+	if found {
+		ts = max(ts, timestamp.TS(r.Holds[i].Ts))
+	}
+	switch {
+	case uint64(ts) < r.Horizon:
+		return 0, false, nil
+	case found:
+		r.Holds[i].Ts = uint64(ts)
+	case len(r.Holds) >= MaxHolds:
+		return 0, false, ErrTooManyHolds
+	default:
+		r.Holds = slices.Insert(r.Holds, i, &pb.Hold{Name: name, Ts: uint64(ts)})
+	}
+	return ts, true, nil
+}
+
+// Delete removes a hold, if it exists.
+func Delete(r *pb.HorizonRecord, name string) {
+	if i, found := search(r, name); found {
+		r.Holds = slices.Delete(r.Holds, i, i+1)
+	}
+}
+
+// List returns the hold with that name, or with "" all, each with its expiry.
+func (p Policy) List(r *pb.HorizonRecord, name string) []*pb.Hold {
+	var holds []*pb.Hold
+	for _, h := range r.Holds {
+		if name == "" || h.Name == name {
+			holds = append(holds, &pb.Hold{Name: h.Name, Ts: h.Ts, Expires: uint64(p.Expires(timestamp.TS(h.Ts)))})
+		}
+	}
+	return holds
+}
+
+func search(r *pb.HorizonRecord, name string) (int, bool) {
+	return slices.BinarySearchFunc(r.Holds, name, func(h *pb.Hold, name string) int { return cmp.Compare(h.Name, name) })
+}

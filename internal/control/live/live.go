@@ -1,0 +1,183 @@
+// Package live holds what one control node hears from stores and capture nodes:
+// the directory, how far each range is resolved, and who is up. None of it is
+// stored. Every control node hears the same, so a failover rebuilds nothing.
+package live
+
+import (
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// downAfter is how long a node may be silent and still be up.
+const downAfter = 2 * time.Second
+
+// State is safe for concurrent use.
+type State struct {
+	dirMu sync.RWMutex
+	dir   *directory.Directory
+
+	frontierMu sync.Mutex
+	frontier   *frontier.Frontier
+
+	// order is held for reading while a stream's report takes effect, and for
+	// writing while a store's stream is replaced. It comes before the other locks.
+	order sync.RWMutex
+
+	mu       sync.Mutex
+	stores   map[uint64]*store
+	judge    placement.Judge
+	captures map[string]*Capture
+	list     *pb.CaptureList // Replaced when it changes.
+}
+
+type store struct {
+	stream  *Stream // Nil if there is none.
+	heard   time.Time
+	up      bool
+	since   time.Time // When up last changed.
+	stats   *pb.StoreStats
+	counter uint64
+}
+
+// New returns a State that has heard nothing.
+func New() *State {
+	return &State{
+		dir: directory.New(), frontier: frontier.New(span.Span{}, 0),
+		stores: map[uint64]*store{}, captures: map[string]*Capture{}, list: &pb.CaptureList{},
+	}
+}
+
+// Directory calls read with the directory, which does not change meanwhile. It is
+// the same one each time.
+func (s *State) Directory(read func(*directory.Directory)) {
+	s.dirMu.RLock()
+	defer s.dirMu.RUnlock()
+	read(s.dir)
+}
+
+// Find returns a copy of the range that find picks, or nil.
+func (s *State) Find(find func(*directory.Directory) *directory.Range) *directory.Range {
+	s.dirMu.RLock()
+	defer s.dirMu.RUnlock()
+	if r := find(s.dir); r != nil {
+		return new(*r)
+	}
+	return nil
+}
+
+// Locate returns a copy of the range that holds key, or nil.
+func (s *State) Locate(key []byte) *directory.Range {
+	return s.Find(func(d *directory.Directory) *directory.Range { return d.Locate(key) })
+}
+
+// List returns up to limit of the ranges that overlap sp, and whether more follow.
+func (s *State) List(sp span.Span, limit int) ([]*pb.RangeState, bool) {
+	s.dirMu.RLock()
+	defer s.dirMu.RUnlock()
+	return s.dir.List(sp, limit)
+}
+
+// Learn adds ranges that were not reported by their leaders.
+func (s *State) Learn(states []*pb.RangeState) {
+	s.dirMu.Lock()
+	defer s.dirMu.Unlock()
+	now := time.Now()
+	for _, state := range states {
+		if wellFormed(state.GetRange()) {
+			s.dir.Learn(state, now)
+		}
+	}
+}
+
+// Frontier calls read with the resolved timestamps of all keys.
+func (s *State) Frontier(read func(*frontier.Frontier)) {
+	s.frontierMu.Lock()
+	defer s.frontierMu.Unlock()
+	read(s.frontier)
+}
+
+// Oldest returns the keys that are least resolved.
+func (s *State) Oldest() (oldest frontier.Status) {
+	s.Frontier(func(f *frontier.Frontier) { oldest = f.Oldest(span.Span{}) })
+	return oldest
+}
+
+// Tick notices silence and slowness. Call it a few times a second.
+func (s *State) Tick() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	stats := make(map[uint64]*pb.StoreStats, len(s.stores))
+	for id, st := range s.stores {
+		st.setUp(st.up && now.Sub(st.heard) < downAfter, now)
+		if st.up && st.stats != nil {
+			stats[id] = st.stats
+		}
+	}
+	s.judge.Observe(now, stats)
+	s.tickCapturesLocked(now)
+}
+
+func (st *store) setUp(up bool, now time.Time) {
+	if st.up != up {
+		st.up, st.since = up, now
+	}
+}
+
+// storeLocked counts a store that was never heard as down since it was first asked about.
+func (s *State) storeLocked(id uint64) *store {
+	st := s.stores[id]
+	if st == nil {
+		st = &store{since: time.Now()}
+		s.stores[id] = st
+	}
+	return st
+}
+
+// Up reports whether a store has just been heard.
+func (s *State) Up(id uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stores[id] != nil && s.stores[id].up
+}
+
+// Stats returns a store's latest, or nil.
+func (s *State) Stats(id uint64) *pb.StoreStats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.storeLocked(id).stats
+}
+
+// Stores returns the health of each store in a roster, with store n at index n-1.
+func (s *State) Stores(roster *pb.RosterRecord) []placement.Store {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stores := make([]placement.Store, len(roster.Stores))
+	for i, e := range roster.Stores {
+		st := s.storeLocked(e.Info.Id)
+		up := st.up && e.Info.Reachable()
+		stores[i] = placement.Store{
+			StoreInfo: e.Info, Up: up, Since: st.since, Slow: s.judge.Slow(e.Info.Id), Stopping: up && st.stats.GetStopping(),
+		}
+	}
+	return stores
+}
+
+// Counters returns the highest count of synced writes heard from each store.
+func (s *State) Counters() map[uint64]uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	counters := make(map[uint64]uint64, len(s.stores))
+	for id, st := range s.stores {
+		if st.counter > 0 {
+			counters[id] = st.counter
+		}
+	}
+	return counters
+}

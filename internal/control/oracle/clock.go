@@ -1,0 +1,63 @@
+package oracle
+
+import (
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// MaxCount is the most timestamps that one request may take.
+	MaxCount = 1 << (timestamp.LogicalBits - 1)
+	// headroom is the part of the window below the mark that time may not enter.
+	// It leaves 26 million timestamps for while a slow disk raises the mark.
+	headroom = 100 * time.Millisecond
+	// A lead under smallLead comes from failovers, and is given up at a tenth of
+	// real time. A larger one comes from a wrong clock, and at a thousandth.
+	smallLead = 5 * time.Second
+)
+
+// A clock hands out one epoch's timestamps. It is a pure core.
+//
+// Timestamps follow the wall clock. While that is behind them they keep advancing
+// by the monotonic clock, so that locks still expire, but a little slower, so that
+// the wall clock catches up.
+type clock struct {
+	last timestamp.TS // Handed out, or below all that will be.
+	mark timestamp.TS // Durable. Invariant: last <= mark.
+	// The physical time was base when the monotonic clock read baseAt.
+	base   time.Time
+	baseAt time.Duration
+}
+
+func newClock(floor, mark timestamp.TS, elapsed time.Duration) clock {
+	return clock{last: floor, mark: mark, base: floor.Time(), baseAt: elapsed}
+}
+
+// physical returns the time that timestamps should now show.
+func (c *clock) physical(wall time.Time, elapsed time.Duration) timestamp.TS {
+	step, loss := elapsed-c.baseAt, time.Duration(1000)
+	if c.base.Sub(wall) < smallLead {
+		loss = 10
+	}
+	c.base, c.baseAt = c.base.Add(step-step/loss), elapsed
+	if wall.After(c.base) {
+		c.base = wall
+	}
+	return timestamp.At(c.base)
+}
+
+// take returns the last of count consecutive timestamps, or false if that would
+// pass the mark. They share one millisecond, as TiKV's clients assume.
+func (c *clock) take(count uint32, physical timestamp.TS) (timestamp.TS, bool) {
+	first := max(c.last+1, min(physical, c.mark.Add(-headroom)))
+	last := first + timestamp.TS(count-1)
+	if millisecond := last >> timestamp.LogicalBits << timestamp.LogicalBits; millisecond > first {
+		last = millisecond + timestamp.TS(count-1)
+	}
+	if last > c.mark {
+		return 0, false
+	}
+	c.last = last
+	return last, true
+}

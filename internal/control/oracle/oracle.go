@@ -1,0 +1,283 @@
+// Package oracle hands out timestamps that follow real time: one that is asked
+// for after another was returned, on any control node, is above it.
+//
+// # How
+//
+// One node holds an epoch, claimed in etcd together with a mark. It hands out
+// timestamps above the previous mark and at or below its own, and can raise its
+// mark only while the epoch is its own.
+//
+// Before it answers, a majority of nodes must say, in a round begun after the
+// request arrived, that they know of no later epoch. A node that is asked thereby
+// learns of the epoch. So once a successor has answered anything, a majority knows
+// of it, and the old holder can never answer again, however long it was paused.
+// There is no lease, and no disk on that path: a node that restarts learns the
+// latest epoch from etcd before it says anything.
+package oracle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// takeoverAfter is how long the holder may be silent before etcd's leader
+	// claims the next epoch.
+	takeoverAfter = 400 * time.Millisecond
+	// watchInterval is how often that is checked, and how soon a request that
+	// found no oracle looks again.
+	watchInterval = 10 * time.Millisecond
+	// window is how far the mark is put ahead, and so the most that timestamps
+	// jump in a failover.
+	window        = time.Second
+	raiseInterval = window / 4
+	// raiseTimeout is how long the holder tries to raise its mark before it resigns.
+	raiseTimeout = 3 * time.Second
+)
+
+var errDeposed = errors.New("another control node has become the oracle")
+
+// Config connects an Oracle to its node.
+type Config struct {
+	Quorum  *quorum.Quorum
+	Address string
+	// Dial returns a shared connection to another control node.
+	Dial func(address string) (*grpc.ClientConn, error)
+	Log  *slog.Logger
+}
+
+// An Oracle is one control node's part in handing out timestamps.
+type Oracle struct {
+	cfg     Config
+	record  *quorum.Record[*pb.OracleRecord]
+	started time.Time
+	term    atomic.Pointer[term] // Nil unless this node holds an epoch.
+	relay   relay
+
+	mu    sync.Mutex
+	epoch uint64    // The highest that a holder has asked about.
+	heard time.Time // When it last did.
+}
+
+// New returns an Oracle, which works while Run does.
+func New(cfg Config) *Oracle {
+	return &Oracle{cfg: cfg, record: quorum.NewRecord[*pb.OracleRecord](cfg.Quorum, "oracle"), started: time.Now()}
+}
+
+// Next returns the last of count consecutive timestamps, from whichever node is
+// the oracle. It waits out a failover, until ctx ends.
+func (o *Oracle) Next(ctx context.Context, count uint32) (timestamp.TS, error) {
+	for {
+		ts, err := o.NextHere(ctx, count)
+		if errors.Is(err, errDeposed) {
+			ts, err = o.forward(ctx, count)
+		}
+		if err == nil {
+			return ts, nil
+		}
+		select {
+		case <-time.After(watchInterval):
+		case <-ctx.Done():
+			return 0, errors.Join(fmt.Errorf("there is no oracle: %w", err), o.cfg.Quorum.Err())
+		}
+	}
+}
+
+// NextHere is Next, but fails at once unless this node is the oracle.
+func (o *Oracle) NextHere(ctx context.Context, count uint32) (timestamp.TS, error) {
+	if count == 0 || count > MaxCount {
+		panic(fmt.Sprintf("oracle: asked for %d timestamps", count))
+	}
+	if t := o.term.Load(); t != nil {
+		return t.next(ctx, count)
+	}
+	return 0, errDeposed
+}
+
+// Active reports whether this node believes that it is the oracle.
+func (o *Oracle) Active() bool { return o.term.Load() != nil }
+
+// Holder returns the address of the latest oracle that this node knows of, and
+// whether that one has just been heard.
+func (o *Oracle) Holder() (address string, alive bool) {
+	record := o.record.Local()
+	if record.Holder == o.cfg.Address {
+		return record.Holder, o.Active()
+	}
+	return record.Holder, o.silence() < takeoverAfter
+}
+
+// Bounds returns timestamps below and at or above all that were handed out, as
+// far as this node knows.
+func (o *Oracle) Bounds() (founded, mark timestamp.TS) {
+	record := o.record.Local()
+	return timestamp.TS(record.Founded), timestamp.TS(record.Mark)
+}
+
+func (o *Oracle) silence() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return time.Since(o.heard)
+}
+
+// Run makes this node the oracle whenever it leads etcd and hears no other. While
+// it is, Run calls duties, with a context that ends when it ceases to be.
+func (o *Oracle) Run(ctx context.Context, duties func(context.Context)) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer o.relay.reset("")
+	tick := time.NewTicker(watchInterval)
+	defer tick.Stop()
+	var listening time.Time // Since when silence means anything.
+	for last := time.Now(); ; last = time.Now() {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return
+		}
+		if o.cfg.Quorum.Err() != nil || time.Since(last) > takeoverAfter/2 {
+			listening = time.Now() // This node was not a member, or was itself paused.
+			continue
+		}
+		record := o.record.Local()
+		o.relay.reset(record.Holder)
+		nobody := record.Holder == "" || record.Holder == o.cfg.Address
+		if !o.cfg.Quorum.Leads() || !nobody && min(o.silence(), time.Since(listening)) < takeoverAfter {
+			continue
+		}
+		if t, err := o.claim(ctx, record.Epoch); err == nil {
+			o.serve(ctx, t, func(ctx context.Context) { wg.Go(func() { duties(ctx) }) })
+			listening = time.Now()
+		}
+	}
+}
+
+// claim takes the epoch after the given one.
+func (o *Oracle) claim(ctx context.Context, after uint64) (*term, error) {
+	ctx, cancel := context.WithTimeout(ctx, raiseTimeout)
+	defer cancel()
+	var floor, mark timestamp.TS
+	err := o.record.Update(ctx, func(r *pb.OracleRecord) error {
+		if r.Epoch != after {
+			return errDeposed
+		}
+		now := timestamp.At(o.cfg.Quorum.Now())
+		if r.Epoch == 0 {
+			r.Founded, r.Mark = uint64(now), uint64(now)
+		}
+		floor = timestamp.TS(r.Mark)
+		mark = max(floor.Add(window/2), now.Add(window))
+		r.Epoch, r.Holder, r.Mark = after+1, o.cfg.Address, uint64(mark)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newTerm(o, after+1, newClock(floor, mark, time.Since(o.started))), nil
+}
+
+// serve holds an epoch until it is lost.
+func (o *Oracle) serve(parent context.Context, t *term, begin func(context.Context)) {
+	ctx, depose := context.WithCancelCause(parent)
+	t.depose = depose
+	o.witness(t.epoch)
+	var wg sync.WaitGroup
+	wg.Go(func() { t.keepAsking(ctx) })
+	wg.Go(func() { depose(o.keepRaising(ctx, t)) })
+	o.term.Store(t)
+	o.cfg.Log.Info("this node is now the oracle", "epoch", t.epoch)
+	begin(ctx)
+
+	<-ctx.Done()
+	o.term.Store(nil)
+	t.end()
+	wg.Wait()
+	if parent.Err() == nil {
+		o.cfg.Log.Info("this node is no longer the oracle", "why", context.Cause(ctx))
+	}
+}
+
+// keepRaising keeps the mark ahead, and returns why it cannot.
+func (o *Oracle) keepRaising(ctx context.Context, t *term) error {
+	tick := time.NewTicker(raiseInterval)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return nil
+		}
+		mark := t.now().Add(window)
+		bounded, cancel := context.WithTimeout(ctx, raiseTimeout)
+		err := o.record.Update(bounded, func(r *pb.OracleRecord) error {
+			if r.Epoch != t.epoch {
+				return errDeposed
+			}
+			r.Mark = max(r.Mark, uint64(mark))
+			return nil
+		})
+		cancel()
+		if err != nil {
+			return err
+		}
+		t.raise(mark)
+	}
+}
+
+// witness notes that the holder of an epoch is alive, and returns the highest
+// epoch that this node has been asked about.
+func (o *Oracle) witness(epoch uint64) uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if epoch >= o.epoch {
+		o.epoch, o.heard = epoch, time.Now()
+	}
+	return o.epoch
+}
+
+// Confirm answers a holder's rounds.
+func (o *Oracle) Confirm(stream pb.ControlPeer_ConfirmServer) error {
+	// Any epoch that an earlier run of this node was asked about is in etcd, and
+	// this node has read etcd since it started.
+	if err := o.cfg.Quorum.Err(); err != nil {
+		return err
+	}
+	recorded, cluster := o.record.Local().Epoch, o.cfg.Quorum.ClusterID()
+	if recorded == 0 {
+		return errors.New("this node knows of no epoch yet")
+	}
+	for asking := uint64(0); ; {
+		req, err := stream.Recv()
+		if err != nil {
+			o.hangUp(asking)
+			return err
+		}
+		if req.ClusterId != cluster {
+			return fmt.Errorf("this node belongs to cluster %d, not %d", cluster, req.ClusterId)
+		}
+		asking = req.Epoch
+		if err := stream.Send(&pb.ConfirmResponse{Epoch: max(recorded, o.witness(req.Epoch)), Round: req.Round}); err != nil {
+			return err
+		}
+	}
+}
+
+// hangUp shortens the wait for a holder that has closed its connection.
+func (o *Oracle) hangUp(epoch uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if soon := time.Now().Add(idleRound - takeoverAfter); epoch == o.epoch && soon.Before(o.heard) {
+		o.heard = soon
+	}
+}

@@ -1,0 +1,94 @@
+package oracle
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// maxIdleStreams bounds the streams kept open for forwarding. More are closed.
+const maxIdleStreams = 64
+
+// A relay holds streams to the oracle, on a node that is not the oracle. Each
+// carries one request at a time.
+type relay struct {
+	mu     sync.Mutex
+	holder string
+	ctx    context.Context // Ends when the holder changes, and with it every stream.
+	cancel context.CancelFunc
+	idle   []relayStream
+}
+
+type relayStream struct {
+	pb.Control_TimestampsClient
+	close context.CancelFunc
+}
+
+// reset points the relay at a holder, and frees all who wait for another.
+func (r *relay) reset(holder string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if holder == r.holder {
+		return
+	}
+	if r.cancel != nil {
+		r.cancel()
+	}
+	r.holder, r.idle = holder, nil
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+}
+
+// forward makes one attempt to get timestamps from the holder.
+func (o *Oracle) forward(ctx context.Context, count uint32) (timestamp.TS, error) {
+	r := &o.relay
+	r.mu.Lock()
+	holder, streamCtx := r.holder, r.ctx
+	var s relayStream
+	if n := len(r.idle); n > 0 {
+		s, r.idle = r.idle[n-1], r.idle[:n-1]
+	}
+	r.mu.Unlock()
+	if holder == "" || holder == o.cfg.Address {
+		return 0, errors.New("none has been chosen")
+	}
+	if s.close == nil {
+		streamCtx, s.close = context.WithCancel(streamCtx)
+	}
+	stop := context.AfterFunc(ctx, s.close)
+	ts, err := o.exchange(streamCtx, &s, holder, count)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if stop() && err == nil && r.holder == holder && len(r.idle) < maxIdleStreams {
+		r.idle = append(r.idle, s)
+	} else {
+		s.close()
+	}
+	return ts, err
+}
+
+func (o *Oracle) exchange(ctx context.Context, s *relayStream, holder string, count uint32) (timestamp.TS, error) {
+	if s.Control_TimestampsClient == nil {
+		conn, err := o.cfg.Dial(holder)
+		if err != nil {
+			return 0, err
+		}
+		if s.Control_TimestampsClient, err = pb.NewControlClient(conn).Timestamps(ctx); err != nil {
+			return 0, err
+		}
+	}
+	if err := s.Send(&pb.TimestampsRequest{Count: count, Forwarded: true}); err != nil {
+		return 0, err
+	}
+	reply, err := s.Recv()
+	if err != nil {
+		return 0, err
+	}
+	if reply.Last == 0 || reply.ClusterId != o.cfg.Quorum.ClusterID() {
+		return 0, errors.New(holder + " is no longer the oracle")
+	}
+	return timestamp.TS(reply.Last), nil
+}

@@ -1,0 +1,269 @@
+package oracle
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// roundGap is the least time between rounds that overlap. Where a round trip
+	// is shorter, one round at a time serves all who arrived during the last.
+	roundGap = 500 * time.Microsecond
+	// idleRound is the most time between rounds, which also show that the holder lives.
+	idleRound = 50 * time.Millisecond
+	// maxUnanswered is how many rounds may be on their way to one node.
+	maxUnanswered = 16
+	// maxPeerSilence is how long a node may be silent before its stream is redone.
+	maxPeerSilence = 2 * time.Second
+	// maxWaiters bounds the requests that wait for a round. More are refused.
+	maxWaiters = 1 << 16
+)
+
+var errOverdrawn = errors.New("the oracle has reached its durable mark, or its limit of waiting requests")
+
+// A term is one node's tenure of one epoch.
+type term struct {
+	oracle *Oracle
+	epoch  uint64
+	depose context.CancelCauseFunc
+
+	mu        sync.Mutex
+	clock     clock
+	ended     bool
+	waiters   []*waiter // In the order of their rounds.
+	round     uint64    // The latest begun.
+	begun     time.Time
+	confirmed uint64 // The latest that a majority has answered.
+	peers     []*peer
+}
+
+// A waiter is a request, which may be answered once its round is confirmed.
+type waiter struct {
+	round uint64
+	count uint32
+	ts    timestamp.TS
+	done  chan error
+}
+
+// A peer is one of the other control nodes.
+type peer struct {
+	answered uint64 // The latest round.
+	wake     chan struct{}
+}
+
+func newTerm(o *Oracle, epoch uint64, c clock) *term {
+	t := &term{oracle: o, epoch: epoch, clock: c}
+	for range o.cfg.Quorum.Size() - 1 {
+		t.peers = append(t.peers, &peer{wake: make(chan struct{}, 1)})
+	}
+	return t
+}
+
+func (t *term) next(ctx context.Context, count uint32) (timestamp.TS, error) {
+	w := &waiter{count: count, done: make(chan error, 1)}
+	t.mu.Lock()
+	switch {
+	case t.ended:
+		w.done <- errDeposed
+	case len(t.waiters) >= maxWaiters:
+		w.done <- errOverdrawn
+	default:
+		w.round = t.round + 1
+		t.waiters = append(t.waiters, w)
+		if t.confirmed == t.round || time.Since(t.begun) >= roundGap {
+			t.beginLocked()
+		}
+	}
+	t.mu.Unlock()
+	select {
+	case err := <-w.done:
+		return w.ts, err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+func (t *term) beginLocked() {
+	t.round++
+	t.begun = time.Now()
+	for _, p := range t.peers {
+		p.nudge()
+	}
+	if len(t.peers) == 0 {
+		t.confirmLocked(t.round)
+	}
+}
+
+func (p *peer) nudge() {
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+// answer records that a peer knew of no later epoch in the given round.
+func (t *term) answer(p *peer, round uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p.answered = max(p.answered, round)
+	agreeing := 1 // This node, as confirmLocked checks.
+	for _, other := range t.peers {
+		if other.answered >= round {
+			agreeing++
+		}
+	}
+	if 2*agreeing > len(t.peers)+1 && round > t.confirmed {
+		t.confirmLocked(round)
+	}
+}
+
+// confirmLocked answers the waiters of a round that enough peers have answered.
+func (t *term) confirmLocked(round uint64) {
+	if t.oracle.witness(t.epoch) != t.epoch {
+		t.depose(errDeposed)
+		return
+	}
+	t.confirmed = round
+	served, physical := 0, t.physicalLocked()
+	for _, w := range t.waiters {
+		if w.round > round {
+			break
+		}
+		var ok bool
+		if w.ts, ok = t.clock.take(w.count, physical); ok {
+			w.done <- nil
+		} else {
+			w.done <- errOverdrawn
+		}
+		served++
+	}
+	t.waiters = slices.Delete(t.waiters, 0, served)
+	if n := len(t.waiters); n > 0 && t.waiters[n-1].round > t.round {
+		t.beginLocked()
+	}
+}
+
+func (t *term) physicalLocked() timestamp.TS {
+	return t.clock.physical(t.oracle.cfg.Quorum.Now(), time.Since(t.oracle.started))
+}
+
+func (t *term) now() timestamp.TS {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return max(t.physicalLocked(), t.clock.last)
+}
+
+func (t *term) raise(mark timestamp.TS) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.clock.mark = max(t.clock.mark, mark)
+}
+
+func (t *term) end() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, w := range t.waiters {
+		w.done <- errDeposed
+	}
+	t.ended, t.waiters = true, nil
+}
+
+// keepAsking carries rounds to the peers, and begins one whenever it is quiet.
+func (t *term) keepAsking(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for i, p := range t.peers {
+		wg.Go(func() {
+			for ctx.Err() == nil {
+				if address := t.oracle.cfg.Quorum.PeerAddress(i); address != "" {
+					_ = t.ask(ctx, p, address) // An absent peer is the quorum's to report.
+				}
+				select {
+				case <-time.After(idleRound / 2):
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	tick := time.NewTicker(idleRound / 2)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return
+		}
+		t.mu.Lock()
+		if time.Since(t.begun) >= idleRound/2 {
+			t.beginLocked()
+		}
+		t.mu.Unlock()
+	}
+}
+
+// ask carries rounds to one peer until the stream fails. A peer that is slow
+// skips rounds, since an answer to a later round serves the earlier ones too.
+func (t *term) ask(ctx context.Context, p *peer, address string) error {
+	conn, err := t.oracle.cfg.Dial(address)
+	if err != nil {
+		return err
+	}
+	if t.oracle.cfg.Quorum.Up(address) {
+		conn.ResetConnectBackoff()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(maxPeerSilence, cancel)
+	defer watchdog.Stop()
+	g, ctx := errgroup.WithContext(ctx)
+	stream, err := pb.NewControlPeerClient(conn).Confirm(ctx)
+	if err != nil {
+		return err
+	}
+	unanswered := make(chan struct{}, maxUnanswered)
+	g.Go(func() error {
+		cluster := t.oracle.cfg.Quorum.ClusterID()
+		for p.nudge(); ; {
+			select {
+			case unanswered <- struct{}{}:
+			case <-ctx.Done():
+				return nil
+			}
+			select {
+			case <-p.wake:
+			case <-ctx.Done():
+				return nil
+			}
+			t.mu.Lock()
+			round := t.round
+			t.mu.Unlock()
+			if err := stream.Send(&pb.ConfirmRequest{ClusterId: cluster, Epoch: t.epoch, Round: round}); err != nil {
+				return err
+			}
+		}
+	})
+	g.Go(func() error {
+		for {
+			reply, err := stream.Recv()
+			if err != nil {
+				return err
+			}
+			<-unanswered
+			watchdog.Reset(maxPeerSilence)
+			if reply.Epoch != t.epoch {
+				t.depose(errDeposed)
+				return errDeposed
+			}
+			t.answer(p, reply.Round)
+		}
+	})
+	return g.Wait()
+}

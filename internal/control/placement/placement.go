@@ -1,0 +1,203 @@
+// Package placement decides where ranges and their leaders should be.
+//
+// Every range belongs on one of a planned list of copysets: three stores on three
+// racks, chosen so that each store has a bounded set of peers. Repair, draining
+// and obeying racks are all the same thing, moving a range that is off the plan to
+// the nearest copyset on it. Balancing moves a range or a lead only if that lowers
+// the sum of the squares of the stores' loads by a margin, so it ends.
+//
+// A Planner only decides. It does no I/O, reads no clock, is not safe for
+// concurrent use, and gives the same answers to the same calls.
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Config holds the limits of placement. A zero field takes its default.
+type Config struct {
+	// RepairAfter is how long a store may be down before its replicas are replaced.
+	RepairAfter time.Duration
+	// SettleTime is how long a store must be up before it is given work for balance,
+	// and how long a range must be unchanged before it is tidied or moved for balance.
+	SettleTime time.Duration
+	// A range is split when it passes MaxRangeBytes, or has served MaxRangeRate
+	// requests a second for twice the SettleTime.
+	MaxRangeBytes uint64
+	MaxRangeRate  uint32
+	// MergeAfter is how long two small neighbours must be unchanged and quiet.
+	MergeAfter time.Duration
+}
+
+// The defaults of Config.
+const (
+	DefaultRepairAfter   = 20 * time.Second
+	DefaultSettleTime    = 5 * time.Second
+	DefaultMaxRangeBytes = 640 << 20
+	DefaultMaxRangeRate  = 2500
+	DefaultMergeAfter    = 5 * time.Minute
+)
+
+// WithDefaults fills in the zero fields.
+func (c Config) WithDefaults() Config {
+	c.RepairAfter = cmp.Or(c.RepairAfter, DefaultRepairAfter)
+	c.SettleTime = cmp.Or(c.SettleTime, DefaultSettleTime)
+	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, DefaultMaxRangeBytes)
+	c.MaxRangeRate = cmp.Or(c.MaxRangeRate, DefaultMaxRangeRate)
+	c.MergeAfter = cmp.Or(c.MergeAfter, DefaultMergeAfter)
+	return c
+}
+
+// A Store is one store as control sees it now.
+type Store struct {
+	*pb.StoreInfo
+	Up bool
+	// Since is when Up last changed.
+	Since          time.Time
+	Slow, Stopping bool
+}
+
+// Lost reports whether a store's replicas should be taken for gone.
+func (c Config) Lost(s Store, now time.Time) bool {
+	return !s.Reachable() || !s.Up && now.Sub(s.Since) >= c.RepairAfter
+}
+
+// rack returns the store's rack. One without a name is a rack of its own.
+func (s Store) rack() string {
+	if s.Rack == "" {
+		return "\x00" + strconv.FormatUint(s.Id, 10)
+	}
+	return s.Rack
+}
+
+// A store is a Store with what follows from it.
+type store struct {
+	Store
+	rack    string
+	planned bool // It should hold replicas, even if it is down for the moment.
+	lost    bool
+	settled bool
+	// Its load once all running tasks are done.
+	replicas, leaders int
+	budget
+	cursor int // Where the next sample of its ranges begins.
+	shedAt time.Time
+}
+
+// fit reports whether the store may be given a replica or a lead.
+func (s *store) fit() bool { return s.planned && s.Up && !s.Slow && !s.Stopping }
+
+// A Planner turns the directory and the stores' health into tasks.
+type Planner struct {
+	cfg    Config
+	dir    *directory.Directory
+	now    time.Time
+	stores []store // Store n is at index n. The one at 0 is never up.
+	plan   plan
+
+	running map[uint64]*Task // By range id. A merge is under both of its ranges.
+	resting map[uint64]rest
+	hot     map[uint64]time.Time // Since when a range has been seen too busy.
+	stirred map[uint64]time.Time // When a range that might be merged was last seen in use.
+	cursor  []byte               // Where the walk over all ranges goes on.
+}
+
+// A rest keeps a range from being chosen again too soon.
+type rest struct {
+	until time.Time
+	// failed says that even repair must wait.
+	failed bool
+}
+
+// New returns a Planner that reads dir during each of its calls.
+func New(cfg Config, dir *directory.Directory) *Planner {
+	return &Planner{
+		cfg: cfg.WithDefaults(), dir: dir, stores: make([]store, 1),
+		running: map[uint64]*Task{}, resting: map[uint64]rest{}, hot: map[uint64]time.Time{}, stirred: map[uint64]time.Time{},
+	}
+}
+
+// Observe sets the time and the stores for the calls that follow. Store n is at
+// index n-1, and the list never shrinks.
+func (p *Planner) Observe(now time.Time, stores []Store) {
+	p.now = now
+	p.stores = append(p.stores, make([]store, len(stores)+1-len(p.stores))...)
+	replan := false
+	for i, seen := range stores {
+		s := &p.stores[i+1]
+		s.lost = p.cfg.Lost(seen, now)
+		planned := !s.lost && seen.State == pb.StoreInfo_STATE_ACTIVE
+		if s.StoreInfo != seen.StoreInfo {
+			replan = replan || s.rack != seen.rack()
+			s.rack = seen.rack()
+		}
+		replan = replan || s.planned != planned
+		s.Store, s.planned, s.settled = seen, planned, seen.Up && now.Sub(seen.Since) >= p.cfg.SettleTime
+		held := p.dir.Store(seen.Id)
+		s.replicas, s.leaders = len(held.Ranges), held.Leaders
+	}
+	if replan {
+		p.plan = newPlan(p.stores, p.dir.Copysets())
+	}
+	for id, t := range p.running {
+		if r := p.dir.ByID(id); r != nil {
+			p.expect(r, t.Goal)
+		}
+	}
+}
+
+// at returns a store. An id that the roster lacks reads as a store that is down.
+func (p *Planner) at(id uint64) *store {
+	if id >= uint64(len(p.stores)) {
+		id = 0
+	}
+	return &p.stores[id]
+}
+
+// expect changes the stores' loads as if r had reached a goal.
+func (p *Planner) expect(r *directory.Range, g Goal) {
+	if g.Voters != (directory.Copyset{}) {
+		for _, voter := range r.Voters {
+			p.at(pb.StoreOf(voter)).replicas--
+		}
+		for _, id := range g.Voters {
+			p.at(id).replicas++
+		}
+	}
+	if g.Leader != 0 {
+		if r.Led {
+			p.at(r.Leader).leaders--
+		}
+		p.at(g.Leader).leaders++
+	}
+}
+
+// FirstRange returns the range that a new cluster starts with, or nil if it is too
+// soon. Three stores on too few racks get a moment for the rest to join.
+func FirstRange(now time.Time, stores []Store) *pb.Range {
+	const patience = time.Second
+	up := slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.Up || s.State != pb.StoreInfo_STATE_ACTIVE })
+	var chosen, spare []Store
+	for _, s := range up {
+		if slices.ContainsFunc(chosen, func(c Store) bool { return c.rack() == s.rack() }) {
+			spare = append(spare, s)
+		} else {
+			chosen = append(chosen, s)
+		}
+	}
+	if len(up) < directory.Replicas || len(chosen) < directory.Replicas && now.Sub(up[directory.Replicas-1].Since) < patience {
+		return nil
+	}
+	chosen = append(chosen, spare...)
+	r := &pb.Range{Id: 1, Version: 1, ConfVersion: 1}
+	for _, id := range directory.NewCopyset(chosen[0].Id, chosen[1].Id, chosen[2].Id) {
+		r.Voters = append(r.Voters, pb.ReplicaID(1, id))
+	}
+	return r
+}

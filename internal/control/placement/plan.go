@@ -1,0 +1,167 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+)
+
+const (
+	// A store is in at least minCopysets, so that its failure spreads over many
+	// peers, and in at most maxCopysets, unless racks are too uneven for that.
+	minCopysets, maxCopysets = 8, 12
+	// MaxPeers follows from that. A cluster in which nobody can have more peers
+	// needs no choosing, and may use every copyset.
+	MaxPeers = 2 * maxCopysets
+)
+
+// A plan is the copysets that ranges belong on.
+type plan struct {
+	copysets []directory.Copyset
+	has      map[directory.Copyset]bool
+	byStore  [][]directory.Copyset
+	// racks is how many different racks a copyset must have.
+	racks    int
+	complete bool // It has every copyset that the racks allow.
+	stores   []store
+	ids      []uint64 // Of the planned stores.
+}
+
+// newPlan keeps as much of what is in use as it can, so that a plan needs no
+// storing, and a change of stores moves few replicas.
+func newPlan(stores []store, inUse []directory.Copyset) plan {
+	p := plan{has: map[directory.Copyset]bool{}, byStore: make([][]directory.Copyset, len(stores)), stores: slices.Clone(stores)}
+	racks := map[string]bool{}
+	for id := range stores {
+		if stores[id].planned {
+			p.ids, racks[stores[id].rack] = append(p.ids, uint64(id)), true
+		}
+	}
+	p.racks = min(len(racks), directory.Replicas)
+	if p.complete = len(p.ids) <= MaxPeers+1; p.complete {
+		for i, a := range p.ids {
+			for j, b := range p.ids[:i] {
+				for _, c := range p.ids[:j] {
+					p.add(directory.NewCopyset(a, b, c))
+				}
+			}
+		}
+		return p
+	}
+	for _, c := range inUse {
+		if p.valid(c) && max(p.degree(c[0]), p.degree(c[1]), p.degree(c[2])) < maxCopysets {
+			p.add(c)
+		}
+	}
+	used := slices.Clone(p.copysets)
+	for _, c := range inUse {
+		// One that has lost a store gets a substitute, so that its repair is one move.
+		if left := slices.DeleteFunc(slices.Clone(c[:]), p.unplanned); len(left) == 2 && max(p.degree(left[0]), p.degree(left[1])) < maxCopysets {
+			p.extend(left...)
+		}
+	}
+	for degree := range minCopysets {
+		for _, id := range p.ids {
+			if p.degree(id) <= degree && !p.borrow(id, used) {
+				p.extend(id)
+			}
+		}
+	}
+	return p
+}
+
+func (p *plan) unplanned(id uint64) bool { return id >= uint64(len(p.stores)) || !p.stores[id].planned }
+func (p *plan) degree(id uint64) int     { return len(p.byStore[id]) }
+
+// of returns the copysets that a store is in.
+func (p *plan) of(id uint64) []directory.Copyset {
+	if id >= uint64(len(p.byStore)) {
+		return nil
+	}
+	return p.byStore[id]
+}
+
+func (p *plan) valid(c directory.Copyset) bool {
+	return !slices.ContainsFunc(c[:], p.unplanned) && p.spread(c[:]...)
+}
+
+// spread reports whether some different stores can be completed to a copyset on
+// enough racks.
+func (p *plan) spread(ids ...uint64) bool {
+	racks := directory.Replicas
+	for i, id := range ids {
+		if slices.Contains(ids[:i], id) {
+			return false
+		}
+		if slices.ContainsFunc(ids[:i], func(other uint64) bool { return p.stores[other].rack == p.stores[id].rack }) {
+			racks--
+		}
+	}
+	return racks >= p.racks
+}
+
+func (p *plan) add(c directory.Copyset) bool {
+	if p.has[c] || !p.valid(c) {
+		return false
+	}
+	p.copysets, p.has[c] = append(p.copysets, c), true
+	for _, id := range c {
+		p.byStore[id] = append(p.byStore[id], c)
+	}
+	return true
+}
+
+// borrow adds a copyset for id that differs from one in use by a single store, so
+// that a new store can be filled by moving one replica of each range.
+func (p *plan) borrow(id uint64, used []directory.Copyset) bool {
+	first := int(scramble(id, uint64(p.degree(id))) % uint64(len(used)+1))
+	for i := range used {
+		c := used[(first+i)%len(used)]
+		for drop := range c {
+			a, b := c[(drop+1)%3], c[(drop+2)%3]
+			if max(p.degree(a), p.degree(b)) <= minCopysets && !p.peers(id, a) && !p.peers(id, b) && p.add(directory.NewCopyset(id, a, b)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// extend completes some stores to a new copyset, with the least used stores that
+// are not yet their peers.
+func (p *plan) extend(ids ...uint64) {
+	members := append(make([]uint64, 0, directory.Replicas), ids...)
+	for salt := uint64(len(p.copysets)); len(members) < directory.Replicas; {
+		best, bestScore := uint64(0), 0
+		for _, id := range p.ids {
+			score := 2 * p.degree(id)
+			if best != 0 && score > bestScore || !p.spread(append(members, id)...) ||
+				len(members) == 2 && p.has[directory.NewCopyset(members[0], members[1], id)] {
+				continue
+			}
+			if slices.ContainsFunc(members, func(m uint64) bool { return p.peers(m, id) }) {
+				score += 3
+			}
+			if best == 0 || cmp.Or(cmp.Compare(score, bestScore), cmp.Compare(scramble(id, salt), scramble(best, salt))) < 0 {
+				best, bestScore = id, score
+			}
+		}
+		if best == 0 {
+			return
+		}
+		members = append(members, best)
+	}
+	p.add(directory.NewCopyset(members[0], members[1], members[2]))
+}
+
+func (p *plan) peers(a, b uint64) bool {
+	return slices.ContainsFunc(p.byStore[a], func(c directory.Copyset) bool { return c.Has(b) })
+}
+
+// scramble breaks ties evenly, and the same way every time.
+func scramble(a, b uint64) uint64 {
+	x := (a + b<<32) * 0x9e3779b97f4a7c15
+	x = (x ^ x>>32) * 0xd6e8feb86659fd93
+	return x ^ x>>32
+}

@@ -1,0 +1,213 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A Goal is where a range should end up. A zero field means as it is.
+type Goal struct {
+	Voters directory.Copyset
+	Leader uint64
+}
+
+// A Reason is why a task is done. It sets the task's limits.
+type Reason string
+
+// The reasons.
+const (
+	Repair      Reason = "repair"   // A voter is lost or draining.
+	Tidy        Reason = "tidy"     // A move was left half done, or the copyset is off the plan.
+	Balance     Reason = "balance"  // A store has too many replicas or leaders, or too much load.
+	Evacuate    Reason = "evacuate" // The leader is slow, stopping or draining.
+	SplitBySize Reason = "split_by_size"
+	SplitByLoad Reason = "split_by_load"
+	MergeSmall  Reason = "merge_small"
+	Requested   Reason = "requested" // By an operator, for this range.
+	Scatter     Reason = "scatter"
+)
+
+// limits returns how many tasks of any reason a store may already have under way
+// when one of this reason begins: moves, as sender or receiver, and the rest.
+func (r Reason) limits() (moves, others int) {
+	switch r {
+	case Requested, Scatter:
+		return 32, 256
+	case Evacuate:
+		return 0, 256
+	case Repair:
+		return 8, 8
+	default:
+		return 2, 8
+	}
+}
+
+const (
+	// maxMovingBytes bounds the ranges on their way to or from a store, beyond the first.
+	maxMovingBytes = 1 << 30
+	// A range is left alone for failedRest after a task fails, for doneRest after
+	// it was moved for load, and for requestedRest after an operator placed it.
+	failedRest    = 2 * time.Second
+	doneRest      = 30 * time.Second
+	requestedRest = 10 * time.Minute
+)
+
+// A budget is the tasks under way on a store.
+type budget struct {
+	moves, others int
+	movingBytes   uint64
+}
+
+// A Task is work on one range, or for a merge on two neighbours.
+type Task struct {
+	Reason Reason
+	// Ranges are as they were when the task was made.
+	Ranges []*pb.Range
+	// Goal is for each of them. A split has none.
+	Goal Goal
+
+	rest    time.Duration // How long to leave the range alone afterwards.
+	charges []charge
+}
+
+// A charge is a task's share of one store's budget.
+type charge struct {
+	store uint64
+	move  bool
+	bytes uint64
+}
+
+// NewTask returns a task for Begin.
+func NewTask(reason Reason, goal Goal, ranges ...*directory.Range) *Task {
+	t := &Task{Reason: reason, Goal: goal}
+	if reason == Requested {
+		t.rest = requestedRest
+	}
+	for _, r := range ranges {
+		t.Ranges = append(t.Ranges, r.Range)
+		sender := charge{store: r.Leader}
+		for _, id := range goal.Voters {
+			if id != 0 && !r.VoterOn(id) {
+				t.charges = append(t.charges, charge{id, true, r.Bytes})
+				sender.move, sender.bytes = true, r.Bytes
+			}
+		}
+		t.charges = append(t.charges, sender)
+	}
+	return t
+}
+
+// Running returns the task under way on a range, or nil.
+func (p *Planner) Running(rangeID uint64) *Task { return p.running[rangeID] }
+
+// Begin reserves a task's ranges and budget, or reports that it must wait.
+func (p *Planner) Begin(t *Task) bool {
+	if slices.ContainsFunc(t.Ranges, func(r *pb.Range) bool { return p.running[r.Id] != nil }) ||
+		slices.ContainsFunc(t.charges, func(c charge) bool { return !p.affords(t.Reason, c) }) {
+		return false
+	}
+	for _, r := range t.Ranges {
+		p.running[r.Id] = t
+		if now := p.dir.ByID(r.Id); now != nil {
+			p.expect(now, t.Goal)
+		}
+	}
+	for i, c := range t.charges {
+		if c.store >= uint64(len(p.stores)) {
+			t.charges[i].store = 0 // So that End finds the same budget.
+		}
+		p.at(c.store).spend(c, +1)
+	}
+	return true
+}
+
+func (p *Planner) affords(reason Reason, c charge) bool {
+	moves, others := reason.limits()
+	b := p.at(c.store).budget
+	if !c.move {
+		return b.others < others
+	}
+	return b.moves < moves && (b.moves == 0 || b.movingBytes+c.bytes <= maxMovingBytes)
+}
+
+func (b *budget) spend(c charge, sign int) {
+	if c.move {
+		b.moves += sign
+		b.movingBytes += uint64(sign) * c.bytes
+	} else {
+		b.others += sign
+	}
+}
+
+// End releases what Begin reserved.
+func (p *Planner) End(t *Task, err error) {
+	for _, r := range t.Ranges {
+		delete(p.running, r.Id)
+		if err != nil {
+			p.resting[r.Id] = rest{p.now.Add(failedRest), true}
+		} else if t.rest > 0 {
+			p.resting[r.Id] = rest{until: p.now.Add(t.rest)}
+		}
+	}
+	for _, c := range t.charges {
+		p.at(c.store).spend(c, -1)
+	}
+}
+
+// NextStep returns the one step that brings a led range nearer to its goal, or nil
+// if it is there. The range never has fewer than three voters or more than four.
+func NextStep(r *directory.Range, g Goal, up func(store uint64) bool) *pb.StepRequest {
+	step := &pb.StepRequest{Range: r.Range}
+	if g.Voters != (directory.Copyset{}) {
+		if i := slices.IndexFunc(r.Learners, func(id uint64) bool { return !g.Voters.Has(pb.StoreOf(id)) }); i >= 0 {
+			step.Step = &pb.StepRequest_Remove{Remove: pb.StoreOf(r.Learners[i])}
+			return step
+		}
+		missing := slices.IndexFunc(g.Voters[:], func(id uint64) bool { return !r.VoterOn(id) })
+		switch leaver := nextToLeave(r, g, up); {
+		case len(r.Voters) > directory.Replicas && leaver == r.Leader:
+			step.Step = &pb.StepRequest_Transfer{Transfer: heir(r, g, up)}
+		case len(r.Voters) > directory.Replicas:
+			step.Step = &pb.StepRequest_Remove{Remove: leaver}
+		case len(r.Learners) > 0:
+			step.Step = &pb.StepRequest_Promote{Promote: pb.StoreOf(r.Learners[0])}
+		case missing >= 0:
+			step.Step = &pb.StepRequest_AddLearner{AddLearner: g.Voters[missing]}
+		}
+	}
+	if step.Step == nil && g.Leader != 0 && g.Leader != r.Leader {
+		step.Step = &pb.StepRequest_Transfer{Transfer: g.Leader}
+	}
+	if step.Step == nil {
+		return nil
+	}
+	return step
+}
+
+// nextToLeave returns the voter outside the goal to remove first: one that is down,
+// so that the quorum gains, and the leader last.
+func nextToLeave(r *directory.Range, g Goal, up func(uint64) bool) (leaver uint64) {
+	for _, voter := range r.Voters {
+		switch id := pb.StoreOf(voter); {
+		case g.Voters.Has(id):
+		case !up(id):
+			return id
+		case leaver == 0 || leaver == r.Leader:
+			leaver = id
+		}
+	}
+	return leaver
+}
+
+// heir returns the voter to take over from a leader that is leaving.
+func heir(r *directory.Range, g Goal, up func(uint64) bool) uint64 {
+	for _, id := range append([]uint64{g.Leader}, g.Voters[:]...) {
+		if r.VoterOn(id) && up(id) {
+			return id
+		}
+	}
+	return g.Voters[0]
+}

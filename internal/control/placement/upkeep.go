@@ -1,0 +1,247 @@
+package placement
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// rangesPerWalk is how many ranges one call of Upkeep looks at in key order.
+	rangesPerWalk = 4096
+	// repairsPerStore is how many of a lost store's ranges one call looks at.
+	repairsPerStore = 512
+	// Two ranges are small if together they have under a mergeDivisor-th of the
+	// most bytes, and quiet if each has at most quietRate requests a second.
+	mergeDivisor = 32
+	quietRate    = 10
+)
+
+// Upkeep begins and returns the tasks that keep ranges whole, well led and of a
+// good size, the most urgent first. The caller must End each.
+func (p *Planner) Upkeep() []*Task {
+	maps.DeleteFunc(p.resting, func(_ uint64, r rest) bool { return !p.now.Before(r.until) })
+	maps.DeleteFunc(p.stirred, func(_ uint64, at time.Time) bool { return p.now.Sub(at) >= p.cfg.MergeAfter })
+	maps.DeleteFunc(p.hot, func(id uint64, _ time.Time) bool {
+		r := p.dir.ByID(id)
+		return r == nil || r.Rate < p.cfg.MaxRangeRate
+	})
+	var tasks []*Task
+	begin := func(t *Task) {
+		if t != nil && p.Begin(t) {
+			tasks = append(tasks, t)
+		}
+	}
+	for id := range p.stores {
+		if s := &p.stores[id]; s.Up && !s.fit() && s.leaders > 0 {
+			for _, r := range p.dir.Store(s.Id).Ranges {
+				if r.Leader == s.Id && p.affords(Evacuate, charge{store: s.Id}) {
+					begin(p.evacuate(r))
+				}
+			}
+		}
+	}
+	for id := range p.stores {
+		if s := &p.stores[id]; id != 0 && !s.planned {
+			for _, r := range p.sample(s, repairsPerStore) {
+				begin(p.mend(r))
+			}
+		}
+	}
+	walked := 0
+	var left *directory.Range
+	for r := range p.dir.Overlapping(span.Span{Start: p.cursor}) {
+		if p.cursor = r.Start; walked == rangesPerWalk {
+			p.cursor = left.Start // So that this pair is looked at too.
+			return tasks
+		}
+		begin(p.mend(r))
+		begin(p.split(r))
+		begin(p.mergeSmall(left, r))
+		walked, left = walked+1, r
+	}
+	p.cursor = nil
+	return tasks
+}
+
+// sample returns up to n of a store's ranges, and others the next time.
+func (p *Planner) sample(s *store, n int) []*directory.Range {
+	all := p.dir.Store(s.Id).Ranges
+	if s.cursor >= len(all) {
+		s.cursor = 0
+	}
+	some := all[s.cursor:min(s.cursor+n, len(all))]
+	s.cursor += len(some)
+	return some
+}
+
+// idle reports whether an urgent task may be given to a range.
+func (p *Planner) idle(r *directory.Range) bool {
+	return r.Led && p.at(r.Leader).Up && p.running[r.Id] == nil && !p.resting[r.Id].failed
+}
+
+// calm reports whether a task that could wait may be given to a range.
+func (p *Planner) calm(r *directory.Range) bool {
+	_, resting := p.resting[r.Id]
+	return !resting && p.idle(r) && p.now.Sub(r.Changed) >= p.cfg.SettleTime
+}
+
+// whole returns the copyset of a range that has three voters, all up, and no learner.
+func (p *Planner) whole(r *directory.Range) (directory.Copyset, bool) {
+	c, ok := r.Copyset()
+	return c, ok && len(r.Learners) == 0 && p.at(c[0]).Up && p.at(c[1]).Up && p.at(c[2]).Up
+}
+
+func (p *Planner) evacuate(r *directory.Range) *Task {
+	if to := p.successor(r); to != 0 && p.idle(r) {
+		return NewTask(Evacuate, Goal{Leader: to}, r)
+	}
+	return nil
+}
+
+// successor returns the fit follower with the fewest leaders, or 0.
+func (p *Planner) successor(r *directory.Range) (best uint64) {
+	for _, voter := range r.Voters {
+		if id := pb.StoreOf(voter); id != r.Leader && p.at(id).fit() && (best == 0 || p.at(id).leaders < p.at(best).leaders) {
+			best = id
+		}
+	}
+	return best
+}
+
+// mend returns the task that puts a range back on the plan, with three voters and
+// no learner, if it needs that and can have it.
+func (p *Planner) mend(r *directory.Range) *Task {
+	now, three := r.Copyset()
+	if three && len(r.Learners) == 0 && p.plan.has[now] || !p.idle(r) {
+		return nil
+	}
+	reason, up := Tidy, 0
+	for _, voter := range r.Voters {
+		s := p.at(pb.StoreOf(voter))
+		if !s.planned {
+			reason = Repair
+		}
+		if s.Up {
+			up++
+		}
+	}
+	// Sharing a rack is too dangerous to wait for the range to settle.
+	urgent := reason == Repair || three && len(r.Learners) == 0 && !p.plan.valid(now)
+	if 2*up <= len(r.Voters) || !urgent && !p.calm(r) || !p.affords(reason, charge{store: r.Leader, move: true}) {
+		return nil
+	}
+	to, ok := p.nearest(r, reason, func(directory.Copyset) bool { return true })
+	switch {
+	case ok:
+		return NewTask(reason, p.goal(r, to), r)
+	case three && len(r.Learners) > 0 && p.calm(r):
+		return NewTask(Tidy, Goal{Voters: now}, r)
+	}
+	return nil
+}
+
+// nearest returns the planned copyset that costs a range the fewest moves, and of
+// those the one whose new stores can take it now, and are the least loaded.
+func (p *Planner) nearest(r *directory.Range, reason Reason, allowed func(directory.Copyset) bool) (best directory.Copyset, found bool) {
+	var bestCost [3]int
+	for _, replica := range r.Replicas() {
+		for _, c := range p.plan.of(pb.StoreOf(replica)) {
+			var cost [3]int // Moves, waits, load.
+			usable := allowed(c)
+			for _, id := range c {
+				s := p.at(id)
+				cost[2] += s.replicas
+				switch {
+				case r.VoterOn(id) && s.Up:
+				case r.VoterOn(id):
+					cost[0]++ // Of four voters, keep the three that are up.
+				case !s.fit():
+					usable = false
+				case r.ReplicaOn(id) != 0:
+					cost[0] += 2
+				case p.affords(reason, charge{id, true, r.Bytes}):
+					cost[0] += 3
+				default:
+					cost[0] += 3
+					cost[1]++
+				}
+			}
+			if usable && (!found || slices.Compare(cost[:], bestCost[:]) < 0) {
+				best, bestCost, found = c, cost, true
+			}
+		}
+	}
+	if !found {
+		for _, c := range p.lightest(len(p.plan.copysets)) {
+			if allowed(c) {
+				return c, true
+			}
+		}
+	}
+	return best, found
+}
+
+// lightest returns up to n planned copysets of fit stores, the least loaded first.
+func (p *Planner) lightest(n int) []directory.Copyset {
+	load := func(c directory.Copyset) int { return p.at(c[0]).replicas + p.at(c[1]).replicas + p.at(c[2]).replicas }
+	all := slices.DeleteFunc(slices.Clone(p.plan.copysets), func(c directory.Copyset) bool { return !p.fit(c) })
+	slices.SortStableFunc(all, func(a, b directory.Copyset) int { return cmp.Compare(load(a), load(b)) })
+	return all[:min(n, len(all))]
+}
+
+func (p *Planner) fit(c directory.Copyset) bool {
+	return p.at(c[0]).fit() && p.at(c[1]).fit() && p.at(c[2]).fit()
+}
+
+// goal returns the move of a range to a copyset, with a new leader only if needed.
+func (p *Planner) goal(r *directory.Range, to directory.Copyset) Goal {
+	g := Goal{Voters: to}
+	if !to.Has(r.Leader) {
+		for _, id := range to {
+			if p.at(id).fit() && (g.Leader == 0 || p.at(id).leaders < p.at(g.Leader).leaders) {
+				g.Leader = id
+			}
+		}
+	}
+	return g
+}
+
+func (p *Planner) split(r *directory.Range) *Task {
+	if r.Rate >= p.cfg.MaxRangeRate && p.hot[r.Id].Before(r.Changed) {
+		p.hot[r.Id] = p.now
+	}
+	switch {
+	case r.Bytes > p.cfg.MaxRangeBytes && p.idle(r):
+		return NewTask(SplitBySize, Goal{}, r)
+	case r.Rate >= p.cfg.MaxRangeRate && p.now.Sub(p.hot[r.Id]) >= 2*p.cfg.SettleTime && p.idle(r):
+		return NewTask(SplitByLoad, Goal{}, r)
+	}
+	return nil
+}
+
+func (p *Planner) mergeSmall(left, right *directory.Range) *Task {
+	if right.Rate > quietRate && right.Bytes < p.cfg.MaxRangeBytes/mergeDivisor {
+		p.stirred[right.Id] = p.now
+	}
+	if left == nil || right.Pinned || left.Bytes+right.Bytes >= p.cfg.MaxRangeBytes/mergeDivisor || !bytes.Equal(left.End, right.Start) {
+		return nil
+	}
+	for _, r := range []*directory.Range{left, right} {
+		if _, stirred := p.stirred[r.Id]; stirred || r.Rate > quietRate || !p.calm(r) || p.now.Sub(r.Changed) < p.cfg.MergeAfter {
+			return nil
+		}
+	}
+	t, err := p.Merge(left, right)
+	if err != nil {
+		return nil
+	}
+	t.Reason, t.rest = MergeSmall, 0
+	return t
+}

@@ -1,0 +1,175 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/rangefeed/rangefeed/internal/rpc"
+)
+
+const (
+	// A silent leader is replaced after one to two election timeouts.
+	heartbeatMillis = 30
+	electionMillis  = 300
+	// loneAddress stands in for the peer address of a node without peers.
+	loneAddress = "127.0.0.1:1"
+	// keptRevisions is how many old values etcd keeps. Nothing reads them.
+	keptRevisions = "1000"
+	// logEntries is how many entries etcd's log keeps for a slow member.
+	logEntries = 1000
+	// passLeadTimeout bounds a change of leader that is asked for.
+	passLeadTimeout = 500 * time.Millisecond
+)
+
+// A member is a running etcd.
+type member struct {
+	*embed.Etcd
+	peerHandler http.Handler
+	caughtUp    atomic.Bool
+	// reading is held to read the database, which must not be closed meanwhile.
+	reading sync.RWMutex
+}
+
+// startEtcd starts a member with no listener of its own: clients have no
+// business with it, and the peer port must answer before it runs.
+func (q *Quorum) startEtcd(clusterState string) (_ *member, err error) {
+	defer func() {
+		if p := recover(); p != nil { // How etcd reports a damaged disk.
+			err = fmt.Errorf("%v", p)
+		}
+	}()
+	cfg := embed.NewConfig()
+	cfg.Name, cfg.Dir = q.self, q.etcdDir()
+	cfg.ListenPeerUrls, cfg.ListenClientUrls = nil, nil
+	cfg.AdvertisePeerUrls = []url.URL{q.peerURL(q.self)}
+	var members []string
+	for _, peer := range q.cfg.Peers {
+		members = append(members, peer+"="+rpc.BaseURL(peer, q.cfg.Certs))
+	}
+	cfg.InitialCluster, cfg.ClusterState = strings.Join(members, ","), clusterState
+	cfg.InitialClusterToken = fmt.Sprint(q.ClusterID())
+	cfg.TickMs, cfg.ElectionMs = heartbeatMillis, electionMillis
+	cfg.StrictReconfigCheck = false // It wants five seconds of health; readmit checks the quorum.
+	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions
+	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries, cfg.MaxWalFiles = logEntries, logEntries, 2
+	if q.cfg.Certs != nil {
+		ca, cert, key := q.cfg.Certs.Files()
+		cfg.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: ca, CertFile: cert, KeyFile: key}
+	}
+	logger := zap.New(etcdLog{q.cfg.Log}, zap.WithFatalHook(etcdLog{q.cfg.Log}))
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
+	e, err := embed.StartEtcd(cfg)
+	if err != nil {
+		return nil, err
+	}
+	return &member{Etcd: e, peerHandler: etcdhttp.NewPeerHandler(logger, e.Server)}, nil
+}
+
+func (q *Quorum) peerURL(peer string) url.URL {
+	scheme, _, _ := strings.Cut(rpc.BaseURL(peer, q.cfg.Certs), ":")
+	return url.URL{Scheme: scheme, Host: peer}
+}
+
+// stopEtcd passes on the lead, if that is quick, and stops the member.
+func (q *Quorum) stopEtcd(m *member) {
+	s := m.Server
+	if s.Leader() == s.MemberID() {
+		for _, peer := range q.others {
+			if q.hearing(peer).fresh() && passLead(context.Background(), s, peer) == nil {
+				break
+			}
+		}
+	}
+	q.member.Store(nil)
+	m.reading.Lock()
+	defer m.reading.Unlock()
+	s.HardStop()
+	m.Close()
+}
+
+// passLead makes the member at a peer address the leader.
+func passLead(ctx context.Context, s *etcdserver.EtcdServer, peer string) error {
+	ctx, cancel := context.WithTimeout(ctx, passLeadTimeout)
+	defer cancel()
+	return s.MoveLeader(ctx, s.Lead(), memberAt(s, peer))
+}
+
+// memberAt returns the id of the member at a peer address, or 0.
+func memberAt(s *etcdserver.EtcdServer, peer string) uint64 {
+	for _, m := range s.Cluster().Members() {
+		if strings.HasSuffix(m.PeerURLs[0], "//"+peer) {
+			return uint64(m.ID)
+		}
+	}
+	return 0
+}
+
+// readLocal reads one key of what s has applied.
+func (q *Quorum) readLocal(s *etcdserver.EtcdServer, key []byte) (*etcdserverpb.RangeResponse, error) {
+	if m := q.member.Load(); m != nil && m.Server == s && m.reading.TryRLock() {
+		defer m.reading.RUnlock()
+		select {
+		case <-s.StoppingNotify():
+		default:
+			return s.Range(context.Background(), &etcdserverpb.RangeRequest{Key: key, Serializable: true})
+		}
+	}
+	return nil, errors.New("etcd is stopping")
+}
+
+// etcdLog passes on etcd's errors at debug level, since it reports every absent
+// peer as one and this package reports what matters. What stops etcd is an error.
+type etcdLog struct{ log *slog.Logger }
+
+func (etcdLog) Enabled(level zapcore.Level) bool    { return level >= zapcore.ErrorLevel }
+func (l etcdLog) With([]zapcore.Field) zapcore.Core { return l }
+func (etcdLog) Sync() error                         { return nil }
+
+func (l etcdLog) Check(e zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if l.Enabled(e.Level) {
+		return checked.AddCore(e, l)
+	}
+	return checked
+}
+
+func (l etcdLog) Write(e zapcore.Entry, fields []zapcore.Field) error {
+	values := zapcore.NewMapObjectEncoder()
+	for _, f := range fields {
+		f.AddTo(values)
+	}
+	var args []any
+	for _, name := range slices.Sorted(maps.Keys(values.Fields)) {
+		args = append(args, name, values.Fields[name])
+	}
+	level := slog.LevelDebug
+	if e.Level > zapcore.ErrorLevel {
+		level = slog.LevelError
+	}
+	l.log.Log(context.Background(), level, "etcd: "+e.Message, args...)
+	return nil
+}
+
+// OnWrite follows a fatal entry, after which etcd must not go on.
+func (l etcdLog) OnWrite(*zapcore.CheckedEntry, []zapcore.Field) {
+	l.log.Error("stopping, because the disk is full or failing; make room, or restart this node with an empty directory")
+	os.Exit(1)
+}

@@ -1,0 +1,152 @@
+package quorum
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+)
+
+const identityFormat = 1
+
+var errDamaged = errors.New("damaged")
+
+// An identity is what a node keeps on disk beside etcd's data.
+type identity struct {
+	Format int      `json:"format"`
+	Peers  []string `json:"peers"`
+	// Nonce is drawn when the directory is found empty.
+	Nonce uint64 `json:"nonce"`
+	// Founders are the nonces of the empty directories that founded the cluster.
+	Founders []uint64 `json:"founders"`
+	// Age is shown to peers only once it is durable, so that a disk that is
+	// younger than a peer has seen it has certainly been set back.
+	Age  age            `json:"age"`
+	Seen map[string]age `json:"seen"`
+}
+
+// An age rises about twice a second while a node is a member.
+type age struct {
+	// Admitted is etcd's log index when the member was added, or 0 for a founder.
+	Admitted uint64 `json:"admitted"`
+	Ticks    uint64 `json:"ticks"`
+}
+
+func (a age) before(b age) bool {
+	return cmp.Or(cmp.Compare(a.Admitted, b.Admitted), cmp.Compare(a.Ticks, b.Ticks)) < 0
+}
+
+func (id identity) clusterID() uint64 { return clusterID(id.Founders) }
+
+// clusterID is 0 without founders, and otherwise small enough for any JSON reader.
+func clusterID(founders []uint64) uint64 {
+	if len(founders) == 0 {
+		return 0
+	}
+	return xxhash.Sum64String(fmt.Sprint(founders))>>12 | 1
+}
+
+func (q *Quorum) etcdDir() string      { return filepath.Join(q.cfg.Dir, "etcd") }
+func (q *Quorum) identityPath() string { return filepath.Join(q.cfg.Dir, "member.json") }
+
+// load reads the identity, and decides what kind of disk this is.
+func (q *Quorum) load() error {
+	hasLog := wal.Exist(datadir.ToWALDir(q.etcdDir()))
+	data, err := os.ReadFile(q.identityPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	id, err := decodeIdentity(data)
+	switch {
+	case err != nil && !errors.Is(err, errDamaged):
+		return fmt.Errorf("%s: %w", q.identityPath(), err)
+	case err == nil && len(id.Founders) > 0 && !slices.Equal(id.Peers, q.cfg.Peers):
+		return fmt.Errorf("%s belongs to a cluster with %s, not %s: pass the --peers that it was founded with, or use an empty directory",
+			q.cfg.Dir, describe(id.Peers), describe(q.cfg.Peers))
+	case err == nil && hasLog:
+		q.state = intact
+	case err == nil && id.Age == age{}:
+		q.state = blank
+	case err == nil || hasLog:
+		q.state = behind // Half of the directory is missing.
+	default:
+		q.state = blank
+	}
+	if err != nil {
+		id = identity{Format: identityFormat, Nonce: rand.Uint64()}
+	}
+	q.seen = map[string]age{}
+	maps.Copy(q.seen, id.Seen)
+	q.disk = id
+	if q.state == blank {
+		return q.save(func(id *identity) { id.Peers = q.cfg.Peers })
+	}
+	return nil
+}
+
+func describe(peers []string) string {
+	if len(peers) == 1 {
+		return "one control node"
+	}
+	return fmt.Sprintf("the peers %v", peers)
+}
+
+func decodeIdentity(data []byte) (identity, error) {
+	var id identity
+	if json.Unmarshal(data, &id) != nil || id.Format == 0 {
+		return identity{}, errDamaged
+	}
+	if id.Format != identityFormat {
+		return identity{}, fmt.Errorf("it has format %d, and this version reads only %d; run the version that wrote it", id.Format, identityFormat)
+	}
+	return id, nil
+}
+
+// save changes the identity, on disk first. Only one goroutine calls it.
+func (q *Quorum) save(change func(*identity)) error {
+	q.mu.Lock()
+	id := q.disk
+	id.Seen = maps.Clone(q.seen)
+	q.mu.Unlock()
+	change(&id)
+	data, err := json.Marshal(id)
+	if err == nil {
+		err = replaceFile(q.identityPath(), data)
+	}
+	if err != nil {
+		return fmt.Errorf("the disk is full or failing: %w", err)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.disk = id
+	return nil
+}
+
+func replaceFile(path string, data []byte) error {
+	f, err := os.Create(path + ".tmp")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,184 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+)
+
+const (
+	// decideInterval is how often a node that waits asks its peers again.
+	decideInterval = 50 * time.Millisecond
+	// tickInterval is how often a member's age rises.
+	tickInterval = 500 * time.Millisecond
+	// patience is how long a node waits before it logs why, and then between logs.
+	patience, complainInterval = 2 * time.Second, 30 * time.Second
+)
+
+// live starts a member and runs it until ctx ends or it is removed.
+func (q *Quorum) live(ctx context.Context) error {
+	m, err := q.join(ctx)
+	if err != nil {
+		return err
+	}
+	q.set(intact, "it waits for a quorum of control nodes")
+	q.member.Store(m)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer q.stopEtcd(m)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() { m.catchUp(ctx) })
+
+	tick := time.NewTicker(tickInterval)
+	defer tick.Stop()
+	for complain := q.complainer(); ; {
+		// A lone node has no witness, and needs only to show that it once had a log.
+		if len(q.others) > 0 || q.hello().Age.Ticks == 0 {
+			if err := q.save(func(id *identity) { id.Age.Ticks++ }); err != nil {
+				return err
+			}
+		}
+		if q.HasLeader() {
+			complain = q.complainer()
+		} else {
+			complain(q.whyNoQuorum())
+		}
+		select {
+		case <-tick.C:
+		case <-m.Server.StopNotify():
+			q.set(behind, "its member of etcd was removed")
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (m *member) catchUp(ctx context.Context) {
+	for {
+		if m.Server.Lead() != 0 && m.Server.LinearizableReadNotify(ctx) == nil {
+			m.caughtUp.Store(true)
+			return
+		}
+		if !sleep(ctx, retryPause) {
+			return
+		}
+	}
+}
+
+func (q *Quorum) whyNoQuorum() string {
+	lost := 0
+	for _, peer := range q.others {
+		if h := q.hearing(peer); h.fresh() && h.State != intact {
+			lost++
+		}
+	}
+	if 2*lost > q.Size() {
+		return majorityLost
+	}
+	return "it waits for a quorum of control nodes"
+}
+
+// complainer returns a function that records what the node waits for, and logs
+// it if the wait goes on.
+func (q *Quorum) complainer() func(why string) {
+	next := time.Now().Add(patience)
+	logged := ""
+	return func(why string) {
+		q.mu.Lock()
+		q.waiting = why
+		q.mu.Unlock()
+		if time.Now().After(next) || logged != "" && logged != why {
+			next, logged = time.Now().Add(complainInterval), why
+			q.cfg.Log.Warn("this control node is not serving: " + why)
+		}
+	}
+}
+
+func (q *Quorum) set(s state, waiting string) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.state, q.waiting = s, waiting
+}
+
+// join waits until it is safe to start etcd, and does.
+func (q *Quorum) join(ctx context.Context) (*member, error) {
+	complain := q.complainer()
+	firstTerm, first := uint64(0), true
+	for ctx.Err() == nil {
+		peers := q.askAll(ctx)
+		if first && len(peers) > 0 {
+			first = false
+			for _, p := range peers {
+				firstTerm = max(firstTerm, p.Term)
+			}
+		}
+		d := decide(q.hello(), q.Size(), peers, firstTerm)
+		if d.behind && q.hello().State == intact {
+			q.set(behind, d.why)
+		}
+		m, err := q.act(ctx, d)
+		if m != nil || err != nil {
+			return m, err
+		}
+		if d.why != "" {
+			complain(d.why)
+		}
+		sleep(ctx, decideInterval)
+	}
+	return nil, ctx.Err()
+}
+
+// act returns neither a member nor an error if the node should decide again.
+func (q *Quorum) act(ctx context.Context, d decision) (*member, error) {
+	clusterState := embed.ClusterStateFlagExisting
+	switch d.action {
+	case wait:
+		return nil, nil
+	case stranger:
+		return nil, fmt.Errorf("%s belongs to another cluster than the other control nodes: use this node's own directory, or an empty one", q.cfg.Dir)
+	case passOn:
+		_ = q.post(ctx, d.peer, passOnPath, &struct{}{}) // The next hellos show whether it worked.
+		return nil, nil
+	case found:
+		clusterState = embed.ClusterStateFlagNew
+		if err := q.startOver(d.founders, age{}); err != nil {
+			return nil, err
+		}
+	case rejoin:
+		var admitted age
+		if err := q.post(ctx, d.peer, readmitPath, &admitted); err != nil {
+			q.cfg.Log.Debug("not readmitted yet", "error", err)
+			return nil, nil
+		}
+		q.cfg.Log.Warn("rejoining as a new member", "disk", string(q.hello().State))
+		if err := q.startOver(d.founders, admitted); err != nil {
+			return nil, err
+		}
+	case resume:
+	}
+	m, err := q.startEtcd(clusterState)
+	if err == nil {
+		return m, nil
+	}
+	if _, isFile := errors.AsType[*os.PathError](err); isFile || len(q.others) == 0 {
+		return nil, fmt.Errorf("cannot start on %s; is the disk full or damaged? %w", q.cfg.Dir, err)
+	}
+	q.cfg.Log.Warn("cannot start etcd, and will rejoin as a new member", "error", err)
+	q.set(behind, "etcd did not start")
+	return nil, nil
+}
+
+// startOver discards etcd's data, and then takes on a new age.
+func (q *Quorum) startOver(founders []uint64, a age) error {
+	if err := os.RemoveAll(q.etcdDir()); err != nil {
+		return err
+	}
+	return q.save(func(id *identity) { id.Peers, id.Founders, id.Age = q.cfg.Peers, founders, a })
+}

@@ -1,0 +1,154 @@
+package quorum
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/rpc"
+)
+
+const (
+	helloInterval = 100 * time.Millisecond
+	helloTimeout  = time.Second
+	// freshFor is how long a hello shows that its sender is up.
+	freshFor = 500 * time.Millisecond
+	// clockTolerance is the least disagreement between clocks that is acted on.
+	clockTolerance = 2 * time.Second
+	// clockMemory is how long the clock of a silent peer still counts.
+	clockMemory   = 10 * time.Minute
+	maxHelloBytes = 64 << 10
+	// postTimeout bounds a change of leader or of members, as the asker sees it.
+	postTimeout = 5 * time.Second
+)
+
+// A hearing is a peer's latest hello.
+type hearing struct {
+	hello
+	at time.Time // Read for its monotonic part only.
+}
+
+func (h hearing) fresh() bool { return time.Since(h.at) < freshFor }
+
+// PeerAddress returns where clients reach the i-th of the other control nodes,
+// or "" if that one has never answered.
+func (q *Quorum) PeerAddress(i int) string { return q.hearing(q.others[i]).Address }
+
+// Addresses returns where clients reach the control nodes, this one too, sorted.
+func (q *Quorum) Addresses() []string {
+	addresses := []string{q.cfg.Address}
+	for i := range q.others {
+		if address := q.PeerAddress(i); address != "" {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// Up reports whether the control node at one of Addresses has just answered as a member.
+func (q *Quorum) Up(address string) bool {
+	return address == q.cfg.Address || slices.ContainsFunc(q.others, func(peer string) bool {
+		h := q.hearing(peer)
+		return h.Address == address && h.fresh() && h.State == intact
+	})
+}
+
+// Now returns the time by most control nodes' clocks, so that one wrong clock
+// changes nothing. Of two it takes the earlier, since timestamps cannot go back.
+func (q *Quorum) Now() time.Time {
+	own := q.cfg.Clock().Round(0)
+	clocks := append(make([]time.Time, 0, 3), own)
+	q.mu.Lock()
+	for _, h := range q.heard {
+		if since := time.Since(h.at); since < clockMemory {
+			clocks = append(clocks, time.UnixMicro(h.UnixMicros).Add(since))
+		}
+	}
+	q.mu.Unlock()
+	slices.SortFunc(clocks, time.Time.Compare)
+	if median := clocks[(len(clocks)-1)/2]; median.Sub(own).Abs() > clockTolerance {
+		return median
+	}
+	return own
+}
+
+func (q *Quorum) hearing(peer string) hearing {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.heard[peer]
+}
+
+func (q *Quorum) keepHearing(ctx context.Context, peer string) {
+	for sleep(ctx, helloInterval) {
+		_, _ = q.ask(ctx, peer) // Silence shows as a stale hearing.
+	}
+}
+
+// askAll returns the hellos of the peers that answer now.
+func (q *Quorum) askAll(ctx context.Context) []hello {
+	hellos := make([]hello, len(q.others))
+	var wg sync.WaitGroup
+	for i, peer := range q.others {
+		wg.Go(func() { hellos[i], _ = q.ask(ctx, peer) })
+	}
+	wg.Wait()
+	return slices.DeleteFunc(hellos, func(h hello) bool { return h.Format == 0 })
+}
+
+// ask fetches a peer's hello, and becomes a witness of its age.
+func (q *Quorum) ask(ctx context.Context, peer string) (hello, error) {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	var h hello
+	if err := q.request(ctx, http.MethodGet, peer, helloPath, &h); err != nil {
+		return hello{}, err
+	}
+	if h.Format != identityFormat || h.Peer != peer {
+		return hello{}, fmt.Errorf("%s calls itself %s, with format %d", peer, h.Peer, h.Format)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	ours := slices.Equal(h.Founders, q.disk.Founders)
+	if ours || len(h.Founders) == 0 || len(q.disk.Founders) == 0 {
+		q.heard[peer] = hearing{h, time.Now()}
+	}
+	if ours && q.seen[peer].before(h.Age) {
+		q.seen[peer] = h.Age
+	}
+	return h, nil
+}
+
+func (q *Quorum) post(ctx context.Context, peer, path string, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
+	defer cancel()
+	return q.request(ctx, http.MethodPost, peer, path+"?peer="+url.QueryEscape(q.self), reply)
+}
+
+func (q *Quorum) request(ctx context.Context, method, peer, path string, reply any) error {
+	req, err := http.NewRequestWithContext(ctx, method, rpc.BaseURL(peer, q.cfg.Certs)+path, nil)
+	if err != nil {
+		return err
+	}
+	req.Header.Set(peerHeader, "1")
+	resp, err := q.client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return httpapi.ReadError(resp)
+	}
+	data, err := io.ReadAll(io.LimitReader(resp.Body, maxHelloBytes))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, reply)
+}

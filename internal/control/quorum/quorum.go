@@ -1,0 +1,202 @@
+// Package quorum keeps control's few durable records in an etcd that is embedded
+// in each control node, and private to them.
+//
+// # Promises
+//
+//   - A cluster is founded only when every node is empty.
+//   - A node whose disk is empty, or older than a peer has seen it, never starts
+//     etcd on that disk. It rejoins as a new member, which takes a quorum of the
+//     others. Without one it waits, and Err says why.
+//   - A disk set back too little for a peer to have noticed is harmless if the
+//     others have a quorum: they change leader before the node returns, and the
+//     new leader assumes nothing about its log.
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangefeed/rangefeed/internal/certs"
+)
+
+const (
+	// attemptTimeout bounds one read or write of etcd, which is then tried again.
+	attemptTimeout = 3 * time.Second
+	// retryPause separates such attempts.
+	retryPause = 20 * time.Millisecond
+)
+
+// Config describes one control node.
+type Config struct {
+	Dir     string
+	Address string // Where clients reach this node.
+	// Peers are the peer addresses of all control nodes, or none for a lone node.
+	// PeerAdvertise is this node's among them, if PeerListen does not show which.
+	Peers                     []string
+	PeerListen, PeerAdvertise string
+	Certs                     *certs.Dir
+	Log                       *slog.Logger
+	// Clock reads the wall clock, which may be wrong.
+	Clock func() time.Time
+}
+
+// A Quorum is this node's member of etcd. Its methods are safe for concurrent
+// use, and fail or wait while there is no member.
+type Quorum struct {
+	cfg      Config
+	self     string   // This node's peer address.
+	others   []string // The others'.
+	listener net.Listener
+	client   *http.Client
+	member   atomic.Pointer[member] // Nil while etcd is not running.
+	admit    sync.Mutex             // One change of members at a time.
+
+	mu      sync.Mutex
+	disk    identity // As last saved.
+	state   state
+	waiting string // What the node waits for, while member is nil.
+	seen    map[string]age
+	heard   map[string]hearing
+}
+
+// Open reads the node's disk and binds its peer address.
+func Open(cfg Config) (*Quorum, error) {
+	q := &Quorum{cfg: cfg, self: loneAddress, waiting: "it is starting", heard: map[string]hearing{}}
+	q.cfg.Peers = slices.Sorted(slices.Values(cfg.Peers))
+	if len(cfg.Peers) > 0 {
+		var err error
+		if q.self, err = findSelf(q.cfg); err != nil {
+			return nil, err
+		}
+		q.others = slices.DeleteFunc(slices.Clone(q.cfg.Peers), func(p string) bool { return p == q.self })
+	}
+	if len(q.others) == 0 {
+		q.cfg.Peers, q.self = []string{loneAddress}, loneAddress
+	}
+	if err := q.load(); err != nil {
+		return nil, err
+	}
+	if len(q.others) > 0 {
+		if err := q.listen(); err != nil {
+			return nil, err
+		}
+	}
+	return q, nil
+}
+
+// Run keeps this node a member until ctx ends. It returns an error only if the
+// disk fails, or belongs to another cluster.
+func (q *Quorum) Run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	// Peers are served until etcd has stopped, so that it can pass on its lead.
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	if len(q.others) > 0 {
+		g.Go(func() error { q.servePeers(serving); return nil })
+	}
+	for _, peer := range q.others {
+		g.Go(func() error { q.keepHearing(ctx, peer); return nil })
+	}
+	g.Go(func() error {
+		defer stopServing()
+		for ctx.Err() == nil {
+			if err := q.live(ctx); err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return g.Wait()
+}
+
+// Size is the number of control nodes.
+func (q *Quorum) Size() int { return len(q.cfg.Peers) }
+
+// ClusterID never changes once Err has returned nil.
+func (q *Quorum) ClusterID() uint64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.disk.clusterID()
+}
+
+// Err returns nil if this node has a member that has caught up with a quorum
+// since it started. Otherwise it says what the node waits for.
+func (q *Quorum) Err() error {
+	_, err := q.server()
+	return err
+}
+
+func (q *Quorum) server() (*etcdserver.EtcdServer, error) {
+	if m := q.member.Load(); m != nil && m.caughtUp.Load() {
+		return m.Server, nil
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return nil, errors.New("this control node is not serving: " + q.waiting)
+}
+
+// Leads reports whether this node believes that it is etcd's leader.
+func (q *Quorum) Leads() bool {
+	s, err := q.server()
+	return err == nil && s.Leader() == s.MemberID()
+}
+
+// HasLeader reports whether this node believes that etcd has a leader.
+func (q *Quorum) HasLeader() bool {
+	s, err := q.server()
+	return err == nil && s.Lead() != 0
+}
+
+// Revision rises with each write that this node has applied.
+func (q *Quorum) Revision() uint64 {
+	s, err := q.server()
+	if err != nil {
+		return 0
+	}
+	return uint64(s.KV().Rev())
+}
+
+// Sync waits until this node has applied every write that was done anywhere
+// before the call.
+func (q *Quorum) Sync(ctx context.Context) error {
+	return q.retry(ctx, func(ctx context.Context, s *etcdserver.EtcdServer) error { return s.LinearizableReadNotify(ctx) })
+}
+
+// retry calls attempt until it succeeds or ctx ends.
+func (q *Quorum) retry(ctx context.Context, attempt func(context.Context, *etcdserver.EtcdServer) error) error {
+	for {
+		s, err := q.server()
+		if err == nil {
+			bounded, cancel := context.WithTimeout(ctx, attemptTimeout)
+			err = attempt(bounded, s)
+			cancel()
+			if err == nil {
+				return nil
+			}
+			err = fmt.Errorf("no quorum of control nodes answers: %w", err)
+		}
+		if !sleep(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,193 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/protobuf/proto"
+)
+
+var errRaced = errors.New("another node changed the record first")
+
+// A Record is one message that is read and replaced as a whole. It starts out
+// empty. The values that it returns are shared, and must not be modified.
+type Record[T proto.Message] struct {
+	q      *Quorum
+	key    []byte
+	latest atomic.Pointer[version[T]]
+	writer chan struct{} // Held by the one call of Update that is writing.
+
+	mu    sync.Mutex
+	edits []*edit[T] // One for each waiting call of Update.
+}
+
+type version[T any] struct {
+	value    T
+	modified int64 // The revision that wrote the value.
+	checked  int64 // It was still current at this revision.
+}
+
+type edit[T any] struct {
+	apply func(T) error
+	done  chan error
+}
+
+// NewRecord returns the record with the given name.
+func NewRecord[T proto.Message](q *Quorum, name string) *Record[T] {
+	r := &Record[T]{q: q, key: []byte(name), writer: make(chan struct{}, 1)}
+	r.latest.Store(&version[T]{value: empty[T]()})
+	return r
+}
+
+func empty[T proto.Message]() T {
+	var zero T
+	return zero.ProtoReflect().New().Interface().(T)
+}
+
+// Local returns the value as far as this node knows, which never goes back. The
+// result is the same pointer for as long as the value is unchanged.
+func (r *Record[T]) Local() T {
+	if s, err := r.q.server(); err == nil {
+		_ = r.refresh(s) // If etcd is stopping, the last value stands.
+	}
+	return r.latest.Load().value
+}
+
+// Get returns a value that is no older than the call.
+func (r *Record[T]) Get(ctx context.Context) (T, error) {
+	err := r.q.retry(ctx, r.sync)
+	return r.latest.Load().value, err
+}
+
+func (r *Record[T]) sync(ctx context.Context, s *etcdserver.EtcdServer) error {
+	if err := s.LinearizableReadNotify(ctx); err != nil {
+		return err
+	}
+	return r.refresh(s)
+}
+
+// refresh brings latest up to what this node has applied.
+func (r *Record[T]) refresh(s *etcdserver.EtcdServer) error {
+	for {
+		old := r.latest.Load()
+		if s.KV().Rev() <= old.checked {
+			return nil
+		}
+		resp, err := r.q.readLocal(s, r.key)
+		if err != nil {
+			return err
+		}
+		next := version[T]{old.value, old.modified, resp.Header.Revision}
+		if len(resp.Kvs) > 0 && resp.Kvs[0].ModRevision > old.modified {
+			next.value, next.modified = empty[T](), resp.Kvs[0].ModRevision
+			if err := proto.Unmarshal(resp.Kvs[0].Value, next.value); err != nil {
+				return fmt.Errorf("record %q: %w", r.key, err)
+			}
+		}
+		if r.latest.CompareAndSwap(old, &next) {
+			return nil
+		}
+	}
+}
+
+// Update applies a change to the latest value, atomically and durably, and
+// returns the change's error. Calls that wait together share one write.
+//
+// The change may run several times, even on its own result, and on another
+// goroutine. It must modify nothing if it returns an error. If ctx ends first,
+// the change may or may not take effect.
+func (r *Record[T]) Update(ctx context.Context, change func(T) error) error {
+	e := &edit[T]{apply: change, done: make(chan error, 1)}
+	r.mu.Lock()
+	r.edits = append(r.edits, e)
+	r.mu.Unlock()
+	for {
+		select {
+		case err := <-e.done:
+			return err
+		case r.writer <- struct{}{}:
+		case <-ctx.Done():
+			r.withdraw(e)
+			return errors.Join(errors.New("no quorum of control nodes answers"), r.q.Err())
+		}
+		var err error
+		if len(e.done) == 0 {
+			err = r.q.retry(ctx, r.write)
+		}
+		<-r.writer
+		if err != nil {
+			r.withdraw(e)
+			return err
+		}
+	}
+}
+
+func (r *Record[T]) withdraw(gone ...*edit[T]) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.edits = slices.DeleteFunc(r.edits, func(e *edit[T]) bool { return slices.Contains(gone, e) })
+}
+
+// write makes one attempt at all waiting edits.
+func (r *Record[T]) write(ctx context.Context, s *etcdserver.EtcdServer) error {
+	r.mu.Lock()
+	batch := slices.Clone(r.edits)
+	r.mu.Unlock()
+	if err := r.sync(ctx, s); err != nil {
+		return err
+	}
+	old := r.latest.Load()
+	value := proto.CloneOf(old.value)
+	results := make([]error, len(batch))
+	for i, e := range batch {
+		results[i] = e.apply(value)
+	}
+	if !proto.Equal(value, old.value) {
+		if err := r.replace(ctx, s, old.modified, value); err != nil {
+			return err
+		}
+	}
+	r.withdraw(batch...)
+	for i, e := range batch {
+		e.done <- results[i]
+	}
+	return nil
+}
+
+// replace writes value, if the record was last modified at the given revision.
+func (r *Record[T]) replace(ctx context.Context, s *etcdserver.EtcdServer, modified int64, value T) error {
+	data, err := proto.Marshal(value)
+	if err != nil {
+		return err
+	}
+	// A proposal sent to a dead leader would otherwise wait out its timeout.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	leaderChanged := s.LeaderChangedNotify()
+	go func() {
+		select {
+		case <-leaderChanged:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	resp, err := s.Txn(ctx, &etcdserverpb.TxnRequest{
+		Compare: []*etcdserverpb.Compare{{
+			Key: r.key, Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_EQUAL,
+			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: modified},
+		}},
+		Success: []*etcdserverpb.RequestOp{{
+			Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: r.key, Value: data}},
+		}},
+	})
+	if err == nil && !resp.Succeeded {
+		return errRaced
+	}
+	return err
+}
