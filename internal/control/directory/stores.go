@@ -34,6 +34,16 @@ func (r *Range) Copyset() (Copyset, bool) {
 // VoterOn reports whether the range has a voter on store.
 func (r *Range) VoterOn(store uint64) bool { return r.voterIndex(store) >= 0 }
 
+// VotersThat counts the voters whose stores pass a test.
+func (r *Range) VotersThat(test func(store uint64) bool) (n int) {
+	for _, voter := range r.Voters {
+		if test(pb.StoreOf(voter)) {
+			n++
+		}
+	}
+	return n
+}
+
 func (r *Range) voterIndex(store uint64) int {
 	return slices.IndexFunc(r.Voters, func(id uint64) bool { return pb.StoreOf(id) == store })
 }

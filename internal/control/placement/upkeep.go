@@ -122,15 +122,9 @@ func (p *Planner) mend(r *directory.Range) *Task {
 	if three && len(r.Learners) == 0 && p.plan.has[now] || !p.idle(r) {
 		return nil
 	}
-	reason, up := Tidy, 0
-	for _, voter := range r.Voters {
-		s := p.at(pb.StoreOf(voter))
-		if !s.planned {
-			reason = Repair
-		}
-		if s.Up {
-			up++
-		}
+	reason, up := Tidy, r.VotersThat(func(id uint64) bool { return p.at(id).Up })
+	if r.VotersThat(p.plan.unplanned) > 0 {
+		reason = Repair
 	}
 	// Sharing a rack is too dangerous to wait for the range to settle.
 	urgent := reason == Repair || three && len(r.Learners) == 0 && !p.plan.valid(now)

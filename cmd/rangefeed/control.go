@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/internal/control"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/node"
+)
+
+func init() { register(newControl) }
+
+func newControl() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "control",
+		Short: "Run a control node: oracle, directory, placement and horizon",
+		Long: `Run a control node. Run one, or three with the same --peers.
+
+The same command line restarts a node whose directory is intact, old or empty.`,
+		Example: `  rangefeed control --data c1 --listen 127.0.0.1:7400
+  rangefeed control --data c1 --listen 10.0.0.1:7400 --certs certs \
+    --peer-listen 10.0.0.1:7401 --peers 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401`,
+	}
+	nodeCfg := nodeFlags(cmd)
+	var cfg control.Config
+	maxRangeBytes := byteSize(placement.DefaultMaxRangeBytes)
+	f := cmd.Flags()
+	f.StringVar(&cfg.PeerListen, "peer-listen", "", "`HOST:PORT` to serve the other control nodes on")
+	f.StringVar(&cfg.PeerAdvertise, "peer-advertise", "", "this node's `HOST:PORT` in --peers, if not the one listened on")
+	f.Var((*addressList)(&cfg.Peers), "peers", "peer addresses of all control nodes, this one's too")
+	f.DurationVar(&cfg.GCTTL, "gc-ttl", control.DefaultGCTTL, "how long history is kept")
+	f.DurationVar(&cfg.MaxHold, "max-hold", control.DefaultMaxHold, "how far back a named consumer may hold history")
+	f.DurationVar(&cfg.Placement.RepairAfter, "repair-after", placement.DefaultRepairAfter, "how long a store may be down before its replicas are replaced")
+	f.DurationVar(&cfg.Placement.MergeAfter, "merge-after", placement.DefaultMergeAfter, "how long small ranges must be quiet before they are merged")
+	f.Var(&maxRangeBytes, "max-range-size", "split a range that is larger")
+	f.Uint32Var(&cfg.Placement.MaxRangeRate, "max-range-rate", placement.DefaultMaxRangeRate, "split a range that serves more requests a second")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg.Placement.MaxRangeBytes = uint64(maxRangeBytes)
+		switch {
+		case min(cfg.GCTTL, cfg.MaxHold, cfg.Placement.RepairAfter, cfg.Placement.MergeAfter) < time.Millisecond:
+			return usageErrorf("--gc-ttl, --max-hold, --repair-after and --merge-after must be at least 1ms")
+		case maxRangeBytes == 0 || cfg.Placement.MaxRangeRate == 0:
+			return usageErrorf("--max-range-size and --max-range-rate must be above zero")
+		case len(cfg.Peers) > 0 && cfg.PeerListen == "":
+			return usageErrorf("--peers needs --peer-listen")
+		case len(cfg.Peers) > 0:
+			if err := nodeCfg.CheckListen(cfg.PeerListen); err != nil {
+				return exitError{err, exitUsage}
+			}
+		}
+		return runNode(cmd, nodeCfg, func(ctx context.Context, n *node.Node) error { return control.Run(ctx, n, cfg) })
+	}
+	return cmd
+}

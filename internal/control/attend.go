@@ -1,0 +1,121 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/control/live"
+	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// noticeInterval is the longest that an attending node hears nothing, and
+	// noticeGap the shortest between notices, so that a burst of joins costs few.
+	noticeInterval = 800 * time.Millisecond
+	noticeGap      = 50 * time.Millisecond
+)
+
+// Attend hears one store or capture node, and keeps it informed.
+func (s service) Attend(stream pb.Control_AttendServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if err := s.greet(stream.Context(), first.Greeting); err != nil {
+		return err
+	}
+	reports, err := s.live.Open(first.Greeting.StoreId, first.Greeting.Incarnation)
+	if err != nil {
+		return unavailable(err)
+	}
+	// Recv ends only once this handler has returned, so it cannot be waited for.
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	go func() {
+		defer reports.Close()
+		cancel(hear(stream, reports, first))
+	}()
+	return unavailable(s.inform(ctx, stream, first.Greeting))
+}
+
+func (s service) greet(ctx context.Context, g *pb.Greeting) error {
+	ctx, cancel, err := s.begin(ctx)
+	defer cancel()
+	if err != nil {
+		return err
+	}
+	if g.GetProtocolVersion() != pb.ControlProtocolVersion {
+		return status.Errorf(codes.FailedPrecondition, "this node speaks version %d of control's protocol, and control speaks %d: run the same release on both",
+			g.GetProtocolVersion(), pb.ControlProtocolVersion)
+	}
+	if err := s.checkMemory(ctx, g.Memory); err != nil || g.StoreId == 0 {
+		return err
+	}
+	if roster.Find(s.roster.Local(), g.StoreId).GetIncarnation() < g.Incarnation {
+		if err := s.quorum.Sync(ctx); err != nil {
+			return unavailable(err)
+		}
+	}
+	return checkStart(s.roster.Local(), g)
+}
+
+// checkStart refuses a store's process that is not the latest to have joined.
+func checkStart(r *pb.RosterRecord, g *pb.Greeting) error {
+	if s := roster.Find(r, g.StoreId); g.StoreId != 0 && (s == nil || s.Incarnation != g.Incarnation) {
+		return status.Errorf(codes.Aborted, "another process has since joined as store %d: stop one of the two", g.StoreId)
+	}
+	return nil
+}
+
+func hear(stream pb.Control_AttendServer, reports *live.Stream, report *pb.Report) (err error) {
+	for err == nil {
+		if err = reports.Apply(report); err == nil {
+			report, err = stream.Recv()
+		}
+	}
+	return err
+}
+
+// inform sends the state, and then its changes, until the stream must end.
+func (s service) inform(ctx context.Context, stream pb.Control_AttendServer, g *pb.Greeting) error {
+	var told *pb.RosterRecord
+	var captures *pb.CaptureList
+	for {
+		news := s.nextNews()
+		r := s.roster.Local()
+		notice := &pb.Notice{
+			ClusterId: s.quorum.ClusterID(), Revision: s.quorum.Revision(), Horizon: uint64(s.localHorizon()),
+			Stores: roster.Since(r, told.GetVersion()), Oracle: s.oracle.Active(),
+		}
+		if told.GetFirstRange() == nil {
+			notice.FirstRange = r.FirstRange
+		}
+		if list := s.live.CaptureList(); list != captures {
+			notice.Captures, captures = list, list
+		}
+		told = r
+		if err := s.serving(); err != nil {
+			return err
+		}
+		if err := checkStart(r, g); err != nil {
+			return err
+		}
+		if err := stream.Send(notice); err != nil {
+			return err
+		}
+		select {
+		case <-time.After(noticeGap):
+		case <-ctx.Done():
+		}
+		select {
+		case <-news:
+		case <-time.After(noticeInterval - noticeGap):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

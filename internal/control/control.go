@@ -1,0 +1,252 @@
+// Package control is the role that the others lean on: it hands out timestamps,
+// knows where ranges are, decides where they should be, and sets the horizon.
+//
+// Every control node hears from every store and answers every call. One of them,
+// the oracle, also has the duties: placement, raising the horizon, and recording
+// the stores' counters. This package is the shell around the ones below it.
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/control/horizon"
+	"github.com/rangefeed/rangefeed/internal/control/live"
+	"github.com/rangefeed/rangefeed/internal/control/mover"
+	"github.com/rangefeed/rangefeed/internal/control/oracle"
+	"github.com/rangefeed/rangefeed/internal/control/pd"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/faultseam"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// The defaults of Config.
+const (
+	DefaultGCTTL   = 4 * time.Hour
+	DefaultMaxHold = 72 * time.Hour
+)
+
+const (
+	// quorumWait is how long a call waits for a quorum or an oracle.
+	quorumWait = 3 * time.Second
+	// watchInterval is how soon a change to a record reaches the attending nodes.
+	watchInterval = 20 * time.Millisecond
+	// healthInterval is how often silence and slowness are judged.
+	healthInterval = 200 * time.Millisecond
+)
+
+// Config describes one control node. A zero field takes its default.
+type Config struct {
+	// Peers are the peer addresses of all control nodes, or none for a lone one.
+	Peers                     []string
+	PeerListen, PeerAdvertise string
+	GCTTL, MaxHold            time.Duration
+	Placement                 placement.Config
+	// Clock reads the wall clock.
+	Clock func() time.Time
+}
+
+// A server is a running control node.
+type server struct {
+	cfg    Config
+	node   *node.Node
+	policy horizon.Policy
+	quorum *quorum.Quorum
+	oracle *oracle.Oracle
+	live   *live.State
+	mover  *mover.Mover
+	audits *backfill.Client
+	conns  conns
+	ids    rangeIDs
+	view   atomic.Pointer[rosterView]
+
+	roster   *quorum.Record[*pb.RosterRecord]
+	counters *quorum.Record[*pb.CountersRecord]
+	horizon  *quorum.Record[*pb.HorizonRecord]
+
+	mu   sync.Mutex
+	news chan struct{} // Closed and replaced when attending nodes have something to hear.
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, n *node.Node, cfg Config) error {
+	s, err := newServer(n, cfg)
+	if err != nil {
+		return err
+	}
+	defer s.conns.close()
+	defer s.audits.Close()
+	s.register()
+
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return s.quorum.Run(ctx) })
+	g.Go(func() error { return n.Serve(ctx) })
+	g.Go(func() error { s.oracle.Run(ctx, s.doDuties); return nil })
+	g.Go(func() error { s.watch(ctx); return nil })
+	return g.Wait()
+}
+
+func newServer(n *node.Node, cfg Config) (*server, error) {
+	if cfg.Clock == nil {
+		cfg.Clock = faultseam.WallClock
+	}
+	cfg.Placement = cfg.Placement.WithDefaults()
+	q, err := quorum.Open(quorum.Config{
+		Dir: n.Dir, Address: n.Addr, Certs: n.Certs, Log: n.Log, Clock: cfg.Clock,
+		Peers: cfg.Peers, PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &server{
+		cfg: cfg, node: n, quorum: q, live: live.New(), news: make(chan struct{}),
+		policy:   horizon.Policy{Retention: cmp.Or(cfg.GCTTL, DefaultGCTTL), MaxHold: cmp.Or(cfg.MaxHold, DefaultMaxHold)},
+		conns:    conns{node: n, open: map[string]*grpc.ClientConn{}},
+		ids:      rangeIDs{record: quorum.NewRecord[*pb.RangeIDsRecord](q, "range-ids")},
+		roster:   quorum.NewRecord[*pb.RosterRecord](q, "roster"),
+		counters: quorum.NewRecord[*pb.CountersRecord](q, "counters"),
+		horizon:  quorum.NewRecord[*pb.HorizonRecord](q, "horizon"),
+	}
+	s.oracle = oracle.New(oracle.Config{Quorum: q, Address: n.Addr, Dial: s.conns.get, Log: n.Log})
+	s.mover = mover.New(mover.Config{
+		Placement: cfg.Placement, Live: s.live, Roster: s.roster.Local, Dial: s.conns.get, RangeIDs: s.ids.take,
+		Tasks: s.registerMetrics(), Log: n.Log,
+	})
+	s.audits = backfill.New(backfill.Config{Directory: ownDirectory{s}, Dial: n.Dial})
+	return s, nil
+}
+
+func (s *server) register() {
+	pb.RegisterControlServer(s.node.GRPC, service{server: s})
+	pb.RegisterControlPeerServer(s.node.GRPC, peerService{server: s})
+	pd.Register(s.node.GRPC, pd.Config{
+		Address: s.node.Addr, Certs: s.node.Certs, Quorum: s.quorum, Oracle: s.oracle, Live: s.live,
+		Roster: s.roster.Local, Horizon: s.localHorizon, Serving: s.serving,
+	})
+	s.node.HTTP.Route("GET /v1/status", s.getStatus)
+	s.node.HTTP.Route("GET /v1/ranges", s.getRanges)
+	s.node.HTTP.Route("GET /v1/audit", s.getAudit)
+	s.node.HTTP.Route("POST /v1/ranges/split", s.postSplit)
+	s.node.HTTP.Route("POST /v1/ranges/merge", s.postPlace(pb.PlaceRequest_VERB_MERGE))
+	s.node.HTTP.Route("POST /v1/ranges/move", s.postPlace(pb.PlaceRequest_VERB_MOVE))
+	s.node.HTTP.Route("POST /v1/ranges/transfer", s.postPlace(pb.PlaceRequest_VERB_TRANSFER))
+	s.node.HTTP.Route("POST /v1/gc", s.postGC)
+	s.node.HTTP.Route("POST /v1/stores/drain", s.postStore(pb.StoreInfo_STATE_DRAINING))
+	s.node.HTTP.Route("POST /v1/stores/undrain", s.postStore(pb.StoreInfo_STATE_ACTIVE))
+	s.node.HTTP.Route("POST /v1/stores/remove", s.postStore(pb.StoreInfo_STATE_GONE))
+	s.node.HTTP.Route("POST /v1/transactions/abort", s.postAbort)
+}
+
+func (s *server) localHorizon() timestamp.TS { return timestamp.TS(s.horizon.Local().Horizon) }
+
+// serving returns why this node must answer nobody, or nil.
+func (s *server) serving() error {
+	if err := s.quorum.Err(); err != nil {
+		return err
+	}
+	if why := s.roster.Local().SetBack; why != "" {
+		return errors.New("this control node is not serving: " + why)
+	}
+	return nil
+}
+
+// now returns a fresh timestamp.
+func (s *server) now(ctx context.Context) (timestamp.TS, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumWait)
+	defer cancel()
+	ts, err := s.oracle.Next(ctx, 1)
+	return ts, cmp.Or(s.serving(), err)
+}
+
+// watch keeps the node's health current, and wakes the attending nodes' streams.
+func (s *server) watch(ctx context.Context) {
+	type told struct {
+		roster   *pb.RosterRecord
+		horizon  timestamp.TS
+		captures *pb.CaptureList
+		oracle   bool
+	}
+	var last told
+	var judged time.Time
+	ready := false
+	every(ctx, watchInterval, func() {
+		if time.Since(judged) >= healthInterval {
+			judged = time.Now()
+			s.live.Tick()
+		}
+		if _, alive := s.oracle.Holder(); ready != (alive && s.serving() == nil) {
+			ready = !ready
+			s.node.SetReady(ready)
+		}
+		now := told{s.roster.Local(), s.localHorizon(), s.live.CaptureList(), s.oracle.Active()}
+		if now == last {
+			return
+		}
+		if now.roster.SetBack != last.roster.GetSetBack() {
+			s.node.Log.Error(s.serving().Error())
+		}
+		last = now
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		close(s.news)
+		s.news = make(chan struct{})
+	})
+}
+
+// nextNews returns a channel that closes at the next change that nodes are told of.
+func (s *server) nextNews() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.news
+}
+
+// every calls f at an interval until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	tick := time.NewTicker(interval)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			f()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// conns holds one connection to each store and control node that was ever dialled.
+type conns struct {
+	node *node.Node
+	mu   sync.Mutex
+	open map[string]*grpc.ClientConn
+}
+
+func (c *conns) get(address string) (conn *grpc.ClientConn, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn = c.open[address]; conn == nil {
+		if conn, err = c.node.Dial(address); err == nil {
+			c.open[address] = conn
+		}
+	}
+	return conn, err
+}
+
+func (c *conns) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.open {
+		conn.Close()
+	}
+}

@@ -1,0 +1,141 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/horizon"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// recordInterval is how often the stores' counters and the horizon are written.
+	recordInterval = time.Second
+	// rangeIDsPerWrite is how many ids one write reserves. A restart skips the rest.
+	rangeIDsPerWrite = 4096
+)
+
+// doDuties runs while this node is the oracle. Each duty is safe if a deposed
+// oracle goes on with it, and one that fails is simply done at its next turn.
+func (s *server) doDuties(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	duty := func(interval time.Duration, do func(context.Context) error) {
+		wg.Go(func() {
+			every(ctx, interval, func() {
+				if s.serving() != nil {
+					return
+				}
+				if err := do(ctx); err != nil && ctx.Err() == nil {
+					s.node.Log.Warn("a write of control's records failed", "error", err)
+				}
+			})
+		})
+	}
+	duty(watchInterval, s.chooseFirstRange)
+	duty(recordInterval, s.recordCounters)
+	duty(recordInterval, s.advanceHorizon)
+	duty(recordInterval, s.retireDisplaced)
+	s.mover.Run(ctx)
+}
+
+func (s *server) chooseFirstRange(ctx context.Context) error {
+	r := s.roster.Local()
+	if r.FirstRange != nil {
+		return nil
+	}
+	first := placement.FirstRange(time.Now(), s.live.Stores(r))
+	if first == nil {
+		return nil
+	}
+	return s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+		if r.FirstRange == nil {
+			r.FirstRange = first
+		}
+		return nil
+	})
+}
+
+func (s *server) recordCounters(ctx context.Context) error {
+	counters := s.live.Counters()
+	return s.counters.Update(ctx, func(r *pb.CountersRecord) error {
+		roster.RaiseCounters(r, counters)
+		return nil
+	})
+}
+
+func (s *server) advanceHorizon(ctx context.Context) error {
+	now, err := s.oracle.NextHere(ctx, 1)
+	if err != nil {
+		return nil //nolint:nilerr // No longer the oracle.
+	}
+	founded, _ := s.oracle.Bounds()
+	moment := horizon.Moment{Founded: founded, Resolved: s.live.Oldest().Resolved, Now: now}
+	return s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
+		s.policy.Advance(r, moment)
+		return nil
+	})
+}
+
+// retireDisplaced ends the ids of displaced stores whose disks no range can need.
+func (s *server) retireDisplaced(ctx context.Context) error {
+	for _, e := range s.roster.Local().Stores {
+		if e.Info.State != pb.StoreInfo_STATE_DISPLACED || !s.holdsNothing(e.Info.Id) {
+			continue
+		}
+		err := s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+			if roster.Find(r, e.Info.Id).Version == e.Info.Version {
+				roster.SetState(r, e.Info.Id, pb.StoreInfo_STATE_GONE)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// holdsNothing reports whether every key has a leader, and none a voter on the store.
+func (s *server) holdsNothing(store uint64) (nothing bool) {
+	if s.roster.Local().FirstRange == nil {
+		return true
+	}
+	s.live.Directory(func(d *directory.Directory) { nothing = d.Leaderless() == 0 && len(d.Store(store).Ranges) == 0 })
+	return nothing
+}
+
+// rangeIDs hands out ids that no control node has handed out before.
+type rangeIDs struct {
+	record    *quorum.Record[*pb.RangeIDsRecord]
+	mu        sync.Mutex
+	next, end uint64
+}
+
+// take returns the first of n consecutive ids.
+func (ids *rangeIDs) take(ctx context.Context, n int) (uint64, error) {
+	ids.mu.Lock()
+	defer ids.mu.Unlock()
+	if ids.end-ids.next < uint64(n) {
+		ctx, cancel := context.WithTimeout(ctx, quorumWait)
+		defer cancel()
+		var first uint64
+		count := uint64(max(n, rangeIDsPerWrite))
+		err := ids.record.Update(ctx, func(r *pb.RangeIDsRecord) error {
+			first = max(r.Reserved, 1) + 1 // The first range has id 1.
+			r.Reserved = first + count - 1
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+		ids.next, ids.end = first, first+count
+	}
+	ids.next += uint64(n)
+	return ids.next - uint64(n), nil
+}

@@ -1,0 +1,150 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/control/horizon"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// resolvedWait is how long a new horizon waits for the resolved timestamp, of
+// which control hears about once a second.
+const resolvedWait = 4 * time.Second
+
+func (s *server) postGC(w http.ResponseWriter, r *http.Request) error {
+	p := httpapi.Body(w, r, maxBodyBytes)
+	p.Require("horizon")
+	to, _ := p.Timestamp("horizon")
+	force := p.Bool("force")
+	if err := p.Err(); err != nil {
+		return err
+	}
+	now, err := s.now(r.Context())
+	if err != nil {
+		return httpapi.Unavailable("%v", err)
+	}
+	permit := func(record *pb.HorizonRecord) error {
+		if force {
+			return nil
+		}
+		return s.policy.Permit(record, to, now)
+	}
+	if to <= now && to > s.localHorizon() && permit(s.horizon.Local()) == nil {
+		s.awaitResolved(r.Context(), to)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), quorumWait)
+	defer cancel()
+	var reply adminapi.Horizon
+	resolved := s.live.Oldest().Resolved
+	err = s.horizon.Update(ctx, func(record *pb.HorizonRecord) error {
+		err := permit(record)
+		if err == nil || to > now {
+			err = horizon.Raise(record, to, resolved)
+		}
+		if err != nil {
+			return httpapi.Conflict("%v", err)
+		}
+		reply.Horizon = timestamp.TS(record.Horizon)
+		return nil
+	})
+	return answer(w, &reply, err)
+}
+
+// answer writes the reply, unless there is an error. One without a status of its
+// own means "try again".
+func answer(w http.ResponseWriter, reply any, err error) error {
+	if _, ok := errors.AsType[*httpapi.Error](err); ok {
+		return err
+	} else if err != nil {
+		return httpapi.Unavailable("%v", err)
+	}
+	httpapi.WriteJSON(w, reply)
+	return nil
+}
+
+func (s *server) awaitResolved(ctx context.Context, ts timestamp.TS) {
+	ctx, cancel := context.WithTimeout(ctx, resolvedWait)
+	defer cancel()
+	every(ctx, watchInterval, func() {
+		if s.live.Oldest().Resolved >= ts {
+			cancel()
+		}
+	})
+}
+
+func (s *server) getAudit(w http.ResponseWriter, r *http.Request) error {
+	p := httpapi.Query(r)
+	p.Require("from", "until")
+	from, _ := p.Timestamp("from")
+	until, _ := p.Timestamp("until")
+	keys, partition := p.KeyFilter()
+	if until < from {
+		p.Fail(`"until" must not be below "from"`)
+	}
+	if err := p.Err(); err != nil {
+		return err
+	}
+	if err := node.CheckKeys(r.Context(), keys); err != nil {
+		return err
+	}
+	record, err := s.latestHorizon(r.Context())
+	if err != nil {
+		return httpapi.Unavailable("%v", err)
+	}
+	if at := timestamp.TS(record.Horizon); from < at {
+		return httpapi.ResumeTooOld(from, at)
+	}
+	now, err := s.now(r.Context())
+	if err != nil {
+		return httpapi.Unavailable("%v", err)
+	}
+	// A time just read from another clock may be a little ahead, and is waited for.
+	if until > now.Add(resolvedWait) {
+		return httpapi.BadRequest(`"until" %s is ahead of the oracle, which is at %s`, until, now)
+	}
+	sum, err := s.audits.Sum(r.Context(), backfill.Keys{Span: keys, Partition: partition}, from, until)
+	if old, ok := errors.AsType[*backfill.TooOldError](err); ok {
+		return httpapi.ResumeTooOld(from, old.Horizon)
+	}
+	return answer(w, adminapi.Audit{Count: sum.Count, Digest: fmt.Sprintf("%016x", sum.Digest)}, err)
+}
+
+// ownDirectory routes an audit by this node's own knowledge.
+type ownDirectory struct{ *server }
+
+func (d ownDirectory) View() (*uplink.View, <-chan struct{}) {
+	news := d.nextNews()
+	r := d.roster.Local()
+	view := d.view.Load()
+	if view == nil || view.of != r {
+		view = &rosterView{r, uplink.View{ClusterID: d.quorum.ClusterID(), Stores: map[uint64]*pb.StoreInfo{}, FirstRange: r.FirstRange}}
+		for _, e := range r.Stores {
+			view.Stores[e.Info.Id] = e.Info
+		}
+		d.view.Store(view)
+	}
+	return &view.View, news
+}
+
+// A rosterView is a roster in the form that backfill reads.
+type rosterView struct {
+	of *pb.RosterRecord
+	uplink.View
+}
+
+func (d ownDirectory) Ranges(_ context.Context, sp span.Span) ([]*pb.RangeState, error) {
+	states, _ := d.live.List(sp, math.MaxInt)
+	return states, nil
+}

@@ -1,0 +1,67 @@
+package control
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("rangefeed_control_"+name, help, labels, nil)
+}
+
+// registerMetrics adds the node's metrics, and returns the one that the mover feeds.
+func (s *server) registerMetrics() *prometheus.CounterVec {
+	var (
+		oracle     = describe("oracle", "1 if this node is the oracle.")
+		quorum     = describe("has_quorum", "1 if this node is serving and knows of a leader of etcd.")
+		ranges     = describe("ranges", "Ranges in the directory.")
+		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up.")
+		short      = describe("under_replicated_ranges", "Ranges with fewer than three voters on stores that are up.")
+		stores     = describe("stores", "Stores, by state.", "state")
+		captures   = describe("captures_up", "Capture nodes that are up.")
+		resolved   = describe("resolved_age_seconds", "Age of the resolved timestamp of all ranges, as reported about once a second.")
+		horizon    = describe("horizon_timestamp_seconds", "The garbage-collection horizon, as Unix time.")
+		lag        = describe("consumer_lag_seconds", "Age of a named consumer's acknowledged checkpoint.", "consumer")
+		left       = describe("consumer_hold_left_seconds", "Time until a named consumer's hold lapses.", "consumer")
+	)
+	tasks := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "rangefeed_control_placement_tasks_total", Help: "Finished moves, transfers, merges and automatic splits.",
+	}, []string{"reason", "outcome"})
+
+	s.node.Metrics.MustRegister(tasks, prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		gauge := func(d *prometheus.Desc, value float64, labels ...string) {
+			out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, labels...)
+		}
+		is := map[bool]float64{true: 1}
+		gauge(oracle, is[s.oracle.Active()])
+		gauge(quorum, is[s.serving() == nil && s.quorum.HasLeader()])
+
+		census := s.census()
+		gauge(ranges, float64(census.Ranges))
+		gauge(leaderless, float64(census.Leaderless))
+		gauge(short, float64(census.UnderReplicated))
+		states := map[string]int{"active": 0, "slow": 0, "stopping": 0, "draining": 0, "down": 0, "lost": 0}
+		for _, store := range census.Stores {
+			states[store.State]++
+		}
+		for state, n := range states {
+			gauge(stores, float64(n), state)
+		}
+		gauge(captures, float64(len(s.live.CaptureList().Captures)))
+
+		// A scrape must work without an oracle, so ages are by the clock.
+		now, record := s.quorum.Now(), s.horizon.Local()
+		founded, _ := s.oracle.Bounds()
+		age := func(ts timestamp.TS) float64 { return now.Sub(ts.Time()).Seconds() }
+		gauge(resolved, max(0, age(max(census.Resolved, founded))))
+		gauge(horizon, timestamp.TS(record.Horizon).Time().Sub(time.Unix(0, 0)).Seconds())
+		for _, h := range s.policy.List(record, "") {
+			gauge(lag, max(0, age(timestamp.TS(h.Ts))), h.Name)
+			gauge(left, -age(timestamp.TS(h.Expires)), h.Name)
+		}
+	}))
+	return tasks
+}

@@ -1,0 +1,136 @@
+// Package mover carries out placement: it runs the planner's tasks and the
+// operator's requests as steps on the stores.
+//
+// A task is a goal, not a script. Each step is chosen from the range as it now is,
+// and the store refuses it if the range has changed. So a lost answer, a change
+// of leader or a second Mover on a deposed control node can cost time, but cannot
+// leave a range with fewer than three voters.
+package mover
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/live"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	planInterval = 100 * time.Millisecond
+	// balanceQuiet is how long after a scatter the balancer stays out of its way.
+	balanceQuiet = 2 * time.Second
+)
+
+// Config connects a Mover to its control node.
+type Config struct {
+	Placement placement.Config
+	Live      *live.State
+	Roster    func() *pb.RosterRecord
+	// Dial returns a shared connection.
+	Dial func(address string) (*grpc.ClientConn, error)
+	// RangeIDs reserves n ids that were never used, and returns the first.
+	RangeIDs func(ctx context.Context, n int) (uint64, error)
+	// Tasks counts finished tasks by reason and outcome.
+	Tasks *prometheus.CounterVec
+	Log   *slog.Logger
+}
+
+// A Mover is safe for concurrent use.
+type Mover struct {
+	cfg Config
+
+	mu         sync.Mutex // Comes before the directory's lock.
+	planner    *placement.Planner
+	background map[*placement.Task]context.CancelFunc
+	scatters   int // Under way.
+	scattered  time.Time
+}
+
+// New returns a Mover. It serves requests at once, and the planner while Run does.
+func New(cfg Config) *Mover {
+	m := &Mover{cfg: cfg, background: map[*placement.Task]context.CancelFunc{}}
+	cfg.Live.Directory(func(d *directory.Directory) { m.planner = placement.New(cfg.Placement, d) })
+	return m
+}
+
+// plan calls f with the planner, while the directory stands still.
+func (m *Mover) plan(f func(*placement.Planner, *directory.Directory)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.cfg.Live.Directory(func(d *directory.Directory) { f(m.planner, d) })
+}
+
+// planAfresh is plan, with the planner told of the stores as they are now.
+func (m *Mover) planAfresh(f func(*placement.Planner, *directory.Directory)) {
+	m.plan(func(p *placement.Planner, d *directory.Directory) {
+		p.Observe(time.Now(), m.cfg.Live.Stores(m.cfg.Roster()))
+		f(p, d)
+	})
+}
+
+// Run does the planner's tasks until ctx ends. Only the oracle's node runs it.
+func (m *Mover) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for sleep(ctx, planInterval) {
+		m.planAfresh(func(p *placement.Planner, _ *directory.Directory) {
+			tasks := p.Upkeep()
+			if m.scatters == 0 && time.Since(m.scattered) >= balanceQuiet {
+				tasks = append(tasks, p.Balance()...)
+			}
+			for _, t := range tasks {
+				ctx, cancel := context.WithCancel(ctx)
+				m.background[t] = cancel
+				wg.Go(func() {
+					defer cancel()
+					m.end(t, m.do(ctx, t, t.Ranges[0].Start))
+				})
+			}
+		})
+	}
+}
+
+// do carries out a task that has begun. It follows key if the range splits.
+func (m *Mover) do(ctx context.Context, t *placement.Task, key []byte) error {
+	switch {
+	case t.Reason == placement.SplitBySize || t.Reason == placement.SplitByLoad:
+		return m.halve(ctx, t.Ranges[0], t.Reason == placement.SplitByLoad)
+	case len(t.Ranges) == 2:
+		return m.merge(ctx, t)
+	}
+	return m.reach(ctx, key, t.Goal)
+}
+
+func (m *Mover) end(t *placement.Task, err error) {
+	m.plan(func(p *placement.Planner, _ *directory.Directory) {
+		p.End(t, err)
+		delete(m.background, t)
+	})
+	outcome := "done"
+	switch {
+	case errors.Is(err, context.Canceled):
+		outcome = "cancelled"
+	case err != nil:
+		outcome = "failed"
+		m.cfg.Log.Debug("a placement task failed", "reason", t.Reason, "range", t.Ranges[0].Id, "error", err)
+	}
+	m.cfg.Tasks.WithLabelValues(string(t.Reason), outcome).Inc()
+}
+
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,218 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// stallTimeout is how long a task may go without a step that takes effect.
+	stallTimeout = 20 * time.Second
+	// stepTimeout bounds one step, and promoteTimeout one that waits for a snapshot.
+	stepTimeout    = 5 * time.Second
+	promoteTimeout = 10 * time.Minute
+	// maxSteps bounds one task. A range that needs more is being pulled two ways.
+	maxSteps = 64
+	// checkInterval is how often a step under way is checked for having become pointless.
+	checkInterval = 100 * time.Millisecond
+	// A retry waits between minPause and maxPause, longer each time.
+	minPause, maxPause = time.Millisecond, 100 * time.Millisecond
+	// downPatience is how long a store that a request needs may be down.
+	downPatience = 2 * time.Second
+)
+
+var errNoLeader = errors.New("it has no leader")
+
+// A retry paces attempts, and gives up once they have stalled.
+type retry struct {
+	since time.Time
+	pause time.Duration
+}
+
+// progress starts the wait for a stall anew.
+func (r *retry) progress() { r.since = time.Time{} }
+
+// after waits before the next attempt, or returns why there should be none.
+func (r *retry) after(ctx context.Context, err error) error {
+	if r.since.IsZero() {
+		r.since = time.Now()
+	}
+	refusal, refused := errors.AsType[*placement.Refusal](err)
+	if refused && (!refusal.Passing || time.Since(r.since) > downPatience) {
+		return err
+	}
+	if time.Since(r.since) > stallTimeout {
+		return fmt.Errorf("no progress in %s: %w", stallTimeout, err)
+	}
+	r.pause = min(max(r.pause*3/2, minPause), maxPause)
+	if !sleep(ctx, r.pause/2+rand.N(r.pause)) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// led returns why r, which may be nil, cannot be sent a step now.
+func (m *Mover) led(r *directory.Range) error {
+	if r == nil {
+		return errors.New("no store reports the key's range")
+	}
+	if !r.Led || !m.cfg.Live.Up(r.Leader) {
+		return fmt.Errorf("range %d: %w", r.Id, errNoLeader)
+	}
+	return nil
+}
+
+// reach brings the range that holds key to a goal.
+func (m *Mover) reach(ctx context.Context, key []byte, goal placement.Goal) error {
+	return m.steps(ctx, func() (*directory.Range, *pb.StepRequest, error) {
+		r := m.cfg.Live.Locate(key)
+		if err := m.led(r); err != nil {
+			return nil, nil, err
+		}
+		return r, placement.NextStep(r, goal, m.cfg.Live.Up), nil
+	})
+}
+
+// merge brings a task's two ranges to its goal, and removes the boundary between them.
+func (m *Mover) merge(ctx context.Context, t *placement.Task) error {
+	boundary := t.Ranges[1].Start
+	return m.steps(ctx, func() (*directory.Range, *pb.StepRequest, error) {
+		right := m.cfg.Live.Locate(boundary)
+		if right != nil && right.Id != t.Ranges[1].Id {
+			return nil, nil, nil // A range's start never changes, so it has been merged away.
+		}
+		if t.Reason == placement.MergeSmall && right != nil && right.Pinned {
+			return nil, nil, &placement.Refusal{Why: "the boundary has been pinned"}
+		}
+		left := m.cfg.Live.Find(func(d *directory.Directory) *directory.Range { return d.EndingAt(boundary) })
+		for _, r := range []*directory.Range{right, left} {
+			if err := m.led(r); err != nil {
+				return nil, nil, err
+			}
+			if step := placement.NextStep(r, t.Goal, m.cfg.Live.Up); step != nil {
+				return r, step, nil
+			}
+		}
+		if err := m.need(t.Goal.Voters[:]...); err != nil {
+			return nil, nil, err
+		}
+		return left, &pb.StepRequest{Range: left.Range, Step: &pb.StepRequest_Merge{Merge: right.Range}}, nil
+	})
+}
+
+// steps sends what next returns, until that is no step and no error.
+func (m *Mover) steps(ctx context.Context, next func() (*directory.Range, *pb.StepRequest, error)) error {
+	var pace retry
+	for done := 0; done < maxSteps; {
+		r, step, err := next()
+		if err == nil && step == nil {
+			return nil
+		}
+		if err == nil {
+			err = m.send(ctx, r, step)
+		}
+		if err == nil {
+			done, pace = done+1, retry{}
+		} else if err := pace.after(ctx, err); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the range is not in place after %d steps", maxSteps)
+}
+
+// need returns a refusal unless the stores, apart from 0, are up.
+func (m *Mover) need(stores ...uint64) error {
+	for _, id := range stores {
+		if id != 0 && !m.cfg.Live.Up(id) {
+			return &placement.Refusal{Why: fmt.Sprintf("store %d is down", id), Passing: true}
+		}
+	}
+	return nil
+}
+
+// send has a range's leader take one step, and returns nil if it took effect.
+func (m *Mover) send(ctx context.Context, r *directory.Range, step *pb.StepRequest) error {
+	target := step.GetAddLearner() + step.GetPromote() + step.GetTransfer() // At most one is set.
+	if err := m.need(target); err != nil {
+		return err
+	}
+	client, err := m.client(r.Leader)
+	if err != nil {
+		return err
+	}
+	timeout := stepTimeout
+	if step.GetPromote() != 0 {
+		timeout = promoteTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var resp *pb.StepResponse
+	answered := make(chan error, 1)
+	go func() {
+		var err error
+		resp, err = client.Step(ctx, step)
+		answered <- err
+	}()
+	check := time.NewTicker(checkInterval)
+	defer check.Stop()
+	for {
+		select {
+		case err := <-answered:
+			if err != nil {
+				return fmt.Errorf("range %d on store %d: %s", r.Id, r.Leader, status.Convert(err).Message())
+			}
+			return m.absorb(ctx, r, step, resp)
+		case <-check.C:
+			// A store that has gone silent would hold the step until its timeout.
+			if m.need(r.Leader, target) != nil || m.deposed(r) {
+				cancel()
+			}
+		}
+	}
+}
+
+// deposed reports whether a leader of a later term than r's has been heard.
+func (m *Mover) deposed(r *directory.Range) bool {
+	now := m.cfg.Live.Find(func(d *directory.Directory) *directory.Range { return d.ByID(r.Id) })
+	return now == nil || now.Term > r.Term
+}
+
+func (m *Mover) absorb(ctx context.Context, r *directory.Range, step *pb.StepRequest, resp *pb.StepResponse) error {
+	m.cfg.Live.Learn(resp.Ranges)
+	switch resp.Refusal {
+	case pb.StepResponse_REFUSAL_NONE:
+	case pb.StepResponse_REFUSAL_INVALID:
+		// Perhaps only for a range that the directory had wrong, so look again for a while.
+		return &placement.Refusal{Why: fmt.Sprintf("range %d: %s", r.Id, resp.Reason), Passing: true}
+	default:
+		return fmt.Errorf("range %d: store %d refused the step (%s) %s", r.Id, r.Leader, resp.Refusal, resp.Reason)
+	}
+	if step.GetTransfer() != 0 {
+		for pause := minPause; !m.deposed(r) && sleep(ctx, pause); {
+			pause = min(pause*3/2, maxPause)
+		}
+	}
+	return nil
+}
+
+func (m *Mover) client(store uint64) (pb.PlacementClient, error) {
+	info := roster.Find(m.cfg.Roster(), store)
+	if !info.Reachable() {
+		return nil, fmt.Errorf("store %d has no address", store)
+	}
+	conn, err := m.cfg.Dial(info.Address)
+	if err != nil {
+		return nil, err
+	}
+	return pb.NewPlacementClient(conn), nil
+}

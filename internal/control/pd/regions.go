@@ -1,0 +1,176 @@
+package pd
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/region"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// maxScanRanges bounds one scan, also when the client sets no limit.
+	maxScanRanges = 1 << 18
+	// A lookup waits up to lookupWait for its range to be reported with a leader,
+	// looking every lookupPause. Clients back off far longer if told of none.
+	lookupWait, lookupPause = time.Second, 5 * time.Millisecond
+)
+
+func (s *server) GetRegion(ctx context.Context, req *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
+	key := region.Floor(req.RegionKey)
+	return s.lookUp(ctx, req.Header, func(d *directory.Directory) *directory.Range { return d.Locate(key) })
+}
+
+func (s *server) GetPrevRegion(ctx context.Context, req *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
+	key := region.Floor(req.RegionKey)
+	return s.lookUp(ctx, req.Header, func(d *directory.Directory) *directory.Range {
+		if r := d.Locate(key); r != nil && len(r.Start) > 0 {
+			return d.EndingAt(r.Start)
+		}
+		return nil
+	})
+}
+
+func (s *server) GetRegionByID(ctx context.Context, req *pdpb.GetRegionByIDRequest) (*pdpb.GetRegionResponse, error) {
+	find := func(d *directory.Directory) *directory.Range { return d.ByID(req.RegionId) }
+	if s.Live.Find(find) == nil { // Merged away, most likely, so there is nothing to wait for.
+		header, err := s.admit(req.Header)
+		return &pdpb.GetRegionResponse{Header: header}, err
+	}
+	return s.lookUp(ctx, req.Header, find)
+}
+
+func (s *server) lookUp(ctx context.Context, req *pdpb.RequestHeader, find func(*directory.Directory) *directory.Range) (*pdpb.GetRegionResponse, error) {
+	header, err := s.admit(req)
+	if err != nil {
+		return nil, err
+	}
+	r := s.Live.Find(find)
+	for deadline := time.Now().Add(lookupWait); r == nil && time.Now().Before(deadline) && ctx.Err() == nil; {
+		time.Sleep(lookupPause)
+		r = s.Live.Find(find)
+	}
+	if r == nil {
+		return &pdpb.GetRegionResponse{Header: header}, nil
+	}
+	found := s.describe(r)
+	return &pdpb.GetRegionResponse{Header: header, Region: found.Region, Leader: found.Leader}, nil
+}
+
+// describe always names a leader, since some clients fail without one. If the last
+// one is gone it guesses a voter that is up, which can at least redirect.
+func (s *server) describe(r *directory.Range) *pdpb.Region {
+	leader := r.Leader
+	if !r.Led || !s.Live.Up(leader) {
+		for _, voter := range r.Voters {
+			if id := pb.StoreOf(voter); !r.VoterOn(leader) || leader == r.Leader && s.Live.Up(id) {
+				leader = id
+			}
+		}
+	}
+	return &pdpb.Region{Region: region.Meta(r.Range), Leader: &metapb.Peer{Id: r.ReplicaOn(leader), StoreId: leader}}
+}
+
+func (s *server) ScanRegions(_ context.Context, req *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
+	header, err := s.admit(req.Header)
+	if err != nil {
+		return nil, err
+	}
+	resp := &pdpb.ScanRegionsResponse{Header: header, Regions: s.scan(nil, req.StartKey, req.EndKey, req.Limit)}
+	for _, r := range resp.Regions { // The form that older clients read.
+		resp.RegionMetas, resp.Leaders = append(resp.RegionMetas, r.Region), append(resp.Leaders, r.Leader)
+	}
+	return resp, nil
+}
+
+func (s *server) BatchScanRegions(_ context.Context, req *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
+	header, err := s.admit(req.Header)
+	if err != nil {
+		return nil, err
+	}
+	resp := &pdpb.BatchScanRegionsResponse{Header: header}
+	for _, keys := range req.Ranges {
+		resp.Regions = s.scan(resp.Regions, keys.GetStartKey(), keys.GetEndKey(), req.Limit)
+	}
+	return resp, nil
+}
+
+// scan appends the ranges between two encoded keys, until there are limit in all.
+func (s *server) scan(found []*pdpb.Region, start, end []byte, limit int32) []*pdpb.Region {
+	if limit <= 0 || limit > maxScanRanges {
+		limit = maxScanRanges
+	}
+	var ranges []directory.Range
+	s.Live.Directory(func(d *directory.Directory) {
+		for r := range d.Overlapping(span.Span{Start: region.Floor(start), End: region.Floor(end)}) {
+			if len(found)+len(ranges) >= int(limit) {
+				break
+			}
+			if len(found) == 0 || found[len(found)-1].Region.Id != r.Id {
+				ranges = append(ranges, *r)
+			}
+		}
+	})
+	for i := range ranges {
+		found = append(found, s.describe(&ranges[i]))
+	}
+	return found
+}
+
+func (s *server) GetStore(ctx context.Context, req *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
+	header, err := s.admit(req.Header)
+	if err != nil {
+		return nil, err
+	}
+	info := roster.Find(s.Roster(), req.StoreId)
+	if info == nil {
+		// Clients take "not found" as final, so this node must not merely be behind.
+		if err := s.Quorum.Sync(ctx); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+		info = roster.Find(s.Roster(), req.StoreId)
+	}
+	if info == nil {
+		header.Error = &pdpb.Error{Type: pdpb.ErrorType_UNKNOWN, Message: fmt.Sprintf("invalid store ID %d, not found", req.StoreId)}
+		return &pdpb.GetStoreResponse{Header: header}, nil
+	}
+	return &pdpb.GetStoreResponse{Header: header, Store: storeMeta(info)}, nil
+}
+
+func (s *server) GetAllStores(_ context.Context, req *pdpb.GetAllStoresRequest) (*pdpb.GetAllStoresResponse, error) {
+	header, err := s.admit(req.Header)
+	if err != nil {
+		return nil, err
+	}
+	resp := &pdpb.GetAllStoresResponse{Header: header}
+	for _, e := range s.Roster().Stores {
+		if !e.Info.Gone() || !req.ExcludeTombstoneStores {
+			resp.Stores = append(resp.Stores, storeMeta(e.Info))
+		}
+	}
+	return resp, nil
+}
+
+func storeMeta(info *pb.StoreInfo) *metapb.Store {
+	store := &metapb.Store{Id: info.Id, Address: info.Address, StatusAddress: info.Address, NodeState: metapb.NodeState_Serving, Version: protocolVersion}
+	if info.Rack != "" {
+		store.Labels = []*metapb.StoreLabel{{Key: "rack", Value: info.Rack}}
+	}
+	if info.Gone() {
+		store.State, store.NodeState = metapb.StoreState_Tombstone, metapb.NodeState_Removed
+	}
+	return store
+}
+
+// protocolVersion is the TiKV release that stores claim to be. The Java client
+// picks its calls by it.
+const protocolVersion = "5.0.0"

@@ -1,0 +1,227 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/internal/control/horizon"
+	"github.com/rangefeed/rangefeed/internal/control/oracle"
+	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// maxListedRanges bounds one page of the directory.
+	maxListedRanges = 4096
+	// maxNameBytes bounds a store's address and its rack's name.
+	maxNameBytes = 256
+)
+
+// service is what stores and capture nodes call.
+type service struct {
+	pb.UnimplementedControlServer
+	*server
+}
+
+// unavailable makes an error that is not yet a gRPC status mean "try again".
+func unavailable(err error) error {
+	if _, ok := status.FromError(err); ok {
+		return err
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+// begin bounds a call's wait for a quorum, and refuses it if the node is not serving.
+func (s service) begin(ctx context.Context) (context.Context, context.CancelFunc, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumWait)
+	return ctx, cancel, unavailable(s.serving())
+}
+
+func (s service) Timestamps(stream pb.Control_TimestampsServer) error {
+	for {
+		req, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if req.Count == 0 || req.Count > oracle.MaxCount {
+			return status.Errorf(codes.InvalidArgument, "ask for 1 to %d timestamps at a time, not %d", oracle.MaxCount, req.Count)
+		}
+		next := s.oracle.Next
+		if req.Forwarded {
+			next = s.oracle.NextHere
+		}
+		var last timestamp.TS
+		ctx, cancel, err := s.begin(stream.Context())
+		if err == nil {
+			last, err = next(ctx, req.Count)
+		}
+		cancel()
+		if err != nil {
+			return unavailable(err)
+		}
+		if err := stream.Send(&pb.TimestampsResponse{Last: uint64(last), ClusterId: s.quorum.ClusterID()}); err != nil {
+			return err
+		}
+	}
+}
+
+func (s service) Join(ctx context.Context, req *pb.JoinRequest) (resp *pb.JoinResponse, err error) {
+	ctx, cancel, err := s.begin(ctx)
+	defer cancel()
+	if err != nil {
+		return nil, err
+	}
+	if _, _, err := net.SplitHostPort(req.Address); err != nil || max(len(req.Address), len(req.Rack)) > maxNameBytes || req.Token == 0 {
+		return nil, status.Errorf(codes.InvalidArgument, "a store needs an address of the form HOST:PORT, and that and its rack at most %d bytes long", maxNameBytes)
+	}
+	if err := cmp.Or(s.checkCluster(req.ClusterId), s.checkMemory(ctx, req.Memory)); err != nil {
+		return nil, err
+	}
+	recorded, err := s.counters.Get(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	known := roster.Known{
+		Counter:    max(roster.Counter(recorded, req.StoreId), s.live.Counters()[req.StoreId]),
+		PreviousUp: s.live.Up(req.PreviousId),
+	}
+	var joined *pb.JoinResponse
+	err = s.roster.Update(ctx, func(r *pb.RosterRecord) (err error) {
+		if joined, err = roster.Join(r, req, known); err != nil {
+			return status.Error(codes.FailedPrecondition, err.Error())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	joined.ClusterId = s.quorum.ClusterID()
+	return joined, nil
+}
+
+func (s *server) checkCluster(id uint64) error {
+	if own := s.quorum.ClusterID(); id != 0 && id != own {
+		return status.Errorf(codes.FailedPrecondition, "this node's data directory belongs to another cluster (%d, and control serves %d): "+
+			"point --control at that cluster, or use an empty directory. If control's disks were lost, restore them", id, own)
+	}
+	return nil
+}
+
+// checkMemory refuses a node of another cluster. If a node of this one has heard
+// more than control knows, it stops the whole of control for good: range ids would
+// be used twice, and the horizon would fall.
+func (s *server) checkMemory(ctx context.Context, m *pb.Memory) error {
+	if err := s.checkCluster(m.GetClusterId()); err != nil || m.GetClusterId() == 0 {
+		return err
+	}
+	ahead := func() bool {
+		_, mark := s.oracle.Bounds()
+		return m.Revision > s.quorum.Revision() || timestamp.TS(m.Timestamp) > mark || timestamp.TS(m.Horizon) > s.localHorizon()
+	}
+	if !ahead() {
+		return nil
+	}
+	if err := s.quorum.Sync(ctx); err != nil || !ahead() {
+		return unavailable(err)
+	}
+	if err := s.quorum.Err(); err != nil { // Then ahead may have compared with nothing.
+		return unavailable(err)
+	}
+	why := fmt.Sprintf("a majority of the control nodes' disks were set back: a node has heard revision %d, timestamp %d and horizon %d "+
+		"from this cluster, which no longer knows of them; restore the latest disks", m.Revision, m.Timestamp, m.Horizon)
+	err := s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+		r.SetBack = cmp.Or(r.SetBack, why)
+		return nil
+	})
+	return unavailable(cmp.Or(err, errors.New(why)))
+}
+
+func (s service) ListRanges(_ context.Context, req *pb.ListRangesRequest) (*pb.ListRangesResponse, error) {
+	if err := s.serving(); err != nil {
+		return nil, unavailable(err)
+	}
+	ranges, more := s.live.List(span.Span{Start: req.Start, End: req.End}, int(min(cmp.Or(req.Limit, maxListedRanges), maxListedRanges)))
+	return &pb.ListRangesResponse{Ranges: ranges, More: more}, nil
+}
+
+func (s service) GetHorizon(ctx context.Context, _ *pb.GetHorizonRequest) (*pb.GetHorizonResponse, error) {
+	r, err := s.latestHorizon(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	return &pb.GetHorizonResponse{Horizon: r.Horizon, ClusterId: s.quorum.ClusterID()}, nil
+}
+
+// latestHorizon reads the horizon and the holds linearizably.
+func (s *server) latestHorizon(ctx context.Context) (*pb.HorizonRecord, error) {
+	if err := s.serving(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumWait)
+	defer cancel()
+	return s.horizon.Get(ctx)
+}
+
+func (s service) ListHolds(ctx context.Context, req *pb.ListHoldsRequest) (*pb.ListHoldsResponse, error) {
+	r, err := s.latestHorizon(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	return &pb.ListHoldsResponse{Holds: s.policy.List(r, req.Name), Horizon: r.Horizon}, nil
+}
+
+func (s service) AckHold(ctx context.Context, req *pb.AckHoldRequest) (*pb.AckHoldResponse, error) {
+	ctx, cancel, err := s.begin(ctx)
+	defer cancel()
+	if err != nil {
+		return nil, err
+	}
+	if err := horizon.CheckName(req.Name); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	now, err := s.now(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	if timestamp.TS(req.Ts) > now {
+		return nil, status.Errorf(codes.InvalidArgument, "ts %d is ahead of the oracle, which is at %s", req.Ts, now)
+	}
+	var resp *pb.AckHoldResponse
+	err = s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
+		at, ok, err := horizon.Ack(r, req.Name, timestamp.TS(req.Ts))
+		if err != nil {
+			return status.Error(codes.ResourceExhausted, err.Error())
+		}
+		if resp = (&pb.AckHoldResponse{Horizon: r.Horizon}); ok {
+			resp.Hold = &pb.Hold{Name: req.Name, Ts: uint64(at), Expires: uint64(s.policy.Expires(at))}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	return resp, nil
+}
+
+func (s service) DeleteHold(ctx context.Context, req *pb.DeleteHoldRequest) (*pb.DeleteHoldResponse, error) {
+	ctx, cancel, err := s.begin(ctx)
+	defer cancel()
+	if err == nil {
+		err = s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
+			horizon.Delete(r, req.Name)
+			return nil
+		})
+	}
+	return &pb.DeleteHoldResponse{}, unavailable(err)
+}

@@ -1,0 +1,182 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/live"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// heldAfter is how old a checkpoint must be for status to say what holds it.
+const heldAfter = time.Second
+
+func (s *server) getStatus(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.Query(r).Err(); err != nil {
+		return err
+	}
+	status, err := s.status(r.Context())
+	return answer(w, status, err)
+}
+
+// status needs a quorum, since a horizon read without one could be seen to fall.
+func (s *server) status(ctx context.Context) (*adminapi.Status, error) {
+	record, err := s.latestHorizon(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := s.census()
+	captures := s.live.Captures()
+	if status.Now, err = s.now(ctx); err != nil { // Last, so that it is above all else shown.
+		return nil, err
+	}
+	status.Horizon, status.ClusterID = timestamp.TS(record.Horizon), s.quorum.ClusterID()
+	status.Oracle, _ = s.oracle.Holder()
+	for _, address := range s.quorum.Addresses() {
+		status.Controls = append(status.Controls, adminapi.Control{Address: address, Up: s.quorum.Up(address)})
+	}
+	for _, c := range captures {
+		status.Captures = append(status.Captures, s.describeCapture(c, status.Now))
+	}
+	for _, h := range s.policy.List(record, "") {
+		status.Consumers = append(status.Consumers, adminapi.Consumer{Name: h.Name, Checkpoint: timestamp.TS(h.Ts), Expires: timestamp.TS(h.Expires)})
+	}
+	return status, nil
+}
+
+// census fills in the ranges and stores. It visits only the ranges of stores that are down.
+func (s *server) census() *adminapi.Status {
+	status := &adminapi.Status{
+		Resolved: s.live.Oldest().Resolved,
+		Stores:   []adminapi.Store{}, Captures: []adminapi.Capture{}, Consumers: []adminapi.Consumer{},
+	}
+	stores := s.live.Stores(s.roster.Local())
+	up := func(id uint64) bool { return id > 0 && id <= uint64(len(stores)) && stores[id-1].Up }
+	s.live.Directory(func(d *directory.Directory) {
+		status.Ranges, status.Leaderless = d.Len(), d.Leaderless()
+		peers, short := d.Peers(), map[uint64]bool{}
+		for _, store := range stores {
+			held := d.Store(store.Id)
+			if !store.Reachable() && len(held.Ranges) == 0 {
+				continue
+			}
+			line := adminapi.Store{
+				ID: store.Id, Address: store.Address, Rack: store.Rack, Up: store.Up, State: s.storeState(store),
+				Replicas: len(held.Ranges), Peers: peers[store.Id],
+			}
+			if store.Up {
+				line.Leaders, line.RequestsPerSecond = held.Leaders, held.Rate
+			} else {
+				status.Leaderless += held.Leaders
+				for _, r := range held.Ranges {
+					if r.VotersThat(up) < directory.Replicas {
+						short[r.Id] = true
+					}
+				}
+			}
+			status.Stores = append(status.Stores, line)
+		}
+		status.UnderReplicated = len(short)
+	})
+	for i := range status.Stores {
+		stats := s.live.Stats(status.Stores[i].ID)
+		status.Stores[i].DiskUsedBytes, status.Stores[i].DiskFreeBytes = stats.GetDiskUsedBytes(), stats.GetDiskFreeBytes()
+	}
+	status.Ready = status.Leaderless == 0 && status.UnderReplicated == 0
+	return status
+}
+
+func (s *server) storeState(store placement.Store) string {
+	switch {
+	case s.cfg.Placement.Lost(store, time.Now()):
+		return "lost"
+	case !store.Up:
+		return "down"
+	case store.Stopping:
+		return "stopping"
+	case store.State == pb.StoreInfo_STATE_DRAINING:
+		return "draining"
+	case store.Slow:
+		return "slow"
+	}
+	return "active"
+}
+
+func (s *server) describeCapture(c live.Capture, now timestamp.TS) adminapi.Capture {
+	line := adminapi.Capture{
+		Address: c.Info.Address, Up: c.Up, Checkpoint: timestamp.TS(c.Checkpoint), Shard: fmt.Sprintf("%d/%d", c.Info.Shard, max(c.Info.Shards, 1)),
+		MemoryBytes: c.MemoryBytes, DiskBytes: c.DiskBytes, ChangesPerSecond: c.ChangesPerSecond,
+	}
+	if !c.Up {
+		return line
+	}
+	if now.Sub(line.Checkpoint) > heldAfter {
+		if l := c.HeldBy; l != nil {
+			line.HeldBy = &adminapi.HeldBy{Range: l.RangeId, Store: c.HeldByStore, Cause: l.Cause.Name(), Txn: timestamp.TS(l.Txn)}
+		} else { // Its last report was from just before the checkpoint turned late.
+			oldest := s.live.Oldest()
+			line.HeldBy = &adminapi.HeldBy{Range: oldest.Range, Store: oldest.Store, Cause: oldest.Cause.Name(), Txn: oldest.Txn}
+		}
+	}
+	for _, r := range c.Readers {
+		line.Readers = append(line.Readers, adminapi.Reader{
+			Consumer: r.Consumer, Address: r.RemoteAddress, Checkpoint: timestamp.TS(r.Checkpoint),
+			BacklogBytes: r.BacklogBytes, BytesPerSecond: r.BytesPerSecond,
+		})
+	}
+	return line
+}
+
+// postStore returns the handler that puts a store in a state.
+func (s *server) postStore(state pb.StoreInfo_State) func(http.ResponseWriter, *http.Request) error {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		p := httpapi.Body(w, r, maxBodyBytes)
+		p.Require("store")
+		id := storeParam(p, "store")
+		if err := p.Err(); err != nil {
+			return err
+		}
+		if err := s.serving(); err != nil {
+			return answer(w, nil, err)
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), quorumWait)
+		defer cancel()
+		return answer(w, struct{}{}, s.roster.Update(ctx, func(record *pb.RosterRecord) error {
+			err := s.checkStoreState(record, id, state)
+			if err == nil {
+				roster.SetState(record, id, state)
+			}
+			return err
+		}))
+	}
+}
+
+func (s *server) checkStoreState(record *pb.RosterRecord, id uint64, state pb.StoreInfo_State) error {
+	store, others := roster.Find(record, id), 0
+	for _, e := range record.Stores {
+		if e.Info.Id != id && e.Info.State == pb.StoreInfo_STATE_ACTIVE && s.live.Up(e.Info.Id) {
+			others++
+		}
+	}
+	switch {
+	case store != nil && store.State == state:
+		return nil
+	case store == nil || store.Gone() || !store.Reachable() && state != pb.StoreInfo_STATE_GONE:
+		return httpapi.Conflict("there is no store %d", id)
+	case state == pb.StoreInfo_STATE_DRAINING && others < directory.Replicas:
+		return httpapi.Conflict("only %d other stores are up, and every range needs %d: add a store first", others, directory.Replicas)
+	case state == pb.StoreInfo_STATE_GONE && !s.holdsNothing(id):
+		return httpapi.Conflict("store %d may still hold replicas: drain it, and wait until status shows none and no leaderless range", id)
+	case state == pb.StoreInfo_STATE_GONE && s.live.Up(id):
+		return httpapi.Conflict("store %d is still running, and would rejoin as a new store: stop it first", id)
+	}
+	return nil
+}
