@@ -62,8 +62,8 @@ type Capture struct {
 type HeldBy struct {
 	Range uint64 `json:"range"`
 	Store uint64 `json:"store"`
-	// Cause is "lock", "no_quorum", "catching_up", "merging" or "no_leader", or
-	// "behind" if the store's whole watermark is late.
+	// Cause is "lock", "no_quorum", "catching_up", "merging", "no_leader",
+	// "stalled" or "unknown".
 	Cause string `json:"cause"`
 	// Txn is the start timestamp of the lock's transaction.
 	Txn timestamp.TS `json:"txn,omitempty"`

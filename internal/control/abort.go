@@ -19,6 +19,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/region"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -154,7 +155,7 @@ func (s *server) callLeader(ctx context.Context, r *directory.Range, call leader
 	refused, err := call(ctx, tikvpb.NewTikvClient(conn), &kvrpcpb.Context{
 		RegionId:    r.Id,
 		RegionEpoch: &metapb.RegionEpoch{Version: r.Version, ConfVer: r.ConfVersion},
-		Peer:        &metapb.Peer{Id: r.ReplicaOn(r.Leader), StoreId: r.Leader},
+		Peer:        region.Peer(r.ReplicaOn(r.Leader)),
 	}, r.Span())
 	if refused != nil {
 		return fmt.Errorf("range %d: %s", r.Id, refused)

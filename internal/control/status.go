@@ -91,6 +91,9 @@ func (s *server) census() *adminapi.Status {
 		status.Stores[i].DiskUsedBytes, status.Stores[i].DiskFreeBytes = stats.GetDiskUsedBytes(), stats.GetDiskFreeBytes()
 	}
 	status.Ready = status.Leaderless == 0 && status.UnderReplicated == 0
+	if s.roster.Local().FirstRange == nil {
+		status.Leaderless = 0 // The keyspace is one hole, but no range is missing.
+	}
 	return status
 }
 

@@ -9,8 +9,10 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // MaxTimestamps is the most that one request may ask for.
@@ -162,6 +164,7 @@ func (s *tsoStream) take(ctx context.Context, count int) (_ timestamp.TS, err er
 	}
 	defer time.AfterFunc(callTimeout, s.cancel).Stop()
 	if s.stream == nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, pb.OracleOnlyHeader, "1")
 		if s.stream, err = pdpb.NewPDClient(s.conn).Tso(ctx); err != nil {
 			return 0, err
 		}

@@ -2,6 +2,8 @@
 package region
 
 import (
+	"fmt"
+
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/util/codec"
 
@@ -35,4 +37,16 @@ func bound(key []byte) []byte {
 		return nil
 	}
 	return codec.EncodeBytes(nil, key)
+}
+
+// Key decodes a key that a client looks up. It ignores what follows the key.
+func Key(encoded []byte) ([]byte, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	_, key, err := codec.DecodeBytes(encoded, nil)
+	if err != nil {
+		return nil, fmt.Errorf("key %.40q is not in the encoding of TiKV's transaction clients; its raw API is not served", encoded)
+	}
+	return key, nil
 }

@@ -41,9 +41,13 @@ func (m *Mover) request(ctx context.Context, key []byte, withNext bool, choose c
 	for pace := (retry{}); ; {
 		var t *placement.Task
 		var err error
-		m.plan(func(p *placement.Planner, d *directory.Directory) { t, err = m.beginLocked(p, d, key, withNext, choose) })
+		m.plan(func(p *placement.Planner, d *directory.Directory) {
+			t, err = m.beginLocked(p, d, key, withNext, choose)
+		})
 		if _, refused := errors.AsType[*placement.Refusal](err); refused {
-			m.planAfresh(func(p *placement.Planner, d *directory.Directory) { t, err = m.beginLocked(p, d, key, withNext, choose) })
+			m.planAfresh(func(p *placement.Planner, d *directory.Directory) {
+				t, err = m.beginLocked(p, d, key, withNext, choose)
+			})
 		}
 		if err == nil {
 			err = m.do(ctx, t, key)

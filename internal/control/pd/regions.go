@@ -1,6 +1,7 @@
 package pd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -20,18 +21,24 @@ import (
 const (
 	// maxScanRanges bounds one scan, also when the client sets no limit.
 	maxScanRanges = 1 << 18
-	// A lookup waits up to lookupWait for its range to be reported with a leader,
+	// A lookup waits up to lookupWait for its range to be reported,
 	// looking every lookupPause. Clients back off far longer if told of none.
 	lookupWait, lookupPause = time.Second, 5 * time.Millisecond
 )
 
 func (s *server) GetRegion(ctx context.Context, req *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
-	key := region.Floor(req.RegionKey)
+	key, err := region.Key(req.RegionKey)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	return s.lookUp(ctx, req.Header, func(d *directory.Directory) *directory.Range { return d.Locate(key) })
 }
 
 func (s *server) GetPrevRegion(ctx context.Context, req *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
-	key := region.Floor(req.RegionKey)
+	key, err := region.Key(req.RegionKey)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	return s.lookUp(ctx, req.Header, func(d *directory.Directory) *directory.Range {
 		if r := d.Locate(key); r != nil && len(r.Start) > 0 {
 			return d.EndingAt(r.Start)
@@ -77,7 +84,7 @@ func (s *server) describe(r *directory.Range) *pdpb.Region {
 			}
 		}
 	}
-	return &pdpb.Region{Region: region.Meta(r.Range), Leader: &metapb.Peer{Id: r.ReplicaOn(leader), StoreId: leader}}
+	return &pdpb.Region{Region: region.Of(r.Range), Leader: &metapb.Peer{Id: r.ReplicaOn(leader), StoreId: leader}}
 }
 
 func (s *server) ScanRegions(_ context.Context, req *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
@@ -85,7 +92,10 @@ func (s *server) ScanRegions(_ context.Context, req *pdpb.ScanRegionsRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	resp := &pdpb.ScanRegionsResponse{Header: header, Regions: s.scan(nil, req.StartKey, req.EndKey, req.Limit)}
+	resp := &pdpb.ScanRegionsResponse{Header: header}
+	if resp.Regions, err = s.scan(nil, req.StartKey, req.EndKey, req.Limit); err != nil {
+		return nil, err
+	}
 	for _, r := range resp.Regions { // The form that older clients read.
 		resp.RegionMetas, resp.Leaders = append(resp.RegionMetas, r.Region), append(resp.Leaders, r.Leader)
 	}
@@ -99,19 +109,26 @@ func (s *server) BatchScanRegions(_ context.Context, req *pdpb.BatchScanRegionsR
 	}
 	resp := &pdpb.BatchScanRegionsResponse{Header: header}
 	for _, keys := range req.Ranges {
-		resp.Regions = s.scan(resp.Regions, keys.GetStartKey(), keys.GetEndKey(), req.Limit)
+		if resp.Regions, err = s.scan(resp.Regions, keys.GetStartKey(), keys.GetEndKey(), req.Limit); err != nil {
+			return nil, err
+		}
 	}
 	return resp, nil
 }
 
 // scan appends the ranges between two encoded keys, until there are limit in all.
-func (s *server) scan(found []*pdpb.Region, start, end []byte, limit int32) []*pdpb.Region {
+func (s *server) scan(found []*pdpb.Region, from, to []byte, limit int32) ([]*pdpb.Region, error) {
+	start, startErr := region.Key(from)
+	end, endErr := region.Key(to)
+	if err := cmp.Or(startErr, endErr); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	if limit <= 0 || limit > maxScanRanges {
 		limit = maxScanRanges
 	}
 	var ranges []directory.Range
 	s.Live.Directory(func(d *directory.Directory) {
-		for r := range d.Overlapping(span.Span{Start: region.Floor(start), End: region.Floor(end)}) {
+		for r := range d.Overlapping(span.Span{Start: start, End: end}) {
 			if len(found)+len(ranges) >= int(limit) {
 				break
 			}
@@ -123,7 +140,7 @@ func (s *server) scan(found []*pdpb.Region, start, end []byte, limit int32) []*p
 	for i := range ranges {
 		found = append(found, s.describe(&ranges[i]))
 	}
-	return found
+	return found, nil
 }
 
 func (s *server) GetStore(ctx context.Context, req *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {

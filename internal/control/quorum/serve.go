@@ -69,9 +69,7 @@ func (q *Quorum) listen() (err error) {
 		return fmt.Errorf("%w: stop what listens there, or choose another --peer-listen", err)
 	}
 	if q.cfg.Certs != nil {
-		q.listener = tls.NewListener(q.listener, &tls.Config{
-			GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return q.cfg.Certs.ServerConfig(), nil },
-		})
+		q.listener = tls.NewListener(q.listener, q.cfg.Certs.PeerConfig())
 	}
 	q.client = rpc.HTTPClient(q.cfg.Certs)
 	return nil
