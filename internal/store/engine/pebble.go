@@ -28,6 +28,9 @@ type PebbleConfig struct {
 	Log *slog.Logger
 	// Fatal is told of a full or failing disk, and must not return.
 	Fatal func(error)
+	// TimeRuns, if set, is how many runs of time each block records, in place of
+	// one interval. It is here to be measured.
+	TimeRuns int
 }
 
 // Pebble is an Engine on disk.
@@ -56,6 +59,9 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector {
+			if cfg.TimeRuns > 0 {
+				return &timesCollector{maxRuns: cfg.TimeRuns}
+			}
 			return sstable.NewBlockIntervalCollector(timeProperty, timeMapper{}, nil)
 		}},
 		// Pebble would retry a flush to a full disk for ever.
@@ -147,7 +153,10 @@ func (e *Pebble) View() View { return pebbleView{e, e.db.NewSnapshot()} }
 func (e *Pebble) iter(r pebble.Reader, b Bounds) Iterator {
 	opts := &pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper}
 	if b.Until != 0 {
-		window := sstable.NewBlockIntervalFilter(timeProperty, uint64(b.After+1), exclusive(b.Until), nil)
+		var window pebble.BlockPropertyFilter = sstable.NewBlockIntervalFilter(timeProperty, uint64(b.After+1), exclusive(b.Until), nil)
+		if e.cfg.TimeRuns > 0 {
+			window = newTimesFilter(b.After, b.Until)
+		}
 		opts.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), window)
 	}
 	it, err := r.NewIter(opts)

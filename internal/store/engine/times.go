@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// Each block of a table says when its versions were written, as a few runs of
+// ticks, so that a scan of a window of time reads only blocks with something in it.
+//
+// One run, from least to greatest, would do for a window that ends now. But a
+// compacted block holds old versions and new, so it would match every window
+// in between, and each slice of a replay would read most of the store.
+const (
+	timesProperty = "rangefeed.times.v1"
+	tickBits      = timestamp.LogicalBits + 8 // A tick is 256 ms.
+)
+
+var errMalformedTimes = errors.New("malformed times of a block")
+
+// A run is the ticks from first to last, inclusive. The zero run is empty.
+type run struct {
+	first, last uint64
+	some        bool
+}
+
+func (r *run) cover(o run) {
+	if !r.some {
+		*r = o
+	} else if o.some {
+		r.first, r.last = min(r.first, o.first), max(r.last, o.last)
+	}
+}
+
+// append encodes r as its distance from the previous run's last tick, with a
+// low bit that says whether a length follows.
+func (r run) append(buf []byte, previous uint64) []byte {
+	switch {
+	case !r.some:
+		return buf
+	case r.first == r.last:
+		return binary.AppendUvarint(buf, (r.first-previous)<<1)
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(buf, (r.first-previous)<<1|1), r.last-r.first)
+}
+
+// timesCollector implements sstable.BlockPropertyCollector. Index blocks and
+// tables hold too many versions to have gaps worth noting, and get one run.
+type timesCollector struct {
+	maxRuns             int
+	ticks               []uint64 // Of the current block.
+	gaps                []float64
+	block, index, table run
+}
+
+func (*timesCollector) Name() string { return timesProperty }
+
+func (c *timesCollector) AddPointKey(key sstable.InternalKey, _ []byte) error {
+	if ts, ok := versionTS(key.UserKey); ok {
+		c.ticks = append(c.ticks, uint64(ts>>tickBits))
+	}
+	return nil
+}
+
+func (c *timesCollector) FinishDataBlock(buf []byte) ([]byte, error) {
+	slices.Sort(c.ticks)
+	ticks := slices.Compact(c.ticks)
+	c.ticks, c.gaps, c.block = c.ticks[:0], c.gaps[:0], run{}
+	if len(ticks) == 0 {
+		return buf, nil
+	}
+	c.block = run{ticks[0], ticks[len(ticks)-1], true}
+	c.table.cover(c.block)
+
+	// A gap counts for its width over its age, since scans are of recent times.
+	worth := func(from, to uint64) float64 { return float64(to-from-1) / float64(c.block.last-from) }
+	bridged := 0.0 // Gaps worth no more than this are closed.
+	if len(ticks) > c.maxRuns {
+		for i, tick := range ticks[1:] {
+			c.gaps = append(c.gaps, worth(ticks[i], tick))
+		}
+		slices.Sort(c.gaps)
+		bridged = c.gaps[len(c.gaps)-c.maxRuns]
+	}
+	current, previous := run{ticks[0], ticks[0], true}, uint64(0)
+	for _, tick := range ticks[1:] {
+		if worth(current.last, tick) > bridged {
+			buf, previous, current.first = current.append(buf, previous), current.last, tick
+		}
+		current.last = tick
+	}
+	return current.append(buf, previous), nil
+}
+
+func (c *timesCollector) AddPrevDataBlockToIndexBlock() { c.index.cover(c.block) }
+
+func (c *timesCollector) FinishIndexBlock(buf []byte) ([]byte, error) {
+	buf, c.index = c.index.append(buf, 0), run{}
+	return buf, nil
+}
+
+func (c *timesCollector) FinishTable(buf []byte) ([]byte, error) { return c.table.append(buf, 0), nil }
+
+func (*timesCollector) AddRangeKeys(sstable.Span) error { return nil }
+func (*timesCollector) SupportsSuffixReplacement() bool { return false }
+
+func (*timesCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
+	return errors.ErrUnsupported
+}
+
+// timesFilter implements pebble.BlockPropertyFilter for one window of ticks.
+type timesFilter struct{ first, last uint64 }
+
+func newTimesFilter(after, until timestamp.TS) timesFilter {
+	return timesFilter{uint64(after >> tickBits), uint64(until >> tickBits)}
+}
+
+func (timesFilter) Name() string { return timesProperty }
+
+func (f timesFilter) Intersects(runs []byte) (bool, error) {
+	for last := uint64(0); len(runs) > 0; {
+		head, n := binary.Uvarint(runs)
+		if n <= 0 {
+			return false, errMalformedTimes
+		}
+		first := last + head>>1
+		last, runs = first, runs[n:]
+		if head&1 == 1 {
+			length, n := binary.Uvarint(runs)
+			if n <= 0 {
+				return false, errMalformedTimes
+			}
+			last, runs = first+length, runs[n:]
+		}
+		if last >= f.first {
+			return first <= f.last, nil
+		}
+	}
+	return false, nil
+}
+
+func (timesFilter) SyntheticSuffixIntersects(_, _ []byte) (bool, error) {
+	return false, errors.ErrUnsupported
+}

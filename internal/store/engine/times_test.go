@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+func versionAt(ts timestamp.TS) sstable.InternalKey {
+	return sstable.InternalKey{UserKey: append(binary.BigEndian.AppendUint64([]byte{VersionPrefix, 'k'}, uint64(ts)), 1)}
+}
+
+func timesOf(c *timesCollector, stamps []timestamp.TS) []byte {
+	for _, ts := range stamps {
+		_ = c.AddPointKey(versionAt(ts), nil)
+	}
+	runs, _ := c.FinishDataBlock(nil)
+	c.AddPrevDataBlockToIndexBlock()
+	return runs
+}
+
+func TestTimesNeverHideAVersionAndAreExactWhileTheyFit(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		c := &timesCollector{maxRuns: 32}
+		width := uint64(1) << (tickBits + rng.IntN(12))
+		draw := func() timestamp.TS { return timestamp.TS(rng.Uint64N(width)) }
+		timesOf(c, []timestamp.TS{draw()})
+		stamps := make([]timestamp.TS, rng.IntN(100))
+		for i := range stamps {
+			stamps[i] = draw()
+		}
+		block := timesOf(c, stamps)
+		index, _ := c.FinishIndexBlock(nil)
+		table, _ := c.FinishTable(nil)
+		for range 50 {
+			after := draw()
+			until := after + draw()>>rng.IntN(12)
+			want := slices.ContainsFunc(stamps, func(ts timestamp.TS) bool { return after>>tickBits <= ts>>tickBits && ts>>tickBits <= until>>tickBits })
+			for level, runs := range [][]byte{block, index, table} {
+				got, err := newTimesFilter(after, until).Intersects(runs)
+				if err != nil || want && !got || got && !want && level == 0 && len(stamps) <= 32 {
+					t.Fatalf("level %d of %v in (%d, %d]: got %v, %v", level, stamps, after, until, got, err)
+				}
+			}
+		}
+	}
+}
+
+func TestTimesSpendTheirRunsOnWhatIsRecent(t *testing.T) {
+	now := timestamp.At(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+	stamps := []timestamp.TS{now, now.Add(-time.Hour)}
+	for day := range 200 {
+		stamps = append(stamps, now.Add(-24*time.Hour*time.Duration(day+1)))
+	}
+	runs := timesOf(&timesCollector{maxRuns: 32}, stamps)
+	if got, _ := newTimesFilter(now.Add(-40*time.Minute), now.Add(-20*time.Minute)).Intersects(runs); got || len(runs) > 32*8 {
+		t.Fatalf("%d bytes, and a quiet window matches: %v", len(runs), got)
+	}
+}
+
+func FuzzTimesFilter(f *testing.F) {
+	f.Add(timesOf(&timesCollector{maxRuns: 32}, []timestamp.TS{1, 1 << tickBits, 9 << tickBits, timestamp.Max}), uint64(5<<tickBits))
+	f.Add([]byte{3, 0x80}, uint64(0))
+	f.Fuzz(func(_ *testing.T, runs []byte, after uint64) {
+		_, _ = newTimesFilter(timestamp.TS(after), timestamp.Max).Intersects(runs)
+	})
+}
+
+// BenchmarkTimesOfABlock is what a flush or compaction pays for 30 versions.
+func BenchmarkTimesOfABlock(b *testing.B) {
+	rng, c := rand.New(rand.NewPCG(1, 1)), &timesCollector{maxRuns: 32}
+	keys := make([]sstable.InternalKey, 30*1024)
+	for i := range keys {
+		keys[i] = versionAt(timestamp.TS(rng.Uint64N(1 << (tickBits + 20))))
+	}
+	var buf []byte
+	for i := 0; b.Loop(); i = (i + 30) % len(keys) {
+		for _, key := range keys[i : i+30] {
+			_ = c.AddPointKey(key, nil)
+		}
+		buf, _ = c.FinishDataBlock(buf[:0])
+	}
+}
