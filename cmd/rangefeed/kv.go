@@ -46,14 +46,18 @@ type kvFlags struct {
 }
 
 func newKVFlags(cmd *cobra.Command) kvFlags {
-	return kvFlags{controlFlag(cmd), certsFlag(cmd), jsonFlag(cmd), cmd.Flags().Bool("base64", false, "the arguments are in base64")}
+	return kvFlags{controlFlag(cmd), certsFlag(cmd), jsonFlag(cmd), base64Flag(cmd)}
 }
 
-// decode checks arguments, of which every stride-th is a key and the others values.
-func (f kvFlags) decode(args []string, stride int) (decoded [][]byte, err error) {
+func base64Flag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("base64", false, "the arguments are in base64")
+}
+
+// decodeArgs checks arguments, of which every stride-th is a key and the others values.
+func decodeArgs(args []string, stride int, inBase64 bool) (decoded [][]byte, err error) {
 	for i, arg := range args {
 		b := []byte(arg)
-		if *f.base64 {
+		if inBase64 {
 			if b, err = base64.StdEncoding.DecodeString(arg); err != nil {
 				return nil, usageErrorf("argument %d is not base64: %v", i+1, err)
 			}
@@ -140,7 +144,7 @@ func newKVGet() *cobra.Command {
 	}
 	f := newKVFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		keys, err := f.decode(args, 1)
+		keys, err := decodeArgs(args, 1, *f.base64)
 		if err != nil {
 			return err
 		}
@@ -164,7 +168,7 @@ func newKVPut() *cobra.Command {
 		if len(args)%2 != 0 {
 			return usageErrorf("key %q has no value", args[len(args)-1])
 		}
-		pairs, err := f.decode(args, 2)
+		pairs, err := decodeArgs(args, 2, *f.base64)
 		if err != nil {
 			return err
 		}
@@ -207,7 +211,7 @@ func newKVDelete() *cobra.Command {
 	}
 	f := newKVFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		keys, err := f.decode(args, 1)
+		keys, err := decodeArgs(args, 1, *f.base64)
 		if err != nil {
 			return err
 		}
@@ -235,7 +239,7 @@ func newKVScan() *cobra.Command {
 	limit := cmd.Flags().Uint("limit", 0, "stop after so many keys; 0 means never")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 1 && args[0] != "" {
-			given, err := f.decode(args, 1)
+			given, err := decodeArgs(args, 1, *f.base64)
 			if err != nil {
 				return err
 			}

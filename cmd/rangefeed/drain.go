@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+func init() {
+	registerUnder("store", newDrain)
+	registerUnder("store", func() *cobra.Command {
+		return storeVerb(&cobra.Command{
+			Use: "undrain ID", Short: "Let a draining store hold replicas again", Example: "  rangefeed store undrain 7",
+		}, "active", (*client.Admin).UndrainStore)
+	})
+	registerUnder("store", func() *cobra.Command {
+		return storeVerb(&cobra.Command{
+			Use: "remove ID", Short: "Forget a store that is stopped and holds no replica", Example: "  rangefeed store remove 7",
+		}, "removed", (*client.Admin).RemoveStore)
+	})
+}
+
+func newDrain() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain ID",
+		Short: "Move all replicas off a store",
+		Long: `Move all leaders and replicas off a store, and wait until it has none.
+Control goes on with it if this command is interrupted.`,
+		Example: "  rangefeed store drain 7    # then stop its process, and: rangefeed store remove 7",
+	}
+	return storeVerb(cmd, "drained", func(admin *client.Admin, ctx context.Context, id uint64) error {
+		if err := admin.DrainStore(ctx, id); err != nil {
+			return err
+		}
+		for left := -1; ; {
+			if status, err := admin.Status(ctx); err == nil {
+				i := slices.IndexFunc(status.Stores, func(s client.StoreStatus) bool { return s.ID == id })
+				if i < 0 || status.Stores[i].Replicas == 0 {
+					return nil
+				}
+				if status.Stores[i].Replicas != left {
+					left = status.Stores[i].Replicas
+					fmt.Fprintf(cmd.ErrOrStderr(), "store %d has %d replicas left\n", id, left)
+				}
+			}
+			select {
+			case <-time.After(statusInterval):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	})
+}
+
+// storeVerb completes a verb that puts one store in a state.
+func storeVerb(cmd *cobra.Command, state string, do func(*client.Admin, context.Context, uint64) error) *cobra.Command {
+	flags := newAdminFlags(cmd)
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil || id == 0 {
+			return usageErrorf("%q is not a store's id; `rangefeed status --all` lists them", args[0])
+		}
+		return flags.run(func(admin *client.Admin) error {
+			if err := do(admin, cmd.Context(), id); err != nil {
+				return err
+			}
+			return flags.print(cmd, map[string]any{"store": id, "state": state}, "store %d is %s", id, state)
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,211 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+)
+
+const (
+	statusInterval = time.Second
+	statusTimeout  = 10 * time.Second
+	// Without --all, status shows this many of each, those in trouble first.
+	shownStores, shownCaptures, shownConsumers = 12, 4, 4
+)
+
+func init() { register(newStatus) }
+
+func newStatus() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's health, and what holds the checkpoint back",
+		Example: `  rangefeed status
+  rangefeed status --watch
+  rangefeed status --json | jq .horizon`,
+	}
+	flags := newAdminFlags(cmd)
+	watch := cmd.Flags().BoolP("watch", "w", false, "show it again every second")
+	all := cmd.Flags().Bool("all", false, "list every store, capture node and consumer, however many")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		out := cmd.OutOrStdout()
+		show := func(admin *client.Admin) error {
+			ctx, cancel := context.WithTimeout(cmd.Context(), statusTimeout)
+			defer cancel()
+			status, err := admin.Status(ctx)
+			if err != nil {
+				return err
+			}
+			if *flags.json {
+				return printJSON(cmd, status)
+			}
+			var screen bytes.Buffer
+			if *watch && isTerminal(out) {
+				screen.WriteString("\x1b[H\x1b[2J")
+			}
+			statusView{status, *all}.write(&screen)
+			_, err = screen.WriteTo(out)
+			return err
+		}
+		return flags.run(func(admin *client.Admin) error {
+			if !*watch {
+				return show(admin)
+			}
+			for tick := time.Tick(statusInterval); ; {
+				if err := show(admin); err != nil && cmd.Context().Err() == nil {
+					fmt.Fprintln(cmd.ErrOrStderr(), "rangefeed:", err)
+				}
+				select {
+				case <-tick:
+				case <-cmd.Context().Done():
+					return nil
+				}
+			}
+		})
+	}
+	return cmd
+}
+
+func isTerminal(w io.Writer) bool {
+	f, ok := w.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := f.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
+// A statusView is a status as a person reads it.
+type statusView struct {
+	*client.ClusterStatus
+	all bool
+}
+
+func (v statusView) write(screen *bytes.Buffer) {
+	w := tabwriter.NewWriter(screen, 0, 0, 2, ' ', 0)
+	defer w.Flush()
+	health := "ready"
+	if v.Ranges == 0 {
+		health = "NOT READY: waiting for three stores"
+	} else if !v.Ready {
+		health = fmt.Sprintf("NOT READY: %d leaderless, %d under-replicated", v.Leaderless, v.UnderReplicated)
+	}
+	fmt.Fprintf(w, "ranges\t%s, %s\n", humanize.Comma(int64(v.Ranges)), health)
+	fmt.Fprintf(w, "stores\t%s\n", v.storeSummary())
+	var down []string
+	for _, c := range v.Controls {
+		if !c.Up {
+			down = append(down, "; DOWN: "+c.Address)
+		}
+	}
+	fmt.Fprintf(w, "control\t%d up, with the oracle at %s%s\n", len(v.Controls)-len(down), v.Oracle, strings.Join(down, ""))
+	if v.Horizon == 0 {
+		fmt.Fprintf(w, "horizon\t0: all history is kept so far\n")
+	} else {
+		fmt.Fprintf(w, "horizon\t%s, %s ago\n", v.Horizon, v.age(v.Horizon))
+	}
+
+	table(w, "STORE\tADDRESS\tRACK\tSTATE\tREPLICAS\tLEADERS\tREQ/S", v.Stores, v.limit(shownStores),
+		func(s client.StoreStatus) time.Duration { return trouble(s.State != "active") },
+		func(s client.StoreStatus) string {
+			return fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%d", s.ID, s.Address, cmp.Or(s.Rack, "-"), s.State, s.Replicas, s.Leaders, s.RequestsPerSecond)
+		})
+	table(w, "CAPTURE\tSHARD\tLAG\tCHANGES/S\tHELD BY", v.Captures, v.limit(shownCaptures),
+		func(c client.CaptureStatus) time.Duration {
+			return v.age(c.Checkpoint).Truncate(time.Second) + trouble(!c.Up)
+		},
+		func(c client.CaptureStatus) string {
+			if !c.Up {
+				return fmt.Sprintf("%s\t%s\tDOWN\t-\t-", c.Address, c.Shard)
+			}
+			return fmt.Sprintf("%s\t%s\t%s\t%d\t%s", c.Address, c.Shard, v.age(c.Checkpoint), c.ChangesPerSecond, describeHolder(c.HeldBy))
+		})
+	table(w, "CONSUMER\tLAG\tHOLD LEFT", v.Consumers, v.limit(shownConsumers),
+		func(c adminapi.Consumer) time.Duration { return v.age(c.Checkpoint) },
+		func(c adminapi.Consumer) string {
+			left := "lapsed"
+			if c.Expires > v.Now {
+				left = c.Expires.Sub(v.Now).Round(time.Second).String()
+			}
+			return fmt.Sprintf("%s\t%s\t%s", c.Name, v.age(c.Checkpoint), left)
+		})
+}
+
+func (v statusView) limit(n int) int {
+	if v.all {
+		return len(v.Stores) + len(v.Captures) + len(v.Consumers)
+	}
+	return n
+}
+
+func (v statusView) age(ts client.Timestamp) time.Duration {
+	age := v.Now.Sub(ts)
+	if age > time.Minute {
+		return age.Round(time.Second)
+	}
+	return age
+}
+
+// trouble ranks a line above all that are merely late.
+func trouble(is bool) time.Duration {
+	if is {
+		return 100 * 365 * 24 * time.Hour
+	}
+	return 0
+}
+
+func (v statusView) storeSummary() string {
+	var replicas, leaders []int
+	racks := map[string]bool{}
+	for _, s := range v.Stores {
+		racks[cmp.Or(s.Rack, s.Address)] = true
+		if s.Up {
+			replicas, leaders = append(replicas, s.Replicas), append(leaders, s.Leaders)
+		}
+	}
+	if len(replicas) == 0 {
+		return fmt.Sprintf("0 of %d up", len(v.Stores))
+	}
+	return fmt.Sprintf("%d of %d up in %d racks; each has %d-%d replicas, %d-%d leaders", len(replicas), len(v.Stores), len(racks),
+		slices.Min(replicas), slices.Max(replicas), slices.Min(leaders), slices.Max(leaders))
+}
+
+func describeHolder(h *adminapi.HeldBy) string {
+	switch {
+	case h == nil:
+		return "-"
+	case h.Txn != 0:
+		return fmt.Sprintf("range %d on store %d: a lock of transaction %s", h.Range, h.Store, h.Txn)
+	}
+	return fmt.Sprintf("range %d on store %d: %s", h.Range, h.Store, strings.ReplaceAll(h.Cause, "_", " "))
+}
+
+// table writes rows. If they are more than limit, it writes the worst.
+func table[T any](w io.Writer, header string, rows []T, limit int, badness func(T) time.Duration, line func(T) string) {
+	if len(rows) == 0 {
+		return
+	}
+	if len(rows) > limit {
+		rows = slices.Clone(rows)
+		slices.SortStableFunc(rows, func(a, b T) int { return cmp.Compare(badness(b), badness(a)) })
+	}
+	fmt.Fprintf(w, "\n%s\n", header)
+	for _, row := range rows[:min(limit, len(rows))] {
+		fmt.Fprintln(w, line(row))
+	}
+	if len(rows) > limit {
+		fmt.Fprintf(w, "and %d more, none worse (see --all)\n", len(rows)-limit)
+	}
+}
