@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -168,6 +169,60 @@ func TestPostgresClosesPeriods(t *testing.T) {
 	if !lastEnd.Equal(spoiled) {
 		t.Errorf("periods are closed up to %s, want %s", lastEnd, spoiled)
 	}
+}
+
+// auditor stands in for the stores, with history that begins at its horizon.
+type auditor struct {
+	sink.Feed
+	changes       []client.Change
+	horizon, hold client.Timestamp
+}
+
+func (a *auditor) Ack(_ context.Context, _ string, ts client.Timestamp) error {
+	a.hold = max(a.hold, ts)
+	return nil
+}
+
+func (a *auditor) Audit(_ context.Context, from, until client.Timestamp, _ client.Keys) (sum client.Sum, _ error) {
+	if from < a.horizon {
+		return sum, &client.ResumeTooOldError{Horizon: a.horizon}
+	}
+	for _, c := range a.changes {
+		if from < c.TS && c.TS <= until {
+			sum = sum.Plus(c.Sum())
+		}
+	}
+	return sum, nil
+}
+
+func TestPostgresClosesAnHourAtItsLastTimestampAndNoSooner(t *testing.T) {
+	t.Parallel()
+	p := startPostgres(t)
+	d, err := postgres.New(postgres.Config{URL: p.URL, Table: "hours", ValueType: "jsonb", Period: time.Hour})
+	must(t, err)
+	before := func(hour int) client.Timestamp {
+		return client.LastBefore(time.Date(2027, 1, 1, hour, 0, 0, 0, time.UTC))
+	}
+	h, stores, conn := takeOver(t, d, "only"), &auditor{}, p.connect(t)
+	h.progress.Start, h.setAside = before(4), true
+	cfg := sink.Config{Name: "byhand", Keys: client.Keys{Partition: client.Partition{Of: 1}}, Log: slog.New(slog.DiscardHandler)}
+	step := func(checkpoint, hold client.Timestamp, want string, changes ...client.Change) {
+		t.Helper()
+		stores.changes = append(stores.changes, changes...)
+		must(t, h.apply(checkpoint, changes...), d.Follow(t.Context(), stores, cfg, checkpoint), d.Follow(t.Context(), stores, cfg, checkpoint))
+		var got string
+		must(t, conn.QueryRow(t.Context(), `
+			SELECT coalesce(string_agg(format('%sh:%s/%s', extract(hour FROM period_start AT TIME ZONE 'UTC'), refused, count), ' ' ORDER BY period_start), '')
+			FROM hours_closed_periods`).Scan(&got))
+		if got != want || stores.hold != hold {
+			t.Fatalf("closed (refused/count) %q and holding %s; want %q and %s", got, stores.hold, want, hold)
+		}
+	}
+	step(before(5)-1, before(4), "", put(before(4)+1, "a", `1`))
+	step(before(5), before(5), "4h:0/2", put(before(5), "a", `2`))
+	step(before(7)+1, before(7), "4h:0/2 5h:1/2 6h:0/0", put(before(5)+1, "a", `{`), del(before(6), "b"), put(before(7)+1, "a", `3`))
+	stores.horizon = before(7) + 5 // Seven o'clock can no longer be audited.
+	step(before(9), before(9), "4h:0/2 5h:1/2 6h:0/0 8h:0/0")
 }
 
 func TestPostgresShowsOnlyWholeTransactions(t *testing.T) {

@@ -88,6 +88,7 @@ type hand struct {
 	sink.Writer
 	t        testing.TB
 	progress sink.Progress
+	setAside bool // Whether to go on past a refused change.
 }
 
 // takeOver opens a destination as a newly started sink would.
@@ -96,8 +97,13 @@ func takeOver(t testing.TB, d sink.Destination, owner string) *hand {
 	h := &hand{t: t}
 	session := sink.Session{
 		Name: "byhand", Partition: client.Partition{Of: 1},
-		Admit:  func(sink.Progress) error { return nil },
-		Refuse: func(c client.Change, reason error) error { return &sink.RefusedError{Key: c.Key, Reason: reason} },
+		Admit: func(sink.Progress) error { return nil },
+		Refuse: func(c client.Change, reason error) error {
+			if h.setAside {
+				return nil
+			}
+			return &sink.RefusedError{Key: c.Key, Reason: reason}
+		},
 	}
 	eventually(t, "the destination opens", func() (err error) {
 		h.Writer, h.progress, err = d.Open(t.Context(), session)
