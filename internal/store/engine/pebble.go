@@ -6,18 +6,14 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangefeed/rangefeed/internal/faultseam"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
 	cacheBytes    = 128 << 20
 	memTableBytes = 32 << 20
-	// timeProperty names the least and greatest timestamp of each block and table.
-	timeProperty = "rangefeed.time"
 )
 
 // PebbleConfig says where a Pebble engine lives and how it complains.
@@ -28,9 +24,6 @@ type PebbleConfig struct {
 	Log *slog.Logger
 	// Fatal is told of a full or failing disk, and must not return.
 	Fatal func(error)
-	// TimeRuns, if set, is how many runs of time each block records, in place of
-	// one interval. It is here to be measured.
-	TimeRuns int
 }
 
 // Pebble is an Engine on disk.
@@ -59,10 +52,7 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector {
-			if cfg.TimeRuns > 0 {
-				return &timesCollector{maxRuns: cfg.TimeRuns}
-			}
-			return sstable.NewBlockIntervalCollector(timeProperty, timeMapper{}, nil)
+			return &timesCollector{}
 		}},
 		// Pebble would retry a flush to a full disk for ever.
 		EventListener: &pebble.EventListener{BackgroundError: cfg.Fatal},
@@ -153,11 +143,7 @@ func (e *Pebble) View() View { return pebbleView{e, e.db.NewSnapshot()} }
 func (e *Pebble) iter(r pebble.Reader, b Bounds) Iterator {
 	opts := &pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper}
 	if b.Until != 0 {
-		var window pebble.BlockPropertyFilter = sstable.NewBlockIntervalFilter(timeProperty, uint64(b.After+1), exclusive(b.Until), nil)
-		if e.cfg.TimeRuns > 0 {
-			window = newTimesFilter(b.After, b.Until)
-		}
-		opts.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), window)
+		opts.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), newTimesFilter(b.After, b.Until))
 	}
 	it, err := r.NewIter(opts)
 	e.must(err)
@@ -171,22 +157,6 @@ type pebbleView struct {
 
 func (v pebbleView) Iter(b Bounds) Iterator { return v.e.iter(v.snap, b) }
 func (v pebbleView) Close()                 { v.e.must(v.snap.Close()) }
-
-// exclusive turns an inclusive bound into Pebble's kind. No version is at Max.
-func exclusive(ts timestamp.TS) uint64 { return uint64(min(ts, timestamp.Max-1)) + 1 }
-
-type timeMapper struct{}
-
-func (timeMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
-	if ts, ok := versionTS(key.UserKey); ok {
-		return sstable.BlockInterval{Lower: uint64(ts), Upper: exclusive(ts)}, nil
-	}
-	return sstable.BlockInterval{}, nil
-}
-
-func (timeMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
-	return sstable.BlockInterval{}, nil
-}
 
 type pebbleLogger struct{ cfg PebbleConfig }
 

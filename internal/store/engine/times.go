@@ -19,11 +19,13 @@ import (
 const (
 	timesProperty = "rangefeed.times.v1"
 	tickBits      = timestamp.LogicalBits + 8 // A tick is 256 ms.
+	// maxRuns is exact for a block of 250-byte values, and adds 1% to a table.
+	maxRuns = 32
 )
 
 var errMalformedTimes = errors.New("malformed times of a block")
 
-// A run is the ticks from first to last, inclusive. The zero run is empty.
+// A run is the ticks from first to last, inclusive. The zero run has none.
 type run struct {
 	first, last uint64
 	some        bool
@@ -52,7 +54,6 @@ func (r run) append(buf []byte, previous uint64) []byte {
 // timesCollector implements sstable.BlockPropertyCollector. Index blocks and
 // tables hold too many versions to have gaps worth noting, and get one run.
 type timesCollector struct {
-	maxRuns             int
 	ticks               []uint64 // Of the current block.
 	gaps                []float64
 	block, index, table run
@@ -80,12 +81,12 @@ func (c *timesCollector) FinishDataBlock(buf []byte) ([]byte, error) {
 	// A gap counts for its width over its age, since scans are of recent times.
 	worth := func(from, to uint64) float64 { return float64(to-from-1) / float64(c.block.last-from) }
 	bridged := 0.0 // Gaps worth no more than this are closed.
-	if len(ticks) > c.maxRuns {
+	if len(ticks) > maxRuns {
 		for i, tick := range ticks[1:] {
 			c.gaps = append(c.gaps, worth(ticks[i], tick))
 		}
 		slices.Sort(c.gaps)
-		bridged = c.gaps[len(c.gaps)-c.maxRuns]
+		bridged = c.gaps[len(c.gaps)-maxRuns]
 	}
 	current, previous := run{ticks[0], ticks[0], true}, uint64(0)
 	for _, tick := range ticks[1:] {

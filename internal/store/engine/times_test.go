@@ -28,7 +28,7 @@ func timesOf(c *timesCollector, stamps []timestamp.TS) []byte {
 func TestTimesNeverHideAVersionAndAreExactWhileTheyFit(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for range 2000 {
-		c := &timesCollector{maxRuns: 32}
+		c := &timesCollector{}
 		width := uint64(1) << (tickBits + rng.IntN(12))
 		draw := func() timestamp.TS { return timestamp.TS(rng.Uint64N(width)) }
 		timesOf(c, []timestamp.TS{draw()})
@@ -45,7 +45,7 @@ func TestTimesNeverHideAVersionAndAreExactWhileTheyFit(t *testing.T) {
 			want := slices.ContainsFunc(stamps, func(ts timestamp.TS) bool { return after>>tickBits <= ts>>tickBits && ts>>tickBits <= until>>tickBits })
 			for level, runs := range [][]byte{block, index, table} {
 				got, err := newTimesFilter(after, until).Intersects(runs)
-				if err != nil || want && !got || got && !want && level == 0 && len(stamps) <= 32 {
+				if err != nil || want && !got || got && !want && level == 0 && len(stamps) <= maxRuns {
 					t.Fatalf("level %d of %v in (%d, %d]: got %v, %v", level, stamps, after, until, got, err)
 				}
 			}
@@ -59,14 +59,14 @@ func TestTimesSpendTheirRunsOnWhatIsRecent(t *testing.T) {
 	for day := range 200 {
 		stamps = append(stamps, now.Add(-24*time.Hour*time.Duration(day+1)))
 	}
-	runs := timesOf(&timesCollector{maxRuns: 32}, stamps)
-	if got, _ := newTimesFilter(now.Add(-40*time.Minute), now.Add(-20*time.Minute)).Intersects(runs); got || len(runs) > 32*8 {
+	runs := timesOf(&timesCollector{}, stamps)
+	if got, _ := newTimesFilter(now.Add(-40*time.Minute), now.Add(-20*time.Minute)).Intersects(runs); got || len(runs) > maxRuns*8 {
 		t.Fatalf("%d bytes, and a quiet window matches: %v", len(runs), got)
 	}
 }
 
 func FuzzTimesFilter(f *testing.F) {
-	f.Add(timesOf(&timesCollector{maxRuns: 32}, []timestamp.TS{1, 1 << tickBits, 9 << tickBits, timestamp.Max}), uint64(5<<tickBits))
+	f.Add(timesOf(&timesCollector{}, []timestamp.TS{1, 1 << tickBits, 9 << tickBits, timestamp.Max}), uint64(5<<tickBits))
 	f.Add([]byte{3, 0x80}, uint64(0))
 	f.Fuzz(func(_ *testing.T, runs []byte, after uint64) {
 		_, _ = newTimesFilter(timestamp.TS(after), timestamp.Max).Intersects(runs)
@@ -75,7 +75,7 @@ func FuzzTimesFilter(f *testing.F) {
 
 // BenchmarkTimesOfABlock is what a flush or compaction pays for 30 versions.
 func BenchmarkTimesOfABlock(b *testing.B) {
-	rng, c := rand.New(rand.NewPCG(1, 1)), &timesCollector{maxRuns: 32}
+	rng, c := rand.New(rand.NewPCG(1, 1)), &timesCollector{}
 	keys := make([]sstable.InternalKey, 30*1024)
 	for i := range keys {
 		keys[i] = versionAt(timestamp.TS(rng.Uint64N(1 << (tickBits + 20))))

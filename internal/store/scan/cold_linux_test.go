@@ -20,7 +20,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// These benchmarks need 3 GB of disk and a few minutes:
+// These benchmarks need 2 GB of disk and two minutes:
 //
 //	go test ./internal/store/scan -run - -bench . -benchtime 3x
 
@@ -50,25 +50,15 @@ var (
 	}
 )
 
-type candidate struct {
-	name     string
-	timeRuns int
-	indexed  bool
-}
-
-var candidates = []candidate{{"interval", 0, false}, {"index", 0, true}, {"8 runs", 8, false}, {"32 runs", 32, false}}
-
 // A disk is an engine that counts what it reads.
 type disk struct {
 	vfs.FS
 	*engine.Pebble
-	candidate
 	b      *testing.B
 	dir    string
 	read   atomic.Int64
 	random *rand.ChaCha8
 	writer mvcc.Writer
-	index  mvcc.Index
 	value  []byte
 	writes int
 }
@@ -91,8 +81,8 @@ func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
-func newDisk(b *testing.B, c candidate) *disk {
-	d := &disk{FS: vfs.Default, candidate: c, b: b, dir: b.TempDir(), random: rand.NewChaCha8([32]byte{}), value: make([]byte, valueBytes)}
+func newDisk(b *testing.B) *disk {
+	d := &disk{FS: vfs.Default, b: b, dir: b.TempDir(), random: rand.NewChaCha8([32]byte{}), value: make([]byte, valueBytes)}
 	d.open()
 	b.Cleanup(func() { d.must(d.Close()) })
 	return d
@@ -106,7 +96,7 @@ func (d *disk) must(err error) {
 
 func (d *disk) open() {
 	var err error
-	d.Pebble, err = engine.OpenPebble(engine.PebbleConfig{Dir: d.dir, FS: d, Log: slog.Default(), Fatal: d.must, TimeRuns: d.timeRuns})
+	d.Pebble, err = engine.OpenPebble(engine.PebbleConfig{Dir: d.dir, FS: d, Log: slog.Default(), Fatal: d.must})
 	d.must(err)
 }
 
@@ -129,22 +119,13 @@ func (d *disk) chill() {
 func (d *disk) write(key []byte, ts timestamp.TS) {
 	_, _ = d.random.Read(d.value)
 	d.writer.Write(d.Pebble, mvcc.Version{Key: key, TS: ts, Start: ts - 1, Kind: mvcc.Put, Value: d.value})
-	d.note(key, ts)
-}
-
-// note commits in groups of 32, as a store's loop does under load.
-func (d *disk) note(key []byte, ts timestamp.TS) {
-	if d.indexed && ts > now.Add(-retention) {
-		d.index.Add(d.Pebble, key, ts)
-	}
+	// In groups, as a store's loop commits under load.
 	if d.writes++; d.writes%32 == 0 {
-		d.index.Flush(d.Pebble)
 		d.Commit()
 	}
 }
 
 func (d *disk) compact() {
-	d.index.Flush(d.Pebble)
 	d.Commit()
 	d.must(d.DB().Compact(d.b.Context(), []byte{0}, []byte{0xff}, true))
 }
@@ -169,21 +150,11 @@ func (d *disk) fill() {
 				d.write(fmt.Appendf(nil, "%s/%08d", r.name, rng.IntN(rows[r.name])), ts)
 			}
 		}
-		// The store's other ranges matter only to the index, and only in the windows.
-		if d.indexed && (ts > windows[1].from || ts > windows[2].from && ts <= windows[2].until) {
-			for range storeRate / 100 {
-				d.note(fmt.Appendf(nil, "other%04d/%08d", rng.IntN(1123), rng.IntN(versionsPerRange)), ts)
-			}
-		}
 	}
 	d.compact()
 }
 
 func (d *disk) changes(sp span.Span, from, until timestamp.TS) (n int) {
-	if d.indexed {
-		d.must(mvcc.IndexedChanges(d.Pebble, sp, from, until, func(change.Change) bool { n++; return true }))
-		return n
-	}
 	for part, done := (Part{Span: sp}), false; !done; {
 		var err error
 		step := Step{Reader: d.Pebble, Allowance: 1 << 20}
@@ -194,31 +165,27 @@ func (d *disk) changes(sp span.Span, from, until timestamp.TS) (n int) {
 }
 
 func BenchmarkCatchUpOfACold600MBRange(b *testing.B) {
-	for _, c := range candidates {
-		b.Run(c.name, func(b *testing.B) {
-			d := newDisk(b, c)
-			d.fill()
-			b.Logf("%d MB on disk", d.DB().Metrics().Total().TablesSize/1e6)
-			for _, r := range coldRanges {
-				for _, w := range windows {
-					b.Run(r.name+"/"+w.name, func(b *testing.B) {
-						var changes int
-						for b.Loop() {
-							b.StopTimer()
-							d.chill()
-							d.read.Store(0)
-							b.StartTimer()
-							changes = d.changes(span.Prefix([]byte(r.name)), w.from, w.until)
-						}
-						if want := int(min(w.until, now).Sub(w.from) / r.every); changes != want {
-							b.Fatalf("found %d changes, want %d", changes, want)
-						}
-						b.ReportMetric(float64(changes), "changes")
-						b.ReportMetric(float64(d.read.Load())/1e6, "MB-read")
-					})
+	d := newDisk(b)
+	d.fill()
+	b.Logf("%d MB on disk", d.DB().Metrics().Total().TablesSize/1e6)
+	for _, r := range coldRanges {
+		for _, w := range windows {
+			b.Run(r.name+"/"+w.name, func(b *testing.B) {
+				var changes int
+				for b.Loop() {
+					b.StopTimer()
+					d.chill()
+					d.read.Store(0)
+					b.StartTimer()
+					changes = d.changes(span.Prefix([]byte(r.name)), w.from, w.until)
 				}
-			}
-		})
+				if want := int(min(w.until, now).Sub(w.from) / r.every); changes != want {
+					b.Fatalf("found %d changes, want %d", changes, want)
+				}
+				b.ReportMetric(float64(changes), "changes")
+				b.ReportMetric(float64(d.read.Load())/1e6, "MB-read")
+			})
+		}
 	}
 }
 
@@ -233,33 +200,26 @@ func cpu() time.Duration {
 // as they lie, which is what a new leader does when a rack dies.
 func BenchmarkWritesAndAFailover(b *testing.B) {
 	const writes, ranges, led = 600 * storeRate, 1125, 375
-	for _, c := range candidates {
-		b.Run(c.name, func(b *testing.B) {
-			var writing, reading time.Duration
-			var read int64
-			for b.Loop() {
-				d := newDisk(b, c)
-				rng, began := rand.New(d.random), cpu()
-				for i := range writes {
-					d.write(fmt.Appendf(nil, "%04d/%08d", rng.IntN(ranges), rng.IntN(versionsPerRange)), now.Add(time.Duration(i)*time.Second/storeRate))
-				}
-				for d.DB().Metrics().Compact.NumInProgress+d.DB().Metrics().Flush.NumInProgress > 0 {
-					time.Sleep(10 * time.Millisecond)
-				}
-				writing += cpu() - began
-				d.read.Store(0)
-				start, from := time.Now(), now.Add(597*time.Second)
-				if d.indexed { // One pass over the index serves them all.
-					d.changes(span.Span{End: fmt.Appendf(nil, "%04d/", led)}, from, timestamp.Max)
-				}
-				for r := 0; r < led && !d.indexed; r++ {
-					d.changes(span.Prefix(fmt.Appendf(nil, "%04d/", r)), from, timestamp.Max)
-				}
-				reading, read = reading+time.Since(start), read+d.read.Load()
-			}
-			b.ReportMetric(float64(writing.Nanoseconds())/float64(b.N*writes), "cpu-ns/write")
-			b.ReportMetric(reading.Seconds()*1e3/float64(b.N), "failover-ms")
-			b.ReportMetric(float64(read)/1e6/float64(b.N), "failover-MB-read")
-		})
+	var writing, reading time.Duration
+	var read int64
+	for b.Loop() {
+		d := newDisk(b)
+		rng, began := rand.New(d.random), cpu()
+		for i := range writes {
+			d.write(fmt.Appendf(nil, "%04d/%08d", rng.IntN(ranges), rng.IntN(versionsPerRange)), now.Add(time.Duration(i)*time.Second/storeRate))
+		}
+		for d.DB().Metrics().Compact.NumInProgress+d.DB().Metrics().Flush.NumInProgress > 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		writing += cpu() - began
+		d.read.Store(0)
+		start, from := time.Now(), now.Add(597*time.Second)
+		for r := range led {
+			d.changes(span.Prefix(fmt.Appendf(nil, "%04d/", r)), from, timestamp.Max)
+		}
+		reading, read = reading+time.Since(start), read+d.read.Load()
 	}
+	b.ReportMetric(float64(writing.Nanoseconds())/float64(b.N*writes), "cpu-ns/write")
+	b.ReportMetric(reading.Seconds()*1e3/float64(b.N), "failover-ms")
+	b.ReportMetric(float64(read)/1e6/float64(b.N), "failover-MB-read")
 }
