@@ -25,6 +25,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/pd"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/control/web"
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -88,12 +89,14 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	defer s.conns.close()
 	defer s.audits.Close()
 	s.register()
+	page := web.New(n.HTTP, (&pageSource{server: s}).read)
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.quorum.Run(ctx) })
 	g.Go(func() error { return n.Serve(ctx) })
 	g.Go(func() error { s.oracle.Run(ctx, s.doDuties); return nil })
 	g.Go(func() error { s.watch(ctx); return nil })
+	g.Go(func() error { page.Run(ctx); return nil })
 	return g.Wait()
 }
 

@@ -38,6 +38,12 @@ func (s *server) status(ctx context.Context) (*adminapi.Status, error) {
 	if status.Now, err = s.now(ctx); err != nil { // Last, so that it is above all else shown.
 		return nil, err
 	}
+	s.describe(status, captures, record)
+	return status, nil
+}
+
+// describe adds all else to a census whose Now is set.
+func (s *server) describe(status *adminapi.Status, captures []live.Capture, record *pb.HorizonRecord) {
 	status.Horizon, status.ClusterID = timestamp.TS(record.Horizon), s.quorum.ClusterID()
 	status.Oracle, _ = s.oracle.Holder()
 	for _, address := range s.quorum.Addresses() {
@@ -49,7 +55,6 @@ func (s *server) status(ctx context.Context) (*adminapi.Status, error) {
 	for _, h := range s.policy.List(record, "") {
 		status.Consumers = append(status.Consumers, adminapi.Consumer{Name: h.Name, Checkpoint: timestamp.TS(h.Ts), Expires: timestamp.TS(h.Expires)})
 	}
-	return status, nil
 }
 
 // census fills in the ranges and stores. It visits only the ranges of stores that are down.

@@ -43,6 +43,9 @@ var rules = map[string]rule{
 	"/tikvpb.Tikv/*":     writers,
 
 	// Control.
+	"GET /{$}":                          monitors,
+	"GET /assets/{file}":                monitors,
+	"GET /overview":                     monitors,
 	"GET /v1/status":                    monitors,
 	"POST /v1/ranges/split":             admins,
 	"POST /v1/ranges/merge":             admins,

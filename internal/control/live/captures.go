@@ -16,7 +16,8 @@ const forgetAfter = 10 * time.Minute
 // A Capture is a capture node as it last announced itself.
 type Capture struct {
 	*pb.CaptureState
-	Up bool
+	Up       bool
+	Reported time.Time // When CaptureState arrived.
 
 	stream *Stream
 	heard  time.Time
@@ -48,7 +49,7 @@ func (s *State) CaptureList() *pb.CaptureList {
 func (s *State) hearCaptureLocked(from *Stream, state *pb.CaptureState, now time.Time) {
 	if address := state.GetInfo().GetAddress(); address != "" {
 		old := s.captures[address]
-		from.capture, s.captures[address] = address, &Capture{CaptureState: state, Up: true, stream: from, heard: now}
+		from.capture, s.captures[address] = address, &Capture{CaptureState: state, Up: true, Reported: now, stream: from, heard: now}
 		if old == nil || !old.Up || !proto.Equal(old.Info, state.Info) {
 			s.listCapturesLocked()
 		}

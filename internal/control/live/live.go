@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/frontier"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -37,12 +38,19 @@ type State struct {
 }
 
 type store struct {
-	stream  *Stream // Nil if there is none.
-	heard   time.Time
-	up      bool
-	since   time.Time // When up last changed.
-	stats   *pb.StoreStats
-	counter uint64
+	stream    *Stream // Nil if there is none.
+	heard     time.Time
+	up        bool
+	since     time.Time // When up last changed.
+	stats     *pb.StoreStats
+	counter   uint64
+	watermark Watermark
+}
+
+// A Watermark is a store's latest, and when it arrived.
+type Watermark struct {
+	TS    timestamp.TS
+	Heard time.Time
 }
 
 // New returns a State that has heard nothing.
@@ -180,4 +188,17 @@ func (s *State) Counters() map[uint64]uint64 {
 		}
 	}
 	return counters
+}
+
+// Watermarks returns those of the stores that have sent one.
+func (s *State) Watermarks() map[uint64]Watermark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := make(map[uint64]Watermark, len(s.stores))
+	for id, st := range s.stores {
+		if st.watermark.TS != 0 {
+			all[id] = st.watermark
+		}
+	}
+	return all
 }

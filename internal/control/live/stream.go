@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -126,6 +127,9 @@ func (r *Stream) hear(report *pb.Report, now time.Time) error {
 	}
 	st.heard = now
 	st.setUp(true, now)
+	if report.Watermark != nil {
+		st.watermark = Watermark{timestamp.TS(report.Watermark.Ts), now}
+	}
 	if report.Stats != nil {
 		st.stats, st.counter = report.Stats, max(st.counter, report.Stats.Counter)
 	}

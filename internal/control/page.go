@@ -1,0 +1,51 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/web"
+	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// pageOracleWait is how long the web page waits before it does without an oracle.
+const pageOracleWait = 500 * time.Millisecond
+
+// pageSource feeds the web page, from one goroutine.
+type pageSource struct {
+	*server
+	// The oracle said last at about lastAt. The page's time runs on from there, so
+	// a wrong clock on this machine does not show as lag.
+	last   timestamp.TS
+	lastAt time.Time
+}
+
+func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
+	ctx, cancel := context.WithTimeout(ctx, pageOracleWait)
+	defer cancel()
+	now, err := p.now(ctx)
+	if err == nil {
+		p.last, p.lastAt = now, time.Now()
+	} else if p.last == 0 {
+		p.last, p.lastAt = timestamp.At(p.quorum.Now()), time.Now()
+	}
+
+	r := web.Reading{Status: p.census(), Oldest: p.live.Oldest(), Watermarks: map[uint64]web.Watermark{}, CaptureAges: map[string]time.Duration{}}
+	if stretches > 0 {
+		p.live.Frontier(func(f *frontier.Frontier) { r.Keyspace = f.Summary(stretches) })
+	}
+	captures := p.live.Captures()
+	for id, w := range p.live.Watermarks() {
+		r.Watermarks[id] = web.Watermark{TS: w.TS, Age: time.Since(w.Heard)}
+	}
+	for _, c := range captures {
+		r.CaptureAges[c.Info.Address] = time.Since(c.Reported)
+	}
+	r.Now = p.last.Add(time.Since(p.lastAt))
+	p.describe(r.Status, captures, p.horizon.Local())
+	if err != nil {
+		r.Oracle = ""
+	}
+	return r
+}

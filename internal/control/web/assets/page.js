@@ -1,0 +1,107 @@
+// Asks for the overview every second and draws it.
+import { drawChart } from "./chart.js";
+import { bytes, count, duration, element, tone } from "./format.js";
+import { Keyspace } from "./keyspace.js";
+
+const refreshMs = 1000, timeoutMs = 5000;
+const mostStoresInFull = 36;
+
+const $ = id => document.getElementById(id);
+const keyspace = new Keyspace($("map"), $("map-legend"), $("map-note"));
+
+function drawVerdict(state, { tone, headline, detail }) {
+  $("state").textContent = state.text;
+  $("state").className = `pill ${state.tone}`;
+  $("verdict").className = tone;
+  $("headline").textContent = headline;
+  $("detail").textContent = detail;
+}
+
+function drawTiles(o) {
+  const tile = (name, value, note, tone = "") =>
+    element("div", `tile ${tone}`, element("small", "", name), element("b", "", value), element("small", "", note));
+  const lags = o.history.map(h => h.capture_ms).filter(ms => ms != null), lag = o.history.at(-1)?.capture_ms;
+  const up = o.stores.filter(s => s.up).length, racks = new Set(o.stores.map(s => s.rack || s.id)).size;
+  $("tiles").replaceChildren(
+    lag == null ? tile("Checkpoint lag", "–", "no capture node is up")
+      : tile("Checkpoint lag", duration(lag), `worst on the chart: ${duration(Math.max(...lags))}`, tone(lag)),
+    tile("Changes a second", count(o.changes_per_second), `${count(o.stores.reduce((n, s) => n + s.requests_per_second, 0))} requests a second`),
+    tile("Ranges", count(o.ranges), `${count(o.leaderless)} leaderless, ${count(o.under_replicated)} under-replicated`,
+      o.leaderless ? "bad" : o.under_replicated ? "slow" : ""),
+    tile("Stores up", `${up} of ${o.stores.length}`, `in ${racks} rack${racks === 1 ? "" : "s"}`, up < o.stores.length ? "slow" : ""),
+    tile("History kept", o.history_ms == null ? "all" : duration(o.history_ms), "how far back a feed can resume"));
+}
+
+function drawStores(stores) {
+  const chip = s => {
+    const bar = element("div", "bar");
+    bar.style.setProperty("--share", `${100 * s.leaders / Math.max(s.replicas, 1)}%`);
+    const active = s.state === "active", state = active ? duration(s.lag_ms) : s.state;
+    const e = element("div", `store ${!s.up ? "bad" : active ? tone(s.lag_ms) : s.state === "slow" ? "slow" : "other"}`,
+      element("span", "", state), element("b", "", s.id), element("small", "", `leads ${count(s.leaders)} of ${count(s.replicas)}`), bar);
+    e.title = `Store ${s.id} at ${s.address}: ${state}, leads ${count(s.leaders)} of ${count(s.replicas)}`;
+    return e;
+  };
+  const racks = [...Map.groupBy(stores, s => s.rack || "no rack")].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  $("racks").className = stores.length > mostStoresInFull ? "dense" : "";
+  $("racks").replaceChildren(...racks.map(([name, members]) =>
+    element("div", "rack", element("small", "", name), element("div", "", ...members.map(chip)))));
+}
+
+const cell = (tone, ...children) => element("td", tone, ...children);
+const titled = (name, note) => cell("", element("b", "", name), element("small", "", note));
+
+function drawTable(table, headings, rows, whenEmpty) {
+  if (rows.length === 0) return table.replaceChildren(element("tr", "", element("th", "", whenEmpty)));
+  table.replaceChildren(
+    element("tr", "", ...headings.map(h => element("th", "", h))),
+    ...rows.map(row => element("tr", "", ...row.map(c => c instanceof Node ? c : cell("", c)))));
+}
+
+const captureRow = c => [
+  titled(c.address, c.shard === "0/1" ? "" : `shard ${c.shard}`),
+  c.up && c.lag_ms != null ? cell(tone(c.lag_ms), duration(c.lag_ms)) : cell(c.up ? "slow" : "bad", c.up ? "starting" : "down"),
+  count(c.changes_per_second), bytes(c.memory_bytes), bytes(c.disk_bytes),
+];
+
+const consumerRow = c => [
+  titled(c.name || "unnamed", c.feeds === 0 ? "not connected" : c.name ? "" : c.address),
+  cell(tone(c.lag_ms), duration(c.lag_ms)),
+  c.feeds === 0 ? "–" : bytes(c.backlog_bytes),
+  c.feeds === 0 ? "–" : c.catch_up_ms == null ? cell("slow", "not gaining") : c.catch_up_ms === 0 ? "caught up" : duration(c.catch_up_ms),
+  c.above_horizon_ms == null ? "no horizon yet" : c.above_horizon_ms < 0 ? cell("bad", "too old") : duration(c.above_horizon_ms),
+  c.hold_ms == null ? "none" : c.hold_ms <= 0 ? cell("bad", "lapsed") : `${duration(c.hold_ms)} left`,
+];
+
+function draw(o) {
+  drawVerdict(o.ready ? { text: "ready", tone: "good" } : { text: "not ready", tone: "slow" }, o.verdict);
+  $("facts").textContent = o.oracle ? `oracle ${o.oracle}` : "no oracle";
+  drawTiles(o);
+  drawChart($("chart"), $("chart-legend"), o.history, o.at);
+  keyspace.draw(o.cells);
+  drawStores(o.stores);
+  drawTable($("captures"), ["Address", "Lag", "Changes/s", "Memory", "Disk"], o.captures.map(captureRow),
+    "None has reported. Start one with “rangefeed capture”.");
+  drawTable($("consumers"), ["Name", "Lag", "Backlog", "Time to catch up", "Above the horizon", "Hold"], o.consumers.map(consumerRow),
+    "None yet. Try “rangefeed tail”.");
+}
+
+async function refresh() {
+  let overview;
+  try {
+    const reply = await fetch("/overview", { signal: AbortSignal.timeout(timeoutMs) });
+    const body = await reply.json();
+    if (!reply.ok) throw new Error(body.error.message);
+    overview = body;
+  } catch (err) {
+    drawVerdict({ text: "no contact", tone: "bad" }, {
+      tone: "bad", headline: "This control node is not answering.",
+      detail: `What is shown below is old. Every control node serves this page, so try another. (${err.message})`,
+    });
+  }
+  document.body.classList.toggle("stale", !overview);
+  setTimeout(refresh, refreshMs);
+  if (overview) draw(overview);
+}
+
+refresh();

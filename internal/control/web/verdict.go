@@ -1,0 +1,94 @@
+package web
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// stuck is the lag that is more than a failover.
+const stuck = 5 * time.Second
+
+// A verdict says in plain words how the checkpoint is doing.
+type verdict struct {
+	Tone     string `json:"tone"` // good, slow or bad.
+	Headline string `json:"headline"`
+	Detail   string `json:"detail"`
+}
+
+func (r Reading) judge() verdict {
+	slowest := r.slowestCapture()
+	switch {
+	case r.Oracle == "":
+		return verdict{"bad", "This control node cannot reach the oracle.",
+			"Without one, nothing commits and no checkpoint advances. A majority of the control nodes must be up and in touch."}
+	case r.Ranges == 0:
+		return verdict{"slow", "Waiting for stores.", fmt.Sprintf("The first range is created once three have joined; %d have.", len(r.Stores))}
+	case slowest == nil:
+		return verdict{"bad", "There is no feed, because no capture node is serving.",
+			"The stores keep their history, so consumers can resume once one starts."}
+	}
+	lag := r.captureLag(*slowest)
+	if lag <= late {
+		return verdict{"good", "Nothing is holding the checkpoint.",
+			fmt.Sprintf("Every capture node that is up has all changes until %s ago.", words(lag))}
+	}
+	v := verdict{Tone: "slow", Headline: fmt.Sprintf("The checkpoint is %s behind.", words(lag))}
+	if lag > stuck {
+		v.Tone = "bad"
+	}
+	// The stores' own word comes first: capture sees a dead leader only as silence.
+	if o := r.Oldest; o.Resolved != 0 && r.rangeLag(o) > lag/2 {
+		v.Detail = r.explain(adminapi.HeldBy{Range: o.Range, Store: o.Store, Cause: o.Cause.Name(), Txn: o.Txn},
+			fmt.Sprintf("Range %d, which begins at %s,", o.Range, showKey(o.Span.Start)))
+		return v
+	}
+	v.Headline = fmt.Sprintf("Capture node %s is %s behind the stores.", slowest.Address, words(lag))
+	v.Detail = "The stores are on time, so consumers can read from another capture node."
+	if h := slowest.HeldBy; h != nil && h.Cause == pb.Cause_CAUSE_CATCHING_UP.Name() {
+		v.Detail = fmt.Sprintf("It is reading what it missed of range %d from store %d. %s", h.Range, h.Store, v.Detail)
+	} else if h != nil {
+		v.Detail = fmt.Sprintf("It is waiting to hear of range %d from store %d. %s", h.Range, h.Store, v.Detail)
+	}
+	return v
+}
+
+// explain completes a sentence whose subject is the range that h names.
+func (r Reading) explain(h adminapi.HeldBy, subject string) string {
+	where := fmt.Sprintf("store %d", h.Store)
+	i := slices.IndexFunc(r.Stores, func(s adminapi.Store) bool { return s.ID == h.Store })
+	if i >= 0 {
+		where += " (" + r.Stores[i].Address + ")"
+	}
+	var why string
+	switch {
+	case i >= 0 && !r.Stores[i].Up:
+		why = "was led by " + where + ", which is down, and has no new leader. An election needs two of its three replicas."
+	case h.Cause == pb.Cause_CAUSE_LOCK.Name():
+		why = fmt.Sprintf("has a lock of transaction %s on %s. The store is asking the transaction's primary to let the checkpoint pass.", h.Txn, where)
+	case h.Cause == pb.Cause_CAUSE_NO_QUORUM.Name():
+		why = "is led by " + where + ", which cannot reach either of its other replicas."
+	case h.Cause == pb.Cause_CAUSE_NO_LEADER.Name():
+		why = "has no leader; the last was " + where + ". An election needs two of its three replicas."
+	case h.Cause == pb.Cause_CAUSE_MERGING.Name():
+		why = "is frozen for a merge on " + where + "."
+	case h.Cause == pb.Cause_CAUSE_CATCHING_UP.Name():
+		why = "is led by " + where + ", which is still applying its log."
+	default:
+		why = "is led by " + where + ", where every range is late. That store is overloaded, or cannot reach the oracle."
+	}
+	return subject + " " + why
+}
+
+func words(d time.Duration) string {
+	switch {
+	case d < time.Second:
+		return fmt.Sprintf("%d ms", d.Milliseconds())
+	case d < time.Minute:
+		return fmt.Sprintf("%.1f s", d.Seconds())
+	}
+	return d.Round(time.Second).String()
+}

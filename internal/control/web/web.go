@@ -1,0 +1,117 @@
+// Package web is the operator's page: how late the checkpoint is, and why.
+//
+// The page is embedded and loads nothing from elsewhere. It shows what this
+// control node hears, and needs no quorum, since it is wanted most when there
+// is none. Its size does not depend on the number of ranges.
+package web
+
+import (
+	"context"
+	"embed"
+	"io/fs"
+	"net/http"
+	"path"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	sampleInterval = time.Second
+	overviewLife   = 500 * time.Millisecond
+	maxCells       = 2000
+)
+
+//go:embed assets
+var assets embed.FS
+
+// A Reading is the cluster at one moment.
+type Reading struct {
+	// Status has no Oracle if there is none, and then its Now is an estimate.
+	*adminapi.Status
+	// Oldest is the keys that are least resolved.
+	Oldest frontier.Status
+	// Keyspace tiles the keys, if that was asked for.
+	Keyspace []frontier.Stretch
+	// Watermarks has each store's latest, and CaptureAges how long ago each
+	// capture node last reported, by address.
+	Watermarks  map[uint64]Watermark
+	CaptureAges map[string]time.Duration
+}
+
+// A Watermark is a store's, and how long ago it arrived.
+type Watermark struct {
+	TS  timestamp.TS
+	Age time.Duration
+}
+
+// A Source reads the cluster, with at most the given number of stretches in
+// its Keyspace. That visits every range, so it is 0 unless someone is looking.
+type Source func(ctx context.Context, stretches int) Reading
+
+// A Page serves the web page of one control node.
+type Page struct {
+	source Source
+
+	asks chan chan *overview // Answered by Run.
+}
+
+// New adds the page's routes to mux.
+func New(mux *httpapi.Mux, source Source) *Page {
+	p := &Page{source: source, asks: make(chan chan *overview)}
+	mux.Route("GET /{$}", func(w http.ResponseWriter, r *http.Request) error { return serveAsset(w, r, "index.html") })
+	mux.Route("GET /assets/{file}", func(w http.ResponseWriter, r *http.Request) error { return serveAsset(w, r, r.PathValue("file")) })
+	mux.Route("GET /overview", p.serveOverview)
+	return p
+}
+
+// Run keeps the history, whether or not anyone is looking, until ctx ends.
+func (p *Page) Run(ctx context.Context) {
+	tick := time.NewTicker(sampleInterval)
+	defer tick.Stop()
+	var h history
+	var latest *overview
+	var latestAt time.Time
+	for {
+		select {
+		case <-tick.C:
+			h.add(p.source(ctx, 0))
+		case reply := <-p.asks:
+			// However many pages are open, they share a few readings a second.
+			if time.Since(latestAt) > overviewLife {
+				latest, latestAt = h.overview(p.source(ctx, maxCells)), time.Now()
+			}
+			reply <- latest
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *Page) serveOverview(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.Query(r).Err(); err != nil {
+		return err
+	}
+	reply := make(chan *overview, 1)
+	select {
+	case p.asks <- reply:
+	case <-r.Context().Done():
+		return r.Context().Err()
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	httpapi.WriteJSON(w, <-reply)
+	return nil
+}
+
+func serveAsset(w http.ResponseWriter, r *http.Request, name string) error {
+	file := "assets/" + name
+	if _, err := fs.Stat(assets, file); err != nil || path.Base(name) != name {
+		return httpapi.NotFound("the page has no file %q", name)
+	}
+	w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+	http.ServeFileFS(w, r, assets, file)
+	return nil
+}
