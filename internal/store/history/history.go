@@ -12,7 +12,6 @@ import (
 	"iter"
 	"sync"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -58,9 +57,6 @@ type Server struct {
 func NewServer(ranges Ranges, do func(func()), cfg Config) *Server {
 	return &Server{cfg: cfg, ranges: ranges, do: do}
 }
-
-// Register adds the History service to g.
-func (s *Server) Register(g grpc.ServiceRegistrar) { pb.RegisterHistoryServer(g, s) }
 
 // step waits for a slot, runs plan on the loop, and then runs read with a
 // snapshot of the same moment.

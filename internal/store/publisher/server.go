@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -72,9 +71,6 @@ type stream struct {
 func NewServer(source Source, do func(func()), cfg Config) *Server {
 	return &Server{cfg: cfg, do: do, core: NewCore(source, cfg.Limits), metrics: newMetrics(cfg.Metrics)}
 }
-
-// Register adds the Publisher service to g.
-func (s *Server) Register(g grpc.ServiceRegistrar) { pb.RegisterPublisherServer(g, s) }
 
 // Observer returns what the loop must tell about its ranges.
 func (s *Server) Observer() *Core { return s.core }
@@ -146,7 +142,7 @@ func (s *Server) Stream(rpc pb.Publisher_StreamServer) error {
 		s.streams = append(s.streams, st)
 		s.metrics.streams.Inc()
 	})
-	defer s.do(func() {
+	defer s.onLoop(st, func() {
 		st.alarm.Stop()
 		st.session.Close()
 		st.session = nil
@@ -158,16 +154,23 @@ func (s *Server) Stream(rpc pb.Publisher_StreamServer) error {
 	return s.send(ctx, rpc, st)
 }
 
+// onLoop runs f on the loop, if the stream's session is open then.
+func (s *Server) onLoop(st *stream, f func()) {
+	s.do(func() {
+		if st.session != nil {
+			f()
+		}
+	})
+}
+
 // receive takes one request at a time, so that a subscriber cannot flood the loop.
 func (s *Server) receive(ctx context.Context, rpc pb.Publisher_StreamServer, st *stream, req *pb.StreamRequest) (err error) {
 	taken := make(chan struct{}, 1)
 	for ; err == nil; req, err = rpc.Recv() {
 		eager, subscribe := req.GetEager(), req.GetSubscribe()
-		s.do(func() {
-			if st.session != nil {
-				st.eager = eager
-				st.session.Subscribe(subscribe)
-			}
+		s.onLoop(st, func() {
+			st.eager = eager
+			st.session.Subscribe(subscribe)
 			taken <- struct{}{}
 		})
 		select {
@@ -195,7 +198,7 @@ func (s *Server) send(ctx context.Context, rpc pb.Publisher_StreamServer, st *st
 			}
 		case <-heartbeat.C:
 			if quiet {
-				s.do(func() { st.offer() })
+				s.onLoop(st, func() { st.offer() })
 			}
 			quiet = true
 		}
