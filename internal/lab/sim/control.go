@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// epoch is the oracle's time when a run begins.
+var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+const maxRanges = 6
+
+// control is a model of the control role, which never loses its state.
+type control struct {
+	w    *world
+	down bool
+	skew time.Duration
+	last timestamp.TS
+
+	stores, rangeIDs uint64
+	synced           map[uint64]uint64
+	gone             map[uint64]bool
+	first            *pb.Range
+	known            []*pb.RangeState // The latest report of each range there ever was.
+	led              map[[2]uint64]span.Span
+	frontier         *frontier.Frontier
+	horizon          timestamp.TS
+}
+
+func (c *control) init(w *world) {
+	first := &pb.Range{Id: 1, Version: 1, ConfVersion: 1, Voters: []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(1, 3)}}
+	*c = control{
+		w: w, rangeIDs: 1, first: first, known: []*pb.RangeState{{Range: first}}, frontier: frontier.New(span.Span{}, 0),
+		synced: map[uint64]uint64{}, gone: map[uint64]bool{}, led: map[[2]uint64]span.Span{},
+	}
+}
+
+func (c *control) timestamp() timestamp.TS {
+	c.last = max(c.last+1, timestamp.At(epoch.Add(c.w.now+c.skew)))
+	return c.last
+}
+
+func (c *control) newStore() uint64 {
+	c.stores++
+	return c.stores
+}
+
+func (c *control) report(store uint64, state *pb.RangeState) {
+	r := state.Range
+	c.w.log("store %d leads %v at term %d", store, r, state.Term)
+	if before, led := c.led[[2]uint64{store, r.Id}]; led {
+		c.frontier.Unfollow(store, before, pb.Cause_CAUSE_NO_LEADER)
+	}
+	c.led[[2]uint64{store, r.Id}] = r.Span()
+	c.frontier.Claim(frontier.Claim{Span: r.Span(), Store: store, Range: r.Id, Version: r.Version, Term: state.Term})
+	c.frontier.Follow(store, r.Span())
+	i := slices.IndexFunc(c.known, func(k *pb.RangeState) bool { return k.Range.Id == r.Id })
+	if i < 0 {
+		c.known = append(c.known, state)
+	} else if state.Term >= c.known[i].Term {
+		c.known[i] = state
+	}
+}
+
+func (c *control) unreport(store, rangeID uint64) {
+	c.w.log("store %d no longer leads %d", store, rangeID)
+	c.frontier.Unfollow(store, c.led[[2]uint64{store, rangeID}], pb.Cause_CAUSE_NO_LEADER)
+	delete(c.led, [2]uint64{store, rangeID})
+}
+
+// locate returns the latest range known to have held key.
+func (c *control) locate(key []byte) *pb.RangeState {
+	best := &pb.RangeState{Range: c.first}
+	for _, k := range c.known {
+		if k.Range.Span().Contains(key) && k.Range.Version >= best.Range.Version {
+			best = k
+		}
+	}
+	return best
+}
+
+// ranges walks the keyspace. Until all have reported, some may be out of date.
+func (c *control) ranges() []*pb.RangeState {
+	all := []*pb.RangeState{c.locate(nil)}
+	for end := all[0].Range.End; len(end) > 0; end = all[len(all)-1].Range.End {
+		all = append(all, c.locate(end))
+	}
+	return all
+}
+
+// reshapeForever orders steps at random during the storm, and only repairs after it.
+func (w *world) reshapeForever(a *actor) {
+	for {
+		a.sleep(w.upTo(120 * ms))
+		all := w.control.ranges()
+		i := w.rand.IntN(len(all))
+		state := all[i]
+		req := w.repair(state)
+		if !w.healed && (req == nil || w.oneIn(5)) {
+			req = w.stir(all, i)
+		}
+		p := w.running(state.Leader)
+		if req == nil || p == nil {
+			continue
+		}
+		req.Range = state.Range
+		response, _ := wait(a, 400*ms, func(reply func(*pb.StepResponse)) {
+			p.after(w.latency(), func() { p.host.Step(req, reply) })
+		})
+		w.log("step %v: %v %s", req, response.GetRefusal(), response.GetReason())
+	}
+}
+
+// repair returns the next step towards three voters on stores that exist, or nil.
+func (w *world) repair(state *pb.RangeState) *pb.StepRequest {
+	r := state.Range
+	var lost uint64
+	for _, id := range r.Replicas() {
+		if w.control.gone[pb.StoreOf(id)] {
+			lost = id
+		}
+	}
+	switch {
+	case lost != 0 && (len(r.Voters) > 3 || slices.Contains(r.Learners, lost)):
+		return remove(lost)
+	case len(r.Learners) > 0 && len(r.Voters) == 3 && !w.oneIn(10):
+		return &pb.StepRequest{Step: &pb.StepRequest_Promote{Promote: pb.StoreOf(r.Learners[0])}}
+	case len(r.Learners) > 0:
+		return remove(r.Learners[0])
+	case len(r.Voters) > 3:
+		return remove(pick(w, r.Voters...))
+	case lost != 0:
+		return addLearner(pick(w, w.machines...).id)
+	}
+	return nil
+}
+
+func remove(replica uint64) *pb.StepRequest {
+	return &pb.StepRequest{Step: &pb.StepRequest_Remove{Remove: pb.StoreOf(replica)}}
+}
+
+func addLearner(store uint64) *pb.StepRequest {
+	return &pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: store}}
+}
+
+func transfer(store uint64) *pb.StepRequest {
+	return &pb.StepRequest{Step: &pb.StepRequest_Transfer{Transfer: store}}
+}
+
+// stir returns a split, a move, a transfer, or a step towards a merge.
+func (w *world) stir(all []*pb.RangeState, i int) *pb.StepRequest {
+	r := all[i].Range
+	switch choice := w.rand.IntN(10); {
+	case choice < 3 && len(all) < maxRanges:
+		split := &pb.Split{}
+		for range 1 + w.rand.IntN(4) {
+			if key := pick(w, w.keys...); r.Span().Contains(key) && !bytes.Equal(key, r.Start) {
+				split.Keys = append(split.Keys, key)
+			}
+		}
+		slices.SortFunc(split.Keys, bytes.Compare)
+		split.Keys = slices.CompactFunc(split.Keys, bytes.Equal)
+		for range split.Keys {
+			w.control.rangeIDs++
+			split.RangeIds = append(split.RangeIds, w.control.rangeIDs)
+		}
+		return &pb.StepRequest{Step: &pb.StepRequest_Split{Split: split}}
+	case choice < 8 && i+1 < len(all):
+		right := all[i+1]
+		for _, id := range right.Range.Voters {
+			if r.ReplicaOn(pb.StoreOf(id)) == 0 {
+				return addLearner(pb.StoreOf(id))
+			}
+		}
+		if right.Leader != all[i].Leader {
+			return transfer(right.Leader)
+		}
+		return &pb.StepRequest{Step: &pb.StepRequest_Merge{Merge: right.Range}}
+	case choice == 8:
+		return addLearner(pick(w, w.machines...).id)
+	}
+	return transfer(pb.StoreOf(pick(w, r.Voters...)))
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+)
+
+// harmForever lets faults overlap. Each run draws its own mix, so that some runs
+// have many of a kind and some none.
+func (w *world) harmForever(a *actor) {
+	all := []func(*machine) (undo func()){
+		w.crashOne, w.crashAll, w.pause, w.isolate, w.cutOneWay, w.slowLink, w.lossyLink, w.slowDisk,
+		w.stopOracle, w.skewOracle, w.restartCapture, w.pauseCapture, w.cutCapture, w.collect, w.collect, w.handOver, w.loseDisk,
+	}
+	mix := []func(*machine) func(){pick(w, all...)}
+	for _, fault := range all {
+		if w.oneIn(2) {
+			mix = append(mix, fault)
+		}
+	}
+	gap := pick(w, 300*ms, time.Second)
+	for a.sleep(500 * ms); !w.healed; a.sleep(w.upTo(gap)) {
+		if undo := pick(w, mix...)(pick(w, w.machines...)); undo != nil {
+			w.after(w.upTo(pick(w, 50*ms, time.Second, 2*time.Second)), undo)
+		}
+	}
+}
+
+func (w *world) crashOne(m *machine) func() {
+	w.note("crashes", m.id)
+	m.crash()
+	return m.start
+}
+
+func (w *world) crashAll(*machine) func() {
+	w.note("crashes of every store")
+	for _, m := range w.machines {
+		m.crash()
+		w.after(w.upTo(200*ms), m.start)
+	}
+	return nil
+}
+
+func (w *world) pause(m *machine) func() {
+	if m.process == nil {
+		return nil
+	}
+	w.note("pauses", m.id)
+	m.process.paused = true
+	return m.process.resume
+}
+
+func (w *world) handOver(m *machine) func() {
+	if p := m.process; p != nil {
+		w.note("planned restarts", m.id)
+		p.do(p.host.Stop)
+	}
+	return func() {
+		m.crash()
+		m.start()
+	}
+}
+
+func (w *world) cut(from, to int) func() {
+	w.net.links[from][to].cuts++
+	return func() { w.net.links[from][to].cuts-- }
+}
+
+// isolate cuts a store off from its peers, but not from control, capture or clients.
+func (w *world) isolate(m *machine) func() {
+	w.note("isolations", m.id)
+	var undos []func()
+	for _, other := range w.machines {
+		if other != m {
+			undos = append(undos, w.cut(m.index, other.index), w.cut(other.index, m.index))
+		}
+	}
+	return func() {
+		for _, undo := range undos {
+			undo()
+		}
+	}
+}
+
+func (w *world) cutOneWay(m *machine) func() {
+	to := pick(w, w.machines...)
+	w.note("one-way cuts", m.id, to.id)
+	return w.cut(m.index, to.index)
+}
+
+func (w *world) slowLink(m *machine) func() {
+	l := &w.net.links[m.index][w.rand.IntN(len(w.machines)+len(w.captures))]
+	l.slow = w.upTo(800 * ms)
+	w.note("slow links", m.id, l.slow)
+	return func() { l.slow = 0 }
+}
+
+func (w *world) lossyLink(m *machine) func() {
+	l := &w.net.links[m.index][w.rand.IntN(len(w.machines))]
+	l.lossy = true
+	w.note("lossy links", m.id)
+	return func() { l.lossy = false }
+}
+
+func (w *world) slowDisk(m *machine) func() {
+	m.slowDisk = w.upTo(400 * ms)
+	w.note("slow disks", m.id, m.slowDisk)
+	return func() { m.slowDisk = 0 }
+}
+
+func (w *world) stopOracle(*machine) func() {
+	w.note("oracle outages")
+	w.control.down = true
+	return func() { w.control.down = false }
+}
+
+func (w *world) skewOracle(*machine) func() {
+	w.note("clock jumps")
+	w.control.skew += w.upTo(pick(w, time.Second, time.Hour))
+	return nil
+}
+
+func (w *world) restartCapture(*machine) func() {
+	// A consumer below the horizon would be refused before it reached a capture node.
+	if c := pick(w, w.captures...); c.sealed >= w.control.horizon {
+		w.note("capture restarts", c.index)
+		c.hangUp(history.Broken)
+		c.restart(c.sealed)
+	}
+	return nil
+}
+
+func (w *world) pauseCapture(*machine) func() {
+	c := pick(w, w.captures...)
+	w.note("capture pauses", c.index)
+	c.paused = true
+	return func() { c.paused = false }
+}
+
+func (w *world) cutCapture(m *machine) func() {
+	w.note("capture cuts", m.id)
+	return w.cut(m.index, pick(w, w.captures...).index)
+}
+
+// collect forces the horizon as far as it may ever go, or nearly.
+func (w *world) collect(*machine) func() {
+	c := &w.control
+	c.horizon = max(c.horizon, c.frontier.Checkpoint().Add(-pick(w, 0, 300*ms)))
+	w.note("collections", c.horizon)
+	w.history.Collections = append(w.history.Collections, history.Collection{
+		Interval: history.Interval{Call: w.now, Return: w.now + 1}, Horizon: history.TS(c.horizon), Force: true, OK: true,
+	})
+	return nil
+}
+
+// loseDisk wipes a disk, or sets it back. Only one in a run: that leaves every
+// range a quorum of disks without waiting for repairs.
+func (w *world) loseDisk(m *machine) func() {
+	if w.diskLost {
+		return nil
+	}
+	w.diskLost = true
+	if w.oneIn(3) {
+		w.note("wiped disks", m.id)
+		m.wipe()
+		return nil
+	}
+	old, copiedAt := m.disk.Crash(0), w.now
+	return func() {
+		// Without every witness, a disk set back a moment is beyond the fault model.
+		if !slices.ContainsFunc(w.machines, func(other *machine) bool {
+			p := other.process
+			return p == nil || p.paused || p.began >= copiedAt || !w.reachable(m.index, other.index)
+		}) {
+			w.note("old disks", m.id)
+			m.crash()
+			m.disk = old
+			m.start()
+		}
+	}
+}

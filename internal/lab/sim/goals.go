@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// direct ends the storm, and then demands that the cluster recover unaided.
+func (w *world) direct(a *actor) {
+	a.sleep(stormTime)
+	w.healed = true
+	w.log("no more faults")
+	a.sleep(2 * time.Second) // The longest that one lasts.
+	defer func() { w.finished = true }()
+	reach := func(what string, missed func() string) bool {
+		why := missed()
+		for deadline := w.now + healTime; why != "" && w.now < deadline; why = missed() {
+			a.sleep(100 * ms)
+		}
+		w.history.Goals = append(w.history.Goals, history.Goal{What: what, Missed: why})
+		return why == ""
+	}
+	_ = reach("the clients finish", func() string { return unless(w.clients == 0, "%d are running", w.clients) }) &&
+		reach("the checkpoint advances", w.checkpointsPass(w.control.timestamp())) &&
+		reach("no lock is left", a.locksLeft) &&
+		reach("the store can be read", func() string { return unless(a.read(nil), "a scan failed") }) &&
+		reach("the checkpoint passes that read", w.checkpointsPass(w.control.timestamp())) &&
+		reach("every range has three equal replicas, and no store has others", w.replicasDiffer)
+}
+
+func unless(ok bool, format string, args ...any) string {
+	if ok {
+		return ""
+	}
+	return fmt.Sprintf(format, args...)
+}
+
+func (w *world) checkpointsPass(ts timestamp.TS) func() string {
+	return func() string {
+		for _, c := range w.captures {
+			if c.sealed < ts {
+				return fmt.Sprintf("capture %d is held by %+v", c.index, c.core.Oldest(w.control.first.Span(), epoch.Add(w.now)))
+			}
+		}
+		return ""
+	}
+}
+
+func (a *actor) locksLeft() string {
+	for _, state := range a.control.ranges() {
+		reply, _, _ := call[kvrpcpb.ScanLockResponse](a, state.Range.Start, txn.ScanLocks(&kvrpcpb.ScanLockRequest{MaxVersion: uint64(timestamp.Max)}))
+		if reply == nil || len(reply.Locks) > 0 {
+			return fmt.Sprintf("%v answers %v", state.Range, reply)
+		}
+	}
+	return ""
+}
+
+func (w *world) replicasDiffer() string {
+	wanted := map[uint64]int{}
+	for _, state := range w.control.ranges() {
+		if w.repair(state) != nil {
+			return fmt.Sprintf("%v needs repair", state.Range)
+		}
+		var first change.Sum
+		for i, id := range state.Range.Voters {
+			wanted[pb.StoreOf(id)]++
+			sum := w.running(pb.StoreOf(id)).contents(state.Range)
+			if i == 0 {
+				first = sum
+			} else if sum != first {
+				return fmt.Sprintf("the replicas of %v differ", state.Range)
+			}
+		}
+	}
+	for _, m := range w.machines {
+		if has := m.process.host.Stats().Replicas; has != wanted[m.id] {
+			return fmt.Sprintf("store %d has %d replicas and should have %d", m.id, has, wanted[m.id])
+		}
+	}
+	return ""
+}
+
+// contents sums all that can still be read of a range on this store.
+func (p *process) contents(r *pb.Range) (sum change.Sum) {
+	view, _ := p.host.View()
+	defer view.Close()
+	horizon := p.w.control.horizon
+	add := func(c change.Change) bool {
+		record, _ := change.Block(nil).Append(c).Cut()
+		sum.Add(record)
+		return true
+	}
+	must(mvcc.Rows(view, r.Span(), horizon, func(key, value []byte) bool { return add(change.Change{Key: key, Value: value}) }))
+	must(mvcc.Changes(view, r.Span(), horizon, timestamp.Max, add))
+	return sum
+}

@@ -1,0 +1,299 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/support"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const fenceInterval = 40 * ms
+
+// A machine has a disk, and at most one store process.
+type machine struct {
+	w        *world
+	index    int
+	id       uint64 // Of the store on the disk, or 0.
+	disk     *engine.Memory
+	slowDisk time.Duration
+	process  *process // Nil while down.
+}
+
+// A process is the shell around one run of a host. It is the host's Env.
+type process struct {
+	*machine
+	*publisher.Core
+	store    uint64
+	host     *replica.Host
+	streams  []*stream
+	paused   bool
+	backlog  []func()
+	flushDue bool
+	began    time.Duration
+}
+
+func (m *machine) start() {
+	w := m.w
+	if m.process != nil {
+		return
+	}
+	if m.id == 0 {
+		m.id, m.disk = w.control.newStore(), engine.NewMemory()
+	}
+	synced, err := replica.SyncedWrites(m.disk)
+	must(err)
+	self := support.Process{Store: m.id, Incarnation: uint64(w.control.timestamp()), Started: synced}
+	if synced < w.control.synced[m.id] {
+		w.note("old disks caught by control", m.id)
+		m.wipe()
+		return
+	}
+	for _, other := range w.machines {
+		if p := other.process; p != nil && !p.paused && w.reachable(m.index, other.index) && !p.host.Witness(self) {
+			w.note("old disks caught by a peer", m.id)
+			m.wipe()
+			return
+		}
+	}
+	p := &process{machine: m, store: m.id, began: w.now}
+	p.Core = publisher.NewCore(source{p}, w.publisherLimits)
+	p.host, err = replica.Open(replica.Config{Store: m.id, Incarnation: self.Incarnation, Engine: m.disk, Env: p, Observer: p, Limits: w.hostLimits})
+	must(err)
+	m.process = p
+
+	lastTick := w.now
+	p.every(replica.TickInterval, func() {
+		p.host.Tick(w.now - lastTick)
+		lastTick = w.now
+	})
+	p.every(fenceInterval, func() {
+		if !w.control.down {
+			fence := w.control.timestamp()
+			p.after(w.latency(), func() { p.host.Fence(fence) })
+		}
+	})
+	p.every(500*ms, p.chores)
+	p.after(0, p.chores)
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// crash ends the process. Some of its unsynced writes may survive.
+func (m *machine) crash() {
+	if m.process == nil {
+		return
+	}
+	m.tally()
+	m.w.control.frontier.Forget(m.id)
+	unsynced := m.disk.Unsynced()
+	kept := m.w.rand.IntN(unsynced + 1)
+	m.w.count("unsynced groups lost", unsynced-kept)
+	m.disk, m.process = m.disk.Crash(kept), nil
+}
+
+// wipe makes the machine a new store.
+func (m *machine) wipe() {
+	m.crash()
+	m.w.control.gone[m.id], m.id = true, 0
+	m.start()
+}
+
+func (m *machine) tally() {
+	if m.process == nil {
+		return
+	}
+	host, feed := m.process.host.Stats(), m.process.Counts()
+	for what, n := range map[string]uint64{
+		"campaigns": host.Campaigns, "splits": host.Splits, "merges": host.Merges, "merges aborted": host.MergesAborted,
+		"snapshots": host.SnapshotsInstalled, "replicas destroyed": host.Destroyed, "asks": host.Asks, "garbage bytes": host.GarbageBytes,
+		"catch-up scans": feed.Scans, "catch-up slices": feed.Slices, "subscriptions dropped": feed.Drops,
+	} {
+		m.w.count(what, int(n))
+	}
+}
+
+// do runs f in a turn, as the store's loop would.
+func (p *process) do(f func()) {
+	switch {
+	case p.machine.process != p:
+	case p.paused:
+		p.backlog = append(p.backlog, f)
+	default:
+		f()
+		p.planFlush()
+	}
+}
+
+// planFlush ends the turn a little later, so that other inputs may join it.
+func (p *process) planFlush() {
+	if !p.flushDue {
+		p.flushDue = true
+		p.w.after(p.w.upTo(ms/2), p.flush)
+	}
+}
+
+func (p *process) flush() {
+	if p.flushDue = false; p.machine.process != p || p.paused {
+		return
+	}
+	p.host.Flush()
+	for _, s := range p.streams {
+		s.pump()
+	}
+	for scan := p.NextScan(); scan != nil; scan = p.NextScan() {
+		p.after(p.w.latency(), func() {
+			scan.Run()
+			p.Finish(scan)
+		})
+	}
+}
+
+func (p *process) after(d time.Duration, f func()) { p.w.after(d, func() { p.do(f) }) }
+
+func (p *process) every(d time.Duration, f func()) {
+	p.after(d+p.w.upTo(d/10), func() {
+		f()
+		p.every(d, f)
+	})
+}
+
+func (p *process) resume() {
+	backlog := p.backlog
+	p.paused, p.backlog = false, nil
+	for _, f := range backlog {
+		p.do(f)
+	}
+}
+
+func (p *process) chores() {
+	c := &p.w.control
+	if !c.down {
+		c.synced[p.store] = p.host.Stats().Synced
+		p.host.RaiseHorizon(c.horizon)
+		p.host.Found(c.first)
+		for _, key := range p.host.Doubts() {
+			p.host.Reconcile(key, c.locate(key).Range)
+		}
+	}
+	for sweep := p.host.NextSweep(); sweep != nil; sweep = p.host.NextSweep() {
+		p.sweep(sweep)
+	}
+}
+
+func (p *process) sweep(s *replica.Sweep) {
+	must(s.Run())
+	p.after(p.w.latency(), func() {
+		if p.host.FinishSweep(s) {
+			p.sweep(s)
+		}
+	})
+}
+
+// running returns the process of a store, or nil.
+func (w *world) running(store uint64) *process {
+	for _, m := range w.machines {
+		if m.id == store {
+			return m.process
+		}
+	}
+	return nil
+}
+
+// reach runs f in a turn of another store, unless it is down or the message is lost.
+func (p *process) reach(store uint64, payload []byte, f func(*process)) bool {
+	to := p.w.running(store)
+	if to == nil || p.w.loses(p.index, to.index) {
+		return false
+	}
+	p.w.carry(p.index, to.index, payload, func() { to.do(func() { f(to) }) })
+	return true
+}
+
+func (p *process) Send(store uint64, encoded []byte) {
+	p.reach(store, encoded, func(to *process) {
+		frame, err := replica.DecodeFrame(encoded)
+		must(err)
+		to.host.Receive(&frame)
+	})
+}
+
+func (p *process) Sync(wait func()) {
+	p.after(p.w.latency()+p.slowDisk, func() {
+		wait()
+		p.host.Synced()
+	})
+}
+
+func (p *process) Read(read func()) { p.after(p.w.latency(), read) }
+
+func (p *process) Ask(asks []txn.Ask) {
+	for _, ask := range asks {
+		answered := false
+		answer := func(status txn.Status) {
+			if !answered {
+				answered = true
+				p.host.Answer(ask, status)
+			}
+		}
+		p.after(500*ms, func() { answer(txn.Status{}) })
+		p.reach(p.w.control.locate(ask.Primary).Leader, nil, func(to *process) {
+			to.host.Push(ask, func(status txn.Status, _ error) {
+				to.reach(p.store, nil, func(*process) { p.do(func() { answer(status) }) })
+			})
+		})
+	}
+}
+
+func (p *process) SendSnapshot(t replica.Transfer) {
+	p.after(p.w.latency(), func() {
+		p.after(20*ms+p.w.latency(), func() { p.host.SnapshotSent(t) })
+		snapshot := p.host.OpenSnapshot(t)
+		if snapshot == nil {
+			return
+		}
+		stage := p.disk.NewStage(replica.SnapshotBounds(snapshot.Header)...)
+		must(snapshot.Read(stage.Set))
+		// It has a connection of its own, so frames may pass it.
+		if to := p.w.running(pb.StoreOf(t.To)); to != nil && !p.w.loses(p.index, to.index) {
+			to.after(10*p.w.latency(), func() {
+				err := to.host.InstallSnapshot(snapshot.Header, stage)
+				p.w.log("store %d gets %v at %d: %v", to.store, snapshot.Header.Image.Range, snapshot.Header.Image.Index, err)
+				if err != nil {
+					p.w.count("snapshots refused", 1)
+				}
+			})
+		}
+	})
+}
+
+func (p *process) Report(state *pb.RangeState) { p.w.control.report(p.store, state) }
+func (p *process) Unreport(rangeID uint64)     { p.w.control.unreport(p.store, rangeID) }
+func (p *process) Fatal(err error)             { panic(err) }
+
+func (p *process) Behind(uint64) {
+	p.w.note("old disks caught by a frame", p.store)
+	p.paused = true
+	p.w.after(0, p.wipe)
+}
+
+func (p *process) Watermark(w *pb.Watermark) {
+	p.Core.Watermark(w)
+	p.w.control.frontier.Watermark(p.store, w)
+	for _, l := range w.Laggards {
+		p.w.count("laggards: "+l.Cause.String(), 1)
+	}
+}
+
+type source struct{ p *process }
+
+func (s source) View() (engine.View, timestamp.TS)     { return s.p.host.View() }
+func (s source) LastWrite(rangeID uint64) timestamp.TS { return s.p.host.LastWrite(rangeID) }

@@ -1,0 +1,229 @@
+// Package sim runs the real store and capture cores, from a prewrite to a
+// consumer's checkpoint, over a simulated network, clock and disk.
+//
+// A seed decides everything, so a run that fails does so again in the same way.
+// Each run has a stormy phase and then a healed one, in which the checkpoint must
+// advance and the replicas must come to agree. The history is then judged by the
+// same checker as a run of real processes.
+//
+// Real: replica, txn, mvcc, support, resolver, publisher, subscriber, frontier,
+// pending and the log's framer. Modelled: control, the clients, and the shells.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/check"
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+)
+
+const (
+	stormTime = 6 * time.Second
+	// healTime is how long the cluster has to reach each goal once faults end.
+	healTime = 40 * time.Second
+	ms       = time.Millisecond
+)
+
+// A Result is what came of one seed.
+type Result struct {
+	// Err is the broken promise or the panic, if any.
+	Err error
+	// Reached counts how often each rare path ran.
+	Reached map[string]int
+	// Trace is a hash of all that was sent, and when.
+	Trace uint64
+}
+
+type world struct {
+	rand   *rand.Rand
+	now    time.Duration
+	events events
+	seq    uint64
+	result Result
+	logf   func(format string, args ...any)
+
+	hostLimits      replica.Limits
+	publisherLimits publisher.Limits
+	control         control
+	machines        []*machine
+	captures        []*capture
+	net             network
+	history         history.History
+	keys            [][]byte
+
+	healed, finished, diskLost bool
+	clients                    int // How many are still running.
+	stops                      []func()
+}
+
+// Run simulates one seed. logf, unless nil, is told the story.
+func Run(seed uint64, logf func(format string, args ...any)) (result Result) {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, result: Result{Reached: map[string]int{}}}
+	defer func() {
+		if p := recover(); p != nil {
+			w.result.Err = fmt.Errorf("panic at %s: %v\n%s", w.now, p, debug.Stack())
+		}
+		for _, stop := range w.stops {
+			stop()
+		}
+		result = w.result
+	}()
+	w.build()
+	w.spawn(w.direct)
+	for !w.finished {
+		e := heap.Pop(&w.events).(event)
+		w.now = e.at
+		e.run()
+	}
+	for _, c := range w.captures {
+		c.hangUp(history.Broken)
+	}
+	for _, m := range w.machines {
+		m.tally()
+	}
+	report := check.Run(check.Options{}, &w.history)
+	w.count("commits", report.Committed)
+	w.count("unknown outcomes", report.Unknown)
+	w.result.Err = report.Err()
+	return w.result
+}
+
+func (w *world) build() {
+	w.history.Process = "sim"
+	w.hostLimits = replica.Limits{
+		LogBytes: pick(w, 2000, 20_000, 1<<20), JournalBytes: pick(w, 200, 2000, 1<<20), AppendBytes: pick[uint64](w, 1, 500, 1<<20),
+		UncommittedBytes: pick[uint64](w, 300, 1<<20), WaitingRequests: pick(w, 3, 1000), SweepVersions: pick(w, 2, 100),
+	}
+	w.publisherLimits = publisher.Limits{
+		BufferBytes: pick(w, 200, 2000, 0), FrameBytes: pick(w, 1, 100, 0), StepBytes: pick(w, 100, 1000, 0), Slice: pick(w, 100*ms, 0),
+	}
+	w.keys = [][]byte{{0}, {0, 0}, {0xff}, {0xff, 0xff}}
+	for i := range pick(w, 4, 12, 30) {
+		w.keys = append(w.keys, fmt.Appendf(nil, "k%02d", i))
+	}
+	w.control.init(w)
+	for i := range pick(w, 4, 5) {
+		m := &machine{w: w, index: i}
+		w.machines = append(w.machines, m)
+		m.start()
+	}
+	for i := range pick(w, 1, 2) {
+		c := &capture{w: w, index: len(w.machines) + i}
+		w.captures = append(w.captures, c)
+		c.start()
+	}
+	for range 4 {
+		w.clients++
+		w.spawn(w.runClient)
+	}
+	for range 2 {
+		w.spawn(w.reshapeForever)
+	}
+	w.spawn(w.harmForever)
+}
+
+func (w *world) count(what string, n int) { w.result.Reached[what] += n }
+
+func (w *world) note(what string, args ...any) {
+	w.count(what, 1)
+	w.log("%s %v", what, args)
+}
+
+func (w *world) log(format string, args ...any) {
+	if w.logf != nil {
+		w.logf("%8.3f "+format, append([]any{w.now.Seconds()}, args...)...)
+	}
+}
+
+func pick[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
+
+func (w *world) oneIn(n int) bool { return w.rand.IntN(n) == 0 }
+
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.rand.Int64N(int64(d))) }
+
+// latency is usually short, but has a long tail until the cluster is healed.
+func (w *world) latency() time.Duration {
+	if !w.healed && w.oneIn(200) {
+		return w.upTo(300 * ms)
+	}
+	return w.upTo(3 * ms)
+}
+
+type event struct {
+	at  time.Duration
+	seq uint64
+	run func()
+}
+
+type events []event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
+
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].seq < e[j].seq
+}
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+func (w *world) after(d time.Duration, run func()) {
+	w.seq++
+	heap.Push(&w.events, event{w.now + d, w.seq, run})
+}
+
+// An actor is straight-line code that takes turns with the events.
+type actor struct {
+	*world
+	resume func()
+	yield  func(struct{}) bool
+}
+
+// stopped unwinds an actor that is still waiting when the run ends.
+type stopped struct{}
+
+func (w *world) spawn(body func(*actor)) {
+	a := &actor{world: w}
+	next, stop := iter.Pull(func(yield func(struct{}) bool) {
+		defer func() {
+			if p := recover(); p != nil && p != (stopped{}) {
+				panic(fmt.Sprintf("%v\n%s", p, debug.Stack()))
+			}
+		}()
+		a.yield = yield
+		body(a)
+	})
+	a.resume = func() { next() }
+	w.stops = append(w.stops, stop)
+	w.after(0, a.resume)
+}
+
+func (a *actor) sleep(d time.Duration) { wait(a, d, func(func(struct{})) {}) }
+
+// wait returns what begin passes to its argument in time, or false.
+func wait[T any](a *actor, timeout time.Duration, begin func(reply func(T))) (result T, ok bool) {
+	waiting := true
+	wake := func(v T, replied bool) {
+		if waiting {
+			waiting, result, ok = false, v, replied
+			a.resume()
+		}
+	}
+	a.after(timeout, func() { wake(*new(T), false) })
+	begin(func(v T) { a.after(a.latency(), func() { wake(v, true) }) })
+	if !a.yield(struct{}{}) {
+		panic(stopped{})
+	}
+	return result, ok
+}

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 2000, "how many seeds to run")
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+)
+
+// mustReach are the rare paths. If no seed takes one, the simulation has stopped testing it.
+var mustReach = []string{
+	"commits", "unknown outcomes", "commits turned back", "locks cleared by clients", "asks", "unsynced groups lost",
+	"splits", "merges", "merges aborted", "snapshots", "snapshots refused", "replicas destroyed", "garbage bytes",
+	"catch-up scans", "catch-up slices", "subscriptions dropped", "spills", "feeds overtaken by the horizon",
+	"wiped disks", "old disks caught by control", "old disks caught by a peer",
+	"laggards: CAUSE_LOCK", "laggards: CAUSE_NO_QUORUM", "laggards: CAUSE_MERGING",
+}
+
+func TestSeeds(t *testing.T) {
+	if *seeds == 1 {
+		if err := Run(*firstSeed, t.Logf).Err; err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	const maxFailures = 5
+	var next, failures atomic.Uint64
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	reached := map[string]int{}
+	for range runtime.GOMAXPROCS(0) {
+		wg.Go(func() {
+			for n := next.Add(1); n <= *seeds && failures.Load() < maxFailures; n = next.Add(1) {
+				seed := *firstSeed + n - 1
+				result := Run(seed, nil)
+				if result.Err != nil && failures.Add(1) <= maxFailures {
+					t.Errorf("seed %d: %v\nrepeat it, with its story: go test ./internal/lab/sim -run TestSeeds -seeds 1 -seed %[1]d -v", seed, result.Err)
+				}
+				mu.Lock()
+				for what, n := range result.Reached {
+					reached[what] += n
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	wg.Wait()
+	if t.Failed() {
+		return
+	}
+	for _, what := range slices.Sorted(maps.Keys(reached)) {
+		t.Logf("%12d %s", reached[what], what)
+	}
+	for _, what := range mustReach {
+		if reached[what] == 0 && *seeds >= 500 {
+			t.Errorf("no seed reached %q", what)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(20) {
+		a, b := Run(seed, nil), Run(seed, nil)
+		if a.Trace != b.Trace || !maps.Equal(a.Reached, b.Reached) {
+			t.Errorf("seed %d went two ways: %x and %x", seed, a.Trace, b.Trace)
+		}
+		if other := Run(seed+1, nil); other.Trace == a.Trace {
+			t.Errorf("seeds %d and %d went the same way", seed, seed+1)
+		}
+	}
+}
