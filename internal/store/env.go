@@ -49,12 +49,14 @@ func (s *store) SendSnapshot(t replica.Transfer) {
 		case <-s.ctx.Done():
 			return
 		}
+		installed := false
 		if snapshot, _ := get(s, func() *replica.Snapshot { return s.host.OpenSnapshot(t) }); snapshot != nil {
-			if err := s.transport.SendSnapshot(s.ctx, snapshot.Header, s.snapshotPace, snapshot.Read); err != nil {
+			err := s.transport.SendSnapshot(s.ctx, snapshot.Header, s.snapshotPace, snapshot.Read)
+			if installed = err == nil; !installed {
 				s.node.Log.Debug("a snapshot was not installed", "range", t.Range, "store", pb.StoreOf(t.To), "error", err)
 			}
 		}
-		s.do(func() { s.host.SnapshotSent(t) })
+		s.do(func() { s.host.SnapshotSent(t, installed) })
 	})
 }
 

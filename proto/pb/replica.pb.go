@@ -285,7 +285,9 @@ type SnapshotHeader struct {
 	Term  uint64      `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Image *RangeImage `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
 	// The sender may have collected garbage up to here.
-	Horizon       uint64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// After a restart, it may hold the versions of later entries, up to this one.
+	ReplayTo      uint64 `protobuf:"varint,7,opt,name=replay_to,json=replayTo,proto3" json:"replay_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +360,13 @@ func (x *SnapshotHeader) GetImage() *RangeImage {
 func (x *SnapshotHeader) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
+	}
+	return 0
+}
+
+func (x *SnapshotHeader) GetReplayTo() uint64 {
+	if x != nil {
+		return x.ReplayTo
 	}
 	return 0
 }
@@ -1077,14 +1086,15 @@ const file_replica_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x03 \x01(\x04R\x06synced\")\n" +
 	"\x0fWitnessResponse\x12\x16\n" +
-	"\x06behind\x18\x01 \x01(\bR\x06behind\"\xc5\x01\n" +
+	"\x06behind\x18\x01 \x01(\bR\x06behind\"\xe2\x01\n" +
 	"\x0eSnapshotHeader\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.rangefeed.v1.PeerProcessR\x06sender\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12.\n" +
 	"\x05image\x18\x05 \x01(\v2\x18.rangefeed.v1.RangeImageR\x05image\x12\x18\n" +
-	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\"o\n" +
+	"\ahorizon\x18\x06 \x01(\x04R\ahorizon\x12\x1b\n" +
+	"\treplay_to\x18\a \x01(\x04R\breplayTo\"o\n" +
 	"\rSnapshotChunk\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.rangefeed.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +

@@ -255,7 +255,8 @@ func (p *process) Ask(asks []txn.Ask) {
 
 func (p *process) SendSnapshot(t replica.Transfer) {
 	p.after(p.w.latency(), func() {
-		p.after(20*ms+p.w.latency(), func() { p.host.SnapshotSent(t) })
+		installed := false
+		p.after(20*ms+p.w.latency(), func() { p.host.SnapshotSent(t, installed) })
 		snapshot := p.host.OpenSnapshot(t)
 		if snapshot == nil {
 			return
@@ -267,7 +268,7 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 			to.after(10*p.w.latency(), func() {
 				err := to.host.InstallSnapshot(snapshot.Header, stage)
 				p.w.log("store %d gets %v at %d: %v", to.store, snapshot.Header.Image.Range, snapshot.Header.Image.Index, err)
-				if err != nil {
+				if installed = err == nil; !installed {
 					p.w.count("snapshots refused", 1)
 				}
 			})

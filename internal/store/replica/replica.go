@@ -45,8 +45,8 @@ type replica struct {
 	shared uint64
 	// logFrom is the first record of the journal whose entries count.
 	logFrom uint64
-	// replayTo is the last entry whose versions may have been in the engine at
-	// the restart, ahead of applied.
+	// replayTo is the last entry whose versions a restart may have left in the
+	// engine ahead of applied.
 	replayTo uint64
 	incoming *arrival
 

@@ -54,21 +54,26 @@ func SnapshotBounds(header *pb.SnapshotHeader) []engine.Bounds {
 func (h *Host) OpenSnapshot(t Transfer) *Snapshot {
 	h.drainAll()
 	r := h.replicas[t.Range]
-	if r == nil || !r.serving() || r.term != t.term || r.desc.ReplicaOn(pb.StoreOf(t.To)) != t.To || !h.alive(t.To) {
+	// A leader may need this follower before it can commit anything, so it need not be serving.
+	if r == nil || r.leader == nil || r.term != t.term || r.desc.ReplicaOn(pb.StoreOf(t.To)) != t.To || !h.alive(t.To) {
 		return nil
 	}
 	h.save(r)
 	return &Snapshot{view: h.disk.View(), Header: &pb.SnapshotHeader{
 		Sender: &pb.PeerProcess{Store: h.self.Store, Incarnation: h.self.Incarnation, Synced: h.self.Started},
-		From:   r.id, To: t.To, Term: r.term, Image: r.image(), Horizon: uint64(h.horizon),
+		From:   r.id, To: t.To, Term: r.term, Image: r.image(), Horizon: uint64(h.horizon), ReplayTo: r.replayTo,
 	}}
 }
 
-// SnapshotSent ends a transfer, whether or not it worked. If the replica has the
-// snapshot it says so itself, and otherwise it is probed again.
-func (h *Host) SnapshotSent(t Transfer) {
+// SnapshotSent ends a transfer. If the replica has the snapshot it says so
+// itself once that is synced, and otherwise it is probed again.
+func (h *Host) SnapshotSent(t Transfer, installed bool) {
+	status := raft.SnapshotFailure
+	if installed {
+		status = raft.SnapshotFinish
+	}
 	if r := h.replicas[t.Range]; r != nil && r.leader != nil && r.leader.term == t.term {
-		r.raft.ReportSnapshot(t.To, raft.SnapshotFailure)
+		r.raft.ReportSnapshot(t.To, status)
 		h.replicating.add(r)
 	}
 }
@@ -146,7 +151,7 @@ func (h *Host) install(r *replica) {
 	h.disk.Commit()
 	h.logBytes -= r.log.bytes
 	r.restore(in.header.Image)
-	r.logFrom = h.disk.last + 1
+	r.logFrom, r.replayTo = h.disk.last+1, in.header.ReplayTo
 	h.horizon = max(h.horizon, timestamp.TS(in.header.Horizon))
 	h.disk.Install(in.stage, append(records, r.record(), h.storeRecord()))
 
