@@ -37,7 +37,7 @@ func (s *Session) meddle(ctx context.Context, f func(*meddler)) error {
 		return err
 	}
 	f(&meddler{writer: w})
-	if _, timed := ctx.Deadline(); timed && ctx.Err() != context.Canceled { //nolint:errorlint // Err returns it as it is.
+	if _, timed := ctx.Deadline(); timed && ctx.Err() != context.Canceled {
 		ctx = context.WithoutCancel(ctx)
 	}
 	w.finish(ctx)

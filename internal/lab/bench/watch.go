@@ -145,7 +145,7 @@ func scrape(ctx context.Context, web *http.Client, url string) (families []*dto.
 	defer resp.Body.Close()
 	for decoder := expfmt.NewDecoder(resp.Body, expfmt.ResponseFormat(resp.Header)); ; {
 		var f dto.MetricFamily
-		if err := decoder.Decode(&f); err == io.EOF { //nolint:errorlint // A wrapped EOF is a torn answer.
+		if err := decoder.Decode(&f); err == io.EOF {
 			return families, nil
 		} else if err != nil {
 			return nil, err

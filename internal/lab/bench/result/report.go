@@ -134,7 +134,7 @@ func (m *Millis) UnmarshalJSON(text []byte) error {
 func (r *run) report(verdict Verdict, windows []Window) (*Report, error) {
 	report := &Report{Plan: r.plan, Traffic: "none", Check: verdict, AckStride: r.plan.AckStride(), ClockMargin: millis(r.maxSkew)}
 	if r.plan.Rate > 0 {
-		report.Traffic = r.plan.Traffic.String()
+		report.Traffic = r.plan.String()
 	}
 	windows = slices.Clone(windows)
 	usage := make([][]Usage, r.plan.Seconds)
