@@ -115,9 +115,7 @@ func (st *stage) replay(ctx context.Context) error {
 	defer feeds.Close()
 	until, want := timestamp.TS(st.until.Load()), 0
 	for _, w := range st.part.Writers {
-		for _, t := range w.Seconds {
-			want += t.Changes
-		}
+		want += int(w.Ledger.Count())
 	}
 	began, got := time.Now(), 0
 	r, err := feeds.Read(ctx, client.Options{From: &st.from, Until: &until})

@@ -28,6 +28,10 @@ const (
 	tickInterval  = time.Millisecond
 	sweepInterval = 50 * time.Millisecond // How often links are checked for silence.
 	connectGrace  = 3 * time.Second       // How long Open waits for stores that may be down.
+	// While the cluster owes so many answers, new transactions wait their turn.
+	// Without this an overload feeds itself: locks outlive their time in the
+	// stores' queues, and the work spent on them is done again.
+	maxOwed = 8192
 )
 
 // Config says where the cluster is and how to treat it.
@@ -37,10 +41,10 @@ type Config struct {
 
 	// Linger is the least time between two messages to one node. Default 1 ms.
 	Linger time.Duration
-	// Silence is how long a store may owe answers and send none before its
-	// requests go to other replicas. Default 400 ms.
+	// Silence is how long a store may owe answers and send none, not even to a
+	// health check, before its requests go to other replicas. Default 500 ms.
 	Silence time.Duration
-	// Patience is how long after its submission a transaction that meets a
+	// Patience is how long after its first try a transaction that meets a
 	// conflict still starts over. Default 10 s.
 	Patience time.Duration
 }
@@ -59,7 +63,9 @@ type Client struct {
 	links    map[uint64]*link
 	unsent   []*link // Those with queued calls.
 	timers   timerHeap
-	open     int // Transactions with work left, be it only tidying.
+	waiting  []*txn // Submitted, and not yet admitted.
+	owed     int    // Calls on links, and timestamps asked for.
+	open     int    // Transactions with work left, be it only tidying.
 	messages uint64
 	fault    error
 
@@ -71,7 +77,7 @@ type Client struct {
 // Open loads the directory of ranges and connects to the stores.
 func Open(ctx context.Context, cfg Config) (*Client, error) {
 	cfg.Linger = cmp.Or(cfg.Linger, time.Millisecond)
-	cfg.Silence = cmp.Or(cfg.Silence, 400*time.Millisecond)
+	cfg.Silence = cmp.Or(cfg.Silence, 500*time.Millisecond)
 	cfg.Patience = cmp.Or(cfg.Patience, 10*time.Second)
 	control, err := pdconn.Open(ctx, cfg.Control, cfg.TLS)
 	if err != nil {
@@ -141,6 +147,11 @@ func (c *Client) locked(f func()) {
 	}
 	c.now = time.Now()
 	f()
+	for ; len(c.waiting) > 0 && c.owed < maxOwed; c.waiting = c.waiting[1:] {
+		c.waiting[0].admitted = c.now
+		c.stamp(c.waiting[0])
+		c.waiting[0] = nil
+	}
 	c.flushLinks()
 	c.flushStamps()
 }
@@ -170,7 +181,7 @@ func (c *Client) flushStamps() {
 	c.messages += 2
 	c.control.Timestamps(n, func(first timestamp.TS) {
 		c.locked(func() {
-			c.stamping = false
+			c.stamping, c.owed = false, c.owed-n
 			for i, t := range batch {
 				c.stamped(t, first+timestamp.TS(i))
 			}

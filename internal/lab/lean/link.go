@@ -24,8 +24,10 @@ const (
 type link struct {
 	store uint64
 	// outbox is nil while the store is down or silent.
-	outbox chan *tikvpb.BatchCommandsRequest
-	hangUp context.CancelFunc
+	outbox   chan *tikvpb.BatchCommandsRequest
+	hangUp   context.CancelFunc
+	check    func() // Asks for a sign of life, and waits for it.
+	checking bool
 
 	queue     []*call
 	inFlight  map[uint64]*call
@@ -66,6 +68,7 @@ func (c *Client) send(l *link, call *call) {
 		c.unsent = append(c.unsent, l)
 	}
 	l.queue = append(l.queue, call)
+	c.owed++
 }
 
 func (c *Client) flushLinks() {
@@ -125,7 +128,11 @@ func (c *Client) converse(l *link) error {
 	// The kernel accepts connections for a frozen process, so only an answer shows life.
 	connecting := time.AfterFunc(connectTimeout, hangUp)
 	defer connecting.Stop()
-	if _, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{}); err != nil {
+	alive := func() error {
+		_, err := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		return err
+	}
+	if err := alive(); err != nil {
 		return err
 	}
 	stream, err := tikvpb.NewTikvClient(conn).BatchCommands(ctx)
@@ -135,7 +142,15 @@ func (c *Client) converse(l *link) error {
 	connecting.Stop()
 
 	outbox := make(chan *tikvpb.BatchCommandsRequest, maxUnsentMessages)
-	c.locked(func() { l.outbox, l.hangUp = outbox, hangUp })
+	check := func() {
+		err := alive()
+		c.locked(func() {
+			if l.checking = false; err == nil {
+				l.heardAt = c.now
+			}
+		})
+	}
+	c.locked(func() { l.outbox, l.hangUp, l.check = outbox, hangUp, check })
 	c.workers.Go(func() {
 		for {
 			select {
@@ -169,6 +184,7 @@ func (c *Client) received(l *link, m *tikvpb.BatchCommandsResponse) {
 			continue // It timed out, and has been sent again.
 		}
 		delete(l.inFlight, id)
+		c.owed--
 		switch a, ok := parseAnswer(m.GetResponses()[i]); {
 		case !ok:
 			c.unanswered(call)
@@ -185,6 +201,7 @@ func (c *Client) received(l *link, m *tikvpb.BatchCommandsResponse) {
 
 func (c *Client) linkBroke(l *link) {
 	l.outbox = nil
+	c.owed -= len(l.queue) + len(l.inFlight)
 	queue, inFlight := l.queue, l.inFlight
 	l.queue, l.inFlight = nil, map[uint64]*call{}
 	for _, call := range inFlight {
@@ -199,13 +216,18 @@ func (c *Client) linkBroke(l *link) {
 func (c *Client) sweepLinks() {
 	c.after(sweepInterval, c.sweepLinks)
 	for _, l := range c.links {
-		if len(l.inFlight) > 0 && c.now.Sub(l.heardAt) > c.cfg.Silence {
+		switch quiet := c.now.Sub(l.heardAt); {
+		case len(l.inFlight) == 0:
+		case quiet > c.cfg.Silence && l.checking:
 			l.hangUp()
-			continue
+		case quiet > c.cfg.Silence/3 && !l.checking:
+			l.checking = true
+			c.workers.Go(l.check)
 		}
 		for id, call := range l.inFlight {
 			if c.now.Sub(call.sentAt) > callTimeout {
 				delete(l.inFlight, id)
+				c.owed--
 				c.unanswered(call)
 			}
 		}

@@ -72,7 +72,7 @@ type Result struct {
 type txn struct {
 	*Txn
 	result    Result
-	submitted time.Time
+	admitted  time.Time
 	mutations []*kvrpcpb.Mutation // By key.
 	keys      [][]byte
 
@@ -90,7 +90,7 @@ type share struct{ from, to int }
 
 func (c *Client) begin(spec *Txn) {
 	n := len(spec.Writes)
-	t := &txn{Txn: spec, submitted: c.now, mutations: make([]*kvrpcpb.Mutation, n), keys: make([][]byte, n)}
+	t := &txn{Txn: spec, mutations: make([]*kvrpcpb.Mutation, n), keys: make([][]byte, n)}
 	slices.SortFunc(spec.Writes, func(a, b Write) int { return bytes.Compare(a.Key, b.Key) })
 	mutations := make([]kvrpcpb.Mutation, n)
 	for i, w := range spec.Writes {
@@ -100,10 +100,13 @@ func (c *Client) begin(spec *Txn) {
 		t.mutations[i], t.keys[i] = &mutations[i], w.Key
 	}
 	c.open++
-	c.stamp(t)
+	c.waiting = append(c.waiting, t)
 }
 
-func (c *Client) stamp(t *txn) { c.unstamped = append(c.unstamped, t) }
+func (c *Client) stamp(t *txn) {
+	c.unstamped = append(c.unstamped, t)
+	c.owed++
+}
 
 func (c *Client) stamped(t *txn, ts timestamp.TS) {
 	if t.start == 0 {
@@ -232,7 +235,7 @@ func (c *Client) retry(t *txn) {
 	if t.evicted {
 		t.result.Evicted++
 	}
-	if c.now.Sub(t.submitted) > c.cfg.Patience {
+	if c.now.Sub(t.admitted) > c.cfg.Patience {
 		if t.Intent == RollBack || t.Intent == AbandonLocks {
 			t.report(Aborted)
 		} else {

@@ -39,12 +39,7 @@ func check(plan Plan, writers []*Writer, consumers [][]piece) (Verdict, error) {
 	for _, versions := range written.Histories {
 		slices.SortFunc(versions, func(a, b Version) int { return cmp.Compare(a.TS, b.TS) })
 	}
-	v := Verdict{Intervals: len(written.Intervals), Keys: len(written.Histories), Consumers: len(consumers)}
-	for _, totals := range written.Intervals {
-		for _, t := range totals {
-			v.Changes += t.Count
-		}
-	}
+	v := Verdict{Changes: written.Count(), Intervals: len(written.Intervals), Keys: len(written.Histories), Consumers: len(consumers)}
 	for _, pieces := range consumers {
 		name, covered, problem := pieces[0].Name, timestamp.Max, "it stopped too soon"
 		read := NewLedger(plan)

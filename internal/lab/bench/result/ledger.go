@@ -86,6 +86,16 @@ func (l *Ledger) Absorb(o *Ledger) {
 	}
 }
 
+// Count returns how many changes were entered.
+func (l *Ledger) Count() (n uint64) {
+	for _, totals := range l.Intervals {
+		for _, t := range totals {
+			n += t.Count
+		}
+	}
+	return n
+}
+
 // Last returns the highest timestamp entered.
 func (l *Ledger) Last() (last timestamp.TS) {
 	for _, totals := range l.Intervals {

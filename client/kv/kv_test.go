@@ -1,0 +1,68 @@
+package kv_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+)
+
+// limit is far above what a failover takes, and below the 14 s of the client's defaults.
+const limit = 10 * time.Second
+
+func TestCommitsGetPastASilentStoreAndASilentOracle(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{Controls: 3})
+	db, err := kv.Open(t.Context(), kv.Config{Control: c.ControlAddrs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer admin.Close()
+
+	round := 0
+	writeAndRead := func(when string) {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		round++
+		began, value := time.Now(), fmt.Append(nil, round)
+		txn, err := db.Begin()
+		if err == nil {
+			err = txn.Set([]byte("k"), value)
+		}
+		if err == nil {
+			err = txn.Commit(ctx)
+		}
+		if err != nil || time.Since(began) > limit {
+			t.Fatalf("%s: %v after %s", when, err, time.Since(began))
+		}
+		t.Logf("%s: committed in %s", when, time.Since(began))
+		now, err := db.GetTimestamp(ctx)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := db.GetSnapshot(now).Get(ctx, []byte("k")); err != nil || string(got.Value) != string(value) {
+			t.Fatalf("%s: read %q, %v", when, got.Value, err)
+		}
+	}
+	writeAndRead("at first")
+
+	status, err := admin.Status(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	leader := slices.MaxFunc(status.Stores, func(a, b client.StoreStatus) int { return a.Leaders - b.Leaders })
+	c.NodeAt(leader.Address).Pause()
+	writeAndRead("with the leader silent")
+	c.NodeAt(status.Oracle).Pause()
+	writeAndRead("with the oracle silent too")
+}
