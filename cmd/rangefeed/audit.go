@@ -25,7 +25,7 @@ A TIMESTAMP is decimal, an RFC 3339 time, or a time ago such as -5m.`,
 	}
 	var from, until *client.Timestamp
 	var keys client.Keys
-	control, certs, asJSON := controlFlag(cmd), certsFlag(cmd), jsonFlag(cmd)
+	flags := newAdminFlags(cmd)
 	cmd.Flags().Var(optionalTimestamp{&from}, "from", "count changes above this (required)")
 	cmd.Flags().Var(optionalTimestamp{&until}, "until", "count changes at or below this (required)")
 	require(cmd, "from", "until")
@@ -34,25 +34,18 @@ A TIMESTAMP is decimal, an RFC 3339 time, or a time ago such as -5m.`,
 		if err := checkInterval(from, until); err != nil {
 			return err
 		}
-		admin, err := client.NewAdmin(client.AdminConfig{Control: *control, Certs: *certs})
-		if err != nil {
-			return err
-		}
-		defer admin.Close()
 		q := client.AuditQuery{From: *from, Until: *until, Prefix: keys.Prefix, Start: keys.Start, End: keys.End}
 		if p := keys.Partition; p.Of > 0 {
 			q.Partition = fmt.Sprintf("%d/%d", p.Index, p.Of)
 		}
-		count, digest, err := admin.Audit(cmd.Context(), q)
-		if err != nil {
-			return err
-		}
-		reply := adminapi.Audit{Count: count, Digest: fmt.Sprintf("%016x", digest)}
-		if *asJSON {
-			return printJSON(cmd, reply)
-		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "count=%d digest=%s\n", reply.Count, reply.Digest)
-		return err
+		return flags.run(func(admin *client.Admin) error {
+			count, digest, err := admin.Audit(cmd.Context(), q)
+			if err != nil {
+				return err
+			}
+			reply := adminapi.Audit{Count: count, Digest: fmt.Sprintf("%016x", digest)}
+			return flags.print(cmd, reply, "count=%d digest=%s", reply.Count, reply.Digest)
+		})
 	}
 	return cmd
 }

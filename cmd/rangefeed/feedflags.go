@@ -39,11 +39,7 @@ func (f feedFlags) run(cmd *cobra.Command, verb func(*client.Client) error) erro
 	if _, err := c.Now(ctx); err != nil {
 		return err
 	}
-	err = verb(c)
-	if e, ok := errors.AsType[*client.RefusedError](err); ok && e.Code == "bad_request" {
-		return exitError{err, exitUsage}
-	}
-	return err
+	return verb(c)
 }
 
 // An optionalTimestamp is a flag that is nil until it is given.

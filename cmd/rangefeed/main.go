@@ -58,11 +58,18 @@ func exitCode(err error) int {
 	if e, ok := errors.AsType[exitError](err); ok {
 		return e.code
 	}
-	if e, ok := errors.AsType[*httpapi.Error](err); ok && e.Code == httpapi.CodeResumeTooOld {
-		return exitTooOld
+	var code string
+	if e, ok := errors.AsType[*httpapi.Error](err); ok {
+		code = e.Code
 	}
-	if _, ok := errors.AsType[*client.ResumeTooOldError](err); ok {
+	if e, ok := errors.AsType[*client.RefusedError](err); ok {
+		code = e.Code
+	}
+	switch _, tooOld := errors.AsType[*client.ResumeTooOldError](err); {
+	case tooOld, code == httpapi.CodeResumeTooOld:
 		return exitTooOld
+	case code == httpapi.CodeBadRequest:
+		return exitUsage
 	}
 	return exitFailure
 }

@@ -187,7 +187,7 @@ func (s service) AckHold(ctx context.Context, req *pb.AckHoldRequest) (*pb.AckHo
 	if err != nil {
 		return nil, err
 	}
-	if err := horizon.CheckName(req.Name); err != nil {
+	if err := pb.CheckConsumerName(req.Name); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	now, err := s.now(ctx)

@@ -18,6 +18,7 @@ import (
 
 // The codes that clients act on.
 const (
+	CodeBadRequest   = "bad_request"
 	CodeResumeTooOld = "resume_too_old"
 	CodeUnavailable  = "unavailable"
 )
@@ -45,7 +46,7 @@ func Errorf(status int, code, format string, args ...any) *Error {
 
 // BadRequest refuses input that can never succeed.
 func BadRequest(format string, args ...any) *Error {
-	return Errorf(http.StatusBadRequest, "bad_request", format, args...)
+	return Errorf(http.StatusBadRequest, CodeBadRequest, format, args...)
 }
 
 // Forbidden refuses what the caller's certificate does not allow.

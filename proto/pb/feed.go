@@ -1,8 +1,11 @@
 package pb
 
 import (
+	"fmt"
 	"strings"
 	"sync"
+	"unicode"
+	"unicode/utf8"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -94,4 +97,13 @@ func (c Cause) Name() string {
 		return "unknown"
 	}
 	return strings.ToLower(strings.TrimPrefix(c.String(), "CAUSE_"))
+}
+
+// CheckConsumerName refuses a name that could not be shown, or is too long to keep.
+func CheckConsumerName(name string) error {
+	const maxBytes = 200
+	if name == "" || len(name) > maxBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("a consumer's name is 1 to %d bytes of printable UTF-8", maxBytes)
+	}
+	return nil
 }

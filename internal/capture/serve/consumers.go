@@ -3,7 +3,6 @@ package serve
 import (
 	"context"
 	"errors"
-	"unicode/utf8"
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
@@ -12,12 +11,9 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// maxNameBytes bounds what is passed on to control, which has the rule for names.
-const maxNameBytes = 256
-
 func checkName(name string) error {
-	if name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) {
-		return httpapi.BadRequest("a consumer's name must be 1 to %d bytes of UTF-8", maxNameBytes)
+	if err := pb.CheckConsumerName(name); err != nil {
+		return httpapi.BadRequest("%v", err)
 	}
 	return nil
 }

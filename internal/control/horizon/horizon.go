@@ -13,23 +13,16 @@ package horizon
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-const (
-	// MaxHolds and maxNameBytes keep the record within one write of etcd.
-	MaxHolds     = 4096
-	maxNameBytes = 200
-)
+// MaxHolds, with the limit on names, keeps the record within one write of etcd.
+const MaxHolds = 4096
 
 // ErrTooManyHolds refuses a new consumer.
 var ErrTooManyHolds = fmt.Errorf("there are %d named consumers already; delete one with `rangefeed consumer delete`", MaxHolds)
@@ -92,14 +85,6 @@ func Raise(r *pb.HorizonRecord, to, resolved timestamp.TS) error {
 		return fmt.Errorf("horizon %s is past the resolved timestamp %s, which even force cannot override", to, resolved)
 	}
 	r.Horizon = max(r.Horizon, uint64(to))
-	return nil
-}
-
-// CheckName refuses a consumer's name that could not be shown or put in a path.
-func CheckName(name string) error {
-	if name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
-		return errors.New("a consumer's name is 1 to 200 bytes of printable UTF-8")
-	}
 	return nil
 }
 

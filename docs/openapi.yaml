@@ -1,0 +1,580 @@
+openapi: 3.0.3
+info:
+  title: Rangefeed
+  version: "1"
+  description: >-
+    The feed and its consumers, on any capture node, and the admin calls, on any control node.
+    api.md explains them. Readers ignore fields and event types that they do not know.
+    The tests in internal/lab/conformance hold a running cluster to this file.
+  license: {name: Apache-2.0}
+servers:
+  - {url: "http://127.0.0.1:7500", description: A capture node}
+  - {url: "http://127.0.0.1:7400", description: A control node}
+tags:
+  - {name: capture, description: Served by every capture node}
+  - {name: control, description: Served by every control node}
+
+paths:
+  /v1/feed:
+    get:
+      tags: [capture]
+      operationId: readFeed
+      summary: Stream committed changes, with checkpoints
+      parameters:
+        - name: from
+          in: query
+          description: Changes strictly above this. By default, the consumer's checkpoint, or a fresh timestamp.
+          schema: {$ref: "#/components/schemas/TimestampInput"}
+        - name: until
+          in: query
+          description: Stop after a checkpoint of exactly this. It may lie in the future.
+          schema: {$ref: "#/components/schemas/TimestampInput"}
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/prefix_base64"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/start_base64"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/end_base64"
+        - $ref: "#/components/parameters/partition"
+        - name: order
+          in: query
+          description: By (timestamp, key), or as soon as committed and ordered per key.
+          schema: {type: string, enum: [commit, key], default: commit}
+        - {name: before, in: query, description: Add previous values., schema: {type: boolean, default: false}}
+        - {name: snapshot, in: query, description: First every live key as of from., schema: {type: boolean, default: false}}
+        - {name: snapshot_after, in: query, description: Resume the snapshot at from above this key., schema: {type: string}}
+        - {name: snapshot_after_base64, in: query, schema: {type: string, format: byte}}
+        - {name: consumer, in: query, schema: {$ref: "#/components/schemas/ConsumerName"}}
+      responses:
+        "200":
+          description: One event on each line.
+          headers:
+            Rangefeed-From: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}
+        "410": {$ref: "#/components/responses/TooOld"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/consumers:
+    get:
+      tags: [capture]
+      operationId: listConsumers
+      summary: List the named consumers
+      responses:
+        "200":
+          description: By name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [consumers]
+                properties:
+                  consumers: {type: array, items: {$ref: "#/components/schemas/Consumer"}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/consumers/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      tags: [capture]
+      operationId: getConsumer
+      summary: Show one consumer
+      responses:
+        "200": {$ref: "#/components/responses/Consumer"}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      tags: [capture]
+      operationId: deleteConsumer
+      summary: Forget a consumer, and release its hold
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/consumers/{name}/ack:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      tags: [capture]
+      operationId: ack
+      summary: Create or advance a consumer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ts]
+              properties:
+                ts: {$ref: "#/components/schemas/TimestampInput"}
+      responses:
+        "200": {$ref: "#/components/responses/Consumer"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+  /v1/status:
+    get:
+      tags: [control]
+      operationId: getStatus
+      summary: The state of the cluster
+      responses:
+        "200":
+          description: As a quorum of control knows it.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/ranges:
+    get:
+      tags: [control]
+      operationId: listRanges
+      summary: List ranges in key order
+      parameters:
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/start_base64"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/end_base64"
+        - {name: limit, in: query, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: With more, further ranges begin at the last one's end.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ranges, more]
+                properties:
+                  ranges: {type: array, items: {$ref: "#/components/schemas/Range"}}
+                  more: {type: boolean}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/ranges/split:
+    post:
+      tags: [control]
+      operationId: split
+      summary: Split at each key, if not yet split there
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                keys: {type: array, maxItems: 10000, items: {type: string}}
+                keys_base64: {type: array, maxItems: 10000, items: {type: string, format: byte}}
+                scatter: {type: boolean, description: Also spread the ranges and their leaders over the stores.}
+      responses:
+        "200":
+          description: Every key now begins a range.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ranges]
+                properties:
+                  ranges: {type: integer, description: How many the cluster now has.}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/ranges/merge:
+    post:
+      tags: [control]
+      operationId: merge
+      summary: Merge a key's range with the next one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                key: {type: string}
+                key_base64: {type: string, format: byte}
+      responses:
+        "200": {$ref: "#/components/responses/Placed"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/ranges/move:
+    post:
+      tags: [control]
+      operationId: move
+      summary: Move a replica of a key's range
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                key: {type: string}
+                key_base64: {type: string, format: byte}
+                from: {type: integer, minimum: 1, description: "A store. By default, the leader's."}
+                to: {type: integer, minimum: 1, description: "A store. By default, any that is eligible."}
+      responses:
+        "200": {$ref: "#/components/responses/Placed"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/ranges/transfer:
+    post:
+      tags: [control]
+      operationId: transfer
+      summary: Pass the leadership of a key's range
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                key: {type: string}
+                key_base64: {type: string, format: byte}
+                to: {type: integer, minimum: 1, description: "A store. By default, any follower."}
+      responses:
+        "200": {$ref: "#/components/responses/Placed"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/gc:
+    post:
+      tags: [control]
+      operationId: gc
+      summary: Raise the horizon and start collecting
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [horizon]
+              properties:
+                horizon: {$ref: "#/components/schemas/TimestampInput"}
+                force: {type: boolean, description: Pass the retention and consumers' holds.}
+      responses:
+        "200":
+          description: Every node now refuses older resume points.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [horizon]
+                properties:
+                  horizon: {$ref: "#/components/schemas/Timestamp"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/audit:
+    get:
+      tags: [control]
+      operationId: audit
+      summary: Have the stores count the changes above from and at or below until
+      parameters:
+        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/TimestampInput"}}
+        - {name: until, in: query, required: true, schema: {$ref: "#/components/schemas/TimestampInput"}}
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/prefix_base64"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/start_base64"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/end_base64"
+        - $ref: "#/components/parameters/partition"
+      responses:
+        "200":
+          description: As in a checkpoint.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [count, digest]
+                properties:
+                  count: {type: integer}
+                  digest: {$ref: "#/components/schemas/Digest"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/stores/drain:
+    post:
+      tags: [control]
+      operationId: drainStore
+      summary: Start moving every replica off a store
+      requestBody: {$ref: "#/components/requestBodies/Store"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/stores/undrain:
+    post:
+      tags: [control]
+      operationId: undrainStore
+      summary: Let a draining store hold replicas again
+      requestBody: {$ref: "#/components/requestBodies/Store"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/stores/remove:
+    post:
+      tags: [control]
+      operationId: removeStore
+      summary: Forget a store that is stopped and holds no replica
+      requestBody: {$ref: "#/components/requestBodies/Store"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/transactions/abort:
+    post:
+      tags: [control]
+      operationId: abortTransaction
+      summary: Roll back a transaction that holds locks
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [txn]
+              properties:
+                txn: {$ref: "#/components/schemas/TimestampInput"}
+                key: {type: string, description: One that it has locked. It saves a search of every range.}
+                key_base64: {type: string, format: byte}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refusal"}
+
+components:
+  parameters:
+    prefix: {name: prefix, in: query, description: Only keys that begin so. Excludes start and end., schema: {type: string}}
+    prefix_base64: {name: prefix_base64, in: query, schema: {type: string, format: byte}}
+    start: {name: start, in: query, description: Only keys at or above this., schema: {type: string}}
+    start_base64: {name: start_base64, in: query, schema: {type: string, format: byte}}
+    end: {name: end, in: query, description: Only keys below this., schema: {type: string}}
+    end_base64: {name: end_base64, in: query, schema: {type: string, format: byte}}
+    partition:
+      name: partition
+      in: query
+      description: I/N. Only keys with XXH64(key) mod N = I.
+      schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}
+    name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/ConsumerName"}}
+
+  requestBodies:
+    Store:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [store]
+            properties:
+              store: {type: integer, minimum: 1}
+
+  responses:
+    Done:
+      description: It has taken effect.
+      content:
+        application/json: {schema: {type: object, properties: {}}}
+    Consumer:
+      description: The consumer as it now is.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Consumer"}}
+    Placed:
+      description: The key's range as it now is.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [range]
+            properties:
+              range: {$ref: "#/components/schemas/Range"}
+    TooOld:
+      description: The timestamp is below the horizon.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [code, message, horizon]
+                properties:
+                  code: {type: string, enum: [resume_too_old]}
+                  message: {type: string}
+                  horizon: {$ref: "#/components/schemas/Timestamp"}
+    Refusal:
+      description: 4xx for what cannot succeed, 409 for what the cluster's state forbids, 503 for "try again".
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [code, message]
+                properties:
+                  code: {type: string, minLength: 1}
+                  message: {type: string, minLength: 1}
+
+  schemas:
+    Timestamp:
+      description: Unix milliseconds shifted left 18 bits, plus a counter.
+      type: string
+      pattern: "^[0-9]+$"
+    TimestampInput:
+      description: A timestamp, or an RFC 3339 time, which means the last timestamp before that instant.
+      type: string
+    Digest: {type: string, pattern: "^[0-9a-f]{16}$"}
+    ConsumerName: {type: string, minLength: 1, maxLength: 200}
+    Consumer:
+      type: object
+      required: [name, ts, time, lag_seconds, hold_left_seconds]
+      properties:
+        name: {$ref: "#/components/schemas/ConsumerName"}
+        ts: {$ref: "#/components/schemas/Timestamp"}
+        time: {type: string, format: date-time}
+        lag_seconds: {type: number}
+        hold_left_seconds: {type: number, description: Zero once the hold has lapsed.}
+    HeldBy:
+      type: object
+      nullable: true
+      required: [range, store, cause]
+      properties:
+        range: {type: integer}
+        store: {type: integer}
+        cause: {type: string, enum: [lock, no_quorum, no_leader, catching_up, merging, stalled, unknown]}
+        txn: {$ref: "#/components/schemas/Timestamp"}
+
+    Event:
+      oneOf:
+        - $ref: "#/components/schemas/ChangeEvent"
+        - $ref: "#/components/schemas/CheckpointEvent"
+        - $ref: "#/components/schemas/HeartbeatEvent"
+        - $ref: "#/components/schemas/RowEvent"
+        - $ref: "#/components/schemas/ProgressEvent"
+        - $ref: "#/components/schemas/ErrorEvent"
+        - $ref: "#/components/schemas/EndEvent"
+    ChangeEvent:
+      type: object
+      required: [type, ts, op]
+      properties:
+        type: {type: string, enum: [change]}
+        ts: {$ref: "#/components/schemas/Timestamp"}
+        op: {type: string, enum: [put, delete]}
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        before: {type: string}
+        before_base64: {type: string, format: byte}
+    CheckpointEvent:
+      type: object
+      required: [type, ts, time, count, digest]
+      properties:
+        type: {type: string, enum: [checkpoint]}
+        ts: {$ref: "#/components/schemas/Timestamp"}
+        time: {type: string, format: date-time}
+        count: {type: integer}
+        digest: {$ref: "#/components/schemas/Digest"}
+    HeartbeatEvent:
+      type: object
+      required: [type, held_by]
+      properties:
+        type: {type: string, enum: [heartbeat]}
+        held_by: {$ref: "#/components/schemas/HeldBy"}
+    RowEvent:
+      type: object
+      required: [type]
+      properties:
+        type: {type: string, enum: [row]}
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+    ProgressEvent:
+      type: object
+      required: [type, ranges_done, ranges]
+      properties:
+        type: {type: string, enum: [progress]}
+        after: {type: string}
+        after_base64: {type: string, format: byte}
+        ranges_done: {type: integer}
+        ranges: {type: integer}
+    ErrorEvent:
+      type: object
+      required: [type, code, message]
+      properties:
+        type: {type: string, enum: [error]}
+        code: {type: string}
+        message: {type: string}
+        horizon: {$ref: "#/components/schemas/Timestamp"}
+    EndEvent:
+      type: object
+      required: [type]
+      properties:
+        type: {type: string, enum: [end]}
+
+    Range:
+      type: object
+      required: [id, leader, voters]
+      properties:
+        id: {type: integer}
+        start: {type: string}
+        start_base64: {type: string, format: byte}
+        end: {type: string, description: Empty means no bound.}
+        end_base64: {type: string, format: byte}
+        leader: {type: integer, description: "A store, or 0."}
+        voters: {type: array, items: {type: integer}}
+        learners: {type: array, items: {type: integer}}
+        pinned: {type: boolean, description: Its start is never merged away automatically.}
+        bytes: {type: integer}
+        requests_per_second: {type: integer}
+    Status:
+      type: object
+      required: [ready, now, horizon, oracle, ranges, leaderless, under_replicated, stores, captures]
+      properties:
+        ready: {type: boolean, description: Every key has a leader and three replicas.}
+        now: {$ref: "#/components/schemas/Timestamp"}
+        horizon: {$ref: "#/components/schemas/Timestamp"}
+        resolved: {$ref: "#/components/schemas/Timestamp"}
+        oracle: {type: string, description: The active oracle's advertised address.}
+        cluster_id: {type: string}
+        ranges: {type: integer}
+        leaderless: {type: integer}
+        under_replicated: {type: integer}
+        stores:
+          type: array
+          items:
+            type: object
+            required: [id, address, rack, up, replicas, leaders]
+            properties:
+              id: {type: integer}
+              address: {type: string}
+              rack: {type: string}
+              up: {type: boolean}
+              state: {type: string, enum: [active, slow, stopping, draining, down, lost]}
+              replicas: {type: integer}
+              leaders: {type: integer}
+              peers: {type: integer}
+              requests_per_second: {type: integer}
+              disk_used_bytes: {type: integer}
+              disk_free_bytes: {type: integer}
+        captures:
+          type: array
+          items:
+            type: object
+            required: [address, up, checkpoint, held_by]
+            properties:
+              address: {type: string}
+              up: {type: boolean}
+              checkpoint: {$ref: "#/components/schemas/Timestamp"}
+              held_by: {$ref: "#/components/schemas/HeldBy"}
+              shard: {type: string}
+              memory_bytes: {type: integer}
+              disk_bytes: {type: integer}
+              changes_per_second: {type: integer}
+              readers:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    consumer: {type: string}
+                    address: {type: string}
+                    checkpoint: {$ref: "#/components/schemas/Timestamp"}
+                    backlog_bytes: {type: integer}
+                    bytes_per_second: {type: integer}
+        controls:
+          type: array
+          items:
+            type: object
+            properties:
+              address: {type: string}
+              up: {type: boolean}
+        consumers:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              checkpoint: {$ref: "#/components/schemas/Timestamp"}
+              expires: {$ref: "#/components/schemas/Timestamp"}

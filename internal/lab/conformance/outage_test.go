@@ -1,0 +1,96 @@
+package conformance
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+func TestARangeWithoutAQuorumHoldsOnlyItsOwnKeys(t *testing.T) {
+	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
+	s.call(s.control, `POST /v1/ranges/split {"keys":["m"]}`).is(200)
+	// Stores 1 and 2 will stop, and the right-hand range is to do without them.
+	for key, want := range map[string][]int{"a": {1, 2, 3}, "m": {3, 4, 5}} {
+		for _, to := range want {
+			if have := s.rangeOf(key).Voters; !slices.Contains(have, to) {
+				from := have[slices.IndexFunc(have, func(id int) bool { return !slices.Contains(want, id) })]
+				s.place(`move {"key":%q,"from":%d,"to":%d}`, key, from, to)
+			}
+		}
+	}
+	s.place(`transfer {"key":"a","to":3}`)
+	stuck, stores := s.rangeOf("a"), s.status().Stores
+	all, others, byKey := s.feed(""), s.feed("start=m"), s.feed("order=key")
+	for _, store := range stores[:2] {
+		s.NodeAt(store.Address).Pause()
+	}
+	named := func(h *heldBy) bool {
+		return h != nil && h.Range == stuck.ID && (h.Cause == "no_quorum" || h.Cause == "no_leader")
+	}
+	all.upTo(func(e event) bool { return e.Type == "heartbeat" && named(e.HeldBy) })
+	s.eventually("status names the range", func() bool { st := s.status(); return !st.Ready && named(st.Captures[0].HeldBy) })
+
+	want := s.commit("z", "1")
+	s.same(others.past(want[0].TS), want)
+	s.same([]event{byKey.await("change")}, want)
+	s.feed("start=m&snapshot=true&from=%d&until=%[1]d", want[0].TS).ends(want[0].TS, []event{row("z", "1")})
+	snapshot := s.feed("snapshot=true")
+	snapshot.await("heartbeat")
+	for _, store := range stores[:2] {
+		s.NodeAt(store.Address).Resume()
+	}
+	s.same(all.past(want[0].TS), want)
+	s.same(byKey.past(want[0].TS))
+	s.same(snapshot.past(0), []event{row("z", "1")})
+}
+
+func TestWithoutControlRequestsAreToldToTryAgain(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	open, at := s.feed(""), s.now()
+	s.Controls[0].Pause()
+	open.await("heartbeat")
+	s.call(s.capture, "GET /v1/feed?from=%d", at).names(503, "control")
+	s.call(s.capture, `POST /v1/consumers/billing/ack {"ts":"%d"}`, at).names(503, "control")
+	s.call(s.capture, "GET /v1/feed?from=x").names(400, "from")
+	s.Controls[0].Resume()
+	want := s.commit("k", "1")
+	s.same(open.past(want[0].TS), want)
+
+	s.Captures[0].Stop()
+	open.upTo(func(e event) bool { return e.Type == "" }) // Neither end nor error.
+	if got := decode[sum](s.call(s.control, "GET /v1/audit?from=%d&until=%d", at, s.now())); got != sumOf(want) {
+		s.Fatalf("the audit without capture is %v", got)
+	}
+}
+
+func TestChangingTheNumberOfShardsLosesNothing(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 3, Shards: 2})
+	merged, tail := s.feed(""), s.tail()
+	var want []event
+	write := func() {
+		for range 5 {
+			want = append(want, s.commit("a", "1", "b", "2", "c", "3", "d", "4", "e", "5", "f", deleted)...)
+		}
+	}
+	write()
+	for _, shard := range []string{"0/3", "1/3", "2/3"} {
+		n, err := s.Add(cluster.Capture)
+		s.must(err)
+		n.Shard = shard
+		s.must(n.Start())
+		s.must(n.WaitHealthy(s.context()))
+		write()
+	}
+	s.eventually("the new nodes are known", func() bool { return len(s.status().Captures) == 6 })
+	s.Captures[1].Kill() // The only one of shard 1/2.
+	write()
+	s.same(merged.past(s.now()), want)
+	s.Captures[0].Kill()
+	s.Captures[2].Kill()
+	write()
+	until := s.now()
+	s.same(tail.past(until), want)
+	s.capture = s.Captures[4].Listen
+	s.feed("from=%d&until=%d", merged.from, until).ends(until, want)
+}
