@@ -34,27 +34,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
 
-// The least budgets that a node accepts.
-const (
-	MinMemory = 32 << 20
-	MinDisk   = 1 << 20
-)
-
-// One part in so many of the memory goes to each use. Together they stay near
-// half, which leaves room for connections and for garbage.
-const (
-	pendingShare = 10 // Up to three times this, while a seal and a spill overlap.
-	indexShare   = 32
-	tailShare    = 32 // Up to twice this, if the disk is behind.
-	replayShare  = 4
-	earlyShare   = 32
-)
-
-const (
-	replayPatience = 500 * time.Millisecond
-	// waitNotice is how long control may be missing before the log says so.
-	waitNotice = 5 * time.Second
-)
+// waitNotice is how long control may be missing before the log says so.
+const waitNotice = 5 * time.Second
 
 // Config is a capture node's own settings.
 type Config struct {
@@ -119,25 +100,18 @@ func (c *capture) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.shard, err = shard.Open(shard.Config{
-		FS: vfs.Default, Dir: filepath.Join(c.node.Dir, "feed"), Cluster: cluster, Partition: c.cfg.Shard,
-		BlockBytes: cursor.MaxBatchBytes, PendingBytes: c.cfg.Memory / pendingShare, TailBytes: c.cfg.Memory / tailShare,
-		IndexBytes: c.cfg.Memory / indexShare, DiskBytes: c.cfg.Disk, Log: c.node.Log,
-	})
+	c.shard, err = shard.Open(c.cfg.shard(vfs.Default, filepath.Join(c.node.Dir, "feed"), cluster, c.node.Log))
 	if err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, c.shard.Close()) }()
 
 	g, ctx := errgroup.WithContext(ctx)
-	c.intake = &intake{node: c.node, link: c.link, shard: c.shard}
+	c.intake = &intake{cfg: c.cfg, node: c.node, link: c.link, shard: c.shard}
 	if err := c.intake.restart(ctx); err != nil {
 		return err
 	}
-	c.cursors = cursor.NewSource(cursor.Config{
-		Shard: c.shard, Subscription: c.intake, History: c.history,
-		ReplayBytes: c.cfg.Memory / replayShare, ReplayPatience: replayPatience, EarlyBytes: c.cfg.Memory / earlyShare,
-	})
+	c.cursors = cursor.NewSource(c.cfg.cursors(c.shard, c.intake, c.history))
 	c.registerMetrics()
 	close(c.started)
 	c.node.SetReady(true)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/capture/subscriber"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -24,6 +26,7 @@ const maxResumeGap = 10 * time.Second
 // intake keeps a subscriber feeding the shard, and replaces one that garbage
 // collection has overtaken.
 type intake struct {
+	cfg   Config
 	node  *node.Node
 	link  *uplink.Link
 	shard *shard.Shard
@@ -52,13 +55,18 @@ func (in *intake) restart(ctx context.Context) error {
 		Partition: in.shard.Partition(), From: from,
 		Deliver:   func(b change.Block) error { return in.shard.Add(ctx, b) },
 		Advanced:  in.shard.Advance,
-		Directory: in.link, Dial: in.node.Dial, Log: in.node.Log, Metrics: in.node.Metrics,
+		Directory: in.link, Dial: in.dial, Log: in.node.Log, Metrics: in.node.Metrics,
 	})
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	next.SetEager(in.eager)
 	in.current.Store(next)
 	return nil
+}
+
+func (in *intake) dial(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+	view, _ := in.link.View()
+	return in.node.Dial(address, append(opts, in.cfg.streamWindow(len(view.Stores)))...)
 }
 
 func (in *intake) run(ctx context.Context) error {

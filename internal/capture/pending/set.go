@@ -32,10 +32,20 @@ type Offset uint64
 type chunk struct {
 	start          Offset
 	changes        change.Block
+	count          int
 	oldest, newest timestamp.TS
 }
 
 func (c *chunk) end() Offset { return c.start + Offset(len(c.changes)) }
+
+func (c *chunk) note(ts timestamp.TS) {
+	c.count++
+	c.oldest, c.newest = min(c.oldest, ts), max(c.newest, ts)
+}
+
+// A block of at least one part in minAdoptedShare of a chunk's size becomes a
+// chunk as it is. Smaller ones are copied together, to keep the list short.
+const minAdoptedShare = 16
 
 // A View is the set as it was at one moment.
 type View struct {
@@ -78,12 +88,23 @@ func (s *Set) View() View { return s.now }
 // Usage returns what the set takes.
 func (s *Set) Usage() Usage { return s.usage }
 
-// Add copies in a block of changes, in any order and with any repeats.
+// Add takes a block of changes, in any order and with any repeats. It may keep b.
 func (s *Set) Add(b change.Block) {
 	c := &s.now.open
+	if len(b) >= s.now.blockBytes/minAdoptedShare && cap(b) <= min(s.now.blockBytes, 2*len(b)) {
+		// The open chunk's spare room goes on as the next one.
+		spare := c.changes[len(c.changes):]
+		c.changes = slices.Clip(c.changes)
+		s.startChunk(b)
+		for r := range b.Records() {
+			c.note(r.TS())
+		}
+		s.startChunk(spare)
+		return
+	}
 	for len(b) > 0 {
 		if size := b.First().Size(); size > cap(c.changes)-len(c.changes) {
-			s.startChunk(max(size, s.now.blockBytes))
+			s.startChunk(make(change.Block, 0, max(size, s.now.blockBytes)))
 		}
 		room, n := cap(c.changes)-len(c.changes), 0
 		for n < len(b) {
@@ -92,18 +113,18 @@ func (s *Set) Add(b change.Block) {
 				break
 			}
 			n += r.Size()
-			c.oldest, c.newest = min(c.oldest, r.TS()), max(c.newest, r.TS())
+			c.note(r.TS())
 		}
 		c.changes, b = append(c.changes, b[:n]...), b[n:]
 	}
 }
 
-func (s *Set) startChunk(size int) {
+func (s *Set) startChunk(changes change.Block) {
 	if len(s.now.open.changes) > 0 {
 		s.now.full = append(s.now.full, s.now.open)
 		s.usage.Chunks += int64(cap(s.now.open.changes))
 	}
-	s.now.open = chunk{start: s.now.open.end(), changes: make(change.Block, 0, size), oldest: timestamp.Max}
+	s.now.open = chunk{start: s.now.open.end(), changes: changes, oldest: timestamp.Max}
 }
 
 // Trim notes that changes at or below ts are sealed, and drops what holds no

@@ -2,7 +2,7 @@ package pending
 
 import (
 	"bytes"
-	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -36,7 +36,13 @@ func (o *order) add(b change.Block, after, upTo timestamp.TS) {
 
 // sortChunks returns the chunks' records above after and at or below upTo.
 func sortChunks(chunks []chunk, after, upTo timestamp.TS) *order {
-	o := new(order)
+	expected := 0
+	for _, c := range chunks {
+		if c.oldest > after && c.newest <= upTo {
+			expected += c.count
+		}
+	}
+	o := &order{entries: make([]entry, 0, expected)}
 	for _, c := range chunks {
 		if c.newest > after && c.oldest <= upTo {
 			o.add(c.changes, after, upTo)
@@ -48,15 +54,50 @@ func sortChunks(chunks []chunk, after, upTo timestamp.TS) *order {
 
 // sort puts the records in the feed's order and drops repeats.
 func (o *order) sort() {
-	slices.SortFunc(o.entries, o.compare)
-	o.entries = slices.CompactFunc(o.entries, func(a, b entry) bool { return o.compare(a, b) == 0 })
+	sorted := sortByTime(o.entries)
+	o.entries = sorted[:0]
+	byKey := func(a, b entry) int { return bytes.Compare(o.record(a).Key(), o.record(b).Key()) }
+	for len(sorted) > 0 {
+		n := 1
+		for n < len(sorted) && sorted[n].ts == sorted[0].ts {
+			n++
+		}
+		transaction := sorted[:n]
+		if n > 1 {
+			slices.SortFunc(transaction, byKey)
+			transaction = slices.CompactFunc(transaction, func(a, b entry) bool { return byKey(a, b) == 0 })
+		}
+		o.entries, sorted = append(o.entries, transaction...), sorted[n:]
+	}
 }
 
-func (o *order) compare(a, b entry) int {
-	if a.ts != b.ts {
-		return cmp.Compare(a.ts, b.ts)
+// sortByTime is a radix sort. Timestamps that wait together differ in only three
+// or four of their bytes, and each of those costs one pass.
+func sortByTime(entries []entry) []entry {
+	var differ timestamp.TS
+	for _, e := range entries {
+		differ |= e.ts ^ entries[0].ts
 	}
-	return bytes.Compare(o.record(a).Key(), o.record(b).Key())
+	spare := make([]entry, len(entries))
+	for differ != 0 {
+		shift := bits.TrailingZeros64(uint64(differ))
+		differ &^= 0xff << shift
+		var next [256]int
+		for _, e := range entries {
+			next[byte(e.ts>>shift)]++
+		}
+		start := 0
+		for digit, count := range next {
+			next[digit], start = start, start+count
+		}
+		for _, e := range entries {
+			digit := byte(e.ts >> shift)
+			spare[next[digit]] = e
+			next[digit]++
+		}
+		entries, spare = spare, entries
+	}
+	return entries
 }
 
 func (o *order) record(e entry) change.Record { return o.blocks[e.block][e.offset:].First() }

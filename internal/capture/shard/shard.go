@@ -44,8 +44,8 @@ type Config struct {
 
 	// BlockBytes bounds a block of changes, unless it holds a single larger one.
 	BlockBytes int
-	// PendingBytes of waiting changes start a spill. Intake waits for it at one
-	// and a half times as much.
+	// PendingBytes of waiting changes start a spill. Intake may go on to one
+	// and a half times as much before it waits.
 	PendingBytes int64
 	// IndexBytes of memory may describe the spill. Beyond that, it counts as full.
 	IndexBytes int64
@@ -75,6 +75,7 @@ type Shard struct {
 	mu         sync.Mutex // Taken last.
 	set        *pending.Set
 	checkpoint timestamp.TS
+	newest     timestamp.TS   // Of the blocks added, going by their first change.
 	garbage    []*pending.Run // Whose files Flush is to remove.
 
 	sealedChanges, sealedBytes, losses atomic.Uint64
@@ -132,12 +133,16 @@ func (s *Shard) Restart(from timestamp.TS) {
 	s.sealed.fire()
 }
 
-// Add takes changes as they come from a store. If memory is full, it first
-// waits for a spill, or until ctx ends.
+// Add takes changes as they come from a store, and may keep b. If memory is
+// full, it first waits for a spill, or until ctx ends.
 func (s *Shard) Add(ctx context.Context, b change.Block) error {
+	if len(b) == 0 {
+		return nil
+	}
+	ts := b.First().TS()
 	for {
 		s.mu.Lock()
-		if s.set.Usage().Chunks <= s.cfg.PendingBytes*3/2 {
+		if s.hasRoomLocked(ts) {
 			break
 		}
 		freed := s.freed.next()
@@ -149,6 +154,7 @@ func (s *Shard) Add(ctx context.Context, b change.Block) error {
 		}
 	}
 	s.set.Add(b)
+	s.newest = max(s.newest, ts)
 	full := s.set.Usage().Chunks > s.cfg.PendingBytes
 	s.mu.Unlock()
 	if full {
@@ -156,6 +162,14 @@ func (s *Shard) Add(ctx context.Context, b change.Block) error {
 	}
 	s.arrived.fire()
 	return nil
+}
+
+// hasRoomLocked keeps the last of the memory for the streams that are furthest
+// behind. If all went at the pace of the spill, those that hold the checkpoint
+// would never gain on the others, and the spill would never end.
+func (s *Shard) hasRoomLocked(ts timestamp.TS) bool {
+	held := s.set.Usage().Chunks
+	return held <= s.cfg.PendingBytes*5/4 || held <= s.cfg.PendingBytes*3/2 && ts <= s.checkpoint/2+s.newest/2
 }
 
 // Advance says that every change at or below checkpoint has been added.

@@ -73,7 +73,7 @@ func TestLogAndSpillShareOneBudget(t *testing.T) {
 	}
 }
 
-func TestIntakeWaitsForASpillWhenMemoryIsFull(t *testing.T) {
+func TestStreamsThatAreAheadWaitForASpillWhenMemoryIsFull(t *testing.T) {
 	s := open(t, vfs.NewMem())
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -82,7 +82,10 @@ func TestIntakeWaitsForASpillWhenMemoryIsFull(t *testing.T) {
 			t.Fatalf("intake goes on with %d bytes waiting", held)
 		}
 	}
-	if err := errors.Join(s.Spill(), s.Add(ended, put(2))); err != nil {
+	if err := s.Add(ended, put(2)); err != nil {
+		t.Errorf("a stream that is behind had to wait too: %v", err)
+	}
+	if err := errors.Join(s.Spill(), s.Add(ended, put(1000))); err != nil {
 		t.Errorf("after a spill: %v", err)
 	}
 }
@@ -95,7 +98,7 @@ func TestFailingDiskHoldsNoReaderBackAndStopsTheShardWithAdvice(t *testing.T) {
 			}
 			return nil
 		})))
-		for ts := range timestamp.TS(45) {
+		for ts := range timestamp.TS(40) {
 			if err := s.Add(t.Context(), put(ts+2)); err != nil {
 				t.Fatal(err)
 			}

@@ -1,0 +1,89 @@
+package capture
+
+import (
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/capture/shard"
+)
+
+// The least budgets that a node accepts.
+const (
+	MinMemory = 32 << 20
+	MinDisk   = 1 << 20
+)
+
+// One part in so many of the memory goes to each use. Together they stay under
+// two thirds in practice, which leaves room for connections and for garbage.
+const (
+	pendingShare = 10 // Up to three times this, while a seal and a spill overlap.
+	indexShare   = 32
+	tailShare    = 32 // Up to twice this, if the disk is behind.
+	windowShare  = 8
+	replayShare  = 4
+	earlyShare   = 32
+)
+
+const replayPatience = 500 * time.Millisecond
+
+// The bounds on what one store may send ahead of capture's reading.
+const (
+	minWindowBytes = 64 << 10
+	maxWindowBytes = 2 << 20
+)
+
+// streamWindow divides memory among the stores' streams. Whenever intake waits,
+// every stream fills its window, and these would otherwise outgrow all the rest.
+func (cfg Config) streamWindow(stores int) grpc.DialOption {
+	return grpc.WithInitialWindowSize(int32(min(max(cfg.Memory/windowShare/int64(max(stores, 1)), minWindowBytes), maxWindowBytes)))
+}
+
+func (cfg Config) shard(fs vfs.FS, dir string, cluster uint64, log *slog.Logger) shard.Config {
+	return shard.Config{
+		FS: fs, Dir: dir, Cluster: cluster, Partition: cfg.Shard, Log: log, BlockBytes: cursor.MaxBatchBytes, DiskBytes: cfg.Disk,
+		PendingBytes: cfg.Memory / pendingShare, IndexBytes: cfg.Memory / indexShare, TailBytes: cfg.Memory / tailShare,
+	}
+}
+
+func (cfg Config) cursors(s *shard.Shard, sub cursor.Subscription, history cursor.History) cursor.Config {
+	return cursor.Config{
+		Shard: s, Subscription: sub, History: history,
+		ReplayBytes: cfg.Memory / replayShare, ReplayPatience: replayPatience, EarlyBytes: cfg.Memory / earlyShare,
+	}
+}
+
+const (
+	// programBytes is resident without the Go runtime counting it: the parts of
+	// the binary that capture runs.
+	programBytes = 48 << 20
+	// The runtime's limit is soft, so one part in marginShare is held back.
+	marginShare = 8
+	// Nearly all of capture's garbage is blocks with no pointers. A heap that is
+	// mostly small would otherwise be collected dozens of times a second.
+	gcPercent = 400
+)
+
+// LimitMemory has the garbage collector keep the whole process within budget
+// bytes. GOMEMLIMIT and GOGC in the environment take precedence.
+func LimitMemory(budget int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(budget-budget/marginShare-programBytes, budget/2))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}
+
+// memoryInUse returns what the runtime has taken from the system and kept.
+func memoryInUse() uint64 {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() - samples[1].Value.Uint64()
+}
