@@ -144,6 +144,10 @@ var badHistories = []struct {
 	{"resume-exact", "a resume at the horizon is refused", func(x *h.History) { x.Conns[refused].Resume = 30 }},
 	{"resume-exact", "a good request is rejected", func(x *h.History) { x.Conns[refused].Ending = h.Rejected }},
 	{"resume-exact", "an acknowledgement is forgotten", func(x *h.History) { x.Conns[named].From = 35 }},
+	{"resume-exact", "a snapshot passes over a hold that stands", func(x *h.History) { x.Conns[named].From, x.Conns[named].Snapshot = 50, true }},
+	{"resume-exact", "a consumer left behind is moved on with no snapshot", func(x *h.History) {
+		x.Acks[0].TS, x.Conns[named].From = 25, 50
+	}},
 	{"resume-exact", "the feed runs past until", func(x *h.History) { x.Conns[byKey].Until = 35 }},
 	{"refusal-never-gaps", "a resume below the horizon is served", func(x *h.History) { x.Conns[byKey].Interval = when(72, 80) }},
 	{"refusal-never-gaps", "an audit below the horizon is answered", func(x *h.History) { x.Audits[0].From = 29 }},
@@ -220,6 +224,14 @@ func TestUnsettledTransactionsMayGoEitherWay(t *testing.T) {
 	report := Run(Options{}, hist)
 	if report.Err() != nil || report.Unsettled != 2 || report.Committed != 3 {
 		t.Fatal(report)
+	}
+}
+
+func TestConsumerLeftBehindMayTakeAFreshSnapshot(t *testing.T) {
+	hist := good()
+	hist.Acks[0].TS, hist.Conns[named].From, hist.Conns[named].Snapshot = 25, 50, true
+	if err := Run(Options{}, hist).Err(); err != nil {
+		t.Fatal(err)
 	}
 }
 

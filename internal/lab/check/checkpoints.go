@@ -98,7 +98,8 @@ func resumeExact(w *world, r *Result) {
 }
 
 // allowedStart bounds the starting point, inclusively. A named consumer's lies
-// between its last confirmed acknowledgement and its last attempted one.
+// between its last confirmed acknowledgement and its last attempted one, unless
+// the horizon was forced past that and it has come back for a snapshot.
 func (c *conn) allowedStart() (low, high history.TS) {
 	if c.Resume != 0 {
 		return c.Resume, c.Resume
@@ -111,7 +112,10 @@ func (c *conn) allowedStart() (low, high history.TS) {
 			high = max(high, a.TS)
 		}
 	}
-	if low == 0 { // Nothing is sure to be acknowledged, so it may be a fresh timestamp.
+	leftBehind := slices.ContainsFunc(c.history.Collections, func(gc history.Collection) bool {
+		return gc.Force && gc.Horizon > low && gc.Call <= c.Return
+	})
+	if low == 0 || c.Snapshot && leftBehind { // It may be a fresh timestamp.
 		high = ^history.TS(0)
 	}
 	return low, high
