@@ -12,14 +12,26 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 )
 
-// probeLife is how long a resume that races the horizon reads on.
-const probeLife = time.Second
+const (
+	// probeLife is how long a resume that races the horizon reads on.
+	probeLife   = time.Second
+	firstRanges = 24
+)
 
 // Reshapings are the names under which changes to ranges are recorded.
 var Reshapings = []string{"split", "merge", "move", "transfer"}
 
 // Collection is the name under which a forced garbage collection is recorded.
 const Collection = "collect"
+
+// spread gives every store ranges to lead before the first fault.
+func (w *Witness) spread(ctx context.Context, dice *rand.Rand) error {
+	var keys [][]byte
+	for range firstRanges {
+		keys = append(keys, []byte(w.keys.boundary(dice)))
+	}
+	return w.ask(ctx, pick(dice, w.cfg.Control...), "/v1/ranges/split", map[string]any{"keys_base64": keys, "scatter": true}, nil)
+}
 
 func (w *Witness) reshape(ctx context.Context, dice *rand.Rand) {
 	began, verb, key := time.Now(), pick(dice, Reshapings...), w.keys.boundary(dice)

@@ -119,6 +119,11 @@ func Open(ctx context.Context, cfg Config) (_ *Witness, err error) {
 		}
 		w.startConsumers()
 	}
+	if cfg.Reshape {
+		if err := w.insist(func(ctx context.Context) error { return w.spread(ctx, dice) }); err != nil {
+			return nil, fmt.Errorf("make the first ranges: %w", err)
+		}
+	}
 	if err := w.insist(w.openBank); err != nil {
 		return nil, fmt.Errorf("open the bank: %w", err)
 	}
@@ -152,10 +157,11 @@ func (w *Witness) Load(ctx context.Context) <-chan struct{} {
 	}
 	every(1, 200*time.Millisecond, w.watchHorizon)
 	if w.cfg.Reshape {
-		every(2, 500*time.Millisecond, w.reshape)
+		every(4, 300*time.Millisecond, w.reshape)
 	}
 	if !w.cfg.BankOnly {
-		writers := max(w.cfg.Rate/10, 1)
+		// Many, or all would soon be waiting for the one range that a fault has hit.
+		writers := max(w.cfg.Rate/2, 1)
 		every(writers, time.Duration(writers)*time.Second/time.Duration(w.cfg.Rate), w.ordinary)
 		every(1, time.Second, w.wide)
 		every(1, 3*time.Second, w.huge)
