@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,22 +83,29 @@ func New(t testing.TB, opts Options) *Cluster {
 	return c
 }
 
-// FreeAddresses returns loopback addresses that nothing listens on. They are on an
-// address of this process's own where there is one, so that they stay free.
+// portsTaken counts the ports that this process has handed out.
+var portsTaken atomic.Uint32
+
+// FreeAddresses returns loopback addresses that stay free while a node is stopped:
+// on an IP of this process's own where the system has one, on ports that it hands
+// out once and that the system does not.
 func FreeAddresses(t testing.TB, n int) (addresses []string) {
 	t.Helper()
+	const firstPort, lastPort = 10_000, 20_000
 	pid := os.Getpid()
-	own := net.IPv4(127, byte(pid>>16)+64, byte(pid>>8), byte(pid))
-	for range n {
-		l, err := net.Listen("tcp", own.String()+":0")
-		if err != nil {
-			l, err = net.Listen("tcp", "127.0.0.1:0")
+	hosts := []string{net.IPv4(127, byte(pid>>16)+64, byte(pid>>8), byte(pid)).String(), "127.0.0.1"}
+	for len(addresses) < n {
+		port := firstPort + int(portsTaken.Add(1))
+		if port > lastPort {
+			t.Fatal("no free port is left")
 		}
-		if err != nil {
-			t.Fatal(err)
+		for _, host := range hosts {
+			if l, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port))); err == nil {
+				addresses = append(addresses, l.Addr().String())
+				l.Close()
+				break
+			}
 		}
-		defer l.Close()
-		addresses = append(addresses, l.Addr().String())
 	}
 	return addresses
 }

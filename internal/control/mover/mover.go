@@ -106,7 +106,7 @@ func (m *Mover) do(ctx context.Context, t *placement.Task, key []byte) error {
 	case len(t.Ranges) == 2:
 		return m.merge(ctx, t)
 	}
-	return m.reach(ctx, key, t.Goal)
+	return m.reach(ctx, t, key)
 }
 
 func (m *Mover) end(t *placement.Task, err error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -72,14 +73,29 @@ func (m *Mover) led(r *directory.Range) error {
 	return nil
 }
 
-// reach brings the range that holds key to a goal.
-func (m *Mover) reach(ctx context.Context, key []byte, goal placement.Goal) error {
+// next returns the step that takes r, which may be nil, towards a task's goal.
+func (m *Mover) next(t *placement.Task, r *directory.Range) (*pb.StepRequest, error) {
+	if err := m.led(r); err != nil {
+		return nil, err
+	}
+	if own := slices.ContainsFunc(t.Ranges, func(own *pb.Range) bool { return own.Id == r.Id }); !own {
+		if m.plan(func(p *placement.Planner, _ *directory.Directory) { own = p.Follow(t, r.Id) }); !own {
+			return nil, fmt.Errorf("range %d is %w", r.Id, errQueued)
+		}
+	}
+	step := placement.NextStep(r, t.Goal, m.cfg.Live.Up)
+	if to := step.GetTransfer(); to != 0 && !r.VoterOn(to) {
+		return nil, &placement.Refusal{Why: fmt.Sprintf("range %d no longer has a replica on store %d", r.Id, to)}
+	}
+	return step, nil
+}
+
+// reach brings the range that holds key to a task's goal.
+func (m *Mover) reach(ctx context.Context, t *placement.Task, key []byte) error {
 	return m.steps(ctx, func() (*directory.Range, *pb.StepRequest, error) {
 		r := m.cfg.Live.Locate(key)
-		if err := m.led(r); err != nil {
-			return nil, nil, err
-		}
-		return r, placement.NextStep(r, goal, m.cfg.Live.Up), nil
+		step, err := m.next(t, r)
+		return r, step, err
 	})
 }
 
@@ -96,11 +112,8 @@ func (m *Mover) merge(ctx context.Context, t *placement.Task) error {
 		}
 		left := m.cfg.Live.Find(func(d *directory.Directory) *directory.Range { return d.EndingAt(boundary) })
 		for _, r := range []*directory.Range{right, left} {
-			if err := m.led(r); err != nil {
-				return nil, nil, err
-			}
-			if step := placement.NextStep(r, t.Goal, m.cfg.Live.Up); step != nil {
-				return r, step, nil
+			if step, err := m.next(t, r); step != nil || err != nil {
+				return r, step, err
 			}
 		}
 		if err := m.need(t.Goal.Voters[:]...); err != nil {

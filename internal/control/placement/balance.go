@@ -44,6 +44,8 @@ func (p *Planner) Balance() []*Task {
 			tasks = append(tasks, t)
 		}
 	}
+	// Repair changes the loads as it goes, and needs the budget.
+	repairing := p.now.Sub(p.repairedAt) < p.cfg.SettleTime
 	var far []directory.Copyset
 	if replicas.most-replicas.least >= replicas.margin() && !p.plan.complete {
 		far = p.lightest(farCopysets)
@@ -51,7 +53,7 @@ func (p *Planner) Balance() []*Task {
 	for _, s := range fit {
 		if replicas.over(s.replicas) || leaders.over(s.leaders) {
 			for i, r := range p.sample(s, rangesPerLook) {
-				if i < movesPerLook && replicas.over(s.replicas) {
+				if i < movesPerLook && replicas.over(s.replicas) && !repairing {
 					begin(p.shedReplica(s, r, far, replicas.margin()))
 				}
 				if r.Leader == s.Id && leaders.over(s.leaders) {
@@ -78,8 +80,9 @@ func (s *spread) add(load int) {
 // of one would only swap the two stores' places.
 func (s spread) margin() int { return max(2, s.sum*marginPercent/100/max(s.n, 1)) }
 
-// over reports whether a store with this load should try to shed some.
-func (s spread) over(load int) bool { return load-s.least >= s.margin() && load >= s.sum/s.n }
+// over reports whether a store with this load should try to shed some. The mean is
+// no guide: a store alone in its rack may hold every range, and pull it far up.
+func (s spread) over(load int) bool { return load-s.least >= s.margin() }
 
 // shedReplica moves a range off s, to the copyset that gains most for each move.
 func (p *Planner) shedReplica(s *store, r *directory.Range, far []directory.Copyset, margin int) *Task {

@@ -106,6 +106,8 @@ type Planner struct {
 	hot     map[uint64]time.Time // Since when a range has been seen too busy.
 	stirred map[uint64]time.Time // When a range that might be merged was last seen in use.
 	cursor  []byte               // Where the walk over all ranges goes on.
+
+	repairedAt time.Time // When a repair last began.
 }
 
 // A rest keeps a range from being chosen again too soon.

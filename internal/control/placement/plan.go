@@ -11,6 +11,8 @@ const (
 	// A store is in at least minCopysets, so that its failure spreads over many
 	// peers, and in at most maxCopysets, unless racks are too uneven for that.
 	minCopysets, maxCopysets = 8, 12
+	// substitutes is how many stores share the repair of one copyset.
+	substitutes = 2
 	// MaxPeers follows from that. A cluster in which nobody can have more peers
 	// needs no choosing, and may use every copyset.
 	MaxPeers = 2 * maxCopysets
@@ -55,10 +57,12 @@ func newPlan(stores []store, inUse []directory.Copyset) plan {
 		}
 	}
 	used := slices.Clone(p.copysets)
-	for _, c := range inUse {
-		// One that has lost a store gets a substitute, so that its repair is one move.
-		if left := slices.DeleteFunc(slices.Clone(c[:]), p.unplanned); len(left) == 2 && max(p.degree(left[0]), p.degree(left[1])) < maxCopysets {
-			p.extend(left...)
+	// One that has lost a store gets substitutes, so that its repair is one move.
+	for range substitutes {
+		for _, c := range inUse {
+			if left := slices.DeleteFunc(slices.Clone(c[:]), p.unplanned); len(left) == 2 && max(p.degree(left[0]), p.degree(left[1])) < maxCopysets {
+				p.extend(left...)
+			}
 		}
 	}
 	for degree := range minCopysets {

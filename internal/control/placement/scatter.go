@@ -52,6 +52,7 @@ func (p *Planner) Scatter(cuts []Cut) [][]Chunk {
 	wanted := minChunks
 	if !p.plan.complete {
 		wanted = max(wanted, len(s.copysets))
+		s.reuseCost = directory.Replicas * (pieces/wanted + 1)
 	}
 
 	all := make([][]Chunk, len(cuts))
@@ -83,6 +84,10 @@ type scattering struct {
 	uses              map[directory.Copyset]int
 	replicas, leaders []int // By store.
 	share             int   // The replicas that a store should end with.
+	// reuseCost counts against a copyset for each chunk that it has. Stores are in
+	// about as many planned copysets each, so using each once is even, which taking
+	// the emptiest alone would miss by a chunk or two.
+	reuseCost int
 }
 
 // emptiest returns the least loaded copyset, then the least used, then the nearest.
@@ -93,7 +98,7 @@ func (s *scattering) emptiest(from *directory.Range) (best directory.Copyset) {
 		if i > 0 && load > bestCost[0] {
 			continue
 		}
-		cost := [3]int{load, s.uses[c]}
+		cost := [3]int{load + s.reuseCost*s.uses[c], s.uses[c]}
 		for _, id := range c {
 			if !from.VoterOn(id) {
 				cost[2]++

@@ -69,8 +69,9 @@ type Task struct {
 	// Goal is for each of them. A split has none.
 	Goal Goal
 
-	rest    time.Duration // How long to leave the range alone afterwards.
-	charges []charge
+	rest     time.Duration // How long to leave the range alone afterwards.
+	charges  []charge
+	followed []uint64
 }
 
 // A charge is a task's share of one store's budget.
@@ -115,6 +116,9 @@ func (p *Planner) Begin(t *Task) bool {
 			p.expect(now, t.Goal)
 		}
 	}
+	if t.Reason == Repair {
+		p.repairedAt = p.now
+	}
 	for i, c := range t.charges {
 		if c.store >= uint64(len(p.stores)) {
 			t.charges[i].store = 0 // So that End finds the same budget.
@@ -122,6 +126,15 @@ func (p *Planner) Begin(t *Task) bool {
 		p.at(c.store).spend(c, +1)
 	}
 	return true
+}
+
+// Follow reserves for a running task a range that has split off one of its own, or
+// reports that another task has that range.
+func (p *Planner) Follow(t *Task, rangeID uint64) bool {
+	if p.running[rangeID] == nil {
+		p.running[rangeID], t.followed = t, append(t.followed, rangeID)
+	}
+	return p.running[rangeID] == t
 }
 
 func (p *Planner) affords(reason Reason, c charge) bool {
@@ -144,12 +157,16 @@ func (b *budget) spend(c charge, sign int) {
 
 // End releases what Begin reserved.
 func (p *Planner) End(t *Task, err error) {
+	held := t.followed
 	for _, r := range t.Ranges {
-		delete(p.running, r.Id)
+		held = append(held, r.Id)
+	}
+	for _, id := range held {
+		delete(p.running, id)
 		if err != nil {
-			p.resting[r.Id] = rest{p.now.Add(failedRest), true}
+			p.resting[id] = rest{p.now.Add(failedRest), true}
 		} else if t.rest > 0 {
-			p.resting[r.Id] = rest{until: p.now.Add(t.rest)}
+			p.resting[id] = rest{until: p.now.Add(t.rest)}
 		}
 	}
 	for _, c := range t.charges {

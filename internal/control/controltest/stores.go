@@ -1,0 +1,244 @@
+package controltest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Stores are simulated stores. Each has a real link to control and serves real
+// placement steps, but they share one table of ranges in place of Raft, and hold
+// no data.
+type Stores struct {
+	// StepTime is how long each step takes, and WatermarkInterval how often a store
+	// reports. Set them before Add.
+	StepTime, WatermarkInterval time.Duration
+
+	t       testing.TB
+	control []string
+
+	mu      sync.Mutex
+	ranges  map[uint64]*pb.RangeState
+	stores  map[uint64]*Store
+	laggard *pb.Laggard
+	steps   int
+}
+
+// A Store is one of them.
+type Store struct {
+	pb.UnimplementedPlacementServer
+	ID      uint64
+	Address string
+	Link    *uplink.Link
+
+	all   *Stores
+	stop  func()
+	up    bool
+	stats *pb.StoreStats
+}
+
+// Stores returns an empty set of simulated stores.
+func (c *Cluster) Stores() *Stores { return NewStores(c.t, c.Addresses()) }
+
+// NewStores is Cluster.Stores for control nodes that run elsewhere.
+func NewStores(t testing.TB, control []string) *Stores {
+	return &Stores{t: t, control: control, WatermarkInterval: 100 * time.Millisecond, ranges: map[uint64]*pb.RangeState{}, stores: map[uint64]*Store{}}
+}
+
+// Add starts n stores, dealt out over that many racks, and waits until they have joined.
+func (w *Stores) Add(n, racks int) []*Store {
+	added := make([]*Store, n)
+	var wg sync.WaitGroup
+	for i := range added {
+		wg.Go(func() { added[i] = w.add(fmt.Sprint("r", i%racks)) })
+	}
+	wg.Wait()
+	if w.t.Failed() {
+		w.t.FailNow()
+	}
+	return added
+}
+
+func (w *Stores) add(rack string) *Store {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		w.t.Error(err)
+		return nil
+	}
+	s := &Store{Address: listener.Addr().String(), all: w, up: true, stats: &pb.StoreStats{}}
+	s.Link, _ = uplink.New(uplink.Config{Addresses: w.control, Dial: Dial, Log: slog.New(slog.DiscardHandler)}) // It has no file to fail on.
+	server := grpc.NewServer()
+	pb.RegisterPlacementServer(server, s)
+	var wg sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stop = func() { cancel(); server.Stop(); wg.Wait() }
+	w.t.Cleanup(s.stop)
+	wg.Go(func() { _ = server.Serve(listener) })
+	wg.Go(func() { _ = s.Link.Run(ctx) })
+
+	joining, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	joined, err := s.Link.Join(joining, &pb.JoinRequest{Address: s.Address, Rack: rack})
+	if err != nil {
+		w.t.Error(err)
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s.ID, w.stores[joined.StoreId] = joined.StoreId, s
+	wg.Go(func() { s.report(ctx) })
+	return s
+}
+
+func (s *Store) report(ctx context.Context) {
+	w := s.all
+	for tick := time.Tick(w.WatermarkInterval); ctx.Err() == nil; {
+		fence, err := s.Link.Timestamp(ctx)
+		view, _ := s.Link.View()
+		w.mu.Lock()
+		if first := view.FirstRange; first != nil && len(w.ranges) == 0 && first.ReplicaOn(s.ID) != 0 {
+			w.putLocked(&pb.RangeState{Range: first, Leader: s.ID, Term: 1})
+		}
+		if watermark := (&pb.Watermark{Ts: uint64(fence)}); err == nil {
+			if w.laggard != nil {
+				watermark.Laggards = []*pb.Laggard{w.laggard}
+			}
+			s.Link.Reporter().SetWatermark(watermark)
+		}
+		s.Link.Reporter().SetStats(s.stats)
+		w.mu.Unlock()
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Kill stops the store for good. Other voters take over its ranges.
+func (s *Store) Kill() {
+	s.stop()
+	w := s.all
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s.up = false
+	for _, r := range w.ranges {
+		if i := slices.IndexFunc(r.Range.Voters, func(id uint64) bool { return w.stores[pb.StoreOf(id)].up }); r.Leader == s.ID && i >= 0 {
+			next := proto.CloneOf(r)
+			next.Leader, next.Term = pb.StoreOf(r.Range.Voters[i]), r.Term+1
+			w.putLocked(next)
+		}
+	}
+}
+
+// SetStats changes what the store says of its health.
+func (s *Store) SetStats(stats *pb.StoreStats) {
+	s.all.mu.Lock()
+	defer s.all.mu.Unlock()
+	s.stats = stats
+}
+
+// SetLaggard makes every watermark leave out some keys, or with nil none.
+func (w *Stores) SetLaggard(l *pb.Laggard) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.laggard = l
+}
+
+// Steps counts the steps that have taken effect.
+func (w *Stores) Steps() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.steps
+}
+
+func (w *Stores) putLocked(r *pb.RangeState) {
+	if old := w.ranges[r.Range.Id]; old != nil && old.Leader != r.Leader {
+		w.stores[old.Leader].Link.Reporter().DropRange(r.Range.Id)
+	}
+	w.ranges[r.Range.Id] = r
+	w.stores[r.Leader].Link.Reporter().SetRange(r)
+}
+
+// Step takes a step as a real store would, and fails the test if no store should
+// ever have been asked for it.
+func (s *Store) Step(_ context.Context, req *pb.StepRequest) (*pb.StepResponse, error) {
+	w := s.all
+	time.Sleep(w.StepTime)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	old := w.ranges[req.Range.GetId()]
+	switch right := w.ranges[req.GetMerge().GetId()]; {
+	case old.GetLeader() != s.ID:
+		return &pb.StepResponse{Refusal: pb.StepResponse_REFUSAL_NOT_LEADER}, nil
+	case !old.Range.SameEpoch(req.Range) || req.GetMerge() != nil && (!right.GetRange().SameEpoch(req.GetMerge()) || right.Leader != s.ID):
+		return &pb.StepResponse{Refusal: pb.StepResponse_REFUSAL_STALE, Ranges: []*pb.RangeState{old}}, nil
+	}
+	if target := w.stores[req.GetPromote()+req.GetTransfer()]; target != nil && !target.up {
+		return &pb.StepResponse{Refusal: pb.StepResponse_REFUSAL_BUSY}, nil
+	}
+	changed, valid := w.stepLocked(proto.CloneOf(old), req)
+	if !valid {
+		w.t.Errorf("control asked for an invalid step: %v", req)
+		return &pb.StepResponse{Refusal: pb.StepResponse_REFUSAL_INVALID}, nil
+	}
+	w.steps++
+	for _, r := range changed {
+		w.putLocked(r)
+	}
+	return &pb.StepResponse{Ranges: changed}, nil
+}
+
+func (w *Stores) stepLocked(state *pb.RangeState, req *pb.StepRequest) (changed []*pb.RangeState, valid bool) {
+	r := state.Range
+	r.ConfVersion++
+	changed = []*pb.RangeState{state}
+	without := func(ids []uint64, store uint64) []uint64 {
+		return slices.DeleteFunc(ids, func(id uint64) bool { return pb.StoreOf(id) == store })
+	}
+	switch step := req.Step.(type) {
+	case *pb.StepRequest_AddLearner:
+		valid = r.ReplicaOn(step.AddLearner) == 0
+		r.Learners = append(r.Learners, pb.ReplicaID(r.ConfVersion, step.AddLearner))
+	case *pb.StepRequest_Promote:
+		id := r.ReplicaOn(step.Promote)
+		valid = slices.Contains(r.Learners, id) && len(r.Voters) == 3
+		r.Voters, r.Learners = append(r.Voters, id), without(r.Learners, step.Promote)
+	case *pb.StepRequest_Remove:
+		valid = r.ReplicaOn(step.Remove) != 0 && step.Remove != state.Leader
+		r.Voters, r.Learners = without(r.Voters, step.Remove), without(r.Learners, step.Remove)
+		valid = valid && len(r.Voters) >= 3
+	case *pb.StepRequest_Transfer:
+		valid = slices.Contains(r.Voters, r.ReplicaOn(step.Transfer))
+		r.ConfVersion, state.Leader, state.Term = r.ConfVersion-1, step.Transfer, state.Term+1
+	case *pb.StepRequest_Merge:
+		right := step.Merge
+		valid = bytes.Equal(r.End, right.Start) && len(r.Learners)+len(right.Learners) == 0 && len(r.Voters) == len(right.Voters) &&
+			!slices.ContainsFunc(right.Voters, func(id uint64) bool { return r.ReplicaOn(pb.StoreOf(id)) == 0 })
+		r.End, r.Version = right.End, max(r.Version, right.Version)+1
+		delete(w.ranges, right.Id)
+		w.stores[state.Leader].Link.Reporter().DropRange(right.Id)
+	case *pb.StepRequest_Split:
+		valid, r.Pinned = len(step.Split.Keys) == len(step.Split.RangeIds), r.Pinned || step.Split.PinStart
+		r.Version++
+		for i, key := range step.Split.Keys {
+			left := changed[i]
+			right := proto.CloneOf(left)
+			valid = valid && w.ranges[step.Split.RangeIds[i]] == nil && left.Range.Span().Contains(key) && !bytes.Equal(key, left.Range.Start)
+			left.Range.End, right.Range.Start, right.Range.Id, right.Range.Pinned = key, key, step.Split.RangeIds[i], step.Split.Pin
+			changed = append(changed, right)
+		}
+	}
+	return changed, valid
+}

@@ -1,0 +1,342 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A world runs a Planner against stores that do at once what they are told.
+type world struct {
+	t       *testing.T
+	now     time.Time
+	dir     *directory.Directory
+	planner *Planner
+	stores  []Store
+	// What has been done, and what else was asked for.
+	moves, transfers int
+	asked            []*Task
+}
+
+// newWorld returns stores in racks of the given sizes, with n ranges scattered over them.
+func newWorld(t *testing.T, n int, racks ...int) *world {
+	w := &world{t: t, now: time.Unix(1e9, 0), dir: directory.New()}
+	w.planner = New(Config{}, w.dir)
+	for rack, size := range racks {
+		w.add(size, fmt.Sprint(rack))
+	}
+	w.now = w.now.Add(time.Minute)
+	w.dir.Report(&pb.RangeState{Range: FirstRange(w.now, w.stores), Leader: 1, Term: 1}, w.now)
+	w.planner.Observe(w.now, w.stores)
+	cut := Cut{Range: w.dir.ByID(1), Starts: [][]byte{nil}}
+	for i := 1; i < n; i++ {
+		cut.Starts = append(cut.Starts, fmt.Appendf(nil, "%07d", i))
+	}
+	id := 0
+	for _, chunk := range w.planner.Scatter([]Cut{cut})[0] {
+		for i, start := range chunk.Starts {
+			id++
+			r := &pb.Range{Id: uint64(id), Start: start, Version: 2, ConfVersion: 1, Pinned: true}
+			if id < n {
+				r.End = cut.Starts[id]
+			}
+			for _, store := range chunk.Voters {
+				r.Voters = append(r.Voters, pb.ReplicaID(1, store))
+			}
+			w.dir.Report(&pb.RangeState{Range: r, Leader: chunk.Leaders[i], Term: 2}, w.now)
+		}
+	}
+	return w
+}
+
+func (w *world) add(n int, rack string) {
+	for range n {
+		w.stores = append(w.stores, Store{StoreInfo: &pb.StoreInfo{Id: uint64(len(w.stores) + 1), Rack: rack}, Up: true, Since: w.now})
+	}
+}
+
+func (w *world) up(id uint64) bool { return w.stores[id-1].Up }
+
+// set brings stores up or down, and has the survivors elect leaders.
+func (w *world) set(up bool, ids ...uint64) {
+	for _, id := range ids {
+		w.stores[id-1].Up, w.stores[id-1].Since = up, w.now
+	}
+	for _, r := range slices.Collect(w.dir.Overlapping(span.Span{})) {
+		for _, voter := range r.Voters {
+			if !w.up(r.Leader) && w.up(pb.StoreOf(voter)) {
+				w.change(r, func(s *pb.RangeState) { s.Leader, s.Term = pb.StoreOf(voter), s.Term+1 })
+			}
+		}
+	}
+}
+
+func (w *world) change(r *directory.Range, f func(*pb.RangeState)) {
+	s := proto.CloneOf(r.State())
+	f(s)
+	w.dir.Report(s, w.now)
+}
+
+func (w *world) step(r *directory.Range, step *pb.StepRequest) {
+	w.change(r, func(s *pb.RangeState) {
+		gone := func(id uint64) bool { return pb.StoreOf(id) == step.GetRemove()+step.GetPromote() }
+		if to := step.GetTransfer(); to != 0 {
+			s.Leader, s.Term = to, s.Term+1
+			w.transfers++
+			return
+		}
+		s.Range.ConfVersion++
+		s.Range.Voters, s.Range.Learners = slices.DeleteFunc(s.Range.Voters, gone), slices.DeleteFunc(s.Range.Learners, gone)
+		if to := step.GetPromote(); to != 0 {
+			s.Range.Voters = append(s.Range.Voters, r.ReplicaOn(to))
+		}
+		if to := step.GetAddLearner(); to != 0 {
+			s.Range.Learners = append(s.Range.Learners, pb.ReplicaID(s.Range.ConfVersion, to))
+			w.moves++
+		}
+	})
+	if len(r.Voters) < 3 || len(r.Voters) > 4 || !r.VoterOn(r.Leader) || !w.up(r.Leader) || 2*r.VotersThat(w.up) <= len(r.Voters) {
+		w.t.Fatalf("step %v left %v, led by %d", step.Step, r.Range, r.Leader)
+	}
+}
+
+// tick plans once, and returns the number of tasks.
+func (w *world) tick() int {
+	w.now = w.now.Add(time.Second)
+	w.planner.Observe(w.now, w.stores)
+	tasks := append(w.planner.Upkeep(), w.planner.Balance()...)
+	for id := range w.planner.stores {
+		if moves, _ := Repair.limits(); w.planner.stores[id].moves > moves+1 {
+			w.t.Fatalf("store %d is in %d moves at once", id, w.planner.stores[id].moves)
+		}
+	}
+	for _, t := range tasks {
+		if t.Goal == (Goal{}) || len(t.Ranges) == 2 {
+			w.asked = append(w.asked, t)
+		}
+		r := w.dir.ByID(t.Ranges[0].Id)
+		for step := NextStep(r, t.Goal, w.up); step != nil; step = NextStep(r, t.Goal, w.up) {
+			w.step(r, step)
+		}
+		w.planner.End(t, nil)
+	}
+	return len(tasks)
+}
+
+// settle plans until nothing has been done for a minute.
+func (w *world) settle() {
+	w.t.Helper()
+	w.moves, w.transfers = 0, 0
+	for quiet, ticks := 0, 0; quiet < 60; quiet, ticks = quiet+1, ticks+1 {
+		if w.tick() > 0 {
+			quiet = 0
+		}
+		if ticks == 5000 {
+			w.t.Fatalf("still busy after %d moves and %d transfers", w.moves, w.transfers)
+		}
+	}
+}
+
+// check fails unless every range is whole and on that many racks, no store has too
+// many peers, and the stores that are up are within percent of the mean.
+func (w *world) check(racks, percent int) {
+	w.t.Helper()
+	for r := range w.dir.Overlapping(span.Span{}) {
+		on := map[string]bool{}
+		for _, voter := range r.Voters {
+			on[w.stores[pb.StoreOf(voter)-1].Rack] = true
+		}
+		if r.VotersThat(w.up) != 3 || len(r.Replicas()) != 3 || len(on) != racks {
+			w.t.Fatalf("range %v is not whole, or not on %d racks", r.Range, racks)
+		}
+	}
+	var replicas, leaders, peers spread
+	counts := w.dir.Peers()
+	for _, s := range w.stores {
+		if held := w.dir.Store(s.Id); s.Up {
+			replicas.add(len(held.Ranges))
+			leaders.add(held.Leaders)
+			peers.add(counts[s.Id])
+		}
+	}
+	w.t.Logf("after %d moves and %d transfers: %d-%d replicas, %d-%d leaders, %d-%d peers",
+		w.moves, w.transfers, replicas.least, replicas.most, leaders.least, leaders.most, peers.least, peers.most)
+	for _, s := range []spread{replicas, leaders} {
+		if mean := s.sum / s.n; max(s.most-mean, mean-s.least) > 1+mean*percent/100 || peers.most > MaxPeers {
+			w.t.Errorf("the stores are uneven, or have too many peers")
+		}
+	}
+}
+
+func TestALargeClusterKeepsItsPeersBoundedThroughLossAndGrowth(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12_000, slices.Repeat([]int{8}, 12)...)
+	w.check(3, 15)
+	w.settle()
+	w.check(3, 10)
+
+	rack, lost := []uint64{1, 2, 3, 4, 5, 6, 7, 8}, 0
+	for _, id := range rack {
+		lost += len(w.dir.Store(id).Ranges)
+	}
+	w.set(false, rack...)
+	w.settle()
+	if w.check(3, 15); w.moves > 2*lost {
+		t.Errorf("replacing %d replicas took %d moves", lost, w.moves)
+	}
+	w.set(true, rack...)
+	w.add(8, "new")
+	w.settle()
+	w.check(3, 15)
+
+	w.planner = New(Config{}, w.dir) // As after a failover.
+	if w.settle(); w.moves > 12_000/50 {
+		t.Errorf("a new planner made %d moves", w.moves)
+	}
+}
+
+func TestBalanceEndsHoweverUnevenTheRacks(t *testing.T) {
+	t.Parallel()
+	for _, racks := range [][]int{{1, 1, 1}, {1, 1, 5}, {2, 3, 4}, {1, 1, 1, 1}, {2, 6, 12, 3}} {
+		w := newWorld(t, 500, racks...)
+		w.add(1, "2")
+		w.settle()
+		w.check(3, 1000)
+		if got := len(w.dir.Store(uint64(len(w.stores))).Ranges); got < 500/(racks[2]+1)/2 {
+			t.Errorf("with racks of %v, a new store got %d replicas", racks, got)
+		}
+	}
+}
+
+func TestAShortOutageMovesNoReplica(t *testing.T) {
+	w := newWorld(t, 900, 3, 3, 3)
+	w.settle()
+	w.set(false, 1, 2, 3)
+	for range DefaultRepairAfter/time.Second - 1 {
+		w.tick()
+	}
+	moves := w.moves
+	w.set(true, 1, 2, 3)
+	if w.settle(); moves+w.moves > 9 {
+		t.Errorf("it cost %d moves", moves+w.moves)
+	}
+	w.check(3, 10)
+}
+
+func TestThreeRacksShareWhileOneIsLostAndPartWhenItReturns(t *testing.T) {
+	w := newWorld(t, 300, 2, 2, 2)
+	w.set(false, 1, 2)
+	w.settle()
+	w.check(2, 10)
+	w.set(true, 1, 2)
+	w.settle()
+	w.check(3, 10)
+}
+
+func TestAMoveCutShortAtAnyStepIsTidiedUp(t *testing.T) {
+	for steps := 1; steps <= 3; steps++ {
+		for _, targetDies := range []bool{false, true} {
+			w := newWorld(t, 1, 2, 2, 2)
+			r := w.dir.ByID(1)
+			w.planner.Observe(w.now, w.stores)
+			task, err := w.planner.Move(r, 0, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			target := NextStep(r, task.Goal, w.up).GetAddLearner()
+			for range steps {
+				w.step(r, NextStep(r, task.Goal, w.up))
+			}
+			w.set(!targetDies, target)
+			w.settle()
+			w.check(3, 100)
+		}
+	}
+}
+
+func TestOnlyLargeOrLastinglyHotRangesSplit(t *testing.T) {
+	w := newWorld(t, 4, 1, 1, 1)
+	w.change(w.dir.ByID(1), func(s *pb.RangeState) { s.Bytes = DefaultMaxRangeBytes + 1 })
+	for _, id := range []uint64{2, 3} {
+		w.change(w.dir.ByID(id), func(s *pb.RangeState) { s.RequestsPerSecond = DefaultMaxRangeRate })
+	}
+	w.tick()
+	w.change(w.dir.ByID(3), func(s *pb.RangeState) { s.RequestsPerSecond = 0 })
+	for range 30 {
+		w.tick()
+	}
+	got := map[uint64]Reason{}
+	for _, task := range w.asked {
+		got[task.Ranges[0].Id] = task.Reason
+	}
+	if fmt.Sprint(got) != "map[1:split_by_size 2:split_by_load]" {
+		t.Errorf("asked for %v", got)
+	}
+}
+
+func TestOnlySmallUnpinnedRangesMergeAndOnlyAfterLongQuiet(t *testing.T) {
+	w := newWorld(t, 8, 1, 1, 1)
+	for _, id := range []uint64{2, 4, 6} {
+		w.change(w.dir.ByID(id), func(s *pb.RangeState) { s.Range.Pinned, s.Range.ConfVersion = false, 2 })
+	}
+	w.change(w.dir.ByID(3), func(s *pb.RangeState) { s.Bytes = DefaultMaxRangeBytes / 2 })
+	for i := range DefaultMergeAfter/time.Second + 30 {
+		w.change(w.dir.ByID(5), func(s *pb.RangeState) { s.RequestsPerSecond = map[bool]uint32{true: 100}[i == 100] })
+		if w.tick(); len(w.asked) > 0 && i < DefaultMergeAfter/time.Second-1 {
+			t.Fatalf("merged after %d seconds", i)
+		}
+	}
+	if len(w.asked) == 0 || slices.ContainsFunc(w.asked, func(task *Task) bool { return task.Ranges[1].Id != 2 }) {
+		t.Errorf("asked for %d merges, want only that of ranges 1 and 2", len(w.asked))
+	}
+}
+
+func TestABusyStoreShedsLoadWithoutChurn(t *testing.T) {
+	w := newWorld(t, 30, 1, 1, 1)
+	for _, r := range w.dir.Store(1).Ranges {
+		if r.Leader == 1 {
+			w.change(r, func(s *pb.RangeState) { s.RequestsPerSecond = 1000 })
+		}
+	}
+	w.settle()
+	if w.check(3, 10); w.dir.Store(1).Rate > 5000 || w.transfers > 20 {
+		t.Errorf("after %d transfers, store 1 serves %d of 10,000 requests a second", w.transfers, w.dir.Store(1).Rate)
+	}
+}
+
+func TestOnlyAStoreFarBehindItsPeersIsSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		syncMillis, tripMillis [3]uint64
+		seconds                int
+		want                   [3]bool
+	}{
+		"a slow disk":    {syncMillis: [3]uint64{2, 300, 2}, seconds: 3, want: [3]bool{1: true}},
+		"a slow link":    {tripMillis: [3]uint64{1, 1, 300}, seconds: 3, want: [3]bool{2: true}},
+		"a short stall":  {syncMillis: [3]uint64{2, 900, 2}, seconds: 1},
+		"a busy machine": {syncMillis: [3]uint64{200, 600, 300}, tripMillis: [3]uint64{50, 80, 40}, seconds: 60},
+		"a small delay":  {syncMillis: [3]uint64{1, 60, 1}, seconds: 60},
+	} {
+		stats := map[uint64]*pb.StoreStats{}
+		for i := range 3 {
+			s := &pb.StoreStats{SyncDelayMicros: 1000 * c.syncMillis[i]}
+			for _, peer := range []int{(i + 1) % 3, (i + 2) % 3} {
+				s.Peers = append(s.Peers, &pb.PeerStats{StoreId: uint64(peer + 1), RoundTripMicros: 1000 * (c.tripMillis[i] + c.tripMillis[peer])})
+			}
+			stats[uint64(i+1)] = s
+		}
+		var j Judge
+		for second := range c.seconds + 1 {
+			j.Observe(time.Unix(int64(second), 0), stats)
+		}
+		if got := [3]bool{j.Slow(1), j.Slow(2), j.Slow(3)}; got != c.want {
+			t.Errorf("%s: slow is %v, want %v", name, got, c.want)
+		}
+	}
+}
