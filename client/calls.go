@@ -136,13 +136,13 @@ func callNode[Request, Reply any](ctx context.Context, c *Client, address string
 			case <-time.After(c.cfg.Silence / 4):
 			}
 			ping, done := context.WithTimeout(ctx, c.cfg.Silence)
-			if _, err := c.describe(ping, address); errors.Is(err, errSilent) {
+			if _, err := c.describe(ping, address, nil); errors.Is(err, errSilent) {
 				cancel(errSilent)
 			}
 			done()
 		}
 	})
-	reply, err := m(pb.NewFeedClient(conn), ctx, req)
+	reply, err := m(pb.NewFeedClient(conn), c.forCluster(ctx), req)
 	if err == nil {
 		return reply, nil
 	}

@@ -8,13 +8,17 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // DefaultAddress is the first capture node of `rangefeed up`.
@@ -72,6 +76,8 @@ type Config struct {
 // A Client talks to a cluster's capture nodes. It is safe for concurrent use.
 type Client struct {
 	cfg Config
+	// cluster is the id of the first that answered. No other is read after that.
+	cluster atomic.Uint64
 
 	mu       sync.Mutex
 	conns    map[string]*grpc.ClientConn // Nil once closed.
@@ -132,6 +138,14 @@ func (c *Client) conn(address string) (*grpc.ClientConn, error) {
 	}
 	c.conns[address] = conn
 	return conn, nil
+}
+
+// forCluster marks a call so that a node of another cluster refuses it.
+func (c *Client) forCluster(ctx context.Context) context.Context {
+	if id := c.cluster.Load(); id != 0 {
+		return metadata.AppendToOutgoingContext(ctx, pb.FeedClusterKey, strconv.FormatUint(id, 10))
+	}
+	return ctx
 }
 
 // addresses returns the nodes known, best first: those that have not failed

@@ -20,17 +20,17 @@ type connection struct {
 	batches   chan Batch
 	err       error // Set before batches is closed.
 
-	client    *Client
-	partition Partition
-	snapshot  bool
-	silence   time.Duration
-	ctx       context.Context
-	cancel    context.CancelFunc
-	tasks     sync.WaitGroup
+	client   *Client
+	keys     *pb.FeedKeys
+	snapshot bool
+	silence  time.Duration
+	ctx      context.Context
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
 }
 
 func (c *Client) connect(ctx context.Context, req *pb.FeedRequest, silence time.Duration) (*connection, error) {
-	conn := &connection{client: c, partition: req.GetKeys().GetPartition().Decode(), snapshot: req.GetSnapshot(), silence: silence}
+	conn := &connection{client: c, keys: req.GetKeys(), snapshot: req.GetSnapshot(), silence: silence}
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
 	if err := conn.open(req); err != nil {
 		conn.close()
@@ -40,7 +40,7 @@ func (c *Client) connect(ctx context.Context, req *pb.FeedRequest, silence time.
 }
 
 func (conn *connection) open(req *pb.FeedRequest) error {
-	nodes, whole, err := conn.client.route(conn.ctx, conn.partition, conn.silence)
+	nodes, whole, err := conn.client.route(conn.ctx, conn.keys, conn.silence)
 	if err != nil {
 		return err
 	}

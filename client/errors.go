@@ -75,6 +75,8 @@ func classify(address string, err error) error {
 	switch s.Code() {
 	case codes.OutOfRange:
 		return &ResumeTooOldError{Horizon: Timestamp(refusal.GetHorizon())}
+	case codes.DataLoss:
+		return broken("as %s found when merging: %s", address, s.Message())
 	case codes.NotFound:
 		return ErrNoConsumer
 	case codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unauthenticated:

@@ -66,12 +66,16 @@ func sound(nodes []captureNode) []captureNode {
 	})
 }
 
-var errShardMissing = errors.New("a capture shard has no node that answers")
+var (
+	errShardMissing = errors.New("a capture shard has no node that answers")
+	errOtherCluster = errors.New("the node is not of the cluster that answered first")
+)
 
-// route chooses the nodes from which to read p. If whole is set there is one,
+// route chooses the nodes from which to read keys. If whole is set there is one,
 // which has to merge for itself.
-func (c *Client) route(ctx context.Context, p Partition, silence time.Duration) (nodes []captureNode, whole bool, err error) {
-	all, err := c.survey(ctx, silence, func(nodes []captureNode) bool { return cover(sound(nodes), p) != nil })
+func (c *Client) route(ctx context.Context, keys *pb.FeedKeys, silence time.Duration) (nodes []captureNode, whole bool, err error) {
+	p := keys.GetPartition().Decode()
+	all, err := c.survey(ctx, keys, silence, func(nodes []captureNode) bool { return cover(sound(nodes), p) != nil })
 	if err != nil {
 		return nil, false, err
 	}
@@ -93,7 +97,7 @@ func (c *Client) route(ctx context.Context, p Partition, silence time.Duration) 
 // It returns those that answer, best first, soon after they are enough. Nodes
 // are chosen only on their own word, so a dead or paused one is never waited for
 // while another will do.
-func (c *Client) survey(ctx context.Context, limit time.Duration, enough func([]captureNode) bool) ([]captureNode, error) {
+func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Duration, enough func([]captureNode) bool) ([]captureNode, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	type answer struct {
@@ -115,7 +119,7 @@ func (c *Client) survey(ctx context.Context, limit time.Duration, enough func([]
 				asked[address] = true
 				waiting++
 				go func() {
-					node, err := c.describe(ctx, address)
+					node, err := c.describe(ctx, address, keys)
 					answers <- answer{node, err}
 				}()
 			}
@@ -127,7 +131,10 @@ func (c *Client) survey(ctx context.Context, limit time.Duration, enough func([]
 		a := <-answers
 		waiting--
 		if a.err != nil {
-			failure = a.err
+			// One node's refusal is not final while another may yet answer.
+			if _, retry := errors.AsType[*nodeError](failure); !retry {
+				failure = a.err
+			}
 			continue
 		}
 		if nodes = append(nodes, a.node); grace == nil && enough(nodes) {
@@ -146,17 +153,20 @@ func (c *Client) survey(ctx context.Context, limit time.Duration, enough func([]
 	return nil, &nodeError{"capture", ctx.Err()}
 }
 
-func (c *Client) describe(ctx context.Context, address string) (captureNode, error) {
+func (c *Client) describe(ctx context.Context, address string, keys *pb.FeedKeys) (captureNode, error) {
 	conn, err := c.conn(address)
 	if err != nil {
 		return captureNode{}, err
 	}
-	reply, err := pb.NewFeedClient(conn).Describe(ctx, &pb.FeedDescribeRequest{})
+	reply, err := pb.NewFeedClient(conn).Describe(c.forCluster(ctx), &pb.FeedDescribeRequest{Keys: keys})
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return captureNode{}, &nodeError{address, errSilent}
 	}
 	if err != nil {
 		return captureNode{}, classify(address, err)
+	}
+	if id := reply.GetClusterId(); !c.cluster.CompareAndSwap(0, id) && c.cluster.Load() != id {
+		return captureNode{}, &nodeError{address, errOtherCluster}
 	}
 	c.learn(reply.GetPeers())
 	shard := reply.GetShard().Decode()
@@ -168,7 +178,7 @@ func (c *Client) describe(ctx context.Context, address string) (captureNode, err
 // every key, and a Reader of one talks to that shard alone.
 func (c *Client) Shards(ctx context.Context) ([]Partition, error) {
 	for retry := (retrier{client: c}); ; {
-		nodes, _, err := c.route(ctx, Partition{}, c.cfg.Silence)
+		nodes, _, err := c.route(ctx, nil, c.cfg.Silence)
 		if err == nil {
 			shards := make([]Partition, nodes[0].shard.Of)
 			for i := range shards {

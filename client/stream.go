@@ -47,7 +47,7 @@ func (conn *connection) openStream(address string, req *pb.FeedRequest) (*stream
 	s.ctx, s.fail = context.WithCancelCause(conn.ctx)
 	s.watchdog = time.AfterFunc(conn.silence, func() { s.fail(errSilent) })
 	defer s.watchdog.Stop()
-	s.grpc, err = pb.NewFeedClient(cc).Read(s.ctx, req)
+	s.grpc, err = pb.NewFeedClient(cc).Read(conn.client.forCluster(s.ctx), req)
 	if err != nil {
 		return nil, s.explain(err)
 	}
@@ -112,10 +112,10 @@ func (s *stream) leaveIfBehind(checkpoint Timestamp) {
 		ahead := slices.DeleteFunc(slices.Clone(nodes), func(n captureNode) bool {
 			return n.address == s.address || n.checkpoint <= checkpoint.Add(behindBy)
 		})
-		return cover(ahead, s.conn.partition) != nil
+		return cover(ahead, s.conn.keys.GetPartition().Decode()) != nil
 	}
 	s.conn.tasks.Go(func() {
-		if nodes, _ := s.conn.client.survey(s.ctx, s.conn.silence, better); better(nodes) {
+		if nodes, _ := s.conn.client.survey(s.ctx, s.conn.keys, s.conn.silence, better); better(nodes) {
 			s.fail(errBehind)
 		}
 		<-s.probing

@@ -18,6 +18,9 @@ import (
 // FeedVersion is the encoding of changes that this build serves and reads.
 const FeedVersion = 1
 
+// FeedClusterKey is the metadata by which a call names the cluster that it is for.
+const FeedClusterKey = "rangefeed-cluster"
+
 // NewFeedPartition encodes p.
 func NewFeedPartition(p change.Partition) *FeedPartition {
 	return &FeedPartition{Index: p.Index, Of: p.Of}

@@ -554,7 +554,7 @@ func (x *FeedCheckpoint) GetSum() *FeedSum {
 type FeedHeartbeat struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	HeldBy *FeedHeldBy            `protobuf:"bytes,1,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
-	// The node's own checkpoint, to compare with another node's.
+	// The node's own checkpoint of these keys, to compare with another node's.
 	NodeCheckpoint uint64 `protobuf:"varint,2,opt,name=node_checkpoint,json=nodeCheckpoint,proto3" json:"node_checkpoint,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -729,7 +729,9 @@ func (x *FeedRefusal) GetHorizon() uint64 {
 }
 
 type FeedDescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those whose checkpoint is wanted.
+	Keys          *FeedKeys `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (*FeedDescribeRequest) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
+func (x *FeedDescribeRequest) GetKeys() *FeedKeys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // FeedNode is a capture node's account of itself.
 type FeedNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -772,7 +781,9 @@ type FeedNode struct {
 	Shard      *FeedPartition `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Checkpoint uint64         `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The other capture nodes that it has heard of.
-	Peers         []string `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []string `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
+	// 0 until it has heard from control.
+	ClusterId     uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +844,13 @@ func (x *FeedNode) GetPeers() []string {
 		return x.Peers
 	}
 	return nil
+}
+
+func (x *FeedNode) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type FeedNowRequest struct {
@@ -1320,15 +1338,18 @@ const file_feed_proto_rawDesc = "" +
 	"\x03txn\x18\x04 \x01(\x04R\x03txn\";\n" +
 	"\vFeedRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"\x15\n" +
-	"\x13FeedDescribeRequest\"\x8d\x01\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"A\n" +
+	"\x13FeedDescribeRequest\x12*\n" +
+	"\x04keys\x18\x01 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\"\xac\x01\n" +
 	"\bFeedNode\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x121\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\x04R\n" +
 	"checkpoint\x12\x14\n" +
-	"\x05peers\x18\x04 \x03(\tR\x05peers\"\x10\n" +
+	"\x05peers\x18\x04 \x03(\tR\x05peers\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\x04R\tclusterId\"\x10\n" +
 	"\x0eFeedNowRequest\"!\n" +
 	"\x0fFeedNowResponse\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\"h\n" +
@@ -1406,30 +1427,31 @@ var file_feed_proto_depIdxs = []int32{
 	7,  // 5: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
 	5,  // 6: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
 	8,  // 7: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
-	0,  // 8: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
-	1,  // 9: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	17, // 10: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
-	2,  // 11: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	10, // 12: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	12, // 13: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	14, // 14: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	15, // 15: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	18, // 16: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	16, // 17: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	16, // 18: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	3,  // 19: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	11, // 20: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	13, // 21: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	5,  // 22: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	17, // 23: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	19, // 24: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	17, // 25: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	20, // 26: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 8: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	0,  // 9: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
+	1,  // 10: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	17, // 11: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	2,  // 12: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
+	10, // 13: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	12, // 14: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	14, // 15: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	15, // 16: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	18, // 17: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	16, // 18: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	16, // 19: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	3,  // 20: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	11, // 21: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	13, // 22: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	5,  // 23: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	17, // 24: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	19, // 25: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	17, // 26: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	20, // 27: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

@@ -36,7 +36,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Feed is served by every capture node. A refused call ends with a status
-// whose details hold a FeedRefusal.
+// whose details hold a FeedRefusal. A call whose metadata has "rangefeed-cluster"
+// is served only by a node of the cluster with that decimal id.
 type FeedClient interface {
 	// Read streams changes and checkpoints. The first batch holds only `from`.
 	// A batch follows at least every 250 ms, empty if there is nothing to say.
@@ -156,7 +157,8 @@ func (c *feedClient) DeleteConsumer(ctx context.Context, in *FeedConsumerName, o
 // for forward compatibility.
 //
 // Feed is served by every capture node. A refused call ends with a status
-// whose details hold a FeedRefusal.
+// whose details hold a FeedRefusal. A call whose metadata has "rangefeed-cluster"
+// is served only by a node of the cluster with that decimal id.
 type FeedServer interface {
 	// Read streams changes and checkpoints. The first batch holds only `from`.
 	// A batch follows at least every 250 ms, empty if there is nothing to say.

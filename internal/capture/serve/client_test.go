@@ -22,6 +22,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -186,14 +187,40 @@ func TestReaderLeavesANodeThatIsCutOffFromTheStores(t *testing.T) {
 	eachOrder(t, func(_ *testing.T, w *world, o client.Options) {
 		a, b := w.start(unsharded), w.start(unsharded)
 		p := w.tap(w.dial(client.Config{}, a, b), o)
-		for _, f := range w.fronts {
-			if f.addr == p.r.Nodes()[0] {
-				f.cutAt.Store(uint64(w.tick()))
-			}
-		}
+		w.cutOff(p.r.Nodes()[0])
 		w.traffic(100)
 		p.catchUp()
 	})
+}
+
+func TestReaderOfSomeKeysLeavesACutOffNodeWhileOtherKeysAreStuck(t *testing.T) {
+	w := newWorld(t)
+	w.stuckAt, w.stuckKeys = w.tick(), span.Prefix([]byte("z"))
+	p := w.tap(w.dial(client.Config{}, w.start(unsharded), w.start(unsharded)), client.Options{Keys: client.Keys{Prefix: []byte("k")}})
+	w.cutOff(p.r.Nodes()[0])
+	w.traffic(100)
+	p.catchUp()
+}
+
+func TestClientNeverFailsOverToAnotherCluster(t *testing.T) {
+	ours, theirs := newWorld(t), newWorld(t)
+	a := ours.start(unsharded)
+	c, ctx := ours.dial(client.Config{GiveUpAfter: 300 * time.Millisecond}, a), testContext(t)
+	r := ours.read(c, client.Options{})
+	// As when an address that was once ours has been reused.
+	stranger := theirs.start(unsharded)
+	ours.locked(func() { ours.fronts = append(ours.fronts, stranger) })
+	must(c.Shards(ctx))
+	a.stop()
+	stopped := ours.tick()
+	for checkpoint, err := range r.Checkpoints(ctx) {
+		if checkpoint.TS > stopped || err != nil && !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("got checkpoint %s from %v: %v", checkpoint.TS, r.Nodes(), err)
+		}
+	}
+	if err := c.Ack(ctx, "billing", stopped); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("the ack gave %v", err)
+	}
 }
 
 func TestReaderStaysWhileTheCheckpointIsStuckEverywhere(t *testing.T) {

@@ -2,14 +2,18 @@ package serve
 
 import (
 	"context"
+	"strconv"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -61,7 +65,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 	if m.GetKeyOrder() {
 		r.Order = cursor.ByKey
 	}
-	if e := s.ended(stream.Context(), s.read(stream.Context(), r, grpcWire{s.Server, stream})); e != nil {
+	if e := s.ended(stream.Context(), s.read(stream.Context(), r, grpcWire{s.Server, stream, r.Span})); e != nil {
 		return grpcError(e)
 	}
 	return stream.Send(&pb.FeedBatch{End: true})
@@ -70,6 +74,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 type grpcWire struct {
 	*Server
 	stream grpc.ServerStreamingServer[pb.FeedBatch]
+	keys   span.Span
 }
 
 func (w grpcWire) begin(from timestamp.TS) error {
@@ -101,7 +106,7 @@ func (w grpcWire) send(b client.Batch) error {
 	if h := b.Heartbeat; h != nil {
 		m.Heartbeat = &pb.FeedHeartbeat{
 			HeldBy:         &pb.FeedHeldBy{Range: h.Range, Store: h.Store, Cause: h.Cause, Txn: uint64(h.Txn)},
-			NodeCheckpoint: uint64(w.checkpoint()),
+			NodeCheckpoint: uint64(w.checkpoint(w.keys)),
 		}
 	}
 	return w.stream.Send(m)
@@ -124,9 +129,26 @@ func cutMessage(b client.Batch, limit int) (*pb.FeedBatch, client.Batch) {
 	return &pb.FeedBatch{Rows: front(b.Rows, rest.Rows), Changes: front(b.Changes, rest.Changes), Before: front(b.Before, rest.Before)}, rest
 }
 
-func (s service) Describe(context.Context, *pb.FeedDescribeRequest) (*pb.FeedNode, error) {
-	m := &pb.FeedNode{Address: s.node.Addr, Shard: pb.NewFeedPartition(s.cfg.Shard), Checkpoint: uint64(s.checkpoint())}
+// checkCluster refuses a client that has been reading another cluster. To it,
+// this one's feed would look like a valid one with changes missing.
+func (s *Server) checkCluster(ctx context.Context) error {
 	view, _ := s.cfg.Control.View()
+	if want := metadata.ValueFromIncomingContext(ctx, pb.FeedClusterKey); len(want) > 0 && want[0] != strconv.FormatUint(view.ClusterID, 10) {
+		return httpapi.Unavailable("this node has not joined cluster %s, which the client began with", want[0])
+	}
+	return nil
+}
+
+func (s service) Describe(ctx context.Context, req *pb.FeedDescribeRequest) (*pb.FeedNode, error) {
+	if err := s.checkCluster(ctx); err != nil {
+		return nil, grpcError(err)
+	}
+	keys := req.GetKeys().Span()
+	if keys.Empty() || node.CheckKeys(ctx, keys) != nil {
+		keys = span.Span{}
+	}
+	view, _ := s.cfg.Control.View()
+	m := &pb.FeedNode{Address: s.node.Addr, Shard: pb.NewFeedPartition(s.cfg.Shard), Checkpoint: uint64(s.checkpoint(keys)), ClusterId: view.ClusterID}
 	for _, c := range view.Captures {
 		if c.GetAddress() != s.node.Addr {
 			m.Peers = append(m.Peers, c.GetAddress())

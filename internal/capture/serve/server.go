@@ -27,6 +27,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -55,8 +56,8 @@ type Config struct {
 	Cursors cursor.Opener
 	// Shard is the keys that Cursors yields.
 	Shard change.Partition
-	// Checkpoint returns the node's checkpoint over all keys.
-	Checkpoint func() timestamp.TS
+	// Checkpoint returns the node's checkpoint of some keys.
+	Checkpoint func(span.Span) timestamp.TS
 	// Started is closed once Cursors and Checkpoint may be used.
 	Started <-chan struct{}
 	// History defaults to a client of the stores that reads in small pieces.
@@ -148,11 +149,11 @@ func (s *Server) Close() {
 	_ = s.shards.Close() // Nothing is in flight on them.
 }
 
-// checkpoint returns the node's checkpoint, which is 0 until it has started.
-func (s *Server) checkpoint() timestamp.TS {
+// checkpoint is 0 until the node has started.
+func (s *Server) checkpoint(keys span.Span) timestamp.TS {
 	select {
 	case <-s.cfg.Started:
-		return s.cfg.Checkpoint()
+		return s.cfg.Checkpoint(keys)
 	default:
 		return 0
 	}
@@ -161,6 +162,9 @@ func (s *Server) checkpoint() timestamp.TS {
 // askControl gives ask the time that control is allowed, and turns its errors
 // into the API's.
 func (s *Server) askControl(ctx context.Context, ask func(context.Context) error) error {
+	if err := s.checkCluster(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.cfg.ControlTimeout)
 	defer cancel()
 	err := ask(ctx)

@@ -27,7 +27,8 @@ import (
 // A world stands in for control and the stores, with the history in a slice.
 // The fronts that it starts are real, on real ports.
 type world struct {
-	t testing.TB
+	t  testing.TB
+	id uint64
 	// Set before the first front starts.
 	security  node.Security
 	heldByTxn uint64
@@ -35,7 +36,8 @@ type world struct {
 	mu          sync.Mutex
 	history     []change.Record
 	now         timestamp.TS
-	stuckAt     timestamp.TS // If not zero, every node's checkpoint.
+	stuckAt     timestamp.TS // If not zero, every node's checkpoint of stuckKeys.
+	stuckKeys   span.Span
 	horizon     timestamp.TS
 	controlDown bool
 	holds       map[string]timestamp.TS
@@ -44,7 +46,9 @@ type world struct {
 	scans, previousCalls atomic.Int64
 }
 
-func newWorld(t testing.TB) *world { return &world{t: t, holds: map[string]timestamp.TS{}} }
+func newWorld(t testing.TB) *world {
+	return &world{t: t, id: rand.Uint64() | 1, holds: map[string]timestamp.TS{}}
+}
 
 func (w *world) locked(f func()) {
 	w.mu.Lock()
@@ -150,7 +154,7 @@ func (w *world) DeleteConsumer(ctx context.Context, name string) error {
 func (w *world) View() (*uplink.View, <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	view := &uplink.View{}
+	view := &uplink.View{ClusterID: w.id}
 	for _, f := range w.fronts {
 		view.Captures = append(view.Captures, &pb.CaptureInfo{Address: f.addr})
 	}
@@ -255,6 +259,10 @@ func (w *world) start(shard change.Partition, edit ...func(*serve.Config)) *fron
 	return f
 }
 
+func (w *world) cutOff(addr string) {
+	w.fronts[slices.IndexFunc(w.fronts, func(f *front) bool { return f.addr == addr })].cutAt.Store(uint64(w.tick()))
+}
+
 func (f *front) heard() timestamp.TS {
 	if cut := f.cutAt.Load(); cut != 0 {
 		return timestamp.TS(cut)
@@ -262,10 +270,10 @@ func (f *front) heard() timestamp.TS {
 	return f.tick()
 }
 
-func (f *front) checkpoint() timestamp.TS {
+func (f *front) checkpoint(keys span.Span) timestamp.TS {
 	ts := f.heard()
 	f.locked(func() {
-		if f.stuckAt != 0 {
+		if f.stuckAt != 0 && keys.Overlaps(f.stuckKeys) {
 			ts = min(ts, f.stuckAt)
 		}
 	})
@@ -306,7 +314,7 @@ func (c *sliceCursor) Next(ctx context.Context) (cursor.Batch, error) {
 }
 
 func (c *sliceCursor) read() (b cursor.Batch, idle bool) {
-	complete := min(c.checkpoint(), c.req.Until)
+	complete := min(c.checkpoint(c.req.Span), c.req.Until)
 	limit := complete
 	if c.req.Order == cursor.ByKey {
 		limit = min(c.heard(), c.req.Until)
