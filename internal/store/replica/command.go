@@ -49,7 +49,6 @@ func (h *Host) applyCommand(r *replica, data []byte) bool {
 	if !r.desc.SameEpoch(c.Expect) {
 		return false
 	}
-	h.sendNotices(r) // Followers should apply it before they hear of what follows.
 	free := !r.frozen && r.merge == nil
 	switch c.Kind {
 	case pb.RangeCommand_KIND_SPLIT:
@@ -99,7 +98,6 @@ func (h *Host) applyMembers(r *replica, data []byte) bool {
 	if !r.desc.SameEpoch(c.Expect) || r.frozen || r.merge != nil {
 		return false
 	}
-	h.sendNotices(r)
 	r.raft.ApplyConfChange(&change)
 	h.meet(c.Other)
 	h.redescribe(r, c.Other)

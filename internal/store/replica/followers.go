@@ -23,9 +23,8 @@ const (
 // A follower is what a leader keeps about another replica, besides Raft's own.
 type follower struct {
 	id uint64
-	// notice is an append without entries that has not been sent. The next
-	// entries usually come within a tick, and carry the commit index anyway.
-	notice *raftpb.Message
+	// told is the commit index of the last notice that it was sent.
+	told uint64
 	// match has not moved since stalledAt, unless that is zero.
 	match     uint64
 	stalledAt time.Duration
@@ -55,33 +54,19 @@ func (h *Host) caughtUp(r *replica, id uint64) bool {
 	return id == r.id || !h.quiet(id) && p.State == tracker.StateReplicate && p.Match+maxLagEntries >= r.log.last()
 }
 
+// sendAppend drops the appends that only announce a commit: they would double
+// the messages of a write. One notice at the next tick does for them all, and
+// draws no answer. A change to the range itself cannot wait for that.
 func (h *Host) sendAppend(r *replica, m *raftpb.Message) {
-	if r.leader != nil {
-		f := r.leader.follower(m.GetTo())
-		if f.notice = nil; len(m.Entries) == 0 && r.progress(f.id).State == tracker.StateReplicate {
-			f.notice = m
-			return
-		}
-	}
-	h.deliver(r, m)
-}
-
-func (h *Host) sendNotices(r *replica) {
-	if r.leader == nil {
-		return
-	}
-	for i := range r.leader.followers {
-		if f := &r.leader.followers[i]; f.notice != nil {
-			m := fromRaft(r, f.notice)
-			m.kind, f.notice = kindNotice, nil
-			h.send(&m)
-		}
+	if len(m.Entries) > 0 || r.leader == nil || r.leader.reshaping || r.progress(m.GetTo()).State != tracker.StateReplicate {
+		h.deliver(r, m)
 	}
 }
 
 // poke makes Raft find out afresh what a follower lacks. It stands in for
 // heartbeats, which an idle range does not send.
 func (h *Host) poke(r *replica, id uint64) {
+	r.leader.follower(id).told = 0
 	r.raft.ReportUnreachable(id)
 	h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.id, Term: new(r.leader.term)})
 }
@@ -97,6 +82,7 @@ func (h *Host) tendFollowers(r *replica) (again bool) {
 		l.transferUntil = 0
 	}
 	var stalled []uint64
+	notices := make([]message, 0, 4)
 	shared := uint64(math.MaxUint64)
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == r.id {
@@ -104,6 +90,10 @@ func (h *Host) tendFollowers(r *replica) (again bool) {
 		}
 		shared = min(shared, p.Match)
 		f := l.follower(id)
+		if commit := min(r.commit, p.Match); commit > f.told {
+			f.told = commit
+			notices = append(notices, message{rangeID: r.rangeID, to: id, from: r.id, term: r.term, raftType: raftpb.MsgHeartbeat, commit: commit})
+		}
 		// A peer that comes back is poked then, and a snapshot's end is reported.
 		if !h.alive(id) || p.State == tracker.StateSnapshot || p.State == tracker.StateReplicate && p.Match == r.log.last() {
 			f.stalledAt = 0
@@ -122,7 +112,10 @@ func (h *Host) tendFollowers(r *replica) (again bool) {
 	})
 	r.shared = max(r.shared, min(shared, r.applied))
 	h.logBytes -= r.log.forget(min(r.shared, r.applied))
-	h.sendNotices(r)
+	for i := range notices {
+		notices[i].shared = r.shared
+		h.send(&notices[i])
+	}
 	for _, id := range stalled {
 		h.poke(r, id)
 	}

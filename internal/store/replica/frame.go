@@ -24,8 +24,6 @@ type kind uint64
 
 const (
 	kindRaft kind = iota
-	// kindNotice is an append with no entries, which needs no answer.
-	kindNotice
 	// kindNotLeading tells a supporter that term has no leader here.
 	kindNotLeading
 	// kindRemoved tells a replica that its range no longer needs it.
@@ -67,7 +65,7 @@ func (m *message) toRaft() *raftpb.Message {
 
 func (m *message) append(b []byte) []byte {
 	b = wire.AppendUints(b, uint64(m.kind), m.rangeID, m.to, m.from, m.term)
-	if m.kind > kindNotice {
+	if m.kind != kindRaft {
 		return b
 	}
 	b = wire.AppendUints(b, uint64(m.raftType), m.logTerm, m.index, m.commit, m.hint, m.shared, wire.Flag(m.reject))
@@ -86,7 +84,7 @@ func DecodeFrame(b []byte) (Frame, error) {
 	for i := range f.messages {
 		m := &f.messages[i]
 		m.kind, m.rangeID, m.to, m.from, m.term = kind(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint()
-		if m.kind > kindNotice {
+		if m.kind != kindRaft {
 			continue
 		}
 		m.raftType, m.logTerm, m.index, m.commit = raftpb.MessageType(in.Uint()), in.Uint(), in.Uint(), in.Uint()

@@ -29,12 +29,6 @@ func (l *raftLog) last() uint64 { return l.base + uint64(len(l.entries)) }
 // after returns the entries above index.
 func (l *raftLog) after(index uint64) []*raftpb.Entry { return l.entries[index-l.base:] }
 
-// has reports whether the log holds that very entry, or begins after it.
-func (l *raftLog) has(index, term uint64) bool {
-	t, err := l.Term(index)
-	return err == nil && t == term
-}
-
 // append adds entries, first cutting off any that they replace. Those at or
 // below the base, which recovery may offer, only cut. It returns the growth in bytes.
 func (l *raftLog) append(entries []*raftpb.Entry) int {

@@ -16,7 +16,7 @@ func (h *Host) receive(m *message) {
 		return
 	}
 	switch m.kind {
-	case kindRaft, kindNotice:
+	case kindRaft:
 		h.receiveRaft(r, m)
 	case kindNotLeading:
 		if h.drain(r); r.term == m.term && r.leader == nil {
@@ -54,14 +54,9 @@ func (h *Host) welcome(rangeID, id uint64) *replica {
 
 func (h *Host) receiveRaft(r *replica, m *message) {
 	switch m.raftType {
-	case raftpb.MsgApp:
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if m.term >= r.term {
 			r.shared = max(r.shared, m.shared)
-		}
-		// As a heartbeat, a notice moves the commit index and draws no acknowledgement.
-		// That skips Raft's check of the log, so no append may be pending.
-		if m.kind == kindNotice && m.term == r.term && r.sets&h.dirty.bit == 0 && r.log.has(m.index, m.logTerm) {
-			m.raftType, m.commit = raftpb.MsgHeartbeat, min(m.commit, m.index)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		h.hearCandidate(r, m)

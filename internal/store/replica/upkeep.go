@@ -79,6 +79,9 @@ func (h *Host) upkeep() {
 			return
 		}
 		l := r.leader
+		for _, id := range l.supporters {
+			h.dismissIfRemoved(r, id)
+		}
 		rate := uint32(time.Duration(l.load.requests) * time.Second / elapsed)
 		if differs(uint64(rate), uint64(l.load.rate), 20) || rate == 0 && l.load.rate != 0 || differs(r.table.Bytes, l.load.bytes, 256<<10) {
 			l.load.rate, l.load.bytes = rate, r.table.Bytes
