@@ -72,6 +72,8 @@ type server struct {
 	ids    rangeIDs
 	view   atomic.Pointer[rosterView]
 
+	auditTurns sync.Map // A *semaphore.Weighted for each consumer's certificate.
+
 	roster   *quorum.Record[*pb.RosterRecord]
 	counters *quorum.Record[*pb.CountersRecord]
 	horizon  *quorum.Record[*pb.HorizonRecord]

@@ -8,8 +8,11 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/control/horizon"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
@@ -22,6 +25,8 @@ import (
 // resolvedWait is how long a new horizon waits for the resolved timestamp, of
 // which control hears about once a second.
 const resolvedWait = 4 * time.Second
+
+const maxConsumerAudits = 4
 
 func (s *server) postGC(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.Body(w, r, maxBodyBytes)
@@ -114,11 +119,30 @@ func (s *server) getAudit(w http.ResponseWriter, r *http.Request) error {
 	if until > now.Add(resolvedWait) {
 		return httpapi.BadRequest(`"until" %s is ahead of the oracle, which is at %s`, until, now)
 	}
+	release, err := s.auditTurn(r.Context())
+	if err != nil {
+		return err
+	}
+	defer release()
 	sum, err := s.audits.Sum(r.Context(), backfill.Keys{Span: keys, Partition: partition}, from, until)
 	if old, ok := errors.AsType[*backfill.TooOldError](err); ok {
 		return httpapi.ResumeTooOld(from, old.Horizon)
 	}
+	if err != nil && node.CheckKeys(r.Context(), span.Span{}) != nil {
+		err = errors.New("the stores cannot answer now; an admin's certificate is told why") // It may quote keys.
+	}
 	return answer(w, adminapi.Audit{Count: sum.Count, Digest: fmt.Sprintf("%016x", sum.Digest)}, err)
+}
+
+// auditTurn makes a consumer wait while it has maxConsumerAudits under way.
+func (s *server) auditTurn(ctx context.Context) (release func(), err error) {
+	caller := node.Caller(ctx)
+	if caller.Role != certs.Consumer {
+		return func() {}, nil
+	}
+	entry, _ := s.auditTurns.LoadOrStore(caller.Name, semaphore.NewWeighted(maxConsumerAudits))
+	turns := entry.(*semaphore.Weighted)
+	return func() { turns.Release(1) }, turns.Acquire(ctx, 1)
 }
 
 // ownDirectory routes an audit by this node's own knowledge.

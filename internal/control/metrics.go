@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up.")
 		short      = describe("under_replicated_ranges", "Ranges with fewer than three voters on stores that are up.")
 		stores     = describe("stores", "Stores, by state.", "state")
+		used       = describe("store_disk_used_bytes", "Disk that a store takes.", "store")
+		free       = describe("store_disk_free_bytes", "Disk that is left to a store.", "store")
 		captures   = describe("captures_up", "Capture nodes that are up.")
 		resolved   = describe("resolved_age_seconds", "Age of the resolved timestamp of all ranges, as reported about once a second.")
 		horizon    = describe("horizon_timestamp_seconds", "The garbage-collection horizon, as Unix time.")
@@ -46,6 +49,10 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		states := map[string]int{"active": 0, "slow": 0, "stopping": 0, "draining": 0, "down": 0, "lost": 0}
 		for _, store := range census.Stores {
 			states[store.State]++
+			if id := fmt.Sprint(store.ID); store.Up && store.DiskFreeBytes > 0 {
+				gauge(used, float64(store.DiskUsedBytes), id)
+				gauge(free, float64(store.DiskFreeBytes), id)
+			}
 		}
 		for state, n := range states {
 			gauge(stores, float64(n), state)

@@ -19,6 +19,8 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
+const codeBrokenFeed = "broken_feed"
+
 var errControlUnreachable = httpapi.Unavailable("this capture node cannot reach a quorum of the control nodes; " +
 	"try again, or try another capture node")
 
@@ -55,7 +57,7 @@ func refusal(err error) error {
 	case errors.As(err, &control) && control.Code == codes.ResourceExhausted:
 		return httpapi.Conflict("%s", control.Message)
 	case errors.As(err, &promises):
-		return httpapi.Errorf(http.StatusInternalServerError, "broken_feed", "%v", err)
+		return httpapi.Errorf(http.StatusInternalServerError, codeBrokenFeed, "%v", err)
 	}
 	return httpapi.Unavailable("%v; try again", err)
 }

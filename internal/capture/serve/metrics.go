@@ -13,10 +13,12 @@ type metrics struct {
 func newMetrics(registry prometheus.Registerer, open *readers) metrics {
 	m := promauto.With(prometheus.WrapRegistererWithPrefix("rangefeed_capture_", registry))
 	m.NewGaugeFunc(prometheus.GaugeOpts{Name: "feeds", Help: "Open feeds."}, func() float64 { return float64(open.count()) })
-	return metrics{
+	all := metrics{
 		changes: m.NewCounter(prometheus.CounterOpts{Name: "feed_changes_total", Help: "Changes covered by the checkpoints sent to readers."}),
 		bytes:   m.NewCounter(prometheus.CounterOpts{Name: "feed_bytes_total", Help: "Bytes of changes and rows sent to readers, before encoding."}),
 		refusals: m.NewCounterVec(prometheus.CounterOpts{Name: "feed_errors_total", Help: "Feeds that were refused or ended by the node, by error code."},
 			[]string{"code"}),
 	}
+	all.refusals.WithLabelValues(codeBrokenFeed) // An alert must see it rise from zero.
+	return all
 }

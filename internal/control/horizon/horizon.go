@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -23,6 +24,10 @@ import (
 
 // MaxHolds, with the limit on names, keeps the record within one write of etcd.
 const MaxHolds = 4096
+
+// maxFamilyHolds may share the part of their name before a dot. One certificate
+// can make any number of those, and must not take every place.
+const maxFamilyHolds = MaxHolds / 8
 
 // ErrTooManyHolds refuses a new consumer.
 var ErrTooManyHolds = fmt.Errorf("there are %d named consumers already; delete one with `rangefeed consumer delete`", MaxHolds)
@@ -102,6 +107,8 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 		r.Holds[i].Ts = uint64(ts)
 	case len(r.Holds) >= MaxHolds:
 		return 0, false, ErrTooManyHolds
+	case familySize(r, name) >= maxFamilyHolds:
+		return 0, false, fmt.Errorf("%d consumers share the part of %q before its dot; delete one with `rangefeed consumer delete`", maxFamilyHolds, name)
 	default:
 		r.Holds = slices.Insert(r.Holds, i, &pb.Hold{Name: name, Ts: uint64(ts)})
 	}
@@ -128,4 +135,11 @@ func (p Policy) List(r *pb.HorizonRecord, name string) []*pb.Hold {
 
 func search(r *pb.HorizonRecord, name string) (int, bool) {
 	return slices.BinarySearchFunc(r.Holds, name, func(h *pb.Hold, name string) int { return cmp.Compare(h.Name, name) })
+}
+
+func familySize(r *pb.HorizonRecord, name string) int {
+	family, _, _ := strings.Cut(name, ".")
+	first, _ := search(r, family+".")
+	end, _ := search(r, family+"/") // The character after the dot.
+	return end - first
 }

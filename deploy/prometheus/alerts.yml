@@ -1,0 +1,118 @@
+# Every control node reports the whole cluster. The rules take the most hopeful of
+# them, so that one which is cut off raises RangefeedNodeDown and nothing else.
+groups:
+  - name: rangefeed
+    rules:
+      - alert: RangefeedCheckpointStuck
+        expr: min(rangefeed_control_resolved_age_seconds) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some range has not been resolved for {{ $value | humanizeDuration }}, so feeds of its keys stand still."
+          runbook: docs/runbook.md#rangefeedcheckpointstuck
+
+      - alert: RangefeedCaptureBehind
+        expr: |
+          timestamp(rangefeed_capture_checkpoint_timestamp_seconds) - rangefeed_capture_checkpoint_timestamp_seconds > 30
+          unless on () min(rangefeed_control_resolved_age_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Capture node {{ $labels.instance }} is {{ $value | humanizeDuration }} behind, though the stores are on time."
+          runbook: docs/runbook.md#rangefeedcapturebehind
+
+      - alert: RangefeedNoCapture
+        expr: max(rangefeed_control_captures_up) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No capture node is up, so there is no feed."
+          runbook: docs/runbook.md#rangefeednocapture
+
+      - alert: RangefeedFeedBroken
+        expr: increase(rangefeed_capture_feed_errors_total{code="broken_feed"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Capture node {{ $labels.instance }} ended a feed that broke a promise."
+          runbook: docs/runbook.md#rangefeedfeedbroken
+
+      - alert: RangefeedConsumerBehind
+        expr: min by (consumer) (rangefeed_control_consumer_lag_seconds) > 15 * 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Consumer {{ $labels.consumer }} has acknowledged nothing newer than {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#rangefeedconsumerbehind
+
+      - alert: RangefeedHoldLapsing
+        expr: max by (consumer) (rangefeed_control_consumer_hold_left_seconds) < min by (consumer) (rangefeed_control_consumer_lag_seconds)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Consumer {{ $labels.consumer }} has used over half of its hold; after the rest it must reload from a snapshot."
+          runbook: docs/runbook.md#rangefeedholdlapsing
+
+      - alert: RangefeedNoOracle
+        expr: max(rangefeed_control_oracle) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No control node is the oracle, so nothing commits."
+          runbook: docs/runbook.md#rangefeednooracle
+
+      - alert: RangefeedRangesLeaderless
+        expr: min(rangefeed_control_leaderless_ranges) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges have no leader."
+          runbook: docs/runbook.md#rangefeedrangesleaderless
+
+      - alert: RangefeedRangesUnderReplicated
+        expr: min(rangefeed_control_under_replicated_ranges) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges have had fewer than three replicas for half an hour."
+          runbook: docs/runbook.md#rangefeedrangesunderreplicated
+
+      - alert: RangefeedNodeDown
+        expr: up{job="rangefeed"} == 0 or rangefeed_node_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} is not serving."
+          runbook: docs/runbook.md#rangefeednodedown
+
+      - alert: RangefeedDiskSlow
+        expr: histogram_quantile(0.99, rate(rangefeed_store_sync_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Syncs on store {{ $labels.instance }} take {{ $value | humanizeDuration }} at the 99th percentile."
+          runbook: docs/runbook.md#rangefeeddiskslow
+
+      - alert: RangefeedDiskFilling
+        expr: |
+          max by (store) (rangefeed_control_store_disk_free_bytes
+            / (rangefeed_control_store_disk_free_bytes + rangefeed_control_store_disk_used_bytes)) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.store }} has {{ $value | humanizePercentage }} of its room left."
+          runbook: docs/runbook.md#rangefeeddiskfilling
+
+      - alert: RangefeedCertificateExpiring
+        expr: rangefeed_node_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#rangefeedcertificateexpiring
+
+      - alert: RangefeedClientsRefused
+        expr: rate(rangefeed_node_refused_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} keeps turning clients away ({{ $labels.reason }})."
+          runbook: docs/runbook.md#rangefeedclientsrefused

@@ -1,0 +1,85 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: a lost quorum of a range blames the stores, not capture
+    interval: 1m
+    input_series:
+      - {series: 'rangefeed_control_resolved_age_seconds{instance="c1"}', values: 0+60x40}
+      - {series: 'rangefeed_control_leaderless_ranges{instance="c1"}', values: 3+0x40}
+      - {series: 'rangefeed_control_under_replicated_ranges{instance="c1"}', values: 9+0x40}
+      - {series: 'rangefeed_capture_checkpoint_timestamp_seconds{instance="f1"}', values: 0+0x40}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="RangefeedCheckpointStuck"}', value: 1}
+          - {labels: '{alertname="RangefeedRangesLeaderless"}', value: 1}
+          - {labels: '{alertname="RangefeedRangesUnderReplicated"}', value: 1}
+
+  - name: a control node that is cut off speaks only for itself
+    interval: 1m
+    input_series:
+      - {series: 'rangefeed_node_ready{instance="c1"}', values: 0+0x10}
+      - {series: 'rangefeed_control_oracle{instance="c1"}', values: 0+0x10}
+      - {series: 'rangefeed_control_oracle{instance="c2"}', values: 1+0x10}
+      - {series: 'rangefeed_control_resolved_age_seconds{instance="c1"}', values: 0+60x10}
+      - {series: 'rangefeed_control_resolved_age_seconds{instance="c2"}', values: 0.5+0x10}
+      - {series: 'rangefeed_control_leaderless_ranges{instance="c1"}', values: 900+0x10}
+      - {series: 'rangefeed_control_leaderless_ranges{instance="c2"}', values: 0+0x10}
+      - {series: 'rangefeed_control_captures_up{instance="c1"}', values: 0+0x10}
+      - {series: 'rangefeed_control_captures_up{instance="c2"}', values: 2+0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="RangefeedNodeDown"}', value: 1}
+
+  - name: control has no quorum and hears no capture node
+    interval: 1m
+    input_series:
+      - {series: 'rangefeed_control_oracle{instance="c1"}', values: 0+0x5}
+      - {series: 'rangefeed_control_captures_up{instance="c1"}', values: 0+0x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="RangefeedNoOracle"}', value: 1}
+          - {labels: '{alertname="RangefeedNoCapture"}', value: 1}
+
+  - name: of each pair, only the unwell one alerts
+    interval: 1m
+    input_series:
+      - {series: 'rangefeed_capture_checkpoint_timestamp_seconds{instance="f1"}', values: 0+0x20}
+      - {series: 'rangefeed_capture_checkpoint_timestamp_seconds{instance="f2"}', values: 0+60x20}
+      - {series: 'rangefeed_capture_feed_errors_total{instance="f1",code="broken_feed"}', values: 0+0x15 1+0x4}
+      - {series: 'rangefeed_capture_feed_errors_total{instance="f2",code="bad_request"}', values: 0+1x20}
+      - {series: 'rangefeed_control_consumer_lag_seconds{consumer="billing"}', values: 200000+60x20}
+      - {series: 'rangefeed_control_consumer_hold_left_seconds{consumer="billing"}', values: 59200-60x20}
+      - {series: 'rangefeed_control_consumer_lag_seconds{consumer="search"}', values: 1+0x20}
+      - {series: 'rangefeed_control_consumer_hold_left_seconds{consumer="search"}', values: 259199+0x20}
+      - {series: 'rangefeed_store_sync_seconds_bucket{instance="s1",le="0.001"}', values: 0+0x20}
+      - {series: 'rangefeed_store_sync_seconds_bucket{instance="s1",le="1"}', values: 0+60x20}
+      - {series: 'rangefeed_store_sync_seconds_bucket{instance="s1",le="+Inf"}', values: 0+60x20}
+      - {series: 'rangefeed_store_sync_seconds_bucket{instance="s2",le="0.001"}', values: 0+60x20}
+      - {series: 'rangefeed_store_sync_seconds_bucket{instance="s2",le="+Inf"}', values: 0+60x20}
+      - {series: 'rangefeed_control_store_disk_free_bytes{store="1"}', values: 10+0x20}
+      - {series: 'rangefeed_control_store_disk_used_bytes{store="1"}', values: 90+0x20}
+      - {series: 'rangefeed_control_store_disk_free_bytes{store="2"}', values: 50+0x20}
+      - {series: 'rangefeed_control_store_disk_used_bytes{store="2"}', values: 50+0x20}
+      - {series: 'rangefeed_node_certificate_expiry_timestamp_seconds{instance="s1"}', values: 86400+0x20}
+      - {series: 'rangefeed_node_certificate_expiry_timestamp_seconds{instance="s2"}', values: 8640000+0x20}
+      - {series: 'rangefeed_node_refused_total{instance="f1",reason="limit"}', values: 0+600x20}
+      - {series: 'rangefeed_node_refused_total{instance="f2",reason="limit"}', values: 0+1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="RangefeedCaptureBehind"}', value: 1}
+          - {labels: '{alertname="RangefeedFeedBroken"}', value: 1}
+          - {labels: '{alertname="RangefeedConsumerBehind"}', value: 1}
+          - {labels: '{alertname="RangefeedHoldLapsing"}', value: 1}
+          - {labels: '{alertname="RangefeedDiskSlow"}', value: 1}
+          - {labels: '{alertname="RangefeedDiskFilling"}', value: 1}
+          - {labels: '{alertname="RangefeedCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="RangefeedClientsRefused"}', value: 1}

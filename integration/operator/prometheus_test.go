@@ -1,0 +1,135 @@
+//go:build integration
+
+package operator
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/rpc"
+)
+
+const (
+	alertsFile    = "../../deploy/prometheus/alerts.yml"
+	alertsTests   = "../../deploy/prometheus/alerts_test.yml"
+	dashboardFile = "../../deploy/grafana/rangefeed.json"
+	runbookFile   = "../../docs/runbook.md"
+)
+
+func read(path string) string { return string(must(os.ReadFile(path))) }
+
+func promtool(t *testing.T, cmd *exec.Cmd) {
+	t.Helper()
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%s: %v\n%s", cmd, err, out)
+	}
+}
+
+func TestEveryAlertIsTestedAndInTheRunbook(t *testing.T) {
+	promtool(t, exec.Command("promtool", "check", "config", "../../deploy/prometheus/prometheus.yml"))
+	promtool(t, exec.Command("promtool", "test", "rules", alertsTests))
+	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(read(alertsFile), -1)
+	for _, m := range alerts {
+		if !strings.Contains(read(runbookFile), "### "+m[1]+"\n") || !strings.Contains(read(alertsTests), `"`+m[1]+`"`) {
+			t.Errorf("%s needs an entry in the runbook, and a case in which it fires", m[1])
+		}
+	}
+	if entries := strings.Count(read(runbookFile), "### Rangefeed"); entries != len(alerts) {
+		t.Errorf("the runbook has %d entries for %d alerts", entries, len(alerts))
+	}
+}
+
+// startPrometheus scrapes c as a monitor, and returns a function that fails
+// unless a query has a result.
+func startPrometheus(t *testing.T, c *cluster.Cluster, monitor *certs.Dir) func(query string) error {
+	var targets []string
+	for _, n := range c.Nodes() {
+		targets = append(targets, n.Listen)
+	}
+	ca, cert, key := monitor.Files()
+	dir := t.TempDir()
+	config := fmt.Appendf(nil, `
+global: {scrape_interval: 1s, evaluation_interval: 1s}
+rule_files: [%q]
+scrape_configs:
+  - {job_name: rangefeed, scheme: https, tls_config: {ca_file: %q, cert_file: %q, key_file: %q}, static_configs: [{targets: [%s]}]}`,
+		must(filepath.Abs(alertsFile)), ca, cert, key, strings.Join(targets, ", "))
+	check(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), config, 0o600))
+	free := must(net.Listen("tcp", "127.0.0.1:0"))
+	free.Close()
+	cmd := exec.CommandContext(t.Context(), "prometheus", "--config.file", filepath.Join(dir, "prometheus.yml"),
+		"--storage.tsdb.path", dir, "--web.listen-address", free.Addr().String())
+	check(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+
+	return func(query string) error {
+		resp, err := http.PostForm("http://"+free.Addr().String()+"/api/v1/query", url.Values{"query": {query}})
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		var reply struct {
+			Error string
+			Data  struct{ Result []any }
+		}
+		if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil || len(reply.Data.Result) == 0 {
+			return fmt.Errorf("no result for %s (%s) %s", query, resp.Status, reply.Error)
+		}
+		return nil
+	}
+}
+
+func TestAlertsAndDashboardFitARealCluster(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{Captures: 1, TLS: true})
+	feed := must(client.New(client.Config{Addresses: c.CaptureAddrs(), Certs: c.AdminCerts}))
+	defer feed.Close()
+	check(t, feed.Ack(t.Context(), "billing", must(feed.Now(t.Context()))))
+	monitor := must(certs.Open(must(c.Issue(certs.Identity{Role: certs.Monitor, Name: "prometheus"}))))
+	ask := startPrometheus(t, c, monitor)
+	answered := func(query string) {
+		t.Helper()
+		eventually(t, func() error { return ask(query) })
+	}
+
+	answered(fmt.Sprintf("sum(up) == %d", len(c.Nodes())))
+	for _, metric := range regexp.MustCompile(`\brangefeed_\w+(\{\w+="\w+"\})?`).FindAllString(read(alertsFile)+read(dashboardFile)+read(runbookFile), -1) {
+		answered(metric)
+	}
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	check(t, json.Unmarshal([]byte(read(dashboardFile)), &dashboard))
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			answered(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+		}
+	}
+	for _, n := range []*cluster.Node{c.Controls[0], c.Stores[0], c.Captures[0]} {
+		resp := must(rpc.HTTPClient(monitor).Get(rpc.BaseURL(n.Listen, monitor) + "/metrics"))
+		lint := exec.Command("promtool", "check", "metrics")
+		lint.Stdin = resp.Body
+		promtool(t, lint)
+		resp.Body.Close()
+	}
+
+	// These two are about the machine that runs the test.
+	answered(`absent(ALERTS{alertname!~"RangefeedDisk(Slow|Filling)"})`)
+	c.Stores[0].Kill()
+	c.Stores[1].Kill()
+	for _, alert := range []string{"RangefeedNodeDown", "RangefeedRangesUnderReplicated", "RangefeedCheckpointStuck"} {
+		answered(fmt.Sprintf("ALERTS{alertname=%q}", alert))
+	}
+}
