@@ -132,7 +132,7 @@ func (h *Host) apply(r *replica, e *raftpb.Entry) {
 	default:
 		tookEffect = h.applyCommand(r, data[1:])
 	}
-	if l := r.leader; l != nil && !l.serving && e.GetTerm() == l.term {
+	if l := r.leader; l != nil && !l.serving && e.GetTerm() == l.term && r.member() {
 		h.serve(r, 0)
 		h.observer.Lead(r.desc, l.term)
 	}

@@ -110,7 +110,9 @@ func (h *Host) start(r *replica) {
 		// until it is told to forget its leader, which is what liveness does.
 		ElectionTick: math.MaxInt32, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: h.limits.AppendBytes, MaxInflightMsgs: maxAppendsInFlight, MaxInflightBytes: 16 * h.limits.AppendBytes,
+		// No leader proposes its own removal, but it may inherit the entry.
+		StepDownOnRemoval: true,
+		MaxSizePerMsg:     h.limits.AppendBytes, MaxInflightMsgs: maxAppendsInFlight, MaxInflightBytes: 16 * h.limits.AppendBytes,
 		MaxCommittedSizePerReady: math.MaxUint64 / 2, MaxUncommittedEntriesSize: h.limits.UncommittedBytes,
 	})
 	if err != nil {
