@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 )
@@ -50,8 +52,26 @@ func (n *Node) accept(ctx context.Context, toGRPC, toHTTP *handoff) {
 			case c.isGRPC():
 				toGRPC.pass(c)
 			default:
+				limitUnsent(raw)
 				toHTTP.pass(c)
 			}
+		})
+	}
+}
+
+// limitUnsent keeps the kernel from queueing megabytes for a reader that has
+// stalled, all of which the node would first have to fetch and encode. Bytes in
+// flight do not count, so a distant reader is no slower.
+func limitUnsent(c net.Conn) {
+	const maxUnsentBytes = 256 << 10
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	// It only saves work, so a failure is no reason to drop the connection.
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		})
 	}
 }
