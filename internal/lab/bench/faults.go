@@ -179,11 +179,15 @@ func (st *stage) crashStore(ctx context.Context) error {
 	if err := n.Start(); err != nil {
 		return err
 	}
-	if err := st.awaitServing(ctx, n); err != nil {
-		return err
-	}
 	st.note("replicas on the restarted store", float64(upStores(status)[n.Addr()].Replicas))
-	st.note("seconds until it served and the cluster was ready", time.Since(began).Seconds())
+	if n.WaitHealthy(ctx) == nil {
+		st.note("seconds until it served", time.Since(began).Seconds())
+	}
+	if st.awaitServing(ctx, n) == nil {
+		st.note("seconds until every range had a leader and three replicas", time.Since(began).Seconds())
+	} else {
+		st.note("the cluster was ready again by the end of the window", truth(false))
+	}
 	return nil
 }
 

@@ -12,8 +12,9 @@ import (
 
 const (
 	// A generator with so many writes open sheds new transactions, and counts them.
-	maxOpenWrites = 2_000_000
-	drainTimeout  = 2 * time.Minute
+	maxOpenWrites  = 2_000_000
+	submitInterval = time.Millisecond // What is due is submitted at most this often.
+	drainTimeout   = 2 * time.Minute
 )
 
 // A writer runs transactions and keeps the account of those that commit.
@@ -67,11 +68,10 @@ func (s *Session) Generate(ctx context.Context, index int, linger time.Duration)
 	defer w.finish(ctx)
 	source := workload.NewSource(s.plan.Traffic, uint64(s.plan.Start.Unix()), index, s.plan.Generators)
 	s.sleepUntil(ctx, 0)
-	ticker := time.NewTicker(time.Millisecond)
-	defer ticker.Stop()
 	var batch []*lean.Txn
 	end := seconds(s.plan.Seconds)
-	for due, next := source.Next(); due < end && ctx.Err() == nil; <-ticker.C {
+	for due, next := source.Next(); due < end && ctx.Err() == nil; {
+		time.Sleep(max(due-time.Since(s.zero), submitInterval))
 		for now := time.Since(s.zero); due <= now && due < end; due, next = source.Next() {
 			if w.offer(next, micros(due)) {
 				batch = append(batch, next)

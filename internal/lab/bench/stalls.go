@@ -10,6 +10,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -88,21 +90,24 @@ func (st *stage) openFeed(ctx context.Context, web *http.Client, query string) (
 }
 
 func (st *stage) stallConnections(ctx context.Context) error {
-	web, accepted := rpc.HTTPClient(st.certs), 0
-	for range stalledConnections {
-		resp, err := st.openFeed(ctx, web, "from="+st.from.String())
-		if ctx.Err() != nil {
-			break
-		} else if err != nil {
-			return err
-		}
-		defer resp.Body.Close()
-		if resp.StatusCode == http.StatusOK {
-			accepted++
-		}
+	web := rpc.HTTPClient(st.certs)
+	var wg sync.WaitGroup
+	var accepted atomic.Int64
+	for i := 0; i < stalledConnections && sleep(ctx, time.Millisecond); i++ {
+		wg.Go(func() {
+			resp, err := st.openFeed(ctx, web, "from="+st.from.String())
+			if err != nil {
+				return
+			}
+			defer resp.Body.Close()
+			if resp.StatusCode == http.StatusOK {
+				accepted.Add(1)
+			}
+			<-ctx.Done()
+		})
 	}
-	st.note("stalled connections accepted", float64(accepted))
-	<-ctx.Done()
+	wg.Wait()
+	st.note("stalled connections accepted, of 1,000", float64(accepted.Load()))
 	return nil
 }
 

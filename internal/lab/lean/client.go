@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	tickInterval  = time.Millisecond
+	pollInterval  = 5 * time.Millisecond
 	sweepInterval = 50 * time.Millisecond // How often links are checked for silence.
 	connectGrace  = 3 * time.Second       // How long Open waits for stores that may be down.
 	// While the cluster owes so many answers, new transactions wait their turn.
@@ -63,6 +63,8 @@ type Client struct {
 	links    map[uint64]*link
 	unsent   []*link // Those with queued calls.
 	timers   timerHeap
+	alarm    *time.Timer
+	alarmAt  time.Time
 	waiting  []*txn // Submitted, and not yet admitted.
 	owed     int    // Calls on links, and timestamps asked for.
 	open     int    // Transactions with work left, be it only tidying.
@@ -85,7 +87,8 @@ func Open(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	c := &Client{cfg: cfg, control: control, routes: newRouteTable(), links: map[uint64]*link{}}
 	c.ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
-	c.workers.Go(c.tick)
+	c.alarm = time.AfterFunc(time.Hour, func() { c.locked(func() {}) })
+	c.locked(c.sweepLinks)
 	if err := c.loadRoutes(ctx); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("load the directory of ranges: %w", err)
@@ -131,7 +134,7 @@ func (c *Client) Messages() (n uint64) {
 }
 
 func (c *Client) await(ctx context.Context, condition func() bool) {
-	for met := false; ctx.Err() == nil; time.Sleep(5 * tickInterval) {
+	for met := false; ctx.Err() == nil; time.Sleep(pollInterval) {
 		if c.locked(func() { met = condition() }); met {
 			return
 		}
@@ -147,6 +150,9 @@ func (c *Client) locked(f func()) {
 	}
 	c.now = time.Now()
 	f()
+	for !c.timers[0].at.After(c.now) {
+		heap.Pop(&c.timers).(timer).run()
+	}
 	for ; len(c.waiting) > 0 && c.owed < maxOwed; c.waiting = c.waiting[1:] {
 		c.waiting[0].admitted = c.now
 		c.stamp(c.waiting[0])
@@ -154,19 +160,19 @@ func (c *Client) locked(f func()) {
 	}
 	c.flushLinks()
 	c.flushStamps()
+	c.setAlarm()
 }
 
-func (c *Client) tick() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	c.locked(c.sweepLinks)
-	for c.ctx.Err() == nil {
-		<-ticker.C
-		c.locked(func() {
-			for len(c.timers) > 0 && !c.timers[0].at.After(c.now) {
-				heap.Pop(&c.timers).(timer).run()
-			}
-		})
+// setAlarm makes sure of a step when the next timer or lingering message is due.
+// A fixed tick would be simpler, but waking costs more than the work at low rates.
+func (c *Client) setAlarm() {
+	wait := c.timers[0].at.Sub(c.now) // There is always the next sweep.
+	if len(c.unsent) > 0 || len(c.unstamped) > 0 && !c.stamping {
+		wait = min(wait, c.cfg.Linger)
+	}
+	if at := c.now.Add(wait); !c.alarmAt.After(c.now) || at.Before(c.alarmAt) {
+		c.alarmAt = at
+		c.alarm.Reset(wait)
 	}
 }
 

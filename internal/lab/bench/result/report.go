@@ -40,7 +40,8 @@ type Figures struct {
 	Age Millis `json:"max_checkpoint_age_ms"`
 	// Recovery is from the window's start to the last moment in it with a checkpoint over a second old.
 	Recovery Millis `json:"recovery_ms"`
-	// WritesResumed is from the window's start until all commits scheduled in its first 200 ms were acknowledged.
+	// WritesResumed is from the window's start until 99% of the commits scheduled in its first
+	// 200 ms were acknowledged. The slowest few have most often met conflicts, not the fault.
 	WritesResumed Millis                 `json:"writes_resumed_ms"`
 	Consumers     []ConsumerFigures      `json:"consumers"`
 	Roles         map[string]RoleFigures `json:"roles"`
@@ -203,15 +204,15 @@ func (r *run) figures(w Window, usage [][]Usage) Figures {
 
 func (r *run) writesResumed(w Window) Millis {
 	const opening = Second / 5
-	from, took := Micros(w.From)*Second, Micros(0)
+	from, took := Micros(w.From)*Second, make(samples, 1)
 	for _, writer := range r.writers {
 		for _, a := range writer.Acks {
 			if due := a.At - a.Latency; due >= from && due < from+opening {
-				took = max(took, a.At-from)
+				took.add(0, a.At-from)
 			}
 		}
 	}
-	return millis(took)
+	return took.spread(Window{To: 1}).P99
 }
 
 func roleFigures(seconds [][]Usage, commitRate float64) map[string]RoleFigures {

@@ -102,8 +102,8 @@ func (r *Report) table(b *strings.Builder) {
 	row("checkpoint age, ms: max", func(w Figures) string { return w.Age.String() })
 	row("  back under 1 s after, ms", func(w Figures) string { return w.Recovery.String() })
 	row("commit latency, ms: p50 / p99 / max", func(w Figures) string { return w.Latency.String() })
-	if slices.ContainsFunc(r.Windows, func(w Figures) bool { return w.WritesResumed > 400 }) {
-		row("  first 200 ms all committed after, ms", func(w Figures) string { return w.WritesResumed.String() })
+	if slices.ContainsFunc(r.Windows, func(w Figures) bool { return w.WritesResumed > 500 }) {
+		row("  writes resumed after, ms", func(w Figures) string { return w.WritesResumed.String() })
 	}
 	row("offered / committed per second", func(w Figures) string { return count(w.OfferedRate) + " / " + count(w.CommittedRate) })
 	row("  retried / gave up on conflicts", func(w Figures) string { return count(w.Retried) + " / " + count(w.Conflicted) })
