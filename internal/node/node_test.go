@@ -159,6 +159,8 @@ func TestOtherOriginsAreRefused(t *testing.T) {
 		{200, []string{"Origin", "http://" + n.Addr, "Sec-Fetch-Site", "same-origin"}},
 		{200, []string{"Host", "localhost:1"}},
 		{200, []string{"Host", "[::1]:1"}},
+		{200, []string{"Host", "capture"}},
+		{403, []string{"Host", "capture", "User-Agent", "Mozilla/5.0"}},
 		{403, []string{"Origin", "http://evil.example"}},
 		{403, []string{"Origin", "http://127.0.0.1:1"}},
 		{403, []string{"Origin", "null"}},

@@ -304,3 +304,18 @@ func TestPreviousValuesCostNothingUnaskedAndComeInPiecesWhenLarge(t *testing.T) 
 		t.Fatalf("got %+v", e)
 	}
 }
+
+func TestOneCallersLookupsAreLimitedAndTakeTurns(t *testing.T) {
+	for turn, next := range map[time.Duration]string{time.Hour: "other", 20 * time.Millisecond: "greedy"} {
+		w := newWorld(t)
+		w.commit(put("a", "1"), put("leaderless", "1"))
+		f := w.start(unsharded, func(c *serve.Config) { c.MaxScansPerCaller, c.ScanTurn = 2, turn })
+		for range 5 {
+			f.feed("from=0&before=true&prefix=l&consumer=greedy").await("heartbeat")
+		}
+		if calls := w.previousCalls.Load(); turn == time.Hour && calls > 2 {
+			t.Fatalf("%d lookups are under way", calls)
+		}
+		f.feed("from=0&before=true&prefix=a&consumer=%s", next).await("change")
+	}
+}

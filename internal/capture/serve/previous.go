@@ -20,7 +20,7 @@ func (f *feed) sendWithPrevious(ctx context.Context, b client.Batch) error {
 	records, rest := slices.Collect(b.Changes.Records()), b.Changes
 	for len(records) > 0 {
 		n := min(len(records), f.previousAtOnce)
-		values, err := f.cfg.History.Previous(ctx, records[:n])
+		values, err := f.previous(ctx, records[:n])
 		if errors.Is(err, backfill.ErrTooLarge) {
 			f.previousAtOnce = max(n/4, 1)
 			continue
@@ -45,4 +45,24 @@ func (f *feed) sendWithPrevious(ctx context.Context, b client.Batch) error {
 		}
 	}
 	return nil
+}
+
+// previous counts against the caller's scans, so that a thousand feeds of one
+// caller weigh on the stores no more than a few. It takes turns as a snapshot
+// does, since a range without a leader would keep the slot for good.
+func (f *feed) previous(ctx context.Context, changes []change.Record) ([][]byte, error) {
+	for length := f.cfg.ScanTurn; ; length *= 2 {
+		release, err := f.scans.acquire(ctx, callerOf(ctx, f.req.remote, f.req.consumer), false)
+		if err != nil {
+			return nil, err
+		}
+		turn, cancel := context.WithTimeout(ctx, length)
+		values, err := f.cfg.History.Previous(turn, changes)
+		again := err != nil && turn.Err() != nil && ctx.Err() == nil
+		cancel()
+		release()
+		if !again {
+			return values, err
+		}
+	}
 }

@@ -72,8 +72,8 @@ type Limits struct {
 	// One consumer's certificate may take half. Defaults: 2,048 and 256.
 	MaxFeeds, MaxMergedFeeds int
 	// MaxScans snapshots read from the stores at once, and one caller's
-	// snapshots and audits number at most MaxScansPerCaller. The others wait
-	// their turn. Defaults: 32 and 8.
+	// snapshots, audits and lookups of previous values number at most
+	// MaxScansPerCaller. The others wait their turn. Defaults: 32 and 8.
 	MaxScans, MaxScansPerCaller int
 	// ScanTurn is how long a snapshot reads before it queues again. A fifth of
 	// it spent waiting for the reader also ends the turn. Default: 5s.

@@ -3,6 +3,7 @@ package serve_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"maps"
@@ -197,8 +198,11 @@ func (w *world) Rows(ctx context.Context, keys backfill.Keys, at timestamp.TS, e
 	return nil
 }
 
-func (w *world) Previous(_ context.Context, changes []change.Record) ([][]byte, error) {
-	w.previousCalls.Add(1)
+func (w *world) Previous(ctx context.Context, changes []change.Record) ([][]byte, error) {
+	if w.previousCalls.Add(1); string(changes[0].Key()) == "leaderless" {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	values, size := make([][]byte, len(changes)), 0
 	for i, r := range changes {
 		if older := w.changes(backfill.Keys{Span: span.Key(r.Key())}, 0, r.TS()-1); len(older) > 0 && !older[len(older)-1].Change().Delete {
@@ -296,7 +300,7 @@ type sliceCursor struct {
 
 func (c *sliceCursor) Next(ctx context.Context) (cursor.Batch, error) {
 	for c.at < c.req.Until {
-		if err, ok := c.tooOld(c.at).(*backfill.TooOldError); ok {
+		if err, ok := errors.AsType[*backfill.TooOldError](c.tooOld(c.at)); ok {
 			return cursor.Batch{}, &cursor.TooOldError{Resume: c.at, Horizon: err.Horizon}
 		}
 		b, idle := c.read()

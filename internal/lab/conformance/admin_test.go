@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -65,7 +66,7 @@ func testNewCluster(s site) {
 	for _, n := range s.Nodes() {
 		for path, word := range map[string]string{"/healthz": "ok", "/metrics": "\nrangefeed_" + string(n.Role), "/debug/pprof/": "goroutine"} {
 			resp := s.request(n.Listen, "GET "+path, "")
-			if body, _ := io.ReadAll(resp.Body); resp.StatusCode != 200 || !strings.Contains(string(body), word) {
+			if body, _ := io.ReadAll(resp.Body); resp.StatusCode != http.StatusOK || !strings.Contains(string(body), word) {
 				s.Errorf("%s of %s: %s, without %q", path, n.Name, resp.Status, word)
 			}
 		}

@@ -60,7 +60,7 @@ func startSite(t *testing.T, cfg cluster.Config) site {
 }
 
 func (s site) run(name string, test func(site)) {
-	s.T.Run(name, func(t *testing.T) {
+	s.Run(name, func(t *testing.T) {
 		s.T = t
 		test(s)
 	})
