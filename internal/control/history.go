@@ -26,6 +26,9 @@ import (
 // which control hears about once a second.
 const resolvedWait = 4 * time.Second
 
+// auditTimeout bounds an audit, which otherwise waits for a range without a quorum.
+const auditTimeout = 30 * time.Minute
+
 const maxConsumerAudits = 4
 
 func (s *server) postGC(w http.ResponseWriter, r *http.Request) error {
@@ -124,7 +127,9 @@ func (s *server) getAudit(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer release()
-	sum, err := s.audits.Sum(r.Context(), backfill.Keys{Span: keys, Partition: partition}, from, until)
+	ctx, cancel := context.WithTimeout(r.Context(), auditTimeout)
+	defer cancel()
+	sum, err := s.audits.Sum(ctx, backfill.Keys{Span: keys, Partition: partition}, from, until)
 	if old, ok := errors.AsType[*backfill.TooOldError](err); ok {
 		return httpapi.ResumeTooOld(from, old.Horizon)
 	}

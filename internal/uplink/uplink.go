@@ -72,7 +72,7 @@ type control struct {
 // New returns a Link. It does not wait for control.
 func New(cfg Config) (*Link, error) {
 	if len(cfg.Addresses) == 0 {
-		return nil, errors.New("no control address: pass --control HOST:PORT,...")
+		return nil, errors.New("no control address: pass --control HOST:PORT")
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.Default()

@@ -138,11 +138,15 @@ func (d *Directory) DropAll(store uint64) {
 func (d *Directory) Len() int { return len(d.byID) }
 
 // Leaderless counts the ranges that no store says it leads, and each hole as one.
-func (d *Directory) Leaderless() int {
+func (d *Directory) Leaderless() int { return d.unled + d.Holes() }
+
+// Holes counts the stretches of keys that no known range holds. Those at the two
+// ends of the keyspace count as one.
+func (d *Directory) Holes() int {
 	if d.Len() == 0 {
 		return 1
 	}
-	return d.unled + len(d.ragged)/2
+	return len(d.ragged) / 2
 }
 
 // ByID returns a range, or nil.

@@ -51,9 +51,11 @@ type server struct {
 	Config
 }
 
-// Register adds the service, and the one key of etcd's that client-go reads.
+// Register adds the service, and the little of etcd's protocol that client-go uses.
 func Register(g *grpc.Server, cfg Config) {
-	pdpb.RegisterPDServer(g, &server{Config: cfg})
+	s := &server{Config: cfg}
+	pdpb.RegisterPDServer(g, s)
+	etcdserverpb.RegisterClusterServer(g, &endpoints{pd: s})
 	etcdserverpb.RegisterKVServer(g, &safePoint{horizon: cfg.Horizon})
 }
 

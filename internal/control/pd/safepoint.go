@@ -26,3 +26,19 @@ func (s *safePoint) Range(_ context.Context, req *etcdserverpb.RangeRequest) (*e
 	}
 	return resp, nil
 }
+
+// endpoints tells client-go's etcd client where else that key is served. It asks
+// twice a minute, and logs a warning if nobody answers.
+type endpoints struct {
+	etcdserverpb.UnimplementedClusterServer
+	pd *server
+}
+
+func (e *endpoints) MemberList(context.Context, *etcdserverpb.MemberListRequest) (*etcdserverpb.MemberListResponse, error) {
+	resp := &etcdserverpb.MemberListResponse{Header: &etcdserverpb.ResponseHeader{}}
+	for _, address := range e.pd.Quorum.Addresses() {
+		m := e.pd.member(address)
+		resp.Members = append(resp.Members, &etcdserverpb.Member{ID: m.MemberId, Name: m.Name, ClientURLs: m.ClientUrls})
+	}
+	return resp, nil
+}

@@ -128,9 +128,12 @@ func New(cfg Config, dir *directory.Directory) *Planner {
 // Observe sets the time and the stores for the calls that follow. Store n is at
 // index n-1, and the list never shrinks.
 func (p *Planner) Observe(now time.Time, stores []Store) {
+	// A plan is made from the copysets in use. It is made again if another node may
+	// have changed those meanwhile, or some had not been reported yet.
+	replan := now.Sub(p.now) > p.cfg.SettleTime ||
+		p.plan.partial && (p.dir.Holes() == 0 || now.Sub(p.plan.made) >= p.cfg.SettleTime/2)
 	p.now = now
 	p.stores = append(p.stores, make([]store, len(stores)+1-len(p.stores))...)
-	replan := false
 	for i, seen := range stores {
 		s := &p.stores[i+1]
 		s.lost = p.cfg.Lost(seen, now)
@@ -146,6 +149,7 @@ func (p *Planner) Observe(now time.Time, stores []Store) {
 	}
 	if replan {
 		p.plan = newPlan(p.stores, p.dir.Copysets())
+		p.plan.made, p.plan.partial = now, p.dir.Holes() > 0
 	}
 	for id, t := range p.running {
 		if r := p.dir.ByID(id); r != nil {

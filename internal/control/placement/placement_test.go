@@ -196,9 +196,24 @@ func TestALargeClusterKeepsItsPeersBoundedThroughLossAndGrowth(t *testing.T) {
 	w.settle()
 	w.check(3, 15)
 
-	w.planner = New(Config{}, w.dir) // As after a failover.
-	if w.settle(); w.moves > 12_000/50 {
-		t.Errorf("a new planner made %d moves", w.moves)
+}
+
+func TestAPlannerThatStartsBeforeTheReportsArriveKeepsTheCopysetsInUse(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6000, slices.Repeat([]int{8}, 6)...)
+	w.set(false, 1, 2, 3) // So that the plan is not the one that an empty directory gives.
+	w.settle()
+	reports, _ := w.dir.List(span.Span{}, 6000)
+	w.dir = directory.New()
+	w.planner = New(Config{}, w.dir)
+	for some := range slices.Chunk(reports, 2000) {
+		w.tick()
+		for _, s := range some {
+			w.dir.Report(s, w.now)
+		}
+	}
+	if w.settle(); w.moves > 6000/50 {
+		t.Errorf("a restart of control cost %d moves", w.moves)
 	}
 }
 

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 )
@@ -28,6 +29,9 @@ type plan struct {
 	complete bool // It has every copyset that the racks allow.
 	stores   []store
 	ids      []uint64 // Of the planned stores.
+
+	made    time.Time
+	partial bool // The directory had holes then.
 }
 
 // newPlan keeps as much of what is in use as it can, so that a plan needs no

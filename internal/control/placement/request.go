@@ -61,7 +61,7 @@ func (p *Planner) Move(r *directory.Range, from, to uint64) (*Task, error) {
 	if len(stay) < directory.Replicas-1 {
 		return nil, refuseForNow("range %d has too few replicas", r.Id)
 	}
-	// Only a store that is up counts against the racks, since the others may be leaving.
+	// A move may leave the racks as bad as they are, but no worse.
 	apart := func(id uint64) bool {
 		shared := p.at(id).rack == p.at(stay[0]).rack || p.at(id).rack == p.at(stay[1]).rack
 		return !shared || p.plan.spread(stay[0], stay[1], id) || p.at(id).rack == p.at(from).rack
