@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/tikv/client-go/v2/tikv"
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/tso"
 	"github.com/tikv/pd/client/opt"
@@ -56,6 +58,20 @@ func (c control) GetTSAsync(ctx context.Context) tso.TSFuture {
 func (c control) Close() {
 	c.conn.Close()
 	c.Client.Close()
+}
+
+// horizon tells the client below which timestamp it cannot read. The stock way
+// needs an etcd client, which logs a warning every half minute.
+type horizon struct {
+	tikv.SafePointKV // An idle stand-in for the methods that only TiDB's garbage collector calls.
+	conn             *pdconn.Conn
+}
+
+// Get implements tikv.SafePointKV, of which the client reads one key.
+func (h horizon) Get(string) (string, error) {
+	var reply pdpb.GetGCSafePointResponse
+	err := h.conn.Invoke(context.Background(), "/pdpb.PD/GetGCSafePoint", &pdpb.GetGCSafePointRequest{Header: h.conn.Header()}, &reply)
+	return timestamp.TS(reply.GetSafePoint()).String(), err
 }
 
 type future struct {

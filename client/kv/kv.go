@@ -35,7 +35,7 @@ import (
 
 // Config says where the cluster is.
 type Config struct {
-	// Control lists the control nodes. Give all of them, so that any may fail.
+	// Control lists the control nodes. One that answers is enough to learn of the others.
 	Control []string
 	// CA, Cert and Key are the paths of PEM files, for a cluster that uses TLS.
 	CA, Cert, Key string
@@ -63,17 +63,12 @@ func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
 		conn.Close()
 		return nil, fmt.Errorf("connect to control: %w", err)
 	}
-	horizon, err := tikv.NewEtcdSafePointKV(cfg.Control, tlsConfig)
-	if err != nil {
-		control.Close()
-		return nil, fmt.Errorf("connect to control: %w", err)
-	}
 	encoded := tikv.NewCodecPDClient(tikv.ModeTxn, control)
 	stores := newStores(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec())), tlsConfig)
-	store, err := tikv.NewKVStore(fmt.Sprintf("rangefeed-%d", conn.Header().GetClusterId()), encoded, horizon, stores)
+	store, err := tikv.NewKVStore(fmt.Sprintf("rangefeed-%d", conn.Header().GetClusterId()), encoded, horizon{tikv.NewMockSafePointKV(), conn}, stores)
 	if err != nil {
 		control.Close()
-		return nil, errors.Join(fmt.Errorf("reach the oracle: %w", err), horizon.Close(), stores.Close())
+		return nil, errors.Join(fmt.Errorf("reach the oracle: %w", err), stores.Close())
 	}
 	return &txnkv.Client{KVStore: store}, nil
 }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,38 +48,59 @@ type Conn struct {
 	workers sync.WaitGroup
 }
 
-// Open connects to the control nodes, and waits until one has answered or ctx ends.
-// A nil tlsConfig means plain text.
+// Open waits until one of the control nodes has answered or ctx ends, and learns
+// of the others from it. A nil tlsConfig means plain text.
 func Open(ctx context.Context, addrs []string, tlsConfig *tls.Config) (*Conn, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("no control address was given")
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	c := &Conn{wake: make(chan struct{}, 1), stop: stop, closed: life.Done()}
-	for _, addr := range addrs {
-		node, err := Dial(addr, tlsConfig)
-		if err != nil {
-			c.Close()
-			return nil, err
-		}
-		c.nodes = append(c.nodes, node)
+	if err := c.meet(ctx, addrs, tlsConfig); err != nil {
+		c.Close()
+		return nil, err
 	}
+	c.workers.Go(func() { c.serveTimestamps(life) })
+	return c, nil
+}
+
+func (c *Conn) meet(ctx context.Context, addrs []string, tlsConfig *tls.Config) error {
+	known := map[string]bool{}
+	add := func(addrs []string) error {
+		for _, addr := range addrs {
+			if _, rest, isURL := strings.Cut(addr, "://"); isURL {
+				addr = rest
+			}
+			if !known[addr] {
+				node, err := Dial(addr, tlsConfig)
+				if err != nil {
+					return err
+				}
+				known[addr], c.nodes = true, append(c.nodes, node)
+			}
+		}
+		return nil
+	}
+	err := add(addrs)
+	if err != nil {
+		return err
+	}
+	var found pdpb.GetMembersResponse
 	for {
-		var members pdpb.GetMembersResponse
-		err := c.Invoke(ctx, "/pdpb.PD/GetMembers", &pdpb.GetMembersRequest{}, &members)
-		if err == nil {
-			c.header = &pdpb.RequestHeader{ClusterId: members.GetHeader().GetClusterId()}
+		if err = c.Invoke(ctx, "/pdpb.PD/GetMembers", &pdpb.GetMembersRequest{}, &found); err == nil {
 			break
 		}
 		select {
 		case <-ctx.Done():
-			c.Close()
-			return nil, fmt.Errorf("no control node answers at %v; is the cluster running? %w", addrs, err)
+			return fmt.Errorf("no control node answers at %s; is the cluster running? %w", strings.Join(addrs, ","), err)
 		case <-time.After(hedgeDelay):
 		}
 	}
-	c.workers.Go(func() { c.serveTimestamps(life) })
-	return c, nil
+	c.header = &pdpb.RequestHeader{ClusterId: found.GetHeader().GetClusterId()}
+	for _, member := range append(found.GetMembers(), found.GetLeader()) {
+		err = errors.Join(err, add(member.GetClientUrls()))
+	}
+	return err
 }
 
 // Dial returns a connection for TiKV's protocol that reconnects promptly.
@@ -131,8 +153,9 @@ func (c *Conn) Invoke(ctx context.Context, method string, req any, reply Reply) 
 	askUpTo := func(n int) {
 		for ; asked < n; asked++ {
 			a := answer{node: (first + asked) % len(c.nodes), reply: reflect.New(reflect.TypeOf(reply).Elem()).Interface().(Reply)}
+			node := c.nodes[a.node]
 			go func() {
-				a.err = c.nodes[a.node].Invoke(ctx, method, req, a.reply)
+				a.err = node.Invoke(ctx, method, req, a.reply)
 				answers <- a
 			}()
 		}

@@ -22,6 +22,7 @@ type member struct {
 	pdpb.UnimplementedPDServer
 	index         int64
 	oracle, clock *atomic.Int64
+	all           []*pdpb.Member
 }
 
 func (m *member) hang(ctx context.Context) error {
@@ -36,7 +37,7 @@ func (m *member) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pd
 	if m.index > m.oracle.Load() {
 		header.Error = &pdpb.Error{Message: "ask another"}
 	}
-	return &pdpb.GetMembersResponse{Header: header}, m.hang(ctx)
+	return &pdpb.GetMembersResponse{Header: header, Members: m.all}, m.hang(ctx)
 }
 
 func (m *member) Tso(stream pdpb.PD_TsoServer) error {
@@ -49,23 +50,25 @@ func (m *member) Tso(stream pdpb.PD_TsoServer) error {
 	}
 }
 
-func TestCallsFollowTheOraclePastSilentNodes(t *testing.T) {
+func TestCallsFollowTheOraclePastSilentNodesToOnesNotListed(t *testing.T) {
 	var oracle, clock atomic.Int64
 	var addrs []string
+	all := []*pdpb.Member{{}, {}, {}}
 	for i := range int64(3) {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
 		server := grpc.NewServer()
-		pdpb.RegisterPDServer(server, &member{index: i, oracle: &oracle, clock: &clock})
+		pdpb.RegisterPDServer(server, &member{index: i, oracle: &oracle, clock: &clock, all: all})
+		all[i].ClientUrls = []string{"http://" + l.Addr().String()}
 		go func() { _ = server.Serve(l) }()
 		defer server.Stop()
 		addrs = append(addrs, l.Addr().String())
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	c, err := Open(ctx, addrs, nil)
+	c, err := Open(ctx, addrs[:1], nil)
 	if err != nil {
 		t.Fatal(err)
 	}
