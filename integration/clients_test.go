@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
 // transactions reads what has been committed under a prefix since from.
@@ -26,7 +27,7 @@ func (l *lab) transactions(t *testing.T, prefix string, from client.Timestamp) (
 
 func TestStockClientsCommitsComeOutOfTheFeed(t *testing.T) {
 	t.Parallel()
-	l := startLab(t)
+	l := startLabOf(t, cluster.Config{Controls: 3, Captures: 1})
 	control := strings.Join(l.ControlAddrs(), ",")
 	l.rangefeed(t, "range", "split", "java/m", "python/m", "usertable:user5", "--scatter", "--control", control).expectExit(t, 0, "")
 

@@ -32,8 +32,10 @@ type lab struct {
 	feed *client.Client
 }
 
-func startLab(t testing.TB) *lab {
-	l := &lab{Cluster: clustertest.Start(t, cluster.Config{Captures: 2})}
+func startLab(t testing.TB) *lab { return startLabOf(t, cluster.Config{Captures: 2}) }
+
+func startLabOf(t testing.TB, cfg cluster.Config) *lab {
+	l := &lab{Cluster: clustertest.Start(t, cfg)}
 	var err error
 	l.db, err = kv.Open(t.Context(), kv.Config{Control: l.ControlAddrs()})
 	must(t, err)
