@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/google/btree"
+
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -17,47 +19,48 @@ const (
 	// the checkpoint waits meanwhile. The resolver asks again.
 	askTimeout = 500 * time.Millisecond
 	// maxRoutes bounds the asker's memory of leaders. It then starts afresh.
-	maxRoutes = 4096
+	maxRoutes = 16384
 )
 
 // An asker remembers which stores lead the ranges of recent primaries.
 type asker struct {
 	mu     sync.Mutex
-	routes []*pb.RangeState // By start key.
+	routes *btree.BTreeG[*pb.RangeState] // By start key. Stale ones may overlap.
 }
 
-// findLocked returns the place after the last route that starts at or below key,
-// and whether that route holds key.
-func (a *asker) findLocked(key []byte) (i int, holds bool) {
-	i, exact := slices.BinarySearchFunc(a.routes, key, func(r *pb.RangeState, key []byte) int { return bytes.Compare(r.Range.Start, key) })
-	if exact {
-		i++
-	}
-	return i, i > 0 && a.routes[i-1].Range.Span().Contains(key)
+func newAsker() *asker {
+	return &asker{routes: btree.NewG(16, func(a, b *pb.RangeState) bool { return bytes.Compare(a.Range.Start, b.Range.Start) < 0 })}
+}
+
+func (a *asker) findLocked(key []byte) (found *pb.RangeState) {
+	a.routes.DescendLessOrEqual(&pb.RangeState{Range: &pb.Range{Start: key}}, func(r *pb.RangeState) bool {
+		found = r
+		return false
+	})
+	return found
 }
 
 func (a *asker) leader(key []byte) uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if i, holds := a.findLocked(key); holds {
-		return a.routes[i-1].Leader
+	if r := a.findLocked(key); r != nil && r.Range.Span().Contains(key) {
+		return r.Leader
 	}
 	return 0
 }
 
-// replace forgets key's route, and remembers known instead unless it is nil.
+// replace forgets the route that key would take, and remembers known unless it is nil.
 func (a *asker) replace(key []byte, known *pb.RangeState) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if i, holds := a.findLocked(key); holds {
-		a.routes = slices.Delete(a.routes, i-1, i)
+	if r := a.findLocked(key); r != nil && (r.Range.Span().Contains(key) || known != nil && known.Range.Span().Contains(r.Range.Start)) {
+		a.routes.Delete(r)
+	}
+	if a.routes.Len() >= maxRoutes {
+		a.routes.Clear(false)
 	}
 	if known != nil {
-		a.routes = slices.DeleteFunc(a.routes, func(r *pb.RangeState) bool {
-			return len(a.routes) >= maxRoutes || r.Range.Span().Overlaps(known.Range.Span())
-		})
-		i, _ := a.findLocked(known.Range.Start)
-		a.routes = slices.Insert(a.routes, i, known)
+		a.routes.ReplaceOrInsert(known)
 	}
 }
 

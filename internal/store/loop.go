@@ -36,7 +36,7 @@ type store struct {
 	transport       *transport.Transport
 	publisher       *publisher.Server
 	history         *history.Server
-	asker           asker
+	asker           *asker
 
 	inbox     chan func()
 	ctx       context.Context // Its end stops the loop.
@@ -57,7 +57,7 @@ type store struct {
 
 func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse) (s *store, err error) {
 	s = &store{
-		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk,
+		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk, asker: newAsker(),
 		inbox: make(chan func(), maxWaitingInputs), syncs: make(chan func(), 1), loopEnded: make(chan struct{}),
 		snapshotSlots: make(chan struct{}, maxSnapshotsSent), snapshotPace: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes),
 	}

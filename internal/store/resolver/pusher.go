@@ -11,7 +11,13 @@ import (
 const (
 	// askAfter is the age at which a lock is asked about. Nearly all are gone by then.
 	askAfter = 100 * time.Millisecond
-	askEvery = 50 * time.Millisecond
+	// In an overload ordinary transactions grow that old too, and pushing them
+	// only adds work. So the age doubles after each window in which too many of
+	// those asked about went on to commit, and halves after a calm one.
+	pacingWindow         = 250 * time.Millisecond
+	maxNeedlessPerWindow = 64
+	maxAskDoublings      = 5
+	askEvery             = 50 * time.Millisecond
 	// finishEvery paces the finishing of one transaction's locks, should a try fail.
 	finishEvery = 250 * time.Millisecond
 	// maxAsksInFlight keeps pushing from feeding an overload. Other locks wait their turn.
@@ -52,6 +58,9 @@ type pusher struct {
 	txns     map[txnID]*inquiry
 	inFlight int
 
+	doublings, needless int
+	windowEnd           time.Duration
+
 	// The round under way.
 	round uint64
 	fence timestamp.TS
@@ -60,13 +69,21 @@ type pusher struct {
 }
 
 func (p *pusher) begin(fence timestamp.TS, now time.Duration) {
+	if now >= p.windowEnd {
+		if p.needless > maxNeedlessPerWindow {
+			p.doublings = min(p.doublings+1, maxAskDoublings)
+		} else if p.needless < maxNeedlessPerWindow/4 {
+			p.doublings = max(p.doublings-1, 0)
+		}
+		p.needless, p.windowEnd = 0, now+pacingWindow<<p.doublings
+	}
 	p.round++
 	p.fence, p.now, p.work = fence, now, Work{}
 }
 
 // consider plans what h needs, and returns the least timestamp it can commit at.
 func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
-	if p.now-h.Since < askAfter {
+	if p.now-h.Since < askAfter<<p.doublings {
 		return h.MinCommit
 	}
 	q := p.txns[txnID{h.Start, string(h.Primary)}]
@@ -93,7 +110,13 @@ func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
 }
 
 func (p *pusher) end() Work {
-	maps.DeleteFunc(p.txns, func(_ txnID, q *inquiry) bool { return q.seen != p.round && !q.asking })
+	maps.DeleteFunc(p.txns, func(_ txnID, q *inquiry) bool {
+		over := q.seen != p.round && !q.asking
+		if rolledBack := q.status.Final && q.status.MinCommit == 0; over && !rolledBack {
+			p.needless++
+		}
+		return over
+	})
 	return p.work
 }
 
