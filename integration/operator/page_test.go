@@ -143,12 +143,12 @@ func TestPageFollowsAClusterThroughTrouble(t *testing.T) {
 	b.sees("headline", "not answering")
 }
 
-func TestOtherSitesCannotCallTheAdminAPI(t *testing.T) {
-	c := clustertest.Start(t, cluster.Config{})
+func TestOtherSitesCannotCallTheAdminAPIOrEtcd(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{Controls: 3})
 	control := c.Controls[0].Listen
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<p>hello") }))
 	defer site.Close()
-	admin := must(client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()}))
+	admin := must(client.NewAdmin(client.AdminConfig{Control: []string{control}}))
 	defer admin.Close()
 
 	b := newBrowser(t)
@@ -167,4 +167,6 @@ func TestOtherSitesCannotCallTheAdminAPI(t *testing.T) {
 			t.Fatalf("after a split from %s there are %d ranges", attack.page, got)
 		}
 	}
+	b.open("http://" + c.Controls[0].PeerListen + "/members")
+	b.await("document.body.textContent", "forbidden")
 }

@@ -9,8 +9,11 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// pageOracleWait is how long the web page waits before it does without an oracle.
-const pageOracleWait = 500 * time.Millisecond
+const (
+	pageClockInterval = time.Second
+	// pageOracleWait is how long the web page waits before it does without an oracle.
+	pageOracleWait = 500 * time.Millisecond
+)
 
 // pageSource feeds the web page, from one goroutine.
 type pageSource struct {
@@ -22,15 +25,7 @@ type pageSource struct {
 }
 
 func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
-	ctx, cancel := context.WithTimeout(ctx, pageOracleWait)
-	defer cancel()
-	now, err := p.now(ctx)
-	if err == nil {
-		p.last, p.lastAt = now, time.Now()
-	} else if p.last == 0 {
-		p.last, p.lastAt = timestamp.At(p.quorum.Now()), time.Now()
-	}
-
+	hasOracle := p.setClock(ctx)
 	r := web.Reading{Status: p.census(), Oldest: p.live.Oldest(), Watermarks: map[uint64]web.Watermark{}, CaptureAges: map[string]time.Duration{}}
 	if stretches > 0 {
 		p.live.Frontier(func(f *frontier.Frontier) { r.Keyspace = f.Summary(stretches) })
@@ -44,8 +39,24 @@ func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
 	}
 	r.Now = p.last.Add(time.Since(p.lastAt))
 	p.describe(r.Status, captures, p.horizon.Local())
-	if err != nil {
+	if !hasOracle {
 		r.Oracle = ""
 	}
 	return r
+}
+
+// setClock reports whether the oracle has answered of late.
+func (p *pageSource) setClock(ctx context.Context) bool {
+	if time.Since(p.lastAt) < pageClockInterval {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, pageOracleWait)
+	defer cancel()
+	now, err := p.now(ctx)
+	if err == nil {
+		p.last, p.lastAt = now, time.Now()
+	} else if p.last == 0 { // Never yet, so go by the clock, as of an interval ago.
+		p.last, p.lastAt = timestamp.At(p.quorum.Now()).Add(-pageClockInterval), time.Now().Add(-pageClockInterval)
+	}
+	return err == nil
 }

@@ -66,3 +66,9 @@ func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Allow", allow)
 	WriteError(w, Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "%s takes %s, not %s", r.URL.Path, allow, r.Method))
 }
+
+// FromBrowser reports whether r bears a browser's marks. A page cannot leave
+// them off any request that changes something.
+func FromBrowser(r *http.Request) bool {
+	return r.Header.Get("Origin") != "" || strings.HasPrefix(r.UserAgent(), "Mozilla/")
+}

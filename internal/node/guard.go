@@ -68,7 +68,7 @@ func (n *Node) guardHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if caller := Caller(r.Context()); n.Certs != nil && pattern != "" && !allowed(pattern, caller.Role) {
 		n.refused.WithLabelValues(refusedRole).Inc()
-		httpapi.WriteError(w, httpapi.Errorf(http.StatusForbidden, "wrong_role", "%s may not call %s", caller, pattern))
+		httpapi.WriteError(w, httpapi.Forbidden("%s may not call %s", caller, pattern))
 		return
 	}
 	n.HTTP.ServeHTTP(w, r)

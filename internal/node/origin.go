@@ -31,9 +31,8 @@ func (n *Node) checkOrigin(r *http.Request) error {
 	// loopback, programs may know us by any name, so only browsers are checked.
 	// So too for a name without a dot, which no outside site can have.
 	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	browser := origin != "" || strings.HasPrefix(r.UserAgent(), "Mozilla/")
 	host := strings.ToLower((&url.URL{Host: r.Host}).Hostname())
-	if n.Certs == nil && (browser || local.IP.IsLoopback() && strings.Contains(host, ".")) && net.ParseIP(host) == nil && !slices.Contains(n.hosts, host) {
+	if n.Certs == nil && (httpapi.FromBrowser(r) || local.IP.IsLoopback() && strings.Contains(host, ".")) && net.ParseIP(host) == nil && !slices.Contains(n.hosts, host) {
 		return httpapi.Forbidden("this node does not answer to the name %q: use its IP address, or start it with that name in --advertise", host)
 	}
 	return nil

@@ -88,7 +88,14 @@ func (q *Quorum) servePeers(ctx context.Context) {
 		// An error status would be final for some of etcd's callers; a broken connection never is.
 		panic(http.ErrAbortHandler)
 	})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: postTimeout, ErrorLog: slog.NewLogLogger(q.cfg.Log.Handler(), slog.LevelDebug)}
+	noBrowsers := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if httpapi.FromBrowser(r) {
+			httpapi.WriteError(w, httpapi.Forbidden("this port is for the other control nodes; the web page is on --listen"))
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+	server := &http.Server{Handler: noBrowsers, ReadHeaderTimeout: postTimeout, ErrorLog: slog.NewLogLogger(q.cfg.Log.Handler(), slog.LevelDebug)}
 	context.AfterFunc(ctx, func() { server.Close() })
 	_ = server.Serve(q.listener) // It returns only when closed.
 	q.client.CloseIdleConnections()

@@ -26,6 +26,7 @@ type consumer struct {
 	HoldMs         *int64 `json:"hold_ms"` // Until its hold lapses; nil without one.
 
 	resume timestamp.TS
+	trails bool // One of its feeds is behind its capture node, not just waiting with it.
 }
 
 type consumerID struct{ name, address string }
@@ -40,6 +41,7 @@ func (r Reading) consumers() map[consumerID]consumer {
 			}
 			c := all[id]
 			c.Feeds++
+			c.trails = c.trails || node.Checkpoint.Sub(feed.Checkpoint) > late
 			c.BacklogBytes += feed.BacklogBytes
 			if lag := r.lag(feed.Checkpoint, r.CaptureAges[node.Address]).Milliseconds(); lag >= c.LagMs {
 				c.LagMs, c.resume = lag, feed.Checkpoint
@@ -69,7 +71,7 @@ func (h *history) consumers(last Reading) []consumer {
 	before, now := first.consumers(), last.consumers()
 	for id, c := range now {
 		c.Name, c.Address = id.name, id.address
-		if gained := before[id].LagMs - c.LagMs; c.LagMs < late.Milliseconds() {
+		if gained := before[id].LagMs - c.LagMs; c.Feeds > 0 && !c.trails {
 			c.CatchUpMs = millis(0)
 		} else if gained > 0 {
 			c.CatchUpMs = millis(time.Duration(float64(last.Now.Sub(first.Now)) * float64(c.LagMs) / float64(gained)))

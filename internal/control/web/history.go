@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	maxSamples = 600
+	// A sample is the worst of a second's readings, since a failover may take less.
+	readingsPerSample = 4
+	maxSamples        = 600
 	// maxRecent readings give a consumer's pace.
 	maxRecent = 6
 	// reportDue is the longest that a healthy node goes between reports.
@@ -21,7 +23,8 @@ const (
 // A history is the readings so far. It is a pure core.
 type history struct {
 	samples []sample
-	recent  []Reading // Oldest first.
+	recent  []Reading // The first of each sample, oldest first.
+	count   int
 }
 
 // A sample is one point of the chart. A nil lag had nothing to measure.
@@ -32,6 +35,11 @@ type sample struct {
 }
 
 func (h *history) add(r Reading) {
+	if h.count++; h.count%readingsPerSample != 1 {
+		last, next := &h.samples[len(h.samples)-1], r.sample()
+		last.StoresMs, last.CaptureMs = worse(last.StoresMs, next.StoresMs), worse(last.CaptureMs, next.CaptureMs)
+		return
+	}
 	h.samples = append(h.samples[max(0, len(h.samples)+1-maxSamples):], r.sample())
 	h.recent = append(h.recent[max(0, len(h.recent)+1-maxRecent):], r)
 }
@@ -51,6 +59,13 @@ func (r Reading) sample() sample {
 		s.CaptureMs = millis(r.captureLag(*c))
 	}
 	return s
+}
+
+func worse(a, b *int64) *int64 {
+	if a == nil || b != nil && *b > *a {
+		return b
+	}
+	return a
 }
 
 func millis(d time.Duration) *int64 { return new(d.Milliseconds()) }

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	sampleInterval = time.Second
-	overviewLife   = 500 * time.Millisecond
-	maxCells       = 2000
+	readInterval = time.Second / readingsPerSample
+	overviewLife = 500 * time.Millisecond
+	maxCells     = 2000
 )
 
 //go:embed assets
@@ -70,7 +70,7 @@ func New(mux *httpapi.Mux, source Source) *Page {
 
 // Run keeps the history, whether or not anyone is looking, until ctx ends.
 func (p *Page) Run(ctx context.Context) {
-	tick := time.NewTicker(sampleInterval)
+	tick := time.NewTicker(readInterval)
 	defer tick.Stop()
 	var h history
 	var latest *overview

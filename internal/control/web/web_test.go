@@ -21,7 +21,7 @@ import (
 
 var now = timestamp.At(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
 
-func ago(ms time.Duration) timestamp.TS { return now.Add(-ms * time.Millisecond) }
+func ago(ms int) timestamp.TS { return now.Add(-time.Duration(ms) * time.Millisecond) }
 
 // healthy has a store and a capture node that were each 30 ms behind when they
 // last reported, 400 ms ago.
@@ -46,6 +46,22 @@ func TestTimeSinceAReportIsLagOnlyOnceTheNextIsOverdue(t *testing.T) {
 	r.Now, r.Watermarks[5] = now.Add(2*time.Second), Watermark{ago(430), 2400 * time.Millisecond}
 	if s := r.sample(); *s.StoresMs != 2430 {
 		t.Errorf("after a silence: %d ms", *s.StoresMs)
+	}
+}
+
+func TestChartKeepsASpikeShorterThanASampleForTenMinutes(t *testing.T) {
+	spike := healthy()
+	spike.Captures[0].Checkpoint = ago(1100)
+	var h history
+	h.add(healthy())
+	h.add(spike)
+	for _, step := range []struct{ readings, oldestMs int }{{maxSamples*readingsPerSample - 2, 700}, {1, 30}} {
+		for range step.readings {
+			h.add(healthy())
+		}
+		if got := *h.samples[0].CaptureMs; len(h.samples) != maxSamples || got != int64(step.oldestMs) {
+			t.Fatalf("the oldest of %d samples is %d ms, want %d", len(h.samples), got, step.oldestMs)
+		}
 	}
 }
 
@@ -76,9 +92,9 @@ func TestVerdictNamesTheCause(t *testing.T) {
 }
 
 func TestConsumersAreJudgedByHowFastTheyGain(t *testing.T) {
-	at := func(second time.Duration) Reading {
+	at := func(second int) Reading {
 		r := healthy()
-		r.Now, r.Horizon, r.CaptureAges = now.Add(second*time.Second), ago(500_000), nil
+		r.Now, r.Horizon, r.CaptureAges = ago(-1000*second), ago(500_000), nil
 		r.Captures[0].Readers = []adminapi.Reader{
 			{Consumer: "gaining", Checkpoint: ago(100_000 - 3000*second), BacklogBytes: 7},
 			{Consumer: "gaining", Checkpoint: r.Now, BacklogBytes: 1},
@@ -148,7 +164,7 @@ func TestOneStuckRangeShowsAmongManyInABoundedMap(t *testing.T) {
 func BenchmarkOverviewOf150000Ranges(b *testing.B) {
 	source := largeCluster()
 	var h history
-	for range maxSamples {
+	for range maxSamples * readingsPerSample {
 		h.add(source(b.Context(), 0))
 	}
 	var reply []byte

@@ -19,8 +19,8 @@ export function drawChart(svg, legend, history, now) {
   const { width, height } = svg.getBoundingClientRect();
   const worst = Math.max(1000, ...history.flatMap(h => series.map(s => h[s.field] ?? 0)));
   const top = levels.find(level => level >= worst) ?? levels.at(-1);
-  const minutes = Math.max(1, Math.ceil((now - (history[0]?.at ?? now)) / 6e4 - 0.05));
-  const x = at => margin.left + (width - margin.left - margin.right) * Math.max(0, 1 - (now - at) / (minutes * 6e4));
+  const shown = Math.max(6e4, now - history[0].at);
+  const x = at => margin.left + (width - margin.left - margin.right) * Math.max(0, 1 - (now - at) / shown);
   const y = ms => margin.top + (height - margin.top - margin.bottom) * Math.max(0, 1 - Math.log(Math.max(ms, 1)) / Math.log(top));
 
   const shapes = [];
@@ -29,8 +29,8 @@ export function drawChart(svg, legend, history, now) {
       shape("line", { x1: margin.left, x2: x(now), y1: y(level), y2: y(level) }),
       shape("text", { x: margin.left - 8, y: y(level) + 4, "text-anchor": "end" }, duration(level)));
   }
-  const step = minutes <= 2 ? 15e3 : 6e4;
-  for (let ago = 0; ago <= minutes * 6e4; ago += step) {
+  const step = shown <= 12e4 ? 15e3 : 6e4;
+  for (let ago = 0; ago <= shown; ago += step) {
     const label = ago === 0 ? "now" : step < 6e4 ? `−${ago / 1e3} s` : `−${duration(ago)}`;
     shapes.push(shape("text", { x: x(now - ago), y: height - 3, "text-anchor": "middle" }, label));
   }

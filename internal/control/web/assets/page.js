@@ -25,8 +25,8 @@ function drawTiles(o) {
   $("tiles").replaceChildren(
     lag == null ? tile("Checkpoint lag", "–", "no capture node is up")
       : tile("Checkpoint lag", duration(lag), `worst on the chart: ${duration(Math.max(...lags))}`, tone(lag)),
-    tile("Changes a second", count(o.changes_per_second), `${count(o.stores.reduce((n, s) => n + s.requests_per_second, 0))} requests a second`),
-    tile("Ranges", count(o.ranges), `${count(o.leaderless)} leaderless, ${count(o.under_replicated)} under-replicated`,
+    tile("Changes checkpointed a second", count(o.changes_per_second), `${count(o.stores.reduce((n, s) => n + s.requests_per_second, 0))} requests a second`),
+    tile("Ranges with a leader", count(Math.max(0, o.ranges - o.leaderless)), `of ${count(o.ranges)}; ${count(o.under_replicated)} under-replicated`,
       o.leaderless ? "bad" : o.under_replicated ? "slow" : ""),
     tile("Stores up", `${up} of ${o.stores.length}`, `in ${racks} rack${racks === 1 ? "" : "s"}`, up < o.stores.length ? "slow" : ""),
     tile("History kept", o.history_ms == null ? "all" : duration(o.history_ms), "how far back a feed can resume"));
@@ -69,7 +69,8 @@ const consumerRow = c => [
   cell(tone(c.lag_ms), duration(c.lag_ms)),
   c.feeds === 0 ? "–" : bytes(c.backlog_bytes),
   c.feeds === 0 ? "–" : c.catch_up_ms == null ? cell("slow", "not gaining") : c.catch_up_ms === 0 ? "caught up" : duration(c.catch_up_ms),
-  c.above_horizon_ms == null ? "no horizon yet" : c.above_horizon_ms < 0 ? cell("bad", "too old") : duration(c.above_horizon_ms),
+  c.above_horizon_ms == null ? "no horizon yet" : c.above_horizon_ms < 0 ? cell("bad", "too old")
+    : c.above_horizon_ms < 1000 && c.hold_ms > 0 ? cell("slow", "holding it") : duration(c.above_horizon_ms),
   c.hold_ms == null ? "none" : c.hold_ms <= 0 ? cell("bad", "lapsed") : `${duration(c.hold_ms)} left`,
 ];
 
