@@ -85,11 +85,17 @@ func (r Reading) storeLag(id uint64) time.Duration {
 	if !heard {
 		return 0
 	}
-	return r.lag(w.TS, w.Age)
+	// A store that wakes from a pause first repeats a watermark of ranges it has lost.
+	return r.lag(max(w.TS, r.Oldest.Resolved), w.Age)
 }
 
 func (r Reading) rangeLag(s frontier.Status) time.Duration {
-	return r.lag(s.Resolved, r.Watermarks[s.Store].Age)
+	lag := r.lag(s.Resolved, r.Watermarks[s.Store].Age)
+	// Capture hears of a new leader before control does, and its checkpoint covers every range.
+	for _, c := range r.Captures {
+		lag = min(lag, r.lag(c.Checkpoint, 0))
+	}
+	return lag
 }
 
 func (r Reading) captureLag(c adminapi.Capture) time.Duration {

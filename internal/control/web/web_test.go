@@ -49,6 +49,15 @@ func TestTimeSinceAReportIsLagOnlyOnceTheNextIsOverdue(t *testing.T) {
 	}
 }
 
+func TestAWokenStoresOldWatermarkIsNotLag(t *testing.T) {
+	r := healthy()
+	r.Stores = append(r.Stores, adminapi.Store{ID: 6, Up: true, Leaders: 1})
+	r.Watermarks[6] = Watermark{TS: ago(4000)}
+	if got := *r.sample().StoresMs; got > 430 {
+		t.Errorf("%d ms, though every range is resolved to 430 ms ago", got)
+	}
+}
+
 func TestChartKeepsASpikeShorterThanASampleForTenMinutes(t *testing.T) {
 	spike := healthy()
 	spike.Captures[0].Checkpoint = ago(1100)
@@ -134,7 +143,7 @@ func largeCluster() Source {
 			f.Follow(store, keys)
 		}
 	}
-	r.Stores, r.Ranges = nil, ranges
+	r.Stores, r.Ranges, r.Captures = nil, ranges, nil
 	for id := uint64(1); id <= stores; id++ {
 		f.Watermark(id, &pb.Watermark{Ts: uint64(ago(30))})
 		r.Stores = append(r.Stores, adminapi.Store{ID: id, Rack: fmt.Sprint("r", (id+7)/8), Up: true, State: "active", Leaders: 375, Replicas: 1125})
