@@ -14,7 +14,9 @@ const (
 	// A generator with so many writes open sheds new transactions, and counts them.
 	maxOpenWrites  = 2_000_000
 	submitInterval = time.Millisecond // What is due is submitted at most this often.
-	drainTimeout   = 2 * time.Minute
+	// So long after the end, what an overload has kept from starting is shed.
+	lastCall     = 2 * time.Second
+	drainTimeout = 2 * time.Minute
 )
 
 // A writer runs transactions and keeps the account of those that commit.
@@ -65,6 +67,7 @@ func (s *Session) Generate(ctx context.Context, index int, linger time.Duration)
 	if err != nil {
 		return err
 	}
+	defer time.AfterFunc(time.Until(s.zero)+seconds(s.plan.Seconds)+lastCall, w.db.Withdraw).Stop()
 	defer w.finish(ctx)
 	source := workload.NewSource(s.plan.Traffic, uint64(s.plan.Start.Unix()), index, s.plan.Generators)
 	s.sleepUntil(ctx, 0)
@@ -107,8 +110,12 @@ func (w *writer) ended(t *lean.Txn, due result.Micros, r lean.Result) {
 	w.openWrites -= len(t.Writes)
 	w.enter(t, r)
 	tally := w.record.At(due)
-	if r.Outcome == lean.Aborted {
+	if t.Intent != lean.Commit {
 		tally.Aborted++
+		return
+	}
+	if r.Outcome == lean.Withdrawn {
+		tally.Shed++
 		return
 	}
 	tally.Retried += min(r.Retries, 1)

@@ -115,6 +115,16 @@ func (c *Client) Submit(txns ...*Txn) {
 	})
 }
 
+// Withdraw ends the transactions that are still waiting for their turn.
+func (c *Client) Withdraw() {
+	c.locked(func() {
+		for _, t := range c.waiting {
+			t.report(Withdrawn)
+		}
+		c.open, c.waiting = c.open-len(c.waiting), nil
+	})
+}
+
 // Drain waits until every transaction has its result and has tidied up. It
 // also fails if a store has ever answered in a way that the protocol forbids.
 func (c *Client) Drain(ctx context.Context) (err error) {

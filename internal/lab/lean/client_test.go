@@ -109,3 +109,21 @@ func TestLocksOfVanishedClientsAreClearedOnceStale(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatAnOverloadKeepsWaitingCanBeWithdrawn(t *testing.T) {
+	f := startFake(t)
+	c := open(t, f, time.Minute)
+	outcomes := map[Outcome]int{}
+	txns := make([]*Txn, maxOwed+100)
+	for i := range txns {
+		txns[i] = &Txn{Writes: []Write{{Key: fmt.Append(nil, i)}}, Done: func(r Result) { outcomes[r.Outcome]++ }}
+	}
+	f.with(func() { // Nothing is answered meanwhile.
+		c.Submit(txns...)
+		c.Withdraw()
+	})
+	drain(t, c)
+	if want := (map[Outcome]int{Committed: maxOwed, Withdrawn: 100}); !maps.Equal(outcomes, want) {
+		t.Errorf("got %v, want %v", outcomes, want)
+	}
+}

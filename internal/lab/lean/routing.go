@@ -15,12 +15,13 @@ import (
 )
 
 const (
-	maxCallBytes   = 256 << 10 // A larger share of one range is cut into several calls.
-	maxRedirects   = 3         // After so many, a call waits like the others.
-	maxScoutPause  = 50 * time.Millisecond
-	triesPerLookup = 8
-	lookupRanges   = 8
-	loadRanges     = 2048
+	maxCallBytes    = 256 << 10 // A larger share of one range is cut into several calls.
+	maxRedirects    = 3         // After so many, a call waits like the others.
+	maxScoutPause   = 50 * time.Millisecond
+	triesPerLookup  = 8
+	lookupRanges    = 8
+	loadRanges      = 2048
+	maxLoadFailures = 10
 )
 
 func (c *call) bytesOf(i int) int {
@@ -194,9 +195,13 @@ func (c *Client) lookUp(ctx context.Context, key []byte, limit int32) (end []byt
 
 func (c *Client) loadRoutes(ctx context.Context) (err error) {
 	var from []byte
-	for {
-		if from, err = c.lookUp(ctx, from, loadRanges); len(from) == 0 {
-			return err
+	for failures := 0; failures < maxLoadFailures; {
+		var end []byte
+		if end, err = c.lookUp(ctx, from, loadRanges); err != nil {
+			failures++ // Control is busy when many generators start at once.
+		} else if from = end; len(end) == 0 {
+			return nil
 		}
 	}
+	return err
 }

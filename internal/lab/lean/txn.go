@@ -56,6 +56,7 @@ const (
 	Committed  Outcome = iota
 	Aborted            // As it intended.
 	Conflicted         // It met conflicts until Config.Patience ran out.
+	Withdrawn          // It was never started.
 )
 
 // A Result is a transaction's outcome and what it took.

@@ -101,7 +101,7 @@ type Tally struct {
 	Conflicted int `json:"conflicted"` // Gave up on conflicts.
 	Evicted    int `json:"evicted"`    // Rolled back by someone else while alive, and started over.
 	Unknown    int `json:"unknown"`    // Lost the answer to their commit, and settled it afterwards.
-	Shed       int `json:"shed"`       // Not started, because too many were open.
+	Shed       int `json:"shed"`       // Never started, because the cluster was too far behind.
 	Aborted    int `json:"aborted"`    // Meant to roll back. They are not among the offered.
 }
 
