@@ -175,6 +175,7 @@ func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 	rig, err := fault.NewRig(cluster.Config{Binary: cfg.Binary, Dir: dir,
 		Controls: 3, Stores: cfg.Stores, Captures: cfg.Captures, Shards: cfg.Shards,
 		Customize: func(n *cluster.Node) {
+			n.Env = []string{"RANGEFEED_LOG_LEVEL=debug"}
 			switch {
 			case n.Role == cluster.Control && rigRetention(cfg) > 0:
 				n.Args = []string{"--gc-ttl", retention.String()}
