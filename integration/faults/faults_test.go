@@ -1,0 +1,43 @@
+//go:build integration
+
+// Package faults_test holds the longer runs of rangefeed verify.
+package faults_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/verify"
+)
+
+func TestPromisesHold(t *testing.T) {
+	only := func(faults ...string) func(*verify.Config) {
+		return func(c *verify.Config) { c.Faults = append(faults, "reshape", "collect") }
+	}
+	for i, run := range []struct {
+		name   string
+		adjust func(*verify.Config)
+	}{
+		{"one fault at a time", func(c *verify.Config) { c.Overlap, c.Duration = 1, 90*time.Second }},
+		{"four faults at a time", func(c *verify.Config) { c.Overlap = 4 }},
+		{"sharded capture", func(c *verify.Config) { c.Captures, c.Shards = 4, 2 }},
+		{"three stores", func(c *verify.Config) { c.Stores = 3 }},
+		{"deposed leaders", only("cut-from-peers", "one-way", "pause", "slow-link")},
+		{"bad disks", only("wiped-disk", "old-disk", "full-disk", "corrupt-disk", "slow-disk")},
+		{"wrong clocks", only("clock-skew", "kill", "pause")},
+	} {
+		t.Run(run.name, func(t *testing.T) {
+			cfg := verify.Defaults()
+			cfg.Seed, cfg.Patience, cfg.Binary, cfg.Progress = uint64(100+i), 2*time.Minute, clustertest.Binary(t), t.Output()
+			run.adjust(&cfg)
+			v, err := verify.Run(t.Context(), cfg)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if t.Log("\n" + v.String()); v.Err() != nil {
+				t.Fail()
+			}
+		})
+	}
+}
