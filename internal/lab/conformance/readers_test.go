@@ -83,8 +83,8 @@ func BenchmarkReaders(b *testing.B) {
 		})
 	}
 	read("go", backlogChanges, client.Options{From: &from, Until: &until})
-	read("go/before", backlogChanges, client.Options{From: &from, Until: &until, Before: true})
-	read("go/snapshot", backlogChanges/2, client.Options{From: &until, Until: &until, Snapshot: true})
+	read("before", backlogChanges, client.Options{From: &from, Until: &until, Before: true})
+	read("snapshot", backlogChanges/2, client.Options{From: &until, Until: &until, Snapshot: true})
 	b.Run("http", func(b *testing.B) {
 		buf := make([]byte, 256<<10)
 		for b.Loop() {
