@@ -6,7 +6,6 @@ import (
 	"iter"
 
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A Change is one write of a committed transaction, or one row of a snapshot.
@@ -73,7 +72,7 @@ type Progress struct {
 }
 
 // A Batch is the next part of the feed. Any field may be empty, and they are in
-// the feed's order. Its memory is the caller's to keep.
+// the feed's order. Its memory is the caller's, to keep or to [Batch.Release].
 type Batch struct {
 	// Rows are rows of a snapshot.
 	Rows     Block
@@ -85,6 +84,8 @@ type Batch struct {
 	Before     Block
 	Checkpoint *Checkpoint
 	Heartbeat  *Heartbeat
+
+	memory *memory
 }
 
 // All yields the batch's rows and changes, without allocating.
@@ -141,8 +142,8 @@ func (r *run) add(c, before Record) {
 }
 
 // decodeBatch checks that m's blocks can be read.
-func decodeBatch(m *pb.FeedBatch) (Batch, error) {
-	b := Batch{Rows: m.GetRows(), Changes: m.GetChanges(), Before: m.GetBefore()}
+func decodeBatch(m *message) (Batch, error) {
+	b := Batch{Rows: m.GetRows(), Changes: m.GetChanges(), Before: m.GetBefore(), memory: m.memory}
 	if err := errors.Join(b.Rows.Check(), b.Changes.Check(), b.Before.Check()); err != nil {
 		return Batch{}, broken("%v", err)
 	}

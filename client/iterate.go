@@ -33,6 +33,7 @@ func (r *Reader) Batches(ctx context.Context) iter.Seq2[Batch, error] {
 func (r *Reader) Checkpoints(ctx context.Context) iter.Seq2[Checkpoint, error] {
 	return items(ctx, r, func(b Batch, yield func(Checkpoint) bool) bool {
 		r.pass(b)
+		b.Release()
 		return b.Checkpoint == nil || yield(*b.Checkpoint)
 	})
 }

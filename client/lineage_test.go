@@ -277,7 +277,7 @@ func FuzzBatchFromTheNetwork(f *testing.F) {
 		f.Add(data)
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		var m pb.FeedBatch
+		var m message
 		if m.Unmarshal(data) != nil {
 			return
 		}

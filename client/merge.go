@@ -27,6 +27,7 @@ type merger struct {
 type shardFeed struct {
 	run
 	checkpoint *Checkpoint // Follows run.
+	of         Batch       // What run is the rest of.
 	passed     Timestamp   // Everything at or below it is merged.
 }
 
@@ -80,7 +81,9 @@ func (m *merger) starved() int {
 }
 
 func (m *merger) give(shard int, b Batch) {
-	m.shards[shard].run, m.shards[shard].checkpoint = b.run(), b.Checkpoint
+	s := &m.shards[shard]
+	s.of.Release()
+	s.run, s.checkpoint, s.of = b.run(), b.Checkpoint, b
 }
 
 // sort merges in commit order, until a shard is starved. Each shard has an item
@@ -91,7 +94,8 @@ func (m *merger) sort() (Batch, error) {
 	for _, s := range m.shards {
 		waiting += len(s.changes)
 	}
-	out := run{changes: make(Block, 0, min(waiting, mergedBatchBytes+mergedBatchBytes/8))}
+	size := min(waiting, mergedBatchBytes+mergedBatchBytes/8)
+	out := run{changes: slices.Grow(reuse(size), size)}
 	var checkpoint *Checkpoint
 	for len(out.changes)+len(out.before) < mergedBatchBytes {
 		lowest := &m.shards[0]
@@ -115,7 +119,7 @@ func (m *merger) sort() (Batch, error) {
 			break
 		}
 	}
-	return Batch{Changes: out.changes, Before: out.before, Checkpoint: checkpoint}, nil
+	return Batch{Changes: out.changes, Before: out.before, Checkpoint: checkpoint, memory: &memory{out.changes}}, nil
 }
 
 // A merge is a merger fed by a goroutine for each shard, which also checks that

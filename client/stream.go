@@ -62,10 +62,10 @@ func (conn *connection) openStream(address string, req *pb.FeedRequest) (*stream
 	return s, nil
 }
 
-func (s *stream) receive() (*pb.FeedBatch, error) {
+func (s *stream) receive() (*message, error) {
 	s.watchdog.Reset(s.conn.silence)
 	defer s.watchdog.Stop()
-	m := new(pb.FeedBatch)
+	m := new(message)
 	if err := s.grpc.RecvMsg(m); err != nil {
 		return nil, s.explain(err)
 	}

@@ -11,7 +11,8 @@ import (
 // codec lets a message with its own Marshal and Unmarshal methods, as TiKV's
 // have, bypass protobuf's reflection. The slice that Marshal returns must not
 // change afterwards. Unmarshal owns the slice that it is given, and may keep it.
-// A message sent in bulk may have MarshalPooled instead, to reuse its buffers.
+// A message sent in bulk may have MarshalPooled and UnmarshalFrames instead, to
+// reuse its buffers.
 type codec struct{}
 
 var standard = encoding.GetCodecV2(proto.Name)
@@ -31,6 +32,9 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
+	if m, ok := v.(interface{ UnmarshalFrames(mem.BufferSlice) error }); ok {
+		return m.UnmarshalFrames(data)
+	}
 	m, ok := v.(interface{ Unmarshal([]byte) error })
 	if !ok {
 		return standard.Unmarshal(data, v)
@@ -39,10 +43,14 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if r, ok := v.(interface{ Reset() }); ok {
 		r.Reset()
 	}
-	// Unlike data.Materialize, Join does not clear the memory before filling it.
+	return m.Unmarshal(Join(data))
+}
+
+// Join is data.Materialize, but does not clear the memory before filling it.
+func Join(data mem.BufferSlice) []byte {
 	frames := make([][]byte, 0, 16)
 	for _, frame := range data {
 		frames = append(frames, frame.ReadOnlyData())
 	}
-	return m.Unmarshal(bytes.Join(frames, nil))
+	return bytes.Join(frames, nil)
 }

@@ -40,7 +40,7 @@ const (
 // is served only by a node of the cluster with that decimal id.
 type FeedClient interface {
 	// Read streams changes and checkpoints. The first batch holds only `from`.
-	// A batch follows at least every 250 ms, empty if there is nothing to say.
+	// A batch follows about every 200 ms at least, empty if there is nothing to say.
 	Read(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedBatch], error)
 	// Describe answers from the node's memory, so it also shows that it is alive.
 	Describe(ctx context.Context, in *FeedDescribeRequest, opts ...grpc.CallOption) (*FeedNode, error)
@@ -161,7 +161,7 @@ func (c *feedClient) DeleteConsumer(ctx context.Context, in *FeedConsumerName, o
 // is served only by a node of the cluster with that decimal id.
 type FeedServer interface {
 	// Read streams changes and checkpoints. The first batch holds only `from`.
-	// A batch follows at least every 250 ms, empty if there is nothing to say.
+	// A batch follows about every 200 ms at least, empty if there is nothing to say.
 	Read(*FeedRequest, grpc.ServerStreamingServer[FeedBatch]) error
 	// Describe answers from the node's memory, so it also shows that it is alive.
 	Describe(context.Context, *FeedDescribeRequest) (*FeedNode, error)

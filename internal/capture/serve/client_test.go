@@ -375,6 +375,40 @@ func TestTransactionsArriveWholeAndAheadOfTheCheckpoint(t *testing.T) {
 	}
 }
 
+func TestReleasingSomeBatchesLeavesTheOthersIntact(t *testing.T) {
+	eachOrder(t, func(t *testing.T, w *world, o client.Options) {
+		for i := range 3000 {
+			w.commit(put(fmt.Sprint(i), string(bytes.Repeat([]byte{byte(i)}, 3000))))
+		}
+		o.Until = new(w.tick())
+		c := w.dial(client.Config{}, w.startShards(2)[0])
+		for _, o.Keys.Partition = range []client.Partition{{}, {Of: 2}} {
+			var kept []client.Batch
+			var got client.Sum
+			add := func(b client.Batch) {
+				for c := range b.All() {
+					got = got.Plus(c.Sum())
+				}
+			}
+			for b, err := range w.read(c, o).Batches(testContext(t)) {
+				if must(0, err); rand.N(2) == 0 {
+					kept = append(kept, b)
+					continue
+				}
+				add(b)
+				b.Release()
+				b.Release()
+			}
+			for _, b := range kept {
+				add(b)
+			}
+			if want := must(c.Audit(testContext(t), 0, *o.Until, o.Keys)); got != want {
+				t.Fatalf("got %v, want %v", got, want)
+			}
+		}
+	})
+}
+
 func TestFinalErrorsAreTypedAndNotRetried(t *testing.T) {
 	w := newWorld(t)
 	f := w.start(unsharded)

@@ -169,6 +169,7 @@ func (f *feed) relay(ctx context.Context, o client.Options) error {
 		if err := f.send(b); err != nil {
 			return err
 		}
+		b.Release()
 	}
 	return nil
 }

@@ -73,8 +73,11 @@ func BenchmarkReplayToGo(b *testing.B) {
 	benchmarkReplay(b, func(f *front) {
 		changes := 0
 		r := f.read(f.dial(client.Config{}, f), client.Options{From: new(client.Timestamp(0)), Until: new(client.Timestamp(replayChanges / 2))})
-		for c, err := range r.Changes(testContext(f.t)) {
-			changes += len(must(c, err).Value) / 250
+		for batch, err := range r.Batches(testContext(f.t)) {
+			for c := range must(batch, err).All() {
+				changes += len(c.Value) / 250
+			}
+			batch.Release()
 		}
 		if changes != replayChanges {
 			f.t.Fatalf("got %d changes", changes)

@@ -72,8 +72,13 @@ func BenchmarkReaders(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				got := 0
-				for change, err := range must(feed.Read(b.Context(), o)).Changes(b.Context()) {
-					got += len(must(change, err).Value) / 250
+				for batch, err := range must(feed.Read(b.Context(), o)).Batches(b.Context()) {
+					for change := range must(batch, err).All() {
+						got += len(change.Value) / 250
+					}
+					if name != "go-keeping" {
+						batch.Release()
+					}
 				}
 				if got != want {
 					b.Fatalf("got %d", got)
@@ -83,6 +88,7 @@ func BenchmarkReaders(b *testing.B) {
 		})
 	}
 	read("go", backlogChanges, client.Options{From: &from, Until: &until})
+	read("go-keeping", backlogChanges, client.Options{From: &from, Until: &until})
 	read("before", backlogChanges, client.Options{From: &from, Until: &until, Before: true})
 	read("snapshot", backlogChanges/2, client.Options{From: &until, Until: &until, Snapshot: true})
 	b.Run("http", func(b *testing.B) {
