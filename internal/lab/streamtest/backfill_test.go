@@ -211,6 +211,8 @@ func TestBlockedReadersOfHistoryHoldNoScanSlot(t *testing.T) {
 	n.checkReads(c, shard{}, 0, until)
 	release()
 	for range readers {
-		<-ended
+		if err := <-ended; !errors.Is(err, context.Canceled) {
+			t.Errorf("a blocked reader ended with %v", err)
+		}
 	}
 }
