@@ -52,3 +52,12 @@ in capture. It is still small beside the time that it takes to notice a dead lea
 
 The random test found [one bug](bugs/split-at-shard-edge-froze-the-checkpoint.md) in its first 500 seeds, and none in
 20,000 after the fix.
+
+We then undid fourteen of the rules by hand, one at a time. The tests caught eleven. The three survivors were a
+watermark read after a later event, a merge that kept the higher of two starts, and a position inside a key that
+leaked to the other half of a split. Each now has a test of its own, which fails without the rule.
+
+On three real stores, at 40,000 small changes a second, a consumer on a new capture node read a backlog of 2.9
+million from the stores at 7.4 times the live rate (`bench --scenario stall-new-capture --rate 400 --stores 3
+--ranges 300 --duration 60s`, on a shared 32-core machine with a load average over 150). A backlog of 150 million
+was not tried here.

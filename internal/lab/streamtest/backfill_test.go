@@ -216,3 +216,24 @@ func TestBlockedReadersOfHistoryHoldNoScanSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestAScanThatStoppedInsideAKeyLosesNothingWhenItsRangeSplits(t *testing.T) {
+	n := newNetwork(t, 1, publisher.Limits{})
+	var until timestamp.TS
+	n.do(func() {
+		n.put("x") // Older than the position that the scan reaches in a.
+		n.put("a")
+		until = n.put("a")
+		n.watermarks()
+		answers := 0
+		n.onAnswer = func() error {
+			if answers++; answers != 2 {
+				return nil
+			}
+			n.split("x")
+			n.list()
+			return errors.New("lost")
+		}
+	})
+	n.checkReads(n.backfill(1), shard{}, 0, until)
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -367,4 +368,38 @@ func TestASplitThatMovesTheParentOutOfTheShardKeepsTheOtherParts(t *testing.T) {
 	r.split("c")
 	r.put("x")
 	r.catchUp(c)
+}
+
+func TestAMergeWithARangeSubscribedLaterKeepsAnOlderLocksCommit(t *testing.T) {
+	r := newRig(t, 1, publisher.Limits{})
+	r.split("m")
+	c := r.capture(shard{}, 0)
+	r.lock("x")
+	r.settle()
+	r.watermarks()
+	r.settle()
+	r.elect(r.at("a"), r.stores[0]) // The left half starts again, above the lock.
+	r.settle()
+	r.merge("a")
+	r.put("x")
+	r.catchUp(c)
+}
+
+func TestAWatermarkIsNeverReadAfterALaterEvent(t *testing.T) {
+	r := newRig(t, 1, publisher.Limits{})
+	session := r.capture(shard{}, 0).wires[0].session
+	r.settle()
+	for _, key := range keys { // More than get a frame each.
+		r.watermarks()
+		r.split(key)
+	}
+	for splits := 0; session.Pending(); {
+		f := session.Next()
+		if splits += len(f.GetEvents()) / 2; f.GetWatermark() != nil {
+			marked := int(f.GetWatermark().GetTs() >> timestamp.LogicalBits)
+			if splits >= marked {
+				t.Fatalf("watermark %d comes after split %d", marked, splits)
+			}
+		}
+	}
 }
