@@ -1,6 +1,7 @@
 package cursor
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
@@ -10,22 +11,24 @@ import (
 
 const (
 	// The first slice is small, since the reader may be one that never reads.
-	// Each that is read to its end earns a larger one.
-	firstSliceShare = 16
+	// Each that was worth its size and is read to its end earns a larger one.
+	firstWidth      = 50 << timestamp.LogicalBits
+	firstSliceShare = 64
 	sliceGrowth     = 4
 	// maxWidthGrowth bounds how much more time a slice covers than the last.
-	maxWidthGrowth = 16
+	maxWidthGrowth = 64
 )
 
 // replay takes a cursor through a gap in the log, with changes from the stores.
 // They come in key order, so it asks for one slice of time after another, sorts
 // each in memory, and sizes the next by how full that was.
 type replay struct {
-	slice *slice
-	rest  int // Where the unread part of the slice begins.
+	standing standing
+	slice    *slice
+	rest     int // Where the unread part of the slice begins.
 
 	maxBytes int
-	width    timestamp.TS // 0 if unknown.
+	width    timestamp.TS
 	// bounds cut the rest of a transaction that is larger than a slice, at
 	// boundsTS, into spans that are not.
 	bounds   [][]byte
@@ -50,9 +53,11 @@ func (r *replay) endSlice() {
 func (c *cursor) startSlice(until timestamp.TS) {
 	r := &c.replay
 	r.maxBytes = max(r.maxBytes, c.source.maxSliceBytes()/firstSliceShare)
+	r.width = cmp.Or(r.width, firstWidth)
 	q := query{
-		keys:  backfill.Keys{Span: c.req.Span, Partition: c.req.Partition},
-		after: c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants,
+		reader: r.standing,
+		keys:   backfill.Keys{Span: c.req.Span, Partition: c.req.Partition},
+		after:  c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants,
 	}
 	if own := c.shard.Partition(); own.Of > 1 {
 		q.keys.Partition = own
@@ -68,7 +73,7 @@ func (c *cursor) startSlice(until timestamp.TS) {
 			q.through.Key = r.bounds[n-1]
 			q.keys.Span.End = append(q.through.Key[:len(q.through.Key):len(q.through.Key)], 0)
 		}
-	case r.width != 0 && r.width < until-c.at.TS:
+	case r.width < until-c.at.TS:
 		q.through.TS = c.at.TS + r.width
 	}
 	r.slice = c.source.fetch(q)
@@ -106,8 +111,11 @@ func (c *cursor) readSlice() (batch Batch, more bool) {
 	}
 	head, through := cutBatch(changes[r.rest:], s.through, c.shard.BlockBytes())
 	batch = c.take(head, through)
+	r.standing.readBytes += int64(len(head))
 	if r.rest += len(head); r.rest == len(changes) {
-		r.maxBytes = min(r.maxBytes*sliceGrowth, c.source.maxSliceBytes())
+		if len(changes) >= r.maxBytes/sliceGrowth {
+			r.maxBytes = min(r.maxBytes*sliceGrowth, c.source.maxSliceBytes())
+		}
 		if !s.query.after.Inside() && !s.through.Inside() {
 			r.width = nextWidth(s, changes, r.maxBytes)
 		}

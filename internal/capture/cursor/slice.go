@@ -17,8 +17,9 @@ const (
 	// A scan takes three times its slice's size to pick it, and one part in
 	// scanShare of the replay memory for the answers in flight. So there are
 	// fewer than scanShare scans at once, and two of the largest slices.
-	scanShare  = 12
-	sliceShare = 8
+	scanShare       = 12
+	sliceShare      = 8
+	samplesPerSlice = 16
 	// maxOvershoot is how many slices' worth a scan may bring before it starts
 	// again over less time.
 	maxOvershoot = 4
@@ -33,10 +34,11 @@ var (
 )
 
 func (s *Source) maxSliceBytes() int { return int(s.cfg.ReplayBytes / sliceShare) }
-func (s *Source) sampleBytes() int   { return max(s.maxSliceBytes()/firstSliceShare, 1) }
+func (s *Source) sampleBytes() int   { return max(s.maxSliceBytes()/samplesPerSlice, 1) }
 
 // A query asks for the first maxBytes of the changes between two positions.
 type query struct {
+	reader         standing
 	keys           backfill.Keys
 	after, through change.Position
 	maxBytes       int
@@ -84,19 +86,16 @@ func (sl *slice) close() {
 func (sl *slice) run(ctx context.Context, s *Source) {
 	defer close(sl.done)
 	reserved := 3*int64(sl.query.maxBytes) + s.cfg.ReplayBytes/scanShare
-	s.replayWaiters.Add(1)
-	err := s.replayMemory.Acquire(ctx, reserved)
-	s.replayWaiters.Add(-1)
-	if err != nil {
+	if !s.replayMemory.take(ctx, reserved, sl.query.reader) {
 		return
 	}
-	defer func() { s.replayMemory.Release(reserved) }()
+	defer func() { s.replayMemory.giveBack(reserved) }()
 
 	scanned := make(chan change.Block, 1)
 	go func() { scanned <- sl.scan(ctx, s) }()
 	changes := sl.watchScan(s, scanned)
 	spare := max(reserved-int64(cap(changes)), 0)
-	s.replayMemory.Release(spare)
+	s.replayMemory.giveBack(spare)
 	reserved -= spare
 	sl.held.Store(&changes)
 	close(sl.ready)
@@ -108,7 +107,7 @@ func (sl *slice) run(ctx context.Context, s *Source) {
 		case <-ctx.Done():
 			return
 		case <-patience.C:
-			if s.replayWaiters.Load() > 0 {
+			if s.replayMemory.waiting() > 0 {
 				sl.held.Store(nil)
 				return
 			}
@@ -124,7 +123,7 @@ func (sl *slice) watchScan(s *Source, scanned <-chan change.Block) change.Block 
 		case changes := <-scanned:
 			return changes
 		case <-patience.C:
-			if !sl.heard.Swap(false) && s.replayWaiters.Load() > 0 {
+			if !sl.heard.Swap(false) && s.replayMemory.waiting() > 0 {
 				sl.stop(errYielded)
 			}
 		}

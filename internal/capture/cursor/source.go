@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/log"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
@@ -50,11 +48,10 @@ type Config struct {
 type Source struct {
 	cfg Config
 
-	replayMemory  *semaphore.Weighted
-	replayWaiters atomic.Int64
-	replayedBytes atomic.Uint64
-	earlyBytes    atomic.Int64
-	cursors       atomic.Int64
+	replayMemory    turns
+	replayedBytes   atomic.Uint64
+	earlyBytes      atomic.Int64
+	cursors, opened atomic.Int64
 
 	mu    sync.Mutex
 	byKey int // Open cursors.
@@ -62,7 +59,7 @@ type Source struct {
 
 // NewSource returns a Source.
 func NewSource(cfg Config) *Source {
-	return &Source{cfg: cfg, replayMemory: semaphore.NewWeighted(cfg.ReplayBytes)}
+	return &Source{cfg: cfg, replayMemory: turns{free: cfg.ReplayBytes}}
 }
 
 // Stats is a Source's figures.
@@ -74,7 +71,7 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (s *Source) Stats() Stats {
-	return Stats{s.cursors.Load(), s.replayWaiters.Load(), s.replayedBytes.Load()}
+	return Stats{s.cursors.Load(), int64(s.replayMemory.waiting()), s.replayedBytes.Load()}
 }
 
 // Open implements Opener.
@@ -85,6 +82,7 @@ func (s *Source) Open(req Request) Cursor {
 		buf:     make([]byte, 0, s.cfg.Shard.BlockBytes()+log.FrameHeaderBytes),
 		limited: !req.Span.Equal(span.Span{}),
 	}
+	c.replay.standing.opened = s.opened.Add(1)
 	if req.Partition.Of <= 1 || req.Partition == c.shard.Partition() {
 		c.req.Partition = change.Partition{}
 	}
