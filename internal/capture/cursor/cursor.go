@@ -63,6 +63,9 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		if more {
 			continue
 		}
+		if c.replay.slice != nil {
+			sealed, arrived = nil, nil // Nothing new matters until the stores answer.
+		}
 		select {
 		case <-sealed:
 		case <-arrived:
@@ -77,7 +80,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 }
 
 func (c *cursor) polled() <-chan time.Time {
-	if !c.limited && c.early == nil {
+	if !c.limited && c.early == nil || c.replay.slice != nil {
 		return nil
 	}
 	if c.poll == nil {
