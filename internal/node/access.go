@@ -38,10 +38,10 @@ var rules = map[string]rule{
 	// TiKV's protocol. Its services have scores of methods that we do not serve,
 	// and its clients fall back only on hearing Unimplemented, so these rules
 	// cover whole services. Our own services list each method.
-	"/pdpb.PD/*":              writers,
-	"/etcdserverpb.KV/*":      writers, // One read-only key, not control's etcd.
-	"/etcdserverpb.Cluster/*": writers, // Only the list of addresses that GetMembers gives too.
-	"/tikvpb.Tikv/*":          writers,
+	"/pdpb.PD/*":                       writers,
+	"/etcdserverpb.KV/*":               writers, // One read-only key, not control's etcd.
+	"/etcdserverpb.Cluster/MemberList": writers, // Only the list of addresses that GetMembers gives too.
+	"/tikvpb.Tikv/*":                   writers,
 
 	// Control.
 	"GET /{$}":                          monitors,

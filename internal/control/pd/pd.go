@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -55,7 +56,9 @@ type server struct {
 func Register(g *grpc.Server, cfg Config) {
 	s := &server{Config: cfg}
 	pdpb.RegisterPDServer(g, s)
-	etcdserverpb.RegisterClusterServer(g, &endpoints{pd: s})
+	listOnly := etcdserverpb.Cluster_ServiceDesc
+	listOnly.Methods = slices.DeleteFunc(slices.Clone(listOnly.Methods), func(m grpc.MethodDesc) bool { return m.MethodName != "MemberList" })
+	g.RegisterService(&listOnly, &endpoints{pd: s})
 	etcdserverpb.RegisterKVServer(g, &safePoint{horizon: cfg.Horizon})
 }
 
