@@ -23,7 +23,7 @@ func TestPromisesHold(t *testing.T) {
 		{"four faults at a time", func(c *verify.Config) { c.Overlap = 4 }},
 		{"sharded capture", func(c *verify.Config) { c.Captures, c.Shards = 4, 2 }},
 		{"three stores", func(c *verify.Config) { c.Stores = 3 }},
-		{"deposed leaders", only("cut-from-peers", "one-way", "pause", "slow-link")},
+		{"deposed leaders", only("cut-from-peers", "cut-oracle", "one-way", "pause", "slow-link")},
 		{"bad disks", only("wiped-disk", "old-disk", "full-disk", "corrupt-disk", "slow-disk")},
 		{"wrong clocks", only("clock-skew", "kill", "pause")},
 	} {

@@ -14,6 +14,9 @@ import (
 // which other faults may keep it from doing.
 const restartPatience = 2 * time.Second
 
+// electionTime is enough for a successor to be chosen and to commit.
+const electionTime = 1500 * time.Millisecond
+
 func (t *turn) kill() error { return t.killNodes(t.unspared(t.pick())) }
 
 // killAll kills every node at once, or every node of one role.
@@ -113,16 +116,26 @@ func (t *turn) oneWay() error {
 	return t.spoil(Rule{From: t.parties(), To: []string{v.Name}, Cut: true}, true)
 }
 
-// cutFromPeers leaves a store or the oracle in touch with everyone except those
-// who will depose it.
+// cutFromPeers leaves a store in touch with control and the clients, but not with
+// those who will depose it. A capture node that heard its successors would ignore
+// it, so mostly one goes with it.
 func (t *turn) cutFromPeers() error {
-	role := cluster.Store
-	if t.IntN(3) == 0 {
-		role = cluster.Control
+	v := t.pickOf(cluster.Store)
+	side, others := []*victim{v}, slices.DeleteFunc(t.ofRole(cluster.Store), func(o *victim) bool { return o == v })
+	if len(t.Captures) > 0 && t.IntN(4) > 0 {
+		side = append(side, t.pickOf(cluster.Capture))
 	}
-	v := t.pickOf(role)
-	t.did("%s", v.Name)
-	return t.spoil(Rule{From: []string{v.Name}, To: names(t.ofRole(role)), Cut: true}, false)
+	return t.depose(side, others)
+}
+
+// cutOracle parts the oracle from the other control nodes, and from nobody else.
+func (t *turn) cutOracle() error { return t.depose([]*victim{t.oracle()}, t.ofRole(cluster.Control)) }
+
+// depose parts two sides for longer than an election takes.
+func (t *turn) depose(side, others []*victim) error {
+	t.did("%v", names(side))
+	t.extra = electionTime
+	return t.spoil(Rule{From: names(side), To: names(others), Cut: true}, false)
 }
 
 func (t *turn) slowLink() error {

@@ -36,6 +36,7 @@ var kinds = []kind{
 	{"isolate", true, (*turn).isolate},
 	{"one-way", true, (*turn).oneWay},
 	{"cut-from-peers", true, (*turn).cutFromPeers},
+	{"cut-oracle", true, (*turn).cutOracle},
 	{"slow-link", true, (*turn).slowLink},
 	{"slow-disk", false, (*turn).slowDisk},
 	{"full-disk", false, (*turn).fullDisk},
@@ -149,7 +150,8 @@ type turn struct {
 	*injector
 	*rand.Rand
 	ctx    context.Context
-	detail string // Empty if nothing was done.
+	detail string        // Empty if nothing was done.
+	extra  time.Duration // Added to how long it lasts.
 }
 
 func (t *turn) did(format string, args ...any) { t.detail = fmt.Sprintf(format, args...) }
@@ -164,7 +166,7 @@ func (t *turn) last() {
 	if t.IntN(longEvery) == 0 {
 		longest = maxLong
 	}
-	sleep(t.ctx, t.between(minLength, longest))
+	sleep(t.ctx, t.extra+t.between(minLength, longest))
 }
 
 // pick draws a node. Half are stores, and of control it favours the oracle.
@@ -178,14 +180,16 @@ func (t *turn) pickOf(role cluster.Role) *victim {
 	if len(nodes) == 0 { // The cluster has no capture node.
 		nodes = t.ofRole(cluster.Store)
 	}
-	v, wantOracle := nodes[t.IntN(len(nodes))], t.IntN(3) > 0
-	if role == cluster.Control && wantOracle {
-		oracle := t.status(t.ctx).Oracle
-		if i := slices.IndexFunc(nodes, func(v *victim) bool { return v.Addr() == oracle }); i >= 0 {
-			return nodes[i]
-		}
+	if role == cluster.Control && t.IntN(3) > 0 {
+		return t.oracle()
 	}
-	return v
+	return nodes[t.IntN(len(nodes))]
+}
+
+// oracle returns the active oracle or, while there is none, the first control node.
+func (t *turn) oracle() *victim {
+	nodes, address := t.ofRole(cluster.Control), t.status(t.ctx).Oracle
+	return nodes[max(0, slices.IndexFunc(nodes, func(v *victim) bool { return v.Addr() == address }))]
 }
 
 func (t *turn) ofRole(role cluster.Role) []*victim {

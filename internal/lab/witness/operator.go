@@ -14,7 +14,9 @@ import (
 
 const (
 	// probeLife is how long a resume that races the horizon reads on.
-	probeLife   = time.Second
+	probeLife = time.Second
+	// sweepTime lets the stores delete what a new horizon allows.
+	sweepTime   = 2 * time.Second
 	firstRanges = 24
 )
 
@@ -84,7 +86,7 @@ func (w *Witness) ack(ctx context.Context, dice *rand.Rand, ts history.TS) error
 }
 
 // collect raises the horizon to a recent commit. Consumers resume just below, at
-// and just above it, first while it rises and then once it has.
+// and just above it, while it rises, once it has, and once the garbage is gone.
 func (w *Witness) collect(ctx context.Context, dice *rand.Rand) {
 	horizon, force := w.nearCommit(dice, w.collectable()), !oneIn(dice, 8)
 	var racers sync.WaitGroup
@@ -92,7 +94,7 @@ func (w *Witness) collect(ctx context.Context, dice *rand.Rand) {
 	race := func() {
 		for from := horizon - 1; from <= min(horizon+1, w.anchored()); from++ {
 			c := &consumer{w: w, dice: w.dice(), name: "racer", Request: history.Request{
-				Filter: history.Filter{Span: w.keys.all()}, Resume: from, Before: oneIn(dice, 2), Snapshot: oneIn(dice, 4)}}
+				Filter: history.Filter{Span: w.keys.all()}, Resume: from, Before: oneIn(dice, 2), Snapshot: oneIn(dice, 2)}}
 			racers.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, probeLife)
 				defer cancel()
@@ -108,6 +110,8 @@ func (w *Witness) collect(ctx context.Context, dice *rand.Rand) {
 	w.Update(func(h *history.History) { h.Collections = append(h.Collections, record) })
 	if err == nil {
 		w.Note(Collection, fmt.Sprint(horizon), record.Return-call)
+		race()
+		sleep(ctx, sweepTime)
 		race()
 		_ = w.audit(ctx, dice, history.Filter{Span: w.keys.all()}, horizon-history.TS(dice.IntN(2)), w.anchored())
 	}
