@@ -32,7 +32,6 @@ missing. On SIGTERM it first hands over the ranges that it leads.`,
 			os.Exit(exitFailure)
 		}
 		return runNode(cmd, nodeCfg, func(ctx context.Context, n *node.Node) error {
-			store.PaceCollector()
 			return store.Run(ctx, n, store.Config{Control: *control, Rack: *rack, Fatal: fatal})
 		})
 	}

@@ -11,13 +11,6 @@ import (
 )
 
 const (
-	// Fences come quickly while there are writes, when probes ride on frames that
-	// are sent anyway. In a large cluster every fence is a message to the oracle
-	// and to each capture node, so the interval grows with the number of stores.
-	busyFenceInterval     = 10 * time.Millisecond
-	idleFenceInterval     = 30 * time.Millisecond
-	fenceIntervalPerStore = 125 * time.Microsecond
-
 	reportInterval    = 500 * time.Millisecond
 	reconcileInterval = time.Second
 	// redialInterval is how often a suspected peer is tried on a new connection.
@@ -29,30 +22,6 @@ const (
 	// minCompactedBytes is the least garbage that is worth a compaction of its own.
 	minCompactedBytes = 1 << 20
 )
-
-func (s *store) fenceForever() {
-	var proposals uint64
-	var busyUntil time.Time
-	for {
-		began := time.Now()
-		fence, err := s.link.Timestamp(s.ctx)
-		if err != nil {
-			return
-		}
-		s.do(func() { s.host.Fence(fence) })
-		if n := s.stats.Load().Proposals; n != proposals {
-			proposals, busyUntil = n, began.Add(4*reportInterval)
-		}
-		interval := idleFenceInterval
-		if began.Before(busyUntil) {
-			interval = busyFenceInterval
-		}
-		view, _ := s.link.View()
-		if !s.pause(max(interval, time.Duration(len(view.Stores))*fenceIntervalPerStore) - time.Since(began)) {
-			return
-		}
-	}
-}
 
 func (s *store) reportForever() {
 	redialAt := map[uint64]time.Time{} // For the peers that are suspected.

@@ -14,6 +14,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/scan"
+	"github.com/rangefeed/rangefeed/internal/store/tikv"
 	"github.com/rangefeed/rangefeed/internal/store/transport"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -22,6 +23,8 @@ import (
 const (
 	// maxWaitingInputs bounds the loop's inbox. Beyond it, sockets are not read.
 	maxWaitingInputs = 1024
+	// maxIntakeTime keeps a turn short under overload, so that peers go on hearing from us.
+	maxIntakeTime = 10 * time.Millisecond
 	// maxHandoverTime bounds a planned stop. Ranges still led then have an election.
 	maxHandoverTime = 3 * time.Second
 )
@@ -38,6 +41,8 @@ type store struct {
 	history         *history.Server
 	asker           *asker
 
+	pacer     pacer
+	intake    intake
 	inbox     chan func()
 	ctx       context.Context // Its end stops the loop.
 	loopEnded chan struct{}
@@ -57,12 +62,12 @@ type store struct {
 
 func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse) (s *store, err error) {
 	s = &store{
-		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk, asker: newAsker(),
+		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk, asker: newAsker(), intake: intake{bell: make(chan struct{}, 1)},
 		inbox: make(chan func(), maxWaitingInputs), syncs: make(chan func(), 1), loopEnded: make(chan struct{}),
 		snapshotSlots: make(chan struct{}, maxSnapshotsSent), snapshotPace: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes),
 	}
 	s.ctx, s.end = context.WithCancelCause(context.Background())
-	s.transport = transport.New(transport.Config{Dial: p.node.Dial, Address: func(store uint64) string {
+	s.transport = transport.New(transport.Config{Dial: p.node.Dial, Certs: p.node.Certs, Address: func(store uint64) string {
 		if view, _ := p.link.View(); view.Stores[store].Reachable() {
 			return view.Stores[store].Address
 		}
@@ -97,7 +102,7 @@ func (s *store) run(ctx context.Context) error {
 	defer s.node.SetReady(false)
 	s.node.Log.Info("serving", "store", s.id, "replicas", s.stats.Load().Replicas)
 
-	for _, task := range []func(){s.syncForever, s.fenceForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl} {
+	for _, task := range []func(){s.tickForever, s.syncForever, s.fenceForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl} {
 		s.wg.Go(task)
 	}
 	s.wg.Go(func() {
@@ -115,26 +120,42 @@ func (s *store) run(ctx context.Context) error {
 }
 
 // loop runs turns. A turn takes all that has arrived, so batches grow with load.
+// Clients' requests come last: work under way is finished before more is begun.
 func (s *store) loop() {
-	ticker := time.NewTicker(replica.TickInterval)
-	defer ticker.Stop()
-	for lastTick := time.Now(); s.ctx.Err() == nil; {
+	for s.ctx.Err() == nil {
+		var input func()
 		select {
-		case input := <-s.inbox:
-			input()
-			for n := len(s.inbox); n > 0 && s.ctx.Err() == nil; n-- {
-				(<-s.inbox)()
-			}
-		case <-ticker.C:
-			now := time.Now()
-			s.host.Tick(now.Sub(lastTick))
-			lastTick = now
+		case input = <-s.inbox:
+		case <-s.intake.bell:
 		case <-s.ctx.Done():
 		}
-		if s.ctx.Err() == nil { // A store that has just learnt that it is behind must say nothing more.
-			s.host.Flush()
-			s.publisher.Flush()
+		began := time.Now()
+		if input != nil {
+			input()
 		}
+		for len(s.inbox) > 0 && s.ctx.Err() == nil && time.Since(began) < maxIntakeTime {
+			(<-s.inbox)()
+		}
+		if s.ctx.Err() != nil {
+			return // A store that has just learnt that it is behind must say nothing more.
+		}
+		s.intake.admit(len(s.inbox) > maxWaitingInputs/4, s.host.Submit)
+		s.host.Flush()
+		s.publisher.Flush()
+		s.pacer.rest()
+	}
+}
+
+// tickForever sends ticks through the inbox, so that a peer is not blamed for the
+// silence of frames that are waiting there.
+func (s *store) tickForever() {
+	for last := time.Now(); s.pause(replica.TickInterval - time.Since(last)); {
+		elapsed := time.Since(last)
+		last = last.Add(elapsed)
+		get(s, func() struct{} {
+			s.host.Tick(elapsed)
+			return struct{}{}
+		})
 	}
 }
 
@@ -212,10 +233,4 @@ func (s *store) ID() uint64 { return s.id }
 func (s *store) Stopped() <-chan struct{} { return s.ctx.Done() }
 
 // Submit implements tikv.Store.
-func (s *store) Submit(requests []*replica.Request) {
-	s.do(func() {
-		for _, req := range requests {
-			s.host.Submit(req)
-		}
-	})
-}
+func (s *store) Submit(requests []tikv.Request) { s.intake.add(requests) }

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net/http"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
@@ -20,28 +23,18 @@ type peerService struct {
 	*process
 }
 
-func (p peerService) Frames(stream pb.Peer_FramesServer) error {
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		s, err := p.running()
-		if err != nil {
-			return err
-		}
-		frames := make([]replica.Frame, len(batch.Frames))
-		for i, encoded := range batch.Frames {
-			if frames[i], err = replica.DecodeFrame(encoded); err != nil {
-				return status.Error(codes.InvalidArgument, err.Error())
-			}
-		}
-		s.do(func() {
-			for i := range frames {
-				s.host.Receive(&frames[i])
-			}
-		})
+func (p *process) receiveFrames(w http.ResponseWriter, r *http.Request) error {
+	s, err := p.running()
+	if err != nil {
+		return httpapi.Unavailable("this store is starting or stopping")
 	}
+	return transport.ReceiveFrames(w, r, func(encoded []byte) error {
+		frame, err := replica.DecodeFrame(encoded)
+		if err == nil {
+			s.do(func() { s.host.Receive(&frame) })
+		}
+		return cmp.Or(err, s.ctx.Err())
+	})
 }
 
 func (p peerService) Snapshot(stream pb.Peer_SnapshotServer) error {

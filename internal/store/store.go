@@ -21,6 +21,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/store/tikv"
+	"github.com/rangefeed/rangefeed/internal/store/transport"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -62,6 +63,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	p := &process{cfg: cfg, node: n, link: link}
 	p.metrics = newMetrics(n.Metrics, p)
 	tikvpb.RegisterTikvServer(n.GRPC, &tikv.Server{Store: func() (tikv.Store, error) { return p.running() }})
+	n.HTTP.Route(transport.FramesRoute, p.receiveFrames)
 	pb.RegisterPeerServer(n.GRPC, peerService{process: p})
 	pb.RegisterPlacementServer(n.GRPC, placementService{process: p})
 	pb.RegisterPublisherServer(n.GRPC, feedService{process: p})

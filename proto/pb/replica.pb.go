@@ -87,51 +87,7 @@ func (x RangeCommand_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeCommand_Kind.Descriptor instead.
 func (RangeCommand_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13, 0}
-}
-
-type PeerFrames struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        [][]byte               `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PeerFrames) Reset() {
-	*x = PeerFrames{}
-	mi := &file_replica_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PeerFrames) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PeerFrames) ProtoMessage() {}
-
-func (x *PeerFrames) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PeerFrames.ProtoReflect.Descriptor instead.
-func (*PeerFrames) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *PeerFrames) GetFrames() [][]byte {
-	if x != nil {
-		return x.Frames
-	}
-	return nil
+	return file_replica_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type PeerDone struct {
@@ -142,7 +98,7 @@ type PeerDone struct {
 
 func (x *PeerDone) Reset() {
 	*x = PeerDone{}
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +110,7 @@ func (x *PeerDone) String() string {
 func (*PeerDone) ProtoMessage() {}
 
 func (x *PeerDone) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +123,7 @@ func (x *PeerDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerDone.ProtoReflect.Descriptor instead.
 func (*PeerDone) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{1}
+	return file_replica_proto_rawDescGZIP(), []int{0}
 }
 
 // PeerProcess is one run of a store.
@@ -183,7 +139,7 @@ type PeerProcess struct {
 
 func (x *PeerProcess) Reset() {
 	*x = PeerProcess{}
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +151,7 @@ func (x *PeerProcess) String() string {
 func (*PeerProcess) ProtoMessage() {}
 
 func (x *PeerProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +164,7 @@ func (x *PeerProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerProcess.ProtoReflect.Descriptor instead.
 func (*PeerProcess) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
+	return file_replica_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *PeerProcess) GetStore() uint64 {
@@ -241,7 +197,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +209,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +222,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WitnessResponse) GetBehind() bool {
@@ -294,7 +250,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +262,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +275,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotHeader) GetSender() *PeerProcess {
@@ -384,7 +340,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +352,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +365,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -442,7 +398,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +410,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +423,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PushRequest) GetAsks() []*PushRequest_Ask {
@@ -486,7 +442,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +454,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +467,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PushResponse) GetAnswers() []*PushResponse_Answer {
@@ -539,7 +495,7 @@ type RangeImage struct {
 
 func (x *RangeImage) Reset() {
 	*x = RangeImage{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +507,7 @@ func (x *RangeImage) String() string {
 func (*RangeImage) ProtoMessage() {}
 
 func (x *RangeImage) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +520,7 @@ func (x *RangeImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeImage.ProtoReflect.Descriptor instead.
 func (*RangeImage) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangeImage) GetRange() *Range {
@@ -626,7 +582,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +594,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +607,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MergeIntent) GetRight() *Range {
@@ -687,7 +643,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +655,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +668,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaRecord) GetReplica() uint64 {
@@ -768,7 +724,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +736,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +749,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreRecord) GetHorizon() uint64 {
@@ -822,7 +778,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +790,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +803,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreIdentity) GetFormat() uint32 {
@@ -886,7 +842,7 @@ type RangeCommand struct {
 
 func (x *RangeCommand) Reset() {
 	*x = RangeCommand{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +854,7 @@ func (x *RangeCommand) String() string {
 func (*RangeCommand) ProtoMessage() {}
 
 func (x *RangeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +867,7 @@ func (x *RangeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCommand.ProtoReflect.Descriptor instead.
 func (*RangeCommand) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeCommand) GetKind() RangeCommand_Kind {
@@ -954,7 +910,7 @@ type PushRequest_Ask struct {
 
 func (x *PushRequest_Ask) Reset() {
 	*x = PushRequest_Ask{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +922,7 @@ func (x *PushRequest_Ask) String() string {
 func (*PushRequest_Ask) ProtoMessage() {}
 
 func (x *PushRequest_Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +935,7 @@ func (x *PushRequest_Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest_Ask.ProtoReflect.Descriptor instead.
 func (*PushRequest_Ask) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6, 0}
+	return file_replica_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *PushRequest_Ask) GetStart() uint64 {
@@ -1022,7 +978,7 @@ type PushResponse_Answer struct {
 
 func (x *PushResponse_Answer) Reset() {
 	*x = PushResponse_Answer{}
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +990,7 @@ func (x *PushResponse_Answer) String() string {
 func (*PushResponse_Answer) ProtoMessage() {}
 
 func (x *PushResponse_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1003,7 @@ func (x *PushResponse_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse_Answer.ProtoReflect.Descriptor instead.
 func (*PushResponse_Answer) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7, 0}
+	return file_replica_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *PushResponse_Answer) GetMisdirected() bool {
@@ -1075,10 +1031,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\frangefeed.v1\x1a\x0fplacement.proto\x1a\vrange.proto\"$\n" +
-	"\n" +
-	"PeerFrames\x12\x16\n" +
-	"\x06frames\x18\x01 \x03(\fR\x06frames\"\n" +
+	"\rreplica.proto\x12\frangefeed.v1\x1a\x0fplacement.proto\x1a\vrange.proto\"\n" +
 	"\n" +
 	"\bPeerDone\"]\n" +
 	"\vPeerProcess\x12\x14\n" +
@@ -1157,9 +1110,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x11KIND_COMMIT_MERGE\x10\x05\x12\x14\n" +
 	"\x10KIND_ABORT_MERGE\x10\x06\x12\r\n" +
 	"\tKIND_THAW\x10\a\x12\x12\n" +
-	"\x0eKIND_END_MERGE\x10\b2\x8b\x02\n" +
-	"\x04Peer\x12<\n" +
-	"\x06Frames\x12\x18.rangefeed.v1.PeerFrames\x1a\x16.rangefeed.v1.PeerDone(\x01\x12A\n" +
+	"\x0eKIND_END_MERGE\x10\b2\xcd\x01\n" +
+	"\x04Peer\x12A\n" +
 	"\bSnapshot\x12\x1b.rangefeed.v1.SnapshotChunk\x1a\x16.rangefeed.v1.PeerDone(\x01\x12C\n" +
 	"\aWitness\x12\x19.rangefeed.v1.PeerProcess\x1a\x1d.rangefeed.v1.WitnessResponse\x12=\n" +
 	"\x04Push\x12\x19.rangefeed.v1.PushRequest\x1a\x1a.rangefeed.v1.PushResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
@@ -1177,53 +1129,50 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_replica_proto_goTypes = []any{
 	(RangeCommand_Kind)(0),      // 0: rangefeed.v1.RangeCommand.Kind
-	(*PeerFrames)(nil),          // 1: rangefeed.v1.PeerFrames
-	(*PeerDone)(nil),            // 2: rangefeed.v1.PeerDone
-	(*PeerProcess)(nil),         // 3: rangefeed.v1.PeerProcess
-	(*WitnessResponse)(nil),     // 4: rangefeed.v1.WitnessResponse
-	(*SnapshotHeader)(nil),      // 5: rangefeed.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),       // 6: rangefeed.v1.SnapshotChunk
-	(*PushRequest)(nil),         // 7: rangefeed.v1.PushRequest
-	(*PushResponse)(nil),        // 8: rangefeed.v1.PushResponse
-	(*RangeImage)(nil),          // 9: rangefeed.v1.RangeImage
-	(*MergeIntent)(nil),         // 10: rangefeed.v1.MergeIntent
-	(*ReplicaRecord)(nil),       // 11: rangefeed.v1.ReplicaRecord
-	(*StoreRecord)(nil),         // 12: rangefeed.v1.StoreRecord
-	(*StoreIdentity)(nil),       // 13: rangefeed.v1.StoreIdentity
-	(*RangeCommand)(nil),        // 14: rangefeed.v1.RangeCommand
-	(*PushRequest_Ask)(nil),     // 15: rangefeed.v1.PushRequest.Ask
-	(*PushResponse_Answer)(nil), // 16: rangefeed.v1.PushResponse.Answer
-	(*Range)(nil),               // 17: rangefeed.v1.Range
-	(*Split)(nil),               // 18: rangefeed.v1.Split
+	(*PeerDone)(nil),            // 1: rangefeed.v1.PeerDone
+	(*PeerProcess)(nil),         // 2: rangefeed.v1.PeerProcess
+	(*WitnessResponse)(nil),     // 3: rangefeed.v1.WitnessResponse
+	(*SnapshotHeader)(nil),      // 4: rangefeed.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),       // 5: rangefeed.v1.SnapshotChunk
+	(*PushRequest)(nil),         // 6: rangefeed.v1.PushRequest
+	(*PushResponse)(nil),        // 7: rangefeed.v1.PushResponse
+	(*RangeImage)(nil),          // 8: rangefeed.v1.RangeImage
+	(*MergeIntent)(nil),         // 9: rangefeed.v1.MergeIntent
+	(*ReplicaRecord)(nil),       // 10: rangefeed.v1.ReplicaRecord
+	(*StoreRecord)(nil),         // 11: rangefeed.v1.StoreRecord
+	(*StoreIdentity)(nil),       // 12: rangefeed.v1.StoreIdentity
+	(*RangeCommand)(nil),        // 13: rangefeed.v1.RangeCommand
+	(*PushRequest_Ask)(nil),     // 14: rangefeed.v1.PushRequest.Ask
+	(*PushResponse_Answer)(nil), // 15: rangefeed.v1.PushResponse.Answer
+	(*Range)(nil),               // 16: rangefeed.v1.Range
+	(*Split)(nil),               // 17: rangefeed.v1.Split
 }
 var file_replica_proto_depIdxs = []int32{
-	3,  // 0: rangefeed.v1.SnapshotHeader.sender:type_name -> rangefeed.v1.PeerProcess
-	9,  // 1: rangefeed.v1.SnapshotHeader.image:type_name -> rangefeed.v1.RangeImage
-	5,  // 2: rangefeed.v1.SnapshotChunk.header:type_name -> rangefeed.v1.SnapshotHeader
-	15, // 3: rangefeed.v1.PushRequest.asks:type_name -> rangefeed.v1.PushRequest.Ask
-	16, // 4: rangefeed.v1.PushResponse.answers:type_name -> rangefeed.v1.PushResponse.Answer
-	17, // 5: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
-	10, // 6: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
-	17, // 7: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
-	9,  // 8: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
-	3,  // 9: rangefeed.v1.StoreRecord.peers:type_name -> rangefeed.v1.PeerProcess
+	2,  // 0: rangefeed.v1.SnapshotHeader.sender:type_name -> rangefeed.v1.PeerProcess
+	8,  // 1: rangefeed.v1.SnapshotHeader.image:type_name -> rangefeed.v1.RangeImage
+	4,  // 2: rangefeed.v1.SnapshotChunk.header:type_name -> rangefeed.v1.SnapshotHeader
+	14, // 3: rangefeed.v1.PushRequest.asks:type_name -> rangefeed.v1.PushRequest.Ask
+	15, // 4: rangefeed.v1.PushResponse.answers:type_name -> rangefeed.v1.PushResponse.Answer
+	16, // 5: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
+	9,  // 6: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
+	16, // 7: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
+	8,  // 8: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
+	2,  // 9: rangefeed.v1.StoreRecord.peers:type_name -> rangefeed.v1.PeerProcess
 	0,  // 10: rangefeed.v1.RangeCommand.kind:type_name -> rangefeed.v1.RangeCommand.Kind
-	17, // 11: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
-	18, // 12: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
-	17, // 13: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
-	1,  // 14: rangefeed.v1.Peer.Frames:input_type -> rangefeed.v1.PeerFrames
-	6,  // 15: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
-	3,  // 16: rangefeed.v1.Peer.Witness:input_type -> rangefeed.v1.PeerProcess
-	7,  // 17: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
-	2,  // 18: rangefeed.v1.Peer.Frames:output_type -> rangefeed.v1.PeerDone
-	2,  // 19: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
-	4,  // 20: rangefeed.v1.Peer.Witness:output_type -> rangefeed.v1.WitnessResponse
-	8,  // 21: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
+	16, // 11: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
+	17, // 12: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
+	16, // 13: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
+	5,  // 14: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
+	2,  // 15: rangefeed.v1.Peer.Witness:input_type -> rangefeed.v1.PeerProcess
+	6,  // 16: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
+	1,  // 17: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
+	3,  // 18: rangefeed.v1.Peer.Witness:output_type -> rangefeed.v1.WitnessResponse
+	7,  // 19: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1242,7 +1191,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,7 +21,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Frames_FullMethodName   = "/rangefeed.v1.Peer/Frames"
 	Peer_Snapshot_FullMethodName = "/rangefeed.v1.Peer/Snapshot"
 	Peer_Witness_FullMethodName  = "/rangefeed.v1.Peer/Witness"
 	Peer_Push_FullMethodName     = "/rangefeed.v1.Peer/Push"
@@ -31,11 +30,9 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Peer is served by every store, for the other stores.
+// Peer is served by every store, for the other stores. Raft's own messages
+// travel apart from it, in frames.
 type PeerClient interface {
-	// Frames carries Raft and support in one direction. Frames may be lost between
-	// one stream and the next; their numbers show it.
-	Frames(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PeerFrames, PeerDone], error)
 	// Snapshot carries one range's state: a header, then its keys in order.
 	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotChunk, PeerDone], error)
 	// Witness asks whether a starting store's disk has been seen further on.
@@ -52,22 +49,9 @@ func NewPeerClient(cc grpc.ClientConnInterface) PeerClient {
 	return &peerClient{cc}
 }
 
-func (c *peerClient) Frames(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PeerFrames, PeerDone], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[0], Peer_Frames_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[PeerFrames, PeerDone]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_FramesClient = grpc.ClientStreamingClient[PeerFrames, PeerDone]
-
 func (c *peerClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotChunk, PeerDone], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[1], Peer_Snapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[0], Peer_Snapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -102,11 +86,9 @@ func (c *peerClient) Push(ctx context.Context, in *PushRequest, opts ...grpc.Cal
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
 //
-// Peer is served by every store, for the other stores.
+// Peer is served by every store, for the other stores. Raft's own messages
+// travel apart from it, in frames.
 type PeerServer interface {
-	// Frames carries Raft and support in one direction. Frames may be lost between
-	// one stream and the next; their numbers show it.
-	Frames(grpc.ClientStreamingServer[PeerFrames, PeerDone]) error
 	// Snapshot carries one range's state: a header, then its keys in order.
 	Snapshot(grpc.ClientStreamingServer[SnapshotChunk, PeerDone]) error
 	// Witness asks whether a starting store's disk has been seen further on.
@@ -123,9 +105,6 @@ type PeerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedPeerServer struct{}
 
-func (UnimplementedPeerServer) Frames(grpc.ClientStreamingServer[PeerFrames, PeerDone]) error {
-	return status.Errorf(codes.Unimplemented, "method Frames not implemented")
-}
 func (UnimplementedPeerServer) Snapshot(grpc.ClientStreamingServer[SnapshotChunk, PeerDone]) error {
 	return status.Errorf(codes.Unimplemented, "method Snapshot not implemented")
 }
@@ -155,13 +134,6 @@ func RegisterPeerServer(s grpc.ServiceRegistrar, srv PeerServer) {
 	}
 	s.RegisterService(&Peer_ServiceDesc, srv)
 }
-
-func _Peer_Frames_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(PeerServer).Frames(&grpc.GenericServerStream[PeerFrames, PeerDone]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_FramesServer = grpc.ClientStreamingServer[PeerFrames, PeerDone]
 
 func _Peer_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(PeerServer).Snapshot(&grpc.GenericServerStream[SnapshotChunk, PeerDone]{ServerStream: stream})
@@ -223,11 +195,6 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Frames",
-			Handler:       _Peer_Frames_Handler,
-			ClientStreams: true,
-		},
 		{
 			StreamName:    "Snapshot",
 			Handler:       _Peer_Snapshot_Handler,

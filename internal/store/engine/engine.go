@@ -89,7 +89,7 @@ type Engine interface {
 	// Commit shows the writes since the last Commit or Sync, as one group.
 	Commit()
 	// Sync commits, and returns a function that blocks until all is durable.
-	// The functions must be called, in order, but on any goroutine.
+	// The functions must be called at once and in order, but on any goroutine.
 	Sync() (wait func())
 
 	// NewStage prepares to replace all keys within bounds, which must ascend.

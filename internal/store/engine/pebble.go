@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +33,10 @@ type Pebble struct {
 	opts  *pebble.Options
 	db    *pebble.DB
 	batch *pebble.Batch
+	// applying is held from Sync until its function has put the batch in the
+	// memtable. That takes a fifth of a busy writer's time, which rarely needs
+	// to read it back so soon.
+	applying sync.Mutex
 }
 
 // OpenPebble opens or creates an engine.
@@ -113,6 +118,8 @@ func (e *Pebble) DeleteRange(b Bounds) { e.must(e.batch.DeleteRange(b.Lower, b.U
 // Commit implements Engine.
 func (e *Pebble) Commit() {
 	if !e.batch.Empty() {
+		e.applying.Lock()
+		defer e.applying.Unlock()
 		e.must(e.batch.Commit(pebble.NoSync))
 		e.must(e.batch.Close())
 		e.batch = e.db.NewBatch()
@@ -126,8 +133,10 @@ func (e *Pebble) Sync() func() {
 	if b.Empty() {
 		e.must(b.LogData(nil, nil)) // Pebble would not sync for an empty batch.
 	}
-	e.must(e.db.ApplyNoSyncWait(b, pebble.Sync))
+	e.applying.Lock()
 	return func() {
+		e.must(e.db.ApplyNoSyncWait(b, pebble.Sync))
+		e.applying.Unlock()
 		faultseam.DelaySync()
 		e.must(b.SyncWait())
 		e.must(b.Close())
@@ -135,10 +144,18 @@ func (e *Pebble) Sync() func() {
 }
 
 // Iter implements Reader.
-func (e *Pebble) Iter(b Bounds) Iterator { return e.iter(e.db, b) }
+func (e *Pebble) Iter(b Bounds) Iterator {
+	e.applying.Lock()
+	defer e.applying.Unlock()
+	return e.iter(e.db, b)
+}
 
 // View implements Engine.
-func (e *Pebble) View() View { return pebbleView{e, e.db.NewSnapshot()} }
+func (e *Pebble) View() View {
+	e.applying.Lock()
+	defer e.applying.Unlock()
+	return pebbleView{e, e.db.NewSnapshot()}
+}
 
 func (e *Pebble) iter(r pebble.Reader, b Bounds) Iterator {
 	opts := &pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper}

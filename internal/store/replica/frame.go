@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/support"
@@ -72,7 +74,7 @@ func (m *message) append(b []byte) []byte {
 	return appendEntries(wire.AppendBytes(b, m.context), m.entries)
 }
 
-// DecodeFrame reads what Env.Send was given. It may be called from any goroutine.
+// DecodeFrame reads what Env.Send was given, and keeps none of b. It may be called from any goroutine.
 func DecodeFrame(b []byte) (Frame, error) {
 	in := wire.NewReader(b)
 	f := Frame{header: support.ReadHeader(&in)}
@@ -88,7 +90,7 @@ func DecodeFrame(b []byte) (Frame, error) {
 			continue
 		}
 		m.raftType, m.logTerm, m.index, m.commit = raftpb.MessageType(in.Uint()), in.Uint(), in.Uint(), in.Uint()
-		m.hint, m.shared, m.reject, m.context = in.Uint(), in.Uint(), in.Flag(), in.Bytes()
+		m.hint, m.shared, m.reject, m.context = in.Uint(), in.Uint(), in.Flag(), bytes.Clone(in.Bytes())
 		m.entries = readEntries(&in, m.index)
 	}
 	if in.More() {

@@ -121,7 +121,7 @@ func (h *Host) Receive(f *Frame) {
 	}
 }
 
-// watchPeers probes, and suspects those that have stopped echoing.
+// watchPeers probes, and suspects those that have fallen silent.
 func (h *Host) watchPeers() {
 	if h.now >= h.probeAt {
 		h.probeAll()
@@ -174,7 +174,7 @@ func (h *Host) sendFrames() {
 
 func (h *Host) sendFrame(p *peer, settled bool) {
 	header := support.Header{From: h.self, Synced: h.synced, Probe: h.probe, Urgent: p.urgent}
-	if p.Stamp(&header); header.Regrant != 0 {
+	if p.Stamp(&header, h.now); header.Regrant != 0 {
 		h.each(func(r *replica) {
 			if r.grantedTo == p.Store {
 				p.addGrant(grant{r.rangeID, r.id, r.grantedTerm})

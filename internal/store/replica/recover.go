@@ -107,7 +107,7 @@ func (h *Host) recover() error {
 // restore makes r the range in the image, with no log and no locks yet.
 func (r *replica) restore(image *pb.RangeImage) {
 	r.desc, r.merge, r.frozen = image.Range, image.Merge, image.Frozen
-	r.table = &txn.Table{LastWrite: timestamp.TS(image.LastWrite), Bytes: image.Bytes}
+	r.table = &txn.Table{LastWrite: timestamp.TS(image.LastWrite), LastLoaded: timestamp.TS(image.LastWrite), Bytes: image.Bytes}
 	r.log = raftLog{base: image.Index, baseTerm: image.Term}
 	r.applied, r.commit, r.replayTo = image.Index, image.Index, 0
 }

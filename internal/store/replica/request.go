@@ -142,7 +142,7 @@ func (h *Host) retryParked(r *replica) {
 func (h *Host) evaluate(r *replica, req *Request) {
 	l := r.leader
 	h.view = txn.Range{
-		Span: r.desc.Span(), Table: r.table, Reader: h.disk,
+		Span: r.desc.Span(), Table: r.table, Applier: &h.applier,
 		Fence: h.stamp, Resolved: h.resolver.Resolved(&l.resolved), Horizon: h.horizon, Now: h.now,
 	}
 	out := req.Command.Eval(&h.view)

@@ -47,6 +47,7 @@ type Header struct {
 	Seq    uint64
 	Probe  Probe
 	Urgent bool   // Echo at once, instead of with the next frame.
+	Deaf   bool   // The sender has had no frame from the receiver lately.
 	Losses uint64 // How often the sender has discarded the receiver's grants.
 
 	// The rest speaks to one incarnation of the receiver.
@@ -59,7 +60,7 @@ type Header struct {
 // Append encodes the header.
 func (h *Header) Append(b []byte) []byte {
 	return wire.AppendUints(b, h.From.Store, h.From.Incarnation, h.From.Started, h.To, h.Synced, h.Seq,
-		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), h.Losses,
+		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), wire.Flag(h.Deaf), h.Losses,
 		h.Addressee, h.Echo.Round, uint64(h.Echo.Fence), h.Regrant, wire.Flag(h.Behind))
 }
 
@@ -67,10 +68,18 @@ func (h *Header) Append(b []byte) []byte {
 func ReadHeader(r *wire.Reader) Header {
 	return Header{
 		From: Process{r.Uint(), r.Uint(), r.Uint()}, To: r.Uint(), Synced: r.Uint(), Seq: r.Uint(),
-		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Losses: r.Uint(),
+		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Deaf: r.Flag(), Losses: r.Uint(),
 		Addressee: r.Uint(), Echo: Probe{r.Uint(), timestamp.TS(r.Uint())}, Regrant: r.Uint(), Behind: r.Flag(),
 	}
 }
+
+const (
+	// deafAfter is the silence that a peer is told of, in case the cut is one-way.
+	deafAfter = 250 * time.Millisecond
+	// maxEchoDelay is how long frames alone count as life. An overloaded peer's
+	// echoes come late, and an election would only add to its load.
+	maxEchoDelay = 3 * time.Second
+)
 
 // A Link is what one process knows of one peer.
 type Link struct {
@@ -79,17 +88,18 @@ type Link struct {
 	Incarnation, Synced uint64
 	// Echoed is our latest probe that the peer's standing grants vouch for.
 	Echoed Probe
-	// HeardAt is when the peer last echoed a new probe, which takes both directions.
+	// HeardAt is when the link was last seen to work in both directions.
 	HeardAt time.Duration
 
-	sent, received uint64
-	heardRound     uint64
-	toEcho         Probe
-	losses         uint64 // Ours.
-	regranted      bool   // The peer has answered our latest loss.
-	theirLosses    uint64
-	owesRegrant    bool
-	refused        uint64 // An incarnation that is behind.
+	arrivedAt, echoedAt time.Duration
+	sent, received      uint64
+	heardRound          uint64
+	toEcho              Probe
+	losses              uint64 // Ours.
+	regranted           bool   // The peer has answered our latest loss.
+	theirLosses         uint64
+	owesRegrant         bool
+	refused             uint64 // An incarnation that is behind.
 }
 
 // News is what a header tells, besides what it changed in the link.
@@ -136,14 +146,17 @@ func (l *Link) Receive(h *Header, self uint64, now time.Duration) (news News) {
 		news.Lost = true
 		l.losses, l.regranted = l.losses+1, false
 	}
-	l.received, l.Synced, l.toEcho = h.Seq, max(l.Synced, h.Synced), h.Probe
+	l.received, l.arrivedAt, l.Synced, l.toEcho = h.Seq, now, max(l.Synced, h.Synced), h.Probe
 	if forUs {
 		if news.Regrant = h.Losses > l.theirLosses; news.Regrant {
 			l.theirLosses, l.owesRegrant = h.Losses, true
 		}
 		l.regranted = l.regranted || h.Regrant == l.losses
 		if h.Echo.Round > l.heardRound {
-			l.heardRound, l.HeardAt = h.Echo.Round, now
+			l.heardRound, l.echoedAt = h.Echo.Round, now
+		}
+		if l.echoedAt == now || !h.Deaf && now-l.echoedAt < maxEchoDelay {
+			l.HeardAt = now
 		}
 		if news.Echoed = l.regranted && h.Echo.Round > l.Echoed.Round; news.Echoed {
 			l.Echoed = h.Echo
@@ -157,9 +170,9 @@ func (l *Link) Receive(h *Header, self uint64, now time.Duration) (news News) {
 func (l *Link) Trusted() bool { return l.regranted }
 
 // Stamp fills in the parts of the next frame's header that belong to the link.
-func (l *Link) Stamp(h *Header) {
+func (l *Link) Stamp(h *Header, now time.Duration) {
 	l.sent++
-	h.To, h.Seq, h.Losses = l.Store, l.sent, l.losses
+	h.To, h.Seq, h.Losses, h.Deaf = l.Store, l.sent, l.losses, now-l.arrivedAt >= deafAfter
 	h.Addressee, h.Echo = l.Incarnation, l.toEcho
 	if l.refused > l.Incarnation {
 		h.Addressee, h.Echo, h.Losses, h.Behind = l.refused, Probe{}, 0, true

@@ -12,14 +12,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 const (
-	// maxUnansweredCalls is how far one stream may run ahead of its replies.
-	// Beyond that it is not read.
-	maxUnansweredCalls = 1 << 14
+	// maxUnansweredWeight is how far one stream may run ahead of its replies: that
+	// many small calls, or 32 MiB. Beyond that it is not read.
+	maxUnansweredWeight = 1 << 13
 	// maxResponseBytes is where replies spill into a further message.
 	maxResponseBytes = 8 << 20
 )
@@ -32,6 +31,7 @@ type batchStream struct {
 	mu      sync.Mutex
 	ids     []uint64
 	replies []*tikvpb.BatchCommandsResponse_Response
+	weight  int
 	err     error // Ends the stream.
 }
 
@@ -41,7 +41,7 @@ func (s *Server) BatchCommands(rpc tikvpb.Tikv_BatchCommandsServer) error {
 	if err != nil {
 		return err
 	}
-	b := &batchStream{room: semaphore.NewWeighted(maxUnansweredCalls), wake: make(chan struct{}, 1)}
+	b := &batchStream{room: semaphore.NewWeighted(maxUnansweredWeight), wake: make(chan struct{}, 1)}
 	ended := make(chan error, 1)
 	go func() { ended <- b.receive(rpc, store) }() // Returning ends the stream, and with it this goroutine.
 	for {
@@ -62,7 +62,7 @@ func (b *batchStream) receive(rpc tikvpb.Tikv_BatchCommandsServer, store Store) 
 	for {
 		batch, err := rpc.Recv()
 		if errors.Is(err, io.EOF) {
-			return b.room.Acquire(rpc.Context(), maxUnansweredCalls)
+			return b.room.Acquire(rpc.Context(), maxUnansweredWeight)
 		} else if err != nil {
 			return err
 		}
@@ -73,19 +73,22 @@ func (b *batchStream) receive(rpc tikvpb.Tikv_BatchCommandsServer, store Store) 
 }
 
 func (b *batchStream) submit(ctx context.Context, store Store, batch *tikvpb.BatchCommandsRequest) error {
-	if n := len(batch.Requests); n != len(batch.RequestIds) || n > maxUnansweredCalls {
-		return status.Errorf(codes.InvalidArgument, "a batch needs one id for each request, and at most %d of them", maxUnansweredCalls)
+	if len(batch.Requests) != len(batch.RequestIds) {
+		return status.Error(codes.InvalidArgument, "a batch needs one id for each request")
 	}
-	if err := b.room.Acquire(ctx, int64(len(batch.Requests))); err != nil {
-		return err
-	}
-	requests := make([]*replica.Request, 0, len(batch.Requests))
+	requests := make([]Request, 0, len(batch.Requests))
 	for i, in := range batch.Requests {
-		id := batch.RequestIds[i]
 		c, supported := callOf(in)
+		id, weight := batch.RequestIds[i], c.weight()
+		if !b.room.TryAcquire(int64(weight)) {
+			store.Submit(requests)
+			if requests = nil; b.room.Acquire(ctx, int64(weight)) != nil {
+				return ctx.Err()
+			}
+		}
 		if !supported {
-			b.answer(id, unsupported(in), nil)
-		} else if req := c.request(store.ID(), func(reply any, err error) { b.answer(id, responseOf(reply), err) }); req != nil {
+			b.answer(id, weight, unsupported(in), nil)
+		} else if req, ok := c.request(store.ID(), func(reply any, err error) { b.answer(id, weight, responseOf(reply), err) }); ok {
 			requests = append(requests, req)
 		}
 	}
@@ -93,10 +96,10 @@ func (b *batchStream) submit(ctx context.Context, store Store, batch *tikvpb.Bat
 	return nil
 }
 
-func (b *batchStream) answer(id uint64, reply *tikvpb.BatchCommandsResponse_Response, err error) {
+func (b *batchStream) answer(id uint64, weight int, reply *tikvpb.BatchCommandsResponse_Response, err error) {
 	b.mu.Lock()
 	if err == nil {
-		b.ids, b.replies = append(b.ids, id), append(b.replies, reply)
+		b.ids, b.replies, b.weight = append(b.ids, id), append(b.replies, reply), b.weight+weight
 	} else {
 		b.err = err
 	}
@@ -110,7 +113,8 @@ func (b *batchStream) answer(id uint64, reply *tikvpb.BatchCommandsResponse_Resp
 func (b *batchStream) send(rpc tikvpb.Tikv_BatchCommandsServer) error {
 	b.mu.Lock()
 	ids, replies, failure := b.ids, b.replies, b.err
-	b.ids, b.replies = nil, nil
+	defer b.room.Release(int64(b.weight))
+	b.ids, b.replies, b.weight = nil, nil, 0
 	b.mu.Unlock()
 	for len(ids) > 0 {
 		n, size := 1, replies[0].Size()
@@ -120,7 +124,6 @@ func (b *batchStream) send(rpc tikvpb.Tikv_BatchCommandsServer) error {
 		if err := rpc.Send(&tikvpb.BatchCommandsResponse{RequestIds: ids[:n], Responses: replies[:n]}); err != nil {
 			return err
 		}
-		b.room.Release(int64(n))
 		ids, replies = ids[n:], replies[n:]
 	}
 	return failure

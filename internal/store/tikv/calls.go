@@ -19,7 +19,7 @@ const maxPrewriteBytes = 64 << 20
 
 func get(req *kvrpcpb.GetRequest) call {
 	return call{
-		context: req.Context, command: txn.Get(req),
+		context: req.Context, command: txn.Get(req), begins: true,
 		invalid: checkKeys(req.Key),
 		refuse:  func(r *errorpb.Error, k *kvrpcpb.KeyError) any { return &kvrpcpb.GetResponse{RegionError: r, Error: k} },
 	}
@@ -28,7 +28,7 @@ func get(req *kvrpcpb.GetRequest) call {
 func batchGet(req *kvrpcpb.BatchGetRequest) call {
 	req.Keys = distinct(req.Keys)
 	return call{
-		context: req.Context, command: txn.BatchGet(req),
+		context: req.Context, command: txn.BatchGet(req), begins: true,
 		invalid: checkKeys(req.Keys...),
 		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
 			return &kvrpcpb.BatchGetResponse{RegionError: r, Error: k}
@@ -38,7 +38,7 @@ func batchGet(req *kvrpcpb.BatchGetRequest) call {
 
 func scan(req *kvrpcpb.ScanRequest) call {
 	return call{
-		context: req.Context, command: txn.Scan(req),
+		context: req.Context, command: txn.Scan(req), begins: true,
 		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
 			return &kvrpcpb.ScanResponse{RegionError: r, Error: k}
 		},
@@ -47,7 +47,7 @@ func scan(req *kvrpcpb.ScanRequest) call {
 
 func scanLocks(req *kvrpcpb.ScanLockRequest) call {
 	return call{
-		context: req.Context, command: txn.ScanLocks(req),
+		context: req.Context, command: txn.ScanLocks(req), begins: true,
 		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
 			return &kvrpcpb.ScanLockResponse{RegionError: r, Error: k}
 		},
@@ -55,9 +55,13 @@ func scanLocks(req *kvrpcpb.ScanLockRequest) call {
 }
 
 func prewrite(req *kvrpcpb.PrewriteRequest) call {
+	size := 0
+	for _, m := range req.Mutations {
+		size += len(m.Key) + len(m.Value)
+	}
 	return call{
-		context: req.Context, command: txn.Prewrite(req),
-		invalid: cmp.Or(checkStart(req.StartVersion), checkKeys(req.PrimaryLock), checkMutations(req)),
+		context: req.Context, command: txn.Prewrite(req), begins: true, bytes: size,
+		invalid: cmp.Or(checkStart(req.StartVersion), checkKeys(req.PrimaryLock), checkMutations(req, size)),
 		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
 			if k != nil {
 				return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{k}}
@@ -154,11 +158,11 @@ func checkCommit(start, commit uint64) *kvrpcpb.KeyError {
 	return checkStart(start)
 }
 
-func checkMutations(req *kvrpcpb.PrewriteRequest) *kvrpcpb.KeyError {
+func checkMutations(req *kvrpcpb.PrewriteRequest, size int) *kvrpcpb.KeyError {
 	if req.ForUpdateTs != 0 {
 		return txn.Abort("pessimistic transactions are not served: use optimistic mode")
 	}
-	size, keys := 0, make([][]byte, len(req.Mutations))
+	keys := make([][]byte, len(req.Mutations))
 	for i, m := range req.Mutations {
 		switch m.Op {
 		case kvrpcpb.Op_Put, kvrpcpb.Op_Insert, kvrpcpb.Op_Del, kvrpcpb.Op_Lock, kvrpcpb.Op_CheckNotExists:
@@ -168,7 +172,7 @@ func checkMutations(req *kvrpcpb.PrewriteRequest) *kvrpcpb.KeyError {
 		if len(m.Value) > change.MaxValueBytes {
 			return txn.Abort("the value of %.64q has %d bytes: values may have at most %d, so spread it over several keys", m.Key, len(m.Value), change.MaxValueBytes)
 		}
-		size, keys[i] = size+len(m.Key)+len(m.Value), m.Key
+		keys[i] = m.Key
 	}
 	if size > maxPrewriteBytes {
 		return txn.Abort("a prewrite of %d bytes: send it in batches of at most %d MiB", size, maxPrewriteBytes>>20)

@@ -25,8 +25,17 @@ import (
 // A Store takes requests. It calls each one's Done, unless it stops first.
 type Store interface {
 	ID() uint64
-	Submit([]*replica.Request)
+	Submit([]Request)
 	Stopped() <-chan struct{}
+}
+
+// A Request is a replica's, with what a busy store needs to order and bound them.
+type Request struct {
+	*replica.Request
+	// Weight is 1, and more for many keys or bytes.
+	Weight int
+	// Begins marks a prewrite or a read, as against the ending of a transaction.
+	Begins bool
 }
 
 // A Server implements tikvpb.TikvServer.
@@ -42,27 +51,32 @@ var errStopped = status.Error(codes.Unavailable, "the store has stopped; the out
 type call struct {
 	context *kvrpcpb.Context
 	command txn.Command
+	begins  bool
+	bytes   int // Of the values that it writes.
 	// invalid, if set, is the answer, and command is not.
 	invalid *kvrpcpb.KeyError
 	// refuse makes the kind's response to either sort of error.
 	refuse func(*errorpb.Error, *kvrpcpb.KeyError) any
 }
 
-// request returns what to submit for c, or nil if it has already called done.
-func (c call) request(store uint64, done func(reply any, err error)) *replica.Request {
+// weight is never more than one stream may have unanswered.
+func (c call) weight() int { return min(1+len(c.command.Keys)/4+c.bytes>>12, maxUnansweredWeight) }
+
+// request returns what to submit for c, unless it has already called done.
+func (c call) request(store uint64, done func(reply any, err error)) (_ Request, ok bool) {
 	if asked := c.context.GetPeer().GetStoreId(); asked != 0 && asked != store {
 		done(c.refuse(&errorpb.Error{
 			Message:       fmt.Sprintf("this is store %d, not store %d", store, asked),
 			StoreNotMatch: &errorpb.StoreNotMatch{RequestStoreId: asked, ActualStoreId: store},
 		}, nil), nil)
-		return nil
+		return Request{}, false
 	}
 	if c.invalid != nil {
 		done(c.refuse(nil, c.invalid), nil)
-		return nil
+		return Request{}, false
 	}
 	rangeID, refuse := c.context.GetRegionId(), c.refuse
-	return &replica.Request{
+	return Request{Weight: c.weight(), Begins: c.begins, Request: &replica.Request{
 		Range: rangeID, Version: c.context.GetRegionEpoch().GetVersion(), Command: c.command,
 		Done: func(reply any, err error) {
 			if err == nil {
@@ -73,7 +87,7 @@ func (c call) request(store uint64, done func(reply any, err error)) *replica.Re
 				done(nil, status.Error(codes.Aborted, err.Error()))
 			}
 		},
-	}
+	}}, true
 }
 
 // regionError returns nil unless err proves that the request had no effect.
@@ -110,8 +124,8 @@ func unary[Response any](ctx context.Context, s *Server, c call) (*Response, err
 		err   error
 	}
 	done := make(chan result, 1)
-	if req := c.request(store.ID(), func(reply any, err error) { done <- result{reply, err} }); req != nil {
-		store.Submit([]*replica.Request{req})
+	if req, ok := c.request(store.ID(), func(reply any, err error) { done <- result{reply, err} }); ok {
+		store.Submit([]Request{req})
 	}
 	select {
 	case r := <-done:

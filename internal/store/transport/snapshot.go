@@ -28,7 +28,7 @@ func (t *Transport) SendSnapshot(ctx context.Context, header *pb.SnapshotHeader,
 	defer watchdog.Stop()
 
 	var stream pb.Peer_SnapshotClient
-	peer, err := t.client(route{store: pb.StoreOf(header.To), bulk: true})
+	peer, err := t.Peer(pb.StoreOf(header.To))
 	if err == nil {
 		stream, err = peer.Snapshot(ctx)
 	}

@@ -26,9 +26,9 @@ type Command struct {
 
 // A Range is what the leader knows when it evaluates a command.
 type Range struct {
-	Span   span.Span
-	Table  *Table
-	Reader engine.Reader
+	Span    span.Span
+	Table   *Table
+	Applier *Applier
 	// Fence is a recent timestamp from the oracle. A transaction that is still
 	// taking locks will commit above it.
 	Fence timestamp.TS
@@ -54,13 +54,19 @@ type Outcome struct {
 	Err error
 }
 
+// untouchedSince reports whether key is known, without a read, to have no
+// version at or above ts.
+func (r *Range) untouchedSince(key []byte, ts timestamp.TS) bool {
+	return ts > r.Table.LastWrite || ts > r.Table.LastLoaded && ts > *r.Applier.lastWrite(key)
+}
+
 // ending returns the version that ends the transaction on key, without its
 // value. Its Kind is zero if there is none.
 func (r *Range) ending(key []byte, start timestamp.TS) (end mvcc.Version, err error) {
-	if start > r.Table.LastWrite {
+	if r.untouchedSince(key, start) {
 		return end, nil
 	}
-	err = mvcc.Since(r.Reader, key, start, func(v mvcc.Version) bool {
+	err = mvcc.Since(r.Applier.Engine, key, start, func(v mvcc.Version) bool {
 		if v.Start == start {
 			end = mvcc.Version{TS: v.TS, Kind: v.Kind}
 		}

@@ -58,7 +58,7 @@ func (r *Range) admit(m *kvrpcpb.Mutation, req *kvrpcpb.PrewriteRequest) (needed
 	if l != nil && l.holder.Start == start {
 		return false, nil, nil
 	}
-	if start <= r.Table.LastWrite { // Rare, unless the range is hot.
+	if !r.untouchedSince(m.Key, start) {
 		var committed bool
 		if committed, refusal, err = r.conflict(m.Key, req); committed || refusal != nil || err != nil {
 			return false, refusal, err
@@ -71,7 +71,7 @@ func (r *Range) admit(m *kvrpcpb.Mutation, req *kvrpcpb.PrewriteRequest) (needed
 		return false, Abort("transaction %d began at or below the garbage-collection horizon %d; begin it again", start, r.Horizon), nil
 	}
 	if m.Op == kvrpcpb.Op_Insert || m.Op == kvrpcpb.Op_CheckNotExists {
-		if _, exists, err := mvcc.Get(r.Reader, m.Key, start); exists || err != nil {
+		if _, exists, err := mvcc.Get(r.Applier.Engine, m.Key, start); exists || err != nil {
 			return false, &kvrpcpb.KeyError{AlreadyExist: &kvrpcpb.AlreadyExist{Key: m.Key}}, err
 		}
 	}
@@ -82,7 +82,7 @@ func (r *Range) admit(m *kvrpcpb.Mutation, req *kvrpcpb.PrewriteRequest) (needed
 // own commit, its own rollback, or another's commit.
 func (r *Range) conflict(key []byte, req *kvrpcpb.PrewriteRequest) (committed bool, refusal *kvrpcpb.KeyError, err error) {
 	start := timestamp.TS(req.StartVersion)
-	err = mvcc.Since(r.Reader, key, start, func(v mvcc.Version) bool {
+	err = mvcc.Since(r.Applier.Engine, key, start, func(v mvcc.Version) bool {
 		own := v.Start == start
 		if v.Kind == mvcc.Rollback && !own {
 			return true

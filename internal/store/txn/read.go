@@ -37,7 +37,7 @@ func (r *Range) shadows(locks []*lock, ts timestamp.TS, known *kvrpcpb.Context) 
 			s.pair = &kvrpcpb.KvPair{Key: l.Key, Error: &kvrpcpb.KeyError{Locked: l.info()}}
 		} else if l.kind == mvcc.Put {
 			s.pair = &kvrpcpb.KvPair{Key: l.Key}
-			if s.pair.Value, err = l.readValue(r.Reader); err != nil {
+			if s.pair.Value, err = l.readValue(r.Applier.Engine); err != nil {
 				return nil, err
 			}
 		}

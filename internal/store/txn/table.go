@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -53,6 +54,8 @@ type Holder struct {
 type Table struct {
 	// LastWrite is at or above every version of the range, rollbacks included.
 	LastWrite timestamp.TS
+	// LastLoaded is at or above those that this process did not apply itself.
+	LastLoaded timestamp.TS
 	// Swept is the horizon below which the range is known to hold no garbage.
 	Swept timestamp.TS
 	// Bytes estimates the size of the versions.
@@ -142,6 +145,13 @@ func (t *Table) remove(l *lock) {
 type Applier struct {
 	Engine engine.Engine
 	writer mvcc.Writer
+	// lastWrites has, for each hash of a key, the highest version applied. It
+	// spares nearly every prewrite the read that would look for a conflict.
+	lastWrites [1 << 15]timestamp.TS
+}
+
+func (a *Applier) lastWrite(key []byte) *timestamp.TS {
+	return &a.lastWrites[xxhash.Sum64(key)%uint64(len(a.lastWrites))]
 }
 
 // Apply carries out e on t, and passes each committed change to emit.
@@ -171,6 +181,8 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 		}
 		t.Bytes += uint64(a.writer.Write(a.Engine, v))
 		t.LastWrite, t.Swept = max(t.LastWrite, v.TS), min(t.Swept, v.TS-1)
+		last := a.lastWrite(v.Key)
+		*last = max(*last, v.TS)
 		if v.Kind.IsChange() {
 			emit(change.Change{TS: v.TS, Key: v.Key, Value: v.Value, Delete: v.Kind == mvcc.Delete})
 		}
@@ -186,7 +198,7 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 
 // SplitOff moves the locks in sp, and a share of the size, to a new table.
 func (t *Table) SplitOff(sp span.Span, bytes uint64) *Table {
-	right := &Table{LastWrite: t.LastWrite, Swept: t.Swept, Bytes: bytes}
+	right := &Table{LastWrite: t.LastWrite, LastLoaded: t.LastLoaded, Swept: t.Swept, Bytes: bytes}
 	t.Bytes -= bytes
 	for _, l := range slices.Collect(t.within(sp)) {
 		t.remove(l)
@@ -198,7 +210,7 @@ func (t *Table) SplitOff(sp span.Span, bytes uint64) *Table {
 // Absorb takes over everything in right, which must not be used again.
 func (t *Table) Absorb(right *Table) {
 	t.LastWrite, t.Swept = max(t.LastWrite, right.LastWrite), min(t.Swept, right.Swept)
-	t.Bytes += right.Bytes
+	t.LastLoaded, t.Bytes = max(t.LastLoaded, right.LastLoaded), t.Bytes+right.Bytes
 	t.released = append(t.released, right.released...)
 	for l := range right.within(span.Span{}) {
 		t.add(l, l.holder)

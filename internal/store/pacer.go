@@ -1,0 +1,35 @@
+package store
+
+import "time"
+
+const (
+	// The budget, as the share of a second that each thing sent uses up.
+	frameCost = 150 * time.Microsecond
+	syncCost  = 400 * time.Microsecond
+	// burstCredit is the most that a quiet store saves up, and maxRest the most
+	// that a busy one waits between turns.
+	burstCredit = 3 * time.Millisecond
+	maxRest     = 3 * time.Millisecond
+)
+
+// A pacer spaces the loop's turns once they send more than a budget allows.
+//
+// A frame or a sync costs about the same CPU whether it serves one write or
+// fifty, and a loop that never waits makes mostly the first kind. A quiet store
+// stays within its budget, and so never waits.
+type pacer struct {
+	spent  time.Duration // In this turn.
+	paidAt time.Time     // When all that has been spent is paid for.
+}
+
+func (p *pacer) spend(cost time.Duration) { p.spent += cost }
+
+func (p *pacer) rest() {
+	if p.spent == 0 {
+		return
+	}
+	now := time.Now()
+	owed := min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, maxRest)
+	p.paidAt, p.spent = now.Add(owed), 0
+	time.Sleep(owed)
+}

@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/rpc"
+)
+
+// Frames go over an upgraded HTTP connection, each after its length in 4 bytes.
+// A gRPC stream would pass each through three more goroutines, and waking those
+// costs more than all that Raft does with the frame.
+const (
+	// FramesRoute is where a store serves ReceiveFrames.
+	FramesRoute = http.MethodPost + " " + framesPath
+	framesPath  = "/peer/frames"
+	// protocol's number rises when an older binary would misread a frame.
+	protocol = "rangefeed-frames/1"
+)
+
+const (
+	// maxQueuedBytes is what one peer that has stopped reading may cost.
+	maxQueuedBytes = 96 << 20
+	// maxFrameBytes leaves room for the largest prewrite.
+	maxFrameBytes = 128 << 20
+	bufferBytes   = 64 << 10
+	redialPause   = 50 * time.Millisecond
+)
+
+type queue struct {
+	wake chan struct{}
+
+	mu     sync.Mutex
+	frames [][]byte
+	bytes  int
+	cancel context.CancelFunc // Ends the present connection.
+}
+
+// Send queues a frame.
+func (t *Transport) Send(store uint64, frame []byte) {
+	t.mu.Lock()
+	q := t.queues[store]
+	if q == nil {
+		q = &queue{wake: make(chan struct{}, 1), cancel: func() {}}
+		t.queues[store] = q
+		t.wg.Go(func() { t.run(store, q) })
+	}
+	t.mu.Unlock()
+
+	q.mu.Lock()
+	if q.bytes > maxQueuedBytes {
+		q.frames, q.bytes = nil, 0
+	}
+	q.frames, q.bytes = append(q.frames, frame), q.bytes+len(frame)
+	q.mu.Unlock()
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (q *queue) take() [][]byte {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	frames := q.frames
+	q.frames, q.bytes = nil, 0
+	return frames
+}
+
+func (q *queue) hangUp() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.cancel()
+}
+
+func (t *Transport) run(store uint64, q *queue) {
+	for {
+		select {
+		case <-q.wake:
+		case <-t.ctx.Done():
+			return
+		}
+		ctx, cancel := context.WithCancel(t.ctx)
+		q.mu.Lock()
+		q.cancel = cancel
+		q.mu.Unlock()
+		// Whatever went wrong, the host sees it as silence, and says so.
+		_ = t.stream(ctx, store, q)
+		cancel()
+		q.take()
+		select {
+		case <-time.After(redialPause):
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *Transport) stream(ctx context.Context, store uint64, q *queue) error {
+	address := t.cfg.Address(store)
+	if address == "" {
+		return errNoAddress
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, rpc.BaseURL(address, t.cfg.Certs)+framesPath, nil)
+	if err != nil {
+		return err
+	}
+	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}}
+	response, err := t.web.Do(req)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	conn, upgraded := response.Body.(io.Writer)
+	if !upgraded {
+		return httpapi.ReadError(response)
+	}
+	context.AfterFunc(ctx, func() { _ = response.Body.Close() }) // Ends a write that is stuck.
+	out := bufio.NewWriterSize(conn, bufferBytes)
+	for {
+		for _, frame := range q.take() {
+			// The writer keeps its first error for Flush.
+			_, _ = out.Write(binary.BigEndian.AppendUint32(out.AvailableBuffer(), uint32(len(frame))))
+			_, _ = out.Write(frame)
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		select {
+		case <-q.wake:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// ReceiveFrames upgrades a peer's request, and passes its frames to receive until
+// the connection or receive fails. A frame lasts for its call only.
+func ReceiveFrames(w http.ResponseWriter, r *http.Request, receive func(frame []byte) error) error {
+	if theirs := r.Header.Get("Upgrade"); theirs != protocol {
+		return httpapi.BadRequest("this store speaks %s and the caller %q: run the same release on both", protocol, theirs)
+	}
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(r.Context(), func() { _ = conn.Close() })()
+	if _, err := fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol); err == nil {
+		readFrames(bufio.NewReaderSize(conn, bufferBytes), receive)
+	}
+	return nil // There is no longer a reply to put an error in.
+}
+
+func readFrames(in io.Reader, receive func(frame []byte) error) {
+	var length [4]byte
+	var frame []byte
+	for {
+		if _, err := io.ReadFull(in, length[:]); err != nil {
+			return
+		}
+		n := int(binary.BigEndian.Uint32(length[:]))
+		if n > maxFrameBytes {
+			return
+		}
+		if cap(frame) > bufferBytes {
+			frame = nil
+		}
+		frame = slices.Grow(frame[:0], n)[:n]
+		if _, err := io.ReadFull(in, frame); err != nil || receive(frame) != nil {
+			return
+		}
+	}
+}
