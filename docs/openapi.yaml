@@ -55,6 +55,23 @@ paths:
         "410": {$ref: "#/components/responses/TooOld"}
         default: {$ref: "#/components/responses/Refusal"}
 
+  /v1/now:
+    get:
+      tags: [capture]
+      operationId: now
+      summary: Get a fresh timestamp from the oracle
+      responses:
+        "200":
+          description: Above every commit acknowledged before the call.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ts]
+                properties:
+                  ts: {$ref: "#/components/schemas/Timestamp"}
+        default: {$ref: "#/components/responses/Refusal"}
+
   /v1/consumers:
     get:
       tags: [capture]

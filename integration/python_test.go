@@ -13,6 +13,9 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
 
 // installPackage installs python/ by path, as a user would, and returns a way to
@@ -79,4 +82,23 @@ func TestPythonPackageFollowsTheFeedThroughPausedAndKilledNodes(t *testing.T) {
 			t.Errorf("in %s order: %v after %d reconnects, and the stores have %v", order, got.Sum, got.Reconnects, audit)
 		}
 	}
+}
+
+func TestPythonPackageReadsMergedShardsWithAConsumersCertificate(t *testing.T) {
+	t.Parallel()
+	python, c := installPackage(t), clustertest.Start(t, cluster.Config{Captures: 2, Shards: 2, TLS: true})
+	dir, err := c.Issue(certs.Identity{Role: certs.Consumer, Name: "search", Prefixes: []string{"load/"}})
+	must(t, err)
+	put := exec.Command(clustertest.Binary(t), "kv", "put", "--control", c.ControlAddrs()[0], "--certs", c.AdminCerts,
+		"load/1", "a", "load/2", "b", "load/3", "c", "load/4", "d", "pay/1", "secret")
+	start(t, put).expectExit(t, 0, "")
+	python("-c", `
+import sys, rangefeed
+client = rangefeed.Client(sys.argv[1], certs=sys.argv[2], give_up_after=60)
+print([c.value for c in client.read(prefix="load/", from_ts=0, until=client.now()).changes()])
+try:
+    client.read(prefix="pay/")
+except rangefeed.Refused as refused:
+    print(refused.code)
+`, c.CaptureAddrs()[0], dir).expectExit(t, 0, "[b'a', b'b', b'c', b'd']\nforbidden\n")
 }

@@ -83,6 +83,7 @@ var rules = map[string]rule{
 
 	// The feed. These handlers also check keys and consumer names.
 	"GET /v1/feed":                      consumers,
+	"GET /v1/now":                       consumers,
 	"GET /v1/consumers":                 consumers,
 	"GET /v1/consumers/{name}":          consumers,
 	"DELETE /v1/consumers/{name}":       consumers,

@@ -73,8 +73,7 @@ class Client:
 
     def now(self) -> int:
         """Returns a fresh timestamp, above every commit acknowledged before the call."""
-        with Tries(self._nodes).open("HEAD", "/v1/feed") as response:
-            return int(response.headers["Rangefeed-From"])
+        return int(self._nodes.call("GET", "/v1/now")["ts"])
 
     def ack(self, name: str, ts: Timestamp) -> Consumer:
         """Creates or advances a named consumer, so that the history above `ts` is kept."""

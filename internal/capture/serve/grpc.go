@@ -158,11 +158,7 @@ func (s service) Describe(ctx context.Context, req *pb.FeedDescribeRequest) (*pb
 }
 
 func (s service) Now(ctx context.Context, _ *pb.FeedNowRequest) (*pb.FeedNowResponse, error) {
-	var now timestamp.TS
-	err := s.askControl(ctx, func(ctx context.Context) (err error) {
-		now, err = s.cfg.Control.Timestamp(ctx)
-		return err
-	})
+	now, err := s.now(ctx)
 	return &pb.FeedNowResponse{Ts: uint64(now)}, grpcError(err)
 }
 

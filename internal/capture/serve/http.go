@@ -18,6 +18,7 @@ const maxAckBytes = 4 << 10
 
 func (s *Server) registerHTTP() {
 	s.node.HTTP.Route("GET /v1/feed", s.getFeed)
+	s.node.HTTP.Route("GET /v1/now", s.getNow)
 	s.node.HTTP.Route("GET /v1/consumers", s.getConsumers)
 	s.node.HTTP.Route("GET /v1/consumers/{name}", s.getConsumer)
 	s.node.HTTP.Route("DELETE /v1/consumers/{name}", s.removeConsumer)
@@ -106,6 +107,17 @@ func (h *httpWire) send(b client.Batch) error {
 		return err
 	}
 	return h.control.Flush()
+}
+
+func (s *Server) getNow(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.Query(r).Err(); err != nil {
+		return err
+	}
+	now, err := s.now(r.Context())
+	if err == nil {
+		httpapi.WriteJSON(w, map[string]any{"ts": now})
+	}
+	return err
 }
 
 func consumerJSON(c *pb.FeedConsumer) client.Consumer {

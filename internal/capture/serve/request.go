@@ -140,6 +140,14 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	return nil
 }
 
+func (s *Server) now(ctx context.Context) (now timestamp.TS, err error) {
+	err = s.askControl(ctx, func(ctx context.Context) error {
+		now, err = s.cfg.Control.Timestamp(ctx)
+		return err
+	})
+	return now, err
+}
+
 // nowAtLeast returns a fresh timestamp, which is above ts unless that is more
 // than clockGrace ahead.
 func (s *Server) nowAtLeast(ctx context.Context, ts timestamp.TS) (timestamp.TS, error) {

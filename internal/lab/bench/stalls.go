@@ -135,6 +135,7 @@ func (st *stage) replay(ctx context.Context) error {
 		for range batch.All() {
 			got++
 		}
+		batch.Release()
 	}
 	st.note("changes replayed", float64(got))
 	st.note("changes/s to a Go consumer, decoded and digests checked", float64(int(float64(got)/time.Since(began).Seconds())))

@@ -39,7 +39,7 @@ func TestFeed(t *testing.T) {
 func testLive(s site) {
 	old := s.commit("a/old", "1")
 	byCommit, byKey := s.feed(""), s.feed("order=key")
-	if now := s.now(); byCommit.from <= old[0].TS || byCommit.from >= now {
+	if now := decode[struct{ TS ts }](s.call(s.capture, "GET /v1/now")).TS; byCommit.from <= old[0].TS || byCommit.from >= now {
 		s.Fatalf("from defaults to %d, not between %d and %d", byCommit.from, old[0].TS, now)
 	}
 	for range 3 {
