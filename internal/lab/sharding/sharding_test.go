@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	shards = 4
+	shards = 8
 	ranges = 600
 	rate   = 2000
 )
