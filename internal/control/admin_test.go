@@ -185,12 +185,13 @@ func TestScatterEvensOutStoresAndASecondOneMovesLittle(t *testing.T) {
 	}
 }
 
-func TestConcurrentRequestsOnFewRangesAllTakeEffect(t *testing.T) {
-	f := start(t, 3, 6, control.Config{Placement: placement.Config{SettleTime: 50 * time.Millisecond}})
-	ctx, all := bounded(t), keys(12)
+// reshapeAtOnce has twelve workers make random requests on the same few keys, and
+// fails the test for each one that is not carried out.
+func reshapeAtOnce(t *testing.T, all [][]byte, admins ...*client.Admin) {
+	ctx := bounded(t)
 	var wg sync.WaitGroup
 	for worker := range 12 {
-		admin, random := f.Nodes[worker%3].Admin(), rand.New(rand.NewPCG(1, uint64(worker)))
+		admin, random := admins[worker%len(admins)], rand.New(rand.NewPCG(1, uint64(worker)))
 		wg.Go(func() {
 			for range 25 {
 				var err error
@@ -215,6 +216,11 @@ func TestConcurrentRequestsOnFewRangesAllTakeEffect(t *testing.T) {
 		})
 	}
 	wg.Wait()
+}
+
+func TestConcurrentRequestsOnFewRangesAllTakeEffect(t *testing.T) {
+	f := start(t, 3, 6, control.Config{Placement: placement.Config{SettleTime: 50 * time.Millisecond}})
+	reshapeAtOnce(t, keys(12), f.Nodes[0].Admin(), f.Nodes[1].Admin(), f.Nodes[2].Admin())
 	f.checkRacks()
 }
 

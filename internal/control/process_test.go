@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tikv/client-go/v2/tikv"
@@ -129,6 +131,29 @@ func TestTheStockClientWorksThroughReshapingAndLostControlDisks(t *testing.T) {
 	must(admin.ForceGC(ctx, until))(t)
 	if _, _, err := admin.Audit(ctx, client.AuditQuery{From: until - 1, Until: until}); err == nil || !strings.Contains(err.Error(), until.String()) {
 		t.Errorf("an audit from below the horizon gave %v", err)
+	}
+}
+
+func TestConcurrentRequestsAllTakeEffectOnRealStoresUnderWrites(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Stores: 5})
+	db, all := stockClient(t, c), keys(12)
+	writing, stop := context.WithCancel(t.Context())
+	var wg sync.WaitGroup
+	var commits atomic.Int64
+	for i := range 4 {
+		wg.Go(func() {
+			for writing.Err() == nil {
+				if _, err := put(writing, db, all[i], all[i+4], all[i+8]); err == nil {
+					commits.Add(1)
+				}
+			}
+		})
+	}
+	reshapeAtOnce(t, all, adminOf(t, c))
+	stop()
+	if wg.Wait(); commits.Load() == 0 {
+		t.Error("nothing was committed meanwhile")
 	}
 }
 
