@@ -1,0 +1,31 @@
+# Keeping locks from holding the checkpoint
+
+**Problem.** A range is resolved only to just below its lowest lock. A ten-minute transaction or a dead
+client would stop every consumer.
+
+**What we do.** A lock is stamped above the leader's latest fence, so the age of its transaction does not matter.
+After 100 ms the store asks the primary, once per transaction. A live primary is raised above the asker's fence,
+at most every 200 ms; that pause doubles each time the client's commit is turned back. A decided one has its
+locks finished. Nothing that is alive is aborted.
+
+**Three things we changed from the first design.**
+
+1. *"Rolled back" is not a bound.* We first let that answer advance the range at once. Take a leader that is
+   paused while holding a lock, and deposed. The transaction commits elsewhere, is overwritten, and is
+   collected. The old leader wakes and asks; the primary has no record, so the answer is "rolled back". Its last
+   confirmed fence may lie above the real commit, and it would publish a watermark past a change it never sent.
+   Now the range advances only when its own rollback has gone through Raft, which a deposed leader cannot do.
+   This costs an orphan one more Raft round. It was found by reasoning, not by a test.
+2. *A time to live is measured on two clocks.* It is defined on the oracle's, which can jump by hours. The feed
+   rolls a transaction back only if the store's own clock also says that it has been silent for its time to live,
+   or 3 s. Waiting costs the feed nothing, since it raises the transaction meanwhile.
+3. *Pushing fed overload.* With 20,000 commits/s offered to about six cores, ordinary transactions grew older
+   than 100 ms. In a store's profile, asking and answering took about a fifth of its CPU, and every raise
+   could turn a commit back for another try. The age at which a store asks now doubles, up to 3.2 s, after any
+   250 ms in which more than 64 of the transactions that it asked about went on to commit. Orphans do not count,
+   so a mass death of clients is still handled at once.
+
+**What we cannot defend.** A client that takes its commit timestamp *before* its prewrites have finished breaks
+the protocol. The primary refuses a timestamp at or below its own stamp or its range's resolved timestamp, which
+catches nearly all such clients. If a secondary's store was one fence further on, the change arrives below a
+watermark, and capture stops and says so.
