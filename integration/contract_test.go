@@ -198,6 +198,16 @@ func killedInAHugeTransaction(t *trial) {
 	t.catchUp(s)
 	// Larger than any sink's buffer, chunk or row group.
 	must(t, t.lab.commit(t.Context(), numbered(t.name+"/big/", 0, 40_000, 1000)))
+	// Lives that grow longer, so that several end inside it however fast the machine is.
+	committed := t.lab.now(t)
+	for life := 50 * time.Millisecond; life < patience; life += life / 2 {
+		s.kill()
+		s = t.start()
+		time.Sleep(life)
+		if c, err := t.lab.feed.Consumer(t.Context(), t.name); err == nil && c.TS >= committed {
+			break
+		}
+	}
 	for range 3 {
 		sleepUpTo(time.Second)
 		s.kill()

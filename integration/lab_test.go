@@ -37,10 +37,12 @@ func startLab(t testing.TB) *lab { return startLabOf(t, cluster.Config{Captures:
 func startLabOf(t testing.TB, cfg cluster.Config) *lab {
 	l := &lab{Cluster: clustertest.Start(t, cfg)}
 	var err error
-	l.db, err = kv.Open(t.Context(), kv.Config{Control: l.ControlAddrs()})
-	must(t, err)
-	t.Cleanup(func() { _ = l.db.Close() })
-	l.feed, err = client.New(client.Config{Addresses: l.CaptureAddrs(), GiveUpAfter: patience})
+	if !cfg.TLS { // client-go would use the certificates for every cluster in this process.
+		l.db, err = kv.Open(t.Context(), kv.Config{Control: l.ControlAddrs()})
+		must(t, err)
+		t.Cleanup(func() { _ = l.db.Close() })
+	}
+	l.feed, err = client.New(client.Config{Addresses: l.CaptureAddrs(), Certs: l.AdminCerts, GiveUpAfter: patience})
 	must(t, err)
 	t.Cleanup(func() { _ = l.feed.Close() })
 	return l
@@ -158,7 +160,7 @@ func start(t testing.TB, cmd *exec.Cmd) *process {
 		close(p.exited)
 	}()
 	t.Cleanup(func() {
-		if p.kill(); t.Failed() {
+		if p.kill(); t.Failed() && p.output() != "" {
 			out := p.output()
 			t.Logf("%s ended with:\n%s", cmd, out[max(0, len(out)-2000):])
 		}

@@ -13,7 +13,9 @@
 //	err = txn.Commit(ctx)
 //
 // The client keeps its backoffs and its logger in global variables, so the
-// first Open changes them for the whole process.
+// first Open changes them for the whole process. Its health checks read their
+// certificates from one too, so all clients in a process must use the same ones,
+// or none: a client with others never trusts a store again once it has doubted it.
 package kv
 
 import (
