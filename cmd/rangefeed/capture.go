@@ -11,7 +11,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/node"
-	"github.com/rangefeed/rangefeed/internal/span"
 )
 
 func init() { register(newCapture) }
@@ -35,8 +34,6 @@ Run two or more, and a consumer fails over by dialling another.`,
 	cmd.Flags().Var(&memory, "memory", "the most memory to keep resident")
 	cmd.Flags().Var(&disk, "disk", "the most disk for the log and for changes that wait")
 	cmd.Flags().Var(&shard, "shard", "hold only the keys whose XXH64 mod N is I")
-	start := cmd.Flags().String("shard-start", "", "experimental: hold only the keys from this `KEY` on")
-	end := cmd.Flags().String("shard-end", "", "experimental: hold only the keys before this `KEY`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if least := byteSize(capture.MinMemory); memory < least {
 			return usageErrorf("--memory %s is too little; give at least %s", &memory, &least)
@@ -48,7 +45,6 @@ Run two or more, and a consumer fails over by dialling another.`,
 			capture.LimitMemory(int64(memory))
 			return capture.Run(ctx, n, capture.Config{
 				Control: *control, Memory: int64(memory), Disk: int64(disk), Shard: change.Partition(shard),
-				Span: span.Span{Start: []byte(*start), End: []byte(*end)},
 			})
 		})
 	}

@@ -45,9 +45,6 @@ type Config struct {
 	Memory, Disk int64
 	// Shard is the keys that this node holds. The zero value is all of them.
 	Shard change.Partition
-	// Span shards by span instead, to compare the two. Such a node yields only
-	// its own keys and is not announced, so its readers must dial it themselves.
-	Span span.Span
 }
 
 // Run serves the feed until ctx ends. It returns early if the disk fails, if
@@ -94,10 +91,7 @@ type capture struct {
 }
 
 // Open implements cursor.Opener.
-func (c *capture) Open(req cursor.Request) cursor.Cursor {
-	req.Span = req.Span.Intersect(c.cfg.Span)
-	return c.cursors.Open(req)
-}
+func (c *capture) Open(req cursor.Request) cursor.Cursor { return c.cursors.Open(req) }
 
 func (c *capture) checkpoint(keys span.Span) timestamp.TS { return c.intake.Oldest(keys).Resolved }
 
@@ -123,9 +117,7 @@ func (c *capture) run(ctx context.Context) (err error) {
 	c.node.SetReady(true)
 	g.Go(func() error { return c.shard.Run(ctx) })
 	g.Go(func() error { return c.intake.run(ctx) })
-	if c.cfg.Span.Equal(span.Span{}) {
-		g.Go(func() error { c.report(ctx); return nil })
-	}
+	g.Go(func() error { c.report(ctx); return nil })
 	return g.Wait()
 }
 

@@ -52,7 +52,7 @@ func (in *intake) restart(ctx context.Context) error {
 	}
 	in.shard.Restart(from)
 	next := subscriber.New(subscriber.Config{
-		Span: in.cfg.Span, Partition: in.shard.Partition(), From: from,
+		Partition: in.shard.Partition(), From: from,
 		Deliver:   func(b change.Block) error { return in.shard.Add(ctx, b) },
 		Advanced:  in.shard.Advance,
 		Directory: in.link, Dial: in.dial, Log: in.node.Log, Metrics: in.node.Metrics,
