@@ -20,8 +20,8 @@ const (
 	MinDisk   = 1 << 20
 )
 
-// One part in so many of the memory goes to each use. Together they stay under
-// two thirds in practice, which leaves room for connections and for garbage.
+// One part in so many of the heap goes to each use. Together they stay under
+// three quarters in practice, which leaves room for connections and for garbage.
 const (
 	pendingShare = 10 // Up to three times this, while a seal and a spill overlap.
 	indexShare   = 32
@@ -42,20 +42,20 @@ const (
 // streamWindow divides memory among the stores' streams. Whenever intake waits,
 // every stream fills its window, and these would otherwise outgrow all the rest.
 func (cfg Config) streamWindow(stores int) grpc.DialOption {
-	return grpc.WithInitialWindowSize(int32(min(max(cfg.Memory/windowShare/int64(max(stores, 1)), minWindowBytes), maxWindowBytes)))
+	return grpc.WithInitialWindowSize(int32(min(max(heapBytes(cfg.Memory)/windowShare/int64(max(stores, 1)), minWindowBytes), maxWindowBytes)))
 }
 
 func (cfg Config) shard(fs vfs.FS, dir string, cluster uint64, log *slog.Logger) shard.Config {
 	return shard.Config{
 		FS: fs, Dir: dir, Cluster: cluster, Partition: cfg.Shard, Log: log, BlockBytes: cursor.MaxBatchBytes, DiskBytes: cfg.Disk,
-		PendingBytes: cfg.Memory / pendingShare, IndexBytes: cfg.Memory / indexShare, TailBytes: cfg.Memory / tailShare,
+		PendingBytes: heapBytes(cfg.Memory) / pendingShare, IndexBytes: heapBytes(cfg.Memory) / indexShare, TailBytes: heapBytes(cfg.Memory) / tailShare,
 	}
 }
 
 func (cfg Config) cursors(s *shard.Shard, sub cursor.Subscription, history cursor.History) cursor.Config {
 	return cursor.Config{
 		Shard: s, Subscription: sub, History: history,
-		ReplayBytes: cfg.Memory / replayShare, ReplayPatience: replayPatience, EarlyBytes: cfg.Memory / earlyShare,
+		ReplayBytes: heapBytes(cfg.Memory) / replayShare, ReplayPatience: replayPatience, EarlyBytes: heapBytes(cfg.Memory) / earlyShare,
 	}
 }
 
@@ -65,16 +65,23 @@ const (
 	programBytes = 48 << 20
 	// The runtime's limit is soft, so one part in marginShare is held back.
 	marginShare = 8
+	// Below minHeapLimit, the collector would never stop.
+	minHeapLimit = 24 << 20
 	// Nearly all of capture's garbage is blocks with no pointers. A heap that is
 	// mostly small would otherwise be collected dozens of times a second.
 	gcPercent = 400
 )
 
+// heapBytes returns the part of a budget that the heap may take.
+func heapBytes(budget int64) int64 {
+	return max(budget-budget/marginShare-programBytes, budget/4)
+}
+
 // LimitMemory has the garbage collector keep the whole process within budget
 // bytes. GOMEMLIMIT and GOGC in the environment take precedence.
 func LimitMemory(budget int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(max(budget-budget/marginShare-programBytes, budget/2))
+		debug.SetMemoryLimit(max(heapBytes(budget), minHeapLimit))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
