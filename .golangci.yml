@@ -21,6 +21,8 @@ linters:
   settings:
     errorlint:
       comparison: false # io.EOF is compared with ==.
+    staticcheck:
+      checks: [all, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022, -QF1008] # Naming an embedded field can be clearer.
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -73,7 +73,7 @@ var rules = map[string]rule{
 	// Stores.
 	"/rangefeed.v1.Placement/Step":     nodes,
 	"/rangefeed.v1.Placement/SplitKey": nodes,
-	"POST /peer/frames":        nodes,
+	"POST /peer/frames":                nodes,
 	"/rangefeed.v1.Peer/Snapshot":      nodes,
 	"/rangefeed.v1.Peer/Witness":       nodes,
 	"/rangefeed.v1.Peer/Push":          nodes,
