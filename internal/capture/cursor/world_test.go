@@ -288,7 +288,7 @@ func (r *reader) next() bool {
 }
 
 func (r *reader) drain() *reader {
-	for r.next() || r.next() {
+	for r.next() || r.next() { //nolint:staticcheck // Each call reads on, so this stops after two idle ones.
 	}
 	return r
 }

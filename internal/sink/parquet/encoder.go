@@ -140,7 +140,7 @@ func (e *encoder) finish() (err error) {
 // abandon waits for the encoder's goroutines.
 func (e *encoder) abandon() {
 	for _, g := range e.inFlight {
-		<-g.encoded
+		<-g.encoded //nolint:errcheck // Only waits: the group is being thrown away.
 	}
 	e.inFlight = nil
 }
