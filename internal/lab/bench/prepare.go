@@ -4,18 +4,17 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
 )
 
 const (
-	// Each range is split where it lies. So a first, coarse round spreads the
-	// work of a large second one over all stores.
-	coarseStep   = 25
-	coarseAbove  = 10_000
-	pollInterval = 100 * time.Millisecond
+	maxSplitTries = 3
+	pollInterval  = 100 * time.Millisecond
 )
 
 // Prepare waits for the cluster to be ready with at least so many stores, cuts
@@ -32,18 +31,18 @@ func Prepare(ctx context.Context, target Target, stores, ranges int, progress io
 		return 0, fmt.Errorf("wait for a ready cluster of %d stores: %w", stores, err)
 	}
 	began := time.Now()
-	keys := workload.Boundaries(ranges)
-	for _, step := range []int{coarseStep, 1} {
-		if step > 1 && len(keys) < coarseAbove {
-			continue
-		}
-		var round [][]byte
-		for i := 0; i < len(keys); i += step {
-			round = append(round, keys[i])
-		}
-		fmt.Fprintf(progress, "splitting and scattering to %d ranges\n", len(round)+1)
-		if err := admin.SplitAndScatter(ctx, round...); err != nil {
-			return 0, fmt.Errorf("split and scatter: %w", err)
+	made := 1
+	for keys := range slices.Chunk(workload.Boundaries(ranges), adminapi.MaxSplitKeys) {
+		made += len(keys)
+		fmt.Fprintf(progress, "splitting and scattering to %d ranges\n", made)
+		for try := 1; ; try++ {
+			err := admin.SplitAndScatter(ctx, keys...)
+			if err == nil {
+				break
+			} else if try == maxSplitTries || ctx.Err() != nil {
+				return 0, fmt.Errorf("split and scatter: %w", err)
+			}
+			fmt.Fprintln(progress, "trying again:", err)
 		}
 	}
 	if err := awaitStatus(ctx, admin, ready); err != nil {

@@ -176,7 +176,7 @@ type Window struct {
 	To   int    `json:"to_s"`
 }
 
-// A Fact is one number that a scenario found out.
+// A Fact is one number that a scenario found out. Facts of one name add up.
 type Fact struct {
 	Name  string  `json:"name"`
 	Value float64 `json:"value"`

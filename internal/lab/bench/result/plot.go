@@ -46,7 +46,7 @@ func (r *Report) SVG() string {
 	}
 	fmt.Fprintf(&b, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12" fill="#24292f">`+"\n", plotWidth, plotHeight)
 	b.WriteString(`<rect width="100%" height="100%" fill="white"/>` + "\n")
-	text(plotLeft, 24, `font-size="16" font-weight="bold"`, strings.TrimSpace("Checkpoint lag over time  "+r.Scenario))
+	text(plotLeft, 24, `font-size="16" font-weight="bold"`, strings.TrimSuffix("Checkpoint lag over time: "+r.Scenario, ": "))
 	text(plotLeft, 42, `fill="#57606a"`, strings.TrimSuffix(count(r.Plan.Rate)+" commits/s; "+r.Cluster, "; "))
 	for i, w := range r.Windows {
 		from, to := x(float64(w.From)), x(float64(w.To))

@@ -140,7 +140,14 @@ func (r *run) report(verdict Verdict, windows []Window) (*Report, error) {
 	windows = slices.Clone(windows)
 	usage := make([][]Usage, r.plan.Seconds)
 	for _, p := range r.parts {
-		windows, report.Facts = append(windows, p.Windows...), append(report.Facts, p.Facts...)
+		windows = append(windows, p.Windows...)
+		for _, f := range p.Facts {
+			if i := slices.IndexFunc(report.Facts, func(o Fact) bool { return o.Name == f.Name }); i >= 0 {
+				report.Facts[i].Value += f.Value
+			} else {
+				report.Facts = append(report.Facts, f)
+			}
+		}
 		for _, u := range p.Usage {
 			for s := max(u.Second-u.Covers+1, 0); s <= min(u.Second, len(usage)-1); s++ {
 				usage[s] = append(usage[s], u)

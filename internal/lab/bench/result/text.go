@@ -55,8 +55,11 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, "History   clean: %d consumers each got exactly their share of %s changes (%d intervals by count and digest, %s keys in full)\n",
 			v.Consumers, count(v.Changes), v.Intervals, count(v.Keys))
 	}
-	if r.AckStride > 1 || r.ClockMargin > 0 {
-		fmt.Fprintf(&b, "Sampling  times are of 1 commit in %d; lags include up to %s ms for the doubt between clocks\n", r.AckStride, r.ClockMargin)
+	if r.AckStride > 1 {
+		fmt.Fprintf(&b, "Sampling  times are those of 1 commit in %d\n", r.AckStride)
+	}
+	if r.ClockMargin > 0 {
+		fmt.Fprintf(&b, "Clocks    up to %s ms are added to each lag, for the doubt between machines' clocks\n", r.ClockMargin)
 	}
 	b.WriteString("\n")
 	r.table(&b)
@@ -127,6 +130,13 @@ func (r *Report) table(b *strings.Builder) {
 		row("  MiB: all / largest", func(w Figures) string { return count(w.Roles[role].MiB) + " / " + count(w.Roles[role].LargestMiB) })
 	}
 	for _, c := range shownCounters {
-		row(c.label, func(w Figures) string { return count(w.Roles["store"].Counters[c.metric]) })
+		if _, watched := roles["store"]; watched {
+			row(c.label, func(w Figures) string {
+				if n := w.Roles["store"].Counters[c.metric]; n > 0 {
+					return count(n)
+				}
+				return "none"
+			})
+		}
 	}
 }
