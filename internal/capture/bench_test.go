@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -23,22 +24,26 @@ import (
 )
 
 // BenchmarkSimulatedStores runs one unsharded capture, from its sockets to a
-// cursor, with 1 GiB of memory, against simulated stores under open-loop
+// cursor, with 2 GiB of memory, against simulated stores under open-loop
 // load. An iteration is one second of it:
 //
 //	go test ./internal/capture -run '^$' -bench SimulatedStores -benchtime 10x
 func BenchmarkSimulatedStores(b *testing.B) {
-	b.Run("400 stores", func(b *testing.B) {
-		benchmarkIntake(b, &simulated{Stores: 400, Ranges: 150_000, ChangesPerSecond: 1_000_000, Tick: 25 * time.Millisecond})
-	})
-	b.Run("1000 stores", func(b *testing.B) {
-		benchmarkIntake(b, &simulated{Stores: 1000, Ranges: 375_000, ChangesPerSecond: 1_250_000, Tick: 25 * time.Millisecond})
-	})
+	for _, stores := range []*simulated{
+		{Stores: 400, Ranges: 150_000, ChangesPerSecond: 500_000},
+		{Stores: 400, Ranges: 150_000, ChangesPerSecond: 1_000_000},
+		{Stores: 1000, Ranges: 375_000, ChangesPerSecond: 313_000}, // One shard's part, of four.
+		{Stores: 1000, Ranges: 375_000, ChangesPerSecond: 1_250_000},
+	} {
+		b.Run(fmt.Sprintf("stores=%d/rate=%d", stores.Stores, stores.ChangesPerSecond), func(b *testing.B) { benchmarkIntake(b, stores) })
+	}
 }
 
 func benchmarkIntake(b *testing.B, stores *simulated) {
+	// Every range is subscribed to before the load begins.
+	stores.Tick, stores.Begin = 25*time.Millisecond, time.Now().Add(6*time.Second)
 	stores.start(b)
-	c := startIntake(b, stores).Open(cursor.Request{From: timestamp.At(time.Now().Add(5*time.Second)) - 1, Until: timestamp.Max})
+	c := startIntake(b, stores).Open(cursor.Request{From: timestamp.At(stores.Begin.Add(2*time.Second)) - 1, Until: timestamp.Max})
 	defer c.Close()
 	const maxLag = 5 * time.Second
 	ctx, cancel := context.WithTimeout(b.Context(), 2*time.Minute)
@@ -46,7 +51,7 @@ func benchmarkIntake(b *testing.B, stores *simulated) {
 	next := func() cursor.Batch {
 		batch, err := c.Next(ctx)
 		if err != nil || batch.Checkpoint != 0 && time.Since(batch.Checkpoint.Time()) > maxLag {
-			b.Fatalf("capture fell behind at %s, with error %v", batch.Checkpoint.Time(), err)
+			b.Fatalf("capture fell behind; its cursor's error is %v", err)
 		}
 		return batch
 	}
@@ -92,7 +97,7 @@ func cpuTime() time.Duration {
 }
 
 func startIntake(b *testing.B, stores *simulated) *cursor.Source {
-	cfg := Config{Memory: 1 << 30, Disk: 1 << 30}
+	cfg := Config{Memory: 2 << 30, Disk: 2 << 30}
 	LimitMemory(cfg.Memory)
 	sh, err := shard.Open(cfg.shard(vfs.Default, b.TempDir(), 1, slog.Default()))
 	if err != nil {

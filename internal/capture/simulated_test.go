@@ -35,6 +35,7 @@ type simulated struct {
 	Stores, Ranges   int64
 	ChangesPerSecond int64 // Two to a commit, on different stores.
 	Tick             time.Duration
+	Begin            time.Time // Of the changes.
 	address          string
 }
 
@@ -89,6 +90,7 @@ func (simulatedDirectory) Ranges(context.Context, span.Span) ([]*pb.RangeState, 
 
 // count returns how many changes each store has made up to a whole millisecond.
 func (s *simulated) count(ms int64) int64 {
+	ms = max(ms-s.Begin.UnixMilli(), 0)
 	perSecond := s.ChangesPerSecond / s.Stores
 	return ms/1000*perSecond + ms%1000*perSecond/1000
 }

@@ -140,7 +140,8 @@ func inKeyOrder(records []change.Record) []change.Record {
 // by key, and again if they were sent before.
 func (w *world) send(i int) {
 	for _, r := range inKeyOrder(w.between(rangeSpan(i), w.resolved[i], w.now)) {
-		w.must(w.shard.Add(w.t.Context(), change.Block{}.AppendRecord(r)))
+		// A block with much spare room is copied, and the others are kept.
+		w.must(w.shard.Add(w.t.Context(), make(change.Block, 0, len(r)%3*blockBytes).AppendRecord(r)))
 		w.must(w.shard.Spill())
 	}
 }

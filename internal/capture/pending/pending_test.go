@@ -40,7 +40,8 @@ func fill(t *testing.T, rng *rand.Rand, s *Set) []change.Record {
 	for range 3000 {
 		ts, key := timestamp.TS(1+rng.IntN(1+rng.IntN(40))), rng.IntN(1000)
 		b := put(ts, fmt.Sprint(key), []int{0, 9, 30, 2 * blockBytes}[key%4])
-		s.Add(b)
+		// A block with much spare room is copied, and the others are kept.
+		s.Add(slices.Grow(b, rng.IntN(2)*blockBytes))
 		if all = append(all, b.First()); rng.IntN(spillOdds) == 0 {
 			spill(t, s, 1<<20)
 		}
@@ -120,7 +121,7 @@ func TestArrivalsSurviveASpillUnderTheirReader(t *testing.T) {
 		return len(b) > 0
 	}
 	for ts := timestamp.TS(1); ts <= 500; ts++ {
-		if s.Add(put(ts, "k", 1)); ts%11 == 0 {
+		if s.Add(slices.Grow(put(ts, "k", 1), int(ts%5)*blockBytes)); ts%11 == 0 {
 			read()
 		}
 		if ts%70 == 0 {

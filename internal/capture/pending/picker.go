@@ -63,8 +63,7 @@ func (p *Picker) Result() (change.Block, change.Position) {
 }
 
 func (p *Picker) compact() {
-	var sorted order
-	sorted.add(p.held, 0, timestamp.Max)
+	sorted := order{[]change.Block{p.held}, appendEntries(nil, p.held, 0)}
 	sorted.sort()
 	kept := make(change.Block, 0, min(len(p.held), p.maxBytes))
 	var last change.Record

@@ -30,17 +30,25 @@ type Offset uint64
 
 // A chunk is consecutive arrivals.
 type chunk struct {
-	start          Offset
-	changes        change.Block
-	count          int
+	start   Offset
+	changes change.Block
+	// index is made on arrival, while the changes are in the processor's cache.
+	// A chunk takes part in several seals, which would each have to walk it.
+	index          []entry
 	oldest, newest timestamp.TS
 }
 
 func (c *chunk) end() Offset { return c.start + Offset(len(c.changes)) }
 
-func (c *chunk) note(ts timestamp.TS) {
-	c.count++
-	c.oldest, c.newest = min(c.oldest, ts), max(c.newest, ts)
+func (c *chunk) bytes() int64 { return int64(cap(c.changes) + cap(c.index)*entryBytes) }
+
+// note indexes the changes from an offset on.
+func (c *chunk) note(offset int) {
+	known := len(c.index)
+	c.index = appendEntries(c.index, c.changes, offset)
+	for _, e := range c.index[known:] {
+		c.oldest, c.newest = min(c.oldest, e.ts), max(c.newest, e.ts)
+	}
 }
 
 // A block of at least one part in minAdoptedShare of a chunk's size becomes a
@@ -96,9 +104,7 @@ func (s *Set) Add(b change.Block) {
 		spare := c.changes[len(c.changes):]
 		c.changes = slices.Clip(c.changes)
 		s.startChunk(b)
-		for r := range b.Records() {
-			c.note(r.TS())
-		}
+		c.note(0)
 		s.startChunk(spare)
 		return
 	}
@@ -113,16 +119,16 @@ func (s *Set) Add(b change.Block) {
 				break
 			}
 			n += r.Size()
-			c.note(r.TS())
 		}
 		c.changes, b = append(c.changes, b[:n]...), b[n:]
+		c.note(len(c.changes) - n)
 	}
 }
 
 func (s *Set) startChunk(changes change.Block) {
 	if len(s.now.open.changes) > 0 {
 		s.now.full = append(s.now.full, s.now.open)
-		s.usage.Chunks += int64(cap(s.now.open.changes))
+		s.usage.Chunks += s.now.open.bytes()
 	}
 	s.now.open = chunk{start: s.now.open.end(), changes: changes, oldest: timestamp.Max}
 }
@@ -189,7 +195,7 @@ func (s *Set) dropChunks(drop func(chunk) bool) {
 	kept := make([]chunk, 0, len(s.now.full))
 	for _, c := range s.now.full {
 		if drop(c) {
-			s.usage.Chunks -= int64(cap(c.changes))
+			s.usage.Chunks -= c.bytes()
 		} else {
 			kept = append(kept, c)
 		}

@@ -21,17 +21,21 @@ type entry struct {
 	block, offset uint32
 }
 
-// add lists the records of b above after and at or below upTo.
-func (o *order) add(b change.Block, after, upTo timestamp.TS) {
-	block := uint32(len(o.blocks))
-	o.blocks = append(o.blocks, b)
-	for offset := 0; offset < len(b); {
+const entryBytes = 16
+
+// appendEntries lists the records of b from an offset on, as those of block 0.
+func appendEntries(entries []entry, b change.Block, offset int) []entry {
+	count := 0
+	for range b[offset:].Records() {
+		count++
+	}
+	entries = slices.Grow(entries, count)
+	for offset < len(b) {
 		r := b[offset:].First()
-		if ts := r.TS(); after < ts && ts <= upTo {
-			o.entries = append(o.entries, entry{ts, block, uint32(offset)})
-		}
+		entries = append(entries, entry{ts: r.TS(), offset: uint32(offset)})
 		offset += r.Size()
 	}
+	return entries
 }
 
 // sortChunks returns the chunks' records above after and at or below upTo.
@@ -39,14 +43,20 @@ func sortChunks(chunks []chunk, after, upTo timestamp.TS) *order {
 	expected := 0
 	for _, c := range chunks {
 		if c.oldest > after && c.newest <= upTo {
-			expected += c.count
+			expected += len(c.index)
 		}
 	}
 	o := &order{entries: make([]entry, 0, expected)}
 	for _, c := range chunks {
-		if c.newest > after && c.oldest <= upTo {
-			o.add(c.changes, after, upTo)
+		if c.newest <= after || c.oldest > upTo {
+			continue
 		}
+		for _, e := range c.index {
+			if after < e.ts && e.ts <= upTo {
+				o.entries = append(o.entries, entry{e.ts, uint32(len(o.blocks)), e.offset})
+			}
+		}
+		o.blocks = append(o.blocks, c.changes)
 	}
 	o.sort()
 	return o

@@ -98,8 +98,8 @@ func TestFailingDiskHoldsNoReaderBackAndStopsTheShardWithAdvice(t *testing.T) {
 			}
 			return nil
 		})))
-		for ts := range timestamp.TS(40) {
-			if err := s.Add(t.Context(), put(ts+2)); err != nil {
+		for ts := timestamp.TS(2); s.Stats().Pending.Chunks <= s.cfg.PendingBytes*9/8; ts++ {
+			if err := s.Add(t.Context(), put(ts)); err != nil {
 				t.Fatal(err)
 			}
 		}
