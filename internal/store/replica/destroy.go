@@ -51,12 +51,13 @@ func (h *Host) destroy(r *replica, goneBelow uint64) {
 	h.counts.Destroyed++
 }
 
-// clear deletes keys that no replica holds any longer. A crash may leave them,
+// clear deletes keys that no replica holds any longer. A power cut may leave them,
 // which is harmless: a snapshot replaces all that is in its span.
 func (h *Host) clear(sp span.Span) {
 	for _, b := range boundsOf(sp) {
 		engine.Clear(h.disk, b)
 	}
+	h.disk.Commit() // A store that has nothing else to write would keep them.
 }
 
 // boundsOf returns where the engine keeps a span, in ascending order.

@@ -98,7 +98,12 @@ func (h *Host) Receive(f *Frame) {
 	}
 	h.echoed = h.echoed || news.Echoed
 	if news.Lost {
-		h.each(func(r *replica) { h.setSupport(r, p.Store, 0) })
+		h.each(func(r *replica) {
+			if h.setSupport(r, p.Store, 0); r.grantedTo == p.Store {
+				// What was lost may have said that it no longer leads, or wants us.
+				p.addGrant(grant{r.rangeID, r.id, r.grantedTerm})
+			}
+		})
 	}
 	if p.Trusted() {
 		for _, g := range f.grants {

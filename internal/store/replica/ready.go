@@ -47,7 +47,9 @@ func (h *Host) handleReady(r *replica, rd raft.Ready) {
 		h.install(r)
 	}
 	if len(rd.Entries) > 0 {
-		r.replayTo = min(r.replayTo, rd.Entries[0].GetIndex()-1)
+		if kept := rd.Entries[0].GetIndex() - 1; kept < r.log.last() { // What is replaced was never applied.
+			r.replayTo = min(r.replayTo, kept)
+		}
 		h.logBytes += r.log.append(rd.Entries)
 		h.disk.add(r, rd.Entries)
 		h.unsaved.add(r)
@@ -109,7 +111,12 @@ func (h *Host) sendRaft(r *replica, m *raftpb.Message) {
 	case raftpb.MsgSnap:
 		h.env.SendSnapshot(Transfer{Range: r.rangeID, To: m.GetTo(), term: m.GetTerm()})
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if r.leader == nil { // Otherwise it is a new range, which has inherited its leader.
+		switch {
+		case r.leader != nil: // It is a new range, which has inherited its leader.
+		case m.GetType() == raftpb.MsgVote:
+			// The others' votes alone could elect it, in a term that a crash would let it win again.
+			h.held = append(h.held, heldMessage{r: r, raft: m})
+		default:
 			h.deliver(r, m)
 		}
 	default:

@@ -121,7 +121,9 @@ func (h *Host) replay(n uint64, record []byte) error {
 		entries := readEntries(&in, in.Uint())
 		if in.Err() == nil && len(entries) > 0 && r != nil && n >= r.logFrom {
 			h.logBytes += r.log.append(entries)
-			r.commit = max(r.commit, min(commit, r.log.last()))
+			if r.commit = max(r.commit, min(commit, r.log.last())); r.commit > r.log.last() {
+				return fmt.Errorf("it replaces committed entries of range %d", r.rangeID)
+			}
 			h.unsaved.add(r)
 		}
 	}

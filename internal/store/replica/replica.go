@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"io"
 	"log"
 	"math"
@@ -77,7 +78,9 @@ type leadership struct {
 	proposed uint64          // The index of our last entry.
 	latches  map[uint64]bool // Hashes of the keys that have effects in flight.
 	// reshaping says that a command on the range itself is in flight.
-	reshaping     bool
+	reshaping bool
+	// removingFrom is the range as control is to see it until a removal is safe to act on.
+	removingFrom  *pb.Range
 	transferUntil time.Duration // Zero unless handing over.
 	merge         mergeProgress
 	load          load
@@ -90,8 +93,8 @@ func (r *replica) member() bool { return r.desc.ReplicaOn(pb.StoreOf(r.id)) == r
 
 func (r *replica) state() *pb.RangeState {
 	s := &pb.RangeState{Range: r.desc, Leader: pb.StoreOf(r.lead), Term: r.term, Bytes: r.table.Bytes}
-	if r.leader != nil {
-		s.RequestsPerSecond = r.leader.load.rate
+	if l := r.leader; l != nil {
+		s.Range, s.RequestsPerSecond = cmp.Or(l.removingFrom, r.desc), l.load.rate
 	}
 	return s
 }

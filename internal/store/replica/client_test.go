@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// This file is what clients and control do to a rig.
+
+// leader returns the node with the best claim to lead key, or nil.
+func (c *rig) leader(key string) (best *node) {
+	for _, n := range c.running() {
+		if !n.leads(key) {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(n.replica(key).desc.Version, best.replica(key).desc.Version), cmp.Compare(n.replica(key).term, best.replica(key).term)) > 0 {
+			best = n
+		}
+	}
+	return best
+}
+
+// replace waits until some store other than old leads key.
+func (c *rig) replace(old *node, key string) *node {
+	c.Helper()
+	c.until("another store leads", func() bool { return c.leader(key) != nil && c.leader(key) != old })
+	return c.leader(key)
+}
+
+func (c *rig) lead(key string, store uint64) {
+	c.Helper()
+	if c.replace(nil, key).id != store {
+		c.order(key, transferTo(store))
+	}
+	c.until("the successor serves", func() bool { return c.leader(key) == c.nodes[store] })
+	c.run(2 * TickInterval)
+}
+
+// begin gives a step to the leader of key. The response is filled in later.
+func (c *rig) begin(key string, req *pb.StepRequest) **pb.StepResponse {
+	var response *pb.StepResponse
+	n := c.replace(nil, key)
+	req.Range = n.replica(key).desc
+	n.host.Step(req, func(r *pb.StepResponse) { response = r })
+	return &response
+}
+
+func (c *rig) order(key string, req *pb.StepRequest) {
+	c.Helper()
+	response := c.begin(key, req)
+	c.until("the step ends", func() bool { return *response != nil })
+	if (*response).Refusal != stepDone {
+		c.Fatalf("%v was refused: %v", req, *response)
+	}
+	c.run(2 * TickInterval)
+}
+
+func (c *rig) splitAt(keys ...string) *pb.StepRequest {
+	split := &pb.Split{}
+	for _, key := range keys {
+		c.rangeIDs++
+		split.Keys, split.RangeIds = append(split.Keys, []byte(key)), append(split.RangeIds, c.rangeIDs)
+	}
+	return &pb.StepRequest{Step: &pb.StepRequest_Split{Split: split}}
+}
+
+func (c *rig) split(keys ...string) { c.order(keys[0], c.splitAt(keys...)) }
+
+func (c *rig) mergeWith(right string) *pb.StepRequest {
+	return &pb.StepRequest{Step: &pb.StepRequest_Merge{Merge: c.leader(right).replica(right).desc}}
+}
+
+func (c *rig) addVoter(key string, store uint64) {
+	c.order(key, &pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: store}})
+	c.order(key, &pb.StepRequest{Step: &pb.StepRequest_Promote{Promote: store}})
+}
+
+func removal(store uint64) *pb.StepRequest {
+	return &pb.StepRequest{Step: &pb.StepRequest_Remove{Remove: store}}
+}
+
+type answer struct {
+	done  bool
+	reply any
+	err   error
+}
+
+func (n *node) submit(command txn.Command) *answer {
+	a := &answer{}
+	n.host.Submit(&Request{Command: command, Done: func(reply any, err error) { *a = answer{true, reply, err} }})
+	return a
+}
+
+// call returns the reply of the leader of the command's first key.
+func (c *rig) call(command txn.Command) any {
+	c.Helper()
+	a := c.replace(nil, string(command.Keys[0])).submit(command)
+	c.until("the request is answered", func() bool { return a.done })
+	c.must(a.err)
+	return a.reply
+}
+
+// A client's transaction writes each key's own name, or deletes it. The first
+// key that it locks is its primary.
+type client struct {
+	*rig
+	start   timestamp.TS
+	primary string
+	ttl     time.Duration
+	deletes bool
+}
+
+func (c *rig) client() *client { return &client{rig: c, start: c.now(), ttl: time.Hour} }
+
+func (t *client) prewrite(key string) txn.Command {
+	t.primary = cmp.Or(t.primary, key)
+	m := &kvrpcpb.Mutation{Key: []byte(key), Value: []byte(key)}
+	if t.deletes {
+		m.Op, m.Value = kvrpcpb.Op_Del, nil
+	}
+	return txn.Prewrite(&kvrpcpb.PrewriteRequest{
+		Mutations: []*kvrpcpb.Mutation{m}, PrimaryLock: []byte(t.primary),
+		StartVersion: uint64(t.start), MinCommitTs: uint64(t.start + 1), LockTtl: uint64(t.ttl.Milliseconds()),
+	})
+}
+
+func (t *client) lock(keys ...string) *client {
+	t.Helper()
+	for _, key := range keys {
+		if refusals := t.call(t.prewrite(key)).(*kvrpcpb.PrewriteResponse).Errors; refusals != nil {
+			t.Fatalf("the prewrite of %s was refused: %v", key, refusals)
+		}
+	}
+	return t
+}
+
+func (t *client) tryCommit(key string, ts timestamp.TS) *kvrpcpb.KeyError {
+	t.Helper()
+	req := &kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(key)}, StartVersion: uint64(t.start), CommitVersion: uint64(ts)}
+	return t.call(txn.Commit(req)).(*kvrpcpb.CommitResponse).Error
+}
+
+func (t *client) commit(key string, ts timestamp.TS) timestamp.TS {
+	t.Helper()
+	if refusal := t.tryCommit(key, ts); refusal != nil {
+		t.Fatalf("the commit of %s was refused: %v", key, refusal)
+	}
+	return ts
+}
+
+func (c *rig) put(key string) timestamp.TS { return c.client().lock(key).commit(key, c.now()) }
+
+func (c *rig) delete(key string) timestamp.TS {
+	t := c.client()
+	t.deletes = true
+	return t.lock(key).commit(key, c.now())
+}
+
+func get(key string, ts timestamp.TS) txn.Command {
+	return txn.Get(&kvrpcpb.GetRequest{Key: []byte(key), Version: uint64(ts)})
+}
+
+// versions returns the timestamps of all that the node's engine has of key.
+func (n *node) versions(key string) (all []timestamp.TS) {
+	view, _ := n.host.View()
+	defer view.Close()
+	n.rig.must(mvcc.Versions(view, span.Key([]byte(key)), 0, timestamp.Max, func(v mvcc.Version) bool {
+		all = append(all, v.TS)
+		return true
+	}))
+	return all
+}
+
+// collect raises the node's horizon, and sweeps until there is nothing to sweep.
+func (n *node) collect(horizon timestamp.TS) {
+	n.host.RaiseHorizon(horizon)
+	for s := n.host.NextSweep(); s != nil; s = n.host.NextSweep() {
+		for more := true; more; more = n.host.FinishSweep(s) {
+			n.rig.must(s.Run())
+		}
+	}
+}
+
+// feed subscribes to the whole keyspace, and describes what the catch-up sends.
+func (n *node) feed(from timestamp.TS) (sent []string) {
+	session := n.Open(&pb.StreamHello{})
+	defer session.Close()
+	session.Subscribe([]*pb.StreamSubscribe{{From: uint64(from), Generation: 1}})
+	for scan := n.NextScan(); scan != nil; scan = n.NextScan() {
+		scan.Run()
+		n.Finish(scan)
+	}
+	for session.Pending() {
+		frame := session.Next()
+		for r := range change.Block(frame.Changes).Records() {
+			sent = append(sent, describe(string(r.Key()), r.TS()))
+		}
+		for _, e := range frame.Events {
+			if e.Kind == pb.StreamEvent_KIND_TOO_OLD {
+				sent = append(sent, "too old")
+			}
+		}
+	}
+	return sent
+}
+
+func describe(key string, ts timestamp.TS) string { return fmt.Sprint(key, "@", ts) }
+
+func transferTo(store uint64) *pb.StepRequest {
+	return &pb.StepRequest{Step: &pb.StepRequest_Transfer{Transfer: store}}
+}
