@@ -164,8 +164,8 @@ func (s *stream) receive(encoded []byte) {
 	if len(requests) > 0 {
 		s.toStore(func() { s.session.Subscribe(requests) })
 	}
-	if c.waiting.Usage().Chunks > 2000 {
-		if run, err := c.waiting.View().Spill(1500); run != nil {
+	if c.waiting.Usage().Chunks > 600 {
+		if run, err := c.waiting.View().Spill(500); run != nil {
 			must(err)
 			c.waiting.Spilled(run)
 			w.count("spills", 1)

@@ -27,8 +27,18 @@ func (w *world) runClient(a *actor) {
 			a.read(pick(w, w.keys...))
 		} else {
 			a.transact(pick(w, "plain", "plain", "plain", "plain", "plain", "plain", "plain", "plain",
-				"old client", "rolls back", "vanishes after prewrite", "vanishes after primary", "long", "stale commit"))
+				"old client", "rolls back", "vanishes after prewrite", "vanishes after primary", "long", "stale commit", "repeats prewrite"))
 		}
+	}
+	w.clients--
+}
+
+// runLoyalReader gives a deposed leader its chance to serve an old value.
+func (w *world) runLoyalReader(a *actor) {
+	w.clients++
+	a.loyal = true
+	for key := pick(w, w.keys...); !w.healed; a.sleep(w.upTo(60 * ms)) {
+		a.read(key)
 	}
 	w.clients--
 }
@@ -49,8 +59,12 @@ func call[Reply any](a *actor, key []byte, command txn.Command) (reply *Reply, f
 	}
 	for range callTries {
 		state := a.control.locate(key)
+		if a.loyal && a.route != nil && a.route.Range.Span().Contains(key) {
+			state = a.route
+		}
+		a.route = state
 		store := state.Leader
-		if a.oneIn(8) { // As a stale cache would. It may find a deposed leader.
+		if !a.loyal && a.oneIn(8) { // As a stale cache would. It may find a deposed leader.
 			store = pick(a.world, a.machines...).id
 		}
 		got, answered := wait(a, callTimeout, func(reply func(answer)) {
@@ -67,6 +81,9 @@ func call[Reply any](a *actor, key []byte, command txn.Command) (reply *Reply, f
 		})
 		if answered && got.err == nil {
 			return got.reply.(*Reply), state.Range, doubt
+		}
+		if answered || a.running(store) == nil {
+			a.route = nil
 		}
 		doubt = doubt || !answered || errors.Is(got.err, replica.ErrUnknown) || errors.Is(got.err, txn.ErrForgotten)
 		a.sleep(a.upTo(20 * ms))
@@ -86,6 +103,13 @@ func (a *actor) transact(kind string) {
 		keys[i] = m.Key
 	}
 	primary := pick(a.world, keys...)
+	if kind == "repeats prewrite" { // After the end, and perhaps after its record has been collected.
+		defer a.spawn(func(late *actor) {
+			if late.sleep(late.upTo(2 * time.Second)); !late.healed {
+				late.prewrite(mutations, primary, start, kind)
+			}
+		})
+	}
 	if !a.prewrite(mutations, primary, start, kind) || kind == "rolls back" {
 		for _, key := range keys {
 			call[kvrpcpb.BatchRollbackResponse](a, key, txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: start, Keys: [][]byte{key}}))
@@ -210,7 +234,7 @@ func (a *actor) read(key []byte) (ok bool) {
 	if !a.healed && a.oneIn(3) {
 		ts = uint64(timestamp.TS(ts).Add(-a.upTo(2 * time.Second)))
 	}
-	if a.oneIn(8) {
+	if !a.loyal && a.oneIn(8) {
 		key = nil
 	}
 	for from, tries := key, 0; ; {

@@ -30,7 +30,8 @@ type control struct {
 	known            []*pb.RangeState // The latest report of each range there ever was.
 	led              map[[2]uint64]span.Span
 	frontier         *frontier.Frontier
-	horizon          timestamp.TS
+	past             []*pb.Range // Every report.
+	history          *pb.HorizonRecord
 }
 
 func (c *control) init(w *world) {
@@ -38,6 +39,7 @@ func (c *control) init(w *world) {
 	*c = control{
 		w: w, rangeIDs: 1, first: first, known: []*pb.RangeState{{Range: first}}, frontier: frontier.New(span.Span{}, 0),
 		synced: map[uint64]uint64{}, gone: map[uint64]bool{}, led: map[[2]uint64]span.Span{},
+		past: []*pb.Range{first}, history: &pb.HorizonRecord{},
 	}
 }
 
@@ -45,6 +47,8 @@ func (c *control) timestamp() timestamp.TS {
 	c.last = max(c.last+1, timestamp.At(epoch.Add(c.w.now+c.skew)))
 	return c.last
 }
+
+func (c *control) horizon() timestamp.TS { return timestamp.TS(c.history.Horizon) }
 
 func (c *control) newStore() uint64 {
 	c.stores++
@@ -57,7 +61,7 @@ func (c *control) report(store uint64, state *pb.RangeState) {
 	if before, led := c.led[[2]uint64{store, r.Id}]; led {
 		c.frontier.Unfollow(store, before, pb.Cause_CAUSE_NO_LEADER)
 	}
-	c.led[[2]uint64{store, r.Id}] = r.Span()
+	c.led[[2]uint64{store, r.Id}], c.past = r.Span(), append(c.past, r)
 	c.frontier.Claim(frontier.Claim{Span: r.Span(), Store: store, Range: r.Id, Version: r.Version, Term: state.Term})
 	c.frontier.Follow(store, r.Span())
 	i := slices.IndexFunc(c.known, func(k *pb.RangeState) bool { return k.Range.Id == r.Id })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/control/horizon"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 )
 
@@ -11,7 +12,7 @@ import (
 // have many of a kind and some none.
 func (w *world) harmForever(a *actor) {
 	all := []func(*machine) (undo func()){
-		w.crashOne, w.crashAll, w.pause, w.isolate, w.cutOneWay, w.slowLink, w.lossyLink, w.slowDisk,
+		w.crashOne, w.crashAll, w.pause, w.isolate, w.cutOneWay, w.slowLink, w.lossyLink, w.slowDisk, w.delayInbound, w.wrongClock,
 		w.stopOracle, w.skewOracle, w.restartCapture, w.pauseCapture, w.cutCapture, w.collect, w.collect, w.handOver, w.loseDisk,
 	}
 	mix := []func(*machine) func(){pick(w, all...)}
@@ -22,10 +23,33 @@ func (w *world) harmForever(a *actor) {
 	}
 	gap := pick(w, 300*ms, time.Second)
 	for a.sleep(500 * ms); !w.healed; a.sleep(w.upTo(gap)) {
-		if undo := pick(w, mix...)(pick(w, w.machines...)); undo != nil {
-			w.after(w.upTo(pick(w, 50*ms, time.Second, 2*time.Second)), undo)
-		}
+		w.harm(pick(w, mix...), pick(w, w.machines...))
 	}
+}
+
+func (w *world) harm(fault func(*machine) (undo func()), m *machine) {
+	if undo := fault(m); undo != nil {
+		w.after(w.upTo(pick(w, 50*ms, time.Second, 2*time.Second)), undo)
+	}
+}
+
+// ambush may strike in the moment after a range has changed, when the replicas do
+// not yet agree that it has. Faults at random times seldom find that moment.
+func (w *world) ambush(m *machine) {
+	if w.ambushOdds == 0 || !w.oneIn(w.ambushOdds) {
+		return
+	}
+	w.after(w.upTo(2*ms), func() {
+		if w.healed {
+			return
+		}
+		w.note("ambushes", m.id)
+		faults := []func(*machine) func(){w.crashOne, w.pause, w.isolate, w.delayInbound, w.cutOneWay, w.slowDisk}
+		w.harm(pick(w, faults...), m)
+		if w.oneIn(2) {
+			w.harm(pick(w, faults...), pick(w, w.machines...))
+		}
+	})
 }
 
 func (w *world) crashOne(m *machine) func() {
@@ -97,6 +121,26 @@ func (w *world) slowLink(m *machine) func() {
 	return func() { l.slow = 0 }
 }
 
+// delayInbound keeps a store from learning what its peers have done meanwhile.
+func (w *world) delayInbound(m *machine) func() {
+	delay := w.upTo(1500 * ms)
+	w.note("inbound delays", m.id, delay)
+	set := func(delay time.Duration) {
+		for _, other := range w.machines {
+			w.net.links[other.index][m.index].slow = delay
+		}
+	}
+	set(delay)
+	return func() { set(0) }
+}
+
+// wrongClock makes a store suspect its peers too soon, or never.
+func (w *world) wrongClock(m *machine) func() {
+	m.drift = pick(w, -1, -0.8, 4)
+	w.note("wrong clocks", m.id, m.drift)
+	return func() { m.drift = 0 }
+}
+
 func (w *world) lossyLink(m *machine) func() {
 	l := &w.net.links[m.index][w.rand.IntN(len(w.machines))]
 	l.lossy = true
@@ -124,7 +168,7 @@ func (w *world) skewOracle(*machine) func() {
 
 func (w *world) restartCapture(*machine) func() {
 	// A consumer below the horizon would be refused before it reached a capture node.
-	if c := pick(w, w.captures...); c.sealed >= w.control.horizon {
+	if c := pick(w, w.captures...); c.sealed >= w.control.horizon() {
 		w.note("capture restarts", c.index)
 		c.hangUp(history.Broken)
 		c.restart(c.sealed)
@@ -144,13 +188,16 @@ func (w *world) cutCapture(m *machine) func() {
 	return w.cut(m.index, pick(w, w.captures...).index)
 }
 
-// collect forces the horizon as far as it may ever go, or nearly.
+// collect tries to force the horizon to the present, and then as far as it may go, or nearly.
 func (w *world) collect(*machine) func() {
 	c := &w.control
-	c.horizon = max(c.horizon, c.frontier.Checkpoint().Add(-pick(w, 0, 300*ms)))
-	w.note("collections", c.horizon)
+	resolved := c.frontier.Checkpoint()
+	if horizon.Raise(c.history, c.timestamp(), resolved) != nil {
+		must(horizon.Raise(c.history, resolved.Add(-pick(w, 0, 300*ms)), resolved))
+	}
+	w.note("collections", c.horizon())
 	w.history.Collections = append(w.history.Collections, history.Collection{
-		Interval: history.Interval{Call: w.now, Return: w.now + 1}, Horizon: history.TS(c.horizon), Force: true, OK: true,
+		Interval: history.Interval{Call: w.now, Return: w.now + 1}, Horizon: history.TS(c.horizon()), Force: true, OK: true,
 	})
 	return nil
 }

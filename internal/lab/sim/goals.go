@@ -94,7 +94,7 @@ func (w *world) replicasDiffer() string {
 func (p *process) contents(r *pb.Range) (sum change.Sum) {
 	view, _ := p.host.View()
 	defer view.Close()
-	horizon := p.w.control.horizon
+	horizon := p.w.control.horizon()
 	add := func(c change.Change) bool {
 		record, _ := change.Block(nil).Append(c).Cut()
 		sum.Add(record)

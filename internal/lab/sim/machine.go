@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
@@ -21,6 +22,7 @@ type machine struct {
 	id       uint64 // Of the store on the disk, or 0.
 	disk     *engine.Memory
 	slowDisk time.Duration
+	drift    float64  // What its clock gains in a second. At -1 it stands still.
 	process  *process // Nil while down.
 }
 
@@ -28,6 +30,7 @@ type machine struct {
 type process struct {
 	*machine
 	*publisher.Core
+	account
 	store    uint64
 	host     *replica.Host
 	streams  []*stream
@@ -61,6 +64,7 @@ func (m *machine) start() {
 		}
 	}
 	p := &process{machine: m, store: m.id, began: w.now}
+	p.account = account{led: map[uint64]span.Span{}, latest: make([]*promise, len(w.keys))}
 	p.Core = publisher.NewCore(source{p}, w.publisherLimits)
 	p.host, err = replica.Open(replica.Config{Store: m.id, Incarnation: self.Incarnation, Engine: m.disk, Env: p, Observer: p, Limits: w.hostLimits})
 	must(err)
@@ -68,7 +72,7 @@ func (m *machine) start() {
 
 	lastTick := w.now
 	p.every(replica.TickInterval, func() {
-		p.host.Tick(w.now - lastTick)
+		p.host.Tick(time.Duration(float64(w.now-lastTick) * (1 + m.drift)))
 		lastTick = w.now
 	})
 	p.every(fenceInterval, func() {
@@ -178,9 +182,12 @@ func (p *process) chores() {
 	c := &p.w.control
 	if !c.down {
 		c.synced[p.store] = p.host.Stats().Synced
-		p.host.RaiseHorizon(c.horizon)
+		p.host.RaiseHorizon(c.horizon())
 		p.host.Found(c.first)
 		for _, key := range p.host.Doubts() {
+			if past := pick(p.w, c.past...); past.Span().Contains(key) {
+				p.host.Reconcile(key, past) // As from a control node that lags.
+			}
 			p.host.Reconcile(key, c.locate(key).Range)
 		}
 	}
@@ -271,27 +278,18 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 				if installed = err == nil; !installed {
 					p.w.count("snapshots refused", 1)
 				}
+				p.w.ambush(to.machine)
 			})
 		}
 	})
 }
 
-func (p *process) Report(state *pb.RangeState) { p.w.control.report(p.store, state) }
-func (p *process) Unreport(rangeID uint64)     { p.w.control.unreport(p.store, rangeID) }
-func (p *process) Fatal(err error)             { panic(err) }
+func (p *process) Fatal(err error) { panic(err) }
 
 func (p *process) Behind(uint64) {
 	p.w.note("old disks caught by a frame", p.store)
 	p.paused = true
 	p.w.after(0, p.wipe)
-}
-
-func (p *process) Watermark(w *pb.Watermark) {
-	p.Core.Watermark(w)
-	p.w.control.frontier.Watermark(p.store, w)
-	for _, l := range w.Laggards {
-		p.w.count("laggards: "+l.Cause.String(), 1)
-	}
 }
 
 type source struct{ p *process }

@@ -7,7 +7,7 @@
 // same checker as a run of real processes.
 //
 // Real: replica, txn, mvcc, support, resolver, publisher, subscriber, frontier,
-// pending and the log's framer. Modelled: control, the clients, and the shells.
+// horizon, pending and the log's framer. Modelled: control, the clients, and the shells.
 package sim
 
 import (
@@ -22,6 +22,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
@@ -57,6 +58,8 @@ type world struct {
 	net             network
 	history         history.History
 	keys            [][]byte
+	ledgers         []ledger // By key.
+	ambushOdds      int      // 0 for none.
 
 	healed, finished, diskLost bool
 	clients                    int // How many are still running.
@@ -67,7 +70,11 @@ type world struct {
 func Run(seed uint64, logf func(format string, args ...any)) (result Result) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, result: Result{Reached: map[string]int{}}}
 	defer func() {
-		if p := recover(); p != nil {
+		switch p := recover().(type) {
+		case nil:
+		case falseWatermark:
+			w.result.Err = p
+		default:
 			w.result.Err = fmt.Errorf("panic at %s: %v\n%s", w.now, p, debug.Stack())
 		}
 		for _, stop := range w.stops {
@@ -88,6 +95,7 @@ func Run(seed uint64, logf func(format string, args ...any)) (result Result) {
 	for _, m := range w.machines {
 		m.tally()
 	}
+	w.settle()
 	report := check.Run(check.Options{}, &w.history)
 	w.count("commits", report.Committed)
 	w.count("unknown outcomes", report.Unknown)
@@ -108,6 +116,7 @@ func (w *world) build() {
 	for i := range pick(w, 4, 12, 30) {
 		w.keys = append(w.keys, fmt.Appendf(nil, "k%02d", i))
 	}
+	w.ledgers, w.ambushOdds = make([]ledger, len(w.keys)), pick(w, 0, 0, 25, 100)
 	w.control.init(w)
 	for i := range pick(w, 4, 5) {
 		m := &machine{w: w, index: i}
@@ -123,6 +132,7 @@ func (w *world) build() {
 		w.clients++
 		w.spawn(w.runClient)
 	}
+	w.spawn(w.runLoyalReader)
 	for range 2 {
 		w.spawn(w.reshapeForever)
 	}
@@ -188,6 +198,9 @@ type actor struct {
 	*world
 	resume func()
 	yield  func(struct{}) bool
+	// A loyal client keeps to the leader that it knows until that refuses it.
+	loyal bool
+	route *pb.RangeState
 }
 
 // stopped unwinds an actor that is still waiting when the run ends.

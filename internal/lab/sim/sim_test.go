@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 2000, "how many seeds to run")
-	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds       = flag.Uint64("seeds", 2000, "how many seeds to run")
+	firstSeed   = flag.Uint64("seed", 1, "the first seed")
+	maxFailures = flag.Uint64("failures", 5, "begin no more seeds once so many have failed")
 )
 
 // mustReach are the rare paths. If no seed takes one, the simulation has stopped testing it.
@@ -21,7 +22,7 @@ var mustReach = []string{
 	"commits", "unknown outcomes", "commits turned back", "locks cleared by clients", "asks", "unsynced groups lost",
 	"splits", "merges", "merges aborted", "snapshots", "snapshots refused", "replicas destroyed", "garbage bytes",
 	"catch-up scans", "catch-up slices", "subscriptions dropped", "spills", "feeds overtaken by the horizon",
-	"wiped disks", "old disks caught by control", "old disks caught by a peer",
+	"ambushes", "wiped disks", "old disks caught by control", "old disks caught by a peer",
 	"laggards: CAUSE_LOCK", "laggards: CAUSE_NO_QUORUM", "laggards: CAUSE_MERGING",
 }
 
@@ -33,17 +34,21 @@ func TestSeeds(t *testing.T) {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	const maxFailures = 5
 	var next, failures atomic.Uint64
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	reached := map[string]int{}
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			for n := next.Add(1); n <= *seeds && failures.Load() < maxFailures; n = next.Add(1) {
+			for failures.Load() < *maxFailures {
+				n := next.Add(1)
+				if n > *seeds {
+					return
+				}
 				seed := *firstSeed + n - 1
 				result := Run(seed, nil)
-				if result.Err != nil && failures.Add(1) <= maxFailures {
+				if result.Err != nil {
+					failures.Add(1)
 					t.Errorf("seed %d: %v\nrepeat it, with its story: go test ./internal/lab/sim -run TestSeeds -seeds 1 -seed %[1]d -v", seed, result.Err)
 				}
 				mu.Lock()

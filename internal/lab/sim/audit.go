@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// The audit holds every watermark to its word. A consumer sees only the least of
+// them, so most false ones would be hidden by some other range that lags.
+
+// A ledger is what all stores have committed and promised of one key.
+type ledger struct {
+	versions []timestamp.TS
+	promises []*promise
+}
+
+// A promise says that a key has no version above after and at or below through.
+type promise struct {
+	after, through timestamp.TS
+	store          uint64
+	at             time.Duration
+}
+
+// A falseWatermark ends the run, by a panic.
+type falseWatermark struct{ error }
+
+func (p *promise) check(key []byte, version timestamp.TS) {
+	if p.after < version && version <= p.through {
+		panic(falseWatermark{fmt.Errorf("a watermark is false: at %s store %d resolved %q to %d without its version at %d", p.at, p.store, key, p.through, version)})
+	}
+}
+
+// An account is one process's side of the ledgers.
+type account struct {
+	led    map[uint64]span.Span
+	gained bool       // Some keys have come here since the last watermark.
+	latest []*promise // By key: what it has seen of it, and promised since.
+}
+
+func (p *process) lead(r *pb.Range) {
+	before, led := p.led[r.Id]
+	p.led[r.Id], p.gained = r.Span(), p.gained || !led || !before.Covers(r.Span())
+}
+
+func (p *process) saw(c change.Change) bool {
+	i := slices.IndexFunc(p.w.keys, func(key []byte) bool { return string(key) == string(c.Key) })
+	if l := &p.w.ledgers[i]; !slices.Contains(l.versions, c.TS) {
+		l.versions = append(l.versions, c.TS)
+		for _, made := range l.promises {
+			made.check(c.Key, c.TS)
+		}
+	}
+	p.seenThrough(i, c.TS)
+	return true
+}
+
+func (p *process) seenThrough(key int, ts timestamp.TS) {
+	if p.latest[key] == nil || p.latest[key].after < ts {
+		p.latest[key] = &promise{after: ts, store: p.store}
+		p.w.ledgers[key].promises = append(p.w.ledgers[key].promises, p.latest[key])
+	}
+}
+
+func (p *process) audit(w *pb.Watermark) {
+	if p.gained {
+		p.gained = false
+		view, horizon := p.host.View()
+		must(mvcc.Changes(view, span.Span{}, horizon, timestamp.Max, p.saw))
+		view.Close()
+		for i := range p.w.keys {
+			p.seenThrough(i, horizon)
+		}
+	}
+	for id, sp := range p.led {
+		resolved := timestamp.TS(w.Ts)
+		if i := slices.IndexFunc(w.Laggards, func(l *pb.Laggard) bool { return l.RangeId == id }); i >= 0 {
+			resolved = timestamp.TS(w.Laggards[i].Resolved)
+		}
+		for i, key := range p.w.keys {
+			if made := p.latest[i]; sp.Contains(key) && resolved > made.through {
+				made.through, made.at = resolved, p.w.now
+				for _, version := range p.w.ledgers[i].versions {
+					made.check(key, version)
+				}
+			}
+		}
+	}
+}
+
+// settle decides the transactions whose clients never heard back. Consumers and
+// reads cannot be relied on for that: a collection may leave them no trace.
+func (w *world) settle() {
+	for i := range w.history.Txns {
+		t := &w.history.Txns[i]
+		if t.Outcome != history.Unknown {
+			continue
+		}
+		t.Settled = history.Aborted
+		if slices.ContainsFunc(w.ledgers, func(l ledger) bool { return slices.Contains(l.versions, timestamp.TS(t.CommitTS)) }) {
+			t.Settled, t.SettledTS = history.Committed, t.CommitTS
+		}
+	}
+}
+
+// The methods below are the rest of replica.Env and replica.Observer.
+
+func (p *process) Report(state *pb.RangeState) {
+	p.lead(state.Range)
+	p.w.control.report(p.store, state)
+	p.w.ambush(p.machine)
+}
+
+func (p *process) Unreport(rangeID uint64) {
+	delete(p.led, rangeID)
+	p.w.control.unreport(p.store, rangeID)
+}
+
+func (p *process) Commit(rangeID uint64, c change.Change) {
+	p.saw(c)
+	p.Core.Commit(rangeID, c)
+}
+
+func (p *process) Watermark(w *pb.Watermark) {
+	p.audit(w)
+	p.Core.Watermark(w)
+	p.w.control.frontier.Watermark(p.store, w)
+	for _, l := range w.Laggards {
+		p.w.count("laggards: "+l.Cause.String(), 1)
+	}
+}
