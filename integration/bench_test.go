@@ -103,6 +103,16 @@ func (l *backlog) drain(b *testing.B, s system, flags ...string) {
 	b.ReportMetric(changes/b.Elapsed().Seconds(), "changes/s")
 	b.ReportMetric(float64(cpu.Microseconds())/changes, "cpu-µs/change")
 	b.ReportMetric(float64(peakKiB>>10), "peak-MiB")
+	reportLoad(b)
+}
+
+// reportLoad says how busy the machine was, without which a rate means little.
+func reportLoad(b *testing.B) {
+	var load float64
+	text, _ := os.ReadFile("/proc/loadavg")
+	if _, err := fmt.Sscan(string(text), &load); err == nil {
+		b.ReportMetric(load, "load")
+	}
 }
 
 var peakLine = regexp.MustCompile(`VmHWM:\s*(\d+)`)
@@ -186,4 +196,5 @@ func (l *backlog) bulkLoad(b *testing.B, o openSearchSystem) {
 		b.StopTimer()
 	}
 	b.ReportMetric(float64(l.sum.Count)*float64(b.N)/b.Elapsed().Seconds(), "changes/s")
+	reportLoad(b)
 }

@@ -67,6 +67,7 @@ type encoder struct {
 
 type group struct {
 	*parquet.ConcurrentRowGroupWriter
+	rows    []client.Change
 	encoded chan error
 }
 
@@ -85,21 +86,29 @@ func (e *encoder) add(c client.Change) error {
 }
 
 func (e *encoder) startGroup() error {
-	if len(e.inFlight) == maxGroupsInFlight {
+	var g group
+	if len(e.inFlight) < maxGroupsInFlight {
+		g = group{ConcurrentRowGroupWriter: e.file.BeginRowGroup(), encoded: make(chan error, 1)}
+	} else {
+		g = e.inFlight[0] // Its buffers are used again.
 		if err := e.writeOldest(); err != nil {
 			return err
 		}
 	}
-	g, rows := group{e.file.BeginRowGroup(), make(chan error, 1)}, e.rows
-	e.inFlight, e.rows, e.rowsBytes = append(e.inFlight, g), make([]client.Change, 0, len(rows)+len(rows)/8), 0
-	go func() { g.encoded <- g.encode(rows) }()
+	g.rows, e.rows, e.rowsBytes = e.rows, g.rows[:0], 0
+	e.inFlight = append(e.inFlight, g)
+	go func() {
+		err := g.encode()
+		clear(g.rows) // Lets go of the feed's batches.
+		g.encoded <- err
+	}()
 	return nil
 }
 
-func (g group) encode(rows []client.Change) error {
+func (g group) encode() error {
 	values := make([]parquet.Value, 0, valuesPerCall)
 	for i, column := range g.ColumnWriters() {
-		for some := range slices.Chunk(rows, valuesPerCall) {
+		for some := range slices.Chunk(g.rows, valuesPerCall) {
 			values = values[:0]
 			for j := range some {
 				v := columns[i](&some[j])

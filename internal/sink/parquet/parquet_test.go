@@ -73,16 +73,22 @@ func TestStaleCopyNeitherReplacesAFileNorAddsOne(t *testing.T) {
 }
 
 func TestLargeTransactionLeavesMemoryBeforeItsCommit(t *testing.T) {
-	w := open(t, t.TempDir()).(*writer)
+	dir := t.TempDir()
+	w := open(t, dir).(*writer)
+	var want []string
 	value := make([]byte, 1<<20)
 	_, _ = rand.Read(value)
 	for i := range 2 * maxGroupsInFlight * maxRowGroupBytes / len(value) {
+		want = append(want, fmt.Sprint(i))
 		if err := w.Write(t.Context(), []client.Change{{TS: 1, Key: fmt.Append(nil, i), Value: value}}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if info, err := w.open.spooled.Stat(); err != nil || info.Size() == 0 {
 		t.Errorf("nothing has been spooled: %v", err)
+	}
+	if err := apply(t, w, 1, "last"); err != nil || !slices.Equal(visible(t, dir), append(want, "last")) {
+		t.Errorf("the rows did not come back in order: %v", err)
 	}
 }
 
