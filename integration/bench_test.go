@@ -23,14 +23,14 @@ import (
 )
 
 var (
-	benchChanges = flag.Int("changes", 2_000_000, "the size of the benchmarks' backlog")
-	benchTxnKeys = flag.Int("txn-keys", 100, "the changes in each of its transactions")
+	benchChanges    = flag.Int("changes", 2_000_000, "the size of the benchmarks' backlog")
+	benchTxnKeys    = flag.Int("txn-keys", 100, "the changes in each of its transactions")
+	benchValueBytes = flag.Int("value-bytes", 250, "the size of its values")
 )
 
 const (
-	benchPrefix     = "bench/"
-	benchValueBytes = 250
-	benchWriters    = 16
+	benchPrefix  = "bench/"
+	benchWriters = 16
 )
 
 // A backlog is history that waits in a cluster, with what it must amount to.
@@ -56,7 +56,7 @@ func newBacklog(b *testing.B, changes, txnKeys int) *backlog {
 					n := rand.N(max(changes/2/writers, 2*txnKeys))*writers + writer // Writers never conflict.
 					key := fmt.Sprintf("%s%08d", benchPrefix, n)
 					if writes[key] = ""; rand.N(20) > 0 {
-						writes[key] = document(n, benchValueBytes)
+						writes[key] = document(n, *benchValueBytes)
 					}
 				}
 				if err := l.commit(b.Context(), writes); err != nil {
