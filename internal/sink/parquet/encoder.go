@@ -13,10 +13,10 @@ import (
 // Compression is most of the sink's work, so several row groups are compressed
 // at once. They are all that a transaction of any size costs in memory.
 const (
-	maxRowGroupBytes  = 16 << 20 // Before compression.
+	maxRowGroupBytes  = 8 << 20 // Before compression.
 	maxGroupsInFlight = 4
 	// valuesPerCall keeps pages near their intended size.
-	valuesPerCall = 256
+	valuesPerCall = 64
 )
 
 // rowBytes counts a row's fixed cost too, so that tiny rows fill a group as well.
