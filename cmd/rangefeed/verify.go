@@ -42,6 +42,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "ordinary transactions to offer per second, beside the odd ones")
 	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject")
 	f.IntVar(&cfg.Overlap, "overlap", cfg.Overlap, "how many faults may be in force at once")
+	f.IntVar(&cfg.Controls, "controls", cfg.Controls, "number of control nodes: 1 or 3")
 	f.IntVar(&cfg.Stores, "stores", cfg.Stores, "number of stores")
 	f.IntVar(&cfg.Captures, "captures", cfg.Captures, "number of capture nodes; with 0, the bank tests the store alone")
 	f.IntVar(&cfg.Shards, "shards", cfg.Shards, "number of shards among the capture nodes")
@@ -58,8 +59,8 @@ the command that repeats the run. It needs Linux, but not root.`,
 		if cfg.Duration < time.Second || cfg.Patience <= 0 || cfg.Rate < 1 || cfg.Overlap < 1 || cfg.Shards < 1 {
 			return usageErrorf("--duration must be at least 1s, and --patience, --rate, --overlap and --shards above zero")
 		}
-		if cfg.Stores < 3 || cfg.Captures != 0 && cfg.Captures < cfg.Shards {
-			return usageErrorf("a cluster needs --stores of at least 3, and --captures of 0 or at least --shards")
+		if cfg.Controls != 1 && cfg.Controls != 3 || cfg.Stores < 3 || cfg.Captures != 0 && cfg.Captures < cfg.Shards {
+			return usageErrorf("a cluster needs --controls of 1 or 3, --stores of at least 3, and --captures of 0 or at least --shards")
 		}
 		if !f.Changed("seed") {
 			cfg.Seed = uint64(rand.Uint32())

@@ -109,7 +109,7 @@ func (t *turn) whole(role cluster.Role) bool {
 		return false
 	}
 	if role == cluster.Control {
-		return true
+		return len(t.Controls) > 1 // A lone node's disk is its whole quorum.
 	}
 	s := t.status(t.ctx)
 	newest := map[string]uint64{}

@@ -129,7 +129,12 @@ func (t *turn) cutFromPeers() error {
 }
 
 // cutOracle parts the oracle from the other control nodes, and from nobody else.
-func (t *turn) cutOracle() error { return t.depose([]*victim{t.oracle()}, t.ofRole(cluster.Control)) }
+func (t *turn) cutOracle() error {
+	if len(t.Controls) == 1 {
+		return nil
+	}
+	return t.depose([]*victim{t.oracle()}, t.ofRole(cluster.Control))
+}
 
 // depose parts two sides for longer than an election takes.
 func (t *turn) depose(side, others []*victim) error {

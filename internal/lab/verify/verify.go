@@ -25,13 +25,15 @@ import (
 )
 
 const (
-	// retention is short, so that the horizon moves by itself during a run.
-	retention = 15 * time.Second
 	// reshape is the name in Config.Faults for splits, merges, moves and transfers.
 	reshape = "reshape"
 	// HistoryFile is the history's name in a run's directory.
 	HistoryFile = "history.jsonl.gz"
 )
+
+// hastyControl makes placement act within a run: it replaces a store that is
+// about to return, and splits and merges of its own accord.
+var hastyControl = []string{"--repair-after", "3s", "--merge-after", "5s", "--max-range-size", "8MiB"}
 
 // Capture's budgets are small enough for a run to reach them. The last node's
 // make it spill, and serve from the stores.
@@ -48,6 +50,7 @@ type Config struct {
 	Rate     int           // Ordinary transactions offered per second.
 	Faults   []string      // From Faults.
 	Overlap  int           // How many faults may be in force at once.
+	Controls int           // 1 or 3.
 	Stores   int
 	Captures int // With none, only the store is tested, by the bank and the registers.
 	Shards   int
@@ -67,7 +70,7 @@ func Faults() []string { return append(fault.Kinds(), reshape, witness.Collectio
 // Defaults returns a run of one minute with every fault.
 func Defaults() Config {
 	return Config{Seed: 1, Duration: time.Minute, Patience: time.Minute, Rate: 200, Faults: Faults(), Overlap: 2,
-		Stores: 5, Captures: 2, Shards: 1, Progress: io.Discard}
+		Controls: 3, Stores: 5, Captures: 2, Shards: 1, Progress: io.Discard}
 }
 
 // Command returns the command line that repeats the run.
@@ -83,6 +86,7 @@ func (c Config) Command() string {
 	flag("rate", c.Rate, d.Rate)
 	flag("faults", strings.Join(c.Faults, ","), strings.Join(d.Faults, ","))
 	flag("overlap", c.Overlap, d.Overlap)
+	flag("controls", c.Controls, d.Controls)
 	flag("stores", c.Stores, d.Stores)
 	flag("captures", c.Captures, d.Captures)
 	flag("shards", c.Shards, d.Shards)
@@ -128,7 +132,7 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 	defer rig.Close()
 	w, err := witness.Open(ctx, witness.Config{
 		Control: advertised(rig.Controls), Capture: advertised(rig.Captures), Process: "verify",
-		Seed: cfg.Seed, Rate: cfg.Rate, Retention: rigRetention(cfg), Patience: cfg.Patience, BankOnly: cfg.Captures == 0,
+		Seed: cfg.Seed, Rate: cfg.Rate, Retention: cfg.retention(), Patience: cfg.Patience, BankOnly: cfg.Captures == 0,
 		Reshape: slices.Contains(cfg.Faults, reshape), Collect: slices.Contains(cfg.Faults, witness.Collection),
 	})
 	if err != nil {
@@ -167,18 +171,23 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 	return w.History(), usage, err
 }
 
-// rigRetention is zero, the nodes' default, when no consumer can hold back the
-// commit records that settle unknown outcomes.
-func rigRetention(cfg Config) time.Duration { return retention * time.Duration(min(cfg.Captures, 1)) }
+// retention is short, so that the horizon moves by itself during a run, unless
+// there is no consumer to hold the commit records that settle unknown outcomes.
+func (c Config) retention() time.Duration {
+	if c.Captures == 0 {
+		return 24 * time.Hour
+	}
+	return 15 * time.Second
+}
 
 func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 	rig, err := fault.NewRig(cluster.Config{Binary: cfg.Binary, Dir: dir,
-		Controls: 3, Stores: cfg.Stores, Captures: cfg.Captures, Shards: cfg.Shards,
+		Controls: cfg.Controls, Stores: cfg.Stores, Captures: cfg.Captures, Shards: cfg.Shards,
 		Customize: func(n *cluster.Node) {
 			n.Env = []string{"RANGEFEED_LOG_LEVEL=debug"}
 			switch {
-			case n.Role == cluster.Control && rigRetention(cfg) > 0:
-				n.Args = []string{"--gc-ttl", retention.String()}
+			case n.Role == cluster.Control:
+				n.Args = append([]string{"--gc-ttl", cfg.retention().String()}, hastyControl...)
 			case n.Role == cluster.Capture && n.Index == cfg.Captures-1:
 				n.Args = smallCapture
 			case n.Role == cluster.Capture:
