@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -199,6 +200,24 @@ func TestStalledReadersDoNotKeepOthersFromTheStores(t *testing.T) {
 	for _, r := range stalled {
 		r.mustReach(w.now)
 	}
+}
+
+func TestScansThatWaitForAQuorumMakeWayForOthers(t *testing.T) {
+	w := newWorld(t, 4<<10)
+	from := w.now
+	w.traffic(500, 0, 1, 2, 3)
+	w.silent = []byte("a")
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 2 * scanShare {
+		if _, err := w.read(Request{From: from}).Next(ended); !errors.Is(err, context.Canceled) {
+			t.Fatalf("a scan of a silent range gave %v", err)
+		}
+	}
+	for w.source.Stats().ReplayWaiters == 0 {
+		runtime.Gosched()
+	}
+	w.read(Request{From: from, Span: rangeSpan(1)}).mustReach(w.now)
 }
 
 func TestDeadlineLeavesTheCursorUsable(t *testing.T) {

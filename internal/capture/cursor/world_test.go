@@ -43,6 +43,7 @@ type world struct {
 	now      timestamp.TS
 	history  []change.Record // In the feed's order.
 	horizon  timestamp.TS
+	silent   []byte // A scan of this key never ends.
 	resolved [4]timestamp.TS
 	scanned  int
 	eager    bool
@@ -221,6 +222,10 @@ func (w *world) Scan(ctx context.Context, keys backfill.Keys, from, until timest
 	w.mu.Unlock()
 	if from < horizon {
 		return &backfill.TooOldError{TS: from, Horizon: horizon}
+	}
+	if w.silent != nil && keys.Span.Contains(w.silent) {
+		<-ctx.Done()
+		return ctx.Err()
 	}
 	if until > now {
 		return fmt.Errorf("a scan up to %s, which is in the future", until)
