@@ -175,6 +175,14 @@ func TestDamageToTheOpenSegmentBecomesAGap(t *testing.T) {
 	}
 }
 
+func TestSkipGivesUpAPartlyAppendedTransactionWhole(t *testing.T) {
+	l := resume(t, config(t), 110)
+	l.Append(Frame{Changes: frame(115).Changes})
+	if l.Skip(112); l.Head() != 115 {
+		t.Errorf("the head is %d", l.Head())
+	}
+}
+
 func TestFlushKeepsTheNewestWithinTheBudget(t *testing.T) {
 	cfg := config(t)
 	l := resume(t, cfg, 200)

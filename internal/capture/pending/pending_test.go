@@ -162,3 +162,12 @@ func TestDamagedRunFailsAMergeWithoutAGapAndIsThenLost(t *testing.T) {
 		t.Fatalf("after %d changes and error %v, lost up to %d", last, err, s.View().Lost)
 	}
 }
+
+func TestRestartTellsEvenAReaderThatWasUpToDate(t *testing.T) {
+	s := NewSet(vfs.NewMem(), "", blockBytes)
+	s.Add(put(1, "k", 1))
+	_, at, err := s.View().Arrivals(Bookmark{})
+	if s.Restart(9); err != nil || s.View().Lost != 9 || at.Offset >= s.View().LostBefore {
+		t.Errorf("a reader at %d has error %v and the view %+v", at.Offset, err, s.View())
+	}
+}
