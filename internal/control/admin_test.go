@@ -341,3 +341,16 @@ func TestStatusNamesWhatHoldsALateCaptureNode(t *testing.T) {
 		return nil
 	})
 }
+
+func TestALeaderWithoutAQuorumCountsAsNone(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	for _, cause := range []pb.Cause{pb.Cause_CAUSE_NO_QUORUM, pb.Cause_CAUSE_LOCK} {
+		f.world.SetLaggard(&pb.Laggard{RangeId: 1, Cause: cause})
+		f.await(func(s *client.ClusterStatus) error {
+			if s.Ready != (cause == pb.Cause_CAUSE_LOCK) || s.Ready != (s.Leaderless == 0) || s.Leaderless > 1 {
+				return fmt.Errorf("held by %s, the status is %+v", cause, s)
+			}
+			return nil
+		})
+	}
+}

@@ -79,6 +79,11 @@ func (s *server) census() *adminapi.Status {
 			}
 			if store.Up {
 				line.Leaders, line.RequestsPerSecond = held.Leaders, held.Rate
+				for _, id := range s.live.CutOff(store.Id) {
+					if r := d.ByID(id); r != nil && r.Led && r.Leader == store.Id {
+						status.Leaderless++
+					}
+				}
 			} else {
 				status.Leaderless += held.Leaders
 				for _, r := range held.Ranges {

@@ -38,12 +38,15 @@ type State struct {
 }
 
 type store struct {
-	stream    *Stream // Nil if there is none.
-	heard     time.Time
-	up        bool
-	since     time.Time // When up last changed.
-	stats     *pb.StoreStats
-	counter   uint64
+	stream  *Stream // Nil if there is none.
+	heard   time.Time
+	up      bool
+	since   time.Time // When up last changed.
+	stats   *pb.StoreStats
+	counter uint64
+	// noQuorum holds the ranges that its last watermark left out for want of a quorum,
+	// each with whether the one before did too.
+	noQuorum  map[uint64]bool
 	watermark Watermark
 }
 
@@ -153,6 +156,19 @@ func (s *State) Up(id uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.stores[id] != nil && s.stores[id].up
+}
+
+// CutOff returns the ranges that a store says it leads, but for which it has lacked
+// a quorum in two reports running.
+func (s *State) CutOff(id uint64) (ranges []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for r, twice := range s.storeLocked(id).noQuorum {
+		if twice {
+			ranges = append(ranges, r)
+		}
+	}
+	return ranges
 }
 
 // Stats returns a store's latest, or nil.

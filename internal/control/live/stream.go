@@ -40,7 +40,7 @@ func (s *State) Open(storeID, incarnation uint64) (*Stream, error) {
 	st := s.storeLocked(storeID)
 	stale := st.stream != nil && st.stream.incarnation > incarnation
 	if !stale {
-		st.stream, st.stats = stream, nil
+		st.stream, st.stats, st.noQuorum = stream, nil, nil
 	}
 	s.mu.Unlock()
 	if stale {
@@ -132,6 +132,15 @@ func (r *Stream) hear(report *pb.Report, now time.Time) error {
 	}
 	if report.Stats != nil {
 		st.stats, st.counter = report.Stats, max(st.counter, report.Stats.Counter)
+	}
+	if report.Watermark != nil {
+		before := st.noQuorum
+		st.noQuorum = map[uint64]bool{}
+		for _, l := range report.Watermark.Laggards {
+			if l.Cause == pb.Cause_CAUSE_NO_QUORUM {
+				_, st.noQuorum[l.RangeId] = before[l.RangeId]
+			}
+		}
 	}
 	return nil
 }

@@ -52,6 +52,9 @@ func (m *Mover) request(ctx context.Context, key []byte, withNext bool, choose c
 		if err == nil {
 			err = m.do(ctx, t, key)
 			m.end(t, err)
+			if errors.Is(err, errOvertaken) && t.Reason == placement.Requested {
+				continue // Choose again, for the range as it now is.
+			}
 			return err
 		}
 		if errors.Is(err, errQueued) {

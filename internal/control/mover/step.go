@@ -32,7 +32,12 @@ const (
 	downPatience = 2 * time.Second
 )
 
-var errNoLeader = errors.New("it has no leader")
+var (
+	errNoLeader = errors.New("it has no leader")
+	// errOvertaken ends a task whose key split off into a range that another task
+	// got to first, and moved off the store that was to lead it.
+	errOvertaken = &placement.Refusal{Why: "the range has moved meanwhile"}
+)
 
 // A retry paces attempts, and gives up once they have stalled.
 type retry struct {
@@ -85,7 +90,7 @@ func (m *Mover) next(t *placement.Task, r *directory.Range) (*pb.StepRequest, er
 	}
 	step := placement.NextStep(r, t.Goal, m.cfg.Live.Up)
 	if to := step.GetTransfer(); to != 0 && !r.VoterOn(to) {
-		return nil, &placement.Refusal{Why: fmt.Sprintf("range %d no longer has a replica on store %d", r.Id, to)}
+		return nil, errOvertaken
 	}
 	return step, nil
 }
