@@ -44,6 +44,7 @@ func (h *Host) handleReady(r *replica, rd raft.Ready) {
 		}
 	}
 	if !raft.IsEmptySnap(rd.Snapshot) {
+		h.followRole(r, r.incoming.header.From) // First, or what the snapshot cuts short would speak as the leader.
 		h.install(r)
 	}
 	if len(rd.Entries) > 0 {

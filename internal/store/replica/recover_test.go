@@ -322,3 +322,21 @@ func TestARemovedReplicaLeavesNoKeysEvenIfItsStoreNeverWritesAgain(t *testing.T)
 		t.Fatalf("the store still has %v", n.versions("k"))
 	}
 }
+
+// Control believes whoever speaks for the highest term.
+func TestAStepThatASnapshotCutsShortNamesTheNewLeader(t *testing.T) {
+	c := newRig(t, 4)
+	c.addVoter("k", 4)
+	old := c.nodes[1]
+	c.isolate(1)
+	step := c.begin("k", removal(4))
+	next := c.replace(old, "k")
+	c.put("k")
+	c.leaveBehind()
+	reports := len(old.reports)
+	next.host.peer(1).suspected = false // The snapshot is the first that it hears of its successor.
+	c.must(old.install(next.host.OpenSnapshot(Transfer{Range: 1, To: old.replica("k").id, term: next.replica("k").term})))
+	if state := (*step).GetRanges()[0]; state.Leader != next.id || len(old.reports) > reports {
+		t.Fatalf("the deposed leader answered %v, and reported %v", state, old.reports[reports:])
+	}
+}
