@@ -32,7 +32,8 @@ These were chosen by reasoning; the alternatives were not built.
 | A transaction of 160 MiB with `--memory 128MiB` | 91 MiB resident |
 
 **A wrong guess.** The shares were first taken of the whole of `--memory`. With 64 MiB, a node peaked at 84 MiB, since the
-program alone has about 50 resident. They are now shares of the heap that is left.
+program alone has about 50 resident. They are now shares of the heap that is left. Through a stuck range, such a node
+still peaked at 65 to 76 MiB, and used about twice the CPU, presumably on collecting, so 128 MiB is the least to rely on.
 
 **How it is tested.** `FuzzEveryCursorKeepsItsPromises` runs the real pending set, log and cursors with 256-byte blocks
 through repeats, stuck ranges, crashes and flipped bits, and checks every batch against a plain list; 3,800 seeds ran

@@ -19,7 +19,7 @@ size, and grows as it is read.
 
 | | Changes a second | |
 |---|---|---|
-| A new node, 720,000 changes of 250 bytes in 300 ranges, idle stores | 148,000 to 236,000 | equal to the stores' audit; 1.06 to 1.11 bytes scanned for each delivered |
+| A new node, 720,000 changes of 250 bytes in 300 ranges, idle stores | 148,000 to 236,000 | equal to the stores' audit; 1.04 to 1.08 bytes scanned for each delivered |
 | The same from timestamp 0 | 153,000 to 210,000 | |
 | The same while 1,000 stalled feeds each fetch their first slices | 32,000 | 418 MiB resident |
 | `--disk 4MiB`, 591,500 small changes, 10,000 a second still being written | 401,000 | commit p99 36 ms, against 41 ms before; 91 MiB resident of 128 |

@@ -8,4 +8,4 @@ that no budget counted. Collecting made intake slower still.
 
 **Fix.** The windows share an eighth of the heap, by the number of stores, with a floor of 64 KiB.
 
-**Test.** `BenchmarkSimulatedStores` reports memory, and fails if capture falls behind. No timed test covers it.
+**Test.** `BenchmarkSimulatedStores` reports memory, and fails if capture falls behind. No ordinary test covers it.
