@@ -2,7 +2,7 @@ export CGO_ENABLED = 0
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo test test-integration lint proto
+.PHONY: build demo test test-integration compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
@@ -17,9 +17,16 @@ test-integration:
 	integration/fetch.sh
 	go test -tags integration -timeout 45m ./integration/...
 
+# Rangefeed beside etcd, PostgreSQL and Kafka. See docs/comparison.md.
+compare: build
+	integration/fetch.sh peers
+	cd compare && go test . && go build -o ../bin/compare . && go build -o ../bin/etcd go.etcd.io/etcd/server/v3
+	bin/compare $(ARGS)
+
 # The linters include gofmt and go vet.
 lint: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run ./...
+	cd compare && $(TOOLS)/golangci-lint run ./...
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0

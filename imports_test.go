@@ -15,7 +15,7 @@ const module = "github.com/rangefeed/rangefeed/"
 
 // parts are the trees that must stay apart. Any other package is a leaf.
 var parts = []string{
-	"client", "cmd", "examples", "integration",
+	"client", "cmd", "compare", "examples", "integration",
 	"internal/control", "internal/store", "internal/capture", "internal/sink", "internal/lab",
 }
 
@@ -29,7 +29,7 @@ func forbidden(from, to string) string {
 	switch {
 	case within(from, "internal/lab/check", "internal/lab/history") && !within(to, "internal/lab/history"):
 		return "the checker shares no logic with what it checks"
-	case samePart, within(from, "cmd", "integration", "internal/lab"):
+	case samePart, within(from, "cmd", "compare", "integration", "internal/lab"):
 		return ""
 	case within(from, "internal/sink", "examples") && !within(to, "client"):
 		return "sinks and examples are ordinary consumers: add what they need to client/"

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Fetches the outside systems and clients that the integration tests run, into
 # .cache/integration. Each is fetched again only when its recipe changes.
+# With the argument "peers" it fetches only what compare/ runs.
 set -euo pipefail
 cd "$(dirname "$0")"
 cache=$(cd .. && pwd)/.cache/integration
@@ -34,9 +35,11 @@ missing=()
 compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || command -v initdb >/dev/null || missing+=(postgresql)
 command -v javac >/dev/null || missing+=(default-jdk-headless)
 command -v mvn >/dev/null || missing+=(maven)
-command -v chromium >/dev/null || missing+=(chromium)
-command -v promtool >/dev/null || missing+=(prometheus)
-python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
+if [ "${1:-}" != peers ]; then
+  command -v chromium >/dev/null || missing+=(chromium)
+  command -v promtool >/dev/null || missing+=(prometheus)
+  python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
+fi
 if [ ${#missing[@]} -gt 0 ]; then
   if [ "$(id -u)" != 0 ]; then
     echo "install these first: sudo apt-get install ${missing[*]}" >&2
@@ -44,6 +47,11 @@ if [ ${#missing[@]} -gt 0 ]; then
   fi
   apt-get update -qq
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "${missing[@]}"
+fi
+
+if [ "${1:-}" = peers ]; then
+  once kafka java/kafka/*
+  exit
 fi
 
 once ycsb ycsb/go.mod &
