@@ -94,6 +94,9 @@ type Limits struct {
 	// them, requests are refused as busy.
 	UncommittedBytes uint64
 	WaitingRequests  int
+	// A request that writes more than BulkBytes waits until the store has written
+	// less than BytesPerTick in a tick, as leader and follower together.
+	BulkBytes, BytesPerTick int
 	// SweepVersions bounds the garbage deleted in one turn.
 	SweepVersions int
 }
@@ -103,6 +106,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		LogBytes: 192 << 20, JournalBytes: 16 << 20, AppendBytes: 1 << 20,
 		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024,
+		BulkBytes: 8 << 10, BytesPerTick: 1280 << 10,
 	}
 }
 
@@ -156,6 +160,7 @@ type Host struct {
 	merging     set // Is the left of a merge.
 	unsaved     set // Needs something that is only in the journal.
 
+	bulk    bulk
 	retries []*Request // Their proposals came to nothing, or their range is gone.
 
 	peers   []*peer // By store.
@@ -240,6 +245,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 	h.drainAll()
 	h.watchPeers()
 	h.holdElections()
+	h.releaseBulk()
 	h.replicating.keep(h.tendFollowers)
 	h.merging.keep(h.advanceMerge)
 	h.waiting.keep(func(r *replica) bool {

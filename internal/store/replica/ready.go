@@ -52,6 +52,7 @@ func (h *Host) handleReady(r *replica, rd raft.Ready) {
 			r.replayTo = min(r.replayTo, kept)
 		}
 		h.logBytes += r.log.append(rd.Entries)
+		h.bulk.written += sizeOf(rd.Entries)
 		h.disk.add(r, rd.Entries)
 		h.unsaved.add(r)
 	}
@@ -159,11 +160,13 @@ func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
 	if serving && e.Locks() {
 		h.resolver.Watch(&r.leader.resolved)
 	}
+	before := r.table.Bytes
 	h.must(h.applier.Apply(r.table, e, h.now, func(c change.Change) {
 		if serving {
 			h.counts.Changes++
 			h.observer.Commit(r.rangeID, c)
 		}
 	}))
+	h.bulk.written += int(r.table.Bytes - before)
 	return true
 }

@@ -53,6 +53,7 @@ type Request struct {
 
 	deadline time.Duration
 	round    uint64 // The probe that must be confirmed first, or 0.
+	cleared  bool   // Its turn among the bulk writes has come.
 	// These are set while its effects are in flight.
 	outcome txn.Outcome
 	leader  *leadership
@@ -186,6 +187,9 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 	l, writes := r.leader, out.Effects.Writes
 	if len(req.Command.Keys) == 0 && slices.ContainsFunc(writes, func(w txn.Write) bool { return l.latched(w.Key) }) {
 		h.park(r, req, ErrBusy)
+		return
+	}
+	if h.holdBulk(req, out.Effects.Bytes) {
 		return
 	}
 	// Raft copies the entry, so the buffer can be used again.

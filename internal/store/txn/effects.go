@@ -39,6 +39,8 @@ type Effects struct {
 	pushable  bool
 	primary   []byte
 	Writes    []Write
+	// Bytes is about what applying the effects will write. Only the leader knows it.
+	Bytes int
 }
 
 // A Write names a key of some effects. Only a new lock has the other fields.
@@ -46,6 +48,11 @@ type Write struct {
 	Key   []byte
 	kind  mvcc.Kind
 	value []byte
+}
+
+// add appends a write that moves a value of some size.
+func (e *Effects) add(w Write, valueBytes int) {
+	e.Writes, e.Bytes = append(e.Writes, w), e.Bytes+len(w.Key)+valueBytes
 }
 
 // Locks reports whether the effects add locks.

@@ -9,11 +9,15 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// maxResolvedLocks bounds one step of resolving all of a transaction's locks.
-// Further steps follow.
-const maxResolvedLocks = 1024
+// These bound one step of ending a transaction's locks, since a few bytes of
+// request may move megabytes of value.
+const (
+	maxResolvedLocks  = 1024
+	maxCommittedBytes = 1 << 20
+)
 
-// Commit turns a transaction's locks on some distinct keys into versions.
+// Commit turns a transaction's locks on some distinct keys into versions. If
+// their values are large it leaves some of the secondaries to the resolver.
 func Commit(req *kvrpcpb.CommitRequest) Command {
 	return Command{Keys: req.Keys, Eval: func(r *Range) Outcome { return r.commit(req) }}
 }
@@ -25,7 +29,9 @@ func (r *Range) commit(req *kvrpcpb.CommitRequest) Outcome {
 			if refusal := r.turnBack(l, e.ts); refusal != nil {
 				return Outcome{Reply: &kvrpcpb.CommitResponse{Error: refusal}}
 			}
-			e.Writes = append(e.Writes, Write{Key: key})
+			if e.Bytes < maxCommittedBytes || l.primary {
+				e.add(Write{Key: key}, l.valueBytes)
+			}
 			continue
 		}
 		end, err := r.ending(key, e.start)
@@ -101,7 +107,11 @@ func Resolve(req *kvrpcpb.ResolveLockRequest) Command {
 						return Outcome{Reply: &kvrpcpb.ResolveLockResponse{Error: refusal}}
 					}
 				}
-				e.Writes = append(e.Writes, Write{Key: l.Key})
+				if e.op == opRollback {
+					e.add(Write{Key: l.Key}, 0)
+				} else if e.Bytes < maxCommittedBytes || l.primary {
+					e.add(Write{Key: l.Key}, l.valueBytes)
+				}
 			}
 			if len(e.Writes) > 0 {
 				return Outcome{Effects: e, Again: true}

@@ -39,7 +39,7 @@ func (r *Range) prewrite(req *kvrpcpb.PrewriteRequest) Outcome {
 			}
 		}
 		if needed {
-			e.Writes = append(e.Writes, writeOf(m))
+			e.add(writeOf(m), len(m.Value))
 			if string(m.Key) == string(req.PrimaryLock) {
 				e.ts = max(e.ts, timestamp.TS(req.MinCommitTs))
 			}

@@ -34,13 +34,9 @@ func (t *Table) Save(e engine.Engine) {
 		e.Delete(lockKey(key))
 	}
 	t.released = nil
-	if !t.unsaved {
-		return
-	}
-	t.unsaved = false
 	var buf []byte
-	for l := range t.within(span.Span{}) {
-		if l.current {
+	for _, l := range t.unsaved {
+		if l.current || l.holder == nil {
 			continue
 		}
 		h := l.holder
@@ -49,6 +45,7 @@ func (t *Table) Save(e engine.Engine) {
 		e.Set(lockKey(l.Key), buf)
 		l.markSaved()
 	}
+	t.unsaved = nil
 }
 
 // markSaved lets go of the log entry that the lock came in.

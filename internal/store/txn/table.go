@@ -18,13 +18,14 @@ import (
 
 type lock struct {
 	Write
-	holder    *Holder
-	minCommit timestamp.TS
-	ttlMillis uint64
-	primary   bool
-	saved     bool // The engine has this lock, though perhaps with lower numbers.
-	current   bool // The engine has exactly this lock.
-	evicted   bool // Only the engine has the value.
+	holder     *Holder // Nil once the lock is gone.
+	valueBytes int
+	minCommit  timestamp.TS
+	ttlMillis  uint64
+	primary    bool
+	saved      bool // The engine has this lock, though perhaps with lower numbers.
+	current    bool // The engine has exactly this lock.
+	evicted    bool // Only the engine has the value.
 }
 
 // A Holder is some of one transaction's locks in a range. It lets the resolver
@@ -64,7 +65,7 @@ type Table struct {
 	locks    *btree.BTreeG[*lock] // Nil until needed: most ranges are idle.
 	probe    lock                 // The argument of lookups, to spare an allocation.
 	holders  []*Holder
-	unsaved  bool     // Some lock is not current.
+	unsaved  []*lock  // All that are not current, among some that are gone.
 	released [][]byte // Keys whose saved locks are gone.
 }
 
@@ -116,7 +117,9 @@ func (t *Table) add(l *lock, like *Holder) {
 	h.locks++
 	h.MinCommit, h.ttlMillis = min(h.MinCommit, like.MinCommit), max(h.ttlMillis, l.ttlMillis)
 	l.holder = h
-	t.unsaved = t.unsaved || !l.current
+	if !l.current {
+		t.unsaved = append(t.unsaved, l)
+	}
 	if old, replaced := t.locks.ReplaceOrInsert(l); replaced {
 		panic("txn: " + old.holder.Start.String() + " already holds the lock that " + h.Start.String() + " takes")
 	}
@@ -125,7 +128,7 @@ func (t *Table) add(l *lock, like *Holder) {
 func (t *Table) addAll(e *Effects, now time.Duration, saved bool) {
 	like := Holder{Start: e.start, Primary: e.primary, MinCommit: e.ts, Since: now, heardAt: now, pushable: e.pushable}
 	for _, w := range e.Writes {
-		l := &lock{Write: w, minCommit: e.ts, ttlMillis: e.ttlMillis, primary: bytes.Equal(w.Key, e.primary)}
+		l := &lock{Write: w, valueBytes: len(w.value), minCommit: e.ts, ttlMillis: e.ttlMillis, primary: bytes.Equal(w.Key, e.primary)}
 		if saved {
 			l.markSaved()
 		}
@@ -160,24 +163,31 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 		t.addAll(e, now, false)
 		return nil
 	}
+	// All reads come first, since each would commit the writes before it.
+	locks := make([]*lock, 0, 8)
 	for _, w := range e.Writes {
 		l := t.heldBy(w.Key, e.start)
-		if l == nil && e.op != opRollback {
+		if locks = append(locks, l); l == nil && e.op != opRollback {
 			panic("txn: the lock of " + e.start.String() + " went missing between evaluation and application")
 		}
+		if e.op == opCommit {
+			var err error
+			if l.value, err = l.readValue(a.Engine); err != nil {
+				return err
+			}
+		}
+	}
+	for i, w := range e.Writes {
+		l := locks[i]
 		v := mvcc.Version{Key: w.Key, TS: e.start, Kind: mvcc.Rollback, Start: e.start}
 		switch e.op {
 		case opExtend:
 			l.minCommit, l.ttlMillis = max(l.minCommit, e.ts), max(l.ttlMillis, e.ttlMillis)
 			l.holder.MinCommit, l.holder.ttlMillis = l.minCommit, max(l.holder.ttlMillis, l.ttlMillis)
-			l.current, t.unsaved = false, true
+			l.current, t.unsaved = false, append(t.unsaved, l)
 			continue
 		case opCommit:
-			value, err := l.readValue(a.Engine)
-			if err != nil {
-				return err
-			}
-			v.TS, v.Kind, v.Value = e.ts, l.kind, value
+			v.TS, v.Kind, v.Value = e.ts, l.kind, l.value
 		}
 		t.Bytes += uint64(a.writer.Write(a.Engine, v))
 		t.LastWrite, t.Swept = max(t.LastWrite, v.TS), min(t.Swept, v.TS-1)
@@ -191,6 +201,7 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 			if l.saved {
 				t.released = append(t.released, l.Key)
 			}
+			*l = lock{}
 		}
 	}
 	return nil
