@@ -31,7 +31,8 @@ const VersionSuffixBytes = 9
 type Bounds struct {
 	Lower, Upper []byte
 	// When Until is not zero, the iterator may skip, without reading them,
-	// versions whose timestamp is not above After and at or below Until.
+	// versions whose timestamp is not above After and at or below Until. The bounds
+	// must then hold nothing but versions.
 	After, Until timestamp.TS
 }
 

@@ -92,13 +92,16 @@ func above(key []byte, ts timestamp.TS) []byte {
 func decode(key, value []byte) (Version, error) {
 	end := len(key) - engine.VersionSuffixBytes
 	age, n := binary.Uvarint(value)
-	if end < 3 || n <= 0 {
+	if end < 3 || n <= 0 || key[end-2] != 0 || key[end-1] != 1 || Kind(key[len(key)-1]) > Rollback {
 		return Version{}, ErrMalformed
 	}
 	v := Version{Key: key[1 : end-2], TS: timestamp.TS(binary.BigEndian.Uint64(key[end:])), Kind: Kind(key[len(key)-1]), Value: value[n:]}
 	v.Start = v.TS - timestamp.TS(age)
 	if bytes.IndexByte(v.Key, 0) >= 0 {
-		v.Key = bytes.ReplaceAll(v.Key, []byte{0, 0xff}, []byte{0})
+		escaped := v.Key
+		if v.Key = bytes.ReplaceAll(escaped, []byte{0, 0xff}, []byte{0}); len(escaped)-len(v.Key) != bytes.Count(v.Key, []byte{0}) {
+			return Version{}, ErrMalformed
+		}
 	}
 	return v, nil
 }

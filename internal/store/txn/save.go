@@ -67,14 +67,14 @@ func (l *lock) readValue(r engine.Reader) ([]byte, error) {
 		return nil, err
 	}
 	var saved Effects
-	if err := saved.decodeLock(b); err != nil {
+	if err := saved.decodeLock(l.Key, b); err != nil {
 		return nil, fmt.Errorf("saved lock on %q: %w", l.Key, err)
 	}
 	return saved.Writes[0].value, nil
 }
 
-func (e *Effects) decodeLock(b []byte) error {
-	if err := e.Decode(b); err != nil || e.op != opLock || len(e.Writes) != 1 {
+func (e *Effects) decodeLock(key, b []byte) error {
+	if err := e.Decode(b); err != nil || e.op != opLock || len(e.Writes) != 1 || !bytes.Equal(e.Writes[0].Key, key) {
 		return wire.ErrMalformed
 	}
 	return nil
@@ -86,7 +86,7 @@ func Load(r engine.Reader, sp span.Span, now time.Duration, tableOf func(key []b
 	var saved Effects
 	it := r.Iter(LockBounds(sp))
 	for ok := it.First(); ok; ok = it.Next() {
-		if err := saved.decodeLock(it.Value()); err != nil {
+		if err := saved.decodeLock(it.Key()[1:], it.Value()); err != nil {
 			return errors.Join(fmt.Errorf("saved lock on %q: %w", it.Key()[1:], err), it.Close())
 		}
 		if t := tableOf(saved.Writes[0].Key); t != nil {

@@ -1,0 +1,130 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/wire"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func TestFramesKeepTheirOrderAndComeAgainAfterABrokenConnection(t *testing.T) {
+	type arrival struct {
+		connection *http.Request
+		number     uint64
+	}
+	arrivals := make(chan arrival)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		taken := 0
+		_ = ReceiveFrames(w, r, func(frame []byte) error {
+			if taken++; taken > 5 {
+				return io.EOF
+			}
+			select {
+			case arrivals <- arrival{r, binary.BigEndian.Uint64(frame)}:
+			case <-t.Context().Done():
+			}
+			return nil
+		})
+	}))
+	t.Cleanup(server.Close)
+	transport := New(Config{Address: func(uint64) string { return strings.TrimPrefix(server.URL, "http://") }})
+	defer transport.Close()
+
+	var last arrival
+	giveUp := time.After(time.Minute)
+	for sent, connections := uint64(0), 0; connections < 3; {
+		select {
+		case a := <-arrivals:
+			if a.connection != last.connection {
+				connections++
+			} else if a.number != last.number+1 {
+				t.Fatalf("frame %d followed frame %d", a.number, last.number)
+			}
+			last = a
+		case <-time.After(5 * time.Millisecond):
+			sent++
+			transport.Send(1, append(binary.BigEndian.AppendUint64(nil, sent), make([]byte, sent%3*bufferBytes)...))
+		case <-giveUp:
+			t.Fatalf("frames stopped on connection %d", connections)
+		}
+	}
+}
+
+func TestAPeerOfAnotherReleaseIsToldSo(t *testing.T) {
+	req := httptest.NewRequest(http.MethodPost, framesPath, nil)
+	req.Header.Set("Upgrade", "rangefeed-frames/0")
+	if err := ReceiveFrames(httptest.NewRecorder(), req, nil); err == nil || !strings.Contains(err.Error(), "run the same release") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func FuzzOnlyWholeFramesAreTakenFromAConnection(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x02ab\x00\x00\x00\x00\x00\x00\x00\x03cd"))
+	f.Add([]byte("\xff\xff\xff\xffab"))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var taken []byte
+		readFrames(bytes.NewReader(b), func(frame []byte) error {
+			taken = append(binary.BigEndian.AppendUint32(taken, uint32(len(frame))), frame...)
+			return nil
+		})
+		if !bytes.HasPrefix(b, taken) {
+			t.Fatalf("took %q", taken)
+		}
+	})
+}
+
+type chunks struct {
+	pb.Peer_SnapshotServer
+	rest []*pb.SnapshotChunk
+}
+
+func (c *chunks) Recv() (chunk *pb.SnapshotChunk, err error) {
+	if len(c.rest) == 0 {
+		return nil, io.EOF
+	}
+	chunk, c.rest = c.rest[0], c.rest[1:]
+	return chunk, nil
+}
+
+func pairsOf(keys ...string) (b []byte) {
+	for _, key := range keys {
+		b = wire.AppendBytes(wire.AppendBytes(b, []byte(key)), []byte("value"))
+	}
+	return b
+}
+
+// A stream that merely ends must not pass for a whole range.
+func FuzzASnapshotIsRefusedOrWholeAndWithinItsRange(f *testing.F) {
+	f.Add(pairsOf("b", "c"), pairsOf("d"), true)
+	f.Add(pairsOf("b", "c"), pairsOf("d"), false)
+	f.Add(pairsOf("c"), pairsOf("b"), true)
+	f.Add(pairsOf("b"), pairsOf("z"), true)
+	f.Add(pairsOf("b")[:4], pairsOf("c"), true)
+	f.Fuzz(func(t *testing.T, first, second []byte, last bool) {
+		e, bounds := engine.NewMemory(), engine.Bounds{Lower: []byte("b"), Upper: []byte("y")}
+		stage := e.NewStage(bounds)
+		if ReceiveSnapshot(&pb.SnapshotChunk{Pairs: first}, &chunks{rest: []*pb.SnapshotChunk{{Pairs: second, Last: last}}}, stage) != nil {
+			return
+		}
+		e.Install(stage, nil)
+		sent, it := wire.NewReader(slices.Concat(first, second)), e.Iter(bounds)
+		for ok := it.First(); ok; ok = it.Next() {
+			if key, value := sent.Bytes(), sent.Bytes(); !bytes.Equal(it.Key(), key) || !bytes.Equal(it.Value(), value) {
+				t.Fatalf("%q was installed where %q was sent", it.Key(), key)
+			}
+		}
+		if err := errors.Join(sent.Err(), it.Close()); err != nil || sent.More() || !last {
+			t.Fatalf("a snapshot passed with %q left over, last=%v: %v", sent.Rest(), last, err)
+		}
+	})
+}
