@@ -43,3 +43,17 @@ undone by a late write, and the tombstone is not.
 - Closing a period has a consumer of its own. Holding the sink's acknowledgement back to the start of the period
   would have shown a healthy sink as up to an hour behind.
 - No reload in place after "too old". A snapshot does not list deletes, so it would leave ghosts in a table.
+
+## Can the tests fail?
+
+The contract passed on its first run, which proves little. So we broke the sinks on purpose, and each break was caught:
+
+| Break | Caught by |
+|---|---|
+| Forget how far the snapshot had come | `TestContract/parquet/KilledAtAnyPoint`: a row twice |
+| Rename a manifest into place, rather than link it | `TestContract/parquet/PausedWhileASecondCopyTakesOver` |
+| No external versions | `TestDestination/opensearch/LateWrite...`: a document moved back |
+| A new transactional id for each copy | `TestDestination/kafka/LateWrite...`: the stale copy committed |
+
+One was not: committing inside a transaction got past `KilledInAHugeTransaction`, whose three random kills all
+missed. That case now also kills the sink after lives that grow longer until the transaction is in.

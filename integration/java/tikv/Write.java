@@ -46,11 +46,30 @@ public final class Write {
     BytePairWrapper primary = pairs.get(0);
     BackOffer backoff = ConcreteBackOffer.newCustomBackOff(TIMEOUT_MS);
     try (TwoPhaseCommitter txn = new TwoPhaseCommitter(session, session.getTimestamp().getVersion())) {
+      long began = System.nanoTime();
       txn.prewritePrimaryKey(backoff, primary.getKey(), primary.getValue());
       txn.prewriteSecondaryKeys(primary.getKey(), pairs.subList(1, pairs.size()).iterator(), TIMEOUT_MS);
-      long commitTs = session.getTimestamp().getVersion();
-      txn.commitPrimaryKey(backoff, primary.getKey(), commitTs);
+      long commitTs = commitPrimary(session, txn, primary.getKey(), began);
       txn.commitSecondaryKeys(keys.subList(1, keys.size()).iterator(), commitTs, TIMEOUT_MS);
+    }
+  }
+
+  /**
+   * Once a lock is a second old the feed moves past it, and a commit needs a newer timestamp. The
+   * client does not fetch one by itself. Before then, a refusal is the store's fault.
+   */
+  private static long commitPrimary(TiSession session, TwoPhaseCommitter txn, byte[] key, long began) {
+    for (int tries = 1; ; tries++) {
+      long commitTs = session.getTimestamp().getVersion();
+      long sentAfterMs = (System.nanoTime() - began) / 1_000_000;
+      try {
+        txn.commitPrimaryKey(ConcreteBackOffer.newCustomBackOff(1000), key, commitTs);
+        return commitTs;
+      } catch (RuntimeException refused) {
+        if (sentAfterMs < 500 || tries == 5) {
+          throw refused;
+        }
+      }
     }
   }
 }

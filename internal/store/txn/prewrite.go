@@ -25,7 +25,7 @@ func (r *Range) prewrite(req *kvrpcpb.PrewriteRequest) Outcome {
 	// from holding the checkpoint there.
 	e := &Effects{
 		op: opLock, start: start, ts: max(start, r.Fence) + 1, ttlMillis: req.LockTtl,
-		pushable: req.MinCommitTs != 0, primary: req.PrimaryLock, Writes: make([]Write, 0, len(req.Mutations)),
+		pushable: req.MinCommitTs > req.StartVersion, primary: req.PrimaryLock, Writes: make([]Write, 0, len(req.Mutations)),
 	}
 	for _, m := range req.Mutations {
 		needed, refusal, err := r.admit(m, req)

@@ -119,7 +119,9 @@ func show[T ~uint64](ts T) string {
 
 func (a args) prewrite() Command {
 	req := &kvrpcpb.PrewriteRequest{StartVersion: a.ts("txn"), PrimaryLock: a.key("primary"), LockTtl: 3000}
-	if !a.HasArg("old-client") {
+	if a.HasArg("java-client") {
+		req.MinCommitTs = req.StartVersion
+	} else if !a.HasArg("old-client") {
 		req.MinCommitTs = req.StartVersion + 1
 	}
 	for _, op := range []kvrpcpb.Op{kvrpcpb.Op_Put, kvrpcpb.Op_Del, kvrpcpb.Op_Lock, kvrpcpb.Op_Insert, kvrpcpb.Op_CheckNotExists} {

@@ -39,7 +39,7 @@ type Holder struct {
 	Since time.Duration
 
 	ttlMillis uint64
-	pushable  bool // The client sent a min_commit_ts, so it knows to retry a commit.
+	pushable  bool // The client sent a min_commit_ts above its start, so it knows to retry a commit.
 	locks     int
 
 	// These pace the raising of a primary. Only the leader keeps them.

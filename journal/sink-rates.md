@@ -1,0 +1,76 @@
+# How fast the sinks are
+
+The targets, for one sink process: 300,000 changes a second into Kafka, 500,000 into Parquet and 50,000 into
+PostgreSQL, in bounded memory.
+
+**Every figure here is one run on a shared 32-core machine that other work had overloaded**, which also held the
+cluster and the destination. Load averages are given where we have them. Take the figures as rough, and compare
+them only within a table.
+
+```
+integration/fetch.sh
+go test -tags integration ./integration -run xxx -bench Backlog -benchtime 1x -timeout 1h
+```
+
+## Now
+
+A real cluster holds a backlog of 2,000,000 changes: 250-byte JSON values, 100 to a transaction, over a million
+keys, one in twenty a delete. The time is the sink process's, from its start to its exit. Afterwards the
+destination is read back, every row is compared with a scan of the store, and where the destination keeps every
+change its count and digest are compared with the stores' audit.
+
+| Destination | Changes/s | Sink's CPU, µs a change | Peak MiB | Load |
+|---|---|---|---|---|
+| Parquet, directory | 689,000 | 3.4 | 358 | 151 |
+| Parquet, gofakes3 | 422,000 | 3.6 | 361 | 140 |
+| Kafka, one cold broker, four partitions | 305,000 | 3.2 | 123 | 131 |
+| PostgreSQL 15, fsync on | 106,000 | 2.8 | 133 | 116 |
+| PostgreSQL with `--history` | 67,000 | 3.8 | 190 | 102 |
+
+An earlier run, at a load of 130 to 180, gave 384,000, 322,000, 237,000, 91,000 and 63,000. Only the Parquet
+sink changed in between, so Kafka's two runs lie on either side of its target, and Parquet to S3 is below
+Parquet's in both.
+
+With a backlog of 400,000:
+
+| Destination | Changes/s | Load |
+|---|---|---|
+| OpenSearch, the sink, on a cold node | 10,600 | 130 |
+| OpenSearch, a plain bulk loader: bodies prepared beforehand, no versions, real deletes | 14,500 | 135 |
+| OpenSearch, the sink again | 8,000 | 174 |
+| Kafka with `--debezium` | 24,800 | 123 |
+
+Both OpenSearch loaders wait for the node: the sink used under a tenth of a core.
+
+**Debezium's envelope is far below the target.** It needs each previous value, which a store looks up at random,
+one batch at a time, under a budget that rests as long as it works. Fed from memory the same sink did 195,000 a
+second. One Pebble iterator for each call, rather than for each key, gave 33,800 against 28,400, which is within
+the noise here, so we dropped it.
+
+## Memory
+
+One transaction of 480 MB (`-bench OneTransaction -changes 30000 -value-bytes 16000`) peaked at 131 MiB into
+PostgreSQL, 179 into OpenSearch, 231 into Kafka and 305 into Parquet. Parquet's first peak was 611, with row groups
+of 16 MiB. That was more than the transaction, so we fed the writer 1.5 GB without a commit: its memory was flat
+after the first 150 MB. Halving the groups halved it.
+
+## What it took
+
+These runs fed each writer from memory, with three changes to a transaction, at a load of 18 to 35.
+
+| | First version | After | What the profile showed |
+|---|---|---|---|
+| Parquet | 197,000 | 631,000 | 2.9 of 5.0 µs was the library's Snappy, on one goroutine. Four row groups are now compressed at once, with zstd's fastest level, which cost no more |
+| PostgreSQL with history | 33,000 | 52,000 | The sink and the server took turns, and pgx spent 3.5 µs a row on regrowing array buffers. The next chunk is now encoded, by hand, while the server applies the last. Commit b255db4 has both changes |
+| Kafka | 207,000 | 464,000 | See below |
+
+We guessed that Kafka's cost would be our JSON. That was 0.6 µs. The limit was compression, which the client runs on
+the one goroutine that writes to a broker. Three runs each, the first on a cold broker:
+
+| Codec | Changes/s | CPU, µs |
+|---|---|---|
+| Snappy | 267,000, 345,000, 342,000 | 3.9 |
+| LZ4 | 242,000, 333,000, 327,000 | 5.0 |
+| None | 464,000, 620,000, 605,000 | 2.1 |
+
+So the default is none, as it is for Kafka's own producer, and `--compression` trades rate for the broker's disk.
