@@ -57,6 +57,9 @@ func (q *Quorum) startEtcd(clusterState string) (_ *member, err error) {
 			err = fmt.Errorf("%v", p)
 		}
 	}()
+	if err := dropTornRecord(q.etcdDir()); err != nil {
+		return nil, err
+	}
 	cfg := embed.NewConfig()
 	cfg.Name, cfg.Dir = q.self, q.etcdDir()
 	cfg.ListenPeerUrls, cfg.ListenClientUrls = nil, nil
