@@ -10,6 +10,7 @@ import (
 
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/oracle"
+	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
@@ -27,11 +28,16 @@ const (
 // what to write.
 func (w *Witness) commit(ctx context.Context, kind string, plan func(start history.TS) ([]mutation, error)) error {
 	call := w.Now()
-	txn, err := w.db.Begin()
+	// Begin would take the timestamp itself, and wait for the oracle for ever.
+	start, err := w.timestamp(ctx)
 	if err != nil {
 		return err
 	}
-	record := history.Txn{Kind: kind, StartTS: history.TS(txn.StartTS()), Outcome: history.Committed}
+	txn, err := w.db.Begin(tikv.WithStartTS(uint64(start)))
+	if err != nil {
+		return err
+	}
+	record := history.Txn{Kind: kind, StartTS: start, Outcome: history.Committed}
 	mutations, err := plan(record.StartTS)
 	for _, m := range mutations {
 		record.Writes = append(record.Writes, m.write())
