@@ -67,12 +67,16 @@ func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse) (s *stor
 		snapshotSlots: make(chan struct{}, maxSnapshotsSent), snapshotPace: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes),
 	}
 	s.ctx, s.end = context.WithCancelCause(context.Background())
-	s.transport = transport.New(transport.Config{Dial: p.node.Dial, Certs: p.node.Certs, Address: func(store uint64) string {
-		if view, _ := p.link.View(); view.Stores[store].Reachable() {
-			return view.Stores[store].Address
-		}
-		return ""
-	}})
+	s.transport = transport.New(transport.Config{
+		Dial: p.node.Dial, Certs: p.node.Certs,
+		Address: func(store uint64) string {
+			if view, _ := p.link.View(); view.Stores[store].Reachable() {
+				return view.Stores[store].Address
+			}
+			return ""
+		},
+		Refused: func(store uint64) { s.do(func() { s.host.Suspect(store) }) },
+	})
 	budget := scan.NewBudget()
 	s.publisher = publisher.NewServer(s, s.do, publisher.Config{Cluster: joined.ClusterId, Store: s.id, Budget: budget, Metrics: p.metrics})
 	s.history = history.NewServer(s.publisher.Observer(), s.do, history.Config{Cluster: joined.ClusterId, Store: s.id, Budget: budget})

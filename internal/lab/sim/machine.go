@@ -226,6 +226,10 @@ func (p *process) reach(store uint64, payload []byte, f func(*process)) bool {
 }
 
 func (p *process) Send(store uint64, encoded []byte) {
+	// Sometimes a connection is refused, and sometimes even by a store that lives.
+	if p.w.running(store) == nil && p.w.oneIn(10) || !p.w.healed && p.w.oneIn(5000) {
+		p.after(p.w.latency(), func() { p.host.Suspect(store) })
+	}
 	p.reach(store, encoded, func(to *process) {
 		frame, err := replica.DecodeFrame(encoded)
 		must(err)

@@ -132,11 +132,19 @@ func (h *Host) watchPeers() {
 		h.probeAll()
 	}
 	for _, p := range slices.Clone(h.peers) {
-		if p.active && !p.suspected && h.now-p.HeardAt >= suspectAfter {
-			p.suspected = true
-			h.counts.Suspicions++
-			h.abandonLeadersOn(p)
+		if h.now-p.HeardAt >= suspectAfter {
+			h.Suspect(p.Store)
 		}
+	}
+}
+
+// Suspect gives up on a peer until it is heard again. A caller that knows its
+// process to be gone can save the wait for silence. Being wrong costs only time.
+func (h *Host) Suspect(store uint64) {
+	if p := h.peer(store); p.active && !p.suspected {
+		p.suspected, p.HeardAt = true, min(p.HeardAt, h.now-suspectAfter)
+		h.counts.Suspicions++
+		h.abandonLeadersOn(p)
 	}
 }
 

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
@@ -92,12 +94,15 @@ func (t *Transport) run(store uint64, q *queue) {
 		q.mu.Lock()
 		q.cancel = cancel
 		q.mu.Unlock()
-		// Whatever went wrong, the host sees it as silence, and says so.
-		_ = t.stream(ctx, store, q)
+		began := time.Now()
+		// Any other failure the host sees as silence.
+		if err := t.stream(ctx, store, q); errors.Is(err, syscall.ECONNREFUSED) {
+			t.cfg.Refused(store)
+		}
 		cancel()
 		q.take()
 		select {
-		case <-time.After(redialPause):
+		case <-time.After(redialPause - time.Since(began)):
 		case <-t.ctx.Done():
 			return
 		}

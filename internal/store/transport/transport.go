@@ -24,6 +24,8 @@ type Config struct {
 	// Address returns "" for a store that should not be dialled.
 	Address func(store uint64) string
 	Dial    func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
+	// Refused is told that nothing listens at a store's address.
+	Refused func(store uint64)
 	// Certs is nil for plaintext.
 	Certs *certs.Dir
 }
