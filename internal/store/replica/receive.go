@@ -20,6 +20,8 @@ func (h *Host) receive(m *message) {
 		h.receiveRaft(r, m)
 	case kindNotLeading:
 		if h.drain(r); r.term == m.term && r.leader == nil {
+			// A late snapshot may name that leader again. A new grant then draws a new denial.
+			r.grantedTo = 0
 			h.forgetLeader(r, settleTime)
 		}
 	case kindRemoved:
