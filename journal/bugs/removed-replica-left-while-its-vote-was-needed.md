@@ -8,7 +8,7 @@ voters heard of the commit, they still counted four voters and needed three vote
 cut off from them, asked control, learnt that it was not wanted, and destroyed itself.
 
 **Fix.** A removal already took a second entry, to carry the commit to a quorum before the leader dismissed the
-replica. Control is now shown the old members until then too. One window remains: a *new* leader that commits an
-inherited removal reports it at once, so the same can happen if that one is lost for good within a round trip.
+replica. Control is now shown the old members until then too. The same goes for a new leader that has inherited the
+removal.
 
 **Test.** `TestControlHearsOfARemovalOnlyOnceTheRangeCanElectWithoutTheReplica` in `internal/store/replica`.

@@ -64,6 +64,9 @@ func (h *Host) applyCommand(r *replica, data []byte) bool {
 
 // redescribe gives r a new descriptor with the same start, and saves it.
 func (h *Host) redescribe(r *replica, desc *pb.Range) {
+	if l := r.leader; l != nil && l.removingFrom != r.desc {
+		l.removingFrom = nil // An earlier leader went on, so it had confirmed that removal.
+	}
 	r.desc = desc
 	h.save(r)
 	if l := r.leader; r.serving() {
@@ -100,9 +103,28 @@ func (h *Host) applyMembers(r *replica, data []byte) bool {
 	}
 	r.raft.ApplyConfChange(&change)
 	h.meet(c.Other)
+	if r.leader != nil && len(c.Other.Voters) < len(r.desc.Voters) {
+		r.leader.removingFrom = r.desc
+	}
 	h.redescribe(r, c.Other)
 	if learner := change.Changes[0]; r.leader != nil && learner.GetType() == raftpb.ConfChangeAddLearnerNode {
 		h.poke(r, learner.GetNodeId())
 	}
 	return true
+}
+
+// confirmRemoval follows a removal with one more entry. Until a quorum knows that
+// the removal is committed, an election may need the old replica's vote, so nobody
+// who could destroy that replica may hear of it. The entry carries that knowledge.
+func (h *Host) confirmRemoval(r *replica, then func()) {
+	l := r.leader
+	confirmed := func(fate) {
+		if l.removingFrom = nil; r.leader == l {
+			h.env.Report(r.state())
+		}
+		then()
+	}
+	if !h.reshape(r, r.raft.Propose(nil), confirmed) {
+		confirmed(void)
+	}
 }

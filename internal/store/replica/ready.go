@@ -144,6 +144,9 @@ func (h *Host) apply(r *replica, e *raftpb.Entry) {
 	if l := r.leader; l != nil && !l.serving && e.GetTerm() == l.term && r.member() {
 		h.serve(r, 0)
 		h.observer.Lead(r.desc, l.term)
+		if l.removingFrom != nil {
+			h.confirmRemoval(r, func() {})
+		}
 	}
 	h.settleProposals(r, e, tookEffect)
 }

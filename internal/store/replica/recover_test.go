@@ -276,24 +276,33 @@ func TestALeaderThatInheritsItsOwnRemovalStepsDown(t *testing.T) {
 
 // Until they know that the removal is committed, the others need three votes of four.
 func TestControlHearsOfARemovalOnlyOnceTheRangeCanElectWithoutTheReplica(t *testing.T) {
-	for turns, ended := 0, false; !ended; turns++ {
+	for _, inherited := range []bool{false, true} {
 		c := newRig(t, 4)
 		c.addVoter("k", 4)
 		c.isolate(4)
-		leader, removed := c.nodes[1], c.nodes[4]
-		step := c.begin("k", removal(4))
-		for range turns {
-			c.turn()
+		removed := c.nodes[4]
+		c.begin("k", removal(4))
+		if c.turn(); inherited {
+			c.nodes[1].losePower(0)
+			c.nodes[1].start()
 		}
-		leader.host.Flush()
-		ended = *step != nil
+		var leader *node
+		var known *pb.Range
+		c.until("control hears of it", func() bool {
+			for _, n := range c.running() {
+				if n.host.Flush(); len(n.reports) > 0 && n.reports[len(n.reports)-1].ConfVersion > removed.replica("k").desc.ConfVersion {
+					leader, known = n, n.reports[len(n.reports)-1]
+				}
+			}
+			return leader != nil
+		})
 		leader.losePower(0) // For good, and with its last frames unsent.
-		c.link(1, 2).frames, c.link(1, 3).frames = nil, nil
-		c.run(doubtAfter + time.Second)
-		for _, key := range removed.host.Doubts() {
-			removed.host.Reconcile(key, leader.reports[len(leader.reports)-1])
+		for _, n := range c.running() {
+			c.link(leader.id, n.id).frames = nil
 		}
+		removed.host.Reconcile(nil, known)
 		c.heal()
+		c.run(time.Second)
 		c.put("k")
 	}
 }

@@ -79,7 +79,7 @@ type leadership struct {
 	latches  map[uint64]bool // Hashes of the keys that have effects in flight.
 	// reshaping says that a command on the range itself is in flight.
 	reshaping bool
-	// removingFrom is the range as control is to see it until a removal is safe to act on.
+	// removingFrom is the range as control is to see it until confirmRemoval is done.
 	removingFrom  *pb.Range
 	transferUntil time.Duration // Zero unless handing over.
 	merge         mergeProgress

@@ -187,17 +187,17 @@ func TestAFrozenRangeStandsStillEvenUnderANewLeader(t *testing.T) {
 		t.Fatal("the frozen range has no new leader, so nothing is tested")
 	}
 
-	// Store 3 misses the merge, and so does store 2, which goes on supporting it.
-	c.nodes[2].diskHeld, c.nodes[2].clockStopped = false, true
+	frozen := c.now()
+	c.run(3 * TickInterval)
+	c.nodes[2].diskHeld = false
 	c.link(1, 3).cut = true
 	c.until("the merge is committed", func() bool { return left.replica("a") == left.replica("z") })
-	c.link(1, 2).cut = true
-	merged := c.now()
+	c.put("z")
 	c.run(time.Second)
 	if !right.leads("z") || right.replica("z") == right.replica("a") {
 		t.Fatal("the frozen range's leader knows of the merge, so nothing is tested")
 	}
-	right.staysBelow("z", merged)
+	right.staysBelow("z", frozen)
 }
 
 func TestAReplicaThatAppliesASplitLateGivesTheRightHalfNoLaterTimestamp(t *testing.T) {

@@ -218,30 +218,16 @@ func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_
 		if !h.quorumAlive(next.Voters) {
 			return busy, "the range would be left without a quorum"
 		}
-		return proposed(h.removeMember(r, next, id, finish))
+		return proposed(h.changeMembers(r, next, raftpb.ConfChangeRemoveNode, id, func(f fate) {
+			if f == took && r.serving() {
+				h.confirmRemoval(r, func() {
+					h.dismissIfRemoved(r, id)
+					finish(took)
+				})
+			} else {
+				finish(f)
+			}
+		}))
 	}
 	return invalid, "the step does not fit the range's replicas"
-}
-
-// removeMember takes two entries. Until a quorum knows that the first is
-// committed, an election may need the old replica's vote, so nobody who could
-// destroy that replica may hear of it. The second carries that knowledge.
-func (h *Host) removeMember(r *replica, next *pb.Range, id uint64, finish func(fate)) bool {
-	l := r.leader
-	end := func(f fate) {
-		if l.removingFrom = nil; r.leader == l {
-			h.env.Report(r.state())
-			h.dismissIfRemoved(r, id)
-		}
-		finish(f)
-	}
-	begun := h.changeMembers(r, next, raftpb.ConfChangeRemoveNode, id, func(f fate) {
-		if f != took || !r.serving() || !h.reshape(r, r.raft.Propose(nil), func(fate) { end(took) }) {
-			end(f)
-		}
-	})
-	if begun {
-		l.removingFrom = r.desc
-	}
-	return begun
 }
