@@ -2,7 +2,7 @@ export CGO_ENABLED = 0
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo test test-integration compare lint proto
+.PHONY: build demo test test-integration mutants compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
@@ -22,6 +22,10 @@ compare: build
 	integration/fetch.sh peers
 	cd compare && go test . && go build -o ../bin/compare . && go build -o ../bin/etcd go.etcd.io/etcd/server/v3
 	bin/compare $(ARGS)
+
+# Plants bugs one at a time, and fails if the tests miss one.
+mutants:
+	go run ./internal/lab/mutants
 
 # The linters include gofmt and go vet.
 lint: $(TOOLS)/golangci-lint

@@ -40,7 +40,7 @@ func FuzzAFrameIsRefusedOrEncodesBackToItself(f *testing.F) {
 			{raftType: raftpb.MsgApp, index: 9, context: []byte("x"), entries: someEntries(9)},
 		},
 	})
-	for n := range len(whole) {
+	for n := range whole {
 		if _, err := DecodeFrame(whole[:n]); err == nil {
 			f.Errorf("the first %d of %d bytes passed for a frame", n, len(whole))
 		}

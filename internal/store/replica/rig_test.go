@@ -24,6 +24,7 @@ type rig struct {
 	oracle   timestamp.TS
 	rangeIDs uint64
 	events   []func()
+	turns    int // Since the last tick.
 }
 
 type link struct {
@@ -105,6 +106,10 @@ func (c *rig) heal() {
 
 // turn ends one turn of every node, and reports whether that led to anything.
 func (c *rig) turn() (busy bool) {
+	const maxTurns = 10_000
+	if c.turns++; c.turns > maxTurns {
+		c.Fatal("the stores never stop talking")
+	}
 	for _, n := range c.running() {
 		n.host.Flush()
 	}
@@ -141,7 +146,7 @@ func (c *rig) settle() {
 
 // tick lets time pass, and gives every node a fence.
 func (c *rig) tick() {
-	c.oracle = c.oracle.Add(TickInterval)
+	c.oracle, c.turns = c.oracle.Add(TickInterval), 0
 	for _, n := range c.running() {
 		if n.clockStopped {
 			n.host.Tick(0)

@@ -106,7 +106,7 @@ func someLock(keys ...string) *Effects {
 
 func FuzzEffectsAreRefusedOrEncodeBackToThemselves(f *testing.F) {
 	whole := someLock("a", "p").Append(nil)
-	for n := range len(whole) {
+	for n := range whole {
 		if new(Effects).Decode(whole[:n]) == nil {
 			f.Errorf("the first %d of %d bytes passed for effects", n, len(whole))
 		}
