@@ -26,12 +26,26 @@ type call struct {
 	kind kind
 	share
 
+	bytes     int // Of the keys and values that it has the store write.
 	route     *route
 	context   *kvrpcpb.Context // The route's, when the call was sent.
 	sentAt    time.Time
 	redirects int
 	scout     bool // Whether it tries a doubted route for the calls parked there.
 	lost      bool // Whether a copy went unanswered, and may have been applied.
+}
+
+// weight is about how many calls of one key cost a store as much as one of so many.
+func weight(keys int) int { return 1 + keys/4 }
+
+func (c *call) weight() int { return weight(c.to - c.from) }
+
+// bulkBytes is zero unless the call is one that a store may keep waiting.
+func (c *call) bulkBytes() int {
+	if c.bytes < minBulkBytes || c.kind != prewrite && c.kind != commitSecondaries {
+		return 0
+	}
+	return c.bytes
 }
 
 func (c *call) request(now time.Time) *tikvpb.BatchCommandsRequest_Request {

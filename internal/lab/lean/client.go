@@ -28,8 +28,8 @@ const (
 	pollInterval  = 5 * time.Millisecond
 	sweepInterval = 50 * time.Millisecond // How often links are checked for silence.
 	connectGrace  = 3 * time.Second       // How long Open waits for stores that may be down.
-	// While the cluster owes so many answers, new transactions wait their turn.
-	// Without this an overload feeds itself: locks outlive their time in the
+	// While the cluster owes answers of so much weight, new transactions wait their
+	// turn. Without this an overload feeds itself: locks outlive their time in the
 	// stores' queues, and the work spent on them is done again.
 	maxOwed = 8192
 )
@@ -66,7 +66,7 @@ type Client struct {
 	alarm    *time.Timer
 	alarmAt  time.Time
 	waiting  []*txn // Submitted, and not yet admitted.
-	owed     int    // Calls on links, and timestamps asked for.
+	owed     int    // The weight of the calls on links, and of the transactions that await a timestamp.
 	open     int    // Transactions with work left, be it only tidying.
 	messages uint64
 	fault    error
@@ -197,8 +197,9 @@ func (c *Client) flushStamps() {
 	c.messages += 2
 	c.control.Timestamps(n, func(first timestamp.TS) {
 		c.locked(func() {
-			c.stamping, c.owed = false, c.owed-n
+			c.stamping = false
 			for i, t := range batch {
+				c.owed -= weight(len(t.keys))
 				c.stamped(t, first+timestamp.TS(i))
 			}
 		})

@@ -110,6 +110,47 @@ func TestLocksOfVanishedClientsAreClearedOnceStale(t *testing.T) {
 	})
 }
 
+func TestWideTransactionsCountForMoreInAnOverload(t *testing.T) {
+	const keys, offered = 400, 200
+	f := startFake(t)
+	c := open(t, f, time.Minute)
+	outcomes := map[Outcome]int{}
+	txns := make([]*Txn, offered)
+	for i := range txns {
+		txns[i] = &Txn{Done: func(r Result) { outcomes[r.Outcome]++ }}
+		for k := range keys {
+			txns[i].Writes = append(txns[i].Writes, Write{Key: fmt.Appendf(nil, "%d/%d", i, k)})
+		}
+	}
+	f.with(func() {
+		c.Submit(txns...)
+		c.Withdraw()
+	})
+	drain(t, c)
+	if begun := outcomes[Committed]; begun != maxOwed/weight(keys)+1 || outcomes[Withdrawn] != offered-begun {
+		t.Errorf("got %v", outcomes)
+	}
+}
+
+func TestSmallCallsPassAHugeTransaction(t *testing.T) {
+	f := startFake(t)
+	c := open(t, f, time.Minute)
+	var order []string
+	huge := &Txn{Done: func(Result) { order = append(order, "huge") }}
+	for i, value := 0, make([]byte, maxCallBytes); i < 200; i++ {
+		huge.Writes = append(huge.Writes, Write{Key: fmt.Append(nil, i), Value: value})
+	}
+	c.Submit(huge, &Txn{Writes: []Write{{Key: []byte("small")}}, Done: func(Result) {
+		order = append(order, "small")
+		if len(c.links[1].bulk) == 0 {
+			t.Error("the small transaction waited for all of the huge one's prewrites")
+		}
+	}})
+	if drain(t, c); fmt.Sprint(order) != "[small huge]" {
+		t.Errorf("they ended in the order %v", order)
+	}
+}
+
 func TestWhatAnOverloadKeepsWaitingCanBeWithdrawn(t *testing.T) {
 	f := startFake(t)
 	c := open(t, f, time.Minute)

@@ -15,9 +15,13 @@ import (
 const (
 	maxMessageBytes   = 1 << 20
 	maxUnsentMessages = 8 // Beyond this, calls wait in the link's queue.
-	callTimeout       = 3 * time.Second
-	connectTimeout    = 2 * time.Second
-	reconnectPause    = 50 * time.Millisecond
+	// Large calls go a few at a time, and the others pass them. Or a huge
+	// transaction's heartbeats would wait behind its own prewrites.
+	minBulkBytes   = 16 << 10
+	maxBulkBytes   = 2 << 20
+	callTimeout    = 3 * time.Second
+	connectTimeout = 2 * time.Second
+	reconnectPause = 50 * time.Millisecond
 )
 
 // A link is the one stream to a store.
@@ -30,6 +34,8 @@ type link struct {
 	checking bool
 
 	queue     []*call
+	bulk      []*call // Large calls that wait for room.
+	bulkBytes int     // Of those that have it.
 	inFlight  map[uint64]*call
 	lastID    uint64
 	flushedAt time.Time
@@ -64,11 +70,26 @@ func (c *Client) allLinksUp() bool {
 }
 
 func (c *Client) send(l *link, call *call) {
+	if call.bulkBytes() > 0 && l.bulkBytes >= maxBulkBytes {
+		l.bulk = append(l.bulk, call)
+		return
+	}
 	if len(l.queue) == 0 {
 		c.unsent = append(c.unsent, l)
 	}
 	l.queue = append(l.queue, call)
-	c.owed++
+	c.owed, l.bulkBytes = c.owed+call.weight(), l.bulkBytes+call.bulkBytes()
+}
+
+// land takes a call out of flight, and lets large ones take its room.
+func (c *Client) land(l *link, id uint64) {
+	call := l.inFlight[id]
+	delete(l.inFlight, id)
+	c.owed, l.bulkBytes = c.owed-call.weight(), l.bulkBytes-call.bulkBytes()
+	for len(l.bulk) > 0 && l.bulkBytes < maxBulkBytes {
+		c.send(l, l.bulk[0])
+		l.bulk = l.bulk[1:]
+	}
 }
 
 func (c *Client) flushLinks() {
@@ -99,9 +120,7 @@ func (c *Client) pack(l *link) *tikvpb.BatchCommandsRequest {
 	}
 	for size := 0; len(m.Requests) < len(l.queue) && size < maxMessageBytes; {
 		call := l.queue[len(m.Requests)]
-		for i := call.from; i < call.to; i++ {
-			size += call.bytesOf(i)
-		}
+		size += call.bytes
 		l.lastID++
 		l.inFlight[l.lastID], call.sentAt = call, c.now
 		m.Requests, m.RequestIds = append(m.Requests, call.request(c.now)), append(m.RequestIds, l.lastID)
@@ -183,8 +202,7 @@ func (c *Client) received(l *link, m *tikvpb.BatchCommandsResponse) {
 		if call == nil {
 			continue // It timed out, and has been sent again.
 		}
-		delete(l.inFlight, id)
-		c.owed--
+		c.land(l, id)
 		switch a, ok := parseAnswer(m.GetResponses()[i]); {
 		case !ok:
 			c.unanswered(call)
@@ -201,13 +219,17 @@ func (c *Client) received(l *link, m *tikvpb.BatchCommandsResponse) {
 
 func (c *Client) linkBroke(l *link) {
 	l.outbox = nil
-	c.owed -= len(l.queue) + len(l.inFlight)
-	queue, inFlight := l.queue, l.inFlight
-	l.queue, l.inFlight = nil, map[uint64]*call{}
+	queue, bulk, inFlight := l.queue, l.bulk, l.inFlight
+	l.queue, l.bulk, l.bulkBytes, l.inFlight = nil, nil, 0, map[uint64]*call{}
 	for _, call := range inFlight {
+		c.owed -= call.weight()
 		c.unanswered(call)
 	}
 	for _, call := range queue {
+		c.owed -= call.weight()
+		c.doubt(call)
+	}
+	for _, call := range bulk {
 		c.doubt(call)
 	}
 }
@@ -226,8 +248,7 @@ func (c *Client) sweepLinks() {
 		}
 		for id, call := range l.inFlight {
 			if c.now.Sub(call.sentAt) > callTimeout {
-				delete(l.inFlight, id)
-				c.owed--
+				c.land(l, id)
 				c.unanswered(call)
 			}
 		}

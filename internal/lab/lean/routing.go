@@ -25,7 +25,7 @@ const (
 )
 
 func (c *call) bytesOf(i int) int {
-	if c.kind == prewrite {
+	if c.txn.obstacle == nil {
 		return len(c.txn.keys[i]) + len(c.txn.mutations[i].Value)
 	}
 	return len(c.txn.keys[i])
@@ -46,7 +46,7 @@ func (c *Client) dispatch(next *call) {
 			next = &call{txn: piece.txn, kind: piece.kind, share: share{to, piece.to}, lost: piece.lost}
 			piece.txn.pending++
 		}
-		piece.to, piece.route, piece.context, piece.scout = to, r, r.context, false
+		piece.to, piece.bytes, piece.route, piece.context, piece.scout = to, size, r, r.context, false
 		if r.doubted || r.link == nil || !r.link.up() {
 			c.doubt(piece)
 		} else {

@@ -106,7 +106,7 @@ func (c *Client) begin(spec *Txn) {
 
 func (c *Client) stamp(t *txn) {
 	c.unstamped = append(c.unstamped, t)
-	c.owed++
+	c.owed += weight(len(t.keys))
 }
 
 func (c *Client) stamped(t *txn, ts timestamp.TS) {
