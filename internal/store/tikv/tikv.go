@@ -138,6 +138,13 @@ func unary[Response any](ctx context.Context, s *Server, c call) (*Response, err
 	}
 }
 
+// SplitRegion declines, in a way that clients accept. They ask before a large
+// transaction, and would take an error for a fault and try again for minutes.
+func (*Server) SplitRegion(context.Context, *kvrpcpb.SplitRegionRequest) (*kvrpcpb.SplitRegionResponse, error) {
+	refusal := txn.Abort("ranges split by themselves; to split one by hand, use `rangefeed range split`")
+	return &kvrpcpb.SplitRegionResponse{Errors: []*kvrpcpb.KeyError{refusal}}, nil
+}
+
 // KvGet implements tikvpb.TikvServer.
 func (s *Server) KvGet(ctx context.Context, req *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
 	return unary[kvrpcpb.GetResponse](ctx, s, get(req))
