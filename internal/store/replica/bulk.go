@@ -1,7 +1,15 @@
 package replica
 
-// maxDebtTicks bounds how long other stores' writes can keep our own waiting.
-const maxDebtTicks = 10
+import "github.com/rangefeed/rangefeed/internal/store/txn"
+
+const (
+	// maxDebtTicks bounds how long other stores' writes can keep our own waiting.
+	maxDebtTicks = 10
+	// lockCopies is how often a large transaction's prewrite is written: in the
+	// journal, and as saved locks. Its commit, which the checkpoint waits for, is
+	// written once, and so may go faster.
+	lockCopies = 2
+)
 
 // bulk paces large writes. Unpaced, one large transaction fills the memtables
 // faster than they are flushed, and the engine then stalls every range of the
@@ -17,15 +25,18 @@ func (h *Host) bulkHasRoom() bool {
 	return max(h.bulk.written, h.bulk.admitted) < h.limits.BytesPerTick
 }
 
-// holdBulk reports whether it has kept req, which would write so many bytes, for later.
-func (h *Host) holdBulk(req *Request, bytes int) bool {
-	b := &h.bulk
+// holdBulk reports whether it has kept req, whose effects are e, for later.
+func (h *Host) holdBulk(req *Request, e *txn.Effects) bool {
+	b, bytes := &h.bulk, e.Bytes
 	if bytes <= h.limits.BulkBytes {
 		return false
 	}
 	if !req.cleared && (len(b.waiting) > 0 || !h.bulkHasRoom()) {
 		b.waiting = append(b.waiting, req)
 		return true
+	}
+	if e.Locks() {
+		bytes *= lockCopies
 	}
 	req.cleared, b.admitted = false, b.admitted+bytes
 	return false

@@ -106,7 +106,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		LogBytes: 192 << 20, JournalBytes: 16 << 20, AppendBytes: 1 << 20,
 		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024,
-		BulkBytes: 8 << 10, BytesPerTick: 1280 << 10,
+		BulkBytes: 8 << 10, BytesPerTick: 2560 << 10,
 	}
 }
 

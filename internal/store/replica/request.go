@@ -189,7 +189,7 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 		h.park(r, req, ErrBusy)
 		return
 	}
-	if h.holdBulk(req, out.Effects.Bytes) {
+	if h.holdBulk(req, out.Effects) {
 		return
 	}
 	// Raft copies the entry, so the buffer can be used again.

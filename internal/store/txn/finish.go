@@ -12,7 +12,7 @@ import (
 // These bound one step of ending a transaction's locks, since a few bytes of
 // request may move megabytes of value.
 const (
-	maxResolvedLocks  = 1024
+	maxResolvedLocks  = 4096
 	maxCommittedBytes = 1 << 20
 )
 

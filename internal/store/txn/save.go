@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -59,18 +60,29 @@ func (l *lock) markSaved() {
 }
 
 func (l *lock) readValue(r engine.Reader) ([]byte, error) {
-	if !l.evicted {
-		return l.value, nil
-	}
-	b, err := engine.Get(r, lockKey(l.Key))
-	if err != nil {
-		return nil, err
+	filled := *l
+	err := readValues(r, []*lock{&filled})
+	return filled.value, err
+}
+
+// readValues brings back the locks' evicted values. One iterator serves them all,
+// since opening it costs several times as much as a seek nearby.
+func readValues(r engine.Reader, locks []*lock) error {
+	if !slices.ContainsFunc(locks, func(l *lock) bool { return l.evicted }) {
+		return nil
 	}
 	var saved Effects
-	if err := saved.decodeLock(l.Key, b); err != nil {
-		return nil, fmt.Errorf("saved lock on %q: %w", l.Key, err)
+	it := r.Iter(engine.Prefixed(engine.LockPrefix))
+	for _, l := range locks {
+		if !l.evicted {
+			continue
+		}
+		if key := lockKey(l.Key); !it.SeekGE(key) || !bytes.Equal(it.Key(), key) || saved.decodeLock(l.Key, it.Value()) != nil {
+			return errors.Join(fmt.Errorf("saved lock on %q: %w", l.Key, wire.ErrMalformed), it.Close())
+		}
+		l.value = bytes.Clone(saved.Writes[0].value)
 	}
-	return saved.Writes[0].value, nil
+	return it.Close()
 }
 
 func (e *Effects) decodeLock(key, b []byte) error {

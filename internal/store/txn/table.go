@@ -170,11 +170,10 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 		if locks = append(locks, l); l == nil && e.op != opRollback {
 			panic("txn: the lock of " + e.start.String() + " went missing between evaluation and application")
 		}
-		if e.op == opCommit {
-			var err error
-			if l.value, err = l.readValue(a.Engine); err != nil {
-				return err
-			}
+	}
+	if e.op == opCommit {
+		if err := readValues(a.Engine, locks); err != nil {
+			return err
 		}
 	}
 	for i, w := range e.Writes {
