@@ -31,6 +31,7 @@ type PebbleConfig struct {
 type Pebble struct {
 	cfg   PebbleConfig
 	opts  *pebble.Options
+	logs  *logFS
 	db    *pebble.DB
 	batch *pebble.Batch
 	// applying is held from Sync until its function has put the batch in the
@@ -44,8 +45,9 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default
 	}
+	logs := &logFS{FS: cfg.FS}
 	opts := &pebble.Options{
-		FS:                          cfg.FS,
+		FS:                          logs,
 		Logger:                      pebbleLogger{cfg},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   cacheBytes,
@@ -66,7 +68,7 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 	opts.Levels[0].BlockSize = 8 << 10
 	opts.TargetFileSizes[0] = 8 << 20
 	opts.EnsureDefaults()
-	e := &Pebble{cfg: cfg, opts: opts}
+	e := &Pebble{cfg: cfg, opts: opts, logs: logs}
 	if err := cfg.FS.RemoveAll(e.stageDir()); err != nil {
 		return nil, err
 	}
@@ -97,6 +99,8 @@ func (e *Pebble) TableBytes() uint64 { return uint64(e.db.Metrics().Total().Tabl
 func (e *Pebble) Compact(ctx context.Context) {
 	if err := e.db.Compact(ctx, []byte{0}, []byte{0xff}, false); ctx.Err() == nil {
 		e.must(err)
+		e.emptyLogs()
+		e.emptyLogs() // The first flush began its log in a full-sized spent one.
 	}
 }
 
