@@ -26,6 +26,9 @@ type replay struct {
 	standing standing
 	slice    *slice
 	rest     int // Where the unread part of the slice begins.
+	// ahead is fetched beside slice, in the hope that slice is not cut short.
+	ahead *slice
+	until timestamp.TS // No slice may pass it.
 
 	maxBytes int
 	width    timestamp.TS
@@ -47,6 +50,36 @@ func (r *replay) endSlice() {
 		r.slice.close()
 		r.slice, r.rest = nil, 0
 	}
+	if r.ahead != nil {
+		r.ahead.close()
+		r.ahead = nil
+	}
+}
+
+// fetchAhead keeps the stores scanning while a slice is sorted and read. It is
+// for a reader that has earned the largest slices, and only while nobody waits.
+func (c *cursor) fetchAhead() {
+	r := &c.replay
+	q := r.slice.query
+	if q.after.Inside() || q.through.TS >= r.until || r.maxBytes < c.source.maxSliceBytes() || c.source.replayMemory.waiting() > 0 {
+		return
+	}
+	q.reader, q.maxBytes, q.after = r.standing, r.maxBytes, q.through
+	q.through.TS += min(r.width, r.until-q.through.TS)
+	r.ahead = c.source.fetch(q)
+}
+
+// nextSlice ends a slice that has been read, and goes on with the one ahead if it fits.
+func (c *cursor) nextSlice() {
+	r := &c.replay
+	ahead := r.ahead
+	if ahead == nil || ahead.query.after.Compare(c.at) != 0 {
+		r.endSlice()
+		return
+	}
+	r.slice.close()
+	r.slice, r.ahead, r.rest = ahead, nil, 0
+	c.fetchAhead()
 }
 
 // startSlice asks the stores for the cursor's next changes, at or below until.
@@ -76,7 +109,8 @@ func (c *cursor) startSlice(until timestamp.TS) {
 	case r.width < until-c.at.TS:
 		q.through.TS = c.at.TS + r.width
 	}
-	r.slice = c.source.fetch(q)
+	r.slice, r.until = c.source.fetch(q), until
+	c.fetchAhead()
 }
 
 // readSlice returns the next batch of the slice, if it has come.
@@ -119,7 +153,7 @@ func (c *cursor) readSlice() (batch Batch, more bool) {
 		if !s.query.after.Inside() && !s.through.Inside() {
 			r.width = nextWidth(s, changes, r.maxBytes)
 		}
-		r.endSlice()
+		c.nextSlice()
 	}
 	return batch, true
 }
