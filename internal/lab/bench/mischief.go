@@ -130,23 +130,6 @@ func (s *Session) slowClient(ctx context.Context) error {
 	return err
 }
 
-// hugeTransaction commits so many bytes at once.
-func (s *Session) hugeTransaction(ctx context.Context, size int64) error {
-	const valueBytes = 128 << 10
-	var done <-chan lean.Result
-	err := s.meddle(ctx, func(m *meddler) {
-		writes := m.beside(workload.Spread(workload.Loads, int(size/valueBytes))...)
-		noise := rand.NewChaCha8([32]byte{})
-		for i := range writes {
-			writes[i].Value = make([]byte, valueBytes)
-			_, _ = noise.Read(writes[i].Value) // It never fails.
-		}
-		done = m.submit(&lean.Txn{Writes: writes, Hold: time.Millisecond})
-	})
-	s.noteFate(fmt.Sprintf("the transaction of %d MiB", size>>20), done)
-	return err
-}
-
 // Storm splits ranges at a fixed rate until ctx ends, with merges and moves among the splits.
 func (s *Session) Storm(ctx context.Context) error { return s.storm(ctx, "storm", true) }
 

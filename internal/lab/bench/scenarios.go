@@ -75,6 +75,8 @@ func backlogOf150Million(c *Config) {
 	c.Traffic, c.Seconds = workload.Traffic{Rate: 3000, Wide: true}, 500
 }
 
+func oneRange(c *Config) { c.Rate, c.Ranges, c.Local.Stores, c.Seconds = 200, 1, 3, 45 }
+
 func stall(during, catchingUp deed) []act {
 	return []act{warmUp, before, {"stalled", mainWindow, during}, {"catching up", quarterOfMain, catchingUp}, {"after", 10, nothing}}
 }
@@ -135,6 +137,12 @@ func Scenarios() []Scenario {
 		}, {
 			Name: "huge-transaction", About: "one transaction a quarter larger than capture's memory",
 			acts: disturbed(act{"huge transaction", mainWindow, (*stage).outgrowCapture}),
+		}, {
+			Name: "million-keys", About: "TiKV's client commits a million values of 250 bytes to a cluster of one range",
+			resize: oneRange, acts: disturbed(act{"million keys", mainWindow, stockTransaction(1_000_000, 250)}),
+		}, {
+			Name: "largest-values", About: "the same with 150 values of 4 MiB",
+			resize: oneRange, acts: disturbed(act{"largest values", mainWindow, stockTransaction(150, 4<<20)}),
 		}, {
 			Name: "stalled-connections", About: "1,000 HTTP feeds that are never read",
 			resize: lasting(60), acts: disturbed(act{"1,000 stalled", mainWindow, (*stage).stallConnections}),

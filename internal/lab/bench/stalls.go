@@ -3,7 +3,6 @@ package bench
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,10 +69,6 @@ func (st *stage) killStalledOnesCapture(ctx context.Context) error {
 	sleep(ctx, time.Until(end)/20)
 	st.cluster.Captures[0].Kill()
 	return nil
-}
-
-func (st *stage) outgrowCapture(ctx context.Context) error {
-	return st.hugeTransaction(ctx, cmp.Or(st.cfg.CaptureMemory, defaultCaptureMemory)*5/4)
 }
 
 // openFeed requests the feed over HTTP from the first capture node.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"html"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -18,6 +19,7 @@ var plotted = []struct {
 	label, colour string
 	value         func(Moment) Millis
 }{
+	{"stalled consumer", "#a334a8", func(m Moment) Millis { return m.StalledAge }},
 	{"p99 commit latency", "#8c959f", func(m Moment) Millis { return m.Latency.P99 }},
 	{"maximum checkpoint age", "#d98324", func(m Moment) Millis { return m.Age }},
 	{"p99 checkpoint lag, worst consumer", "#0b62c4", func(m Moment) Millis { return m.Lag.P99 }},
@@ -69,6 +71,9 @@ func (r *Report) SVG() string {
 		text(x(float64(second)), plotBottom+18, `text-anchor="middle"`, fmt.Sprintf("%d s", second))
 	}
 	for i, line := range plotted {
+		if !slices.ContainsFunc(r.Timeline, func(m Moment) bool { return line.value(m) > 0 }) {
+			continue
+		}
 		fmt.Fprintf(&b, `<path fill="none" stroke="%s" stroke-width="1.6" stroke-linejoin="round" d="`, line.colour)
 		pen := "M"
 		for _, m := range r.Timeline {
@@ -80,7 +85,7 @@ func (r *Report) SVG() string {
 			pen = "L"
 		}
 		b.WriteString(`"/>` + "\n")
-		text(plotLeft+float64(len(plotted)-1-i)*270, plotHeight-12, `fill="`+line.colour+`" font-weight="bold"`, "— "+line.label)
+		text(plotLeft+float64(len(plotted)-1-i)*240, plotHeight-12, `fill="`+line.colour+`" font-weight="bold"`, "— "+line.label)
 	}
 	return b.String() + "</svg>\n"
 }

@@ -84,6 +84,7 @@ type Moment struct {
 	Latency    Spread             `json:"commit_latency_ms"`
 	Lag        Spread             `json:"lag_ms"`
 	Age        Millis             `json:"max_checkpoint_age_ms"`
+	StalledAge Millis             `json:"stalled_checkpoint_age_ms,omitempty"`
 	LargestMiB map[string]float64 `json:"largest_node_mib,omitempty"`
 }
 
@@ -170,7 +171,12 @@ func (r *run) report(verdict Verdict, windows []Window) (*Report, error) {
 	var messages, committed float64
 	for second := range r.plan.Seconds {
 		f := r.figures(Window{From: second, To: second + 1}, usage)
-		m := Moment{second, f.Offered, f.Committed, f.Latency, f.Lag, f.Age, map[string]float64{}}
+		m := Moment{second, f.Offered, f.Committed, f.Latency, f.Lag, f.Age, 0, map[string]float64{}}
+		for _, c := range r.consumers {
+			if c.catchUp != nil {
+				m.StalledAge = max(m.StalledAge, millis(c.age[second]))
+			}
+		}
 		for role, u := range f.Roles {
 			m.LargestMiB[role] = u.LargestMiB
 		}
