@@ -51,3 +51,16 @@ func TestAWriteThatNoWriterRecordedVoidsTheRun(t *testing.T) {
 		t.Fatalf("got %v and the figures:\n%s", err, r)
 	}
 }
+
+// TiKV's client asks for splits when a range gets 100,000 keys and 32 MiB of one transaction.
+func TestATransactionThatMakesTheStockClientAskForSplitsArrivesWhole(t *testing.T) {
+	cfg := small(t)
+	cfg.Rate, cfg.Ranges, cfg.Consumers, cfg.Local.Captures = 10, 1, 1, 1
+	r, err := Run(t.Context(), Scenario{acts: []act{{"large", 1, stockTransaction(100_000, 320)}}}, cfg, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(r.Check.Behind) > 0 || r.Check.Changes < 100_000 {
+		t.Error(r)
+	}
+}
