@@ -49,6 +49,7 @@ func AppendFieldName(dst []byte, name string, text bool) []byte {
 }
 
 // AppendEscaped appends any part of some UTF-8 as the inside of a JSON string.
+// It takes eight bytes at a time, since this is most of the feed's work.
 func AppendEscaped(dst, b []byte) []byte {
 	const hex = "0123456789abcdef"
 	for len(b) > 0 {
@@ -57,14 +58,23 @@ func AppendEscaped(dst, b []byte) []byte {
 		n, i := len(dst), 0
 		out := slices.Grow(dst, 2*len(run)+6)
 		out = out[:cap(out)]
-		// Values are often JSON themselves, where a branch on each quote would
-		// be mispredicted. So a backslash is always written, and kept if needed.
-		for ; i < len(run) && run[i] >= ' '; i++ {
-			c := run[i]
-			out[n] = '\\'
-			n += int(needsBackslash[c])
-			out[n] = c
-			n++
+		for i < len(run) && run[i] >= ' ' {
+			for ; i+8 <= len(run); i, n = i+8, n+8 {
+				w := binary.LittleEndian.Uint64(run[i:])
+				if escapes(w) != 0 {
+					break
+				}
+				binary.LittleEndian.PutUint64(out[n:], w)
+			}
+			// Values are often JSON themselves, where a branch on each quote would
+			// be mispredicted. So a backslash is always written, and kept if needed.
+			for end := min(i+16, len(run)); i < end && run[i] >= ' '; i++ {
+				c := run[i]
+				out[n] = '\\'
+				n += int(needsBackslash[c])
+				out[n] = c
+				n++
+			}
 		}
 		if dst = out[:n]; i < len(run) {
 			dst = append(dst, '\\', 'u', '0', '0', hex[run[i]>>4], hex[run[i]&15])
@@ -77,15 +87,20 @@ func AppendEscaped(dst, b []byte) []byte {
 
 var needsBackslash = [256]uint8{'"': 1, '\\': 1}
 
-// plainPrefix returns how many bytes at the start of b are ASCII that needs no
-// escape. It tests eight at a time, since this is most of the feed's work.
+const ones, highs = 0x0101010101010101, 0x8080808080808080
+
+// escapes sets the high bit of the first of eight bytes that needs an escape, and
+// perhaps of later ones. A subtraction sets it in the first byte that it borrows for.
+func escapes(w uint64) uint64 {
+	return ((w - ' '*ones) | ((w ^ '"'*ones) - ones) | ((w ^ '\\'*ones) - ones)) &^ w & highs
+}
+
+// plainPrefix returns how many bytes at the start of b are ASCII that needs no escape.
 func plainPrefix(b []byte) int {
-	const ones, highs = 0x0101010101010101, 0x8080808080808080
 	n := 0
 	for ; n+8 <= len(b); n += 8 {
-		// A subtraction sets the high bit of the first byte that it borrows for.
 		w := binary.LittleEndian.Uint64(b[n:])
-		if special := (w | (w - ' '*ones) | ((w ^ '"'*ones) - ones) | ((w ^ '\\'*ones) - ones)) & highs; special != 0 {
+		if special := w&highs | escapes(w); special != 0 {
 			return n + bits.TrailingZeros64(special)/8
 		}
 	}
