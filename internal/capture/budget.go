@@ -31,7 +31,10 @@ const (
 	earlyShare   = 32
 )
 
-const replayPatience = 500 * time.Millisecond
+const (
+	replayPatience = 500 * time.Millisecond
+	wideCursors    = 8
+)
 
 // The bounds on what one store may send ahead of capture's reading.
 const (
@@ -56,6 +59,7 @@ func (cfg Config) cursors(s *shard.Shard, sub cursor.Subscription, history curso
 	return cursor.Config{
 		Shard: s, Subscription: sub, History: history,
 		ReplayBytes: heapBytes(cfg.Memory) / replayShare, ReplayPatience: replayPatience, EarlyBytes: heapBytes(cfg.Memory) / earlyShare,
+		WideCursors: wideCursors,
 	}
 }
 

@@ -43,8 +43,12 @@ type Request struct {
 	Order     Order
 }
 
-// MaxBatchBytes bounds a batch's changes, unless it holds a single larger one.
+// MaxBatchBytes bounds a batch's changes, unless it holds a single larger one. A
+// few cursors at a time may return wideBlocks times as much; see Config.WideCursors.
 const MaxBatchBytes = 64 << 10
+
+// wideBlocks makes a batch that just fits in one pooled gRPC message.
+const wideBlocks = 3
 
 // A Batch is some changes and then, optionally, a checkpoint. It has at least
 // one of the two.

@@ -37,6 +37,7 @@ type cursor struct {
 	early    *early // Nil for ByCommit.
 
 	buf    []byte
+	own    []byte // Set aside while buf is one of the source's wide ones.
 	poll   *time.Ticker
 	err    error
 	closed bool
@@ -103,6 +104,11 @@ func (c *cursor) step() (batch Batch, more bool) {
 		return c.readSlice()
 	}
 	r := c.shard.ReadLog(c.at.Complete(), c.offset, c.buf)
+	if r.AtEnd || r.GapEnd != 0 {
+		c.narrow()
+	} else if len(r.Frame.Changes) > c.shard.BlockBytes()/2 {
+		c.widen()
+	}
 	if c.gapEnd = r.GapEnd; r.GapEnd != 0 {
 		// A scan beyond the span's checkpoint would only hold memory and wait.
 		until := min(r.GapEnd, c.req.Until, c.source.cfg.Subscription.Oldest(c.req.Span).Resolved)
@@ -120,6 +126,28 @@ func (c *cursor) step() (batch Batch, more bool) {
 		}
 	}
 	return c.readPending()
+}
+
+// widen borrows a wide buffer, if one is idle.
+func (c *cursor) widen() {
+	if c.own != nil {
+		return
+	}
+	select {
+	case wide := <-c.source.wide:
+		if wide == nil {
+			wide = make([]byte, 0, wideBlocks*cap(c.buf))
+		}
+		c.own, c.buf = c.buf, wide
+	default:
+	}
+}
+
+func (c *cursor) narrow() {
+	if c.own != nil {
+		c.source.wide <- c.buf
+		c.buf, c.own = c.own, nil
+	}
 }
 
 // readPending goes past the end of the log.
@@ -212,6 +240,7 @@ func (c *cursor) Close() {
 	}
 	c.closed, c.err = true, io.ErrClosedPipe
 	c.replay.endSlice()
+	c.narrow()
 	if c.poll != nil {
 		c.poll.Stop()
 	}

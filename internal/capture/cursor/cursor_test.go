@@ -275,3 +275,26 @@ func TestReadersAreWokenByARunningShard(t *testing.T) {
 	}
 	reading.Wait()
 }
+
+func TestWideBuffersAreFewAndComeBack(t *testing.T) {
+	w := newWorld(t, 1<<20)
+	from := w.now
+	w.traffic(200, 0, 1, 2, 3)
+	behind := func(wantWide bool) *reader {
+		t.Helper()
+		r := w.read(Request{From: from, Until: timestamp.Max})
+		r.next()
+		first := r.count
+		if r.next(); (r.count-first > 2*first) != wantWide {
+			t.Fatalf("a batch of %d changes followed one of %d", r.count-first, first)
+		}
+		return r
+	}
+	catchesUp, leaves := behind(true), behind(true)
+	behind(false)
+	catchesUp.mustReach(w.now)
+	leaves.Close()
+	behind(true)
+	behind(true)
+	behind(false)
+}

@@ -42,12 +42,16 @@ type Config struct {
 	// EarlyBytes is the memory in which ByKey cursors remember what they have
 	// delivered ahead of their checkpoints.
 	EarlyBytes int64
+	// WideCursors may read the log in larger batches, while they are behind it.
+	// That is faster, but is more memory than every stalled reader can be given.
+	WideCursors int
 }
 
 // A Source opens cursors on a shard. It is safe for concurrent use.
 type Source struct {
 	cfg Config
 
+	wide            chan []byte // The idle buffers for WideCursors, nil until first used.
 	replayMemory    turns
 	replayedBytes   atomic.Uint64
 	earlyBytes      atomic.Int64
@@ -59,7 +63,11 @@ type Source struct {
 
 // NewSource returns a Source.
 func NewSource(cfg Config) *Source {
-	return &Source{cfg: cfg, replayMemory: turns{free: cfg.ReplayBytes}}
+	s := &Source{cfg: cfg, wide: make(chan []byte, cfg.WideCursors), replayMemory: turns{free: cfg.ReplayBytes}}
+	for range cfg.WideCursors {
+		s.wide <- nil
+	}
+	return s
 }
 
 // Stats is a Source's figures.

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/log"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/frontier"
@@ -66,7 +67,7 @@ func (w *world) open() {
 	w.must(err)
 	w.source = NewSource(Config{
 		Shard: w.shard, Subscription: w, History: w,
-		ReplayBytes: 16 << 10, ReplayPatience: 5 * time.Millisecond, EarlyBytes: 4 << 10,
+		ReplayBytes: 16 << 10, ReplayPatience: 5 * time.Millisecond, EarlyBytes: 4 << 10, WideCursors: 2,
 	})
 	if head := w.shard.Head(); head != 0 {
 		w.subscribe(head)
@@ -304,7 +305,11 @@ func (r *reader) wanted(sp span.Span, from, until timestamp.TS) []change.Record 
 }
 
 func (r *reader) check(b Batch) {
-	if len(b.Changes) > blockBytes && b.Changes.First().Size() != len(b.Changes) {
+	limit := blockBytes
+	if r.Cursor.(*cursor).own != nil {
+		limit = wideBlocks * (blockBytes + log.FrameHeaderBytes)
+	}
+	if len(b.Changes) > limit && b.Changes.First().Size() != len(b.Changes) {
 		r.fatalf("a batch of %d bytes", len(b.Changes))
 	}
 	for c := range change.Block(bytes.Clone(b.Changes)).Records() {
