@@ -14,7 +14,7 @@ import (
 
 const (
 	kafkaTopic      = "changes"
-	kafkaFetchBytes = 4 << 20
+	kafkaFetchBytes = 16 << 20
 	kafkaProperties = `
 process.roles=broker,controller
 node.id=1
