@@ -28,13 +28,19 @@ func (t *turn) killAll() error {
 }
 
 func (t *turn) killNodes(nodes []*victim) error {
-	return t.own(nodes, func() error {
+	return t.own(nodes, func() (err error) {
 		t.did("%v", names(nodes))
 		var dying sync.WaitGroup
 		for _, v := range nodes {
 			dying.Go(v.Kill)
 		}
 		dying.Wait()
+		for _, v := range nodes {
+			if t.IntN(2) == 0 { // Otherwise connections are taken and dropped, as by a load balancer.
+				reopen := t.network.Refuse(v.Name)
+				defer func() { err = errors.Join(err, reopen()) }()
+			}
+		}
 		t.last()
 		return nil
 	})

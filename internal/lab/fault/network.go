@@ -2,7 +2,11 @@ package fault
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -38,9 +42,13 @@ func (r *Rule) matches(from, to string) bool {
 // its rules say. It needs no privileges.
 type Network struct {
 	whoDialled func(net.Conn) string
-	ctx        context.Context
-	stop       context.CancelFunc
-	workers    sync.WaitGroup
+	// host is a loopback address of this network's own, so that nobody takes a
+	// port while it is refusing.
+	host    string
+	fronts  []*front
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
 
 	mu      sync.Mutex
 	rules   []*Rule
@@ -50,6 +58,9 @@ type Network struct {
 // NewNetwork returns a network that names a connection's dialler with whoDialled.
 func NewNetwork(whoDialled func(net.Conn) string) *Network {
 	n := &Network{whoDialled: whoDialled, changed: make(chan struct{})}
+	if n.host = "127.0.0.1"; runtime.GOOS == "linux" { // Elsewhere there is only the one.
+		n.host = fmt.Sprintf("127.%d.%d.%d", 128+rand.IntN(127), rand.IntN(256), 1+rand.IntN(254))
+	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n
 }
@@ -74,23 +85,52 @@ func (n *Network) Apply(rule Rule) (lift func()) {
 	}
 }
 
+// A front is one listening address of the network.
+type front struct {
+	name, target, address string
+	close                 func()
+}
+
 // Front returns a new address through which to reach the named party at target.
 func (n *Network) Front(name, target string) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
+	f := &front{name: name, target: target, address: n.host + ":0"}
+	n.fronts = append(n.fronts, f)
+	err := n.listen(f)
+	return f.address, err
+}
+
+// Refuse makes a party's addresses refuse connections, as a dead process's port
+// does, until reopen is called. Calls for one party must not overlap.
+func (n *Network) Refuse(name string) (reopen func() error) {
+	fronts := slices.DeleteFunc(slices.Clone(n.fronts), func(f *front) bool { return f.name != name })
+	for _, f := range fronts {
+		f.close()
 	}
-	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	return func() (err error) {
+		for _, f := range fronts {
+			err = errors.Join(err, n.listen(f))
+		}
+		return err
+	}
+}
+
+func (n *Network) listen(f *front) error {
+	listener, err := net.Listen("tcp", f.address)
+	if err != nil {
+		return err
+	}
+	forget := context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	f.address, f.close = listener.Addr().String(), func() { _, _ = forget(), listener.Close() }
 	n.workers.Go(func() {
 		for {
 			conn, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			n.workers.Go(func() { n.relay(conn, name, target) })
+			n.workers.Go(func() { n.relay(conn, f.name, f.target) })
 		}
 	})
-	return listener.Addr().String(), nil
+	return nil
 }
 
 func (n *Network) relay(in net.Conn, name, target string) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -67,4 +68,20 @@ func TestDiallerIsFoundByItsSocket(t *testing.T) {
 	if err != nil || !holds(os.Getpid(), socket) || holds(os.Getppid(), socket) {
 		t.Fatalf("got %q, %v", socket, err)
 	}
+}
+
+func TestRefusedAddressComesBack(t *testing.T) {
+	n, a, _ := pair(t)
+	reopen := n.Refuse("b")
+	if _, err := net.Dial("tcp", a.RemoteAddr().String()); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Fatalf("got %v", err)
+	}
+	if err := reopen(); err != nil {
+		t.Fatal(err)
+	}
+	again, err := net.Dial("tcp", a.RemoteAddr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = again.Close()
 }
