@@ -14,7 +14,7 @@ import (
 
 const (
 	kafkaTopic      = "changes"
-	kafkaFetchBytes = 16 << 20
+	kafkaFetchBytes = 48 << 20 // Just under the default limits of a whole fetch.
 	kafkaProperties = `
 process.roles=broker,controller
 node.id=1
