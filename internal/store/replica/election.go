@@ -112,7 +112,10 @@ func (h *Host) holdElections() {
 		case h.now < r.campaignAt:
 		case r.desc == nil:
 			h.unload(r)
-		case budget > 0 && !h.stopping && slices.Contains(r.desc.Voters, r.id) && h.quorumAlive(r.desc.Voters):
+		case !h.quorumAlive(r.desc.Voters):
+			// It is likely we who are cut off. Once back, give the leader time to find us.
+			h.awaitLeader(r, settleTime)
+		case budget > 0 && !h.stopping && slices.Contains(r.desc.Voters, r.id):
 			budget--
 			h.counts.Campaigns++
 			_ = r.raft.Campaign() // It fails only for proposals.

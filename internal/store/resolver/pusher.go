@@ -16,7 +16,7 @@ const (
 	// those asked about went on to commit, and halves after a calm one.
 	pacingWindow         = 250 * time.Millisecond
 	maxNeedlessPerWindow = 64
-	maxAskDoublings      = 5
+	maxAskDoublings      = 2
 	askEvery             = 50 * time.Millisecond
 	// finishEvery paces the finishing of one transaction's locks, should a try fail.
 	finishEvery = 250 * time.Millisecond
