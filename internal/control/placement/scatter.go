@@ -7,9 +7,14 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// minChunks is how many chunks a scatter makes even on a few stores, so that a hot
-// run of keys does not land on one copyset.
-const minChunks = 256
+// A hot run of keys must not land on one copyset. A scatter therefore makes
+// minChunks even on a few stores. Among manyStores, where three stores are a small
+// part of the whole, it also keeps each chunk to maxChunkRanges.
+const (
+	minChunks      = 256
+	manyStores     = 16
+	maxChunkRanges = 4
+)
 
 // A Cut is a range and the pieces that it is to be split into.
 type Cut struct {
@@ -50,6 +55,9 @@ func (p *Planner) Scatter(cuts []Cut) [][]Chunk {
 	}
 	s.share = (total + directory.Replicas*pieces + fit - 1) / max(fit, 1)
 	wanted := minChunks
+	if fit >= manyStores {
+		wanted = max(wanted, pieces/maxChunkRanges)
+	}
 	if !p.plan.complete {
 		wanted = max(wanted, len(s.copysets))
 		s.reuseCost = directory.Replicas * (pieces/wanted + 1)
