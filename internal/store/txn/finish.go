@@ -24,6 +24,8 @@ func Commit(req *kvrpcpb.CommitRequest) Command {
 
 func (r *Range) commit(req *kvrpcpb.CommitRequest) Outcome {
 	e := &Effects{op: opCommit, start: timestamp.TS(req.StartVersion), ts: timestamp.TS(req.CommitVersion)}
+	var holder *Holder
+	decides := false
 	for _, key := range req.Keys {
 		if l := r.Table.heldBy(key, e.start); l != nil {
 			if refusal := r.turnBack(l, e.ts); refusal != nil {
@@ -32,6 +34,7 @@ func (r *Range) commit(req *kvrpcpb.CommitRequest) Outcome {
 			if e.Bytes < maxCommittedBytes || l.primary {
 				e.add(Write{Key: key}, l.valueBytes)
 			}
+			holder, decides = l.holder, decides || l.primary
 			continue
 		}
 		end, err := r.ending(key, e.start)
@@ -46,6 +49,11 @@ func (r *Range) commit(req *kvrpcpb.CommitRequest) Outcome {
 			why := fmt.Sprintf("TxnLockNotFound: transaction %d holds no lock on %q; it was rolled back", e.start, key)
 			return Outcome{Reply: &kvrpcpb.CommitResponse{Error: &kvrpcpb.KeyError{Retryable: why}}}
 		}
+	}
+	if holder != nil && !decides {
+		// The primary has committed at e.ts, whatever becomes of this request. So the
+		// feed may go up to there at once, a round of Raft before the locks are gone.
+		holder.MinCommit = max(holder.MinCommit, e.ts)
 	}
 	return Outcome{Reply: &kvrpcpb.CommitResponse{CommitVersion: req.CommitVersion}, Effects: unlessEmpty(e)}
 }
