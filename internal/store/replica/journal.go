@@ -179,7 +179,7 @@ func (h *Host) saveAll() {
 		if len(unapplied) > 0 {
 			h.disk.add(r, unapplied)
 		}
-		return len(unapplied) > 0
+		return len(unapplied) > 0 || r.desc != nil && r.table.Resident()
 	})
 	h.write(h.storeRecord())
 	h.disk.writeRecord() // Even if empty: its number is the count of synced writes.

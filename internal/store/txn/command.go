@@ -57,7 +57,7 @@ type Outcome struct {
 // untouchedSince reports whether key is known, without a read, to have no
 // version at or above ts.
 func (r *Range) untouchedSince(key []byte, ts timestamp.TS) bool {
-	return ts > r.Table.LastWrite || ts > r.Table.LastLoaded && ts > *r.Applier.lastWrite(key)
+	return ts > r.Table.LastWrite || ts > r.Table.LastLoaded && ts > r.Applier.recent.bound(key)
 }
 
 // ending returns the version that ends the transaction on key, without its

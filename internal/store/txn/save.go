@@ -12,8 +12,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 )
 
-// maxKeptValueBytes is the largest value that stays in memory once its lock is
-// saved. It keeps a huge transaction's values on disk.
+// maxKeptValueBytes is the largest value that stays in memory once its lock has
+// outlasted two saves. It keeps a huge transaction's values on disk.
 const maxKeptValueBytes = 64
 
 // LockBounds returns the engine keys that hold the saved locks of sp.
@@ -35,6 +35,10 @@ func (t *Table) Save(e engine.Engine) {
 		e.Delete(lockKey(key))
 	}
 	t.released = nil
+	for _, l := range t.resident {
+		l.evict()
+	}
+	t.resident = nil
 	var buf []byte
 	for _, l := range t.unsaved {
 		if l.current || l.holder == nil {
@@ -44,14 +48,17 @@ func (t *Table) Save(e engine.Engine) {
 		saved := Effects{op: opLock, start: h.Start, ts: l.minCommit, ttlMillis: l.ttlMillis, pushable: h.pushable, primary: h.Primary, Writes: []Write{l.Write}}
 		buf = saved.Append(buf[:0])
 		e.Set(lockKey(l.Key), buf)
-		l.markSaved()
+		// Most are about to be committed, and reading them all back would stall the store.
+		l.saved, l.current, t.resident = true, true, append(t.resident, l)
 	}
 	t.unsaved = nil
 }
 
-// markSaved lets go of the log entry that the lock came in.
-func (l *lock) markSaved() {
-	l.saved, l.current = true, true
+// Resident reports whether another Save could free some memory.
+func (t *Table) Resident() bool { return len(t.resident) > 0 }
+
+// evict lets go of the log entry that a saved lock came in.
+func (l *lock) evict() {
 	// A primary keeps its value, since it is saved again whenever it is raised.
 	if l.evicted = len(l.value) > maxKeptValueBytes && !l.primary; l.evicted {
 		l.value = nil

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -66,6 +65,7 @@ type Table struct {
 	probe    lock                 // The argument of lookups, to spare an allocation.
 	holders  []*Holder
 	unsaved  []*lock  // All that are not current, among some that are gone.
+	resident []*lock  // Those that the last Save wrote, which still have their values.
 	released [][]byte // Keys whose saved locks are gone.
 }
 
@@ -130,7 +130,8 @@ func (t *Table) addAll(e *Effects, now time.Duration, saved bool) {
 	for _, w := range e.Writes {
 		l := &lock{Write: w, valueBytes: len(w.value), minCommit: e.ts, ttlMillis: e.ttlMillis, primary: bytes.Equal(w.Key, e.primary)}
 		if saved {
-			l.markSaved()
+			l.saved, l.current = true, true
+			l.evict()
 		}
 		t.add(l, &like)
 	}
@@ -148,13 +149,7 @@ func (t *Table) remove(l *lock) {
 type Applier struct {
 	Engine engine.Engine
 	writer mvcc.Writer
-	// lastWrites has, for each hash of a key, the highest version applied. It
-	// spares nearly every prewrite the read that would look for a conflict.
-	lastWrites [1 << 15]timestamp.TS
-}
-
-func (a *Applier) lastWrite(key []byte) *timestamp.TS {
-	return &a.lastWrites[xxhash.Sum64(key)%uint64(len(a.lastWrites))]
+	recent recentWrites
 }
 
 // Apply carries out e on t, and passes each committed change to emit.
@@ -190,8 +185,7 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 		}
 		t.Bytes += uint64(a.writer.Write(a.Engine, v))
 		t.LastWrite, t.Swept = max(t.LastWrite, v.TS), min(t.Swept, v.TS-1)
-		last := a.lastWrite(v.Key)
-		*last = max(*last, v.TS)
+		a.recent.add(v.Key, v.TS)
 		if v.Kind.IsChange() {
 			emit(change.Change{TS: v.TS, Key: v.Key, Value: v.Value, Delete: v.Kind == mvcc.Delete})
 		}
