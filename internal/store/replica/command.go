@@ -25,6 +25,7 @@ func (p reshaping) settle(_ *Host, f fate) {
 // reshape follows a proposal that Raft has taken, unless it refused with err.
 func (h *Host) reshape(r *replica, err error, then func(fate)) bool {
 	r.leader.reshaping = h.propose(r, err, reshaping{r.leader, then})
+	r.leader.shapedAt = r.leader.proposed
 	return r.leader.reshaping
 }
 

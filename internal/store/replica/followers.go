@@ -16,6 +16,9 @@ const (
 	probeAgainAfter = 200 * time.Millisecond
 	// resendAfter is only a safety net: a lost frame is noticed by its number.
 	resendAfter = 2 * time.Second
+	// noticeInterval paces a busy store's notices for a range that is only being
+	// written. Its next entries would mostly bring the same news for nothing.
+	noticeInterval = 100 * time.Millisecond
 	// maxLagEntries is how far behind a follower may be and count as caught up.
 	maxLagEntries = 256
 )
@@ -55,7 +58,7 @@ func (h *Host) caughtUp(r *replica, id uint64) bool {
 }
 
 // sendAppend drops the appends that only announce a commit: they would double
-// the messages of a write. One notice at the next tick does for them all, and
+// the messages of a write. One notice at a later tick does for them all, and
 // draws no answer. A change to the range itself cannot wait for that.
 func (h *Host) sendAppend(r *replica, m *raftpb.Message) {
 	if len(m.Entries) > 0 || r.leader == nil || r.leader.reshaping || r.progress(m.GetTo()).State != tracker.StateReplicate {
@@ -71,12 +74,24 @@ func (h *Host) poke(r *replica, id uint64) {
 	h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.id, Term: new(r.leader.term)})
 }
 
+// tendLeaders gives a tick to the leaders whose followers lack something.
+func (h *Host) tendLeaders() {
+	busy := len(h.replicating.members) > h.limits.PromptRanges
+	h.replicating.keep(func(r *replica) bool {
+		if l := r.leader; busy && l != nil && h.now < l.noticeAt && r.shared >= l.shapedAt && l.transferUntil == 0 {
+			return true
+		}
+		return h.tendFollowers(r)
+	})
+}
+
 // tendFollowers is a leader's tick. It reports whether it needs another.
 func (h *Host) tendFollowers(r *replica) (again bool) {
 	l := r.leader
 	if h.drain(r); l == nil || l != r.leader {
 		return false
 	}
+	l.noticeAt = h.now + noticeInterval
 	if l.transferUntil != 0 && h.now >= l.transferUntil {
 		r.raft.TransferLeader(r.id) // Gives up.
 		l.transferUntil = 0

@@ -97,6 +97,8 @@ type Limits struct {
 	// A request that writes more than BulkBytes waits until the store has written
 	// less than BytesPerTick in a tick, as leader and follower together.
 	BulkBytes, BytesPerTick int
+	// PromptRanges is how many ranges may be busy and still get a notice at every tick.
+	PromptRanges int
 	// SweepVersions bounds the garbage deleted in one turn.
 	SweepVersions int
 }
@@ -105,7 +107,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		LogBytes: 192 << 20, JournalBytes: 16 << 20, AppendBytes: 1 << 20,
-		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024,
+		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024, PromptRanges: 16,
 		BulkBytes: 8 << 10, BytesPerTick: 2560 << 10,
 	}
 }
@@ -246,7 +248,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 	h.watchPeers()
 	h.holdElections()
 	h.releaseBulk()
-	h.replicating.keep(h.tendFollowers)
+	h.tendLeaders()
 	h.merging.keep(h.advanceMerge)
 	h.waiting.keep(func(r *replica) bool {
 		h.attend(r)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -122,7 +124,11 @@ func (h *Host) Receive(f *Frame) {
 		})
 	}
 	for i := range f.messages {
-		h.receive(&f.messages[i])
+		// A notice trusts what we have acknowledged. Until its sender has checked
+		// this process, our disk may be an old one that lacks it.
+		if m := &f.messages[i]; m.raftType != raftpb.MsgHeartbeat || f.header.Addressee == h.self.Incarnation {
+			h.receive(m)
+		}
 	}
 }
 

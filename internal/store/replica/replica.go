@@ -77,6 +77,9 @@ type leadership struct {
 
 	proposed uint64          // The index of our last entry.
 	latches  map[uint64]bool // Hashes of the keys that have effects in flight.
+	// shapedAt is our last entry that was not a write. Followers hear of its commit promptly.
+	shapedAt uint64
+	noticeAt time.Duration
 	// reshaping says that a command on the range itself is in flight.
 	reshaping bool
 	// removingFrom is the range as control is to see it until confirmRemoval is done.
