@@ -17,6 +17,8 @@ const (
 	redialInterval = 3 * time.Second
 
 	sweepInterval = time.Second
+	// walkIntervalPerReplica keeps a walk over all replicas to a thousandth of a core or two.
+	walkIntervalPerReplica = 200 * time.Microsecond
 	// sweepRest is how many times as long the sweeper rests as it has worked.
 	sweepRest = 4
 	// minCompactedBytes is the least garbage that is worth a compaction of its own.
@@ -92,9 +94,13 @@ func (d *delay) get() time.Duration {
 	return usual
 }
 
+func (s *store) walkInterval(least time.Duration) time.Duration {
+	return max(least, time.Duration(s.stats.Load().Replicas)*walkIntervalPerReplica)
+}
+
 // reconcileForever removes the replicas that missed their own removal.
 func (s *store) reconcileForever() {
-	for s.pause(reconcileInterval) {
+	for s.pause(s.walkInterval(reconcileInterval)) {
 		keys, _ := get(s, s.host.Doubts)
 		ctx, cancel := context.WithTimeout(s.ctx, reconcileInterval)
 		for _, key := range keys {
@@ -109,7 +115,7 @@ func (s *store) reconcileForever() {
 // sweepForever collects garbage, in passes over all replicas.
 func (s *store) sweepForever() {
 	var compacted uint64 // The garbage that had been collected at the last compaction.
-	for s.pause(sweepInterval) {
+	for s.pause(s.walkInterval(sweepInterval)) {
 		for s.sweepOne() {
 		}
 		// Pebble reclaims deleted keys in its own time, which without writes is never.

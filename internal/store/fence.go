@@ -3,9 +3,11 @@ package store
 import "time"
 
 const (
-	// minFenceInterval is for a busy store, whose probes ride on frames that are
-	// sent anyway. A store is busy above busySyncsPerSecond.
-	minFenceInterval   = 10 * time.Millisecond
+	// A busy store's probes ride on frames that are sent anyway, so it takes a fence
+	// for about every second sync, within these bounds.
+	minFenceInterval   = 5 * time.Millisecond
+	maxBusyInterval    = 10 * time.Millisecond
+	syncsPerFence      = 2
 	busySyncsPerSecond = 100
 	// For a quiet store each fence is a frame to each peer and one back.
 	quietIntervalPerPeer = 5 * time.Millisecond
@@ -16,7 +18,8 @@ const (
 )
 
 func fenceInterval(syncsPerSecond float64, peers, stores int) time.Duration {
-	interval := max(minFenceInterval, time.Duration(stores)*fenceIntervalPerStore)
+	interval := min(time.Duration(syncsPerFence*float64(time.Second)/max(syncsPerSecond, 1)), maxBusyInterval)
+	interval = max(interval, minFenceInterval, time.Duration(stores)*fenceIntervalPerStore)
 	if syncsPerSecond < busySyncsPerSecond {
 		interval = max(interval, min(time.Duration(peers)*quietIntervalPerPeer, maxQuietInterval))
 	}

@@ -7,14 +7,18 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 )
 
 const (
-	cacheBytes    = 128 << 20
-	memTableBytes = 32 << 20
+	cacheBytes = 128 << 20
+	// Writes stand still while Go clears a new memtable, which on a virtual machine's
+	// untouched memory takes up to 6 ms for each MiB. So they are small, and many.
+	memTableBytes   = 8 << 20
+	queuedMemTables = 16
 )
 
 // PebbleConfig says where a Pebble engine lives and how it complains.
@@ -52,8 +56,8 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		MemTableStopWritesThreshold: queuedMemTables,
+		L0CompactionThreshold:       12,
 		// A write stall would stop every range of the store, and with them the checkpoint.
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              256 << 20,
@@ -66,6 +70,9 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 	}
 	opts.Levels[0].IndexBlockSize = 32 << 10
 	opts.Levels[0].BlockSize = 8 << 10
+	// Half of what is flushed is the journal, which is dropped soon after.
+	opts.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	opts.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	opts.TargetFileSizes[0] = 8 << 20
 	opts.EnsureDefaults()
 	e := &Pebble{cfg: cfg, opts: opts, logs: logs}

@@ -94,7 +94,7 @@ func (s *pebbleStage) newTable() *sstable.Writer {
 	f, err := e.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
 	e.must(err)
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: e.opts.BytesPerSync})
-	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), e.opts.MakeWriterOptions(0, e.db.TableFormat()))
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), e.opts.MakeWriterOptions(1, e.db.TableFormat()))
 	s.paths, s.tables = append(s.paths, path), append(s.tables, w)
 	return w
 }
