@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/rangefeed/rangefeed/internal/store/txn"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
 
 const (
 	// maxDebtTicks bounds how long other stores' writes can keep our own waiting.
@@ -9,6 +13,9 @@ const (
 	// journal, and as saved locks. Its commit, which the checkpoint waits for, is
 	// written once, and so may go faster.
 	lockCopies = 2
+	// bulkSaveShare makes large entries bring on a save so many times sooner. Their
+	// locks will still be there to write, and the loop does nothing else meanwhile.
+	bulkSaveShare = 4
 )
 
 // bulk paces large writes. Unpaced, one large transaction fills the memtables
@@ -19,6 +26,15 @@ type bulk struct {
 	admitted int        // Bytes of bulk requests proposed in this tick.
 	starved  int        // Ticks since one was released.
 	waiting  []*Request // Their connections bound how many.
+}
+
+func (h *Host) noteAppended(entries []*raftpb.Entry) {
+	h.bulk.written += lockCopies * sizeOf(entries)
+	for _, e := range entries {
+		if len(e.Data) > h.limits.BulkBytes {
+			h.disk.newBytes += (bulkSaveShare - 1) * len(e.Data)
+		}
+	}
 }
 
 func (h *Host) bulkHasRoom() bool {
