@@ -131,18 +131,12 @@ func Resolve(req *kvrpcpb.ResolveLockRequest) Command {
 }
 
 func (r *Range) locksOf(start timestamp.TS, keys [][]byte) (locks []*lock) {
+	if len(keys) == 0 {
+		return r.Table.of(start, maxResolvedLocks)
+	}
 	for _, key := range keys {
 		if l := r.Table.heldBy(key, start); l != nil {
 			locks = append(locks, l)
-		}
-	}
-	if len(keys) == 0 {
-		for l := range r.Table.within(r.Span) {
-			if l.holder.Start == start {
-				if locks = append(locks, l); len(locks) == maxResolvedLocks {
-					break
-				}
-			}
 		}
 	}
 	return locks

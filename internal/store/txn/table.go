@@ -18,6 +18,7 @@ import (
 type lock struct {
 	Write
 	holder     *Holder // Nil once the lock is gone.
+	prev, next *lock   // Among its holder's.
 	valueBytes int
 	minCommit  timestamp.TS
 	ttlMillis  uint64
@@ -40,6 +41,7 @@ type Holder struct {
 	ttlMillis uint64
 	pushable  bool // The client sent a min_commit_ts above its start, so it knows to retry a commit.
 	locks     int
+	newest    *lock
 
 	// These pace the raising of a primary. Only the leader keeps them.
 	heardAt, raiseAt time.Duration
@@ -101,6 +103,18 @@ func (t *Table) within(sp span.Span) iter.Seq[*lock] {
 	}
 }
 
+// of returns up to limit locks of the transaction that began at start, in order of
+// key. It passes over no other's, of which there may be millions.
+func (t *Table) of(start timestamp.TS, limit int) (locks []*lock) {
+	for _, h := range t.holders {
+		for l := h.newest; h.Start == start && l != nil && len(locks) < limit; l = l.prev {
+			locks = append(locks, l)
+		}
+	}
+	slices.SortFunc(locks, func(a, b *lock) int { return bytes.Compare(a.Key, b.Key) })
+	return locks
+}
+
 // add puts l in the table, under a holder like the one given.
 func (t *Table) add(l *lock, like *Holder) {
 	if t.locks == nil {
@@ -111,12 +125,15 @@ func (t *Table) add(l *lock, like *Holder) {
 		h = t.holders[n-1]
 	} else {
 		h = new(*like)
-		h.Primary, h.locks = bytes.Clone(like.Primary), 0
+		h.Primary, h.locks, h.newest = bytes.Clone(like.Primary), 0, nil
 		t.holders = append(t.holders, h)
 	}
 	h.locks++
 	h.MinCommit, h.ttlMillis = min(h.MinCommit, like.MinCommit), max(h.ttlMillis, l.ttlMillis)
-	l.holder = h
+	if h.newest != nil {
+		h.newest.next = l
+	}
+	l.holder, l.prev, l.next, h.newest = h, h.newest, nil, l
 	if !l.current {
 		t.unsaved = append(t.unsaved, l)
 	}
@@ -139,6 +156,14 @@ func (t *Table) addAll(e *Effects, now time.Duration, saved bool) {
 
 func (t *Table) remove(l *lock) {
 	t.locks.Delete(l)
+	if l.prev != nil {
+		l.prev.next = l.next
+	}
+	if l.next != nil {
+		l.next.prev = l.prev
+	} else {
+		l.holder.newest = l.prev
+	}
 	if l.holder.locks--; l.holder.locks == 0 {
 		i := slices.Index(t.holders, l.holder)
 		t.holders = slices.Delete(t.holders, i, i+1)

@@ -23,6 +23,9 @@ func (l *leader) locksIn(t *Table) (all []string) {
 		value, err := k.readValue(l.Applier.Engine)
 		l.check(err)
 		held[k.holder]++
+		if own := t.of(k.holder.Start, maxResolvedLocks); !slices.Contains(own, k) || slices.ContainsFunc(own, func(o *lock) bool { return t.heldBy(o.Key, k.holder.Start) != o }) {
+			l.t.Fatalf("the lock on %s is not among its transaction's, or a stranger is", k.Key)
+		}
 		all = append(all, fmt.Sprintf("%s %d %s %d %d %v %q", k.Key, k.holder.Start, k.holder.Primary, k.minCommit, k.ttlMillis, k.primary, value))
 	}
 	for _, h := range t.Holders() {
@@ -93,6 +96,17 @@ func TestResolvingFinishesMoreLocksThanOneEntryHolds(t *testing.T) {
 	}
 	if _, changes := l.run(Resolve(&kvrpcpb.ResolveLockRequest{StartVersion: 1, CommitVersion: 2})); len(changes) != len(req.Mutations) {
 		t.Errorf("%d of %d locks were committed", len(changes), len(req.Mutations))
+	}
+}
+
+func TestOneTransactionsLocksAreFoundWithoutWalkingAnothers(t *testing.T) {
+	l := newLeader(t)
+	for i, key := range []string{"a", "b", "c", "d"} {
+		l.run(Prewrite(&kvrpcpb.PrewriteRequest{StartVersion: 1 + uint64(i%2), PrimaryLock: []byte("p"), Mutations: []*kvrpcpb.Mutation{{Key: []byte(key)}}}))
+	}
+	l.Table.locks = nil // A walk would panic.
+	if got := l.locksOf(2, nil); len(got) != 2 || string(got[0].Key) != "b" || string(got[1].Key) != "d" {
+		t.Errorf("got %v", got)
 	}
 }
 
