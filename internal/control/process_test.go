@@ -90,6 +90,26 @@ func TestAPausedOracleHandsOutNothingStaleWhenItWakes(t *testing.T) {
 	}
 }
 
+// It cannot tell dead peers from ones that have replaced it. A woken oracle often
+// hears of its successor first, so the test above may not put it to the question.
+func TestAnOracleThatReachesNoPeerAnswersNothingThoughItsMarkHasRoom(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Controls: 3})
+	oracle := oracleOf(t, c)
+	conn := must(controltest.Dial(oracle.Addr()))(t)
+	defer conn.Close()
+	stream := must(pb.NewControlClient(conn).Timestamps(bounded(t)))(t)
+	for _, n := range c.Controls {
+		if n != oracle {
+			n.Kill()
+		}
+	}
+	_ = stream.Send(&pb.TimestampsRequest{Count: 1, Forwarded: true}) // Recv has the error.
+	if reply, err := stream.Recv(); err == nil {
+		t.Fatalf("it answered %v", reply)
+	}
+}
+
 func TestTheStockClientWorksThroughReshapingAndLostControlDisks(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Controls: 3, Stores: 4})

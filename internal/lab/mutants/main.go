@@ -109,6 +109,7 @@ func try(b bug, simulated bool) error {
 	} else if !passed {
 		return fmt.Errorf("the tests gave no verdict:\n%.2000s", out)
 	}
+	bySeed = strings.Replace(bySeed, "panic", "an assertion", 1)
 	fmt.Printf("| `%s` | %s | %s | %s |\n", b.name, b.rule, bySeed, byTest)
 	if !caught {
 		return errors.New("it survived: a test is missing")

@@ -171,7 +171,7 @@ func (w *world) restartCapture(*machine) func() {
 	if c := pick(w, w.captures...); c.sealed >= w.control.horizon() {
 		w.note("capture restarts", c.index)
 		c.hangUp(history.Broken)
-		c.restart(c.sealed)
+		c.restart(max(c.sealed.Add(-pick(w, 0, w.upTo(4*time.Second))), w.control.horizon())) // Perhaps for a replay.
 	}
 	return nil
 }

@@ -154,7 +154,7 @@ func (p *process) flush() {
 		s.pump()
 	}
 	for scan := p.NextScan(); scan != nil; scan = p.NextScan() {
-		p.after(p.w.latency(), func() {
+		p.after(p.w.latency()+p.slowDisk, func() {
 			scan.Run()
 			p.Finish(scan)
 		})
@@ -198,7 +198,7 @@ func (p *process) chores() {
 
 func (p *process) sweep(s *replica.Sweep) {
 	must(s.Run())
-	p.after(p.w.latency(), func() {
+	p.after(p.w.latency()+p.slowDisk, func() {
 		if p.host.FinishSweep(s) {
 			p.sweep(s)
 		}

@@ -166,6 +166,17 @@ func TestALongCatchUpAdvancesInSlices(t *testing.T) {
 	}
 }
 
+func TestACatchUpBegunBeforeItsStoresFirstWatermarkStillTakesFewSlices(t *testing.T) {
+	r := newRig(t, 1, publisher.Limits{Slice: time.Millisecond})
+	r.fill(40, "a", "b")
+	c := r.capture(shard{}, 0)
+	c.wires[0].drain()
+	r.watermarks()
+	if r.catchUp(c); r.total().Slices == 0 || r.total().Slices > 8 {
+		t.Fatalf("it took %d slices", r.total().Slices)
+	}
+}
+
 func TestSplitsAndMergesUnderOneLeaderCauseNoScan(t *testing.T) {
 	r := newRig(t, 1, publisher.Limits{})
 	c := r.capture(shard{}, 0)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -148,7 +149,12 @@ func TestAPowerCutKeepsAPrefixOfTheGroupsWithAllThatWereSynced(t *testing.T) {
 	for seed := range uint64(40) {
 		fs := vfs.NewCrashableMem()
 		d, disk, twin := dice{rand.New(rand.NewPCG(seed, 0))}, open(t, fs), NewMemory()
+		var compaction sync.WaitGroup // It empties the spent logs, and must spare the others.
 		for range 30 + d.IntN(30) {
+			if seed%2 == 1 && d.IntN(20) == 0 {
+				compaction.Wait()
+				compaction.Go(func() { disk.Compact(t.Context()) })
+			}
 			for range 1 + d.IntN(20) {
 				d.write(disk, twin)
 			}
@@ -161,6 +167,7 @@ func TestAPowerCutKeepsAPrefixOfTheGroupsWithAllThatWereSynced(t *testing.T) {
 			}
 		}
 		got := contents(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: d.IntN(3) * 50, RNG: d.Rand})), everything)
+		compaction.Wait()
 		kept := twin.Unsynced()
 		for ; !slices.Equal(got, contents(t, twin.Crash(kept), everything)); kept-- {
 			if lost++; kept == 0 {

@@ -101,6 +101,8 @@ func (s *Session) newScan() *Scan {
 			continue
 		}
 		if sub.until == 0 {
+			// Not once for all: a store that has just started does not yet know how long the gap is.
+			sub.slice = max(sub.slice, c.watermark.Sub(sub.from)/maxSlices)
 			sub.until, sub.rest = sub.from.Add(sub.slice), scan.Part{}
 			if sub.until >= min(c.resolved(sub.r), c.source.LastWrite(sub.r.id)) {
 				sub.until = timestamp.Max

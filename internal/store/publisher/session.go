@@ -94,7 +94,7 @@ func (s *Session) Subscribe(requests []*pb.StreamSubscribe) {
 			}
 			r.subscription(s).end()
 			sub := &subscription{session: s, r: r, generation: req.GetGeneration(), start: from}
-			sub.from, sub.slice = from, max(c.limits.Slice, c.watermark.Sub(from)/maxSlices)
+			sub.from, sub.slice = from, c.limits.Slice
 			r.subscriptions = append(r.subscriptions, sub)
 			c.counts.Subscriptions++
 			switch {
