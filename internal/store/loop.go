@@ -62,7 +62,7 @@ type store struct {
 
 func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse) (s *store, err error) {
 	s = &store{
-		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk, asker: newAsker(), intake: intake{bell: make(chan struct{}, 1)},
+		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk, asker: newAsker(), pacer: newPacer(), intake: intake{bell: make(chan struct{}, 1)},
 		inbox: make(chan func(), maxWaitingInputs), syncs: make(chan func(), 1), loopEnded: make(chan struct{}),
 		snapshotSlots: make(chan struct{}, maxSnapshotsSent), snapshotPace: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes),
 	}

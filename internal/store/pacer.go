@@ -1,6 +1,9 @@
 package store
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
 	// The budget, as the share of a second that each thing sent uses up.
@@ -10,6 +13,8 @@ const (
 	// that a busy one waits between turns.
 	burstCredit = 3 * time.Millisecond
 	maxRest     = 3 * time.Millisecond
+	// A store with up to fewCores has a budget so many times smaller.
+	fewCores, fewCoresThrift = 2, 3
 )
 
 // A pacer spaces the loop's turns once they send more than a budget allows.
@@ -18,18 +23,26 @@ const (
 // fifty, and a loop that never waits makes mostly the first kind. A quiet store
 // stays within its budget, and so never waits.
 type pacer struct {
+	thrift time.Duration // A factor.
 	spent  time.Duration // In this turn.
 	paidAt time.Time     // When all that has been spent is paid for.
 }
 
-func (p *pacer) spend(cost time.Duration) { p.spent += cost }
+func newPacer() pacer {
+	if runtime.GOMAXPROCS(0) <= fewCores {
+		return pacer{thrift: fewCoresThrift}
+	}
+	return pacer{thrift: 1}
+}
+
+func (p *pacer) spend(cost time.Duration) { p.spent += p.thrift * cost }
 
 func (p *pacer) rest() {
 	if p.spent == 0 {
 		return
 	}
 	now := time.Now()
-	owed := min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, maxRest)
+	owed := min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, p.thrift*maxRest)
 	p.paidAt, p.spent = now.Add(owed), 0
 	time.Sleep(owed)
 }
