@@ -4,21 +4,11 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/store"
-)
-
-const (
-	// maxStoreCores is more than a store's one loop can keep busy. Given all of a
-	// large machine, its garbage collector would take cores from the other stores there.
-	maxStoreCores = 8
-	// storeBallastBytes is allocated and never touched. Go has no least heap size,
-	// and would collect a young store's small heap several times a second.
-	storeBallastBytes = 64 << 20
 )
 
 func init() { register(newStore) }
@@ -41,11 +31,7 @@ missing. On SIGTERM it first hands over the ranges that it leads.`,
 			fmt.Fprintln(cmd.ErrOrStderr(), "rangefeed:", err)
 			os.Exit(exitFailure)
 		}
-		if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxStoreCores {
-			runtime.GOMAXPROCS(maxStoreCores)
-		}
-		ballast := make([]byte, storeBallastBytes)
-		defer runtime.KeepAlive(ballast)
+		go store.TuneRuntime(cmd.Context())
 		return runNode(cmd, nodeCfg, func(ctx context.Context, n *node.Node) error {
 			return store.Run(ctx, n, store.Config{Control: *control, Rack: *rack, Fatal: fatal})
 		})

@@ -1,6 +1,10 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
 
 const (
 	// A busy store's probes ride on frames that are sent anyway, so it takes a fence
@@ -9,8 +13,9 @@ const (
 	maxBusyInterval    = 10 * time.Millisecond
 	syncsPerFence      = 2
 	busySyncsPerSecond = 100
-	// For a quiet store each fence is a frame to each peer and one back.
-	quietIntervalPerPeer = 5 * time.Millisecond
+	// For a quiet store each fence is a frame to each peer and one back. Every
+	// peer but the first lengthens its interval.
+	quietIntervalPerPeer = 8 * time.Millisecond
 	maxQuietInterval     = 60 * time.Millisecond
 	// Each fence is also a message to the oracle and to every capture node, and
 	// those hear from all stores.
@@ -21,15 +26,21 @@ func fenceInterval(syncsPerSecond float64, peers, stores int) time.Duration {
 	interval := min(time.Duration(syncsPerFence*float64(time.Second)/max(syncsPerSecond, 1)), maxBusyInterval)
 	interval = max(interval, minFenceInterval, time.Duration(stores)*fenceIntervalPerStore)
 	if syncsPerSecond < busySyncsPerSecond {
-		interval = max(interval, min(time.Duration(peers)*quietIntervalPerPeer, maxQuietInterval))
+		interval = max(interval, min(time.Duration(peers-1)*quietIntervalPerPeer, maxQuietInterval))
 	}
 	return interval
+}
+
+// lateness is how far fence is past the nearest multiple of interval.
+func lateness(fence timestamp.TS, interval time.Duration) time.Duration {
+	return (fence.Sub(0)+interval/2)%interval - interval/2
 }
 
 // fenceForever sets the pace of watermarks, and so the floor of checkpoint lag.
 func (s *store) fenceForever() {
 	var interval time.Duration
 	var syncs uint64
+	var rate float64
 	for pacedAt := time.Now(); ; {
 		began := time.Now()
 		fence, err := s.link.Timestamp(s.ctx)
@@ -39,10 +50,17 @@ func (s *store) fenceForever() {
 		s.do(func() { s.host.Fence(fence) })
 		if stats, elapsed := s.stats.Load(), began.Sub(pacedAt); interval == 0 || elapsed >= 2*reportInterval {
 			view, _ := s.link.View()
-			interval = fenceInterval(float64(stats.Syncs-syncs)/max(elapsed.Seconds(), 1), len(stats.Peers), len(view.Stores))
+			rate = float64(stats.Syncs-syncs) / max(elapsed.Seconds(), 1)
+			interval = fenceInterval(rate, len(stats.Peers), len(view.Stores))
 			syncs, pacedAt = stats.Syncs, began
 		}
-		if !s.pause(interval - time.Since(began)) {
+		wait := interval - time.Since(began)
+		if rate < busySyncsPerSecond {
+			// Quiet stores drift into step. One waking then serves several frames, and
+			// the checkpoint does not wait for whichever store's turn is last.
+			wait -= lateness(fence, interval) / 2
+		}
+		if !s.pause(wait) {
 			return
 		}
 	}
