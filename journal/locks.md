@@ -21,9 +21,10 @@ locks finished. Nothing that is alive is aborted.
    or 3 s. Waiting costs the feed nothing, since it raises the transaction meanwhile.
 3. *Pushing fed overload.* With 20,000 commits/s offered to about six cores, ordinary transactions grew older
    than 100 ms. In a store's profile, asking and answering took about a fifth of its CPU, and every raise
-   could turn a commit back for another try. The age at which a store asks now doubles, up to 3.2 s, after any
+   could turn a commit back for another try. The age at which a store asks now doubles, up to 400 ms, after any
    250 ms in which more than 64 of the transactions that it asked about went on to commit. Orphans do not count,
-   so a mass death of clients is still handled at once.
+   so a mass death of clients is still handled at once. The limit was 3.2 s at first. On 24 slow VMs, where
+   ordinary commits often took 100 ms, each orphan then held the checkpoint for 1.7 s.
 
 **What we cannot defend.** A client that takes its commit timestamp *before* its prewrites have finished breaks
 the protocol. The primary refuses a timestamp at or below its own stamp or its range's resolved timestamp, which

@@ -32,5 +32,9 @@ each election added load. Now:
 
 A one-way cut takes 250 ms longer to notice than before.
 
+**A crash need not be waited for.** A killed process refuses connections, and a refused dial now counts as
+suspicion at once. In `rangefeed demo`, which kills a store, the worst lag went from 606 to 274 ms (one run
+each, on a busy machine). A machine that loses power or its network still costs the 500 ms.
+
 **Without heartbeats, nothing repairs by accident.** The simulation found three stalls that ordinary Raft
 would have papered over with the next heartbeat. They are in [bugs/](bugs/).
