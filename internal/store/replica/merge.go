@@ -73,7 +73,7 @@ func (h *Host) advanceMerge(left *replica) bool {
 	propose := func(r *replica, kind pb.RangeCommand_Kind) { h.command(r, &pb.RangeCommand{Kind: kind}, nil) }
 	switch {
 	case right == nil || right.desc == nil || right.desc.Version > intent.Right.Version || right.desc.ConfVersion > intent.Right.ConfVersion:
-		// It had caught up here before the merge began, so it has moved on.
+		// It was on this disk before the merge began, so it has moved on.
 		propose(left, pb.RangeCommand_KIND_END_MERGE)
 		return true
 	case !right.desc.SameEpoch(intent.Right):

@@ -349,3 +349,18 @@ func TestAStepThatASnapshotCutsShortNamesTheNewLeader(t *testing.T) {
 		t.Fatalf("the deposed leader answered %v, and reported %v", state, old.reports[reports:])
 	}
 }
+
+// A store that finds no right range takes it to have thawed and moved on, and ends
+// the merge. That must not be the doing of a power cut.
+func TestAMergeBeginsOnlyOnceItsLeaderHasTheRightRangeOnDisk(t *testing.T) {
+	c := newRig(t, 3)
+	n := c.nodes[1]
+	n.diskHeld = true
+	c.split("m")
+	step := c.begin("a", c.mergeWith("z"))
+	if c.run(3 * TickInterval); n.replica("a").merge != nil {
+		t.Fatal("it began, although a power cut could still undo the split here")
+	}
+	n.diskHeld = false
+	c.until("the ranges merge", func() bool { return *step != nil && n.replica("a") == n.replica("z") })
+}

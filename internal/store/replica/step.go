@@ -183,6 +183,9 @@ func (h *Host) checkMerge(left *replica, desc *pb.Range) (pb.StepResponse_Refusa
 	if !right.mayReshape() || right.frozen || right.merge != nil {
 		return busy, "the right range is led elsewhere, or in the middle of another change"
 	}
+	if right.progress(right.id).Match <= firstIndex { // A leader applies a split before its own disk has it.
+		return busy, "the right range is not yet on this store's disk"
+	}
 	for _, id := range left.desc.Voters {
 		twin := right.desc.ReplicaOn(pb.StoreOf(id))
 		if twin == 0 {
