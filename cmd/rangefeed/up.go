@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"time"
 
@@ -22,16 +23,27 @@ const (
 func init() { register(newUp) }
 
 func newUp() *cobra.Command {
-	cfg := cluster.Config{Controls: 3, Customize: takeDefaultAddress}
+	var control, capture string
+	cfg := cluster.Config{Controls: 3, Customize: func(n *cluster.Node) {
+		switch {
+		case n.Index == 0 && n.Role == cluster.Control:
+			n.Listen = control
+		case n.Index == 0 && n.Role == cluster.Capture:
+			n.Listen = capture
+		}
+	}}
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a cluster on this machine until Ctrl-C",
 		Long: `Up starts three control nodes, the stores and the capture nodes, each as a
 process of its own, and stops them all on Ctrl-C. The first control node listens
 on ` + defaultControl + ` and the first capture node on ` + defaultCapture + `, where the other
-verbs look by default. Each node's log is beside its directory.`,
+verbs look by default. Each node's log is beside its directory.
+
+If a node exits, the others carry on, and up says how to start it again.`,
 		Example: `  rangefeed up
-  rangefeed up --data ./cluster --stores 6`,
+  rangefeed up --data ./cluster --stores 6
+  rangefeed up --control-listen 127.0.0.1:8400 --capture-listen 127.0.0.1:8500`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cfg.Stores < 3 || cfg.Captures < 0 {
 				return usageErrorf("--stores must be at least 3, for three replicas, and --captures at least 0")
@@ -42,16 +54,9 @@ verbs look by default. Each node's log is beside its directory.`,
 	cmd.Flags().StringVar(&cfg.Dir, "data", "", "`DIR` that keeps the cluster for the next time (default: a temporary one)")
 	cmd.Flags().IntVar(&cfg.Stores, "stores", 3, "number of stores")
 	cmd.Flags().IntVar(&cfg.Captures, "captures", 2, "number of capture nodes")
+	cmd.Flags().StringVar(&control, "control-listen", defaultControl, "`HOST:PORT` of the first control node")
+	cmd.Flags().StringVar(&capture, "capture-listen", defaultCapture, "`HOST:PORT` of the first capture node")
 	return cmd
-}
-
-func takeDefaultAddress(n *cluster.Node) {
-	switch {
-	case n.Index == 0 && n.Role == cluster.Control:
-		n.Listen = defaultControl
-	case n.Index == 0 && n.Role == cluster.Capture:
-		n.Listen = defaultCapture
-	}
 }
 
 func up(cmd *cobra.Command, cfg cluster.Config) (err error) {
@@ -63,7 +68,7 @@ func up(cmd *cobra.Command, cfg cluster.Config) (err error) {
 	for _, n := range c.Nodes() {
 		if conn, err := net.Dial("tcp", n.Listen); err == nil {
 			_ = conn.Close()
-			return fmt.Errorf("%s is in use, perhaps by another `rangefeed up`; stop that first", n.Listen)
+			return fmt.Errorf("%s is in use, perhaps by another `rangefeed up`; stop that, or choose other ports with --control-listen and --capture-listen", n.Listen)
 		}
 	}
 	ctx, log := cmd.Context(), cmd.ErrOrStderr()
@@ -90,11 +95,15 @@ func describeCluster(out io.Writer, c *cluster.Cluster) {
 	for _, n := range c.Nodes() {
 		fmt.Fprintf(out, "  %-9s %-16s pid %d\n", n.Name, n.Listen, n.PID())
 	}
-	fmt.Fprintf(out, "\nThe cluster is ready. Ctrl-C stops it.\n\n  Watch it:    http://%s/\n", defaultControl)
+	fmt.Fprintf(out, "\nThe cluster is ready. Ctrl-C stops it.\n\n  Watch it:    http://%s/\n", c.Controls[0].Listen)
 	if len(c.Captures) > 0 {
-		fmt.Fprintf(out, "  Read it:     curl -N http://%s/v1/feed\n", defaultCapture)
+		fmt.Fprintf(out, "  Read it:     curl -N http://%s/v1/feed\n", c.Captures[0].Listen)
 	}
-	fmt.Fprintf(out, "  Write to it: rangefeed kv put load/17 booked\n  PD endpoints for TiKV clients: %s\n", strings.Join(c.ControlAddrs(), ","))
+	fmt.Fprintf(out, "  Write to it: %s kv put load/17 booked", os.Args[0])
+	if control := c.Controls[0].Listen; control != defaultControl {
+		fmt.Fprintf(out, " --control %s", control)
+	}
+	fmt.Fprintf(out, "\n  PD endpoints for TiKV clients: %s\n", strings.Join(c.ControlAddrs(), ","))
 }
 
 // reportExits leaves the rest of the cluster running when a node exits, since
@@ -110,7 +119,8 @@ func reportExits(ctx context.Context, log io.Writer, c *cluster.Cluster) error {
 		for _, n := range c.Nodes() {
 			if !n.Running() && !exited[n] {
 				exited[n] = true
-				fmt.Fprintf(log, "%s has exited; its log is %s\n", n.Name, n.Log)
+				fmt.Fprintf(log, "%s has exited; its log is %s. To start it again:\n  %s %s\n",
+					n.Name, n.Log, os.Args[0], strings.Join(n.CommandLine(), " "))
 			}
 		}
 	}

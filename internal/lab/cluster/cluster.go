@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 )
 
@@ -211,30 +210,4 @@ func addrs(nodes []*Node, of func(*Node) string) []string {
 		out[i] = of(n)
 	}
 	return out
-}
-
-// commandLine returns the arguments that start n, the same at every restart.
-func (c *Cluster) commandLine(n *Node) []string {
-	args := []string{string(n.Role)}
-	flag := func(name, value string) {
-		if value != "" {
-			args = append(args, name, value)
-		}
-	}
-	flag("--data", n.Dir)
-	flag("--listen", n.Listen)
-	flag("--advertise", n.Advertise)
-	flag("--rack", n.Rack)
-	flag("--shard", n.Shard)
-	switch {
-	case n.Role != Control && n.Control != nil:
-		flag("--control", strings.Join(n.Control, ","))
-	case n.Role != Control:
-		flag("--control", strings.Join(addrs(c.Controls, (*Node).Addr), ","))
-	case n.PeerListen != "":
-		flag("--peer-listen", n.PeerListen)
-		flag("--peer-advertise", n.PeerAdvertise)
-		flag("--peers", strings.Join(addrs(c.Controls, (*Node).peerAddr), ","))
-	}
-	return append(args, n.Args...)
 }

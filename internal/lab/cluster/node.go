@@ -87,6 +87,32 @@ func (n *Node) PID() int {
 	return 0
 }
 
+// CommandLine returns the arguments that start n, the same at every restart.
+func (n *Node) CommandLine() []string {
+	args := []string{string(n.Role)}
+	flag := func(name, value string) {
+		if value != "" {
+			args = append(args, name, value)
+		}
+	}
+	flag("--data", n.Dir)
+	flag("--listen", n.Listen)
+	flag("--advertise", n.Advertise)
+	flag("--rack", n.Rack)
+	flag("--shard", n.Shard)
+	switch {
+	case n.Role != Control && n.Control != nil:
+		flag("--control", strings.Join(n.Control, ","))
+	case n.Role != Control:
+		flag("--control", strings.Join(addrs(n.cluster.Controls, (*Node).Addr), ","))
+	case n.PeerListen != "":
+		flag("--peer-listen", n.PeerListen)
+		flag("--peer-advertise", n.PeerAdvertise)
+		flag("--peers", strings.Join(addrs(n.cluster.Controls, (*Node).peerAddr), ","))
+	}
+	return append(args, n.Args...)
+}
+
 // Start starts the node's process, unless it is running.
 func (n *Node) Start() error {
 	n.mu.Lock()
@@ -99,7 +125,7 @@ func (n *Node) Start() error {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	defer log.Close()
-	cmd := exec.Command(n.cluster.cfg.Binary, n.cluster.commandLine(n)...)
+	cmd := exec.Command(n.cluster.cfg.Binary, n.CommandLine()...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), n.Env...)
 	cmd.SysProcAttr = childAttributes()
