@@ -178,8 +178,15 @@ func (v statusView) storeSummary() string {
 	if len(replicas) == 0 {
 		return fmt.Sprintf("0 of %d up", len(v.Stores))
 	}
-	return fmt.Sprintf("%d of %d up in %d racks; each has %d-%d replicas, %d-%d leaders", len(replicas), len(v.Stores), len(racks),
-		slices.Min(replicas), slices.Max(replicas), slices.Min(leaders), slices.Max(leaders))
+	return fmt.Sprintf("%d of %d up in %d racks; each has %s replicas, %s leaders", len(replicas), len(v.Stores), len(racks), spread(replicas), spread(leaders))
+}
+
+// spread gives the least and the most of some counts, or one if they are equal.
+func spread(counts []int) string {
+	if least, most := slices.Min(counts), slices.Max(counts); least < most {
+		return fmt.Sprintf("%d-%d", least, most)
+	}
+	return fmt.Sprint(counts[0])
 }
 
 func describeHolder(h *adminapi.HeldBy) string {

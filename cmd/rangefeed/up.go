@@ -97,7 +97,8 @@ func describeCluster(out io.Writer, c *cluster.Cluster) {
 	}
 	fmt.Fprintf(out, "\nThe cluster is ready. Ctrl-C stops it.\n\n  Watch it:    http://%s/\n", c.Controls[0].Listen)
 	if len(c.Captures) > 0 {
-		fmt.Fprintf(out, "  Read it:     curl -N http://%s/v1/feed\n", c.Captures[0].Listen)
+		// Without grep, an idle feed's checkpoints would scroll any change away.
+		fmt.Fprintf(out, "  Read it:     curl -sN http://%s/v1/feed | grep -v '\"count\":0'\n", c.Captures[0].Listen)
 	}
 	fmt.Fprintf(out, "  Write to it: %s kv put load/17 booked", os.Args[0])
 	if control := c.Controls[0].Listen; control != defaultControl {

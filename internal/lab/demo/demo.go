@@ -190,6 +190,8 @@ func (s *show) closeTheBooks(ctx context.Context, record *result.Part) error {
 	s.screen.success("A second consumer was checked against the writers' own records, and is exact too.")
 	s.screen.say("  From commit to checkpoint took %s ms at the median, and %s ms at worst.", all.Lag.P50, all.Lag.Max)
 	s.screen.heading("Now try it by hand")
-	s.screen.say("bin/rangefeed up\n  curl -N localhost:7500/v1/feed\n  bin/rangefeed kv put load/17 booked")
+	s.screen.say("bin/rangefeed up                       # a local cluster")
+	s.screen.say("bin/rangefeed tail                     # in a second terminal")
+	s.screen.say("bin/rangefeed kv put load/17 booked    # in a third")
 	return nil
 }
