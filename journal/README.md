@@ -1,0 +1,55 @@
+# Journal
+
+Why Rangefeed is built as it is. Each entry has a problem, the options, what was measured and on what, and the
+guesses that were wrong. Entries are a record, and their figures are of the day: [docs/](../docs/architecture.md)
+describes the system as it stands. Some speak of *Harborline*, the freight marketplace that we design for: 400 stores,
+150,000 ranges of 600 MB and 250,000 commits a second.
+
+## The store
+
+- [raft-log](raft-log.md): one journal for the entries of all ranges, and locks in memory.
+- [store-loop](store-loop.md): one loop for all ranges, and how it bears an overload.
+- [support](support.md): confirming leadership, and resolving idle ranges, at no cost for each range.
+- [locks](locks.md): keeping long transactions and dead clients from holding the checkpoint.
+- [split-and-merge](split-and-merge.md): splits without elections, and merges as two-phase commit.
+
+## Control
+
+- [oracle](oracle.md): timestamps that a quorum confirms, with no lease.
+- [placement](placement.md): copysets, and scattering 150,000 ranges.
+- [control-disks](control-disks.md): who may vote after a restart with an empty or old disk.
+
+## From store to capture
+
+- [stream](stream.md): one stream for each store, and a frontier of stores instead of ranges.
+- [catch-up](catch-up.md): finding what was missed without reading the whole range.
+
+## Capture
+
+- [capture-intake](capture-intake.md): sorting at the seal, and a goal that was missed.
+- [capture-log](capture-log.md): the log is a cache, and every trouble is a gap.
+- [replay-from-stores](replay-from-stores.md): reading a gap in slices of time.
+- [replay-speed](replay-speed.md): how fast a reader catches up, and what a stalled one costs.
+- [key-order](key-order.md): sending a change on arrival, once, in bounded memory.
+- [sharding](sharding.md): by hash or by span; both were built.
+- [merging-shards](merging-shards.md): one checkpoint and one digest from several shards.
+
+## Clients and sinks
+
+- [client-resume](client-resume.md): handing out each change once, through failovers.
+- [sink-progress](sink-progress.md): where a sink keeps its place, and how a stale copy is fenced.
+- [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
+
+## Operating
+
+- [tls-and-roles](tls-and-roles.md): one port, one table of who may call what, and the cost of TLS.
+- [web-page](web-page.md): a page that works when the cluster does not.
+
+## Measuring and testing
+
+- [baseline](baseline.md): the first version that worked, with which later ones are compared.
+- [load-generator](load-generator.md): open-loop load that is cheap, and does not collapse what it measures.
+- [lag-across-machines](lag-across-machines.md): lag between a writer and a consumer whose clocks differ.
+- [simulation](simulation.md): the real cores under a seeded network, clock and disk.
+- [verify](verify.md): the runs under load and faults, and what they found.
+- [bugs/](bugs): each real bug, named for its symptom, with its cause, its fix and its test.
