@@ -42,7 +42,9 @@ func (r *Range) commit(req *kvrpcpb.CommitRequest) Outcome {
 		case err != nil:
 			return Outcome{Err: err}
 		case end.Kind != 0 && end.Kind != mvcc.Rollback:
-			// An earlier try, or someone who met the lock, has committed it.
+			// An earlier try, or someone who met the lock, has committed it. This
+			// may be a late copy of a try that was turned back, so its timestamp yields.
+			e.ts = end.TS
 		case e.ts <= r.Horizon:
 			return Outcome{Err: ErrForgotten}
 		default:
@@ -55,7 +57,7 @@ func (r *Range) commit(req *kvrpcpb.CommitRequest) Outcome {
 		// feed may go up to there at once, a round of Raft before the locks are gone.
 		holder.MinCommit = max(holder.MinCommit, e.ts)
 	}
-	return Outcome{Reply: &kvrpcpb.CommitResponse{CommitVersion: req.CommitVersion}, Effects: unlessEmpty(e)}
+	return Outcome{Reply: &kvrpcpb.CommitResponse{CommitVersion: uint64(e.ts)}, Effects: unlessEmpty(e)}
 }
 
 // turnBack refuses to commit a primary at a timestamp that readers or the feed
