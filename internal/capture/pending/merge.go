@@ -28,10 +28,7 @@ func (v View) Merge(after, upTo timestamp.TS, emit func(change.Record) error) er
 		last = change.Position{TS: r.TS(), Key: r.Key()}
 		return emit(r)
 	}
-	for i, e := range memory.entries {
-		if i%warmEntries == 0 {
-			memory.warm(memory.entries[i:], recordLines)
-		}
+	for _, e := range memory.entries {
 		r := memory.record(e)
 		if err := spilled.drain(change.Position{TS: e.ts, Key: r.Key()}, emitNew); err != nil {
 			return err

@@ -63,7 +63,7 @@ func (p *Picker) Result() (change.Block, change.Position) {
 }
 
 func (p *Picker) compact() {
-	sorted := order{blocks: []change.Block{p.held}, entries: appendEntries(nil, p.held, 0)}
+	sorted := order{[]change.Block{p.held}, appendEntries(nil, p.held, 0)}
 	sorted.sort()
 	kept := make(change.Block, 0, min(len(p.held), p.maxBytes))
 	var last change.Record

@@ -14,7 +14,6 @@ import (
 type order struct {
 	blocks  []change.Block
 	entries []entry
-	warmed  byte // Keeps the compiler from dropping the loads of warm.
 }
 
 type entry struct {
@@ -68,11 +67,7 @@ func (o *order) sort() {
 	sorted := sortByTime(o.entries)
 	o.entries = sorted[:0]
 	byKey := func(a, b entry) int { return bytes.Compare(o.record(a).Key(), o.record(b).Key()) }
-	for cold := len(sorted); len(sorted) > 0; {
-		if len(sorted) <= cold {
-			o.warm(sorted, keyLines)
-			cold = len(sorted) - warmEntries
-		}
+	for len(sorted) > 0 {
 		n := 1
 		for n < len(sorted) && sorted[n].ts == sorted[0].ts {
 			n++
@@ -113,28 +108,6 @@ func sortByTime(entries []entry) []entry {
 		entries, spare = spare, entries
 	}
 	return entries
-}
-
-// How many records warm fetches at once, and how much of each.
-const (
-	warmEntries = 64
-	lineBytes   = 64
-	keyLines    = 2
-	recordLines = 5
-)
-
-// warm loads the first records of entries into the processor's cache. In the
-// feed's order they lie far apart, and these loads, which depend on nothing,
-// overlap their misses.
-func (o *order) warm(entries []entry, lines int) {
-	var sum byte
-	for _, e := range entries[:min(len(entries), warmEntries)] {
-		b := o.blocks[e.block][e.offset:]
-		for i, end := 0, min(len(b), lines*lineBytes); i < end; i += lineBytes {
-			sum += b[i]
-		}
-	}
-	o.warmed = sum
 }
 
 func (o *order) record(e entry) change.Record { return o.blocks[e.block][e.offset:].First() }
