@@ -66,7 +66,7 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 	if len(streams) > 1 {
 		only = startMerge(conn.ctx, &conn.tasks, streams, conn.from, req.GetKeyOrder())
 	}
-	conn.batches = make(chan Batch, 1)
+	conn.batches = make(chan Batch, readAheadBatches)
 	conn.tasks.Go(func() { conn.err = conn.receive(only); close(conn.batches) })
 	return nil
 }

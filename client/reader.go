@@ -12,7 +12,7 @@ import (
 
 const (
 	// readAheadBatches are received and checked while the caller is busy.
-	readAheadBatches = 1
+	readAheadBatches = 4
 	// maxSilenceFactor bounds the doubling of Config.Silence.
 	maxSilenceFactor = 16
 )
