@@ -25,7 +25,7 @@ const postgresWriters = 32
 // spills and the reader's duty to answer out of the measurements.
 var postgresSettings = []string{
 	"wal_level=logical", "shared_buffers=2GB", "wal_buffers=64MB", "max_wal_size=16GB", "checkpoint_timeout=1h",
-	"logical_decoding_work_mem=256MB", "wal_sender_timeout=0", "max_replication_slots=32",
+	"logical_decoding_work_mem=256MB", "work_mem=1GB", "wal_sender_timeout=0", "max_replication_slots=32",
 }
 
 // postgres is one server with no standby, read through pgoutput in binary.
@@ -103,14 +103,39 @@ func (p *postgres) write(ctx context.Context, first, n int) error {
 	return err
 }
 
-func (p *postgres) live(ctx context.Context) ([]feed, error) { return p.stored(ctx) }
+func (p *postgres) live(ctx context.Context) ([]feed, error) {
+	feeds, err := p.stored(ctx)
+	return feeds[:1], err
+}
 
 func (p *postgres) stored(ctx context.Context) ([]feed, error) {
 	slot := slotName()
 	_, err := p.pool.Exec(ctx, "select pg_create_logical_replication_slot($1, 'pgoutput')", slot)
-	return []feed{{name: "PostgreSQL logical replication", read: func(ctx context.Context, each func(key, value []byte) error) error {
-		return p.read(ctx, slot, each)
-	}}}, err
+	return []feed{
+		{name: "PostgreSQL logical replication", read: func(ctx context.Context, each func(key, value []byte) error) error {
+			return p.read(ctx, slot, each)
+		}},
+		{name: "PostgreSQL, decoding in a query", read: func(ctx context.Context, each func(key, value []byte) error) error {
+			return p.query(ctx, slot, each)
+		}},
+	}, err
+}
+
+// query decodes the whole backlog into memory and then sends it. That spares the
+// replication stream's system calls for each change.
+func (p *postgres) query(ctx context.Context, slot string, each func(key, value []byte) error) error {
+	rows, err := p.pool.Query(ctx, `select data from pg_logical_slot_peek_binary_changes($1, null, null,
+		'proto_version', '1', 'publication_names', 'feed', 'binary', 'true')`, slot)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		if err := decodeInsert(rows.RawValues()[0], each); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
 }
 
 func slotName() string { return "slot_" + strings.ToLower(rand.Text()) }
@@ -142,15 +167,15 @@ func (p *postgres) read(ctx context.Context, slot string, each func(key, value [
 		case *pgproto3.ErrorResponse:
 			return pgconn.ErrorResponseToPgError(m)
 		case *pgproto3.CopyData:
-			if err := decodeInsert(m.Data, each); err != nil {
+			if err := decodeStreamed(m.Data, each); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// decodeInsert passes over keepalives, and a transaction's beginning and end.
-func decodeInsert(data []byte, each func(key, value []byte) error) error {
+// decodeStreamed passes over keepalives.
+func decodeStreamed(data []byte, each func(key, value []byte) error) error {
 	if data[0] != pglogrepl.XLogDataByteID {
 		return nil
 	}
@@ -158,7 +183,12 @@ func decodeInsert(data []byte, each func(key, value []byte) error) error {
 	if err != nil {
 		return err
 	}
-	m, err := pglogrepl.Parse(wal.WALData)
+	return decodeInsert(wal.WALData, each)
+}
+
+// decodeInsert passes over a transaction's beginning and end.
+func decodeInsert(data []byte, each func(key, value []byte) error) error {
+	m, err := pglogrepl.Parse(data)
 	if insert, ok := m.(*pglogrepl.InsertMessage); ok {
 		return each(insert.Tuple.Columns[0].Data, insert.Tuple.Columns[1].Data)
 	}
