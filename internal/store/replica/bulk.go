@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/txn"
@@ -58,9 +60,11 @@ func (h *Host) holdBulk(req *Request, e *txn.Effects) bool {
 	return false
 }
 
-// releaseBulk lets a tick's worth go.
-func (h *Host) releaseBulk() {
+// releaseBulk lets a tick's worth go. A late tick shows that the store has less
+// to give than the pace assumes, so large writes then rest for as long again.
+func (h *Host) releaseBulk(elapsed time.Duration) {
 	b, allowed := &h.bulk, h.limits.BytesPerTick
+	b.written += allowed * int(max(elapsed/TickInterval-1, 0))
 	b.written, b.admitted = min(max(b.written-allowed, 0), maxDebtTicks*allowed), max(b.admitted-allowed, 0)
 	b.starved++
 	for len(b.waiting) > 0 && (h.bulkHasRoom() || b.starved > maxDebtTicks) {

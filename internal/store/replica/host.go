@@ -247,7 +247,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 	h.drainAll()
 	h.watchPeers()
 	h.holdElections()
-	h.releaseBulk()
+	h.releaseBulk(elapsed)
 	h.tendLeaders()
 	h.merging.keep(h.advanceMerge)
 	h.waiting.keep(func(r *replica) bool {
