@@ -18,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -97,9 +98,7 @@ func (a *Admin) WaitReady(ctx context.Context, stores, captures int) (*ClusterSt
 		} else if ctx.Err() == nil {
 			why = err
 		}
-		select {
-		case <-time.After(50 * time.Millisecond):
-		case <-ctx.Done():
+		if !sleep.For(ctx, 50*time.Millisecond) {
 			return nil, fmt.Errorf("the cluster is not ready: %w: %w", why, ctx.Err())
 		}
 	}

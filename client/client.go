@@ -18,6 +18,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -220,9 +221,7 @@ func (r *retrier) failed(ctx context.Context, err error) error {
 	if limit := c.cfg.GiveUpAfter; limit > 0 && now.Sub(r.failing) >= limit {
 		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 	}
-	select {
-	case <-time.After(r.pause/2 + rand.N(r.pause/2+1)):
-	case <-ctx.Done():
+	if !sleep.For(ctx, r.pause/2+rand.N(r.pause/2+1)) {
 		return fmt.Errorf("%w, after %s", context.Cause(ctx), err.Error())
 	}
 	r.pause = min(max(2*r.pause, minRetryPause), maxRetryPause)

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 func init() {
@@ -49,9 +49,7 @@ Control goes on with it if this command is interrupted.`,
 					fmt.Fprintf(cmd.ErrOrStderr(), "store %d has %d replicas left\n", id, left)
 				}
 			}
-			select {
-			case <-time.After(statusInterval):
-			case <-ctx.Done():
+			if !sleep.For(ctx, statusInterval) {
 				return ctx.Err()
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -112,10 +113,8 @@ func describeCluster(out io.Writer, c *cluster.Cluster) {
 func reportExits(ctx context.Context, log io.Writer, c *cluster.Cluster) error {
 	exited := map[*cluster.Node]bool{}
 	for len(exited) < len(c.Nodes()) {
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, upWatchInterval) {
 			return nil
-		case <-time.After(upWatchInterval):
 		}
 		for _, n := range c.Nodes() {
 			if !n.Running() && !exited[n] {

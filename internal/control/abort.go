@@ -20,6 +20,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/region"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -134,9 +135,7 @@ func (s *server) atLeader(ctx context.Context, key []byte, call leaderCall) erro
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-time.After(watchInterval):
-		case <-ctx.Done():
+		if !sleep.For(ctx, watchInterval) {
 			return err
 		}
 	}

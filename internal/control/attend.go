@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/control/live"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -107,10 +108,7 @@ func (s service) inform(ctx context.Context, stream pb.Control_AttendServer, g *
 		if err := stream.Send(notice); err != nil {
 			return err
 		}
-		select {
-		case <-time.After(noticeGap):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, noticeGap)
 		select {
 		case <-news:
 		case <-time.After(noticeInterval - noticeGap):

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -53,7 +54,7 @@ func (l *Link) keepAttending(ctx context.Context, c *control) error {
 				l.log.Warn("waiting for a control node", "control", c.address, "why", why)
 			}
 		}
-		if !sleep(ctx, reattendPause) {
+		if !sleep.For(ctx, reattendPause) {
 			return nil
 		}
 		// A control node that has come back must not wait out gRPC's backoff.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -162,7 +163,7 @@ func call[Req, Resp any](ctx context.Context, l *Link,
 	results := make(chan result, len(l.controls))
 	start := func(c *control, pause time.Duration) {
 		go func() {
-			if sleep(ctx, pause) {
+			if sleep.For(ctx, pause) {
 				resp, err := method(c.client, ctx, req)
 				results <- result{c, resp, err}
 			}

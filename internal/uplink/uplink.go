@@ -118,13 +118,3 @@ func (l *Link) Run(ctx context.Context) error {
 
 // Reporter returns what tells control about this node.
 func (l *Link) Reporter() *Reporter { return l.reporter }
-
-// sleep waits for d, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -55,10 +56,7 @@ func (f *follower) run(ctx context.Context, address string, previous *follower, 
 			f.cfg.Log.Warn("the stream from a store failed; reconnecting", "store", f.target.GetStore(), "address", address, "error", err)
 			complained = true
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pause):
-		}
+		sleep.For(ctx, pause)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/live"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -80,7 +81,7 @@ func (m *Mover) planAfresh(f func(*placement.Planner, *directory.Directory)) {
 func (m *Mover) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for sleep(ctx, planInterval) {
+	for sleep.For(ctx, planInterval) {
 		m.planAfresh(func(p *placement.Planner, _ *directory.Directory) {
 			tasks := p.Upkeep()
 			if m.scatters == 0 && time.Since(m.scattered) >= balanceQuiet {
@@ -123,14 +124,4 @@ func (m *Mover) end(t *placement.Task, err error) {
 		m.cfg.Log.Debug("a placement task failed", "reason", t.Reason, "range", t.Ranges[0].Id, "error", err)
 	}
 	m.cfg.Tasks.WithLabelValues(string(t.Reason), outcome).Inc()
-}
-
-// sleep waits for d, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -61,7 +62,7 @@ func (r *retry) after(ctx context.Context, err error) error {
 		return fmt.Errorf("no progress in %s: %w", stallTimeout, err)
 	}
 	r.pause = min(max(r.pause*3/2, minPause), maxPause)
-	if !sleep(ctx, r.pause/2+rand.N(r.pause)) {
+	if !sleep.For(ctx, r.pause/2+rand.N(r.pause)) {
 		return ctx.Err()
 	}
 	return nil
@@ -216,7 +217,7 @@ func (m *Mover) absorb(ctx context.Context, r *directory.Range, step *pb.StepReq
 		return fmt.Errorf("range %d: store %d refused the step (%s) %s", r.Id, r.Leader, resp.Refusal, resp.Reason)
 	}
 	if step.GetTransfer() != 0 {
-		for pause := minPause; !m.deposed(r) && sleep(ctx, pause); {
+		for pause := minPause; !m.deposed(r) && sleep.For(ctx, pause); {
 			pause = min(pause*3/2, maxPause)
 		}
 	}

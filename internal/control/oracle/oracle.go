@@ -27,6 +27,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -86,9 +87,7 @@ func (o *Oracle) Next(ctx context.Context, count uint32) (timestamp.TS, error) {
 		if err == nil {
 			return ts, nil
 		}
-		select {
-		case <-time.After(watchInterval):
-		case <-ctx.Done():
+		if !sleep.For(ctx, watchInterval) {
 			return 0, errors.Join(fmt.Errorf("there is no oracle: %w", err), o.cfg.Quorum.Err())
 		}
 	}

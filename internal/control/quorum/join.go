@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -66,7 +68,7 @@ func (m *member) catchUp(ctx context.Context) {
 			m.caughtUp.Store(true)
 			return
 		}
-		if !sleep(ctx, retryPause) {
+		if !sleep.For(ctx, retryPause) {
 			return
 		}
 	}
@@ -130,7 +132,7 @@ func (q *Quorum) join(ctx context.Context) (*member, error) {
 		if d.why != "" {
 			complain(d.why)
 		}
-		sleep(ctx, decideInterval)
+		sleep.For(ctx, decideInterval)
 	}
 	return nil, ctx.Err()
 }

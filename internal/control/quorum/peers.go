@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -87,7 +88,7 @@ func (q *Quorum) hearing(peer string) hearing {
 }
 
 func (q *Quorum) keepHearing(ctx context.Context, peer string) {
-	for sleep(ctx, helloInterval) {
+	for sleep.For(ctx, helloInterval) {
 		_, _ = q.ask(ctx, peer) // Silence shows as a stale hearing.
 	}
 }

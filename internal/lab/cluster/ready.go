@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -65,10 +66,8 @@ func poll(ctx context.Context, fatal, check func() error) error {
 		if waitingFor == nil || ctx.Err() == nil {
 			waitingFor = err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pollInterval) {
 			return fmt.Errorf("gave up waiting (%w): %w", ctx.Err(), waitingFor)
-		case <-time.After(pollInterval):
 		}
 	}
 }

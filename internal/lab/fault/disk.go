@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -67,7 +68,7 @@ func (t *turn) oldDisk() error {
 		copied = os.CopyFS(backup, os.DirFS(v.Dir)) == nil
 		return nil
 	})
-	if err != nil || !copied || !sleep(t.ctx, t.between(minDiskAge, maxDiskAge)) {
+	if err != nil || !copied || !sleep.For(t.ctx, t.between(minDiskAge, maxDiskAge)) {
 		return err
 	}
 	return t.loseDisk(v, func() error {
@@ -84,7 +85,7 @@ func (t *turn) loseDisk(v *victim, replace func() error) error {
 		}
 		defer loss.Unlock()
 		for began := time.Now(); !t.whole(v.Role); {
-			if !sleep(t.ctx, watchEvery) || time.Since(began) > repairPatience {
+			if !sleep.For(t.ctx, watchEvery) || time.Since(began) > repairPatience {
 				return nil
 			}
 		}
@@ -96,7 +97,7 @@ func (t *turn) loseDisk(v *victim, replace func() error) error {
 		return replace()
 	})
 	// Until the node serves again, control may not know what it has lost.
-	for t.detail != "" && !v.serves(t.ctx) && sleep(t.ctx, watchEvery) {
+	for t.detail != "" && !v.serves(t.ctx) && sleep.For(t.ctx, watchEvery) {
 		continue
 	}
 	return err

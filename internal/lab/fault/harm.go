@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 // restartPatience is how long a rolling restart waits for a node to serve,
@@ -66,7 +67,7 @@ func (t *turn) rollingRestart() error {
 		if err != nil {
 			return err
 		}
-		for began := time.Now(); time.Since(began) < restartPatience && sleep(t.ctx, watchEvery); {
+		for began := time.Now(); time.Since(began) < restartPatience && sleep.For(t.ctx, watchEvery); {
 			if v.serves(t.ctx) {
 				break
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -92,7 +93,7 @@ func (r *Rig) Inject(ctx context.Context, plan Plan) error {
 	for lane := range plan.Overlap {
 		lanes.Go(func() { errs[lane] = in.runLane(ctx, slices.Clone(deck), lane) })
 	}
-	for sleep(ctx, watchEvery) && errs[plan.Overlap] == nil {
+	for sleep.For(ctx, watchEvery) && errs[plan.Overlap] == nil {
 		errs[plan.Overlap] = in.revive()
 	}
 	lanes.Wait()
@@ -112,7 +113,7 @@ func (in *injector) runLane(ctx context.Context, deck []kind, lane int) error {
 			number++
 			k := deck[(i+lane*len(deck)/in.Overlap)%len(deck)]
 			t := &turn{injector: in, ctx: ctx, Rand: rand.New(rand.NewPCG(in.Seed, uint64(lane)<<32|number))}
-			if !sleep(ctx, t.between(minGap, maxGap)) {
+			if !sleep.For(ctx, t.between(minGap, maxGap)) {
 				return nil
 			}
 			began := time.Now()
@@ -166,7 +167,7 @@ func (t *turn) last() {
 	if t.IntN(longEvery) == 0 {
 		longest = maxLong
 	}
-	sleep(t.ctx, t.extra+t.between(minLength, longest))
+	sleep.For(t.ctx, t.extra+t.between(minLength, longest))
 }
 
 // pick draws a node. Half are stores, and of control it favours the oracle.
@@ -225,14 +226,4 @@ func names(nodes []*victim) (list []string) {
 		list = append(list, v.Name)
 	}
 	return list
-}
-
-// sleep reports whether ctx outlasted it.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -38,7 +39,7 @@ func (w *Witness) send(ctx context.Context, key string, build func(end string) *
 		if refusal == nil {
 			return reply.Resp, err
 		}
-		if tries == maxRangeErrors || !sleep(ctx, time.Duration(tries)*2*time.Millisecond) {
+		if tries == maxRangeErrors || !sleep.For(ctx, time.Duration(tries)*2*time.Millisecond) {
 			return nil, fmt.Errorf("no leader took the request: %s", refusal)
 		}
 	}
@@ -117,13 +118,13 @@ func (t *handTxn) lock(m mutation) error {
 // wait lets time pass in silence.
 func (t *handTxn) wait(d time.Duration) {
 	if t.err == nil {
-		sleep(t.ctx, d)
+		sleep.For(t.ctx, d)
 	}
 }
 
 // live lets time pass, with heartbeats.
 func (t *handTxn) live(d time.Duration) {
-	for until := t.w.Now() + d; t.err == nil && t.w.Now() < until && sleep(t.ctx, lockTTL/4); {
+	for until := t.w.Now() + d; t.err == nil && t.w.Now() < until && sleep.For(t.ctx, lockTTL/4); {
 		// If it is too late, the commit will say so.
 		_, _ = t.w.call(t.ctx, t.primary(), tikvrpc.CmdTxnHeartBeat,
 			&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte(t.primary()), StartVersion: t.start(), AdviseLockTtl: t.ttl()})

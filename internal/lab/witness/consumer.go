@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -114,7 +115,7 @@ func (c *consumer) follow(ctx context.Context) history.Ending {
 			return conn.Ending
 		case c.Until != 0 && c.checkpoint >= c.Until:
 			return history.Ended
-		case !sleep(ctx, upTo(c.dice, retryPause)):
+		case !sleep.For(ctx, upTo(c.dice, retryPause)):
 			return history.Broken
 		}
 	}
@@ -137,7 +138,7 @@ func (c *consumer) connect(ctx context.Context) history.Conn {
 		}
 		conn.Events = append(conn.Events, e)
 		if c.sleepy && oneIn(c.dice, stallEvery) && !c.w.calm.Load() {
-			sleep(ctx, upTo(c.dice, maxStall))
+			sleep.For(ctx, upTo(c.dice, maxStall))
 		}
 	}
 	var err error

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/pdconn"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -64,7 +65,7 @@ func (w *Witness) pesterLeader(ctx context.Context, dice *rand.Rand) {
 	}
 	defer conn.Close()
 	target := &kvrpcpb.Context{RegionId: place.Meta.Id, RegionEpoch: place.Meta.RegionEpoch, Peer: place.Leader}
-	for until := w.Now() + upTo(dice, maxLoyalty); w.Now() < until && sleep(ctx, pesterEvery); {
+	for until := w.Now() + upTo(dice, maxLoyalty); w.Now() < until && sleep.For(ctx, pesterEvery); {
 		read := history.Read{Interval: w.Since(w.Now())}
 		if read.TS, err = w.timestamp(ctx); err != nil {
 			return

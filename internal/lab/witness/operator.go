@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -98,7 +99,7 @@ func (w *Witness) collect(ctx context.Context, dice *rand.Rand) {
 			racers.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, probeLife)
 				defer cancel()
-				sleep(ctx, upTo(c.dice, 10*time.Millisecond))
+				sleep.For(ctx, upTo(c.dice, 10*time.Millisecond))
 				c.follow(ctx)
 			})
 		}
@@ -111,7 +112,7 @@ func (w *Witness) collect(ctx context.Context, dice *rand.Rand) {
 	if err == nil {
 		w.Note(Collection, fmt.Sprint(horizon), record.Return-call)
 		race()
-		sleep(ctx, sweepTime)
+		sleep.For(ctx, sweepTime)
 		race()
 		_ = w.audit(ctx, dice, history.Filter{Span: w.keys.all()}, horizon-history.TS(dice.IntN(2)), w.anchored())
 	}

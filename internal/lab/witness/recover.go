@@ -12,6 +12,7 @@ import (
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -60,7 +61,7 @@ func (w *Witness) catchUp(what string) bool {
 	met, deadline := true, w.Now()+w.cfg.Patience
 	for _, c := range w.standing {
 		lineage, checkpoint := c.position()
-		for checkpoint < target && w.Now() < deadline && sleep(w.life, retryPause/10) {
+		for checkpoint < target && w.Now() < deadline && sleep.For(w.life, retryPause/10) {
 			lineage, checkpoint = c.position()
 		}
 		goal := history.Goal{What: what, Lineage: lineage, Checkpoint: target}
@@ -160,7 +161,7 @@ func (w *Witness) clearLocks(ctx context.Context, page *kvrpcpb.ScanResponse) (b
 		return false, nil
 	}
 	wait, err := w.db.GetLockResolver().ResolveLocks(tikv.NewBackoffer(ctx, backoffMillis), 0, locks)
-	if err == nil && !sleep(ctx, min(retryPause, time.Duration(wait)*time.Millisecond)) {
+	if err == nil && !sleep.For(ctx, min(retryPause, time.Duration(wait)*time.Millisecond)) {
 		err = fmt.Errorf("%s stays", locks[0])
 	}
 	return true, err

@@ -11,6 +11,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 // recentCommits is how many commit timestamps are kept to resume from.
@@ -79,7 +80,7 @@ func (w *Witness) conclude(record history.Txn, primary string, unpin func()) {
 	case history.Unknown:
 		l.unsettled.Add(1)
 		w.background.Go(func() {
-			for sleep(w.life, 2*retryPause) && !w.settle(&record, primary) {
+			for sleep.For(w.life, 2*retryPause) && !w.settle(&record, primary) {
 				continue
 			}
 			file()

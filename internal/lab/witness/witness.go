@@ -28,6 +28,7 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/pdconn"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -139,7 +140,7 @@ func (w *Witness) Load(ctx context.Context) <-chan struct{} {
 		for range n {
 			dice := w.dice()
 			clients.Go(func() {
-				for sleep(ctx, upTo(dice, 2*mean)) {
+				for sleep.For(ctx, upTo(dice, 2*mean)) {
 					call, cancel := context.WithTimeout(w.life, callTimeout)
 					act(call, dice)
 					cancel()
@@ -214,7 +215,7 @@ func (w *Witness) insist(attempt func(context.Context) error) error {
 		if last == nil || !errors.Is(err, context.DeadlineExceeded) {
 			last = err
 		}
-		if !sleep(ctx, retryPause) {
+		if !sleep.For(ctx, retryPause) {
 			return fmt.Errorf("still failing after %s: %w", w.cfg.Patience, last)
 		}
 	}
@@ -242,14 +243,4 @@ func oneIn(dice *rand.Rand, n int) bool { return dice.IntN(n) == 0 }
 
 func upTo(dice *rand.Rand, d time.Duration) time.Duration {
 	return time.Duration(dice.Int64N(int64(d) + 1))
-}
-
-// sleep reports whether ctx outlasted it.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return ctx.Err() == nil
-	}
 }
