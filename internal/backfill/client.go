@@ -7,7 +7,7 @@
 //
 // Every call waits until its keys are resolved to the timestamp that it reads
 // at, and retries until its context ends. It fails early only with a
-// *TooOldError or its callback's error.
+// *timestamp.TooOldError or its callback's error.
 package backfill
 
 import (
@@ -20,7 +20,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -57,15 +56,6 @@ type Client struct {
 type Keys struct {
 	Span      span.Span
 	Partition change.Partition
-}
-
-// A TooOldError refuses a read that reaches below the horizon. Retrying cannot help.
-type TooOldError struct {
-	TS, Horizon timestamp.TS
-}
-
-func (e *TooOldError) Error() string {
-	return fmt.Sprintf("cannot read from %s: history before %s was garbage-collected", e.TS, e.Horizon)
 }
 
 // New returns a Client, which dials stores as it needs them.

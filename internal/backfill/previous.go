@@ -91,7 +91,7 @@ func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round 
 			return h.Previous(ctx, req)
 		})
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
-			return &TooOldError{TS: oldest - 1, Horizon: horizon}
+			return &timestamp.TooOldError{TS: oldest - 1, Horizon: horizon}
 		}
 		outcomes := resp.GetOutcomes()
 		if n := len(outcomes); err != nil || n == 0 || n > len(req.GetKeys()) || n != len(resp.GetValues()) {

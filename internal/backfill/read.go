@@ -129,7 +129,7 @@ func (r *reading) readShare(ctx context.Context, store uint64, parts []*pb.Histo
 			resp, n = &pb.HistoryResponse{Elsewhere: parts}, len(parts)
 		}
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
-			return &TooOldError{TS: r.from, Horizon: horizon}
+			return &timestamp.TooOldError{TS: r.from, Horizon: horizon}
 		}
 		for _, p := range resp.GetElsewhere() {
 			r.routes.forget(p.Span())

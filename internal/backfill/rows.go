@@ -67,7 +67,7 @@ func (c *Client) rowsInOrder(ctx context.Context, q query, rest span.Span, out c
 		first := found[0][0]
 		resp, err := c.call(ctx, first.store, q, []*pb.HistoryPart{{Start: first.span.Start, End: first.span.End}}, failures)
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
-			return &TooOldError{TS: q.from, Horizon: horizon}
+			return &timestamp.TooOldError{TS: q.from, Horizon: horizon}
 		}
 		if err != nil || len(resp.GetElsewhere()) > 0 {
 			c.routes.forget(first.span)

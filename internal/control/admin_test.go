@@ -287,7 +287,7 @@ func TestTheHorizonObeysRetentionHoldsAndTheResolvedTimestamp(t *testing.T) {
 			t.Errorf("asking for a lower horizon gave %s", got)
 		}
 	}
-	if _, ok := errors.AsType[*uplink.TooOldError](second(link.Ack(ctx, "late", now))); !ok {
+	if _, ok := errors.AsType[*timestamp.TooOldError](second(link.Ack(ctx, "late", now))); !ok {
 		t.Error("a hold was placed below the horizon")
 	}
 	if _, ok := errors.AsType[*uplink.RefusedError](second(link.Ack(ctx, "early", now.Add(time.Hour)))); !ok {

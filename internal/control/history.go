@@ -130,7 +130,7 @@ func (s *server) getAudit(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), auditTimeout)
 	defer cancel()
 	sum, err := s.audits.Sum(ctx, backfill.Keys{Span: keys, Partition: partition}, from, until)
-	if old, ok := errors.AsType[*backfill.TooOldError](err); ok {
+	if old, ok := errors.AsType[*timestamp.TooOldError](err); ok {
 		return httpapi.ResumeTooOld(from, old.Horizon)
 	}
 	if err != nil && node.CheckKeys(r.Context(), span.Span{}) != nil {

@@ -68,3 +68,14 @@ func (ts *TS) UnmarshalText(text []byte) (err error) {
 	*ts, err = Parse(string(text))
 	return err
 }
+
+// A TooOldError refuses to read from, or to hold, a timestamp below the
+// garbage-collection horizon. Retrying cannot help.
+type TooOldError struct {
+	TS      TS
+	Horizon TS // The oldest timestamp that is still accepted.
+}
+
+func (e *TooOldError) Error() string {
+	return fmt.Sprintf("%s is too old: history before %s was garbage-collected", e.TS, e.Horizon)
+}

@@ -38,14 +38,6 @@ type RefusedError struct {
 
 func (e *RefusedError) Error() string { return e.Message }
 
-// A TooOldError refuses a new consumer below the horizon.
-type TooOldError struct{ TS, Horizon timestamp.TS }
-
-func (e *TooOldError) Error() string {
-	return fmt.Sprintf("cannot hold %s: history before %s was garbage-collected; "+
-		"reload from a snapshot, then acknowledge its timestamp", e.TS, e.Horizon)
-}
-
 // Join admits this start of a store, waiting for control if need be. The Link
 // fills in the token and memory. If the response's Wipe is set, wipe the data
 // and join again; otherwise the Reporter, emptied, now speaks for that store.
@@ -106,7 +98,7 @@ func (l *Link) Horizon(ctx context.Context) (timestamp.TS, error) {
 }
 
 // Ack creates or advances a named consumer, and returns its hold, which never
-// falls. It returns a *TooOldError if that would be below the horizon, and a
+// falls. It returns a *timestamp.TooOldError if that would be below the horizon, and a
 // *RefusedError for a bad name or a timestamp ahead of the oracle.
 func (l *Link) Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error) {
 	resp, err := call(ctx, l, pb.ControlClient.AckHold, &pb.AckHoldRequest{Name: name, Ts: uint64(ts)})
@@ -114,7 +106,7 @@ func (l *Link) Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold,
 		return nil, err
 	}
 	if resp.Hold == nil {
-		return nil, &TooOldError{ts, timestamp.TS(resp.Horizon)}
+		return nil, &timestamp.TooOldError{TS: ts, Horizon: timestamp.TS(resp.Horizon)}
 	}
 	return resp.Hold, nil
 }

@@ -8,14 +8,13 @@
 //   - A checkpoint follows every change at or below it, and none follows it.
 //   - Checkpoints strictly increase, exceed From and never exceed Until. They
 //     keep coming during a replay and when nothing is written.
-//   - History that is gone ends the cursor with a *TooOldError, never a gap.
+//   - History that is gone ends the cursor with a *timestamp.TooOldError, never a gap.
 //
 // Checking a request against the oracle and the horizon is left to the caller.
 package cursor
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -89,17 +88,4 @@ type Opener interface {
 	// Open does not block. The cursor yields the keys that are in both the
 	// shard and the request.
 	Open(req Request) Cursor
-}
-
-// A TooOldError ends a cursor whose next changes were garbage-collected.
-type TooOldError struct {
-	// Resume is the cursor's last checkpoint, or From.
-	Resume timestamp.TS
-	// Horizon is the oldest resume point that is still accepted.
-	Horizon timestamp.TS
-}
-
-func (e *TooOldError) Error() string {
-	return fmt.Sprintf("cannot resume from %s: history before %s was garbage-collected; "+
-		"reload with snapshot=true, then resume from its checkpoint", e.Resume, e.Horizon)
 }

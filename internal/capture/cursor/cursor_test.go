@@ -94,8 +94,8 @@ func TestHorizonOvertakingAStalledReaderIsAnErrorAndNeverAGap(t *testing.T) {
 	w.traffic(1000, 0, 1, 2, 3)
 	w.horizon = r.checkpoint + 1
 	for range 2 {
-		tooOld, ok := errors.AsType[*TooOldError](r.drain().err)
-		if !ok || tooOld.Horizon != w.horizon || tooOld.Resume != w.horizon-1 {
+		tooOld, ok := errors.AsType[*timestamp.TooOldError](r.drain().err)
+		if !ok || tooOld.Horizon != w.horizon || tooOld.TS != w.horizon-1 {
 			t.Fatalf("got %v, want too old for horizon %s", r.err, w.horizon)
 		}
 	}

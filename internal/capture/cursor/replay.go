@@ -124,8 +124,8 @@ func (c *cursor) readSlice() (batch Batch, more bool) {
 	}
 	if s.err != nil {
 		r.endSlice()
-		if tooOld, ok := errors.AsType[*backfill.TooOldError](s.err); ok {
-			c.err = &TooOldError{Resume: c.checkpoint, Horizon: tooOld.Horizon}
+		if tooOld, ok := errors.AsType[*timestamp.TooOldError](s.err); ok {
+			c.err = &timestamp.TooOldError{TS: c.checkpoint, Horizon: tooOld.Horizon}
 		} else if errors.Is(s.err, errYielded) {
 			r.width = max((s.query.through.TS-s.query.after.TS)/2, 1)
 		} else {

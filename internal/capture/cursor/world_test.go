@@ -222,7 +222,7 @@ func (w *world) Scan(ctx context.Context, keys backfill.Keys, from, until timest
 	horizon, now := w.horizon, w.now
 	w.mu.Unlock()
 	if from < horizon {
-		return &backfill.TooOldError{TS: from, Horizon: horizon}
+		return &timestamp.TooOldError{TS: from, Horizon: horizon}
 	}
 	if w.silent != nil && keys.Span.Contains(w.silent) {
 		<-ctx.Done()

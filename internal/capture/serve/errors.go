@@ -9,8 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/backfill"
-	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -35,9 +33,7 @@ func tooOld(from, horizon timestamp.TS) *httpapi.Error {
 func refusal(err error) error {
 	var (
 		api      *httpapi.Error
-		cursors  *cursor.TooOldError
-		stores   *backfill.TooOldError
-		hold     *uplink.TooOldError
+		old      *timestamp.TooOldError
 		control  *uplink.RefusedError
 		promises *client.BrokenFeedError
 	)
@@ -46,12 +42,8 @@ func refusal(err error) error {
 		return nil
 	case errors.As(err, &api):
 		return api
-	case errors.As(err, &cursors):
-		return tooOld(cursors.Resume, cursors.Horizon)
-	case errors.As(err, &stores):
-		return tooOld(stores.TS, stores.Horizon)
-	case errors.As(err, &hold):
-		return tooOld(hold.TS, hold.Horizon)
+	case errors.As(err, &old):
+		return tooOld(old.TS, old.Horizon)
 	case errors.As(err, &control) && control.Code == codes.InvalidArgument:
 		return httpapi.BadRequest("%s", control.Message)
 	case errors.As(err, &control) && control.Code == codes.ResourceExhausted:

@@ -123,7 +123,7 @@ func (w *world) holdLocked(name string) (*pb.Hold, error) {
 func (w *world) Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error) {
 	return control(ctx, w, func() (*pb.Hold, error) {
 		if ts < w.horizon {
-			return nil, &uplink.TooOldError{TS: ts, Horizon: w.horizon}
+			return nil, &timestamp.TooOldError{TS: ts, Horizon: w.horizon}
 		}
 		w.holds[name] = max(w.holds[name], ts)
 		return w.holdLocked(name)
@@ -169,7 +169,7 @@ func (w *world) Ranges(context.Context, span.Span) ([]*pb.RangeState, error) {
 func (w *world) tooOld(ts timestamp.TS) (err error) {
 	w.locked(func() {
 		if ts < w.horizon {
-			err = &backfill.TooOldError{TS: ts, Horizon: w.horizon}
+			err = &timestamp.TooOldError{TS: ts, Horizon: w.horizon}
 		}
 	})
 	return err
@@ -300,8 +300,8 @@ type sliceCursor struct {
 
 func (c *sliceCursor) Next(ctx context.Context) (cursor.Batch, error) {
 	for c.at < c.req.Until {
-		if err, ok := errors.AsType[*backfill.TooOldError](c.tooOld(c.at)); ok {
-			return cursor.Batch{}, &cursor.TooOldError{Resume: c.at, Horizon: err.Horizon}
+		if err, ok := errors.AsType[*timestamp.TooOldError](c.tooOld(c.at)); ok {
+			return cursor.Batch{}, &timestamp.TooOldError{TS: c.at, Horizon: err.Horizon}
 		}
 		b, idle := c.read()
 		if idle || len(b.Changes) == 0 {

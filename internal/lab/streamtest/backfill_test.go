@@ -149,7 +149,7 @@ func TestReadsOfHistoryWaitForALockAndRefuseBelowTheHorizon(t *testing.T) {
 
 	_, err := c.Previous(n.ctx, record(first))
 	for _, err := range append(reads(n.ctx, first-1, first-1), err) {
-		if tooOld, ok := errors.AsType[*backfill.TooOldError](err); !ok || tooOld.Horizon != first {
+		if tooOld, ok := errors.AsType[*timestamp.TooOldError](err); !ok || tooOld.Horizon != first {
 			t.Errorf("below the horizon: got %v", err)
 		}
 	}
