@@ -33,7 +33,7 @@ func (c *capture) report(ctx context.Context) {
 		for _, r := range readers {
 			r.BacklogBytes = c.shard.Backlog(timestamp.TS(r.GetCheckpoint()))
 		}
-		hold := cursor.HoldOf(oldest)
+		hold := cursor.BlockerOf(oldest)
 		c.link.Reporter().SetCapture(&pb.CaptureState{
 			Info:       &pb.CaptureInfo{Address: c.node.Addr, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
 			Checkpoint: uint64(oldest.Resolved), HeldBy: hold.Laggard, HeldByStore: hold.Store,

@@ -62,8 +62,8 @@ type Batch struct {
 	Sum change.Sum
 }
 
-// A Hold is what keeps a checkpoint back.
-type Hold struct {
+// A Blocker is what keeps a checkpoint back.
+type Blocker struct {
 	// Store is 0 if no store serves the range.
 	Store   uint64
 	Laggard *pb.Laggard
@@ -78,7 +78,7 @@ type Cursor interface {
 	Next(ctx context.Context) (Batch, error)
 	// HeldBy returns what holds back the checkpoint of the request's span, or
 	// nil if that is not known or the cursor is only replaying.
-	HeldBy() *Hold
+	HeldBy() *Blocker
 	// Close releases the cursor.
 	Close()
 }

@@ -225,13 +225,13 @@ func (c *cursor) moveTo(through change.Position, changes change.Block) Batch {
 	return batch
 }
 
-func (c *cursor) HeldBy() *Hold {
+func (c *cursor) HeldBy() *Blocker {
 	st := c.source.cfg.Subscription.Oldest(c.req.Span)
 	// A subscription begins at the end of a gap, resolved that far or not.
 	if st.Resolved > max(c.checkpoint, c.gapEnd) {
 		return nil
 	}
-	return HoldOf(st)
+	return BlockerOf(st)
 }
 
 func (c *cursor) Close() {

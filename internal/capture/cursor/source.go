@@ -111,9 +111,9 @@ func (s *Source) countByKey(delta int) {
 	s.cfg.Subscription.SetEager(s.byKey > 0)
 }
 
-// HoldOf names what keeps some keys from being resolved further.
-func HoldOf(st frontier.Status) *Hold {
-	return &Hold{Store: st.Store, Laggard: &pb.Laggard{
+// BlockerOf names what keeps some keys from being resolved further.
+func BlockerOf(st frontier.Status) *Blocker {
+	return &Blocker{Store: st.Store, Laggard: &pb.Laggard{
 		RangeId: st.Range, Start: st.Span.Start, End: st.Span.End, Resolved: uint64(st.Resolved),
 		Cause: st.Cause, Txn: uint64(st.Txn), Primary: st.Primary,
 	}}

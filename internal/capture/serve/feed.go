@@ -91,7 +91,7 @@ func (f *feed) sendOwn(ctx context.Context) error {
 		if done, err := f.sendForOnePulse(ctx, c); done || err != nil {
 			return err
 		}
-		f.heldBy.Store(describeHold(c.HeldBy()))
+		f.heldBy.Store(describeBlocker(c.HeldBy()))
 	}
 	return ctx.Err()
 }
@@ -124,7 +124,7 @@ func (f *feed) sendChanges(ctx context.Context, next cursor.Batch) error {
 	return f.send(b)
 }
 
-func describeHold(h *cursor.Hold) *client.Heartbeat {
+func describeBlocker(h *cursor.Blocker) *client.Heartbeat {
 	if h == nil {
 		return nil
 	}

@@ -41,7 +41,7 @@ func record(shard change.Partition) (all recording) {
 }
 
 func (r recording) Open(cursor.Request) cursor.Cursor { return &r }
-func (*recording) HeldBy() *cursor.Hold               { return nil }
+func (*recording) HeldBy() *cursor.Blocker            { return nil }
 func (*recording) Close()                             {}
 
 func (r *recording) Next(context.Context) (b cursor.Batch, err error) {

@@ -344,8 +344,8 @@ func (c *sliceCursor) read() (b cursor.Batch, idle bool) {
 	return b, idle
 }
 
-func (c *sliceCursor) HeldBy() *cursor.Hold {
-	return &cursor.Hold{Store: 5, Laggard: &pb.Laggard{RangeId: 88, Cause: pb.Cause_CAUSE_NO_QUORUM, Txn: c.heldByTxn}}
+func (c *sliceCursor) HeldBy() *cursor.Blocker {
+	return &cursor.Blocker{Store: 5, Laggard: &pb.Laggard{RangeId: 88, Cause: pb.Cause_CAUSE_NO_QUORUM, Txn: c.heldByTxn}}
 }
 
 func (c *sliceCursor) Close() {}
