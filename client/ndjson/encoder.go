@@ -77,6 +77,10 @@ func WriteError(w io.Writer, code, message string, horizon *client.Timestamp) er
 	}{"error", code, message, horizon})
 }
 
+// AppendField appends a JSON member as the feed writes bytes: under name if b is
+// valid UTF-8, and under name_base64 if not.
+func AppendField(dst []byte, name string, b []byte) []byte { return httpapi.AppendField(dst, name, b) }
+
 type encoder struct {
 	w   io.Writer
 	buf []byte

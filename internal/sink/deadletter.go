@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/ndjson"
 )
 
 // deadLetters is the file of refused changes, one line of JSON each. It is
@@ -49,7 +50,7 @@ func endLastLine(file *os.File) error {
 // and a Writer may then commit as soon as Refuse has returned.
 func (d *deadLetters) add(c client.Change, reason error) error {
 	line := AppendChange([]byte{'{'}, c)
-	line = AppendBytes(append(line, ','), "reason", []byte(reason.Error()))
+	line = ndjson.AppendField(append(line, ','), "reason", []byte(reason.Error()))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if _, err := d.file.Write(append(line, '}', '\n')); err != nil {

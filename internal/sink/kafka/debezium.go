@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/ndjson"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -34,7 +35,7 @@ func newDebeziumFormat(topic string, s sink.Session) *debeziumFormat {
 }
 
 func (*debeziumFormat) appendKey(dst, key []byte) []byte {
-	return append(sink.AppendBytes(append(dst, '{'), "key", key), '}')
+	return append(ndjson.AppendField(append(dst, '{'), "key", key), '}')
 }
 
 func (f *debeziumFormat) appendChange(dst []byte, c client.Change) []byte {
@@ -46,7 +47,7 @@ func (f *debeziumFormat) appendChange(dst []byte, c client.Change) []byte {
 	case c.Before != nil:
 		op, dst = "u", appendRow(dst, c.Key, c.Before)
 	case c.Delete: // Of an absent key. Readers look for the key here.
-		dst = append(sink.AppendBytes(append(dst, '{'), "key", c.Key), `,"value":null}`...)
+		dst = append(ndjson.AppendField(append(dst, '{'), "key", c.Key), `,"value":null}`...)
 	default:
 		dst = append(dst, "null"...)
 	}
@@ -69,8 +70,8 @@ func (f *debeziumFormat) appendChange(dst []byte, c client.Change) []byte {
 }
 
 func appendRow(dst, key, value []byte) []byte {
-	dst = sink.AppendBytes(append(dst, '{'), "key", key)
-	return append(sink.AppendBytes(append(dst, ','), "value", value), '}')
+	dst = ndjson.AppendField(append(dst, '{'), "key", key)
+	return append(ndjson.AppendField(append(dst, ','), "value", value), '}')
 }
 
 func (f *debeziumFormat) appendSourceAndOp(dst []byte, ts client.Timestamp, snapshot bool, op string) []byte {

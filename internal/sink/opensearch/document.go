@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/client/ndjson"
 )
 
 const (
@@ -32,15 +32,15 @@ func DocumentID(key []byte) []byte {
 // appendAction appends a change's two lines of a bulk request. If the value
 // cannot be a document it returns dst as it was, and the reason.
 func appendAction(dst []byte, c client.Change, text bool) ([]byte, error) {
-	out := sink.AppendBytes(append(dst, `{"index":{`...), "_id", DocumentID(c.Key))
+	out := ndjson.AppendField(append(dst, `{"index":{`...), "_id", DocumentID(c.Key))
 	out = strconv.AppendUint(append(out, `,"version_type":"external","version":`...), uint64(c.TS), 10)
-	out = sink.AppendBytes(append(out, "}}\n{"...), "key", c.Key)
+	out = ndjson.AppendField(append(out, "}}\n{"...), "key", c.Key)
 	out = strconv.AppendUint(append(out, `,"ts":"`...), uint64(c.TS), 10)
 	switch {
 	case c.Delete:
 		out = append(out, `","deleted":true`...)
 	case text:
-		out = sink.AppendBytes(append(out, `","deleted":false,`...), "value", c.Value)
+		out = ndjson.AppendField(append(out, `","deleted":false,`...), "value", c.Value)
 	default:
 		// Checked here, and put on one line, because a value that broke the
 		// request's framing could write any document.
