@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -35,4 +34,4 @@ func ParseTimestamp(s string) (Timestamp, error) { return timestamp.Parse(s) }
 func LastBefore(t time.Time) Timestamp { return timestamp.Before(t) }
 
 // ParsePartition reads "I/N".
-func ParsePartition(s string) (Partition, error) { return httpapi.ParsePartition(s) }
+func ParsePartition(s string) (Partition, error) { return change.ParsePartition(s) }

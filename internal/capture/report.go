@@ -33,10 +33,10 @@ func (c *capture) report(ctx context.Context) {
 		for _, r := range readers {
 			r.BacklogBytes = c.shard.Backlog(timestamp.TS(r.GetCheckpoint()))
 		}
-		hold := cursor.BlockerOf(oldest)
+		blocker := cursor.BlockerOf(oldest)
 		c.link.Reporter().SetCapture(&pb.CaptureState{
 			Info:       &pb.CaptureInfo{Address: c.node.Addr, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
-			Checkpoint: uint64(oldest.Resolved), HeldBy: hold.Laggard, HeldByStore: hold.Store,
+			Checkpoint: uint64(oldest.Resolved), HeldBy: blocker.Laggard, HeldByStore: blocker.Store,
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
 			Readers: readers,
 		})

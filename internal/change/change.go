@@ -10,7 +10,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
+	"math"
+	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -150,4 +154,15 @@ type Partition struct {
 // Contains reports whether key is in the partition.
 func (p Partition) Contains(key []byte) bool {
 	return p.Of <= 1 || xxhash.Sum64(key)%uint64(p.Of) == uint64(p.Index)
+}
+
+// ParsePartition reads "I/N".
+func ParsePartition(text string) (Partition, error) {
+	left, right, _ := strings.Cut(text, "/")
+	i, errI := strconv.ParseUint(left, 10, 32)
+	n, errN := strconv.ParseUint(right, 10, 32)
+	if errI != nil || errN != nil || i >= n {
+		return Partition{}, fmt.Errorf("%q is not I/N with 0 <= I < N <= %d", text, uint32(math.MaxUint32))
+	}
+	return Partition{Index: uint32(i), Of: uint32(n)}, nil
 }

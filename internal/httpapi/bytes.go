@@ -4,12 +4,8 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
-	"math"
 	"math/bits"
 	"slices"
-	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -176,20 +172,9 @@ func (p *Params) KeyFilter() (span.Span, change.Partition) {
 	if !given {
 		return keys, change.Partition{}
 	}
-	partition, err := ParsePartition(text)
+	partition, err := change.ParsePartition(text)
 	if err != nil {
 		p.Fail("partition: %v", err)
 	}
 	return keys, partition
-}
-
-// ParsePartition reads "I/N".
-func ParsePartition(text string) (change.Partition, error) {
-	left, right, _ := strings.Cut(text, "/")
-	i, errI := strconv.ParseUint(left, 10, 32)
-	n, errN := strconv.ParseUint(right, 10, 32)
-	if errI != nil || errN != nil || i >= n {
-		return change.Partition{}, fmt.Errorf("%q is not I/N with 0 <= I < N <= %d", text, uint32(math.MaxUint32))
-	}
-	return change.Partition{Index: uint32(i), Of: uint32(n)}, nil
 }
