@@ -70,6 +70,8 @@ func FuzzRecoveryFromAnyRecords(f *testing.F) {
 	f.Add(store, record, entries(6, 5), []byte(nil))
 	f.Add(store, record, append(entries(7, 5), entries(99, 3)...), []byte(nil))
 	f.Add(store, record, entries(1<<63, 1<<64-2), []byte(nil))
+	f.Add(store, marshal(nil, &pb.ReplicaRecord{Image: image}), []byte(nil), []byte(nil))
+	f.Add(store, marshal(nil, &pb.ReplicaRecord{Replica: id, Image: &pb.RangeImage{Range: &pb.Range{Learners: []uint64{id}}, Index: 5}}), []byte(nil), []byte(nil))
 	f.Add(store[1:], record[:9], entries(6, 5)[:7], []byte{1})
 	f.Fuzz(func(t *testing.T, store, record, journal, lock []byte) {
 		disk := engine.NewMemory()

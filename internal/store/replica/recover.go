@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -79,6 +81,9 @@ func (h *Host) recover() error {
 		if err := proto.Unmarshal(value, &record); err != nil || record.Image.GetRange() == nil {
 			return err // An empty replica is loaded when a message comes for it.
 		}
+		if !usable(record.Image) || !h.local(record.Replica) || record.Replica >= math.MaxInt64 {
+			return wire.ErrMalformed
+		}
 		r := &replica{rangeID: rangeID, id: record.Replica, term: record.Term, vote: record.Vote, logFrom: record.LogFrom}
 		r.restore(record.Image)
 		h.replicas[rangeID], all = r, append(all, r)
@@ -102,6 +107,13 @@ func (h *Host) recover() error {
 		}
 		return nil
 	})
+}
+
+// usable reports whether Raft can start from an image. It would panic otherwise.
+func usable(image *pb.RangeImage) bool {
+	ids := slices.Sorted(slices.Values(image.GetRange().Replicas()))
+	return len(image.GetRange().GetVoters()) > 0 && ids[0] != 0 && ids[len(ids)-1] < math.MaxInt64 &&
+		len(slices.Compact(ids)) == len(ids) && firstIndex <= image.Index && image.Index < math.MaxInt64
 }
 
 // restore makes r the range in the image, with no log and no locks yet.

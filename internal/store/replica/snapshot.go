@@ -94,6 +94,9 @@ func (h *Host) CheckSnapshot(header *pb.SnapshotHeader) error {
 
 func (h *Host) admit(header *pb.SnapshotHeader) (r *replica, absorbed []*replica, err error) {
 	desc, sender := header.GetImage().GetRange(), header.GetSender()
+	if !usable(header.GetImage()) {
+		return nil, nil, errors.New("the snapshot's header is malformed")
+	}
 	if desc.ReplicaOn(h.self.Store) != header.GetTo() || header.GetTo() == 0 {
 		return nil, nil, errors.New("the snapshot is not for this store")
 	}
