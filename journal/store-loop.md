@@ -96,3 +96,25 @@ Quiet stores now fence in step, every 56 ms with eight peers, and still every 10
 for garbage and for stale replicas, ran every second and were 8% of a profile at 15,000 replicas a store. Their interval
 now grows with the replicas. Fencing in step has not been measured with hundreds of quiet stores.
 
+## Old against new
+
+`dff9220` is before all that follows the intake on this page, and `22dd0d6` after. Three runs of 20 s each at the reference
+load, alternately, on a new VM. Every history was clean.
+
+| | Old | New |
+|---|---|---|
+| Lag p99, ms | 291, 81, 74 | 74, 55, 52 |
+| Lag p50, ms | 47, 38, 34 | 27, 22, 23 |
+| Maximum checkpoint age, ms | 402, 112, 104 | 124, 116, 80 |
+| Commit p99, ms | 176, 49, 46 | 63, 41, 40 |
+| Commit p50, ms | 27, 19, 18 | 21, 19, 18 |
+| Store µs per commit | 753, 682, 692 | 738, 697, 691 |
+| Capture and control µs per commit | 121, 117, 118 | 151, 150, 149 |
+| Wait, s | 76, 1, 4 | 24, 4, 2 |
+
+The first run of each was the disturbed one, and the old code's also had the untouched memory. The stores' CPU did not fall.
+
+**Commit p99 is not near 25 ms.** A commit is two calls to the oracle and two rounds of Raft, and its median is 18 ms on
+a machine that is more than half busy, with fsync, without it and with the pacer off. The generator's own
+batching, up to 1 ms at each of five steps, is part of that. Nearly 1% of transactions meet a conflict and start again.
+One-phase commit would not help, since nearly every transaction of this load writes to two ranges. It was not built.
