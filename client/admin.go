@@ -37,8 +37,12 @@ type (
 	AdminError = httpapi.Error
 )
 
-// probeTimeout is how long a control node gets to show that it is alive.
-const probeTimeout = 500 * time.Millisecond
+const (
+	// probeTimeout is how long a control node gets to show that it is alive.
+	probeTimeout = 500 * time.Millisecond
+	// readyInterval is how often WaitReady looks.
+	readyInterval = 50 * time.Millisecond
+)
 
 // AdminConfig says how to reach control.
 type AdminConfig struct {
@@ -98,7 +102,7 @@ func (a *Admin) WaitReady(ctx context.Context, stores, captures int) (*ClusterSt
 		} else if ctx.Err() == nil {
 			why = err
 		}
-		if !sleep.For(ctx, 50*time.Millisecond) {
+		if !sleep.For(ctx, readyInterval) {
 			return nil, fmt.Errorf("the cluster is not ready: %w: %w", why, ctx.Err())
 		}
 	}
@@ -187,29 +191,23 @@ func (a *Admin) gc(ctx context.Context, body any) (timestamp.TS, error) {
 	return reply.Horizon, err
 }
 
-// An AuditQuery selects the changes above From and at or below Until.
-type AuditQuery struct {
-	From, Until timestamp.TS
-	// Give Prefix, or Start and End, or neither.
-	Prefix, Start, End []byte
-	// Partition is "I/N", or empty for all.
-	Partition string
-}
-
-// Audit returns the stores' own count and digest of some changes.
-func (a *Admin) Audit(ctx context.Context, q AuditQuery) (count, digest uint64, err error) {
-	query := url.Values{"from": {q.From.String()}, "until": {q.Until.String()}}
-	for name, value := range map[string][]byte{"prefix": q.Prefix, "start": q.Start, "end": q.End, "partition": []byte(q.Partition)} {
+// Audit is [Client.Audit], but asks control, so that no capture node has a part in it.
+func (a *Admin) Audit(ctx context.Context, from, until Timestamp, keys Keys) (Sum, error) {
+	query := url.Values{"from": {from.String()}, "until": {until.String()}}
+	for name, value := range map[string][]byte{"prefix": keys.Prefix, "start": keys.Start, "end": keys.End} {
 		if len(value) > 0 {
 			query.Set(httpapi.Field(name, value))
 		}
 	}
+	if p := keys.Partition; p.Of > 0 {
+		query.Set("partition", fmt.Sprintf("%d/%d", p.Index, p.Of))
+	}
 	var reply adminapi.Audit
 	if err := a.call(ctx, http.MethodGet, "/v1/audit?"+query.Encode(), nil, &reply); err != nil {
-		return 0, 0, err
+		return Sum{}, err
 	}
-	digest, err = strconv.ParseUint(reply.Digest, 16, 64)
-	return reply.Count, digest, err
+	digest, err := strconv.ParseUint(reply.Digest, 16, 64)
+	return Sum{Count: reply.Count, Digest: digest}, err
 }
 
 // DrainStore starts moving all replicas off a store. Status shows the progress.

@@ -34,16 +34,12 @@ A TIMESTAMP is decimal, an RFC 3339 time, or a time ago such as -5m.`,
 		if err := checkInterval(from, until); err != nil {
 			return err
 		}
-		q := client.AuditQuery{From: *from, Until: *until, Prefix: keys.Prefix, Start: keys.Start, End: keys.End}
-		if p := keys.Partition; p.Of > 0 {
-			q.Partition = fmt.Sprintf("%d/%d", p.Index, p.Of)
-		}
 		return flags.run(func(admin *client.Admin) error {
-			count, digest, err := admin.Audit(cmd.Context(), q)
+			sum, err := admin.Audit(cmd.Context(), *from, *until, keys)
 			if err != nil {
 				return err
 			}
-			reply := adminapi.Audit{Count: count, Digest: fmt.Sprintf("%016x", digest)}
+			reply := adminapi.Audit{Count: sum.Count, Digest: fmt.Sprintf("%016x", sum.Digest)}
 			return flags.print(cmd, reply, "count=%d digest=%s", reply.Count, reply.Digest)
 		})
 	}

@@ -133,8 +133,7 @@ func TestTheStockClientWorksThroughReshapingAndLostControlDisks(t *testing.T) {
 			want.Add(record)
 		}
 	}
-	count, digest, err := admin.Audit(ctx, client.AuditQuery{From: from, Until: until})
-	if got := (change.Sum{Count: count, Digest: digest}); err != nil || got != want {
+	if got, err := admin.Audit(ctx, from, until, client.Keys{}); err != nil || got != want {
 		t.Errorf("the audit gives %v, %v, want %v", got, err, want)
 	}
 	var got []string
@@ -149,7 +148,7 @@ func TestTheStockClientWorksThroughReshapingAndLostControlDisks(t *testing.T) {
 		t.Errorf("the range that ends at %q starts at %q", all[30], before.StartKey)
 	}
 	must(admin.ForceGC(ctx, until))(t)
-	if _, _, err := admin.Audit(ctx, client.AuditQuery{From: until - 1, Until: until}); err == nil || !strings.Contains(err.Error(), until.String()) {
+	if _, err := admin.Audit(ctx, until-1, until, client.Keys{}); err == nil || !strings.Contains(err.Error(), until.String()) {
 		t.Errorf("an audit from below the horizon gave %v", err)
 	}
 }

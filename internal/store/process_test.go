@@ -163,9 +163,9 @@ func TestAnOrphanWhosePrimarysRangeWasMergedAwayIsPassedWithNoOtherTraffic(t *te
 		later, err := s.db.GetTimestamp(s.ctx)
 		s.check(err)
 		// An audit waits until its keys are resolved.
-		count, _, err := s.admin.Audit(s.ctx, client.AuditQuery{From: timestamp.TS(txn.StartTS()), Until: timestamp.TS(later)})
-		if s.check(err); count != 0 {
-			t.Fatalf("an orphan made %d changes", count)
+		sum, err := s.admin.Audit(s.ctx, timestamp.TS(txn.StartTS()), timestamp.TS(later), client.Keys{})
+		if s.check(err); sum.Count != 0 {
+			t.Fatalf("an orphan made %d changes", sum.Count)
 		}
 	}
 	voters := s.rangeOf("n").Voters

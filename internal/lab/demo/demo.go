@@ -167,15 +167,15 @@ func (s *show) closeTheBooks(ctx context.Context, record *result.Part) error {
 	b := s.billing
 	s.screen.heading("Closing the billing period %s to %s", clock(b.from+1), clock(b.until+1))
 	s.screen.say("A checkpoint has reached its end, so nothing more can arrive for it.")
-	stored, digest, err := s.admin.Audit(ctx, client.AuditQuery{From: b.from, Until: b.until})
+	stored, err := s.admin.Audit(ctx, b.from, b.until, client.Keys{})
 	if err != nil {
 		return fmt.Errorf("audit the stores: %w", err)
 	}
 	s.screen.say("")
 	s.screen.say("  billing received   %9s changes, digest %016x", count(b.total.Count), b.total.Digest)
-	s.screen.say("  the stores hold    %9s changes, digest %016x", count(stored), digest)
+	s.screen.say("  the stores hold    %9s changes, digest %016x", count(stored.Count), stored.Digest)
 	s.screen.say("")
-	if b.total != (client.Sum{Count: stored, Digest: digest}) || stored == 0 {
+	if b.total != stored || stored.Count == 0 {
 		return errors.New("the feed's totals differ from the stores'")
 	}
 	report, err := result.Merge([]*result.Part{record}, []result.Window{{Name: "all", To: record.Plan.Seconds}})
