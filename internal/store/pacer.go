@@ -23,7 +23,7 @@ const (
 // fifty, and a loop that never waits makes mostly the first kind. A quiet store
 // stays within its budget, and so never waits.
 type pacer struct {
-	thrift time.Duration // A factor.
+	thrift int64         // A factor.
 	spent  time.Duration // In this turn.
 	paidAt time.Time     // When all that has been spent is paid for.
 }
@@ -35,14 +35,14 @@ func newPacer() pacer {
 	return pacer{thrift: 1}
 }
 
-func (p *pacer) spend(cost time.Duration) { p.spent += p.thrift * cost }
+func (p *pacer) spend(cost time.Duration) { p.spent += time.Duration(p.thrift) * cost }
 
 func (p *pacer) rest() {
 	if p.spent == 0 {
 		return
 	}
 	now := time.Now()
-	owed := min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, p.thrift*maxRest)
+	owed := min(max(p.paidAt.Sub(now), -burstCredit)+p.spent, time.Duration(p.thrift)*maxRest)
 	p.paidAt, p.spent = now.Add(owed), 0
 	time.Sleep(owed)
 }
