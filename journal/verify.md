@@ -1,0 +1,100 @@
+# Checking the promises on real processes
+
+**The problem.** The worst bugs of other change feeds lost a change without any error, and went unseen for years.
+A test that only waits for the feed to look right would miss them too. `rangefeed verify` records everything that
+every client sent and got back under faults, and judges the record afterwards. [docs/guarantees.md](../docs/guarantees.md)
+says what it does; this entry says why, and what it found.
+
+## Choices
+
+**Where the truth comes from.** Comparing capture nodes with each other, or the feed with the store, would pass a bug
+that they share. So the checker builds the true history from the writers' records alone. Those two comparisons
+remain, as further checks.
+
+**Unknown outcomes.** A client that sends a commit and hears nothing does not know what happened. The options:
+
+- Allow either fate and let the feed decide. That is all a checker can do with no more evidence, and it is the
+  fallback. But a lost transaction whose keys were overwritten later then passes as aborted.
+- Give each transaction a key of its own, and read it at the end. Then no transaction has one key, or only deletes.
+- Ask the primary afterwards. This was chosen. The question only looks, so it clears no lock that the stores should
+  clear themselves, and a named consumer keeps the commit record from being collected meanwhile.
+
+**Partitions without root.** Firewall rules and network namespaces need privileges. A proxy before each node does not,
+but it must know who dialled, and every node dials the same advertised address. The proxy asks the kernel for the
+socket at the far end (`sock_diag`), and finds the node that has it open. The product needed no change. A cut link
+holds bytes and even the close, since a reset would tell the nodes too much.
+
+**Disks and clocks.** A full disk is `RLIMIT_FSIZE`, set from outside. A Go program reads the clock without libc, and
+nothing unprivileged slows one process's disk simply, so those two go through `internal/faultseam`. It is the only
+test hook in a node.
+
+## A wrong guess: that faults were enough
+
+The first version passed dozens of runs, which proved less than it seemed. Bugs were planted in the product
+to find out, each with one 45-second run of every fault:
+
+| Planted bug | First version | After the changes below |
+|---|---|---|
+| A catch-up is skipped if the range's last write is within 50 ms of its start | caught: `complete` | not run again |
+| A range resolves to a lock's `min_commit_ts`, not one below | caught: `complete` | not run again |
+| A resume point one below the horizon is served | caught: `refusal-never-gaps` | not run again |
+| Leadership is never confirmed | **survived** | caught in 2 of 2 runs: `complete` |
+| The oracle never confirms its epoch | **survived** | caught in 2 of 2: `timestamps-real-time` |
+| Garbage is collected to one above the horizon | **survived** | caught in 1 of 2: `snapshots` |
+| A read does not confirm leadership | not tried | caught in 2 of 2: `snapshot-isolation` |
+
+The faults did depose leaders and oracles, but nobody was listening to the deposed. The clients failed over within
+a fraction of a second, and capture follows the highest claim that it hears. So:
+
+- A store cut off from its peers now mostly takes a capture node with it, which then never hears of the successor.
+- Some clients stay with one leader or one control node. They ask anew every 300 ms, because a request sent
+  *before* a pause may rightly get an old answer.
+- Cuts meant to depose now outlast an election.
+- Consumers resume at the horizon again two seconds after it rose, once the garbage is really gone.
+
+## Runs
+
+All on a shared 32-core machine, with a load average above 100 for most of the time, so at low rates and with
+many accidental pauses. The system was still changing from one run to the next.
+
+148 seeds of 30 to 120 seconds, with one to five faults at a time, one or three control nodes, three to seven
+stores and up to three shards. Together: 4,529 faults (from 160 to 472 of each of the 16 kinds), 28,372 splits,
+merges, moves and transfers answered with 200, 872 collections, 948,606 commits and 8,510 unknown outcomes.
+
+Three runs failed:
+
+| Seed | What | Whose fault |
+|---|---|---|
+| 46 | A range stayed short of a replica for good | The store: [a leader inherited its own removal](bugs/leader-inherited-its-own-removal.md), judging by the replicas' records on disk |
+| 124 | A lone control node never started again after a full disk, and `verify` hung | Both: [a torn log record](bugs/torn-log-record-stopped-control-for-good.md) |
+| 19 | A named consumer's snapshot began at the present, not at its hold | The checker. The horizon had been forced past the hold, and a fresh snapshot is the documented way back. The checker now allows exactly that case, and two new bad histories show that it allows no more |
+
+Reading the code against the promises found one more, which no run had hit:
+[a late commit's timestamp](bugs/late-commit-gave-a-secondary-another-timestamp.md).
+
+One run of two minutes with the race detector in every node reported no race.
+
+Most of the store's bugs in [bugs/](bugs) were found by the simulation or by directed tests, and not here. These runs
+use the real limits, so they seldom reach a path such as a snapshot for a follower that lags, and a minute of real
+time holds few elections.
+
+### The soak
+
+`rangefeed verify --seed 1000 --soak --duration 30m` passed: 772 faults, 8,383 splits, merges, moves and transfers
+answered with 200, 247 collections, 232,185 commits, 2,186 unknown outcomes, 6,456 feed connections and 7.0 million
+changes received. A restart would hide a leak, so the first node of each role is never restarted. Their medians,
+in the second quarter of the run and in the last:
+
+| | Memory, MiB | Disk, MiB | Goroutines | File descriptors |
+|---|---|---|---|---|
+| control | 74, 78 | 139, 139 | 257, 248 | 61, 59 |
+| store | 400, 378 | 142, 157 | 215, 237 | 51, 51 |
+| capture (`--disk 128MiB`) | 376, 371 | 123, 124 | 167, 176 | 33, 34 |
+
+"Level" means at most a quarter more, plus a fixed slack. That catches a steady leak of a size that matters within
+half an hour, and not a slow one.
+
+## Seen, and not a broken promise
+
+A capture node with `--memory 64MiB --disk 8MiB`, fed values of up to 4 MiB, often took several seconds longer than
+its roomier twin to catch up after a fault: up to 13 s against 0.5 s. Its feed was right throughout.
