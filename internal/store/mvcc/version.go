@@ -123,6 +123,7 @@ func Walk(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(v
 	b.After, b.Until = after, until
 	it := r.Iter(b)
 	skipped := 0
+	var firstSkipped []byte // The key of the first of them.
 	for ok := it.First(); ok; {
 		v, err := decode(it.Key(), it.Value())
 		switch {
@@ -133,6 +134,10 @@ func Walk(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(v
 			ok = visit(v, true) && it.Next()
 		case !visit(v, false):
 			ok = false
+		case skipped == 0, skipped == maxStepsBeforeSeek && !bytes.Equal(v.Key, firstSkipped):
+			// A seek passes only one key's versions, and so pays only for a hot key.
+			skipped, firstSkipped = 1, append(firstSkipped[:0], v.Key...)
+			ok = it.Next()
 		case skipped < maxStepsBeforeSeek:
 			skipped++
 			ok = it.Next()
