@@ -24,4 +24,5 @@ size, and grows as it is read.
 | The same while 1,000 stalled feeds each fetch their first slices | 32,000 | 418 MiB resident |
 | `--disk 4MiB`, 591,500 small changes, 10,000 a second still being written | 401,000 | commit p99 36 ms, against 41 ms before; 91 MiB resident of 128 |
 
-The next slice is not fetched while one is read. Reading takes about a tenth as long as fetching, so little is lost.
+Those were measured with one slice at a time. A reader that has earned the largest slices now has two fetched at once;
+see [stalls](stalls.md) for that, and for 150 million changes.
