@@ -55,7 +55,9 @@ func (s *Step) Changes(p Part, from, until timestamp.TS, visit func(change.Chang
 	done = true
 	each := func(v mvcc.Version, within bool) bool {
 		newKey := !bytes.Equal(v.Key, key)
-		if s.Allowance <= 0 && (newKey || within) {
+		// Within a key, stop only at a change. A commit still to come lands above
+		// every change, but may land below another transaction's rollback.
+		if s.Allowance <= 0 && (newKey || within && v.Kind.IsChange()) {
 			rest, done = Part{Span: span.Span{Start: bytes.Clone(v.Key), End: p.Span.End}}, false
 			if !newKey {
 				rest.After = v.TS - 1

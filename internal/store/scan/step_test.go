@@ -105,3 +105,35 @@ func TestTheWorkOfANarrowWindowIsBoundedByItsChanges(t *testing.T) {
 		}
 	}
 }
+
+// A rollback stands at its transaction's start, so a lock that is committed
+// between two steps can land below it.
+func TestAStepDoesNotEndAtARollback(t *testing.T) {
+	e, key := engine.NewMemory(), []byte("k")
+	put := func(ts timestamp.TS, kind mvcc.Kind) {
+		new(mvcc.Writer).Write(e, mvcc.Version{Key: key, TS: ts, Start: ts, Kind: kind})
+		e.Commit()
+	}
+	put(10, mvcc.Put)
+	put(30, mvcc.Rollback)
+	var got []timestamp.TS
+	step := func(p Part) (Part, bool) {
+		s := Step{Reader: e, Allowance: 1}
+		rest, done, err := s.Changes(p, 0, timestamp.Max, func(c change.Change) { got = append(got, c.TS) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		return rest, done
+	}
+	rest, done := step(Part{})
+	if done {
+		return // The key is passed, so its later commits are sent live.
+	}
+	put(20, mvcc.Put)
+	for !done {
+		rest, done = step(rest)
+	}
+	if len(got) != 2 {
+		t.Fatalf("the steps found the versions at %v, want 10 and 20", got)
+	}
+}
