@@ -1,7 +1,7 @@
 # Capture's intake
 
-**Goal.** A million changes of 250 bytes a second for each core, from 400 streams. **It is not met**: the best seen is
-about half that.
+**Goal.** A million changes of 250 bytes a second for each core, from 400 streams. **It is not met**: a quiet machine gives
+about 620,000.
 
 **Design.** Changes are not ordered on arrival. A block from a store is kept as it is, with a list of timestamps and
 offsets that holds no pointer. A seal radix-sorts the entries at or below the checkpoint and copies each change into a
@@ -31,3 +31,10 @@ frames from each store, and not a faster sort.
 that overload sustains itself. Once intake waits for the spill, every stream moves at the same pace, so those that hold
 the checkpoint never gain, and everything keeps going through the disk. The last part of the memory is now kept for
 blocks in the older half of what waits. That has a unit test, but its gain under load was not measured.
+
+**On a quiet machine**, 32 cores that ran nothing else, with `-cpu 3`, 400 stores and 1,000,000 changes a second offered:
+all were delivered, at **619,000** for each CPU second (609,000–653,000 in three runs of 4 s), with a p99 lag of 57 to 68 ms.
+
+**A wrong guess.** A profile put a tenth of the time in the sort's first look at each record, which looked like cache
+misses. Loading 64 records ahead (`45253ab`, since removed) gave 629,000 (572,000–632,000) in runs alternating with
+those: nothing.

@@ -24,7 +24,7 @@ From a real capture node, the reader's own garbage showed: 1.5–1.7 million wit
 that, but are easy to misuse. So they are the caller's to keep, and `Batch.Release` is optional.
 
 With all of that, the benchmark in memory did 2.8–2.9 million at a load average near 200. From a real node
-(`BenchmarkReaders` in `internal/lab/conformance`) it was 0.9–1.5 million at that load. **The goal is not shown.**
+(`BenchmarkReaders` in `internal/lab/conformance`) it was 0.9–1.5 million at that load. The last section has a quiet machine's figures.
 The busiest goroutine in the last profile was gRPC's one writer for a connection, at about 300 ns a change; beyond
 that, read shards in parallel.
 
@@ -57,3 +57,28 @@ connected and read nothing (`BenchmarkReaders/stalled`, one run):
 
 A stalled reader holds at least the change that it stopped at, so 1,000 of them stopped at 4 MiB values would
 exceed the budget.
+
+## Reaching the goals
+
+A profile of a real node replaying the reference traffic showed two things that the benchmarks had hidden.
+
+- The busiest goroutine was the feed's own, not gRPC's writer. Two thirds of it was reading the log: an open, a read and
+  a close for each 64 KiB. That size is set by the 1,000 stalled readers, so it stays, but eight cursors at a time may
+  borrow a buffer three times as large while they are behind.
+- Over HTTP, 40% was the escaping loop. The traffic's values are JSON whose quotes all come early, and after the first
+  quote the encoder went byte by byte. It now returns to eight at a time.
+
+Then the client's stages, which had one batch between each pair, got four. Millions of changes a second from
+`rangefeed bench --scenario replay --ranges 300`, on a 32-core machine that ran nothing else; the median and range of
+three runs, alternating within each pair of rows:
+
+| | `--duration` | To Go | Over HTTP |
+|---|---|---|---|
+| Before (`3502ee7`) | 14s | 2.52 (2.46–2.75) | 0.99 (0.91–1.14) |
+| Wider reads, faster escaping (`acfba81`) | 14s | 2.94 (2.79–3.34) | 1.27 (1.12–1.41) |
+| The same (`3e7fc01`) | 25s | 3.27 (2.95–3.34) | 1.36 (1.24–1.36) |
+| Four batches ahead (`bc67487`) | 25s | **3.49** (3.39–3.53) | **1.40** (1.31–1.64) |
+
+Both goals are met, with the log in the page cache and without TLS. A replay here lasts a third of a second, connecting
+included, which may be why the longer one is faster. The last step's gain is small: HTTP, which it cannot affect, moved by
+half as much.
