@@ -55,6 +55,11 @@ Reading found what 10,000 seeds had not: [a term that could be won twice](bugs/c
 [a sweep begun too soon](bugs/first-append-lifted-the-bar-on-sweeping.md). A directed test showed each before its
 fix. Those tests use a rig of real hosts in which nothing moves unless the test says so.
 
+## Runs
+
+Seeds 1 to 20,000 passed at commit `2b87598`, in 178 s on 8 threads of a shared 32-core machine. They made 840,079
+commits, 309,339 campaigns and 211,048 snapshots, lost 62,579 unsynced groups, wiped 2,938 disks and set 3,265 back.
+
 ## Planted bugs
 
 [All 44 are caught](../docs/planted-bugs.md). On the first try one survived: an oracle that answers without
