@@ -46,9 +46,10 @@ each bug that a seed finds is pinned by a directed test and not by its number.
 | [A catch-up crawled on a fresh store](bugs/catch-up-crawled-on-a-fresh-store.md) | 1 in 2,000 |
 | [A removed replica followed a resigned leader](bugs/removed-replica-followed-a-resigned-leader.md) | 1 in 10,000 |
 | [A range stayed frozen for ever](bugs/range-stayed-frozen-for-ever.md) | 1 in 16,000 |
+| [A catch-up stepped over a late commit](bugs/catch-up-stepped-over-a-late-commit.md) | 3 in 100,000 |
 
-All of these are failures to recover, which only the healed phase shows. The last two say that 2,000 seeds are a
-smoke test and no more.
+All but the last are failures to recover, which only the healed phase shows. The last lost a change, and says that
+2,000 seeds are a smoke test and no more.
 
 Reading found what 10,000 seeds had not: [a term that could be won twice](bugs/candidate-led-a-term-it-could-forget.md),
 [a vote destroyed too soon](bugs/removed-replica-left-while-its-vote-was-needed.md) and
@@ -59,6 +60,7 @@ fix. Those tests use a rig of real hosts in which nothing moves unless the test 
 
 Seeds 1 to 20,000 passed at commit `2b87598`, in 178 s on 8 threads of a shared 32-core machine. They made 840,079
 commits, 309,339 campaigns and 211,048 snapshots, lost 62,579 unsynced groups, wiped 2,938 disks and set 3,265 back.
+That commit still had the last bug above, which first shows at seed 53,799.
 
 ## Planted bugs
 
