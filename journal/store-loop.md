@@ -118,3 +118,30 @@ The first run of each was the disturbed one, and the old code's also had the unt
 a machine that is more than half busy, with fsync, without it and with the pacer off. The generator's own
 batching, up to 1 ms at each of five steps, is part of that. Nearly 1% of transactions meet a conflict and start again.
 One-phase commit would not help, since nearly every transaction of this load writes to two ranges. It was not built.
+
+## The other goals, at `22dd0d6`
+
+Runs of 10 s on another new VM, fewer than three of each.
+
+**The feed's cost**, alternately without and with capture nodes and consumers. The stores take fences either way.
+
+| | `--captures 0` | With the feed |
+|---|---|---|
+| Store µs per commit | 708, 699 | 723, 710 |
+| Commit p99, ms | 49, 45 | 55, 41 |
+| Lag p99, ms | | 118, 54 |
+| Wait, s | 26, 14 | 36, 8 |
+
+That is about 2% more CPU. The difference in latency is lost in the noise.
+
+**150,000 idle ranges on 12 stores**, one run of 15 s: 1.08 cores, which misses the goal of one; 8.7 KiB for each
+replica; lag p99 58 ms. Twelve stores cost about as much with 3,000 ranges, so what is left is the waking, not the ranges.
+
+**40,000 commits/s is the edge, and is not held reliably.** One run committed 39,959 a second with a lag p99 of 209 ms.
+The other collapsed: 16,531 a second, 5.9 s of lag, 9 elections and 12,396 live transactions rolled back. We did not find
+what tipped it. Of five earlier runs with various settings, one held (212 ms) and four committed 22,000 to 36,000 with 0.9 to 3 s.
+Past the edge, locks live longer, more transactions conflict and start again, and the load feeds itself.
+
+At that rate the loop is busy nearly nine tenths of the time. In profiles, about half of it is etcd/raft and what drives
+it, mostly allocation and cache misses, with no single peak. Sharing the replicas among several goroutines is the way
+on. It was not tried.
