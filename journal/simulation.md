@@ -64,11 +64,11 @@ That commit still had the last bug above, which first shows at seed 53,799.
 
 ## Planted bugs
 
-[All 44 are caught](../docs/planted-bugs.md). On the first try one survived: an oracle that answers without
+[All 45 are caught](../docs/planted-bugs.md). On the first try one survived: an oracle that answers without
 confirming its epoch. The test that pauses an oracle and wakes it passed all the same, probably because the woken
 process hears of its successor before it reads the request. A new test kills both peers and demands silence.
 
-Seven get past 2,000 seeds, and fall only to directed tests:
+Eight get past 2,000 seeds, and fall only to directed tests. One is the catch-up bug above, put back. The others:
 
 - `gap-unnoticed` and `hold-ignored` need what is not simulated: a lost frame inside a stream, and named consumers.
 - `frozen-advances` may be harmless here. A write to the merged range needs a quorum that has applied the merge,

@@ -16,7 +16,7 @@ const (
 	// For a quiet store each fence is a frame to each peer and one back. Every
 	// peer but the first lengthens its interval.
 	quietIntervalPerPeer = 8 * time.Millisecond
-	maxQuietInterval     = 60 * time.Millisecond
+	maxQuietInterval     = 76 * time.Millisecond
 	// Each fence is also a message to the oracle and to every capture node, and
 	// those hear from all stores.
 	fenceIntervalPerStore = 125 * time.Microsecond
