@@ -23,9 +23,10 @@ func TestPromisesHold(t *testing.T) {
 		{"four faults at a time", func(c *verify.Config) { c.Overlap = 4 }},
 		{"sharded capture", func(c *verify.Config) { c.Captures, c.Shards = 4, 2 }},
 		{"smallest cluster", func(c *verify.Config) { c.Controls, c.Stores, c.Captures = 1, 3, 1 }},
-		{"deposed leaders", only("cut-from-peers", "cut-oracle", "one-way", "pause", "slow-link")},
+		{"deposed leaders", only("cut-from-peers", "cut-oracle", "cut-control", "one-way", "pause", "slow-link")},
 		{"bad disks", only("wiped-disk", "old-disk", "full-disk", "corrupt-disk", "slow-disk")},
 		{"wrong clocks", only("clock-skew", "kill", "pause")},
+		{"three stores", func(c *verify.Config) { c.Stores = 3 }},
 	} {
 		t.Run(run.name, func(t *testing.T) {
 			cfg := verify.Defaults()

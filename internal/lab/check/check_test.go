@@ -148,6 +148,13 @@ var badHistories = []struct {
 	{"resume-exact", "a consumer left behind is moved on with no snapshot", func(x *h.History) {
 		x.Acks[0].TS, x.Conns[named].From = 25, 50
 	}},
+	{"resume-exact", "a consumer left behind gets a stale snapshot", func(x *h.History) {
+		x.Acks[0].TS, x.Conns[named].From, x.Conns[named].Snapshot = 25, 45, true
+	}},
+	{"resume-exact", "a snapshot passes over a hold that a refused collection left standing", func(x *h.History) {
+		x.Conns[named].From, x.Conns[named].Snapshot = 50, true
+		x.Collections = append(x.Collections, h.Collection{Interval: when(70, 71), Horizon: 45, Force: true, Refused: true})
+	}},
 	{"resume-exact", "the feed runs past until", func(x *h.History) { x.Conns[byKey].Until = 35 }},
 	{"refusal-never-gaps", "a resume below the horizon is served", func(x *h.History) { x.Conns[byKey].Interval = when(72, 80) }},
 	{"refusal-never-gaps", "an audit below the horizon is answered", func(x *h.History) { x.Audits[0].From = 29 }},

@@ -78,8 +78,9 @@ func resumeExact(w *world, r *Result) {
 		if !c.Accepted {
 			continue
 		}
-		if low, high := c.allowedStart(); !r.expect(low <= c.From && c.From <= high) {
-			r.explain("%s had to start between %d and %d", c, low, high)
+		low, high, orFresh := c.allowedStart()
+		if !r.expect(low <= c.From && (c.From <= high || orFresh && c.fresh())) {
+			r.explain("%s had to start between %d and %d (or at a fresh timestamp: %t)", c, low, high, orFresh)
 		}
 		for i := range c.Events {
 			e := &c.Events[i]
@@ -98,11 +99,12 @@ func resumeExact(w *world, r *Result) {
 }
 
 // allowedStart bounds the starting point, inclusively. A named consumer's lies
-// between its last confirmed acknowledgement and its last attempted one, unless
-// the horizon was forced past that and it has come back for a snapshot.
-func (c *conn) allowedStart() (low, high history.TS) {
+// between its last confirmed acknowledgement and its last attempted one. It may
+// be a fresh timestamp instead if nothing is sure to be acknowledged, or if the
+// horizon was forced past that and it has come back for a snapshot.
+func (c *conn) allowedStart() (low, high history.TS, orFresh bool) {
 	if c.Resume != 0 {
-		return c.Resume, c.Resume
+		return c.Resume, c.Resume, false
 	}
 	for _, a := range c.history.Acks {
 		if a.Consumer == c.Consumer && a.OK && a.Return < c.Call {
@@ -113,12 +115,15 @@ func (c *conn) allowedStart() (low, high history.TS) {
 		}
 	}
 	leftBehind := slices.ContainsFunc(c.history.Collections, func(gc history.Collection) bool {
-		return gc.Force && gc.Horizon > low && gc.Call <= c.Return
+		return gc.Force && !gc.Refused && gc.Horizon > low && gc.Call <= c.Return
 	})
-	if low == 0 || c.Snapshot && leftBehind { // It may be a fresh timestamp.
-		high = ^history.TS(0)
-	}
-	return low, high
+	return low, high, low == 0 || c.Snapshot && leftBehind
+}
+
+// fresh reports whether the starting point is as late as every timestamp that
+// its process had been given before it asked.
+func (c *conn) fresh() bool {
+	return !slices.ContainsFunc(c.history.Stamps, func(s history.Stamp) bool { return s.Return < c.Call && s.TS > c.From })
 }
 
 // recovers is promise 10: all that was due once the faults had healed happened.

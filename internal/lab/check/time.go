@@ -148,7 +148,7 @@ func horizonsShown(h *history.History) []history.Horizon {
 func (w *world) horizonTooHigh(h *history.History, s history.Horizon) string {
 	for _, other := range w.histories {
 		for _, c := range other.Collections {
-			if c.Force && c.Horizon >= s.TS && (other != h || c.Call <= s.Return) {
+			if c.Force && !c.Refused && c.Horizon >= s.TS && (other != h || c.Call <= s.Return) {
 				return ""
 			}
 		}

@@ -136,11 +136,19 @@ func (t *turn) cutFromPeers() error {
 }
 
 // cutOracle parts the oracle from the other control nodes, and from nobody else.
-func (t *turn) cutOracle() error {
+func (t *turn) cutOracle() error { return t.cutFromControl(t.oracle()) }
+
+// cutControl does that to any control node, whose horizon and holds then grow stale.
+func (t *turn) cutControl() error {
+	nodes := t.ofRole(cluster.Control)
+	return t.cutFromControl(nodes[t.IntN(len(nodes))])
+}
+
+func (t *turn) cutFromControl(v *victim) error {
 	if len(t.Controls) == 1 {
 		return nil
 	}
-	return t.depose([]*victim{t.oracle()}, t.ofRole(cluster.Control))
+	return t.depose([]*victim{v}, t.ofRole(cluster.Control))
 }
 
 // depose parts two sides for longer than an election takes.

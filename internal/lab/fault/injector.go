@@ -38,6 +38,7 @@ var kinds = []kind{
 	{"one-way", true, (*turn).oneWay},
 	{"cut-from-peers", true, (*turn).cutFromPeers},
 	{"cut-oracle", true, (*turn).cutOracle},
+	{"cut-control", true, (*turn).cutControl},
 	{"slow-link", true, (*turn).slowLink},
 	{"slow-disk", false, (*turn).slowDisk},
 	{"full-disk", false, (*turn).fullDisk},

@@ -128,7 +128,8 @@ type Collection struct {
 	Interval
 	Horizon TS
 	Force   bool
-	OK      bool // If false, it may still have taken effect.
+	OK      bool // If false, it may still have taken effect,
+	Refused bool // unless control said that it could not.
 }
 
 // An Audit is the stores' own count and digest of (From, Until].

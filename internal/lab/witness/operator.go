@@ -107,7 +107,7 @@ func (w *Witness) collect(ctx context.Context, dice *rand.Rand) {
 	race()
 	call := w.Now()
 	err := w.ask(ctx, pick(dice, w.cfg.Control...), "/v1/gc", map[string]any{"horizon": fmt.Sprint(horizon), "force": force}, nil)
-	record := history.Collection{Interval: w.Since(call), Horizon: horizon, Force: force, OK: err == nil}
+	record := history.Collection{Interval: w.Since(call), Horizon: horizon, Force: force, OK: err == nil, Refused: errors.Is(err, errConflict)}
 	w.Update(func(h *history.History) { h.Collections = append(h.Collections, record) })
 	if err == nil {
 		w.Note(Collection, fmt.Sprint(horizon), record.Return-call)

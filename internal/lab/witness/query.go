@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,9 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 )
+
+// errConflict marks a request that control has said it cannot carry out.
+var errConflict = errors.New("refused")
 
 // adminTimeout is short, so that one silent node does not idle a client for long.
 const adminTimeout = 5 * time.Second
@@ -81,6 +85,9 @@ func (w *Witness) ask(ctx context.Context, node, path string, body map[string]an
 	err = fmt.Errorf("%s %.200s %.200s: %s: %.300s", node, path, payload, resp.Status, text)
 	if !slices.Contains([]int{http.StatusConflict, http.StatusGone, http.StatusServiceUnavailable}, resp.StatusCode) {
 		w.Expect("a good request gets a documented answer", err)
+	}
+	if resp.StatusCode == http.StatusConflict {
+		return fmt.Errorf("%w: %w", errConflict, err)
 	}
 	return err
 }

@@ -154,7 +154,7 @@ func (w *Witness) Load(ctx context.Context) <-chan struct{} {
 	every(4, 20*time.Millisecond, w.useRegister)
 	every(2, 20*time.Millisecond, w.stamp)
 	for _, node := range w.controls {
-		every(1, 20*time.Millisecond, w.pesterOracle(pdpb.NewPDClient(node)))
+		every(1, 10*time.Millisecond, w.pesterOracle(pdpb.NewPDClient(node)))
 	}
 	every(8, pesterEvery, w.pesterLeader)
 	every(1, 200*time.Millisecond, w.watchHorizon)

@@ -274,6 +274,29 @@ func TestALeaderThatInheritsItsOwnRemovalStepsDown(t *testing.T) {
 	c.put("k")
 }
 
+func TestARangeOutlivesItsLeaderInAnyTurnOfARemoval(t *testing.T) {
+	for turns, ended := 0, false; !ended; turns++ {
+		c := newRig(t, 4)
+		c.addVoter("k", 4)
+		c.isolate(4)
+		leader, removed := c.nodes[1], c.nodes[4]
+		step := c.begin("k", removal(4))
+		for range turns {
+			c.turn()
+		}
+		leader.host.Flush()
+		ended = *step != nil
+		leader.losePower(0) // For good, and with its last frames unsent.
+		c.link(1, 2).frames, c.link(1, 3).frames = nil, nil
+		c.run(doubtAfter + time.Second)
+		for _, key := range removed.host.Doubts() {
+			removed.host.Reconcile(key, leader.reports[len(leader.reports)-1])
+		}
+		c.heal()
+		c.put("k")
+	}
+}
+
 // Until they know that the removal is committed, the others need three votes of four.
 func TestControlHearsOfARemovalOnlyOnceTheRangeCanElectWithoutTheReplica(t *testing.T) {
 	for _, inherited := range []bool{false, true} {

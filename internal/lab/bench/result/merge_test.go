@@ -159,6 +159,23 @@ func TestEveryBadHistoryIsRejected(t *testing.T) {
 	}
 }
 
+// The ledgers count by the second, so they may not see a loss in the second that a
+// consumer stopped in. Such a run must still not come out clean.
+func TestALossInAConsumersLastSecondNeverPassesForAGoodRun(t *testing.T) {
+	for _, tooFar := range []time.Duration{time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond} {
+		for _, first := range []int{3000, 11_900} { // In mid-run, and in its last second.
+			for i := first; i < first+6; i++ {
+				if _, feed := history(); feed[i].Key != nil {
+					r, err := mergeOne(append(feed[:i], event{feed[i].at, change.Change{TS: feed[i].TS.Add(tooFar)}}), true)
+					if _, broken := errors.AsType[*BrokenError](err); !broken && (err != nil || len(r.Check.Behind) != 1) {
+						t.Errorf("a checkpoint %s past event %d got %v, %v", tooFar, i, r, err)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestOrderIsCheckedAsPromised(t *testing.T) {
 	_, feed := history()
 	feed[3002], feed[3003] = feed[3003], feed[3002] // Two keys within one interval.
