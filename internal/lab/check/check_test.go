@@ -176,6 +176,8 @@ var badHistories = []struct {
 	{"filters", "the end of a span is taken as inclusive", func(x *h.History) { x.Conns[byKey].End = "k" }},
 	{"filters", "a partition is ignored", func(x *h.History) { x.Conns[first].Partitions = 1000 }},
 	{"snapshots", "a row is missing", edit(snapshot, 2, 1)},
+	{"snapshots", "rows are out of order", edit(snapshot, 0, 2, snapshotRow("bank/b", "6 x"), snapshotRow("bank/a", "4 x"))},
+	{"snapshots", "one that is cut short has skipped a row", edit(snapshot, 1, 6, snapshotRow("k", ""))},
 	{"snapshots", "a row is stale", edit(snapshot, 2, 1, snapshotRow("k", "one"))},
 	{"snapshots", "a row comes twice", edit(snapshot, 2, 0, snapshotRow("k", ""))},
 	{"snapshots", "a change comes among the rows", edit(snapshot, 3, 2, h.Delete(40, []byte("gone")), checkpoint(30))},

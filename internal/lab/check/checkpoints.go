@@ -189,15 +189,16 @@ func digests(w *world, r *Result) {
 }
 
 // snapshots checks that the rows are the live keys as of the starting point,
-// once each and all before the first checkpoint or change.
+// in key order and all before the first checkpoint or change. One that is cut
+// short may lack only the keys after its last, since it is resumed from there.
 func snapshots(w *world, r *Result) {
 	for _, c := range w.conns {
-		end, rows := c.snapshotEnd(), state{}
+		end, rows, last := c.snapshotEnd(), state{}, history.Key("")
 		for i, e := range c.all(history.Row) {
-			if !r.expect(i < end && rows[e.Key] == history.Absent) {
-				r.explain("%s got the row %s twice, or outside a snapshot", c, e.Key)
+			if !r.expect(i < end && e.Key > last) {
+				r.explain("%s got the row %s twice, out of order or outside a snapshot", c, e.Key)
 			}
-			rows[e.Key] = e.Value
+			rows[e.Key], last = e.Value, e.Key
 		}
 		if !c.Snapshot || !c.Accepted {
 			continue
@@ -209,7 +210,7 @@ func snapshots(w *world, r *Result) {
 		}
 		want := w.stateAt(c.From, c.Filter)
 		for _, key := range keysOf(rows, want) {
-			cutShort := end == len(c.Events) && rows[key] == history.Absent
+			cutShort := end == len(c.Events) && key > last
 			if !cutShort && !r.expect(rows[key] == want[key]) {
 				r.explain("%s: the snapshot has %s = %s, want %s", c, key, rows[key], want[key])
 			}
