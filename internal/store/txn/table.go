@@ -180,6 +180,12 @@ type Applier struct {
 // Apply carries out e on t, and passes each committed change to emit.
 func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(change.Change)) error {
 	if e.op == opLock {
+		// A transaction that still takes locks is alive, though its heartbeats wait behind them.
+		for _, h := range t.holders {
+			if h.Start == e.start {
+				h.heardAt = now
+			}
+		}
 		t.addAll(e, now, false)
 		return nil
 	}

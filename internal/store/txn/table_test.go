@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -107,6 +108,16 @@ func TestOneTransactionsLocksAreFoundWithoutWalkingAnothers(t *testing.T) {
 	l.Table.locks = nil // A walk would panic.
 	if got := l.locksOf(2, nil); len(got) != 2 || string(got[0].Key) != "b" || string(got[1].Key) != "d" {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestATransactionThatStillTakesLocksIsNotAbandoned(t *testing.T) {
+	l, late := newLeader(t), timestamp.TS(5).Add(time.Minute)
+	l.check(l.Applier.Apply(l.Table, someLock("p"), 0, nil))
+	primary := l.Table.Holders()[0]
+	l.check(l.Applier.Apply(l.Table, someLock("q"), time.Minute, nil))
+	if primary.Abandoned(late, time.Minute) || !primary.Abandoned(late, time.Minute+maxSilence) {
+		t.Error("its silence must count from its last lock")
 	}
 }
 
