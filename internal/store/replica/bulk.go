@@ -3,8 +3,6 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
@@ -15,9 +13,6 @@ const (
 	// journal, and as saved locks. Its commit, which the checkpoint waits for, is
 	// written once, and so may go faster.
 	lockCopies = 2
-	// bulkSaveShare makes large entries bring on a save so many times sooner. Their
-	// locks will still be there to write, and the loop does nothing else meanwhile.
-	bulkSaveShare = 4
 )
 
 // bulk paces large writes. Unpaced, one large transaction fills the memtables
@@ -28,15 +23,6 @@ type bulk struct {
 	admitted int        // Bytes of bulk requests proposed in this tick.
 	starved  int        // Ticks since one was released.
 	waiting  []*Request // Their connections bound how many.
-}
-
-func (h *Host) noteAppended(entries []*raftpb.Entry) {
-	h.bulk.written += lockCopies * sizeOf(entries)
-	for _, e := range entries {
-		if len(e.Data) > h.limits.BulkBytes {
-			h.disk.newBytes += (bulkSaveShare - 1) * len(e.Data)
-		}
-	}
 }
 
 func (h *Host) bulkHasRoom() bool {

@@ -52,7 +52,7 @@ func (h *Host) handleReady(r *replica, rd raft.Ready) {
 			r.replayTo = min(r.replayTo, kept)
 		}
 		h.logBytes += r.log.append(rd.Entries)
-		h.noteAppended(rd.Entries)
+		h.bulk.written += lockCopies * sizeOf(rd.Entries)
 		h.disk.add(r, rd.Entries)
 		h.unsaved.add(r)
 	}
