@@ -17,12 +17,13 @@ const (
 
 var plotted = []struct {
 	label, colour string
+	legendAt      float64
 	value         func(Moment) Millis
 }{
-	{"stalled consumer", "#a334a8", func(m Moment) Millis { return m.StalledAge }},
-	{"p99 commit latency", "#8c959f", func(m Moment) Millis { return m.Latency.P99 }},
-	{"maximum checkpoint age", "#d98324", func(m Moment) Millis { return m.Age }},
-	{"p99 checkpoint lag, worst consumer", "#0b62c4", func(m Moment) Millis { return m.Lag.P99 }},
+	{"stalled consumer", "#a334a8", 670, func(m Moment) Millis { return m.StalledAge }},
+	{"p99 commit latency", "#8c959f", 500, func(m Moment) Millis { return m.Latency.P99 }},
+	{"maximum checkpoint age", "#d98324", 290, func(m Moment) Millis { return m.Age }},
+	{"p99 checkpoint lag, worst consumer", "#0b62c4", 0, func(m Moment) Millis { return m.Lag.P99 }},
 }
 
 // SVG draws lag over time, on a logarithmic scale, with the windows marked.
@@ -70,7 +71,7 @@ func (r *Report) SVG() string {
 	for second := 0; second <= seconds; second += tickStep(seconds) {
 		text(x(float64(second)), plotBottom+18, `text-anchor="middle"`, fmt.Sprintf("%d s", second))
 	}
-	for i, line := range plotted {
+	for _, line := range plotted {
 		if !slices.ContainsFunc(r.Timeline, func(m Moment) bool { return line.value(m) > 0 }) {
 			continue
 		}
@@ -85,7 +86,7 @@ func (r *Report) SVG() string {
 			pen = "L"
 		}
 		b.WriteString(`"/>` + "\n")
-		text(plotLeft+float64(len(plotted)-1-i)*240, plotHeight-12, `fill="`+line.colour+`" font-weight="bold"`, "— "+line.label)
+		text(plotLeft+line.legendAt, plotHeight-12, `fill="`+line.colour+`" font-weight="bold"`, "— "+line.label)
 	}
 	return b.String() + "</svg>\n"
 }
