@@ -24,12 +24,17 @@ func (s *store) Send(store uint64, frame []byte) {
 	s.pacer.spend(frameCost)
 	s.transport.Send(store, frame)
 }
+
+func (s *store) Sync(wait func()) {
+	s.pacer.spend(syncCost)
+	s.syncs <- wait
+}
+
 func (s *store) Report(state *pb.RangeState) { s.link.Reporter().SetRange(state) }
 func (s *store) Unreport(rangeID uint64)     { s.link.Reporter().DropRange(rangeID) }
 func (s *store) Behind(witness uint64)       { s.end(s.behind(witness)) }
 func (s *store) Fatal(err error)             { s.fatal(err) }
 func (s *store) Read(read func())            { s.wg.Go(read) }
-func (s *store) Sync(wait func())            { s.pacer.spend(syncCost); s.syncs <- wait }
 
 func (s *store) View() (engine.View, timestamp.TS)     { return s.host.View() }
 func (s *store) LastWrite(rangeID uint64) timestamp.TS { return s.host.LastWrite(rangeID) }

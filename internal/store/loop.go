@@ -209,7 +209,7 @@ func (s *store) followControl() {
 		s.do(func() {
 			s.host.RaiseHorizon(view.Horizon)
 			if view.FirstRange != nil {
-				s.host.Found(view.FirstRange)
+				s.host.Bootstrap(view.FirstRange)
 			}
 		})
 	})

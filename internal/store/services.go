@@ -108,3 +108,46 @@ func (p placementService) SplitKey(ctx context.Context, req *pb.SplitKeyRequest)
 		return &pb.SplitKeyResponse{Key: key}, err
 	})
 }
+
+// feedService passes the feed's calls to whichever store is running.
+type feedService struct {
+	pb.UnimplementedPublisherServer
+	pb.UnimplementedHistoryServer
+	*process
+}
+
+func (f feedService) Stream(stream pb.Publisher_StreamServer) error {
+	s, err := f.running()
+	if err != nil {
+		return err
+	}
+	return s.publisher.Stream(stream)
+}
+
+func (f feedService) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	return serve(ctx, f.process, func(ctx context.Context, s *store) (*pb.HistoryResponse, error) { return s.history.Read(ctx, req) })
+}
+
+func (f feedService) Previous(ctx context.Context, req *pb.PreviousRequest) (*pb.PreviousResponse, error) {
+	return serve(ctx, f.process, func(ctx context.Context, s *store) (*pb.PreviousResponse, error) { return s.history.Previous(ctx, req) })
+}
+
+// serve runs a call on the running store. The store's end cancels the call, and
+// waits for it before closing the engine.
+func serve[T any](ctx context.Context, p *process, call func(context.Context, *store) (T, error)) (result T, err error) {
+	s, err := p.running()
+	if err != nil {
+		return result, err
+	}
+	if !s.calls.TryRLock() {
+		return result, errNotRunning
+	}
+	defer s.calls.RUnlock()
+	if s.ctx.Err() != nil {
+		return result, errNotRunning
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	return call(ctx, s)
+}

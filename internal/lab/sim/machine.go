@@ -183,7 +183,7 @@ func (p *process) chores() {
 	if !c.down {
 		c.synced[p.store] = p.host.Stats().Synced
 		p.host.RaiseHorizon(c.horizon())
-		p.host.Found(c.first)
+		p.host.Bootstrap(c.first)
 		for _, key := range p.host.Doubts() {
 			if past := pick(p.w, c.past...); past.Span().Contains(key) {
 				p.host.Reconcile(key, past) // As from a control node that lags.

@@ -6,9 +6,9 @@
 // news and yields one sync and one frame for each peer, however many ranges were
 // busy. A range with nothing to do costs no message, timer or work.
 //
-// The path of a write is request.go (evaluate and propose), ready.go (append,
-// send, apply) and journal.go (make durable). The path of a watermark is
-// peers.go (support) and resolve.go.
+// The path of a write is request.go (evaluate), proposal.go (follow the entry),
+// ready.go (append, send, apply) and journal.go (make durable). The path of a
+// watermark is peers.go (support) and resolve.go.
 //
 // # Invariants
 //

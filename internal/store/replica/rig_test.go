@@ -62,7 +62,7 @@ func newRig(t *testing.T, n uint64) *rig {
 	for id := range n {
 		c.nodes = append(c.nodes, &node{rig: c, id: id + 1, disk: engine.NewMemory()})
 		c.nodes[id+1].start()
-		c.nodes[id+1].host.Found(first)
+		c.nodes[id+1].host.Bootstrap(first)
 	}
 	c.lead("", 1)
 	return c

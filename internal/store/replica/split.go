@@ -19,9 +19,9 @@ const (
 	nobody = 1 << 32
 )
 
-// Found creates the cluster's first range, if this store is named in it and has
+// Bootstrap creates the cluster's first range, if this store is named in it and has
 // not yet heard of it some other way.
-func (h *Host) Found(first *pb.Range) {
+func (h *Host) Bootstrap(first *pb.Range) {
 	id := first.ReplicaOn(h.self.Store)
 	if id == 0 || h.ordered.Len() > 0 {
 		return
