@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -197,7 +198,7 @@ func (c *consuming) lastLocked() timestamp.TS {
 
 func (c *consuming) giveUpIfStuck(ctx context.Context, cancel context.CancelCauseFunc) {
 	var before timestamp.TS
-	for waiting := c.session.sleepUntil(ctx, c.session.plan.Seconds); waiting; waiting = sleep(ctx, feedPatience) {
+	for waiting := c.session.sleepUntil(ctx, c.session.plan.Seconds); waiting; waiting = sleep.For(ctx, feedPatience) {
 		c.mu.Lock()
 		last := c.lastLocked()
 		c.mu.Unlock()

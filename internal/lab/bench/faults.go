@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
@@ -153,7 +154,7 @@ func (st *stage) restartStores(ctx context.Context) error {
 			return err
 		}
 		restarted++
-		if st.awaitServing(ctx, n) != nil || !sleep(ctx, rest) {
+		if st.awaitServing(ctx, n) != nil || !sleep.For(ctx, rest) {
 			break
 		}
 	}
@@ -215,7 +216,7 @@ func (st *stage) jitter(ctx context.Context) error {
 				st.network.Apply(fault.Rule{From: dialler, To: []string{n.Name}, Delay: rand.N(maxJitter)}),
 				st.network.Apply(fault.Rule{From: []string{n.Name}, To: dialler, Delay: rand.N(maxJitter)}))
 		}
-		sleep(ctx, 2*maxJitter)
+		sleep.For(ctx, 2*maxJitter)
 		for _, lift := range lifts {
 			lift()
 		}

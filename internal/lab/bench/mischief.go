@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -182,7 +183,7 @@ func (s *Session) storm(ctx context.Context, name string, mixed bool) error {
 // every calls f on a fixed schedule until ctx ends, making up for calls that come late.
 func every(ctx context.Context, interval time.Duration, f func(i int)) {
 	began := time.Now()
-	for i := 0; sleep(ctx, time.Until(began.Add(time.Duration(i)*interval))); i++ {
+	for i := 0; sleep.For(ctx, time.Until(began.Add(time.Duration(i)*interval))); i++ {
 		f(i)
 	}
 }

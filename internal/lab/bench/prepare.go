@@ -10,6 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -59,7 +60,7 @@ func awaitStatus(ctx context.Context, admin *client.Admin, met func(*client.Clus
 		} else if err == nil {
 			last = fmt.Sprintf("%d stores are up, and of %d ranges %d lack a leader and %d a replica", len(upStores(s)), s.Ranges, s.Leaderless, s.UnderReplicated)
 		}
-		if !sleep(ctx, pollInterval) {
+		if !sleep.For(ctx, pollInterval) {
 			return fmt.Errorf("%s: %w", last, ctx.Err())
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/pdconn"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -89,7 +90,7 @@ func Join(ctx context.Context, target Target, plan result.Plan) (_ *Session, err
 	var prober sync.WaitGroup
 	prober.Go(func() {
 		// Random gaps bring some probes of any two processes close together.
-		for sleep(probing, rand.N(2*meanProbeGap)) {
+		for sleep.For(probing, rand.N(2*meanProbeGap)) {
 			_, _ = s.probe(probing) // It fails only when the session ends.
 		}
 	})
@@ -197,18 +198,7 @@ func (s *Session) note(name string, value float64) {
 func (s *Session) now() result.Micros { return micros(time.Since(s.zero)) }
 
 func (s *Session) sleepUntil(ctx context.Context, second int) bool {
-	return sleep(ctx, time.Until(s.zero.Add(seconds(second))))
-}
-
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return sleep.For(ctx, time.Until(s.zero.Add(seconds(second))))
 }
 
 func seconds(n int) time.Duration          { return time.Duration(n) * time.Second }

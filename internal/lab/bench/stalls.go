@@ -17,6 +17,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -59,14 +60,14 @@ func stallForNewCapture(st *stage) error {
 
 func (st *stage) startNewCapture(ctx context.Context) error {
 	end, _ := ctx.Deadline()
-	sleep(ctx, time.Until(end)-newCaptureHeadStart)
+	sleep.For(ctx, time.Until(end)-newCaptureHeadStart)
 	return st.cluster.Captures[len(st.cluster.Captures)-1].Start()
 }
 
 // killStalledOnesCapture strikes early, since a good catch-up takes a small part of its window.
 func (st *stage) killStalledOnesCapture(ctx context.Context) error {
 	end, _ := ctx.Deadline()
-	sleep(ctx, time.Until(end)/20)
+	sleep.For(ctx, time.Until(end)/20)
 	st.cluster.Captures[0].Kill()
 	return nil
 }
@@ -88,7 +89,7 @@ func (st *stage) stallConnections(ctx context.Context) error {
 	web := rpc.HTTPClient(st.certs)
 	var wg sync.WaitGroup
 	var accepted atomic.Int64
-	for i := 0; i < stalledConnections && sleep(ctx, time.Millisecond); i++ {
+	for i := 0; i < stalledConnections && sleep.For(ctx, time.Millisecond); i++ {
 		wg.Go(func() {
 			resp, err := st.openFeed(ctx, web, "from="+st.from.String())
 			if err != nil {
