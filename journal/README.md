@@ -11,6 +11,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [store-loop](store-loop.md): one loop for all ranges, and how it bears an overload.
 - [support](support.md): confirming leadership, and resolving idle ranges, at no cost for each range.
 - [locks](locks.md): keeping long transactions and dead clients from holding the checkpoint.
+- [large-transactions](large-transactions.md): transactions larger than capture's memory, and what they cost others.
 - [split-and-merge](split-and-merge.md): splits without elections, and merges as two-phase commit.
 
 ## Control
@@ -30,6 +31,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [capture-log](capture-log.md): the log is a cache, and every trouble is a gap.
 - [replay-from-stores](replay-from-stores.md): reading a gap in slices of time.
 - [replay-speed](replay-speed.md): how fast a reader catches up, and what a stalled one costs.
+- [stalls](stalls.md): a consumer that stops for 150 million changes.
 - [key-order](key-order.md): sending a change on arrival, once, in bounded memory.
 - [sharding](sharding.md): by hash or by span; both were built.
 - [merging-shards](merging-shards.md): one checkpoint and one digest from several shards.
@@ -50,6 +52,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [baseline](baseline.md): the first version that worked, with which later ones are compared.
 - [load-generator](load-generator.md): open-loop load that is cheap, and does not collapse what it measures.
 - [lag-across-machines](lag-across-machines.md): lag between a writer and a consumer whose clocks differ.
+- [comparison](comparison.md): comparing with etcd, PostgreSQL and Kafka without tilting the result.
 - [simulation](simulation.md): the real cores under a seeded network, clock and disk.
 - [verify](verify.md): the runs under load and faults, and what they found.
 - [bugs/](bugs): each real bug, named for its symptom, with its cause, its fix and its test.
