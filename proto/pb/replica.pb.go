@@ -87,7 +87,7 @@ func (x RangeCommand_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeCommand_Kind.Descriptor instead.
 func (RangeCommand_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12, 0}
+	return file_replica_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type PeerDone struct {
@@ -488,7 +488,9 @@ type RangeImage struct {
 	// Set while this range is the left of a merge.
 	Merge *MergeIntent `protobuf:"bytes,6,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Set while it is the right.
-	Frozen        bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Frozen bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Its last few splits, oldest first.
+	Splits        []*EntryID `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +574,66 @@ func (x *RangeImage) GetFrozen() bool {
 	return false
 }
 
+func (x *RangeImage) GetSplits() []*EntryID {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+// An EntryID names one entry of a range's log, in every log that has it.
+type EntryID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryID) Reset() {
+	*x = EntryID{}
+	mi := &file_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryID) ProtoMessage() {}
+
+func (x *EntryID) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
+func (*EntryID) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EntryID) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EntryID) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type MergeIntent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Right         *Range                 `protobuf:"bytes,1,opt,name=right,proto3" json:"right,omitempty"`
@@ -582,7 +644,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +656,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +669,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MergeIntent) GetRight() *Range {
@@ -643,7 +705,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +717,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +730,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaRecord) GetReplica() uint64 {
@@ -724,7 +786,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +798,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +811,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreRecord) GetHorizon() uint64 {
@@ -778,7 +840,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +852,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +865,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreIdentity) GetFormat() uint32 {
@@ -842,7 +904,7 @@ type RangeCommand struct {
 
 func (x *RangeCommand) Reset() {
 	*x = RangeCommand{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +916,7 @@ func (x *RangeCommand) String() string {
 func (*RangeCommand) ProtoMessage() {}
 
 func (x *RangeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +929,7 @@ func (x *RangeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCommand.ProtoReflect.Descriptor instead.
 func (*RangeCommand) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RangeCommand) GetKind() RangeCommand_Kind {
@@ -910,7 +972,7 @@ type PushRequest_Ask struct {
 
 func (x *PushRequest_Ask) Reset() {
 	*x = PushRequest_Ask{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +984,7 @@ func (x *PushRequest_Ask) String() string {
 func (*PushRequest_Ask) ProtoMessage() {}
 
 func (x *PushRequest_Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1040,7 @@ type PushResponse_Answer struct {
 
 func (x *PushResponse_Answer) Reset() {
 	*x = PushResponse_Answer{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1052,7 @@ func (x *PushResponse_Answer) String() string {
 func (*PushResponse_Answer) ProtoMessage() {}
 
 func (x *PushResponse_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1127,7 @@ const file_replica_proto_rawDesc = "" +
 	"\vmisdirected\x18\x01 \x01(\bR\vmisdirected\x12\x1d\n" +
 	"\n" +
 	"min_commit\x18\x02 \x01(\x04R\tminCommit\x12\x14\n" +
-	"\x05final\x18\x03 \x01(\bR\x05final\"\xdf\x01\n" +
+	"\x05final\x18\x03 \x01(\bR\x05final\"\x8e\x02\n" +
 	"\n" +
 	"RangeImage\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05range\x12\x14\n" +
@@ -1075,7 +1137,11 @@ const file_replica_proto_rawDesc = "" +
 	"last_write\x18\x04 \x01(\x04R\tlastWrite\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12/\n" +
 	"\x05merge\x18\x06 \x01(\v2\x19.rangefeed.v1.MergeIntentR\x05merge\x12\x16\n" +
-	"\x06frozen\x18\a \x01(\bR\x06frozen\"R\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\x12-\n" +
+	"\x06splits\x18\b \x03(\v2\x15.rangefeed.v1.EntryIDR\x06splits\"3\n" +
+	"\aEntryID\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"R\n" +
 	"\vMergeIntent\x12)\n" +
 	"\x05right\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05right\x12\x18\n" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xbb\x01\n" +
@@ -1129,7 +1195,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replica_proto_goTypes = []any{
 	(RangeCommand_Kind)(0),      // 0: rangefeed.v1.RangeCommand.Kind
 	(*PeerDone)(nil),            // 1: rangefeed.v1.PeerDone
@@ -1140,42 +1206,44 @@ var file_replica_proto_goTypes = []any{
 	(*PushRequest)(nil),         // 6: rangefeed.v1.PushRequest
 	(*PushResponse)(nil),        // 7: rangefeed.v1.PushResponse
 	(*RangeImage)(nil),          // 8: rangefeed.v1.RangeImage
-	(*MergeIntent)(nil),         // 9: rangefeed.v1.MergeIntent
-	(*ReplicaRecord)(nil),       // 10: rangefeed.v1.ReplicaRecord
-	(*StoreRecord)(nil),         // 11: rangefeed.v1.StoreRecord
-	(*StoreIdentity)(nil),       // 12: rangefeed.v1.StoreIdentity
-	(*RangeCommand)(nil),        // 13: rangefeed.v1.RangeCommand
-	(*PushRequest_Ask)(nil),     // 14: rangefeed.v1.PushRequest.Ask
-	(*PushResponse_Answer)(nil), // 15: rangefeed.v1.PushResponse.Answer
-	(*Range)(nil),               // 16: rangefeed.v1.Range
-	(*Split)(nil),               // 17: rangefeed.v1.Split
+	(*EntryID)(nil),             // 9: rangefeed.v1.EntryID
+	(*MergeIntent)(nil),         // 10: rangefeed.v1.MergeIntent
+	(*ReplicaRecord)(nil),       // 11: rangefeed.v1.ReplicaRecord
+	(*StoreRecord)(nil),         // 12: rangefeed.v1.StoreRecord
+	(*StoreIdentity)(nil),       // 13: rangefeed.v1.StoreIdentity
+	(*RangeCommand)(nil),        // 14: rangefeed.v1.RangeCommand
+	(*PushRequest_Ask)(nil),     // 15: rangefeed.v1.PushRequest.Ask
+	(*PushResponse_Answer)(nil), // 16: rangefeed.v1.PushResponse.Answer
+	(*Range)(nil),               // 17: rangefeed.v1.Range
+	(*Split)(nil),               // 18: rangefeed.v1.Split
 }
 var file_replica_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.SnapshotHeader.sender:type_name -> rangefeed.v1.PeerProcess
 	8,  // 1: rangefeed.v1.SnapshotHeader.image:type_name -> rangefeed.v1.RangeImage
 	4,  // 2: rangefeed.v1.SnapshotChunk.header:type_name -> rangefeed.v1.SnapshotHeader
-	14, // 3: rangefeed.v1.PushRequest.asks:type_name -> rangefeed.v1.PushRequest.Ask
-	15, // 4: rangefeed.v1.PushResponse.answers:type_name -> rangefeed.v1.PushResponse.Answer
-	16, // 5: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
-	9,  // 6: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
-	16, // 7: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
-	8,  // 8: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
-	2,  // 9: rangefeed.v1.StoreRecord.peers:type_name -> rangefeed.v1.PeerProcess
-	0,  // 10: rangefeed.v1.RangeCommand.kind:type_name -> rangefeed.v1.RangeCommand.Kind
-	16, // 11: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
-	17, // 12: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
-	16, // 13: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
-	5,  // 14: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
-	2,  // 15: rangefeed.v1.Peer.Witness:input_type -> rangefeed.v1.PeerProcess
-	6,  // 16: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
-	1,  // 17: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
-	3,  // 18: rangefeed.v1.Peer.Witness:output_type -> rangefeed.v1.WitnessResponse
-	7,  // 19: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 3: rangefeed.v1.PushRequest.asks:type_name -> rangefeed.v1.PushRequest.Ask
+	16, // 4: rangefeed.v1.PushResponse.answers:type_name -> rangefeed.v1.PushResponse.Answer
+	17, // 5: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
+	10, // 6: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
+	9,  // 7: rangefeed.v1.RangeImage.splits:type_name -> rangefeed.v1.EntryID
+	17, // 8: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
+	8,  // 9: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
+	2,  // 10: rangefeed.v1.StoreRecord.peers:type_name -> rangefeed.v1.PeerProcess
+	0,  // 11: rangefeed.v1.RangeCommand.kind:type_name -> rangefeed.v1.RangeCommand.Kind
+	17, // 12: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
+	18, // 13: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
+	17, // 14: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
+	5,  // 15: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
+	2,  // 16: rangefeed.v1.Peer.Witness:input_type -> rangefeed.v1.PeerProcess
+	6,  // 17: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
+	1,  // 18: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
+	3,  // 19: rangefeed.v1.Peer.Witness:output_type -> rangefeed.v1.WitnessResponse
+	7,  // 20: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1191,7 +1259,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,6 +16,8 @@ const (
 	settleTime = 200 * time.Millisecond
 	// restartSettleTime lets the leaders find a restarted store before it campaigns.
 	restartSettleTime = 500 * time.Millisecond
+	// abstainTime bounds how long a restarted leader leaves an election to the others.
+	abstainTime = 2 * time.Second
 	// rankStep is each voter's head start on the next, so that they do not duel.
 	rankStep = 100 * time.Millisecond
 	// maxCampaignDoublings lets elections outlast a slow disk or link.
@@ -103,13 +105,20 @@ func (h *Host) hearCandidate(r *replica, m *message) {
 	}
 }
 
+// abstains keeps a leader that has restarted out of the election for as long as the
+// others can hold it alone. It counted its own last sync towards a commit before any
+// peer could hear of that sync, so no witness could tell if its disk had lost it.
+func (h *Host) abstains(r *replica) bool {
+	return h.now < r.abstainUntil && !slices.ContainsFunc(r.desc.Voters, func(id uint64) bool { return !h.alive(id) })
+}
+
 func (h *Host) holdElections() {
 	budget := maxCampaignsPerTick
 	h.leaderless.keep(func(r *replica) bool {
 		switch {
 		case r.lead != 0:
 			return false
-		case h.now < r.campaignAt:
+		case h.now < r.campaignAt, h.abstains(r):
 		case r.desc == nil:
 			h.unload(r)
 		case !h.quorumAlive(r.desc.Voters):
@@ -136,7 +145,7 @@ func (h *Host) followRole(r *replica, lead uint64) {
 		h.awaitLeader(r, settleTime)
 	}
 	if r.lead = lead; lead != 0 {
-		r.campaigns, r.deferrals = 0, 0
+		r.campaigns, r.deferrals, r.abstainUntil = 0, 0, 0
 		h.activate(lead)
 	}
 	if lead == r.id && r.leader == nil {

@@ -50,11 +50,17 @@ type message struct {
 }
 
 func fromRaft(r *replica, m *raftpb.Message) message {
-	return message{
+	out := message{
 		rangeID: r.rangeID, to: m.GetTo(), from: m.GetFrom(), term: m.GetTerm(),
 		raftType: m.GetType(), logTerm: m.GetLogTerm(), index: m.GetIndex(), commit: m.GetCommit(), hint: m.GetRejectHint(),
 		shared: r.shared, reject: m.GetReject(), context: m.Context, entries: m.Entries,
 	}
+	if out.raftType == raftpb.MsgPreVote || out.raftType == raftpb.MsgPreVoteResp {
+		// Raft leaves these two unused. See learnCommit.
+		out.commit = min(r.commit, r.log.last())
+		out.hint, _ = r.log.Term(out.commit)
+	}
+	return out
 }
 
 // toRaft returns a message that points into m.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -55,13 +57,20 @@ func (h *Host) welcome(rangeID, id uint64) *replica {
 }
 
 func (h *Host) receiveRaft(r *replica, m *message) {
+	if m.raftType == raftpb.MsgPreVote || m.raftType == raftpb.MsgPreVoteResp {
+		// Without a leader, nobody else can say that a change of members is committed,
+		// and the only replica with a long enough log may not know that it is a voter.
+		h.learnCommit(r, m.commit, m.hint)
+	}
 	switch m.raftType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if m.term >= r.term {
 			r.shared = max(r.shared, m.shared)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		h.hearCandidate(r, m)
+		if h.hearCandidate(r, m); h.abstains(r) {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if h.stopping {
 			return
@@ -71,6 +80,20 @@ func (h *Host) receiveRaft(r *replica, m *message) {
 		return
 	}
 	h.stepRaft(r, m.toRaft())
+}
+
+// learnCommit applies r's log up to an entry that is known to be committed, if it
+// has that very entry. Raft takes such news only from a leader, so we pose as one.
+func (h *Host) learnCommit(r *replica, index, term uint64) {
+	h.drain(r)
+	if ours, err := r.log.Term(index); err != nil || ours != term || index <= r.commit || r.leader != nil {
+		return
+	}
+	h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(cmp.Or(r.lead, nobody)), To: &r.id, Term: new(r.term), Commit: &index})
+	if r.lead == 0 {
+		h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	}
+	h.drain(r)
 }
 
 // removedFrom reports whether desc shows that a replica has left its range.

@@ -100,6 +100,9 @@ func (h *Host) recover() error {
 		r.replayTo = r.log.last()
 		h.start(r)
 		h.awaitLeader(r, restartSettleTime)
+		if lastTerm, _ := r.log.Term(r.log.last()); r.vote == r.id && lastTerm == r.term {
+			r.abstainUntil = abstainTime
+		}
 	}
 	return txn.Load(h.disk, span.Span{}, h.now, func(key []byte) *txn.Table {
 		if r := h.holding(key); r != nil {
@@ -118,7 +121,7 @@ func usable(image *pb.RangeImage) bool {
 
 // restore makes r the range in the image, with no log and no locks yet.
 func (r *replica) restore(image *pb.RangeImage) {
-	r.desc, r.merge, r.frozen = image.Range, image.Merge, image.Frozen
+	r.desc, r.merge, r.frozen, r.splits = image.Range, image.Merge, image.Frozen, image.Splits
 	r.table = &txn.Table{LastWrite: timestamp.TS(image.LastWrite), LastLoaded: timestamp.TS(image.LastWrite), Bytes: image.Bytes}
 	r.log = raftLog{base: image.Index, baseTerm: image.Term}
 	r.applied, r.commit, r.replayTo = image.Index, image.Index, 0

@@ -34,6 +34,7 @@ type replica struct {
 	table       *txn.Table
 	merge       *pb.MergeIntent
 	frozen      bool
+	splits      []*pb.EntryID // Replaced, never changed.
 	// frozenNoteAt is when next to tell the leader that this store can merge.
 	frozenNoteAt time.Duration
 
@@ -59,7 +60,8 @@ type replica struct {
 	grantedTo, grantedTerm uint64 // The store that we support, or 0.
 	campaigns, deferrals   int    // Since a leader was last known.
 	campaignAt, doubtAt    time.Duration
-	unmeasured             bool // A split has made table.Bytes a guess.
+	abstainUntil           time.Duration // See abstains.
+	unmeasured             bool          // A split has made table.Bytes a guess.
 
 	sets uint8
 	gone bool

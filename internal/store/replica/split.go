@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,6 +17,8 @@ const (
 	inheritedTerm = firstTerm + 1
 	// minRemeasuredBytes is the least size worth reading a range for after a split.
 	minRemeasuredBytes = 4 << 20
+	// maxSplitsKept is how many splits a snapshot can vouch for. See admit.
+	maxSplitsKept = 8
 	// nobody is a vote that no candidate can claim.
 	nobody = 1 << 32
 )
@@ -74,6 +78,10 @@ func (h *Host) applySplit(r *replica, split *pb.Split) {
 		// so it cannot do so twice.
 		child := h.create(part, table, record, r.serving() && h.replicas[part.Id] == nil && record.Replica == 0)
 		child.unmeasured, made = r.unmeasured, append(made, child)
+	}
+	if len(news) > 0 {
+		term, _ := r.log.Term(r.applied)
+		r.splits = append(slices.Clone(r.splits[max(0, len(r.splits)+1-maxSplitsKept):]), &pb.EntryID{Index: r.applied, Term: term})
 	}
 	h.redescribe(r, parts[0])
 	for _, part := range unwanted {

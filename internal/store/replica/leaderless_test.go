@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func TestAVoterThatTakesItselfForALearnerLearnsBetterFromACandidate(t *testing.T) {
+	c := newRig(t, 4)
+	c.order("k", &pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: 4}})
+	c.put("k")
+	c.run(time.Second)
+	c.link(1, 3).cut, c.link(2, 1).cut = true, true
+	c.begin("k", &pb.StepRequest{Step: &pb.StepRequest_Promote{Promote: 4}})
+	c.settle()
+	// Only the learner gets one more entry, and only store 2 hears of the commit.
+	c.link(1, 2).cut = true
+	c.nodes[1].submit(c.client().prewrite("other"))
+	c.settle()
+	r := c.nodes[2].replica("k")
+	c.nodes[2].host.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.lead), Term: new(r.term), Commit: new(r.log.last())})
+	c.nodes[1].losePower(0) // For good.
+	c.heal()
+	c.put("k")
+}
+
+func TestASnapshotDoesNotSkipASplitThatIsInTheLog(t *testing.T) {
+	c := newRig(t, 3)
+	kept := c.put("z")
+	c.run(time.Second)
+	leader, follower := c.nodes[1], c.nodes[2]
+	r := follower.replica("a")
+	before := r.log.last()
+	c.begin("m", c.splitAt("m"))
+	c.until("the split is in its log", func() bool { return r.log.last() > before })
+	c.link(1, 2).cut = true
+	c.put("a")
+	c.must(follower.install(leader.host.OpenSnapshot(Transfer{Range: r.rangeID, To: r.id, term: r.term})))
+	if follower.replica("z") == nil || !slices.Contains(follower.versions("z"), kept) {
+		t.Fatal("the follower acknowledged the split, and then threw the new range away")
+	}
+}
+
+func TestALeaderWhoseDiskLostASyncThatNobodySawCannotUndoItsCommit(t *testing.T) {
+	c := newRig(t, 3)
+	writer := c.client().lock("k")
+	c.run(time.Second)
+	leader, witness := c.nodes[1], c.nodes[2]
+	old, before, commit := leader.disk.Crash(0), witness.replica("k").log.last(), c.now()
+	c.link(1, 3).cut = true
+	leader.submit(txn.Commit(&kvrpcpb.CommitRequest{StartVersion: uint64(writer.start), CommitVersion: uint64(commit), Keys: [][]byte{[]byte("k")}}))
+	leader.host.Flush()
+	c.link(1, 2).cut = true // The append is on its way, but word of the sync will not be.
+	c.until("the witness has the entry", func() bool { return witness.replica("k").log.last() > before })
+	c.until("it is committed", func() bool { return slices.Contains(leader.versions("k"), commit) })
+
+	leader.losePower(0)
+	leader.disk = old
+	leader.start()
+	c.heal()
+	c.link(2, 1).held, c.link(2, 3).held = true, true // Slow, but not for long enough to be suspected.
+	c.run(suspectAfter / 2)
+	c.link(2, 1).held, c.link(2, 3).held = false, false
+	c.put("other")
+	if leader.behind || !slices.Contains(c.leader("k").versions("k"), commit) {
+		t.Fatalf("caught by a witness: %t; versions: %v", leader.behind, c.leader("k").versions("k"))
+	}
+}
