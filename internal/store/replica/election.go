@@ -78,6 +78,11 @@ func (h *Host) abandonLeadersOn(p *peer) {
 
 // hearCandidate comes before Raft's own handling of a request for a vote.
 func (h *Host) hearCandidate(r *replica, m *message) {
+	// A pre-vote is for the term after its sender's. If even that one is later than
+	// ours, our leader is deposed, and the sender may be the only one who can tell us.
+	if m.raftType == raftpb.MsgPreVote && m.term > r.term+1 && r.desc != nil && r.member() {
+		h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.id, To: &r.id, Term: new(m.term - 1)})
+	}
 	h.drain(r)
 	if r.leader != nil {
 		if m.raftType == raftpb.MsgPreVote {

@@ -73,3 +73,20 @@ func TestALeaderWhoseDiskLostASyncThatNobodySawCannotUndoItsCommit(t *testing.T)
 		t.Fatalf("caught by a witness: %t; versions: %v", leader.behind, c.leader("k").versions("k"))
 	}
 }
+
+func TestADeposedLeaderStepsDownForACandidateThatItHasNeverHeardOf(t *testing.T) {
+	c := newRig(t, 5)
+	c.addVoter("k", 4)
+	c.order("k", removal(3))
+	c.isolate(1)
+	c.link(1, 5).cut, c.link(5, 1).cut = true, true
+	c.replace(c.nodes[1], "k")
+	c.lead("k", 2)
+	c.addVoter("k", 5)
+	c.order("k", removal(4))
+	// Store 1 still takes the voters for 1, 2 and 4, of which it can reach none.
+	c.nodes[2].losePower(0)
+	c.heal()
+	c.until("it steps down", func() bool { return c.nodes[1].replica("k").leader == nil })
+	c.put("k")
+}
