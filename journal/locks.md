@@ -21,10 +21,19 @@ locks finished. Nothing that is alive is aborted.
    or 3 s. Waiting costs the feed nothing, since it raises the transaction meanwhile.
 3. *Pushing fed overload.* With 20,000 commits/s offered to about six cores, ordinary transactions grew older
    than 100 ms. In a store's profile, asking and answering took about a fifth of its CPU, and every raise
-   could turn a commit back for another try. The age at which a store asks now doubles, up to 400 ms, after any
-   250 ms in which more than 64 of the transactions that it asked about went on to commit. Orphans do not count,
-   so a mass death of clients is still handled at once. The limit was 3.2 s at first. On 24 slow VMs, where
-   ordinary commits often took 100 ms, each orphan then held the checkpoint for 1.7 s.
+   could turn a commit back for another try. The age at which a store asks now doubles, up to 3.2 s, while
+   more than 256 a second of the transactions that it asks about go on to commit. Orphans do not count, so a mass
+   death of clients is still handled at once. It took three tries. These are single runs, with 50,000 commits/s
+   offered to 9 stores on 32 cores, which is more than they can take:
+
+   | Rule | Committed a second | Live transactions rolled back | On 24 slow VMs |
+   |---|---|---|---|
+   | up to 3.2 s, with a threshold that by mistake fell as the age rose | 34,100 | 0 | each orphan held the checkpoint for 1.7 s |
+   | up to 400 ms | 18,800 | 38,887 | not run |
+   | **up to 3.2 s, with a constant threshold** | 39,400 | 0 | not run |
+
+   The second was meant to cure the first, and made overload feed itself instead: a rack-loss run that was disturbed
+   for a few seconds stayed at half its rate to its end.
 
 **What we cannot defend.** A client that takes its commit timestamp *before* its prewrites have finished breaks
 the protocol. The primary refuses a timestamp at or below its own stamp or its range's resolved timestamp, which

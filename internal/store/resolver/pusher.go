@@ -16,7 +16,7 @@ const (
 	// those asked about went on to commit, and halves after a calm one.
 	pacingWindow         = 250 * time.Millisecond
 	maxNeedlessPerWindow = 64
-	maxAskDoublings      = 2
+	maxAskDoublings      = 5
 	askEvery             = 50 * time.Millisecond
 	// finishEvery paces the finishing of one transaction's locks, should a try fail.
 	finishEvery = 250 * time.Millisecond
@@ -70,9 +70,9 @@ type pusher struct {
 
 func (p *pusher) begin(fence timestamp.TS, now time.Duration) {
 	if now >= p.windowEnd {
-		if p.needless > maxNeedlessPerWindow {
+		if limit := maxNeedlessPerWindow << p.doublings; p.needless > limit { // The window grows too.
 			p.doublings = min(p.doublings+1, maxAskDoublings)
-		} else if p.needless < maxNeedlessPerWindow/4 {
+		} else if p.needless < limit/4 {
 			p.doublings = max(p.doublings-1, 0)
 		}
 		p.needless, p.windowEnd = 0, now+pacingWindow<<p.doublings
