@@ -28,7 +28,7 @@ past 25 stores also moves most ranges once, slowly, as it goes from every copyse
 Moving one range to a new copyset is ten steps and three snapshots. A split of 256 keys is one step. So a scatter
 moves a few hundred empty chunks and splits them where they land, and it moves them in levels of 16 so that no one
 store sends all the snapshots. Moving each range was not tried. The price is that neighbouring ranges share three
-stores, about 20 of them in a scatter of 5,000.
+stores, about 20 of them in a scatter of 5,000. From 16 stores up a chunk is now four ranges: see [scale](scale.md).
 
 On a shared 32-core machine, at a load average over 100:
 
