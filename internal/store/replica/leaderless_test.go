@@ -90,3 +90,19 @@ func TestADeposedLeaderStepsDownForACandidateThatItHasNeverHeardOf(t *testing.T)
 	c.until("it steps down", func() bool { return c.nodes[1].replica("k").leader == nil })
 	c.put("k")
 }
+
+func TestALateSnapshotDoesNotMakeAReplicaFollowADeadLeader(t *testing.T) {
+	c := newRig(t, 3)
+	leader, follower := c.nodes[1], c.nodes[2]
+	r := follower.replica("k")
+	c.link(1, 2).cut = true
+	c.put("k")
+	late := leader.host.OpenSnapshot(Transfer{Range: r.rangeID, To: r.id, term: r.term})
+	leader.losePower(0)
+	c.isolate(3)
+	c.run(2 * suspectAfter)
+	c.must(follower.install(late))
+	if r.lead != 0 {
+		t.Fatal("it follows a store that it has given up on, and will never suspect again")
+	}
+}
