@@ -53,6 +53,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [load-generator](load-generator.md): open-loop load that is cheap, and does not collapse what it measures.
 - [lag-across-machines](lag-across-machines.md): lag between a writer and a consumer whose clocks differ.
 - [comparison](comparison.md): comparing with etcd, PostgreSQL and Kafka without tilting the result.
+- [failures](failures.md): locks, split storms and lost racks under the reference load, with the bad runs too.
 - [scale](scale.md): what broke on 24 and 64 machines, and why we stopped there.
 - [simulation](simulation.md): the real cores under a seeded network, clock and disk.
 - [verify](verify.md): the runs under load and faults, and what they found.

@@ -62,6 +62,21 @@ Seeds 1 to 20,000 passed at commit `2b87598`, in 178 s on 8 threads of a shared 
 commits, 309,339 campaigns and 211,048 snapshots, lost 62,579 unsynced groups, wiped 2,938 disks and set 3,265 back.
 That commit still had the last bug above, which first shows at seed 53,799.
 
+Longer runs, on VMs, each found something that the shorter had not. Every failure has a file in [bugs/](bugs) and a directed test.
+
+| Commit | Seeds | Failed | What |
+|---|---|---|---|
+| `186f2b8` | 124,000 | 3 | [a lost change](bugs/catch-up-stepped-over-a-late-commit.md) |
+| `8688cd3` | 420,000 | 4 | [no election](bugs/leaderless-replicas-never-learnt-a-commit.md) twice, [a lost range](bugs/snapshot-skipped-a-split.md), [an undone commit](bugs/old-disk-lost-a-sync-that-nobody-saw.md) |
+| `1915379` | 450,000 | 2 | [a stuck range](bugs/deposed-leader-ignored-a-stranger.md), and the case below |
+| `ed39152` | 560,000 | 1 | [a leftover replica](bugs/late-snapshot-named-a-dead-leader.md) |
+| with that fixed | 240,000 | 0 | |
+
+One failure was not fixed. In seed 285704 of `1915379`, a leader's disk was set back by its last sync, and the one follower that had
+the entry was cut off before it could win an election. A commit was lost. That is the limit that [the guarantees](../docs/guarantees.md#the-fault-model)
+state, and we left the simulation free to reach it again. Any change to the code shifts what a seed does, so a passing run is a sample and no proof:
+at about one failure in 200,000 seeds, more are likely to be there.
+
 ## Planted bugs
 
 [All 45 are caught](../docs/planted-bugs.md). On the first try one survived: an oracle that answers without
