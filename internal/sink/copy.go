@@ -22,7 +22,7 @@ const (
 
 // copy lasts as long as one connection to the destination.
 func (r *runner) copy(ctx context.Context) error {
-	w, p, err := r.destination.Open(ctx, Session{Name: r.cfg.Name, Partition: r.cfg.Keys.Partition, Admit: r.admit, Refuse: r.refuse})
+	w, p, err := r.destination.Open(ctx, Session{Name: r.cfg.Name, Partition: r.cfg.Keys.Partition, Returning: r.claimed, Admit: r.admit, Refuse: r.refuse})
 	if err != nil {
 		return err
 	}

@@ -59,6 +59,9 @@ type Session struct {
 	Name      string
 	Partition client.Partition // Of is at least 1.
 
+	// Returning says that this copy has been the owner, and is connecting again.
+	Returning bool
+
 	// Admit returns an error unless this copy may write after the stored progress.
 	Admit func(stored Progress) error
 

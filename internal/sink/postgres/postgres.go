@@ -25,8 +25,8 @@ import (
 
 const (
 	connectTimeout = 10 * time.Second
-	// evictTimeout is how long a takeover waits for the old session to end.
-	evictTimeout = 5 * time.Second
+	// evictTimeout is how long a copy waits for another's session to end.
+	evictTimeout = 3 * time.Second
 	// maxTableBytes leaves room for a suffix in PostgreSQL's 63 bytes.
 	maxTableBytes = 48
 )
@@ -126,19 +126,35 @@ func (w *writer) readProgress(ctx context.Context) error {
 // holds row locks, and this one would wait behind them for ever.
 func (w *writer) evict(ctx context.Context) error {
 	lock := int64(xxhash.Sum64String(w.d.cfg.Table+"\x00"+w.session.Slot()) >> 1)
-	_, err := w.conn.Exec(ctx, `
-		SELECT pg_terminate_backend(pid, $2) FROM pg_locks
-		WHERE locktype = 'advisory' AND granted AND objsubid = 1 AND (classid::bigint << 32 | objid::bigint) = $1
-		  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`,
-		lock, evictTimeout.Milliseconds())
-	if err != nil {
-		return err
+	if w.session.Returning {
+		// We may just have been evicted ourselves. Give the newcomer time to take
+		// over, or the two of us would end each other's sessions for ever.
+		if locked, err := w.awaitLock(ctx, "", lock); locked || err != nil {
+			return err
+		}
+		if err := w.readProgress(ctx); err != nil {
+			return err
+		}
 	}
-	var locked bool
-	if err := w.conn.QueryRow(ctx, `SELECT pg_try_advisory_lock($1)`, lock).Scan(&locked); err != nil || locked {
+	locked, err := w.awaitLock(ctx, fmt.Sprintf(`
+		SELECT pg_terminate_backend(pid) FROM pg_locks
+		WHERE locktype = 'advisory' AND granted AND objsubid = 1 AND (classid::bigint << 32 | objid::bigint) = %d
+		  AND database = (SELECT oid FROM pg_database WHERE datname = current_database());`, lock), lock)
+	if locked || err != nil {
 		return err
 	}
 	return errors.New("another session of this sink is still open")
+}
+
+// awaitLock queues for the lock in the same message as the statements before, so
+// that a copy which those evict cannot be back sooner.
+func (w *writer) awaitLock(ctx context.Context, before string, lock int64) (locked bool, err error) {
+	const lockNotAvailable = "55P03"
+	_, err = w.conn.Exec(ctx, fmt.Sprintf(`SET LOCAL lock_timeout = %d; %s SELECT pg_advisory_lock(%d)`, evictTimeout.Milliseconds(), before, lock))
+	if inClass(err, lockNotAvailable) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // classify makes fatal the errors that need a person: a wrong password,
