@@ -78,6 +78,42 @@ Most of the store's bugs in [bugs/](bugs) were found by the simulation or by dir
 use the real limits, so they seldom reach a path such as a snapshot for a follower that lags, and a minute of real
 time holds few elections.
 
+### Again, after the last fixes
+
+The fault tests' own history was read first, for edits that had loosened them. These were put right:
+
+- The exception made for seed 19 allowed too much: any starting point at all, even after a collection that was refused.
+  The start must now be a fresh timestamp, and a 409 excuses nothing.
+- Three cases had dropped out: a control node other than the oracle cut from its peers (now `cut-control`), the run on
+  three stores with two capture nodes, and a leader's loss in each turn of a removal.
+- Nothing checked under faults that a snapshot's rows come in key order, or that one cut short has skipped none.
+  `snapshot_after` relies on both.
+
+Then twelve new seeds, three at a time on 12 cores of a busy machine. Each was run once, and passed all 24 checks.
+The first nine took three minutes each, at `ed39152`; the last three took 150 s, at `3acda56`, after one more fix to the store.
+
+| Seed | Beside the defaults | Faults | Reshapings | Commits | Unknown outcomes |
+|---|---|---|---|---|---|
+| 2011 | | 78 | 677 | 23,832 | 241 |
+| 2012 | `--captures 4 --shards 2 --rate 600` | 75 | 709 | 39,602 | 197 |
+| 2013 | `--overlap 4 --stores 3` | 136 | 172 | 11,091 | 137 |
+| 2014 | `--rate 2000` | 83 | 497 | 42,663 | 65 |
+| 2015 | `--captures 6 --shards 3 --overlap 3` | 116 | 654 | 19,652 | 180 |
+| 2016 | `--stores 4`; only kills, cut-off stores, and slow, wiped and old disks | 59 | 511 | 14,163 | 168 |
+| 2017 | `--rate 1000 --overlap 1 --captures 4 --shards 2` | 38 | 900 | 55,993 | 208 |
+| 2018 | `--controls 1 --stores 3 --captures 1` | 73 | 349 | 20,637 | 209 |
+| 2019 | `--stores 7`; only cuts, pauses, slow links and wrong clocks | 80 | 582 | 25,376 | 223 |
+| 2021 | | 66 | 519 | 17,743 | 195 |
+| 2022 | `--captures 4 --shards 2 --rate 600` | 62 | 529 | 30,053 | 141 |
+| 2023 | `--overlap 4` | 121 | 386 | 12,316 | 119 |
+
+A higher `--rate` mostly buys aborts: at 2,000, two transactions in three ended so. No run committed more than about
+310 a second, so these runs test contention and faults, and not throughput. Faults at full load are checked only by
+`rangefeed bench`, whose ledgers are coarser.
+
+The simulation commits one key at a time, so it never sends a primary and its secondaries together. A throwaway variant
+that did, with keys that are only locked and with tiny limits on a commit's size, passed 20,000 seeds.
+
 ### The soak
 
 `rangefeed verify --seed 1000 --soak --duration 30m` passed: 772 faults, 8,383 splits, merges, moves and transfers
