@@ -8,6 +8,7 @@ each run's own calm window. Every run is at the reference load on 32 cores, and 
 |---|---|---|---|---|
 | locks, 25 s, at `924699b` | 122 | 312 / 358 | 67 / 59 | nothing else |
 | locks, 40 s | 78 | 320 / 411 | 47 / 80 | some other work |
+| split storm, at `0e2a986` | 49 | 75 / 508 | 36 / 52 | nothing else |
 | split storm | 237 | 1,144 / 1,736 | 179 / 1,851 | compiling beside it |
 | rack and oracle silent | 83 | 601 / 1,232 | 109 / 775 | some other work |
 | … then re-replication | | 328 / 725 | 316 | |
@@ -16,6 +17,9 @@ each run's own calm window. Every run is at the reference load on 32 cores, and 
 
 **Locks cost what the design says.** Median lag is about 250 ms while old locks exist: a primary is raised every 200 ms, and asked
 about every 50. Raising more often would turn more commits back.
+
+**Splits cost little while there are cores to spare.** 5,000 splits, 500 merges and 100 moves in a minute led to four catch-up scans and
+19% more store CPU. The slow run shows how little room one machine leaves at this load.
 
 **A lost rack costs about a second:** 500 ms of silence, 3,100 elections, and catch-ups that mostly need no read.
 
