@@ -130,6 +130,9 @@ in the second quarter of the run and in the last:
 "Level" means at most a quarter more, plus a fixed slack. That catches a steady leak of a size that matters within
 half an hour, and not a slow one.
 
+A second soak, at `1915379` after the speed work (`--seed 2974181963`), passed every check too: 315,170 commits, 2,933 unknown
+outcomes and 9.4 million changes received. The first store went from 291 to 308 MiB, and the first capture node from 409 to 393.
+
 ## Seen, and not a broken promise
 
 A capture node with `--memory 64MiB --disk 8MiB`, fed values of up to 4 MiB, often took several seconds longer than
