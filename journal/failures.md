@@ -26,3 +26,7 @@ about every 50. Raising more often would turn more commits back.
 **The last row is a collapse.** Six stores were doing the work of nine when other work took some cores, and the cluster never
 recovered: it committed 9,600 a second of 20,000 to the end of the run. Stores were pushing every transaction that had waited 400 ms.
 [locks](locks.md) has the change that this led to.
+
+**Run again after that change** (`7da9030`, once, with nothing else on the machine), the rack's loss had lag under 1 s after 1.4 s, and
+re-replication carried the whole load at a p99 lag of 203 ms. The rack's *return* was the worst part: 673 elections, a lag of up to
+972 ms, commit p99 at 4.8 s, and 17,950 commits a second of 20,000 over its 30 s. We have not found why.
