@@ -117,9 +117,10 @@ func (s *store) run(ctx context.Context) error {
 		case <-s.ctx.Done():
 		}
 	})
+	// Deferred, so that a panic ends the process and does not hang in close, waiting for those who wait for the loop.
+	defer close(s.loopEnded)
+	defer close(s.syncs)
 	s.loop()
-	close(s.syncs)
-	close(s.loopEnded)
 	return context.Cause(s.ctx)
 }
 

@@ -2,9 +2,11 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -131,9 +133,20 @@ func (e *Pebble) Commit() {
 	if !e.batch.Empty() {
 		e.applying.Lock()
 		defer e.applying.Unlock()
+		defer e.stopOnLogFailure()
 		e.must(e.batch.Commit(pebble.NoSync))
 		e.must(e.batch.Close())
 		e.batch = e.db.NewBatch()
+	}
+}
+
+// stopOnLogFailure is deferred around a write. Pebble panics with the disk's error if its log has already failed.
+func (e *Pebble) stopOnLogFailure() {
+	cause := recover()
+	if err, ok := cause.(error); ok && errors.As(err, new(syscall.Errno)) {
+		e.must(err)
+	} else if cause != nil {
+		panic(cause)
 	}
 }
 
@@ -146,6 +159,7 @@ func (e *Pebble) Sync() func() {
 	}
 	e.applying.Lock()
 	return func() {
+		defer e.stopOnLogFailure()
 		e.must(e.db.ApplyNoSyncWait(b, pebble.Sync))
 		e.applying.Unlock()
 		faultseam.DelaySync()
