@@ -6,7 +6,10 @@
 snapshots of the shrunken parent, and threw away the keys beyond its end. Until the new range had sent snapshots of its own, it
 lived on the leader's disk alone. We had seen this on paper while designing snapshots, and wrongly judged it too unlikely to matter.
 
-**Fix.** A snapshot names the range's last eight splits by index and term. A follower that has one of them in its log applies
-it before it takes the snapshot. One that sleeps through more than eight, with the first in its log, would still skip it.
+**Fix.** A snapshot names splits by index and term, and a follower applies those that are in its log before it takes the snapshot.
 
-**Test.** `TestASnapshotDoesNotSkipASplitThatIsInTheLog`.
+At first it named the last eight, so a follower that slept through nine still skipped one. Now it names the last split of each term.
+One leader wrote a whole term, so that vouches for all the term's earlier entries, however many. The list needs no limit: it has
+fewer items than the range has children, and a merge, which needs every replica, empties it.
+
+**Test.** `TestASnapshotDoesNotSkipASplitThatIsInTheLog`, with 20 missed splits in one term, and in 20.

@@ -489,7 +489,7 @@ type RangeImage struct {
 	Merge *MergeIntent `protobuf:"bytes,6,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Set while it is the right.
 	Frozen bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	// Its last few splits, oldest first.
+	// The last split of each term that has had one since the last merge, oldest first.
 	Splits        []*EntryID `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,19 +32,47 @@ func TestAVoterThatTakesItselfForALearnerLearnsBetterFromACandidate(t *testing.T
 }
 
 func TestASnapshotDoesNotSkipASplitThatIsInTheLog(t *testing.T) {
+	for _, missed := range []struct{ terms, splitsInEach int }{{0, 0}, {1, 20}, {20, 1}} {
+		c := newRig(t, 3)
+		kept := c.put("z")
+		c.run(time.Second)
+		follower := c.nodes[2]
+		r := follower.replica("a")
+		before := r.log.last()
+		c.begin("y", c.splitAt("y"))
+		c.until("the split is in its log", func() bool { return r.log.last() > before })
+		c.isolate(2)
+		c.put("a")
+		for term := range missed.terms {
+			for i := range missed.splitsInEach {
+				c.order("a", c.splitAt(string(rune('x'-term-i))))
+			}
+			c.lead("a", 4-c.leader("a").id)
+		}
+		leader := c.leader("a")
+		snapshot := leader.host.OpenSnapshot(c.transferOf(leader, "a", 2))
+		if c.must(follower.install(snapshot)); follower.replica("z") == nil || !slices.Contains(follower.versions("z"), kept) {
+			t.Errorf("%+v: the follower acknowledged the split, and then threw the new range away", missed)
+		}
+		if named := len(snapshot.Header.Image.Splits); named > max(missed.terms, 1) {
+			t.Errorf("%+v: the snapshot names %d splits", missed, named)
+		}
+	}
+}
+
+// transferOf lets a leader open a snapshot for a store, even one that it has given up on.
+func (c *rig) transferOf(leader *node, key string, store uint64) Transfer {
+	r := leader.replica(key)
+	leader.host.peer(store).suspected = false
+	return Transfer{Range: r.rangeID, To: r.desc.ReplicaOn(store), term: r.term}
+}
+
+func TestAMergeEmptiesTheListOfSplits(t *testing.T) {
 	c := newRig(t, 3)
-	kept := c.put("z")
-	c.run(time.Second)
-	leader, follower := c.nodes[1], c.nodes[2]
-	r := follower.replica("a")
-	before := r.log.last()
-	c.begin("m", c.splitAt("m"))
-	c.until("the split is in its log", func() bool { return r.log.last() > before })
-	c.link(1, 2).cut = true
-	c.put("a")
-	c.must(follower.install(leader.host.OpenSnapshot(Transfer{Range: r.rangeID, To: r.id, term: r.term})))
-	if follower.replica("z") == nil || !slices.Contains(follower.versions("z"), kept) {
-		t.Fatal("the follower acknowledged the split, and then threw the new range away")
+	c.split("m")
+	c.order("a", c.mergeWith("z"))
+	if splits := c.nodes[1].replica("a").splits; splits != nil {
+		t.Fatalf("every replica has applied %v", splits)
 	}
 }
 

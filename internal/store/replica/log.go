@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,6 +26,11 @@ type raftLog struct {
 }
 
 func (l *raftLog) last() uint64 { return l.base + uint64(len(l.entries)) }
+
+// lastThrough returns the last entry of term or an earlier one, or else the base.
+func (l *raftLog) lastThrough(term uint64) uint64 {
+	return l.base + uint64(sort.Search(len(l.entries), func(i int) bool { return l.entries[i].GetTerm() > term }))
+}
 
 // after returns the entries above index.
 func (l *raftLog) after(index uint64) []*raftpb.Entry { return l.entries[index-l.base:] }

@@ -34,7 +34,7 @@ type replica struct {
 	table       *txn.Table
 	merge       *pb.MergeIntent
 	frozen      bool
-	splits      []*pb.EntryID // Replaced, never changed.
+	splits      []*pb.EntryID // See learnSplits. Replaced, never changed.
 	// frozenNoteAt is when next to tell the leader that this store can merge.
 	frozenNoteAt time.Duration
 

@@ -106,11 +106,7 @@ func (h *Host) admit(header *pb.SnapshotHeader) (r *replica, absorbed []*replica
 	if r = h.welcome(desc.Id, header.To); r == nil || r.id != header.To {
 		return nil, nil, errors.New("the replica is gone")
 	}
-	// A split that is in our log but not known to be committed must not be skipped:
-	// ours may be one of only two disks that hold the new ranges.
-	for _, split := range header.Image.Splits {
-		h.learnCommit(r, split.GetIndex(), split.GetTerm())
-	}
+	h.learnSplits(r, header.Image.Splits)
 	if r.desc != nil && r.applied >= header.Image.Index {
 		return r, nil, nil // Raft will only acknowledge it.
 	}

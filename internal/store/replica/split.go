@@ -17,8 +17,6 @@ const (
 	inheritedTerm = firstTerm + 1
 	// minRemeasuredBytes is the least size worth reading a range for after a split.
 	minRemeasuredBytes = 4 << 20
-	// maxSplitsKept is how many splits a snapshot can vouch for. See admit.
-	maxSplitsKept = 8
 	// nobody is a vote that no candidate can claim.
 	nobody = 1 << 32
 )
@@ -80,8 +78,7 @@ func (h *Host) applySplit(r *replica, split *pb.Split) {
 		child.unmeasured, made = r.unmeasured, append(made, child)
 	}
 	if len(news) > 0 {
-		term, _ := r.log.Term(r.applied)
-		r.splits = append(slices.Clone(r.splits[max(0, len(r.splits)+1-maxSplitsKept):]), &pb.EntryID{Index: r.applied, Term: term})
+		r.noteSplit()
 	}
 	h.redescribe(r, parts[0])
 	for _, part := range unwanted {
@@ -90,6 +87,25 @@ func (h *Host) applySplit(r *replica, split *pb.Split) {
 	h.counts.Splits++
 	if r.serving() && len(news) > 0 {
 		h.serveParts(r, parts, made)
+	}
+}
+
+// noteSplit remembers the entry just applied, in place of any split of the same term.
+func (r *replica) noteSplit() {
+	term, _ := r.log.Term(r.applied)
+	earlier := slices.DeleteFunc(slices.Clone(r.splits), func(e *pb.EntryID) bool { return e.Term == term })
+	r.splits = append(earlier, &pb.EntryID{Index: r.applied, Term: term})
+}
+
+// learnSplits applies those of a snapshot's splits that are in r's log. Ours may be
+// one of only two disks that hold the new ranges, so none may be skipped.
+//
+// One leader wrote all the entries of a term. So if one of them is committed, so
+// is each earlier one, in whichever log it is found.
+func (h *Host) learnSplits(r *replica, lastOfEachTerm []*pb.EntryID) {
+	for _, split := range lastOfEachTerm {
+		h.drain(r)
+		h.learnCommit(r, min(split.GetIndex(), r.log.lastThrough(split.GetTerm())), split.GetTerm())
 	}
 }
 
