@@ -128,17 +128,25 @@ func (s *store) askWitnesses(ctx context.Context) error {
 	stats := s.host.Stats()
 	self := &pb.PeerProcess{Store: s.id, Incarnation: s.incarnation, Synced: stats.Synced}
 	var g errgroup.Group
-	for _, witness := range stats.Peers {
+	silent := make([]bool, len(stats.Peers))
+	for i, witness := range stats.Peers {
 		g.Go(func() error {
 			if peer, err := s.transport.Peer(witness.StoreId); err == nil {
 				if seen, _ := peer.Witness(ctx, self); seen.GetBehind() {
 					return s.behind(witness.StoreId)
 				}
 			}
+			silent[i] = ctx.Err() != nil
 			return nil // It checks us when it next gets a frame.
 		})
 	}
-	return g.Wait()
+	err := g.Wait()
+	for i, witness := range stats.Peers {
+		if silent[i] { // Or elections would wait for its word a second time.
+			s.host.Suspect(witness.StoreId)
+		}
+	}
+	return err
 }
 
 func (s *store) behind(witness uint64) error {

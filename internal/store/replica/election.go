@@ -16,8 +16,6 @@ const (
 	settleTime = 200 * time.Millisecond
 	// restartSettleTime lets the leaders find a restarted store before it campaigns.
 	restartSettleTime = 500 * time.Millisecond
-	// abstainTime bounds how long a restarted leader leaves an election to the others.
-	abstainTime = 2 * time.Second
 	// rankStep is each voter's head start on the next, so that they do not duel.
 	rankStep = 100 * time.Millisecond
 	// maxCampaignDoublings lets elections outlast a slow disk or link.
@@ -67,6 +65,17 @@ func (h *Host) forgetLeader(r *replica, wait time.Duration) {
 	}
 }
 
+// forgetSuspect follows a message that has outlived our faith in its sender. A store is
+// given up on only once, so r would otherwise follow it for ever.
+func (h *Host) forgetSuspect(r *replica, from uint64) {
+	if h.alive(from) {
+		return
+	}
+	if h.drain(r); !r.gone && r.lead == from && !h.alive(from) {
+		h.forgetLeader(r, 0)
+	}
+}
+
 func (h *Host) abandonLeadersOn(p *peer) {
 	h.drainAll()
 	h.each(func(r *replica) {
@@ -98,8 +107,7 @@ func (h *Host) hearCandidate(r *replica, m *message) {
 	if r.lead != 0 || r.desc == nil {
 		return
 	}
-	lastTerm, _ := r.log.Term(r.log.last())
-	if m.logTerm < lastTerm || m.logTerm == lastTerm && m.index < r.log.last() {
+	if m.logEnd().before(r.log.end()) {
 		if r.campaigns == 0 { // It cannot have our vote, so there is nothing to wait for.
 			r.campaignAt = h.now
 		}
@@ -110,25 +118,19 @@ func (h *Host) hearCandidate(r *replica, m *message) {
 	}
 }
 
-// abstains keeps a leader that has restarted out of the election for as long as the
-// others can hold it alone. It counted its own last sync towards a commit before any
-// peer could hear of that sync, so no witness could tell if its disk had lost it.
-func (h *Host) abstains(r *replica) bool {
-	return h.now < r.abstainUntil && !slices.ContainsFunc(r.desc.Voters, func(id uint64) bool { return !h.alive(id) })
-}
-
 func (h *Host) holdElections() {
 	budget := maxCampaignsPerTick
 	h.leaderless.keep(func(r *replica) bool {
 		switch {
 		case r.lead != 0:
 			return false
-		case h.now < r.campaignAt, h.abstains(r):
+		case h.now < r.campaignAt:
 		case r.desc == nil:
 			h.unload(r)
 		case !h.quorumAlive(r.desc.Voters):
 			// It is likely we who are cut off. Once back, give the leader time to find us.
 			h.awaitLeader(r, settleTime)
+		case !h.mayElect(r, r.id, r.log.end()):
 		case budget > 0 && !h.stopping && slices.Contains(r.desc.Voters, r.id):
 			budget--
 			h.counts.Campaigns++
@@ -150,7 +152,7 @@ func (h *Host) followRole(r *replica, lead uint64) {
 		h.awaitLeader(r, settleTime)
 	}
 	if r.lead = lead; lead != 0 {
-		r.campaigns, r.deferrals, r.abstainUntil = 0, 0, 0
+		r.campaigns, r.deferrals = 0, 0
 		h.activate(lead)
 	}
 	if lead == r.id && r.leader == nil {

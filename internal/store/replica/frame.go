@@ -33,14 +33,19 @@ const (
 	// kindFrozen tells the left of a merge that the sender's store is ready. Its
 	// term is the left's conf_version.
 	kindFrozen
+	// kindTail says where a log ends, to a store that may have lost some of it.
+	kindTail
 )
+
+// short reports whether a message of this kind ends with its term.
+func (k kind) short() bool { return k != kindRaft && k != kindTail }
 
 // A message is from one replica of a range to another.
 type message struct {
 	kind                    kind
 	rangeID, to, from, term uint64
 
-	// The rest is for Raft's messages.
+	// The rest is for Raft's messages, and tails.
 	raftType                     raftpb.MessageType
 	logTerm, index, commit, hint uint64
 	shared                       uint64 // See replica.shared.
@@ -73,7 +78,7 @@ func (m *message) toRaft() *raftpb.Message {
 
 func (m *message) append(b []byte) []byte {
 	b = wire.AppendUints(b, uint64(m.kind), m.rangeID, m.to, m.from, m.term)
-	if m.kind != kindRaft {
+	if m.kind.short() {
 		return b
 	}
 	b = wire.AppendUints(b, uint64(m.raftType), m.logTerm, m.index, m.commit, m.hint, m.shared, wire.Flag(m.reject))
@@ -92,7 +97,7 @@ func DecodeFrame(b []byte) (Frame, error) {
 	for i := range f.messages {
 		m := &f.messages[i]
 		m.kind, m.rangeID, m.to, m.from, m.term = kind(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint()
-		if m.kind != kindRaft {
+		if m.kind.short() {
 			continue
 		}
 		m.raftType, m.logTerm, m.index, m.commit = raftpb.MessageType(in.Uint()), in.Uint(), in.Uint(), in.Uint()

@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -76,32 +74,6 @@ func TestAMergeEmptiesTheListOfSplits(t *testing.T) {
 	}
 }
 
-func TestALeaderWhoseDiskLostASyncThatNobodySawCannotUndoItsCommit(t *testing.T) {
-	c := newRig(t, 3)
-	writer := c.client().lock("k")
-	c.run(time.Second)
-	leader, witness := c.nodes[1], c.nodes[2]
-	old, before, commit := leader.disk.Crash(0), witness.replica("k").log.last(), c.now()
-	c.link(1, 3).cut = true
-	leader.submit(txn.Commit(&kvrpcpb.CommitRequest{StartVersion: uint64(writer.start), CommitVersion: uint64(commit), Keys: [][]byte{[]byte("k")}}))
-	leader.host.Flush()
-	c.link(1, 2).cut = true // The append is on its way, but word of the sync will not be.
-	c.until("the witness has the entry", func() bool { return witness.replica("k").log.last() > before })
-	c.until("it is committed", func() bool { return slices.Contains(leader.versions("k"), commit) })
-
-	leader.losePower(0)
-	leader.disk = old
-	leader.start()
-	c.heal()
-	c.link(2, 1).held, c.link(2, 3).held = true, true // Slow, but not for long enough to be suspected.
-	c.run(suspectAfter / 2)
-	c.link(2, 1).held, c.link(2, 3).held = false, false
-	c.put("other")
-	if leader.behind || !slices.Contains(c.leader("k").versions("k"), commit) {
-		t.Fatalf("caught by a witness: %t; versions: %v", leader.behind, c.leader("k").versions("k"))
-	}
-}
-
 func TestADeposedLeaderStepsDownForACandidateThatItHasNeverHeardOf(t *testing.T) {
 	c := newRig(t, 5)
 	c.addVoter("k", 4)
@@ -133,4 +105,20 @@ func TestALateSnapshotDoesNotMakeAReplicaFollowADeadLeader(t *testing.T) {
 	if r.lead != 0 {
 		t.Fatal("it follows a store that it has given up on, and will never suspect again")
 	}
+}
+
+func TestALateAppendDoesNotMakeAReplicaFollowALeaderThatItHasGivenUpOn(t *testing.T) {
+	c := newRig(t, 3)
+	leader := c.nodes[1]
+	for _, l := range []*link{c.link(2, 1), c.link(3, 1), c.link(2, 3), c.link(3, 2)} {
+		l.cut = true
+	}
+	c.run(quietAfter + 2*TickInterval) // Its frames now say that it is deaf, and do not count as life.
+	leader.clockStopped = true
+	c.until("both give up on it", func() bool { return c.nodes[2].host.peer(1).suspected && c.nodes[3].host.peer(1).suspected })
+	leader.submit(c.client().prewrite("other"))
+	c.settle()
+	leader.losePower(0) // For good.
+	c.heal()
+	c.put("k")
 }

@@ -26,6 +26,7 @@ const (
 type peer struct {
 	support.Link
 	outbox
+	testimony
 	// active says that we share a range, and so probe it.
 	active, suspected bool
 	// roundTrip is by the age of echoed fences, so it is only as fine as their interval.
@@ -77,10 +78,6 @@ func (h *Host) activate(replica uint64) {
 	}
 }
 
-// Witness reports whether a starting peer has every write that we have seen of
-// it. If so, its earlier processes are ignored from now on.
-func (h *Host) Witness(p support.Process) bool { return h.peer(p.Store).Admit(p) }
-
 // Receive takes a frame from a peer.
 func (h *Host) Receive(f *Frame) {
 	if f.header.To != h.self.Store { // It is for a store that once had our address.
@@ -110,6 +107,9 @@ func (h *Host) Receive(f *Frame) {
 	if p.Trusted() {
 		for _, g := range f.grants {
 			h.receiveGrant(g)
+		}
+		if p.awaited {
+			h.hearWitness(p, f)
 		}
 	}
 	if news.Restarted {
@@ -195,7 +195,7 @@ func (h *Host) sendFrame(p *peer, settled bool) {
 	header := support.Header{From: h.self, Synced: h.synced, Probe: h.probe, Urgent: p.urgent}
 	if p.Stamp(&header, h.now); header.Regrant != 0 {
 		h.each(func(r *replica) {
-			if r.grantedTo == p.Store {
+			if r.testify(p); r.grantedTo == p.Store {
 				p.addGrant(grant{r.rangeID, r.id, r.grantedTerm})
 			}
 		})

@@ -30,6 +30,7 @@ func (h *Host) receive(m *message) {
 		h.destroy(r, r.id+1)
 	case kindFrozen:
 		h.receiveFrozen(r, m)
+	case kindTail: // See hearWitness.
 	}
 }
 
@@ -68,7 +69,8 @@ func (h *Host) receiveRaft(r *replica, m *message) {
 			r.shared = max(r.shared, m.shared)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if h.hearCandidate(r, m); h.abstains(r) {
+		h.renewTail(m)
+		if h.hearCandidate(r, m); !h.mayElect(r, m.from, m.logEnd()) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
@@ -80,6 +82,7 @@ func (h *Host) receiveRaft(r *replica, m *message) {
 		return
 	}
 	h.stepRaft(r, m.toRaft())
+	h.forgetSuspect(r, m.from)
 }
 
 // learnCommit applies r's log up to an entry that is known to be committed, if it

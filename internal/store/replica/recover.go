@@ -100,9 +100,9 @@ func (h *Host) recover() error {
 		r.replayTo = r.log.last()
 		h.start(r)
 		h.awaitLeader(r, restartSettleTime)
-		if lastTerm, _ := r.log.Term(r.log.last()); r.vote == r.id && lastTerm == r.term {
-			r.abstainUntil = abstainTime
-		}
+	}
+	for _, p := range h.peers {
+		p.awaited = p.active
 	}
 	return txn.Load(h.disk, span.Span{}, h.now, func(key []byte) *txn.Table {
 		if r := h.holding(key); r != nil {
@@ -139,6 +139,7 @@ func (h *Host) replay(n uint64, record []byte) error {
 			if r.commit = max(r.commit, min(commit, r.log.last())); r.commit > r.log.last() {
 				return fmt.Errorf("it replaces committed entries of range %d", r.rangeID)
 			}
+			r.replayed = true
 			h.unsaved.add(r)
 		}
 	}

@@ -50,6 +50,8 @@ type replica struct {
 	// replayTo is the last entry whose versions a restart may have left in the
 	// engine ahead of applied.
 	replayTo uint64
+	// replayed says that the journal held some of its entries at the start.
+	replayed bool
 	incoming *arrival
 
 	leader    *leadership // Nil unless Raft is the leader.
@@ -60,8 +62,7 @@ type replica struct {
 	grantedTo, grantedTerm uint64 // The store that we support, or 0.
 	campaigns, deferrals   int    // Since a leader was last known.
 	campaignAt, doubtAt    time.Duration
-	abstainUntil           time.Duration // See abstains.
-	unmeasured             bool          // A split has made table.Bytes a guess.
+	unmeasured             bool // A split has made table.Bytes a guess.
 
 	sets uint8
 	gone bool

@@ -136,9 +136,7 @@ func (h *Host) InstallSnapshot(header *pb.SnapshotHeader, stage engine.Stage) er
 	})
 	h.drain(r)
 	r.incoming = nil
-	if !r.gone && !h.alive(header.From) && r.lead == header.From { // It has outlived its sender.
-		h.forgetLeader(r, 0)
-	}
+	h.forgetSuspect(r, header.From)
 	return nil
 }
 

@@ -94,6 +94,7 @@ func (h *Host) upkeep() {
 	})
 	for _, p := range h.peers {
 		p.active = p.active && shared[p.Store]
+		p.forgetTails(h.now)
 	}
 }
 

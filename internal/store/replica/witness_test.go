@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// commitUnseen has store 1 commit key with store 2 alone, which gets the entry but
+// no word of store 1's sync.
+func (c *rig) commitUnseen(writer *client, key string) timestamp.TS {
+	leader, commit := c.nodes[1], c.now()
+	c.link(1, 3).cut = true
+	leader.submit(txn.Commit(&kvrpcpb.CommitRequest{StartVersion: uint64(writer.start), CommitVersion: uint64(commit), Keys: [][]byte{[]byte(key)}}))
+	leader.host.Flush()
+	c.link(1, 2).cut, leader.diskHeld = true, false
+	c.until("it is committed", func() bool { return slices.Contains(leader.versions(key), commit) })
+	return commit
+}
+
+func (n *node) restartFrom(old *engine.Memory) {
+	n.losePower(0)
+	n.disk = old
+	n.start()
+}
+
+// keepsCommit gives the stores that lack a commit every chance to elect one of
+// themselves: the witness is in touch with both, but too slow to win.
+func (c *rig) keepsCommit(witness *node, key string, commit timestamp.TS) {
+	c.Helper()
+	c.heal()
+	witness.diskHeld = true
+	c.run(10 * time.Second)
+	witness.diskHeld = false
+	if slices.ContainsFunc(c.running(), func(n *node) bool { return n.behind }) {
+		c.Fatal("a count of synced writes gave the old disk away, so nothing is tested")
+	}
+	if reply := c.call(get(key, c.now())).(*kvrpcpb.GetResponse); string(reply.Value) != key || !slices.Contains(c.leader(key).versions(key), commit) {
+		c.Fatalf("the commit was undone: the key reads as %v", reply)
+	}
+}
+
+func TestALeaderWhoseDiskLostASyncThatNobodySawCannotUndoItsCommit(t *testing.T) {
+	c := newRig(t, 3)
+	writer := c.client().lock("k")
+	c.run(time.Second)
+	old := c.nodes[1].disk.Crash(0)
+	commit := c.commitUnseen(writer, "k")
+	c.nodes[1].restartFrom(old)
+	c.keepsCommit(c.nodes[2], "k", commit)
+}
+
+func TestAWitnessThatIsCutOffAfterItHasSpokenIsWaitedFor(t *testing.T) {
+	c := newRig(t, 3)
+	writer := c.client().lock("k")
+	c.run(time.Second)
+	old := c.nodes[1].disk.Crash(0)
+	commit := c.commitUnseen(writer, "k")
+	c.nodes[1].restartFrom(old)
+	c.heal()
+	c.nodes[2].diskHeld = true
+	c.run(3 * TickInterval)
+	c.isolate(2)
+	c.run(2 * time.Second)
+	c.keepsCommit(c.nodes[2], "k", commit)
+}
+
+func TestAWitnessThatIsGoneForGoodIsNotWaitedForLong(t *testing.T) {
+	c := newRig(t, 3)
+	c.nodes[1].diskHeld, c.link(1, 3).cut = true, true
+	c.nodes[1].submit(c.client().prewrite("k"))
+	c.settle()
+	c.nodes[1].losePower(0)
+	c.nodes[1].start()
+	c.heal()
+	c.nodes[2].diskHeld = true
+	c.run(3 * TickInterval)
+	c.nodes[2].losePower(0)
+	c.put("k")
+}
+
+// The old disk has never heard of the range, so it votes as an empty replica.
+func TestALostSyncThatHeldAWholeNewRangeCannotUndoItsCommit(t *testing.T) {
+	c := newRig(t, 3)
+	c.run(time.Second)
+	leader := c.nodes[1]
+	old := leader.disk.Crash(0)
+	leader.diskHeld = true
+	c.split("m")
+	commit := c.commitUnseen(c.client().lock("z"), "z")
+	leader.restartFrom(old)
+	c.keepsCommit(c.nodes[2], "z", commit)
+}
+
+func TestALeaderThatHasRestartedIsStillAWitnessOfItsFollowersDisk(t *testing.T) {
+	c := newRig(t, 3)
+	writer := c.client().lock("k")
+	c.run(time.Second)
+	leader, follower := c.nodes[1], c.nodes[2]
+	old := follower.disk.Crash(0)
+	c.link(1, 3).cut, c.link(2, 3).cut = true, true
+	commit := writer.commit("k", c.now())
+	leader.losePower(0)
+	leader.start()
+	follower.restartFrom(old)
+	c.keepsCommit(leader, "k", commit)
+}
+
+func TestAWitnessVouchesForEntriesThatItHadAppliedAndSaved(t *testing.T) {
+	c := newRig(t, 3)
+	writer := c.client().lock("k")
+	c.run(time.Second)
+	leader, follower := c.nodes[1], c.nodes[2]
+	old := follower.disk.Crash(0)
+	c.link(1, 3).cut, c.link(2, 3).cut = true, true
+	commit := writer.commit("k", c.now())
+	leader.host.save(leader.replica("k")) // As a new term or a sweep would.
+	leader.host.disk.Commit()
+	leader.losePower(leader.disk.Unsynced())
+	leader.start()
+	follower.restartFrom(old)
+	c.keepsCommit(leader, "k", commit)
+}
