@@ -155,6 +155,20 @@ func (s service) ListRanges(_ context.Context, req *pb.ListRangesRequest) (*pb.L
 	return &pb.ListRangesResponse{Ranges: ranges, More: more}, nil
 }
 
+func (s service) LocateKeys(_ context.Context, req *pb.LocateKeysRequest) (*pb.ListRangesResponse, error) {
+	if err := s.serving(); err != nil {
+		return nil, unavailable(err)
+	}
+	resp := &pb.ListRangesResponse{}
+	for _, key := range req.Keys[:min(len(req.Keys), maxListedRanges)] {
+		if n := len(resp.Ranges); n == 0 || !resp.Ranges[n-1].Range.Span().Contains(key) {
+			found, _ := s.live.List(span.Key(key), 1)
+			resp.Ranges = append(resp.Ranges, found...)
+		}
+	}
+	return resp, nil
+}
+
 func (s service) GetHorizon(ctx context.Context, _ *pb.GetHorizonRequest) (*pb.GetHorizonResponse, error) {
 	r, err := s.latestHorizon(ctx)
 	if err != nil {

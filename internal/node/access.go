@@ -65,6 +65,7 @@ var rules = map[string]rule{
 	"/rangefeed.v1.Control/Join":        nodes,
 	"/rangefeed.v1.Control/Attend":      nodes,
 	"/rangefeed.v1.Control/ListRanges":  nodes,
+	"/rangefeed.v1.Control/LocateKeys":  nodes,
 	"/rangefeed.v1.Control/GetHorizon":  nodes,
 	"/rangefeed.v1.Control/AckHold":     nodes,
 	"/rangefeed.v1.Control/ListHolds":   nodes,

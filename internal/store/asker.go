@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/google/btree"
+	"golang.org/x/time/rate"
 
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -15,79 +14,111 @@ import (
 )
 
 const (
-	// askTimeout is short, since the primary's leader may have gone silent and
-	// the checkpoint waits meanwhile. The resolver asks again.
-	askTimeout = 500 * time.Millisecond
-	// maxRoutes bounds the asker's memory of leaders. It then starts afresh.
-	maxRoutes = 16384
+	// These bound what asking costs in a cluster of any size. The most pressing
+	// questions choose whom to call, and others for the same stores ride along.
+	callsPerSecond = 500
+	maxCallsAtOnce = 32
+	callTimeout    = time.Second
+	// doubtLeaderAfter is how long a call may take before we look for a successor.
+	doubtLeaderAfter = 100 * time.Millisecond
+	// answerPatience keeps one range in trouble from holding up the others' answers.
+	answerPatience = 15 * time.Millisecond
 )
 
-// An asker remembers which stores lead the ranges of recent primaries.
+// An asker carries questions about old locks to the leaders of their primaries.
+// All but its channels belong to askForever.
 type asker struct {
-	mu     sync.Mutex
-	routes *btree.BTreeG[*pb.RangeState] // By start key. Stale ones may overlap.
+	batches chan []txn.Ask
+	ended   chan func() // What follows from a call.
+
+	routes   routes
+	budget   *rate.Limiter
+	calling  map[uint64]time.Time // At most one call to each store is under way.
+	locating bool
 }
 
 func newAsker() *asker {
-	return &asker{routes: btree.NewG(16, func(a, b *pb.RangeState) bool { return bytes.Compare(a.Range.Start, b.Range.Start) < 0 })}
-}
-
-func (a *asker) findLocked(key []byte) (found *pb.RangeState) {
-	a.routes.DescendLessOrEqual(&pb.RangeState{Range: &pb.Range{Start: key}}, func(r *pb.RangeState) bool {
-		found = r
-		return false
-	})
-	return found
-}
-
-func (a *asker) leader(key []byte) uint64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if r := a.findLocked(key); r != nil && r.Range.Span().Contains(key) {
-		return r.Leader
-	}
-	return 0
-}
-
-// replace forgets the route that key would take, and remembers known unless it is nil.
-func (a *asker) replace(key []byte, known *pb.RangeState) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if r := a.findLocked(key); r != nil && (r.Range.Span().Contains(key) || known != nil && known.Range.Span().Contains(r.Range.Start)) {
-		a.routes.Delete(r)
-	}
-	if a.routes.Len() >= maxRoutes {
-		a.routes.Clear(false)
-	}
-	if known != nil {
-		a.routes.ReplaceOrInsert(known)
+	return &asker{
+		batches: make(chan []txn.Ask, 1), ended: make(chan func()),
+		routes: newRoutes(), budget: rate.NewLimiter(callsPerSecond, maxCallsAtOnce), calling: map[uint64]time.Time{},
 	}
 }
 
-// Ask implements replica.Env, with one call to each store that leads a primary.
+// Ask implements replica.Env.
 func (s *store) Ask(asks []txn.Ask) {
+	select {
+	case s.asker.batches <- asks:
+	default: // The next batch repeats them.
+	}
+}
+
+func (s *store) askForever() {
+	for {
+		select {
+		case asks := <-s.asker.batches:
+			s.askAll(asks)
+		case follow := <-s.asker.ended:
+			follow()
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// call runs f elsewhere, and what it returns in askForever.
+func (s *store) call(f func(context.Context) func()) {
 	s.wg.Go(func() {
-		ctx, cancel := context.WithTimeout(s.ctx, askTimeout)
+		ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 		defer cancel()
-		byLeader := map[uint64][]txn.Ask{}
-		for _, ask := range asks {
-			leader := s.asker.leader(ask.Primary)
-			if leader == 0 {
-				known, _ := s.link.Locate(ctx, ask.Primary) // Without a leader the ask fails, below.
-				s.asker.replace(ask.Primary, known)
-				leader = known.GetLeader()
-			}
+		select {
+		case s.asker.ended <- f(ctx):
+		case <-s.ctx.Done():
+		}
+	})
+}
+
+func (s *store) askAll(asks []txn.Ask) {
+	a, now := s.asker, time.Now()
+	byLeader := map[uint64][]txn.Ask{}
+	var unrouted [][]byte
+	for _, ask := range asks {
+		leader := a.routes.leader(ask.Primary)
+		since, busy := a.calling[leader]
+		if leader == 0 || busy && now.Sub(since) > doubtLeaderAfter {
+			unrouted = append(unrouted, ask.Primary)
+		} else if !busy && (byLeader[leader] != nil || a.budget.AllowN(now, 1)) {
 			byLeader[leader] = append(byLeader[leader], ask)
 		}
-		var wg sync.WaitGroup
-		for leader, asks := range byLeader {
-			wg.Go(func() { s.askStore(ctx, leader, asks) })
-		}
-		wg.Wait()
-	})
+	}
+	for leader, asks := range byLeader {
+		a.calling[leader] = now
+		s.call(func(ctx context.Context) func() {
+			misdirected := s.askStore(ctx, leader, asks)
+			return func() {
+				delete(a.calling, leader)
+				for _, key := range misdirected {
+					a.routes.forget(key, leader)
+				}
+			}
+		})
+	}
+	if len(unrouted) > 0 && !a.locating {
+		a.locating = true
+		slices.SortFunc(unrouted, bytes.Compare)
+		s.call(func(ctx context.Context) func() {
+			found, _ := s.link.Locate(ctx, unrouted...) // The next batch tries again.
+			return func() {
+				a.locating = false
+				for _, r := range found {
+					a.routes.learn(r)
+				}
+			}
+		})
+	}
 }
 
-func (s *store) askStore(ctx context.Context, leader uint64, asks []txn.Ask) {
+// askStore returns the primaries that are to be looked for elsewhere.
+func (s *store) askStore(ctx context.Context, leader uint64, asks []txn.Ask) (misdirected [][]byte) {
 	req := &pb.PushRequest{}
 	for _, ask := range asks {
 		req.Asks = append(req.Asks, &pb.PushRequest_Ask{Start: uint64(ask.Start), Primary: ask.Primary, Fence: uint64(ask.Fence), Abandoned: ask.Abandoned})
@@ -98,47 +129,49 @@ func (s *store) askStore(ctx context.Context, leader uint64, asks []txn.Ask) {
 	} else if peer, err := s.transport.Peer(leader); err == nil {
 		response, _ = peer.Push(ctx, req)
 	}
-	statuses := make([]txn.Status, len(asks))
+	answers := response.GetAnswers()
+	if len(answers) == len(asks) {
+		s.do(func() {
+			for i, a := range answers {
+				s.host.Answer(asks[i], txn.Status{MinCommit: timestamp.TS(a.MinCommit), Final: a.Final})
+			}
+		})
+	}
 	for i, ask := range asks {
-		if answers := response.GetAnswers(); len(answers) == len(asks) && !answers[i].Misdirected {
-			statuses[i] = txn.Status{MinCommit: timestamp.TS(answers[i].MinCommit), Final: answers[i].Final}
-		} else {
-			s.asker.replace(ask.Primary, nil)
+		if len(answers) != len(asks) || answers[i].Misdirected {
+			misdirected = append(misdirected, ask.Primary)
 		}
 	}
-	s.do(func() {
-		for i, ask := range asks {
-			s.host.Answer(ask, statuses[i])
-		}
-	})
+	return misdirected
 }
 
-// push answers asks. One whose range is in trouble must not keep the others from
-// their answers, so it is reported as misdirected after a while.
+// push answers asks. One that has to wait for long may be for a range that we have lost.
 func (s *store) push(ctx context.Context, req *pb.PushRequest) (*pb.PushResponse, error) {
 	type numbered struct {
 		i int
 		*pb.PushResponse_Answer
 	}
 	answered := make(chan numbered, len(req.Asks))
-	s.do(func() {
+	_, err := await(ctx, s, func(submitted func(struct{})) {
 		for i, a := range req.Asks {
 			ask := txn.Ask{Start: timestamp.TS(a.Start), Primary: a.Primary, Fence: timestamp.TS(a.Fence), Abandoned: a.Abandoned}
 			s.host.Push(ask, func(status txn.Status, err error) {
 				answered <- numbered{i, &pb.PushResponse_Answer{Misdirected: err != nil, MinCommit: uint64(status.MinCommit), Final: status.Final}}
 			})
 		}
+		submitted(struct{}{})
 	})
+	if err != nil {
+		return nil, err
+	}
 	response := &pb.PushResponse{Answers: slices.Repeat([]*pb.PushResponse_Answer{{Misdirected: true}}, len(req.Asks))}
-	patience := time.After(askTimeout / 2)
+	patience := time.After(answerPatience)
 	for range req.Asks {
 		select {
 		case a := <-answered:
 			response.Answers[a.i] = a.PushResponse_Answer
 		case <-patience:
 			return response, nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
 		}
 	}
 	return response, nil

@@ -104,8 +104,8 @@ func (s *store) reconcileForever() {
 		keys, _ := get(s, s.host.Doubts)
 		ctx, cancel := context.WithTimeout(s.ctx, reconcileInterval)
 		for _, key := range keys {
-			if known, err := s.link.Locate(ctx, key); err == nil && known != nil {
-				s.do(func() { s.host.Reconcile(key, known.Range) })
+			if known, err := s.link.Locate(ctx, key); err == nil && len(known) > 0 {
+				s.do(func() { s.host.Reconcile(key, known[0].Range) })
 			}
 		}
 		cancel()

@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -22,10 +23,10 @@ const (
 	fenceIntervalPerStore = 125 * time.Microsecond
 )
 
-func fenceInterval(syncsPerSecond float64, peers, stores int) time.Duration {
+func fenceInterval(syncsPerSecond float64, quiet bool, peers, stores int) time.Duration {
 	interval := min(time.Duration(syncsPerFence*float64(time.Second)/max(syncsPerSecond, 1)), maxBusyInterval)
 	interval = max(interval, minFenceInterval, time.Duration(stores)*fenceIntervalPerStore)
-	if syncsPerSecond < busySyncsPerSecond {
+	if quiet {
 		interval = max(interval, min(time.Duration(peers-1)*quietIntervalPerPeer, maxQuietInterval))
 	}
 	return interval
@@ -39,8 +40,8 @@ func lateness(fence timestamp.TS, interval time.Duration) time.Duration {
 // fenceForever sets the pace of watermarks, and so the floor of checkpoint lag.
 func (s *store) fenceForever() {
 	var interval time.Duration
-	var syncs uint64
-	var rate float64
+	var last replica.Counts
+	var quiet bool
 	for pacedAt := time.Now(); ; {
 		began := time.Now()
 		fence, err := s.link.Timestamp(s.ctx)
@@ -50,12 +51,14 @@ func (s *store) fenceForever() {
 		s.do(func() { s.host.Fence(fence) })
 		if stats, elapsed := s.stats.Load(), began.Sub(pacedAt); interval == 0 || elapsed >= 2*reportInterval {
 			view, _ := s.link.View()
-			rate = float64(stats.Syncs-syncs) / max(elapsed.Seconds(), 1)
-			interval = fenceInterval(rate, len(stats.Peers), len(view.Stores))
-			syncs, pacedAt = stats.Syncs, began
+			rate := float64(stats.Syncs-last.Syncs) / max(elapsed.Seconds(), 1)
+			// An old lock is passed only after two stores' fences, one after the other.
+			quiet = rate < busySyncsPerSecond && stats.Asks == last.Asks && stats.Pushes == last.Pushes
+			interval = fenceInterval(rate, quiet, len(stats.Peers), len(view.Stores))
+			last, pacedAt = stats.Counts, began
 		}
 		wait := interval - time.Since(began)
-		if rate < busySyncsPerSecond {
+		if quiet {
 			// Quiet stores drift into step. One waking then serves several frames, and
 			// the checkpoint does not wait for whichever store's turn is last.
 			wait -= lateness(fence, interval) / 2

@@ -8,7 +8,7 @@ import (
 )
 
 func TestQuietStoresDriftIntoStepFromAnyStart(t *testing.T) {
-	interval := fenceInterval(0, 8, 12)
+	interval := fenceInterval(0, true, 8, 12)
 	for offset := time.Duration(0); offset < interval; offset += time.Millisecond {
 		at := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(offset)
 		for range 10 {

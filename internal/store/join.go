@@ -69,7 +69,11 @@ func (p *process) runStore(ctx context.Context, previous uint64) error {
 	if err != nil {
 		return err
 	}
-	s, err := newStore(p, disk, joined)
+	fence, err := p.link.Timestamp(ctx)
+	if err != nil {
+		return err
+	}
+	s, err := newStore(p, disk, joined, fence)
 	if err != nil {
 		return fmt.Errorf("recover %s: %w; if it is damaged, remove it, and the store rejoins empty", p.dataDir(), err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/scan"
 	"github.com/rangefeed/rangefeed/internal/store/tikv"
 	"github.com/rangefeed/rangefeed/internal/store/transport"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -60,7 +61,7 @@ type store struct {
 	reportWatermarkAt    time.Time
 }
 
-func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse) (s *store, err error) {
+func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse, fence timestamp.TS) (s *store, err error) {
 	s = &store{
 		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk, asker: newAsker(), pacer: newPacer(), intake: intake{bell: make(chan struct{}, 1)},
 		inbox: make(chan func(), maxWaitingInputs), syncs: make(chan func(), 1), loopEnded: make(chan struct{}),
@@ -81,7 +82,7 @@ func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse) (s *stor
 	s.publisher = publisher.NewServer(s, s.do, publisher.Config{Cluster: joined.ClusterId, Store: s.id, Budget: budget, Metrics: p.metrics})
 	s.history = history.NewServer(s.publisher.Observer(), s.do, history.Config{Cluster: joined.ClusterId, Store: s.id, Budget: budget})
 	s.host, err = replica.Open(replica.Config{
-		Store: s.id, Incarnation: s.incarnation, Engine: disk, Limits: replica.DefaultLimits(),
+		Store: s.id, Incarnation: s.incarnation, Fence: fence, Engine: disk, Limits: replica.DefaultLimits(),
 		Env: s, Observer: observer{s.publisher.Observer(), s},
 	})
 	return s, err
@@ -106,7 +107,7 @@ func (s *store) run(ctx context.Context) error {
 	defer s.node.SetReady(false)
 	s.node.Log.Info("serving", "store", s.id, "replicas", s.stats.Load().Replicas)
 
-	for _, task := range []func(){s.tickForever, s.syncForever, s.fenceForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl} {
+	for _, task := range []func(){s.tickForever, s.syncForever, s.fenceForever, s.askForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl} {
 		s.wg.Go(task)
 	}
 	s.wg.Go(func() {

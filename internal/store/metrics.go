@@ -68,6 +68,7 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	counter("snapshots_installed", "Snapshots received and installed.", func(s stats) uint64 { return s.SnapshotsInstalled })
 	counter("replicas_destroyed", "Replicas removed from this store.", func(s stats) uint64 { return s.Destroyed })
 	counter("lock_asks", "Questions put to the primaries of old locks.", func(s stats) uint64 { return s.Asks })
+	counter("commits_turned_back", "Commits whose clients were sent for a later timestamp.", func(s stats) uint64 { return s.TurnedBack })
 	counter("garbage_bytes", "Bytes of old versions collected.", func(s stats) uint64 { return s.GarbageBytes })
 	return m
 }

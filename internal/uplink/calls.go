@@ -57,14 +57,11 @@ func (l *Link) Join(ctx context.Context, req *pb.JoinRequest) (*pb.JoinResponse,
 	return resp, nil
 }
 
-// Locate returns the range that holds key, or nil if control knows of none.
-// The answer was once true, but may be behind.
-func (l *Link) Locate(ctx context.Context, key []byte) (*pb.RangeState, error) {
-	ranges, err := l.Ranges(ctx, span.Key(key))
-	if len(ranges) == 0 {
-		return nil, err
-	}
-	return ranges[0], nil
+// Locate returns the ranges that hold some keys, which must be in order. It leaves out
+// those that control does not know. The answer was once true, but may be behind.
+func (l *Link) Locate(ctx context.Context, keys ...[]byte) ([]*pb.RangeState, error) {
+	resp, err := call(ctx, l, pb.ControlClient.LocateKeys, &pb.LocateKeysRequest{Keys: keys})
+	return resp.GetRanges(), err
 }
 
 // Ranges returns the ranges that overlap sp, in key order. They may be behind,

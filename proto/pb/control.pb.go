@@ -1280,6 +1280,51 @@ func (x *ListRangesRequest) GetLimit() uint32 {
 	return 0
 }
 
+type LocateKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order.
+	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateKeysRequest) Reset() {
+	*x = LocateKeysRequest{}
+	mi := &file_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateKeysRequest) ProtoMessage() {}
+
+func (x *LocateKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateKeysRequest.ProtoReflect.Descriptor instead.
+func (*LocateKeysRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LocateKeysRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type ListRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order, with gaps where no range is known.
@@ -1292,7 +1337,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1349,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1362,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeState {
@@ -1342,7 +1387,7 @@ type GetHorizonRequest struct {
 
 func (x *GetHorizonRequest) Reset() {
 	*x = GetHorizonRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1399,7 @@ func (x *GetHorizonRequest) String() string {
 func (*GetHorizonRequest) ProtoMessage() {}
 
 func (x *GetHorizonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1412,7 @@ func (x *GetHorizonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHorizonRequest.ProtoReflect.Descriptor instead.
 func (*GetHorizonRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 type GetHorizonResponse struct {
@@ -1380,7 +1425,7 @@ type GetHorizonResponse struct {
 
 func (x *GetHorizonResponse) Reset() {
 	*x = GetHorizonResponse{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1437,7 @@ func (x *GetHorizonResponse) String() string {
 func (*GetHorizonResponse) ProtoMessage() {}
 
 func (x *GetHorizonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1450,7 @@ func (x *GetHorizonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHorizonResponse.ProtoReflect.Descriptor instead.
 func (*GetHorizonResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetHorizonResponse) GetHorizon() uint64 {
@@ -1435,7 +1480,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1492,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1505,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hold) GetName() string {
@@ -1494,7 +1539,7 @@ type AckHoldRequest struct {
 
 func (x *AckHoldRequest) Reset() {
 	*x = AckHoldRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1551,7 @@ func (x *AckHoldRequest) String() string {
 func (*AckHoldRequest) ProtoMessage() {}
 
 func (x *AckHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1564,7 @@ func (x *AckHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckHoldRequest.ProtoReflect.Descriptor instead.
 func (*AckHoldRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AckHoldRequest) GetName() string {
@@ -1548,7 +1593,7 @@ type AckHoldResponse struct {
 
 func (x *AckHoldResponse) Reset() {
 	*x = AckHoldResponse{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1605,7 @@ func (x *AckHoldResponse) String() string {
 func (*AckHoldResponse) ProtoMessage() {}
 
 func (x *AckHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1618,7 @@ func (x *AckHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckHoldResponse.ProtoReflect.Descriptor instead.
 func (*AckHoldResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AckHoldResponse) GetHold() *Hold {
@@ -1600,7 +1645,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1657,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1670,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListHoldsRequest) GetName() string {
@@ -1646,7 +1691,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1703,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1716,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -1697,7 +1742,7 @@ type DeleteHoldRequest struct {
 
 func (x *DeleteHoldRequest) Reset() {
 	*x = DeleteHoldRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1754,7 @@ func (x *DeleteHoldRequest) String() string {
 func (*DeleteHoldRequest) ProtoMessage() {}
 
 func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1767,7 @@ func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldRequest.ProtoReflect.Descriptor instead.
 func (*DeleteHoldRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteHoldRequest) GetName() string {
@@ -1740,7 +1785,7 @@ type DeleteHoldResponse struct {
 
 func (x *DeleteHoldResponse) Reset() {
 	*x = DeleteHoldResponse{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1797,7 @@ func (x *DeleteHoldResponse) String() string {
 func (*DeleteHoldResponse) ProtoMessage() {}
 
 func (x *DeleteHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1810,7 @@ func (x *DeleteHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldResponse.ProtoReflect.Descriptor instead.
 func (*DeleteHoldResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -1880,7 +1925,9 @@ const file_control_proto_rawDesc = "" +
 	"\x11ListRangesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"Z\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"'\n" +
+	"\x11LocateKeysRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"Z\n" +
 	"\x12ListRangesResponse\x120\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x18.rangefeed.v1.RangeStateR\x06ranges\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\x13\n" +
@@ -1906,7 +1953,7 @@ const file_control_proto_rawDesc = "" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"'\n" +
 	"\x11DeleteHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12DeleteHoldResponse2\xe0\x04\n" +
+	"\x12DeleteHoldResponse2\xb1\x05\n" +
 	"\aControl\x12S\n" +
 	"\n" +
 	"Timestamps\x12\x1f.rangefeed.v1.TimestampsRequest\x1a .rangefeed.v1.TimestampsResponse(\x010\x01\x12=\n" +
@@ -1914,6 +1961,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06Attend\x12\x14.rangefeed.v1.Report\x1a\x14.rangefeed.v1.Notice(\x010\x01\x12O\n" +
 	"\n" +
 	"ListRanges\x12\x1f.rangefeed.v1.ListRangesRequest\x1a .rangefeed.v1.ListRangesResponse\x12O\n" +
+	"\n" +
+	"LocateKeys\x12\x1f.rangefeed.v1.LocateKeysRequest\x1a .rangefeed.v1.ListRangesResponse\x12O\n" +
 	"\n" +
 	"GetHorizon\x12\x1f.rangefeed.v1.GetHorizonRequest\x1a .rangefeed.v1.GetHorizonResponse\x12F\n" +
 	"\aAckHold\x12\x1c.rangefeed.v1.AckHoldRequest\x1a\x1d.rangefeed.v1.AckHoldResponse\x12L\n" +
@@ -1934,7 +1983,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_control_proto_goTypes = []any{
 	(StoreInfo_State)(0),       // 0: rangefeed.v1.StoreInfo.State
 	(*TimestampsRequest)(nil),  // 1: rangefeed.v1.TimestampsRequest
@@ -1953,59 +2002,62 @@ var file_control_proto_goTypes = []any{
 	(*Notice)(nil),             // 14: rangefeed.v1.Notice
 	(*CaptureList)(nil),        // 15: rangefeed.v1.CaptureList
 	(*ListRangesRequest)(nil),  // 16: rangefeed.v1.ListRangesRequest
-	(*ListRangesResponse)(nil), // 17: rangefeed.v1.ListRangesResponse
-	(*GetHorizonRequest)(nil),  // 18: rangefeed.v1.GetHorizonRequest
-	(*GetHorizonResponse)(nil), // 19: rangefeed.v1.GetHorizonResponse
-	(*Hold)(nil),               // 20: rangefeed.v1.Hold
-	(*AckHoldRequest)(nil),     // 21: rangefeed.v1.AckHoldRequest
-	(*AckHoldResponse)(nil),    // 22: rangefeed.v1.AckHoldResponse
-	(*ListHoldsRequest)(nil),   // 23: rangefeed.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),  // 24: rangefeed.v1.ListHoldsResponse
-	(*DeleteHoldRequest)(nil),  // 25: rangefeed.v1.DeleteHoldRequest
-	(*DeleteHoldResponse)(nil), // 26: rangefeed.v1.DeleteHoldResponse
-	(*RangeState)(nil),         // 27: rangefeed.v1.RangeState
-	(*Watermark)(nil),          // 28: rangefeed.v1.Watermark
-	(*Laggard)(nil),            // 29: rangefeed.v1.Laggard
-	(*Range)(nil),              // 30: rangefeed.v1.Range
+	(*LocateKeysRequest)(nil),  // 17: rangefeed.v1.LocateKeysRequest
+	(*ListRangesResponse)(nil), // 18: rangefeed.v1.ListRangesResponse
+	(*GetHorizonRequest)(nil),  // 19: rangefeed.v1.GetHorizonRequest
+	(*GetHorizonResponse)(nil), // 20: rangefeed.v1.GetHorizonResponse
+	(*Hold)(nil),               // 21: rangefeed.v1.Hold
+	(*AckHoldRequest)(nil),     // 22: rangefeed.v1.AckHoldRequest
+	(*AckHoldResponse)(nil),    // 23: rangefeed.v1.AckHoldResponse
+	(*ListHoldsRequest)(nil),   // 24: rangefeed.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),  // 25: rangefeed.v1.ListHoldsResponse
+	(*DeleteHoldRequest)(nil),  // 26: rangefeed.v1.DeleteHoldRequest
+	(*DeleteHoldResponse)(nil), // 27: rangefeed.v1.DeleteHoldResponse
+	(*RangeState)(nil),         // 28: rangefeed.v1.RangeState
+	(*Watermark)(nil),          // 29: rangefeed.v1.Watermark
+	(*Laggard)(nil),            // 30: rangefeed.v1.Laggard
+	(*Range)(nil),              // 31: rangefeed.v1.Range
 }
 var file_control_proto_depIdxs = []int32{
 	3,  // 0: rangefeed.v1.JoinRequest.memory:type_name -> rangefeed.v1.Memory
 	0,  // 1: rangefeed.v1.StoreInfo.state:type_name -> rangefeed.v1.StoreInfo.State
 	8,  // 2: rangefeed.v1.Report.greeting:type_name -> rangefeed.v1.Greeting
-	27, // 3: rangefeed.v1.Report.ranges:type_name -> rangefeed.v1.RangeState
-	28, // 4: rangefeed.v1.Report.watermark:type_name -> rangefeed.v1.Watermark
+	28, // 3: rangefeed.v1.Report.ranges:type_name -> rangefeed.v1.RangeState
+	29, // 4: rangefeed.v1.Report.watermark:type_name -> rangefeed.v1.Watermark
 	9,  // 5: rangefeed.v1.Report.stats:type_name -> rangefeed.v1.StoreStats
 	12, // 6: rangefeed.v1.Report.capture:type_name -> rangefeed.v1.CaptureState
 	3,  // 7: rangefeed.v1.Greeting.memory:type_name -> rangefeed.v1.Memory
 	10, // 8: rangefeed.v1.StoreStats.peers:type_name -> rangefeed.v1.PeerStats
 	11, // 9: rangefeed.v1.CaptureState.info:type_name -> rangefeed.v1.CaptureInfo
-	29, // 10: rangefeed.v1.CaptureState.held_by:type_name -> rangefeed.v1.Laggard
+	30, // 10: rangefeed.v1.CaptureState.held_by:type_name -> rangefeed.v1.Laggard
 	13, // 11: rangefeed.v1.CaptureState.readers:type_name -> rangefeed.v1.CaptureReader
 	6,  // 12: rangefeed.v1.Notice.stores:type_name -> rangefeed.v1.StoreInfo
-	30, // 13: rangefeed.v1.Notice.first_range:type_name -> rangefeed.v1.Range
+	31, // 13: rangefeed.v1.Notice.first_range:type_name -> rangefeed.v1.Range
 	15, // 14: rangefeed.v1.Notice.captures:type_name -> rangefeed.v1.CaptureList
 	11, // 15: rangefeed.v1.CaptureList.captures:type_name -> rangefeed.v1.CaptureInfo
-	27, // 16: rangefeed.v1.ListRangesResponse.ranges:type_name -> rangefeed.v1.RangeState
-	20, // 17: rangefeed.v1.AckHoldResponse.hold:type_name -> rangefeed.v1.Hold
-	20, // 18: rangefeed.v1.ListHoldsResponse.holds:type_name -> rangefeed.v1.Hold
+	28, // 16: rangefeed.v1.ListRangesResponse.ranges:type_name -> rangefeed.v1.RangeState
+	21, // 17: rangefeed.v1.AckHoldResponse.hold:type_name -> rangefeed.v1.Hold
+	21, // 18: rangefeed.v1.ListHoldsResponse.holds:type_name -> rangefeed.v1.Hold
 	1,  // 19: rangefeed.v1.Control.Timestamps:input_type -> rangefeed.v1.TimestampsRequest
 	4,  // 20: rangefeed.v1.Control.Join:input_type -> rangefeed.v1.JoinRequest
 	7,  // 21: rangefeed.v1.Control.Attend:input_type -> rangefeed.v1.Report
 	16, // 22: rangefeed.v1.Control.ListRanges:input_type -> rangefeed.v1.ListRangesRequest
-	18, // 23: rangefeed.v1.Control.GetHorizon:input_type -> rangefeed.v1.GetHorizonRequest
-	21, // 24: rangefeed.v1.Control.AckHold:input_type -> rangefeed.v1.AckHoldRequest
-	23, // 25: rangefeed.v1.Control.ListHolds:input_type -> rangefeed.v1.ListHoldsRequest
-	25, // 26: rangefeed.v1.Control.DeleteHold:input_type -> rangefeed.v1.DeleteHoldRequest
-	2,  // 27: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
-	5,  // 28: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
-	14, // 29: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
-	17, // 30: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
-	19, // 31: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
-	22, // 32: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
-	24, // 33: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
-	26, // 34: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
-	27, // [27:35] is the sub-list for method output_type
-	19, // [19:27] is the sub-list for method input_type
+	17, // 23: rangefeed.v1.Control.LocateKeys:input_type -> rangefeed.v1.LocateKeysRequest
+	19, // 24: rangefeed.v1.Control.GetHorizon:input_type -> rangefeed.v1.GetHorizonRequest
+	22, // 25: rangefeed.v1.Control.AckHold:input_type -> rangefeed.v1.AckHoldRequest
+	24, // 26: rangefeed.v1.Control.ListHolds:input_type -> rangefeed.v1.ListHoldsRequest
+	26, // 27: rangefeed.v1.Control.DeleteHold:input_type -> rangefeed.v1.DeleteHoldRequest
+	2,  // 28: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
+	5,  // 29: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
+	14, // 30: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
+	18, // 31: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
+	18, // 32: rangefeed.v1.Control.LocateKeys:output_type -> rangefeed.v1.ListRangesResponse
+	20, // 33: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
+	23, // 34: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
+	25, // 35: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
+	27, // 36: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2023,7 +2075,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

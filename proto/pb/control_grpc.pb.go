@@ -25,6 +25,7 @@ const (
 	Control_Join_FullMethodName       = "/rangefeed.v1.Control/Join"
 	Control_Attend_FullMethodName     = "/rangefeed.v1.Control/Attend"
 	Control_ListRanges_FullMethodName = "/rangefeed.v1.Control/ListRanges"
+	Control_LocateKeys_FullMethodName = "/rangefeed.v1.Control/LocateKeys"
 	Control_GetHorizon_FullMethodName = "/rangefeed.v1.Control/GetHorizon"
 	Control_AckHold_FullMethodName    = "/rangefeed.v1.Control/AckHold"
 	Control_ListHolds_FullMethodName  = "/rangefeed.v1.Control/ListHolds"
@@ -48,6 +49,8 @@ type ControlClient interface {
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Notice], error)
 	// ListRanges reads this node's directory, which may be behind.
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
+	// LocateKeys does too. It returns the ranges that hold some keys.
+	LocateKeys(ctx context.Context, in *LocateKeysRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
 	// GetHorizon is linearizable, as are the calls on consumers.
 	GetHorizon(ctx context.Context, in *GetHorizonRequest, opts ...grpc.CallOption) (*GetHorizonResponse, error)
 	AckHold(ctx context.Context, in *AckHoldRequest, opts ...grpc.CallOption) (*AckHoldResponse, error)
@@ -103,6 +106,16 @@ func (c *controlClient) ListRanges(ctx context.Context, in *ListRangesRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRangesResponse)
 	err := c.cc.Invoke(ctx, Control_ListRanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) LocateKeys(ctx context.Context, in *LocateKeysRequest, opts ...grpc.CallOption) (*ListRangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRangesResponse)
+	err := c.cc.Invoke(ctx, Control_LocateKeys_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -166,6 +179,8 @@ type ControlServer interface {
 	Attend(grpc.BidiStreamingServer[Report, Notice]) error
 	// ListRanges reads this node's directory, which may be behind.
 	ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error)
+	// LocateKeys does too. It returns the ranges that hold some keys.
+	LocateKeys(context.Context, *LocateKeysRequest) (*ListRangesResponse, error)
 	// GetHorizon is linearizable, as are the calls on consumers.
 	GetHorizon(context.Context, *GetHorizonRequest) (*GetHorizonResponse, error)
 	AckHold(context.Context, *AckHoldRequest) (*AckHoldResponse, error)
@@ -192,6 +207,9 @@ func (UnimplementedControlServer) Attend(grpc.BidiStreamingServer[Report, Notice
 }
 func (UnimplementedControlServer) ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ListRanges not implemented")
+}
+func (UnimplementedControlServer) LocateKeys(context.Context, *LocateKeysRequest) (*ListRangesResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method LocateKeys not implemented")
 }
 func (UnimplementedControlServer) GetHorizon(context.Context, *GetHorizonRequest) (*GetHorizonResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method GetHorizon not implemented")
@@ -272,6 +290,24 @@ func _Control_ListRanges_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).ListRanges(ctx, req.(*ListRangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_LocateKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LocateKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).LocateKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_LocateKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).LocateKeys(ctx, req.(*LocateKeysRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -362,6 +398,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRanges",
 			Handler:    _Control_ListRanges_Handler,
+		},
+		{
+			MethodName: "LocateKeys",
+			Handler:    _Control_LocateKeys_Handler,
 		},
 		{
 			MethodName: "GetHorizon",

@@ -66,7 +66,7 @@ func (m *machine) start() {
 	p := &process{machine: m, store: m.id, began: w.now}
 	p.account = account{led: map[uint64]span.Span{}, latest: make([]*promise, len(w.keys))}
 	p.Core = publisher.NewCore(source{p}, w.publisherLimits)
-	p.host, err = replica.Open(replica.Config{Store: m.id, Incarnation: self.Incarnation, Engine: m.disk, Env: p, Observer: p, Limits: w.hostLimits})
+	p.host, err = replica.Open(replica.Config{Store: m.id, Incarnation: self.Incarnation, Fence: w.control.timestamp(), Engine: m.disk, Env: p, Observer: p, Limits: w.hostLimits})
 	must(err)
 	m.process = p
 
@@ -248,17 +248,9 @@ func (p *process) Read(read func()) { p.after(p.w.latency(), read) }
 
 func (p *process) Ask(asks []txn.Ask) {
 	for _, ask := range asks {
-		answered := false
-		answer := func(status txn.Status) {
-			if !answered {
-				answered = true
-				p.host.Answer(ask, status)
-			}
-		}
-		p.after(500*ms, func() { answer(txn.Status{}) })
 		p.reach(p.w.control.locate(ask.Primary).Leader, nil, func(to *process) {
 			to.host.Push(ask, func(status txn.Status, _ error) {
-				to.reach(p.store, nil, func(*process) { p.do(func() { answer(status) }) })
+				to.reach(p.store, nil, func(*process) { p.do(func() { p.host.Answer(ask, status) }) })
 			})
 		})
 	}

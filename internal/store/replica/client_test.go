@@ -118,6 +118,8 @@ type client struct {
 	primary string
 	ttl     time.Duration
 	deletes bool
+	// An old client sends no min_commit_ts, and so is not pushed for a second.
+	old bool
 }
 
 func (c *rig) client() *client { return &client{rig: c, start: c.now(), ttl: time.Hour} }
@@ -128,10 +130,13 @@ func (t *client) prewrite(key string) txn.Command {
 	if t.deletes {
 		m.Op, m.Value = kvrpcpb.Op_Del, nil
 	}
-	return txn.Prewrite(&kvrpcpb.PrewriteRequest{
-		Mutations: []*kvrpcpb.Mutation{m}, PrimaryLock: []byte(t.primary),
-		StartVersion: uint64(t.start), MinCommitTs: uint64(t.start + 1), LockTtl: uint64(t.ttl.Milliseconds()),
-	})
+	req := &kvrpcpb.PrewriteRequest{
+		Mutations: []*kvrpcpb.Mutation{m}, PrimaryLock: []byte(t.primary), StartVersion: uint64(t.start), LockTtl: uint64(t.ttl.Milliseconds()),
+	}
+	if !t.old {
+		req.MinCommitTs = uint64(t.start + 1)
+	}
+	return txn.Prewrite(req)
 }
 
 func (t *client) lock(keys ...string) *client {

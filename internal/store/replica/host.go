@@ -53,7 +53,7 @@ type Env interface {
 	Sync(wait func())
 	// Read calls read elsewhere.
 	Read(read func())
-	// Ask puts each question to the leader of its primary, and then calls Host.Answer.
+	// Ask puts questions to the leaders of their primaries, and passes any answers to Host.Answer.
 	Ask([]txn.Ask)
 	// SendSnapshot calls Host.OpenSnapshot when it has room, and at last Host.SnapshotSent.
 	SendSnapshot(Transfer)
@@ -115,10 +115,12 @@ func DefaultLimits() Limits {
 // Config is what a host needs to run.
 type Config struct {
 	Store, Incarnation uint64
-	Engine             engine.Engine
-	Env                Env
-	Observer           Observer
-	Limits             Limits
+	// Fence was taken from the oracle after the last process ended.
+	Fence    timestamp.TS
+	Engine   engine.Engine
+	Env      Env
+	Observer Observer
+	Limits   Limits
 }
 
 // Counts are totals since the host began.
@@ -127,7 +129,8 @@ type Counts struct {
 	Proposals, Changes, Syncs, Frames uint64
 	Splits, Merges, MergesAborted     uint64
 	SnapshotsInstalled, Destroyed     uint64
-	Asks, GarbageBytes                uint64
+	Asks, Pushes, TurnedBack          uint64
+	GarbageBytes                      uint64
 }
 
 // A Host is all the replicas of one store.
@@ -138,6 +141,7 @@ type Host struct {
 	limits   Limits
 	disk     *journal
 	applier  txn.Applier
+	leeway   txn.Leeway
 	effects  txn.Effects // Reused for each entry.
 	view     txn.Range   // Reused for each evaluation.
 	scratch  []byte      // Reused for each proposal.
@@ -168,11 +172,14 @@ type Host struct {
 	peers   []*peer // By store.
 	probe   support.Probe
 	probeAt time.Duration
-	// nextFence awaits the end of the turn; stamp is the highest heard of at all.
-	nextFence, stamp timestamp.TS
-	roundWanted      bool
-	echoed           bool // Some peer has echoed a later probe in this turn.
-	watermarkOwed    bool
+	// nextFence awaits the end of the turn.
+	nextFence timestamp.TS
+	// stamp is the highest fence heard of at all. Every frame passes it on, so the votes
+	// that elect a leader bring it any fence that its predecessors had confirmed.
+	stamp         timestamp.TS
+	roundWanted   bool
+	echoed        bool // Some peer has echoed a later probe in this turn.
+	watermarkOwed bool
 
 	syncing           bool
 	synced, syncingTo uint64 // Records of the journal.
@@ -189,7 +196,7 @@ type Host struct {
 func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		self: support.Process{Store: cfg.Store, Incarnation: cfg.Incarnation},
-		env:  cfg.Env, observer: cfg.Observer, limits: cfg.Limits,
+		env:  cfg.Env, observer: cfg.Observer, limits: cfg.Limits, stamp: cfg.Fence,
 		disk:     &journal{Engine: cfg.Engine},
 		resolver: resolver.New(),
 		replicas: map[uint64]*replica{},
@@ -244,6 +251,7 @@ func (h *Host) drainAll() {
 // Tick says how much time has passed. No answer depends on its being right.
 func (h *Host) Tick(elapsed time.Duration) {
 	h.now += min(elapsed, maxTick)
+	h.counts.TurnedBack += uint64(h.leeway.Tick(h.now))
 	h.drainAll()
 	h.watchPeers()
 	h.holdElections()

@@ -92,6 +92,7 @@ func (h *Host) Receive(f *Frame) {
 	if news.Ignore || news.Behind {
 		return
 	}
+	h.stamp = max(h.stamp, f.header.Stamp)
 	if news.Echoed && p.Echoed.Fence != 0 {
 		p.roundTrip += (h.probe.Fence.Sub(p.Echoed.Fence) - p.roundTrip) / 8
 	}
@@ -192,7 +193,7 @@ func (h *Host) sendFrames() {
 }
 
 func (h *Host) sendFrame(p *peer, settled bool) {
-	header := support.Header{From: h.self, Synced: h.synced, Probe: h.probe, Urgent: p.urgent}
+	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent}
 	if p.Stamp(&header, h.now); header.Regrant != 0 {
 		h.each(func(r *replica) {
 			if r.testify(p); r.grantedTo == p.Store {

@@ -142,6 +142,7 @@ func (h *Host) apply(r *replica, e *raftpb.Entry) {
 		tookEffect = h.applyCommand(r, data[1:])
 	}
 	if l := r.leader; l != nil && !l.serving && e.GetTerm() == l.term && r.member() {
+		r.table.Inherit(h.stamp)
 		h.serve(r, 0)
 		h.observer.Lead(r.desc, l.term)
 		if l.removingFrom != nil {

@@ -86,6 +86,7 @@ func TestWhatArrivedInASnapshotIsInTheFeedOfItsNewLeader(t *testing.T) {
 	txn := c.client().lock("p", "z")
 	commit := txn.commit("p", c.now())
 	c.nodes[1].clockStopped = true // It leaves the secondary's lock alone.
+	c.nodes[3].mute = true
 	c.leaveBehind()
 	c.heal()
 	n := c.nodes[3]
@@ -95,6 +96,7 @@ func TestWhatArrivedInASnapshotIsInTheFeedOfItsNewLeader(t *testing.T) {
 		t.Fatalf("the feed has %v, want %v", got, want)
 	}
 	n.staysBelow("z", commit)
+	n.mute = false
 	if n.passes("z", commit); !n.sent("z", commit) {
 		t.Fatal("the lock that came in the snapshot was not finished")
 	}

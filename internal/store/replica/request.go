@@ -80,7 +80,7 @@ func (h *Host) run(req *Request) {
 		req.Done(nil, h.staleError(r, req.Version))
 	case r.frozen || slices.ContainsFunc(req.Command.Keys, l.latched):
 		h.park(r, req, ErrBusy)
-	case req.round > l.resolved.Quorum().Confirmed(h.probe).Round:
+	case req.round != 0 && req.round > l.resolved.Quorum().Confirmed(h.probe).Round:
 		h.confirming.add(r)
 		h.park(r, req, ErrBusy)
 	default:
@@ -142,8 +142,9 @@ func (h *Host) retryParked(r *replica) {
 func (h *Host) evaluate(r *replica, req *Request) {
 	l := r.leader
 	h.view = txn.Range{
-		Span: r.desc.Span(), Table: r.table, Applier: &h.applier,
-		Fence: h.stamp, Resolved: h.resolver.Resolved(&l.resolved), Horizon: h.horizon, Now: h.now,
+		Span: r.desc.Span(), Table: r.table, Applier: &h.applier, Leeway: &h.leeway,
+		Fence: h.stamp, Confirmed: l.resolved.Quorum().Confirmed(h.probe).Fence,
+		Resolved: h.resolver.Resolved(&l.resolved), Horizon: h.horizon, Now: h.now,
 	}
 	out := req.Command.Eval(&h.view)
 	if req.round == 0 {

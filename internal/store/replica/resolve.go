@@ -7,6 +7,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
+// maxPushParkedTime is short because the question will be put again.
+const maxPushParkedTime = 2 * TickInterval
+
 // Fence takes a timestamp that the oracle has just handed out. Leadership is
 // confirmed after this call, and a watermark follows.
 func (h *Host) Fence(fence timestamp.TS) {
@@ -44,12 +47,13 @@ func (h *Host) publishWatermark() {
 
 // Push answers another store's question, if the primary's range is led here.
 func (h *Host) Push(ask txn.Ask, done func(txn.Status, error)) {
+	h.counts.Pushes++
 	h.stamp = max(h.stamp, ask.Fence)
-	h.Submit(&Request{Command: txn.Push(ask), Done: func(reply any, err error) {
+	h.run(&Request{Command: txn.Push(ask), deadline: h.now + maxPushParkedTime, Done: func(reply any, err error) {
 		status, _ := reply.(txn.Status)
 		done(status, err)
 	}})
 }
 
-// Answer takes the outcome of one of Env.Ask's questions: the zero Status if it failed.
-func (h *Host) Answer(ask txn.Ask, status txn.Status) { h.resolver.Answer(ask, status, h.now) }
+// Answer takes the answer to one of Env.Ask's questions.
+func (h *Host) Answer(ask txn.Ask, status txn.Status) { h.resolver.Answer(ask, status) }

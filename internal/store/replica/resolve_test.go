@@ -87,7 +87,9 @@ func TestSupportIsWithdrawnRangeByRange(t *testing.T) {
 
 func TestANewLeaderResolvesNothingUntilItHasAppliedItsPredecessorsLocks(t *testing.T) {
 	c := newRig(t, 3)
-	txn := c.client().lock("k") // No follower has yet heard that this is committed.
+	txn := c.client()
+	txn.old = true
+	txn.lock("k") // No follower has yet heard that this is committed.
 	commit := c.now()
 	c.nodes[1].losePower(0)
 	var next *node
@@ -109,12 +111,12 @@ func TestANewLeaderResolvesNothingUntilItHasAppliedItsPredecessorsLocks(t *testi
 func TestACommitExactlyAtThePushedTimestampIsStillToCome(t *testing.T) {
 	c := newRig(t, 3)
 	n, txn := c.nodes[1], c.client().lock("k")
-	lowest := func() timestamp.TS { return n.replica("k").table.Holders()[0].MinCommit }
-	stamped := lowest()
-	c.until("the lock is pushed", func() bool { return lowest() > stamped })
+	stamped := c.leastCommit("k")
+	c.run(time.Second)
+	n.mute = true
 	c.run(3 * TickInterval)
-	pushed := lowest()
-	if n.resolved("k") != pushed-1 {
+	pushed := c.leastCommit("k")
+	if pushed == stamped || n.resolved("k") != pushed-1 {
 		t.Fatalf("pushed to %d, and resolved to %d", pushed, n.resolved("k"))
 	}
 	if refusal := txn.tryCommit("k", pushed-1); refusal.GetCommitTsExpired() == nil {
@@ -133,7 +135,7 @@ func TestALongTransactionNeitherHoldsTheWatermarkNorIsAborted(t *testing.T) {
 	txn := c.client().lock("a", "z")
 	for range 20 {
 		c.run(500 * time.Millisecond)
-		if lag := c.oracle.Sub(min(c.nodes[1].resolved("a"), c.nodes[2].resolved("z"))); lag > 400*time.Millisecond {
+		if lag := c.oracle.Sub(min(c.nodes[1].resolved("a"), c.nodes[2].resolved("z"))); lag > 100*time.Millisecond {
 			t.Fatalf("the lock holds the watermark %s back", lag)
 		}
 	}
@@ -315,7 +317,7 @@ func TestAnOrphansLocksInHundredsOfRangesGoTogether(t *testing.T) {
 			t.Fatalf("%s is still held", key)
 		}
 	}
-	if asks := n.host.Stats().Asks; asks > 30 {
+	if asks := n.host.Stats().Asks; asks > uint64(txn.ttl/TickInterval)+5 { // One a fence, and not one a range.
 		t.Errorf("one transaction took %d questions", asks)
 	}
 	if reply := c.call(get(keys[299], c.now())).(*kvrpcpb.GetResponse); !reply.NotFound {

@@ -42,6 +42,8 @@ type node struct {
 
 	// A node whose clock stands still never suspects a peer.
 	clockStopped, diskHeld bool
+	mute                   bool // Its questions are lost.
+	fenceless              bool // It cannot reach the oracle.
 	sync                   func()
 	behind                 bool
 	promises               []promise
@@ -153,7 +155,9 @@ func (c *rig) tick() {
 		} else {
 			n.host.Tick(TickInterval)
 		}
-		n.host.Fence(c.now())
+		if !n.fenceless {
+			n.host.Fence(c.now())
+		}
 	}
 }
 
@@ -180,7 +184,7 @@ func (c *rig) until(what string, done func() bool) {
 func (n *node) start() {
 	var err error
 	n.Core = publisher.NewCore(source{n}, publisher.Limits{})
-	n.host, err = Open(Config{Store: n.id, Incarnation: uint64(n.rig.now()), Engine: n.disk, Env: n, Observer: n, Limits: n.rig.limits})
+	n.host, err = Open(Config{Store: n.id, Incarnation: uint64(n.rig.now()), Fence: n.rig.now(), Engine: n.disk, Env: n, Observer: n, Limits: n.rig.limits})
 	n.rig.must(err)
 }
 
@@ -221,14 +225,15 @@ func (n *node) Fatal(err error)         { n.rig.Fatal(err) }
 
 // Ask is not hindered by cuts, so even an isolated store gets its answers.
 func (n *node) Ask(asks []txn.Ask) {
+	if n.mute {
+		return
+	}
 	c, host := n.rig, n.host
 	for _, ask := range asks {
 		c.events = append(c.events, func() {
 			answer := func(status txn.Status, _ error) { c.events = append(c.events, func() { host.Answer(ask, status) }) }
 			if to := c.leader(string(ask.Primary)); to != nil {
 				to.host.Push(ask, answer)
-			} else {
-				answer(txn.Status{}, nil)
 			}
 		})
 	}

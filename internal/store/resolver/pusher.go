@@ -1,7 +1,9 @@
 package resolver
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/store/txn"
@@ -10,23 +12,21 @@ import (
 
 const (
 	// askAfter is the age at which a lock is asked about. Nearly all are gone by then.
-	askAfter = 100 * time.Millisecond
-	// In an overload ordinary transactions grow that old too, and pushing them
-	// only adds work. So the age doubles after each window in which too many of
-	// those asked about went on to commit, and halves after a calm one.
-	pacingWindow         = 250 * time.Millisecond
-	maxNeedlessPerWindow = 64
-	maxAskDoublings      = 5
-	askEvery             = 50 * time.Millisecond
+	askAfter = 50 * time.Millisecond
+	// All questions go out together, so that they share messages. In an overload
+	// ordinary transactions grow old too, so each one lengthens the pause that follows.
+	askEvery    = 20 * time.Millisecond
+	pausePerAsk = 50 * time.Microsecond
+	// maxAsks bounds one batch. Those that hold the feed furthest back go first.
+	maxAsks = 1024
 	// finishEvery paces the finishing of one transaction's locks, should a try fail.
 	finishEvery = 250 * time.Millisecond
-	// maxAsksInFlight keeps pushing from feeding an overload. Other locks wait their turn.
-	maxAsksInFlight = 2048
 )
 
 // Work is what the store must do to get locks out of the way.
 type Work struct {
-	// Asks go to the primaries' leaders. Each must get one Answer, if only an empty one.
+	// Asks go to the primaries' leaders, the most pressing first. Any may be dropped:
+	// it is put again for as long as it matters.
 	Asks     []txn.Ask
 	Finishes []Finish
 }
@@ -47,43 +47,38 @@ type txnID struct {
 // An inquiry is one old transaction, however many ranges it has locks in.
 type inquiry struct {
 	status   txn.Status
-	asking   bool
-	askAt    time.Duration
 	finishAt time.Duration
 	// These are round numbers.
 	seen, finishing uint64
 }
 
-type pusher struct {
-	txns     map[txnID]*inquiry
-	inFlight int
+// A question is about locks that hold their range below bound.
+type question struct {
+	*txn.Holder
+	bound timestamp.TS
+}
 
-	doublings, needless int
-	windowEnd           time.Duration
+type pusher struct {
+	txns map[txnID]*inquiry
+	// askAt is on the oracle's clock, which is finer than the host's.
+	askAt timestamp.TS
 
 	// The round under way.
-	round uint64
-	fence timestamp.TS
-	now   time.Duration
-	work  Work
+	round     uint64
+	fence     timestamp.TS
+	now       time.Duration
+	questions []question
+	work      Work
 }
 
 func (p *pusher) begin(fence timestamp.TS, now time.Duration) {
-	if now >= p.windowEnd {
-		if limit := maxNeedlessPerWindow << p.doublings; p.needless > limit { // The window grows too.
-			p.doublings = min(p.doublings+1, maxAskDoublings)
-		} else if p.needless < limit/4 {
-			p.doublings = max(p.doublings-1, 0)
-		}
-		p.needless, p.windowEnd = 0, now+pacingWindow<<p.doublings
-	}
 	p.round++
 	p.fence, p.now, p.work = fence, now, Work{}
 }
 
 // consider plans what h needs, and returns the least timestamp it can commit at.
 func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
-	if p.now-h.Since < askAfter<<p.doublings {
+	if p.now-h.Since < askAfter {
 		return h.MinCommit
 	}
 	q := p.txns[txnID{h.Start, string(h.Primary)}]
@@ -91,7 +86,7 @@ func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
 		q = &inquiry{}
 		p.txns[txnID{h.Start, string(h.Primary)}] = q
 	}
-	q.seen = p.round
+	bound := max(h.MinCommit, q.status.MinCommit)
 	switch {
 	case q.status.Final:
 		if p.now >= q.finishAt {
@@ -101,32 +96,31 @@ func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
 		if n := len(p.work.Finishes); q.finishing == p.round && (n == 0 || p.work.Finishes[n-1] != f) {
 			p.work.Finishes = append(p.work.Finishes, f)
 		}
-	case !q.asking && p.now >= q.askAt && p.inFlight < maxAsksInFlight:
-		q.asking = true
-		p.inFlight++
-		p.work.Asks = append(p.work.Asks, txn.Ask{Start: h.Start, Primary: h.Primary, Fence: p.fence, Abandoned: h.Abandoned(p.fence, p.now)})
+	case q.seen != p.round && p.fence >= p.askAt:
+		p.questions = append(p.questions, question{h, bound})
 	}
-	return max(h.MinCommit, q.status.MinCommit)
+	q.seen = p.round
+	return bound
 }
 
 func (p *pusher) end() Work {
-	maps.DeleteFunc(p.txns, func(_ txnID, q *inquiry) bool {
-		over := q.seen != p.round && !q.asking
-		if rolledBack := q.status.Final && q.status.MinCommit == 0; over && !rolledBack {
-			p.needless++
-		}
-		return over
-	})
+	maps.DeleteFunc(p.txns, func(_ txnID, q *inquiry) bool { return q.seen != p.round })
+	if len(p.questions) == 0 {
+		return p.work
+	}
+	slices.SortStableFunc(p.questions, func(a, b question) int { return cmp.Compare(a.bound, b.bound) })
+	for _, q := range p.questions[:min(len(p.questions), maxAsks)] {
+		p.work.Asks = append(p.work.Asks, txn.Ask{Start: q.Start, Primary: q.Primary, Fence: p.fence, Abandoned: q.Abandoned(p.fence, p.now)})
+	}
+	clear(p.questions)
+	p.questions, p.askAt = p.questions[:0], p.fence.Add(max(askEvery, time.Duration(len(p.work.Asks))*pausePerAsk))
 	return p.work
 }
 
 // Answer takes in what an Ask's primary said.
-func (rs *Resolver) Answer(ask txn.Ask, status txn.Status, now time.Duration) {
-	p := &rs.pusher
-	q := p.txns[txnID{ask.Start, string(ask.Primary)}]
-	p.inFlight--
-	q.asking, q.askAt = false, now+askEvery
-	if status.Final || status.MinCommit > q.status.MinCommit {
+func (rs *Resolver) Answer(ask txn.Ask, status txn.Status) {
+	q := rs.pusher.txns[txnID{ask.Start, string(ask.Primary)}]
+	if q != nil && !q.status.Final && (status.Final || status.MinCommit > q.status.MinCommit) {
 		q.status = status
 	}
 }

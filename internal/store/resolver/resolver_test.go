@@ -184,13 +184,14 @@ func TestAnOldTransactionIsAskedAboutOnceAndFinishedInEachRange(t *testing.T) {
 		if _, work := s.rounds(askAfter - interval); work.Asks != nil {
 			t.Fatalf("a young lock was asked about: %v", work)
 		}
-		_, work := s.rounds(time.Second)
+		s.rounds(time.Second)
+		_, work := s.rounds(askEvery)
 		if len(work.Asks) != 1 {
 			t.Fatalf("asked %v", work.Asks)
 		}
 		pushed := s.probe.Fence
-		s.Answer(work.Asks[0], txn.Status{MinCommit: pushed}, s.now)
-		w, work := s.rounds(2 * askEvery)
+		s.Answer(work.Asks[0], txn.Status{MinCommit: pushed})
+		w, work := s.rounds(askEvery)
 		if promised(w, a) != pushed-1 || promised(w, b) != pushed-1 || len(work.Asks) != 1 {
 			t.Fatalf("after a push to %d: %v, %v", pushed, w, work)
 		}
@@ -200,7 +201,7 @@ func TestAnOldTransactionIsAskedAboutOnceAndFinishedInEachRange(t *testing.T) {
 		if committed {
 			fate.MinCommit, want = pushed+5, pushed+4
 		}
-		s.Answer(work.Asks[0], fate, s.now)
+		s.Answer(work.Asks[0], fate)
 		w, work = s.round()
 		if promised(w, a) != want || !slices.Equal(work.Finishes, []Finish{{1, 7, fate.MinCommit}, {2, 7, fate.MinCommit}}) {
 			t.Fatalf("after %+v: %v, %v", fate, w, work)
@@ -216,24 +217,39 @@ func TestAnOldTransactionIsAskedAboutOnceAndFinishedInEachRange(t *testing.T) {
 	}
 }
 
-func TestQuestionsInFlightAreBoundedAndEveryLockGetsItsTurn(t *testing.T) {
+func TestQuestionsAreBoundedAndEveryLockGetsItsTurn(t *testing.T) {
+	const locks = 3*maxAsks + 10
 	s := newStore()
 	r := s.add(0)
-	for i := range timestamp.TS(maxAsksInFlight + 10) {
+	for i := range timestamp.TS(locks) {
 		s.lock(r, i+1)
 	}
-	asked := map[timestamp.TS]bool{}
-	for range 2 {
-		_, work := s.rounds(2 * askAfter)
-		if len(work.Asks) > maxAsksInFlight {
-			t.Fatalf("%d are in flight", len(work.Asks))
-		}
+	asks, worst := 0, time.Duration(0)
+	for s.now < 2*time.Second {
+		w, work := s.round()
+		asks, worst = asks+len(work.Asks), max(worst, s.probe.Fence.Sub(promised(w, r)))
 		for _, ask := range work.Asks {
-			asked[ask.Start] = true
-			s.Answer(ask, txn.Status{MinCommit: ask.Fence + 1}, s.now)
+			s.Answer(ask, txn.Status{MinCommit: ask.Fence + 1})
 		}
 	}
-	if len(asked) != maxAsksInFlight+10 {
-		t.Fatalf("%d of %d were asked about", len(asked), maxAsksInFlight+10)
+	if asks > int(s.now/pausePerAsk)+maxAsks || worst > 400*time.Millisecond {
+		t.Fatalf("%d questions in %s, and the range was up to %s behind", asks, s.now, worst)
+	}
+}
+
+func TestALateAnswerUndoesNothing(t *testing.T) {
+	s := newStore()
+	r := s.add(0)
+	s.lock(r, 7)
+	_, work := s.rounds(time.Second)
+	s.Answer(work.Asks[0], txn.Status{Final: true})
+	s.Answer(work.Asks[0], txn.Status{MinCommit: s.probe.Fence})
+	if _, work := s.round(); !slices.Equal(work.Finishes, []Finish{{1, 7, 0}}) {
+		t.Fatalf("a rollback was followed by %v", work)
+	}
+	s.unlock(r, 7)
+	s.round()
+	if s.Answer(work.Asks[0], txn.Status{Final: true}); len(s.pusher.txns) > 0 {
+		t.Fatal("a transaction without locks is remembered")
 	}
 }

@@ -45,6 +45,7 @@ type Header struct {
 	To     uint64
 	Synced uint64 // The sender's count of synced writes.
 	Seq    uint64
+	Stamp  timestamp.TS // The highest fence that the sender has heard of.
 	Probe  Probe
 	Urgent bool   // Echo at once, instead of with the next frame.
 	Deaf   bool   // The sender has had no frame from the receiver lately.
@@ -59,7 +60,7 @@ type Header struct {
 
 // Append encodes the header.
 func (h *Header) Append(b []byte) []byte {
-	return wire.AppendUints(b, h.From.Store, h.From.Incarnation, h.From.Started, h.To, h.Synced, h.Seq,
+	return wire.AppendUints(b, h.From.Store, h.From.Incarnation, h.From.Started, h.To, h.Synced, h.Seq, uint64(h.Stamp),
 		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), wire.Flag(h.Deaf), h.Losses,
 		h.Addressee, h.Echo.Round, uint64(h.Echo.Fence), h.Regrant, wire.Flag(h.Behind))
 }
@@ -67,7 +68,7 @@ func (h *Header) Append(b []byte) []byte {
 // ReadHeader decodes a header.
 func ReadHeader(r *wire.Reader) Header {
 	return Header{
-		From: Process{r.Uint(), r.Uint(), r.Uint()}, To: r.Uint(), Synced: r.Uint(), Seq: r.Uint(),
+		From: Process{r.Uint(), r.Uint(), r.Uint()}, To: r.Uint(), Synced: r.Uint(), Seq: r.Uint(), Stamp: timestamp.TS(r.Uint()),
 		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Deaf: r.Flag(), Losses: r.Uint(),
 		Addressee: r.Uint(), Echo: Probe{r.Uint(), timestamp.TS(r.Uint())}, Regrant: r.Uint(), Behind: r.Flag(),
 	}

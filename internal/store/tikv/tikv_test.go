@@ -38,7 +38,7 @@ type store struct {
 }
 
 func newStore() *store {
-	return &store{Range: txn.Range{Table: &txn.Table{}, Applier: &txn.Applier{Engine: engine.NewMemory()}}}
+	return &store{Range: txn.Range{Table: &txn.Table{}, Applier: &txn.Applier{Engine: engine.NewMemory()}, Leeway: &txn.Leeway{}}}
 }
 
 func (s *store) ID() uint64               { return 1 }

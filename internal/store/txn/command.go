@@ -29,9 +29,12 @@ type Range struct {
 	Span    span.Span
 	Table   *Table
 	Applier *Applier
+	Leeway  *Leeway
 	// Fence is a recent timestamp from the oracle. A transaction that is still
 	// taking locks will commit above it.
 	Fence timestamp.TS
+	// Confirmed is a fence that was taken before any later leader was elected.
+	Confirmed timestamp.TS
 	// Resolved is what the feed has been promised: no commit at or below it.
 	Resolved timestamp.TS
 	Horizon  timestamp.TS
@@ -79,7 +82,7 @@ func (r *Range) ending(key []byte, start timestamp.TS) (end mvcc.Version, err er
 func (l *lock) info() *kvrpcpb.LockInfo {
 	info := &kvrpcpb.LockInfo{
 		Key: l.Key, PrimaryLock: l.holder.Primary, LockVersion: uint64(l.holder.Start),
-		LockTtl: l.ttlMillis, TxnSize: uint64(l.holder.locks), MinCommitTs: uint64(l.minCommit),
+		LockTtl: l.ttlMillis, TxnSize: uint64(l.holder.locks), MinCommitTs: uint64(l.leastCommit()),
 	}
 	switch l.kind {
 	case mvcc.Delete:

@@ -9,7 +9,7 @@
 //   - A key has at most one lock, and its commits are in timestamp order.
 //   - A transaction's fate is the version on its primary key.
 //   - Only a primary's lock can turn a commit back, and never one at or above
-//     its MinCommit unless the range was already resolved past it.
+//     its MinCommit and its floor unless the range was already resolved past it.
 //
 // The caller keeps two commands from having effects in flight on one key.
 package txn

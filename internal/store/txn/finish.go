@@ -63,11 +63,18 @@ func (r *Range) commit(req *kvrpcpb.CommitRequest) Outcome {
 // turnBack refuses to commit a primary at a timestamp that readers or the feed
 // have been told it is above. A secondary is never refused: its fate is sealed.
 func (r *Range) turnBack(l *lock, commit timestamp.TS) *kvrpcpb.KeyError {
-	least := max(l.minCommit, r.Resolved+1)
-	if !l.primary || commit >= least {
+	if !l.primary {
 		return nil
 	}
-	l.holder.turnBack(commit, r.Now)
+	least := max(l.leastCommit(), r.Resolved+1)
+	if commit >= least {
+		r.Leeway.admit(commit, r.Confirmed)
+		return nil
+	}
+	if h := l.holder; commit != h.refused { // One request is evaluated more than once.
+		h.refused, h.heardAt, h.turnedBack = commit, r.Now, min(h.turnedBack+1, maxTurnedBack)
+		r.Leeway.turnedBack++
+	}
 	return &kvrpcpb.KeyError{CommitTsExpired: &kvrpcpb.CommitTsExpired{
 		StartTs: uint64(l.holder.Start), AttemptedCommitTs: uint64(commit), Key: l.Key, MinCommitTs: uint64(least),
 	}}

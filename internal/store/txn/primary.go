@@ -9,18 +9,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-const (
-	// raisePause is the least time between two raises of a primary for the feed.
-	// It doubles each time the commit is turned back, so that a client of any
-	// slowness finds a gap to commit in.
-	raisePause        = 200 * time.Millisecond
-	maxPauseDoublings = 8
-	// unpushableGrace spares a client that may not know to retry its commit.
-	unpushableGrace = time.Second
-	// maxSilence is how long the feed waits, by this store's clock, before it
-	// believes the oracle's that a transaction is past its time to live.
-	maxSilence = 3 * time.Second
-)
+// maxSilence is how long the feed waits, by this store's clock, before it
+// believes the oracle's that a transaction is past its time to live.
+const maxSilence = 3 * time.Second
 
 func expired(start timestamp.TS, ttlMillis uint64, now timestamp.TS) bool {
 	return now > start && uint64(now>>timestamp.LogicalBits-start>>timestamp.LogicalBits) > ttlMillis
@@ -33,18 +24,11 @@ func (h *Holder) Abandoned(fence timestamp.TS, now time.Duration) bool {
 	return expired(h.Start, h.ttlMillis, fence) && silence >= min(h.ttlMillis, uint64(maxSilence.Milliseconds()))
 }
 
-func (h *Holder) turnBack(commit timestamp.TS, now time.Duration) {
-	if commit != h.refused { // One request is evaluated more than once.
-		h.refused, h.turnedBack = commit, min(h.turnedBack+1, maxPauseDoublings)
-		h.heardAt, h.raiseAt = now, now+raisePause<<h.turnedBack
-	}
-}
-
 // An Ask is a store's question about a transaction whose locks hold it back.
 type Ask struct {
 	Start   timestamp.TS
 	Primary []byte
-	// Fence was taken before the question was put.
+	// Fence is the oracle's time, against which the time to live is measured.
 	Fence timestamp.TS
 	// Abandoned is the asker's own view, which decides if the primary is absent.
 	Abandoned bool
@@ -70,19 +54,14 @@ func Push(ask Ask) Command {
 	return Command{Keys: [][]byte{ask.Primary}, Eval: func(r *Range) Outcome {
 		rollBack := Outcome{Reply: rolledBack, Effects: oneKey(opRollback, ask.Start, ask.Primary)}
 		if l := r.Table.heldBy(ask.Primary, ask.Start); l != nil {
-			h := l.holder
 			switch {
 			case !l.primary: // Its client named two primaries. Nothing can be said.
 				return Outcome{Reply: Status{}, Certain: true}
-			case h.Abandoned(ask.Fence, r.Now):
+			case l.holder.Abandoned(ask.Fence, r.Now):
 				return rollBack
-			case l.minCommit > ask.Fence, r.Now < h.raiseAt, !h.pushable && r.Now < h.Since+unpushableGrace:
-				return Outcome{Reply: Status{MinCommit: l.minCommit}, Certain: true}
 			}
-			h.raiseAt = r.Now + raisePause<<h.turnedBack
-			e := oneKey(opExtend, ask.Start, ask.Primary)
-			e.ts = max(ask.Fence, r.Fence) + 1
-			return Outcome{Reply: Status{MinCommit: e.ts}, Effects: e}
+			r.raise(l)
+			return Outcome{Reply: Status{MinCommit: l.leastCommit()}, Certain: true}
 		}
 		end, err := r.ending(ask.Primary, ask.Start)
 		switch {
@@ -95,8 +74,9 @@ func Push(ask Ask) Command {
 		case ask.Abandoned, ask.Start <= r.Horizon:
 			return rollBack
 		}
-		// The commit timestamp is taken after the primary is locked, which is later.
-		return Outcome{Reply: Status{MinCommit: ask.Fence + 1}}
+		// The commit timestamp is taken after the primary is locked. Whichever leader
+		// locks it does so after the last fence that was confirmed here.
+		return Outcome{Reply: Status{MinCommit: r.Confirmed + 1}, Certain: true}
 	}}
 }
 

@@ -25,7 +25,7 @@ type leader struct {
 }
 
 func newLeader(t *testing.T) *leader {
-	return &leader{Range{Table: &Table{}, Applier: &Applier{Engine: engine.NewMemory()}}, t}
+	return &leader{Range{Table: &Table{}, Applier: &Applier{Engine: engine.NewMemory()}, Leeway: &Leeway{}}, t}
 }
 
 func (l *leader) check(err error) {
@@ -147,12 +147,16 @@ func (l *leader) line(a args) string {
 	case "at": // The oracle's time and the store's clock both.
 		l.Fence, l.Now = timestamp.TS(a.ts("time")), time.Duration(a.number("time"))*time.Millisecond
 		l.Resolved = max(l.Resolved, timestamp.TS(a.ts("resolved")))
+		if !a.HasArg("unconfirmed") {
+			l.Confirmed = l.Fence
+		}
 		return ""
 	case "collect":
 		l.collect(timestamp.TS(a.ts("horizon")))
 		return ""
 	case "restart":
 		l.restart()
+		l.Table.Inherit(l.Fence)
 		return ""
 	case "prewrite":
 		c = a.prewrite()

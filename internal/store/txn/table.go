@@ -21,6 +21,7 @@ type lock struct {
 	prev, next *lock   // Among its holder's.
 	valueBytes int
 	minCommit  timestamp.TS
+	floor      timestamp.TS // Of a primary. See floor.go.
 	ttlMillis  uint64
 	primary    bool
 	saved      bool // The engine has this lock, though perhaps with lower numbers.
@@ -43,10 +44,10 @@ type Holder struct {
 	locks     int
 	newest    *lock
 
-	// These pace the raising of a primary. Only the leader keeps them.
-	heardAt, raiseAt time.Duration
-	turnedBack       int
-	refused          timestamp.TS
+	// These are what the leader has seen of the client.
+	heardAt    time.Duration
+	turnedBack int
+	refused    timestamp.TS
 }
 
 // A Table is a range's locks, and what it knows of its versions without reading.

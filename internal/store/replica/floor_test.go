@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// leastCommit returns the least timestamp at which the lock on key may be committed.
+func (c *rig) leastCommit(key string) timestamp.TS {
+	reply := c.call(txn.Prewrite(&kvrpcpb.PrewriteRequest{Mutations: []*kvrpcpb.Mutation{{Key: []byte(key)}}, StartVersion: uint64(c.now())}))
+	return timestamp.TS(reply.(*kvrpcpb.PrewriteResponse).Errors[0].Locked.MinCommitTs)
+}
+
+// push returns what n says of the transaction, which may be nothing.
+func (t *client) push(n *node) (said timestamp.TS) {
+	n.host.Push(txn.Ask{Start: t.start, Primary: []byte(t.primary), Fence: t.now()}, func(s txn.Status, _ error) { said = s.MinCommit })
+	return said
+}
+
+// pushedPast returns a timestamp that store 1 has promised that the transaction is above.
+// From now on stores 2 and 3 get no fences of their own, and nobody asks.
+func (t *client) pushedPast() timestamp.TS {
+	c := t.rig
+	for _, n := range c.running() {
+		n.mute, n.fenceless = true, n.id != 1
+	}
+	c.run(100 * time.Millisecond)
+	stale := c.now()
+	c.run(100 * time.Millisecond)
+	if said := t.push(c.nodes[1]); said <= stale {
+		c.Fatalf("the primary was raised to %d and not past %d, so nothing is tested", said, stale)
+	}
+	return stale
+}
+
+func (t *client) isTurnedBack(ts timestamp.TS) {
+	t.Helper()
+	if refusal := t.tryCommit(t.primary, ts); refusal.GetCommitTsExpired() == nil {
+		t.Fatalf("a commit below what the feed was told got %v", refusal)
+	}
+}
+
+func TestRaisingAPrimaryWritesNothing(t *testing.T) {
+	c := newRig(t, 3)
+	c.client().lock("k")
+	before := c.nodes[1].host.Stats()
+	c.run(time.Second)
+	if after := c.nodes[1].host.Stats(); after.Proposals != before.Proposals || c.oracle.Sub(c.nodes[1].resolved("k")) > 100*time.Millisecond {
+		t.Fatalf("%d proposals left the range %s behind", after.Proposals-before.Proposals, c.oracle.Sub(c.nodes[1].resolved("k")))
+	}
+}
+
+// The successor has heard nothing of the last fences, but from the one voter.
+func TestANewLeaderKeepsItsPredecessorsWordOnAPrimary(t *testing.T) {
+	for _, voterRestarts := range []bool{false, true} {
+		c := newRig(t, 3)
+		txn := c.client().lock("k")
+		c.isolate(3)
+		stale := txn.pushedPast()
+		c.nodes[1].losePower(0)
+		if voterRestarts {
+			c.nodes[2].losePower(0)
+			c.nodes[2].start()
+		}
+		c.heal()
+		txn.isTurnedBack(stale)
+	}
+}
+
+func TestAMergedRangeKeepsTheRightLeadersWordOnAPrimary(t *testing.T) {
+	c := newRig(t, 3)
+	c.split("m")
+	c.lead("a", 2)
+	txn := c.client().lock("z")
+	stale := txn.pushedPast()
+	left := c.nodes[2]
+	left.host.command(left.replica("a"), &pb.RangeCommand{Kind: pb.RangeCommand_KIND_BEGIN_MERGE, Other: left.replica("z").desc}, nil)
+	c.until("the merge is committed", func() bool { return left.replica("a") == left.replica("z") })
+	txn.isTurnedBack(stale)
+}
+
+// It still gets fences and questions, while its successor locks and commits.
+func TestADeposedLeaderSaysNothingOfAPrimaryThatItsSuccessorCouldContradict(t *testing.T) {
+	for _, absent := range []bool{false, true} {
+		c := newRig(t, 3)
+		old, txn := c.nodes[1], c.client()
+		if txn.primary = "k"; !absent {
+			txn.lock("k")
+		}
+		old.clockStopped = true
+		c.isolate(1)
+		c.replace(old, "k")
+		commit := txn.lock("k").commit("k", c.now())
+		c.run(time.Second)
+		if said := txn.push(old); said == 0 || said > commit {
+			t.Fatalf("it committed at %d, and the old leader says %d at the least", commit, said)
+		}
+	}
+}
+
+func TestAStoreGivesMoreLeewayOnlyWhileCommitsComeLate(t *testing.T) {
+	c := newRig(t, 3)
+	turnedBack := func(late time.Duration) (n int) {
+		var txns []*client
+		for i := range 20 {
+			txns = append(txns, c.client().lock(string(rune('a'+i))))
+		}
+		c.run(100 * time.Millisecond)
+		stale := make([]timestamp.TS, len(txns))
+		for i := range stale {
+			stale[i] = c.now()
+		}
+		c.run(late)
+		for i, txn := range txns {
+			if txn.tryCommit(txn.primary, stale[i]) != nil {
+				n++
+				txn.commit(txn.primary, c.now())
+			}
+		}
+		return n
+	}
+	if n := turnedBack(TickInterval); n > 0 {
+		t.Fatalf("%d prompt commits were turned back", n)
+	}
+	total := 0
+	for range 20 {
+		total += turnedBack(100 * time.Millisecond)
+	}
+	if total == 0 || total > 20*20/4 {
+		t.Fatalf("%d late commits of 400 were turned back", total)
+	}
+	c.run(2 * time.Second)
+	c.client().lock("k")
+	if c.run(200 * time.Millisecond); c.oracle.Sub(c.nodes[1].resolved("k")) > 100*time.Millisecond {
+		t.Fatal("the leeway did not come down again")
+	}
+}
