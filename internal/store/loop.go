@@ -118,10 +118,14 @@ func (s *store) run(ctx context.Context) error {
 		case <-s.ctx.Done():
 		}
 	})
-	// Deferred, so that a panic ends the process and does not hang in close, waiting for those who wait for the loop.
-	defer close(s.loopEnded)
-	defer close(s.syncs)
-	s.loop()
+	// Here a panic would unwind into close, and wait there for those who wait for the loop.
+	// On a goroutine of its own it ends the process.
+	s.wg.Go(func() {
+		s.loop()
+		close(s.syncs)
+		close(s.loopEnded)
+	})
+	<-s.loopEnded
 	return context.Cause(s.ctx)
 }
 

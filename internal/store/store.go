@@ -56,9 +56,17 @@ func (p *process) running() (*store, error) {
 
 // Run serves until ctx ends, and then hands over the ranges that it leads.
 func Run(ctx context.Context, n *node.Node, cfg Config) error {
-	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Log: n.Log})
+	p, err := newProcess(n, cfg)
 	if err != nil {
 		return err
+	}
+	return p.run(ctx)
+}
+
+func newProcess(n *node.Node, cfg Config) (*process, error) {
+	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Log: n.Log})
+	if err != nil {
+		return nil, err
 	}
 	p := &process{cfg: cfg, node: n, link: link}
 	p.metrics = newMetrics(n.Metrics, p)
@@ -68,15 +76,18 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	pb.RegisterPlacementServer(n.GRPC, placementService{process: p})
 	pb.RegisterPublisherServer(n.GRPC, feedService{process: p})
 	pb.RegisterHistoryServer(n.GRPC, feedService{process: p})
+	return p, nil
+}
 
+func (p *process) run(ctx context.Context) error {
 	// The handover needs the network, so that outlives ctx.
 	network, disconnect := context.WithCancel(context.WithoutCancel(ctx))
 	defer disconnect()
 	g, network := errgroup.WithContext(network)
 	ctx, stop := context.WithCancel(ctx)
 	defer context.AfterFunc(network, stop)()
-	g.Go(func() error { return n.Serve(network) })
-	g.Go(func() error { return link.Run(network) })
+	g.Go(func() error { return p.node.Serve(network) })
+	g.Go(func() error { return p.link.Run(network) })
 	g.Go(func() error {
 		defer disconnect()
 		var previous uint64
@@ -89,7 +100,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 				}
 				return err
 			}
-			n.Log.Warn("setting this store's data aside and rejoining as a new store", "store", lost.store, "reason", lost.reason)
+			p.node.Log.Warn("setting this store's data aside and rejoining as a new store", "store", lost.store, "reason", lost.reason)
 			if previous = lost.store; ctx.Err() == nil {
 				if err := p.retireData(); err != nil {
 					return err

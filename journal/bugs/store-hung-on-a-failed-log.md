@@ -7,6 +7,13 @@ checkpoint stood still. One store answered control but no peer.
 unwound the loop into `close`, which waited for the sweeper, which was waiting for the loop. So the process neither worked nor
 died, and since it still reported to control, it was never given up on.
 
-**Fix.** That panic now stops the store like any other disk error. Any other panic on the loop releases its waiters, and ends the process.
+**The first fix was not enough.** It recovered that panic around the two calls that commit, and released the loop's waiters as it
+unwound. The test written for it failed at once: Pebble panics in other calls too, opening among them. And `close` would
+still have waited for anyone stuck on the disk.
 
-**Test.** None of its own yet. The fault run meets this race only now and then, so its passing proves little.
+**Fix.** Pebble no longer hears of a failed write. The file system under it stops the store at the call that fails, so nothing is
+recovered. The loop runs on a goroutine of its own, where a panic has nothing to unwind into.
+
+**Test.** `TestAFailureOfAnyWriteIsFatalAndLosesNothingSynced` fails each of some 170 creates, writes and syncs in turn, once and for good,
+and then cuts the power. `TestAPanicOnTheLoopEndsTheProcess` panics while another goroutine is stuck. They catch the planted bugs
+`pebble-hears-failure` and `panic-waits`.

@@ -2,16 +2,15 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 )
 
@@ -29,7 +28,8 @@ type PebbleConfig struct {
 	// FS defaults to the real file system.
 	FS  vfs.FS
 	Log *slog.Logger
-	// Fatal is told of a full or failing disk, and must not return.
+	// Fatal is told of a full or failing disk, on any goroutine and with locks held.
+	// It must end the process.
 	Fatal func(error)
 }
 
@@ -51,6 +51,8 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default
 	}
+	// Pebble must never hear of a failed write. It would panic, in places with a lock half released.
+	cfg.FS = disk.Watch(cfg.FS, disk.Hooks{WriteFailed: cfg.Fatal})
 	logs := &logFS{FS: cfg.FS}
 	opts := &pebble.Options{
 		FS:                          logs,
@@ -67,7 +69,7 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector {
 			return &timesCollector{}
 		}},
-		// Pebble would retry a flush to a full disk for ever.
+		// Pebble would retry a compaction that cannot read its tables for ever.
 		EventListener: &pebble.EventListener{BackgroundError: cfg.Fatal},
 	}
 	opts.Levels[0].IndexBlockSize = 32 << 10
@@ -133,20 +135,9 @@ func (e *Pebble) Commit() {
 	if !e.batch.Empty() {
 		e.applying.Lock()
 		defer e.applying.Unlock()
-		defer e.stopOnLogFailure()
 		e.must(e.batch.Commit(pebble.NoSync))
 		e.must(e.batch.Close())
 		e.batch = e.db.NewBatch()
-	}
-}
-
-// stopOnLogFailure is deferred around a write. Pebble panics with the disk's error if its log has already failed.
-func (e *Pebble) stopOnLogFailure() {
-	cause := recover()
-	if err, ok := cause.(error); ok && errors.As(err, new(syscall.Errno)) {
-		e.must(err)
-	} else if cause != nil {
-		panic(cause)
 	}
 }
 
@@ -159,7 +150,6 @@ func (e *Pebble) Sync() func() {
 	}
 	e.applying.Lock()
 	return func() {
-		defer e.stopOnLogFailure()
 		e.must(e.db.ApplyNoSyncWait(b, pebble.Sync))
 		e.applying.Unlock()
 		faultseam.DelaySync()

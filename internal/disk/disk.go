@@ -1,0 +1,113 @@
+// Package disk lets a role see its disk fail or hang at the call itself, whatever
+// the code above that call would have made of it.
+package disk
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// Hooks hear of the calls that open, read, write, sync or remove a file. Either may be nil.
+type Hooks struct {
+	// Begin is called before each, and its result afterwards.
+	Begin func() (end func())
+	// WriteFailed is told of a failure to create, write or sync, before the caller is.
+	WriteFailed func(error)
+}
+
+// Watch returns fs with hooks on it.
+func Watch(fs vfs.FS, hooks Hooks) vfs.FS {
+	if hooks.Begin == nil {
+		hooks.Begin = func() func() { return func() {} }
+	}
+	if hooks.WriteFailed == nil {
+		hooks.WriteFailed = func(error) {}
+	}
+	return watchedFS{fs, &hooks}
+}
+
+func (h *Hooks) wrote(err error) error {
+	if err != nil {
+		h.WriteFailed(err)
+	}
+	return err
+}
+
+func (h *Hooks) opened(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return watchedFile{f, h}, nil
+}
+
+type watchedFS struct {
+	vfs.FS
+	hooks *Hooks
+}
+
+func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer fs.hooks.Begin()()
+	f, err := fs.FS.Create(name, category)
+	return fs.hooks.opened(f, fs.hooks.wrote(err))
+}
+
+func (fs watchedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer fs.hooks.Begin()()
+	f, err := fs.FS.ReuseForWrite(from, to, category)
+	return fs.hooks.opened(f, fs.hooks.wrote(err))
+}
+
+func (fs watchedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	defer fs.hooks.Begin()()
+	return fs.hooks.opened(fs.FS.Open(name, opts...))
+}
+
+func (fs watchedFS) OpenDir(name string) (vfs.File, error) {
+	defer fs.hooks.Begin()()
+	return fs.hooks.opened(fs.FS.OpenDir(name))
+}
+
+func (fs watchedFS) Remove(name string) error {
+	defer fs.hooks.Begin()()
+	return fs.FS.Remove(name)
+}
+
+func (fs watchedFS) RemoveAll(name string) error {
+	defer fs.hooks.Begin()()
+	return fs.FS.RemoveAll(name)
+}
+
+type watchedFile struct {
+	vfs.File
+	hooks *Hooks
+}
+
+func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	defer f.hooks.Begin()()
+	return f.File.ReadAt(p, offset)
+}
+
+func (f watchedFile) Write(p []byte) (int, error) {
+	defer f.hooks.Begin()()
+	n, err := f.File.Write(p)
+	return n, f.hooks.wrote(err)
+}
+
+func (f watchedFile) Sync() error {
+	defer f.hooks.Begin()()
+	return f.hooks.wrote(f.File.Sync())
+}
+
+func (f watchedFile) SyncData() error {
+	defer f.hooks.Begin()()
+	return f.hooks.wrote(f.File.SyncData())
+}
+
+func (f watchedFile) SyncTo(length int64) (bool, error) {
+	defer f.hooks.Begin()()
+	full, err := f.File.SyncTo(length)
+	return full, f.hooks.wrote(err)
+}
+
+// Close may be the first to hear that a write has failed.
+func (f watchedFile) Close() error {
+	defer f.hooks.Begin()()
+	return f.hooks.wrote(f.File.Close())
+}
