@@ -40,7 +40,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.DurationVar(&cfg.Duration, "duration", cfg.Duration, "how long the load and the faults go on")
 	f.DurationVar(&cfg.Patience, "patience", cfg.Patience, "how long each step of recovery may take")
 	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "ordinary transactions to offer per second, beside the odd ones")
-	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject")
+	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject; stuck-disk only if it is named")
 	f.IntVar(&cfg.Overlap, "overlap", cfg.Overlap, "how many faults may be in force at once")
 	f.IntVar(&cfg.Controls, "controls", cfg.Controls, "number of control nodes: 1 or 3")
 	f.IntVar(&cfg.Stores, "stores", cfg.Stores, "number of stores")

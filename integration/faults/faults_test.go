@@ -27,6 +27,7 @@ func TestPromisesHold(t *testing.T) {
 		{"bad disks", only("wiped-disk", "old-disk", "full-disk", "corrupt-disk", "slow-disk")},
 		{"wrong clocks", only("clock-skew", "kill", "pause")},
 		{"three stores", func(c *verify.Config) { c.Stores = 3 }},
+		{"stuck disks", only("stuck-disk", "kill", "pause")},
 	} {
 		t.Run(run.name, func(t *testing.T) {
 			cfg := verify.Defaults()

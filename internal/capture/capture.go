@@ -28,6 +28,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -53,7 +54,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if cfg.Shard.Of <= 1 {
 		cfg.Shard = change.Partition{}
 	}
-	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Log: n.Log})
+	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Log: n.Log, Stuck: n.Stuck})
 	if err != nil {
 		return err
 	}
@@ -100,7 +101,8 @@ func (c *capture) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.shard, err = shard.Open(c.cfg.shard(vfs.Default, filepath.Join(c.node.Dir, "feed"), cluster, c.node.Log))
+	fs := disk.Watch(vfs.Default, disk.Hooks{Begin: c.node.WatchDisk})
+	c.shard, err = shard.Open(c.cfg.shard(fs, filepath.Join(c.node.Dir, "feed"), cluster, c.node.Log))
 	if err != nil {
 		return err
 	}

@@ -131,6 +131,12 @@ func TestImpossibleRequestsAre409WithTheReason(t *testing.T) {
 	conflict(t, second(f.admin.Transfer(ctx, key, spare)), "has no replica on")
 	conflict(t, f.admin.RemoveStore(ctx, r.Leader), "may still hold replicas")
 	f.stores[2].Kill()
+	controltest.Eventually(t, func() error { // Until then, control may believe that it already leads.
+		if status := must(f.admin.Status(ctx))(t); status.UnderReplicated == 0 {
+			return errors.New("control has not missed the store")
+		}
+		return nil
+	})
 	conflict(t, second(f.admin.Transfer(ctx, key, f.stores[2].ID)), "is down")
 	conflict(t, f.admin.DrainStore(ctx, spare), "add a store first")
 }

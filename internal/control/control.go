@@ -108,7 +108,7 @@ func newServer(n *node.Node, cfg Config) (*server, error) {
 	}
 	cfg.Placement = cfg.Placement.WithDefaults()
 	q, err := quorum.Open(quorum.Config{
-		Dir: n.Dir, Address: n.Addr, Certs: n.Certs, Log: n.Log, Clock: cfg.Clock,
+		Dir: n.Dir, Address: n.Addr, Certs: n.Certs, Log: n.Log, Clock: cfg.Clock, WatchDisk: n.WatchDisk, Stuck: n.Stuck,
 		Peers: cfg.Peers, PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise,
 	})
 	if err != nil {
@@ -186,6 +186,7 @@ func (s *server) watch(ctx context.Context) {
 	var judged time.Time
 	ready := false
 	every(ctx, watchInterval, func() {
+		defer s.node.Watch("control's records")()
 		if time.Since(judged) >= healthInterval {
 			judged = time.Now()
 			s.live.Tick()

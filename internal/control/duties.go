@@ -24,7 +24,6 @@ const (
 // oracle goes on with it, and one that fails is simply done at its next turn.
 func (s *server) doDuties(ctx context.Context) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	duty := func(interval time.Duration, do func(context.Context) error) {
 		wg.Go(func() {
 			every(ctx, interval, func() {
@@ -42,6 +41,7 @@ func (s *server) doDuties(ctx context.Context) {
 	duty(recordInterval, s.advanceHorizon)
 	duty(recordInterval, s.retireDisplaced)
 	s.mover.Run(ctx)
+	wg.Wait()
 }
 
 func (s *server) chooseFirstRange(ctx context.Context) error {

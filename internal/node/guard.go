@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -71,6 +72,10 @@ func (n *Node) guardHTTP(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, httpapi.Forbidden("%s may not call %s", caller, pattern))
 		return
 	}
+	if err := n.Stuck(); err != nil && r.URL.Path != "/metrics" && !strings.HasPrefix(r.URL.Path, "/debug/") {
+		httpapi.WriteError(w, httpapi.Unavailable("%v", err))
+		return
+	}
 	n.HTTP.ServeHTTP(w, r)
 }
 
@@ -99,6 +104,9 @@ func (n *Node) guardCall(ctx context.Context, call *tap.Info) (context.Context, 
 		if err := rpc.CheckVersion(agent); err != nil {
 			return ctx, err
 		}
+	}
+	if err := n.Stuck(); err != nil {
+		return ctx, status.Error(codes.Unavailable, err.Error())
 	}
 	if n.Certs == nil {
 		return ctx, nil

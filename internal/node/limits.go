@@ -49,7 +49,7 @@ type door struct {
 
 	mu        sync.Mutex
 	greetings list.List // Of net.Conn, oldest first.
-	conns     int
+	conns     map[*conn]struct{}
 	// accounts outlive their connections, or reconnecting would refill the
 	// upload budget. There are no more of them than signed certificates.
 	accounts map[string]*account
@@ -63,7 +63,7 @@ type account struct {
 }
 
 func newDoor(l Limits) *door {
-	return &door{accounts: map[string]*account{}, Limits: Limits{
+	return &door{conns: map[*conn]struct{}{}, accounts: map[string]*account{}, Limits: Limits{
 		MaxConns:               cmp.Or(l.MaxConns, DefaultMaxConns),
 		MaxGreetings:           cmp.Or(l.MaxGreetings, defaultMaxGreetings),
 		MaxConsumerConns:       cmp.Or(l.MaxConsumerConns, DefaultMaxConsumerConns),
@@ -92,7 +92,7 @@ func (d *door) admit(c *conn) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	role := c.caller.Role
-	if d.conns >= d.MaxConns && role != certs.Node && role != certs.Admin {
+	if len(d.conns) >= d.MaxConns && role != certs.Node && role != certs.Admin {
 		return fmt.Errorf("this node has its limit of %d connections (--max-connections): try another", d.MaxConns)
 	}
 	if role == certs.Consumer {
@@ -106,7 +106,7 @@ func (d *door) admit(c *conn) error {
 		}
 		c.account.conns++
 	}
-	d.conns++
+	d.conns[c] = struct{}{}
 
 	// TLS checks a certificate once, and a feed may stay open for months.
 	var expiry *time.Timer
@@ -119,7 +119,7 @@ func (d *door) admit(c *conn) error {
 		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.conns--; c.account != nil {
+		if delete(d.conns, c); c.account != nil {
 			c.account.conns--
 		}
 	})
@@ -129,5 +129,14 @@ func (d *door) admit(c *conn) error {
 func (d *door) open() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.conns
+	return len(d.conns)
+}
+
+// hangUp breaks every connection. Their servers then close them.
+func (d *door) hangUp() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for c := range d.conns {
+		c.raw.Close()
+	}
 }

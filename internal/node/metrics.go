@@ -29,7 +29,7 @@ func (n *Node) registerMetrics(role string) {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rangefeed_node_ready", Help: "1 while /healthz answers 200.", ConstLabels: prometheus.Labels{"role": role},
 	}, func() float64 {
-		if n.ready.Load() {
+		if n.ready.Load() && n.Stuck() == nil {
 			return 1
 		}
 		return 0

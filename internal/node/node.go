@@ -3,7 +3,7 @@
 // metrics and the profiler.
 //
 // A role opens a Node, registers its services on GRPC and HTTP, calls Serve,
-// and calls SetReady once it can answer.
+// and calls SetReady once it can answer. It has the node Watch whatever could hang.
 //
 // With certificates, every caller has a role, and an endpoint answers only the
 // roles that the table in access.go names. A handler that serves consumers
@@ -11,6 +11,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,8 @@ type Config struct {
 	Advertise string // The address that others dial. Default: Listen.
 	Security
 	Limits
-	Log *slog.Logger // Default: slog.Default.
+	StuckAfter time.Duration // See Node.Watch. Default: DefaultStuckAfter.
+	Log        *slog.Logger  // Default: slog.Default.
 }
 
 // Security says how a node may be reached. The zero value is plaintext, on
@@ -80,6 +82,7 @@ type Node struct {
 	hosts    []string // The names by which a plaintext node may be asked for.
 	refused  *prometheus.CounterVec
 	ready    atomic.Bool
+	watchdog watchdog
 }
 
 // Open locks the directory and binds the port. Connections wait until Serve.
@@ -91,6 +94,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if n.Log == nil {
 		n.Log = slog.Default()
 	}
+	n.watchdog.limit, n.watchdog.open = cmp.Or(cfg.StuckAfter, DefaultStuckAfter), map[*work]struct{}{}
 	defer func() {
 		if err != nil {
 			n.Close()
@@ -168,6 +172,7 @@ func (n *Node) Serve(ctx context.Context) error {
 	// A handoff never fails, so these return only when they are stopped.
 	wg.Go(func() { _ = n.GRPC.Serve(toGRPC) })
 	wg.Go(func() { _ = web.Serve(toHTTP) })
+	wg.Go(func() { n.keepWatch(ctx) })
 
 	context.AfterFunc(ctx, func() { n.listener.Close() })
 	n.accept(ctx, toGRPC, toHTTP)

@@ -30,10 +30,10 @@ const (
 // listener is closed.
 func (n *Node) accept(ctx context.Context, toGRPC, toHTTP *handoff) {
 	var greeters sync.WaitGroup
-	defer greeters.Wait()
 	for {
 		raw, err := n.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
+			greeters.Wait()
 			return
 		}
 		if err != nil { // Out of file descriptors, most likely.
@@ -81,7 +81,7 @@ func (n *Node) greet(ctx context.Context, raw net.Conn) (*conn, error) {
 	if err := raw.SetDeadline(time.Now().Add(greetingTimeout)); err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: raw, unread: make([]byte, len(http2Greeting)), serving: ctx}
+	c := &conn{Conn: raw, raw: raw, unread: make([]byte, len(http2Greeting)), serving: ctx}
 	if n.Certs != nil {
 		if err := n.shakeHands(c); err != nil {
 			return nil, err
@@ -139,6 +139,7 @@ func turnAway(c net.Conn, e *httpapi.Error) {
 // A conn is a connection whose first bytes were read to learn its protocol.
 type conn struct {
 	net.Conn
+	raw     net.Conn // Beneath TLS, whose Close would wait for the caller.
 	unread  []byte
 	serving context.Context // Ends when the node stops.
 	caller  certs.Identity

@@ -55,9 +55,10 @@ func (s *store) reportForever() {
 func (s *store) report() *replica.Stats {
 	if s.loopDelay.begin() {
 		s.wg.Go(func() {
-			s.do(func() {
+			defer s.node.Watch("its loop")()
+			get(s, func() time.Duration {
 				s.stats.Store(new(s.host.Stats()))
-				s.loopDelay.end()
+				return s.loopDelay.end()
 			})
 		})
 	}

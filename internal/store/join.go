@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -54,7 +56,8 @@ func (p *process) fatal(err error) {
 // runStore runs the store that is on the disk, or a new one, until ctx ends.
 // previous is the id of the store that this process has just given up, or 0.
 func (p *process) runStore(ctx context.Context, previous uint64) error {
-	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: p.dataDir(), Log: p.node.Log, Fatal: p.fatal})
+	watched := disk.Watch(vfs.Default, disk.Hooks{Begin: p.node.WatchDisk})
+	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: p.dataDir(), FS: watched, Log: p.node.Log, Fatal: p.fatal})
 	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 		return &lostDiskError{reason: "its files are damaged: " + err.Error()}
 	} else if err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -13,9 +14,9 @@ import (
 )
 
 // startStore runs a store in this process, with a control node, until the test ends.
-func startStore(t *testing.T) (s *store, control *controltest.Cluster) {
+func startStore(t *testing.T, stuckAfter time.Duration) (s *store, control *controltest.Cluster) {
 	control = controltest.Start(t, controltest.Options{})
-	n, err := node.Open(node.Config{Role: "store", Data: t.TempDir(), Listen: "127.0.0.1:0"})
+	n, err := node.Open(node.Config{Role: "store", Data: t.TempDir(), Listen: "127.0.0.1:0", StuckAfter: stuckAfter})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,7 +42,7 @@ func startStore(t *testing.T) (s *store, control *controltest.Cluster) {
 func TestAPanicOnTheLoopEndsTheProcess(t *testing.T) {
 	const child, lastWords = "RANGEFEED_TEST_CHILD", "a bug on the loop"
 	if os.Getenv(child) != "" {
-		s, _ := startStore(t)
+		s, _ := startStore(t, 0)
 		s.wg.Go(func() { select {} }) // As a reader does whose disk hangs.
 		get(s, func() any { panic(lastWords) })
 		select {}
@@ -53,4 +54,23 @@ func TestAPanicOnTheLoopEndsTheProcess(t *testing.T) {
 	if out, _ := cmd.CombinedOutput(); ctx.Err() != nil || !strings.Contains(string(out), "panic: "+lastWords) {
 		t.Fatalf("the process ended with %s, after:\n%s", cmd.ProcessState, out)
 	}
+}
+
+func TestControlCountsAStoreAsDownWhileItsLoopIsStuck(t *testing.T) {
+	s, control := startStore(t, time.Second)
+	await := func(up bool) {
+		controltest.Eventually(t, func() error {
+			if stores := control.Nodes[0].Status().Stores; stores[0].Up != up {
+				return fmt.Errorf("control says %+v", stores[0])
+			}
+			return nil
+		})
+	}
+	await(true)
+	stuck, free := context.WithCancel(t.Context())
+	defer free()
+	s.do(func() { <-stuck.Done() })
+	await(false)
+	free()
+	await(true)
 }

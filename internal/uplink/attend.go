@@ -54,7 +54,10 @@ func (l *Link) keepAttending(ctx context.Context, c *control) error {
 				l.log.Warn("waiting for a control node", "control", c.address, "why", why)
 			}
 		}
-		if !sleep.For(ctx, reattendPause) {
+		for sleep.For(ctx, reattendPause) && l.stuck() != nil {
+			continue
+		}
+		if ctx.Err() != nil {
 			return nil
 		}
 		// A control node that has come back must not wait out gRPC's backoff.
@@ -91,6 +94,9 @@ func (l *Link) attend(ctx context.Context, c *control, lastHeard *time.Time) err
 		heartbeat := time.NewTimer(heartbeatInterval)
 		defer heartbeat.Stop()
 		for reports := []*pb.Report{{Greeting: greeting}}; ; reports = l.reporter.take(box) {
+			if err := l.stuck(); err != nil {
+				return err
+			}
 			for _, report := range reports {
 				if stream.Send(report) != nil {
 					return nil // Recv returns the reason.

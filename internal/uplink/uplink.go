@@ -42,12 +42,15 @@ type Config struct {
 	// empty, it remembers only while the process lives.
 	Dir string
 	Log *slog.Logger
+	// Stuck is usually Node.Stuck. While it returns an error, control hears nothing of this node.
+	Stuck func() error
 }
 
 // A Link is a connection to all control nodes. It is safe for concurrent use,
 // and works while Run does.
 type Link struct {
 	log       *slog.Logger
+	stuck     func() error
 	controls  []*control
 	preferred atomic.Pointer[control] // Asked first: the oracle, as far as is known.
 	accepted  atomic.Bool             // Some control node has accepted this process.
@@ -77,12 +80,16 @@ func New(cfg Config) (*Link, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.Default()
 	}
+	if cfg.Stuck == nil {
+		cfg.Stuck = func() error { return nil }
+	}
 	memory, err := openMemory(cfg.Dir, cfg.Log)
 	if err != nil {
 		return nil, err
 	}
 	l := &Link{
 		log:      cfg.Log,
+		stuck:    cfg.Stuck,
 		memory:   memory,
 		reporter: newReporter(),
 		view:     &View{},

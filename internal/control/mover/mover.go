@@ -80,7 +80,6 @@ func (m *Mover) planAfresh(f func(*placement.Planner, *directory.Directory)) {
 // Run does the planner's tasks until ctx ends. Only the oracle's node runs it.
 func (m *Mover) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	for sleep.For(ctx, planInterval) {
 		m.planAfresh(func(p *placement.Planner, _ *directory.Directory) {
 			tasks := p.Upkeep()
@@ -97,6 +96,7 @@ func (m *Mover) Run(ctx context.Context) {
 			}
 		})
 	}
+	wg.Wait()
 }
 
 // do carries out a task that has begun. It follows key if the range splits.

@@ -47,7 +47,10 @@ const (
 	raiseTimeout = 3 * time.Second
 )
 
-var errDeposed = errors.New("another control node has become the oracle")
+var (
+	errDeposed     = errors.New("another control node has become the oracle")
+	errCannotRaise = errors.New("it cannot write its mark: its disk hangs, or no quorum of control nodes answers")
+)
 
 // Config connects an Oracle to its node.
 type Config struct {
@@ -134,7 +137,6 @@ func (o *Oracle) silence() time.Duration {
 // it is, Run calls duties, with a context that ends when it ceases to be.
 func (o *Oracle) Run(ctx context.Context, duties func(context.Context)) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	defer o.relay.reset("")
 	tick := time.NewTicker(watchInterval)
 	defer tick.Stop()
@@ -143,6 +145,7 @@ func (o *Oracle) Run(ctx context.Context, duties func(context.Context)) {
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
+			wg.Wait()
 			return
 		}
 		if o.cfg.Quorum.Err() != nil || time.Since(last) > takeoverAfter/2 {
@@ -201,10 +204,13 @@ func (o *Oracle) serve(parent context.Context, t *term, begin func(context.Conte
 	<-ctx.Done()
 	o.term.Store(nil)
 	t.end()
-	wg.Wait()
 	if parent.Err() == nil {
 		o.cfg.Log.Info("this node is no longer the oracle", "why", context.Cause(ctx))
 	}
+	if errors.Is(context.Cause(ctx), errCannotRaise) {
+		o.cfg.Quorum.StepDown() // Only etcd's leader claims an epoch.
+	}
+	wg.Wait()
 }
 
 // keepRaising keeps the mark ahead, and returns why it cannot.
@@ -218,15 +224,16 @@ func (o *Oracle) keepRaising(ctx context.Context, t *term) error {
 			return nil
 		}
 		mark := t.now().Add(window)
-		bounded, cancel := context.WithTimeout(ctx, raiseTimeout)
-		err := o.record.Update(bounded, func(r *pb.OracleRecord) error {
+		// A deadline would not do: etcd ignores it while it waits for its database.
+		resign := time.AfterFunc(raiseTimeout, func() { t.depose(errCannotRaise) })
+		err := o.record.Update(ctx, func(r *pb.OracleRecord) error {
 			if r.Epoch != t.epoch {
 				return errDeposed
 			}
 			r.Mark = max(r.Mark, uint64(mark))
 			return nil
 		})
-		cancel()
+		resign.Stop()
 		if err != nil {
 			return err
 		}

@@ -179,7 +179,6 @@ func (t *term) end() {
 // keepAsking carries rounds to the peers, and begins one whenever it is quiet.
 func (t *term) keepAsking(ctx context.Context) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	for i, p := range t.peers {
 		wg.Go(func() {
 			for ctx.Err() == nil {
@@ -199,6 +198,7 @@ func (t *term) keepAsking(ctx context.Context) {
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
+			wg.Wait()
 			return
 		}
 		t.mu.Lock()

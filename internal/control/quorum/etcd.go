@@ -92,20 +92,23 @@ func (q *Quorum) peerURL(peer string) url.URL {
 	return url.URL{Scheme: scheme, Host: peer}
 }
 
-// stopEtcd passes on the lead, if that is quick, and stops the member.
-func (q *Quorum) stopEtcd(m *member) {
-	s := m.Server
-	if s.Leader() == s.MemberID() {
+// StepDown passes on etcd's lead, if this node has it and that is quick.
+func (q *Quorum) StepDown() {
+	if m := q.member.Load(); m != nil && m.Server.Leader() == m.Server.MemberID() {
 		for _, peer := range q.others {
-			if q.hearing(peer).fresh() && passLead(context.Background(), s, peer) == nil {
-				break
+			if q.hearing(peer).fresh() && passLead(context.Background(), m.Server, peer) == nil {
+				return
 			}
 		}
 	}
+}
+
+func (q *Quorum) stopEtcd(m *member) {
+	q.StepDown()
 	q.member.Store(nil)
 	m.reading.Lock()
 	defer m.reading.Unlock()
-	s.HardStop()
+	m.Server.HardStop()
 	m.Close()
 }
 

@@ -50,6 +50,10 @@ type Config struct {
 	Log                       *slog.Logger
 	// Clock reads the wall clock, which may be wrong.
 	Clock func() time.Time
+	// WatchDisk and Stuck are the node's. The identity is saved twice a second, so
+	// it stands in for etcd's files. Peers get no hello from a node that is stuck.
+	WatchDisk func() (end func())
+	Stuck     func() error
 }
 
 // A Quorum is this node's member of etcd. Its methods are safe for concurrent

@@ -77,7 +77,13 @@ func (q *Quorum) listen() (err error) {
 
 func (q *Quorum) servePeers(ctx context.Context) {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+helloPath, func(w http.ResponseWriter, _ *http.Request) { httpapi.WriteJSON(w, q.hello()) })
+	mux.HandleFunc("GET "+helloPath, func(w http.ResponseWriter, _ *http.Request) {
+		if err := q.cfg.Stuck(); err != nil {
+			httpapi.WriteError(w, httpapi.Unavailable("%v", err))
+			return
+		}
+		httpapi.WriteJSON(w, q.hello())
+	})
 	mux.Handle("POST "+passOnPath, q.forPeer(q.passOn))
 	mux.Handle("POST "+readmitPath, q.forPeer(q.readmit))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

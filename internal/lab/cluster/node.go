@@ -34,6 +34,9 @@ type Node struct {
 	Rack, Shard               string
 	Args                      []string // Extra flags.
 	Env                       []string // Extra NAME=value pairs.
+	// Confine, if set, runs on the thread that starts the process, which inherits
+	// its restrictions. The thread is used for nothing else.
+	Confine func() error
 
 	cluster *Cluster
 	mu      sync.Mutex
@@ -135,9 +138,16 @@ func (n *Node) Start() error {
 		// The kernel kills the child when the thread that forked it ends, so
 		// that thread is kept for as long as the child lives.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
 		defer close(p.exited)
-		err := cmd.Start()
+		var err error
+		if n.Confine == nil {
+			defer runtime.UnlockOSThread()
+		} else {
+			err = n.Confine()
+		}
+		if err == nil {
+			err = cmd.Start()
+		}
 		started <- err
 		if err == nil {
 			_ = cmd.Wait() // Crashed reports the exit status.

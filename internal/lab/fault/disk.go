@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -44,6 +45,16 @@ func (t *turn) fullDisk() error {
 		}
 		return err
 	})
+}
+
+// stuckDisk makes a node's disk hang, half of the time until the node has noticed.
+func (t *turn) stuckDisk() error {
+	v := t.pick()
+	t.did("%s", v.Name)
+	t.extra = time.Duration(t.IntN(2)) * node.DefaultStuckAfter
+	defer v.gate.Shut("")()
+	t.last()
+	return nil
 }
 
 func (t *turn) wipedDisk() error {

@@ -28,6 +28,9 @@ type kind struct {
 	inject  func(*turn) error
 }
 
+// StuckDisk is the one fault that must be prepared for, with Rig.InstallGates.
+const StuckDisk = "stuck-disk"
+
 var kinds = []kind{
 	{"kill", false, (*turn).kill},
 	{"pause", false, (*turn).pause},
@@ -46,6 +49,7 @@ var kinds = []kind{
 	{"old-disk", false, (*turn).oldDisk},
 	{"corrupt-disk", false, (*turn).corruptDisk},
 	{"clock-skew", false, (*turn).clockSkew},
+	{StuckDisk, false, (*turn).stuckDisk},
 }
 
 // Kinds lists the faults by name.

@@ -43,6 +43,8 @@ type victim struct {
 	// mayExitUntil excuses an exit that a full disk caused. busy guards it.
 	mayExitUntil time.Time
 
+	gate Gate
+
 	seamMu   sync.Mutex
 	seamFile string
 	seam     faultseam.Settings
@@ -69,6 +71,14 @@ func NewRig(cfg cluster.Config) (*Rig, error) {
 		}
 	}
 	return r, nil
+}
+
+// InstallGates lets the disks hang of the nodes that are started from now on. It
+// makes each of their syncs wait for this process.
+func (r *Rig) InstallGates() {
+	for _, v := range r.victims {
+		v.Confine = v.gate.Install
+	}
 }
 
 // Close kills the nodes and ends the network.

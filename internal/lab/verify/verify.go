@@ -67,9 +67,11 @@ type Config struct {
 // Faults lists what Config.Faults may name.
 func Faults() []string { return append(fault.Kinds(), reshape, witness.Collection) }
 
-// Defaults returns a run of one minute with every fault.
+// Defaults returns a run of one minute with every fault but the stuck disk, which
+// asks more of the kernel and changes the timing of every sync.
 func Defaults() Config {
-	return Config{Seed: 1, Duration: time.Minute, Patience: time.Minute, Rate: 200, Faults: Faults(), Overlap: 2,
+	faults := slices.DeleteFunc(Faults(), func(name string) bool { return name == fault.StuckDisk })
+	return Config{Seed: 1, Duration: time.Minute, Patience: time.Minute, Rate: 200, Faults: faults, Overlap: 2,
 		Controls: 3, Stores: 5, Captures: 2, Shards: 1, Progress: io.Discard}
 }
 
@@ -196,6 +198,9 @@ func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 		}})
 	if err != nil {
 		return nil, err
+	}
+	if slices.Contains(cfg.Faults, fault.StuckDisk) {
+		rig.InstallGates()
 	}
 	ctx, cancel := context.WithTimeout(ctx, cfg.Patience)
 	defer cancel()
