@@ -121,7 +121,7 @@ func (h *Host) absorb(left *replica) {
 	merged := successor(left.desc)
 	merged.End, merged.Version = right.desc.End, max(left.desc.Version, right.desc.Version)+1
 	left.merge, left.unmeasured = nil, left.unmeasured || right.unmeasured
-	left.splits = nil // Every store has applied the beginning of the merge, and so all of them.
+	left.splits = nil            // Every store has applied the beginning of the merge, and so all of them.
 	right.table.Inherit(h.stamp) // Its leader may have been on another store.
 	left.table.Absorb(right.table)
 	if left.serving() {
