@@ -22,6 +22,8 @@ func init() {
 	registerUnder("verify", newVerifyCheck)
 }
 
+const bulkUsage = "further transactions to offer per second, which seldom conflict and spread unevenly over 300 ranges"
+
 func newVerify() *cobra.Command {
 	cfg := verify.Defaults()
 	cmd := &cobra.Command{
@@ -33,6 +35,7 @@ saw against each promise. A failure keeps the history and the logs, and prints
 the command that repeats the run. It needs Linux, but not root.`,
 		Example: `  rangefeed verify                                # a minute, with a new seed
   rangefeed verify --seed 7 --faults kill,reshape # only these
+  rangefeed verify --bulk 5000                    # under heavy load
   rangefeed verify --soak --duration 30m          # resources must end level too`,
 	}
 	f := cmd.Flags()
@@ -41,6 +44,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.DurationVar(&cfg.Patience, "patience", cfg.Patience, "how long each step of recovery may take")
 	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "ordinary transactions to offer per second, beside the odd ones")
 	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject; stuck-disk only if it is named")
+	f.IntVar(&cfg.Bulk, "bulk", 0, bulkUsage)
 	f.IntVar(&cfg.Overlap, "overlap", cfg.Overlap, "how many faults may be in force at once")
 	f.IntVar(&cfg.Controls, "controls", cfg.Controls, "number of control nodes: 1 or 3")
 	f.IntVar(&cfg.Stores, "stores", cfg.Stores, "number of stores")
@@ -56,8 +60,8 @@ the command that repeats the run. It needs Linux, but not root.`,
 				return usageErrorf("--faults: %q is not one of %s", name, strings.Join(verify.Faults(), ", "))
 			}
 		}
-		if cfg.Duration < time.Second || cfg.Patience <= 0 || cfg.Rate < 1 || cfg.Overlap < 1 || cfg.Shards < 1 {
-			return usageErrorf("--duration must be at least 1s, and --patience, --rate, --overlap and --shards above zero")
+		if cfg.Duration < time.Second || cfg.Patience <= 0 || cfg.Rate < 1 || cfg.Overlap < 1 || cfg.Shards < 1 || cfg.Bulk < 0 {
+			return usageErrorf("--duration must be at least 1s, --bulk at least zero, and --patience, --rate, --overlap and --shards above zero")
 		}
 		if cfg.Controls != 1 && cfg.Controls != 3 || cfg.Stores < 3 || cfg.Captures != 0 && cfg.Captures < cfg.Shards {
 			return usageErrorf("a cluster needs --controls of 1 or 3, --stores of at least 3, and --captures of 0 or at least --shards")
@@ -100,14 +104,15 @@ cluster or a new prefix. The faults must heal within --patience of the end.`,
 	f.StringVar(&cfg.Prefix, "prefix", "", "write and read only keys that begin so")
 	f.Uint64Var(&cfg.Seed, "seed", 0, "chooses the clients' actions (default: a random one)")
 	f.IntVar(&cfg.Rate, "rate", verify.Defaults().Rate, "ordinary transactions to offer per second, beside the odd ones")
+	f.IntVar(&cfg.Bulk, "bulk", 0, bulkUsage)
 	f.DurationVar(&cfg.Patience, "patience", 2*time.Minute, "how long each step of recovery may take")
 	f.DurationVar(&cfg.Retention, "gc-ttl", 0, "the cluster's retention, to check the horizon against")
 	f.BoolVar(&cfg.Reshape, "reshape", true, "split, merge, move and transfer ranges")
 	f.BoolVar(&cfg.Collect, "collect", false, "force garbage collection, which destroys the whole cluster's history; only for a lone recorder")
 	require(cmd, "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if !witnessName.MatchString(cfg.Process) || cfg.Rate < 1 {
-			return usageErrorf("--name must be 1 to 20 letters, digits and hyphens, and --rate above zero")
+		if !witnessName.MatchString(cfg.Process) || cfg.Rate < 1 || cfg.Bulk < 0 {
+			return usageErrorf("--name must be 1 to 20 letters, digits and hyphens, --bulk at least zero, and --rate above zero")
 		}
 		if cfg.Control, cfg.Capture = *control, *capture; !f.Changed("seed") {
 			cfg.Seed = uint64(rand.Uint32())

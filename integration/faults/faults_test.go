@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/verify"
+	"github.com/rangefeed/rangefeed/internal/lab/witness"
 )
 
 func TestPromisesHold(t *testing.T) {
@@ -28,6 +29,7 @@ func TestPromisesHold(t *testing.T) {
 		{"wrong clocks", only("clock-skew", "kill", "pause")},
 		{"three stores", func(c *verify.Config) { c.Stores = 3 }},
 		{"stuck disks", only("stuck-disk", "kill", "pause")},
+		{"heavy load", func(c *verify.Config) { c.Bulk, c.Duration = 3000, 40*time.Second }},
 	} {
 		t.Run(run.name, func(t *testing.T) {
 			cfg := verify.Defaults()
@@ -39,6 +41,9 @@ func TestPromisesHold(t *testing.T) {
 			}
 			if t.Log("\n" + v.String()); v.Err() != nil {
 				t.Fail()
+			}
+			if cfg.Bulk > 0 && v.Commits[witness.BulkKind] == 0 {
+				t.Error("none of the bulk load was committed")
 			}
 		})
 	}

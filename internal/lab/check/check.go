@@ -47,6 +47,7 @@ var checkers = []struct {
 	{"replay-equals-store", replayEqualsStore},
 	{"no-commit-lost", noCommitLost},
 	{"snapshot-isolation", snapshotIsolation},
+	{"living-spared", livingSpared},
 	{"bank-total", bankTotal},
 	{"oracle-linearizable", oracleLinearizable},
 	{"keys-linearizable", keysLinearizable},

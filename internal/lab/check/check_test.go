@@ -59,7 +59,8 @@ func good() *h.History {
 			{Interval: when(10, 20), StartTS: 11, CommitTS: 20, Outcome: h.Committed,
 				Writes: []h.Write{row("bank/a", "4 x"), row("bank/b", "6 x"), row("k", "one")}},
 			{Interval: when(21, 30), StartTS: 21, CommitTS: 30, Outcome: h.Committed, Writes: []h.Write{row("k", "")}},
-			{Interval: when(31, 35), StartTS: 31, CommitTS: 35, Outcome: h.Aborted, Writes: []h.Write{row("k", "never")}},
+			{Interval: when(31, 35), StartTS: 31, CommitTS: 35, Outcome: h.Aborted, AliveUntil: 33, EvictedBy: 37,
+				Writes: []h.Write{row("k", "never")}},
 			{Interval: when(36, 40), StartTS: 36, CommitTS: 40, Outcome: h.Unknown, Settled: h.Committed, SettledTS: 40,
 				Writes: []h.Write{{Key: "gone"}, row("k", long)}},
 			{Interval: when(41, 45), StartTS: 41, CommitTS: 45, Outcome: h.Unknown, Settled: h.Aborted,
@@ -89,7 +90,7 @@ func good() *h.History {
 		Collections: []h.Collection{{Interval: when(70, 71), Horizon: 30, Force: true, OK: true}},
 		Horizons:    []h.Horizon{{Interval: when(65, 66), Now: 60}, {Interval: when(74, 75), TS: 30, Now: 61}},
 		Audits: []h.Audit{{Interval: when(76, 77), From: 30, Until: 50, Count: 2,
-			Digest: del.Digest + put(40, "k", long).Digest}},
+			Digest: del.Digest + put(40, "k", long).Digest}, {Interval: when(76, 77), From: 29, Until: 50, Horizon: 30}},
 		Goals: []h.Goal{{What: "catch up", Lineage: "all", Checkpoint: 50}, {What: "be ready"}},
 	}
 	for i := range hist.Conns {
@@ -158,6 +159,7 @@ var badHistories = []struct {
 	{"resume-exact", "the feed runs past until", func(x *h.History) { x.Conns[byKey].Until = 35 }},
 	{"refusal-never-gaps", "a resume below the horizon is served", func(x *h.History) { x.Conns[byKey].Interval = when(72, 80) }},
 	{"refusal-never-gaps", "an audit below the horizon is answered", func(x *h.History) { x.Audits[0].From = 29 }},
+	{"refusal-never-gaps", "an audit is told of a horizon that nobody forced", func(x *h.History) { x.Audits[1].Horizon = 41 }},
 	{"refusal-never-gaps", "an overtaken reader skips ahead", edit(byKey, 1, 1)},
 	{"refusal-never-gaps", "the horizon falls", func(x *h.History) { x.Horizons[1].TS = 29 }},
 	{"refusal-never-gaps", "the horizon passes the retention unforced", func(x *h.History) { x.Collections[0].Force = false }},
@@ -183,6 +185,7 @@ var badHistories = []struct {
 	{"snapshots", "a change comes among the rows", edit(snapshot, 3, 2, h.Delete(40, []byte("gone")), checkpoint(30))},
 	{"before-values", "an empty previous value is left out", edit(byKey, 3, 1, put(40, "k", long))},
 	{"audits", "the digest differs", func(x *h.History) { x.Audits[0].Digest++ }},
+	{"audits", "one at the horizon is refused", func(x *h.History) { x.Audits[1].From = 30 }},
 	{"captures-agree", "one node has a change that another lacks", edit(byKey, 4, 0, put(47, "z", "?"))},
 	{"replay-equals-store", "the store has a key that the feed lacks", func(x *h.History) {
 		x.Reads[1].Rows = append(x.Reads[1].Rows, row("z", "?"))
@@ -190,6 +193,7 @@ var badHistories = []struct {
 	{"no-commit-lost", "the store has gone back", func(x *h.History) { x.Reads[1].Rows[2] = row("k", "") }},
 	{"snapshot-isolation", "a read misses a commit", func(x *h.History) { x.Reads[0].Rows[0] = row("k", "one") }},
 	{"snapshot-isolation", "an update is lost", func(x *h.History) { x.Txns[1].StartTS = 19 }},
+	{"living-spared", "a lock is rolled back before its time", func(x *h.History) { x.Txns[2].AliveUntil = 38 }},
 	{"bank-total", "a scan sees half a transfer", func(x *h.History) { x.Reads[1].Rows[0] = row("bank/a", "3 y") }},
 	{"bank-total", "a snapshot sees half a transfer", edit(snapshot, 0, 1, snapshotRow("bank/a", "3 y"))},
 	{"oracle-linearizable", "the oracle goes backward", func(x *h.History) { x.Stamps[1].Interval = when(4, 5) }},

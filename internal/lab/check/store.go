@@ -31,6 +31,15 @@ func snapshotIsolation(w *world, r *Result) {
 	}
 }
 
+// livingSpared checks that no transaction was rolled back within its time to live.
+func livingSpared(w *world, r *Result) {
+	for _, t := range w.txns {
+		if t.AliveUntil != 0 && t.CommitTS != 0 && !r.expect(t.EvictedBy == 0 || t.EvictedBy >= t.AliveUntil) {
+			r.explain("%s had been rolled back by %d, but was to live until %d: %s", t, t.EvictedBy, t.AliveUntil, t.Error)
+		}
+	}
+}
+
 func (w *world) checkRead(h *history.History, read *history.Read, r *Result) {
 	got, want := state{}, state{}
 	for _, row := range read.Rows {
@@ -97,6 +106,12 @@ func (l *lineage) replay(ts history.TS) state {
 func audits(w *world, r *Result) {
 	for _, h := range w.histories {
 		for _, a := range h.Audits {
+			if a.Horizon != 0 {
+				if !r.expect(a.From < a.Horizon) {
+					r.explain("the audit from %d was refused, which is not below the horizon %d that it was told", a.From, a.Horizon)
+				}
+				continue
+			}
 			var count, digest uint64
 			allKnown := true
 			for v := range w.versions.between(a.From, a.Until, a.Filter) {

@@ -104,7 +104,7 @@ func refusalNeverGaps(w *world, r *Result) {
 			}
 		}
 		for _, a := range h.Audits {
-			if floor := known.before(a.Call); !r.expect(a.From >= floor) {
+			if floor := known.before(a.Call); a.Horizon == 0 && !r.expect(a.From >= floor) {
 				r.explain("an audit from %d was answered at %.3fs, below the horizon %d", a.From, a.Call.Seconds(), floor)
 			}
 		}
@@ -138,6 +138,11 @@ func horizonsShown(h *history.History) []history.Horizon {
 	for _, c := range h.Conns {
 		if c.Ending == history.TooOld {
 			shown = append(shown, history.Horizon{Interval: c.Interval, Node: c.Node, TS: c.Horizon})
+		}
+	}
+	for _, a := range h.Audits {
+		if a.Horizon != 0 {
+			shown = append(shown, history.Horizon{Interval: a.Interval, Node: "an audit", TS: a.Horizon})
 		}
 	}
 	return shown

@@ -71,6 +71,12 @@ type Txn struct {
 	// the checker accepts either fate but demands that all observers agree.
 	Settled   Outcome `json:",omitzero"`
 	SettledTS TS      `json:",omitzero"`
+
+	// AliveUntil is where the time to live ends that the store acknowledged for the
+	// primary's lock, or zero if the client cannot tell. EvictedBy is a timestamp
+	// taken after the store had refused the commit for good.
+	AliveUntil TS `json:",omitzero"`
+	EvictedBy  TS `json:",omitzero"`
 }
 
 // A Write gives a key a value. Absent makes it a delete.
@@ -139,6 +145,7 @@ type Audit struct {
 	From, Until TS
 	Count       uint64
 	Digest      uint64
+	Horizon     TS `json:",omitzero"` // If set, the audit was refused as too old.
 }
 
 // A Goal is something that had to happen once the faults had healed.

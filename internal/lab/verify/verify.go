@@ -48,6 +48,7 @@ type Config struct {
 	Duration time.Duration // Of the load and the faults.
 	Patience time.Duration // For each step of the recovery.
 	Rate     int           // Ordinary transactions offered per second.
+	Bulk     int           // Transactions that seldom conflict, offered per second beside those.
 	Faults   []string      // From Faults.
 	Overlap  int           // How many faults may be in force at once.
 	Controls int           // 1 or 3.
@@ -86,6 +87,7 @@ func (c Config) Command() string {
 	d := Defaults()
 	flag("patience", c.Patience, d.Patience)
 	flag("rate", c.Rate, d.Rate)
+	flag("bulk", c.Bulk, d.Bulk)
 	flag("faults", strings.Join(c.Faults, ","), strings.Join(d.Faults, ","))
 	flag("overlap", c.Overlap, d.Overlap)
 	flag("controls", c.Controls, d.Controls)
@@ -134,7 +136,7 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 	defer rig.Close()
 	w, err := witness.Open(ctx, witness.Config{
 		Control: advertised(rig.Controls), Capture: advertised(rig.Captures), Process: "verify",
-		Seed: cfg.Seed, Rate: cfg.Rate, Retention: cfg.retention(), Patience: cfg.Patience, BankOnly: cfg.Captures == 0,
+		Seed: cfg.Seed, Rate: cfg.Rate, Bulk: cfg.Bulk, Retention: cfg.retention(), Patience: cfg.Patience, BankOnly: cfg.Captures == 0,
 		Reshape: slices.Contains(cfg.Faults, reshape), Collect: slices.Contains(cfg.Faults, witness.Collection),
 	})
 	if err != nil {

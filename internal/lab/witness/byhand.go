@@ -58,7 +58,8 @@ type handTxn struct {
 	ctx       context.Context
 	record    history.Txn
 	mutations []mutation
-	minCommit uint64 // Zero, as the Python client sends, or just above the start.
+	minCommit uint64        // Zero, as the Python client sends, or just above the start.
+	slack     time.Duration // How far ahead it asks its locks to live.
 	err       error
 	unpin     func()
 }
@@ -70,7 +71,7 @@ func (w *Witness) byHand(ctx context.Context, kind string, mutations []mutation,
 	if err != nil {
 		return
 	}
-	t := &handTxn{w: w, ctx: ctx, mutations: mutations, unpin: func() {},
+	t := &handTxn{w: w, ctx: ctx, mutations: mutations, slack: lockTTL, unpin: func() {},
 		record: history.Txn{Kind: kind, StartTS: start, Outcome: history.Aborted}}
 	t.record.Call = call
 	if sendMinCommit {
@@ -90,7 +91,7 @@ func (t *handTxn) primary() string { return t.mutations[0].key }
 func (t *handTxn) start() uint64   { return uint64(t.record.StartTS) }
 
 // ttl is counted from the start timestamp.
-func (t *handTxn) ttl() uint64 { return uint64((t.w.Now() - t.record.Call + lockTTL).Milliseconds()) }
+func (t *handTxn) ttl() uint64 { return uint64((t.w.Now() - t.record.Call + t.slack).Milliseconds()) }
 
 func (t *handTxn) prewrite(mutations ...mutation) {
 	for _, m := range mutations {
@@ -105,14 +106,23 @@ func (t *handTxn) lock(m mutation) error {
 	if m.value == nil {
 		op = kvrpcpb.Op_Del
 	}
+	ttl := t.ttl()
 	reply, err := t.w.call(t.ctx, m.key, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
 		Mutations:   []*kvrpcpb.Mutation{{Op: op, Key: []byte(m.key), Value: m.value}},
-		PrimaryLock: []byte(t.primary()), StartVersion: t.start(), LockTtl: t.ttl(), MinCommitTs: t.minCommit, TxnSize: 1,
+		PrimaryLock: []byte(t.primary()), StartVersion: t.start(), LockTtl: ttl, MinCommitTs: t.minCommit, TxnSize: 1,
 	})
 	if err == nil && len(reply.(*kvrpcpb.PrewriteResponse).Errors) > 0 {
 		err = errors.New(reply.(*kvrpcpb.PrewriteResponse).Errors[0].String())
 	}
+	if err == nil && m.key == t.primary() && t.record.AliveUntil == 0 { // A repeat changes nothing.
+		t.granted(ttl)
+	}
 	return err
+}
+
+// granted notes that the store has acknowledged a time to live for the primary.
+func (t *handTxn) granted(ttl uint64) {
+	t.record.AliveUntil = max(t.record.AliveUntil, history.TS(t.start()>>logicalBits+ttl)<<logicalBits)
 }
 
 // wait lets time pass in silence.
@@ -126,8 +136,12 @@ func (t *handTxn) wait(d time.Duration) {
 func (t *handTxn) live(d time.Duration) {
 	for until := t.w.Now() + d; t.err == nil && t.w.Now() < until && sleep.For(t.ctx, lockTTL/4); {
 		// If it is too late, the commit will say so.
-		_, _ = t.w.call(t.ctx, t.primary(), tikvrpc.CmdTxnHeartBeat,
-			&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte(t.primary()), StartVersion: t.start(), AdviseLockTtl: t.ttl()})
+		ttl := t.ttl()
+		reply, err := t.w.call(t.ctx, t.primary(), tikvrpc.CmdTxnHeartBeat,
+			&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte(t.primary()), StartVersion: t.start(), AdviseLockTtl: ttl})
+		if err == nil && reply.(*kvrpcpb.TxnHeartBeatResponse).Error == nil {
+			t.granted(ttl)
+		}
 	}
 }
 
@@ -158,6 +172,9 @@ func (t *handTxn) commitPrimary(stale, patience time.Duration) {
 			continue
 		default:
 			t.err = errors.New(refusal.String())
+			if now, err := t.w.timestamp(t.ctx); err == nil {
+				t.record.EvictedBy = now
+			}
 		}
 		return
 	}

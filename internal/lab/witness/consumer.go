@@ -15,7 +15,9 @@ const (
 	maxConnLife = 5 * time.Second // For a consumer that hangs up.
 	maxStall    = 8 * time.Second
 	stallEvery  = 1000 // Events, on average.
-	maxRoam     = 3 * time.Second
+	// stallEveryBulk adds so many seconds of the bulk load, or a sleeper would hardly read.
+	stallEveryBulk = 8
+	maxRoam        = 3 * time.Second
 )
 
 // A consumer reads one request, resuming from its last checkpoint.
@@ -137,7 +139,7 @@ func (c *consumer) connect(ctx context.Context) history.Conn {
 			c.mu.Unlock()
 		}
 		conn.Events = append(conn.Events, e)
-		if c.sleepy && oneIn(c.dice, stallEvery) && !c.w.calm.Load() {
+		if c.sleepy && oneIn(c.dice, stallEvery+stallEveryBulk*c.w.cfg.Bulk) && !c.w.calm.Load() {
 			sleep.For(ctx, upTo(c.dice, maxStall))
 		}
 	}

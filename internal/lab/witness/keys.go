@@ -26,7 +26,10 @@ var oddKeys = []string{
 	"odd/8bys", "odd/8bys\x00", "odd/8bys\x00\x00\x00\x00\x00\x00\x00\x00", "odd/8bys\xff", "odd/\ufffd",
 }
 
-type keyspace struct{ prefix, process string }
+type keyspace struct {
+	prefix, process string
+	bulk            bool // Whether bulk keys are in use.
+}
 
 func (k keyspace) key(format string, args ...any) string {
 	return k.prefix + fmt.Sprintf(format, args...)
@@ -71,6 +74,9 @@ func (k keyspace) any(dice *rand.Rand) string {
 
 // boundary returns a place to cut ranges or filters at. Most are keys in use.
 func (k keyspace) boundary(dice *rand.Rand) string {
+	if k.bulk && oneIn(dice, 2) {
+		return k.bulkBoundary(dice)
+	}
 	switch dice.IntN(8) {
 	case 0:
 		return k.hot(dice.IntN(hotKeys/2) * 2)
@@ -129,11 +135,16 @@ func (w *Witness) value(dice *rand.Rand, size int) []byte {
 }
 
 // mutations returns up to n puts and deletes of distinct keys.
-func (w *Witness) mutations(dice *rand.Rand, n int, key func(*rand.Rand) string) (ms []mutation) {
+func (w *Witness) mutations(dice *rand.Rand, n int, key func(*rand.Rand) string) []mutation {
+	return w.sizedMutations(dice, n, key, 0, 0, 0, 250, 250, 2000)
+}
+
+// sizedMutations draws each value's least size from sizes.
+func (w *Witness) sizedMutations(dice *rand.Rand, n int, key func(*rand.Rand) string, sizes ...int) (ms []mutation) {
 	for range n {
 		m := mutation{key: key(dice)}
 		if !oneIn(dice, 6) {
-			m.value = w.value(dice, pick(dice, 0, 0, 0, 250, 250, 2000))
+			m.value = w.value(dice, pick(dice, sizes...))
 		}
 		if !slices.ContainsFunc(ms, func(other mutation) bool { return other.key == m.key }) {
 			ms = append(ms, m)

@@ -98,6 +98,7 @@ type line struct {
 	TS                     history.TS `json:",string"`
 	Horizon                history.TS `json:",string"`
 	Count                  *uint64
+	Time                   time.Time
 
 	Key, Value, Before *string
 	KeyBase64          []byte `json:"key_base64"`
@@ -127,6 +128,9 @@ func (l *line) deliver(conn *history.Conn, receive func(history.Event)) error {
 		digest, err := strconv.ParseUint(l.Digest, 16, 64)
 		if err != nil || len(l.Digest) != 16 || l.Count == nil {
 			return errors.New("a checkpoint must have a count and a digest of 16 hex digits")
+		}
+		if l.Time.UnixMilli() != int64(l.TS>>logicalBits) {
+			return errors.New("a checkpoint's time must be its timestamp's")
 		}
 		receive(history.Event{Type: history.Checkpoint, TS: l.TS, Count: *l.Count, Digest: digest})
 	case "end":

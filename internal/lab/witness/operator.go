@@ -129,14 +129,17 @@ func (w *Witness) audit(ctx context.Context, dice *rand.Rand, f history.Filter, 
 		Digest string
 	}
 	call, query := w.Now(), feedQuery(history.Request{Filter: f, Resume: from, Until: until})
-	if err := w.ask(ctx, pick(dice, w.cfg.Control...), "/v1/audit?"+query.Encode(), nil, &reply); err != nil {
+	err := w.ask(ctx, pick(dice, w.cfg.Control...), "/v1/audit?"+query.Encode(), nil, &reply)
+	tooOld, _ := errors.AsType[tooOldError](err)
+	if err != nil && tooOld.horizon == 0 {
 		return err
 	}
-	digest, err := strconv.ParseUint(reply.Digest, 16, 64)
-	if err != nil {
+	digest, malformed := strconv.ParseUint(reply.Digest, 16, 64)
+	if err == nil && malformed != nil {
 		w.Expect("an audit has a digest", errors.New("got "+reply.Digest))
 	}
-	audit := history.Audit{Interval: w.Since(call), Filter: f, From: from, Until: until, Count: reply.Count, Digest: digest}
+	audit := history.Audit{Interval: w.Since(call), Filter: f, From: from, Until: until,
+		Count: reply.Count, Digest: digest, Horizon: tooOld.horizon}
 	w.Update(func(h *history.History) { h.Audits = append(h.Audits, audit) })
-	return nil
+	return err
 }

@@ -20,6 +20,12 @@ import (
 // errConflict marks a request that control has said it cannot carry out.
 var errConflict = errors.New("refused")
 
+// A tooOldError is a refusal of a timestamp, with the horizon that it named.
+type tooOldError struct {
+	error
+	horizon history.TS
+}
+
 // adminTimeout is short, so that one silent node does not idle a client for long.
 const adminTimeout = 5 * time.Second
 
@@ -88,6 +94,13 @@ func (w *Witness) ask(ctx context.Context, node, path string, body map[string]an
 	}
 	if resp.StatusCode == http.StatusConflict {
 		return fmt.Errorf("%w: %w", errConflict, err)
+	}
+	if resp.StatusCode == http.StatusGone {
+		var refusal struct{ Error line }
+		if json.Unmarshal(text, &refusal) != nil || refusal.Error.Horizon == 0 {
+			w.Expect("a 410 names the horizon", err)
+		}
+		return tooOldError{err, refusal.Error.Horizon}
 	}
 	return err
 }

@@ -45,7 +45,31 @@ func (w *Witness) Recover() bool {
 		w.goal("the bank and the hot keys take writes", w.writeEverywhere) &&
 		w.goal("the whole store can be read", w.readEverything) &&
 		w.catchUp("every commit is covered") &&
-		w.replay()
+		w.replay() &&
+		w.outliveCheckpoints()
+}
+
+// outliveCheckpoints holds locks until every consumer has passed them, and then
+// commits: a live transaction neither stops the feed nor is aborted for it.
+func (w *Witness) outliveCheckpoints() bool {
+	if w.cfg.BankOnly {
+		return true
+	}
+	dice, passed := w.dice(), false
+	return w.goal("a long transaction commits", func(ctx context.Context) error {
+		// An earlier attempt's locks may still be there, so each has keys of its own.
+		own := fmt.Sprintf("/long/%s/%d", w.cfg.Process, w.serial.Add(1))
+		mutations := []mutation{{w.keys.hot(0) + own, w.value(dice, 0)}, {w.keys.plain(plainKeys-1) + own, w.value(dice, 0)}}
+		err := errors.New("the oracle gave no timestamp")
+		w.byHand(ctx, "outlive", mutations, true, func(t *handTxn) {
+			t.slack = 2 * w.cfg.Patience
+			t.prewrite(t.mutations...)
+			passed = t.err == nil && w.catchUp("checkpoints pass a live transaction")
+			t.commit()
+			err = t.err
+		})
+		return err
+	}) && passed && w.catchUp("the long transaction is covered")
 }
 
 func (w *Witness) goal(what string, attempt func(context.Context) error) bool {

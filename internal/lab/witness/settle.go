@@ -88,6 +88,9 @@ func (w *Witness) conclude(record history.Txn, primary string, unpin func()) {
 		})
 		return
 	case history.Committed:
+		if record.Kind == BulkKind { // They would leave only the last moment to resume from.
+			break
+		}
 		l.mu.Lock()
 		l.recent = append(l.recent[max(0, len(l.recent)-recentCommits+1):], record.CommitTS)
 		l.mu.Unlock()

@@ -44,6 +44,7 @@ type Config struct {
 	Prefix           string // Every key begins with it. Empty: the cluster is ours alone.
 	Seed             uint64
 	Rate             int           // Ordinary transactions offered per second.
+	Bulk             int           // Transactions that seldom conflict, offered per second over hundreds of ranges.
 	Retention        time.Duration // The cluster's --gc-ttl, if known.
 	// Patience is how long each step of recovery may take once faults have healed.
 	Patience time.Duration
@@ -82,7 +83,7 @@ type Witness struct {
 
 // Open connects, opens the bank and starts the standing consumers.
 func Open(ctx context.Context, cfg Config) (_ *Witness, err error) {
-	w := &Witness{Recorder: history.NewRecorder(cfg.Process), cfg: cfg, keys: keyspace{cfg.Prefix, cfg.Process},
+	w := &Witness{Recorder: history.NewRecorder(cfg.Process), cfg: cfg, keys: keyspace{cfg.Prefix, cfg.Process, cfg.Bulk > 0},
 		web: &http.Client{Transport: &http.Transport{}}}
 	w.life, w.stop = context.WithCancel(ctx)
 	opening, cancel := context.WithTimeout(ctx, cfg.Patience)
@@ -123,6 +124,11 @@ func Open(ctx context.Context, cfg Config) (_ *Witness, err error) {
 	if cfg.Reshape {
 		if err := w.insist(func(ctx context.Context) error { return w.spread(ctx, dice) }); err != nil {
 			return nil, fmt.Errorf("make the first ranges: %w", err)
+		}
+	}
+	if cfg.Bulk > 0 {
+		if err := w.insist(func(ctx context.Context) error { return w.spreadBulk(ctx, dice) }); err != nil {
+			return nil, fmt.Errorf("make the ranges for the bulk load: %w", err)
 		}
 	}
 	if err := w.insist(w.openBank); err != nil {
@@ -176,6 +182,11 @@ func (w *Witness) Load(ctx context.Context) <-chan struct{} {
 		if w.cfg.Collect {
 			every(1, 5*time.Second, w.collect)
 		}
+	}
+	if w.cfg.Bulk > 0 {
+		every(2, 100*time.Millisecond, w.scanBulk)
+		dice := w.dice()
+		clients.Go(func() { w.offerBulk(ctx, dice) })
 	}
 	done := make(chan struct{})
 	go func() {
