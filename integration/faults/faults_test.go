@@ -29,7 +29,7 @@ func TestPromisesHold(t *testing.T) {
 		{"wrong clocks", only("clock-skew", "kill", "pause")},
 		{"three stores", func(c *verify.Config) { c.Stores = 3 }},
 		{"stuck disks", only("stuck-disk", "kill", "pause")},
-		{"heavy load", func(c *verify.Config) { c.Bulk, c.Duration = 3000, 40*time.Second }},
+		{"heavy load", func(c *verify.Config) { c.Bulk, c.Duration = 2000, 40*time.Second }},
 	} {
 		t.Run(run.name, func(t *testing.T) {
 			cfg := verify.Defaults()

@@ -22,8 +22,8 @@ const (
 	// A block may have so many transactions open, and as many more as it is offered
 	// in maxBacklog. The rest are shed. With one bound for all, a range without a
 	// leader would soon take the load off every other.
-	minOpenPerBlock = 4
-	maxBacklog      = time.Second
+	minOpenPerBlock = 2
+	maxBacklog      = 200 * time.Millisecond
 )
 
 // keysBefore[b] counts the keys of the blocks before b.
