@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/lab/verify"
@@ -136,13 +137,16 @@ func newVerifyCheck() *cobra.Command {
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		var histories []*history.History
-		for _, path := range paths {
-			h, err := history.Load(path)
-			if err != nil {
+		histories := make([]*history.History, len(paths))
+		var loaders errgroup.Group
+		for i, path := range paths {
+			loaders.Go(func() (err error) {
+				histories[i], err = history.Load(path)
 				return err
-			}
-			histories = append(histories, h)
+			})
+		}
+		if err := loaders.Wait(); err != nil {
+			return err
 		}
 		return printVerdict(cmd, verify.Judge(histories...), *asJSON)
 	}

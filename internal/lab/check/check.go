@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 )
 
@@ -61,6 +63,8 @@ type Options struct {
 	// SearchTimeout bounds each search for a linearization. Zero is no bound,
 	// which keeps the report independent of the machine's speed.
 	SearchTimeout time.Duration
+	// Workers is how many checkers may run at once. Zero means one.
+	Workers int
 }
 
 // A Result is one checker's verdict.
@@ -104,14 +108,21 @@ type Report struct {
 func Run(opts Options, histories ...*history.History) Report {
 	var report Report
 	w := newWorld(opts, histories, &report)
+	report.Results = make([]Result, len(checkers))
+	var workers errgroup.Group
+	workers.SetLimit(max(opts.Workers, 1))
 	for i, c := range checkers {
-		result := Result{Name: c.name}
-		if i < promises {
-			result.Promise = i + 1
-		}
-		c.run(w, &result)
-		report.Results = append(report.Results, result)
+		workers.Go(func() error { // The world is only read from here on.
+			result := Result{Name: c.name}
+			if i < promises {
+				result.Promise = i + 1
+			}
+			c.run(w, &result)
+			report.Results[i] = result
+			return nil
+		})
 	}
+	_ = workers.Wait() // None fails.
 	return report
 }
 

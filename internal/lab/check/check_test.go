@@ -163,6 +163,7 @@ var badHistories = []struct {
 	{"refusal-never-gaps", "an overtaken reader skips ahead", edit(byKey, 1, 1)},
 	{"refusal-never-gaps", "the horizon falls", func(x *h.History) { x.Horizons[1].TS = 29 }},
 	{"refusal-never-gaps", "the horizon passes the retention unforced", func(x *h.History) { x.Collections[0].Force = false }},
+	{"refusal-never-gaps", "a refused collection takes effect", func(x *h.History) { x.Collections[0].OK, x.Collections[0].Refused = false, true }},
 	{"refusal-never-gaps", "the horizon passes a hold", func(x *h.History) { x.Retention, x.Horizons[1].TS = 0, 41 }},
 	{"recovers", "a lineage stays stuck", func(x *h.History) { x.Goals[0].Checkpoint = 51 }},
 	{"recovers", "a lineage never connects", func(x *h.History) { x.Goals[0].Lineage = "late" }},
@@ -218,6 +219,9 @@ func TestEveryCheckerRejectsBadHistories(t *testing.T) {
 			hist := good()
 			bad.spoil(hist)
 			report := Run(Options{}, hist)
+			if together := Run(Options{Workers: len(checkers)}, hist); together.String() != report.String() {
+				t.Errorf("the checkers say otherwise when they run at once:\n%s", together)
+			}
 			if err := report.Err(); err == nil || !strings.Contains("\n"+err.Error(), "\n"+bad.checker+" is broken") {
 				t.Errorf("not caught:\n%s", report)
 			}

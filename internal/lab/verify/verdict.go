@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -27,7 +28,7 @@ type Verdict struct {
 
 // Judge checks the histories of one run.
 func Judge(histories ...*history.History) Verdict {
-	v := Verdict{Report: check.Run(check.Options{SearchTimeout: searchTimeout}, histories...),
+	v := Verdict{Report: check.Run(check.Options{SearchTimeout: searchTimeout, Workers: runtime.GOMAXPROCS(0)}, histories...),
 		Faults: map[string]int{}, Commits: map[string]int{}}
 	for _, h := range histories {
 		for _, f := range h.Faults {
