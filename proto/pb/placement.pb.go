@@ -246,7 +246,7 @@ type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ascending, and strictly inside the range. With none, the step only pins.
 	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// One unused id for each key.
+	// One id for each key. None may have been sent before, even in a step that failed.
 	RangeIds []uint64 `protobuf:"varint,2,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
 	// Pin the new boundaries.
 	Pin bool `protobuf:"varint,3,opt,name=pin,proto3" json:"pin,omitempty"`

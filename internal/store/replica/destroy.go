@@ -65,16 +65,20 @@ func boundsOf(sp span.Span) []engine.Bounds {
 	return []engine.Bounds{txn.LockBounds(sp), mvcc.Bounds(sp)}
 }
 
-// Doubts returns the start keys of replicas that may have been left behind by a
+// Doubts returns keys of the replicas that may have been left behind by a
 // move or a merge. Pass what control knows of each key to Reconcile.
 func (h *Host) Doubts() (keys [][]byte) {
 	h.each(func(r *replica) {
 		// A leader is out of touch if it has had no support since the last call.
 		leads := r.serving() && r.leader.resolved.Quorum().Confirmed(h.probe).Round >= h.doubtRound
 		follows := r.leader == nil && r.lead != 0 && r.member()
-		if (leads || follows) && !r.frozen {
+		switch {
+		case (leads || follows) && !r.frozen && r.reprieve == nil:
 			r.doubtAt = h.now + doubtAfter
-		} else if h.now >= r.doubtAt && len(keys) < maxDoubts {
+		case h.now < r.doubtAt || len(keys) >= maxDoubts:
+		case r.reprieve != nil:
+			r.doubtAt, keys = h.now+doubtAfter, append(keys, r.reprieve.keys...)
+		default:
 			r.doubtAt, keys = h.now+doubtAfter, append(keys, r.desc.Start)
 		}
 	})
@@ -82,16 +86,18 @@ func (h *Host) Doubts() (keys [][]byte) {
 	return keys
 }
 
-// Reconcile destroys the replica that starts at key, if known, which was true at
+// Reconcile dismisses the replica that holds key, if known, which was true at
 // some time, proves that it is no longer wanted.
 func (h *Host) Reconcile(key []byte, known *pb.Range) {
 	h.drainAll()
 	switch r := h.holding(key); {
 	case r == nil:
+	case r.reprieve != nil:
+		h.reviewReprieve(r, known)
 	case known.Id == r.rangeID && removedFrom(known, r.id):
-		h.destroy(r, r.id+1)
+		h.dismiss(r, r.id+1)
 	case supersedes(known, r.desc) && h.absorber(r) == nil:
-		h.destroy(r, math.MaxUint64)
+		h.dismiss(r, math.MaxUint64)
 	}
 }
 

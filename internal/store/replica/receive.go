@@ -27,7 +27,7 @@ func (h *Host) receive(m *message) {
 			h.forgetLeader(r, settleTime)
 		}
 	case kindRemoved:
-		h.destroy(r, r.id+1)
+		h.dismiss(r, r.id+1)
 	case kindFrozen:
 		h.receiveFrozen(r, m)
 	case kindTail: // See hearWitness.
@@ -35,7 +35,7 @@ func (h *Host) receive(m *message) {
 }
 
 // welcome returns the replica that a peer has named, making an empty one if need
-// be. It returns nil if that replica is gone for good.
+// be. It returns nil if that replica is gone for good, or must wait for its predecessor to go.
 func (h *Host) welcome(rangeID, id uint64) *replica {
 	h.drainAll() // The split that creates the range may have arrived just before.
 	r := h.replicas[rangeID]
@@ -43,7 +43,9 @@ func (h *Host) welcome(rangeID, id uint64) *replica {
 		return r
 	}
 	if r != nil { // It was removed without our noticing, and has been added again.
-		h.destroy(r, id)
+		if h.dismiss(r, id); !r.gone {
+			return nil
+		}
 	}
 	record := h.recordOf(rangeID)
 	if id < max(record.GoneBelow, record.Replica) || !h.local(id) {

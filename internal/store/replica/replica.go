@@ -53,6 +53,7 @@ type replica struct {
 	// replayed says that the journal held some of its entries at the start.
 	replayed bool
 	incoming *arrival
+	reprieve *reprieve
 
 	leader    *leadership // Nil unless Raft is the leader.
 	proposals []proposal  // In log order. They outlive the leadership.

@@ -114,7 +114,8 @@ func (h *Host) admit(header *pb.SnapshotHeader) (r *replica, absorbed []*replica
 		if other == r {
 			continue
 		}
-		if left := h.absorber(other); !supersedes(desc, other.desc) || left != nil && left != r {
+		_, split := h.pendingSplit(other)
+		if left := h.absorber(other); !supersedes(desc, other.desc) || left != nil && left != r || split != nil {
 			return nil, nil, fmt.Errorf("range %d still holds some of its keys here", other.rangeID)
 		}
 		absorbed = append(absorbed, other)

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// reconcile answers a node's doubts with the latest that any leader has reported.
+func (n *node) reconcile() {
+	for _, key := range n.host.Doubts() {
+		if leader := n.rig.leader(string(key)); leader != nil {
+			n.host.Reconcile(key, leader.replica(string(key)).desc)
+		}
+	}
+}
+
+// The new ranges still count on this store, whatever the parent does.
+func TestARemovedReplicaDoesNotTakeASplitThatIsInItsLogWithIt(t *testing.T) {
+	for _, how := range []string{"by its leader", "by control", "by its successor"} {
+		c := newRig(t, 4)
+		kept := c.put("z")
+		c.run(time.Second)
+		n := c.nodes[2]
+		r := n.replica("a")
+		before := r.log.last()
+		c.begin("m", c.splitAt("m", "x"))
+		c.until("the split is in its log", func() bool { return r.log.last() > before })
+		c.isolate(2)
+		c.run(time.Second)
+		c.addVoter("a", 4)
+		c.order("a", removal(2))
+		switch parent := c.leader("a").replica("a").desc; how {
+		case "by its leader":
+			n.host.receive(&message{kind: kindRemoved, rangeID: r.rangeID, to: r.id})
+		case "by control":
+			n.host.Reconcile(nil, parent)
+		default:
+			n.host.welcome(r.rangeID, pb.ReplicaID(parent.ConfVersion+1, 2))
+		}
+		if n.reconcile(); n.replica("z") == nil || n.replica("z").rangeID != 3 || !slices.Contains(n.versions("z"), kept) {
+			t.Errorf("dismissed %s, it threw the new range away", how)
+		}
+		if n.replica("a") != nil {
+			t.Errorf("dismissed %s, it stayed", how)
+		}
+	}
+}
+
+func TestARemovedReplicaGoesOnceTheSplitInItsLogProvesVoid(t *testing.T) {
+	c := newRig(t, 4)
+	c.addVoter("a", 4)
+	n := c.nodes[2]
+	r := n.replica("a")
+	c.link(1, 3).cut, c.link(1, 4).cut, c.nodes[1].diskHeld = true, true, true
+	c.begin("m", c.splitAt("m", "x"))
+	c.settle()
+	c.isolate(2)
+	c.nodes[1].losePower(0)
+	c.nodes[1].start()
+	c.link(1, 3).cut, c.link(1, 4).cut = false, false
+	c.put("a")
+	c.order("a", removal(2))
+	c.split("p")
+	if n.host.Reconcile(nil, c.leader("a").replica("a").desc); r.gone {
+		t.Fatal("it had no doubt, so nothing is tested")
+	}
+	if n.reconcile(); n.host.Stats().Replicas > 0 {
+		t.Fatal("it stayed, or applied a split that was never committed")
+	}
+}
