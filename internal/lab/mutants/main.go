@@ -27,7 +27,7 @@ var (
 	seeds = flag.Int("seeds", 2000, "how many seeds of the simulation a bug may survive")
 
 	failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
-	failedSeed = regexp.MustCompile(`: seed (\d+): (?:([a-z-]+) is broken|(a watermark is false)|(panic))`)
+	failedSeed = regexp.MustCompile(`: seed (\d+): (?:([a-z-]+) is broken|(an? [a-z]+ is (?:false|not on disk))|(panic))`)
 )
 
 func main() {

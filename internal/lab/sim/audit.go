@@ -1,13 +1,18 @@
 package sim
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -15,6 +20,13 @@ import (
 
 // The audit holds every watermark to its word. A consumer sees only the least of
 // them, so most false ones would be hidden by some other range that lags.
+
+// Books are what the audit has recorded.
+type books struct {
+	ledgers []ledger                      // By key.
+	locked  [][][]byte                    // The keys of each transaction of the history.
+	bounds  map[timestamp.TS]timestamp.TS // By start: the most that any store said of its commit.
+}
 
 // A ledger is what all stores have committed and promised of one key.
 type ledger struct {
@@ -29,20 +41,23 @@ type promise struct {
 	at             time.Duration
 }
 
-// A falseWatermark ends the run, by a panic.
-type falseWatermark struct{ error }
+// A finding ends the run, by a panic.
+type finding struct{ error }
+
+func object(format string, args ...any) { panic(finding{fmt.Errorf(format, args...)}) }
 
 func (p *promise) check(key []byte, version timestamp.TS) {
 	if p.after < version && version <= p.through {
-		panic(falseWatermark{fmt.Errorf("a watermark is false: at %s store %d resolved %q to %d without its version at %d", p.at, p.store, key, p.through, version)})
+		object("a watermark is false: at %s store %d resolved %q to %d without its version at %d", p.at, p.store, key, p.through, version)
 	}
 }
 
 // An account is one process's side of the ledgers.
 type account struct {
 	led    map[uint64]span.Span
-	gained bool       // Some keys have come here since the last watermark.
-	latest []*promise // By key: what it has seen of it, and promised since.
+	terms  map[uint64]uint64 // By range: the last that it has led.
+	gained bool              // Some keys have come here since the last watermark.
+	latest []*promise        // By key: what it has seen of it, and promised since.
 }
 
 func (p *process) lead(r *pb.Range) {
@@ -110,9 +125,44 @@ func (w *world) settle() {
 	}
 }
 
+// auditCommits holds the answers to asks, and the keys that were only locked, against
+// the transactions that committed. No consumer could tell that either was wrong.
+func (w *world) auditCommits() {
+	for i, t := range w.history.Txns {
+		if t.Outcome != history.Committed && t.Settled != history.Committed {
+			continue
+		}
+		start, commit := timestamp.TS(t.StartTS), timestamp.TS(t.CommitTS)
+		if w.bounds[start] > commit {
+			object("an answer is false: %d could commit only from %d, and did at %d", start, w.bounds[start], commit)
+		}
+		for k, key := range w.keys {
+			if has(w.locked[i], key) && slices.ContainsFunc(w.ledgers[k].versions, func(v timestamp.TS) bool { return start < v && v < commit }) {
+				object("a lock is false: %q was written between the start at %d and the commit at %d", key, start, commit)
+			}
+		}
+	}
+}
+
+// auditTerm demands that a power cut now would leave the store unable to win the term again.
+func (p *process) auditTerm(state *pb.RangeState) {
+	const inherited = 6 // A new range's first term has no election.
+	id := state.Range.Id
+	if state.Term == inherited || p.terms[id] == state.Term {
+		return
+	}
+	p.terms[id] = state.Term
+	var record pb.ReplicaRecord
+	saved, err := engine.Get(p.disk.Crash(0), binary.BigEndian.AppendUint64([]byte{engine.ReplicaPrefix}, id))
+	if must(errors.Join(err, proto.Unmarshal(saved, &record))); record.Term < state.Term {
+		object("a term is not on disk: store %d leads range %d in term %d, and would wake in %d", p.store, id, state.Term, record.Term)
+	}
+}
+
 // The methods below are the rest of replica.Env and replica.Observer.
 
 func (p *process) Report(state *pb.RangeState) {
+	p.auditTerm(state)
 	p.lead(state.Range)
 	p.w.control.report(p.store, state)
 	p.w.ambush(p.machine)
@@ -126,6 +176,10 @@ func (p *process) Unreport(rangeID uint64) {
 func (p *process) Commit(rangeID uint64, c change.Change) {
 	p.saw(c)
 	p.Core.Commit(rangeID, c)
+	if cue := p.afterCommit; cue != nil {
+		p.afterCommit = nil
+		p.w.after(0, cue)
+	}
 }
 
 func (p *process) Watermark(w *pb.Watermark) {

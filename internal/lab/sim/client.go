@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,13 +20,21 @@ const (
 	callTries   = 8
 )
 
+// stir starts the clients, which run for as long as the world is stirring.
+func (w *world) stir() {
+	w.stirring = true
+	for _, client := range []func(*actor){w.runClient, w.runClient, w.runClient, w.runClient, w.runLoyalReader} {
+		w.clients++
+		w.spawn(client)
+	}
+}
+
 func (w *world) runClient(a *actor) {
-	for a.sleep(300 * ms); !w.healed; a.sleep(w.upTo(20 * ms)) {
+	for ; w.stirring; a.sleep(w.upTo(20 * ms)) {
 		if w.oneIn(4) {
 			a.read(pick(w, w.keys...))
 		} else {
-			a.transact(pick(w, "plain", "plain", "plain", "plain", "plain", "plain", "plain", "plain",
-				"old client", "rolls back", "vanishes after prewrite", "vanishes after primary", "long", "stale commit", "repeats prewrite"))
+			a.transact(pick(w, kinds...))
 		}
 	}
 	w.clients--
@@ -35,9 +42,8 @@ func (w *world) runClient(a *actor) {
 
 // runLoyalReader gives a deposed leader its chance to serve an old value.
 func (w *world) runLoyalReader(a *actor) {
-	w.clients++
 	a.loyal = true
-	for key := pick(w, w.keys...); !w.healed; a.sleep(w.upTo(60 * ms)) {
+	for key := pick(w, w.keys...); w.stirring; a.sleep(w.upTo(60 * ms)) {
 		a.read(key)
 	}
 	w.clients--
@@ -53,6 +59,11 @@ func (a *actor) timestamp() uint64 {
 // call sends a command to the range of key until it gets a reply. doubt says that
 // some try may have taken effect unseen.
 func call[Reply any](a *actor, key []byte, command txn.Command) (reply *Reply, from *pb.Range, doubt bool) {
+	return callRange[Reply](a, key, func(*pb.Range) txn.Command { return command })
+}
+
+// callRange makes the command anew for each try, to suit the range that it goes to.
+func callRange[Reply any](a *actor, key []byte, commandFor func(*pb.Range) txn.Command) (reply *Reply, from *pb.Range, doubt bool) {
 	type answer struct {
 		reply any
 		err   error
@@ -63,7 +74,7 @@ func call[Reply any](a *actor, key []byte, command txn.Command) (reply *Reply, f
 			state = a.route
 		}
 		a.route = state
-		store := state.Leader
+		store, command := state.Leader, commandFor(state.Range)
 		if !a.loyal && a.oneIn(8) { // As a stale cache would. It may find a deposed leader.
 			store = pick(a.world, a.machines...).id
 		}
@@ -89,113 +100,6 @@ func call[Reply any](a *actor, key []byte, command txn.Command) (reply *Reply, f
 		a.sleep(a.upTo(20 * ms))
 	}
 	return nil, nil, doubt
-}
-
-func (a *actor) transact(kind string) {
-	t := history.Txn{Interval: history.Interval{Call: a.now}, Kind: kind, Outcome: history.Aborted}
-	start := a.timestamp()
-	t.StartTS, t.Return = history.TS(start), a.now
-	mutations := a.mutations(&t)
-	slot := len(a.history.Txns)
-	a.history.Txns = append(a.history.Txns, t)
-	keys := make([][]byte, len(mutations))
-	for i, m := range mutations {
-		keys[i] = m.Key
-	}
-	primary := pick(a.world, keys...)
-	if kind == "repeats prewrite" { // After the end, and perhaps after its record has been collected.
-		defer a.spawn(func(late *actor) {
-			if late.sleep(late.upTo(2 * time.Second)); !late.healed {
-				late.prewrite(mutations, primary, start, kind)
-			}
-		})
-	}
-	if !a.prewrite(mutations, primary, start, kind) || kind == "rolls back" {
-		for _, key := range keys {
-			call[kvrpcpb.BatchRollbackResponse](a, key, txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: start, Keys: [][]byte{key}}))
-		}
-		return
-	}
-	if kind == "vanishes after prewrite" {
-		return
-	}
-	for beat := 0; kind == "long" && beat < 4; beat++ {
-		a.sleep(150 * ms)
-		ttl := uint64((a.now-t.Call)/ms) + 1000
-		call[kvrpcpb.TxnHeartBeatResponse](a, primary, txn.Heartbeat(&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: primary, StartVersion: start, AdviseLockTtl: ttl}))
-	}
-	a.commitPrimary(&t, primary)
-	t.Return = a.now
-	a.history.Txns[slot] = t
-	a.log("%s transaction %d on %q: %s at %d", kind, start, keys, t.Outcome, t.CommitTS)
-	if t.Outcome == history.Committed && kind != "vanishes after primary" {
-		for _, key := range keys {
-			commit := &kvrpcpb.CommitRequest{StartVersion: start, CommitVersion: uint64(t.CommitTS), Keys: [][]byte{key}}
-			if reply, _, _ := call[kvrpcpb.CommitResponse](a, key, txn.Commit(commit)); reply.GetError() != nil {
-				panic(fmt.Sprintf("the commit of %d's secondary %q was refused: %v", start, key, reply.Error))
-			}
-		}
-	}
-}
-
-func (a *actor) mutations(t *history.Txn) (mutations []*kvrpcpb.Mutation) {
-	for _, i := range a.rand.Perm(len(a.keys))[:1+a.rand.IntN(3)] {
-		m := &kvrpcpb.Mutation{Op: kvrpcpb.Op_Del, Key: a.keys[i]}
-		write := history.Write{Key: history.Key(m.Key)}
-		if !a.oneIn(4) {
-			// Some values are empty, and some too long to stay in memory.
-			m.Op, m.Value = kvrpcpb.Op_Put, bytes.Repeat(fmt.Append(nil, t.StartTS), pick(a.world, 0, 1, 1, 1, 5))
-			write.Value = history.ValueOf(m.Value)
-		}
-		mutations, t.Writes = append(mutations, m), append(t.Writes, write)
-	}
-	return mutations
-}
-
-// prewrite locks the keys in any order, so the primary may be the last.
-func (a *actor) prewrite(mutations []*kvrpcpb.Mutation, primary []byte, start uint64, kind string) bool {
-	for len(mutations) > 0 {
-		n, sp := 1, a.control.locate(mutations[0].Key).Range.Span()
-		for n < len(mutations) && sp.Contains(mutations[n].Key) {
-			n++
-		}
-		req := &kvrpcpb.PrewriteRequest{Mutations: mutations[:n], PrimaryLock: primary, StartVersion: start, LockTtl: pick[uint64](a.world, 50, 400, 1000)}
-		if kind != "old client" {
-			req.MinCommitTs = start + 1
-		}
-		reply, _, _ := call[kvrpcpb.PrewriteResponse](a, mutations[0].Key, txn.Prewrite(req))
-		if reply == nil || len(reply.Errors) > 0 && !a.clear(reply.Errors[0].Locked, start, nil) {
-			return false
-		}
-		if len(reply.Errors) == 0 {
-			mutations = mutations[n:]
-		}
-		if kind == "long" {
-			a.sleep(a.upTo(300 * ms))
-		}
-	}
-	return true
-}
-
-func (a *actor) commitPrimary(t *history.Txn, primary []byte) {
-	for range callTries {
-		commit := a.timestamp()
-		if t.Kind == "stale commit" {
-			a.sleep(a.upTo(500 * ms))
-		}
-		t.CommitTS = history.TS(commit)
-		req := &kvrpcpb.CommitRequest{StartVersion: uint64(t.StartTS), CommitVersion: commit, Keys: [][]byte{primary}}
-		switch reply, _, doubt := call[kvrpcpb.CommitResponse](a, primary, txn.Commit(req)); {
-		case reply == nil && doubt:
-			t.Outcome = history.Unknown
-		case reply != nil && reply.Error == nil:
-			t.Outcome = history.Committed
-		case reply.GetError().GetCommitTsExpired() != nil:
-			a.count("commits turned back", 1)
-			continue
-		}
-		return
-	}
 }
 
 // clear tries to get a lock out of the way, as a TiKV client does. A reader
@@ -229,7 +133,7 @@ func (a *actor) clear(lock *kvrpcpb.LockInfo, caller uint64, known *kvrpcpb.Cont
 
 // read records what one key, or all keys if that is nil, hold at a recent timestamp.
 func (a *actor) read(key []byte) (ok bool) {
-	read := history.Read{Interval: history.Interval{Call: a.now}, Final: a.healed && key == nil}
+	read := history.Read{Interval: history.Interval{Call: a.now}, Final: a.lastAct && key == nil}
 	ts, known := a.timestamp(), &kvrpcpb.Context{}
 	if !a.healed && a.oneIn(3) {
 		ts = uint64(timestamp.TS(ts).Add(-a.upTo(2 * time.Second)))

@@ -98,7 +98,7 @@ func (c *control) ranges() []*pb.RangeState {
 	return all
 }
 
-// reshapeForever orders steps at random during the storm, and only repairs after it.
+// reshapeForever orders steps at random while the world is stirring, and otherwise only repairs.
 func (w *world) reshapeForever(a *actor) {
 	for {
 		a.sleep(w.upTo(120 * ms))
@@ -106,19 +106,26 @@ func (w *world) reshapeForever(a *actor) {
 		i := w.rand.IntN(len(all))
 		state := all[i]
 		req := w.repair(state)
-		if !w.healed && (req == nil || w.oneIn(5)) {
-			req = w.stir(all, i)
+		if w.stirring && (req == nil || w.oneIn(5)) {
+			req = w.anyStep(all, i)
 		}
-		p := w.running(state.Leader)
-		if req == nil || p == nil {
-			continue
+		if req != nil {
+			a.order(state, req)
 		}
-		req.Range = state.Range
-		response, _ := wait(a, 400*ms, func(reply func(*pb.StepResponse)) {
-			p.after(w.latency(), func() { p.host.Step(req, reply) })
-		})
-		w.log("step %v: %v %s", req, response.GetRefusal(), response.GetReason())
 	}
+}
+
+// order gives a step to a range's leader, and waits a while for its end.
+func (a *actor) order(state *pb.RangeState, req *pb.StepRequest) {
+	p := a.running(state.Leader)
+	if p == nil {
+		return
+	}
+	req.Range = state.Range
+	response, _ := wait(a, 400*ms, func(reply func(*pb.StepResponse)) {
+		p.after(a.latency(), func() { p.host.Step(req, reply) })
+	})
+	a.log("step %v: %v %s", req, response.GetRefusal(), response.GetReason())
 }
 
 // repair returns the next step towards three voters on stores that exist, or nil.
@@ -157,8 +164,8 @@ func transfer(store uint64) *pb.StepRequest {
 	return &pb.StepRequest{Step: &pb.StepRequest_Transfer{Transfer: store}}
 }
 
-// stir returns a split, a move, a transfer, or a step towards a merge.
-func (w *world) stir(all []*pb.RangeState, i int) *pb.StepRequest {
+// anyStep returns a split, a move, a transfer, or a step towards a merge.
+func (w *world) anyStep(all []*pb.RangeState, i int) *pb.StepRequest {
 	r := all[i].Range
 	switch choice := w.rand.IntN(10); {
 	case choice < 3 && len(all) < maxRanges:

@@ -219,12 +219,10 @@ func (w *world) loseDisk(m *machine) func() {
 		// Without every witness, a disk set back a moment is beyond the fault model.
 		if !slices.ContainsFunc(w.machines, func(other *machine) bool {
 			p := other.process
-			return p == nil || p.paused || p.began >= copiedAt || !w.reachable(m.index, other.index)
+			return p == nil || p.paused || p.began >= copiedAt || !w.reachable(m.index, other.index) || w.net.links[other.index][m.index].stalls > 0
 		}) {
 			w.note("old disks", m.id)
-			m.crash()
-			m.disk = old
-			m.start()
+			m.setBack(old)
 		}
 	}
 }

@@ -17,10 +17,26 @@ import (
 // direct ends the storm, and then demands that the cluster recover unaided.
 func (w *world) direct(a *actor) {
 	a.sleep(stormTime)
-	w.healed = true
+	w.healed, w.stirring = true, false
 	w.log("no more faults")
 	a.sleep(2 * time.Second) // The longest that one lasts.
 	defer func() { w.finished = true }()
+	if w.encore != nil {
+		if !a.recovers() {
+			return
+		}
+		w.log("an encore")
+		w.stir()
+		a.sleep(w.upTo(200 * ms))
+		w.encore(a)
+		w.stirring = false
+	}
+	w.lastAct = true
+	a.recovers()
+}
+
+func (a *actor) recovers() bool {
+	w := a.world
 	reach := func(what string, missed func() string) bool {
 		why := missed()
 		for deadline := w.now + healTime; why != "" && w.now < deadline; why = missed() {
@@ -29,7 +45,7 @@ func (w *world) direct(a *actor) {
 		w.history.Goals = append(w.history.Goals, history.Goal{What: what, Missed: why})
 		return why == ""
 	}
-	_ = reach("the clients finish", func() string { return unless(w.clients == 0, "%d are running", w.clients) }) &&
+	return reach("the clients finish", func() string { return unless(w.clients == 0, "%d are running", w.clients) }) &&
 		reach("the checkpoint advances", w.checkpointsPass(w.control.timestamp())) &&
 		reach("no lock is left", a.locksLeft) &&
 		reach("the store can be read", func() string { return unless(a.read(nil), "a scan failed") }) &&

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -38,6 +39,9 @@ type process struct {
 	backlog  []func()
 	flushDue bool
 	began    time.Duration
+	routes   map[string]uint64 // Who last answered for each primary.
+
+	beforeSync, afterCommit func() // A plot's cues, or nil.
 }
 
 func (m *machine) start() {
@@ -63,8 +67,8 @@ func (m *machine) start() {
 			return
 		}
 	}
-	p := &process{machine: m, store: m.id, began: w.now}
-	p.account = account{led: map[uint64]span.Span{}, latest: make([]*promise, len(w.keys))}
+	p := &process{machine: m, store: m.id, began: w.now, routes: map[string]uint64{}}
+	p.account = account{led: map[uint64]span.Span{}, terms: map[uint64]uint64{}, latest: make([]*promise, len(w.keys))}
 	p.Core = publisher.NewCore(source{p}, w.publisherLimits)
 	p.host, err = replica.Open(replica.Config{Store: m.id, Incarnation: self.Incarnation, Fence: w.control.timestamp(), Engine: m.disk, Env: p, Observer: p, Limits: w.hostLimits})
 	must(err)
@@ -111,6 +115,12 @@ func (m *machine) wipe() {
 	m.start()
 }
 
+func (m *machine) setBack(old *engine.Memory) {
+	m.crash()
+	m.disk = old
+	m.start()
+}
+
 func (m *machine) tally() {
 	if m.process == nil {
 		return
@@ -154,7 +164,7 @@ func (p *process) flush() {
 		s.pump()
 	}
 	for scan := p.NextScan(); scan != nil; scan = p.NextScan() {
-		p.after(p.w.latency()+p.slowDisk, func() {
+		p.after(p.w.latency()+p.slowDisk+p.w.slowScans, func() {
 			scan.Run()
 			p.Finish(scan)
 		})
@@ -215,14 +225,17 @@ func (w *world) running(store uint64) *process {
 	return nil
 }
 
-// reach runs f in a turn of another store, unless it is down or the message is lost.
-func (p *process) reach(store uint64, payload []byte, f func(*process)) bool {
+// call runs f in a turn of another store, unless it is down or the message is lost.
+// Calls have a connection of their own, which may or may not be as slow as the frames'.
+func (p *process) call(store uint64, f func(*process)) {
 	to := p.w.running(store)
-	if to == nil || p.w.loses(p.index, to.index) {
-		return false
+	switch {
+	case to == nil || p.w.loses(p.index, to.index):
+	case p.w.oneIn(2):
+		to.after(p.w.latency(), func() { f(to) })
+	default:
+		p.w.carry(p.index, to.index, nil, func() { to.do(func() { f(to) }) })
 	}
-	p.w.carry(p.index, to.index, payload, func() { to.do(func() { f(to) }) })
-	return true
 }
 
 func (p *process) Send(store uint64, encoded []byte) {
@@ -230,15 +243,24 @@ func (p *process) Send(store uint64, encoded []byte) {
 	if p.w.running(store) == nil && p.w.oneIn(10) || !p.w.healed && p.w.oneIn(5000) {
 		p.after(p.w.latency(), func() { p.host.Suspect(store) })
 	}
-	p.reach(store, encoded, func(to *process) {
-		frame, err := replica.DecodeFrame(encoded)
-		must(err)
-		to.host.Receive(&frame)
+	to := p.w.running(store)
+	if to == nil || p.w.loses(p.index, to.index) || p.w.net.links[p.index][to.index].stalls > 0 {
+		return
+	}
+	p.w.carry(p.index, to.index, encoded, func() {
+		to.do(func() {
+			frame, err := replica.DecodeFrame(encoded)
+			must(err)
+			to.host.Receive(&frame)
+		})
 	})
 }
 
 func (p *process) Sync(wait func()) {
 	p.after(p.w.latency()+p.slowDisk, func() {
+		if p.beforeSync != nil {
+			p.beforeSync()
+		}
 		wait()
 		p.host.Synced()
 	})
@@ -246,11 +268,23 @@ func (p *process) Sync(wait func()) {
 
 func (p *process) Read(read func()) { p.after(p.w.latency(), read) }
 
+// Ask keeps to a store for as long as it answers, so a deposed leader gets its chance to lie.
 func (p *process) Ask(asks []txn.Ask) {
 	for _, ask := range asks {
-		p.reach(p.w.control.locate(ask.Primary).Leader, nil, func(to *process) {
-			to.host.Push(ask, func(status txn.Status, _ error) {
-				to.reach(p.store, nil, func(*process) { p.do(func() { p.host.Answer(ask, status) }) })
+		leader := cmp.Or(p.routes[string(ask.Primary)], p.w.control.locate(ask.Primary).Leader)
+		if !p.w.healed && p.w.oneIn(8) {
+			leader = pick(p.w, p.w.machines...).id
+		}
+		delete(p.routes, string(ask.Primary))
+		p.call(leader, func(to *process) {
+			to.host.Push(ask, func(status txn.Status, err error) {
+				p.w.bounds[ask.Start] = max(p.w.bounds[ask.Start], status.MinCommit)
+				to.call(p.store, func(*process) {
+					if err == nil {
+						p.routes[string(ask.Primary)] = leader
+					}
+					p.do(func() { p.host.Answer(ask, status) })
+				})
 			})
 		})
 	}
@@ -260,6 +294,9 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 	p.after(p.w.latency(), func() {
 		installed := false
 		p.after(20*ms+p.w.latency(), func() { p.host.SnapshotSent(t, installed) })
+		if t.Range == p.w.withheld {
+			return
+		}
 		snapshot := p.host.OpenSnapshot(t)
 		if snapshot == nil {
 			return

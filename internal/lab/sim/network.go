@@ -16,6 +16,7 @@ type network struct {
 
 type link struct {
 	cuts   int // Faults overlap.
+	stalls int // Like cuts, but only of the connection that carries frames.
 	slow   time.Duration
 	lossy  bool
 	freeAt time.Duration

@@ -3,15 +3,15 @@
 //
 // A seed decides everything, so a run that fails does so again in the same way.
 // Each run has a stormy phase and then a healed one, in which the checkpoint must
-// advance and the replicas must come to agree. The history is then judged by the
-// same checker as a run of real processes.
+// advance and the replicas must come to agree. Some then lose a disk at the worst
+// moment, and must recover again. The history is judged by the same checker as a
+// run of real processes.
 //
 // Real: replica, txn, mvcc, support, resolver, publisher, subscriber, frontier,
 // horizon, pending and the log's framer. Modelled: control, the clients, and the shells.
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -22,6 +22,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -58,12 +59,17 @@ type world struct {
 	net             network
 	history         history.History
 	keys            [][]byte
-	ledgers         []ledger // By key.
-	ambushOdds      int      // 0 for none.
+	ambushOdds      int          // 0 for none.
+	encore          func(*actor) // Or nil.
+	books
 
-	healed, finished, diskLost bool
-	clients                    int // How many are still running.
-	stops                      []func()
+	slowScans time.Duration
+	withheld  uint64 // A range whose snapshots all fail, or 0.
+
+	// healed ends the storm. Clients and random steps go on while stirring, as in an encore.
+	healed, stirring, lastAct, finished, diskLost bool
+	clients                                       int // How many are still running.
+	stops                                         []func()
 }
 
 // Run simulates one seed. logf, unless nil, is told the story.
@@ -72,7 +78,7 @@ func Run(seed uint64, logf func(format string, args ...any)) (result Result) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
-		case falseWatermark:
+		case finding:
 			w.result.Err = p
 		default:
 			w.result.Err = fmt.Errorf("panic at %s: %v\n%s", w.now, p, debug.Stack())
@@ -85,7 +91,7 @@ func Run(seed uint64, logf func(format string, args ...any)) (result Result) {
 	w.build()
 	w.spawn(w.direct)
 	for !w.finished {
-		e := heap.Pop(&w.events).(event)
+		e := w.events.pop()
 		w.now = e.at
 		e.run()
 	}
@@ -96,6 +102,7 @@ func Run(seed uint64, logf func(format string, args ...any)) (result Result) {
 		m.tally()
 	}
 	w.settle()
+	w.auditCommits()
 	report := check.Run(check.Options{}, &w.history)
 	w.count("commits", report.Committed)
 	w.count("unknown outcomes", report.Unknown)
@@ -117,7 +124,12 @@ func (w *world) build() {
 	for i := range pick(w, 4, 12, 30) {
 		w.keys = append(w.keys, fmt.Appendf(nil, "k%02d", i))
 	}
-	w.ledgers, w.ambushOdds = make([]ledger, len(w.keys)), pick(w, 0, 0, 25, 100)
+	w.books = books{ledgers: make([]ledger, len(w.keys)), bounds: map[timestamp.TS]timestamp.TS{}}
+	w.ambushOdds = pick(w, 0, 0, 25, 100)
+	if w.oneIn(4) {
+		w.encore = pick(w, (*actor).loseALeadersLastSync, (*actor).loseAFollowersLastSyncs, (*actor).sleepThroughASplit)
+		w.hostLimits.LogBytes = pick(w, 300, w.hostLimits.LogBytes)
+	}
 	w.control.init(w)
 	for i := range pick(w, 4, 5) {
 		m := &machine{w: w, index: i}
@@ -129,15 +141,14 @@ func (w *world) build() {
 		w.captures = append(w.captures, c)
 		c.start()
 	}
-	for range 4 {
-		w.clients++
-		w.spawn(w.runClient)
-	}
-	w.spawn(w.runLoyalReader)
+	w.after(300*ms, w.stir)
 	for range 2 {
 		w.spawn(w.reshapeForever)
 	}
 	w.spawn(w.harmForever)
+	if w.oneIn(2) {
+		w.spawn(w.plotForever)
+	}
 }
 
 func (w *world) count(what string, n int) { w.result.Reached[what] += n }
@@ -165,33 +176,6 @@ func (w *world) latency() time.Duration {
 		return w.upTo(300 * ms)
 	}
 	return w.upTo(3 * ms)
-}
-
-type event struct {
-	at  time.Duration
-	seq uint64
-	run func()
-}
-
-type events []event
-
-func (e events) Len() int      { return len(e) }
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
-
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].seq < e[j].seq
-}
-
-func (e *events) Pop() any {
-	last := (*e)[len(*e)-1]
-	*e = (*e)[:len(*e)-1]
-	return last
-}
-
-func (w *world) after(d time.Duration, run func()) {
-	w.seq++
-	heap.Push(&w.events, event{w.now + d, w.seq, run})
 }
 
 // An actor is straight-line code that takes turns with the events.
