@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -39,9 +37,8 @@ func (h *Host) publishWatermark() {
 		h.env.Ask(work.Asks)
 	}
 	for _, f := range work.Finishes {
-		command := txn.Resolve(&kvrpcpb.ResolveLockRequest{StartVersion: uint64(f.Start), CommitVersion: uint64(f.Commit)})
 		// The resolver sees for itself whether the locks have gone.
-		h.Submit(&Request{Range: f.Range, Command: command, Done: func(any, error) {}})
+		h.Submit(&Request{Range: f.Range, Command: txn.Finish(f.Start, f.Primary, f.Commit), Done: func(any, error) {}})
 	}
 }
 

@@ -33,8 +33,9 @@ type Work struct {
 
 // A Finish is a decided transaction that still has locks in a range.
 type Finish struct {
-	Range uint64
-	Start timestamp.TS
+	Range   uint64
+	Start   timestamp.TS
+	Primary string
 	// Commit is zero for a rollback.
 	Commit timestamp.TS
 }
@@ -92,9 +93,11 @@ func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
 		if p.now >= q.finishAt {
 			q.finishing, q.finishAt = p.round, p.now+finishEvery
 		}
-		f := Finish{Range: r.Range.Id, Start: h.Start, Commit: q.status.MinCommit}
-		if n := len(p.work.Finishes); q.finishing == p.round && (n == 0 || p.work.Finishes[n-1] != f) {
-			p.work.Finishes = append(p.work.Finishes, f)
+		if q.finishing == p.round {
+			f := Finish{Range: r.Range.Id, Start: h.Start, Primary: string(h.Primary), Commit: q.status.MinCommit}
+			if n := len(p.work.Finishes); n == 0 || p.work.Finishes[n-1] != f {
+				p.work.Finishes = append(p.work.Finishes, f)
+			}
 		}
 	case q.seen != p.round && p.fence >= p.askAt:
 		p.questions = append(p.questions, question{h, bound})

@@ -203,11 +203,11 @@ func TestAnOldTransactionIsAskedAboutOnceAndFinishedInEachRange(t *testing.T) {
 		}
 		s.Answer(work.Asks[0], fate)
 		w, work = s.round()
-		if promised(w, a) != want || !slices.Equal(work.Finishes, []Finish{{1, 7, fate.MinCommit}, {2, 7, fate.MinCommit}}) {
+		if promised(w, a) != want || !slices.Equal(work.Finishes, []Finish{{1, 7, "p", fate.MinCommit}, {2, 7, "p", fate.MinCommit}}) {
 			t.Fatalf("after %+v: %v, %v", fate, w, work)
 		}
 		s.unlock(a, 7)
-		if _, work = s.rounds(finishEvery + interval); !slices.Equal(work.Finishes, []Finish{{2, 7, fate.MinCommit}}) {
+		if _, work = s.rounds(finishEvery + interval); !slices.Equal(work.Finishes, []Finish{{2, 7, "p", fate.MinCommit}}) {
 			t.Fatalf("a finish that failed was followed by %v", work)
 		}
 		s.unlock(b, 7)
@@ -244,7 +244,7 @@ func TestALateAnswerUndoesNothing(t *testing.T) {
 	_, work := s.rounds(time.Second)
 	s.Answer(work.Asks[0], txn.Status{Final: true})
 	s.Answer(work.Asks[0], txn.Status{MinCommit: s.probe.Fence})
-	if _, work := s.round(); !slices.Equal(work.Finishes, []Finish{{1, 7, 0}}) {
+	if _, work := s.round(); !slices.Equal(work.Finishes, []Finish{{1, 7, "p", 0}}) {
 		t.Fatalf("a rollback was followed by %v", work)
 	}
 	s.unlock(r, 7)

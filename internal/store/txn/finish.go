@@ -71,8 +71,10 @@ func (r *Range) turnBack(l *lock, commit timestamp.TS) *kvrpcpb.KeyError {
 		r.Leeway.admit(commit, r.Confirmed)
 		return nil
 	}
-	if h := l.holder; commit != h.refused { // One request is evaluated more than once.
-		h.refused, h.heardAt, h.turnedBack = commit, r.Now, min(h.turnedBack+1, maxTurnedBack)
+	// A timestamp that the last refusal had ruled out is a repeat, or a broken client's.
+	// It says nothing of how slow the client is, and earns it no more time.
+	if h := l.holder; commit >= h.refusedBelow {
+		h.refusedBelow, h.heardAt, h.turnedBack = least, r.Now, min(h.turnedBack+1, maxTurnedBack)
 		r.Leeway.turnedBack++
 	}
 	return &kvrpcpb.KeyError{CommitTsExpired: &kvrpcpb.CommitTsExpired{
@@ -114,34 +116,49 @@ func Resolve(req *kvrpcpb.ResolveLockRequest) Command {
 	}
 	return Command{Keys: req.Keys, Eval: func(r *Range) Outcome {
 		for _, fate := range fates {
-			e := &Effects{op: opCommit, start: timestamp.TS(fate.Txn), ts: timestamp.TS(fate.Status)}
-			if e.ts == 0 {
-				e.op = opRollback
-			}
-			for _, l := range r.locksOf(e.start, req.Keys) {
-				if e.op == opCommit {
-					if refusal := r.turnBack(l, e.ts); refusal != nil {
-						return Outcome{Reply: &kvrpcpb.ResolveLockResponse{Error: refusal}}
-					}
-				}
-				if e.op == opRollback {
-					e.add(Write{Key: l.Key}, 0)
-				} else if e.Bytes < maxCommittedBytes || l.primary {
-					e.add(Write{Key: l.Key}, l.valueBytes)
-				}
-			}
-			if len(e.Writes) > 0 {
-				return Outcome{Effects: e, Again: true}
+			start := timestamp.TS(fate.Txn)
+			if locks := r.locksOf(start, req.Keys); len(locks) > 0 {
+				return r.finish(locks, start, timestamp.TS(fate.Status))
 			}
 		}
-		// At worst a deposed leader leaves a lock, which the client meets again.
-		return Outcome{Reply: &kvrpcpb.ResolveLockResponse{}, Certain: true}
+		return finished()
 	}}
+}
+
+// Finish is Resolve for the feed, with a commit of zero for a rollback. It leaves alone
+// any locks that began at start but name another primary.
+func Finish(start timestamp.TS, primary string, commit timestamp.TS) Command {
+	return Command{Eval: func(r *Range) Outcome {
+		own := func(h *Holder) bool { return h.Start == start && string(h.Primary) == primary }
+		if locks := r.Table.of(own, maxResolvedLocks); len(locks) > 0 {
+			return r.finish(locks, start, commit)
+		}
+		return finished()
+	}}
+}
+
+// finished is certain: at worst a deposed leader leaves a lock, which is met again.
+func finished() Outcome { return Outcome{Reply: &kvrpcpb.ResolveLockResponse{}, Certain: true} }
+
+// finish ends as many of the locks as fit one step.
+func (r *Range) finish(locks []*lock, start, commit timestamp.TS) Outcome {
+	e := &Effects{op: opCommit, start: start, ts: commit}
+	for _, l := range locks {
+		if commit == 0 {
+			e.op = opRollback
+			e.add(Write{Key: l.Key}, 0)
+		} else if refusal := r.turnBack(l, commit); refusal != nil {
+			return Outcome{Reply: &kvrpcpb.ResolveLockResponse{Error: refusal}}
+		} else if e.Bytes < maxCommittedBytes || l.primary {
+			e.add(Write{Key: l.Key}, l.valueBytes)
+		}
+	}
+	return Outcome{Effects: e, Again: true}
 }
 
 func (r *Range) locksOf(start timestamp.TS, keys [][]byte) (locks []*lock) {
 	if len(keys) == 0 {
-		return r.Table.of(start, maxResolvedLocks)
+		return r.Table.of(func(h *Holder) bool { return h.Start == start }, maxResolvedLocks)
 	}
 	for _, key := range keys {
 		if l := r.Table.heldBy(key, start); l != nil {

@@ -55,8 +55,10 @@ func Push(ask Ask) Command {
 		rollBack := Outcome{Reply: rolledBack, Effects: oneKey(opRollback, ask.Start, ask.Primary)}
 		if l := r.Table.heldBy(ask.Primary, ask.Start); l != nil {
 			switch {
-			case !l.primary: // Its client named two primaries. Nothing can be said.
-				return Outcome{Reply: Status{}, Certain: true}
+			case !l.primary:
+				// The asker's locks name a secondary, which can neither be raised nor turn a
+				// commit back. Only a broken client does that, and they must not hold the feed.
+				return Outcome{Reply: rolledBack, Certain: true}
 			case l.holder.Abandoned(ask.Fence, r.Now):
 				return rollBack
 			}

@@ -45,9 +45,15 @@ type Holder struct {
 	newest    *lock
 
 	// These are what the leader has seen of the client.
-	heardAt    time.Duration
-	turnedBack int
-	refused    timestamp.TS
+	heardAt      time.Duration
+	turnedBack   int
+	refusedBelow timestamp.TS
+}
+
+// alike decides which locks may share a holder. Replicas group them differently, so
+// nothing on which they must agree may depend on the grouping.
+func (h *Holder) alike(other *Holder) bool {
+	return h.Start == other.Start && h.pushable == other.pushable && bytes.Equal(h.Primary, other.Primary)
 }
 
 // A Table is a range's locks, and what it knows of its versions without reading.
@@ -104,11 +110,14 @@ func (t *Table) within(sp span.Span) iter.Seq[*lock] {
 	}
 }
 
-// of returns up to limit locks of the transaction that began at start, in order of
-// key. It passes over no other's, of which there may be millions.
-func (t *Table) of(start timestamp.TS, limit int) (locks []*lock) {
+// of returns up to limit locks of the holders that are wanted, in order of key. It
+// passes over no other's, of which there may be millions.
+func (t *Table) of(wanted func(*Holder) bool, limit int) (locks []*lock) {
 	for _, h := range t.holders {
-		for l := h.newest; h.Start == start && l != nil && len(locks) < limit; l = l.prev {
+		if !wanted(h) {
+			continue
+		}
+		for l := h.newest; l != nil && len(locks) < limit; l = l.prev {
 			locks = append(locks, l)
 		}
 	}
@@ -122,7 +131,7 @@ func (t *Table) add(l *lock, like *Holder) {
 		t.locks = btree.NewG(8, func(a, b *lock) bool { return bytes.Compare(a.Key, b.Key) < 0 })
 	}
 	var h *Holder
-	if n := len(t.holders); n > 0 && t.holders[n-1].Start == like.Start && bytes.Equal(t.holders[n-1].Primary, like.Primary) {
+	if n := len(t.holders); n > 0 && t.holders[n-1].alike(like) {
 		h = t.holders[n-1]
 	} else {
 		h = new(*like)

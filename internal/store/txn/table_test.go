@@ -24,7 +24,7 @@ func (l *leader) locksIn(t *Table) (all []string) {
 		value, err := k.readValue(l.Applier.Engine)
 		l.check(err)
 		held[k.holder]++
-		if own := t.of(k.holder.Start, maxResolvedLocks); !slices.Contains(own, k) || slices.ContainsFunc(own, func(o *lock) bool { return t.heldBy(o.Key, k.holder.Start) != o }) {
+		if own := t.of(func(h *Holder) bool { return h.Start == k.holder.Start }, maxResolvedLocks); !slices.Contains(own, k) || slices.ContainsFunc(own, func(o *lock) bool { return t.heldBy(o.Key, k.holder.Start) != o }) {
 			l.t.Fatalf("the lock on %s is not among its transaction's, or a stranger is", k.Key)
 		}
 		all = append(all, fmt.Sprintf("%s %d %s %d %d %v %q", k.Key, k.holder.Start, k.holder.Primary, k.minCommit, k.ttlMillis, k.primary, value))
