@@ -13,7 +13,7 @@ import (
 func (w *world) harmForever(a *actor) {
 	all := []func(*machine) (undo func()){
 		w.crashOne, w.crashAll, w.pause, w.isolate, w.cutOneWay, w.slowLink, w.lossyLink, w.slowDisk, w.delayInbound, w.wrongClock,
-		w.stopOracle, w.skewOracle, w.restartCapture, w.pauseCapture, w.cutCapture, w.collect, w.collect, w.handOver, w.loseDisk,
+		w.stopOracle, w.cutFromOracle, w.skewOracle, w.restartCapture, w.pauseCapture, w.cutCapture, w.collect, w.collect, w.handOver, w.loseDisk,
 	}
 	mix := []func(*machine) func(){pick(w, all...)}
 	for _, fault := range all {
@@ -158,6 +158,12 @@ func (w *world) stopOracle(*machine) func() {
 	w.note("oracle outages")
 	w.control.down = true
 	return func() { w.control.down = false }
+}
+
+func (w *world) cutFromOracle(m *machine) func() {
+	w.note("cuts from the oracle", m.id)
+	m.blind++
+	return func() { m.blind-- }
 }
 
 func (w *world) skewOracle(*machine) func() {

@@ -24,6 +24,7 @@ type machine struct {
 	disk     *engine.Memory
 	slowDisk time.Duration
 	drift    float64  // What its clock gains in a second. At -1 it stands still.
+	blind    int      // While positive, it gets no fences.
 	process  *process // Nil while down.
 }
 
@@ -80,7 +81,7 @@ func (m *machine) start() {
 		lastTick = w.now
 	})
 	p.every(fenceInterval, func() {
-		if !w.control.down {
+		if !w.control.down && m.blind == 0 {
 			fence := w.control.timestamp()
 			p.after(w.latency(), func() { p.host.Fence(fence) })
 		}

@@ -18,7 +18,7 @@ import (
 
 // plotForever adds one kind of plot to the storm.
 func (w *world) plotForever(a *actor) {
-	plot := pick(w, a.raiseTheDead, a.raceTheHorizon, a.deafenALeader)
+	plot := pick(w, a.raiseTheDead, a.raceTheHorizon, a.deafenALeader, a.outliveALeader)
 	for a.sleep(500*ms + w.upTo(2*time.Second)); !w.healed; a.sleep(w.upTo(2 * time.Second)) {
 		plot()
 	}
@@ -84,6 +84,44 @@ func (a *actor) raiseTheDead() {
 	a.sleep(time.Second + a.upTo(time.Second))
 	undo()
 	c.leader.drift = 0
+}
+
+// outliveALeader has a leader raise a primary above its commit timestamp, and sends that to
+// a successor which has had no fence of its own since.
+func (a *actor) outliveALeader() {
+	c := a.cast()
+	if c == nil {
+		return
+	}
+	t := a.begin("plain", c.key)
+	t.dawdle = func() {
+		if a.healed {
+			return
+		}
+		a.note("plots: a commit outlives its leader", c.leader.id)
+		for _, m := range a.machines {
+			if m != c.leader {
+				a.after(time.Second, a.cutFromOracle(m))
+			}
+		}
+		a.sleep(200 * ms)
+		switch state := a.control.locate(c.key); a.rand.IntN(4) {
+		case 0:
+			a.order(state, transfer(c.followers[0].id))
+		case 1:
+			a.after(time.Second, a.crashOne(c.leader))
+		case 2:
+			a.after(time.Second, a.cutFromOracle(c.leader))
+			a.crashAll(nil)
+		default:
+			c.leader.drift = -1
+			a.after(1500*ms, a.silenceInto(c.leader))
+			a.after(1500*ms, func() { c.leader.drift = 0 })
+		}
+	}
+	a.clients++
+	t.run()
+	a.clients--
 }
 
 // deafenALeader lets it talk on for a while after its followers have given up on it.

@@ -23,7 +23,7 @@ var mustReach = []string{
 	"splits", "merges", "merges aborted", "snapshots", "snapshots refused", "replicas destroyed", "garbage bytes",
 	"catch-up scans", "catch-up slices", "subscriptions dropped", "spills", "feeds overtaken by the horizon",
 	"ambushes", "wiped disks", "old disks caught by control", "old disks caught by a peer",
-	"lock-only keys", "secondaries committed with their primary",
+	"lock-only keys", "locks that name a secondary", "plots: a commit outlives its leader", "secondaries committed with their primary",
 	"plots: a leader is deposed unawares", "plots: a leader goes deaf and dies", "plots: the horizon overtakes a replay",
 	"plots: a leader loses its last sync", "plots: every witness restarts", "plots: a follower sleeps through a split",
 	"laggards: CAUSE_LOCK", "laggards: CAUSE_NO_QUORUM", "laggards: CAUSE_MERGING",

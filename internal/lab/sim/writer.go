@@ -17,6 +17,7 @@ import (
 var kinds = []string{
 	"plain", "plain", "plain", "plain", "plain", "plain", "plain", "plain",
 	"old client", "rolls back", "vanishes after prewrite", "vanishes after primary", "long", "stale commit", "repeats prewrite",
+	"plain", "ring of primaries", "stray lock",
 }
 
 // A writer is one transaction.
@@ -29,15 +30,28 @@ type writer struct {
 	primary   []byte
 	// A batching writer sends all of a range's keys in one request, as client-go does.
 	batching bool
+	// names has the keys whose locks name something other than the primary.
+	names map[string][]byte
+	// dawdle, if not nil, comes between taking the first commit timestamp and sending it.
+	dawdle func()
 }
 
-func (a *actor) transact(kind string) {
+func (a *actor) transact(kind string) { a.begin(kind, nil).run() }
+
+// begin plans a transaction, with any primary if that is nil.
+func (a *actor) begin(kind string, primary []byte) *writer {
 	t := &writer{actor: a, Txn: history.Txn{Interval: history.Interval{Call: a.now}, Kind: kind, Outcome: history.Aborted}, batching: !a.oneIn(3)}
 	t.start = a.timestamp()
 	t.StartTS, t.Return = history.TS(t.start), a.now
-	t.choose()
+	t.choose(primary)
+	t.misname()
+	return t
+}
+
+func (t *writer) run() {
+	a, kind := t.actor, t.Kind
 	slot := len(a.history.Txns)
-	a.history.Txns, a.locked = append(a.history.Txns, t.Txn), append(a.locked, t.keys)
+	a.history.Txns, a.locked = append(a.history.Txns, t.Txn), append(a.locked, t.sound())
 	if kind == "repeats prewrite" { // After the end, and perhaps after its record has been collected.
 		defer a.spawn(func(late *actor) {
 			if late.sleep(late.upTo(2 * time.Second)); !late.healed {
@@ -51,9 +65,10 @@ func (a *actor) transact(kind string) {
 		t.rollBack()
 		return
 	}
-	if kind == "vanishes after prewrite" {
+	if kind == "vanishes after prewrite" || kind == "ring of primaries" {
 		return
 	}
+	t.keys = t.sound()
 	for beat := 0; kind == "long" && beat < 4; beat++ {
 		a.sleep(150 * ms)
 		ttl := uint64((a.now-t.Call)/ms) + 1000
@@ -72,9 +87,17 @@ func (a *actor) transact(kind string) {
 }
 
 // choose picks the keys and what to do to them. Any may be the primary, even one that is only locked.
-func (t *writer) choose() {
+func (t *writer) choose(primary []byte) {
 	for _, i := range t.rand.Perm(len(t.world.keys))[:pick(t.world, 1, 1, 2, 2, 3, 3, 5)] {
-		m := &kvrpcpb.Mutation{Op: kvrpcpb.Op_Del, Key: t.world.keys[i]}
+		t.keys = append(t.keys, t.world.keys[i])
+	}
+	if t.primary = primary; primary == nil {
+		t.primary = pick(t.world, t.keys...)
+	} else if !has(t.keys, primary) {
+		t.keys[0] = primary
+	}
+	for _, key := range t.keys {
+		m := &kvrpcpb.Mutation{Op: kvrpcpb.Op_Del, Key: key}
 		write := history.Write{Key: history.Key(m.Key)}
 		if !t.oneIn(4) {
 			// Some values are empty, and some too long to stay in memory.
@@ -87,9 +110,32 @@ func (t *writer) choose() {
 		} else {
 			t.Writes = append(t.Writes, write)
 		}
-		t.mutations, t.keys = append(t.mutations, m), append(t.keys, m.Key)
+		t.mutations = append(t.mutations, m)
 	}
-	t.primary = pick(t.world, t.keys...)
+}
+
+// misname acts out broken clients. In a ring each lock names the next, and none is ever
+// committed. A stray lock writes nothing, and names a secondary of a sound transaction.
+func (t *writer) misname() {
+	t.names = map[string][]byte{}
+	switch secondaries, spare := without(t.keys, [][]byte{t.primary}), without(t.world.keys, t.keys); {
+	case len(secondaries) == 0:
+	case t.Kind == "ring of primaries":
+		for i, key := range t.keys {
+			t.names[string(key)] = t.keys[(i+1)%len(t.keys)]
+		}
+	case t.Kind == "stray lock":
+		stray := pick(t.world, spare...)
+		t.names[string(stray)] = pick(t.world, secondaries...)
+		t.keys, t.mutations = append(t.keys, stray), append(t.mutations, &kvrpcpb.Mutation{Op: kvrpcpb.Op_Lock, Key: stray})
+	}
+	t.count("locks that name a secondary", len(t.names))
+	t.batching = t.batching && len(t.names) == 0
+}
+
+// sound returns the keys whose locks name the primary.
+func (t *writer) sound() [][]byte {
+	return slices.DeleteFunc(slices.Clone(t.keys), func(key []byte) bool { return t.names[string(key)] != nil })
 }
 
 // batch returns key, and those of keys that go in the same request to range r.
@@ -118,7 +164,12 @@ func (t *writer) prewrite() bool {
 			batch = t.batch(keys[0], keys, r)
 			req := &kvrpcpb.PrewriteRequest{PrimaryLock: t.primary, StartVersion: t.start, LockTtl: ttl}
 			req.Mutations = slices.DeleteFunc(slices.Clone(t.mutations), func(m *kvrpcpb.Mutation) bool { return !has(batch, m.Key) })
-			if t.Kind != "old client" {
+			if named := t.names[string(keys[0])]; named != nil {
+				req.PrimaryLock = named
+			} else if t.dawdle != nil {
+				req.LockTtl = 3000
+			}
+			if t.Kind != "old client" || t.oneIn(4) {
 				req.MinCommitTs = t.start + 1
 			}
 			return txn.Prewrite(req)
@@ -163,6 +214,10 @@ func (t *writer) commitPrimary() [][]byte {
 		t.CommitTS = history.TS(t.timestamp())
 		if t.Kind == "stale commit" {
 			t.sleep(t.upTo(500 * ms))
+		}
+		if dawdle := t.dawdle; dawdle != nil {
+			t.dawdle = nil
+			dawdle()
 		}
 		reply, batch, doubt := t.commit(t.primary)
 		switch {
