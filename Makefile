@@ -2,7 +2,7 @@ export CGO_ENABLED = 0
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo test test-integration mutants compare lint proto
+.PHONY: build demo test test-integration fuzz mutants compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
@@ -16,6 +16,14 @@ test:
 test-integration:
 	integration/fetch.sh
 	go test -tags integration -timeout 45m ./integration/...
+
+# Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.
+FUZZTIME ?= 1m
+fuzz:
+	@failed=; for found in $$(grep -roE --include='*_test.go' '^func Fuzz\w+' client internal proto | sed 's/func //' | grep '$(FUZZ)'); do \
+		echo "== $$found"; \
+		go test "./$$(dirname $$found)" -run '^$$' -fuzz "^$${found#*:}$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 2s || failed="$$failed $$found"; \
+	done; test -z "$$failed" || { echo "failed:$$failed"; exit 1; }
 
 # Rangefeed beside etcd, PostgreSQL and Kafka. See docs/comparison.md.
 compare: build

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -170,7 +171,9 @@ func (c *Client) describe(ctx context.Context, address string, keys *pb.FeedKeys
 	}
 	c.learn(reply.GetPeers())
 	shard := reply.GetShard().Decode()
-	shard.Of = max(shard.Of, 1)
+	if shard.Of = max(shard.Of, 1); shard.Index >= shard.Of {
+		return captureNode{}, &nodeError{address, fmt.Errorf("the node claims shard %d/%d, which cannot exist", shard.Index, shard.Of)}
+	}
 	return captureNode{address, shard, Timestamp(reply.GetCheckpoint()), c.suspect(address)}, nil
 }
 

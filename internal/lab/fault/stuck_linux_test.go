@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -93,8 +94,9 @@ func (s *site) eventually(what string, done func() bool) {
 func (s *site) roundTrip(size int) {
 	s.t.Helper()
 	for {
-		txn, err := s.db.Begin()
+		start, err := s.db.GetTimestamp(s.ctx) // Begin would wait for ever.
 		if err == nil {
+			txn, _ := s.db.Begin(tikv.WithStartTS(start)) // Only taking a timestamp can fail.
 			err = errors.Join(txn.Set([]byte(rand.Text()), make([]byte, size)), txn.Commit(s.ctx))
 		}
 		var later uint64

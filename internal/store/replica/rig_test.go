@@ -86,6 +86,10 @@ func (c *rig) running() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == nil || n.host == nil })
 }
 
+func (c *rig) isUp(store uint64) bool {
+	return slices.ContainsFunc(c.running(), func(n *node) bool { return n.id == store })
+}
+
 func (c *rig) link(from, to uint64) *link {
 	if c.links[[2]uint64{from, to}] == nil {
 		c.links[[2]uint64{from, to}] = &link{}
@@ -211,7 +215,7 @@ func (n *node) replica(key string) *replica { return n.host.holding([]byte(key))
 func (n *node) leads(key string) bool { return n.replica(key) != nil && n.replica(key).serving() }
 
 func (n *node) Send(store uint64, frame []byte) {
-	if l := n.rig.link(n.id, store); !l.cut && n.rig.nodes[store].host != nil {
+	if l := n.rig.link(n.id, store); !l.cut && n.rig.isUp(store) {
 		l.frames = append(l.frames, frame)
 	}
 }
@@ -221,7 +225,7 @@ func (n *node) Read(read func())        { n.rig.events = append(n.rig.events, re
 func (n *node) Report(s *pb.RangeState) { n.reports = append(n.reports, s.Range) }
 func (n *node) Unreport(uint64)         {}
 func (n *node) Behind(uint64)           { n.behind = true }
-func (n *node) Fatal(err error)         { n.rig.Fatal(err) }
+func (n *node) Fatal(err error)         { panic(err) }
 
 // Ask is not hindered by cuts, so even an isolated store gets its answers.
 func (n *node) Ask(asks []txn.Ask) {
@@ -240,11 +244,11 @@ func (n *node) Ask(asks []txn.Ask) {
 }
 
 func (n *node) SendSnapshot(t Transfer) {
-	c, host, to := n.rig, n.host, n.rig.nodes[pb.StoreOf(t.To)]
+	c, host, to := n.rig, n.host, pb.StoreOf(t.To)
 	c.events = append(c.events, func() {
 		snapshot := host.OpenSnapshot(t)
-		reached := snapshot != nil && to.host != nil && !c.link(n.id, to.id).cut
-		host.SnapshotSent(t, reached && to.install(snapshot) == nil)
+		reached := snapshot != nil && c.isUp(to) && !c.link(n.id, to).cut
+		host.SnapshotSent(t, reached && c.nodes[to].install(snapshot) == nil)
 	})
 }
 

@@ -128,6 +128,9 @@ func (h *Host) beginStep(r *replica) (pb.StepResponse_Refusal, string) {
 		if !validSplit(r.desc, order.Split) {
 			return invalid, "split keys must ascend, lie inside the range, and have an id each"
 		}
+		if !h.unused(order.Split.RangeIds) {
+			return invalid, "the new ranges need ids of their own"
+		}
 		command = &pb.RangeCommand{Kind: pb.RangeCommand_KIND_SPLIT, Split: order.Split}
 	case *pb.StepRequest_Merge:
 		if refusal, reason := h.checkMerge(r, order.Merge); refusal != stepDone {
@@ -169,6 +172,12 @@ func validSplit(desc *pb.Range, split *pb.Split) bool {
 	return split != nil && len(split.Keys) == len(split.RangeIds)
 }
 
+// unused reports whether ids are distinct, and name no range that is known here.
+func (h *Host) unused(ids []uint64) bool {
+	distinct := slices.Compact(slices.Sorted(slices.Values(ids)))
+	return len(distinct) == len(ids) && !slices.ContainsFunc(ids, func(id uint64) bool { return id == 0 || h.replicas[id] != nil })
+}
+
 func (h *Host) checkMerge(left *replica, desc *pb.Range) (pb.StepResponse_Refusal, string) {
 	right := h.replicas[desc.GetId()]
 	if right == nil || right.desc == nil || !right.desc.SameEpoch(desc) {
@@ -203,7 +212,7 @@ func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_
 	id := r.desc.ReplicaOn(s.GetAddLearner() | s.GetPromote() | s.GetRemove())
 	isID := func(other uint64) bool { return other == id }
 	switch {
-	case s.GetAddLearner() != 0 && id == 0:
+	case s.GetAddLearner() != 0 && id == 0 && s.GetAddLearner() == pb.StoreOf(s.GetAddLearner()): // It must fit in a replica's id.
 		id = pb.ReplicaID(next.ConfVersion, s.GetAddLearner())
 		next.Learners = append(next.Learners, id)
 		return proposed(h.changeMembers(r, next, raftpb.ConfChangeAddLearnerNode, id, finish))

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// busyRig has two ranges on three of its four stores, a commit and a lock.
+func busyRig(t *testing.T) *rig {
+	c := newRig(t, 4)
+	c.split("m")
+	c.put("a")
+	c.client().lock("k")
+	return c
+}
+
+// stillWorks demands a commit in each half of the keys, also after a restart.
+func (c *rig) stillWorks() {
+	for _, key := range []string{"b", "y"} {
+		c.run(time.Second)
+		c.put(key)
+		for _, n := range c.running() {
+			n.losePower(0)
+		}
+		for _, n := range c.nodes[1:] {
+			n.start()
+		}
+	}
+	c.put("c")
+}
+
+// A step goes through the log, so one that cannot be applied would stop every replica for good.
+func FuzzAStepIsRefusedOrLeavesEveryKeyServed(f *testing.F) {
+	split := func(key string, id uint64) *pb.StepRequest {
+		return &pb.StepRequest{Step: &pb.StepRequest_Split{Split: &pb.Split{Keys: [][]byte{[]byte(key)}, RangeIds: []uint64{id}}}}
+	}
+	for _, step := range []*pb.StepRequest{
+		{}, split("d", 3), split("d", 0), split("d", 1), split("d", 2), transferTo(2), removal(2),
+		{Step: &pb.StepRequest_AddLearner{AddLearner: 4}}, {Step: &pb.StepRequest_AddLearner{AddLearner: 1 << 40}}, {Step: &pb.StepRequest_Promote{Promote: 4}},
+		{Step: &pb.StepRequest_Merge{Merge: &pb.Range{Id: 2, Version: 2, ConfVersion: 1}}},
+	} {
+		f.Add(marshal(nil, step))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var step pb.StepRequest
+		if proto.Unmarshal(encoded, &step) != nil {
+			return
+		}
+		c := busyRig(t)
+		response := c.begin("", &step)
+		c.until("the step ends", func() bool { return *response != nil })
+		c.stillWorks()
+	})
+}
+
+func FuzzAQuestionAboutAPrimaryIsAnsweredAndLeavesEveryKeyServed(f *testing.F) {
+	f.Add([]byte("k"), int64(-1), int64(0), false)
+	f.Add([]byte("k"), int64(-1), int64(1<<62), true)
+	f.Add([]byte(""), int64(-1<<62), int64(-9), true)
+	f.Fuzz(func(t *testing.T, primary []byte, start, fence int64, abandoned bool) {
+		c, answered := busyRig(t), false
+		lock := c.client().lock("j")
+		// The timestamps are counted from a live transaction's. A fence that the
+		// oracle has not given out would be a lie, and would turn every commit back.
+		ask := txn.Ask{Primary: primary, Start: lock.start + timestamp.TS(start), Fence: min(lock.start+timestamp.TS(fence), c.now()), Abandoned: abandoned}
+		c.nodes[1].host.Push(ask, func(txn.Status, error) { answered = true })
+		c.until("it is answered", func() bool { return answered })
+		c.stillWorks()
+	})
+}
+
+// A peer that lies is outside the fault model, and may trip an assertion, ours or Raft's.
+// But the store must stop because it has noticed, and not by accident.
+func mayAssert(t *testing.T) {
+	if accident, ok := recover().(runtime.Error); ok {
+		t.Fatalf("%v\n%s", accident, debug.Stack())
+	}
+}
+
+func FuzzAPeersMessagesAreTakenOrTripAnAssertion(f *testing.F) {
+	one, two := pb.ReplicaID(1, 1), pb.ReplicaID(1, 2)
+	for _, m := range []message{
+		{raftType: raftpb.MsgApp, term: 9, logTerm: firstTerm, index: firstIndex, commit: 7, entries: someEntries(firstIndex)},
+		{raftType: raftpb.MsgAppResp, term: 7, index: 8, hint: 6, reject: true},
+		{raftType: raftpb.MsgPreVote, term: 9, logTerm: 8, index: 20, commit: 9, hint: 7},
+		{raftType: raftpb.MsgHeartbeat, term: 9, commit: 9, shared: 9},
+		{kind: kindFrozen, term: 1}, {kind: kindRemoved}, {kind: kindNotLeading, term: 7},
+	} {
+		m.rangeID, m.from, m.to = 1, two, one
+		f.Add(encode(&Frame{grants: []grant{{1, two, 7}}, messages: []message{m}}))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		frame, err := DecodeFrame(encoded)
+		if err != nil {
+			return
+		}
+		c := busyRig(t)
+		// The header has a test of its own, and would turn nearly every frame away.
+		for _, g := range frame.grants {
+			c.nodes[1].host.receiveGrant(g)
+		}
+		defer mayAssert(t)
+		for i := range frame.messages {
+			c.nodes[1].host.receive(&frame.messages[i])
+		}
+		c.run(time.Second)
+	})
+}
+
+func FuzzASnapshotsHeaderIsRefusedOrTakenOrTripsAnAssertion(f *testing.F) {
+	voters := []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(1, 3)}
+	for _, image := range []*pb.RangeImage{
+		{Range: &pb.Range{Id: 1, Version: 3, ConfVersion: 1, Voters: voters}, Index: 30, Term: 9, Splits: []*pb.EntryID{{Index: 8, Term: 7}}},
+		{Range: &pb.Range{Id: 2, Start: []byte("m"), End: []byte("p"), Version: 3, Voters: voters}, Index: 30, Term: 9, Frozen: true},
+	} {
+		f.Add(marshal(nil, &pb.SnapshotHeader{Sender: &pb.PeerProcess{Store: 2, Incarnation: 1 << 62, Synced: 99}, From: voters[1], To: voters[2], Term: 9, Image: image}))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var header pb.SnapshotHeader
+		if proto.Unmarshal(encoded, &header) != nil {
+			return
+		}
+		c := busyRig(t)
+		defer mayAssert(t)
+		if n := c.nodes[3]; n.host.CheckSnapshot(&header) == nil {
+			_ = n.host.InstallSnapshot(&header, n.disk.NewStage(SnapshotBounds(&header)...))
+		}
+		c.run(time.Second)
+	})
+}

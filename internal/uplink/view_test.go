@@ -1,0 +1,33 @@
+package uplink
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func FuzzNoNoticeSetsTheViewBack(f *testing.F) {
+	known := &pb.Notice{
+		ClusterId: 1, Horizon: 9, FirstRange: &pb.Range{Id: 1}, Stores: []*pb.StoreInfo{{Id: 1, Version: 5}},
+		Captures: &pb.CaptureList{Captures: []*pb.CaptureInfo{{Address: "a"}}},
+	}
+	seed, err := proto.Marshal(known)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var notice pb.Notice
+		if proto.Unmarshal(encoded, &notice) != nil {
+			return
+		}
+		l := &Link{controls: []*control{{}, {}}, view: &View{}, changed: make(chan struct{}), captures: map[*control][]*pb.CaptureInfo{}}
+		l.absorb(l.controls[0], proto.CloneOf(known))
+		l.absorb(l.controls[1], &notice)
+		if v, _ := l.View(); v.Horizon < 9 || v.Stores[1].Version < 5 || !proto.Equal(v.FirstRange, known.FirstRange) || len(v.Captures) == 0 {
+			t.Fatalf("the view became %+v", v)
+		}
+	})
+}
