@@ -45,6 +45,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 ## Operating
 
 - [tls-and-roles](tls-and-roles.md): one port, one table of who may call what, and the cost of TLS.
+- [stuck-nodes](stuck-nodes.md): a node whose disk or loop hangs plays dead.
 - [web-page](web-page.md): a page that works when the cluster does not.
 
 ## Measuring and testing
@@ -57,4 +58,5 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [scale](scale.md): what broke on 24 and 64 machines, and why we stopped there.
 - [simulation](simulation.md): the real cores under a seeded network, clock and disk.
 - [verify](verify.md): the runs under load and faults, and what they found.
+- [fuzzing](fuzzing.md): every decoder, its fuzz test, and what was found.
 - [bugs/](bugs): each real bug, named for its symptom, with its cause, its fix and its test.

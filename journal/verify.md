@@ -72,7 +72,15 @@ Three runs failed:
 Reading the code against the promises found one more, which no run had hit:
 [a late commit's timestamp](bugs/late-commit-gave-a-secondary-another-timestamp.md).
 
-One run of two minutes with the race detector in every node reported no race.
+A later run found [a store that hung on a failed log](bugs/store-hung-on-a-failed-log.md), which led to
+[a search for other nodes that are half alive](stuck-nodes.md), and to the `stuck-disk` fault. Two runs of two minutes with it passed,
+at `b01fcc3`: alone (seed 3001; 33 hangs and 25,845 commits), and three at a time with kills, pauses, one-way cuts and wiped disks
+(seed 3002; 14 hangs and 9,011 commits).
+
+One run of two minutes with the race detector in every node reported no race. Nor did three more of a minute at `b01fcc3` (seeds 3011 to
+3013: every fault, sharded capture, and stuck disks), nor the tests of the store, control, capture, the sinks and the client. Those runs had
+8 cores of an overloaded machine, and made only 650 to 1,800 commits each. In the last, a reader of previous values took three minutes
+to replay what it had missed.
 
 Most of the store's bugs in [bugs/](bugs) were found by the simulation or by directed tests, and not here. These runs
 use the real limits, so they seldom reach a path such as a snapshot for a follower that lags, and a minute of real

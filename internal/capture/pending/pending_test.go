@@ -171,3 +171,32 @@ func TestRestartTellsEvenAReaderThatWasUpToDate(t *testing.T) {
 		t.Errorf("a reader at %d has error %v and the view %+v", at.Offset, err, s.View())
 	}
 }
+
+func FuzzADamagedRunGivesOnlyWhatWasSpilled(f *testing.F) {
+	f.Add(uint16(500), []byte{0xff})
+	f.Add(uint16(0), []byte{})
+	f.Fuzz(func(t *testing.T, offset uint16, scribble []byte) {
+		fs := vfs.NewMem()
+		s := NewSet(fs, "", blockBytes)
+		for ts := range timestamp.TS(100) {
+			s.Add(put(ts+1, "k", 1))
+		}
+		file, err := fs.OpenReadWrite(spill(t, s, 1000).path, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			_, err = file.WriteAt(bytes.Clone(scribble), int64(offset%1000))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		var last timestamp.TS
+		err = s.View().Merge(0, 100, func(r change.Record) error {
+			if last++; !bytes.Equal(r, put(last, "k", 1).First()) {
+				t.Fatalf("version %d came back as %q", last, r)
+			}
+			return nil
+		})
+		if _, damaged := errors.AsType[*RunError](err); !damaged && last != 100 {
+			t.Fatalf("the merge ended after %d changes, with %v", last, err)
+		}
+	})
+}

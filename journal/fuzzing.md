@@ -1,0 +1,38 @@
+# Fuzzing
+
+**The problem.** A node must survive whatever bytes its disk or the network hands it. The first fuzz tests covered the formats that we
+wrote ourselves. But most messages are protobuf, which decodes anything, and the danger is in what a handler then does with it.
+
+## What is covered
+
+`make fuzz` runs them all. Their seeds, and the inputs that once failed, run in `make test`.
+
+| Bytes | Where the tests are |
+|---|---|
+| Any gRPC method and HTTP route of any node, in a running cluster with data | `lab/hostile` |
+| TiKV's requests, through to their effects | `store/tikv` |
+| Parameters and bodies of HTTP, timestamps, certificates' names | `httpapi`, `timestamp`, `certs` |
+| Between stores: a connection, a frame, its header, a snapshot's chunks, a log entry | `store/transport`, `store/replica`, `store/support`, `store/txn` |
+| What a store then does with a peer's messages, a snapshot's header, a question about a primary, a step | `store/replica` |
+| Between store and capture: frames, subscriptions, reads of history and their answers, blocks of changes | `lab/streamtest`, `backfill`, `change` |
+| To and from control: reports, notices, hellos | `control/live`, `uplink`, `control/quorum` |
+| To a client: batches, a node's description, errors, ranges | `client`, `proto/pb`, `httpapi`, `adminapi` |
+| A store's disk: versions, locks, the journal, replicas' records, tables' time filters | `store/mvcc`, `store/txn`, `store/replica`, `store/engine` |
+| Capture's disk: segments, frames, spilled runs | `capture/log`, `capture/pending` |
+| Other files: the directory's marker, the memory of the cluster, control's identity, the end of etcd's log | `node`, `uplink`, `control/quorum` |
+| A sink's progress, and Parquet's manifest | `sink`, `sink/parquet` |
+
+Not covered: control's own records once etcd has checked them, a store's identity (one protobuf of three numbers), control's answers to
+`client/kv`, OpenSearch's replies, PostgreSQL's rows of periods, and the Python client.
+
+## What is asked of a node
+
+A client may send anything, and no node may crash. A peer that lies is outside the fault model, and Raft itself panics at a commit index
+beyond its log. So there the test asks less: a store may stop at an assertion, but never at a nil pointer or an index out of bounds.
+A step from control must do better, because it goes into the log, where it would stop every replica again at each restart.
+
+## What was found
+
+- [Steps with bad ids](bugs/bad-step-broke-a-range-for-good.md): one kind by a seed, the other after 8,500 inputs.
+- The Go client counted a node that claimed shard 2/2 towards a whole set of shards, and would have read no key of shard 1/2. No node of ours
+  says so. It is now passed over.
