@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/tikv"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -145,33 +147,39 @@ func (s *store) askStore(ctx context.Context, leader uint64, asks []txn.Ask) (mi
 	return misdirected
 }
 
-// push answers asks. One that has to wait for long may be for a range that we have lost.
+// push answers asks. They queue with new transactions, and each asker has one call
+// under way, so an overloaded store is asked little.
 func (s *store) push(ctx context.Context, req *pb.PushRequest) (*pb.PushResponse, error) {
 	type numbered struct {
 		i int
 		*pb.PushResponse_Answer
 	}
 	answered := make(chan numbered, len(req.Asks))
-	_, err := await(ctx, s, func(submitted func(struct{})) {
-		for i, a := range req.Asks {
-			ask := txn.Ask{Start: timestamp.TS(a.Start), Primary: a.Primary, Fence: timestamp.TS(a.Fence), Abandoned: a.Abandoned}
-			s.host.Push(ask, func(status txn.Status, err error) {
-				answered <- numbered{i, &pb.PushResponse_Answer{Misdirected: err != nil, MinCommit: uint64(status.MinCommit), Final: status.Final}}
-			})
+	requests := make([]tikv.Request, len(req.Asks))
+	for i, a := range req.Asks {
+		ask := txn.Ask{Start: timestamp.TS(a.Start), Primary: a.Primary, Fence: timestamp.TS(a.Fence), Abandoned: a.Abandoned}
+		requests[i] = tikv.Request{Begins: true, Request: replica.Push(ask, func(status txn.Status, err error) {
+			answered <- numbered{i, &pb.PushResponse_Answer{Misdirected: err != nil, MinCommit: uint64(status.MinCommit), Final: status.Final}}
+		})}
+		if i == len(requests)-1 { // So that one turn takes them all.
+			requests[i].Weight = len(requests)
 		}
-		submitted(struct{}{})
-	})
-	if err != nil {
-		return nil, err
 	}
+	s.asked.Store(true)
+	s.intake.add(requests)
+	// One that keeps the others waiting may be for a range that we have lost.
 	response := &pb.PushResponse{Answers: slices.Repeat([]*pb.PushResponse_Answer{{Misdirected: true}}, len(req.Asks))}
-	patience := time.After(answerPatience)
+	var patience <-chan time.Time
 	for range req.Asks {
 		select {
 		case a := <-answered:
-			response.Answers[a.i] = a.PushResponse_Answer
+			if response.Answers[a.i] = a.PushResponse_Answer; patience == nil {
+				patience = time.After(answerPatience)
+			}
 		case <-patience:
 			return response, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 	return response, nil

@@ -58,6 +58,7 @@ type store struct {
 	stats                atomic.Pointer[replica.Stats]
 	syncDelay, loopDelay delay
 	stopping             atomic.Bool
+	asked                atomic.Bool // About a lock, since fences were last paced.
 	reportWatermarkAt    time.Time
 }
 

@@ -278,7 +278,7 @@ func (p *process) Ask(asks []txn.Ask) {
 		}
 		delete(p.routes, string(ask.Primary))
 		p.call(leader, func(to *process) {
-			to.host.Push(ask, func(status txn.Status, err error) {
+			to.host.Submit(replica.Push(ask, func(status txn.Status, err error) {
 				p.w.bounds[ask.Start] = max(p.w.bounds[ask.Start], status.MinCommit)
 				to.call(p.store, func(*process) {
 					if err == nil {
@@ -286,7 +286,7 @@ func (p *process) Ask(asks []txn.Ask) {
 					}
 					p.do(func() { p.host.Answer(ask, status) })
 				})
-			})
+			}))
 		})
 	}
 }

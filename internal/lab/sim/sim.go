@@ -115,7 +115,7 @@ func (w *world) build() {
 	w.hostLimits = replica.Limits{
 		LogBytes: pick(w, 2000, 20_000, 1<<20), JournalBytes: pick(w, 200, 2000, 1<<20), AppendBytes: pick[uint64](w, 1, 500, 1<<20),
 		UncommittedBytes: pick[uint64](w, 300, 1<<20), WaitingRequests: pick(w, 3, 1000), SweepVersions: pick(w, 2, 100),
-		BulkBytes: pick(w, 50, 1<<20), BytesPerTick: 2000,
+		BulkBytes: pick(w, 50, 1<<20), BytesPerTick: 2000, CatchUpBytes: pick(w, 1, 1<<20),
 	}
 	w.publisherLimits = publisher.Limits{
 		BufferBytes: pick(w, 200, 2000, 0), FrameBytes: pick(w, 1, 100, 0), StepBytes: pick(w, 100, 1000, 0), Slice: pick(w, 100*ms, 0),

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
@@ -38,10 +39,19 @@ func (h *Host) awaitLeader(r *replica, wait time.Duration) {
 		r.campaignAt = h.now + emptyLife
 		return
 	}
-	// The ranking differs by range, which spreads a lost store's leaders.
+	r.campaignAt = h.now + wait + h.headStart(r)
+}
+
+// ranking returns the voters in the order in which they should campaign. It differs
+// by range, which spreads a lost store's leaders.
+func (r *replica) ranking() []uint64 {
 	voters := r.desc.Voters
-	for i := range voters {
-		id := voters[(uint64(i)+r.rangeID*0x9e3779b97f4a7c15>>40)%uint64(len(voters))]
+	first := r.rangeID * 0x9e3779b97f4a7c15 >> 40 % uint64(len(voters))
+	return slices.Concat(voters[first:], voters[:first])
+}
+
+func (h *Host) headStart(r *replica) (wait time.Duration) {
+	for _, id := range r.ranking() {
 		if id == r.id {
 			break
 		}
@@ -49,8 +59,20 @@ func (h *Host) awaitLeader(r *replica, wait time.Duration) {
 			wait += rankStep
 		}
 	}
-	r.campaignAt = h.now + wait
+	return wait
 }
+
+// outranks settles a duel before it begins: two candidates that granted each other's
+// pre-votes would split the vote. Only at the first try, in case r cannot win.
+func (r *replica) outranks(m *message) bool {
+	if m.raftType != raftpb.MsgPreVote || r.campaigns != 1 || m.term != r.term+1 || m.logEnd() != r.log.end() || !r.canvassing() {
+		return false
+	}
+	ranking := r.ranking()
+	return slices.Index(ranking, r.id) < slices.Index(ranking, m.from)
+}
+
+func (r *replica) canvassing() bool { return r.raft.BasicStatus().RaftState == raft.StatePreCandidate }
 
 func (r *replica) patience() time.Duration {
 	return settleTime << min(r.campaigns, maxCampaignDoublings)
@@ -114,7 +136,7 @@ func (h *Host) hearCandidate(r *replica, m *message) {
 	} else if m.term > r.term && r.deferrals < maxCampaignDoublings {
 		// A candidate that cannot hear our answer must not hold us back for ever.
 		r.deferrals++
-		r.campaignAt = max(r.campaignAt, h.now+r.patience())
+		r.campaignAt = max(r.campaignAt, h.now+r.patience()+2*rankStep+h.headStart(r)) // After its next try.
 	}
 }
 

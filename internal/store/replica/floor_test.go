@@ -19,7 +19,7 @@ func (c *rig) leastCommit(key string) timestamp.TS {
 
 // push returns what n says of the transaction, which may be nothing.
 func (t *client) push(n *node) (said timestamp.TS) {
-	n.host.Push(txn.Ask{Start: t.start, Primary: []byte(t.primary), Fence: t.now()}, func(s txn.Status, _ error) { said = s.MinCommit })
+	n.host.Submit(Push(txn.Ask{Start: t.start, Primary: []byte(t.primary), Fence: t.now()}, func(s txn.Status, _ error) { said = s.MinCommit }))
 	return said
 }
 

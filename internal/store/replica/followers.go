@@ -31,6 +31,8 @@ type follower struct {
 	// match has not moved since stalledAt, unless that is zero.
 	match     uint64
 	stalledAt time.Duration
+	// owed says that it has been away, and awaits its turn. See absence.go.
+	owed bool
 }
 
 func (l *leadership) follower(id uint64) *follower {
@@ -69,7 +71,8 @@ func (h *Host) sendAppend(r *replica, m *raftpb.Message) {
 // poke makes Raft find out afresh what a follower lacks. It stands in for
 // heartbeats, which an idle range does not send.
 func (h *Host) poke(r *replica, id uint64) {
-	r.leader.follower(id).told = 0
+	f := r.leader.follower(id)
+	f.told, f.owed = 0, false
 	r.raft.ReportUnreachable(id)
 	h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &id, To: &r.id, Term: new(r.leader.term)})
 }
@@ -110,7 +113,7 @@ func (h *Host) tendFollowers(r *replica) (again bool) {
 			notices = append(notices, message{rangeID: r.rangeID, to: id, from: r.id, term: r.term, raftType: raftpb.MsgHeartbeat, commit: commit})
 		}
 		// A peer that comes back is poked then, and a snapshot's end is reported.
-		if !h.alive(id) || p.State == tracker.StateSnapshot || p.State == tracker.StateReplicate && p.Match == r.log.last() {
+		if !h.alive(id) || f.owed || p.State == tracker.StateSnapshot || p.State == tracker.StateReplicate && p.Match == r.log.last() {
 			f.stalledAt = 0
 			return
 		}

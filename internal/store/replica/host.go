@@ -90,6 +90,8 @@ type Limits struct {
 	JournalBytes int
 	// AppendBytes bounds one message of entries.
 	AppendBytes uint64
+	// CatchUpBytes is about what a peer that has been away is sent in one tick.
+	CatchUpBytes int
 	// UncommittedBytes and WaitingRequests bound one range's backlog. Beyond
 	// them, requests are refused as busy.
 	UncommittedBytes uint64
@@ -106,7 +108,7 @@ type Limits struct {
 // DefaultLimits suit a real store.
 func DefaultLimits() Limits {
 	return Limits{
-		LogBytes: 192 << 20, JournalBytes: 16 << 20, AppendBytes: 1 << 20,
+		LogBytes: 192 << 20, JournalBytes: 16 << 20, AppendBytes: 1 << 20, CatchUpBytes: 256 << 10,
 		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024, PromptRanges: 16,
 		BulkBytes: 8 << 10, BytesPerTick: 2560 << 10,
 	}
@@ -129,7 +131,7 @@ type Counts struct {
 	Proposals, Changes, Syncs, Frames uint64
 	Splits, Merges, MergesAborted     uint64
 	SnapshotsInstalled, Destroyed     uint64
-	Asks, Pushes, TurnedBack          uint64
+	Asks, TurnedBack                  uint64
 	GarbageBytes                      uint64
 }
 
@@ -169,9 +171,9 @@ type Host struct {
 	bulk    bulk
 	retries []*Request // Their proposals came to nothing, or their range is gone.
 
-	peers   []*peer // By store.
-	probe   support.Probe
-	probeAt time.Duration
+	peers                     []*peer // By store.
+	probe                     support.Probe
+	probeAt, forgetSilencesAt time.Duration
 	// nextFence awaits the end of the turn.
 	nextFence timestamp.TS
 	// stamp is the highest fence heard of at all. Every frame passes it on, so the votes

@@ -113,7 +113,7 @@ func TestALateAppendDoesNotMakeAReplicaFollowALeaderThatItHasGivenUpOn(t *testin
 	for _, l := range []*link{c.link(2, 1), c.link(3, 1), c.link(2, 3), c.link(3, 2)} {
 		l.cut = true
 	}
-	c.run(quietAfter + 2*TickInterval) // Its frames now say that it is deaf, and do not count as life.
+	c.run(suspectAfter/2 + 2*TickInterval) // Its frames now say that it is deaf, and do not count as life.
 	leader.clockStopped = true
 	c.until("both give up on it", func() bool { return c.nodes[2].host.peer(1).suspected && c.nodes[3].host.peer(1).suspected })
 	leader.submit(c.client().prewrite("other"))

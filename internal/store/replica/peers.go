@@ -14,10 +14,13 @@ import (
 const (
 	// probeInterval keeps liveness going when no fences come.
 	probeInterval = 100 * time.Millisecond
-	// suspectAfter is the silence after which a peer's followers campaign.
-	suspectAfter = 500 * time.Millisecond
-	// quietAfter is the silence after which we expect to suspect a peer soon.
-	quietAfter = suspectAfter / 2
+	// A peer's followers campaign after a silence of minSuspectAfter plus twice the longest
+	// that it has lately come back from, but of suspectAfter at the most. So a steady peer
+	// is missed soon, and one on a slow link or a busy machine is given time.
+	minSuspectAfter = 200 * time.Millisecond
+	suspectAfter    = 500 * time.Millisecond
+	// A silence is remembered for one to two times silenceMemory.
+	silenceMemory = 5 * time.Second
 	// maxFrameBytes is where a turn's messages spill into a further frame.
 	maxFrameBytes = 2 << 20
 )
@@ -27,10 +30,17 @@ type peer struct {
 	support.Link
 	outbox
 	testimony
+	absence
 	// active says that we share a range, and so probe it.
 	active, suspected bool
 	// roundTrip is by the age of echoed fences, so it is only as fine as their interval.
 	roundTrip time.Duration
+	// silences holds the longest in this period of silenceMemory, and in the last.
+	silences [2]time.Duration
+}
+
+func (p *peer) patience() time.Duration {
+	return min(minSuspectAfter+2*max(p.silences[0], p.silences[1]), suspectAfter)
 }
 
 func (h *Host) peer(store uint64) *peer {
@@ -48,8 +58,13 @@ func (h *Host) local(replica uint64) bool { return pb.StoreOf(replica) == h.self
 // alive reports whether a replica's store is this one, or is not suspected.
 func (h *Host) alive(replica uint64) bool { return h.local(replica) || !h.peerOf(replica).suspected }
 
+// quiet reports whether we expect to suspect a replica's store soon, or do already.
 func (h *Host) quiet(replica uint64) bool {
-	return !h.local(replica) && h.now-h.peerOf(replica).HeardAt >= quietAfter
+	if h.local(replica) {
+		return false
+	}
+	p := h.peerOf(replica)
+	return h.now-p.HeardAt >= p.patience()/2
 }
 
 func (h *Host) quorumAlive(voters []uint64) bool {
@@ -74,7 +89,7 @@ func (h *Host) activate(replica uint64) {
 		return
 	}
 	if p := h.peerOf(replica); !p.active {
-		p.active, p.suspected, p.HeardAt = true, false, h.now
+		p.active, p.suspected, p.HeardAt, p.silences[0] = true, false, h.now, suspectAfter
 	}
 }
 
@@ -84,7 +99,9 @@ func (h *Host) Receive(f *Frame) {
 		return
 	}
 	p := h.peer(f.header.From.Store)
+	heardAt := p.HeardAt
 	news := p.Receive(&f.header, h.self.Incarnation, h.now)
+	p.silences[0] = max(p.silences[0], p.HeardAt-heardAt)
 	p.due = p.due || news.Reply
 	if news.Behind {
 		h.env.Behind(p.Store)
@@ -118,11 +135,7 @@ func (h *Host) Receive(f *Frame) {
 	}
 	if revived := p.suspected && p.HeardAt == h.now; revived || news.Regrant {
 		p.suspected = p.suspected && !revived
-		h.each(func(r *replica) {
-			if id := r.desc.ReplicaOn(p.Store); id != 0 && r.leader != nil {
-				h.poke(r, id)
-			}
-		})
+		h.welcomeBack(p)
 	}
 	for i := range f.messages {
 		// A notice trusts what we have acknowledged. Until its sender has checked
@@ -138,10 +151,18 @@ func (h *Host) watchPeers() {
 	if h.now >= h.probeAt {
 		h.probeAll()
 	}
+	forget := h.now >= h.forgetSilencesAt
+	if forget {
+		h.forgetSilencesAt = h.now + silenceMemory
+	}
 	for _, p := range slices.Clone(h.peers) {
-		if h.now-p.HeardAt >= suspectAfter {
+		if forget {
+			p.silences = [2]time.Duration{0, p.silences[0]}
+		}
+		if h.now-p.HeardAt >= p.patience() {
 			h.Suspect(p.Store)
 		}
+		h.catchUp(p)
 	}
 }
 
@@ -151,6 +172,7 @@ func (h *Host) Suspect(store uint64) {
 	if p := h.peer(store); p.active && !p.suspected {
 		p.suspected, p.HeardAt = true, min(p.HeardAt, h.now-suspectAfter)
 		h.counts.Suspicions++
+		h.stopSending(p)
 		h.abandonLeadersOn(p)
 	}
 }

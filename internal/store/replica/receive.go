@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -72,11 +73,12 @@ func (h *Host) receiveRaft(r *replica, m *message) {
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		h.renewTail(m)
-		if h.hearCandidate(r, m); !h.mayElect(r, m.from, m.logEnd()) {
+		if h.hearCandidate(r, m); !h.mayElect(r, m.from, m.logEnd()) || r.outranks(m) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if h.stopping {
+		// Raft would not campaign with a change of members still to apply.
+		if h.drain(r); h.stopping || r.gone {
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
@@ -94,11 +96,16 @@ func (h *Host) learnCommit(r *replica, index, term uint64) {
 	if ours, err := r.log.Term(index); err != nil || ours != term || index <= r.commit || r.leader != nil {
 		return
 	}
+	canvassing := r.canvassing()
 	h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(cmp.Or(r.lead, nobody)), To: &r.id, Term: new(r.term), Commit: &index})
 	if r.lead == 0 {
 		h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 	}
-	h.drain(r)
+	// Hearing from a leader has ended its campaign, and the news may have come with a vote.
+	if h.drain(r); canvassing && !r.gone && slices.Contains(r.desc.Voters, r.id) {
+		_ = r.raft.Campaign()
+		h.dirty.add(r)
+	}
 }
 
 // removedFrom reports whether desc shows that a replica has left its range.

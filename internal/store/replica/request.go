@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,6 +51,7 @@ type Request struct {
 	// Done is called once: in a turn, or for a read from within Env.Read.
 	Done func(reply any, err error)
 
+	patience time.Duration // If not maxParkedTime.
 	deadline time.Duration
 	round    uint64 // The probe that must be confirmed first, or 0.
 	cleared  bool   // Its turn among the bulk writes has come.
@@ -60,7 +62,7 @@ type Request struct {
 
 // Submit starts a request.
 func (h *Host) Submit(req *Request) {
-	req.deadline = h.now + maxParkedTime
+	req.deadline = h.now + cmp.Or(req.patience, maxParkedTime)
 	h.run(req)
 }
 

@@ -42,14 +42,12 @@ func (h *Host) publishWatermark() {
 	}
 }
 
-// Push answers another store's question, if the primary's range is led here.
-func (h *Host) Push(ask txn.Ask, done func(txn.Status, error)) {
-	h.counts.Pushes++
-	h.stamp = max(h.stamp, ask.Fence)
-	h.run(&Request{Command: txn.Push(ask), deadline: h.now + maxPushParkedTime, Done: func(reply any, err error) {
+// Push returns the request that answers another store's question.
+func Push(ask txn.Ask, done func(txn.Status, error)) *Request {
+	return &Request{Command: txn.Push(ask), patience: maxPushParkedTime, Done: func(reply any, err error) {
 		status, _ := reply.(txn.Status)
 		done(status, err)
-	}})
+	}}
 }
 
 // Answer takes the answer to one of Env.Ask's questions.

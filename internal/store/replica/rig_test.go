@@ -237,7 +237,7 @@ func (n *node) Ask(asks []txn.Ask) {
 		c.events = append(c.events, func() {
 			answer := func(status txn.Status, _ error) { c.events = append(c.events, func() { host.Answer(ask, status) }) }
 			if to := c.leader(string(ask.Primary)); to != nil {
-				to.host.Push(ask, answer)
+				to.host.Submit(Push(ask, answer))
 			}
 		})
 	}
