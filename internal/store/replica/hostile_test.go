@@ -72,7 +72,7 @@ func FuzzAQuestionAboutAPrimaryIsAnsweredAndLeavesEveryKeyServed(f *testing.F) {
 		// The timestamps are counted from a live transaction's. A fence that the
 		// oracle has not given out would be a lie, and would turn every commit back.
 		ask := txn.Ask{Primary: primary, Start: lock.start + timestamp.TS(start), Fence: min(lock.start+timestamp.TS(fence), c.now()), Abandoned: abandoned}
-		c.nodes[1].host.Push(ask, func(txn.Status, error) { answered = true })
+		c.nodes[1].host.Submit(Push(ask, func(txn.Status, error) { answered = true }))
 		c.until("it is answered", func() bool { return answered })
 		c.stillWorks()
 	})
