@@ -81,7 +81,12 @@ func (h *Host) advanceMerge(left *replica) bool {
 		propose(right, pb.RangeCommand_KIND_THAW)
 	case !right.frozen:
 		propose(right, pb.RangeCommand_KIND_FREEZE)
+	case left.leader != nil && len(h.mergeProgress(left).frozen) < len(left.desc.Voters)-1:
+		// The leader's own word comes last, so that its sync makes it a lasting witness of the others'.
 	case left.lead != 0 && h.now >= left.frozenNoteAt:
+		if left.leader != nil {
+			h.write(h.storeRecord())
+		}
 		left.frozenNoteAt = h.now + frozenAgainAfter
 		note := &message{kind: kindFrozen, rangeID: left.rangeID, to: left.lead, from: left.id, term: left.desc.ConfVersion}
 		h.held = append(h.held, heldMessage{r: left, note: note})
