@@ -16,7 +16,7 @@ import (
 
 // direct ends the storm, and then demands that the cluster recover unaided.
 func (w *world) direct(a *actor) {
-	a.sleep(stormTime)
+	a.sleep(w.stormEnd)
 	w.healed, w.stirring = true, false
 	w.log("no more faults")
 	a.sleep(2 * time.Second) // The longest that one lasts.

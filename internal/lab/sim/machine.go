@@ -272,23 +272,28 @@ func (p *process) Read(read func()) { p.after(p.w.latency(), read) }
 // Ask keeps to a store for as long as it answers, so a deposed leader gets its chance to lie.
 func (p *process) Ask(asks []txn.Ask) {
 	for _, ask := range asks {
-		leader := cmp.Or(p.routes[string(ask.Primary)], p.w.control.locate(ask.Primary).Leader)
+		key := string(ask.Primary)
+		leader := cmp.Or(p.routes[key], p.w.control.locate(ask.Primary).Leader)
+		delete(p.routes, key)
+		p.push(leader, ask, func() { p.routes[key] = leader })
 		if !p.w.healed && p.w.oneIn(8) {
-			leader = pick(p.w, p.w.machines...).id
+			p.push(pick(p.w, p.w.machines...).id, ask, func() {})
 		}
-		delete(p.routes, string(ask.Primary))
-		p.call(leader, func(to *process) {
-			to.host.Submit(replica.Push(ask, func(status txn.Status, err error) {
-				p.w.bounds[ask.Start] = max(p.w.bounds[ask.Start], status.MinCommit)
-				to.call(p.store, func(*process) {
-					if err == nil {
-						p.routes[string(ask.Primary)] = leader
-					}
-					p.do(func() { p.host.Answer(ask, status) })
-				})
-			}))
-		})
 	}
+}
+
+func (p *process) push(store uint64, ask txn.Ask, answered func()) {
+	p.call(store, func(to *process) {
+		to.host.Submit(replica.Push(ask, func(status txn.Status, err error) {
+			p.w.bounds[ask.Start] = max(p.w.bounds[ask.Start], status.MinCommit)
+			to.call(p.store, func(*process) {
+				if err == nil {
+					answered()
+				}
+				p.do(func() { p.host.Answer(ask, status) })
+			})
+		}))
+	})
 }
 
 func (p *process) SendSnapshot(t replica.Transfer) {

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"bytes"
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
-	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -18,9 +16,23 @@ import (
 
 // plotForever adds one kind of plot to the storm.
 func (w *world) plotForever(a *actor) {
-	plot := pick(w, a.raiseTheDead, a.raceTheHorizon, a.deafenALeader, a.outliveALeader)
+	w.clients++ // Some plots write.
+	plot := pick(w, a.raiseTheDead, a.raceTheHorizon, a.deafenALeader, a.outliveALeader, a.commitBehindAScan)
 	for a.sleep(500*ms + w.upTo(2*time.Second)); !w.healed; a.sleep(w.upTo(2 * time.Second)) {
 		plot()
+	}
+	w.clients--
+}
+
+// banish keeps a store away for longer than any timer of the product, again and again
+// through a long storm.
+func (w *world) banish(a *actor) {
+	for a.sleep(time.Second); w.now < longStormTime-3*time.Second; a.sleep(w.upTo(time.Second)) {
+		w.note("long absences")
+		undo := pick(w, w.crashOne, w.pause, w.isolate, w.silenceInto, w.depose, w.cutOneWay)(pick(w, w.machines...))
+		if a.sleep(min(3*time.Second+w.upTo(9*time.Second), longStormTime-w.now)); undo != nil {
+			undo()
+		}
 	}
 }
 
@@ -64,26 +76,39 @@ func (w *world) silenceInto(m *machine) (undo func()) {
 	return func() { add(-1) }
 }
 
-// raiseTheDead has a leader deposed without its noticing, while stores and clients still ask it things.
+// depose cuts a leader off from its peers and stops its clock, so that it never notices.
+// Stores and clients can still ask it things.
+func (w *world) depose(m *machine) (undo func()) {
+	m.drift = -1
+	add := func(n int) {
+		for _, other := range w.machines {
+			w.net.links[m.index][other.index].stalls += n
+		}
+	}
+	add(1)
+	hear := w.silenceInto(m)
+	return func() {
+		m.drift = 0
+		add(-1)
+		hear()
+	}
+}
+
+// raiseTheDead has stores ask a deposed leader about primaries that its successor has locked.
 func (a *actor) raiseTheDead() {
 	c := a.cast()
 	if c == nil {
 		return
 	}
 	a.note("plots: a leader is deposed unawares", c.leader.id)
-	c.leader.drift = -1
-	undo := a.silenceInto(c.leader)
-	for range 2 {
-		a.clients++
-		a.spawn(func(b *actor) {
-			b.sleep(time.Second)
-			b.transact(pick(a.world, "vanishes after primary", "stale commit"))
-			a.clients--
-		})
+	a.after(2*time.Second, a.depose(c.leader))
+	a.sleep(time.Second)
+	for _, m := range a.machines {
+		if p := m.process; p != nil {
+			p.routes[string(c.key)] = c.leader.id // As if it had asked there before.
+		}
 	}
-	a.sleep(time.Second + a.upTo(time.Second))
-	undo()
-	c.leader.drift = 0
+	a.begin(pick(a.world, "vanishes after primary", "stale commit"), c.key).run()
 }
 
 // outliveALeader has a leader raise a primary above its commit timestamp, and sends that to
@@ -105,7 +130,7 @@ func (a *actor) outliveALeader() {
 			}
 		}
 		a.sleep(200 * ms)
-		switch state := a.control.locate(c.key); a.rand.IntN(4) {
+		switch state := a.control.locate(c.key); a.rand.IntN(6) {
 		case 0:
 			a.order(state, transfer(c.followers[0].id))
 		case 1:
@@ -113,15 +138,59 @@ func (a *actor) outliveALeader() {
 		case 2:
 			a.after(time.Second, a.cutFromOracle(c.leader))
 			a.crashAll(nil)
+		case 3, 4:
+			a.mergeAndRestart(state)
 		default:
-			c.leader.drift = -1
-			a.after(1500*ms, a.silenceInto(c.leader))
-			a.after(1500*ms, func() { c.leader.drift = 0 })
+			a.after(1500*ms, a.depose(c.leader))
 		}
 	}
-	a.clients++
 	t.run()
-	a.clients--
+}
+
+// mergeAndRestart leaves a merge half done, for two new leaders to finish.
+func (a *actor) mergeAndRestart(right *pb.RangeState) {
+	all := a.control.ranges()
+	i, p := slices.Index(all, right), a.running(right.Leader)
+	if i < 1 || p == nil {
+		return
+	}
+	left := all[i-1].Range
+	if all[i-1].Leader != right.Leader {
+		a.order(all[i-1], transfer(right.Leader))
+		a.sleep(10 * ms)
+	}
+	p.do(func() {
+		p.host.Step(&pb.StepRequest{Range: left, Step: &pb.StepRequest_Merge{Merge: right.Range}}, func(*pb.StepResponse) {})
+	})
+	a.sleep(5*ms + a.upTo(10*ms))
+	a.crashOne(p.machine)()
+}
+
+// commitBehindAScan puts others' rollbacks on a key above a commit that is still to come,
+// while a replay crawls through that key.
+func (a *actor) commitBehindAScan() {
+	key := pick(a.world, a.keys...)
+	t := a.begin("old client", key) // Nobody raises it for a second.
+	t.dawdle = func() {
+		for range 16 {
+			a.rollBackNothing(key)
+		}
+		if c := pick(a.world, a.captures...); !a.healed && c.sealed >= a.control.horizon() {
+			a.note("plots: a commit lands behind a scan", c.index)
+			a.slowScans = 30 * ms
+			c.hangUp(history.Broken)
+			c.restart(c.sealed)
+			c.connect()
+			a.sleep(10*ms + a.upTo(60*ms))
+			a.after(100*ms, func() { a.slowScans = 0 })
+		}
+	}
+	t.run()
+}
+
+// rollBackNothing is the least of writes: it leaves a record, and no change.
+func (a *actor) rollBackNothing(key []byte) {
+	call[kvrpcpb.BatchRollbackResponse](a, key, txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: a.timestamp(), Keys: [][]byte{key}}))
 }
 
 // deafenALeader lets it talk on for a while after its followers have given up on it.
@@ -162,118 +231,4 @@ func (a *actor) raceTheHorizon() {
 	}
 	a.sleep(300 * ms)
 	a.slowScans = 0
-}
-
-// The plots below lose a disk at the very edge of the fault model, where one more fault
-// would excuse a lost commit. So they are encores, played on a cluster that has recovered.
-
-// loseALeadersLastSync sets its disk back just after a commit that only one follower has.
-func (a *actor) loseALeadersLastSync() {
-	c := a.cast()
-	if c == nil {
-		return
-	}
-	m := c.leader
-	heal := a.cut(m.index, c.followers[0].index)
-	var old *engine.Memory
-	m.process.beforeSync = func() { old = m.disk.Crash(0) }
-	a.sleep(a.upTo(100 * ms))
-	wait(a, 300*ms, func(reply func(bool)) {
-		m.process.afterCommit = func() {
-			if old != nil {
-				a.note("plots: a leader loses its last sync", m.id)
-				m.setBack(old)
-				reply(true)
-			}
-		}
-	})
-	m.process.beforeSync, m.process.afterCommit = nil, nil
-	heal()
-	a.hamper(c.followers[1], c.followers[0])
-}
-
-// loseAFollowersLastSyncs sets its disk back while every witness restarts too.
-func (a *actor) loseAFollowersLastSyncs() {
-	c := a.cast()
-	if c == nil {
-		return
-	}
-	m, other := c.followers[0], c.followers[1]
-	old, heal := m.disk.Crash(0), func() {}
-	if !a.oneIn(4) {
-		heal = a.cut(c.leader.index, other.index)
-	}
-	a.sleep(a.upTo(200 * ms))
-	heal()
-	a.note("plots: every witness restarts", m.id)
-	for _, witness := range a.machines {
-		witness.crash()
-	}
-	for _, witness := range a.machines {
-		if witness != m {
-			witness.start()
-		}
-	}
-	m.setBack(old)
-	a.hamper(c.leader, other)
-}
-
-// hamper gives rival every chance to be elected before witness, which stays within the old disk's reach.
-func (a *actor) hamper(witness, rival *machine) {
-	witness.slowDisk = 400 * ms
-	to, from := a.cut(witness.index, rival.index), a.cut(rival.index, witness.index)
-	a.sleep(time.Second)
-	witness.slowDisk = 0
-	to()
-	from()
-}
-
-// sleepThroughASplit has one follower acknowledge a split and the other miss it. Both
-// then need snapshots of the parent, or the first is removed from it. The leader's
-// disk is lost before the new range has sent any snapshot.
-func (a *actor) sleepThroughASplit() {
-	c := a.cast()
-	if c == nil || bytes.Equal(c.key, c.r.Start) {
-		return
-	}
-	outrun := func() {
-		for range 4 {
-			call[kvrpcpb.BatchRollbackResponse](a, c.r.Start, txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: a.timestamp(), Keys: [][]byte{c.r.Start}}))
-		}
-		a.sleep(30 * ms)
-	}
-	healSecond := a.cut(c.leader.index, c.followers[1].index)
-	outrun()
-	a.control.rangeIDs++
-	a.withheld = a.control.rangeIDs
-	split := &pb.StepRequest{Range: c.r, Step: &pb.StepRequest_Split{Split: &pb.Split{Keys: [][]byte{c.key}, RangeIds: []uint64{a.withheld}}}}
-	p := c.leader.process
-	p.do(func() { p.host.Step(split, func(*pb.StepResponse) {}) })
-	a.sleep(ms)
-	healFirst := a.cut(c.leader.index, c.followers[0].index)
-	healSecond()
-	outrun()
-	if a.oneIn(2) {
-		a.moveAway(c.r.Start, c.followers[0].id)
-	}
-	healFirst()
-	a.sleep(150 * ms)
-	a.note("plots: a follower sleeps through a split", c.leader.id)
-	c.leader.wipe()
-	a.withheld = 0
-}
-
-// moveAway tries to take the range of key off a store, while others order steps too.
-func (a *actor) moveAway(key []byte, store uint64) {
-	for range 10 {
-		state := a.control.locate(key)
-		switch r := state.Range; {
-		case r.ReplicaOn(store) == 0:
-			return
-		case len(r.Voters) > 3:
-			a.order(state, remove(r.ReplicaOn(store)))
-		default:
-			a.order(state, cmp.Or(a.repair(state), addLearner(pick(a.world, a.machines...).id)))
-		}
-	}
 }

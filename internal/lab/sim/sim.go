@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	stormTime = 6 * time.Second
+	stormTime, longStormTime = 6 * time.Second, 18 * time.Second
 	// healTime is how long the cluster has to reach each goal once faults end.
 	healTime = 40 * time.Second
 	ms       = time.Millisecond
@@ -63,8 +63,8 @@ type world struct {
 	encore          func(*actor) // Or nil.
 	books
 
-	slowScans time.Duration
-	withheld  uint64 // A range whose snapshots all fail, or 0.
+	stormEnd, slowScans time.Duration
+	withheld            uint64 // A range whose snapshots all fail, or 0.
 
 	// healed ends the storm. Clients and random steps go on while stirring, as in an encore.
 	healed, stirring, lastAct, finished, diskLost bool
@@ -115,7 +115,7 @@ func (w *world) build() {
 	w.hostLimits = replica.Limits{
 		LogBytes: pick(w, 2000, 20_000, 1<<20), JournalBytes: pick(w, 200, 2000, 1<<20), AppendBytes: pick[uint64](w, 1, 500, 1<<20),
 		UncommittedBytes: pick[uint64](w, 300, 1<<20), WaitingRequests: pick(w, 3, 1000), SweepVersions: pick(w, 2, 100),
-		BulkBytes: pick(w, 50, 1<<20), BytesPerTick: 2000, CatchUpBytes: pick(w, 1, 1<<20),
+		BulkBytes: pick(w, 50, 1<<20), BytesPerTick: 2000, CatchUpBytes: pick(w, 1, 1<<20), PromptRanges: pick(w, 0, 0, 16),
 	}
 	w.publisherLimits = publisher.Limits{
 		BufferBytes: pick(w, 200, 2000, 0), FrameBytes: pick(w, 1, 100, 0), StepBytes: pick(w, 100, 1000, 0), Slice: pick(w, 100*ms, 0),
@@ -146,7 +146,11 @@ func (w *world) build() {
 		w.spawn(w.reshapeForever)
 	}
 	w.spawn(w.harmForever)
-	if w.oneIn(2) {
+	if w.stormEnd = stormTime; w.oneIn(16) {
+		w.stormEnd = longStormTime
+		w.spawn(w.banish)
+	}
+	if !w.oneIn(3) {
 		w.spawn(w.plotForever)
 	}
 }
