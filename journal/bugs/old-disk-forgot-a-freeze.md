@@ -8,6 +8,7 @@ only in memory, so after its restart it could not tell that one had gone back on
 [Saying where logs end](old-disk-lost-a-sync-that-nobody-saw.md) is no help here: the right range's log ends with the merge.
 
 **Fix.** The leader gives its own word last, and saves its peers' counts in that sync. It then refuses the old disk, which rejoins as a
-new store. A merge stays frozen for one more sync.
+new store. A merge stays frozen for one more sync. Within 30 seeds the simulation set back the leader's own disk instead, so followers
+now save their counts too, with every entry that they take during a merge.
 
-**Test.** `TestADiskThatLostTheFreezeOfAMergeIsCaughtEvenByALeaderThatHasRestarted`.
+**Test.** `TestADiskThatLostTheFreezeOfAMergeIsCaughtThoughEveryWitnessHasRestarted`.

@@ -53,6 +53,9 @@ func (h *Host) handleReady(r *replica, rd raft.Ready) {
 		}
 		h.logBytes += r.log.append(rd.Entries)
 		h.bulk.written += lockCopies * sizeOf(rd.Entries)
+		if r.merge != nil { // Whoever has a merge's commit is a lasting witness of its leader's freeze.
+			h.write(h.storeRecord())
+		}
 		h.disk.add(r, rd.Entries)
 		h.unsaved.add(r)
 	}

@@ -129,17 +129,23 @@ func TestAWitnessVouchesForEntriesThatItHadAppliedAndSaved(t *testing.T) {
 }
 
 // No log could make up for that: the right range's ends with the merge.
-func TestADiskThatLostTheFreezeOfAMergeIsCaughtEvenByALeaderThatHasRestarted(t *testing.T) {
-	c := newRig(t, 3)
-	c.split("m")
-	c.run(2 * saveInterval)
-	leader, n := c.nodes[1], c.nodes[3]
-	old := n.disk.Crash(0)
-	c.begin("a", c.mergeWith("z"))
-	c.until("the merge is committed", func() bool { return leader.replica("a") == leader.replica("z") })
-	for _, other := range c.nodes[1:3] {
-		other.restartFrom(other.disk.Crash(0))
+func TestADiskThatLostTheFreezeOfAMergeIsCaughtThoughEveryWitnessHasRestarted(t *testing.T) {
+	for _, victim := range []uint64{1, 3} { // The leader, and a follower.
+		c := newRig(t, 3)
+		c.split("m")
+		c.run(2 * saveInterval)
+		leader, n := c.nodes[1], c.nodes[victim]
+		old := n.disk.Crash(0)
+		c.begin("a", c.mergeWith("z"))
+		c.until("the merge is proposed", func() bool { return len(leader.replica("a").leader.merge.frozen) == 3 })
+		leader.diskHeld = true
+		c.until("it is committed", func() bool { return leader.replica("a") == leader.replica("z") })
+		for _, other := range c.running() {
+			if other != n {
+				other.restartFrom(other.disk.Crash(0))
+			}
+		}
+		n.restartFrom(old)
+		c.until("it is told", func() bool { return n.behind })
 	}
-	n.restartFrom(old)
-	c.until("it is told", func() bool { return n.behind })
 }
