@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"cmp"
+
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// This file is how a host reaches its peers and its disk.
+
+// running returns the process of a store, or nil.
+func (w *world) running(store uint64) *process {
+	for _, m := range w.machines {
+		if m.id == store {
+			return m.process
+		}
+	}
+	return nil
+}
+
+// call runs f in a turn of another store, unless it is down or the message is lost.
+// Calls have a connection of their own, which may or may not be as slow as the frames'.
+func (p *process) call(store uint64, f func(*process)) {
+	to := p.w.running(store)
+	switch {
+	case to == nil || p.w.loses(p.index, to.index):
+	case p.w.oneIn(2):
+		to.after(p.w.latency(), func() { f(to) })
+	default:
+		p.w.carry(p.index, to.index, nil, func() { to.do(func() { f(to) }) })
+	}
+}
+
+func (p *process) Send(store uint64, encoded []byte) {
+	// Sometimes a connection is refused, and sometimes even by a store that lives.
+	if p.w.running(store) == nil && p.w.oneIn(10) || !p.w.healed && p.w.oneIn(5000) {
+		p.after(p.w.latency(), func() { p.host.Suspect(store) })
+	}
+	to := p.w.running(store)
+	if to == nil || p.w.loses(p.index, to.index) || p.w.net.links[p.index][to.index].stalls > 0 {
+		return
+	}
+	p.w.carry(p.index, to.index, encoded, func() {
+		to.do(func() {
+			frame, err := replica.DecodeFrame(encoded)
+			must(err)
+			to.host.Receive(&frame)
+		})
+	})
+}
+
+func (p *process) Sync(wait func()) {
+	p.after(p.w.latency()+p.slowDisk, func() {
+		if p.beforeSync != nil {
+			p.beforeSync()
+		}
+		wait()
+		p.host.Synced()
+	})
+}
+
+func (p *process) Read(read func()) { p.after(p.w.latency(), read) }
+
+// Ask keeps to a store for as long as it answers, so a deposed leader gets its chance to lie.
+func (p *process) Ask(asks []txn.Ask) {
+	for _, ask := range asks {
+		key := string(ask.Primary)
+		leader := cmp.Or(p.routes[key], p.w.control.locate(ask.Primary).Leader)
+		delete(p.routes, key)
+		p.push(leader, ask, func() { p.routes[key] = leader })
+		if !p.w.healed && p.w.oneIn(8) {
+			p.push(pick(p.w, p.w.machines...).id, ask, func() {})
+		}
+	}
+}
+
+func (p *process) push(store uint64, ask txn.Ask, answered func()) {
+	p.call(store, func(to *process) {
+		to.host.Submit(replica.Push(ask, func(status txn.Status, err error) {
+			p.w.bounds[ask.Start] = max(p.w.bounds[ask.Start], status.MinCommit)
+			to.call(p.store, func(*process) {
+				if err == nil {
+					answered()
+				}
+				p.do(func() { p.host.Answer(ask, status) })
+			})
+		}))
+	})
+}
+
+func (p *process) SendSnapshot(t replica.Transfer) {
+	p.after(p.w.latency(), func() {
+		installed := false
+		p.after(20*ms+p.w.latency(), func() { p.host.SnapshotSent(t, installed) })
+		if t.Range == p.w.withheld {
+			return
+		}
+		snapshot := p.host.OpenSnapshot(t)
+		if snapshot == nil {
+			return
+		}
+		stage := p.disk.NewStage(replica.SnapshotBounds(snapshot.Header)...)
+		must(snapshot.Read(stage.Set))
+		// It has a connection of its own, so frames may pass it.
+		if to := p.w.running(pb.StoreOf(t.To)); to != nil && !p.w.loses(p.index, to.index) {
+			to.after(10*p.w.latency(), func() {
+				err := to.host.InstallSnapshot(snapshot.Header, stage)
+				p.w.log("store %d gets %v at %d: %v", to.store, snapshot.Header.Image.Range, snapshot.Header.Image.Index, err)
+				if installed = err == nil; !installed {
+					p.w.count("snapshots refused", 1)
+				}
+				p.w.ambush(to.machine)
+			})
+		}
+	})
+}
+
+func (p *process) Fatal(err error) { panic(err) }
+
+func (p *process) Behind(uint64) {
+	p.w.note("old disks caught by a frame", p.store)
+	p.paused = true
+	p.w.after(0, p.wipe)
+}
+
+type source struct{ p *process }
+
+func (s source) View() (engine.View, timestamp.TS)     { return s.p.host.View() }
+func (s source) LastWrite(rangeID uint64) timestamp.TS { return s.p.host.LastWrite(rangeID) }
