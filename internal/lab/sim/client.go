@@ -23,10 +23,12 @@ const (
 // stir starts the clients, which run for as long as the world is stirring.
 func (w *world) stir() {
 	w.stirring = true
-	for _, client := range []func(*actor){w.runClient, w.runClient, w.runClient, w.runClient, w.runLoyalReader} {
-		w.clients++
-		w.spawn(client)
+	n := pick(w, 4, 4, 4, 4, 4, 12)
+	for range n {
+		w.spawn(w.runClient)
 	}
+	w.spawn(w.runLoyalReader)
+	w.clients += n + 1
 }
 
 func (w *world) runClient(a *actor) {

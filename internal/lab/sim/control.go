@@ -98,6 +98,18 @@ func (c *control) ranges() []*pb.RangeState {
 	return all
 }
 
+// replaced reports whether a store is gone, and known to be in no range.
+func (c *control) replaced(store uint64) bool {
+	var end []byte
+	for _, state := range c.ranges() {
+		if state.Leader == 0 || !bytes.Equal(state.Range.Start, end) || state.Range.ReplicaOn(store) != 0 {
+			return false
+		}
+		end = state.Range.End
+	}
+	return c.gone[store]
+}
+
 // reshapeForever orders steps at random while the world is stirring, and otherwise only repairs.
 func (w *world) reshapeForever(a *actor) {
 	for {

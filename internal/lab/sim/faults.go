@@ -208,13 +208,16 @@ func (w *world) collect(*machine) func() {
 	return nil
 }
 
-// loseDisk wipes a disk, or sets it back. Only one in a run: that leaves every
-// range a quorum of disks without waiting for repairs.
+// loseDisk wipes a disk, or sets it back. It waits until the last one lost has been
+// replaced in every range, which leaves each a quorum of disks.
 func (w *world) loseDisk(m *machine) func() {
-	if w.diskLost {
-		return nil
+	if w.lostStore != 0 {
+		if !w.control.replaced(w.lostStore) {
+			return nil
+		}
+		w.note("further disks lost")
 	}
-	w.diskLost = true
+	w.lostStore = m.id
 	if w.oneIn(3) {
 		w.note("wiped disks", m.id)
 		m.wipe()

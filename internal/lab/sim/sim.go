@@ -64,12 +64,13 @@ type world struct {
 	books
 
 	stormEnd, slowScans time.Duration
+	lostStore           uint64 // The last whose disk was lost, or 0.
 	withheld            uint64 // A range whose snapshots all fail, or 0.
 
 	// healed ends the storm. Clients and random steps go on while stirring, as in an encore.
-	healed, stirring, lastAct, finished, diskLost bool
-	clients                                       int // How many are still running.
-	stops                                         []func()
+	healed, stirring, lastAct, finished bool
+	clients                             int // How many are still running.
+	stops                               []func()
 }
 
 // Run simulates one seed. logf, unless nil, is told the story.
