@@ -130,7 +130,7 @@ func (a *actor) outliveALeader() {
 			}
 		}
 		a.sleep(200 * ms)
-		switch state := a.control.locate(c.key); a.rand.IntN(6) {
+		switch state := a.control.locate(c.key); a.rand.IntN(8) {
 		case 0:
 			a.order(state, transfer(c.followers[0].id))
 		case 1:
@@ -140,11 +140,32 @@ func (a *actor) outliveALeader() {
 			a.crashAll(nil)
 		case 3, 4:
 			a.mergeAndRestart(state)
+		case 5, 6:
+			a.crownTooLate(c)
 		default:
 			a.after(1500*ms, a.depose(c.leader))
+			a.sleep(a.upTo(time.Second))
 		}
 	}
 	t.run()
+}
+
+// crownTooLate hands over to a follower, and delays the news that its first entry is
+// committed until it has been deposed in turn.
+func (a *actor) crownTooLate(c *cast) {
+	heir := c.followers[0]
+	a.spawn(func(other *actor) { other.order(a.control.locate(c.key), transfer(heir.id)) })
+	a.sleep(6*ms + a.upTo(8*ms))
+	heir.drift = -1
+	for _, other := range a.machines {
+		in, out := &a.net.links[other.index][heir.index], &a.net.links[heir.index][other.index]
+		in.slow = 1200 * ms
+		a.after(3*ms, func() { out.stalls++ })
+		a.after(1700*ms, func() { heir.drift, in.slow, out.stalls = 0, 0, out.stalls-1 })
+	}
+	if a.sleep(800 * ms); heir.process != nil {
+		heir.process.routes[string(c.key)] = heir.id
+	}
 }
 
 // mergeAndRestart leaves a merge half done, for two new leaders to finish.

@@ -104,6 +104,25 @@ func TestADeposedLeaderSaysNothingOfAPrimaryThatItsSuccessorCouldContradict(t *t
 	}
 }
 
+// It inherits with the fences that it has by then, which its successor never had to honour.
+func TestALeaderThatBeginsToServeOnceDeposedSaysNothingThatItsSuccessorCouldContradict(t *testing.T) {
+	c := newRig(t, 3)
+	late, txn := c.nodes[2], c.client().lock("k")
+	c.begin("k", transferTo(2))
+	c.until("it is elected", func() bool { late.host.Flush(); return late.replica("k").leader != nil })
+	late.clockStopped, c.link(1, 2).held, c.link(3, 2).cut = true, true, true
+	c.settle()
+	c.link(1, 2).cut, c.link(2, 1).cut, c.link(2, 3).cut = true, true, true
+	c.replace(late, "k")
+	commit := txn.commit("k", c.now())
+	c.run(time.Second)
+	c.link(1, 2).held = false
+	c.until("it serves", func() bool { return late.leads("k") })
+	if said := txn.push(late); said == 0 || said > commit {
+		t.Fatalf("it committed at %d, and the late leader says %d at the least", commit, said)
+	}
+}
+
 func TestAStoreGivesMoreLeewayOnlyWhileCommitsComeLate(t *testing.T) {
 	c := newRig(t, 3)
 	turnedBack := func(late time.Duration) (n int) {

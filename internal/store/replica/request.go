@@ -77,6 +77,7 @@ func (h *Host) run(req *Request) {
 	case l == nil && r.lead != 0 && !h.quiet(r.lead):
 		req.Done(nil, &NotLeaderError{r.rangeID, r.lead})
 	case !r.serving() || l.transferUntil != 0 || !h.quorumAlive(r.desc.Voters):
+		req.round = 0 // A new term brings new floors, of which an old round has told nobody.
 		h.park(r, req, &NotLeaderError{Range: r.rangeID})
 	case !req.fits(r.desc):
 		req.Done(nil, h.staleError(r, req.Version))

@@ -10,7 +10,7 @@ import (
 // It is what lets the feed pass a transaction that lives on. Only the leader knows
 // it, so raising it costs no write. Two rules make that safe:
 //
-//   - A leader raises it at most to where [lock.floorAt] puts a confirmed fence.
+//   - A leader vouches for it at most to where [lock.floorAt] puts a confirmed fence.
 //   - Its successor does as much for every primary, with a fence no lower than any
 //     that was confirmed before. See [Table.Inherit].
 
@@ -72,12 +72,15 @@ func (l *lock) floorAt(fence timestamp.TS, leeway time.Duration) timestamp.TS {
 
 func (l *lock) leastCommit() timestamp.TS { return max(l.minCommit, l.floor) }
 
-// raise lifts a primary as far as it may go without hurrying its client.
-func (r *Range) raise(l *lock) {
+// raise lifts a primary as far as it may go without hurrying its client. It returns a
+// timestamp below which neither this leader nor any later one will commit it.
+func (r *Range) raise(l *lock) timestamp.TS {
 	// The grace is on both clocks, since the oracle's may leap.
 	if h := l.holder; h.pushable || r.Now >= h.Since+unpushableGrace {
 		l.floor = max(l.floor, l.floorAt(r.Confirmed, r.Leeway.current()<<(2*h.turnedBack)))
 	}
+	// An inherited floor comes from a fence that a successor may never have heard of.
+	return max(l.minCommit, min(l.floor, l.floorAt(r.Confirmed, minLeeway)))
 }
 
 // Inherit makes good whatever earlier leaders said of the table's primaries. No

@@ -62,8 +62,7 @@ func Push(ask Ask) Command {
 			case l.holder.Abandoned(ask.Fence, r.Now):
 				return rollBack
 			}
-			r.raise(l)
-			return Outcome{Reply: Status{MinCommit: l.leastCommit()}, Certain: true}
+			return Outcome{Reply: Status{MinCommit: r.raise(l)}, Certain: true}
 		}
 		end, err := r.ending(ask.Primary, ask.Start)
 		switch {
