@@ -224,4 +224,25 @@ func (st *stage) jitter(ctx context.Context) error {
 	return nil
 }
 
+func (st *stage) delayStore(ctx context.Context) error {
+	const delay = 300 * time.Millisecond
+	dialler, store := []string{fault.Outside}, []string{st.cluster.Stores[0].Name}
+	defer st.network.Apply(fault.Rule{From: dialler, To: store, Delay: delay})()
+	defer st.network.Apply(fault.Rule{From: store, To: dialler, Delay: delay})()
+	<-ctx.Done()
+	return nil
+}
+
+// stutter is a machine whose host keeps taking its cores away.
+func (st *stage) stutter(ctx context.Context) error {
+	n := st.cluster.Stores[0]
+	for i := 0; ctx.Err() == nil; i++ {
+		n.Pause()
+		sleep.For(ctx, time.Duration(1+i%4)*100*time.Millisecond)
+		n.Resume()
+		sleep.For(ctx, 750*time.Millisecond)
+	}
+	return nil
+}
+
 func (st *stage) splitsOnly(ctx context.Context) error { return st.storm(ctx, "splits only", false) }

@@ -111,6 +111,12 @@ func Scenarios() []Scenario {
 			Name: "silent-store", About: "one store goes silent", NeedsOwnCluster: true,
 			resize: lasting(10), acts: disturbed(act{"store silent", mainWindow, silence(firstStore)}, act{"store returns", 10, (*stage).wake}),
 		}, {
+			Name: "slow-store", About: "all that is sent to one store, and its answers, are delayed by 300 ms", NeedsOwnCluster: true, proxied: true,
+			resize: func(c *Config) { c.Rate, c.Seconds = 10_000, 15 }, acts: disturbed(act{"store slow", mainWindow, (*stage).delayStore}),
+		}, {
+			Name: "stuttering-store", About: "one store freezes for 100 to 400 ms, about once a second", NeedsOwnCluster: true,
+			resize: lasting(15), acts: disturbed(act{"store stutters", mainWindow, (*stage).stutter}),
+		}, {
 			Name: "silent-oracle", About: "the oracle goes silent", NeedsOwnCluster: true,
 			resize: lasting(10), acts: disturbed(act{"oracle silent", mainWindow, silence(theOracle)}, act{"oracle returns", 10, (*stage).wake}),
 		}, {
