@@ -65,7 +65,7 @@ func (s *store) report() *replica.Stats {
 	stats := s.stats.Load()
 	used, free := s.disk.Usage()
 	s.link.Reporter().SetStats(&pb.StoreStats{
-		Counter: stats.Synced, Peers: stats.Peers, Stopping: s.stopping.Load(), DiskUsedBytes: used, DiskFreeBytes: free,
+		Counter: stats.Synced, Peers: stats.Peers, Stopping: s.stopping.Load(), Ailing: stats.Ailing, DiskUsedBytes: used, DiskFreeBytes: free,
 		SyncDelayMicros: uint64(s.syncDelay.get().Microseconds()), LoopDelayMicros: uint64(s.loopDelay.get().Microseconds()),
 	})
 	return stats

@@ -57,6 +57,7 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge("peers", "Stores with which a range is shared.", func(s stats) uint64 { return uint64(len(s.Peers)) })
 	gauge("log_bytes", "Memory in Raft logs, most of it kept for followers that lag.", func(s stats) uint64 { return uint64(s.LogBytes) })
 	counter("elections", "Campaigns begun because no leader was known.", func(s stats) uint64 { return s.Campaigns })
+	counter("handovers", "Ranges passed on because this store was stopping, stalling or slow.", func(s stats) uint64 { return s.Handovers })
 	counter("suspicions", "Times that a peer stopped answering.", func(s stats) uint64 { return s.Suspicions })
 	counter("proposals", "Entries proposed.", func(s stats) uint64 { return s.Proposals })
 	counter("changes", "Committed changes in led ranges.", func(s stats) uint64 { return s.Changes })

@@ -691,6 +691,8 @@ type StoreStats struct {
 	DiskUsedBytes uint64       `protobuf:"varint,6,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
 	// 0 if unknown.
 	DiskFreeBytes uint64 `protobuf:"varint,7,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	// It has just lost time to stalls or slow links, and much more than some peer.
+	Ailing        bool `protobuf:"varint,8,opt,name=ailing,proto3" json:"ailing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +774,13 @@ func (x *StoreStats) GetDiskFreeBytes() uint64 {
 		return x.DiskFreeBytes
 	}
 	return 0
+}
+
+func (x *StoreStats) GetAiling() bool {
+	if x != nil {
+		return x.Ailing
+	}
+	return false
 }
 
 type PeerStats struct {
@@ -1872,7 +1881,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12,\n" +
 	"\x06memory\x18\x02 \x01(\v2\x14.rangefeed.v1.MemoryR\x06memory\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x04R\astoreId\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\x99\x02\n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\xb1\x02\n" +
 	"\n" +
 	"StoreStats\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
@@ -1881,7 +1890,8 @@ const file_control_proto_rawDesc = "" +
 	"\bstopping\x18\x04 \x01(\bR\bstopping\x12-\n" +
 	"\x05peers\x18\x05 \x03(\v2\x17.rangefeed.v1.PeerStatsR\x05peers\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x06 \x01(\x04R\rdiskUsedBytes\x12&\n" +
-	"\x0fdisk_free_bytes\x18\a \x01(\x04R\rdiskFreeBytes\"p\n" +
+	"\x0fdisk_free_bytes\x18\a \x01(\x04R\rdiskFreeBytes\x12\x16\n" +
+	"\x06ailing\x18\b \x01(\bR\x06ailing\"p\n" +
 	"\tPeerStats\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\x04R\x0froundTripMicros\x12\x1c\n" +

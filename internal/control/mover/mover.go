@@ -82,6 +82,11 @@ func (m *Mover) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	for sleep.For(ctx, planInterval) {
 		m.planAfresh(func(p *placement.Planner, _ *directory.Directory) {
+			for t, cancel := range m.background {
+				if p.Outdated(t) {
+					cancel()
+				}
+			}
 			tasks := p.Upkeep()
 			if m.scatters == 0 && time.Since(m.scattered) >= balanceQuiet {
 				tasks = append(tasks, p.Balance()...)

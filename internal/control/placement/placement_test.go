@@ -355,3 +355,15 @@ func TestOnlyAStoreFarBehindItsPeersIsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatKeepsAilingIsSlowThoughNeverForLong(t *testing.T) {
+	for period, want := range map[int]bool{2: true, 60: false} {
+		var j Judge
+		for half := range 120 {
+			j.Observe(time.UnixMilli(int64(500*half)), map[uint64]*pb.StoreStats{1: {Ailing: half%period == 0}, 2: {}, 3: {}})
+		}
+		if j.Slow(1) != want || j.Slow(2) {
+			t.Errorf("ailing in one report of %d, slow is %v", period, j.Slow(1))
+		}
+	}
+}

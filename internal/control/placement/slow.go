@@ -14,18 +14,21 @@ const (
 	// typical store's. A busy machine or network delays all alike, and marks none.
 	slowDelay  = 100 * time.Millisecond
 	slowFactor = 5
-	// It is slow once it has been behind for slowAfter. It stays so for slowFor,
-	// since a store that has lost its leaders may look well for that very reason.
-	slowAfter = 2 * time.Second
-	slowFor   = 30 * time.Second
+	// So is one that says it is ailing. It is slow once it has been behind for slowAfter,
+	// less a forgiveness-th of the time between. It stays so for slowFor, since a
+	// store that has lost its leaders may look well for that very reason.
+	slowAfter   = 2 * time.Second
+	forgiveness = 8
+	slowFor     = 30 * time.Second
 	// suspectedDelay is the round trip that a peer's suspicion counts as.
 	suspectedDelay = time.Second
 )
 
 // A Judge tells which stores are slow. The zero value is ready to use.
 type Judge struct {
-	behindSince map[uint64]time.Time
-	slowUntil   map[uint64]time.Time
+	observed  time.Time
+	behindFor map[uint64]time.Duration
+	slowUntil map[uint64]time.Time
 }
 
 // Slow reports whether a store should lead nothing.
@@ -37,24 +40,25 @@ func (j *Judge) Slow(id uint64) bool {
 // Observe takes the latest stats of each store that is up.
 func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats) {
 	if j.slowUntil == nil {
-		j.behindSince, j.slowUntil = map[uint64]time.Time{}, map[uint64]time.Time{}
+		j.observed, j.behindFor, j.slowUntil = now, map[uint64]time.Duration{}, map[uint64]time.Time{}
 	}
+	elapsed := min(now.Sub(j.observed), slowAfter/2)
+	j.observed = now
 	delays := delays(stats)
 	limit := max(slowDelay, slowFactor*median(slices.Collect(maps.Values(delays))))
-	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return delays[id] <= limit })
+	maps.DeleteFunc(j.behindFor, func(id uint64, _ time.Duration) bool { return stats[id] == nil })
 	maps.DeleteFunc(j.slowUntil, func(id uint64, until time.Time) bool { return stats[id] == nil || !now.Before(until) })
 	worstFirst := slices.SortedFunc(maps.Keys(delays), func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(delays[b], delays[a]), cmp.Compare(a, b))
 	})
 	for _, id := range worstFirst {
-		if delays[id] <= limit {
-			break
+		if delays[id] <= limit && !stats[id].Ailing {
+			j.behindFor[id] = max(j.behindFor[id]-elapsed/forgiveness, 0)
+			continue
 		}
-		if _, ok := j.behindSince[id]; !ok {
-			j.behindSince[id] = now
-		}
+		j.behindFor[id] = min(j.behindFor[id]+elapsed, slowAfter)
 		// The others must be able to carry the leaders, so a third at most are slow.
-		if now.Sub(j.behindSince[id]) >= slowAfter && (j.Slow(id) || len(j.slowUntil) < len(stats)/3) {
+		if j.behindFor[id] >= slowAfter && (j.Slow(id) || len(j.slowUntil) < len(stats)/3) {
 			j.slowUntil[id] = now.Add(slowFor)
 		}
 	}

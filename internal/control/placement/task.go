@@ -104,6 +104,9 @@ func NewTask(reason Reason, goal Goal, ranges ...*directory.Range) *Task {
 // Running returns the task under way on a range, or nil.
 func (p *Planner) Running(rangeID uint64) *Task { return p.running[rangeID] }
 
+// Outdated reports whether a task would give a lead to a store that should no longer get one.
+func (p *Planner) Outdated(t *Task) bool { return t.Goal.Leader != 0 && !p.at(t.Goal.Leader).fit() }
+
 // Begin reserves a task's ranges and budget, or reports that it must wait.
 func (p *Planner) Begin(t *Task) bool {
 	if slices.ContainsFunc(t.Ranges, func(r *pb.Range) bool { return p.running[r.Id] != nil }) ||

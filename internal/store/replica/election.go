@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -130,7 +131,7 @@ func (h *Host) hearCandidate(r *replica, m *message) {
 		return
 	}
 	if m.logEnd().before(r.log.end()) {
-		if r.campaigns == 0 { // It cannot have our vote, so there is nothing to wait for.
+		if r.campaigns == 0 && !r.yielded { // It cannot have our vote, so there is nothing to wait for.
 			r.campaignAt = h.now
 		}
 	} else if m.term > r.term && r.deferrals < maxCampaignDoublings {
@@ -153,6 +154,8 @@ func (h *Host) holdElections() {
 			// It is likely we who are cut off. Once back, give the leader time to find us.
 			h.awaitLeader(r, settleTime)
 		case !h.mayElect(r, r.id, r.log.end()):
+		case !r.yielded && h.yields(r):
+			r.yielded, r.campaignAt = true, h.now+yieldTime
 		case budget > 0 && !h.stopping && slices.Contains(r.desc.Voters, r.id):
 			budget--
 			h.counts.Campaigns++
@@ -174,7 +177,7 @@ func (h *Host) followRole(r *replica, lead uint64) {
 		h.awaitLeader(r, settleTime)
 	}
 	if r.lead = lead; lead != 0 {
-		r.campaigns, r.deferrals = 0, 0
+		r.campaigns, r.deferrals, r.yielded = 0, 0, false
 		h.activate(lead)
 	}
 	if lead == r.id && r.leader == nil {
@@ -209,7 +212,11 @@ func (h *Host) resign(r *replica) {
 // transfer hands over to a voter. Requests are parked meanwhile.
 func (h *Host) transfer(r *replica, to uint64) {
 	r.raft.TransferLeader(to)
-	r.leader.transferUntil = h.now + transferTime
+	r.leader.transferUntil = h.now + transferTime + h.peerOf(to).roundTrip
+	// Raft waits until every entry is acknowledged. Frames arrive in order, so sent is enough.
+	if p, last := r.progress(to), r.log.last(); r.leader.proposed == last && p.State == tracker.StateReplicate && p.Match < last && p.Next > last {
+		h.send(&message{rangeID: r.rangeID, to: to, from: r.id, term: r.term, raftType: raftpb.MsgTimeoutNow})
+	}
 	h.dirty.add(r)
 	h.replicating.add(r)
 }
@@ -237,8 +244,9 @@ func (h *Host) shedLeaders() {
 		// The choice turns with time, in case a successor is stopping too.
 		voters, turn := r.desc.Voters, r.rangeID+uint64(h.now/transferTime)
 		for i := range uint64(len(voters)) {
-			if id := voters[(turn+i)%uint64(len(voters))]; id != r.id && h.caughtUp(r, id) {
+			if id := voters[(turn+i)%uint64(len(voters))]; id != r.id && (h.stopping || h.betterOff(h.peerOf(id))) && h.caughtUp(r, id) {
 				h.transfer(r, id)
+				h.counts.Handovers++
 				budget--
 				return
 			}

@@ -23,6 +23,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -127,6 +128,7 @@ type Config struct {
 
 // Counts are totals since the host began.
 type Counts struct {
+	Handovers                         uint64
 	Campaigns, Suspicions             uint64
 	Proposals, Changes, Syncs, Frames uint64
 	Splits, Merges, MergesAborted     uint64
@@ -153,6 +155,8 @@ type Host struct {
 	now      time.Duration
 	horizon  timestamp.TS
 	stopping bool
+	health   health
+	timed    timedProbe
 
 	replicas map[uint64]*replica
 	ordered  *btree.BTreeG[*replica] // Those that have data, by start key.
@@ -256,6 +260,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 	h.counts.TurnedBack += uint64(h.leeway.Tick(h.now))
 	h.drainAll()
 	h.watchPeers()
+	h.checkHealth(elapsed)
 	h.holdElections()
 	h.releaseBulk(elapsed)
 	h.tendLeaders()
@@ -264,7 +269,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 		h.attend(r)
 		return len(r.parked) > 0 || r.step != nil
 	})
-	if h.stopping {
+	if h.stopping || h.leaders > 0 && slices.ContainsFunc(h.peers, h.betterOff) {
 		h.shedLeaders()
 	}
 	if h.logBytes > h.limits.LogBytes {

@@ -35,6 +35,7 @@ type peer struct {
 	active, suspected bool
 	// roundTrip is by the age of echoed fences, so it is only as fine as their interval.
 	roundTrip time.Duration
+	health    health
 	// silences holds the longest in this period of silenceMemory, and in the last.
 	silences [2]time.Duration
 }
@@ -110,6 +111,7 @@ func (h *Host) Receive(f *Frame) {
 		return
 	}
 	h.stamp = max(h.stamp, f.header.Stamp)
+	p.health.hear(f.header.TroubleMillis, h.now)
 	if news.Echoed && p.Echoed.Fence != 0 {
 		p.roundTrip += (h.probe.Fence.Sub(p.Echoed.Fence) - p.roundTrip) / 8
 	}
@@ -215,7 +217,7 @@ func (h *Host) sendFrames() {
 }
 
 func (h *Host) sendFrame(p *peer, settled bool) {
-	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent}
+	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent, TroubleMillis: uint64(h.health.trouble.Milliseconds())}
 	if p.Stamp(&header, h.now); header.Regrant != 0 {
 		h.each(func(r *replica) {
 			if r.testify(p); r.grantedTo == p.Store {

@@ -78,7 +78,7 @@ func (h *Host) receiveRaft(r *replica, m *message) {
 		}
 	case raftpb.MsgTimeoutNow:
 		// Raft would not campaign with a change of members still to apply.
-		if h.drain(r); h.stopping || r.gone {
+		if h.drain(r); h.stopping || r.gone || !h.mayElect(r, r.id, r.log.end()) {
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:

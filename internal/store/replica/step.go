@@ -142,8 +142,8 @@ func (h *Host) beginStep(r *replica) (pb.StepResponse_Refusal, string) {
 		if !slices.Contains(r.desc.Voters, to) || to == r.id {
 			return invalid, "leadership can pass only to another voter"
 		}
-		if !h.caughtUp(r, to) {
-			return busy, "the successor is down or behind"
+		if !h.caughtUp(r, to) || h.peerOf(to).health.ailsBeside(&h.health, h.now) {
+			return busy, "the successor is down, slow or behind"
 		}
 		h.transfer(r, to)
 		s.deadline = h.now + stepTime

@@ -104,6 +104,8 @@ type Stats struct {
 	Replicas, Leaders, LogBytes int
 	// Synced is the count of synced writes.
 	Synced uint64
+	// Ailing says that some peer should lead in its place.
+	Ailing bool
 	Peers  []*pb.PeerStats
 }
 
@@ -112,6 +114,7 @@ func (h *Host) Stats() Stats {
 	s := Stats{Counts: h.counts, Replicas: h.ordered.Len(), Leaders: h.leaders, LogBytes: h.logBytes, Synced: h.synced}
 	for _, p := range h.peers {
 		if p.active {
+			s.Ailing = s.Ailing || h.betterOff(p)
 			s.Peers = append(s.Peers, &pb.PeerStats{StoreId: p.Store, Suspected: p.suspected, RoundTripMicros: uint64(p.roundTrip.Microseconds())})
 		}
 	}
