@@ -30,14 +30,14 @@ const (
 type health struct{ trouble, ailingUntil time.Duration }
 
 func (s *health) set(trouble time.Duration, worse bool, now time.Duration) {
-	if s.trouble = trouble; worse && trouble >= ailingTrouble {
+	if s.trouble = trouble; worse {
 		s.ailingUntil = now + ailingTime
 	}
 }
 
 // ailsBeside reports whether the other store should lead in this one's place.
 func (s *health) ailsBeside(other *health, now time.Duration) bool {
-	return now < s.ailingUntil && wellFactor*other.trouble <= s.trouble
+	return now < s.ailingUntil && s.trouble >= ailingTrouble && wellFactor*other.trouble <= s.trouble
 }
 
 // hear takes the trouble that a peer has sent. It falls at every tick but those that add to it.
@@ -72,6 +72,10 @@ func (h *Host) betterOff(p *peer) bool { return !p.suspected && h.health.ailsBes
 // yields reports whether r should sit out an election that the others can hold alone.
 // Over a slow link it would keep them waiting, only to hand over if it won.
 func (h *Host) yields(r *replica) bool {
+	// A witness must stand: a store that has just started waits only for one that does.
+	if r.yielded || r.campaigns > 0 || h.now < h.witnessUntil {
+		return false
+	}
 	well := 0
 	for _, id := range r.desc.Voters {
 		if id != r.id && h.alive(id) && wellFactor*h.peerOf(id).health.trouble <= h.health.trouble {

@@ -88,6 +88,7 @@ func TestAnAilingStoreIsGivenNoLeadUntilItIsWell(t *testing.T) {
 func TestAnAilingStoreLeavesElectionsToOthersButNotForEver(t *testing.T) {
 	c := newRig(t, 3)
 	n := c.nodes[3]
+	c.run(2 * tailLife)
 	c.stall(500*time.Millisecond, 3)
 	n.host.forgetLeader(n.replica("k"), 0)
 	if c.run(yieldTime / 2); n.host.Stats().Campaigns > 0 {

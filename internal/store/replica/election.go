@@ -154,7 +154,7 @@ func (h *Host) holdElections() {
 			// It is likely we who are cut off. Once back, give the leader time to find us.
 			h.awaitLeader(r, settleTime)
 		case !h.mayElect(r, r.id, r.log.end()):
-		case !r.yielded && h.yields(r):
+		case h.yields(r):
 			r.yielded, r.campaignAt = true, h.now+yieldTime
 		case budget > 0 && !h.stopping && slices.Contains(r.desc.Voters, r.id):
 			budget--

@@ -175,6 +175,8 @@ type Host struct {
 	bulk    bulk
 	retries []*Request // Their proposals came to nothing, or their range is gone.
 
+	witnessUntil time.Duration // Some peer may be waiting for our logs. See witness.go.
+
 	peers                     []*peer // By store.
 	probe                     support.Probe
 	probeAt, forgetSilencesAt time.Duration

@@ -219,6 +219,7 @@ func (h *Host) sendFrames() {
 func (h *Host) sendFrame(p *peer, settled bool) {
 	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent, TroubleMillis: uint64(h.health.trouble.Milliseconds())}
 	if p.Stamp(&header, h.now); header.Regrant != 0 {
+		h.witnessUntil = h.now + 2*tailLife
 		h.each(func(r *replica) {
 			if r.testify(p); r.grantedTo == p.Store {
 				p.addGrant(grant{r.rangeID, r.id, r.grantedTerm})

@@ -48,6 +48,7 @@ type txnID struct {
 // An inquiry is one old transaction, however many ranges it has locks in.
 type inquiry struct {
 	status   txn.Status
+	askedAt  timestamp.TS
 	finishAt time.Duration
 	// These are round numbers.
 	seen, finishing uint64
@@ -56,8 +57,12 @@ type inquiry struct {
 // A question is about locks that hold their range below bound.
 type question struct {
 	*txn.Holder
-	bound timestamp.TS
+	inquiry *inquiry
+	bound   timestamp.TS
 }
+
+// turn keeps locks whose primaries cannot be reached from filling every batch.
+func (q question) turn() timestamp.TS { return max(q.bound, q.inquiry.askedAt.Add(-farBehind)) }
 
 type pusher struct {
 	txns map[txnID]*inquiry
@@ -100,7 +105,7 @@ func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
 			}
 		}
 	case q.seen != p.round && p.fence >= p.askAt:
-		p.questions = append(p.questions, question{h, bound})
+		p.questions = append(p.questions, question{h, q, bound})
 	}
 	q.seen = p.round
 	return bound
@@ -111,8 +116,9 @@ func (p *pusher) end() Work {
 	if len(p.questions) == 0 {
 		return p.work
 	}
-	slices.SortStableFunc(p.questions, func(a, b question) int { return cmp.Compare(a.bound, b.bound) })
+	slices.SortStableFunc(p.questions, func(a, b question) int { return cmp.Compare(a.turn(), b.turn()) })
 	for _, q := range p.questions[:min(len(p.questions), maxAsks)] {
+		q.inquiry.askedAt = p.fence
 		p.work.Asks = append(p.work.Asks, txn.Ask{Start: q.Start, Primary: q.Primary, Fence: p.fence, Abandoned: q.Abandoned(p.fence, p.now)})
 	}
 	clear(p.questions)

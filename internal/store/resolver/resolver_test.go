@@ -253,3 +253,22 @@ func TestALateAnswerUndoesNothing(t *testing.T) {
 		t.Fatal("a transaction without locks is remembered")
 	}
 }
+
+func TestLocksWhosePrimariesAreDownDoNotCrowdOutTheOthers(t *testing.T) {
+	s := newStore()
+	stuck, other := s.add(0), s.add(0)
+	for i := range timestamp.TS(2 * maxAsks) {
+		s.lock(stuck, i+100)
+	}
+	s.rounds(time.Second)
+	s.lock(other, 7)
+	for s.now < 3*time.Second {
+		w, work := s.round()
+		if i := slices.IndexFunc(work.Asks, func(ask txn.Ask) bool { return ask.Start == 7 }); i >= 0 {
+			s.Answer(work.Asks[i], txn.Status{MinCommit: s.probe.Fence})
+		}
+		if lag := s.probe.Fence.Sub(promised(w, other)); lag > 2*farBehind {
+			t.Fatalf("the range whose lock can be pushed is %s behind", lag)
+		}
+	}
+}
