@@ -107,3 +107,17 @@ func TestATransferDoesNotWaitForAcknowledgements(t *testing.T) {
 		t.Fatal("the successor has not taken over, with the write that was in flight")
 	}
 }
+
+func TestALeapOfTheOraclesClockDoesNotProlongAFailedTransfer(t *testing.T) {
+	c := newRig(t, 3)
+	c.link(2, 1).held = true
+	c.run(TickInterval)
+	c.oracle = c.oracle.Add(time.Hour)
+	c.run(TickInterval)
+	c.heal()
+	c.settle()
+	c.link(1, 2).cut = true
+	c.begin("k", transferTo(2))
+	c.run(transferTime + maxRoundTrip)
+	c.put("k")
+}

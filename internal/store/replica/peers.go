@@ -21,6 +21,8 @@ const (
 	suspectAfter    = 500 * time.Millisecond
 	// A silence is remembered for one to two times silenceMemory.
 	silenceMemory = 5 * time.Second
+	// maxRoundTrip keeps a leap of the oracle's clock from passing for a slow link.
+	maxRoundTrip = time.Second
 	// maxFrameBytes is where a turn's messages spill into a further frame.
 	maxFrameBytes = 2 << 20
 )
@@ -113,7 +115,7 @@ func (h *Host) Receive(f *Frame) {
 	h.stamp = max(h.stamp, f.header.Stamp)
 	p.health.hear(f.header.TroubleMillis, h.now)
 	if news.Echoed && p.Echoed.Fence != 0 {
-		p.roundTrip += (h.probe.Fence.Sub(p.Echoed.Fence) - p.roundTrip) / 8
+		p.roundTrip += (min(h.probe.Fence.Sub(p.Echoed.Fence), maxRoundTrip) - p.roundTrip) / 8
 	}
 	h.echoed = h.echoed || news.Echoed
 	if news.Lost {
