@@ -86,6 +86,14 @@ func mayAssert(t *testing.T) {
 	}
 }
 
+// runDeceived is run, but lets stores that have believed a lie argue over it without end.
+func (c *rig) runDeceived() {
+	for range time.Second / TickInterval {
+		for c.tick(); c.turns < 20 && c.turn(); {
+		}
+	}
+}
+
 func FuzzAPeersMessagesAreTakenOrTripAnAssertion(f *testing.F) {
 	one, two := pb.ReplicaID(1, 1), pb.ReplicaID(1, 2)
 	for _, m := range []message{
@@ -112,7 +120,7 @@ func FuzzAPeersMessagesAreTakenOrTripAnAssertion(f *testing.F) {
 		for i := range frame.messages {
 			c.nodes[1].host.receive(&frame.messages[i])
 		}
-		c.run(time.Second)
+		c.runDeceived()
 	})
 }
 
@@ -134,6 +142,6 @@ func FuzzASnapshotsHeaderIsRefusedOrTakenOrTripsAnAssertion(f *testing.F) {
 		if n := c.nodes[3]; n.host.CheckSnapshot(&header) == nil {
 			_ = n.host.InstallSnapshot(&header, n.disk.NewStage(SnapshotBounds(&header)...))
 		}
-		c.run(time.Second)
+		c.runDeceived()
 	})
 }
