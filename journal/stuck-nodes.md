@@ -14,10 +14,11 @@ from the kernel, but cannot reach inside etcd. One disk hung at a time, under on
 |---|---|---|
 | A store, under small writes | It lost its leaders in 2.4 s, as a slow store. It still had its replicas after 90 s | The same, and its replicas are replaced 10 s plus `--repair-after` later |
 | A store, under 1 MiB writes, which stop its loop too | The same, and the writer waited 32 s | The writer waits 8 s |
-| The oracle | [No timestamp](bugs/oracle-with-a-hung-disk-kept-its-place.md) for as long as the test ran, over 8 minutes | The slowest write is checkpointed in 3.7 s |
+| The oracle | In six runs of seven it had a successor in 3.4 s. In one, [no timestamp](bugs/oracle-with-a-hung-disk-kept-its-place.md) came for as long as the test ran, over 8 minutes | The slowest write is checkpointed in 3.2 s, and mostly in under half a second |
+| The oracle's database, but not its log | No timestamp, in the same way | The slowest write is checkpointed in 3.7 s |
 | A capture node | [Its reader stayed](bugs/reader-stayed-on-a-hung-disk.md), with no checkpoint, for all 90 s | The reader is on another node after 10 s |
 
-"Now" is from three to six runs of each test, and "before" from one.
+"Now" is from two to ten runs of each test. "Before" is from one, but where it says otherwise.
 
 ## The options
 

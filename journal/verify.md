@@ -74,10 +74,10 @@ Reading the code against the promises found one more, which no run had hit:
 
 A later run found [a store that hung on a failed log](bugs/store-hung-on-a-failed-log.md), which led to
 [a search for other nodes that are half alive](stuck-nodes.md), and to the `stuck-disk` fault. Two runs of two minutes with it passed,
-at `b01fcc3`: alone (seed 3001; 33 hangs and 25,845 commits), and three at a time with kills, pauses, one-way cuts and wiped disks
+with the change that became `b01fcc3`: alone (seed 3001; 33 hangs and 25,845 commits), and three at a time with kills, pauses, one-way cuts and wiped disks
 (seed 3002; 14 hangs and 9,011 commits).
 
-One run of two minutes with the race detector in every node reported no race. Nor did three more of a minute at `b01fcc3` (seeds 3011 to
+One run of two minutes with the race detector in every node reported no race. Nor did three more of a minute with that binary (seeds 3011 to
 3013: every fault, sharded capture, and stuck disks), nor the tests of the store, control, capture, the sinks and the client. Those runs had
 8 cores of an overloaded machine, and made only 650 to 1,800 commits each. In the last, a reader of previous values took three minutes
 to replay what it had missed.
