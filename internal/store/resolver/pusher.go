@@ -13,12 +13,17 @@ import (
 const (
 	// askAfter is the age at which a lock is asked about. Nearly all are gone by then.
 	askAfter = 50 * time.Millisecond
-	// All questions go out together, so that they share messages. In an overload
-	// ordinary transactions grow old too, so each one lengthens the pause that follows.
+	// All questions go out together, so that they share messages, and a large batch
+	// lengthens the pause that follows. Those that hold the feed furthest back go first.
 	askEvery    = 20 * time.Millisecond
 	pausePerAsk = 50 * time.Microsecond
-	// maxAsks bounds one batch. Those that hold the feed furthest back go first.
-	maxAsks = 1024
+	maxAsks     = 1024
+	// In an overload ordinary transactions grow old too, and end by themselves after a
+	// question or two. Batches are halved after each window in which
+	// one ended for every asksPerEnding questions, and doubled after any other.
+	maxHalvings   = 5
+	asksPerEnding = 4
+	thriftWindow  = 200 * time.Millisecond
 	// finishEvery paces the finishing of one transaction's locks, should a try fail.
 	finishEvery = 250 * time.Millisecond
 )
@@ -45,7 +50,7 @@ type txnID struct {
 	primary string
 }
 
-// An inquiry is one old transaction, however many ranges it has locks in.
+// An inquiry is one transaction that has been asked about, however many ranges it has locks in.
 type inquiry struct {
 	status   txn.Status
 	askedAt  timestamp.TS
@@ -54,20 +59,17 @@ type inquiry struct {
 	seen, finishing uint64
 }
 
-// A question is about locks that hold their range below bound.
+// A question is about some old locks. The lowest turn goes first.
 type question struct {
 	*txn.Holder
-	inquiry *inquiry
-	bound   timestamp.TS
+	turn timestamp.TS
 }
-
-// turn keeps locks whose primaries cannot be reached from filling every batch.
-func (q question) turn() timestamp.TS { return max(q.bound, q.inquiry.askedAt.Add(-farBehind)) }
 
 type pusher struct {
 	txns map[txnID]*inquiry
 	// askAt is on the oracle's clock, which is finer than the host's.
-	askAt timestamp.TS
+	askAt  timestamp.TS
+	thrift thrift
 
 	// The round under way.
 	round     uint64
@@ -75,6 +77,23 @@ type pusher struct {
 	now       time.Duration
 	questions []question
 	work      Work
+}
+
+// A thrift keeps questions from feeding an overload.
+type thrift struct {
+	halvings, asks, endings int
+	windowEnd               time.Duration
+}
+
+func (t *thrift) batch(now time.Duration) int {
+	if now >= t.windowEnd {
+		halvings := max(t.halvings-1, 0)
+		if t.asks > maxAsks>>maxHalvings && t.endings*asksPerEnding >= t.asks {
+			halvings = min(t.halvings+1, maxHalvings)
+		}
+		*t = thrift{halvings: halvings, windowEnd: now + thriftWindow}
+	}
+	return maxAsks >> t.halvings
 }
 
 func (p *pusher) begin(fence timestamp.TS, now time.Duration) {
@@ -89,8 +108,10 @@ func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
 	}
 	q := p.txns[txnID{h.Start, string(h.Primary)}]
 	if q == nil {
-		q = &inquiry{}
-		p.txns[txnID{h.Start, string(h.Primary)}] = q
+		if p.fence >= p.askAt {
+			p.questions = append(p.questions, question{h, h.MinCommit})
+		}
+		return h.MinCommit
 	}
 	bound := max(h.MinCommit, q.status.MinCommit)
 	switch {
@@ -105,25 +126,41 @@ func (p *pusher) consider(r *Range, h *txn.Holder) timestamp.TS {
 			}
 		}
 	case q.seen != p.round && p.fence >= p.askAt:
-		p.questions = append(p.questions, question{h, q, bound})
+		// Locks whose primaries cannot be reached must not fill every batch.
+		p.questions = append(p.questions, question{h, max(bound, q.askedAt.Add(-farBehind))})
 	}
 	q.seen = p.round
 	return bound
 }
 
 func (p *pusher) end() Work {
+	before := len(p.txns)
 	maps.DeleteFunc(p.txns, func(_ txnID, q *inquiry) bool { return q.seen != p.round })
-	if len(p.questions) == 0 {
-		return p.work
+	p.thrift.endings += before - len(p.txns)
+	if batch := p.thrift.batch(p.now); len(p.questions) > 0 {
+		p.ask(batch)
 	}
-	slices.SortStableFunc(p.questions, func(a, b question) int { return cmp.Compare(a.turn(), b.turn()) })
-	for _, q := range p.questions[:min(len(p.questions), maxAsks)] {
-		q.inquiry.askedAt = p.fence
-		p.work.Asks = append(p.work.Asks, txn.Ask{Start: q.Start, Primary: q.Primary, Fence: p.fence, Abandoned: q.Abandoned(p.fence, p.now)})
+	return p.work
+}
+
+func (p *pusher) ask(batch int) {
+	slices.SortFunc(p.questions, func(a, b question) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.Start, b.Start)) })
+	for _, h := range p.questions {
+		id := txnID{h.Start, string(h.Primary)}
+		if p.txns[id] == nil {
+			p.txns[id] = &inquiry{}
+		}
+		if q := p.txns[id]; q.askedAt != p.fence {
+			q.askedAt = p.fence
+			p.work.Asks = append(p.work.Asks, txn.Ask{Start: h.Start, Primary: h.Primary, Fence: p.fence, Abandoned: h.Abandoned(p.fence, p.now)})
+		}
+		if len(p.work.Asks) == batch {
+			break
+		}
 	}
 	clear(p.questions)
+	p.thrift.asks += len(p.work.Asks)
 	p.questions, p.askAt = p.questions[:0], p.fence.Add(max(askEvery, time.Duration(len(p.work.Asks))*pausePerAsk))
-	return p.work
 }
 
 // Answer takes in what an Ask's primary said.

@@ -272,3 +272,24 @@ func TestLocksWhosePrimariesAreDownDoNotCrowdOutTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadIsAskedAboutLittleAndAnOrphanInItStillIs(t *testing.T) {
+	const perRound, life = 300, 6 // Rounds.
+	s := newStore()
+	busy, orphaned := s.add(0), s.add(0)
+	s.lock(orphaned, 1)
+	for round := range timestamp.TS(200) {
+		for i := range timestamp.TS(perRound) {
+			if s.lock(busy, 2+round*perRound+i); round >= life {
+				s.unlock(busy, 2+(round-life)*perRound+i)
+			}
+		}
+		w, work := s.round()
+		for _, ask := range work.Asks {
+			s.Answer(ask, txn.Status{MinCommit: s.probe.Fence})
+		}
+		if lag := s.probe.Fence.Sub(promised(w, orphaned)); round > 100 && (len(work.Asks) > maxAsks/8 || lag > farBehind) {
+			t.Fatalf("round %d had %d questions, and the orphan's range is %s behind", round, len(work.Asks), lag)
+		}
+	}
+}
