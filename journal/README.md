@@ -11,6 +11,9 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [store-loop](store-loop.md): one loop for all ranges, and how it bears an overload.
 - [support](support.md): confirming leadership, and resolving idle ranges, at no cost for each range.
 - [locks](locks.md): keeping long transactions and dead clients from holding the checkpoint.
+- [pushing](pushing.md): the second design for that, in which a push writes nothing.
+- [failover](failover.md): where a lost rack's second went, and why its return was worse.
+- [sick-stores](sick-stores.md): a store that is slow or stutters steps aside by itself.
 - [large-transactions](large-transactions.md): transactions larger than capture's memory, and what they cost others.
 - [split-and-merge](split-and-merge.md): splits without elections, and merges as two-phase commit.
 

@@ -29,4 +29,4 @@ recovered: it committed 9,600 a second of 20,000 to the end of the run. Stores w
 
 **Run again after that change** (`7da9030`, once, with nothing else on the machine), the rack's loss had lag under 1 s after 1.4 s, and
 re-replication carried the whole load at a p99 lag of 203 ms. The rack's *return* was the worst part: 673 elections, a lag of up to
-972 ms, commit p99 at 4.8 s, and 17,950 commits a second of 20,000 over its 30 s. We have not found why.
+972 ms, commit p99 at 4.8 s, and 17,950 commits a second of 20,000 over its 30 s. [failover](failover.md) has why, and what was changed.

@@ -1,9 +1,11 @@
 # Keeping locks from holding the checkpoint
 
+This is the first design. [pushing](pushing.md) replaced its durable raises and its pacing; the rest stands.
+
 **Problem.** A range is resolved only to just below its lowest lock. A ten-minute transaction or a dead
 client would stop every consumer.
 
-**What we do.** A lock is stamped above the leader's latest fence, so the age of its transaction does not matter.
+**What we did.** A lock is stamped above the leader's latest fence, so the age of its transaction does not matter.
 After 100 ms the store asks the primary, once per transaction. A live primary is raised above the asker's fence,
 at most every 200 ms; that pause doubles each time the client's commit is turned back. A decided one has its
 locks finished. Nothing that is alive is aborted.

@@ -367,3 +367,16 @@ func TestAStoreThatKeepsAilingIsSlowThoughNeverForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestATaskThatWouldGiveALeadToASlowStoreIsOutdated(t *testing.T) {
+	w := newWorld(t, 30, 1, 1, 1)
+	r := w.dir.ByID(1)
+	to := r.Leader%3 + 1
+	lead, split := NewTask(Balance, Goal{Leader: to}, r), NewTask(SplitBySize, Goal{}, r)
+	for _, slow := range []bool{false, true} {
+		w.stores[to-1].Slow = slow
+		if w.planner.Observe(w.now, w.stores); w.planner.Outdated(lead) != slow || w.planner.Outdated(split) {
+			t.Errorf("with slow=%v, outdated are the transfer: %v, and a split: %v", slow, w.planner.Outdated(lead), w.planner.Outdated(split))
+		}
+	}
+}

@@ -1,0 +1,59 @@
+# Passing a live transaction without writing anything
+
+**Problem.** In [the first design](locks.md) a push was an entry in the primary's Raft log. It cost a round, so it was allowed every
+200 ms, and lag sat at 250 ms for as long as any old lock existed. Worse, a store that saw many of its pushes wasted doubled the age
+at which it asked, up to 3.2 s. A lost rack or a slow store makes thousands of ordinary transactions old for a moment, so the stores
+stopped asking just when it mattered. And each primary that was not in the cache of routes cost a call to control, one after the other.
+
+Single runs below are on a 32-core machine with other work at a lower priority. [performance.md](../docs/performance.md#through-failures)
+has the alternating runs.
+
+## Options
+
+| | Cost of a push | Lag p99 with old locks, one run of 15 s | |
+|---|---|---|---|
+| A durable raise to the fence, every 200 ms | A round of Raft | 277 ms | On main until `c57027c` |
+| The same, ten times as often | Ten rounds | | Not built: 150 orphans would be 7,500 entries a second, and a commit would have 20 ms to arrive |
+| Let capture decide: it sees every primary's commit | Nothing at the stores | | Not built: a shard does not see every primary, and a key that is only locked is in no feed |
+| **A floor in the leader's memory, trailing the fence** | A lookup | **119 ms** | Chosen |
+
+A raise *to* the fence turns back whatever commit is in flight, which is why it needed pauses. A floor that *trails* the fence by 30 ms
+can be raised all the time, and turns back only commits that are later than that. It is the idea of CockroachDB's closed timestamps,
+without their lease.
+
+## Why a floor needs no log
+
+The leader tells a store "this transaction commits at or above M". Every later leader must honour that.
+
+1. M is at most a *confirmed* fence less 30 ms. A quorum has echoed that fence, and so has heard of it.
+2. Every frame carries the highest fence that its sender knows, and a store that starts takes a fresh one before it speaks.
+   So one of the votes that elect a successor brings it that fence.
+3. A new leader, and a range that absorbs another, lifts all its primaries to that fence less 30 ms.
+
+We also weighed having the new leader wait for a fence that it had asked for after its election. That is easier to prove, but every
+transfer would park commits for two fences, up to 150 ms on a quiet store.
+
+An absent primary is answered the same way, from the confirmed fence, so no question waits for a round of probes any more.
+
+**The rule had a hole,** which the simulation soon found: a leader also *vouched* for what step 3 gave it, though that
+fence was not confirmed. [It is fixed](bugs/late-leader-vouched-for-an-inherited-floor.md). Seven planted bugs each undo one part of the rule.
+
+## Leeway
+
+A transaction that is turned back gets four times the leeway, so a client with a 300 ms round trip commits at its third try. A store doubles
+everybody's while more than one commit in 64 is turned back. Our first rule halved it after any quiet window, and a steady crowd of late
+clients then had 60% of its commits turned back. Now it is halved only if half would have been enough.
+
+## Asking
+
+A store asks about locks older than 50 ms, all together every 20 ms, the oldest first. It has one call under way to each store and at most
+500 a second in all, however large the cluster. Unknown primaries are located in one call, beside the asking and not before it. A call that
+takes 100 ms makes the store look for a successor; before, it waited out 500 ms, and often asked the dead leader again.
+
+**A wrong guess: that cheap questions need no brake.** A question about a primary that is *not* locked reads the disk, and costs about 20 µs
+of the loop. With six stores near their limit after a rack's loss, asking and answering took about 18% of their loops. In alternating runs at 40,000
+commits/s, which is more than nine stores carry, the quietest pair committed 34,000 a second with the old pushing and 29,700 with the new. Two
+brakes followed. Questions queue with new transactions at the store that answers. And the asker halves its batches, down to 32, while those
+that it asks about keep ending by themselves. Unlike the old brake this one never makes an orphan wait, since the oldest go first.
+
+**What it costs.** With 150 orphans alive the stores took 14.0 cores where they had taken 12.9, most likely for 4,000 calls a second.
