@@ -18,6 +18,11 @@ func (a *actor) loseALeadersLastSync() {
 	if c == nil {
 		return
 	}
+	if a.oneIn(2) { // A store that has stalled would rather not be elected.
+		resume := a.pause(c.followers[1])
+		a.sleep(120*ms + a.upTo(60*ms))
+		resume()
+	}
 	m := c.leader
 	heal := a.cut(m.index, c.followers[0].index)
 	var old *engine.Memory
@@ -65,9 +70,9 @@ func (a *actor) loseAFollowersLastSyncs() {
 
 // hamper gives rival every chance to be elected before witness, which stays within the old disk's reach.
 func (a *actor) hamper(witness, rival *machine) {
-	witness.slowDisk = 400 * ms
+	witness.slowDisk = pick(a.world, 400*ms, 400*ms, 4*time.Second) // The last outlasts a witness that does not stand.
 	to, from := a.cut(witness.index, rival.index), a.cut(rival.index, witness.index)
-	a.sleep(time.Second)
+	a.sleep(600*ms + witness.slowDisk)
 	witness.slowDisk = 0
 	to()
 	from()
