@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
@@ -40,16 +41,27 @@ func (p *process) Send(store uint64, encoded []byte) {
 	if p.w.running(store) == nil && p.w.oneIn(10) || !p.w.healed && p.w.oneIn(5000) {
 		p.after(p.w.latency(), func() { p.host.Suspect(store) })
 	}
-	to := p.w.running(store)
-	if to == nil || p.w.loses(p.index, to.index) || p.w.net.links[p.index][to.index].stalls > 0 {
-		return
-	}
-	p.w.carry(p.index, to.index, encoded, func() {
-		to.do(func() {
-			frame, err := replica.DecodeFrame(encoded)
-			must(err)
-			to.host.Receive(&frame)
+	if odds := p.w.strayOdds; odds != 0 && p.w.oneIn(odds) {
+		p.w.count("stray frames", 1)
+		p.w.after(p.w.upTo(pick(p.w, 20*ms, 2*time.Second)), func() {
+			if to := p.w.running(store); to != nil {
+				to.receive(encoded)
+			}
 		})
+		if p.w.oneIn(2) { // Or else it comes twice.
+			return
+		}
+	}
+	if to := p.w.running(store); to != nil && !p.w.loses(p.index, to.index) && p.w.net.links[p.index][to.index].stalls == 0 {
+		p.w.carry(p.index, to.index, encoded, func() { to.receive(encoded) })
+	}
+}
+
+func (p *process) receive(encoded []byte) {
+	p.do(func() {
+		frame, err := replica.DecodeFrame(encoded)
+		must(err)
+		p.host.Receive(&frame)
 	})
 }
 
@@ -94,8 +106,8 @@ func (p *process) push(store uint64, ask txn.Ask, answered func()) {
 
 func (p *process) SendSnapshot(t replica.Transfer) {
 	p.after(p.w.latency(), func() {
-		installed := false
-		p.after(20*ms+p.w.latency(), func() { p.host.SnapshotSent(t, installed) })
+		installed, transit := false, p.w.upTo(1+pick(p.w, 0, p.w.snapshot))
+		p.after(20*ms+p.w.latency()+pick(p.w, 0, transit), func() { p.host.SnapshotSent(t, installed) })
 		if t.Range == p.w.withheld {
 			return
 		}
@@ -107,7 +119,11 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 		must(snapshot.Read(stage.Set))
 		// It has a connection of its own, so frames may pass it.
 		if to := p.w.running(pb.StoreOf(t.To)); to != nil && !p.w.loses(p.index, to.index) {
-			to.after(10*p.w.latency(), func() {
+			checked := 10 * p.w.latency()
+			if transit > 0 {
+				to.after(checked, func() { _ = to.host.CheckSnapshot(snapshot.Header) }) // Installing checks again.
+			}
+			to.after(checked+transit, func() {
 				err := to.host.InstallSnapshot(snapshot.Header, stage)
 				p.w.log("store %d gets %v at %d: %v", to.store, snapshot.Header.Image.Range, snapshot.Header.Image.Index, err)
 				if installed = err == nil; !installed {

@@ -8,6 +8,15 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 )
 
+// Weather is what is wrong all through a storm.
+type weather struct {
+	// A turn may last so much longer, and a snapshot's keys be so long on their way.
+	turn, snapshot time.Duration
+	// One frame in so many comes late and out of order, as from a connection that was
+	// given up, or to the receiver's next process. 0 for none.
+	strayOdds int
+}
+
 // harmForever lets faults overlap. Each run draws its own mix, so that some runs
 // have many of a kind and some none.
 func (w *world) harmForever(a *actor) {

@@ -17,7 +17,7 @@ import (
 // direct ends the storm, and then demands that the cluster recover unaided.
 func (w *world) direct(a *actor) {
 	a.sleep(w.stormEnd)
-	w.healed, w.stirring = true, false
+	w.healed, w.stirring, w.weather = true, false, weather{}
 	w.log("no more faults")
 	a.sleep(2 * time.Second) // The longest that one lasts.
 	defer func() { w.finished = true }()

@@ -148,7 +148,7 @@ func (p *process) do(f func()) {
 func (p *process) planFlush() {
 	if !p.flushDue {
 		p.flushDue = true
-		p.w.after(p.w.upTo(ms/2), p.flush)
+		p.w.after(p.w.upTo(ms/2+p.w.turn), p.flush)
 	}
 }
 

@@ -62,6 +62,7 @@ type world struct {
 	ambushOdds      int          // 0 for none.
 	encore          func(*actor) // Or nil.
 	books
+	weather
 
 	stormEnd, slowScans time.Duration
 	lostStore           uint64 // The last whose disk was lost, or 0.
@@ -130,6 +131,9 @@ func (w *world) build() {
 	if w.oneIn(4) {
 		w.encore = pick(w, (*actor).loseALeadersLastSync, (*actor).loseAFollowersLastSyncs, (*actor).sleepThroughASplit)
 		w.hostLimits.LogBytes = pick(w, 300, w.hostLimits.LogBytes)
+	}
+	w.weather = weather{
+		turn: pick(w, 0, 0, 0, 0, 15*ms), snapshot: pick(w, 0, 0, 0, 1500*ms), strayOdds: pick(w, 0, 0, 30, 300),
 	}
 	w.control.init(w)
 	for i := range pick(w, 4, 5) {

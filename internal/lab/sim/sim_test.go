@@ -22,7 +22,7 @@ var mustReach = []string{
 	"commits", "unknown outcomes", "commits turned back", "locks cleared by clients", "asks", "unsynced groups lost",
 	"splits", "merges", "merges aborted", "snapshots", "snapshots refused", "replicas destroyed", "garbage bytes",
 	"catch-up scans", "catch-up slices", "subscriptions dropped", "spills", "feeds overtaken by the horizon",
-	"ambushes", "long absences", "wiped disks", "further disks lost", "old disks caught by control", "old disks caught by a peer",
+	"ambushes", "stray frames", "long absences", "wiped disks", "further disks lost", "old disks caught by control", "old disks caught by a peer",
 	"lock-only keys", "locks that name a secondary",
 	"plots: a commit outlives its leader", "plots: a commit lands behind a scan", "secondaries committed with their primary",
 	"plots: a leader is deposed unawares", "plots: a leader goes deaf and dies", "plots: the horizon overtakes a replay",
