@@ -126,6 +126,7 @@ func (h *Host) confirmRemoval(r *replica, then func()) {
 		then()
 	}
 	if !h.reshape(r, r.raft.Propose(nil), confirmed) {
-		confirmed(void)
+		h.replicating.add(r) // It is handing over. A tick will try again.
+		then()
 	}
 }

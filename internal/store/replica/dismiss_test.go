@@ -71,3 +71,26 @@ func TestARemovedReplicaGoesOnceTheSplitInItsLogProvesVoid(t *testing.T) {
 		t.Fatal("it stayed, or applied a split that was never committed")
 	}
 }
+
+// Raft takes no entry from a leader that is handing over, not even the one that confirms a removal.
+func TestARemovalIsNotTakenAsConfirmedWhenItsConfirmationCannotBeProposed(t *testing.T) {
+	for _, leaderDies := range []bool{true, false} {
+		c := newRig(t, 4)
+		c.addVoter("k", 4)
+		leader, removed := c.nodes[1], c.nodes[4]
+		r := leader.replica("k")
+		c.link(1, 3).cut = true
+		c.begin("k", removal(4))
+		leader.host.transfer(r, r.desc.ReplicaOn(3))
+		c.until("it is applied", func() bool { leader.host.Flush(); return len(r.desc.Voters) == 3 })
+		if !leaderDies {
+			c.until("control hears of it", func() bool { return leader.reports[len(leader.reports)-1] == r.desc })
+			c.until("the replica is gone", func() bool { return removed.replica("k") == nil })
+			continue
+		}
+		leader.losePower(0) // For good, and with its last frames unsent.
+		c.link(1, 2).frames, c.link(1, 4).frames = nil, nil
+		removed.host.Reconcile(nil, leader.reports[len(leader.reports)-1])
+		c.put("k")
+	}
+}

@@ -116,7 +116,7 @@ func removedFrom(desc *pb.Range, id uint64) bool {
 // dismissIfRemoved tells a replica that still acts as a member to go away. Only
 // a leader with no change in flight knows that its vote is no longer needed.
 func (h *Host) dismissIfRemoved(r *replica, id uint64) {
-	if r.serving() && !r.leader.reshaping && removedFrom(r.desc, id) {
+	if r.serving() && !r.leader.reshaping && r.leader.removingFrom == nil && removedFrom(r.desc, id) {
 		h.sendNote(message{kind: kindRemoved, rangeID: r.rangeID, to: id})
 	}
 }
