@@ -7,7 +7,7 @@ Real processes try a few such moments a minute and cannot repeat one.
 checkpoint, on one goroutine over a simulated network, clock and disk. A seed picks the limits (often tiny), the
 mix of faults and every delay. Six seconds of storm are followed by a healed phase, in which the checkpoint must
 advance, every lock must go and the replicas must agree. The history is judged by the same checker as a run of
-real processes. A seed costs about 65 ms of one core, so the 2,000 of `make test` take about a minute on two.
+real processes. A seed costs about 75 ms of one core on a busy machine, so the 2,000 of `make test` take a little over a minute on two.
 
 ```
 go test ./internal/lab/sim -run TestSeeds -seeds 100000 -timeout 0 -v   # and how often each rare path ran
@@ -34,6 +34,39 @@ each bug that a seed finds is pinned by a directed test and not by its number.
   aborted. Unknown outcomes are now settled from the audit's record of commits. That is stricter: the checker no
   longer accepts either fate.
 
+## Plots
+
+Eight planted bugs got past 2,000 seeds, and each such blind spot is a place where a real bug could hide. More random faults would not have
+helped: these need four or five events in order. So a [plot](../internal/lab/sim/plots.go) scripts the order, and leaves the timing, the
+cast and all other faults to the seed. Two runs in three have one kind of plot beside the storm.
+
+| Plot | Aimed at |
+|---|---|
+| A leader is deposed with its clock stopped, and stores go on asking it | Answers about primaries |
+| A commit timestamp is taken, its primary raised, and the leader replaced: by a transfer, a crash, a half-done merge, or an heir that learns too late that it leads. The others get no fences | Floors, which only a leader knows |
+| A leader goes deaf, talks on, and dies | Suspicion |
+| Garbage is collected between the steps of a replay; a commit lands behind a scan that has passed later rollbacks | Catch-up |
+
+Three more lose a disk at the very edge of the fault model, where any further fault would excuse a lost commit. They are
+[encores](../internal/lab/sim/encores.go): one run in four plays one after the cluster has recovered, and must recover again. A leader loses
+its last sync; a follower loses its last few while every witness restarts; a follower sleeps through a split and the leader's disk is wiped.
+
+With them came:
+
+- **Clients as they are.** Two writers in three commit a primary together with its range's secondaries. Some keys are only locked. Some
+  writers misname their primary. One run in six has twelve clients.
+- **Three more audits,** which object before any consumer could: no answer to an ask is above the real commit, no locked key was written
+  under its transaction, and no store leads a term that its disk lacks. The last needed no plot to catch `campaign-before-sync`.
+- **Long absences.** No fault had lasted over 2 s, so no timer longer than that had ever fired under one. One storm in sixteen now lasts
+  18 s, with stores away for up to 12.
+- **Weather,** which lasts a whole storm: frames that come late, twice, or to the receiver's next process; snapshots that take over a
+  second; turns of 15 ms.
+- **More lost disks:** another, as soon as the last is replaced everywhere.
+
+Most plots missed at first, and only a planted bug showed it. The deposed leader was never deposed: with its clock stopped it did not
+notice that it was deaf, so its peers kept faith in it. In another the client gave up before the new leader was elected. **A plot proves
+nothing until it has caught the bug that it is aimed at.**
+
 ## What it found
 
 | Bug | How rare |
@@ -49,7 +82,15 @@ each bug that a seed finds is pinned by a directed test and not by its number.
 | [A catch-up stepped over a late commit](bugs/catch-up-stepped-over-a-late-commit.md) | 3 in 100,000 |
 
 All but the last are failures to recover, which only the healed phase shows. The last lost a change, and says that
-2,000 seeds are a smoke test and no more.
+2,000 seeds are a smoke test and no more. Since then:
+
+| Bug | How rare |
+|---|---|
+| [A late append named a dead leader](bugs/late-append-named-a-dead-leader.md) | Seed 853, after over a million had missed it |
+| [A removal took a split with it](bugs/removal-took-a-split-with-it.md) | 2 in 4,000, by an encore |
+| [An old disk forgot a freeze](bugs/old-disk-forgot-a-freeze.md) | 3 in some 45,000, by an encore |
+| [A late leader vouched for an inherited floor](bugs/late-leader-vouched-for-an-inherited-floor.md) | 1 in some 20,000, by the audit of answers |
+| [An unconfirmed removal was announced](bugs/unconfirmed-removal-was-announced.md) | 1 in 8,000 |
 
 Reading found what 10,000 seeds had not: [a term that could be won twice](bugs/candidate-led-a-term-it-could-forget.md),
 [a vote destroyed too soon](bugs/removed-replica-left-while-its-vote-was-needed.md) and
@@ -72,21 +113,33 @@ Longer runs, on VMs, each found something that the shorter had not. Every failur
 | `ed39152` | 560,000 | 1 | [a leftover replica](bugs/late-snapshot-named-a-dead-leader.md) |
 | with that fixed | 240,000 | 0 | |
 
-One failure was not fixed. In seed 285704 of `1915379`, a leader's disk was set back by its last sync, and the one follower that had
-the entry was cut off before it could win an election. A commit was lost. That is the limit that [the guarantees](../docs/guarantees.md#the-fault-model)
-state, and we left the simulation free to reach it again. Any change to the code shifts what a seed does, so a passing run is a sample and no proof:
-at about one failure in 200,000 seeds, more are likely to be there.
+With plots, on 12 threads of a shared machine:
+
+| Commit | Seeds | Failed | What |
+|---|---|---|---|
+| `fb41efd` | stopped after 45,000 | 3 | a forgotten freeze |
+| `f5a6dad` | stopped after about 20,000 | 1 | an inherited floor |
+| `3d65c79`, `f99581e`, `fc97d77` | 25,000 each | 0 | before there was weather |
+
+In seed 285704 of `1915379`, a leader's disk was set back by its last sync, and the one follower that had the entry was cut off before it
+could win an election. A commit was lost. We first took that for the limit that [the guarantees](../docs/guarantees.md#the-fault-model) state.
+It was wider, since the witness had been within reach, and [is now closed](bugs/old-disk-lost-a-sync-that-nobody-saw.md). What remains is a
+witness that is unreachable when the store starts, or falls silent for 3 s before it is elected. The storm is still free to reach that.
+
+Any change to the code shifts what a seed does, so a passing run is a sample and no proof. Each new kind of fault or audit has found
+something within 50,000 seeds, so the next bug more likely hides behind what is not simulated than behind a rarer seed.
 
 ## Planted bugs
 
-[All 45 are caught](../docs/planted-bugs.md). On the first try one survived: an oracle that answers without
+[All are caught](../docs/planted-bugs.md). On the first try one survived: an oracle that answers without
 confirming its epoch. The test that pauses an oracle and wakes it passed all the same, probably because the woken
 process hears of its successor before it reads the request. A new test kills both peers and demands silence.
 
-Eight get past 2,000 seeds, and fall only to directed tests. One is the catch-up bug above, put back. The others:
+Eight used to get past 2,000 seeds. Of the bugs in code that the simulation runs, these three still fall only to directed tests:
 
 - `gap-unnoticed` and `hold-ignored` need what is not simulated: a lost frame inside a stream, and named consumers.
 - `frozen-advances` may be harmless here. A write to the merged range needs a quorum that has applied the merge,
   and applying it withdraws support from the right range. We keep the rule, since that argument is a delicate one.
-- `campaign-before-sync`, `echo-before-regrant`, `absent-unconfirmed` and `scan-ignores-horizon` each need several
-  coincidences before anyone can see harm. These are the simulation's known blind spots.
+
+`echo-before-regrant` is now caught, but only because a witness's word travels with its grants. For support itself it seems harmless: a gap
+discards the grants anyway, and each that comes later is true.
