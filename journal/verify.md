@@ -116,8 +116,12 @@ The first nine took three minutes each, at `ed39152`; the last three took 150 s,
 | 2023 | `--overlap 4` | 121 | 386 | 12,316 | 119 |
 
 A higher `--rate` mostly buys aborts: at 2,000, two transactions in three ended so. No run committed more than about
-310 a second, so these runs test contention and faults, and not throughput. Faults at full load are checked only by
-`rangefeed bench`, whose ledgers are coarser.
+310 a second, so these runs test contention and faults, and not throughput. The [bulk load](#under-heavy-load) came of that.
+
+A second reader went over those corrections. The restored test of a removal, and the two new bad histories, fail when their fixes
+are taken out. Nothing showed that a refused collection cannot excuse a high horizon, so that has a bad history now. And a new kind of
+fault reshuffles the deck, so with `cut-control` the tests' fixed seeds drew other faults than before. The six runs that it
+changed were repeated without it, at `fd0d4b3`, and passed.
 
 The simulation commits one key at a time, so it never sends a primary and its secondaries together. A throwaway variant
 that did, with keys that are only locked and with tiny limits on a commit's size, passed 20,000 seeds.
@@ -140,6 +144,82 @@ half an hour, and not a slow one.
 
 A second soak, at `1915379` after the speed work (`--seed 2974181963`), passed every check too: 315,170 commits, 2,933 unknown
 outcomes and 9.4 million changes received. The first store went from 291 to 308 MiB, and the first capture node from 409 to 393.
+
+## Under heavy load
+
+`--bulk` adds transactions that seldom conflict, and records and checks each like any other. The choices:
+
+- **The stock client, not the benchmark's.** The benchmark's is far cheaper. But it repeats a commit until it learns the outcome,
+  and does not tell its start timestamps, which two checks need. The price: the clients, with the proxies, use about half of the CPU.
+- **Uneven ranges, even keys.** Hot keys are what made `--rate` buy aborts. Here all keys are equally likely, and ranges differ in
+  how many they hold.
+- **A bound for each range.** With one for all, a range without a leader would collect every open transaction, and the healthy
+  ones would idle just when they are interesting. The first bound, a second's worth, let the clients' own retries swamp a
+  short machine: seed 3002 had 46,334 aborts to 116,864 commits. It is now 200 ms.
+
+Going through the docs' promises once more added three checks, each shown to catch a bug planted for it in one short run:
+
+| Promise | Planted bug | Caught by |
+|---|---|---|
+| No live transaction is aborted for the feed | Locks are rolled back at half of their time to live | `living-spared`, which is new |
+| A live transaction does not stop the feed | A primary is never raised | `recovers`, and only by its new last step |
+| An audit is refused only below the horizon | It is refused at the horizon too | `audits`, which had ignored refusals |
+
+### On one machine
+
+Twenty-two seeds, of a minute each but two, on 12 cores at the lowest priority of a 32-core machine whose load average was 35 to 125.
+So the rates say what was checked, and not what the system can do. Each was run once, and passed all 25 checks. Four earlier seeds
+passed while the load was being written. The longest run took 7.2 GB.
+
+| Seed | Commit | Beside the defaults | Faults | Reshapings | Commits | Unknown outcomes |
+|---|---|---|---|---|---|---|
+| 3005 | `b99def7` | `--bulk 8000 --captures 4 --shards 2` | 24 | 84 | 72,496 | 24 |
+| 3006 | `b99def7` | `--bulk 12000 --overlap 1` | 15 | 191 | 132,811 | 1,212 |
+| 3007 | `b99def7` | `--bulk 6000 --overlap 4` | 44 | 49 | 51,341 | 321 |
+| 3008 | `fb41efd` | `--bulk 8000`; only stuck and slow disks, kills and pauses | 20 | 119 | 148,508 | 37 |
+| 3009 | `fb41efd` | `--bulk 8000 --stores 3` | 27 | 157 | 360,652 | 65 |
+| 3010 | `fb41efd` | `--bulk 8000`; only cuts, pauses, slow links and wrong clocks | 19 | 187 | 252,019 | 42 |
+| 3011 | `fb41efd` | `--bulk 8000`; only kills, and wiped, old, full and corrupt disks | 25 | 380 | 394,531 | 66 |
+| 3012 | `8526093` | `--bulk 8000 --captures 4 --shards 2` | 33 | 238 | 255,429 | 57 |
+| 3013 | `8526093` | `--bulk 10000 --overlap 1` | 13 | 253 | 346,966 | 32 |
+| 3014 | `8526093` | `--bulk 6000 --overlap 4` | 46 | 85 | 122,219 | 33 |
+| 3015 | `8526093` | `--duration 30s --bulk 10000 --captures 0` | 14 | 94 | 137,998 | 0 |
+| 3016 | `8526093` | `--bulk 8000` | 23 | 124 | 186,190 | 26 |
+| 3017 | `f5a6dad` | `--bulk 8000` | 24 | 179 | 233,975 | 36 |
+| 3018 | `f5a6dad` | `--bulk 8000 --overlap 3`; only pauses, isolation, slow links and kills | 51 | 104 | 132,332 | 23 |
+| 3019 | `f5a6dad` | `--bulk 8000 --stores 7` | 30 | 157 | 175,578 | 35 |
+| 3020 | `f5a6dad` | `--bulk 8000`; only `kill-all`, and wiped, old and stuck disks | 13 | 332 | 298,036 | 56 |
+| 3021 | `f5a6dad` | `--duration 3m --bulk 6000` | 63 | 824 | 769,530 | 506 |
+| 3022 | `fc97d77` | `--bulk 8000` | 27 | 278 | 314,706 | 82 |
+| 3023 | `fc97d77` | `--bulk 8000 --overlap 3`; only slow, stuck and old disks, slow links, pauses and wrong clocks | 31 | 398 | 440,798 | 90 |
+| 3024 | `fc97d77` | `--bulk 8000 --stores 3` | 27 | 139 | 275,545 | 107 |
+| 3025 | `fc97d77` | `--bulk 8000 --captures 4 --shards 2` | 29 | 137 | 146,935 | 29 |
+| 3026 | `fc97d77` | `--bulk 8000 --overlap 3` | 33 | 63 | 71,677 | 772 |
+
+The run in `make test-integration` offers 2,000 a second. It passed on two of those cores, but committed only 2,002 in its
+40 seconds there: on a short machine it tests overload.
+
+### On separate machines
+
+Sixteen VMs in three racks: three control nodes with two cores each, nine stores with three, two capture nodes with four, and two
+recorders with eight. Each recorder ran `verify record --bulk 5000 --rate 100 --duration 150s` on the same keys. In that time:
+
+1. Power cuts that dropped unsynced writes: a store, a rack, and all fourteen nodes at once.
+2. Four partitions of six seconds: a rack from all; a rack that is not heard; a rack that hears no other; and a rack's stores,
+   with a capture node, from the other stores alone.
+3. The racks' clocks were set three hours ahead, five behind and one ahead, and a recorder's two behind. They stayed so.
+4. Power cuts of the other two racks in turn, and of all nodes again, with their disks capped at 400 operations a second.
+
+A second run, after more changes to elections and pushing, had four VMs of eight cores. Three were racks, each with a control node
+and two stores, and two of them with a capture node. One recorder ran `--bulk 8000 --collect --duration 100s`. Each rack lost power
+once and all of them twice, with three partitions (two of them one-way) and the racks' clocks set as above.
+
+| Commit | Commits | Each second | Reshapings | Unknown outcomes | Changes received | Verdict |
+|---|---|---|---|---|---|---|
+| `b99def7` | 1,289,750 | 8,600 | 1,735 | 438 | 38.2 million | All 25 checks passed |
+| `09546ec` | 677,155 | 6,800 | 624 | 152 | 10.4 million | All 25 checks passed |
+
+No node ended by itself. The first run's two histories were 1.26 GB, gzipped, and `verify check` took 126 s on eight cores.
 
 ## Seen, and not a broken promise
 
