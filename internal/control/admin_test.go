@@ -130,13 +130,8 @@ func TestImpossibleRequestsAre409WithTheReason(t *testing.T) {
 	conflict(t, second(f.admin.Move(ctx, key, f.stores[1].ID, 0)), "no store is eligible")
 	conflict(t, second(f.admin.Transfer(ctx, key, spare)), "has no replica on")
 	conflict(t, f.admin.RemoveStore(ctx, r.Leader), "may still hold replicas")
+	must(f.admin.Transfer(ctx, key, f.stores[1].ID))(t) // Or control might believe that the next one already leads.
 	f.stores[2].Kill()
-	controltest.Eventually(t, func() error { // Until then, control may believe that it already leads.
-		if status := must(f.admin.Status(ctx))(t); status.UnderReplicated == 0 {
-			return errors.New("control has not missed the store")
-		}
-		return nil
-	})
 	conflict(t, second(f.admin.Transfer(ctx, key, f.stores[2].ID)), "is down")
 	conflict(t, f.admin.DrainStore(ctx, spare), "add a store first")
 }
@@ -269,6 +264,25 @@ func TestLeadersLeaveSlowAndStoppingStoresAndReplicasADrainingOne(t *testing.T) 
 	f.awaitStore(f.stores[1].ID, func(s client.StoreStatus) bool { return s.State == "stopping" && s.Leaders == 0 })
 	f.awaitStore(f.stores[2].ID, func(s client.StoreStatus) bool { return s.State == "draining" && s.Replicas == 0 })
 	conflict(t, f.admin.RemoveStore(ctx, f.stores[2].ID), "stop it first")
+}
+
+func TestALeadThatAnOperatorGivesToASlowStoreStaysUnlessItIsStillBehind(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	ctx, key, store := bounded(t), []byte("a"), f.stores[0]
+	evacuated := func(s client.StoreStatus) bool { return s.State == "slow" && s.Leaders == 0 }
+	store.SetStats(&pb.StoreStats{SyncDelayMicros: 500_000})
+	f.awaitStore(store.ID, evacuated)
+	must(f.admin.Transfer(ctx, key, store.ID))(t)
+	f.awaitStore(store.ID, evacuated)
+
+	store.SetStats(&pb.StoreStats{})
+	must(f.admin.Transfer(ctx, key, store.ID))(t)
+	for range 10 {
+		time.Sleep(100 * time.Millisecond) // The planner has a turn.
+		if r := must(f.admin.Ranges(ctx, nil, nil))(t)[0]; r.Leader != store.ID {
+			t.Fatalf("the lead was taken from store %d again: %+v", store.ID, r)
+		}
+	}
 }
 
 func TestTheHorizonObeysRetentionHoldsAndTheResolvedTimestamp(t *testing.T) {

@@ -135,6 +135,13 @@ func (s *State) Tick() {
 	s.tickCapturesLocked(now)
 }
 
+// Pardon has a store judged afresh.
+func (s *State) Pardon(id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.judge.Pardon(id)
+}
+
 func (st *store) setUp(up bool, now time.Time) {
 	if st.up != up {
 		st.up, st.since = up, now

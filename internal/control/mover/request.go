@@ -50,7 +50,9 @@ func (m *Mover) request(ctx context.Context, key []byte, withNext bool, choose c
 			})
 		}
 		if err == nil {
-			err = m.do(ctx, t, key)
+			if err = m.do(ctx, t, key); err == nil && t.Named {
+				m.cfg.Live.Pardon(t.Goal.Leader) // Or upkeep would take the lead away at once.
+			}
 			m.end(t, err)
 			if errors.Is(err, errOvertaken) && t.Reason == placement.Requested {
 				continue // Choose again, for the range as it now is.

@@ -37,6 +37,12 @@ func (j *Judge) Slow(id uint64) bool {
 	return slow
 }
 
+// Pardon forgets a store's past. If it is still behind, it is soon slow again.
+func (j *Judge) Pardon(id uint64) {
+	delete(j.behindFor, id)
+	delete(j.slowUntil, id)
+}
+
 // Observe takes the latest stats of each store that is up.
 func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats) {
 	if j.slowUntil == nil {

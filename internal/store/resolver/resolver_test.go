@@ -227,6 +227,9 @@ func TestQuestionsAreBoundedAndEveryLockGetsItsTurn(t *testing.T) {
 	asks, worst := 0, time.Duration(0)
 	for s.now < 2*time.Second {
 		w, work := s.round()
+		if len(work.Asks) > maxAsks {
+			t.Fatalf("a batch has %d questions", len(work.Asks))
+		}
 		asks, worst = asks+len(work.Asks), max(worst, s.probe.Fence.Sub(promised(w, r)))
 		for _, ask := range work.Asks {
 			s.Answer(ask, txn.Status{MinCommit: ask.Fence + 1})
