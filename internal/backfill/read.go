@@ -94,6 +94,11 @@ func (c *Client) read(ctx context.Context, q query, sp span.Span, take func(*pb.
 		}
 		parts = r.later
 		slices.SortFunc(parts, func(a, b *pb.HistoryPart) int { return bytes.Compare(a.GetStart(), b.GetStart()) })
+		if round >= doubtAfterRetries {
+			for _, p := range parts {
+				c.routes.forget(p.Span())
+			}
+		}
 		if err := pause(ctx, round); err != nil {
 			return err
 		}

@@ -11,6 +11,10 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
+// doubtAfterRetries is how often a store may say that some keys are not yet resolved before
+// the directory is asked again. One that was deposed unawares would say so for ever.
+const doubtAfterRetries = 4
+
 // A route is the store last known to lead some keys, or 0.
 type route struct {
 	span  span.Span

@@ -69,7 +69,7 @@ func (c *Client) rowsInOrder(ctx context.Context, q query, rest span.Span, out c
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
 			return &timestamp.TooOldError{TS: q.from, Horizon: horizon}
 		}
-		if err != nil || len(resp.GetElsewhere()) > 0 {
+		if err != nil || len(resp.GetElsewhere()) > 0 || len(resp.GetUnresolved()) > 0 && retries >= doubtAfterRetries {
 			c.routes.forget(first.span)
 		}
 		if err != nil || len(resp.GetElsewhere())+len(resp.GetUnresolved()) > 0 {

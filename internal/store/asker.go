@@ -19,7 +19,7 @@ const (
 	// These bound what asking costs in a cluster of any size. The most pressing
 	// questions choose whom to call, and others for the same stores ride along.
 	callsPerSecond = 500
-	maxCallsAtOnce = 32
+	callsPerBurst  = 32
 	callTimeout    = time.Second
 	// doubtLeaderAfter is how long a call may take before we look for a successor.
 	doubtLeaderAfter = 100 * time.Millisecond
@@ -42,7 +42,7 @@ type asker struct {
 func newAsker() *asker {
 	return &asker{
 		batches: make(chan []txn.Ask, 1), ended: make(chan func()),
-		routes: newRoutes(), budget: rate.NewLimiter(callsPerSecond, maxCallsAtOnce), calling: map[uint64]time.Time{},
+		routes: newRoutes(), budget: rate.NewLimiter(callsPerSecond, callsPerBurst), calling: map[uint64]time.Time{},
 	}
 }
 

@@ -129,6 +129,24 @@ func TestReadsOfHistoryCoverMoreRangesThanOneCallDoes(t *testing.T) {
 	n.checkReads(n.backfill(0), shard{}, 0, until)
 }
 
+func TestReadsOfHistoryLeaveALeaderThatWasDeposedUnawares(t *testing.T) {
+	n := newNetwork(t, 2, publisher.Limits{})
+	scanner, lister := n.backfill(0), n.backfill(0)
+	var until timestamp.TS
+	n.do(func() { until = n.put("a"); n.watermarks() })
+	n.checkReads(scanner, shard{}, 0, until)
+	n.checkReads(lister, shard{}, 0, until)
+	n.do(func() {
+		n.elect(n.at("a"), n.stores[1])
+		until = n.put("b")
+		n.watermarks()
+	})
+	if err := lister.Rows(n.ctx, backfill.Keys{}, until, func(change.Block) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	n.checkReads(scanner, shard{}, 0, until)
+}
+
 func TestReadsOfHistoryWaitForALockAndRefuseBelowTheHorizon(t *testing.T) {
 	n := newNetwork(t, 1, publisher.Limits{})
 	c := n.backfill(0)

@@ -123,6 +123,17 @@ func TestALeaderThatBeginsToServeOnceDeposedSaysNothingThatItsSuccessorCouldCont
 	}
 }
 
+func TestALeapOfTheOraclesClockDoesNotEndAnOldClientsGrace(t *testing.T) {
+	c := newRig(t, 3)
+	txn := c.client()
+	txn.old = true
+	txn.lock("k")
+	commit := c.now()
+	c.oracle = c.oracle.Add(time.Minute)
+	c.run(500 * time.Millisecond)
+	txn.commit("k", commit)
+}
+
 func TestAStoreGivesMoreLeewayOnlyWhileCommitsComeLate(t *testing.T) {
 	c := newRig(t, 3)
 	turnedBack := func(late time.Duration) (n int) {

@@ -94,7 +94,7 @@ func TestANewLeaderResolvesNothingUntilItHasAppliedItsPredecessorsLocks(t *testi
 	c.nodes[1].losePower(0)
 	var next *node
 	c.until("a follower wins", func() bool {
-		i := slices.IndexFunc(c.running(), func(n *node) bool { return n.replica("k").leader != nil })
+		i := slices.IndexFunc(c.running(), func(n *node) bool { n.host.Flush(); return n.replica("k").leader != nil })
 		if i >= 0 {
 			next = c.running()[i]
 		}
@@ -102,7 +102,9 @@ func TestANewLeaderResolvesNothingUntilItHasAppliedItsPredecessorsLocks(t *testi
 	})
 	next.diskHeld = true // So it has support, but cannot commit.
 	c.run(80 * time.Millisecond)
-	next.staysBelow("k", commit)
+	if next.staysBelow("k", commit); len(next.replica("k").table.Holders()) > 0 {
+		t.Fatal("it has applied the lock, so nothing is tested")
+	}
 	next.diskHeld = false
 	txn.commit("k", commit)
 	next.passes("k", commit)

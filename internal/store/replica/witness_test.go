@@ -56,6 +56,19 @@ func TestALeaderWhoseDiskLostASyncThatNobodySawCannotUndoItsCommit(t *testing.T)
 	c.keepsCommit(c.nodes[2], "k", commit)
 }
 
+func TestAWitnessThatIsSlowToSpeakIsWaitedFor(t *testing.T) {
+	c := newRig(t, 3)
+	writer := c.client().lock("k")
+	c.run(time.Second)
+	old := c.nodes[1].disk.Crash(0)
+	commit := c.commitUnseen(writer, "k")
+	c.nodes[1].restartFrom(old)
+	c.heal()
+	c.link(2, 1).held, c.link(2, 3).held = true, true // But not for long enough to be suspected by store 1.
+	c.run(suspectAfter - 2*TickInterval)
+	c.keepsCommit(c.nodes[2], "k", commit)
+}
+
 func TestAWitnessThatIsCutOffAfterItHasSpokenIsWaitedFor(t *testing.T) {
 	c := newRig(t, 3)
 	writer := c.client().lock("k")
