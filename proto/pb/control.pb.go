@@ -786,7 +786,7 @@ func (x *StoreStats) GetAiling() bool {
 type PeerStats struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// 0 if unknown.
+	// 0 if unknown, or shorter than the interval between fences.
 	RoundTripMicros uint64 `protobuf:"varint,2,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	Suspected       bool   `protobuf:"varint,3,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	unknownFields   protoimpl.UnknownFields

@@ -356,6 +356,26 @@ func TestOnlyAStoreFarBehindItsPeersIsSlow(t *testing.T) {
 	}
 }
 
+// On a quick network a round trip reads as zero.
+func TestTheWordOfAStoreThatIsCutOffDoesNotMakeItsPeersSlow(t *testing.T) {
+	stats := map[uint64]*pb.StoreStats{}
+	for id := uint64(1); id <= 9; id++ {
+		stats[id] = &pb.StoreStats{}
+		for peer := uint64(1); peer <= 3; peer++ {
+			if id <= 3 && peer != id {
+				stats[id].Peers = append(stats[id].Peers, &pb.PeerStats{StoreId: peer, Suspected: id == 3 || peer == 3})
+			}
+		}
+	}
+	var j Judge
+	for second := range int64(5) {
+		j.Observe(time.Unix(second, 0), stats)
+	}
+	if got := [3]bool{j.Slow(1), j.Slow(2), j.Slow(3)}; got != [3]bool{2: true} {
+		t.Errorf("with store 3 cut off, slow is %v", got)
+	}
+}
+
 func TestAStoreThatKeepsAilingIsSlowThoughNeverForLong(t *testing.T) {
 	for period, want := range map[int]bool{2: true, 60: false} {
 		var j Judge

@@ -79,7 +79,7 @@ func delays(stats map[uint64]*pb.StoreStats) map[uint64]time.Duration {
 		for _, peer := range s.Peers {
 			if peer.Suspected {
 				trips[peer.StoreId] = append(trips[peer.StoreId], suspectedDelay)
-			} else if peer.RoundTripMicros > 0 {
+			} else {
 				trips[peer.StoreId] = append(trips[peer.StoreId], micros(peer.RoundTripMicros))
 			}
 		}
