@@ -44,6 +44,9 @@ A transaction that is turned back gets four times the leeway, so a client with a
 everybody's while more than one commit in 64 is turned back. Our first rule halved it after any quiet window, and a steady crowd of late
 clients then had 60% of its commits turned back. Now it is halved only if half would have been enough.
 
+The Python and Java clients do not try again. They are left alone for a second, and then get 200 ms more than the others. With 30 ms alone, every
+long transaction of a distant one would have been aborted.
+
 ## Asking
 
 A store asks about locks older than 50 ms, all together every 20 ms, the oldest first. It has one call under way to each store and at most

@@ -123,6 +123,20 @@ func TestALeaderThatBeginsToServeOnceDeposedSaysNothingThatItsSuccessorCouldCont
 	}
 }
 
+func TestAnOldClientThatOutlivesItsGraceIsPassedButNotHurried(t *testing.T) {
+	c := newRig(t, 3)
+	txn := c.client()
+	txn.old = true
+	txn.lock("k")
+	c.run(2 * time.Second)
+	commit := c.now()
+	c.run(200 * time.Millisecond)
+	if lag := c.oracle.Sub(c.nodes[1].resolved("k")); lag > 300*time.Millisecond {
+		t.Fatalf("it holds the feed %s back", lag)
+	}
+	txn.commit("k", commit) // It would not try again.
+}
+
 func TestALeapOfTheOraclesClockDoesNotEndAnOldClientsGrace(t *testing.T) {
 	c := newRig(t, 3)
 	txn := c.client()

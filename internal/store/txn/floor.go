@@ -27,8 +27,10 @@ const (
 	// A transaction gets four times the leeway each time that it is turned back, so
 	// that a client of any slowness commits.
 	maxTurnedBack = 5
-	// unpushableGrace spares a client that may not know to retry its commit.
-	unpushableGrace = time.Second
+	// A client that may not know to retry its commit is not raised for unpushableGrace,
+	// and then gets unpushableLeeway more than the others.
+	unpushableGrace  = time.Second
+	unpushableLeeway = 200 * time.Millisecond
 )
 
 // A Leeway follows how late commits reach one store. The zero value is ready to use.
@@ -64,10 +66,13 @@ func (w *Leeway) admit(commit, confirmed timestamp.TS) {
 
 // floorAt rises with fence and falls with leeway, and is the same on every replica.
 func (l *lock) floorAt(fence timestamp.TS, leeway time.Duration) timestamp.TS {
-	if !l.holder.pushable && fence < l.minCommit.Add(unpushableGrace) {
+	switch {
+	case l.holder.pushable:
+		return fence.Add(-leeway)
+	case fence < l.minCommit.Add(unpushableGrace):
 		return 0
 	}
-	return fence.Add(-leeway)
+	return fence.Add(-leeway - unpushableLeeway)
 }
 
 func (l *lock) leastCommit() timestamp.TS { return max(l.minCommit, l.floor) }
