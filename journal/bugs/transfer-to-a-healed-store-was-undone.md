@@ -6,6 +6,7 @@ and 50 to 250 ms later the range was led elsewhere.
 **Cause.** A store that its peers suspect counts as behind, so it was marked slow, and that mark lasts 30 s. Upkeep takes every lead off a slow
 store, even one that was placed by hand.
 
-**Fix.** A transfer to a store that the operator has named clears its mark. If it is still behind, it is slow again two seconds later.
+**Fix.** An operator's transfer clears the store's record. If it is still behind, it is slow again two seconds later. At first only a transfer
+that named the store did so, but one that left the choice to control then picked a store that was marked a moment later.
 
 **Test.** `TestALeadThatAnOperatorGivesToASlowStoreStaysUnlessItIsStillBehind`.

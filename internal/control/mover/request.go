@@ -50,7 +50,8 @@ func (m *Mover) request(ctx context.Context, key []byte, withNext bool, choose c
 			})
 		}
 		if err == nil {
-			if err = m.do(ctx, t, key); err == nil && t.Named {
+			err = m.do(ctx, t, key)
+			if transfer := t.Reason == placement.Requested && t.Goal.Voters == (directory.Copyset{}); transfer && err == nil {
 				m.cfg.Live.Pardon(t.Goal.Leader) // Or upkeep would take the lead away at once.
 			}
 			m.end(t, err)

@@ -112,8 +112,7 @@ func (p *Planner) destination(r *directory.Range, stay []uint64, apart func(uint
 // Transfer returns the task that passes on a led range's lead. A to of 0 is the
 // best follower.
 func (p *Planner) Transfer(r *directory.Range, to uint64) (*Task, error) {
-	named := to != 0
-	if !named {
+	if to == 0 {
 		to = p.successor(r)
 	}
 	for _, voter := range r.Voters {
@@ -129,9 +128,7 @@ func (p *Planner) Transfer(r *directory.Range, to uint64) (*Task, error) {
 	case err != nil && to != r.Leader:
 		return nil, err
 	}
-	t := NewTask(Requested, Goal{Leader: to}, r)
-	t.Named = named
-	return t, nil
+	return NewTask(Requested, Goal{Leader: to}, r), nil
 }
 
 // Merge returns the task that brings two led neighbours onto the same stores, under

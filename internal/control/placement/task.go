@@ -68,8 +68,6 @@ type Task struct {
 	Ranges []*pb.Range
 	// Goal is for each of them. A split has none.
 	Goal Goal
-	// Named says that an operator has named the goal's leader.
-	Named bool
 
 	rest     time.Duration // How long to leave the range alone afterwards.
 	charges  []charge
