@@ -5,15 +5,19 @@ import (
 	"time"
 )
 
-// The checkpoint follows the worst leader. A store that keeps stalling, or whose links
-// have grown slow, is never silent for long enough to be replaced. But it can tell, and
-// hands its ranges to peers that are doing better. When all are overloaded, none is.
+// The checkpoint follows the worst leader. A store that keeps stalling, whose links have
+// grown slow, or that has lost the oracle, is never silent for long enough to be replaced.
+// But it can tell, and hands its ranges to peers that are doing better. When all are
+// overloaded, none is.
 
 const (
 	// A tick that takes stallAfter is a stall, and a probe that no peer has echoed for
 	// so long is late. A stall of outageAfter has cost the store its leaders already.
 	stallAfter  = 100 * time.Millisecond
 	outageAfter = time.Second
+	// Time is also lost once a store's own fence has been fencelessAfter behind its peers'
+	// for as long again. The second wait is for a leap of the oracle's clock.
+	fencelessAfter = time.Second
 	// Trouble is the time lost so, less a troubleDrain-th of all time.
 	troubleDrain = 10
 	maxTrouble   = time.Second
@@ -58,9 +62,12 @@ func (h *Host) checkHealth(elapsed time.Duration) {
 	if !awaited || slices.ContainsFunc(h.peers, func(p *peer) bool { return p.Echoed.Round >= h.timed.round }) {
 		h.timed = timedProbe{h.probe.Round, h.now}
 	}
+	if h.stamp.Sub(h.nextFence) < fencelessAfter {
+		h.fencedAt = h.now
+	}
 	if elapsed >= stallAfter && elapsed < outageAfter {
 		lost = elapsed
-	} else if h.now-h.timed.sentAt >= stallAfter {
+	} else if h.now-h.timed.sentAt >= stallAfter || h.now-h.fencedAt >= fencelessAfter {
 		lost = min(elapsed, maxTick)
 	}
 	h.health.set(min(max(h.health.trouble-elapsed/troubleDrain, 0)+lost, maxTrouble), lost > 0, h.now)

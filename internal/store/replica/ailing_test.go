@@ -42,6 +42,22 @@ func TestOnlyAStoreThatKeepsLosingTimeWhileItsPeersDoNotHandsOver(t *testing.T) 
 				c.stall(150*time.Millisecond, 1, 2, 3)
 			}
 		}, false},
+		"the loss of the oracle by all, one after another": {func(c *rig) {
+			for _, n := range c.running() {
+				n.fenceless = true
+				c.run(200 * time.Millisecond)
+			}
+			c.run(10 * time.Second)
+		}, false},
+		"being late for a new oracle": {func(c *rig) {
+			c.nodes[1].fenceless, c.oracle = true, c.oracle.Add(time.Minute)
+			c.run(900 * time.Millisecond)
+			c.nodes[1].fenceless = false
+		}, false},
+		"the loss of the oracle by it alone": {func(c *rig) {
+			c.nodes[1].fenceless = true
+			c.run(3 * time.Second)
+		}, true},
 		"a stutter": {func(c *rig) {
 			for range 3 {
 				c.stall(150*time.Millisecond, 1)

@@ -157,6 +157,7 @@ type Host struct {
 	stopping bool
 	health   health
 	timed    timedProbe
+	fencedAt time.Duration // When its own fence was last about as fresh as its peers'.
 
 	replicas map[uint64]*replica
 	ordered  *btree.BTreeG[*replica] // Those that have data, by start key.
