@@ -119,7 +119,10 @@ With plots, on 12 threads of a shared machine:
 |---|---|---|---|
 | `fb41efd` | stopped after 45,000 | 3 | a forgotten freeze |
 | `f5a6dad` | stopped after about 20,000 | 1 | an inherited floor |
-| `3d65c79`, `f99581e`, `fc97d77` | 25,000 each | 0 | before there was weather |
+| `3d65c79` to `09546ec` | 100,000 | 0 | before there was weather |
+| `9001b4f` to `e4cb6ef` | 175,000 | 0 | |
+| `2d221a9`, altered for one run | 25,000 | 0 | three to six stores; far more ambushes, encores, long storms and lost disks |
+| `cba098c` | 100,000 | 0 | |
 
 In seed 285704 of `1915379`, a leader's disk was set back by its last sync, and the one follower that had the entry was cut off before it
 could win an election. A commit was lost. We first took that for the limit that [the guarantees](../docs/guarantees.md#the-fault-model) state.

@@ -10,6 +10,9 @@ range had sent a snapshot, it lived on the leader's disk alone.
 **Fix.** A dismissed replica with a split still in its log asks control about the split's keys before it goes. If it hears of one of the
 new ranges, it applies the split first. It goes without doing so only when other, later ranges hold all of those keys.
 
+If the leader's disk is lost and control has never heard of a new range, or has forgotten it, the replica waits for ever. The keys are then
+kept but not served. No seed has reached that.
+
 We rejected holding up the removal until the new ranges have a quorum, because a leader that skipped the split cannot tell when they do.
 
 **Tests.** `TestARemovedReplicaDoesNotTakeASplitThatIsInItsLogWithIt`, `TestARemovedReplicaGoesOnceTheSplitInItsLogProvesVoid`.
