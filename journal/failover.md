@@ -51,4 +51,6 @@ from each peer, and only while it keeps echoing probes. A range that has no quor
 ## What is left
 
 After the loss six stores do the work of nine, and once the replicas are replaced their loops are about nine tenths busy at the reference load.
-The return then still shows. In profiles the loop's time is flat, and a third of it is etcd/raft.
+The return then still shows: p99 lag was 325, 536 and 1,502 ms in three runs at that load. A quarter of the catch-up's pace made no difference
+(168 and 241 ms, against 204 and 397, in single runs). The woken store took in 55 MiB in half a second all the same, probably because the pace
+is by whole ranges, and a hot one is sent at once. In profiles the loop's time is flat, and a third of it is etcd/raft.

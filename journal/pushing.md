@@ -59,4 +59,6 @@ commits/s, which is more than nine stores carry, the quietest pair committed 34,
 brakes followed. Questions queue with new transactions at the store that answers. And the asker halves its batches, down to 32, while those
 that it asks about keep ending by themselves. Unlike the old brake this one never makes an orphan wait, since the oldest go first.
 
-**What it costs.** With 150 orphans alive the stores took 14.0 cores where they had taken 12.9, most likely for 4,000 calls a second.
+With both, three alternating runs of 10 s on a quieter host carried 39,900 a second, and the old code 38,700 to 39,900.
+
+**What it costs.** With 150 orphans alive the stores took 16.0 cores, against 15.9 (medians of three alternating runs; one earlier pair gave 14.0 and 12.9).
