@@ -37,7 +37,8 @@ A step from control must do better, because it goes into the log, where it would
 - The Go client counted a node that claimed shard 2/2 towards a whole set of shards, and would have read no key of shard 1/2. No node of ours
   says so. It is now passed over.
 - A forged snapshot makes a follower and its leader argue without end. That is a lie which no store can tell from the truth, so it was the test that
-  changed: it no longer waits for them to fall quiet. The input is kept.
+  changed: it no longer waits for them to fall quiet. The input is kept. The test of a peer's messages had been loosened with it, without need.
+  It demands quiet again, and passed 575,000 inputs so.
 
 All 47 tests ran for a minute each, with two workers on a busy machine. Those of `lab/hostile` and the four that put a store through a peer's or
 control's messages then ran for 150 s more. A test with a whole cluster or several stores manages only 20 to 1,500 inputs a second, so this is a

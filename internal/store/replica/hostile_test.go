@@ -120,7 +120,7 @@ func FuzzAPeersMessagesAreTakenOrTripAnAssertion(f *testing.F) {
 		for i := range frame.messages {
 			c.nodes[1].host.receive(&frame.messages[i])
 		}
-		c.runDeceived()
+		c.run(time.Second)
 	})
 }
 
