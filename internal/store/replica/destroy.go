@@ -77,7 +77,9 @@ func (h *Host) Doubts() (keys [][]byte) {
 			r.doubtAt = h.now + doubtAfter
 		case h.now < r.doubtAt || len(keys) >= maxDoubts:
 		case r.reprieve != nil:
-			r.doubtAt, keys = h.now+doubtAfter, append(keys, r.reprieve.keys...)
+			// Its own key too: if the split has been applied meanwhile, the others no longer lead here.
+			keys = append(keys, r.reprieve.keys...)
+			fallthrough
 		default:
 			r.doubtAt, keys = h.now+doubtAfter, append(keys, r.desc.Start)
 		}

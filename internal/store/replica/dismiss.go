@@ -48,6 +48,17 @@ func (h *Host) pendingSplit(r *replica) (position, *pb.Split) {
 	return position{}, nil
 }
 
+// learnBirth applies the split that made a range, if that is still to be done here. A
+// new range that needs this store for a quorum is one that control has never heard of.
+func (h *Host) learnBirth(born *pb.Range) {
+	h.drainAll()
+	if parent := h.holding(born.Start); parent != nil {
+		if at, split := h.pendingSplit(parent); slices.Contains(split.GetRangeIds(), born.Id) {
+			h.learnCommit(parent, at.index, at.term)
+		}
+	}
+}
+
 // reviewReprieve takes a range that once existed. No two proposals share a range id,
 // so a new range proves the split. Any other successor shows that its keys are safe.
 func (h *Host) reviewReprieve(r *replica, known *pb.Range) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -46,6 +47,45 @@ func TestARemovedReplicaDoesNotTakeASplitThatIsInItsLogWithIt(t *testing.T) {
 		if n.replica("a") != nil {
 			t.Errorf("dismissed %s, it stayed", how)
 		}
+	}
+}
+
+// removedInASplit returns store 2, cut off and dismissed from the left range with the
+// split in its log, and a commit in the right range.
+func (c *rig) removedInASplit() (*node, timestamp.TS) {
+	kept := c.put("z")
+	c.run(time.Second)
+	n := c.nodes[2]
+	r := n.replica("a")
+	before := r.log.last()
+	c.begin("m", c.splitAt("m"))
+	c.until("the split is in its log", func() bool { return r.log.last() > before })
+	c.isolate(2)
+	c.run(time.Second)
+	c.addVoter("a", 4)
+	c.order("a", removal(2))
+	n.host.Reconcile(nil, c.leader("a").replica("a").desc)
+	return n, kept
+}
+
+func TestANewRangeThatNeedsARemovedReplicaOfItsParentGetsItWithoutControl(t *testing.T) {
+	c := newRig(t, 4)
+	n, kept := c.removedInASplit()
+	c.nodes[1].losePower(0) // For good. Only stores 2 and 3 have the right half now.
+	c.run(time.Second)
+	c.heal()
+	if c.put("y"); !slices.Contains(n.versions("z"), kept) {
+		t.Fatal("it lacks what it had before the split")
+	}
+}
+
+func TestARemovedReplicaGoesOnceASnapshotHasProvedTheSplitInItsLog(t *testing.T) {
+	c := newRig(t, 4)
+	n, _ := c.removedInASplit()
+	leader := c.leader("z")
+	c.must(n.install(leader.host.OpenSnapshot(c.transferOf(leader, "z", 2))))
+	if n.reconcile(); n.replica("a") != nil || n.replica("z") == nil {
+		t.Fatal("the parent's replica stayed, or took the new range with it")
 	}
 }
 

@@ -103,6 +103,7 @@ func (h *Host) admit(header *pb.SnapshotHeader) (r *replica, absorbed []*replica
 	if !h.Witness(support.Process{Store: sender.GetStore(), Incarnation: sender.GetIncarnation(), Started: sender.GetSynced()}) {
 		return nil, nil, errors.New("the sender has restarted, or its disk is behind")
 	}
+	h.learnBirth(desc)
 	if r = h.welcome(desc.Id, header.To); r == nil || r.id != header.To {
 		return nil, nil, errors.New("the replica is gone")
 	}
