@@ -123,6 +123,7 @@ With plots, on 12 threads of a shared machine:
 | `9001b4f` to `e4cb6ef` | 175,000 | 0 | |
 | `2d221a9`, altered for one run | 25,000 | 0 | three to six stores; far more ambushes, encores, long storms and lost disks |
 | `cba098c` | 100,000 | 0 | |
+| `75fa390`, the same code | stopped after about 55,000 | 1 | [a range that control never heard of](bugs/removal-took-a-split-with-it.md) |
 
 In seed 285704 of `1915379`, a leader's disk was set back by its last sync, and the one follower that had the entry was cut off before it
 could win an election. A commit was lost. We first took that for the limit that [the guarantees](../docs/guarantees.md#the-fault-model) state.
@@ -138,7 +139,7 @@ something within 50,000 seeds, so the next bug more likely hides behind what is 
 confirming its epoch. The test that pauses an oracle and wakes it passed all the same, probably because the woken
 process hears of its successor before it reads the request. A new test kills both peers and demands silence.
 
-Eight used to get past 2,000 seeds. Of the bugs in code that the simulation runs, these three still fall only to directed tests:
+Eight used to get past 2,000 seeds. Of the bugs in the cores that the simulation runs, these three still fall only to directed tests:
 
 - `gap-unnoticed` and `hold-ignored` need what is not simulated: a lost frame inside a stream, and named consumers.
 - `frozen-advances` may be harmless here. A write to the merged range needs a quorum that has applied the merge,
