@@ -212,14 +212,62 @@ recorders with eight. Each recorder ran `verify record --bulk 5000 --rate 100 --
 
 A second run, after more changes to elections and pushing, had four VMs of eight cores. Three were racks, each with a control node
 and two stores, and two of them with a capture node. One recorder ran `--bulk 8000 --collect --duration 100s`. Each rack lost power
-once and all of them twice, with three partitions (two of them one-way) and the racks' clocks set as above.
+once and all of them twice, with three partitions (two of them one-way) and the racks' clocks set as above. A third repeated the first.
 
 | Commit | Commits | Each second | Reshapings | Unknown outcomes | Changes received | Verdict |
 |---|---|---|---|---|---|---|
 | `b99def7` | 1,289,750 | 8,600 | 1,735 | 438 | 38.2 million | All 25 checks passed |
 | `09546ec` | 677,155 | 6,800 | 624 | 152 | 10.4 million | All 25 checks passed |
+| `75fa390` | 1,315,242 | 8,800 | 1,581 | 404 | 37.2 million | All 25 checks passed |
 
 No node ended by itself. The first run's two histories were 1.26 GB, gzipped, and `verify check` took 126 s on eight cores.
+
+## The last check
+
+The edits made to the fault tests since `bb2b6f2` had a second reader. One was looser without need, and [was undone](fuzzing.md#what-was-found). Two stay:
+
+- An orphan may now be asked about once a fence, 55 times in its test and not 30, since [that is the new design](pushing.md#asking). Once a range would still fail.
+- The simulation does not set a disk back while a peer's frames to it are stalled, just as it does not while a peer is cut off. That is
+  more careful than it need be: with the exception taken out, 10,000 seeds of `75fa390` passed too.
+
+Then thirty new seeds, each run once, on 16 cores at the lowest priority of a busy machine. Those with `--bulk` took 80 s each. The others took 150 s,
+three at a time. Ranges were reshaped and garbage was collected in all. Each passed all 25 checks, with no outcome left unsettled.
+
+| Seed | Commit | Beside the defaults | Faults | Reshapings | Commits | Unknown outcomes |
+|---|---|---|---|---|---|---|
+| 5001 | `75fa390` | | 66 | 571 | 19,328 | 219 |
+| 5002 | `75fa390` | `--overlap 4` | 109 | 333 | 10,757 | 127 |
+| 5003 | `75fa390` | `--captures 4 --shards 2` | 57 | 519 | 17,338 | 173 |
+| 5004 | `75fa390` | `--stores 3` | 70 | 318 | 22,612 | 246 |
+| 5005 | `75fa390` | only `stuck-disk`, `kill`, `pause`, `one-way` | 62 | 771 | 27,416 | 278 |
+| 5006 | `75fa390` | `--controls 1 --stores 3 --captures 1` | 63 | 256 | 17,311 | 184 |
+| 5007 | `75fa390` | `--overlap 3`; only `pause`, `slow-link`, `slow-disk`, `one-way` | 93 | 414 | 20,721 | 189 |
+| 5008 | `75fa390` | `--overlap 3 --stores 4`; only `old-disk`, `rolling-restart`, `slow-disk`, `pause` | 90 | 835 | 26,403 | 287 |
+| 5009 | `75fa390` | `--overlap 3 --stores 7`; only `partition`, `cut-from-peers`, `cut-oracle`, `one-way`, `clock-skew` | 90 | 333 | 14,943 | 120 |
+| 5010 | `75fa390` | `--overlap 3`; only `clock-skew`, `pause`, `slow-link`, `rolling-restart` | 103 | 656 | 19,944 | 206 |
+| 5011 | `75fa390` | `--overlap 4 --captures 6 --shards 3` | 118 | 371 | 13,528 | 139 |
+| 5012 | `75fa390` | `--overlap 4 --stores 3` | 117 | 116 | 9,133 | 97 |
+| 5013 | `75fa390` | `--bulk 12000` | 32 | 217 | 345,954 | 29 |
+| 5014 | `75fa390` | `--bulk 12000 --overlap 3`; only `pause`, `slow-link`, `slow-disk`, `one-way`, `clock-skew` | 65 | 256 | 555,538 | 47 |
+| 5015 | `75fa390` | `--bulk 12000`; only `rolling-restart`, `old-disk`, `clock-skew`, `pause` | 34 | 483 | 542,143 | 47 |
+| 5016 | `75fa390` | `--bulk 10000 --captures 4 --shards 2` | 26 | 351 | 386,088 | 825 |
+| 5017 | `75fa390` | `--bulk 12000 --stores 3` | 38 | 154 | 404,979 | 44 |
+| 5018 | `75fa390` | `--bulk 10000 --overlap 4` | 76 | 182 | 292,059 | 36 |
+| 5019 | `75fa390` | `--bulk 12000`; only `stuck-disk`, `slow-disk`, `kill` | 23 | 249 | 504,593 | 53 |
+| 5020 | `75fa390` | `--bulk 16000 --overlap 1` | 17 | 440 | 644,448 | 28 |
+| 5021 | `75fa390` | `--bulk 10000 --stores 7`; only `partition`, `cut-from-peers`, `cut-oracle`, `one-way`, `slow-link` | 30 | 154 | 441,551 | 52 |
+| 5031 | `3b946b3` | | 69 | 767 | 24,061 | 252 |
+| 5032 | `3b946b3` | `--overlap 4 --captures 4 --shards 2` | 107 | 329 | 12,599 | 138 |
+| 5033 | `3b946b3` | `--overlap 3 --stores 4`; only `old-disk`, `wiped-disk`, `isolate`, `pause`, `rolling-restart` | 81 | 726 | 25,398 | 246 |
+| 5034 | `3b946b3` | `--overlap 3`; only `pause`, `slow-link`, `slow-disk`, `one-way`, `cut-from-peers`, `clock-skew` | 106 | 552 | 18,929 | 191 |
+| 5035 | `3b946b3` | `--stores 3`; only `stuck-disk`, `kill`, `pause`, `wiped-disk` | 44 | 246 | 22,370 | 274 |
+| 5036 | `3b946b3` | `--overlap 3 --stores 7` | 99 | 582 | 19,210 | 195 |
+| 5037 | `3b946b3` | `--bulk 12000` | 33 | 168 | 384,419 | 25 |
+| 5038 | `3b946b3` | `--bulk 12000 --overlap 3`; only `pause`, `isolate`, `slow-link`, `old-disk`, `wiped-disk`, `rolling-restart` | 41 | 247 | 303,545 | 36 |
+| 5039 | `3b946b3` | `--bulk 10000 --captures 4 --shards 2` | 32 | 188 | 194,265 | 26 |
+
+Between those two commits, the simulation found [a range that stayed stuck](bugs/removal-took-a-split-with-it.md). None of the 21 runs before the fix
+had hit it, nor had the run on VMs, which was not repeated after it.
 
 ## Seen, and not a broken promise
 
