@@ -34,6 +34,9 @@ commit p99 went from 312 to 92 ms. The first freezes still cost their length, so
 
 A transfer also no longer waits for the successor's acknowledgements, since frames arrive in order.
 
+On 16 VMs, with all that one store sends delayed by 300 ms, p99 lag went from 4.5 s to 1.2 and 1.0 s in two alternating runs. We have not looked into
+why that is twice what one machine shows.
+
 ## Two mistakes that tests caught before they landed
 
 - **Sitting out an election nearly lost a commit.** A store with an old disk waits for a witness only while that witness keeps standing for

@@ -124,6 +124,7 @@ With plots, on 12 threads of a shared machine:
 | `2d221a9`, altered for one run | 25,000 | 0 | three to six stores; far more ambushes, encores, long storms and lost disks |
 | `cba098c` | 100,000 | 0 | |
 | `75fa390`, the same code | stopped after about 55,000 | 1 | [a range that control never heard of](bugs/removal-took-a-split-with-it.md) |
+| `3b946b3`, the same seeds | 100,000 | 0 | |
 
 In seed 285704 of `1915379`, a leader's disk was set back by its last sync, and the one follower that had the entry was cut off before it
 could win an election. A commit was lost. We first took that for the limit that [the guarantees](../docs/guarantees.md#the-fault-model) state.

@@ -145,6 +145,10 @@ half an hour, and not a slow one.
 A second soak, at `1915379` after the speed work (`--seed 2974181963`), passed every check too: 315,170 commits, 2,933 unknown
 outcomes and 9.4 million changes received. The first store went from 291 to 308 MiB, and the first capture node from 409 to 393.
 
+Two more passed all 25 checks, at `75fa390` (`--seed 4001`, 333,709 commits) and at `3b946b3` (`--seed 4002`, 334,482). In the last, the first store went
+from 253 to 301 MiB, and from 180 to 205 goroutines. That counts as level, but its goroutines rose by 22 to 30 in each soak for which we have them.
+The likely cause is that a store keeps a sender for every peer that it has ever had, and a soak replaces dozens of disks. We have not confirmed or changed that.
+
 ## Under heavy load
 
 `--bulk` adds transactions that seldom conflict, and records and checks each like any other. The choices:
@@ -267,7 +271,9 @@ three at a time. Ranges were reshaped and garbage was collected in all. Each pas
 | 5039 | `3b946b3` | `--bulk 10000 --captures 4 --shards 2` | 32 | 188 | 194,265 | 26 |
 
 Between those two commits, the simulation found [a range that stayed stuck](bugs/removal-took-a-split-with-it.md). None of the 21 runs before the fix
-had hit it, nor had the run on VMs, which was not repeated after it.
+had hit it, nor had the run on VMs. A smaller one followed on `3b946b3`, and passed all 25 checks: 16 stores on their own VMs, and one recorder
+for 75 s with `--bulk 3000`. It had power cuts of a store, of a rack and of every node within two seconds, partitions both ways and one way, and clocks three
+hours ahead and five behind.
 
 ## Seen, and not a broken promise
 
