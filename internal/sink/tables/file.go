@@ -1,0 +1,234 @@
+package tables
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const (
+	// maxTables is the number of prefixes that one feed may have.
+	maxTables  = 64
+	maxColumns = 500
+)
+
+var (
+	// A name must do as an SQL identifier without quotes, a topic, an index and
+	// a directory, and leave room for the suffixes that sinks add.
+	validName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,39}$`)
+
+	// reserved are the columns that sinks add by themselves.
+	reserved = []string{
+		"key", "key_bytes", "key_base64", "value", "value_bytes", "value_base64", "value_text", "before",
+		"ts", "time", "committed_at", "op", "deleted", "rangefeed",
+	}
+
+	definition = regexp.MustCompile(`^(\w+(?:\([^)]*\))?)(\s+not null)?(?:\s+from\s+(.+?))?(\s+not null)?$`)
+	keySource  = regexp.MustCompile(`^key\[([1-9][0-9]{0,3})\]$`)
+)
+
+// BeforePrefix begins the name under which a sink gives a column's previous value.
+const BeforePrefix = "before_"
+
+// Load reads a tables file.
+func Load(path string) (*Set, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the tables file: %w", err)
+	}
+	set, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return set, nil
+}
+
+// Parse reads the YAML of a tables file. It refuses whatever it does not know.
+func Parse(text []byte) (*Set, error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil {
+		return nil, err
+	}
+	var all []*Table
+	for _, root := range document.Content {
+		err := eachEntry(root, func(setting string, list *yaml.Node) error {
+			if setting != "tables" {
+				return fmt.Errorf(`%q is unknown; the file begins with "tables:"`, setting)
+			}
+			return eachEntry(list, func(name string, node *yaml.Node) error {
+				t, err := parseTable(name, node)
+				if err != nil {
+					return err
+				}
+				all = append(all, t)
+				return checkApart(t, all[:len(all)-1])
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(all) == 0 || len(all) > maxTables {
+		return nil, fmt.Errorf("the file has %d tables, and must have 1 to %d; `rangefeed tables propose` writes one from your data", len(all), maxTables)
+	}
+	return newSet(all), nil
+}
+
+// A lineError is an error that already names its place in the file.
+type lineError struct{ error }
+
+// eachEntry visits a mapping in the file's order, which is the order of the columns.
+func eachEntry(mapping *yaml.Node, visit func(name string, value *yaml.Node) error) error {
+	if mapping.Kind == yaml.AliasNode {
+		mapping = mapping.Alias
+	}
+	if mapping.Kind != yaml.MappingNode && mapping.Tag != "!!null" {
+		return lineError{fmt.Errorf(`line %d: expected lines of the form "NAME: ..."`, mapping.Line)}
+	}
+	seen := map[string]bool{}
+	for entry := range slices.Chunk(mapping.Content, 2) {
+		name := entry[0]
+		if seen[name.Value] {
+			return lineError{fmt.Errorf("line %d: %q is given twice", name.Line, name.Value)}
+		}
+		seen[name.Value] = true
+		err := visit(name.Value, entry[1])
+		if errors.As(err, new(lineError)) {
+			return err
+		}
+		if err != nil {
+			return lineError{fmt.Errorf("line %d: %w", name.Line, err)}
+		}
+	}
+	return nil
+}
+
+func parseTable(name string, node *yaml.Node) (*Table, error) {
+	if !validName.MatchString(name) {
+		return nil, fmt.Errorf("the table name %q must be 1 to 40 lower-case letters, digits or underscores, and begin with a letter", name)
+	}
+	t := &Table{Name: name, SQLName: name, Topic: name, Index: name, Separator: "/", Key: Any, Value: JSON}
+	var prefixes int
+	err := eachEntry(node, func(setting string, value *yaml.Node) error {
+		if setting == "columns" {
+			return eachEntry(value, t.addColumn)
+		}
+		if strings.HasPrefix(setting, "prefix") {
+			prefixes++
+		}
+		if value.Kind != yaml.ScalarNode || value.Tag == "!!null" {
+			return fmt.Errorf("%s needs one value", setting)
+		}
+		return t.set(setting, value.Value)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if prefixes != 1 {
+		return nil, fmt.Errorf("table %s needs one of prefix and prefix_base64", name)
+	}
+	if len(t.Columns) > maxColumns {
+		return nil, fmt.Errorf("table %s has %d columns, and may have %d", name, len(t.Columns), maxColumns)
+	}
+	for _, c := range t.Columns {
+		if c.KeyPart == 0 && t.Value == Bytes {
+			return nil, fmt.Errorf("column %s reads a field of the value, but the values of table %s are bytes", c.Name, name)
+		}
+	}
+	return t, nil
+}
+
+func (t *Table) set(setting, value string) (err error) {
+	if value == "" && setting != "prefix" {
+		return fmt.Errorf("%s is empty", setting)
+	}
+	switch setting {
+	case "prefix":
+		t.Prefix = []byte(value)
+	case "prefix_base64":
+		t.Prefix, err = base64.StdEncoding.DecodeString(value)
+	case "separator":
+		t.Separator = value
+	case "table":
+		t.SQLName = value
+	case "topic":
+		t.Topic = value
+	case "index":
+		t.Index = value
+	case "key":
+		t.Key, err = parseFormat(value, Any, Bytes)
+	case "value":
+		t.Value, err = parseFormat(value, JSON, Text, Bytes, Any)
+	default:
+		err = fmt.Errorf("%q is unknown; a table has prefix, prefix_base64, separator, key, value, columns, table, topic and index", setting)
+	}
+	return err
+}
+
+func parseFormat(text string, allowed ...Format) (Format, error) {
+	if !slices.Contains(allowed, Format(text)) {
+		return "", fmt.Errorf("the format is %q, and must be one of %s", text, allowed)
+	}
+	return Format(text), nil
+}
+
+func (t *Table) addColumn(name string, node *yaml.Node) error {
+	if err := checkColumnName(name); err != nil {
+		return err
+	}
+	parts := definition.FindStringSubmatch(node.Value)
+	if parts == nil {
+		return fmt.Errorf(`column %s must read "TYPE [not null] [from SOURCE]", as in "decimal(12,2) from value.total"`, name)
+	}
+	c := Column{Name: name, NotNull: parts[2] != "" || parts[4] != ""}
+	var err error
+	if c.Type, err = parseType(parts[1]); err != nil {
+		return fmt.Errorf("column %s: %w", name, err)
+	}
+	switch source, part := parts[3], keySource.FindStringSubmatch(parts[3]); {
+	case source == "":
+		c.path = []step{{name: name}}
+	case part != nil && c.Type.Kind == JSONKind:
+		return fmt.Errorf("column %s: a part of a key cannot be json", name)
+	case part != nil:
+		c.KeyPart, _ = strconv.Atoi(part[1])
+	default:
+		if c.path, err = parsePath(source); err != nil {
+			return fmt.Errorf("column %s: %w", name, err)
+		}
+	}
+	t.Columns = append(t.Columns, c)
+	return nil
+}
+
+func checkColumnName(name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf(`the column name %q must be 1 to 40 lower-case letters, digits or underscores, and begin with a letter; `+
+			`name another field with "from value.FIELD"`, name)
+	}
+	if slices.Contains(reserved, name) || strings.HasPrefix(name, BeforePrefix) {
+		return fmt.Errorf(`sinks use the column name %q themselves; choose another, and add "from value.%[1]s"`, name)
+	}
+	return nil
+}
+
+// checkApart makes sure that each key has one table, and each table its own place.
+func checkApart(t *Table, others []*Table) error {
+	for _, o := range others {
+		if bytes.HasPrefix(t.Prefix, o.Prefix) || bytes.HasPrefix(o.Prefix, t.Prefix) {
+			return fmt.Errorf("the prefixes %q of %s and %q of %s overlap", o.Prefix, o.Name, t.Prefix, t.Name)
+		}
+		if t.SQLName == o.SQLName || t.Topic == o.Topic || t.Index == o.Index {
+			return fmt.Errorf("%s and %s name the same table, topic or index", o.Name, t.Name)
+		}
+	}
+	return nil
+}

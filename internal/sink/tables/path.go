@@ -1,0 +1,185 @@
+package tables
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A step leads to a member of an object, or to an element of an array.
+type step struct {
+	name    string
+	element int // Counts from 1, as the parts of a key do. It is 0 for a member.
+}
+
+var (
+	plainMember = regexp.MustCompile(`^[\w-]+$`)
+	firstStep   = regexp.MustCompile(`^(?:\.([\w-]+)|\.("(?:[^"\\]|\\.)*")|\[([1-9][0-9]{0,5})\])`)
+)
+
+func parsePath(source string) ([]step, error) {
+	malformed := fmt.Errorf(`the source is %s, and must look like key[1], value.total.amount, value.stops[1] or value."unit price"`, source)
+	rest, ok := strings.CutPrefix(source, "value")
+	if !ok {
+		return nil, malformed
+	}
+	var path []step
+	for rest != "" {
+		found := firstStep.FindStringSubmatch(rest)
+		if found == nil {
+			return nil, malformed
+		}
+		s := step{name: found[1]}
+		if found[2] != "" {
+			name, err := strconv.Unquote(found[2])
+			if err != nil {
+				return nil, malformed
+			}
+			s.name = name
+		}
+		s.element, _ = strconv.Atoi(found[3])
+		path, rest = append(path, s), rest[len(found[0]):]
+	}
+	return path, nil
+}
+
+func pathText(path []step) string {
+	text := "value"
+	for _, s := range path {
+		switch {
+		case s.element > 0:
+			text += fmt.Sprintf("[%d]", s.element)
+		case plainMember.MatchString(s.name):
+			text += "." + s.name
+		default:
+			text += "." + strconv.Quote(s.name)
+		}
+	}
+	return text
+}
+
+// A field is a node in the tree of a table's paths, which lets one pass over a
+// value find all of its columns.
+type field struct {
+	step
+	columns  []int // Those whose path ends here.
+	children []*field
+}
+
+func fieldTree(columns []Column) *field {
+	var root *field
+	for i, c := range columns {
+		if c.KeyPart > 0 {
+			continue
+		}
+		if root == nil {
+			root = &field{}
+		}
+		f := root
+		for _, s := range c.path {
+			at := slices.IndexFunc(f.children, func(child *field) bool { return child.step == s })
+			if at < 0 {
+				at, f.children = len(f.children), append(f.children, &field{step: s})
+			}
+			f = f.children[at]
+		}
+		f.columns = append(f.columns, i)
+	}
+	return root
+}
+
+// find sets the Bytes of each column below f to the JSON of its field, which
+// is a part of raw. It marks a column whose path runs into the wrong kind of
+// JSON, since a null there would hide that the data has another shape.
+func (f *field) find(raw []byte, row []Value) {
+	for _, i := range f.columns {
+		row[i].Bytes = raw
+	}
+	if len(f.children) == 0 || raw[0] == 'n' {
+		return
+	}
+	var room [16][]byte
+	found := slices.Grow(room[:0], len(f.children))[:len(f.children)]
+	// If a member is repeated the last one counts, as it does in PostgreSQL's jsonb.
+	eachChild(raw, func(name []byte, element int, value []byte) {
+		for i, child := range f.children {
+			if child.element == element && child.name == string(name) {
+				found[i] = value
+			}
+		}
+	})
+	for i, child := range f.children {
+		switch {
+		case found[i] != nil:
+			child.find(found[i], row)
+		case child.element == 0 && raw[0] != '{', child.element > 0 && raw[0] != '[':
+			child.block(raw, row)
+		}
+	}
+}
+
+func (f *field) block(obstacle []byte, row []Value) {
+	for _, i := range f.columns {
+		row[i] = Value{Bytes: obstacle, blocked: true}
+	}
+	for _, child := range f.children {
+		child.block(obstacle, row)
+	}
+}
+
+var allowDuplicates = jsontext.AllowDuplicateNames(true)
+
+// IsJSON reports whether value is one JSON text, in valid UTF-8.
+func IsJSON(value []byte) bool { return jsontext.Value(value).IsValid(allowDuplicates) }
+
+type scanner struct {
+	input   bytes.Buffer // The decoder reads a Buffer in place, without a copy.
+	decoder jsontext.Decoder
+}
+
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
+
+// eachChild visits the members of an object, or the elements of an array, with
+// parts of raw. That must be valid JSON, so reading it cannot fail.
+func eachChild(raw []byte, visit func(name []byte, element int, value []byte)) {
+	if raw[0] != '{' && raw[0] != '[' {
+		return
+	}
+	s := scanners.Get().(*scanner)
+	defer scanners.Put(s)
+	s.input = *bytes.NewBuffer(raw)
+	d := &s.decoder
+	d.Reset(&s.input, allowDuplicates)
+	next := func() []byte {
+		value, err := d.ReadValue()
+		if err != nil {
+			panic(fmt.Sprintf("tables: %v in JSON that was valid: %.200q", err, raw))
+		}
+		end := int(d.InputOffset())
+		return raw[end-len(value) : end : end]
+	}
+	_, _ = d.ReadToken()
+	for element := 1; d.PeekKind() != '}' && d.PeekKind() != ']'; element++ {
+		if raw[0] == '[' {
+			visit(nil, element, next())
+			continue
+		}
+		name := unquote(next())
+		visit(name, 0, next())
+	}
+}
+
+// unquote returns the text of a valid JSON string, without a copy unless it has escapes.
+func unquote(quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, quoted)
+	return text
+}

@@ -1,0 +1,206 @@
+package tables
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A Kind is a Type without its precision and scale.
+type Kind int
+
+// The comments name the field of a Value that holds each kind.
+const (
+	TextKind      Kind = iota // Bytes, which are UTF-8.
+	BigintKind                // Int.
+	DoubleKind                // Float.
+	DecimalKind               // Decimal.
+	BooleanKind               // Int: 0 or 1.
+	TimestampKind             // Int: microseconds since 1970, in UTC.
+	DateKind                  // Int: days since 1970.
+	JSONKind                  // Bytes, as the value has them.
+)
+
+var kindNames = []string{"text", "bigint", "double", "decimal", "boolean", "timestamp", "date", "json"}
+
+// A Type is the type of a column.
+type Type struct {
+	Kind Kind
+	// A decimal has Precision digits in all, and Scale of them after the point.
+	Precision, Scale int
+}
+
+// A Value is one column of one row. The column's Kind says which field is set.
+type Value struct {
+	Null    bool
+	Int     int64
+	Float   float64
+	Decimal Decimal
+	Bytes   []byte
+
+	blocked bool // See field.find.
+}
+
+const secondsPerDay = 24 * 60 * 60
+
+var decimalType = regexp.MustCompile(`^decimal\(\s*(\d{1,2})\s*,\s*(\d{1,2})\s*\)$`)
+
+func parseType(text string) (Type, error) {
+	if found := decimalType.FindStringSubmatch(text); found != nil {
+		precision, _ := strconv.Atoi(found[1])
+		scale, _ := strconv.Atoi(found[2])
+		if precision < 1 || precision > MaxPrecision || scale > precision {
+			return Type{}, fmt.Errorf("%s must have 1 to %d digits, and no more than that after the point", text, MaxPrecision)
+		}
+		return Type{DecimalKind, precision, scale}, nil
+	}
+	kind := Kind(slices.Index(kindNames, text))
+	if kind < 0 || kind == DecimalKind {
+		return Type{}, fmt.Errorf("the type is %q, and must be text, bigint, double, decimal(DIGITS,SCALE), boolean, timestamp, date or json", text)
+	}
+	return Type{Kind: kind}, nil
+}
+
+func (t Type) String() string {
+	if t.Kind == DecimalKind {
+		return fmt.Sprintf("decimal(%d,%d)", t.Precision, t.Scale)
+	}
+	return kindNames[t.Kind]
+}
+
+// fromJSON converts a field, which is nil if it is missing. Numbers may be in
+// strings, since that is how many programs keep JSON from rounding them.
+func (t Type) fromJSON(raw []byte) (Value, error) {
+	if raw == nil || raw[0] == 'n' {
+		return Value{Null: true}, nil
+	}
+	text := raw
+	switch {
+	case t.Kind == JSONKind:
+		return Value{Bytes: raw}, nil
+	case raw[0] == '{' || raw[0] == '[':
+		return Value{}, fmt.Errorf("%s is not a single %s", excerpt(raw), t)
+	case raw[0] == '"':
+		text = unquote(raw)
+	}
+	v, err := t.fromText(text)
+	if err != nil {
+		return Value{}, fmt.Errorf("%s %w", excerpt(raw), err)
+	}
+	return v, nil
+}
+
+// fromKeyPart converts a part of a key, which is nil if it is missing.
+func (t Type) fromKeyPart(part []byte) (Value, error) {
+	if part == nil {
+		return Value{Null: true}, nil
+	}
+	if !utf8.Valid(part) {
+		return Value{}, errNotText
+	}
+	v, err := t.fromText(part)
+	if err != nil {
+		return Value{}, fmt.Errorf("%q %w", excerpt(part), err)
+	}
+	return v, nil
+}
+
+// fromText returns an error that completes a sentence about the text.
+func (t Type) fromText(text []byte) (Value, error) {
+	switch t.Kind {
+	case BigintKind:
+		d, err := parseDecimal(text, MaxPrecision, 0)
+		n, fits := d.Int64()
+		if err != nil || !fits {
+			return Value{}, errors.New("is not a whole number of 64 bits")
+		}
+		return Value{Int: n}, nil
+	case DoubleKind:
+		_, isNumber := splitNumber(text) // ParseFloat would also take NaN, and hexadecimal.
+		f, err := strconv.ParseFloat(string(text), 64)
+		if err != nil || !isNumber {
+			return Value{}, errors.New("is not a number that a double can hold")
+		}
+		return Value{Float: f}, nil
+	case DecimalKind:
+		d, err := parseDecimal(text, t.Precision, t.Scale)
+		return Value{Decimal: d}, err
+	case BooleanKind:
+		n := slices.Index([]string{"false", "true"}, string(text))
+		if n < 0 {
+			return Value{}, errors.New("is not true or false")
+		}
+		return Value{Int: int64(n)}, nil
+	case TimestampKind:
+		at, err := time.Parse(time.RFC3339Nano, string(text))
+		if err != nil {
+			return Value{}, errors.New("is not an RFC 3339 time, such as 2027-01-01T04:00:00Z")
+		}
+		return Value{Int: at.UnixMicro()}, nil
+	case DateKind:
+		at, err := time.Parse(time.DateOnly, string(text))
+		if err != nil {
+			return Value{}, errors.New("is not a date, such as 2027-01-01")
+		}
+		return Value{Int: at.Unix() / secondsPerDay}, nil
+	default:
+		return Value{Bytes: text}, nil
+	}
+}
+
+// AppendText appends a value that is not null, as SQL or a person would write it.
+func (t Type) AppendText(dst []byte, v Value) []byte {
+	switch t.Kind {
+	case BigintKind:
+		return strconv.AppendInt(dst, v.Int, 10)
+	case DoubleKind:
+		return append(dst, jsontext.Float(v.Float).String()...)
+	case DecimalKind:
+		return v.Decimal.AppendText(dst, t.Scale)
+	case BooleanKind:
+		return strconv.AppendBool(dst, v.Int != 0)
+	case TimestampKind:
+		return time.UnixMicro(v.Int).UTC().AppendFormat(dst, time.RFC3339Nano)
+	case DateKind:
+		return time.Unix(v.Int*secondsPerDay, 0).UTC().AppendFormat(dst, time.DateOnly)
+	default:
+		return append(dst, v.Bytes...)
+	}
+}
+
+// AppendJSON appends a value as JSON, on one line. A decimal is a string, so
+// that no reader rounds it.
+func (t Type) AppendJSON(dst []byte, v Value) []byte {
+	if v.Null {
+		return append(dst, "null"...)
+	}
+	switch t.Kind {
+	case TextKind:
+		dst, _ = jsontext.AppendQuote(dst, v.Bytes) // It fails only on bad UTF-8.
+		return dst
+	case JSONKind:
+		return AppendOneLine(dst, v.Bytes)
+	case DecimalKind, TimestampKind, DateKind:
+		return append(t.AppendText(append(dst, '"'), v), '"')
+	default:
+		return t.AppendText(dst, v)
+	}
+}
+
+// AppendOneLine appends valid JSON without its line breaks, which can only be between tokens.
+func AppendOneLine(dst, json []byte) []byte {
+	for {
+		end := bytes.IndexAny(json, "\r\n")
+		if end < 0 {
+			return append(dst, json...)
+		}
+		dst, json = append(dst, json[:end]...), json[end+1:]
+	}
+}
