@@ -19,6 +19,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 func init() { register(newSink) }
@@ -40,12 +41,17 @@ first one exit. To share the work, run one copy for each --partition.`,
 }
 
 // sinkVerb gives cmd the flags of every sink, and has it run what open returns.
-func sinkVerb(cmd *cobra.Command, interval time.Duration, open func() (sink.Destination, error)) *cobra.Command {
+// That is given the file of --tables, or nil.
+func sinkVerb(cmd *cobra.Command, interval time.Duration, open func(*tables.Set) (sink.Destination, error)) *cobra.Command {
 	var cfg sink.Config
 	f := cmd.Flags()
 	capture, certs := captureFlag(cmd), certsFlag(cmd)
 	keyFilterFlags(cmd, &cfg.Keys)
 	f.StringVar(&cfg.Name, "name", "", "the sink's `NAME`, in the destination and as a consumer (required)")
+	f.Func("tables", "`FILE` that maps prefixes to tables with typed columns", func(path string) (err error) {
+		cfg.Tables, err = tables.Load(path)
+		return err
+	})
 	f.Var(optionalTimestamp{&cfg.From}, "from", "where a new destination starts (default: now)")
 	f.Var(optionalTimestamp{&cfg.Until}, "until", "exit once exactly this checkpoint is stored")
 	f.BoolVar(&cfg.Snapshot, "snapshot", false, "load a new destination with every key first (default true, unless --from is given)")
@@ -55,7 +61,7 @@ func sinkVerb(cmd *cobra.Command, interval time.Duration, open func() (sink.Dest
 	require(cmd, "name")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg.Snapshot = cfg.Snapshot || !f.Changed("snapshot") && cfg.From == nil
-		destination, err := open()
+		destination, err := open(cfg.Tables)
 		if err = errors.Join(cfg.Check(), err); err != nil {
 			return exitError{err, exitUsage}
 		}

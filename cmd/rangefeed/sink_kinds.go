@@ -15,6 +15,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
 	"github.com/rangefeed/rangefeed/internal/sink/parquet"
 	"github.com/rangefeed/rangefeed/internal/sink/postgres"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 func init() {
@@ -42,7 +43,7 @@ digest match the stores' own audit.`,
 	f.BoolVar(&cfg.History, "history", false, "also append every change to TABLE_changes")
 	f.DurationVar(&cfg.Period, "period", time.Hour, "the length of closed periods, or 0 for none")
 	require(cmd, "url", "table")
-	return sinkVerb(cmd, 100*time.Millisecond, func() (sink.Destination, error) { return postgres.New(cfg) })
+	return sinkVerb(cmd, 100*time.Millisecond, func(*tables.Set) (sink.Destination, error) { return postgres.New(cfg) })
 }
 
 func newSinkOpenSearch() *cobra.Command {
@@ -61,7 +62,7 @@ a document back, and never revives a deleted one.`,
 	f.BoolVar(&cfg.Text, "text", false, "index values as strings, rather than as JSON")
 	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust, in place of the system's")
 	require(cmd, "url", "index")
-	return sinkVerb(cmd, time.Second, func() (_ sink.Destination, err error) {
+	return sinkVerb(cmd, time.Second, func(*tables.Set) (_ sink.Destination, err error) {
 		if cfg.TLS, err = trusting(*ca); err != nil {
 			return nil, err
 		}
@@ -82,7 +83,7 @@ manifest lists it. For S3, credentials come from where the AWS tools find them.`
 	cmd.Flags().StringVar(&cfg.Location, "to", "", "a `DIR`, or s3://BUCKET/PREFIX (required)")
 	cmd.Flags().StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of an S3 service other than Amazon's")
 	require(cmd, "to")
-	return sinkVerb(cmd, time.Minute, func() (sink.Destination, error) { return parquet.New(cfg) })
+	return sinkVerb(cmd, time.Minute, func(*tables.Set) (sink.Destination, error) { return parquet.New(cfg) })
 }
 
 func newSinkKafka() *cobra.Command {
@@ -108,7 +109,7 @@ partition. Readers that use isolation.level=read_committed see each change once.
 	user := f.String("sasl-user", "", "`NAME` to log in with")
 	password := f.String("sasl-password", "", "its `PASSWORD`; prefer RANGEFEED_SASL_PASSWORD")
 	require(cmd, "brokers", "topic")
-	return sinkVerb(cmd, 100*time.Millisecond, func() (sink.Destination, error) {
+	return sinkVerb(cmd, 100*time.Millisecond, func(*tables.Set) (sink.Destination, error) {
 		codec, ok := map[string]kgo.CompressionCodec{
 			"none": kgo.NoCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
 		}[*compression]

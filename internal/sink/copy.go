@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -35,13 +36,17 @@ func (r *runner) copy(ctx context.Context) error {
 	// The claim comes before any data, so that two copies that start together
 	// cannot load two different snapshots.
 	if p.Owner != r.owner {
-		p.Owner = r.owner
+		// A backfill that dies halfway leaves a column with neither definition.
+		p.Owner, p.Columns = r.owner, p.Columns.Unchanged(r.columns)
 		if err := w.Commit(ctx, p); err != nil {
 			return err
 		}
 	}
 	r.claimed = true
 	r.noteStored(p)
+	if p, err = r.adoptColumns(ctx, w, p); err != nil {
+		return err
+	}
 	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
 	if r.cfg.Until != nil && *r.cfg.Until <= p.Checkpoint && !p.Loading {
 		return nil
@@ -52,6 +57,22 @@ func (r *runner) copy(ctx context.Context) error {
 	}
 	defer feed.Close()
 	return r.pump(ctx, feed, w, &cutter{next: p, keyOrder: r.destination.Needs().KeyOrder, interval: r.cfg.Interval, last: time.Now()})
+}
+
+// adoptColumns stores this copy's columns as the sink's, once the rows that are
+// already in the destination have them.
+func (r *runner) adoptColumns(ctx context.Context, w Writer, p Progress) (Progress, error) {
+	if maps.Equal(p.Columns, r.columns) {
+		return p, nil
+	}
+	if b, ok := w.(Backfiller); ok {
+		r.cfg.Log.Info("filling in new columns from the values that the destination holds", "columns", len(r.columns)-len(p.Columns))
+		if err := b.Backfill(ctx, p.Columns); err != nil {
+			return p, err
+		}
+	}
+	p.Columns = r.columns
+	return p, w.Commit(ctx, p)
 }
 
 func (r *runner) options(p Progress) client.Options {
@@ -81,7 +102,7 @@ func (r *runner) firstProgress(ctx context.Context) (Progress, error) {
 	if err := r.ack(ctx, start); err != nil {
 		return Progress{}, err
 	}
-	p := Progress{Version: ProgressVersion, Settings: r.settings, Start: start, Checkpoint: start}
+	p := Progress{Version: ProgressVersion, Settings: r.settings, Columns: r.columns, Start: start, Checkpoint: start}
 	trial, err := r.read(ctx, r.options(p))
 	if err != nil {
 		return Progress{}, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // A Destination is an outside system that keeps both data and a sink's progress.
@@ -54,6 +55,15 @@ type Writer interface {
 	Close()
 }
 
+// A Backfiller is a Writer whose destination keeps the current state, so that a
+// new column must be filled in for the rows that are already there.
+type Backfiller interface {
+	// Backfill computes, from the values in the destination, every column that
+	// is not among filled. It is called once this copy owns the progress, and
+	// before any Write. If the sink dies in it, the next copy calls it again.
+	Backfill(ctx context.Context, filled tables.Definitions) error
+}
+
 // A Session tells a destination which sink is opening it.
 type Session struct {
 	Name      string
@@ -86,6 +96,10 @@ type Progress struct {
 	Owner    string `json:"owner"`    // The copy that may write.
 	Settings string `json:"settings"` // What was asked of the feed and the destination.
 
+	// Columns are the typed columns that the sink has been writing. They may
+	// change from one start to the next, as Settings may not.
+	Columns tables.Definitions `json:"columns,omitempty"`
+
 	// Start is where the sink's changes begin, exclusive.
 	Start client.Timestamp `json:"start"`
 	// Checkpoint says that the destination holds all changes at or below it,
@@ -108,8 +122,11 @@ type RefusedError struct {
 }
 
 func (e *RefusedError) Error() string {
-	return fmt.Sprintf("the destination refuses key %q at %s: %v; make it accept the record, or set such records aside with --dead-letter FILE",
-		e.Key, e.TS, e.Reason)
+	remedy := "make it accept the record"
+	if _, misfit := errors.AsType[*tables.MisfitError](e.Reason); misfit {
+		remedy = "change the tables file to fit it"
+	}
+	return fmt.Sprintf("the destination refuses key %q at %s: %v; %s, or set such records aside with --dead-letter FILE", e.Key, e.TS, e.Reason, remedy)
 }
 
 func (e *RefusedError) Unwrap() error { return e.Reason }

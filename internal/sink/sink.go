@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 const (
@@ -45,6 +46,9 @@ type Config struct {
 	// Name identifies the sink, in its destination and as a consumer.
 	Name string
 	Keys client.Keys
+	// Tables, if set, is the tables file that the Destination was made with. Its
+	// prefixes select the keys, so Keys may then give only a partition.
+	Tables *tables.Set
 
 	// From and Snapshot matter only while the destination has no progress. Nil
 	// means now. With Snapshot, every key as of From is loaded first.
@@ -74,6 +78,10 @@ func (cfg Config) Check() error {
 		return errors.New("give either a prefix, or a start and an end")
 	case cfg.From != nil && cfg.Until != nil && *cfg.Until < *cfg.From:
 		return errors.New("until lies below from")
+	case cfg.Tables != nil && len(cfg.Keys.Prefix)+len(cfg.Keys.Start)+len(cfg.Keys.End) > 0:
+		return errors.New("the tables file selects the keys, so give no prefix, start or end with it")
+	case cfg.Tables != nil && len(cfg.Tables.Tables) > 1:
+		return errors.New("a feed has one prefix, so the tables file may have only one table")
 	case cfg.Interval < 0:
 		return errors.New("the interval is negative")
 	}
@@ -117,6 +125,7 @@ type runner struct {
 
 	owner    string // Names this copy.
 	settings string
+	columns  tables.Definitions
 	claimed  bool // Whether this copy has ever been the owner.
 	pause    time.Duration
 	stored   atomic.Pointer[Progress]
@@ -127,11 +136,17 @@ func run(ctx context.Context, feed Feed, read func(context.Context, client.Optio
 		return err
 	}
 	cfg.Keys.Partition.Of = max(cfg.Keys.Partition.Of, 1)
+	if cfg.Tables != nil {
+		cfg.Keys.Prefix = cfg.Tables.Tables[0].Prefix
+	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	keys := cfg.Keys
 	r := &runner{
 		cfg: cfg, feed: feed, read: read, destination: d, metrics: newMetrics(cfg.Metrics), owner: rand.Text(),
 		settings: fmt.Sprintf("partitions=%d prefix=%q start=%q end=%q %s", keys.Partition.Of, keys.Prefix, keys.Start, keys.End, d.Needs().Settings),
+	}
+	if cfg.Tables != nil {
+		r.settings, r.columns = r.settings+" tables="+cfg.Tables.Settings(), cfg.Tables.Definitions()
 	}
 	if cfg.DeadLetter != "" {
 		if r.deadLetters, err = openDeadLetters(cfg.DeadLetter); err != nil {
