@@ -193,8 +193,14 @@ func (a *Admin) gc(ctx context.Context, body any) (timestamp.TS, error) {
 
 // Audit is [Client.Audit], but asks control, so that no capture node has a part in it.
 func (a *Admin) Audit(ctx context.Context, from, until Timestamp, keys Keys) (Sum, error) {
+	if err := keys.Check(); err != nil {
+		return Sum{}, err
+	}
 	query := url.Values{"from": {from.String()}, "until": {until.String()}}
-	for name, value := range map[string][]byte{"prefix": keys.Prefix, "start": keys.Start, "end": keys.End} {
+	for _, prefix := range keys.AllPrefixes() {
+		query.Add(httpapi.Field("prefix", prefix))
+	}
+	for name, value := range map[string][]byte{"start": keys.Start, "end": keys.End} {
 		if len(value) > 0 {
 			query.Set(httpapi.Field(name, value))
 		}

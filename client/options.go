@@ -20,27 +20,60 @@ const (
 	KeyOrder
 )
 
+// MaxPrefixes is the most prefixes that Keys may name.
+const MaxPrefixes = span.MaxPrefixes
+
 // Keys selects keys. The zero value is all of them.
 type Keys struct {
-	// Prefix excludes Start and End.
+	// Prefixes selects the keys that begin with any of them, as one feed in one
+	// order under one checkpoint. They may overlap, and exclude Start and End.
+	Prefixes [][]byte
+	// Prefix, unless it is empty, is one more of Prefixes.
 	Prefix []byte
 	// Start is inclusive and End exclusive. An empty End means no upper bound.
 	Start, End []byte
 	Partition  Partition
 }
 
+// Check reports why no node would accept k.
+func (k Keys) Check() error {
+	switch n, p := len(k.given()), k.Partition; {
+	case n > 0 && len(k.Start)+len(k.End) > 0:
+		return errors.New("give either prefixes, or a start and an end")
+	case n > MaxPrefixes:
+		return fmt.Errorf("%d prefixes are over the limit of %d", n, MaxPrefixes)
+	case p.Index >= max(p.Of, 1):
+		return fmt.Errorf("partition %d/%d does not exist: they count from 0", p.Index, p.Of)
+	}
+	return nil
+}
+
+// AllPrefixes returns Prefix and Prefixes in ascending order, without those
+// that repeat or extend another. Two ways to write one selection give the same.
+func (k Keys) AllPrefixes() [][]byte { return span.Outermost(k.given()) }
+
+func (k Keys) given() [][]byte {
+	if len(k.Prefix) == 0 {
+		return k.Prefixes
+	}
+	return append([][]byte{k.Prefix}, k.Prefixes...)
+}
+
 func (k Keys) encode() (*pb.FeedKeys, error) {
-	sp := span.Span{Start: k.Start, End: k.End}
-	if len(k.Prefix) > 0 {
-		if len(k.Start)+len(k.End) > 0 {
-			return nil, errors.New("give either a prefix, or a start and an end")
-		}
-		sp = span.Prefix(k.Prefix)
+	if err := k.Check(); err != nil {
+		return nil, err
 	}
-	if p := k.Partition; p.Index >= max(p.Of, 1) {
-		return nil, fmt.Errorf("partition %d/%d does not exist: they count from 0", p.Index, p.Of)
+	m := &pb.FeedKeys{Start: k.Start, End: k.End, Partition: pb.NewFeedPartition(k.Partition)}
+	switch prefixes := k.AllPrefixes(); {
+	case len(prefixes) == 1:
+		sp := span.Prefix(prefixes[0])
+		m.Start, m.End = sp.Start, sp.End
+	case len(prefixes) > 1:
+		// A node too old to know of prefixes refuses these empty bounds. Given
+		// none, it would send every key, with digests that agree.
+		m.Prefixes, m.Start, m.End = prefixes, prefixes[0], prefixes[0]
 	}
-	return &pb.FeedKeys{Start: sp.Start, End: sp.End, Partition: pb.NewFeedPartition(k.Partition)}, nil
+	return m, nil
 }
 
 // Options say what to read. The zero value is every change from now on.

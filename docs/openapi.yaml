@@ -341,8 +341,12 @@ paths:
 
 components:
   parameters:
-    prefix: {name: prefix, in: query, description: Only keys that begin so. Excludes start and end., schema: {type: string}}
-    prefix_base64: {name: prefix_base64, in: query, schema: {type: string, format: byte}}
+    prefix:
+      name: prefix
+      in: query
+      description: Only keys that begin with one of these. Repeat it for each, up to 64 times with prefix_base64. Excludes start and end.
+      schema: {type: array, maxItems: 64, items: {type: string}}
+    prefix_base64: {name: prefix_base64, in: query, schema: {type: array, maxItems: 64, items: {type: string, format: byte}}}
     start: {name: start, in: query, description: Only keys at or above this., schema: {type: string}}
     start_base64: {name: start_base64, in: query, schema: {type: string, format: byte}}
     end: {name: end, in: query, description: Only keys below this., schema: {type: string}}

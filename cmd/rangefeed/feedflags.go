@@ -80,7 +80,15 @@ func bytesFlag(cmd *cobra.Command, b *[]byte, name, usage string) {
 
 // keyFilterFlags adds the flags that select keys.
 func keyFilterFlags(cmd *cobra.Command, keys *client.Keys) {
-	bytesFlag(cmd, &keys.Prefix, "prefix", "only keys that begin with `KEY`")
+	cmd.Flags().Func("prefix", "only keys that begin with `KEY`; repeat it for several in one feed", func(text string) error {
+		keys.Prefixes = append(keys.Prefixes, []byte(text))
+		return keys.Check()
+	})
+	cmd.Flags().Func("prefix-base64", "--prefix in `BASE64`", func(text string) error {
+		prefix, err := base64.StdEncoding.DecodeString(text)
+		keys.Prefixes = append(keys.Prefixes, prefix)
+		return errors.Join(err, keys.Check())
+	})
 	bytesFlag(cmd, &keys.Start, "start", "only keys at or above `KEY`")
 	bytesFlag(cmd, &keys.End, "end", "only keys below `KEY`")
 	for _, prefix := range []string{"prefix", "prefix-base64"} {

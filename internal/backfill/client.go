@@ -52,9 +52,9 @@ type Client struct {
 	conns map[string]*grpc.ClientConn // By address.
 }
 
-// Keys selects the keys in both Span and Partition. The zero value is all of them.
+// Keys selects the keys in both Set and Partition. The zero value is all of them.
 type Keys struct {
-	Span      span.Span
+	Set       span.Set
 	Partition change.Partition
 }
 

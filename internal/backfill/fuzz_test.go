@@ -60,7 +60,7 @@ func FuzzNoAnswerOfAStoreOrOfControlCrashesAReader(f *testing.F) {
 			}
 			return nil
 		}
-		keys := Keys{Span: span.Span{Start: []byte("a"), End: []byte("x")}}
+		keys := Keys{Set: span.Only(span.Span{Start: []byte("a"), End: []byte("x")})}
 		for _, read := range []func(context.Context, *Client){
 			func(ctx context.Context, c *Client) { _ = c.Scan(ctx, keys, 1, 9, sound) },
 			func(ctx context.Context, c *Client) { _ = c.Rows(ctx, keys, 9, sound) },

@@ -28,7 +28,7 @@ func (c *Client) Scan(ctx context.Context, keys Keys, from, until timestamp.TS, 
 	if until <= from {
 		return nil
 	}
-	return c.read(ctx, query{pb.HistoryRequest_KIND_CHANGES, keys.Partition, from, until}, keys.Span,
+	return c.read(ctx, query{pb.HistoryRequest_KIND_CHANGES, keys.Partition, from, until}, keys.Set,
 		func(resp *pb.HistoryResponse) error {
 			if len(resp.GetChanges()) == 0 {
 				return nil
@@ -40,7 +40,7 @@ func (c *Client) Scan(ctx context.Context, keys Keys, from, until timestamp.TS, 
 // Sum returns the count and digest of what Scan would give. The stores compute it.
 func (c *Client) Sum(ctx context.Context, keys Keys, from, until timestamp.TS) (change.Sum, error) {
 	var sum change.Sum
-	err := c.read(ctx, query{pb.HistoryRequest_KIND_SUM, keys.Partition, from, until}, keys.Span,
+	err := c.read(ctx, query{pb.HistoryRequest_KIND_SUM, keys.Partition, from, until}, keys.Set,
 		func(resp *pb.HistoryResponse) error {
 			sum = sum.Plus(change.Sum{Count: resp.GetCount(), Digest: resp.GetDigest()})
 			return nil
@@ -68,12 +68,15 @@ type reading struct {
 
 // read works in rounds: route what is left, let each store read its share to
 // the end, and gather what they could not.
-func (c *Client) read(ctx context.Context, q query, sp span.Span, take func(*pb.HistoryResponse) error) error {
-	if sp.Empty() {
+func (c *Client) read(ctx context.Context, q query, keys span.Set, take func(*pb.HistoryResponse) error) error {
+	if keys.Empty() {
 		return nil
 	}
 	r := &reading{Client: c, query: q, take: take}
-	parts := []*pb.HistoryPart{{Start: sp.Start, End: sp.End}}
+	var parts []*pb.HistoryPart
+	for _, sp := range keys.Spans() {
+		parts = append(parts, &pb.HistoryPart{Start: sp.Start, End: sp.End})
+	}
 	for round := 0; ; round++ {
 		shares, err := c.route(ctx, parts)
 		if err != nil {

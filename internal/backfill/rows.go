@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -15,13 +16,10 @@ import (
 const rangesAhead = 16
 
 // Rows gives emit every key that has a value as of at, in key order, as puts
-// with the timestamp at. To resume, start the span just past the last key. Calls
+// with the timestamp at. To resume, leave out the keys up to the last one. Calls
 // to emit do not overlap, and it may keep the block.
 func (c *Client) Rows(ctx context.Context, keys Keys, at timestamp.TS, emit func(change.Block) error) error {
-	if keys.Span.Empty() {
-		return nil
-	}
-	found, err := c.routes.find(ctx, []span.Span{keys.Span})
+	found, err := c.routes.find(ctx, keys.Set.Spans())
 	if err != nil {
 		return err
 	}
@@ -36,7 +34,7 @@ func (c *Client) Rows(ctx context.Context, keys Keys, at timestamp.TS, emit func
 		err    error // Set before blocks is closed.
 	}
 	var lanes []*lane
-	for routes := found[0]; len(routes)+len(lanes) > 0; lanes = lanes[1:] {
+	for routes := slices.Concat(found...); len(routes)+len(lanes) > 0; lanes = lanes[1:] {
 		for ; len(routes) > 0 && len(lanes) < rangesAhead; routes = routes[1:] {
 			l, sp := &lane{blocks: make(chan change.Block)}, routes[0].span
 			lanes = append(lanes, l)

@@ -94,7 +94,7 @@ type capture struct {
 // Open implements cursor.Opener.
 func (c *capture) Open(req cursor.Request) cursor.Cursor { return c.cursors.Open(req) }
 
-func (c *capture) checkpoint(keys span.Span) timestamp.TS { return c.intake.Oldest(keys).Resolved }
+func (c *capture) checkpoint(keys span.Set) timestamp.TS { return c.cursors.Oldest(keys).Resolved }
 
 func (c *capture) run(ctx context.Context) (err error) {
 	cluster, err := c.awaitCluster(ctx)

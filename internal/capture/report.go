@@ -60,7 +60,7 @@ func (c *capture) registerMetrics() {
 	shard, cursors := c.shard.Stats, c.cursors.Stats
 
 	gauge("checkpoint_timestamp_seconds", "The checkpoint, as Unix time.",
-		func() float64 { return seconds(c.checkpoint(span.Span{})) })
+		func() float64 { return seconds(c.checkpoint(span.Set{})) })
 	gauge("log_oldest_timestamp_seconds", "Where the log begins, as Unix time. Older changes come from the stores.",
 		func() float64 { return seconds(shard().Log.Oldest) })
 	gauge("memory_budget_bytes", "The value of --memory.", func() float64 { return float64(c.cfg.Memory) })

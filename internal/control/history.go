@@ -129,11 +129,11 @@ func (s *server) getAudit(w http.ResponseWriter, r *http.Request) error {
 	defer release()
 	ctx, cancel := context.WithTimeout(r.Context(), auditTimeout)
 	defer cancel()
-	sum, err := s.audits.Sum(ctx, backfill.Keys{Span: keys, Partition: partition}, from, until)
+	sum, err := s.audits.Sum(ctx, backfill.Keys{Set: keys, Partition: partition}, from, until)
 	if old, ok := errors.AsType[*timestamp.TooOldError](err); ok {
 		return httpapi.ResumeTooOld(from, old.Horizon)
 	}
-	if err != nil && node.CheckKeys(r.Context(), span.Span{}) != nil {
+	if err != nil && node.CheckKeys(r.Context(), span.Set{}) != nil {
 		err = errors.New("the stores cannot answer now; an admin's certificate is told why") // It may quote keys.
 	}
 	return answer(w, adminapi.Audit{Count: sum.Count, Digest: fmt.Sprintf("%016x", sum.Digest)}, err)

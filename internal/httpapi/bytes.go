@@ -153,18 +153,23 @@ func (p *Params) decode(name, text string) []byte {
 	return b
 }
 
-// KeyFilter reads prefix, or start and end, and partition. With none of them
-// it returns every key.
-func (p *Params) KeyFilter() (span.Span, change.Partition) {
-	prefix, hasPrefix := p.Bytes("prefix")
+// KeyFilter reads a query's prefixes, or start and end, and partition. With none
+// of them it returns every key.
+func (p *Params) KeyFilter() (span.Set, change.Partition) {
+	prefixes := p.repeated("prefix")
+	for _, encoded := range p.repeated("prefix" + base64Suffix) {
+		prefixes = append(prefixes, p.decode("prefix", string(encoded)))
+	}
 	start, hasStart := p.Bytes("start")
 	end, hasEnd := p.Bytes("end")
-	keys := span.Span{Start: start, End: end}
+	keys := span.Only(span.Span{Start: start, End: end})
 	switch {
-	case hasPrefix && (hasStart || hasEnd):
+	case len(prefixes) > 0 && (hasStart || hasEnd):
 		p.Fail("give prefix, or start and end, not both")
-	case hasPrefix:
-		keys = span.Prefix(prefix)
+	case len(prefixes) > span.MaxPrefixes:
+		p.Fail("prefix is given %d times, which is over the limit of %d", len(prefixes), span.MaxPrefixes)
+	case len(prefixes) > 0:
+		keys = span.Prefixes(prefixes...)
 	case keys.Empty():
 		p.Fail("end must be above start")
 	}

@@ -23,7 +23,7 @@ func serve(method, target, body string) *httptest.ResponseRecorder {
 		if err := p.Err(); err != nil {
 			return err
 		}
-		fmt.Fprint(w, from, keys, partition, before)
+		fmt.Fprint(w, from, keys.Spans(), partition, before)
 		return nil
 	})
 	m.Route("POST /split", func(w http.ResponseWriter, r *http.Request) error {
@@ -50,9 +50,9 @@ func TestInputIsReadStrictly(t *testing.T) {
 		status        int
 		want          string
 	}{
-		{"GET /feed", "", 200, `0 ["", end) {0 0} false`},
-		{"GET /feed?prefix=a/&partition=1/3&before=true&from=7", "", 200, `7 ["a/", "a0") {1 3} true`},
-		{"GET /feed?start_base64=/w==&from=1970-01-01T00:00:00.001Z", "", 200, `262143 ["\xff", end)`},
+		{"GET /feed", "", 200, `0 [["", end)] {0 0} false`},
+		{"GET /feed?prefix=a/&partition=1/3&before=true&from=7", "", 200, `7 [["a/", "a0")] {1 3} true`},
+		{"GET /feed?start_base64=/w==&from=1970-01-01T00:00:00.001Z", "", 200, `262143 [["\xff", end)]`},
 		{"GET /feed?form=1", "", 400, `unknown parameter "form"`},
 		{"GET /feed?from=1&from=1", "", 400, `"from" is given more than once`},
 		{"GET /feed?from=", "", 400, "from: "},
@@ -61,7 +61,11 @@ func TestInputIsReadStrictly(t *testing.T) {
 		{"GET /feed?before=yes", "", 400, "true or false"},
 		{"GET /feed?prefix=a&start=b", "", 400, "not both"},
 		{"GET /feed?prefix=&end=b", "", 400, "not both"},
-		{"GET /feed?prefix=a&prefix_base64=YQ==", "", 400, "not both"},
+		{"GET /feed?start=a&start_base64=YQ==", "", 400, "not both"},
+		{"GET /feed?prefix=c&prefix=ab&prefix_base64=YQ==&prefix=c", "", 200, `[["a", "b") ["c", "d")]`},
+		{"GET /feed?prefix=a" + strings.Repeat("&prefix=b", 63), "", 200, `[["a", "b") ["b", "c")]`},
+		{"GET /feed?prefix_base64=YQ==" + strings.Repeat("&prefix=b", 64), "", 400, "limit of 64"},
+		{"GET /feed?start=a&start=b", "", 400, `"start" is given more than once`},
 		{"GET /feed?prefix_base64=YQ", "", 400, "padded base64"},
 		{"GET /feed?start=b&end=b", "", 400, "above start"},
 		{"GET /feed?partition=3/3", "", 400, "I/N"},

@@ -29,7 +29,7 @@ const bodyTimeout = 30 * time.Second
 //		return err
 //	}
 type Params struct {
-	values map[string][]byte // Text from a query, JSON from a body.
+	values map[string][][]byte // Text from a query, JSON from a body.
 	isJSON bool
 	asked  map[string]bool
 	err    error
@@ -37,7 +37,7 @@ type Params struct {
 
 // Query reads the request's query string.
 func Query(r *http.Request) *Params {
-	p := &Params{values: map[string][]byte{}, asked: map[string]bool{}}
+	p := &Params{values: map[string][][]byte{}, asked: map[string]bool{}}
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		p.Fail("malformed query: %v", err)
@@ -53,7 +53,7 @@ func Query(r *http.Request) *Params {
 // Body reads the request's body, a JSON object of at most maxBytes. The
 // request may have no query. A field that is null counts as left out.
 func Body(w http.ResponseWriter, r *http.Request, maxBytes int64) *Params {
-	p := &Params{values: map[string][]byte{}, asked: map[string]bool{}, isJSON: true}
+	p := &Params{values: map[string][][]byte{}, asked: map[string]bool{}, isJSON: true}
 	rc := http.NewResponseController(w)
 	_ = rc.SetReadDeadline(time.Now().Add(bodyTimeout)) // Not every writer has a connection.
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBytes))
@@ -89,10 +89,7 @@ func (p *Params) addFields(body []byte) {
 }
 
 func (p *Params) add(name string, value []byte) {
-	if _, twice := p.values[name]; twice {
-		p.Fail("%q is given more than once", name)
-	}
-	p.values[name] = value
+	p.values[name] = append(p.values[name], value)
 }
 
 // Fail makes Err a 400 with this message, unless something failed earlier.
@@ -126,13 +123,25 @@ func (p *Params) Require(names ...string) {
 }
 
 func (p *Params) given(name string) bool {
-	v, ok := p.values[name]
-	return ok && (!p.isJSON || string(v) != "null")
+	v := p.values[name]
+	return len(v) > 0 && (!p.isJSON || string(v[0]) != "null")
 }
 
+// raw returns an input that takes one value.
 func (p *Params) raw(name string) ([]byte, bool) {
+	values := p.repeated(name)
+	if len(values) == 0 {
+		return nil, false
+	}
+	if len(values) > 1 {
+		p.Fail("%q is given more than once", name)
+	}
+	return values[0], p.given(name)
+}
+
+func (p *Params) repeated(name string) [][]byte {
 	p.asked[name] = true
-	return p.values[name], p.given(name)
+	return p.values[name]
 }
 
 // String returns an input, and whether it was given.

@@ -57,6 +57,8 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 		{capture, "GET /v1/feed?prefix=truck/&snapshot_after=a&" + snapshot, `"truck/1"`},
 		{capture, "GET /v1/feed?prefix=load/&snapshot_after=m&" + snapshot, `"end"`},
 		{control, "GET /v1/audit?prefix=load/&" + interval, `"count":2`},
+		{capture, "GET /v1/feed?prefix=truck/&prefix=load/2&" + interval, `"count":2`},
+		{control, "GET /v1/audit?prefix=truck/&prefix=load/&" + interval, `"count":3`},
 		{capture, "POST /v1/consumers/search/ack", `"search"`},
 		{capture, "POST /v1/consumers/search.3/ack", `"search.3"`},
 		{capture, "GET /v1/consumers", `"consumers"`},
@@ -66,6 +68,9 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 		{capture, "GET /v1/feed?prefix=load&" + interval, ""},
 		{capture, "GET /v1/feed?start=load/&" + interval, ""},
 		{capture, "GET /v1/feed?start=load/&end=truck0&" + interval, ""},
+		{capture, "GET /v1/feed?prefix=load/&prefix=s&prefix=truck/&" + interval, ""},
+		{capture, "GET /v1/feed?prefix=load/&prefix=&" + interval, ""},
+		{control, "GET /v1/audit?prefix=load/&prefix=s&" + interval, ""},
 		{capture, "GET /v1/feed?prefix=s&" + snapshot, ""},
 		{capture, "GET /v1/feed?prefix=load/&consumer=billing&" + interval, ""},
 		{control, "GET /v1/audit?" + interval, ""},
@@ -90,9 +95,13 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 	if sum, err := feed.Audit(c.ctx, from, until, client.Keys{Prefix: []byte("load/")}); err != nil || sum.Count != 2 {
 		t.Errorf("its own audit over gRPC: %v, %v", sum, err)
 	}
+	if sum, err := feed.Audit(c.ctx, from, until, client.Keys{Prefixes: [][]byte{[]byte("load/"), []byte("truck/")}}); err != nil || sum.Count != 3 {
+		t.Errorf("the audit of both its prefixes over gRPC: %v, %v", sum, err)
+	}
+	_, oneTooMany := feed.Read(c.ctx, client.Options{Keys: client.Keys{Prefixes: [][]byte{[]byte("load/"), []byte("s")}}})
 	_, read := feed.Read(c.ctx, client.Options{})
 	_, audit := feed.Audit(c.ctx, from, until, client.Keys{})
-	for i, err := range []error{read, audit, feed.Ack(c.ctx, "billing", until), feed.DeleteConsumer(c.ctx, "billing")} {
+	for i, err := range []error{oneTooMany, read, audit, feed.Ack(c.ctx, "billing", until), feed.DeleteConsumer(c.ctx, "billing")} {
 		if refused, ok := errors.AsType[*client.RefusedError](err); !ok || refused.Code != "forbidden" {
 			t.Errorf("gRPC call %d got %v", i, err)
 		}

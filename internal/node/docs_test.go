@@ -35,7 +35,7 @@ func TestTheCommandsOfTheSecurityGuideWork(t *testing.T) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	out, err := cmd.CombinedOutput()
-	if err != nil || !strings.Contains(string(out), "booked") || !strings.Contains(string(out), `may read only within one of the prefixes ["load/"]`) {
+	if err != nil || !strings.Contains(string(out), "booked") || !strings.Contains(string(out), `may read only within the prefixes ["load/"]`) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 }

@@ -44,9 +44,12 @@ func connOf(ctx context.Context) *conn {
 }
 
 // CheckKeys refuses a caller that may not read all of keys.
-func CheckKeys(ctx context.Context, keys span.Span) error {
-	if caller := Caller(ctx); !caller.MayRead(keys) {
-		return httpapi.Forbidden("%s may read only within one of the prefixes %q: ask for one with prefix", caller, caller.Prefixes)
+func CheckKeys(ctx context.Context, keys span.Set) error {
+	caller := Caller(ctx)
+	for _, sp := range keys.Spans() {
+		if !caller.MayRead(sp) {
+			return httpapi.Forbidden("%s may read only within the prefixes %q, and not %s: ask for them with prefix", caller, caller.Prefixes, sp)
+		}
 	}
 	return nil
 }

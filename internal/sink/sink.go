@@ -23,6 +23,8 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -74,18 +76,14 @@ func (cfg Config) Check() error {
 	switch {
 	case !validName.MatchString(cfg.Name):
 		return fmt.Errorf("the name %q must be 1 to 48 letters, digits, dashes or underscores", cfg.Name)
-	case len(cfg.Keys.Prefix) > 0 && len(cfg.Keys.Start)+len(cfg.Keys.End) > 0:
-		return errors.New("give either a prefix, or a start and an end")
 	case cfg.From != nil && cfg.Until != nil && *cfg.Until < *cfg.From:
 		return errors.New("until lies below from")
-	case cfg.Tables != nil && len(cfg.Keys.Prefix)+len(cfg.Keys.Start)+len(cfg.Keys.End) > 0:
+	case cfg.Tables != nil && len(cfg.Keys.AllPrefixes())+len(cfg.Keys.Start)+len(cfg.Keys.End) > 0:
 		return errors.New("the tables file selects the keys, so give no prefix, start or end with it")
-	case cfg.Tables != nil && len(cfg.Tables.Tables) > 1:
-		return errors.New("a feed has one prefix, so the tables file may have only one table")
 	case cfg.Interval < 0:
 		return errors.New("the interval is negative")
 	}
-	return nil
+	return cfg.Keys.Check()
 }
 
 // Consumer returns the name under which the sink acknowledges its checkpoints.
@@ -137,13 +135,14 @@ func run(ctx context.Context, feed Feed, read func(context.Context, client.Optio
 	}
 	cfg.Keys.Partition.Of = max(cfg.Keys.Partition.Of, 1)
 	if cfg.Tables != nil {
-		cfg.Keys.Prefix = cfg.Tables.Tables[0].Prefix
+		for _, table := range cfg.Tables.Tables {
+			cfg.Keys.Prefixes = append(cfg.Keys.Prefixes, table.Prefix)
+		}
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	keys := cfg.Keys
 	r := &runner{
 		cfg: cfg, feed: feed, read: read, destination: d, metrics: newMetrics(cfg.Metrics), owner: rand.Text(),
-		settings: fmt.Sprintf("partitions=%d prefix=%q start=%q end=%q %s", keys.Partition.Of, keys.Prefix, keys.Start, keys.End, d.Needs().Settings),
+		settings: describeKeys(cfg.Keys) + " " + d.Needs().Settings,
 	}
 	if cfg.Tables != nil {
 		r.settings, r.columns = r.settings+" tables="+cfg.Tables.Settings(), cfg.Tables.Definitions()
@@ -170,6 +169,16 @@ func run(ctx context.Context, feed Feed, read func(context.Context, client.Optio
 		})
 	}
 	return tasks.Wait()
+}
+
+// describeKeys is stored with the progress, so that a sink cannot be resumed with
+// other keys. The order in which its prefixes are given does not matter.
+func describeKeys(keys client.Keys) string {
+	var prefixes []string
+	for _, p := range keys.AllPrefixes() {
+		prefixes = append(prefixes, strconv.Quote(string(p)))
+	}
+	return fmt.Sprintf("partitions=%d prefix=%s start=%q end=%q", keys.Partition.Of, cmp.Or(strings.Join(prefixes, ","), `""`), keys.Start, keys.End)
 }
 
 func (r *runner) copyUntilDone(ctx context.Context) error {

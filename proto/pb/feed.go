@@ -1,6 +1,8 @@
 package pb
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -31,8 +33,21 @@ func (p *FeedPartition) Decode() change.Partition {
 	return change.Partition{Index: p.GetIndex(), Of: p.GetOf()}
 }
 
-// Span returns the bounds of the keys.
-func (k *FeedKeys) Span() span.Span { return span.Span{Start: k.GetStart(), End: k.GetEnd()} }
+// Set returns the keys, without regard to the partition.
+func (k *FeedKeys) Set() (span.Set, error) {
+	bounds, prefixes := span.Span{Start: k.GetStart(), End: k.GetEnd()}, k.GetPrefixes()
+	switch {
+	case len(prefixes) == 0 && bounds.Empty():
+		return span.Set{}, errors.New("end must be above start")
+	case len(prefixes) == 0:
+		return span.Only(bounds), nil
+	case !bytes.Equal(bounds.Start, bounds.End):
+		return span.Set{}, errors.New("give prefixes, or start and end, not both")
+	case len(prefixes) > span.MaxPrefixes:
+		return span.Set{}, fmt.Errorf("%d prefixes are over the limit of %d", len(prefixes), span.MaxPrefixes)
+	}
+	return span.Prefixes(prefixes...), nil
+}
 
 // NewFeedSum encodes s.
 func NewFeedSum(s change.Sum) *FeedSum { return &FeedSum{Count: s.Count, Digest: s.Digest} }

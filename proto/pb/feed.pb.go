@@ -77,13 +77,18 @@ func (x *FeedPartition) GetOf() uint32 {
 	return 0
 }
 
-// FeedKeys selects the keys from start, inclusive, to end, exclusive, that are
-// in the partition. An empty end means no upper bound.
+// FeedKeys selects the keys of the partition that lie between two bounds, or
+// else begin with any of some prefixes.
 type FeedKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Partition     *FeedPartition         `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Start is inclusive and end exclusive. An empty end means no upper bound.
+	Start     []byte         `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End       []byte         `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Partition *FeedPartition `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	// At most 64, which may overlap. With these, start and end must be equal.
+	// Set both to any one key, and a node too old to know this field refuses the
+	// request, where it would otherwise answer with every key.
+	Prefixes      [][]byte `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +140,13 @@ func (x *FeedKeys) GetEnd() []byte {
 func (x *FeedKeys) GetPartition() *FeedPartition {
 	if x != nil {
 		return x.Partition
+	}
+	return nil
+}
+
+func (x *FeedKeys) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
 	}
 	return nil
 }
@@ -1284,11 +1296,12 @@ const file_feed_proto_rawDesc = "" +
 	"feed.proto\x12\frangefeed.v1\"5\n" +
 	"\rFeedPartition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x0e\n" +
-	"\x02of\x18\x02 \x01(\rR\x02of\"m\n" +
+	"\x02of\x18\x02 \x01(\rR\x02of\"\x89\x01\n" +
 	"\bFeedKeys\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
-	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\"\x86\x03\n" +
+	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\x86\x03\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +

@@ -37,7 +37,7 @@ type Request struct {
 	From timestamp.TS
 	// Until is timestamp.Max for a feed without end. It may lie in the future.
 	Until     timestamp.TS
-	Span      span.Span
+	Keys      span.Set
 	Partition change.Partition
 	Order     Order
 }
@@ -76,7 +76,7 @@ type Cursor interface {
 	// ctx.Err() and the cursor stays usable with no work lost, so a deadline
 	// can time heartbeats. Any other error is final.
 	Next(ctx context.Context) (Batch, error)
-	// HeldBy returns what holds back the checkpoint of the request's span, or
+	// HeldBy returns what holds back the checkpoint of the request's keys, or
 	// nil if that is not known or the cursor is only replaying.
 	HeldBy() *Blocker
 	// Close releases the cursor.

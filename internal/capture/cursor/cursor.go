@@ -24,7 +24,7 @@ type cursor struct {
 	source            *Source
 	shard             *shard.Shard
 	req               Request
-	limited, filtered bool // To a span; to a span or a partition.
+	limited, filtered bool // To some spans; to those or a partition.
 
 	at         change.Position
 	checkpoint timestamp.TS
@@ -32,7 +32,7 @@ type cursor struct {
 
 	offset   log.Offset   // Saves a seek.
 	gapEnd   timestamp.TS // Of the gap that the cursor is in, or 0.
-	resolved timestamp.TS // The checkpoint of req.Span, as last polled.
+	resolved timestamp.TS // The checkpoint of req.Keys, as last polled.
 	replay   replay
 	early    *early // Nil for ByCommit.
 
@@ -91,7 +91,7 @@ func (c *cursor) polled() <-chan time.Time {
 }
 
 func (c *cursor) lookAtFrontier() {
-	c.resolved = c.source.cfg.Subscription.Oldest(c.req.Span).Resolved
+	c.resolved = c.source.Oldest(c.req.Keys).Resolved
 	if c.early != nil {
 		c.early.mayRaise = true
 	}
@@ -110,8 +110,8 @@ func (c *cursor) step() (batch Batch, more bool) {
 		c.widen()
 	}
 	if c.gapEnd = r.GapEnd; r.GapEnd != 0 {
-		// A scan beyond the span's checkpoint would only hold memory and wait.
-		until := min(r.GapEnd, c.req.Until, c.source.cfg.Subscription.Oldest(c.req.Span).Resolved)
+		// A scan beyond the keys' checkpoint would only hold memory and wait.
+		until := min(r.GapEnd, c.req.Until, c.source.Oldest(c.req.Keys).Resolved)
 		if until > c.at.Complete() {
 			c.startSlice(until)
 			return Batch{}, false
@@ -174,7 +174,7 @@ func (c *cursor) readPending() (batch Batch, more bool) {
 }
 
 func (c *cursor) wants(r change.Record) bool {
-	return !c.filtered || c.req.Span.Contains(r.Key()) && c.req.Partition.Contains(r.Key())
+	return !c.filtered || c.req.Keys.Contains(r.Key()) && c.req.Partition.Contains(r.Key())
 }
 
 // takeFrame is take for the log, whose frames can mostly be passed on unopened.
@@ -226,7 +226,7 @@ func (c *cursor) moveTo(through change.Position, changes change.Block) Batch {
 }
 
 func (c *cursor) HeldBy() *Blocker {
-	st := c.source.cfg.Subscription.Oldest(c.req.Span)
+	st := c.source.Oldest(c.req.Keys)
 	// A subscription begins at the end of a gap, resolved that far or not.
 	if st.Resolved > max(c.checkpoint, c.gapEnd) {
 		return nil

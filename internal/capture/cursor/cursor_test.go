@@ -128,7 +128,7 @@ func TestOtherKeysKeepTheirCheckpointsWhileARangeIsStuck(t *testing.T) {
 	for name, disk := range map[string]int64{"spilled": 1 << 20, "given up": 4 << 10} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, disk)
-			others := Request{From: w.now, Span: span.Span{Start: []byte("b")}}
+			others := Request{From: w.now, Keys: span.Only(span.Span{Start: []byte("b")})}
 			live, all := w.read(others), w.read(Request{From: w.now})
 			for range 100 {
 				w.traffic(10, 1, 2, 3)
@@ -145,6 +145,26 @@ func TestOtherKeysKeepTheirCheckpointsWhileARangeIsStuck(t *testing.T) {
 			w.settle()
 			all.mustReach(w.now)
 		})
+	}
+}
+
+func TestAStuckRangeHoldsSeveralPrefixesOnlyIfOneIsInIt(t *testing.T) {
+	w := newWorld(t, 1<<20)
+	from := w.now
+	around, among := w.read(Request{From: from, Keys: prefixes("a", "d")}), w.read(Request{From: from, Keys: prefixes("a", "c1", "d")})
+	w.traffic(10, 0, 1, 3)
+	around.mustReach(w.now)
+	among.mustReach(from)
+	if hold := among.HeldBy(); hold == nil || !hold.Laggard.Span().Equal(rangeSpan(2)) {
+		t.Errorf("held by %v, want the third range", hold)
+	}
+
+	// Nor does a replay ask the stores for the keys between the prefixes.
+	w.subscribe(w.now)
+	w.silent = []byte("c")
+	w.read(Request{From: from, Keys: prefixes("a", "d")}).mustReach(w.now)
+	if w.scanned == 0 {
+		t.Error("nothing was replayed")
 	}
 }
 
@@ -217,7 +237,7 @@ func TestScansThatWaitForAQuorumMakeWayForOthers(t *testing.T) {
 	for w.source.Stats().ReplayWaiters == 0 {
 		runtime.Gosched()
 	}
-	w.read(Request{From: from, Span: rangeSpan(1)}).mustReach(w.now)
+	w.read(Request{From: from, Keys: rangeKeys(1)}).mustReach(w.now)
 }
 
 func TestDeadlineLeavesTheCursorUsable(t *testing.T) {
@@ -245,7 +265,7 @@ func TestReadersAreWokenByARunningShard(t *testing.T) {
 		}
 	})
 	const commits = 3000
-	for _, req := range []Request{{}, {Order: ByKey}, {Span: rangeSpan(2)}, {Span: rangeSpan(1), Order: ByKey}} {
+	for _, req := range []Request{{}, {Order: ByKey}, {Keys: rangeKeys(2)}, {Keys: rangeKeys(1), Order: ByKey}} {
 		req.From, req.Until = w.now, w.now+commits*tick
 		r := w.read(req)
 		reading.Go(func() {

@@ -18,16 +18,21 @@ func FuzzEveryCursorKeepsItsPromises(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		rng := rand.New(rand.NewPCG(seed, 0))
-		s := &story{world: newWorld(t, []int64{2 << 10, 16 << 10, 1 << 20}[rng.IntN(3)]), rng: rng, stuck: -1}
-		for range 600 {
-			s.step()
-		}
-		s.settle()
-		for _, r := range s.readers {
-			r.mustReach(max(min(s.now, r.req.Until), r.req.From))
-		}
+		play(t, seed, rangeKeys(0), rangeKeys(3), prefixes("b1"), span.Only(span.Span{Start: []byte("a3"), End: []byte("c2")}))
+		play(t, seed, prefixes("a", "d"), prefixes("b1", "b3", "c"), prefixes("d2", "a1", "a12", "c4", "a1"))
 	})
+}
+
+func play(t *testing.T, seed uint64, subsets ...span.Set) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	s := &story{world: newWorld(t, []int64{2 << 10, 16 << 10, 1 << 20}[rng.IntN(3)]), rng: rng, stuck: -1, subsets: subsets}
+	for range 600 {
+		s.step()
+	}
+	s.settle()
+	for _, r := range s.readers {
+		r.mustReach(max(min(s.now, r.req.Until), r.req.From))
+	}
 }
 
 type story struct {
@@ -35,6 +40,7 @@ type story struct {
 	rng     *rand.Rand
 	stuck   int
 	readers []*reader
+	subsets []span.Set // What a reader may ask for, other than every key.
 }
 
 func (s *story) step() {
@@ -88,7 +94,7 @@ func (s *story) addReader() {
 		req.Until = req.From + timestamp.TS(s.rng.IntN(300))*tick/2
 	}
 	if s.rng.IntN(2) == 0 {
-		req.Span = []span.Span{rangeSpan(0), rangeSpan(3), span.Prefix([]byte("b1")), {Start: []byte("a3"), End: []byte("c2")}}[s.rng.IntN(4)]
+		req.Keys = s.subsets[s.rng.IntN(len(s.subsets))]
 	}
 	if s.rng.IntN(4) == 0 {
 		req.Partition = change.Partition{Index: 1, Of: 2}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -89,7 +90,7 @@ func (c *cursor) startSlice(until timestamp.TS) {
 	r.width = cmp.Or(r.width, firstWidth)
 	q := query{
 		reader: r.standing,
-		keys:   backfill.Keys{Span: c.req.Span, Partition: c.req.Partition},
+		keys:   backfill.Keys{Set: c.req.Keys, Partition: c.req.Partition},
 		after:  c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants,
 	}
 	if own := c.shard.Partition(); own.Of > 1 {
@@ -97,15 +98,17 @@ func (c *cursor) startSlice(until timestamp.TS) {
 	}
 	switch {
 	case c.at.Inside():
-		q.keys.Span.Start, q.through = c.at.Key, change.Position{TS: c.at.TS}
+		rest := span.Span{Start: c.at.Key}
+		q.through = change.Position{TS: c.at.TS}
 		for len(r.bounds) > 0 && (change.Position{TS: r.boundsTS, Key: r.bounds[0]}).Compare(c.at) <= 0 {
 			r.bounds = r.bounds[1:]
 		}
 		q.sample = r.boundsTS != c.at.TS
 		if n := max(r.maxBytes*3/4/c.source.sampleBytes(), 1); n <= len(r.bounds) {
 			q.through.Key = r.bounds[n-1]
-			q.keys.Span.End = append(q.through.Key[:len(q.through.Key):len(q.through.Key)], 0)
+			rest.End = span.Key(q.through.Key).End
 		}
+		q.keys.Set = q.keys.Set.Intersect(rest)
 	case r.width < until-c.at.TS:
 		q.through.TS = c.at.TS + r.width
 	}

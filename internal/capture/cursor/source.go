@@ -88,7 +88,7 @@ func (s *Source) Open(req Request) Cursor {
 		source: s, shard: s.cfg.Shard, req: req,
 		at: change.Position{TS: req.From}, checkpoint: req.From,
 		buf:     make([]byte, 0, s.cfg.Shard.BlockBytes()+log.FrameHeaderBytes),
-		limited: !req.Span.Equal(span.Span{}),
+		limited: !req.Keys.Whole(),
 	}
 	c.replay.standing.opened = s.opened.Add(1)
 	if req.Partition.Of <= 1 || req.Partition == c.shard.Partition() {
@@ -101,6 +101,18 @@ func (s *Source) Open(req Request) Cursor {
 	}
 	s.cursors.Add(1)
 	return c
+}
+
+// Oldest returns those of keys that are furthest behind. Their timestamp is the
+// checkpoint of keys, for which the ranges between the spans do not matter.
+func (s *Source) Oldest(keys span.Set) frontier.Status {
+	oldest := frontier.Status{Resolved: timestamp.Max}
+	for _, sp := range keys.Spans() {
+		if st := s.cfg.Subscription.Oldest(sp); st.Resolved < oldest.Resolved {
+			oldest = st
+		}
+	}
+	return oldest
 }
 
 // countByKey keeps the stores eager for as long as anyone gains by it.

@@ -100,6 +100,16 @@ func rangeSpan(i int) (sp span.Span) {
 	return sp
 }
 
+func rangeKeys(i int) span.Set { return span.Only(rangeSpan(i)) }
+
+func prefixes(each ...string) span.Set {
+	var all [][]byte
+	for _, p := range each {
+		all = append(all, []byte(p))
+	}
+	return span.Prefixes(all...)
+}
+
 // commit adds a transaction to the stores. Capture has yet to hear of it.
 func (w *world) commit(valueBytes int, keys ...string) timestamp.TS {
 	w.mu.Lock()
@@ -113,7 +123,7 @@ func (w *world) commit(valueBytes int, keys ...string) timestamp.TS {
 	return w.now
 }
 
-func (w *world) between(sp span.Span, from, until timestamp.TS) (out []change.Record) {
+func (w *world) between(keys span.Set, from, until timestamp.TS) (out []change.Record) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	first, _ := slices.BinarySearchFunc(w.history, from, func(r change.Record, ts timestamp.TS) int {
@@ -126,7 +136,7 @@ func (w *world) between(sp span.Span, from, until timestamp.TS) (out []change.Re
 		if r.TS() > until {
 			break
 		}
-		if sp.Contains(r.Key()) {
+		if keys.Contains(r.Key()) {
 			out = append(out, r)
 		}
 	}
@@ -141,7 +151,7 @@ func inKeyOrder(records []change.Record) []change.Record {
 // send gives capture a range's changes above its watermark, as a catch-up does:
 // by key, and again if they were sent before.
 func (w *world) send(i int) {
-	for _, r := range inKeyOrder(w.between(rangeSpan(i), w.resolved[i], w.now)) {
+	for _, r := range inKeyOrder(w.between(rangeKeys(i), w.resolved[i], w.now)) {
 		// A block with much spare room is copied, and the others are kept.
 		w.must(w.shard.Add(w.t.Context(), make(change.Block, 0, len(r)%3*blockBytes).AppendRecord(r)))
 		w.must(w.shard.Spill())
@@ -206,6 +216,14 @@ func (w *world) Oldest(sp span.Span) frontier.Status {
 	return oldest
 }
 
+func (w *world) resolvedOf(keys span.Set) timestamp.TS {
+	ts := timestamp.Max
+	for _, sp := range keys.Spans() {
+		ts = min(ts, w.Oldest(sp).Resolved)
+	}
+	return ts
+}
+
 func (w *world) Marks() (marks []frontier.Mark) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -224,14 +242,14 @@ func (w *world) Scan(ctx context.Context, keys backfill.Keys, from, until timest
 	if from < horizon {
 		return &timestamp.TooOldError{TS: from, Horizon: horizon}
 	}
-	if w.silent != nil && keys.Span.Contains(w.silent) {
+	if w.silent != nil && keys.Set.Contains(w.silent) {
 		<-ctx.Done()
 		return ctx.Err()
 	}
 	if until > now {
 		return fmt.Errorf("a scan up to %s, which is in the future", until)
 	}
-	for _, r := range inKeyOrder(w.between(keys.Span, from, until)) {
+	for _, r := range inKeyOrder(w.between(keys.Set, from, until)) {
 		if !keys.Partition.Contains(r.Key()) {
 			continue
 		}
@@ -300,8 +318,8 @@ func (r *reader) drain() *reader {
 	return r
 }
 
-func (r *reader) wanted(sp span.Span, from, until timestamp.TS) []change.Record {
-	return slices.DeleteFunc(r.w.between(sp, from, until), func(c change.Record) bool { return !r.req.Partition.Contains(c.Key()) })
+func (r *reader) wanted(keys span.Set, from, until timestamp.TS) []change.Record {
+	return slices.DeleteFunc(r.w.between(keys, from, until), func(c change.Record) bool { return !r.req.Partition.Contains(c.Key()) })
 }
 
 func (r *reader) check(b Batch) {
@@ -313,10 +331,10 @@ func (r *reader) check(b Batch) {
 		r.fatalf("a batch of %d bytes", len(b.Changes))
 	}
 	for c := range change.Block(bytes.Clone(b.Changes)).Records() {
-		if !r.req.Span.Contains(c.Key()) || c.TS() > r.req.Until {
+		if !r.req.Keys.Contains(c.Key()) || c.TS() > r.req.Until {
 			r.fatalf("%q at %s was not asked for", c.Key(), c.TS())
 		}
-		due := r.wanted(span.Key(c.Key()), max(r.checkpoint, r.newest[string(c.Key())]), c.TS())
+		due := r.wanted(span.Only(span.Key(c.Key())), max(r.checkpoint, r.newest[string(c.Key())]), c.TS())
 		if len(due) != 1 || !bytes.Equal(due[0], c) {
 			r.fatalf("%q at %s is not the next of its %d versions due", c.Key(), c.TS(), len(due))
 		}
@@ -329,11 +347,11 @@ func (r *reader) check(b Batch) {
 	if b.Checkpoint == 0 {
 		return
 	}
-	if b.Checkpoint <= r.checkpoint || b.Checkpoint > min(r.req.Until, r.w.Oldest(r.req.Span).Resolved) {
+	if b.Checkpoint <= r.checkpoint || b.Checkpoint > min(r.req.Until, r.w.resolvedOf(r.req.Keys)) {
 		r.fatalf("checkpoint %s is out of bounds", b.Checkpoint)
 	}
 	var sum change.Sum
-	for _, c := range r.wanted(r.req.Span, r.checkpoint, b.Checkpoint) {
+	for _, c := range r.wanted(r.req.Keys, r.checkpoint, b.Checkpoint) {
 		if r.got[string(c)] == nil {
 			r.fatalf("checkpoint %s came without %q at %s", b.Checkpoint, c.Key(), c.TS())
 		}

@@ -55,7 +55,7 @@ func refusal(err error) error {
 }
 
 // limited reports whether there are keys that the caller may not read.
-func limited(ctx context.Context) bool { return node.CheckKeys(ctx, span.Span{}) != nil }
+func limited(ctx context.Context) bool { return node.CheckKeys(ctx, span.Set{}) != nil }
 
 // discreet keeps the words of the layers below from a limited caller, because
 // they may quote a range's bounds or another's key.

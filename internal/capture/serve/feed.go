@@ -138,7 +138,7 @@ func (f *feed) sendMerged(ctx context.Context) error {
 	o := client.Options{
 		From:     &r.From,
 		Until:    &r.Until,
-		Keys:     client.Keys{Start: r.Span.Start, End: r.Span.End, Partition: r.Partition},
+		Keys:     r.clientKeys(),
 		Before:   r.before,
 		Consumer: r.consumer,
 	}

@@ -43,11 +43,15 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 		return grpcError(httpapi.BadRequest("the client reads version %d of the feed, and this node serves version %d; upgrade the older one",
 			m.GetVersion(), pb.FeedVersion))
 	}
+	keys, err := m.GetKeys().Set()
+	if err != nil {
+		return grpcError(httpapi.BadRequest("%v", err))
+	}
 	r := request{
 		Request: cursor.Request{
 			From:      timestamp.TS(m.GetFrom()),
 			Until:     timestamp.Max,
-			Span:      m.GetKeys().Span(),
+			Keys:      keys,
 			Partition: m.GetKeys().GetPartition().Decode(),
 		},
 		hasFrom:       m.From != nil,
@@ -65,7 +69,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 	if m.GetKeyOrder() {
 		r.Order = cursor.ByKey
 	}
-	if e := s.ended(stream.Context(), s.read(stream.Context(), r, grpcWire{s.Server, stream, r.Span})); e != nil {
+	if e := s.ended(stream.Context(), s.read(stream.Context(), r, grpcWire{s.Server, stream, r.Keys})); e != nil {
 		return grpcError(e)
 	}
 	return stream.Send(&pb.FeedBatch{End: true})
@@ -74,7 +78,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 type grpcWire struct {
 	*Server
 	stream grpc.ServerStreamingServer[pb.FeedBatch]
-	keys   span.Span
+	keys   span.Set
 }
 
 func (w grpcWire) begin(from timestamp.TS) error {
@@ -143,9 +147,9 @@ func (s service) Describe(ctx context.Context, req *pb.FeedDescribeRequest) (*pb
 	if err := s.checkCluster(ctx); err != nil {
 		return nil, grpcError(err)
 	}
-	keys := req.GetKeys().Span()
-	if keys.Empty() || node.CheckKeys(ctx, keys) != nil {
-		keys = span.Span{}
+	keys, err := req.GetKeys().Set()
+	if err != nil || node.CheckKeys(ctx, keys) != nil {
+		keys = span.Set{}
 	}
 	view, _ := s.cfg.Control.View()
 	m := &pb.FeedNode{Address: s.node.Addr, Shard: pb.NewFeedPartition(s.cfg.Shard), Checkpoint: uint64(s.checkpoint(keys)), ClusterId: view.ClusterID}
@@ -163,10 +167,14 @@ func (s service) Now(ctx context.Context, _ *pb.FeedNowRequest) (*pb.FeedNowResp
 }
 
 func (s service) Audit(ctx context.Context, m *pb.FeedAuditRequest) (*pb.FeedSum, error) {
+	keys, err := m.GetKeys().Set()
+	if err != nil {
+		return nil, grpcError(httpapi.BadRequest("%v", err))
+	}
 	r := request{hasFrom: true, Request: cursor.Request{
 		From:      timestamp.TS(m.GetFrom()),
 		Until:     timestamp.TS(m.GetUntil()),
-		Span:      m.GetKeys().Span(),
+		Keys:      keys,
 		Partition: m.GetKeys().GetPartition().Decode(),
 	}}
 	sum, err := s.audit(ctx, &r)

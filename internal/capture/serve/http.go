@@ -33,7 +33,7 @@ func parseQuery(r *http.Request) (request, error) {
 	if req.Until, given = p.Timestamp("until"); !given {
 		req.Until = timestamp.Max
 	}
-	req.Span, req.Partition = p.KeyFilter()
+	req.Keys, req.Partition = p.KeyFilter()
 	req.snapshotAfter, _ = p.Bytes("snapshot_after")
 	if req.consumer, given = p.String("consumer"); given && req.consumer == "" {
 		p.Fail("consumer must not be empty")

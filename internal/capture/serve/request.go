@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -34,7 +35,21 @@ type request struct {
 	remote string
 }
 
-func (r *request) keys() backfill.Keys { return backfill.Keys{Span: r.Span, Partition: r.Partition} }
+func (r *request) keys() backfill.Keys { return backfill.Keys{Set: r.Keys, Partition: r.Partition} }
+
+// clientKeys returns r's keys as a client asks for them. Several spans can only
+// have come from prefixes, each of which is the start of its span.
+func (r *request) clientKeys() client.Keys {
+	keys, spans := client.Keys{Partition: r.Partition}, r.Keys.Spans()
+	if len(spans) == 1 {
+		keys.Start, keys.End = spans[0].Start, spans[0].End
+		return keys
+	}
+	for _, sp := range spans {
+		keys.Prefixes = append(keys.Prefixes, sp.Start)
+	}
+	return keys
+}
 
 // check finds the mistakes that need no knowledge of the cluster.
 func (r *request) check() error {
@@ -51,15 +66,8 @@ func (r *request) check() error {
 			return err
 		}
 	}
-	return checkKeys(r.keys())
-}
-
-func checkKeys(k backfill.Keys) error {
-	switch {
-	case k.Span.Empty():
-		return httpapi.BadRequest("end must be above start")
-	case k.Partition.Index >= max(k.Partition.Of, 1):
-		return httpapi.BadRequest("partition %d/%d does not exist: they count from 0", k.Partition.Index, k.Partition.Of)
+	if p := r.Partition; p.Index >= max(p.Of, 1) {
+		return httpapi.BadRequest("partition %d/%d does not exist: they count from 0", p.Index, p.Of)
 	}
 	return nil
 }
@@ -72,7 +80,7 @@ func (r *request) authorize(ctx context.Context) error {
 			return err
 		}
 	}
-	return node.CheckKeys(ctx, r.Span)
+	return node.CheckKeys(ctx, r.Keys)
 }
 
 // admit checks r and settles where it starts.

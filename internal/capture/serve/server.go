@@ -57,7 +57,7 @@ type Config struct {
 	// Shard is the keys that Cursors yields.
 	Shard change.Partition
 	// Checkpoint returns the node's checkpoint of some keys.
-	Checkpoint func(span.Span) timestamp.TS
+	Checkpoint func(span.Set) timestamp.TS
 	// Started is closed once Cursors and Checkpoint may be used.
 	Started <-chan struct{}
 	// History defaults to a client of the stores that reads in small pieces.
@@ -150,7 +150,7 @@ func (s *Server) Close() {
 }
 
 // checkpoint is 0 until the node has started.
-func (s *Server) checkpoint(keys span.Span) timestamp.TS {
+func (s *Server) checkpoint(keys span.Set) timestamp.TS {
 	select {
 	case <-s.cfg.Started:
 		return s.cfg.Checkpoint(keys)

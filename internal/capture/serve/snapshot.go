@@ -10,6 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // maxMilestones bounds the range boundaries that a snapshot keeps to measure
@@ -65,7 +66,7 @@ func (s *snapshot) turn(ctx context.Context, length time.Duration) (done bool, e
 	defer end()
 	keys := s.req.keys()
 	if len(s.after) > 0 {
-		keys.Span = keys.Span.Intersect(span.Span{Start: span.Key(s.after).End})
+		keys.Set = keys.Set.Intersect(span.Span{Start: span.Key(s.after).End})
 	}
 	var sendErr error
 	err = s.cfg.History.Rows(turn, keys, s.req.From, func(rows change.Block) error {
@@ -109,7 +110,16 @@ func (s *snapshot) progress(ctx context.Context) *client.Progress {
 func (s *snapshot) findMilestones(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, s.cfg.Heartbeat)
 	defer cancel()
-	ranges, _ := s.cfg.Control.Ranges(ctx, s.req.Span) // Without them, progress is only a key.
+	var ranges []*pb.RangeState
+	for _, sp := range s.req.Keys.Spans() {
+		found, err := s.cfg.Control.Ranges(ctx, sp)
+		if err != nil {
+			return // Without them, progress is only a key.
+		}
+		ranges = append(ranges, found...)
+	}
+	// Neighbouring prefixes may share a range.
+	ranges = slices.CompactFunc(ranges, func(a, b *pb.RangeState) bool { return a.GetRange().Span().Equal(b.GetRange().Span()) })
 	s.ranges = uint64(len(ranges))
 	for i := 0; i < len(ranges); i += len(ranges)/maxMilestones + 1 {
 		s.milestones = append(s.milestones, milestone{bytes.Clone(ranges[i].GetRange().GetStart()), uint64(i)})

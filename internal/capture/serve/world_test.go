@@ -89,7 +89,7 @@ func (w *world) changes(keys backfill.Keys, from, until timestamp.TS) []change.R
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(w.history), func(r change.Record) bool {
-		return r.TS() <= from || r.TS() > until || !keys.Span.Contains(r.Key()) || !keys.Partition.Contains(r.Key())
+		return r.TS() <= from || r.TS() > until || !keys.Set.Contains(r.Key()) || !keys.Partition.Contains(r.Key())
 	})
 }
 
@@ -205,7 +205,7 @@ func (w *world) Previous(ctx context.Context, changes []change.Record) ([][]byte
 	}
 	values, size := make([][]byte, len(changes)), 0
 	for i, r := range changes {
-		if older := w.changes(backfill.Keys{Span: span.Key(r.Key())}, 0, r.TS()-1); len(older) > 0 && !older[len(older)-1].Change().Delete {
+		if older := w.changes(backfill.Keys{Set: span.Only(span.Key(r.Key()))}, 0, r.TS()-1); len(older) > 0 && !older[len(older)-1].Change().Delete {
 			values[i] = older[len(older)-1].Change().Value
 		}
 		if size += len(values[i]); size > 1<<20 && len(changes) > 1 {
@@ -274,10 +274,10 @@ func (f *front) heard() timestamp.TS {
 	return f.tick()
 }
 
-func (f *front) checkpoint(keys span.Span) timestamp.TS {
+func (f *front) checkpoint(keys span.Set) timestamp.TS {
 	ts := f.heard()
 	f.locked(func() {
-		if f.stuckAt != 0 && keys.Overlaps(f.stuckKeys) {
+		if f.stuckAt != 0 && !keys.Intersect(f.stuckKeys).Empty() {
 			ts = min(ts, f.stuckAt)
 		}
 	})
@@ -318,7 +318,7 @@ func (c *sliceCursor) Next(ctx context.Context) (cursor.Batch, error) {
 }
 
 func (c *sliceCursor) read() (b cursor.Batch, idle bool) {
-	complete := min(c.checkpoint(c.req.Span), c.req.Until)
+	complete := min(c.checkpoint(c.req.Keys), c.req.Until)
 	limit := complete
 	if c.req.Order == cursor.ByKey {
 		limit = min(c.heard(), c.req.Until)
@@ -326,7 +326,7 @@ func (c *sliceCursor) read() (b cursor.Batch, idle bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for room := 1 + rand.IntN(40); room > 0 && c.next < len(c.history) && c.history[c.next].TS() <= limit; c.next++ {
-		if r := c.history[c.next]; r.TS() > c.at && c.req.Span.Contains(r.Key()) && c.req.Partition.Contains(r.Key()) && c.shard.Contains(r.Key()) {
+		if r := c.history[c.next]; r.TS() > c.at && c.req.Keys.Contains(r.Key()) && c.req.Partition.Contains(r.Key()) && c.shard.Contains(r.Key()) {
 			b.Changes, c.sent = b.Changes.AppendRecord(r), append(c.sent, r)
 			room--
 		}

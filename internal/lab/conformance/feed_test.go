@@ -1,10 +1,12 @@
 package conformance
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +28,7 @@ func TestFeed(t *testing.T) {
 			s.run("live", testLive)
 			s.run("bounds in time", testBoundsInTime)
 			s.run("key filters", testKeyFilters)
+			s.run("several prefixes", testSeveralPrefixes)
 			s.run("bytes", testBytes)
 			s.run("before", testBefore)
 			s.run("snapshot", testSnapshot)
@@ -129,6 +132,60 @@ func testKeyFilters(s site) {
 	}
 }
 
+func testSeveralPrefixes(s site) {
+	// They lie on both sides of range boundaries, overlap, repeat, and one is not text.
+	prefixes := []string{"s/load/", "b/invoice/", "s/load/1", "k/bid/", "b/invoice/", "s/\xff"}
+	var query string
+	var flags []string
+	for _, p := range prefixes[:5] {
+		query, flags = query+"&prefix="+p, append(flags, "--prefix", p)
+	}
+	query, flags = query+"&prefix_base64="+inBase64(prefixes[5]), append(flags, "--prefix-base64", "cy//")
+	wanted := func(e event) bool {
+		return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(e.Key, p) })
+	}
+	keys := []string{"b/invoice", "b/invoice/1", "b/invoice0", "k/bid/1", "l/between", "s/load/1", "s/load/2", "s/load0", "s/\xff\xff"}
+	setAll := func(value string) []event {
+		var pairs []string
+		for _, key := range keys {
+			pairs = append(pairs, key, value)
+		}
+		return only(s.commit(pairs...), wanted)
+	}
+	var rows []event
+	for _, e := range setAll("old") {
+		rows = append(rows, row(e.Key, e.Value))
+	}
+	live := s.feed("%s", query)
+	want := slices.Concat(s.commit("s/load/2", "first"), s.commit("b/invoice/1", "second"), setAll(deleted))
+	from, until := live.from, s.now()
+	s.same(live.past(until), want)
+	query += fmt.Sprintf("&from=%d&until=%d", from, until)
+	s.feed("order=key%s", query).ends(until, want)
+	s.feed("snapshot=true%s", query).ends(until, rows, want)
+	s.feed("snapshot=true&snapshot_after=l%s", query).ends(until, rows[2:], want)
+	odd := func(e event) bool { return xxhash.Sum64String(e.Key)%2 == 1 }
+	s.feed("snapshot=true&partition=1/2%s", query).ends(until, only(rows, odd), only(want, odd))
+	if got := decode[sum](s.call(s.control, "GET /v1/audit?%s", query)); got != sumOf(want) {
+		s.Errorf("the audit is %v, want %v", got, sumOf(want))
+	}
+
+	flags = append(flags, "--from", fmt.Sprint(from), "--until", fmt.Sprint(until))
+	tail := s.streamOf(bytes.NewReader(s.rangefeed(0, append([]string{"tail", "--json", "--snapshot"}, flags...)...)), from)
+	tail.inSnapshot = true
+	tail.ends(until, rows, want)
+	if got := verbJSON[sum](s, append([]string{"audit"}, flags...)...); got != sumOf(want) {
+		s.Errorf("the audit verb printed %v, want %v", got, sumOf(want))
+	}
+
+	// Without its log, the node replays from the stores.
+	s.Captures[0].Stop()
+	s.must(os.RemoveAll(s.Captures[0].Dir))
+	s.must(s.Captures[0].Start())
+	s.must(s.Captures[0].WaitHealthy(s.context()))
+	s.feed("%s", query).ends(until, want)
+}
+
 // putEmpty goes through the kv verb, because TiKV's Go client refuses an empty value.
 func (s site) putEmpty(key string) []event {
 	var committed struct{ TS ts }
@@ -228,7 +285,7 @@ func testBadParameters(s site) {
 		"from=", "from=x", "from=-1", "from=1.5", "from=0x10", "from=18446744073709551616", "from=2027-01-01", "from=1&from=1",
 		"from=18446744073709551615", "from=2999-01-01T00:00:00Z", fmt.Sprint("from=", s.now()+60_000<<18),
 		"until=", "until=x", "until=1&from=2", "until=1",
-		"prefix=a&start=a", "prefix=a&end=b", "prefix=a&prefix_base64=YQ==", "prefix_base64=YQ", "prefix_base64=_w==", "start_base64=!",
+		"prefix=a&start=a", "prefix=a&end=b", "start=a&start_base64=YQ==", strings.Repeat("prefix=a&", 65), "prefix_base64=YQ", "prefix_base64=_w==", "start_base64=!",
 		"end=a&start=b", "end=a&start=a",
 		"partition=", "partition=1", "partition=0/0", "partition=2/2", "partition=-1/2", "partition=a/b", "partition=0/2/3", "partition=0/99999999999",
 		"order=", "order=time", "order=KEY", "before=", "before=yes", "snapshot=1", "snapshot_after=a",

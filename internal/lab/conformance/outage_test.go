@@ -22,6 +22,7 @@ func TestARangeWithoutAQuorumHoldsOnlyItsOwnKeys(t *testing.T) {
 	s.place(`transfer {"key":"a","to":3}`)
 	stuck, stores := s.rangeOf("a"), s.status().Stores
 	all, others, byKey := s.feed(""), s.feed("start=m"), s.feed("order=key")
+	beside, among := s.feed("prefix=z&prefix=m"), s.feed("prefix=z&prefix=a")
 	for _, store := range stores[:2] {
 		s.NodeAt(store.Address).Pause()
 	}
@@ -33,6 +34,8 @@ func TestARangeWithoutAQuorumHoldsOnlyItsOwnKeys(t *testing.T) {
 
 	want := s.commit("z", "1")
 	s.same(others.past(want[0].TS), want)
+	s.same(beside.past(want[0].TS), want)
+	among.upTo(func(e event) bool { return e.Type == "heartbeat" && named(e.HeldBy) })
 	s.same([]event{byKey.await("change")}, want)
 	s.feed("start=m&snapshot=true&from=%d&until=%[1]d", want[0].TS).ends(want[0].TS, []event{row("z", "1")})
 	snapshot := s.feed("snapshot=true")
@@ -41,6 +44,7 @@ func TestARangeWithoutAQuorumHoldsOnlyItsOwnKeys(t *testing.T) {
 		s.NodeAt(store.Address).Resume()
 	}
 	s.same(all.past(want[0].TS), want)
+	s.same(among.past(want[0].TS), want)
 	s.same(byKey.past(want[0].TS))
 	s.same(snapshot.past(0), []event{row("z", "1")})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -53,7 +54,7 @@ func (w *world) answers(sh shard, from, until timestamp.TS) (a answers) {
 
 func (n *network) checkReads(c *backfill.Client, sh shard, from, until timestamp.TS) {
 	n.t.Helper()
-	selected := backfill.Keys{Span: sh.span, Partition: sh.partition}
+	selected := backfill.Keys{Set: span.Only(sh.span), Partition: sh.partition}
 	var scanned, rows, sorted change.Block
 	scanErr := c.Scan(n.ctx, selected, from, until, func(b change.Block) error { scanned = append(scanned, b...); return nil })
 	rowsErr := c.Rows(n.ctx, selected, until, func(b change.Block) error { rows = append(rows, b...); return nil })
