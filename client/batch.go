@@ -40,6 +40,10 @@ type Checkpoint struct {
 	TS Timestamp
 	// Sum covers the changes above the previous checkpoint, and at or below TS.
 	Sum
+	// History ties TS to this cluster and to what it held. It is opaque, and
+	// differs from one checkpoint to the next. Save it with TS, and pass it
+	// as Options.History.
+	History string
 }
 
 // A Heartbeat follows each second without a checkpoint. It promises nothing.
@@ -77,6 +81,8 @@ type Batch struct {
 	// Rows are rows of a snapshot.
 	Rows     Block
 	Progress *Progress
+	// History comes with Rows. Save it with them, to resume the snapshot with.
+	History string
 	// Changes may end in mid-transaction, unless a Checkpoint follows.
 	Changes Block
 	// Before, with Options.Before, has a record for each change: a put of the
@@ -143,7 +149,7 @@ func (r *run) add(c, before Record) {
 
 // decodeBatch checks that m's blocks can be read.
 func decodeBatch(m *message) (Batch, error) {
-	b := Batch{Rows: m.GetRows(), Changes: m.GetChanges(), Before: m.GetBefore(), memory: m.memory}
+	b := Batch{Rows: m.GetRows(), History: m.GetHistory(), Changes: m.GetChanges(), Before: m.GetBefore(), memory: m.memory}
 	if err := errors.Join(b.Rows.Check(), b.Changes.Check(), b.Before.Check()); err != nil {
 		return Batch{}, broken("%v", err)
 	}
@@ -154,7 +160,7 @@ func decodeBatch(m *message) (Batch, error) {
 		b.Progress = &Progress{After: p.GetAfter(), RangesDone: p.GetRangesDone(), Ranges: p.GetRanges()}
 	}
 	if c := m.GetCheckpoint(); c != nil {
-		b.Checkpoint = &Checkpoint{TS: Timestamp(c.GetTs()), Sum: c.GetSum().Decode()}
+		b.Checkpoint = &Checkpoint{TS: Timestamp(c.GetTs()), Sum: c.GetSum().Decode(), History: c.GetHistory()}
 	}
 	if m.GetHeartbeat() != nil {
 		h := m.GetHeartbeat().GetHeldBy()

@@ -16,6 +16,7 @@ import (
 // replica and a change in the number of shards.
 type connection struct {
 	from      Timestamp
+	history   string // Of from.
 	addresses []string
 	batches   chan Batch
 	err       error // Set before batches is closed.
@@ -58,8 +59,13 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 		if err != nil {
 			return err
 		}
-		// The first stream settles the default for the others.
-		streams[i], conn.from, req.From = s, s.from, new(uint64(s.from))
+		if i == 0 {
+			// The first stream settles the default for the others. It has checked
+			// the history of all the keys, so they need not.
+			conn.from, conn.history = s.from, s.history
+			req.From, req.History = new(uint64(s.from)), ""
+		}
+		streams[i] = s
 		conn.addresses = append(conn.addresses, node.address)
 	}
 	only := streams[0]

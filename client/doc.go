@@ -25,8 +25,9 @@
 // them into one order under one checkpoint.
 //
 // A Reader ends only for a reason that trying again cannot cure: a bad request,
-// a [*ResumeTooOldError] or a [*BrokenFeedError].
+// a [*ResumeTooOldError], a [*HistoryDivergedError] or a [*BrokenFeedError].
 //
 // To see each change once across restarts of your own process too, store the
-// checkpoint atomically with the changes' effects, and pass it as Options.From.
+// checkpoint's TS and History atomically with the changes' effects, and pass them
+// as Options.From and Options.History.
 package client

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -31,6 +32,17 @@ func (e *ResumeTooOldError) Error() string {
 	return fmt.Sprintf("the resume point is too old: history before %s (%s) was garbage-collected; "+
 		"reload from a snapshot, which runs into the live feed", e.Horizon, e.Horizon.Time().Format(time.RFC3339))
 }
+
+// A HistoryDivergedError refuses a position that the cluster does not hold: it
+// is another cluster, or was restored to an earlier state. What was built from
+// the feed may have changes that the cluster has not. Retrying cannot help: build
+// it afresh, with Options.Snapshot and no From.
+type HistoryDivergedError struct {
+	// Message says how the cluster knows, and what to do.
+	Message string
+}
+
+func (e *HistoryDivergedError) Error() string { return e.Message }
 
 // A BrokenFeedError says that what arrived breaks one of the feed's promises,
 // such as a digest that does not match. Nothing since the last checkpoint can
@@ -71,6 +83,9 @@ func classify(address string, err error) error {
 		if r, ok := detail.(*pb.FeedRefusal); ok {
 			refusal = r
 		}
+	}
+	if refusal.GetCode() == httpapi.CodeHistoryDiverged {
+		return &HistoryDivergedError{Message: s.Message()}
 	}
 	switch s.Code() {
 	case codes.OutOfRange:

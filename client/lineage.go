@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 )
@@ -17,6 +18,7 @@ type lineage struct {
 	// checkpoints are withheld, and withheld is then their sum.
 	resume   Timestamp
 	withheld Sum
+	history  string // Of resume.
 
 	// During a snapshot, every row at or below after has been handed out.
 	inSnapshot bool
@@ -34,6 +36,7 @@ func newLineage(from Timestamp, o Options) *lineage {
 	return &lineage{
 		tally:      tally{keyOrder: o.Order == KeyOrder, checkpoint: from},
 		resume:     from,
+		history:    o.History,
 		inSnapshot: o.Snapshot,
 		after:      o.SnapshotAfter,
 	}
@@ -79,10 +82,13 @@ func (l *lineage) acceptRows(b Batch) error {
 		after = b.Progress.After
 	}
 	l.after = bytes.Clone(after)
-	if len(b.Changes) > 0 || b.Checkpoint != nil && *b.Checkpoint != (Checkpoint{TS: l.resume}) {
+	if len(b.Changes) > 0 || b.Checkpoint != nil && (b.Checkpoint.TS != l.resume || b.Checkpoint.Sum != Sum{}) {
 		return broken("the snapshot at %s did not end with its checkpoint", l.resume)
 	}
-	l.inSnapshot = b.Checkpoint == nil
+	l.history = cmp.Or(b.History, l.history)
+	if b.Checkpoint != nil {
+		l.inSnapshot, l.history = false, b.Checkpoint.History
+	}
 	return nil
 }
 
@@ -139,7 +145,7 @@ func (l *lineage) acceptCheckpoint(c Checkpoint) (*Checkpoint, error) {
 	if c.TS <= l.resume {
 		return nil, broken("checkpoint %s followed checkpoint %s", c.TS, l.resume)
 	}
-	l.resume = c.TS
+	l.resume, l.history = c.TS, c.History
 	c.Sum, l.withheld = c.Plus(l.withheld), Sum{}
 	if l.repeating && c.TS < l.last.TS() {
 		// Another node may cut its checkpoints elsewhere. This one would follow

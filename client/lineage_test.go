@@ -81,7 +81,7 @@ func randomFeed(rng *rand.Rand, history []Record, from Timestamp, order Order) (
 		}
 		if lowest := max(newest, from+1); lowest <= complete && rng.IntN(2) == 0 {
 			ts := lowest + Timestamp(rng.IntN(int(complete-lowest)+1))
-			b.Checkpoint, from = &Checkpoint{ts, sumOf(history, from, ts)}, ts
+			b.Checkpoint, from = &Checkpoint{TS: ts, Sum: sumOf(history, from, ts)}, ts
 		}
 		feed = append(feed, b)
 	}
@@ -195,7 +195,7 @@ func TestMergedShardsEqualOneFeed(t *testing.T) {
 }
 
 func TestMergeChecksEachShardsDigest(t *testing.T) {
-	lost := &scripted{[]Batch{{Checkpoint: &Checkpoint{5, Sum{Count: 1, Digest: 7}}}}, io.EOF}
+	lost := &scripted{[]Batch{{Checkpoint: &Checkpoint{TS: 5, Sum: Sum{Count: 1, Digest: 7}}}}, io.EOF}
 	fine := &scripted{[]Batch{{Checkpoint: &Checkpoint{TS: 5}}}, io.EOF}
 	feed, err := mergeAll([]source{fine, lost}, CommitOrder)
 	if _, ok := errors.AsType[*BrokenFeedError](err); !ok || len(feed) > 0 {
@@ -205,7 +205,7 @@ func TestMergeChecksEachShardsDigest(t *testing.T) {
 
 func TestBrokenPromisesAreCaught(t *testing.T) {
 	a, b := record(11, "a", "1"), record(12, "b", "2")
-	both := &Checkpoint{20, sumOf([]Record{a, b}, 0, 20)}
+	both := &Checkpoint{TS: 20, Sum: sumOf([]Record{a, b}, 0, 20)}
 	for name, tc := range map[string]struct {
 		options Options
 		feed    []Batch

@@ -81,6 +81,10 @@ type Options struct {
 	// From asks for the changes strictly above it; write new(ts). Nil means the
 	// Consumer's acknowledged checkpoint if it has one, and otherwise now.
 	From *Timestamp
+	// History is that of the checkpoint that From came from. With it, a cluster
+	// that does not hold everything up to From refuses with a
+	// [*HistoryDivergedError]. Without it, nothing can tell.
+	History string
 	// Until ends the feed after a checkpoint of exactly this timestamp, which
 	// may lie in the future. Nil means never.
 	Until *Timestamp
@@ -112,6 +116,7 @@ func (o Options) encode() (*pb.FeedRequest, error) {
 		SnapshotAfter: o.SnapshotAfter,
 		SnapshotOnly:  o.Snapshot,
 		Consumer:      o.Consumer,
+		History:       o.History,
 	}
 	if o.From != nil {
 		req.From = new(uint64(*o.From))

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -23,6 +24,7 @@ type Reader struct {
 	from       Timestamp
 	order      Order
 	checkpoint Timestamp
+	history    string // Of checkpoint.
 	batches    chan Batch
 	err        error // Set before batches is closed.
 	cancel     context.CancelCauseFunc
@@ -46,7 +48,8 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 		cancel(nil)
 		return nil, err
 	}
-	r.from, r.checkpoint, f.lineage = conn.from, conn.from, newLineage(conn.from, o)
+	o.History = conn.history
+	r.from, r.checkpoint, r.history, f.lineage = conn.from, conn.from, conn.history, newLineage(conn.from, o)
 	go func() {
 		r.err = f.follow(ctx, conn)
 		close(r.batches)
@@ -101,8 +104,9 @@ func (r *Reader) receive(ctx context.Context) (Batch, error) {
 }
 
 func (r *Reader) pass(b Batch) {
+	r.history = cmp.Or(b.History, r.history)
 	if b.Checkpoint != nil {
-		r.checkpoint = b.Checkpoint.TS
+		r.checkpoint, r.history = b.Checkpoint.TS, b.Checkpoint.History
 	}
 }
 
@@ -112,6 +116,9 @@ func (r *Reader) From() Timestamp { return r.from }
 // Checkpoint returns the last checkpoint that the caller has been taken past,
 // or From. Once a snapshot is complete, it is safe to resume from.
 func (r *Reader) Checkpoint() Timestamp { return r.checkpoint }
+
+// History returns the history of [Reader.Checkpoint]. Save the two together.
+func (r *Reader) History() string { return r.history }
 
 // Nodes returns the addresses that the Reader last connected to.
 func (r *Reader) Nodes() []string { return *r.nodes.Load() }
@@ -149,7 +156,7 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 			f.reader.reconnects.Add(1)
 		}
 		l := f.lineage
-		f.req.From = new(uint64(l.resume))
+		f.req.From, f.req.History = new(uint64(l.resume)), l.history
 		f.req.KeyOrder = f.wantKeyOrder()
 		f.req.Snapshot, f.req.SnapshotOnly, f.req.SnapshotAfter = l.inSnapshot, l.inSnapshot, nil
 		if l.inSnapshot {

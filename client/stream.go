@@ -28,6 +28,7 @@ type stream struct {
 	conn    *connection
 	address string
 	from    Timestamp
+	history string // Of from.
 	grpc    grpc.ClientStream
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -58,7 +59,7 @@ func (conn *connection) openStream(address string, req *pb.FeedRequest) (*stream
 	case first.From == nil || req.From != nil && first.GetFrom() != req.GetFrom():
 		return nil, broken("%s did not start where it was asked to", address)
 	}
-	s.from = Timestamp(first.GetFrom())
+	s.from, s.history = Timestamp(first.GetFrom()), first.GetHistory()
 	return s, nil
 }
 

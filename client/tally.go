@@ -77,7 +77,7 @@ func (t *tally) check(c Checkpoint) error {
 	if c.TS <= t.checkpoint {
 		return broken("checkpoint %s followed checkpoint %s", c.TS, t.checkpoint)
 	}
-	if got := t.take(c.TS); got != c {
+	if got := t.take(c.TS); got.Sum != c.Sum {
 		return broken("checkpoint %s covers %d changes with digest %016x, but %d arrived with digest %016x",
 			c.TS, c.Count, c.Digest, got.Count, got.Digest)
 	}

@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	exitOK      = 0
-	exitFailure = 1
-	exitUsage   = 2
-	exitTooOld  = 3
+	exitOK       = 0
+	exitFailure  = 1
+	exitUsage    = 2
+	exitTooOld   = 3
+	exitDiverged = 4
 )
 
 func main() {
@@ -64,6 +65,9 @@ func exitCode(err error) int {
 	}
 	if e, ok := errors.AsType[*client.RefusedError](err); ok {
 		code = e.Code
+	}
+	if _, ok := errors.AsType[*client.HistoryDivergedError](err); ok {
+		return exitDiverged
 	}
 	switch _, tooOld := errors.AsType[*client.ResumeTooOldError](err); {
 	case tooOld, code == httpapi.CodeResumeTooOld:

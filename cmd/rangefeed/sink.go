@@ -87,6 +87,9 @@ func sinkExit(ctx context.Context, err error) error {
 	if _, ok := errors.AsType[*client.ResumeTooOldError](err); ok {
 		return exitError{fmt.Errorf("%w: run the sink without --from, into a new table, index, location or topic", err), exitTooOld}
 	}
+	if _, ok := errors.AsType[*client.HistoryDivergedError](err); ok {
+		return fmt.Errorf("%w: leave this destination as it is, and run the sink into a new table, index, location or topic", err)
+	}
 	if ctx.Err() != nil {
 		return nil // Asked to stop. What was not committed is read again at the next start.
 	}

@@ -18,9 +18,10 @@ import (
 
 // The codes that clients act on.
 const (
-	CodeBadRequest   = "bad_request"
-	CodeResumeTooOld = "resume_too_old"
-	CodeUnavailable  = "unavailable"
+	CodeBadRequest      = "bad_request"
+	CodeResumeTooOld    = "resume_too_old"
+	CodeHistoryDiverged = "history_diverged"
+	CodeUnavailable     = "unavailable"
 )
 
 const maxErrorBytes = 64 << 10

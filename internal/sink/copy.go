@@ -33,6 +33,9 @@ func (r *runner) copy(ctx context.Context) error {
 			return Fatal(err)
 		}
 	}
+	if err := r.checkHistory(ctx, p); err != nil {
+		return err
+	}
 	// The claim comes before any data, so that two copies that start together
 	// cannot load two different snapshots.
 	if p.Owner != r.owner {
@@ -59,6 +62,24 @@ func (r *runner) copy(ctx context.Context) error {
 	return r.pump(ctx, feed, w, &cutter{next: p, keyOrder: r.destination.Needs().KeyOrder, interval: r.cfg.Interval, last: time.Now()})
 }
 
+// checkHistory fails if the cluster does not hold what the destination was given.
+// It comes before all else, or the sink would acknowledge and close periods on
+// the strength of another history, or find that it had reached Until.
+func (r *runner) checkHistory(ctx context.Context, p Progress) error {
+	if p.History == "" {
+		return nil
+	}
+	trial, err := r.read(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: &p.Checkpoint, Keys: r.cfg.Keys})
+	if _, behind := errors.AsType[*client.ResumeTooOldError](err); behind {
+		return nil // The feed will say so, if anything is still to be read.
+	}
+	if err != nil {
+		return Fatal(err)
+	}
+	trial.Close()
+	return nil
+}
+
 // adoptColumns stores this copy's columns as the sink's, once the rows that are
 // already in the destination have them.
 func (r *runner) adoptColumns(ctx context.Context, w Writer, p Progress) (Progress, error) {
@@ -78,7 +99,7 @@ func (r *runner) adoptColumns(ctx context.Context, w Writer, p Progress) (Progre
 func (r *runner) options(p Progress) client.Options {
 	needs := r.destination.Needs()
 	o := client.Options{
-		From: new(p.Checkpoint), Until: r.cfg.Until, Keys: r.cfg.Keys, Before: needs.Before,
+		From: new(p.Checkpoint), History: p.History, Until: r.cfg.Until, Keys: r.cfg.Keys, Before: needs.Before,
 		Snapshot: p.Loading, SnapshotAfter: p.LoadedThrough, Consumer: r.cfg.Consumer(),
 	}
 	if needs.KeyOrder {
@@ -108,7 +129,7 @@ func (r *runner) firstProgress(ctx context.Context) (Progress, error) {
 		return Progress{}, err
 	}
 	trial.Close()
-	p.Loading = r.cfg.Snapshot
+	p.History, p.Loading = trial.History(), r.cfg.Snapshot
 	return p, nil
 }
 
@@ -186,10 +207,12 @@ func (c *cutter) wrote(b client.Batch, changes []client.Change) {
 	switch {
 	case b.Checkpoint != nil:
 		c.atCut, c.urgent = true, c.next.Loading
-		c.next.Checkpoint, c.next.Loading, c.next.LoadedThrough = b.Checkpoint.TS, false, nil
+		c.next.Checkpoint, c.next.History = b.Checkpoint.TS, b.Checkpoint.History
+		c.next.Loading, c.next.LoadedThrough = false, nil
 	case len(changes) == 0:
 	case c.next.Loading:
 		c.atCut, c.next.LoadedThrough = true, slices.Clone(changes[len(changes)-1].Key)
+		c.next.History = b.History
 	case !c.keyOrder:
 		// These lie above the checkpoint, and would be written again after a
 		// restart. A destination that asks for key order does not mind that.

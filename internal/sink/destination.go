@@ -105,6 +105,9 @@ type Progress struct {
 	// Checkpoint says that the destination holds all changes at or below it,
 	// unless Loading.
 	Checkpoint client.Timestamp `json:"checkpoint"`
+	// History is the checkpoint's. With it, a cluster that does not hold what the
+	// destination was given refuses to go on.
+	History string `json:"history,omitempty"`
 	// Loading means that the snapshot at Checkpoint is only in as far as the
 	// key LoadedThrough, inclusive.
 	Loading       bool   `json:"loading,omitempty"`

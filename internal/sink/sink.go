@@ -103,6 +103,7 @@ type Feed interface {
 
 type reader interface {
 	Next(ctx context.Context) (client.Batch, error)
+	History() string
 	Close()
 }
 
@@ -217,8 +218,12 @@ func (r *runner) follow(ctx context.Context, finished <-chan struct{}, task func
 			continue
 		}
 		switch err := task(ctx, p.Checkpoint); {
-		case isFatal(err) || err == nil && last:
-			return err
+		case isFatal(err):
+			// A cluster that was set back may fail the task before the feed has
+			// been refused, and that is the reason to give.
+			return cmp.Or(r.checkHistory(ctx, *p), err)
+		case err == nil && last:
+			return nil
 		case err != nil && ctx.Err() == nil:
 			r.cfg.Log.Warn("trying again in a second", "error", err)
 		}

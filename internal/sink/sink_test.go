@@ -32,7 +32,10 @@ type scriptedFeed struct {
 	mu       sync.Mutex
 	acked    client.Timestamp
 	rowsRead int
+	restored bool // It refuses every history.
 }
+
+func historyAt(ts client.Timestamp) string { return fmt.Sprint("history of ", ts) }
 
 func (*scriptedFeed) Now(context.Context) (client.Timestamp, error) { return first, nil }
 
@@ -52,22 +55,25 @@ func block(ts client.Timestamp, key string) client.Block {
 }
 
 func (f *scriptedFeed) read(_ context.Context, o client.Options) (reader, error) {
+	if o.History != "" && (f.restored || o.History != historyAt(*o.From)) {
+		return nil, &client.HistoryDivergedError{Message: o.History}
+	}
 	if *o.From < first {
 		return nil, &client.ResumeTooOldError{Horizon: first}
 	}
-	s := &script{feed: f, ends: o.Until != nil}
+	s := &script{feed: f, from: *o.From, ends: o.Until != nil}
 	if o.Snapshot {
 		for i := range 10 {
 			if key := fmt.Sprint("row/", i); key > string(o.SnapshotAfter) {
-				s.batches = append(s.batches, client.Batch{Rows: block(*o.From, key)})
+				s.batches = append(s.batches, client.Batch{Rows: block(*o.From, key), History: historyAt(*o.From)})
 			}
 		}
-		s.batches = append(s.batches, client.Batch{Checkpoint: &client.Checkpoint{TS: *o.From}})
+		s.batches = append(s.batches, client.Batch{Checkpoint: &client.Checkpoint{TS: *o.From, History: historyAt(*o.From)}})
 	}
 	for ts := *o.From + 1; ts <= last; ts++ {
 		s.batches = append(s.batches, client.Batch{Changes: block(ts, "a")}, client.Batch{Changes: block(ts, "b")})
 		if (ts-first)%3 == 0 {
-			s.batches[len(s.batches)-1].Checkpoint = &client.Checkpoint{TS: ts}
+			s.batches[len(s.batches)-1].Checkpoint = &client.Checkpoint{TS: ts, History: historyAt(ts)}
 		}
 	}
 	return s, nil
@@ -75,6 +81,7 @@ func (f *scriptedFeed) read(_ context.Context, o client.Options) (reader, error)
 
 type script struct {
 	feed    *scriptedFeed
+	from    client.Timestamp
 	batches []client.Batch
 	ends    bool
 }
@@ -98,6 +105,8 @@ func (s *script) Next(ctx context.Context) (client.Batch, error) {
 	}
 	return b, nil
 }
+
+func (s *script) History() string { return historyAt(s.from) }
 
 func (*script) Close() {}
 
@@ -199,6 +208,30 @@ func TestEachChangeIsStoredOnceWhateverFailsOrIsKilled(t *testing.T) {
 			if !slices.Equal(m.log, wholeScript()) || f.acked != last {
 				t.Fatalf("seed %d: acknowledged %d and stored %v", seed, f.acked, m.log)
 			}
+		})
+	}
+}
+
+func TestSinkTouchesNothingOnceTheClusterHasBeenSetBack(t *testing.T) {
+	for name, life := range map[string]time.Duration{
+		"before the first row": 100 * time.Millisecond,
+		"in the snapshot":      3500 * time.Millisecond,
+		"among the changes":    20 * time.Second,
+		"at its until":         time.Hour,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := &memory{fails: never}
+				ctx, kill := context.WithTimeout(t.Context(), life)
+				defer kill()
+				_ = new(scriptedFeed).run(ctx, m, testConfig())
+
+				restored, commits := &scriptedFeed{restored: true}, m.commits
+				err := restored.run(t.Context(), m, testConfig())
+				if _, ok := errors.AsType[*client.HistoryDivergedError](err); !ok || m.commits != commits || restored.acked != 0 {
+					t.Fatalf("it made %d commits, acknowledged %d and ended with %v", m.commits-commits, restored.acked, err)
+				}
+			})
 		})
 	}
 }

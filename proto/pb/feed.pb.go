@@ -172,7 +172,10 @@ type FeedRequest struct {
 	Consumer     string `protobuf:"bytes,10,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	// Only the changes of this shard, which must be the node's own. Without it
 	// the node merges from other shards as needed.
-	Shard         *FeedPartition `protobuf:"bytes,11,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard *FeedPartition `protobuf:"bytes,11,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The history that came with from. The request is refused with
+	// history_diverged unless this cluster holds everything up to that position.
+	History       string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +287,13 @@ func (x *FeedRequest) GetShard() *FeedPartition {
 	return nil
 }
 
+func (x *FeedRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
 // A FeedBatch's parts are in the order of its fields.
 //
 // A block is a run of records, each after its length in 4 bytes. A record is
@@ -303,7 +313,10 @@ type FeedBatch struct {
 	Checkpoint *FeedCheckpoint `protobuf:"bytes,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Heartbeat  *FeedHeartbeat  `protobuf:"bytes,7,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The feed is complete. A stream that closes without this was broken.
-	End           bool `protobuf:"varint,8,opt,name=end,proto3" json:"end,omitempty"`
+	End bool `protobuf:"varint,8,opt,name=end,proto3" json:"end,omitempty"`
+	// The history of from. It comes with from, and again with a snapshot's rows,
+	// for which it then vouches too.
+	History       string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +405,13 @@ func (x *FeedBatch) GetEnd() bool {
 		return x.End
 	}
 	return false
+}
+
+func (x *FeedBatch) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
 }
 
 // FeedProgress says how far a snapshot has come.
@@ -513,7 +533,9 @@ type FeedCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
 	// Of the changes above the previous checkpoint, and at or below this one.
-	Sum           *FeedSum `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	Sum *FeedSum `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	// Opaque. Save it with ts, and resume with both.
+	History       string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +582,13 @@ func (x *FeedCheckpoint) GetSum() *FeedSum {
 		return x.Sum
 	}
 	return nil
+}
+
+func (x *FeedCheckpoint) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
 }
 
 // A FeedHeartbeat follows each second without a checkpoint.
@@ -1301,7 +1330,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\x86\x03\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xa0\x03\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
@@ -1314,9 +1343,10 @@ const file_feed_proto_rawDesc = "" +
 	"\rsnapshot_only\x18\t \x01(\bR\fsnapshotOnly\x12\x1a\n" +
 	"\bconsumer\x18\n" +
 	" \x01(\tR\bconsumer\x121\n" +
-	"\x05shard\x18\v \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shardB\a\n" +
+	"\x05shard\x18\v \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x18\n" +
+	"\ahistory\x18\x14 \x01(\tR\ahistoryB\a\n" +
 	"\x05_fromB\b\n" +
-	"\x06_until\"\xb6\x02\n" +
+	"\x06_until\"\xd0\x02\n" +
 	"\tFeedBatch\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x126\n" +
@@ -1327,7 +1357,8 @@ const file_feed_proto_rawDesc = "" +
 	"checkpoint\x18\x06 \x01(\v2\x1c.rangefeed.v1.FeedCheckpointR\n" +
 	"checkpoint\x129\n" +
 	"\theartbeat\x18\a \x01(\v2\x1b.rangefeed.v1.FeedHeartbeatR\theartbeat\x12\x10\n" +
-	"\x03end\x18\b \x01(\bR\x03endB\a\n" +
+	"\x03end\x18\b \x01(\bR\x03end\x12\x18\n" +
+	"\ahistory\x18\x14 \x01(\tR\ahistoryB\a\n" +
 	"\x05_from\"]\n" +
 	"\fFeedProgress\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\x12\x1f\n" +
@@ -1336,10 +1367,11 @@ const file_feed_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x01(\x04R\x06ranges\"7\n" +
 	"\aFeedSum\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"I\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"c\n" +
 	"\x0eFeedCheckpoint\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12'\n" +
-	"\x03sum\x18\x02 \x01(\v2\x15.rangefeed.v1.FeedSumR\x03sum\"k\n" +
+	"\x03sum\x18\x02 \x01(\v2\x15.rangefeed.v1.FeedSumR\x03sum\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\tR\ahistory\"k\n" +
 	"\rFeedHeartbeat\x121\n" +
 	"\aheld_by\x18\x01 \x01(\v2\x18.rangefeed.v1.FeedHeldByR\x06heldBy\x12'\n" +
 	"\x0fnode_checkpoint\x18\x02 \x01(\x04R\x0enodeCheckpoint\"`\n" +

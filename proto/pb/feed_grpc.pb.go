@@ -39,7 +39,7 @@ const (
 // whose details hold a FeedRefusal. A call whose metadata has "rangefeed-cluster"
 // is served only by a node of the cluster with that decimal id.
 type FeedClient interface {
-	// Read streams changes and checkpoints. The first batch holds only `from`.
+	// Read streams changes and checkpoints. The first batch holds only `from` and `history`.
 	// A batch follows about every 200 ms at least, empty if there is nothing to say.
 	Read(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedBatch], error)
 	// Describe answers from the node's memory, so it also shows that it is alive.
@@ -160,7 +160,7 @@ func (c *feedClient) DeleteConsumer(ctx context.Context, in *FeedConsumerName, o
 // whose details hold a FeedRefusal. A call whose metadata has "rangefeed-cluster"
 // is served only by a node of the cluster with that decimal id.
 type FeedServer interface {
-	// Read streams changes and checkpoints. The first batch holds only `from`.
+	// Read streams changes and checkpoints. The first batch holds only `from` and `history`.
 	// A batch follows about every 200 ms at least, empty if there is nothing to say.
 	Read(*FeedRequest, grpc.ServerStreamingServer[FeedBatch]) error
 	// Describe answers from the node's memory, so it also shows that it is alive.
