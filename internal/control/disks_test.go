@@ -156,6 +156,36 @@ func TestEachNodeInTurnRejoinsWithAnEmptyOrOldOrDamagedDisk(t *testing.T) {
 	}
 }
 
+func TestDataThatANodeGivesUpIsKeptUnlessItsOwnClusterReplacesIt(t *testing.T) {
+	t.Parallel()
+	retired := func(n *controltest.Node) []string {
+		return must(filepath.Glob(filepath.Join(n.Dir, "retired", "*", "etcd", "member", "snap", "db")))(t)
+	}
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	n := c.Nodes[0]
+	check(t, n.Stop())
+	check(t, os.RemoveAll(filepath.Join(n.Dir, "etcd", "member", "wal")))
+	n.Start()
+	n.Status()
+	controltest.Eventually(t, func() error {
+		if kept := retired(n); len(kept) > 0 {
+			return fmt.Errorf("a node that has caught up still keeps %v", kept)
+		}
+		return nil
+	})
+
+	// With neither a log nor an identity, a lone node founds a new cluster.
+	lone := controltest.Start(t, controltest.Options{}).Nodes[0]
+	check(t, lone.Stop())
+	check(t, errors.Join(os.RemoveAll(filepath.Join(lone.Dir, "etcd", "member", "wal")), os.Remove(filepath.Join(lone.Dir, "member.json"))))
+	lone.Start()
+	lone.Status()
+	check(t, lone.Stop())
+	if len(retired(lone)) != 1 {
+		t.Error("the only copy of the old cluster's records was deleted")
+	}
+}
+
 // A and C commit while B is away. Then A is set back, and meets only B. Together
 // they are a majority that has never heard of the write.
 func TestASetBackDiskDoesNotFormAQuorumWithALaggingNode(t *testing.T) {

@@ -1,5 +1,6 @@
 // Package disk lets a role see its disk fail or hang at the call itself, whatever
-// the code above that call would have made of it.
+// the code above that call would have made of it. It also keeps the data that a
+// node has given up, for as long as that may be the last copy.
 package disk
 
 import "github.com/cockroachdb/pebble/v2/vfs"

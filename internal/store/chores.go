@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +26,7 @@ const (
 
 func (s *store) reportForever() {
 	redialAt := map[uint64]time.Time{} // For the peers that are suspected.
-	for retired := true; s.pause(reportInterval); {
+	for s.pause(reportInterval) {
 		stats := s.report()
 		for _, peer := range stats.Peers {
 			at, was := redialAt[peer.StoreId]
@@ -43,9 +42,6 @@ func (s *store) reportForever() {
 				}
 				redialAt[peer.StoreId] = time.Now().Add(redialInterval)
 			}
-		}
-		if retired && stats.Replicas > 0 {
-			retired = os.RemoveAll(s.retiredDir()) != nil
 		}
 	}
 }
@@ -99,13 +95,16 @@ func (s *store) walkInterval(least time.Duration) time.Duration {
 	return max(least, time.Duration(s.stats.Load().Replicas)*walkIntervalPerReplica)
 }
 
-// reconcileForever removes the replicas that missed their own removal.
+// reconcileForever removes the replicas that missed their own removal. Control goes on
+// listing a range whose stores have all been lost, and then such a replica is the last
+// copy of its keys, however old. So it stays until the range has a quorum.
 func (s *store) reconcileForever() {
 	for s.pause(s.walkInterval(reconcileInterval)) {
 		keys, _ := get(s, s.host.Doubts)
 		ctx, cancel := context.WithTimeout(s.ctx, reconcileInterval)
 		for _, key := range keys {
-			if known, err := s.link.Locate(ctx, key); err == nil && len(known) > 0 {
+			known, err := s.link.Locate(ctx, key)
+			if err == nil && len(known) > 0 && s.hasQuorum(ctx, key) {
 				s.do(func() { s.host.Reconcile(key, known[0].Range) })
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -23,6 +22,8 @@ import (
 const (
 	// format rises when an older binary would misread the engine's keys.
 	format = 1
+	// dataDirName is the engine's directory, within the node's.
+	dataDirName = "data"
 	// witnessTimeout is how long a start waits for a peer that does not answer.
 	witnessTimeout = 500 * time.Millisecond
 )
@@ -31,22 +32,13 @@ const (
 type lostDiskError struct {
 	store  uint64
 	reason string
+	// refused says that control did not admit the disk, so that it never ran.
+	refused bool
 }
 
 func (e *lostDiskError) Error() string { return e.reason }
 
-func (p *process) dataDir() string { return filepath.Join(p.node.Dir, "data") }
-
-// retiredDir keeps a store's last data until its successor has been given a
-// replica, which shows that the cluster has lived on without it.
-func (p *process) retiredDir() string { return filepath.Join(p.node.Dir, "retired") }
-
-func (p *process) retireData() error {
-	if err := os.RemoveAll(p.retiredDir()); err != nil {
-		return err
-	}
-	return os.Rename(p.dataDir(), p.retiredDir())
-}
+func (p *process) dataDir() string { return filepath.Join(p.node.Dir, dataDirName) }
 
 func (p *process) fatal(err error) {
 	p.cfg.Fatal(fmt.Errorf("the disk under %s is full or failing: %w; nothing that was acknowledged is lost: "+
@@ -54,8 +46,8 @@ func (p *process) fatal(err error) {
 }
 
 // runStore runs the store that is on the disk, or a new one, until ctx ends.
-// previous is the id of the store that this process has just given up, or 0.
-func (p *process) runStore(ctx context.Context, previous uint64) error {
+// previous describes the store that this process has just given up, and is zero if there is none.
+func (p *process) runStore(ctx context.Context, previous lostDiskError) error {
 	watched := disk.Watch(vfs.Default, disk.Hooks{Begin: p.node.WatchDisk})
 	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: p.dataDir(), FS: watched, Log: p.node.Log, Fatal: p.fatal})
 	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
@@ -78,7 +70,7 @@ func (p *process) runStore(ctx context.Context, previous uint64) error {
 	}
 	s, err := newStore(p, disk, joined, fence)
 	if err != nil {
-		return fmt.Errorf("recover %s: %w; if it is damaged, remove it, and the store rejoins empty", p.dataDir(), err)
+		return fmt.Errorf("recover %s: %w; if it is damaged, move it elsewhere, and the store rejoins empty", p.dataDir(), err)
 	}
 	defer s.close()
 	if err := s.askWitnesses(ctx); err != nil {
@@ -88,7 +80,7 @@ func (p *process) runStore(ctx context.Context, previous uint64) error {
 }
 
 // join has control admit this start, and writes down a new store's identity.
-func (p *process) join(ctx context.Context, disk engine.Engine, previous uint64) (*pb.JoinResponse, error) {
+func (p *process) join(ctx context.Context, disk engine.Engine, previous lostDiskError) (*pb.JoinResponse, error) {
 	key := []byte{engine.MetaPrefix, 'i'}
 	var identity pb.StoreIdentity
 	saved, err := engine.Get(disk, key)
@@ -103,14 +95,14 @@ func (p *process) join(ctx context.Context, disk engine.Engine, previous uint64)
 		return nil, err
 	}
 	joined, err := p.link.Join(ctx, &pb.JoinRequest{
-		StoreId: identity.StoreId, ClusterId: identity.ClusterId, PreviousId: previous,
+		StoreId: identity.StoreId, ClusterId: identity.ClusterId, PreviousId: previous.store, PreviousRefused: previous.refused,
 		Address: p.node.Addr, Rack: p.cfg.Rack, Counter: synced,
 	})
 	switch {
 	case err != nil:
 		return nil, err
 	case joined.Wipe != "":
-		return nil, &lostDiskError{identity.StoreId, joined.Wipe}
+		return nil, &lostDiskError{store: identity.StoreId, reason: joined.Wipe, refused: true}
 	case saved == nil:
 		if saved, err = proto.Marshal(&pb.StoreIdentity{Format: format, ClusterId: joined.ClusterId, StoreId: joined.StoreId}); err != nil {
 			return nil, err
@@ -157,5 +149,5 @@ func (s *store) askWitnesses(ctx context.Context) error {
 }
 
 func (s *store) behind(witness uint64) error {
-	return &lostDiskError{s.id, fmt.Sprintf("its disk is older than store %d has seen it", witness)}
+	return &lostDiskError{store: s.id, reason: fmt.Sprintf("its disk is older than store %d has seen it", witness)}
 }

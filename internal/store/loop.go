@@ -111,6 +111,7 @@ func (s *store) run(ctx context.Context) error {
 	for _, task := range []func(){s.tickForever, s.syncForever, s.fenceForever, s.askForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl} {
 		s.wg.Go(task)
 	}
+	s.wg.Go(s.deleteRetiredOnceRepaired)
 	s.wg.Go(func() {
 		select {
 		case <-ctx.Done():
@@ -211,7 +212,7 @@ func (s *store) pause(d time.Duration) bool {
 func (s *store) followControl() {
 	s.link.Watch(s.ctx, func(view *uplink.View) {
 		if view.Stores[s.id].Gone() {
-			s.end(&lostDiskError{s.id, fmt.Sprintf("store %d has been removed from the cluster", s.id)})
+			s.end(&lostDiskError{store: s.id, reason: fmt.Sprintf("store %d has been removed from the cluster", s.id)})
 		}
 		s.do(func() {
 			s.host.RaiseHorizon(view.Horizon)

@@ -90,22 +90,20 @@ func (p *process) run(ctx context.Context) error {
 	g.Go(func() error { return p.link.Run(network) })
 	g.Go(func() error {
 		defer disconnect()
-		var previous uint64
+		var previous lostDiskError
 		for {
 			err := p.runStore(ctx, previous)
+			if ctx.Err() != nil {
+				return nil
+			}
 			lost, ok := errors.AsType[*lostDiskError](err)
 			if !ok {
-				if ctx.Err() != nil {
-					return nil
-				}
 				return err
 			}
-			p.node.Log.Warn("setting this store's data aside and rejoining as a new store", "store", lost.store, "reason", lost.reason)
-			if previous = lost.store; ctx.Err() == nil {
-				if err := p.retireData(); err != nil {
-					return err
-				}
+			if err := p.retire(lost); err != nil {
+				return err
 			}
+			previous = *lost
 		}
 	})
 	return g.Wait()

@@ -123,5 +123,8 @@ func (l *Link) Run(ctx context.Context) error {
 	return g.Wait()
 }
 
+// ClusterID returns the cluster that this node belongs to, or 0 if it has never met one.
+func (l *Link) ClusterID() uint64 { return l.memory.get().ClusterId }
+
 // Reporter returns what tells control about this node.
 func (l *Link) Reporter() *Reporter { return l.reporter }

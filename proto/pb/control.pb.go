@@ -76,7 +76,7 @@ func (x StoreInfo_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StoreInfo_State.Descriptor instead.
 func (StoreInfo_State) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5, 0}
+	return file_control_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type TimestampsRequest struct {
@@ -270,10 +270,13 @@ type JoinRequest struct {
 	// The id that this store had before it wiped itself, or 0.
 	PreviousId uint64 `protobuf:"varint,6,opt,name=previous_id,json=previousId,proto3" json:"previous_id,omitempty"`
 	// Random, and the same in each copy of one request.
-	Token         uint64  `protobuf:"varint,7,opt,name=token,proto3" json:"token,omitempty"`
-	Memory        *Memory `protobuf:"bytes,8,opt,name=memory,proto3" json:"memory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token  uint64  `protobuf:"varint,7,opt,name=token,proto3" json:"token,omitempty"`
+	Memory *Memory `protobuf:"bytes,8,opt,name=memory,proto3" json:"memory,omitempty"`
+	// It was control that refused the disk of previous_id, which therefore never
+	// ran. That id may still return, with its latest disk.
+	PreviousRefused bool `protobuf:"varint,9,opt,name=previous_refused,json=previousRefused,proto3" json:"previous_refused,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -362,6 +365,13 @@ func (x *JoinRequest) GetMemory() *Memory {
 	return nil
 }
 
+func (x *JoinRequest) GetPreviousRefused() bool {
+	if x != nil {
+		return x.PreviousRefused
+	}
+	return false
+}
+
 type JoinResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	StoreId   uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -433,6 +443,124 @@ func (x *JoinResponse) GetWipe() string {
 	return ""
 }
 
+type CheckReplicasRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive. Empty means no upper bound.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckReplicasRequest) Reset() {
+	*x = CheckReplicasRequest{}
+	mi := &file_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckReplicasRequest) ProtoMessage() {}
+
+func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
+func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CheckReplicasRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *CheckReplicasRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// Both flags are false if control knows no range for one of the keys.
+type CheckReplicasResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each range has a majority of its voters on stores that are up.
+	HasQuorum bool `protobuf:"varint,1,opt,name=has_quorum,json=hasQuorum,proto3" json:"has_quorum,omitempty"`
+	// Each range has at least three voters on stores that are up.
+	FullyReplicated bool `protobuf:"varint,2,opt,name=fully_replicated,json=fullyReplicated,proto3" json:"fully_replicated,omitempty"`
+	// The least resolved timestamp of the keys. Each range had a leader and a
+	// quorum after this was taken from the oracle.
+	Resolved      uint64 `protobuf:"varint,3,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckReplicasResponse) Reset() {
+	*x = CheckReplicasResponse{}
+	mi := &file_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckReplicasResponse) ProtoMessage() {}
+
+func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
+func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CheckReplicasResponse) GetHasQuorum() bool {
+	if x != nil {
+		return x.HasQuorum
+	}
+	return false
+}
+
+func (x *CheckReplicasResponse) GetFullyReplicated() bool {
+	if x != nil {
+		return x.FullyReplicated
+	}
+	return false
+}
+
+func (x *CheckReplicasResponse) GetResolved() uint64 {
+	if x != nil {
+		return x.Resolved
+	}
+	return 0
+}
+
 // StoreInfo is a store's entry in the roster.
 type StoreInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -450,7 +578,7 @@ type StoreInfo struct {
 
 func (x *StoreInfo) Reset() {
 	*x = StoreInfo{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +590,7 @@ func (x *StoreInfo) String() string {
 func (*StoreInfo) ProtoMessage() {}
 
 func (x *StoreInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +603,7 @@ func (x *StoreInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreInfo.ProtoReflect.Descriptor instead.
 func (*StoreInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreInfo) GetId() uint64 {
@@ -538,7 +666,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +678,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +691,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetGreeting() *Greeting {
@@ -621,7 +749,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +761,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +774,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Greeting) GetProtocolVersion() uint32 {
@@ -699,7 +827,7 @@ type StoreStats struct {
 
 func (x *StoreStats) Reset() {
 	*x = StoreStats{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +839,7 @@ func (x *StoreStats) String() string {
 func (*StoreStats) ProtoMessage() {}
 
 func (x *StoreStats) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +852,7 @@ func (x *StoreStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStats.ProtoReflect.Descriptor instead.
 func (*StoreStats) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreStats) GetCounter() uint64 {
@@ -795,7 +923,7 @@ type PeerStats struct {
 
 func (x *PeerStats) Reset() {
 	*x = PeerStats{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +935,7 @@ func (x *PeerStats) String() string {
 func (*PeerStats) ProtoMessage() {}
 
 func (x *PeerStats) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +948,7 @@ func (x *PeerStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStats.ProtoReflect.Descriptor instead.
 func (*PeerStats) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerStats) GetStoreId() uint64 {
@@ -857,7 +985,7 @@ type CaptureInfo struct {
 
 func (x *CaptureInfo) Reset() {
 	*x = CaptureInfo{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +997,7 @@ func (x *CaptureInfo) String() string {
 func (*CaptureInfo) ProtoMessage() {}
 
 func (x *CaptureInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1010,7 @@ func (x *CaptureInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureInfo.ProtoReflect.Descriptor instead.
 func (*CaptureInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CaptureInfo) GetAddress() string {
@@ -924,7 +1052,7 @@ type CaptureState struct {
 
 func (x *CaptureState) Reset() {
 	*x = CaptureState{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1064,7 @@ func (x *CaptureState) String() string {
 func (*CaptureState) ProtoMessage() {}
 
 func (x *CaptureState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1077,7 @@ func (x *CaptureState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureState.ProtoReflect.Descriptor instead.
 func (*CaptureState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CaptureState) GetInfo() *CaptureInfo {
@@ -1023,7 +1151,7 @@ type CaptureReader struct {
 
 func (x *CaptureReader) Reset() {
 	*x = CaptureReader{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1163,7 @@ func (x *CaptureReader) String() string {
 func (*CaptureReader) ProtoMessage() {}
 
 func (x *CaptureReader) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1176,7 @@ func (x *CaptureReader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureReader.ProtoReflect.Descriptor instead.
 func (*CaptureReader) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CaptureReader) GetConsumer() string {
@@ -1106,7 +1234,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1246,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1259,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Notice) GetClusterId() uint64 {
@@ -1192,7 +1320,7 @@ type CaptureList struct {
 
 func (x *CaptureList) Reset() {
 	*x = CaptureList{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1332,7 @@ func (x *CaptureList) String() string {
 func (*CaptureList) ProtoMessage() {}
 
 func (x *CaptureList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1345,7 @@ func (x *CaptureList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureList.ProtoReflect.Descriptor instead.
 func (*CaptureList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CaptureList) GetCaptures() []*CaptureInfo {
@@ -1240,7 +1368,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1380,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1393,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRangesRequest) GetStart() []byte {
@@ -1299,7 +1427,7 @@ type LocateKeysRequest struct {
 
 func (x *LocateKeysRequest) Reset() {
 	*x = LocateKeysRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1439,7 @@ func (x *LocateKeysRequest) String() string {
 func (*LocateKeysRequest) ProtoMessage() {}
 
 func (x *LocateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1452,7 @@ func (x *LocateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeysRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LocateKeysRequest) GetKeys() [][]byte {
@@ -1346,7 +1474,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1486,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1499,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeState {
@@ -1396,7 +1524,7 @@ type GetHorizonRequest struct {
 
 func (x *GetHorizonRequest) Reset() {
 	*x = GetHorizonRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1536,7 @@ func (x *GetHorizonRequest) String() string {
 func (*GetHorizonRequest) ProtoMessage() {}
 
 func (x *GetHorizonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1549,7 @@ func (x *GetHorizonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHorizonRequest.ProtoReflect.Descriptor instead.
 func (*GetHorizonRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 type GetHorizonResponse struct {
@@ -1434,7 +1562,7 @@ type GetHorizonResponse struct {
 
 func (x *GetHorizonResponse) Reset() {
 	*x = GetHorizonResponse{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1574,7 @@ func (x *GetHorizonResponse) String() string {
 func (*GetHorizonResponse) ProtoMessage() {}
 
 func (x *GetHorizonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1587,7 @@ func (x *GetHorizonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHorizonResponse.ProtoReflect.Descriptor instead.
 func (*GetHorizonResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetHorizonResponse) GetHorizon() uint64 {
@@ -1489,7 +1617,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1629,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1642,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hold) GetName() string {
@@ -1548,7 +1676,7 @@ type AckHoldRequest struct {
 
 func (x *AckHoldRequest) Reset() {
 	*x = AckHoldRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1688,7 @@ func (x *AckHoldRequest) String() string {
 func (*AckHoldRequest) ProtoMessage() {}
 
 func (x *AckHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1701,7 @@ func (x *AckHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckHoldRequest.ProtoReflect.Descriptor instead.
 func (*AckHoldRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AckHoldRequest) GetName() string {
@@ -1602,7 +1730,7 @@ type AckHoldResponse struct {
 
 func (x *AckHoldResponse) Reset() {
 	*x = AckHoldResponse{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1742,7 @@ func (x *AckHoldResponse) String() string {
 func (*AckHoldResponse) ProtoMessage() {}
 
 func (x *AckHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1755,7 @@ func (x *AckHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckHoldResponse.ProtoReflect.Descriptor instead.
 func (*AckHoldResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AckHoldResponse) GetHold() *Hold {
@@ -1654,7 +1782,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1794,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1807,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListHoldsRequest) GetName() string {
@@ -1700,7 +1828,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1840,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1853,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -1751,7 +1879,7 @@ type DeleteHoldRequest struct {
 
 func (x *DeleteHoldRequest) Reset() {
 	*x = DeleteHoldRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1891,7 @@ func (x *DeleteHoldRequest) String() string {
 func (*DeleteHoldRequest) ProtoMessage() {}
 
 func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1904,7 @@ func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldRequest.ProtoReflect.Descriptor instead.
 func (*DeleteHoldRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeleteHoldRequest) GetName() string {
@@ -1794,7 +1922,7 @@ type DeleteHoldResponse struct {
 
 func (x *DeleteHoldResponse) Reset() {
 	*x = DeleteHoldResponse{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1934,7 @@ func (x *DeleteHoldResponse) String() string {
 func (*DeleteHoldResponse) ProtoMessage() {}
 
 func (x *DeleteHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1947,7 @@ func (x *DeleteHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldResponse.ProtoReflect.Descriptor instead.
 func (*DeleteHoldResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -1839,7 +1967,7 @@ const file_control_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x18\n" +
-	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\xf4\x01\n" +
+	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\x9f\x02\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1850,13 +1978,22 @@ const file_control_proto_rawDesc = "" +
 	"\vprevious_id\x18\x06 \x01(\x04R\n" +
 	"previousId\x12\x14\n" +
 	"\x05token\x18\a \x01(\x04R\x05token\x12,\n" +
-	"\x06memory\x18\b \x01(\v2\x14.rangefeed.v1.MemoryR\x06memory\"~\n" +
+	"\x06memory\x18\b \x01(\v2\x14.rangefeed.v1.MemoryR\x06memory\x12)\n" +
+	"\x10previous_refused\x18\t \x01(\bR\x0fpreviousRefused\"~\n" +
 	"\fJoinResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x12\n" +
-	"\x04wipe\x18\x04 \x01(\tR\x04wipe\"\x8e\x02\n" +
+	"\x04wipe\x18\x04 \x01(\tR\x04wipe\">\n" +
+	"\x14CheckReplicasRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"}\n" +
+	"\x15CheckReplicasResponse\x12\x1d\n" +
+	"\n" +
+	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12)\n" +
+	"\x10fully_replicated\x18\x02 \x01(\bR\x0ffullyReplicated\x12\x1a\n" +
+	"\bresolved\x18\x03 \x01(\x04R\bresolved\"\x8e\x02\n" +
 	"\tStoreInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1963,7 +2100,7 @@ const file_control_proto_rawDesc = "" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"'\n" +
 	"\x11DeleteHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12DeleteHoldResponse2\xb1\x05\n" +
+	"\x12DeleteHoldResponse2\x8b\x06\n" +
 	"\aControl\x12S\n" +
 	"\n" +
 	"Timestamps\x12\x1f.rangefeed.v1.TimestampsRequest\x1a .rangefeed.v1.TimestampsResponse(\x010\x01\x12=\n" +
@@ -1972,7 +2109,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"ListRanges\x12\x1f.rangefeed.v1.ListRangesRequest\x1a .rangefeed.v1.ListRangesResponse\x12O\n" +
 	"\n" +
-	"LocateKeys\x12\x1f.rangefeed.v1.LocateKeysRequest\x1a .rangefeed.v1.ListRangesResponse\x12O\n" +
+	"LocateKeys\x12\x1f.rangefeed.v1.LocateKeysRequest\x1a .rangefeed.v1.ListRangesResponse\x12X\n" +
+	"\rCheckReplicas\x12\".rangefeed.v1.CheckReplicasRequest\x1a#.rangefeed.v1.CheckReplicasResponse\x12O\n" +
 	"\n" +
 	"GetHorizon\x12\x1f.rangefeed.v1.GetHorizonRequest\x1a .rangefeed.v1.GetHorizonResponse\x12F\n" +
 	"\aAckHold\x12\x1c.rangefeed.v1.AckHoldRequest\x1a\x1d.rangefeed.v1.AckHoldResponse\x12L\n" +
@@ -1993,81 +2131,85 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_control_proto_goTypes = []any{
-	(StoreInfo_State)(0),       // 0: rangefeed.v1.StoreInfo.State
-	(*TimestampsRequest)(nil),  // 1: rangefeed.v1.TimestampsRequest
-	(*TimestampsResponse)(nil), // 2: rangefeed.v1.TimestampsResponse
-	(*Memory)(nil),             // 3: rangefeed.v1.Memory
-	(*JoinRequest)(nil),        // 4: rangefeed.v1.JoinRequest
-	(*JoinResponse)(nil),       // 5: rangefeed.v1.JoinResponse
-	(*StoreInfo)(nil),          // 6: rangefeed.v1.StoreInfo
-	(*Report)(nil),             // 7: rangefeed.v1.Report
-	(*Greeting)(nil),           // 8: rangefeed.v1.Greeting
-	(*StoreStats)(nil),         // 9: rangefeed.v1.StoreStats
-	(*PeerStats)(nil),          // 10: rangefeed.v1.PeerStats
-	(*CaptureInfo)(nil),        // 11: rangefeed.v1.CaptureInfo
-	(*CaptureState)(nil),       // 12: rangefeed.v1.CaptureState
-	(*CaptureReader)(nil),      // 13: rangefeed.v1.CaptureReader
-	(*Notice)(nil),             // 14: rangefeed.v1.Notice
-	(*CaptureList)(nil),        // 15: rangefeed.v1.CaptureList
-	(*ListRangesRequest)(nil),  // 16: rangefeed.v1.ListRangesRequest
-	(*LocateKeysRequest)(nil),  // 17: rangefeed.v1.LocateKeysRequest
-	(*ListRangesResponse)(nil), // 18: rangefeed.v1.ListRangesResponse
-	(*GetHorizonRequest)(nil),  // 19: rangefeed.v1.GetHorizonRequest
-	(*GetHorizonResponse)(nil), // 20: rangefeed.v1.GetHorizonResponse
-	(*Hold)(nil),               // 21: rangefeed.v1.Hold
-	(*AckHoldRequest)(nil),     // 22: rangefeed.v1.AckHoldRequest
-	(*AckHoldResponse)(nil),    // 23: rangefeed.v1.AckHoldResponse
-	(*ListHoldsRequest)(nil),   // 24: rangefeed.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),  // 25: rangefeed.v1.ListHoldsResponse
-	(*DeleteHoldRequest)(nil),  // 26: rangefeed.v1.DeleteHoldRequest
-	(*DeleteHoldResponse)(nil), // 27: rangefeed.v1.DeleteHoldResponse
-	(*RangeState)(nil),         // 28: rangefeed.v1.RangeState
-	(*Watermark)(nil),          // 29: rangefeed.v1.Watermark
-	(*Laggard)(nil),            // 30: rangefeed.v1.Laggard
-	(*Range)(nil),              // 31: rangefeed.v1.Range
+	(StoreInfo_State)(0),          // 0: rangefeed.v1.StoreInfo.State
+	(*TimestampsRequest)(nil),     // 1: rangefeed.v1.TimestampsRequest
+	(*TimestampsResponse)(nil),    // 2: rangefeed.v1.TimestampsResponse
+	(*Memory)(nil),                // 3: rangefeed.v1.Memory
+	(*JoinRequest)(nil),           // 4: rangefeed.v1.JoinRequest
+	(*JoinResponse)(nil),          // 5: rangefeed.v1.JoinResponse
+	(*CheckReplicasRequest)(nil),  // 6: rangefeed.v1.CheckReplicasRequest
+	(*CheckReplicasResponse)(nil), // 7: rangefeed.v1.CheckReplicasResponse
+	(*StoreInfo)(nil),             // 8: rangefeed.v1.StoreInfo
+	(*Report)(nil),                // 9: rangefeed.v1.Report
+	(*Greeting)(nil),              // 10: rangefeed.v1.Greeting
+	(*StoreStats)(nil),            // 11: rangefeed.v1.StoreStats
+	(*PeerStats)(nil),             // 12: rangefeed.v1.PeerStats
+	(*CaptureInfo)(nil),           // 13: rangefeed.v1.CaptureInfo
+	(*CaptureState)(nil),          // 14: rangefeed.v1.CaptureState
+	(*CaptureReader)(nil),         // 15: rangefeed.v1.CaptureReader
+	(*Notice)(nil),                // 16: rangefeed.v1.Notice
+	(*CaptureList)(nil),           // 17: rangefeed.v1.CaptureList
+	(*ListRangesRequest)(nil),     // 18: rangefeed.v1.ListRangesRequest
+	(*LocateKeysRequest)(nil),     // 19: rangefeed.v1.LocateKeysRequest
+	(*ListRangesResponse)(nil),    // 20: rangefeed.v1.ListRangesResponse
+	(*GetHorizonRequest)(nil),     // 21: rangefeed.v1.GetHorizonRequest
+	(*GetHorizonResponse)(nil),    // 22: rangefeed.v1.GetHorizonResponse
+	(*Hold)(nil),                  // 23: rangefeed.v1.Hold
+	(*AckHoldRequest)(nil),        // 24: rangefeed.v1.AckHoldRequest
+	(*AckHoldResponse)(nil),       // 25: rangefeed.v1.AckHoldResponse
+	(*ListHoldsRequest)(nil),      // 26: rangefeed.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),     // 27: rangefeed.v1.ListHoldsResponse
+	(*DeleteHoldRequest)(nil),     // 28: rangefeed.v1.DeleteHoldRequest
+	(*DeleteHoldResponse)(nil),    // 29: rangefeed.v1.DeleteHoldResponse
+	(*RangeState)(nil),            // 30: rangefeed.v1.RangeState
+	(*Watermark)(nil),             // 31: rangefeed.v1.Watermark
+	(*Laggard)(nil),               // 32: rangefeed.v1.Laggard
+	(*Range)(nil),                 // 33: rangefeed.v1.Range
 }
 var file_control_proto_depIdxs = []int32{
 	3,  // 0: rangefeed.v1.JoinRequest.memory:type_name -> rangefeed.v1.Memory
 	0,  // 1: rangefeed.v1.StoreInfo.state:type_name -> rangefeed.v1.StoreInfo.State
-	8,  // 2: rangefeed.v1.Report.greeting:type_name -> rangefeed.v1.Greeting
-	28, // 3: rangefeed.v1.Report.ranges:type_name -> rangefeed.v1.RangeState
-	29, // 4: rangefeed.v1.Report.watermark:type_name -> rangefeed.v1.Watermark
-	9,  // 5: rangefeed.v1.Report.stats:type_name -> rangefeed.v1.StoreStats
-	12, // 6: rangefeed.v1.Report.capture:type_name -> rangefeed.v1.CaptureState
+	10, // 2: rangefeed.v1.Report.greeting:type_name -> rangefeed.v1.Greeting
+	30, // 3: rangefeed.v1.Report.ranges:type_name -> rangefeed.v1.RangeState
+	31, // 4: rangefeed.v1.Report.watermark:type_name -> rangefeed.v1.Watermark
+	11, // 5: rangefeed.v1.Report.stats:type_name -> rangefeed.v1.StoreStats
+	14, // 6: rangefeed.v1.Report.capture:type_name -> rangefeed.v1.CaptureState
 	3,  // 7: rangefeed.v1.Greeting.memory:type_name -> rangefeed.v1.Memory
-	10, // 8: rangefeed.v1.StoreStats.peers:type_name -> rangefeed.v1.PeerStats
-	11, // 9: rangefeed.v1.CaptureState.info:type_name -> rangefeed.v1.CaptureInfo
-	30, // 10: rangefeed.v1.CaptureState.held_by:type_name -> rangefeed.v1.Laggard
-	13, // 11: rangefeed.v1.CaptureState.readers:type_name -> rangefeed.v1.CaptureReader
-	6,  // 12: rangefeed.v1.Notice.stores:type_name -> rangefeed.v1.StoreInfo
-	31, // 13: rangefeed.v1.Notice.first_range:type_name -> rangefeed.v1.Range
-	15, // 14: rangefeed.v1.Notice.captures:type_name -> rangefeed.v1.CaptureList
-	11, // 15: rangefeed.v1.CaptureList.captures:type_name -> rangefeed.v1.CaptureInfo
-	28, // 16: rangefeed.v1.ListRangesResponse.ranges:type_name -> rangefeed.v1.RangeState
-	21, // 17: rangefeed.v1.AckHoldResponse.hold:type_name -> rangefeed.v1.Hold
-	21, // 18: rangefeed.v1.ListHoldsResponse.holds:type_name -> rangefeed.v1.Hold
+	12, // 8: rangefeed.v1.StoreStats.peers:type_name -> rangefeed.v1.PeerStats
+	13, // 9: rangefeed.v1.CaptureState.info:type_name -> rangefeed.v1.CaptureInfo
+	32, // 10: rangefeed.v1.CaptureState.held_by:type_name -> rangefeed.v1.Laggard
+	15, // 11: rangefeed.v1.CaptureState.readers:type_name -> rangefeed.v1.CaptureReader
+	8,  // 12: rangefeed.v1.Notice.stores:type_name -> rangefeed.v1.StoreInfo
+	33, // 13: rangefeed.v1.Notice.first_range:type_name -> rangefeed.v1.Range
+	17, // 14: rangefeed.v1.Notice.captures:type_name -> rangefeed.v1.CaptureList
+	13, // 15: rangefeed.v1.CaptureList.captures:type_name -> rangefeed.v1.CaptureInfo
+	30, // 16: rangefeed.v1.ListRangesResponse.ranges:type_name -> rangefeed.v1.RangeState
+	23, // 17: rangefeed.v1.AckHoldResponse.hold:type_name -> rangefeed.v1.Hold
+	23, // 18: rangefeed.v1.ListHoldsResponse.holds:type_name -> rangefeed.v1.Hold
 	1,  // 19: rangefeed.v1.Control.Timestamps:input_type -> rangefeed.v1.TimestampsRequest
 	4,  // 20: rangefeed.v1.Control.Join:input_type -> rangefeed.v1.JoinRequest
-	7,  // 21: rangefeed.v1.Control.Attend:input_type -> rangefeed.v1.Report
-	16, // 22: rangefeed.v1.Control.ListRanges:input_type -> rangefeed.v1.ListRangesRequest
-	17, // 23: rangefeed.v1.Control.LocateKeys:input_type -> rangefeed.v1.LocateKeysRequest
-	19, // 24: rangefeed.v1.Control.GetHorizon:input_type -> rangefeed.v1.GetHorizonRequest
-	22, // 25: rangefeed.v1.Control.AckHold:input_type -> rangefeed.v1.AckHoldRequest
-	24, // 26: rangefeed.v1.Control.ListHolds:input_type -> rangefeed.v1.ListHoldsRequest
-	26, // 27: rangefeed.v1.Control.DeleteHold:input_type -> rangefeed.v1.DeleteHoldRequest
-	2,  // 28: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
-	5,  // 29: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
-	14, // 30: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
-	18, // 31: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
-	18, // 32: rangefeed.v1.Control.LocateKeys:output_type -> rangefeed.v1.ListRangesResponse
-	20, // 33: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
-	23, // 34: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
-	25, // 35: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
-	27, // 36: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
+	9,  // 21: rangefeed.v1.Control.Attend:input_type -> rangefeed.v1.Report
+	18, // 22: rangefeed.v1.Control.ListRanges:input_type -> rangefeed.v1.ListRangesRequest
+	19, // 23: rangefeed.v1.Control.LocateKeys:input_type -> rangefeed.v1.LocateKeysRequest
+	6,  // 24: rangefeed.v1.Control.CheckReplicas:input_type -> rangefeed.v1.CheckReplicasRequest
+	21, // 25: rangefeed.v1.Control.GetHorizon:input_type -> rangefeed.v1.GetHorizonRequest
+	24, // 26: rangefeed.v1.Control.AckHold:input_type -> rangefeed.v1.AckHoldRequest
+	26, // 27: rangefeed.v1.Control.ListHolds:input_type -> rangefeed.v1.ListHoldsRequest
+	28, // 28: rangefeed.v1.Control.DeleteHold:input_type -> rangefeed.v1.DeleteHoldRequest
+	2,  // 29: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
+	5,  // 30: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
+	16, // 31: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
+	20, // 32: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
+	20, // 33: rangefeed.v1.Control.LocateKeys:output_type -> rangefeed.v1.ListRangesResponse
+	7,  // 34: rangefeed.v1.Control.CheckReplicas:output_type -> rangefeed.v1.CheckReplicasResponse
+	22, // 35: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
+	25, // 36: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
+	27, // 37: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
+	29, // 38: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
+	29, // [29:39] is the sub-list for method output_type
+	19, // [19:29] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2085,7 +2227,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,15 +21,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Control_Timestamps_FullMethodName = "/rangefeed.v1.Control/Timestamps"
-	Control_Join_FullMethodName       = "/rangefeed.v1.Control/Join"
-	Control_Attend_FullMethodName     = "/rangefeed.v1.Control/Attend"
-	Control_ListRanges_FullMethodName = "/rangefeed.v1.Control/ListRanges"
-	Control_LocateKeys_FullMethodName = "/rangefeed.v1.Control/LocateKeys"
-	Control_GetHorizon_FullMethodName = "/rangefeed.v1.Control/GetHorizon"
-	Control_AckHold_FullMethodName    = "/rangefeed.v1.Control/AckHold"
-	Control_ListHolds_FullMethodName  = "/rangefeed.v1.Control/ListHolds"
-	Control_DeleteHold_FullMethodName = "/rangefeed.v1.Control/DeleteHold"
+	Control_Timestamps_FullMethodName    = "/rangefeed.v1.Control/Timestamps"
+	Control_Join_FullMethodName          = "/rangefeed.v1.Control/Join"
+	Control_Attend_FullMethodName        = "/rangefeed.v1.Control/Attend"
+	Control_ListRanges_FullMethodName    = "/rangefeed.v1.Control/ListRanges"
+	Control_LocateKeys_FullMethodName    = "/rangefeed.v1.Control/LocateKeys"
+	Control_CheckReplicas_FullMethodName = "/rangefeed.v1.Control/CheckReplicas"
+	Control_GetHorizon_FullMethodName    = "/rangefeed.v1.Control/GetHorizon"
+	Control_AckHold_FullMethodName       = "/rangefeed.v1.Control/AckHold"
+	Control_ListHolds_FullMethodName     = "/rangefeed.v1.Control/ListHolds"
+	Control_DeleteHold_FullMethodName    = "/rangefeed.v1.Control/DeleteHold"
 )
 
 // ControlClient is the client API for Control service.
@@ -51,6 +52,9 @@ type ControlClient interface {
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
 	// LocateKeys does too. It returns the ranges that hold some keys.
 	LocateKeys(ctx context.Context, in *LocateKeysRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
+	// CheckReplicas says how well some keys are replicated, as far as this node has
+	// heard. A store asks before it deletes data that may be their last copy.
+	CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasResponse, error)
 	// GetHorizon is linearizable, as are the calls on consumers.
 	GetHorizon(ctx context.Context, in *GetHorizonRequest, opts ...grpc.CallOption) (*GetHorizonResponse, error)
 	AckHold(ctx context.Context, in *AckHoldRequest, opts ...grpc.CallOption) (*AckHoldResponse, error)
@@ -122,6 +126,16 @@ func (c *controlClient) LocateKeys(ctx context.Context, in *LocateKeysRequest, o
 	return out, nil
 }
 
+func (c *controlClient) CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckReplicasResponse)
+	err := c.cc.Invoke(ctx, Control_CheckReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) GetHorizon(ctx context.Context, in *GetHorizonRequest, opts ...grpc.CallOption) (*GetHorizonResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetHorizonResponse)
@@ -181,6 +195,9 @@ type ControlServer interface {
 	ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error)
 	// LocateKeys does too. It returns the ranges that hold some keys.
 	LocateKeys(context.Context, *LocateKeysRequest) (*ListRangesResponse, error)
+	// CheckReplicas says how well some keys are replicated, as far as this node has
+	// heard. A store asks before it deletes data that may be their last copy.
+	CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasResponse, error)
 	// GetHorizon is linearizable, as are the calls on consumers.
 	GetHorizon(context.Context, *GetHorizonRequest) (*GetHorizonResponse, error)
 	AckHold(context.Context, *AckHoldRequest) (*AckHoldResponse, error)
@@ -210,6 +227,9 @@ func (UnimplementedControlServer) ListRanges(context.Context, *ListRangesRequest
 }
 func (UnimplementedControlServer) LocateKeys(context.Context, *LocateKeysRequest) (*ListRangesResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method LocateKeys not implemented")
+}
+func (UnimplementedControlServer) CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method CheckReplicas not implemented")
 }
 func (UnimplementedControlServer) GetHorizon(context.Context, *GetHorizonRequest) (*GetHorizonResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method GetHorizon not implemented")
@@ -312,6 +332,24 @@ func _Control_LocateKeys_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_CheckReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).CheckReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_CheckReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).CheckReplicas(ctx, req.(*CheckReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_GetHorizon_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetHorizonRequest)
 	if err := dec(in); err != nil {
@@ -402,6 +440,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LocateKeys",
 			Handler:    _Control_LocateKeys_Handler,
+		},
+		{
+			MethodName: "CheckReplicas",
+			Handler:    _Control_CheckReplicas_Handler,
 		},
 		{
 			MethodName: "GetHorizon",

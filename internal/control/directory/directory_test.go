@@ -111,3 +111,31 @@ func TestALateAnswerDoesNotReviveALeaderThatHasSteppedDown(t *testing.T) {
 		t.Error("hearsay overrode the leader's own word")
 	}
 }
+
+func TestReplicationCountsAnUnknownKeyAsLost(t *testing.T) {
+	d := New()
+	add := func(id uint64, start, end string, voters ...uint64) {
+		d.Report(&pb.RangeState{Range: &pb.Range{Id: id, Version: 1, Start: []byte(start), End: []byte(end), Voters: voters}}, time.Time{})
+	}
+	expect := func(start, end string, wantQuorum, wantFull bool) {
+		t.Helper()
+		quorum, full := d.Replication(span.Span{Start: []byte(start), End: []byte(end)}, func(store uint64) bool { return store <= 3 })
+		if quorum != wantQuorum || full != wantFull {
+			t.Errorf("from %q to %q: quorum is %t, and full is %t", start, end, quorum, full)
+		}
+	}
+	expect("", "", false, false)
+	add(2, "b", "c", 1, 2, 3)
+	add(4, "d", "e", 1, 2, 4)
+	expect("b", "c", true, true)
+	expect("", "c", false, false)
+	expect("b", "d", false, false)
+	expect("b", "e", false, false)
+	add(1, "", "b", 1, 2, 3)
+	add(3, "c", "d", 1, 2, 3, 4)
+	expect("", "d", true, true)
+	expect("", "e", true, false)
+	expect("", "", false, false)
+	add(5, "e", "", 1, 2, 4, 5)
+	expect("", "", false, false)
+}

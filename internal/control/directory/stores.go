@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -46,6 +47,25 @@ func (r *Range) VotersThat(test func(store uint64) bool) (n int) {
 
 func (r *Range) voterIndex(store uint64) int {
 	return slices.IndexFunc(r.Voters, func(id uint64) bool { return pb.StoreOf(id) == store })
+}
+
+// Replication reports whether every key of sp lies in a known range that has a majority
+// of its voters on stores that are up, and whether in one that has Replicas such voters.
+func (d *Directory) Replication(sp span.Span, up func(store uint64) bool) (quorum, full bool) {
+	next := sp.Start // The first key not yet accounted for.
+	full = true
+	for r := range d.Overlapping(sp) {
+		voters := r.VotersThat(up)
+		if !r.Span().Contains(next) || 2*voters <= len(r.Voters) {
+			return false, false
+		}
+		full = full && voters >= Replicas
+		if span.CompareEnds(r.End, sp.End) >= 0 {
+			return true, full
+		}
+		next = r.End
+	}
+	return false, false
 }
 
 // A Store is what one store holds.

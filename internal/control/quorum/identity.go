@@ -17,7 +17,10 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
-const identityFormat = 1
+const (
+	identityFormat = 1
+	etcdDirName    = "etcd"
+)
 
 var errDamaged = errors.New("damaged")
 
@@ -56,7 +59,7 @@ func clusterID(founders []uint64) uint64 {
 	return xxhash.Sum64String(fmt.Sprint(founders))>>12 | 1
 }
 
-func (q *Quorum) etcdDir() string      { return filepath.Join(q.cfg.Dir, "etcd") }
+func (q *Quorum) etcdDir() string      { return filepath.Join(q.cfg.Dir, etcdDirName) }
 func (q *Quorum) identityPath() string { return filepath.Join(q.cfg.Dir, "member.json") }
 
 // load reads the identity, and decides what kind of disk this is.

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -35,7 +36,12 @@ func (q *Quorum) live(ctx context.Context) error {
 	defer q.stopEtcd(m)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wg.Go(func() { m.catchUp(ctx) })
+	wg.Go(func() {
+		m.catchUp(ctx)
+		if m.caughtUp.Load() {
+			q.deleteRetired()
+		}
+	})
 
 	tick := time.NewTicker(tickInterval)
 	defer tick.Stop()
@@ -71,6 +77,13 @@ func (m *member) catchUp(ctx context.Context) {
 		if !sleep.For(ctx, retryPause) {
 			return
 		}
+	}
+}
+
+// deleteRetired deletes what startOver set aside, once this member has all that is committed.
+func (q *Quorum) deleteRetired() {
+	if err := disk.DeleteRetired(q.cfg.Dir, clusterID(q.hello().Founders)); err != nil {
+		q.cfg.Log.Warn("cannot delete retired data, which is no longer needed", "error", err)
 	}
 }
 
@@ -177,10 +190,15 @@ func (q *Quorum) act(ctx context.Context, d decision) (*member, error) {
 	return nil, nil
 }
 
-// startOver discards etcd's data, and then takes on a new age.
+// startOver sets etcd's data aside, and then takes on a new age. The data is not deleted
+// yet, because the other nodes may be lost before this one has copied theirs.
 func (q *Quorum) startOver(founders []uint64, a age) error {
-	if err := os.RemoveAll(q.etcdDir()); err != nil {
+	kept, err := disk.Retire(q.cfg.Dir, etcdDirName, clusterID(q.hello().Founders))
+	if err != nil {
 		return err
+	}
+	if kept != "" {
+		q.cfg.Log.Warn("set this control node's data aside", "kept", kept)
 	}
 	return q.save(func(id *identity) { id.Peers, id.Founders, id.Age = q.cfg.Peers, founders, a })
 }

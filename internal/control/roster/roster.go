@@ -1,8 +1,7 @@
 // Package roster decides which stores belong to the cluster.
 //
-// A store id is given once and stands for one disk. A store whose disk has fewer
-// synced writes than control has seen, or whose id is gone, is never admitted
-// under that id again.
+// A store id is given once and stands for one disk. A disk that has fewer synced
+// writes than control has seen, or whose id is gone, is never admitted under that id.
 //
 // The functions change a record in place and do no I/O. Each may be run again on
 // its own result, and changes nothing if it returns an error.
@@ -66,7 +65,13 @@ func joinNew(r *pb.RosterRecord, req *pb.JoinRequest, known Known) (*pb.JoinResp
 	}
 	// A copy of a live store's directory, started elsewhere, must not retire the original.
 	if old := Find(r, req.PreviousId); old != nil && (old.Address == req.Address || !known.PreviousUp) {
-		SetState(r, old.Id, pb.StoreInfo_STATE_GONE)
+		// An old disk that has run may have voted, and its id must never vote again. One that
+		// was refused has done nothing, and the latest disk may yet be found and be needed.
+		state := pb.StoreInfo_STATE_GONE
+		if req.PreviousRefused {
+			state = pb.StoreInfo_STATE_DISPLACED
+		}
+		SetState(r, old.Id, state)
 	}
 	e := &pb.RosterRecord_Entry{Info: &pb.StoreInfo{Id: uint64(len(r.Stores) + 1)}, FirstToken: req.Token}
 	r.Stores = append(r.Stores, e)

@@ -41,6 +41,20 @@ func TestAnOldDiskRejoinsUnderANewIDAndTheOldOneNeverReturns(t *testing.T) {
 	}
 }
 
+func TestTheLatestDiskMayReturnAfterAnOldOneWasRefused(t *testing.T) {
+	r := &pb.RosterRecord{}
+	join(t, r, &pb.JoinRequest{Address: "a", Counter: 10, Token: 1}, Known{})
+	if join(t, r, &pb.JoinRequest{PreviousId: 1, PreviousRefused: true, Address: "b", Token: 2}, Known{}); Find(r, 1).Reachable() {
+		t.Errorf("the replicas of %v will not be replaced", Find(r, 1))
+	}
+	if got := join(t, r, &pb.JoinRequest{StoreId: 1, Address: "a", Counter: 9, Token: 3}, Known{}); got.Wipe == "" {
+		t.Errorf("the old disk got %v", got)
+	}
+	if got := join(t, r, &pb.JoinRequest{StoreId: 1, Address: "a", Counter: 10, Token: 4}, Known{}); got.Wipe != "" || !Find(r, 1).Reachable() {
+		t.Errorf("the latest disk got %v", got)
+	}
+}
+
 func TestAStoreWhoseAddressWasTakenKeepsItsData(t *testing.T) {
 	r := &pb.RosterRecord{}
 	join(t, r, &pb.JoinRequest{Address: "a", Token: 1}, Known{})

@@ -2,8 +2,12 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -83,12 +87,36 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 	if err := cfg.FS.RemoveAll(e.stageDir()); err != nil {
 		return nil, err
 	}
+	if err := checkManifest(cfg); err != nil {
+		return nil, err
+	}
 	var err error
-	if e.db, err = pebble.Open(cfg.Dir, opts); err != nil {
+	e.db, err = pebble.Open(cfg.Dir, opts)
+	if errors.Is(err, pebble.ErrDBNotPristine) {
+		return nil, fmt.Errorf("%w: it has data, but its format marker is missing", pebble.ErrCorruption)
+	} else if err != nil {
 		return nil, err
 	}
 	e.batch = e.db.NewBatch()
 	return e, cfg.FS.MkdirAll(e.stageDir(), 0o755)
+}
+
+// checkManifest refuses a directory that has data but no current manifest. Pebble would
+// start an empty database there, and in time overwrite or delete the files that it found.
+func checkManifest(cfg PebbleConfig) error {
+	names, err := cfg.FS.List(cfg.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	isData := func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }
+	if !slices.ContainsFunc(names, isData) {
+		return nil
+	}
+	found, err := pebble.Peek(cfg.Dir, cfg.FS)
+	if err == nil && !found.Exists {
+		return fmt.Errorf("%w: it has data, but its manifest marker is missing", pebble.ErrCorruption)
+	}
+	return err
 }
 
 // Close requires that every view and iterator is closed and every sync awaited.

@@ -1,0 +1,26 @@
+package control
+
+import (
+	"context"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// CheckReplicas tells a store whether some keys have other copies, before it deletes its own.
+func (s service) CheckReplicas(_ context.Context, req *pb.CheckReplicasRequest) (*pb.CheckReplicasResponse, error) {
+	if err := s.serving(); err != nil {
+		return nil, unavailable(err)
+	}
+	sp, resp := span.Span{Start: req.Start, End: req.End}, &pb.CheckReplicasResponse{}
+	if sp.Empty() {
+		return resp, nil
+	}
+	s.live.Frontier(func(f *frontier.Frontier) { resp.Resolved = uint64(f.Oldest(sp).Resolved) })
+	stores := s.live.Stores(s.roster.Local())
+	up := func(id uint64) bool { return id > 0 && id <= uint64(len(stores)) && stores[id-1].Up }
+	s.live.Directory(func(d *directory.Directory) { resp.HasQuorum, resp.FullyReplicated = d.Replication(sp, up) })
+	return resp, nil
+}

@@ -1,0 +1,80 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// A node that gives up its data, because it is damaged or out of date, cannot tell
+// whether a better copy still exists. So it moves the data under retired/, and deletes
+// it only when the cluster that it came from has shown that it does not need it.
+
+func retiredDir(nodeDir string) string { return filepath.Join(nodeDir, "retired") }
+
+func retiredPrefix(cluster uint64) string { return fmt.Sprintf("cluster-%d-", cluster) }
+
+// Retire durably moves the directory nodeDir/name to a new place under nodeDir/retired,
+// and returns that place, or "" if there is no such directory. It never replaces what was
+// retired before. cluster is the id of the cluster that the data belongs to, or 0 if
+// that is unknown.
+func Retire(nodeDir, name string, cluster uint64) (string, error) {
+	from, parent := filepath.Join(nodeDir, name), retiredDir(nodeDir)
+	if _, err := os.Stat(from); errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return "", err
+	}
+	// The time is only for the operator. A random suffix keeps the name unique.
+	holder, err := os.MkdirTemp(parent, retiredPrefix(cluster)+time.Now().UTC().Format("20060102T150405Z-"))
+	if err != nil {
+		return "", err
+	}
+	// The new parents are synced first, or a power cut could leave the data in neither place.
+	if err := errors.Join(syncDir(parent), syncDir(nodeDir)); err != nil {
+		return "", err
+	}
+	to := filepath.Join(holder, name)
+	if err := os.Rename(from, to); err != nil {
+		return "", err
+	}
+	return to, errors.Join(syncDir(holder), syncDir(nodeDir))
+}
+
+// Retired lists the directories that Retire has made for one cluster's data. Those of
+// another cluster, or of an unknown one, are left for the operator to delete.
+func Retired(nodeDir string, cluster uint64) ([]string, error) {
+	entries, err := os.ReadDir(retiredDir(nodeDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var paths []string
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), retiredPrefix(cluster)) {
+			paths = append(paths, filepath.Join(retiredDir(nodeDir), e.Name()))
+		}
+	}
+	return paths, err
+}
+
+// DeleteRetired deletes the directories that Retired lists.
+func DeleteRetired(nodeDir string, cluster uint64) error {
+	paths, err := Retired(nodeDir, cluster)
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/disk"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// retiredCheckInterval is how often a store that has retired data asks whether it is still needed.
+const retiredCheckInterval = time.Second
+
+// retire sets the store's data aside, so that a new store can start in its place.
+func (p *process) retire(lost *lostDiskError) error {
+	kept, err := disk.Retire(p.node.Dir, dataDirName, p.link.ClusterID())
+	if err != nil {
+		return err
+	}
+	p.node.Log.Warn("set this store's data aside, and rejoining as a new store", "store", lost.store, "reason", lost.reason, "kept", kept)
+	return nil
+}
+
+// deleteRetiredOnceRepaired keeps the data of this store's predecessors until every
+// range of the cluster has been seen with all of its replicas.
+//
+// Nothing less will do. That this store has been given a replica shows only that one
+// range lives, while others may have lost their other disks too. And damaged data cannot
+// even say which ranges it held.
+func (s *store) deleteRetiredOnceRepaired() {
+	cluster := s.link.ClusterID()
+	paths, err := disk.Retired(s.node.Dir, cluster)
+	if len(paths) == 0 && err == nil {
+		return
+	}
+	since, err := s.link.Timestamp(s.ctx)
+	if err != nil {
+		return // The store has ended.
+	}
+	s.node.Log.Info("keeping retired data until every range has all of its replicas", "directories", paths)
+	for !s.repairedSince(since) {
+		if !s.pause(retiredCheckInterval) {
+			return
+		}
+	}
+	if err := disk.DeleteRetired(s.node.Dir, cluster); err != nil {
+		s.node.Log.Warn("cannot delete retired data, which is no longer needed", "error", err)
+		return
+	}
+	s.node.Log.Info("deleted retired data, since every range has all of its replicas", "directories", paths)
+}
+
+// repairedSince reports whether every range has all of its replicas, and has had a quorum
+// after since. Control takes seconds to miss a silent store, so its count alone could be
+// of replicas that were lost together with ours.
+func (s *store) repairedSince(since timestamp.TS) bool {
+	health, err := s.link.CheckReplicas(s.ctx, span.Span{})
+	return err == nil && health.FullyReplicated && timestamp.TS(health.Resolved) > since
+}
+
+// hasQuorum reports whether control sees a quorum of the range that holds key.
+func (s *store) hasQuorum(ctx context.Context, key []byte) bool {
+	health, err := s.link.CheckReplicas(ctx, span.Key(key))
+	return err == nil && health.HasQuorum
+}
