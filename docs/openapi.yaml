@@ -599,3 +599,23 @@ components:
               name: {type: string}
               checkpoint: {$ref: "#/components/schemas/Timestamp"}
               expires: {$ref: "#/components/schemas/Timestamp"}
+              sink: {type: string, description: "The sink that acknowledges under this name, if one does."}
+              interval_seconds: {type: number, description: How far it falls behind between two of that sink's commits.}
+              overdue_seconds: {type: number, description: Its lag beyond that. 0 while the sink loads a snapshot.}
+        sinks:
+          type: array
+          description: What each sink last said of itself. Deleting its consumer removes it.
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              kind: {type: string}
+              host: {type: string}
+              state: {type: string, enum: [starting, loading, running, retrying, failed, stopped, finished, silent]}
+              heard: {$ref: "#/components/schemas/Timestamp"}
+              checkpoint: {$ref: "#/components/schemas/Timestamp"}
+              interval_seconds: {type: number}
+              overdue_seconds: {type: number}
+              error: {type: string, description: "The last one, even if the sink has since recovered or restarted."}
+              error_at: {$ref: "#/components/schemas/Timestamp"}
+              dead_letter_at: {$ref: "#/components/schemas/Timestamp"}

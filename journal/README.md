@@ -43,6 +43,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 
 - [client-resume](client-resume.md): handing out each change once, through failovers.
 - [sink-progress](sink-progress.md): where a sink keeps its place, and how a stale copy is fenced.
+- [sink-status](sink-status.md): how a sink's last error outlives it, and why an hourly sink is not late.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
 
 ## Operating

@@ -43,7 +43,7 @@ first one exit. To share the work, run one copy for each --partition.`,
 // sinkVerb gives cmd the flags of every sink, and has it run what open returns.
 // That is given the file of --tables, or nil.
 func sinkVerb(cmd *cobra.Command, interval time.Duration, open func(*tables.Set) (sink.Destination, error)) *cobra.Command {
-	var cfg sink.Config
+	cfg := sink.Config{Kind: cmd.Name()}
 	f := cmd.Flags()
 	capture, certs := captureFlag(cmd), certsFlag(cmd)
 	keyFilterFlags(cmd, &cfg.Keys)
@@ -55,7 +55,7 @@ func sinkVerb(cmd *cobra.Command, interval time.Duration, open func(*tables.Set)
 	f.Var(optionalTimestamp{&cfg.From}, "from", "where a new destination starts (default: now)")
 	f.Var(optionalTimestamp{&cfg.Until}, "until", "exit once exactly this checkpoint is stored")
 	f.BoolVar(&cfg.Snapshot, "snapshot", false, "load a new destination with every key first (default true, unless --from is given)")
-	f.DurationVar(&cfg.Interval, "interval", interval, "the least time between commits")
+	f.DurationVar(&cfg.Interval, "interval", interval, "the time between commits")
 	f.StringVar(&cfg.DeadLetter, "dead-letter", "", "append what the destination refuses to this `FILE`, rather than stop")
 	metrics := f.String("metrics-listen", "", "`HOST:PORT` to serve /metrics on")
 	require(cmd, "name")

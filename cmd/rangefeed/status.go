@@ -23,7 +23,7 @@ const (
 	statusInterval = time.Second
 	statusTimeout  = 10 * time.Second
 	// Without --all, status shows this many of each, those in trouble first.
-	shownStores, shownCaptures, shownConsumers = 12, 4, 4
+	shownStores, shownCaptures, shownConsumers, shownSinks = 12, 4, 4, 6
 )
 
 func init() { register(newStatus) }
@@ -38,7 +38,7 @@ func newStatus() *cobra.Command {
 	}
 	flags := newAdminFlags(cmd)
 	watch := cmd.Flags().BoolP("watch", "w", false, "show it again every second")
-	all := cmd.Flags().Bool("all", false, "list every store, capture node and consumer, however many")
+	all := cmd.Flags().Bool("all", false, "list every store, capture node, consumer and sink, however many")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		out := cmd.OutOrStdout()
 		show := func(admin *client.Admin) error {
@@ -133,7 +133,7 @@ func (v statusView) write(screen *bytes.Buffer) {
 			return fmt.Sprintf("%s\t%s\t%s\t%d\t%s", c.Address, c.Shard, v.age(c.Checkpoint), c.ChangesPerSecond, describeHolder(c.HeldBy))
 		})
 	table(w, "CONSUMER\tLAG\tHOLD LEFT", v.Consumers, v.limit(shownConsumers),
-		func(c adminapi.Consumer) time.Duration { return v.age(c.Checkpoint) },
+		func(c adminapi.Consumer) time.Duration { return v.age(c.Checkpoint) - seconds(c.IntervalSeconds) },
 		func(c adminapi.Consumer) string {
 			left := "lapsed"
 			if c.Expires > v.Now {
@@ -141,11 +141,36 @@ func (v statusView) write(screen *bytes.Buffer) {
 			}
 			return fmt.Sprintf("%s\t%s\t%s", c.Name, v.age(c.Checkpoint), left)
 		})
+	table(w, "SINK\tKIND\tHOST\tSTATE\tLAG\tINTERVAL\tLAST ERROR", v.Sinks, v.limit(shownSinks),
+		func(s adminapi.Sink) time.Duration { return seconds(s.OverdueSeconds) + trouble(s.InTrouble()) }, v.sinkLine)
 }
+
+func (v statusView) sinkLine(s adminapi.Sink) string {
+	state, lag, interval := s.State, "-", "-"
+	if s.InTrouble() {
+		state = strings.ToUpper(state)
+	}
+	if s.Checkpoint != 0 {
+		lag, interval = v.age(s.Checkpoint).String(), seconds(s.IntervalSeconds).String()
+	}
+	var problems []string
+	if s.Error != "" {
+		problems = append(problems, fmt.Sprintf("%s ago: %s", v.age(s.ErrorAt).Round(time.Second), s.Error))
+	}
+	if s.DeadLetterAt != 0 {
+		problems = append(problems, fmt.Sprintf("%s ago: a dead letter", v.age(s.DeadLetterAt).Round(time.Second)))
+	}
+	if s.DeadLetterAt > s.ErrorAt {
+		slices.Reverse(problems)
+	}
+	return strings.Join([]string{s.Name, s.Kind, s.Host, state, lag, interval, cmp.Or(strings.Join(problems, "; "), "-")}, "\t")
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 func (v statusView) limit(n int) int {
 	if v.all {
-		return len(v.Stores) + len(v.Captures) + len(v.Consumers)
+		return len(v.Stores) + len(v.Captures) + len(v.Consumers) + len(v.Sinks)
 	}
 	return n
 }

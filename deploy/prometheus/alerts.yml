@@ -36,13 +36,34 @@ groups:
           summary: "Capture node {{ $labels.instance }} ended a feed that broke a promise."
           runbook: docs/runbook.md#rangefeedfeedbroken
 
+      # An hourly sink is up to an hour behind by design. Overdue is the lag beyond that.
       - alert: RangefeedConsumerBehind
-        expr: min by (consumer) (rangefeed_control_consumer_lag_seconds) > 15 * 60
+        expr: min by (consumer) (rangefeed_control_consumer_overdue_seconds) > 15 * 60
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Consumer {{ $labels.consumer }} has acknowledged nothing newer than {{ $value | humanizeDuration }}."
+          summary: "Consumer {{ $labels.consumer }} is {{ $value | humanizeDuration }} late with its acknowledgements."
           runbook: docs/runbook.md#rangefeedconsumerbehind
+
+      # A sink that is restarted after each error is "running" for moments, which
+      # would reset the five minutes. Its errors stay recent all along.
+      - alert: RangefeedSinkFailing
+        expr: |
+          (count by (sink) (rangefeed_control_sink_state)
+            unless count by (sink) (rangefeed_control_sink_state{state!~"retrying|failed|silent"}))
+          or min by (sink) (rangefeed_control_sink_error_age_seconds) < 120
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Sink {{ $labels.sink }} has died or keeps failing; `rangefeed status` shows its last error."
+          runbook: docs/runbook.md#rangefeedsinkfailing
+
+      - alert: RangefeedSinkDeadLetters
+        expr: min by (sink) (rangefeed_control_sink_dead_letter_age_seconds) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "Sink {{ $labels.sink }} set a change aside {{ $value | humanizeDuration }} ago, so its destination lacks it."
+          runbook: docs/runbook.md#rangefeedsinkdeadletters
 
       - alert: RangefeedHoldLapsing
         expr: max by (consumer) (rangefeed_control_consumer_hold_left_seconds) < min by (consumer) (rangefeed_control_consumer_lag_seconds)

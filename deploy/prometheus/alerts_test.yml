@@ -55,6 +55,8 @@ tests:
       - {series: 'rangefeed_capture_feed_errors_total{instance="f1",code="broken_feed"}', values: 0+0x15 1+0x4}
       - {series: 'rangefeed_capture_feed_errors_total{instance="f2",code="bad_request"}', values: 0+1x20}
       - {series: 'rangefeed_control_consumer_lag_seconds{consumer="billing"}', values: 200000+60x20}
+      - {series: 'rangefeed_control_consumer_overdue_seconds{consumer="billing"}', values: 200000+60x20}
+      - {series: 'rangefeed_control_consumer_overdue_seconds{consumer="search"}', values: 1+0x20}
       - {series: 'rangefeed_control_consumer_hold_left_seconds{consumer="billing"}', values: 59200-60x20}
       - {series: 'rangefeed_control_consumer_lag_seconds{consumer="search"}', values: 1+0x20}
       - {series: 'rangefeed_control_consumer_hold_left_seconds{consumer="search"}', values: 259199+0x20}
@@ -83,3 +85,27 @@ tests:
           - {labels: '{alertname="RangefeedDiskFilling"}', value: 1}
           - {labels: '{alertname="RangefeedCertificateExpiring"}', value: 1}
           - {labels: '{alertname="RangefeedClientsRefused"}', value: 1}
+
+  - name: a sink alerts if it is dead or keeps failing, and not for an outage that passed
+    interval: 1m
+    input_series:
+      - {series: 'rangefeed_control_sink_state{instance="c1",sink="failed",state="failed"}', values: 1+0x10}
+      - {series: 'rangefeed_control_sink_state{instance="c1",sink="killed",state="silent"}', values: 1+0x10}
+      - {series: 'rangefeed_control_sink_state{instance="c1",sink="looping",state="failed"}', values: 1 1 stale 1 1 stale 1 1 stale 1 1}
+      - {series: 'rangefeed_control_sink_state{instance="c1",sink="looping",state="running"}', values: _ _ 1 stale _ 1 stale _ 1 stale _}
+      - {series: 'rangefeed_control_sink_error_age_seconds{instance="c1",sink="looping"}', values: 9+0x10}
+      - {series: 'rangefeed_control_sink_state{instance="c1",sink="recovered",state="running"}', values: 1+0x10}
+      - {series: 'rangefeed_control_sink_error_age_seconds{instance="c1",sink="recovered"}', values: 0+60x10}
+      - {series: 'rangefeed_control_sink_state{instance="c1",sink="stopped",state="stopped"}', values: 1+0x10}
+      - {series: 'rangefeed_control_sink_state{instance="c1",sink="well",state="running"}', values: 1+0x10}
+      - {series: 'rangefeed_control_sink_state{instance="cut-off",sink="well",state="silent"}', values: 1+0x10}
+      - {series: 'rangefeed_control_sink_dead_letter_age_seconds{instance="c1",sink="recovered"}', values: 0+60x10}
+      - {series: 'rangefeed_control_sink_dead_letter_age_seconds{instance="c1",sink="well"}', values: 7200+60x10}
+    promql_expr_test:
+      - expr: count by (alertname, sink) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="RangefeedSinkFailing",sink="failed"}', value: 1}
+          - {labels: '{alertname="RangefeedSinkFailing",sink="killed"}', value: 1}
+          - {labels: '{alertname="RangefeedSinkFailing",sink="looping"}', value: 1}
+          - {labels: '{alertname="RangefeedSinkDeadLetters",sink="recovered"}', value: 1}

@@ -97,6 +97,7 @@ func TestAlertsAndDashboardFitARealCluster(t *testing.T) {
 	feed := must(client.New(client.Config{Addresses: c.CaptureAddrs(), Certs: c.AdminCerts}))
 	defer feed.Close()
 	check(t, feed.Ack(t.Context(), "billing", must(feed.Now(t.Context()))))
+	hourly := startHourlySinks(t, c)
 	monitor := must(certs.Open(must(c.Issue(certs.Identity{Role: certs.Monitor, Name: "prometheus"}))))
 	ask := startPrometheus(t, c, monitor)
 	answered := func(query string) {
@@ -125,8 +126,18 @@ func TestAlertsAndDashboardFitARealCluster(t *testing.T) {
 		resp.Body.Close()
 	}
 
-	// These two are about the machine that runs the test.
+	// The two alerts left out are about the machine that runs the test. ALERTS has pending ones too.
+	answered(`count(rangefeed_control_sink_state{state="running"}) == 2`)
+	answered(`count(rangefeed_control_consumer_lag_seconds{consumer=~"warehouse|ledger|ledger.periods"} > 40 * 60) == 3`)
 	answered(`absent(ALERTS{alertname!~"RangefeedDisk(Slow|Filling)"})`)
+	check(t, feed.Ack(t.Context(), "no-sink", hourly.from))
+	answered(`ALERTS{alertname="RangefeedConsumerBehind", consumer="no-sink"}`)
+	if ask(`ALERTS{consumer!="no-sink", alertname!~"RangefeedDisk(Slow|Filling)"}`) == nil {
+		t.Error("a healthy hourly sink raises an alert")
+	}
+	hourly.fail(t)
+	answered(`ALERTS{alertname="RangefeedSinkFailing", sink="warehouse"}`)
+
 	c.Stores[0].Kill()
 	c.Stores[1].Kill()
 	for _, alert := range []string{"RangefeedNodeDown", "RangefeedRangesUnderReplicated", "RangefeedCheckpointStuck"} {

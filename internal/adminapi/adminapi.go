@@ -23,6 +23,7 @@ type Status struct {
 	Captures        []Capture    `json:"captures"`
 	Controls        []Control    `json:"controls"`
 	Consumers       []Consumer   `json:"consumers"`
+	Sinks           []Sink       `json:"sinks"`
 	ClusterID       uint64       `json:"cluster_id,string"`
 }
 
@@ -89,6 +90,39 @@ type Consumer struct {
 	Name       string       `json:"name"`
 	Checkpoint timestamp.TS `json:"checkpoint"`
 	Expires    timestamp.TS `json:"expires"`
+	// Sink names the sink that acknowledges as this consumer, if one does, and
+	// IntervalSeconds is how far it falls behind between two commits.
+	Sink            string  `json:"sink,omitempty"`
+	IntervalSeconds float64 `json:"interval_seconds"`
+	// OverdueSeconds is its lag beyond that. It is 0 while the sink loads a snapshot.
+	OverdueSeconds float64 `json:"overdue_seconds"`
+}
+
+// SinkSilent is the state of a sink whose reports ended without a last word.
+const SinkSilent = "silent"
+
+// A Sink is what a sink process last said of itself.
+type Sink struct {
+	Name string `json:"name"` // Of its consumer.
+	Kind string `json:"kind"`
+	Host string `json:"host"`
+	// State is "starting", "loading", "running" or "retrying" while it lives, and
+	// then "failed", "stopped", "finished" or "silent".
+	State string       `json:"state"`
+	Heard timestamp.TS `json:"heard"`
+	// These three are its consumer's, and 0 if it has acknowledged nothing.
+	Checkpoint      timestamp.TS `json:"checkpoint"`
+	IntervalSeconds float64      `json:"interval_seconds"`
+	OverdueSeconds  float64      `json:"overdue_seconds"`
+	// Error is the last one, even if the sink has since recovered or restarted.
+	Error        string       `json:"error,omitempty"`
+	ErrorAt      timestamp.TS `json:"error_at,omitempty"`
+	DeadLetterAt timestamp.TS `json:"dead_letter_at,omitempty"`
+}
+
+// InTrouble reports whether the sink should be copying, and cannot.
+func (s Sink) InTrouble() bool {
+	return s.State == "retrying" || s.State == "failed" || s.State == SinkSilent
 }
 
 // A Range is a range as control last heard of it.

@@ -77,6 +77,7 @@ type server struct {
 	roster   *quorum.Record[*pb.RosterRecord]
 	counters *quorum.Record[*pb.CountersRecord]
 	horizon  *quorum.Record[*pb.HorizonRecord]
+	sinks    *quorum.Record[*pb.SinksRecord]
 
 	mu   sync.Mutex
 	news chan struct{} // Closed and replaced when attending nodes have something to hear.
@@ -122,6 +123,7 @@ func newServer(n *node.Node, cfg Config) (*server, error) {
 		roster:   quorum.NewRecord[*pb.RosterRecord](q, "roster"),
 		counters: quorum.NewRecord[*pb.CountersRecord](q, "counters"),
 		horizon:  quorum.NewRecord[*pb.HorizonRecord](q, "horizon"),
+		sinks:    quorum.NewRecord[*pb.SinksRecord](q, "sinks"),
 	}
 	s.oracle = oracle.New(oracle.Config{Quorum: q, Address: n.Addr, Dial: s.conns.get, Log: n.Log})
 	s.mover = mover.New(mover.Config{

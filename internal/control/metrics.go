@@ -2,10 +2,12 @@ package control
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -29,6 +31,10 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		horizon    = describe("horizon_timestamp_seconds", "The garbage-collection horizon, as Unix time.")
 		lag        = describe("consumer_lag_seconds", "Age of a named consumer's acknowledged checkpoint.", "consumer")
 		left       = describe("consumer_hold_left_seconds", "Time until a named consumer's hold lapses.", "consumer")
+		overdue    = describe("consumer_overdue_seconds", "A named consumer's lag beyond the interval at which its sink commits. Zero during a snapshot.", "consumer")
+		sinkState  = describe("sink_state", "1 for the state that a sink is in.", "sink", "kind", "state")
+		sinkError  = describe("sink_error_age_seconds", "Time since a sink's last error, or +Inf.", "sink")
+		sinkLetter = describe("sink_dead_letter_age_seconds", "Time since a sink last set a change aside, or +Inf.", "sink")
 	)
 	tasks := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rangefeed_control_placement_tasks_total", Help: "Finished moves, transfers, merges and automatic splits.",
@@ -65,9 +71,22 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		age := func(ts timestamp.TS) float64 { return now.Sub(ts.Time()).Seconds() }
 		gauge(resolved, max(0, age(max(census.Resolved, founded))))
 		gauge(horizon, timestamp.TS(record.Horizon).Time().Sub(time.Unix(0, 0)).Seconds())
-		for _, h := range s.policy.List(record, "") {
-			gauge(lag, max(0, age(timestamp.TS(h.Ts))), h.Name)
-			gauge(left, -age(timestamp.TS(h.Expires)), h.Name)
+		reported, consumers := sinks.Describe(s.sinks.Local(), s.policy.List(record, ""), timestamp.At(now))
+		for _, c := range consumers {
+			gauge(lag, max(0, age(c.Checkpoint)), c.Name)
+			gauge(left, -age(c.Expires), c.Name)
+			gauge(overdue, c.OverdueSeconds, c.Name)
+		}
+		since := func(event timestamp.TS) float64 {
+			if event == 0 {
+				return math.Inf(1)
+			}
+			return max(0, age(event))
+		}
+		for _, sink := range reported {
+			gauge(sinkState, 1, sink.Name, sink.Kind, sink.State)
+			gauge(sinkError, since(sink.ErrorAt), sink.Name)
+			gauge(sinkLetter, since(sink.DeadLetterAt), sink.Name)
 		}
 	}))
 	return tasks

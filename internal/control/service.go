@@ -14,6 +14,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/horizon"
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -192,7 +193,7 @@ func (s service) ListHolds(ctx context.Context, req *pb.ListHoldsRequest) (*pb.L
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	return &pb.ListHoldsResponse{Holds: s.policy.List(r, req.Name), Horizon: r.Horizon}, nil
+	return &pb.ListHoldsResponse{Holds: s.policy.List(r, req.Name), Horizon: r.Horizon, Sink: sinks.Has(s.sinks.Local(), req.Name)}, nil
 }
 
 func (s service) AckHold(ctx context.Context, req *pb.AckHoldRequest) (*pb.AckHoldResponse, error) {
@@ -237,5 +238,34 @@ func (s service) DeleteHold(ctx context.Context, req *pb.DeleteHoldRequest) (*pb
 			return nil
 		})
 	}
+	if err == nil {
+		err = s.sinks.Update(ctx, func(r *pb.SinksRecord) error {
+			sinks.Delete(r, req.Name)
+			return nil
+		})
+	}
 	return &pb.DeleteHoldResponse{}, unavailable(err)
+}
+
+func (s service) ReportSink(ctx context.Context, report *pb.SinkReport) (*pb.SinkReportResponse, error) {
+	ctx, cancel, err := s.begin(ctx)
+	defer cancel()
+	if err != nil {
+		return nil, err
+	}
+	if err := report.Check(); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	now, err := s.now(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	err = s.sinks.Update(ctx, func(r *pb.SinksRecord) error {
+		err := sinks.Record(r, report, now)
+		if err != nil {
+			return status.Error(codes.ResourceExhausted, err.Error())
+		}
+		return nil
+	})
+	return &pb.SinkReportResponse{}, unavailable(err)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/live"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -52,16 +53,14 @@ func (s *server) describe(status *adminapi.Status, captures []live.Capture, reco
 	for _, c := range captures {
 		status.Captures = append(status.Captures, s.describeCapture(c, status.Now))
 	}
-	for _, h := range s.policy.List(record, "") {
-		status.Consumers = append(status.Consumers, adminapi.Consumer{Name: h.Name, Checkpoint: timestamp.TS(h.Ts), Expires: timestamp.TS(h.Expires)})
-	}
+	status.Sinks, status.Consumers = sinks.Describe(s.sinks.Local(), s.policy.List(record, ""), status.Now)
 }
 
 // census fills in the ranges and stores. It visits only the ranges of stores that are down.
 func (s *server) census() *adminapi.Status {
 	status := &adminapi.Status{
 		Resolved: s.live.Oldest().Resolved,
-		Stores:   []adminapi.Store{}, Captures: []adminapi.Capture{}, Consumers: []adminapi.Consumer{},
+		Stores:   []adminapi.Store{}, Captures: []adminapi.Capture{},
 	}
 	stores := s.live.Stores(s.roster.Local())
 	up := func(id uint64) bool { return id > 0 && id <= uint64(len(stores)) && stores[id-1].Up }

@@ -71,6 +71,7 @@ var rules = map[string]rule{
 	"/rangefeed.v1.Control/AckHold":       nodes,
 	"/rangefeed.v1.Control/ListHolds":     nodes,
 	"/rangefeed.v1.Control/DeleteHold":    nodes,
+	"/rangefeed.v1.Control/ReportSink":    nodes,
 
 	// Stores.
 	"/rangefeed.v1.Placement/Step":     nodes,
@@ -98,6 +99,7 @@ var rules = map[string]rule{
 	"/rangefeed.v1.Feed/ListConsumers":  consumers,
 	"/rangefeed.v1.Feed/GetConsumer":    consumers,
 	"/rangefeed.v1.Feed/DeleteConsumer": consumers,
+	"/rangefeed.v1.Feed/ReportSink":     consumers,
 }
 
 func ruleFor(endpoint string) rule {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tikv/client-go/v2/config"
 	"github.com/tikv/client-go/v2/txnkv"
@@ -101,7 +102,9 @@ func (c secureCluster) consumerStaysWithinItsCertificate(t *testing.T) {
 	_, oneTooMany := feed.Read(c.ctx, client.Options{Keys: client.Keys{Prefixes: [][]byte{[]byte("load/"), []byte("s")}}})
 	_, read := feed.Read(c.ctx, client.Options{})
 	_, audit := feed.Audit(c.ctx, from, until, client.Keys{})
-	for i, err := range []error{oneTooMany, read, audit, feed.Ack(c.ctx, "billing", until), feed.DeleteConsumer(c.ctx, "billing")} {
+	impostor := feed.ReportSink(c.ctx, client.SinkReport{Name: "billing", State: client.SinkRunning})
+	excuse := feed.ReportSink(c.ctx, client.SinkReport{Name: "search", State: client.SinkRunning, Intervals: map[string]time.Duration{"billing": time.Hour}})
+	for i, err := range []error{oneTooMany, read, audit, feed.Ack(c.ctx, "billing", until), feed.DeleteConsumer(c.ctx, "billing"), impostor, excuse} {
 		if refused, ok := errors.AsType[*client.RefusedError](err); !ok || refused.Code != "forbidden" {
 			t.Errorf("gRPC call %d got %v", i, err)
 		}

@@ -50,6 +50,7 @@ func (r *runner) copy(ctx context.Context) error {
 	if p, err = r.adoptColumns(ctx, w, p); err != nil {
 		return err
 	}
+	r.noteStored(p)
 	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
 	if r.cfg.Until != nil && *r.cfg.Until <= p.Checkpoint && !p.Loading {
 		return nil
@@ -59,7 +60,7 @@ func (r *runner) copy(ctx context.Context) error {
 		return Fatal(err)
 	}
 	defer feed.Close()
-	return r.pump(ctx, feed, w, &cutter{next: p, keyOrder: r.destination.Needs().KeyOrder, interval: r.cfg.Interval, last: time.Now()})
+	return r.pump(ctx, feed, w, &cutter{next: p, stored: p.Checkpoint, keyOrder: r.destination.Needs().KeyOrder, interval: r.cfg.Interval, last: time.Now()})
 }
 
 // checkHistory fails if the cluster does not hold what the destination was given.
@@ -88,6 +89,7 @@ func (r *runner) adoptColumns(ctx context.Context, w Writer, p Progress) (Progre
 	}
 	if b, ok := w.(Backfiller); ok {
 		r.cfg.Log.Info("filling in new columns from the values that the destination holds", "columns", len(r.columns)-len(p.Columns))
+		r.reporter.setState(client.SinkLoading)
 		if err := b.Backfill(ctx, p.Columns); err != nil {
 			return p, err
 		}
@@ -185,9 +187,12 @@ func nextBefore(ctx context.Context, feed reader, deadline time.Time) (client.Ba
 
 func (r *runner) noteStored(p Progress) {
 	r.stored.Store(&p)
-	if !p.Loading {
-		r.metrics.checkpoint.Set(float64(p.Checkpoint.Time().UnixMilli()) / 1000)
+	if p.Loading {
+		r.reporter.setState(client.SinkLoading)
+		return
 	}
+	r.reporter.setState(client.SinkRunning)
+	r.metrics.checkpoint.Set(float64(p.Checkpoint.Time().UnixMilli()) / 1000)
 }
 
 // A cutter decides where and when to commit. It does no I/O.
@@ -195,11 +200,12 @@ type cutter struct {
 	keyOrder bool
 	interval time.Duration
 
-	next    Progress  // What a commit would store.
-	atCut   bool      // Whether next is new, and describes all that was written.
-	urgent  bool      // Whether the snapshot has just ended.
-	changes int       // Written since the last commit.
-	last    time.Time // Of that commit.
+	next    Progress         // What a commit would store.
+	atCut   bool             // Whether next is new, and describes all that was written.
+	urgent  bool             // Whether the snapshot has just ended.
+	changes int              // Written since the last commit.
+	last    time.Time        // Of that commit, or of the connection.
+	stored  client.Timestamp // The checkpoint in the destination.
 }
 
 func (c *cutter) wrote(b client.Batch, changes []client.Change) {
@@ -227,6 +233,10 @@ func (c *cutter) due(now time.Time) time.Time {
 		return time.Time{}
 	case c.urgent:
 		return c.last
+	case c.interval > relaxedInterval && c.next.Checkpoint.Sub(c.stored) > c.interval:
+		// Counting from the connection alone, an hourly sink would be two hours
+		// behind after a restart, and never commit if it were restarted every hour.
+		return c.last.Add(relaxedInterval)
 	case c.changes == 0 || now.Sub(c.next.Checkpoint.Time()) > backlogAge:
 		return c.last.Add(max(c.interval, relaxedInterval))
 	}
@@ -235,4 +245,5 @@ func (c *cutter) due(now time.Time) time.Time {
 
 func (c *cutter) committed(now time.Time) {
 	c.atCut, c.urgent, c.changes, c.last = false, false, 0, now
+	c.stored = c.next.Checkpoint
 }

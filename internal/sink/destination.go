@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -36,6 +37,11 @@ type Needs struct {
 
 	// Settings names the options that must not change while there is progress.
 	Settings string
+
+	// A Follower may acknowledge as a consumer of its own, named as the sink is
+	// with this suffix. FollowerLag is how far that may trail the sink when all is well.
+	FollowerSuffix string
+	FollowerLag    time.Duration
 }
 
 // A Writer is one connection to a destination. After any error it is only closed.

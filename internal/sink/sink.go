@@ -47,6 +47,7 @@ const (
 type Config struct {
 	// Name identifies the sink, in its destination and as a consumer.
 	Name string
+	Kind string // Of destination, for operators.
 	Keys client.Keys
 	// Tables, if set, is the tables file that the Destination was made with. Its
 	// prefixes select the keys, so Keys may then give only a partition.
@@ -59,7 +60,8 @@ type Config struct {
 	// Until, if set, ends the sink once it has stored exactly this checkpoint.
 	Until *client.Timestamp
 
-	// Interval is the least time between two commits.
+	// Interval is the time between two commits. A sink that is behind commits
+	// whenever it has gained that much of the feed.
 	Interval time.Duration
 	// DeadLetter is the file that takes refused changes. Without it they end the sink.
 	DeadLetter string
@@ -99,6 +101,7 @@ type Feed interface {
 	Now(ctx context.Context) (client.Timestamp, error)
 	Ack(ctx context.Context, name string, ts client.Timestamp) error
 	Audit(ctx context.Context, from, until client.Timestamp, keys client.Keys) (client.Sum, error)
+	ReportSink(ctx context.Context, r client.SinkReport) error
 }
 
 type reader interface {
@@ -121,6 +124,7 @@ type runner struct {
 	destination Destination
 	deadLetters *deadLetters
 	metrics     *metrics
+	reporter    *reporter
 
 	owner    string // Names this copy.
 	settings string
@@ -148,6 +152,9 @@ func run(ctx context.Context, feed Feed, read func(context.Context, client.Optio
 	if cfg.Tables != nil {
 		r.settings, r.columns = r.settings+" tables="+cfg.Tables.Settings(), cfg.Tables.Definitions()
 	}
+	r.reporter = newReporter(feed, cfg, d.Needs(), r.owner)
+	finishReports := r.reporter.start(ctx)
+	defer func() { finishReports(err) }()
 	if cfg.DeadLetter != "" {
 		if r.deadLetters, err = openDeadLetters(cfg.DeadLetter); err != nil {
 			return err
@@ -194,6 +201,8 @@ func (r *runner) copyUntilDone(ctx context.Context) error {
 		r.pause = min(max(2*r.pause, minRetryPause), maxRetryPause)
 		r.cfg.Log.Warn("the destination failed; connecting again", "error", err, "after", r.pause)
 		r.metrics.reconnects.Inc()
+		r.reporter.noteError(err)
+		r.reporter.setState(client.SinkRetrying)
 		select {
 		case <-time.After(r.pause):
 		case <-ctx.Done():
@@ -226,6 +235,7 @@ func (r *runner) follow(ctx context.Context, finished <-chan struct{}, task func
 			return nil
 		case err != nil && ctx.Err() == nil:
 			r.cfg.Log.Warn("trying again in a second", "error", err)
+			r.reporter.noteError(err)
 		}
 	}
 }
@@ -263,6 +273,7 @@ func (r *runner) refuse(c client.Change, reason error) error {
 		return Fatal(fmt.Errorf("write key %q to the dead-letter file: %w", c.Key, err))
 	}
 	r.metrics.refused.Inc()
+	r.reporter.noteDeadLetter()
 	r.cfg.Log.Warn("set aside a change that the destination refuses", "key", c.Key, "ts", c.TS, "reason", reason)
 	return nil
 }

@@ -33,6 +33,7 @@ type scriptedFeed struct {
 	acked    client.Timestamp
 	rowsRead int
 	restored bool // It refuses every history.
+	reports  []client.SinkReport
 }
 
 func historyAt(ts client.Timestamp) string { return fmt.Sprint("history of ", ts) }

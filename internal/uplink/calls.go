@@ -132,13 +132,23 @@ func (l *Link) Consumers(ctx context.Context) ([]*pb.Hold, error) {
 	return resp.GetHolds(), err
 }
 
-// DeleteConsumer removes a named consumer, or returns ErrNoConsumer.
+// DeleteConsumer removes a named consumer and the sink of that name, or returns ErrNoConsumer.
 func (l *Link) DeleteConsumer(ctx context.Context, name string) error {
 	// The deletion's own answer will not do: a hedged copy may have got there first.
-	if _, err := l.Consumer(ctx, name); err != nil {
+	resp, err := call(ctx, l, pb.ControlClient.ListHolds, &pb.ListHoldsRequest{Name: name})
+	if err != nil {
 		return err
 	}
-	_, err := call(ctx, l, pb.ControlClient.DeleteHold, &pb.DeleteHoldRequest{Name: name})
+	if name == "" || len(resp.Holds) == 0 && !resp.Sink {
+		return ErrNoConsumer
+	}
+	_, err = call(ctx, l, pb.ControlClient.DeleteHold, &pb.DeleteHoldRequest{Name: name})
+	return err
+}
+
+// ReportSink has control keep what a sink says of itself.
+func (l *Link) ReportSink(ctx context.Context, report *pb.SinkReport) error {
+	_, err := call(ctx, l, pb.ControlClient.ReportSink, report)
 	return err
 }
 

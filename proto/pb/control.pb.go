@@ -1820,8 +1820,11 @@ func (x *ListHoldsRequest) GetName() string {
 type ListHoldsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By name.
-	Holds         []*Hold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
-	Horizon       uint64  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Holds   []*Hold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	Horizon uint64  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// A sink has reported under the name that was asked for. It has no hold if
+	// it never reached its destination.
+	Sink          bool `protobuf:"varint,3,opt,name=sink,proto3" json:"sink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1868,6 +1871,13 @@ func (x *ListHoldsResponse) GetHorizon() uint64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *ListHoldsResponse) GetSink() bool {
+	if x != nil {
+		return x.Sink
+	}
+	return false
 }
 
 type DeleteHoldRequest struct {
@@ -1954,7 +1964,8 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\frangefeed.v1\x1a\vrange.proto\"G\n" +
+	"\rcontrol.proto\x12\frangefeed.v1\x1a\vrange.proto\x1a\n" +
+	"sink.proto\"G\n" +
 	"\x11TimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1c\n" +
 	"\tforwarded\x18\x02 \x01(\bR\tforwarded\"G\n" +
@@ -2094,13 +2105,14 @@ const file_control_proto_rawDesc = "" +
 	"\x04hold\x18\x01 \x01(\v2\x12.rangefeed.v1.HoldR\x04hold\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"&\n" +
 	"\x10ListHoldsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"W\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"k\n" +
 	"\x11ListHoldsResponse\x12(\n" +
 	"\x05holds\x18\x01 \x03(\v2\x12.rangefeed.v1.HoldR\x05holds\x12\x18\n" +
-	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"'\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x12\n" +
+	"\x04sink\x18\x03 \x01(\bR\x04sink\"'\n" +
 	"\x11DeleteHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12DeleteHoldResponse2\x8b\x06\n" +
+	"\x12DeleteHoldResponse2\xd5\x06\n" +
 	"\aControl\x12S\n" +
 	"\n" +
 	"Timestamps\x12\x1f.rangefeed.v1.TimestampsRequest\x1a .rangefeed.v1.TimestampsResponse(\x010\x01\x12=\n" +
@@ -2116,7 +2128,9 @@ const file_control_proto_rawDesc = "" +
 	"\aAckHold\x12\x1c.rangefeed.v1.AckHoldRequest\x1a\x1d.rangefeed.v1.AckHoldResponse\x12L\n" +
 	"\tListHolds\x12\x1e.rangefeed.v1.ListHoldsRequest\x1a\x1f.rangefeed.v1.ListHoldsResponse\x12O\n" +
 	"\n" +
-	"DeleteHold\x12\x1f.rangefeed.v1.DeleteHoldRequest\x1a .rangefeed.v1.DeleteHoldResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"DeleteHold\x12\x1f.rangefeed.v1.DeleteHoldRequest\x1a .rangefeed.v1.DeleteHoldResponse\x12H\n" +
+	"\n" +
+	"ReportSink\x12\x18.rangefeed.v1.SinkReport\x1a .rangefeed.v1.SinkReportResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -2167,6 +2181,8 @@ var file_control_proto_goTypes = []any{
 	(*Watermark)(nil),             // 31: rangefeed.v1.Watermark
 	(*Laggard)(nil),               // 32: rangefeed.v1.Laggard
 	(*Range)(nil),                 // 33: rangefeed.v1.Range
+	(*SinkReport)(nil),            // 34: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),    // 35: rangefeed.v1.SinkReportResponse
 }
 var file_control_proto_depIdxs = []int32{
 	3,  // 0: rangefeed.v1.JoinRequest.memory:type_name -> rangefeed.v1.Memory
@@ -2198,18 +2214,20 @@ var file_control_proto_depIdxs = []int32{
 	24, // 26: rangefeed.v1.Control.AckHold:input_type -> rangefeed.v1.AckHoldRequest
 	26, // 27: rangefeed.v1.Control.ListHolds:input_type -> rangefeed.v1.ListHoldsRequest
 	28, // 28: rangefeed.v1.Control.DeleteHold:input_type -> rangefeed.v1.DeleteHoldRequest
-	2,  // 29: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
-	5,  // 30: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
-	16, // 31: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
-	20, // 32: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
-	20, // 33: rangefeed.v1.Control.LocateKeys:output_type -> rangefeed.v1.ListRangesResponse
-	7,  // 34: rangefeed.v1.Control.CheckReplicas:output_type -> rangefeed.v1.CheckReplicasResponse
-	22, // 35: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
-	25, // 36: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
-	27, // 37: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
-	29, // 38: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
-	29, // [29:39] is the sub-list for method output_type
-	19, // [19:29] is the sub-list for method input_type
+	34, // 29: rangefeed.v1.Control.ReportSink:input_type -> rangefeed.v1.SinkReport
+	2,  // 30: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
+	5,  // 31: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
+	16, // 32: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
+	20, // 33: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
+	20, // 34: rangefeed.v1.Control.LocateKeys:output_type -> rangefeed.v1.ListRangesResponse
+	7,  // 35: rangefeed.v1.Control.CheckReplicas:output_type -> rangefeed.v1.CheckReplicasResponse
+	22, // 36: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
+	25, // 37: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
+	27, // 38: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
+	29, // 39: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
+	35, // 40: rangefeed.v1.Control.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	30, // [30:41] is the sub-list for method output_type
+	19, // [19:30] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2221,6 +2239,7 @@ func file_control_proto_init() {
 		return
 	}
 	file_range_proto_init()
+	file_sink_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -31,6 +31,7 @@ const (
 	Control_AckHold_FullMethodName       = "/rangefeed.v1.Control/AckHold"
 	Control_ListHolds_FullMethodName     = "/rangefeed.v1.Control/ListHolds"
 	Control_DeleteHold_FullMethodName    = "/rangefeed.v1.Control/DeleteHold"
+	Control_ReportSink_FullMethodName    = "/rangefeed.v1.Control/ReportSink"
 )
 
 // ControlClient is the client API for Control service.
@@ -59,7 +60,9 @@ type ControlClient interface {
 	GetHorizon(ctx context.Context, in *GetHorizonRequest, opts ...grpc.CallOption) (*GetHorizonResponse, error)
 	AckHold(ctx context.Context, in *AckHoldRequest, opts ...grpc.CallOption) (*AckHoldResponse, error)
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
+	// DeleteHold also forgets the sink of that name.
 	DeleteHold(ctx context.Context, in *DeleteHoldRequest, opts ...grpc.CallOption) (*DeleteHoldResponse, error)
+	ReportSink(ctx context.Context, in *SinkReport, opts ...grpc.CallOption) (*SinkReportResponse, error)
 }
 
 type controlClient struct {
@@ -176,6 +179,16 @@ func (c *controlClient) DeleteHold(ctx context.Context, in *DeleteHoldRequest, o
 	return out, nil
 }
 
+func (c *controlClient) ReportSink(ctx context.Context, in *SinkReport, opts ...grpc.CallOption) (*SinkReportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SinkReportResponse)
+	err := c.cc.Invoke(ctx, Control_ReportSink_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServer is the server API for Control service.
 // All implementations must embed UnimplementedControlServer
 // for forward compatibility.
@@ -202,7 +215,9 @@ type ControlServer interface {
 	GetHorizon(context.Context, *GetHorizonRequest) (*GetHorizonResponse, error)
 	AckHold(context.Context, *AckHoldRequest) (*AckHoldResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
+	// DeleteHold also forgets the sink of that name.
 	DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error)
+	ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -242,6 +257,9 @@ func (UnimplementedControlServer) ListHolds(context.Context, *ListHoldsRequest) 
 }
 func (UnimplementedControlServer) DeleteHold(context.Context, *DeleteHoldRequest) (*DeleteHoldResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method DeleteHold not implemented")
+}
+func (UnimplementedControlServer) ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ReportSink not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -422,6 +440,24 @@ func _Control_DeleteHold_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_ReportSink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SinkReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ReportSink(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ReportSink_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ReportSink(ctx, req.(*SinkReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Control_ServiceDesc is the grpc.ServiceDesc for Control service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -460,6 +496,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteHold",
 			Handler:    _Control_DeleteHold_Handler,
+		},
+		{
+			MethodName: "ReportSink",
+			Handler:    _Control_ReportSink_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

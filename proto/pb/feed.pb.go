@@ -1322,7 +1322,8 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\frangefeed.v1\"5\n" +
+	"feed.proto\x12\frangefeed.v1\x1a\n" +
+	"sink.proto\"5\n" +
 	"\rFeedPartition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\rR\x02of\"\x89\x01\n" +
@@ -1416,7 +1417,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x18FeedListConsumersRequest\"I\n" +
 	"\rFeedConsumers\x128\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x1a.rangefeed.v1.FeedConsumerR\tconsumers\"\x1c\n" +
-	"\x1aFeedDeleteConsumerResponse2\xcd\x04\n" +
+	"\x1aFeedDeleteConsumerResponse2\x97\x05\n" +
 	"\x04Feed\x12<\n" +
 	"\x04Read\x12\x19.rangefeed.v1.FeedRequest\x1a\x17.rangefeed.v1.FeedBatch0\x01\x12E\n" +
 	"\bDescribe\x12!.rangefeed.v1.FeedDescribeRequest\x1a\x16.rangefeed.v1.FeedNode\x12B\n" +
@@ -1425,7 +1426,9 @@ const file_feed_proto_rawDesc = "" +
 	"\x03Ack\x12\x1c.rangefeed.v1.FeedAckRequest\x1a\x1a.rangefeed.v1.FeedConsumer\x12T\n" +
 	"\rListConsumers\x12&.rangefeed.v1.FeedListConsumersRequest\x1a\x1b.rangefeed.v1.FeedConsumers\x12I\n" +
 	"\vGetConsumer\x12\x1e.rangefeed.v1.FeedConsumerName\x1a\x1a.rangefeed.v1.FeedConsumer\x12Z\n" +
-	"\x0eDeleteConsumer\x12\x1e.rangefeed.v1.FeedConsumerName\x1a(.rangefeed.v1.FeedDeleteConsumerResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\x0eDeleteConsumer\x12\x1e.rangefeed.v1.FeedConsumerName\x1a(.rangefeed.v1.FeedDeleteConsumerResponse\x12H\n" +
+	"\n" +
+	"ReportSink\x12\x18.rangefeed.v1.SinkReport\x1a .rangefeed.v1.SinkReportResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -1462,6 +1465,8 @@ var file_feed_proto_goTypes = []any{
 	(*FeedListConsumersRequest)(nil),   // 18: rangefeed.v1.FeedListConsumersRequest
 	(*FeedConsumers)(nil),              // 19: rangefeed.v1.FeedConsumers
 	(*FeedDeleteConsumerResponse)(nil), // 20: rangefeed.v1.FeedDeleteConsumerResponse
+	(*SinkReport)(nil),                 // 21: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),         // 22: rangefeed.v1.SinkReportResponse
 }
 var file_feed_proto_depIdxs = []int32{
 	0,  // 0: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
@@ -1484,16 +1489,18 @@ var file_feed_proto_depIdxs = []int32{
 	18, // 17: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
 	16, // 18: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
 	16, // 19: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	3,  // 20: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	11, // 21: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	13, // 22: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	5,  // 23: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	17, // 24: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	19, // 25: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	17, // 26: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	20, // 27: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	20, // [20:28] is the sub-list for method output_type
-	12, // [12:20] is the sub-list for method input_type
+	21, // 20: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	3,  // 21: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	11, // 22: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	13, // 23: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	5,  // 24: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	17, // 25: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	19, // 26: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	17, // 27: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	20, // 28: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	22, // 29: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1504,6 +1511,7 @@ func file_feed_proto_init() {
 	if File_feed_proto != nil {
 		return
 	}
+	file_sink_proto_init()
 	file_feed_proto_msgTypes[2].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

@@ -29,6 +29,7 @@ const (
 	Feed_ListConsumers_FullMethodName  = "/rangefeed.v1.Feed/ListConsumers"
 	Feed_GetConsumer_FullMethodName    = "/rangefeed.v1.Feed/GetConsumer"
 	Feed_DeleteConsumer_FullMethodName = "/rangefeed.v1.Feed/DeleteConsumer"
+	Feed_ReportSink_FullMethodName     = "/rangefeed.v1.Feed/ReportSink"
 )
 
 // FeedClient is the client API for Feed service.
@@ -53,6 +54,8 @@ type FeedClient interface {
 	ListConsumers(ctx context.Context, in *FeedListConsumersRequest, opts ...grpc.CallOption) (*FeedConsumers, error)
 	GetConsumer(ctx context.Context, in *FeedConsumerName, opts ...grpc.CallOption) (*FeedConsumer, error)
 	DeleteConsumer(ctx context.Context, in *FeedConsumerName, opts ...grpc.CallOption) (*FeedDeleteConsumerResponse, error)
+	// ReportSink shows a sink's state in status, until DeleteConsumer.
+	ReportSink(ctx context.Context, in *SinkReport, opts ...grpc.CallOption) (*SinkReportResponse, error)
 }
 
 type feedClient struct {
@@ -152,6 +155,16 @@ func (c *feedClient) DeleteConsumer(ctx context.Context, in *FeedConsumerName, o
 	return out, nil
 }
 
+func (c *feedClient) ReportSink(ctx context.Context, in *SinkReport, opts ...grpc.CallOption) (*SinkReportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SinkReportResponse)
+	err := c.cc.Invoke(ctx, Feed_ReportSink_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeedServer is the server API for Feed service.
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
@@ -174,6 +187,8 @@ type FeedServer interface {
 	ListConsumers(context.Context, *FeedListConsumersRequest) (*FeedConsumers, error)
 	GetConsumer(context.Context, *FeedConsumerName) (*FeedConsumer, error)
 	DeleteConsumer(context.Context, *FeedConsumerName) (*FeedDeleteConsumerResponse, error)
+	// ReportSink shows a sink's state in status, until DeleteConsumer.
+	ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error)
 	mustEmbedUnimplementedFeedServer()
 }
 
@@ -207,6 +222,9 @@ func (UnimplementedFeedServer) GetConsumer(context.Context, *FeedConsumerName) (
 }
 func (UnimplementedFeedServer) DeleteConsumer(context.Context, *FeedConsumerName) (*FeedDeleteConsumerResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method DeleteConsumer not implemented")
+}
+func (UnimplementedFeedServer) ReportSink(context.Context, *SinkReport) (*SinkReportResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ReportSink not implemented")
 }
 func (UnimplementedFeedServer) mustEmbedUnimplementedFeedServer() {}
 func (UnimplementedFeedServer) testEmbeddedByValue()              {}
@@ -366,6 +384,24 @@ func _Feed_DeleteConsumer_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feed_ReportSink_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SinkReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).ReportSink(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_ReportSink_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).ReportSink(ctx, req.(*SinkReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Feed_ServiceDesc is the grpc.ServiceDesc for Feed service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -400,6 +436,10 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteConsumer",
 			Handler:    _Feed_DeleteConsumer_Handler,
+		},
+		{
+			MethodName: "ReportSink",
+			Handler:    _Feed_ReportSink_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

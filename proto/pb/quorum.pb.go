@@ -550,6 +550,121 @@ func (x *HorizonRecord) GetHolds() []*Hold {
 	return nil
 }
 
+type SinksRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By name.
+	Sinks         []*SinkEntry `protobuf:"bytes,1,rep,name=sinks,proto3" json:"sinks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinksRecord) Reset() {
+	*x = SinksRecord{}
+	mi := &file_quorum_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinksRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinksRecord) ProtoMessage() {}
+
+func (x *SinksRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_quorum_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinksRecord.ProtoReflect.Descriptor instead.
+func (*SinksRecord) Descriptor() ([]byte, []int) {
+	return file_quorum_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SinksRecord) GetSinks() []*SinkEntry {
+	if x != nil {
+		return x.Sinks
+	}
+	return nil
+}
+
+type SinkEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last report, with the last error that any report had.
+	Report *SinkReport `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	// Timestamps: of that report, of that error, and of the last dead letter.
+	Heard         uint64 `protobuf:"varint,2,opt,name=heard,proto3" json:"heard,omitempty"`
+	ErrorAt       uint64 `protobuf:"varint,3,opt,name=error_at,json=errorAt,proto3" json:"error_at,omitempty"`
+	DeadLetterAt  uint64 `protobuf:"varint,4,opt,name=dead_letter_at,json=deadLetterAt,proto3" json:"dead_letter_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkEntry) Reset() {
+	*x = SinkEntry{}
+	mi := &file_quorum_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkEntry) ProtoMessage() {}
+
+func (x *SinkEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_quorum_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkEntry.ProtoReflect.Descriptor instead.
+func (*SinkEntry) Descriptor() ([]byte, []int) {
+	return file_quorum_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SinkEntry) GetReport() *SinkReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *SinkEntry) GetHeard() uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *SinkEntry) GetErrorAt() uint64 {
+	if x != nil {
+		return x.ErrorAt
+	}
+	return 0
+}
+
+func (x *SinkEntry) GetDeadLetterAt() uint64 {
+	if x != nil {
+		return x.DeadLetterAt
+	}
+	return 0
+}
+
 type RangeIDsRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reserved      uint64                 `protobuf:"varint,1,opt,name=reserved,proto3" json:"reserved,omitempty"`
@@ -559,7 +674,7 @@ type RangeIDsRecord struct {
 
 func (x *RangeIDsRecord) Reset() {
 	*x = RangeIDsRecord{}
-	mi := &file_quorum_proto_msgTypes[8]
+	mi := &file_quorum_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +686,7 @@ func (x *RangeIDsRecord) String() string {
 func (*RangeIDsRecord) ProtoMessage() {}
 
 func (x *RangeIDsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[8]
+	mi := &file_quorum_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +699,7 @@ func (x *RangeIDsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeIDsRecord.ProtoReflect.Descriptor instead.
 func (*RangeIDsRecord) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{8}
+	return file_quorum_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeIDsRecord) GetReserved() uint64 {
@@ -607,7 +722,7 @@ type RosterRecord_Entry struct {
 
 func (x *RosterRecord_Entry) Reset() {
 	*x = RosterRecord_Entry{}
-	mi := &file_quorum_proto_msgTypes[9]
+	mi := &file_quorum_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +734,7 @@ func (x *RosterRecord_Entry) String() string {
 func (*RosterRecord_Entry) ProtoMessage() {}
 
 func (x *RosterRecord_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[9]
+	mi := &file_quorum_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +782,8 @@ var File_quorum_proto protoreflect.FileDescriptor
 
 const file_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\fquorum.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\vrange.proto\"[\n" +
+	"\fquorum.proto\x12\frangefeed.v1\x1a\rcontrol.proto\x1a\vrange.proto\x1a\n" +
+	"sink.proto\"[\n" +
 	"\x0eConfirmRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x14\n" +
@@ -713,7 +829,14 @@ const file_quorum_proto_rawDesc = "" +
 	"\bcounters\x18\x01 \x03(\x04R\bcounters\"S\n" +
 	"\rHorizonRecord\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12(\n" +
-	"\x05holds\x18\x02 \x03(\v2\x12.rangefeed.v1.HoldR\x05holds\",\n" +
+	"\x05holds\x18\x02 \x03(\v2\x12.rangefeed.v1.HoldR\x05holds\"<\n" +
+	"\vSinksRecord\x12-\n" +
+	"\x05sinks\x18\x01 \x03(\v2\x17.rangefeed.v1.SinkEntryR\x05sinks\"\x94\x01\n" +
+	"\tSinkEntry\x120\n" +
+	"\x06report\x18\x01 \x01(\v2\x18.rangefeed.v1.SinkReportR\x06report\x12\x14\n" +
+	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12\x19\n" +
+	"\berror_at\x18\x03 \x01(\x04R\aerrorAt\x12$\n" +
+	"\x0edead_letter_at\x18\x04 \x01(\x04R\fdeadLetterAt\",\n" +
 	"\x0eRangeIDsRecord\x12\x1a\n" +
 	"\breserved\x18\x01 \x01(\x04R\breserved2\x9b\x01\n" +
 	"\vControlPeer\x12J\n" +
@@ -733,7 +856,7 @@ func file_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_quorum_proto_goTypes = []any{
 	(PlaceRequest_Verb)(0),     // 0: rangefeed.v1.PlaceRequest.Verb
 	(*ConfirmRequest)(nil),     // 1: rangefeed.v1.ConfirmRequest
@@ -744,29 +867,34 @@ var file_quorum_proto_goTypes = []any{
 	(*RosterRecord)(nil),       // 6: rangefeed.v1.RosterRecord
 	(*CountersRecord)(nil),     // 7: rangefeed.v1.CountersRecord
 	(*HorizonRecord)(nil),      // 8: rangefeed.v1.HorizonRecord
-	(*RangeIDsRecord)(nil),     // 9: rangefeed.v1.RangeIDsRecord
-	(*RosterRecord_Entry)(nil), // 10: rangefeed.v1.RosterRecord.Entry
-	(*RangeState)(nil),         // 11: rangefeed.v1.RangeState
-	(*Range)(nil),              // 12: rangefeed.v1.Range
-	(*Hold)(nil),               // 13: rangefeed.v1.Hold
-	(*StoreInfo)(nil),          // 14: rangefeed.v1.StoreInfo
+	(*SinksRecord)(nil),        // 9: rangefeed.v1.SinksRecord
+	(*SinkEntry)(nil),          // 10: rangefeed.v1.SinkEntry
+	(*RangeIDsRecord)(nil),     // 11: rangefeed.v1.RangeIDsRecord
+	(*RosterRecord_Entry)(nil), // 12: rangefeed.v1.RosterRecord.Entry
+	(*RangeState)(nil),         // 13: rangefeed.v1.RangeState
+	(*Range)(nil),              // 14: rangefeed.v1.Range
+	(*Hold)(nil),               // 15: rangefeed.v1.Hold
+	(*SinkReport)(nil),         // 16: rangefeed.v1.SinkReport
+	(*StoreInfo)(nil),          // 17: rangefeed.v1.StoreInfo
 }
 var file_quorum_proto_depIdxs = []int32{
 	0,  // 0: rangefeed.v1.PlaceRequest.verb:type_name -> rangefeed.v1.PlaceRequest.Verb
-	11, // 1: rangefeed.v1.PlaceResponse.ranges:type_name -> rangefeed.v1.RangeState
-	10, // 2: rangefeed.v1.RosterRecord.stores:type_name -> rangefeed.v1.RosterRecord.Entry
-	12, // 3: rangefeed.v1.RosterRecord.first_range:type_name -> rangefeed.v1.Range
-	13, // 4: rangefeed.v1.HorizonRecord.holds:type_name -> rangefeed.v1.Hold
-	14, // 5: rangefeed.v1.RosterRecord.Entry.info:type_name -> rangefeed.v1.StoreInfo
-	1,  // 6: rangefeed.v1.ControlPeer.Confirm:input_type -> rangefeed.v1.ConfirmRequest
-	3,  // 7: rangefeed.v1.ControlPeer.Place:input_type -> rangefeed.v1.PlaceRequest
-	2,  // 8: rangefeed.v1.ControlPeer.Confirm:output_type -> rangefeed.v1.ConfirmResponse
-	4,  // 9: rangefeed.v1.ControlPeer.Place:output_type -> rangefeed.v1.PlaceResponse
-	8,  // [8:10] is the sub-list for method output_type
-	6,  // [6:8] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 1: rangefeed.v1.PlaceResponse.ranges:type_name -> rangefeed.v1.RangeState
+	12, // 2: rangefeed.v1.RosterRecord.stores:type_name -> rangefeed.v1.RosterRecord.Entry
+	14, // 3: rangefeed.v1.RosterRecord.first_range:type_name -> rangefeed.v1.Range
+	15, // 4: rangefeed.v1.HorizonRecord.holds:type_name -> rangefeed.v1.Hold
+	10, // 5: rangefeed.v1.SinksRecord.sinks:type_name -> rangefeed.v1.SinkEntry
+	16, // 6: rangefeed.v1.SinkEntry.report:type_name -> rangefeed.v1.SinkReport
+	17, // 7: rangefeed.v1.RosterRecord.Entry.info:type_name -> rangefeed.v1.StoreInfo
+	1,  // 8: rangefeed.v1.ControlPeer.Confirm:input_type -> rangefeed.v1.ConfirmRequest
+	3,  // 9: rangefeed.v1.ControlPeer.Place:input_type -> rangefeed.v1.PlaceRequest
+	2,  // 10: rangefeed.v1.ControlPeer.Confirm:output_type -> rangefeed.v1.ConfirmResponse
+	4,  // 11: rangefeed.v1.ControlPeer.Place:output_type -> rangefeed.v1.PlaceResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_quorum_proto_init() }
@@ -776,13 +904,14 @@ func file_quorum_proto_init() {
 	}
 	file_control_proto_init()
 	file_range_proto_init()
+	file_sink_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorum_proto_rawDesc), len(file_quorum_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -77,6 +77,20 @@ func (s *Server) deleteConsumer(ctx context.Context, name string) error {
 	return s.askAbout(ctx, name, func(ctx context.Context) error { return s.cfg.Control.DeleteConsumer(ctx, name) })
 }
 
+// reportSink checks every consumer that the report names, because a long
+// interval would silence the alerts on another team's consumer.
+func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
+	if err := report.Check(); err != nil {
+		return httpapi.BadRequest("%v", err)
+	}
+	for _, c := range report.Consumers {
+		if err := node.CheckConsumer(ctx, c.Name); err != nil {
+			return err
+		}
+	}
+	return s.askAbout(ctx, report.Name, func(ctx context.Context) error { return s.cfg.Control.ReportSink(ctx, report) })
+}
+
 // consumers lists those that the caller may see.
 func (s *Server) consumers(ctx context.Context) (all []*pb.FeedConsumer, err error) {
 	err = s.askControl(ctx, func(ctx context.Context) error {

@@ -221,3 +221,7 @@ func (s service) GetConsumer(ctx context.Context, m *pb.FeedConsumerName) (*pb.F
 func (s service) DeleteConsumer(ctx context.Context, m *pb.FeedConsumerName) (*pb.FeedDeleteConsumerResponse, error) {
 	return &pb.FeedDeleteConsumerResponse{}, grpcError(s.deleteConsumer(ctx, m.GetName()))
 }
+
+func (s service) ReportSink(ctx context.Context, m *pb.SinkReport) (*pb.SinkReportResponse, error) {
+	return &pb.SinkReportResponse{}, grpcError(s.reportSink(ctx, m))
+}

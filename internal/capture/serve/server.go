@@ -41,6 +41,7 @@ type Control interface {
 	Consumer(ctx context.Context, name string) (*pb.Hold, error)
 	Consumers(context.Context) ([]*pb.Hold, error)
 	DeleteConsumer(ctx context.Context, name string) error
+	ReportSink(context.Context, *pb.SinkReport) error
 }
 
 // History is what the front asks of the stores. *backfill.Client is one.

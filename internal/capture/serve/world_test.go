@@ -144,6 +144,8 @@ func (w *world) Consumers(ctx context.Context) ([]*pb.Hold, error) {
 	})
 }
 
+func (w *world) ReportSink(context.Context, *pb.SinkReport) error { return errors.ErrUnsupported }
+
 func (w *world) DeleteConsumer(ctx context.Context, name string) error {
 	_, err := control(ctx, w, func() (*pb.Hold, error) {
 		defer delete(w.holds, name)

@@ -24,6 +24,9 @@ type consumer struct {
 	// AboveHorizonMs is of the point it would resume from; nil without a horizon.
 	AboveHorizonMs *int64 `json:"above_horizon_ms"`
 	HoldMs         *int64 `json:"hold_ms"` // Until its hold lapses; nil without one.
+	// Sink names the sink that it belongs to, if any. Then Tone judges its lag, by that sink's interval.
+	Sink string `json:"sink,omitempty"`
+	Tone string `json:"tone,omitempty"`
 
 	resume timestamp.TS
 	trails bool // One of its feeds is behind its capture node, not just waiting with it.
@@ -56,6 +59,9 @@ func (r Reading) consumers() map[consumerID]consumer {
 			c.LagMs = r.lag(hold.Checkpoint, 0).Milliseconds()
 		}
 		c.resume, c.HoldMs = hold.Checkpoint, millis(hold.Expires.Sub(r.Now))
+		if hold.Sink != "" {
+			c.Sink, c.Tone = hold.Sink, overdueTone(hold.OverdueSeconds, hold.IntervalSeconds)
+		}
 		all[id] = c
 	}
 	return all

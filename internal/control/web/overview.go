@@ -28,6 +28,7 @@ type overview struct {
 	Stores           []store    `json:"stores"`
 	Captures         []capture  `json:"captures"`
 	Consumers        []consumer `json:"consumers"`
+	Sinks            []sink     `json:"sinks"`
 }
 
 // A cell is some neighbouring ranges, described by the slowest.
@@ -54,7 +55,7 @@ func (h *history) overview(r Reading) *overview {
 	o := &overview{
 		At: r.Now.Time().UnixMilli(), Ready: r.Ready, Oracle: r.Oracle, Verdict: r.judge(),
 		Ranges: r.Ranges, Leaderless: r.Leaderless, UnderReplicated: r.UnderReplicated,
-		History: append(slices.Clone(h.samples), r.sample()), Consumers: h.consumers(r),
+		History: append(slices.Clone(h.samples), r.sample()), Consumers: h.consumers(r), Sinks: r.sinks(),
 		Cells: []cell{}, Stores: []store{}, Captures: []capture{},
 	}
 	if r.Horizon != 0 {

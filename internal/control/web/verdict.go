@@ -32,6 +32,10 @@ func (r Reading) judge() verdict {
 			"The stores keep their history, so consumers can resume once one starts."}
 	}
 	lag := r.captureLag(*slowest)
+	if i := slices.IndexFunc(r.Sinks, adminapi.Sink.InTrouble); i >= 0 && lag <= late {
+		return verdict{stateTone(r.Sinks[i]), fmt.Sprintf("Sink %s is not copying.", r.Sinks[i].Name),
+			"Nothing is holding the checkpoint, so its other consumers go on. The sink's state and last error are at the foot of this page."}
+	}
 	if lag <= late {
 		return verdict{"good", "Nothing is holding the checkpoint.",
 			fmt.Sprintf("Every capture node that is up has all changes until %s ago.", words(lag))}

@@ -69,7 +69,11 @@ func New(cfg Config) (*Destination, error) {
 
 // Needs implements sink.Destination.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{Settings: fmt.Sprintf("value-type=%s history=%t period=%s", d.cfg.ValueType, d.cfg.History, d.cfg.Period)}
+	return sink.Needs{
+		Settings: fmt.Sprintf("value-type=%s history=%t period=%s", d.cfg.ValueType, d.cfg.History, d.cfg.Period),
+		// A new sink's hold waits out the rest of one period, and then the first whole one.
+		FollowerSuffix: ".periods", FollowerLag: 2*d.cfg.Period + standInAfter,
+	}
 }
 
 // Open implements sink.Destination.

@@ -65,14 +65,28 @@ const captureRow = c => [
 ];
 
 const consumerRow = c => [
-  titled(c.name || "unnamed", c.feeds === 0 ? "not connected" : c.name ? "" : c.address),
-  cell(tone(c.lag_ms), duration(c.lag_ms)),
+  titled(c.name || "unnamed", c.feeds > 0 ? (c.name ? "" : c.address) : c.sink && c.sink !== c.name ? `of sink ${c.sink}` : "not connected"),
+  cell(c.tone ?? tone(c.lag_ms), duration(c.lag_ms)),
   c.feeds === 0 ? "–" : bytes(c.backlog_bytes),
   c.feeds === 0 ? "–" : c.catch_up_ms == null ? cell("slow", "not gaining") : c.catch_up_ms === 0 ? "caught up" : duration(c.catch_up_ms),
   c.above_horizon_ms == null ? "no horizon yet" : c.above_horizon_ms < 0 ? cell("bad", "too old")
     : c.above_horizon_ms < 1000 && c.hold_ms > 0 ? cell("slow", "holding it") : duration(c.above_horizon_ms),
   c.hold_ms == null ? "none" : c.hold_ms <= 0 ? cell("bad", "lapsed") : `${duration(c.hold_ms)} left`,
 ];
+
+function sinkRow(s) {
+  const event = (ageMs, text) => element("div", "", text, element("small", "", `${duration(ageMs)} ago`));
+  const problems = [];
+  if (s.error) problems.push(event(s.error_age_ms, s.error));
+  if (s.dead_letter_age_ms != null) problems.push(event(s.dead_letter_age_ms, "Set a change aside as a dead letter"));
+  return [
+    titled(s.name, `${s.kind} on ${s.host}`),
+    cell(s.tone, s.state),
+    s.lag_ms == null ? "–" : cell(s.lag_tone, duration(s.lag_ms)),
+    s.lag_ms == null ? "–" : duration(s.interval_ms),
+    problems.length === 0 ? "none" : cell(s.state === "failed" || s.state === "retrying" ? s.tone : "", ...problems),
+  ];
+}
 
 function draw(o) {
   drawVerdict(o.ready ? { text: "ready", tone: "good" } : { text: "not ready", tone: "slow" }, o.verdict);
@@ -85,6 +99,7 @@ function draw(o) {
     "None has reported. Start one with “rangefeed capture”.");
   drawTable($("consumers"), ["Name", "Lag", "Backlog", "Time to catch up", "Above the horizon", "Hold"], o.consumers.map(consumerRow),
     "None yet. Try “rangefeed tail”.");
+  drawTable($("sinks"), ["Name", "State", "Lag", "Commits every", "Last error"], o.sinks.map(sinkRow), "None yet. Try “rangefeed sink”.");
 }
 
 async function refresh() {

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A SinkState is what a sink is doing.
+type SinkState string
+
+// The first four are the states of a living process, and the rest say how it ended.
+const (
+	SinkStarting SinkState = pb.SinkStarting // It has not yet reached its destination.
+	SinkLoading  SinkState = pb.SinkLoading  // It is copying the snapshot.
+	SinkRunning  SinkState = pb.SinkRunning
+	SinkRetrying SinkState = pb.SinkRetrying // The destination has failed, and may come back.
+	SinkFailed   SinkState = pb.SinkFailed   // An error needs a person.
+	SinkStopped  SinkState = pb.SinkStopped  // It was told to stop, or another process took over.
+	SinkFinished SinkState = pb.SinkFinished // It has copied all that it was asked to.
+)
+
+// SinkReportInterval is the longest that a sink should wait between two reports.
+// One that misses several is shown as silent.
+const SinkReportInterval = pb.SinkReportInterval
+
+// A SinkReport is what a program that copies the feed says of itself.
+type SinkReport struct {
+	// Name is the consumer as which it acknowledges.
+	Name string
+	// Kind and Host tell an operator what it is and where. Each has at most 64 bytes.
+	Kind, Host string
+	// Process tells this run from others, and Sequence rises with each of its reports.
+	Process  string
+	Sequence uint64
+	State    SinkState
+	// Intervals says how far Name, and at most one other consumer, fall behind
+	// between two acknowledgements when all is well. Only lag beyond that is late.
+	Intervals map[string]time.Duration
+	// Error is the latest error, which happened at ErrorAt.
+	Error   string
+	ErrorAt time.Time
+	// DeadLetterAt is when a change was last set aside, or zero.
+	DeadLetterAt time.Time
+}
+
+// ReportSink shows a sink's state in the cluster's status, web page and
+// metrics. DeleteConsumer removes it.
+func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
+	report := &pb.SinkReport{Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State)}
+	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
+		report.Consumers = append(report.Consumers, &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()})
+	}
+	if r.Error != "" {
+		// An error may quote a key's bytes, and protobuf refuses a string that is not UTF-8.
+		report.Error, report.ErrorAgeMs = string([]rune(r.Error)), time.Since(r.ErrorAt).Milliseconds()
+	}
+	if !r.DeadLetterAt.IsZero() {
+		report.DeadLetterAgeMs = new(time.Since(r.DeadLetterAt).Milliseconds())
+	}
+	_, err := call(ctx, c, pb.FeedClient.ReportSink, report)
+	return err
+}

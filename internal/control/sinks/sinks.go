@@ -1,0 +1,169 @@
+// Package sinks keeps the last report of each sink, and says from those reports
+// which consumers are late.
+//
+// The reports are durable, because the one that matters most comes from a
+// process that is about to exit and cannot repeat it. They are only shown: no
+// answer of the feed depends on them.
+//
+// The functions change a record in place and do no I/O. Each may be run again on
+// its own result, and changes nothing if it returns an error.
+package sinks
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// maxSinks and maxErrorBytes keep the record within one write of etcd.
+	maxSinks      = 1024
+	maxErrorBytes = 512
+	// maxFamilySinks may share the part of their name before a dot. One
+	// certificate can make any number of those, and must not take every place.
+	maxFamilySinks = maxSinks / 4
+
+	// silentAfter is how long a sink may miss its reports before it is taken for dead.
+	silentAfter = 6 * pb.SinkReportInterval
+)
+
+// Record stores a report that has passed its Check.
+func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
+	i, found := search(r, report.Name)
+	var old *pb.SinkEntry
+	switch {
+	case found:
+		old = r.Sinks[i]
+	case len(r.Sinks) >= maxSinks || familySize(r, report.Name) >= maxFamilySinks:
+		return fmt.Errorf("control shows at most %d sinks, and %d partitions of one; forget one with `rangefeed consumer delete`", maxSinks, maxFamilySinks)
+	}
+	if found && stale(report, old.Report) {
+		return nil
+	}
+	// A sink that a supervisor restarts knows nothing of the error that ended
+	// it, so the last error stays until there is another.
+	entry := &pb.SinkEntry{Report: proto.CloneOf(report), Heard: uint64(now), ErrorAt: old.GetErrorAt(), DeadLetterAt: old.GetDeadLetterAt()}
+	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), old.GetReport().GetError()
+	if report.Error != "" {
+		entry.Report.Error, entry.ErrorAt = shorten(printable(report.Error)), before(now, report.ErrorAgeMs)
+	}
+	if report.DeadLetterAgeMs != nil {
+		entry.DeadLetterAt = before(now, *report.DeadLetterAgeMs)
+	}
+	if found {
+		r.Sinks[i] = entry
+	} else {
+		r.Sinks = slices.Insert(r.Sinks, i, entry)
+	}
+	return nil
+}
+
+// stale reports whether a report would hide a more important one. A call that
+// was sent twice can bring "running" after "failed". And a process that stops
+// because another has taken over must not be shown in place of its successor.
+func stale(report, stored *pb.SinkReport) bool {
+	if report.Process == stored.Process {
+		return report.Sequence <= stored.Sequence
+	}
+	return report.State == pb.SinkStopped
+}
+
+func before(now timestamp.TS, millis int64) uint64 {
+	return uint64(now.Add(-time.Duration(millis) * time.Millisecond))
+}
+
+// printable keeps a stranger's text on one line, and from steering a terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}, text)
+}
+
+// shorten cuts out the middle, because an error begins with the key and ends with the remedy.
+func shorten(text string) string {
+	if len(text) <= maxErrorBytes {
+		return text
+	}
+	const gap = " ... "
+	half := (maxErrorBytes - len(gap)) / 2
+	return strings.ToValidUTF8(text[:half]+gap+text[len(text)-half:], "")
+}
+
+// Has reports whether a sink has reported under that name.
+func Has(r *pb.SinksRecord, name string) bool {
+	_, found := search(r, name)
+	return found
+}
+
+// Delete forgets a sink, if it is known.
+func Delete(r *pb.SinksRecord, name string) {
+	if i, found := search(r, name); found {
+		r.Sinks = slices.Delete(r.Sinks, i, i+1)
+	}
+}
+
+// Describe returns the sinks and the consumers as status shows them.
+func Describe(r *pb.SinksRecord, holds []*pb.Hold, now timestamp.TS) ([]adminapi.Sink, []adminapi.Consumer) {
+	type owner struct {
+		sink     string
+		interval time.Duration
+		loading  bool
+	}
+	lines, owners := make([]adminapi.Sink, len(r.Sinks)), map[string]owner{}
+	for i, e := range r.Sinks {
+		lines[i] = adminapi.Sink{
+			Name: e.Report.Name, Kind: e.Report.Kind, Host: e.Report.Host, State: e.Report.State, Heard: timestamp.TS(e.Heard),
+			Error: e.Report.Error, ErrorAt: timestamp.TS(e.ErrorAt), DeadLetterAt: timestamp.TS(e.DeadLetterAt),
+		}
+		if e.Report.Alive() && now.Sub(lines[i].Heard) > silentAfter {
+			lines[i].State = adminapi.SinkSilent
+		}
+		for _, c := range e.Report.Consumers {
+			// A sink's partitions share the consumer that closes periods, which waits for the slowest.
+			shared := owners[c.Name]
+			owners[c.Name] = owner{
+				sink:     cmp.Or(shared.sink, e.Report.Name),
+				interval: max(shared.interval, time.Duration(c.IntervalMs)*time.Millisecond),
+				loading:  shared.loading || lines[i].State == pb.SinkLoading,
+			}
+		}
+	}
+	consumers := make([]adminapi.Consumer, len(holds))
+	for i, h := range holds {
+		o := owners[h.Name]
+		c := adminapi.Consumer{
+			Name: h.Name, Checkpoint: timestamp.TS(h.Ts), Expires: timestamp.TS(h.Expires), Sink: o.sink, IntervalSeconds: o.interval.Seconds(),
+		}
+		if lag := now.Sub(c.Checkpoint); lag > o.interval && !o.loading { // A checkpoint stands still for as long as a snapshot takes.
+			c.OverdueSeconds = (lag - o.interval).Seconds()
+		}
+		if j, found := search(r, h.Name); found {
+			lines[j].Checkpoint, lines[j].IntervalSeconds, lines[j].OverdueSeconds = c.Checkpoint, c.IntervalSeconds, c.OverdueSeconds
+		}
+		consumers[i] = c
+	}
+	return lines, consumers
+}
+
+func search(r *pb.SinksRecord, name string) (int, bool) {
+	return slices.BinarySearchFunc(r.Sinks, name, func(e *pb.SinkEntry, name string) int { return cmp.Compare(e.Report.Name, name) })
+}
+
+func familySize(r *pb.SinksRecord, name string) int {
+	family, _, _ := strings.Cut(name, ".")
+	first, _ := search(r, family+".")
+	end, _ := search(r, family+"/") // The character after the dot.
+	return end - first
+}

@@ -1,0 +1,119 @@
+package sinks
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+var noon = timestamp.At(time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC))
+
+func TestStateAndLastErrorThroughASinksLives(t *testing.T) {
+	r := &pb.SinksRecord{}
+	for i, step := range []struct {
+		why, process string
+		sequence     uint64
+		state, err   string
+		later        time.Duration
+		want         string
+	}{
+		{"it starts", "a", 1, "running", "", 0, "running "},
+		{"it is killed", "a", 2, "running", "", time.Minute, "silent "},
+		{"a fatal error outlasts its process", "a", 4, "failed", "key\n\x1b[2J", time.Hour, "failed key  [2J"},
+		{"a delayed report does not hide it", "a", 3, "running", "", 0, "failed key  [2J"},
+		{"a restart keeps the error", "b", 1, "starting", "", 0, "starting key  [2J"},
+		{"a third process takes over", "c", 1, "retrying", "down", 0, "retrying down"},
+		{"the one that it replaced exits", "b", 2, "stopped", "", 0, "retrying down"},
+		{"it is stopped", "c", 2, "stopped", "", time.Hour, "stopped down"},
+	} {
+		now := noon.Add(time.Duration(i) * time.Second)
+		if err := Record(r, &pb.SinkReport{Name: "n", Process: step.process, Sequence: step.sequence, State: step.state, Error: step.err}, now); err != nil {
+			t.Fatal(err)
+		}
+		lines, _ := Describe(r, nil, now.Add(step.later))
+		if got := lines[0].State + " " + lines[0].Error; got != step.want {
+			t.Errorf("%s: got %q, want %q", step.why, got, step.want)
+		}
+	}
+}
+
+func TestOnlyLagBeyondASinksIntervalIsOverdue(t *testing.T) {
+	r := &pb.SinksRecord{}
+	hourly := func(name string) *pb.SinkConsumer { return &pb.SinkConsumer{Name: name, IntervalMs: 3_600_000} }
+	for _, report := range []*pb.SinkReport{
+		{Name: "billing", State: "running", Consumers: []*pb.SinkConsumer{{Name: "billing"}, hourly("billing.periods")}},
+		{Name: "late", State: "running", Consumers: []*pb.SinkConsumer{hourly("late")}},
+		{Name: "loading", State: "loading", Consumers: []*pb.SinkConsumer{{Name: "loading"}}},
+	} {
+		if err := Record(r, report, noon); err != nil {
+			t.Fatal(err)
+		}
+	}
+	hold := func(name string, lag time.Duration) *pb.Hold { return &pb.Hold{Name: name, Ts: uint64(noon.Add(-lag))} }
+	holds := []*pb.Hold{
+		hold("billing", time.Second), hold("billing.periods", 59*time.Minute), hold("late", 61*time.Minute), hold("loading", time.Hour), hold("plain", time.Hour),
+	}
+	overdue := func(now timestamp.TS) (all []float64) {
+		_, consumers := Describe(r, holds, now)
+		for _, c := range consumers {
+			all = append(all, c.OverdueSeconds)
+		}
+		return all
+	}
+	if got := fmt.Sprint(overdue(noon)); got != "[1 0 60 0 3600]" {
+		t.Errorf("overdue: %s", got)
+	}
+	if got := overdue(noon.Add(time.Minute))[3]; got != 3660 {
+		t.Errorf("a sink that died in its snapshot is overdue by %v", got)
+	}
+}
+
+func TestTheFullestRecordFitsOneWriteOfEtcd(t *testing.T) {
+	r, accepted := &pb.SinksRecord{}, map[int]int{}
+	label := strings.Repeat("x", 64)
+	for i := range 5 * maxSinks {
+		family := i / maxSinks
+		name := fmt.Sprintf("%d.%0198d", family, i)
+		report := &pb.SinkReport{
+			Name: name, Kind: label, Host: label, Process: label, State: "retrying", Error: "key " + strings.Repeat("é", 4096) + " remedy",
+			Consumers: []*pb.SinkConsumer{{Name: name}, {Name: name}},
+		}
+		if err := report.Check(); err != nil {
+			t.Fatal(err)
+		}
+		if Record(r, report, noon) == nil {
+			accepted[family]++
+		}
+	}
+	data, err := proto.Marshal(r)
+	if err != nil || len(data) > 3<<19 || fmt.Sprint(accepted) != "map[0:256 1:256 2:256 3:256]" {
+		t.Errorf("%d bytes, with %v by family: %v", len(data), accepted, err)
+	}
+	if got := r.Sinks[0].Report.Error; !strings.HasPrefix(got, "key ") || !strings.HasSuffix(got, " remedy") {
+		t.Errorf("the error became %q", got)
+	}
+}
+
+func FuzzReportThatPassesItsCheckCanBeKeptAndShown(f *testing.F) {
+	seed, _ := proto.Marshal(&pb.SinkReport{Name: "n", State: "failed", Error: "e", ErrorAgeMs: 5, Consumers: []*pb.SinkConsumer{{Name: "n"}}})
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r, report := &pb.SinksRecord{}, &pb.SinkReport{}
+		if proto.Unmarshal(data, report) != nil || report.Check() != nil {
+			return
+		}
+		err := Record(r, report, noon)
+		if _, unfit := proto.Marshal(r); err != nil || unfit != nil {
+			t.Fatal(err, unfit)
+		}
+		if lines, _ := Describe(r, []*pb.Hold{{Name: report.Name}}, noon); len(lines[0].Error) > maxErrorBytes || lines[0].ErrorAt > noon {
+			t.Fatalf("%+v", lines[0])
+		}
+	})
+}

@@ -1,0 +1,54 @@
+package pb
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// The states that a SinkReport may give. The last three end a process's reports.
+const (
+	SinkStarting = "starting"
+	SinkLoading  = "loading"
+	SinkRunning  = "running"
+	SinkRetrying = "retrying"
+	SinkFailed   = "failed"
+	SinkStopped  = "stopped"
+	SinkFinished = "finished"
+)
+
+const (
+	// SinkReportInterval is the longest that a sink waits between two reports.
+	SinkReportInterval = 5 * time.Second
+
+	maxSinkConsumers  = 2
+	maxSinkLabelBytes = 64
+	maxMillis         = math.MaxInt64 / int64(time.Millisecond)
+)
+
+// Alive reports whether the process meant to send more reports.
+func (r *SinkReport) Alive() bool {
+	return slices.Contains([]string{SinkStarting, SinkLoading, SinkRunning, SinkRetrying}, r.GetState())
+}
+
+// Check refuses a report that control could not keep or show.
+func (r *SinkReport) Check() error {
+	if !r.Alive() && !slices.Contains([]string{SinkFailed, SinkStopped, SinkFinished}, r.GetState()) {
+		return fmt.Errorf("%.40q is not a state of a sink", r.GetState())
+	}
+	if len(r.Consumers) > maxSinkConsumers || max(len(r.Kind), len(r.Host), len(r.Process)) > maxSinkLabelBytes {
+		return fmt.Errorf("a sink has at most %d consumers, and a kind, host and process of at most %d bytes", maxSinkConsumers, maxSinkLabelBytes)
+	}
+	durations := []int64{r.ErrorAgeMs, r.GetDeadLetterAgeMs()}
+	for _, c := range r.Consumers {
+		if err := CheckConsumerName(c.GetName()); err != nil {
+			return err
+		}
+		durations = append(durations, c.IntervalMs)
+	}
+	if slices.Min(durations) < 0 || slices.Max(durations) > maxMillis {
+		return fmt.Errorf("a sink's ages and intervals are 0 to %d milliseconds", maxMillis)
+	}
+	return CheckConsumerName(r.Name)
+}
