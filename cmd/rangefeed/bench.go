@@ -82,7 +82,16 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.Var((*wholeSeconds)(&cfg.Seconds), "duration", "length of the scenario's main window")
 	f.IntVar(&cfg.Ranges, "ranges", cfg.Ranges, "ranges to split the keys into")
 	f.IntVar(&cfg.Consumers, "consumers", cfg.Consumers, "consumers that read the whole feed")
-	f.DurationVar(&cfg.Linger, "linger", cfg.Linger, "least time between two messages from a generator to one node")
+	writingFlags(f, &cfg.Writing)
+	f.StringVar(&cfg.Only, "only", "", "play only these `WINDOWS` of hot-key, skewed, overload or awkward-clients, with commas between them")
+	f.DurationVar(&cfg.Patience, "give-up", cfg.Patience, "how long after the end to wait for a frozen cluster, before reporting what there is")
+	f.IntVar(&cfg.Hottest, "hottest", 0, "use plain Zipf keys, the hottest written so many times a second (skewed: 100)")
+	f.IntVar(&cfg.Peak, "peak", cfg.Peak, "overload: the commits a second that the cluster can carry")
+	f.IntVar(&cfg.HotRate, "hot-rate", cfg.HotRate, "hot-key: transactions a second on the key")
+	f.IntVar(&cfg.HotWriters, "hot-writers", cfg.HotWriters, "hot-key: writers that loop on the key")
+	f.IntVar(&cfg.Transactions, "transactions", cfg.Transactions, "large: transactions at once")
+	f.Var((*byteSize)(&cfg.LargeBytes), "size", "large: their size in all")
+	f.StringVar(&cfg.Local.Binary, "binary", "", "`FILE` that runs the local cluster's nodes, such as an older build (default: this one)")
 	f.Var((*addressList)(&cfg.Existing.Control), "control", "control nodes of an existing cluster to drive")
 	f.Var((*addressList)(&cfg.Existing.Capture), "capture", "its capture nodes (default: those that control knows)")
 	f.StringVar(&cfg.Existing.Certs, "certs", "", "`DIR` with an admin's certificate, if it uses TLS")
@@ -96,8 +105,28 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.Var((*byteSize)(&cfg.CaptureDisk), "capture-disk", "their --disk, if not the default")
 }
 
+func writingFlags(f *pflag.FlagSet, how *bench.Writing) {
+	f.DurationVar(&how.Linger, "linger", how.Linger, "least time between two messages from a generator to one node")
+	f.BoolVar(&how.Stock, "stock", false, "write through TiKV's Go client, with its default settings")
+	f.DurationVar(&how.BusyPause, "busy-retry", 0, "resend a request so long after a store refused it as too busy (default: back off as TiKV's Go client does)")
+}
+
+func checkWriting(how bench.Writing) error {
+	if how.BusyPause < 0 || how.Stock && how.BusyPause > 0 {
+		return usageErrorf("--busy-retry cannot be negative, nor go with --stock, whose client always backs off")
+	}
+	return nil
+}
+
 func checkBenchConfig(cfg *bench.Config) error {
+	if err := checkWriting(cfg.Writing); err != nil {
+		return err
+	}
 	switch local := cfg.Local; {
+	case cfg.Peak < 1 || cfg.HotRate < 1 || cfg.HotWriters < 1 || cfg.Transactions < 1 || cfg.LargeBytes < 1 || cfg.Patience <= 0:
+		return usageErrorf("--peak, --hot-rate, --hot-writers, --transactions, --size and --give-up must be above 0")
+	case cfg.Hottest < 0 || cfg.Hottest > 0 && cfg.Wide:
+		return usageErrorf("--hottest cannot be negative, nor go with --wide, which writes no key twice")
 	case cfg.Rate < 1 || cfg.Ranges < 1 || cfg.Seconds < 1:
 		return usageErrorf("--rate, --ranges and --duration must be above 0")
 	case cfg.Consumers < 0 || local.Captures < 0 || local.Racks < 0:
@@ -123,7 +152,10 @@ func printReport(cmd *cobra.Command, report *result.Report, asJSON bool, svgFile
 		err = errors.Join(err, os.WriteFile(svgFile, []byte(report.SVG()), 0o600))
 	}
 	if behind := report.Check.Behind; len(behind) > 0 {
-		err = errors.Join(err, fmt.Errorf("some commits were never covered by a checkpoint: %s", strings.Join(behind, "; ")))
+		err = errors.Join(err, fmt.Errorf("some commits were never covered by a checkpoint: %s", behind[0]))
+	}
+	if n := report.Check.Unfinished; n > 0 {
+		err = errors.Join(err, fmt.Errorf("%d transactions never ended", n))
 	}
 	return err
 }

@@ -119,8 +119,9 @@ func newBenchLoad() *cobra.Command {
 	}
 	p := newPartFlags(cmd)
 	index := cmd.Flags().Int("index", 0, "which generator this is, from 0")
-	linger := cmd.Flags().Duration("linger", time.Millisecond, "least time between two messages to one node")
-	jobs := []partJob{func(s *bench.Session, ctx context.Context) error { return s.Generate(ctx, *index, *linger) }}
+	how := bench.Writing{Linger: time.Millisecond}
+	writingFlags(cmd.Flags(), &how)
+	jobs := []partJob{func(s *bench.Session, ctx context.Context) error { return s.Generate(ctx, *index, how) }}
 	last := 0
 	mischief := func(name, usage string, do partJob) {
 		cmd.Flags().Func(name, usage, func(text string) error {
@@ -135,6 +136,9 @@ func newBenchLoad() *cobra.Command {
 	mischief("locks", "also make long and orphaned locks during `FROM-TO`; give it to one generator", (*bench.Session).Locks)
 	mischief("splits", "also make 5,000 splits a minute during `FROM-TO`; give it to one generator", (*bench.Session).Storm)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := checkWriting(how); err != nil {
+			return err
+		}
 		if *index < 0 || *index >= p.plan.Generators || last > p.plan.Seconds {
 			return usageErrorf("--index must be below --generators, and every window within --duration")
 		}

@@ -16,9 +16,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// feedPatience is how long after the planned end a consumer still waits with no new checkpoint.
-const feedPatience = time.Minute
-
 // A Consumer describes one reader of the feed. It reads capture's shards in parallel.
 type Consumer struct {
 	Name      string
@@ -198,13 +195,15 @@ func (c *consuming) lastLocked() timestamp.TS {
 
 func (c *consuming) giveUpIfStuck(ctx context.Context, cancel context.CancelCauseFunc) {
 	var before timestamp.TS
-	for waiting := c.session.sleepUntil(ctx, c.session.plan.Seconds); waiting; waiting = sleep.For(ctx, feedPatience) {
+	var since time.Time
+	for waiting := c.session.sleepUntil(ctx, c.session.plan.Seconds); waiting; waiting = sleep.For(ctx, pollInterval) {
 		c.mu.Lock()
 		last := c.lastLocked()
 		c.mu.Unlock()
-		if last == before {
-			cancel(fmt.Errorf("its checkpoint stood at %s for %s", last, feedPatience))
+		if last != before {
+			before, since = last, time.Now()
+		} else if time.Since(since) > c.session.patience {
+			cancel(fmt.Errorf("its checkpoint stood at %s for %s", last, c.session.patience))
 		}
-		before = last
 	}
 }

@@ -2,59 +2,134 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
-	// A generator with so many writes open sheds new transactions, and counts them.
-	maxOpenWrites  = 2_000_000
+	// These bound a generator's memory. With so much open it sheds new transactions,
+	// and counts them. That is over eight seconds of all that one generator offers.
+	maxOpenWrites = 2_000_000
+	maxOpenTxns   = 250_000
+	// The stock client has several goroutines for each transaction.
+	maxOpenStockTxns = 50_000
+
 	submitInterval = time.Millisecond // What is due is submitted at most this often.
-	// So long after the end, what an overload has kept from starting is shed.
-	lastCall     = 2 * time.Second
-	drainTimeout = 2 * time.Minute
+	lateStart      = 100 * time.Millisecond
+	// So long after the end, what a slow generator has still not started is shed.
+	lastCall = 2 * time.Second
+	// An application goes on starting a transaction over for this long.
+	retryPatience = 10 * time.Second
 )
+
+// Writing says how a generator talks to the cluster.
+type Writing struct {
+	// Stock is TiKV's Go client with its default settings, in place of the lean one.
+	Stock bool
+	// Linger and BusyPause are those of package lean.
+	Linger, BusyPause time.Duration
+}
+
+// A driver runs transactions as a lean.Client does.
+type driver interface {
+	Submit(...*lean.Txn)
+	Drain(context.Context) error
+	Messages() uint64
+	Close()
+}
 
 // A writer runs transactions and keeps the account of those that commit.
 type writer struct {
 	session *Session
-	db      *lean.Client
+	how     Writing
+	db      driver
 
 	mu         sync.Mutex
 	record     result.Writer
+	openTxns   int
 	openWrites int
+	openSince  map[timestamp.TS]int // Open transactions, by a timestamp from before they began.
+	reason     string               // What a store said when it refused a request.
+	reasonless int                  // Transactions that were refused without one.
 }
 
-func (s *Session) newWriter(ctx context.Context, generator int, linger time.Duration) (*writer, error) {
-	db, err := lean.Open(ctx, lean.Config{Control: s.target.Control, TLS: s.tls(), Linger: linger})
+func (s *Session) newWriter(ctx context.Context, generator int, how Writing) (*writer, error) {
+	if how.Stock {
+		db, err := s.stockClient()
+		if err != nil {
+			return nil, err
+		}
+		return s.writerOn(newStock(db), generator, how), nil
+	}
+	db, err := lean.Open(ctx, lean.Config{Control: s.target.Control, TLS: s.tls(), Linger: how.Linger, Patience: retryPatience})
 	if err != nil {
 		return nil, err
 	}
-	return &writer{session: s, db: db, record: result.Writer{Generator: generator, Ledger: result.NewLedger(s.plan)}}, nil
+	return s.writerOn(db, generator, how), nil
 }
 
-// enter is called with w.mu held.
-func (w *writer) enter(t *lean.Txn, r lean.Result) {
-	if r.Outcome == lean.Committed {
-		for _, write := range t.Writes {
-			w.record.Ledger.Enter(r.CommitTS, write.Key, write.Value, write.Delete)
-		}
+func (s *Session) writerOn(db driver, generator int, how Writing) *writer {
+	return &writer{
+		session: s, how: how, db: db, openSince: map[timestamp.TS]int{},
+		record: result.Writer{Generator: generator, Ledger: result.NewLedger(s.plan)},
 	}
 }
 
-// finish settles what is still open and hands the account to the session.
+// trackLocked counts t as open, and sets its Done to enter its outcome in the
+// account and then to call then, with w.mu held.
+func (w *writer) trackLocked(t *lean.Txn, then func(lean.Result)) {
+	since := timestamp.TS(w.session.probed.Load())
+	w.openTxns++
+	w.openWrites += len(t.Writes)
+	w.openSince[since]++
+	t.Done = func(r lean.Result) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.openTxns--
+		w.openWrites -= len(t.Writes)
+		w.openSince[since]--
+		if w.openSince[since] == 0 {
+			delete(w.openSince, since)
+		}
+		if r.Outcome == lean.Committed {
+			for _, write := range t.Writes {
+				w.record.Ledger.Enter(r.CommitTS, write.Key, write.Value, write.Delete)
+			}
+		}
+		then(r)
+	}
+}
+
+// finish waits for what is still open, for as long as the session's patience
+// lasts, and hands the account to the session.
 func (w *writer) finish(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	ctx, cancel := w.session.untilGivingUp(ctx)
 	defer cancel()
 	err := w.db.Drain(ctx)
 	w.record.Messages = w.db.Messages()
 	w.db.Close()
-	if err != nil {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		w.record.Problem = err.Error()
+	}
+	if w.openTxns > 0 {
+		w.record.Unfinished, w.record.CertainUpTo = w.openTxns, slices.Min(slices.Collect(maps.Keys(w.openSince)))
+	}
+	if w.reason != "" {
+		w.session.note(fmt.Sprintf("%s %.100q", factRefusalSaid, w.reason), 1)
+	}
+	if w.reasonless > 0 {
+		w.session.note(factNoReason, float64(w.reasonless))
 	}
 	w.session.record(func(p *result.Part) { p.Writers = append(p.Writers, &w.record) })
 }
@@ -62,70 +137,99 @@ func (w *writer) finish(ctx context.Context) {
 // Generate offers one generator's share of the plan's traffic. The loop is
 // open: a transaction is due when its schedule says, however slow the earlier
 // ones are, and its latency counts from then.
-func (s *Session) Generate(ctx context.Context, index int, linger time.Duration) error {
-	w, err := s.newWriter(ctx, index, linger)
+func (s *Session) Generate(ctx context.Context, index int, how Writing) error {
+	w, err := s.newWriter(ctx, index, how)
 	if err != nil {
 		return err
 	}
-	defer time.AfterFunc(time.Until(s.zero)+seconds(s.plan.Seconds)+lastCall, w.db.Withdraw).Stop()
 	defer w.finish(ctx)
-	source := workload.NewSource(s.plan.Traffic, uint64(s.plan.Start.Unix()), index, s.plan.Generators)
-	s.sleepUntil(ctx, 0)
+	w.generate(ctx, workload.NewSource(s.plan.Traffic, s.seed(), index, s.plan.Generators), result.Window{To: s.plan.Seconds})
+	return ctx.Err()
+}
+
+func (s *Session) seed() uint64 { return uint64(s.plan.Start.Unix()) }
+
+// generate offers all that the source has for a window.
+func (w *writer) generate(ctx context.Context, source *workload.Source, window result.Window) {
+	s, end := w.session, seconds(window.To)
+	source.SkipTo(seconds(window.From))
+	s.sleepUntil(ctx, window.From)
 	var batch []*lean.Txn
-	end := seconds(s.plan.Seconds)
 	for due, next := source.Next(); due < end && ctx.Err() == nil; {
 		time.Sleep(max(due-time.Since(s.zero), submitInterval))
 		for now := time.Since(s.zero); due <= now && due < end; due, next = source.Next() {
-			if w.offer(next, micros(due)) {
+			if w.offer(next, due, now-due, now > end+lastCall) {
 				batch = append(batch, next)
 			}
 		}
 		w.db.Submit(batch...)
+		clear(batch)
 		batch = batch[:0]
 	}
-	return ctx.Err()
 }
 
-// offer counts a transaction, and reports whether there is room to start it.
-func (w *writer) offer(t *lean.Txn, due result.Micros) bool {
+// offer counts a transaction, and reports whether it is to be started.
+func (w *writer) offer(t *lean.Txn, due, delay time.Duration, over bool) bool {
+	t.BusyPause = w.how.BusyPause
+	w.session.joinSurge(t, due)
+	cool := w.session.plan.Hottest > 0 && !workload.WritesHotLoad(t.Writes)
+	limit := maxOpenTxns
+	if w.how.Stock {
+		limit = maxOpenStockTxns
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	tally, room := w.record.At(due), w.openWrites < maxOpenWrites
-	if t.Intent == lean.Commit {
-		if tally.Offered++; !room {
-			tally.Shed++
-		}
+	start := !over && w.openTxns < limit && w.openWrites < maxOpenWrites
+	if start {
+		w.trackLocked(t, func(r lean.Result) { w.endedLocked(t, micros(due), cool, r) })
 	}
-	if room {
-		w.openWrites += len(t.Writes)
-		t.Done = func(r lean.Result) { w.ended(t, due, r) }
+	if t.Intent != lean.Commit {
+		return start
 	}
-	return room
+	tally := w.record.At(micros(due))
+	tally.Offered++
+	if cool {
+		tally.Cool++
+	}
+	if !start {
+		tally.Shed++
+		return false
+	}
+	tally.Unfinished++
+	if delay > lateStart {
+		tally.Late++
+	}
+	return true
 }
 
-func (w *writer) ended(t *lean.Txn, due result.Micros, r lean.Result) {
+func (w *writer) endedLocked(t *lean.Txn, due result.Micros, cool bool, r lean.Result) {
 	now := w.session.now()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.openWrites -= len(t.Writes)
-	w.enter(t, r)
 	tally := w.record.At(due)
+	tally.Refusals += r.Busy
+	if r.Reason != "" {
+		w.reason = r.Reason
+	} else if r.Busy > 0 {
+		w.reasonless++
+	}
 	if t.Intent != lean.Commit {
 		tally.Aborted++
 		return
 	}
-	if r.Outcome == lean.Withdrawn {
-		tally.Shed++
-		return
-	}
+	tally.Unfinished--
 	tally.Retried += min(r.Retries, 1)
 	tally.Evicted += min(r.Evicted, 1)
 	if r.Unknown {
 		tally.Unknown++
 	}
-	if r.Outcome == lean.Conflicted {
+	switch {
+	case r.Outcome == lean.Conflicted:
 		tally.Conflicted++
 		return
+	case r.Outcome == lean.TimedOut:
+		tally.TimedOut++
+		return
+	case cool:
+		tally.CoolCommitted++
 	}
 	tally = w.record.At(now)
 	tally.Committed++

@@ -28,19 +28,22 @@ const (
 // Its commits are checked like all others, but are in no latency or rate.
 type meddler struct {
 	*writer
-	serial int
+	serial atomic.Int64
 }
 
 // meddle runs f, and then waits for its transactions however long ago ctx's deadline has passed.
 func (s *Session) meddle(ctx context.Context, f func(*meddler)) error {
-	w, err := s.newWriter(ctx, -1, 0)
+	return s.meddleBy(ctx, Writing{}, f)
+}
+
+func (s *Session) meddleBy(ctx context.Context, how Writing, f func(*meddler)) error {
+	opening, cancel := s.untilGivingUp(ctx)
+	defer cancel()
+	w, err := s.newWriter(opening, -1, how)
 	if err != nil {
 		return err
 	}
 	f(&meddler{writer: w})
-	if _, timed := ctx.Deadline(); timed && ctx.Err() != context.Canceled {
-		ctx = context.WithoutCancel(ctx)
-	}
 	w.finish(ctx)
 	return nil
 }
@@ -49,8 +52,7 @@ func (s *Session) meddle(ctx context.Context, f func(*meddler)) error {
 func (m *meddler) beside(keys ...[]byte) []lean.Write {
 	writes := make([]lean.Write, len(keys))
 	for i, key := range keys {
-		m.serial++
-		writes[i] = lean.Write{Key: fmt.Appendf(key, "~%x.%d", time.Now().UnixNano(), m.serial), Value: []byte(`{"status":"meddled"}`)}
+		writes[i] = lean.Write{Key: fmt.Appendf(key, "~%x.%d", time.Now().UnixNano(), m.serial.Add(1)), Value: []byte(`{"status":"meddled"}`)}
 	}
 	return writes
 }
@@ -64,14 +66,16 @@ func randomKey(table string) []byte { return workload.Key(table, rand.Uint64()) 
 // submit starts t. The channel gets its result.
 func (m *meddler) submit(t *lean.Txn) <-chan lean.Result {
 	done := make(chan lean.Result, 1)
-	t.Done = func(r lean.Result) {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.enter(t, r)
-		done <- r
-	}
-	m.db.Submit(t)
+	m.start(t, func(r lean.Result) { done <- r })
 	return done
+}
+
+// start starts t, and later gives its result to then. No two such calls overlap.
+func (m *meddler) start(t *lean.Txn, then func(lean.Result)) {
+	m.mu.Lock()
+	m.trackLocked(t, then)
+	m.mu.Unlock()
+	m.db.Submit(t)
 }
 
 // noteFate records how a transaction that is over ended.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -22,9 +23,9 @@ const (
 	prepareTimeout = 20 * time.Minute
 	localSamples   = 4_000_000 // In one process there is no file to keep small.
 	// One generator's mutex serves about this many commits a second with ease.
-	ratePerGenerator  = 30_000
-	warmUpSeconds     = 3
-	minCatchUpSeconds = 3
+	ratePerGenerator = 30_000
+	warmUpSeconds    = 3
+	minPartSeconds   = 3
 )
 
 // Config is the size of a run. Start from Scenario.Config.
@@ -33,7 +34,16 @@ type Config struct {
 	Seconds   int // Of the scenario's main window.
 	Ranges    int
 	Consumers int
-	Linger    time.Duration
+	Writing
+	// Only, if set, names the disturbances to play, with commas between them.
+	Only string
+	// Patience, if set, is how long after the end the run waits for a frozen cluster.
+	Patience time.Duration
+
+	Peak                int   // The commits a second of which an overload is a multiple.
+	HotRate, HotWriters int   // Transactions a second on the hot key, and writers that loop on it.
+	Transactions        int   // How many large transactions run at once.
+	LargeBytes          int64 // Their size, in all.
 
 	// Existing, if it names control nodes, is driven instead of a local cluster.
 	Existing Target
@@ -45,21 +55,30 @@ type Config struct {
 // A stage is what a scenario acts on.
 type stage struct {
 	*Session
-	cfg       Config
-	cluster   *cluster.Cluster // Nil for an existing one.
-	network   *fault.Network   // Nil unless the scenario asks for proxies.
-	consumers []Consumer
-	windows   []result.Window // One for each act.
-	silenced  []*cluster.Node
+	cfg           Config
+	cluster       *cluster.Cluster // Nil for an existing one.
+	network       *fault.Network   // Nil unless the scenario asks for proxies.
+	consumers     []Consumer
+	windows       []result.Window // One for each act.
+	silenced      []*cluster.Node
+	plannedSurges []surge     // For the session, once there is one.
+	hotCommits    map[int]int // On the hot key, in each second.
 }
 
 // Run plays a scenario in this process, and returns its checked figures.
 func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *result.Report, err error) {
-	st := &stage{cfg: cfg}
+	sc.acts, err = sc.choose(cfg.Only)
+	if err != nil {
+		return nil, err
+	}
+	st := &stage{cfg: cfg, hotCommits: map[int]int{}}
 	plan := st.layOut(sc)
 	target, where := cfg.Existing, fmt.Sprintf("an existing one, %d ranges", cfg.Ranges)
 	if len(target.Control) == 0 {
 		where = fmt.Sprintf("%d stores, %d ranges, %d control and %d capture nodes, all on this machine", cfg.Local.Stores, cfg.Ranges, cfg.Local.Controls, cfg.Local.Captures)
+		if cfg.Local.Binary != "" {
+			where += ", run by " + filepath.Base(cfg.Local.Binary)
+		}
 		fmt.Fprintln(progress, "starting", where)
 		defer func() { err = errors.Join(err, st.tearDown()) }()
 		if target, err = st.startCluster(ctx, sc); err != nil {
@@ -89,6 +108,7 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 	if st.Session, err = Join(ctx, target, plan); err != nil {
 		return nil, err
 	}
+	st.patience, st.surges = cmp.Or(cfg.Patience, defaultPatience), st.plannedSurges
 	st.note(fmt.Sprintf("seconds to split and scatter to %d ranges", cfg.Ranges), took.Seconds())
 	err = st.play(ctx, sc, progress)
 	part := st.Finish()
@@ -100,6 +120,12 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 		return nil, err
 	}
 	report.Scenario, report.Cluster = sc.Name, where
+	if cfg.Stock {
+		report.Traffic += "; through TiKV's Go client"
+	}
+	if sc.summarize != nil {
+		st.summarize(sc, report)
+	}
 	return report, nil
 }
 
@@ -107,8 +133,8 @@ func (st *stage) layOut(sc Scenario) result.Plan {
 	at := 0
 	for _, a := range sc.acts {
 		w := result.Window{Name: a.window, From: at, To: at + cmp.Or(a.seconds, st.cfg.Seconds)}
-		if a.seconds == quarterOfMain {
-			w.To = at + max(st.cfg.Seconds/4, minCatchUpSeconds)
+		if a.seconds < 0 {
+			w.To = at + max(st.cfg.Seconds/-a.seconds, minPartSeconds)
 		}
 		st.windows, at = append(st.windows, w), w.To
 	}
@@ -186,7 +212,10 @@ func (st *stage) play(ctx context.Context, sc Scenario, progress io.Writer) erro
 	all.Go(func() error {
 		writers, writing := errgroup.WithContext(reading)
 		for i := range st.plan.Generators {
-			writers.Go(func() error { return st.Generate(writing, i, st.cfg.Linger) })
+			writers.Go(func() error { return st.Generate(writing, i, st.cfg.Writing) })
+		}
+		for i := range st.surgeGenerators() {
+			writers.Go(func() error { return st.generateSurges(writing, i) })
 		}
 		for i, a := range sc.acts {
 			writers.Go(func() error {

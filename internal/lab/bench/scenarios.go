@@ -2,10 +2,14 @@ package bench
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
 )
 
@@ -19,6 +23,9 @@ type Scenario struct {
 	setUp      func(*stage) error // Before the run.
 	acts       []act
 	afterwards deed // Once the load has ended.
+	// separable says that any of the disturbances may be played without the others.
+	separable bool
+	summarize func(*stage, *summary)
 }
 
 // A deed is done from the start of a window. Its context ends with the window.
@@ -30,16 +37,48 @@ type act struct {
 	do      deed
 }
 
-// Lengths of windows that follow Config.Seconds.
+// Lengths of windows that follow Config.Seconds. A negative one divides it.
 const (
 	mainWindow    = 0
-	quarterOfMain = -1 // Enough to catch up at five times the live rate.
+	quarterOfMain = -4 // Enough to catch up at five times the live rate.
+	sixthOfMain   = -6
+	twelfthOfMain = -12
 )
+
+// choose returns the acts that remain when only the named disturbances are played.
+func (sc Scenario) choose(only string) ([]act, error) {
+	if only == "" {
+		return sc.acts, nil
+	}
+	if !sc.separable {
+		return nil, fmt.Errorf("scenario %s has no disturbances to choose among; leave out --only", sc.Name)
+	}
+	names := strings.Split(only, ",")
+	var known []string
+	var acts []act
+	for _, a := range sc.acts {
+		name, isRecovery := strings.CutPrefix(a.window, afterPrefix)
+		always := name == result.WarmUp || name == before.window || name == after.window
+		if !always && !isRecovery {
+			known = append(known, name)
+		}
+		if always || slices.Contains(names, name) {
+			acts = append(acts, a)
+		}
+	}
+	for _, name := range names {
+		if !slices.Contains(known, name) {
+			return nil, fmt.Errorf("scenario %s has no disturbance %q; --only takes some of %s", sc.Name, name, strings.Join(known, ","))
+		}
+	}
+	return acts, nil
+}
 
 // Config returns the scenario's full size, which is the reference load unless it says otherwise.
 func (sc Scenario) Config() Config {
 	cfg := Config{
-		Traffic: workload.Traffic{Rate: 20_000}, Seconds: 30, Ranges: 3000, Consumers: 3, Linger: time.Millisecond,
+		Traffic: workload.Traffic{Rate: 20_000}, Seconds: 30, Ranges: 3000, Consumers: 3, Writing: Writing{Linger: time.Millisecond},
+		Patience: defaultPatience, Peak: 35_000, HotRate: 400, HotWriters: 1000, Transactions: 8, LargeBytes: 160e6,
 		Local: cluster.Config{Controls: 3, Stores: 9, Racks: 3, Captures: 2},
 	}
 	if sc.resize != nil {
@@ -54,12 +93,29 @@ func lasting(seconds int) func(*Config) { return func(c *Config) { c.Seconds = s
 
 // disturbed puts acts between a window to compare with and one to recover in.
 func disturbed(acts ...act) []act {
-	return append(append([]act{warmUp, before}, acts...), act{"after", 5, nothing})
+	return append(append([]act{warmUp, before}, acts...), after)
+}
+
+// afterPrefix begins the name of the window in which to recover from one disturbance among several.
+const afterPrefix = "after "
+
+// inTurn follows each act with a window of so many seconds to recover in.
+func inTurn(recovery int, acts ...act) []act {
+	all := []act{warmUp, before}
+	for _, a := range acts {
+		all = append(all, a, act{afterPrefix + a.window, recovery, nothing})
+	}
+	return all
+}
+
+func large(intent lean.Intent, disturb upset) []act {
+	return []act{{result.WarmUp, warmUpSeconds, (*stage).carveImportRange}, before, {"large", mainWindow, largeTransactions(intent, disturb)}, after}
 }
 
 var (
 	warmUp = act{result.WarmUp, warmUpSeconds, nothing}
 	before = act{"before", 10, nothing}
+	after  = act{"after", 5, nothing}
 	steady = []act{warmUp, {"steady", mainWindow, nothing}}
 )
 
@@ -90,10 +146,37 @@ func Scenarios() []Scenario {
 			setUp: also(Consumer{Name: "key-order", KeyOrder: true}), acts: steady,
 		}, {
 			Name: "locks", About: "a ten-minute transaction, one over 1,000 ranges, orphans and abandoned secondaries",
-			resize: lasting(600), acts: disturbed(act{"locks", mainWindow, (*stage).Locks}),
+			resize: lasting(600), acts: disturbed(act{"locks", mainWindow, (*stage).Locks}), summarize: summarizeLocks,
 		}, {
 			Name: "slow-client", About: "a client with a 300 ms round trip",
 			acts: disturbed(act{"slow client", mainWindow, (*stage).slowClient}),
+		}, {
+			Name: "hot-key", About: "stock clients share one key: one looping writer, 400 transactions a second, 1,000 looping writers",
+			acts: hotKey, afterwards: (*stage).noteHotCommits, separable: true, summarize: summarizeHotKey,
+		}, {
+			Name: "skewed", About: "plain Zipf keys, through dead clients' locks, a killed store, a wiped store and a lost rack", NeedsOwnCluster: true,
+			resize: func(c *Config) { c.Hottest, c.Seconds = 100, 300 }, setUp: needThreeRacks, acts: skewed, separable: true, summarize: summarizeSkewed,
+		}, {
+			Name: "overload", About: "twice and three times the peak rate, from clients that back off and from clients that do not",
+			resize: lasting(60), setUp: planSurges, acts: overloads(nothing), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload,
+		}, {
+			Name: "overload-transfers", About: "the same, while 200 leaders a second change stores",
+			resize: lasting(60), setUp: planSurges, acts: overloads((*stage).transferLeaders), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload,
+		}, {
+			Name: "awkward-clients", About: "floods on one lock, an overtaken commit, 100,000 old transactions, a slow client, endless locks",
+			acts: awkwardClients, separable: true, summarize: summarizeAwkward,
+		}, {
+			Name: "large", About: "stock clients write eight transactions of 20 MB into one range at once",
+			acts: large(lean.Commit, nil), summarize: summarizeLarge,
+		}, {
+			Name: "large-split", About: "the same, and the range splits before they commit",
+			acts: large(lean.Commit, splitImports), summarize: summarizeLarge,
+		}, {
+			Name: "large-move", About: "the same, and the leader's replica moves before they commit",
+			acts: large(lean.Commit, moveImports), summarize: summarizeLarge,
+		}, {
+			Name: "large-dead", About: "the same, but the clients die after their prewrites, and then the range splits",
+			resize: lasting(45), acts: large(lean.AbandonLocks, splitImports), summarize: summarizeLarge,
 		}, {
 			Name: "no-quorum", About: "one range without a quorum, with a filtered and an order=key consumer", NeedsOwnCluster: true,
 			setUp: also(Consumer{Name: "loads-only", Table: workload.Loads}, Consumer{Name: "key-order", KeyOrder: true}),

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tikv/client-go/v2/txnkv"
+
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
@@ -27,10 +29,11 @@ import (
 )
 
 const (
-	connectTimeout = 30 * time.Second
-	leadTime       = time.Second // Between joining and a start that the caller leaves open.
-	meanProbeGap   = 50 * time.Millisecond
-	settingProbes  = 8 // The quickest of so many sets the session's clock.
+	connectTimeout  = 30 * time.Second
+	leadTime        = time.Second // Between joining and a start that the caller leaves open.
+	meanProbeGap    = 50 * time.Millisecond
+	defaultPatience = 2 * time.Minute
+	settingProbes   = 8 // The quickest of so many sets the session's clock.
 )
 
 // A Target is a running cluster.
@@ -54,11 +57,22 @@ type Session struct {
 	zero   time.Time    // The start, on this machine's monotonic clock.
 	from   timestamp.TS // Below every commit of the run.
 
+	// patience is how long after the planned end writers wait for their
+	// transactions, and consumers for a new checkpoint.
+	patience time.Duration
+	surges   []surge
+	joined   context.Context //nolint:containedctx // It ends the waits that outlast the context of their window.
+
+	probed     atomic.Uint64 // A timestamp below all that the oracle has yet to hand out.
 	until      atomic.Uint64 // Consumers stop at a checkpoint at or above it.
 	committed  atomic.Int64
 	checkpoint atomic.Uint64 // The latest that any consumer has reached.
 	// Heartbeats that do and do not say what holds the checkpoint.
 	explained, unexplained atomic.Int64
+
+	stockOnce sync.Once
+	stock     *txnkv.Client // Shared by all writers that use it, and nil until one does.
+	stockErr  error
 
 	stopProbes func()
 	mu         sync.Mutex
@@ -69,7 +83,7 @@ type Session struct {
 // that this machine's time of day does not matter. A plan with no start begins
 // in a moment. The caller must call Finish.
 func Join(ctx context.Context, target Target, plan result.Plan) (_ *Session, err error) {
-	s := &Session{target: target}
+	s := &Session{target: target, patience: defaultPatience, joined: ctx}
 	s.until.Store(uint64(timestamp.Max))
 	if s.certs, err = certs.Open(target.Certs); err != nil {
 		return nil, err
@@ -139,6 +153,7 @@ func (s *Session) probe(ctx context.Context) (timestamp.TS, error) {
 	sent := s.now()
 	ts, err := s.oracle.Timestamp(ctx)
 	if err == nil {
+		s.probed.Store(uint64(ts))
 		p := result.Probe{Sent: sent, Received: s.now(), TS: ts}
 		s.record(func(part *result.Part) { part.Probes = append(part.Probes, p) })
 	}
@@ -147,9 +162,14 @@ func (s *Session) probe(ctx context.Context) (timestamp.TS, error) {
 
 // EndFeeds lets the consumers stop once they have every commit so far.
 func (s *Session) EndFeeds(ctx context.Context) error {
-	ts, err := s.oracle.Timestamp(ctx)
+	asking, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	ts, err := s.oracle.Timestamp(asking)
+	if err != nil {
+		ts = timestamp.TS(s.probed.Load()) // The check names any consumer that this stops short.
+	}
 	s.until.Store(uint64(ts))
-	return err
+	return ctx.Err()
 }
 
 // EndFeedsAfter lets the consumers stop at a checkpoint so long after the
@@ -161,6 +181,9 @@ func (s *Session) EndFeedsAfter(grace time.Duration) {
 // Finish ends the session and returns its record.
 func (s *Session) Finish() *result.Part {
 	s.stopProbes()
+	if s.stock != nil {
+		s.stock.Close()
+	}
 	s.admin.Close()
 	s.oracle.Close()
 	if n := s.explained.Load() + s.unexplained.Load(); n > 0 {
@@ -193,6 +216,19 @@ func (s *Session) record(f func(*result.Part)) {
 
 func (s *Session) note(name string, value float64) {
 	s.record(func(p *result.Part) { p.Facts = append(p.Facts, result.Fact{Name: name, Value: value}) })
+}
+
+// untilGivingUp returns a context that ends once the session's patience, counted
+// from the planned end, has run out. It outlasts the window that ctx may belong to.
+func (s *Session) untilGivingUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	left := max(time.Until(s.zero)+seconds(s.plan.Seconds), 0) + s.patience
+	lasting, cancel := context.WithTimeout(s.joined, left)
+	stop := context.AfterFunc(ctx, func() {
+		if ctx.Err() == context.Canceled {
+			cancel()
+		}
+	})
+	return lasting, func() { stop(); cancel() }
 }
 
 func (s *Session) now() result.Micros { return micros(time.Since(s.zero)) }

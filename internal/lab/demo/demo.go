@@ -117,7 +117,7 @@ func (s *show) perform(ctx context.Context, feeds *client.Client, seconds int) (
 	group.Go(func() error { return s.billing.read(ctx, s.screen) })
 	group.Go(func() error { return s.session.Consume(ctx, bench.Consumer{Name: "search", Prefer: 1}) })
 	group.Go(func() error {
-		if err := s.session.Generate(ctx, 0, 0); err != nil {
+		if err := s.session.Generate(ctx, 0, bench.Writing{}); err != nil {
 			return err
 		}
 		return s.session.EndFeeds(ctx)

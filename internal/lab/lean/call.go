@@ -1,6 +1,7 @@
 package lean
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -31,14 +32,10 @@ type call struct {
 	context   *kvrpcpb.Context // The route's, when the call was sent.
 	sentAt    time.Time
 	redirects int
+	busy      int  // How often a store has refused it as too busy.
 	scout     bool // Whether it tries a doubted route for the calls parked there.
 	lost      bool // Whether a copy went unanswered, and may have been applied.
 }
-
-// weight is about how many calls of one key cost a store as much as one of so many.
-func weight(keys int) int { return 1 + keys/4 }
-
-func (c *call) weight() int { return weight(c.to - c.from) }
 
 // bulkBytes is zero unless the call is one that a store may keep waiting.
 func (c *call) bulkBytes() int {
@@ -51,7 +48,7 @@ func (c *call) bulkBytes() int {
 func (c *call) request(now time.Time) *tikvpb.BatchCommandsRequest_Request {
 	t, r := c.txn, &tikvpb.BatchCommandsRequest_Request{}
 	start, keys := uint64(t.start), t.keys[c.from:c.to]
-	ttl := uint64((now.Sub(t.started) + lockTTL).Milliseconds())
+	ttl := uint64((now.Sub(t.started) + cmp.Or(t.TTL, lockTTL)).Milliseconds())
 	switch c.kind {
 	case prewrite:
 		r.Cmd = &tikvpb.BatchCommandsRequest_Request_Prewrite{Prewrite: &kvrpcpb.PrewriteRequest{

@@ -9,6 +9,9 @@
 //
 // An outcome is never a guess. A commit whose answer was lost is repeated
 // until the store says what became of it, and only then reported.
+//
+// The client never holds a transaction back to spare the cluster. Bearing an
+// overload is the stores' job, and a benchmark must show whether they do it.
 package lean
 
 import (
@@ -28,10 +31,6 @@ const (
 	pollInterval  = 5 * time.Millisecond
 	sweepInterval = 50 * time.Millisecond // How often links are checked for silence.
 	connectGrace  = 3 * time.Second       // How long Open waits for stores that may be down.
-	// While the cluster owes answers of so much weight, new transactions wait their
-	// turn. Without this an overload feeds itself: locks outlive their time in the
-	// stores' queues, and the work spent on them is done again.
-	maxOwed = 8192
 )
 
 // Config says where the cluster is and how to treat it.
@@ -65,9 +64,7 @@ type Client struct {
 	timers   timerHeap
 	alarm    *time.Timer
 	alarmAt  time.Time
-	waiting  []*txn // Submitted, and not yet admitted.
-	owed     int    // The weight of the calls on links, and of the transactions that await a timestamp.
-	open     int    // Transactions with work left, be it only tidying.
+	open     int // Transactions with work left, be it only tidying.
 	messages uint64
 	fault    error
 
@@ -115,16 +112,6 @@ func (c *Client) Submit(txns ...*Txn) {
 	})
 }
 
-// Withdraw ends the transactions that are still waiting for their turn.
-func (c *Client) Withdraw() {
-	c.locked(func() {
-		for _, t := range c.waiting {
-			t.report(Withdrawn)
-		}
-		c.open, c.waiting = c.open-len(c.waiting), nil
-	})
-}
-
 // Drain waits until every transaction has its result and has tidied up. It
 // also fails if a store has ever answered in a way that the protocol forbids.
 func (c *Client) Drain(ctx context.Context) (err error) {
@@ -163,11 +150,6 @@ func (c *Client) locked(f func()) {
 	for !c.timers[0].at.After(c.now) {
 		heap.Pop(&c.timers).(timer).run()
 	}
-	for ; len(c.waiting) > 0 && c.owed < maxOwed; c.waiting = c.waiting[1:] {
-		c.waiting[0].admitted = c.now
-		c.stamp(c.waiting[0])
-		c.waiting[0] = nil
-	}
 	c.flushLinks()
 	c.flushStamps()
 	c.setAlarm()
@@ -199,7 +181,6 @@ func (c *Client) flushStamps() {
 		c.locked(func() {
 			c.stamping = false
 			for i, t := range batch {
-				c.owed -= weight(len(t.keys))
 				c.stamped(t, first+timestamp.TS(i))
 			}
 		})

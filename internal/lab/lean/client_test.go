@@ -110,28 +110,6 @@ func TestLocksOfVanishedClientsAreClearedOnceStale(t *testing.T) {
 	})
 }
 
-func TestWideTransactionsCountForMoreInAnOverload(t *testing.T) {
-	const keys, offered = 400, 200
-	f := startFake(t)
-	c := open(t, f, time.Minute)
-	outcomes := map[Outcome]int{}
-	txns := make([]*Txn, offered)
-	for i := range txns {
-		txns[i] = &Txn{Done: func(r Result) { outcomes[r.Outcome]++ }}
-		for k := range keys {
-			txns[i].Writes = append(txns[i].Writes, Write{Key: fmt.Appendf(nil, "%d/%d", i, k)})
-		}
-	}
-	f.with(func() {
-		c.Submit(txns...)
-		c.Withdraw()
-	})
-	drain(t, c)
-	if begun := outcomes[Committed]; begun != maxOwed/weight(keys)+1 || outcomes[Withdrawn] != offered-begun {
-		t.Errorf("got %v", outcomes)
-	}
-}
-
 func TestSmallCallsPassAHugeTransaction(t *testing.T) {
 	f := startFake(t)
 	c := open(t, f, time.Minute)
@@ -151,20 +129,57 @@ func TestSmallCallsPassAHugeTransaction(t *testing.T) {
 	}
 }
 
-func TestWhatAnOverloadKeepsWaitingCanBeWithdrawn(t *testing.T) {
+func TestNoTransactionIsHeldBackFromAStoreThatRefusesAll(t *testing.T) {
+	const offered = 20_000
 	f := startFake(t)
 	c := open(t, f, time.Minute)
-	outcomes := map[Outcome]int{}
-	txns := make([]*Txn, maxOwed+100)
-	for i := range txns {
-		txns[i] = &Txn{Writes: []Write{{Key: fmt.Append(nil, i)}}, Done: func(r Result) { outcomes[r.Outcome]++ }}
+	// Only when the store has seen every transaction does it take any.
+	seen := map[uint64]bool{}
+	f.with(func() {
+		f.busy = func(q *kvrpcpb.PrewriteRequest) bool { seen[q.StartVersion] = true; return len(seen) < offered }
+	})
+	committed := 0
+	for i := range offered {
+		c.Submit(&Txn{Writes: []Write{{Key: fmt.Append(nil, i)}}, BusyPause: 2 * time.Millisecond, Done: func(r Result) {
+			if r.Outcome == Committed && r.Retries == 0 {
+				committed++
+			}
+		}})
 	}
-	f.with(func() { // Nothing is answered meanwhile.
-		c.Submit(txns...)
-		c.Withdraw()
+	drain(t, c)
+	if committed != offered {
+		t.Errorf("%d of %d committed without starting over", committed, offered)
+	}
+}
+
+func TestARefusedPrewriteBacksOffAsTheStockClientDoes(t *testing.T) {
+	f := startFake(t)
+	c := open(t, f, time.Minute)
+	var tries []time.Time
+	f.with(func() {
+		f.busy = func(*kvrpcpb.PrewriteRequest) bool { tries = append(tries, time.Now()); return len(tries) == 1 }
+	})
+	r := runOne(t, c, Commit, "a")
+	if r.Outcome != Committed || r.Busy != 1 || r.Reason != "overloaded" || tries[1].Sub(tries[0]) < firstBusyPause/2 {
+		t.Errorf("got %+v after tries at %v", r, tries)
+	}
+}
+
+func TestATransactionThatIsRefusedUntilItsDeadlineLeavesNoLocks(t *testing.T) {
+	f := startFake(t)
+	c := open(t, f, time.Minute)
+	f.with(func() {
+		f.busy = func(q *kvrpcpb.PrewriteRequest) bool { return string(q.Mutations[0].Key) == "b" }
+	})
+	var r Result
+	c.Submit(&Txn{ // The first value fills a call, so that each key has its own.
+		Writes:   []Write{{Key: []byte("a"), Value: make([]byte, maxCallBytes)}, {Key: []byte("b")}},
+		Deadline: time.Now().Add(time.Second), BusyPause: 2 * time.Millisecond, Done: func(got Result) { r = got },
 	})
 	drain(t, c)
-	if want := (map[Outcome]int{Committed: maxOwed, Withdrawn: 100}); !maps.Equal(outcomes, want) {
-		t.Errorf("got %v, want %v", outcomes, want)
-	}
+	f.with(func() {
+		if r.Outcome != TimedOut || len(f.locks) > 0 || len(f.outcomes) != 1 {
+			t.Errorf("got %+v, with the locks %v and the outcomes %v", r, f.locks, f.outcomes)
+		}
+	})
 }

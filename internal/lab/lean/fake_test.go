@@ -39,8 +39,9 @@ type fake struct {
 	locks    map[string]*kvrpcpb.LockInfo
 	outcomes map[version]uint64 // The commit timestamp, or 0 for a rollback.
 	latest   map[string]uint64
-	silent   uint64  // A store that answers nothing.
-	mishaps  float64 // The chance of each kind, per request.
+	silent   uint64                              // A store that answers nothing.
+	busy     func(*kvrpcpb.PrewriteRequest) bool // Which prewrites to refuse, if set.
+	mishaps  float64                             // The chance of each kind, per request.
 }
 
 type version struct {
@@ -185,6 +186,9 @@ func (f *fake) serve(store uint64, r *tikvpb.BatchCommandsRequest_Request) *tikv
 	out := &tikvpb.BatchCommandsResponse_Response{}
 	if q := r.GetPrewrite(); q != nil {
 		a := &kvrpcpb.PrewriteResponse{RegionError: f.route(store, q.GetContext(), q.Mutations[0].Key, q.Mutations[len(q.Mutations)-1].Key)}
+		if a.RegionError == nil && f.busy != nil && f.busy(q) {
+			a.RegionError = &errorpb.Error{ServerIsBusy: &errorpb.ServerIsBusy{Reason: "overloaded", BackoffMs: 1}}
+		}
 		if out.Cmd = (&tikvpb.BatchCommandsResponse_Response_Prewrite{Prewrite: a}); a.RegionError == nil {
 			a.Errors = f.prewrite(q)
 		}

@@ -3,6 +3,7 @@ package lean
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -14,6 +15,7 @@ import (
 
 const (
 	maxMessageBytes   = 1 << 20
+	maxMessageCalls   = 4096
 	maxUnsentMessages = 8 // Beyond this, calls wait in the link's queue.
 	// Large calls go a few at a time, and the others pass them. Or a huge
 	// transaction's heartbeats would wait behind its own prewrites.
@@ -33,7 +35,11 @@ type link struct {
 	check    func() // Asks for a sign of life, and waits for it.
 	checking bool
 
-	queue     []*call
+	queue []*call
+	// refused holds the calls that are sent again after a refusal. They get the room that
+	// the others leave. The generator stands for many clients, and in life one
+	// client's commit does not wait in a queue behind another client's retries.
+	refused   []*call
 	bulk      []*call // Large calls that wait for room.
 	bulkBytes int     // Of those that have it.
 	inFlight  map[uint64]*call
@@ -43,6 +49,8 @@ type link struct {
 }
 
 func (l *link) up() bool { return l.outbox != nil }
+
+func (l *link) queued() bool { return len(l.queue)+len(l.refused) > 0 }
 
 func (c *Client) linkTo(store uint64) *link {
 	l := c.links[store]
@@ -74,18 +82,22 @@ func (c *Client) send(l *link, call *call) {
 		l.bulk = append(l.bulk, call)
 		return
 	}
-	if len(l.queue) == 0 {
+	if !l.queued() {
 		c.unsent = append(c.unsent, l)
 	}
-	l.queue = append(l.queue, call)
-	c.owed, l.bulkBytes = c.owed+call.weight(), l.bulkBytes+call.bulkBytes()
+	if call.busy > 0 && call.kind == prewrite {
+		l.refused = append(l.refused, call)
+	} else {
+		l.queue = append(l.queue, call)
+	}
+	l.bulkBytes += call.bulkBytes()
 }
 
 // land takes a call out of flight, and lets large ones take its room.
 func (c *Client) land(l *link, id uint64) {
 	call := l.inFlight[id]
 	delete(l.inFlight, id)
-	c.owed, l.bulkBytes = c.owed-call.weight(), l.bulkBytes-call.bulkBytes()
+	l.bulkBytes -= call.bulkBytes()
 	for len(l.bulk) > 0 && l.bulkBytes < maxBulkBytes {
 		c.send(l, l.bulk[0])
 		l.bulk = l.bulk[1:]
@@ -97,38 +109,52 @@ func (c *Client) flushLinks() {
 	for _, l := range c.unsent {
 		if c.now.Sub(l.flushedAt) >= c.cfg.Linger {
 			for len(l.queue) > 0 && len(l.outbox) < cap(l.outbox) {
-				l.outbox <- c.pack(l)
+				l.queue = c.post(l, l.queue)
+			}
+			if len(l.refused) > 0 && len(l.outbox) < cap(l.outbox)/2 {
+				l.refused = c.post(l, l.refused)
 			}
 		}
-		if len(l.queue) > 0 {
+		if l.queued() {
 			waiting = append(waiting, l)
 		}
 	}
 	c.unsent = waiting
 }
 
-// pack takes one message's worth of calls from the queue.
-func (c *Client) pack(l *link) *tikvpb.BatchCommandsRequest {
+// post sends one message's worth of calls from a queue, and returns what is left of it.
+func (c *Client) post(l *link, queue []*call) []*call {
 	if len(l.inFlight) == 0 {
 		l.heardAt = c.now
 	}
-	l.flushedAt = c.now
-	c.messages++
+	room := min(len(queue), maxMessageCalls)
 	m := &tikvpb.BatchCommandsRequest{
-		Requests:   make([]*tikvpb.BatchCommandsRequest_Request, 0, len(l.queue)),
-		RequestIds: make([]uint64, 0, len(l.queue)),
+		Requests:   make([]*tikvpb.BatchCommandsRequest_Request, 0, room),
+		RequestIds: make([]uint64, 0, room),
 	}
-	for size := 0; len(m.Requests) < len(l.queue) && size < maxMessageBytes; {
-		call := l.queue[len(m.Requests)]
+	taken := 0
+	for size := 0; taken < room && size < maxMessageBytes; taken++ {
+		call := queue[taken]
+		// A scout or a large call goes even when overdue, since other calls wait for its answer.
+		if call.kind == prewrite && !call.scout && call.bulkBytes() == 0 && call.txn.overdue(c.now) {
+			c.after(0, func() { c.giveUp(call) })
+			continue
+		}
 		size += call.bytes
 		l.lastID++
 		l.inFlight[l.lastID], call.sentAt = call, c.now
 		m.Requests, m.RequestIds = append(m.Requests, call.request(c.now)), append(m.RequestIds, l.lastID)
 	}
-	left := copy(l.queue, l.queue[len(m.Requests):])
-	clear(l.queue[left:])
-	l.queue = l.queue[:left]
-	return m
+	if len(m.Requests) > 0 {
+		l.flushedAt = c.now
+		c.messages++
+		l.outbox <- m
+	}
+	clear(queue[:taken])
+	if taken == len(queue) {
+		return queue[:0]
+	}
+	return queue[taken:]
 }
 
 // converse connects to the store and carries its calls until the stream breaks.
@@ -206,6 +232,8 @@ func (c *Client) received(l *link, m *tikvpb.BatchCommandsResponse) {
 		switch a, ok := parseAnswer(m.GetResponses()[i]); {
 		case !ok:
 			c.unanswered(call)
+		case a.misrouted.GetServerIsBusy() != nil:
+			c.backOff(call, a.misrouted.GetServerIsBusy())
 		case a.misrouted != nil:
 			c.misrouted(call, a.misrouted)
 		default:
@@ -219,17 +247,12 @@ func (c *Client) received(l *link, m *tikvpb.BatchCommandsResponse) {
 
 func (c *Client) linkBroke(l *link) {
 	l.outbox = nil
-	queue, bulk, inFlight := l.queue, l.bulk, l.inFlight
-	l.queue, l.bulk, l.bulkBytes, l.inFlight = nil, nil, 0, map[uint64]*call{}
+	unsent, inFlight := slices.Concat(l.queue, l.refused, l.bulk), l.inFlight
+	l.queue, l.refused, l.bulk, l.bulkBytes, l.inFlight = nil, nil, nil, 0, map[uint64]*call{}
 	for _, call := range inFlight {
-		c.owed -= call.weight()
 		c.unanswered(call)
 	}
-	for _, call := range queue {
-		c.owed -= call.weight()
-		c.doubt(call)
-	}
-	for _, call := range bulk {
+	for _, call := range unsent {
 		c.doubt(call)
 	}
 }

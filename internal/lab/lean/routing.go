@@ -62,7 +62,7 @@ func (c *Client) misrouted(call *call, e *errorpb.Error) {
 	}
 	switch hint := e.GetNotLeader().GetLeader().GetStoreId(); {
 	case e.GetNotLeader() == nil:
-		r.stale = e.GetServerIsBusy() == nil
+		r.stale = true
 	case hint != 0 && c.linkTo(hint).up() && !c.aim(r, hint):
 		r.stale = true
 	}

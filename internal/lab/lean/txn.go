@@ -2,6 +2,7 @@ package lean
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -44,6 +45,18 @@ type Txn struct {
 	Hold time.Duration
 	// RoundTrip imitates a distant client: so much passes after every answer.
 	RoundTrip time.Duration
+	// TTL is the time to live of its locks, which heartbeats renew at half time.
+	// The default is 3 s, renewed every second.
+	TTL time.Duration
+	// Once keeps it from starting over after a conflict.
+	Once bool
+	// Deadline, if set, is when it stops trying to get its locks, and rolls back.
+	Deadline time.Time
+	// BusyPause is the wait before a request that a store refused as too busy is
+	// sent again. The default is the back-off of TiKV's Go client.
+	BusyPause time.Duration
+	// Locked, if set, is called whenever it has got all its locks, with the client's mutex held.
+	Locked func(start timestamp.TS)
 	// Done is called once, with the client's mutex held.
 	Done func(Result)
 }
@@ -55,25 +68,27 @@ type Outcome uint8
 const (
 	Committed  Outcome = iota
 	Aborted            // As it intended.
-	Conflicted         // It met conflicts until Config.Patience ran out.
-	Withdrawn          // It was never started.
+	Conflicted         // It met conflicts until Config.Patience ran out, or one if it was to try Once.
+	TimedOut           // Its Deadline came before it had its locks.
 )
 
 // A Result is a transaction's outcome and what it took.
 type Result struct {
 	Outcome  Outcome
 	CommitTS timestamp.TS
-	Retries  int  // How often it started over.
-	Evicted  int  // How often that was because someone else had rolled it back.
-	Pushed   int  // How often its commit was turned back for a later timestamp.
-	Unknown  bool // An answer to its commit was lost, and the outcome settled afterwards.
+	Retries  int    // How often it started over.
+	Evicted  int    // How often that was because someone else had rolled it back.
+	Pushed   int    // How often its commit was turned back for a later timestamp.
+	Busy     int    // How many of its requests a store refused as too busy.
+	Reason   string // What the last such refusal said.
+	Unknown  bool   // An answer to its commit was lost, and the outcome settled afterwards.
 }
 
 // A txn goes through phases, each a set of calls that all end before the next begins.
 type txn struct {
 	*Txn
 	result    Result
-	admitted  time.Time
+	submitted time.Time
 	mutations []*kvrpcpb.Mutation // By key.
 	keys      [][]byte
 
@@ -91,7 +106,7 @@ type share struct{ from, to int }
 
 func (c *Client) begin(spec *Txn) {
 	n := len(spec.Writes)
-	t := &txn{Txn: spec, mutations: make([]*kvrpcpb.Mutation, n), keys: make([][]byte, n)}
+	t := &txn{Txn: spec, submitted: c.now, mutations: make([]*kvrpcpb.Mutation, n), keys: make([][]byte, n)}
 	slices.SortFunc(spec.Writes, func(a, b Write) int { return bytes.Compare(a.Key, b.Key) })
 	mutations := make([]kvrpcpb.Mutation, n)
 	for i, w := range spec.Writes {
@@ -101,13 +116,12 @@ func (c *Client) begin(spec *Txn) {
 		t.mutations[i], t.keys[i] = &mutations[i], w.Key
 	}
 	c.open++
-	c.waiting = append(c.waiting, t)
+	c.stamp(t)
 }
 
-func (c *Client) stamp(t *txn) {
-	c.unstamped = append(c.unstamped, t)
-	c.owed += weight(len(t.keys))
-}
+func (c *Client) stamp(t *txn) { c.unstamped = append(c.unstamped, t) }
+
+func (t *Txn) overdue(now time.Time) bool { return !t.Deadline.IsZero() && !now.Before(t.Deadline) }
 
 func (c *Client) stamped(t *txn, ts timestamp.TS) {
 	if t.start == 0 {
@@ -127,7 +141,7 @@ func (c *Client) stamped(t *txn, ts timestamp.TS) {
 }
 
 func (c *Client) keepAlive(t *txn, start timestamp.TS) {
-	c.after(heartbeatInterval, func() {
+	c.after(cmp.Or(t.TTL/2, heartbeatInterval), func() {
 		if t.start == start && t.Done != nil {
 			c.dispatch(&call{txn: t, kind: heartbeat, share: share{0, 1}})
 			c.keepAlive(t, start)
@@ -182,6 +196,9 @@ func (c *Client) answered(call *call, a answer) {
 }
 
 func (c *Client) phaseEnded(t *txn, k kind) {
+	if k == prewrite && !t.refused && t.Locked != nil {
+		t.Locked(t.start)
+	}
 	switch {
 	case k == prewrite && t.refused:
 		c.phase(t, rollback, t.locked...)
@@ -236,19 +253,31 @@ func (c *Client) retry(t *txn) {
 	if t.evicted {
 		t.result.Evicted++
 	}
-	if c.now.Sub(t.admitted) > c.cfg.Patience {
-		if t.Intent == RollBack || t.Intent == AbandonLocks {
+	if late := t.overdue(c.now); late || t.Once || c.now.Sub(t.submitted) > c.cfg.Patience {
+		switch {
+		case t.Intent == RollBack || t.Intent == AbandonLocks:
 			t.report(Aborted)
-		} else {
+		case late:
+			t.report(TimedOut)
+		default:
 			t.report(Conflicted)
 		}
 		c.open--
 		return
 	}
-	pause := min(firstRetryPause<<min(t.result.Retries, 16), maxRetryPause)
+	pause := RetryPause(t.result.Retries)
 	t.result.Retries++
 	t.start, t.refused, t.evicted, t.locked = 0, false, false, nil
-	c.after(pause/2+rand.N(pause/2), func() { c.stamp(t) })
+	c.after(pause, func() { c.stamp(t) })
+}
+
+// RetryPause draws the wait before a transaction starts over that has already done so that often.
+func RetryPause(retries int) time.Duration { return jittered(firstRetryPause, maxRetryPause, retries) }
+
+// jittered doubles first so many times, up to limit, and draws from the upper half of that.
+func jittered(first, limit time.Duration, doublings int) time.Duration {
+	pause := min(first<<min(doublings, 16), limit)
+	return pause/2 + rand.N(pause/2)
 }
 
 func (t *txn) report(o Outcome) {

@@ -54,6 +54,9 @@ const (
 type Traffic struct {
 	Rate int  `json:"rate"`           // Commits a second.
 	Wide bool `json:"wide,omitempty"` // Appends of many small values instead of the usual mix.
+	// Hottest, if set, makes the loads follow a plain Zipf law, with the exponent at
+	// which the hottest is written so many times a second.
+	Hottest int `json:"hottest,omitempty"`
 }
 
 // WritesPerCommit returns the average size of a transaction.
@@ -69,12 +72,19 @@ func (t Traffic) String() string {
 		return fmt.Sprintf("%d appends of small values per transaction", WideWrites)
 	}
 	z := t.zipf()
+	if t.Hottest > 0 {
+		return fmt.Sprintf("2 writes per transaction; plain Zipf %.2f over %d loads, the hottest written %.0f times a second and often with another of the first %d",
+			1-z.power, t.Rate*loadsPerRate, t.hottestRate(z), HotLoads)
+	}
 	return fmt.Sprintf("2 writes per transaction; Zipf %.2f over %d loads with a flat head of %.0f, the hottest written %.0f times a second",
-		zipfExponent, t.Rate*loadsPerRate, z.head, z.firstShare()*loadShare*float64(t.Rate))
+		zipfExponent, t.Rate*loadsPerRate, z.head, z.share(1)*loadShare*float64(t.Rate))
 }
 
 func (t Traffic) zipf() zipf {
-	return newZipf(float64(t.Rate)*loadsPerRate, max(1, float64(t.Rate)*headPerRate))
+	if t.Hottest > 0 {
+		return t.plainZipf()
+	}
+	return newZipf(zipfExponent, float64(t.Rate)*loadsPerRate, max(1, float64(t.Rate)*headPerRate))
 }
 
 // A Source yields one generator's share of some traffic, as a Poisson process.
@@ -90,13 +100,21 @@ type Source struct {
 
 // NewSource returns source number index of so many. Runs that share a cluster need different seeds.
 func NewSource(t Traffic, seed uint64, index, of int) *Source {
+	return NewPartialSource(t, seed, index, float64(t.Rate)/float64(of))
+}
+
+// NewPartialSource returns a source of so many of the traffic's commits a second.
+func NewPartialSource(t Traffic, seed uint64, index int, rate float64) *Source {
 	r := rand.New(rand.NewPCG(seed, uint64(index)))
 	return &Source{
 		traffic: t, rand: r, zipf: t.zipf(), values: newValues(r),
-		meanGap: float64(time.Second) * float64(of) * (1 - abortShare) / float64(t.Rate),
+		meanGap: float64(time.Second) * (1 - abortShare) / rate,
 		suffix:  "." + strconv.FormatUint(seed%1296, 36) + "." + strconv.Itoa(index),
 	}
 }
+
+// SkipTo leaves out all that would be due before at.
+func (s *Source) SkipTo(at time.Duration) { s.at = at }
 
 // Next returns the next transaction and when it is due, counted from the start.
 func (s *Source) Next() (time.Duration, *lean.Txn) {
@@ -117,6 +135,9 @@ func (s *Source) Next() (time.Duration, *lean.Txn) {
 	default:
 		t.Writes = []lean.Write{s.put(s.load(), "moving"), s.put(s.track(), "checked-in")}
 	}
+	if s.traffic.Hottest > 0 {
+		s.pairUp(t)
+	}
 	return s.at, t
 }
 
@@ -124,7 +145,10 @@ func (s *Source) put(key []byte, status string) lean.Write {
 	return lean.Write{Key: key, Value: s.values.next(status)}
 }
 
-func (s *Source) load() []byte { return Key(Loads, scatter(s.zipf.rank(s.rand.Float64()))) }
+func (s *Source) load() []byte { return LoadOfRank(s.zipf.rank(s.rand.Float64())) }
+
+// LoadOfRank returns the key of a load by its popularity. The hottest has rank 0.
+func LoadOfRank(rank uint64) []byte { return Key(Loads, scatter(rank)) }
 
 // bid picks from a stretch of the table, measured in hot spots from the present one.
 func (s *Source) bid(from, width float64) []byte {

@@ -70,6 +70,32 @@ func TestTrafficHasItsStatedShape(t *testing.T) {
 	}
 }
 
+func TestSkewedTrafficOffersTheHottestLoadItsRate(t *testing.T) {
+	const seconds = 30
+	for _, rate := range []int{1000, 20_000} {
+		source := NewSource(Traffic{Rate: rate, Hottest: 100}, 1, 0, 1)
+		perKey := map[string]float64{}
+		var hot, pairs float64
+		for at, txn := source.Next(); at < seconds*time.Second; at, txn = source.Next() {
+			if !WritesHotLoad(txn.Writes) {
+				continue
+			}
+			hot, pairs = hot+1, pairs-1
+			for _, w := range txn.Writes {
+				if hotLoads[string(w.Key)] {
+					perKey[string(w.Key)]++
+					pairs++
+				}
+			}
+		}
+		near(t, "writes a second to the hottest load", perKey[string(LoadOfRank(0))]/seconds, 100, 0.06)
+		near(t, "share of hot transactions with two hot loads", pairs/hot, 0.5, 0.06)
+		if perKey[string(LoadOfRank(HotLoads-1))] > perKey[string(LoadOfRank(0))]/3 {
+			t.Errorf("the head is flat: %v", perKey)
+		}
+	}
+}
+
 func TestTheHotSpotMoves(t *testing.T) {
 	s := NewSource(Traffic{Rate: 1000}, 1, 0, 1)
 	for _, c := range []struct {

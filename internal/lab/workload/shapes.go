@@ -6,20 +6,21 @@ import (
 )
 
 // A zipf turns uniform numbers into ranks by inverting the integral of the weights.
-type zipf struct{ head, low, width float64 }
+// The weight of rank k, from 0, is that of x^-exponent between k+head and k+head+1.
+type zipf struct{ power, head, low, width float64 }
 
-const zipfPower = 1 - zipfExponent
-
-func newZipf(ranks, head float64) zipf {
-	low := math.Pow(head, zipfPower)
-	return zipf{head, low, math.Pow(head+ranks, zipfPower) - low}
+func newZipf(exponent, ranks, head float64) zipf {
+	power := 1 - exponent
+	low := math.Pow(head, power)
+	return zipf{power, head, low, math.Pow(head+ranks, power) - low}
 }
 
 func (z zipf) rank(uniform float64) uint64 {
-	return uint64(max(0, math.Pow(z.low+z.width*uniform, 1/zipfPower)-z.head))
+	return uint64(max(0, math.Pow(z.low+z.width*uniform, 1/z.power)-z.head))
 }
 
-func (z zipf) firstShare() float64 { return (math.Pow(z.head+1, zipfPower) - z.low) / z.width }
+// share returns the chance of a rank below n.
+func (z zipf) share(n int) float64 { return (math.Pow(z.head+float64(n), z.power) - z.low) / z.width }
 
 // Values are log-normal in size: 250 bytes on average, 1.2 KB at p99.
 const (

@@ -28,18 +28,25 @@ type Verdict struct {
 	// Behind names each consumer whose last checkpoint does not cover every
 	// commit. The rest of its feed is unchecked, and that lag infinite.
 	Behind []string `json:"behind,omitempty"`
+	// Unfinished counts the transactions whose outcome the writers never learnt.
+	// The history is checked only up to when the first of them began.
+	Unfinished int `json:"unfinished,omitempty"`
 }
 
 // check compares each consumer's account with the writers'.
 func check(plan Plan, writers []*Writer, consumers [][]piece) (Verdict, error) {
 	written := NewLedger(plan)
+	certain, unfinished := timestamp.Max, 0
 	for _, w := range writers {
 		written.Absorb(w.Ledger)
+		if w.Unfinished > 0 {
+			certain, unfinished = min(certain, w.CertainUpTo), unfinished+w.Unfinished
+		}
 	}
 	for _, versions := range written.Histories {
 		slices.SortFunc(versions, func(a, b Version) int { return cmp.Compare(a.TS, b.TS) })
 	}
-	v := Verdict{Changes: written.Count(), Intervals: len(written.Intervals), Keys: len(written.Histories), Consumers: len(consumers)}
+	v := Verdict{Changes: written.Count(), Intervals: len(written.Intervals), Keys: len(written.Histories), Consumers: len(consumers), Unfinished: unfinished}
 	for _, pieces := range consumers {
 		name, covered, problem := pieces[0].Name, timestamp.Max, "it stopped too soon"
 		read := NewLedger(plan)
@@ -50,7 +57,7 @@ func check(plan Plan, writers []*Writer, consumers [][]piece) (Verdict, error) {
 			read.Absorb(p.Ledger)
 			covered, problem = min(covered, p.Checkpoints[len(p.Checkpoints)-1].TS), cmp.Or(p.Problem, problem)
 		}
-		c := comparison{written, read, pieces[0].Table, covered}
+		c := comparison{written, read, pieces[0].Table, covered, certain}
 		if reason := cmp.Or(c.histories(), c.intervals()); reason != "" {
 			return v, &BrokenError{name, reason}
 		}
@@ -65,12 +72,16 @@ type comparison struct {
 	written, read *Ledger
 	table         string
 	covered       timestamp.TS // The consumer's last checkpoint.
+	certain       timestamp.TS // The writers know of every commit up to here.
 }
 
 func (c comparison) owed(table byte) bool { return c.table == "" || c.table[0] == table }
 
 func (c comparison) intervals() string {
 	for _, second := range keysOfBoth(c.written.Intervals, c.read.Intervals) {
+		if second >= c.certain.Time().Unix() {
+			break
+		}
 		for _, t := range slices.Concat(c.written.Intervals[second], c.read.Intervals[second]) {
 			want, got := Total{Table: t.Table}, c.read.total(second, t.Table)
 			if c.owed(t.Table) {
@@ -97,6 +108,9 @@ func (c comparison) histories() string {
 			want = nil
 		}
 		for i, v := range got {
+			if v.TS > c.certain {
+				break
+			}
 			switch at := slices.IndexFunc(want[min(i, len(want)):], func(w Version) bool { return w.TS == v.TS }); {
 			case at < 0:
 				return fmt.Sprintf("nothing else: %q at %s arrived twice, or was never committed", key, v.TS)
@@ -106,7 +120,7 @@ func (c comparison) histories() string {
 				return fmt.Sprintf("complete: %q at %s arrived with other bytes than were written", key, v.TS)
 			}
 		}
-		if len(got) < len(want) && want[len(got)].TS <= c.covered {
+		if len(got) < len(want) && want[len(got)].TS <= min(c.covered, c.certain) {
 			return fmt.Sprintf("a checkpoint is complete: checkpoint %s came without %q at %s", c.covered, key, want[len(got)].TS)
 		}
 	}

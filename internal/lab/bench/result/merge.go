@@ -12,7 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// never is the lag of a commit that no checkpoint covered.
+// never is the lag of a commit that no checkpoint covered, and the latency of one that never ended.
 const never Micros = math.MaxInt64
 
 // A piece is a consumer's record, or one partition's, with the part that holds its clock.
@@ -63,9 +63,13 @@ func Merge(parts []*Part, windows []Window) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	stride := int(r.plan.AckStride())
 	for _, w := range r.writers {
 		for i, t := range w.Seconds[:min(len(w.Seconds), r.plan.Seconds)] {
 			r.tallies[i].add(t)
+			for range (t.Unfinished + stride - 1) / stride {
+				r.latency.add(Micros(i)*Second, never)
+			}
 		}
 		for _, a := range w.Acks {
 			r.latency.add(a.At-a.Latency, a.Latency)

@@ -88,7 +88,11 @@ type Writer struct {
 	Acks      []Ack
 	Ledger    *Ledger
 	Messages  uint64
-	Problem   string // Why the ledger may be incomplete.
+	Problem   string // Why the ledger cannot be trusted.
+	// Unfinished counts the transactions that had no outcome when the writer gave up
+	// on the cluster. Any of them may have committed, but only above CertainUpTo.
+	Unfinished  int
+	CertainUpTo timestamp.TS
 }
 
 // A Tally counts transactions. Committed and Changes go by the time of the
@@ -101,8 +105,15 @@ type Tally struct {
 	Conflicted int `json:"conflicted"` // Gave up on conflicts.
 	Evicted    int `json:"evicted"`    // Rolled back by someone else while alive, and started over.
 	Unknown    int `json:"unknown"`    // Lost the answer to their commit, and settled it afterwards.
-	Shed       int `json:"shed"`       // Never started, because the cluster was too far behind.
+	Shed       int `json:"shed"`       // Never started, because too many were open or the generator fell too far behind.
 	Aborted    int `json:"aborted"`    // Meant to roll back. They are not among the offered.
+	Late       int `json:"late"`       // Started over 100 ms late, because the generator itself was slow.
+	Refusals   int `json:"refusals"`   // Requests that a store refused as too busy.
+	TimedOut   int `json:"timed_out"`  // Reached their deadline without their locks.
+	Unfinished int `json:"unfinished"` // Still had no outcome when the run gave up.
+	// Of skewed traffic: those offered that write none of the hottest keys, and how many of them committed.
+	Cool          int `json:"avoiding_hot_keys"`
+	CoolCommitted int `json:"avoiding_hot_keys_committed"`
 }
 
 func (t *Tally) add(o Tally) {
@@ -115,6 +126,12 @@ func (t *Tally) add(o Tally) {
 	t.Unknown += o.Unknown
 	t.Shed += o.Shed
 	t.Aborted += o.Aborted
+	t.Late += o.Late
+	t.Refusals += o.Refusals
+	t.TimedOut += o.TimedOut
+	t.Unfinished += o.Unfinished
+	t.Cool += o.Cool
+	t.CoolCommitted += o.CoolCommitted
 }
 
 // At returns the tally of the second that holds t.

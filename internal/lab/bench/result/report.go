@@ -24,6 +24,10 @@ type Report struct {
 	CatchUps          []CatchUp `json:"catch_ups,omitempty"`
 	Facts             []Fact    `json:"facts,omitempty"`
 	Timeline          []Moment  `json:"timeline"`
+	// WorstLag is the stretch of ten seconds, after the warm-up, with the highest p99 lag.
+	WorstLag Stretch `json:"worst_10s"`
+	// Summary is a few lines with the figures by which the scenario is judged.
+	Summary string `json:"summary,omitempty"`
 }
 
 // Figures are those of one window.
@@ -42,9 +46,12 @@ type Figures struct {
 	Recovery Millis `json:"recovery_ms"`
 	// WritesResumed is from the window's start until 99% of the commits scheduled in its first
 	// 200 ms were acknowledged. The slowest few have most often met conflicts, not the fault.
-	WritesResumed Millis                 `json:"writes_resumed_ms"`
-	Consumers     []ConsumerFigures      `json:"consumers"`
-	Roles         map[string]RoleFigures `json:"roles"`
+	WritesResumed Millis `json:"writes_resumed_ms"`
+	// CalmAfter, in a window that follows a disturbance, is how long the cluster took
+	// to return to its level before any. See Report.MeasureCalm.
+	CalmAfter *Millis                `json:"calm_after_ms,omitempty"`
+	Consumers []ConsumerFigures      `json:"consumers"`
+	Roles     map[string]RoleFigures `json:"roles"`
 }
 
 // ConsumerFigures are one consumer's, in one window.
@@ -168,6 +175,7 @@ func (r *run) report(verdict Verdict, windows []Window) (*Report, error) {
 		f.WritesResumed = r.writesResumed(w)
 		report.Windows = append(report.Windows, f)
 	}
+	report.WorstLag = r.worstLag(report.Windows)
 	var messages, committed float64
 	for second := range r.plan.Seconds {
 		f := r.figures(Window{From: second, To: second + 1}, usage)

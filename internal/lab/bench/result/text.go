@@ -47,6 +47,8 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&b, "Traffic   %s commits/s: %s\n", count(r.Plan.Rate), r.Traffic)
 	switch v := r.Check; {
+	case v.Unfinished > 0:
+		fmt.Fprintf(&b, "History   INCOMPLETE: %s transactions never ended, and only what came before them is checked. %s\n", count(v.Unfinished), strings.Join(v.Behind, "; "))
 	case v.Consumers == 0:
 		b.WriteString("History   not checked, since nothing read the feed\n")
 	case len(v.Behind) > 0:
@@ -84,6 +86,9 @@ func (r *Report) String() string {
 		}
 		b.WriteString("\n")
 	}
+	if r.Summary != "" {
+		b.WriteString("\n" + r.Summary)
+	}
 	return b.String()
 }
 
@@ -112,7 +117,10 @@ func (r *Report) table(b *strings.Builder) {
 	row("  retried / gave up on conflicts", func(w Figures) string { return count(w.Retried) + " / " + count(w.Conflicted) })
 	row("  rolled back alive by others", func(w Figures) string { return count(w.Evicted) })
 	row("  unknown, then settled", func(w Figures) string { return count(w.Unknown) })
+	row("  refusals / gave up at the deadline", func(w Figures) string { return count(w.Refusals) + " / " + count(w.TimedOut) })
+	row("  never ended", func(w Figures) string { return count(w.Unfinished) })
 	row("  shed by the generator", func(w Figures) string { return count(w.Shed) })
+	row("  started late by the generator", func(w Figures) string { return count(w.Late) })
 	for i, c := range r.Windows[0].Consumers {
 		if c.Apart {
 			row(c.Name+": lag, ms", func(w Figures) string { return w.Consumers[i].Lag.String() })

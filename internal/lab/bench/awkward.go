@@ -1,0 +1,195 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/lab/lean"
+	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	flooders         = 200
+	overtakeInterval = 50 * time.Millisecond
+	dayMillis        = 24 * 3600 * 1000
+	// There are so many old transactions for each commit a second: 100,000 at the reference load.
+	oldPerRate = 5
+	stockTTL   = 20 * time.Second // What TiKV's Go client gives a transaction that it keeps alive.
+)
+
+// The endless locks come last, because nothing removes them.
+var awkwardClients = inTurn(after.seconds,
+	flood("heartbeats", func(ctx context.Context, h *hand, start timestamp.TS, serial int64) error {
+		// Each asks for a longer life than the last, so that none can be answered as a repeat.
+		return h.heartbeat(ctx, uint64(start), uint64(stockTTL.Milliseconds()+serial))
+	}),
+	flood("rollbacks", func(ctx context.Context, h *hand, _ timestamp.TS, _ int64) error { return h.rollBackAnother(ctx) }),
+	flood("reads", func(ctx context.Context, h *hand, start timestamp.TS, _ int64) error {
+		return h.read(ctx, uint64(start))
+	}),
+	act{"overtaken", mainWindow, (*stage).overtakeCommit},
+	act{"old-live", mainWindow, (*stage).keepManyAlive},
+	act{"slow-client", mainWindow, (*stage).slowClient},
+	act{"endless-ttl", mainWindow, (*stage).leaveEndlessLocks},
+)
+
+// flood holds a transaction's locks through a window, while many clients send one
+// kind of request for its primary as fast as they are answered.
+func flood(name string, request func(ctx context.Context, h *hand, start timestamp.TS, serial int64) error) act {
+	return act{name, mainWindow, func(st *stage, ctx context.Context) error {
+		end, _ := ctx.Deadline()
+		return st.meddle(ctx, func(m *meddler) {
+			writes, locked := m.anywhere(), make(chan timestamp.TS, 1)
+			h := st.newHand(writes[0].Key)
+			defer h.close()
+			holder := &lean.Txn{Writes: writes, Hold: time.Until(end), TTL: stockTTL, Once: true, Locked: func(start timestamp.TS) { locked <- start }}
+			m.start(holder, func(r lean.Result) { st.note(name+": holder committed", truth(r.Outcome == lean.Committed)) })
+			var sent, answered atomic.Int64
+			select {
+			case start := <-locked:
+				var wg sync.WaitGroup
+				for range flooders {
+					wg.Go(func() {
+						for request(ctx, h, start, sent.Add(1)) == nil {
+							answered.Add(1)
+						}
+					})
+				}
+				wg.Wait()
+			case <-ctx.Done():
+			}
+			st.note(name+": answered/s", float64(answered.Load())/float64(st.cfg.Seconds))
+		})
+	}}
+}
+
+// overtakeCommit lets a reader get in between a client's taking a commit timestamp
+// and its commit, again and again for a third of the window. Then the client, whose
+// lock is to live for a day, falls silent. It commits when the window has ended.
+func (st *stage) overtakeCommit(ctx context.Context) error {
+	return st.meddle(ctx, func(m *meddler) {
+		t := &lean.Txn{Writes: m.beside(randomKey(workload.Loads))}
+		m.mu.Lock()
+		m.trackLocked(t, func(r lean.Result) {
+			st.note("overtaken: times", float64(r.Pushed))
+			st.note("overtaken: committed", truth(r.Outcome == lean.Committed))
+		})
+		m.mu.Unlock()
+		r, err := st.commitOvertaken(ctx, t.Writes[0])
+		if err == nil { // Otherwise the outcome is unknown, and the report says so.
+			t.Done(r)
+		}
+	})
+}
+
+func (st *stage) commitOvertaken(window context.Context, w lean.Write) (r lean.Result, _ error) {
+	ctx, cancel := st.untilGivingUp(window)
+	defer cancel()
+	h := st.newHand(w.Key)
+	defer h.close()
+	silentFrom := time.Now().Add(seconds(st.cfg.Seconds) / 3)
+	r.Outcome = lean.Conflicted
+	start, err := st.oracle.Timestamp(ctx)
+	if err != nil || !h.prewrite(ctx, w.Value, w.Key, uint64(start), dayMillis, uint64(start)+1) {
+		return r, ctx.Err()
+	}
+	for ; ; r.Pushed++ {
+		overtaking := time.Now().Before(silentFrom)
+		if !overtaking {
+			<-window.Done()
+		}
+		commit, err := st.oracle.Timestamp(ctx)
+		if err == nil && overtaking {
+			err = h.read(ctx, uint64(start))
+		}
+		if err != nil {
+			return r, err
+		}
+		refusal, err := h.commit(ctx, uint64(start), uint64(commit))
+		switch {
+		case err != nil:
+			return r, err
+		case refusal == nil:
+			r.Outcome, r.CommitTS = lean.Committed, commit
+			return r, nil
+		case refusal.GetCommitTsExpired() == nil:
+			return r, nil
+		}
+		sleep.For(window, overtakeInterval)
+	}
+}
+
+// keepManyAlive begins transactions through the first third of the window. Each holds
+// its locks for two thirds, with the stock client's heartbeats, and then commits.
+func (st *stage) keepManyAlive(ctx context.Context) error {
+	third, total := seconds(st.cfg.Seconds)/3, oldPerRate*st.cfg.Rate
+	var live, mostLive, committed int // Both callbacks run under the client's mutex.
+	err := st.meddle(ctx, func(m *meddler) {
+		began := time.Now()
+		for i := 0; i < total && sleep.For(ctx, time.Until(began.Add(third*time.Duration(i)/time.Duration(total)))); i++ {
+			locked := false
+			m.start(&lean.Txn{
+				Writes: m.beside(randomKey(workload.Loads), randomKey(workload.Tracks)), Hold: 2 * third, TTL: stockTTL, Once: true,
+				Locked: func(timestamp.TS) { locked, live, mostLive = true, live+1, max(mostLive, live+1) },
+			}, func(r lean.Result) {
+				if locked {
+					live--
+				}
+				if r.Outcome == lean.Committed {
+					committed++
+				}
+			})
+		}
+	})
+	st.note("old-live: due", float64(total))
+	st.note("old-live: most at once", float64(mostLive))
+	st.note("old-live: committed", float64(committed))
+	return err
+}
+
+// leaveEndlessLocks plays dead clients whose locks never expire: with and without a
+// min_commit_ts, and with a primary that was written and one that never was.
+func (st *stage) leaveEndlessLocks(ctx context.Context) error {
+	lock := func(w lean.Write, primary []byte, start timestamp.TS, ttl, minCommit uint64) {
+		h := st.newHand(w.Key)
+		defer h.close()
+		st.note("endless-ttl: locks asked for", 1)
+		st.note("endless-ttl: granted", truth(h.prewrite(ctx, w.Value, primary, uint64(start), ttl, minCommit)))
+	}
+	var m meddler
+	for _, ttl := range []uint64{3650 * dayMillis, math.MaxUint64} {
+		for _, kind := range []struct{ pushable, primary bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+			start, err := st.oracle.Timestamp(ctx)
+			if err != nil {
+				return nil // The window is over, and the facts show how far this got.
+			}
+			var minCommit uint64
+			if kind.pushable {
+				minCommit = uint64(start) + 1
+			}
+			writes := m.beside(randomKey(workload.Bids), randomKey(workload.Tracks))
+			if kind.primary {
+				lock(writes[0], writes[0].Key, start, ttl, minCommit)
+			}
+			lock(writes[1], writes[0].Key, start, ttl, minCommit)
+		}
+	}
+	return nil
+}
+
+func summarizeAwkward(_ *stage, s *summary) {
+	s.table()
+	var age result.Millis
+	for _, w := range s.Windows[1:] {
+		age = max(age, w.Age)
+		s.facts(w.Name + ":")
+	}
+	s.facts("slow client:")
+	s.line("Greatest checkpoint age %s ms.", age)
+}

@@ -1,0 +1,192 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/lab/lean"
+	"github.com/rangefeed/rangefeed/internal/lab/workload"
+)
+
+const (
+	overloadRecoverySeconds = 15
+	transfersPerSecond      = 200
+
+	factRefusalSaid = "generators that were refused with"
+	factNoReason    = "transactions that were refused without a reason"
+	factTransfers   = "leader transfers:"
+	factBehind      = "lines in capture's logs that say it is behind"
+)
+
+// A surge is a window in which the whole load is a multiple of the peak rate.
+type surge struct {
+	result.Window
+	times     int
+	busyPause time.Duration // Zero is the stock client's back-off.
+}
+
+var surgeKinds = []surge{
+	{result.Window{Name: "2x-backoff"}, 2, 0},
+	{result.Window{Name: "3x-backoff"}, 3, 0},
+	{result.Window{Name: "2x-2ms"}, 2, 2 * time.Millisecond},
+	{result.Window{Name: "3x-2ms"}, 3, 2 * time.Millisecond},
+}
+
+func overloads(during deed) []act {
+	var acts []act
+	for _, kind := range surgeKinds {
+		acts = append(acts, act{kind.Name, mainWindow, during})
+	}
+	return inTurn(overloadRecoverySeconds, acts...)
+}
+
+func planSurges(st *stage) error {
+	if 2*st.cfg.Peak <= st.cfg.Rate {
+		return errors.New("twice --peak must be above --rate, which is the load between the overloads")
+	}
+	for _, w := range st.windows {
+		for _, kind := range surgeKinds {
+			if kind.Name != w.Name {
+				continue
+			}
+			if st.cfg.Stock && kind.busyPause > 0 {
+				return errors.New("the stock client always backs off; add --only 2x-backoff,3x-backoff, or leave out --stock")
+			}
+			kind.Window = w
+			st.plannedSurges = append(st.plannedSurges, kind)
+		}
+	}
+	return nil
+}
+
+// joinSurge makes a transaction that is due during a surge behave as that surge's
+// clients do. None tries for its locks past the surge's end. Otherwise the overload
+// would have no end from which to time the recovery.
+func (s *Session) joinSurge(t *lean.Txn, due time.Duration) {
+	for _, g := range s.surges {
+		if due >= seconds(g.From) && due < seconds(g.To) {
+			t.BusyPause, t.Deadline = g.busyPause, s.zero.Add(min(due+retryPatience, seconds(g.To)))
+		}
+	}
+}
+
+// surgeGenerators returns how many generators it takes, beside the plan's, to offer the highest surge.
+func (st *stage) surgeGenerators() (n int) {
+	for _, g := range st.surges {
+		n = max(n, (g.times*st.cfg.Peak-st.cfg.Rate+ratePerGenerator-1)/ratePerGenerator)
+	}
+	return n
+}
+
+// generateSurges offers one generator's share of what the surges add to the plan's traffic.
+func (st *stage) generateSurges(ctx context.Context, i int) error {
+	index := st.plan.Generators + i
+	w, err := st.newWriter(ctx, index, st.cfg.Writing)
+	if err != nil {
+		return err
+	}
+	defer w.finish(ctx)
+	for _, g := range st.surges {
+		traffic := st.cfg.Traffic
+		traffic.Rate = g.times * st.cfg.Peak
+		share := float64(traffic.Rate-st.cfg.Rate) / float64(st.surgeGenerators())
+		w.generate(ctx, workload.NewPartialSource(traffic, st.seed()+uint64(g.From), index, share), g.Window)
+	}
+	return ctx.Err()
+}
+
+// transferLeaders passes the leadership of random ranges to a follower, at a fixed rate.
+func (st *stage) transferLeaders(ctx context.Context) error {
+	var (
+		wg           sync.WaitGroup
+		slots        = make(chan struct{}, maxAdminCalls)
+		asked, ended = 0, atomic.Int64{}
+	)
+	keys := append(workload.Boundaries(st.cfg.Ranges), []byte(workload.Bids))
+	every(ctx, time.Second/transfersPerSecond, func(int) {
+		asked++
+		select {
+		case slots <- struct{}{}:
+		default:
+			return
+		}
+		wg.Go(func() {
+			defer func() { <-slots }()
+			_, err := st.admin.Transfer(ctx, keys[rand.IntN(len(keys))], 0)
+			if err == nil {
+				ended.Add(1)
+			}
+		})
+	})
+	wg.Wait()
+	st.note(factTransfers+" due", float64(asked))
+	st.note(factTransfers+" made", float64(ended.Load()))
+	return nil
+}
+
+func (st *stage) noteCaptureLogs(context.Context) error {
+	if st.cluster == nil {
+		return nil
+	}
+	for _, n := range st.cluster.Captures {
+		log, err := os.ReadFile(n.Log)
+		if err != nil {
+			return err
+		}
+		lines := 0
+		for line := range bytes.Lines(log) {
+			if bytes.Contains(line, []byte("behind")) {
+				lines++
+			}
+		}
+		st.note(factBehind, float64(lines))
+	}
+	return nil
+}
+
+func summarizeOverload(st *stage, s *summary) {
+	perSecond := func(title string, n func(result.Figures) int) column {
+		return column{title, func(w result.Figures) string { return whole(float64(n(w)) / float64(w.To-w.From)) }}
+	}
+	s.table(
+		column{"/peak", func(w result.Figures) string { return ratio(w.CommittedRate, float64(st.cfg.Peak)) }},
+		perSecond("started/s", func(w result.Figures) int { return w.Offered - w.Shed }),
+		perSecond("shed/s", func(w result.Figures) int { return w.Shed }),
+		perSecond("refusals/s", func(w result.Figures) int { return w.Refusals }),
+		storeMemory, storeCounter("scans", "rangefeed_store_catchup_scans_total"),
+	)
+	var late, timedOut int
+	var benchMiB float64
+	refused := map[string]float64{}
+	for _, w := range s.Windows {
+		late, timedOut, benchMiB = late+w.Late, timedOut+w.TimedOut, max(benchMiB, w.Roles["bench"].MiB)
+		for name, rise := range w.Roles["store"].Counters {
+			if strings.Contains(name, "refus") {
+				refused[strings.TrimPrefix(name, "rangefeed_store_")] += rise
+			}
+		}
+	}
+	s.line("Peak %d/s. %d gave up at their deadline. The generator started %d late, and took %.0f MiB.", st.cfg.Peak, timedOut, late, benchMiB)
+	counters := []string{}
+	for _, name := range slices.Sorted(maps.Keys(refused)) {
+		counters = append(counters, fmt.Sprintf("%s %.0f", name, refused[name]))
+	}
+	s.line("Refusals in the metrics: %v. Log lines in which capture is behind: %.0f.", counters, s.fact(factBehind))
+	i := slices.IndexFunc(s.Facts, func(f result.Fact) bool { return strings.HasPrefix(f.Name, factRefusalSaid) })
+	if i >= 0 {
+		s.line("One refusal said%s.", strings.TrimPrefix(s.Facts[i].Name, factRefusalSaid))
+	}
+	s.facts(factNoReason)
+	s.facts(factTransfers)
+}
