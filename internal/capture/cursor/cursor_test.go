@@ -168,6 +168,32 @@ func TestAStuckRangeHoldsSeveralPrefixesOnlyIfOneIsInIt(t *testing.T) {
 	}
 }
 
+// A restart drops the waiting changes, but the shard and its readers still have the
+// resolved timestamps that the old subscription gave them.
+func TestARestartOfTheSubscriptionSkipsNoChangeThatWasResolvedButNotSealed(t *testing.T) {
+	for name, keys := range map[string]int{"in memory": 1, "spilled": 200} {
+		t.Run("the sealer wakes, with changes "+name, func(t *testing.T) {
+			w := newWorld(t, 1<<20)
+			r := w.read(Request{From: w.now})
+			w.commit(20, wide("b", keys)...)
+			w.send(1)
+			w.shard.Advance(w.now)
+			w.subscribe(w.shard.Head())
+			w.must(w.shard.Seal())
+			w.settle()
+			r.mustReach(w.now)
+		})
+	}
+	t.Run("a reader of one range goes past the log", func(t *testing.T) {
+		w := newWorld(t, 1<<20)
+		r := w.read(Request{From: w.now, Keys: rangeKeys(1)})
+		w.commit(20, "b")
+		w.resolve(1)
+		w.shard.Restart(w.shard.Head())
+		r.mustReach(w.now)
+	})
+}
+
 func TestByKeyStaysFreshInBoundedMemoryWhileARangeIsStuck(t *testing.T) {
 	w := newWorld(t, 1<<20)
 	req := Request{From: w.now, Order: ByKey}

@@ -174,11 +174,22 @@ func (s *Set) LoseOldest() (dropped []*Run) {
 }
 
 // Restart empties the set for a new subscription to the changes above ts.
+//
+// All that it drops counts as lost, even above ts. The new subscription will bring those
+// changes again, but a caller that still has a resolved timestamp from the old one would
+// not wait for that, and would take the empty set for an interval without changes.
 func (s *Set) Restart(ts timestamp.TS) (dropped []*Run) {
+	lost := max(ts, s.now.open.newest)
+	for _, c := range s.now.full {
+		lost = max(lost, c.newest)
+	}
+	for _, r := range s.now.runs {
+		lost = max(lost, r.newest)
+	}
 	// The hole in the offsets tells even a reader that had seen every arrival
 	// that it has missed some changes.
 	s.now.open = chunk{start: s.now.open.end() + 1}
-	s.noteLoss(ts, s.now.open.start)
+	s.noteLoss(lost, s.now.open.start)
 	s.dropChunks(func(chunk) bool { return true })
 	return s.dropRuns(func(*Run) bool { return true })
 }

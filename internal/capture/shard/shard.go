@@ -122,14 +122,15 @@ func (s *Shard) Close() error {
 func (s *Shard) Head() timestamp.TS { return s.log.Head() }
 
 // Restart prepares for a subscription to the changes above from, which is at
-// least Head. The previous subscription must have ended.
+// least Head. The previous subscription must have ended. The changes that were
+// waiting are dropped, and leave a gap in the log that readers fill from the stores.
 func (s *Shard) Restart(from timestamp.TS) {
 	s.sealMu.Lock()
 	defer s.sealMu.Unlock()
 	s.spillMu.Lock()
 	defer s.spillMu.Unlock()
 	s.update(func() []*pending.Run { return s.set.Restart(from) })
-	s.log.Skip(from)
+	s.log.Skip(s.Pending().Lost)
 	s.sealed.fire()
 }
 
