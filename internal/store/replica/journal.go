@@ -32,7 +32,9 @@ type journal struct {
 	entries []byte // For the next record.
 	changed bool
 	// last numbers the last record. Each sync writes one, so it counts synced writes.
-	last     uint64
+	last uint64
+	// first numbers the first record that has not been deleted.
+	first    uint64
 	newBytes int // Since the replicas were last saved.
 }
 
@@ -59,6 +61,15 @@ func (j *journal) writeRecord() {
 	if j.entries, j.changed = j.entries[:0], false; cap(j.entries) > maxKeptBufferBytes {
 		j.entries = nil
 	}
+}
+
+// truncate deletes every record. It starts where the last call ended, because Pebble's
+// work on range tombstones that overlap is quadratic in their number.
+func (j *journal) truncate() {
+	if j.first <= j.last {
+		j.DeleteRange(engine.Bounds{Lower: journalKey(j.first), Upper: journalKey(j.last + 1)})
+	}
+	j.first = j.last + 1
 }
 
 func (j *journal) Set(key, value []byte)       { j.changed = true; j.Engine.Set(key, value) }
@@ -172,7 +183,7 @@ func (h *Host) save(r *replica) {
 // saveAll saves every replica that needs the journal, and empties it.
 func (h *Host) saveAll() {
 	h.disk.Commit()
-	h.disk.DeleteRange(engine.Bounds{Lower: journalKey(0), Upper: journalKey(h.disk.last + 1)})
+	h.disk.truncate()
 	h.unsaved.keep(func(r *replica) bool {
 		h.save(r)
 		unapplied := r.log.after(r.applied)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -129,7 +130,7 @@ func (r *replica) restore(image *pb.RangeImage) {
 
 // replay puts one record's entries back in their logs. Raft applies them again.
 func (h *Host) replay(n uint64, record []byte) error {
-	h.disk.last = n
+	h.disk.first, h.disk.last = cmp.Or(h.disk.first, n), n
 	in := wire.NewReader(record)
 	for in.More() {
 		r, commit := h.replicas[in.Uint()], in.Uint()
