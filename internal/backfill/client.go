@@ -13,12 +13,12 @@ package backfill
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -47,9 +47,7 @@ type Config struct {
 type Client struct {
 	cfg    Config
 	routes routes
-
-	mu    sync.Mutex
-	conns map[string]*grpc.ClientConn // By address.
+	conns  *rpc.Pool
 }
 
 // Keys selects the keys in both Set and Partition. The zero value is all of them.
@@ -66,18 +64,15 @@ func New(cfg Config) *Client {
 	if cfg.CallTimeout == 0 {
 		cfg.CallTimeout = 2 * time.Second
 	}
-	return &Client{cfg: cfg, routes: routes{directory: cfg.Directory, known: newRouteTree()}, conns: map[string]*grpc.ClientConn{}}
+	members := func() []string {
+		view, _ := cfg.Directory.View()
+		return view.StoreAddresses()
+	}
+	return &Client{cfg: cfg, routes: routes{directory: cfg.Directory, known: newRouteTree()}, conns: rpc.NewPool(cfg.Dial, members)}
 }
 
 // Close closes the connections. No call may be in progress.
-func (c *Client) Close() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for address, conn := range c.conns {
-		_ = conn.Close()
-		delete(c.conns, address)
-	}
-}
+func (c *Client) Close() { c.conns.Close() }
 
 // ask makes one call to a store. An error is a reason to route again.
 func ask[R any](ctx context.Context, c *Client, store uint64, failures int,
@@ -87,7 +82,7 @@ func ask[R any](ctx context.Context, c *Client, store uint64, failures int,
 	if !info.Reachable() {
 		return nil, fmt.Errorf("store %d has no address", store)
 	}
-	conn, err := c.conn(info.GetAddress())
+	conn, err := c.conns.Get(info.GetAddress())
 	if err != nil {
 		return nil, err
 	}
@@ -95,19 +90,6 @@ func ask[R any](ctx context.Context, c *Client, store uint64, failures int,
 	ctx, cancel := context.WithTimeout(ctx, c.cfg.CallTimeout<<min(failures, maxDoublings))
 	defer cancel()
 	return call(ctx, pb.NewHistoryClient(conn), pb.NewStreamTarget(view.ClusterID, store))
-}
-
-func (c *Client) conn(address string) (*grpc.ClientConn, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if conn := c.conns[address]; conn != nil {
-		return conn, nil
-	}
-	conn, err := c.cfg.Dial(address)
-	if err == nil {
-		c.conns[address] = conn
-	}
-	return conn, err
 }
 
 // pause waits before a retry, for longer after more of them in a row.

@@ -66,7 +66,7 @@ func (in *intake) restart(ctx context.Context) error {
 
 func (in *intake) dial(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
 	view, _ := in.link.View()
-	return in.node.Dial(address, append(opts, in.cfg.streamWindow(len(view.Stores)))...)
+	return in.node.Dial(address, append(opts, in.cfg.streamWindow(len(view.StoreAddresses())))...)
 }
 
 func (in *intake) run(ctx context.Context) error {

@@ -145,7 +145,7 @@ func (s *server) callLeader(ctx context.Context, r *directory.Range, call leader
 	if r == nil || !r.Led {
 		return errors.New("a range has no leader")
 	}
-	conn, err := s.conns.get(roster.Find(s.roster.Local(), r.Leader).GetAddress())
+	conn, err := s.conns.Get(roster.Find(s.roster.Local(), r.Leader).GetAddress())
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/control/horizon"
@@ -28,6 +27,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/web"
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -68,7 +68,7 @@ type server struct {
 	live   *live.State
 	mover  *mover.Mover
 	audits *backfill.Client
-	conns  conns
+	conns  *rpc.Pool
 	ids    rangeIDs
 	view   atomic.Pointer[rosterView]
 
@@ -89,7 +89,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	defer s.conns.close()
+	defer s.conns.Close()
 	defer s.audits.Close()
 	s.register()
 	page := web.New(n.HTTP, (&pageSource{server: s}).read)
@@ -118,16 +118,16 @@ func newServer(n *node.Node, cfg Config) (*server, error) {
 	s := &server{
 		cfg: cfg, node: n, quorum: q, live: live.New(), news: make(chan struct{}),
 		policy:   horizon.Policy{Retention: cmp.Or(cfg.GCTTL, DefaultGCTTL), MaxHold: cmp.Or(cfg.MaxHold, DefaultMaxHold)},
-		conns:    conns{node: n, open: map[string]*grpc.ClientConn{}},
 		ids:      rangeIDs{record: quorum.NewRecord[*pb.RangeIDsRecord](q, "range-ids")},
 		roster:   quorum.NewRecord[*pb.RosterRecord](q, "roster"),
 		counters: quorum.NewRecord[*pb.CountersRecord](q, "counters"),
 		horizon:  quorum.NewRecord[*pb.HorizonRecord](q, "horizon"),
 		sinks:    quorum.NewRecord[*pb.SinksRecord](q, "sinks"),
 	}
-	s.oracle = oracle.New(oracle.Config{Quorum: q, Address: n.Addr, Dial: s.conns.get, Log: n.Log})
+	s.conns = rpc.NewPool(n.Dial, s.addresses)
+	s.oracle = oracle.New(oracle.Config{Quorum: q, Address: n.Addr, Dial: s.conns.Get, Log: n.Log})
 	s.mover = mover.New(mover.Config{
-		Placement: cfg.Placement, Live: s.live, Roster: s.roster.Local, Dial: s.conns.get, RangeIDs: s.ids.take,
+		Placement: cfg.Placement, Live: s.live, Roster: s.roster.Local, Dial: s.conns.Get, RangeIDs: s.ids.take,
 		Tasks: s.registerMetrics(), Log: n.Log,
 	})
 	s.audits = backfill.New(backfill.Config{Directory: ownDirectory{s}, Dial: n.Dial})
@@ -233,28 +233,8 @@ func every(ctx context.Context, interval time.Duration, f func()) {
 	}
 }
 
-// conns holds one connection to each store and control node that was ever dialled.
-type conns struct {
-	node *node.Node
-	mu   sync.Mutex
-	open map[string]*grpc.ClientConn
-}
-
-func (c *conns) get(address string) (conn *grpc.ClientConn, err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if conn = c.open[address]; conn == nil {
-		if conn, err = c.node.Dial(address); err == nil {
-			c.open[address] = conn
-		}
-	}
-	return conn, err
-}
-
-func (c *conns) close() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, conn := range c.open {
-		conn.Close()
-	}
+// addresses lists the control nodes and the stores.
+func (s *server) addresses() []string {
+	view, _ := ownDirectory{s}.View()
+	return append(view.StoreAddresses(), s.quorum.Addresses()...)
 }

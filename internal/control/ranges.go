@@ -164,7 +164,7 @@ func (s *server) placeAtOracle(ctx context.Context, req *pb.PlaceRequest) (*pb.P
 	if holder == s.node.Addr {
 		return peerService{server: s}.Place(ctx, req)
 	}
-	conn, err := s.conns.get(holder)
+	conn, err := s.conns.Get(holder)
 	if err != nil {
 		return nil, err
 	}

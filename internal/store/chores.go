@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +45,9 @@ func (s *store) reportForever() {
 				redialAt[peer.StoreId] = time.Now().Add(redialInterval)
 			}
 		}
+		maps.DeleteFunc(redialAt, func(store uint64, _ time.Time) bool {
+			return !slices.ContainsFunc(stats.Peers, func(p *pb.PeerStats) bool { return p.StoreId == store })
+		})
 	}
 }
 

@@ -54,7 +54,7 @@ func (s *store) fenceForever() {
 			rate := float64(stats.Syncs-last.Syncs) / max(elapsed.Seconds(), 1)
 			// An old lock is passed only after two stores' fences, one after the other.
 			quiet = !s.asked.Swap(false) && stats.Asks == last.Asks && rate < busySyncsPerSecond
-			interval = fenceInterval(rate, quiet, len(stats.Peers), len(view.Stores))
+			interval = fenceInterval(rate, quiet, len(stats.Peers), len(view.StoreAddresses()))
 			last, pacedAt = stats.Counts, began
 		}
 		wait := interval - time.Since(began)

@@ -216,6 +216,7 @@ func (s *store) followControl() {
 		}
 		s.do(func() {
 			s.host.RaiseHorizon(view.Horizon)
+			s.host.SetGoneStores(func(store uint64) bool { return view.Stores[store].Gone() })
 			if view.FirstRange != nil {
 				s.host.Bootstrap(view.FirstRange)
 			}

@@ -27,6 +27,18 @@ type View struct {
 	FirstRange *pb.Range
 }
 
+// StoreAddresses lists the addresses of the stores that may be dialled, in no order. Its
+// length is the size of the cluster, while that of Stores rises with each replaced disk.
+func (v *View) StoreAddresses() []string {
+	var addresses []string
+	for _, s := range v.Stores {
+		if s.Reachable() {
+			addresses = append(addresses, s.Address)
+		}
+	}
+	return addresses
+}
+
 // View returns the latest view, and a channel that closes when it is replaced.
 func (l *Link) View() (*View, <-chan struct{}) {
 	l.mu.Lock()

@@ -31,3 +31,15 @@ func FuzzNoNoticeSetsTheViewBack(f *testing.F) {
 		}
 	})
 }
+
+// Stores pace their timestamps by this count, so checkpoint lag would rise with each replaced disk.
+func TestStoresThatHaveLeftDoNotCountTowardsTheSizeOfTheCluster(t *testing.T) {
+	view := View{Stores: map[uint64]*pb.StoreInfo{
+		1: {Address: "a", State: pb.StoreInfo_STATE_GONE},
+		2: {Address: "a", State: pb.StoreInfo_STATE_DISPLACED},
+		3: {Address: "a"},
+	}}
+	if got := view.StoreAddresses(); len(got) != 1 {
+		t.Errorf("got %v", got)
+	}
+}

@@ -24,7 +24,8 @@ const (
 	maxCampaignDoublings = 3
 	// maxCampaignsPerTick keeps a restart of many ranges from filling a turn.
 	maxCampaignsPerTick = 1000
-	// emptyLife is how long a replica without data or leader stays in memory.
+	// emptyLife is how long a replica without data stays in memory after its last message.
+	// Nobody tells it if the move that it was made for is called off.
 	emptyLife = 10 * time.Second
 	// transferTime is how long writes wait for a successor to take over.
 	transferTime = 500 * time.Millisecond
@@ -145,7 +146,7 @@ func (h *Host) holdElections() {
 	budget := maxCampaignsPerTick
 	h.leaderless.keep(func(r *replica) bool {
 		switch {
-		case r.lead != 0:
+		case r.lead != 0 && r.desc != nil:
 			return false
 		case h.now < r.campaignAt:
 		case r.desc == nil:

@@ -178,7 +178,8 @@ type Host struct {
 
 	witnessUntil time.Duration // Some peer may be waiting for our logs. See witness.go.
 
-	peers                     []*peer // By store.
+	peers                     []*peer                 // By store.
+	gone                      func(store uint64) bool // See SetGoneStores.
 	probe                     support.Probe
 	probeAt, forgetSilencesAt time.Duration
 	// nextFence awaits the end of the turn.
@@ -208,6 +209,7 @@ func Open(cfg Config) (*Host, error) {
 		env:  cfg.Env, observer: cfg.Observer, limits: cfg.Limits, stamp: cfg.Fence,
 		disk:     &journal{Engine: cfg.Engine},
 		resolver: resolver.New(),
+		gone:     func(uint64) bool { return false },
 		replicas: map[uint64]*replica{},
 		ordered:  btree.NewG(16, func(a, b *replica) bool { return bytes.Compare(a.desc.Start, b.desc.Start) < 0 }),
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// saveInterval bounds what a restart has to apply again.
 	saveInterval = 2 * time.Second
+	// maxPointDeletes is the most records that one truncation deletes one by one.
+	maxPointDeletes = 256
 	// maxKeptBufferBytes keeps one huge turn from pinning its buffer for ever.
 	maxKeptBufferBytes = 4 << 20
 )
@@ -63,13 +65,20 @@ func (j *journal) writeRecord() {
 	}
 }
 
-// truncate deletes every record. It starts where the last call ended, because Pebble's
-// work on range tombstones that overlap is quadratic in their number.
+// truncate deletes every record.
+//
+// After each new range tombstone, Pebble's next read sorts all those in the memtable again,
+// and a quiet store keeps one memtable for hours. So a few records are deleted one by one,
+// which bounds the tombstones that a memtable has room for. Nor may tombstones overlap,
+// since that makes the sort quadratic.
 func (j *journal) truncate() {
-	if j.first <= j.last {
-		j.DeleteRange(engine.Bounds{Lower: journalKey(j.first), Upper: journalKey(j.last + 1)})
+	if end := j.last + 1; end-j.first > maxPointDeletes {
+		j.DeleteRange(engine.Bounds{Lower: journalKey(j.first), Upper: journalKey(end)})
+		j.first = end
 	}
-	j.first = j.last + 1
+	for ; j.first <= j.last; j.first++ {
+		j.Delete(journalKey(j.first))
+	}
 }
 
 func (j *journal) Set(key, value []byte)       { j.changed = true; j.Engine.Set(key, value) }

@@ -101,6 +101,9 @@ func (h *Host) Receive(f *Frame) {
 	if f.header.To != h.self.Store { // It is for a store that once had our address.
 		return
 	}
+	if h.gone(f.header.From.Store) { // We may have forgotten that its disk is an old one.
+		return
+	}
 	p := h.peer(f.header.From.Store)
 	heardAt := p.HeardAt
 	news := p.Receive(&f.header, h.self.Incarnation, h.now)

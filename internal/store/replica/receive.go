@@ -61,6 +61,9 @@ func (h *Host) welcome(rangeID, id uint64) *replica {
 }
 
 func (h *Host) receiveRaft(r *replica, m *message) {
+	if r.desc == nil {
+		r.campaignAt = h.now + emptyLife
+	}
 	if m.raftType == raftpb.MsgPreVote || m.raftType == raftpb.MsgPreVoteResp {
 		// Without a leader, nobody else can say that a change of members is committed,
 		// and the only replica with a long enough log may not know that it is a voter.

@@ -17,7 +17,7 @@ import (
 // A rig is a few hosts in which nothing happens until the test says so. Frames,
 // syncs and snapshots take no time, unless they are held.
 type rig struct {
-	*testing.T
+	testing.TB
 	nodes    []*node // By store, so the first is nil.
 	links    map[[2]uint64]*link
 	limits   Limits
@@ -57,8 +57,8 @@ type promise struct {
 }
 
 // newRig returns stores 1 to n, with one range on the first three that store 1 leads.
-func newRig(t *testing.T, n uint64) *rig {
-	c := &rig{T: t, nodes: []*node{nil}, links: map[[2]uint64]*link{}, limits: DefaultLimits(), rangeIDs: 1}
+func newRig(t testing.TB, n uint64) *rig {
+	c := &rig{TB: t, nodes: []*node{nil}, links: map[[2]uint64]*link{}, limits: DefaultLimits(), rangeIDs: 1}
 	c.oracle = timestamp.At(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
 	first := &pb.Range{Id: 1, Version: 1, ConfVersion: 1, Voters: []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(1, 3)}}
 	for id := range n {

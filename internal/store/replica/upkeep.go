@@ -96,7 +96,14 @@ func (h *Host) upkeep() {
 		p.active = p.active && shared[p.Store]
 		p.forgetTails(h.now)
 	}
+	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool { return !shared[p.Store] && h.gone(p.Store) })
 }
+
+// SetGoneStores says which stores control has removed for good. The host ignores their
+// frames, and forgets each once no range here names it. It must remember all other
+// peers, because both ends of a link number its frames, and because it may be the only
+// one that can tell when a peer's disk has been set back.
+func (h *Host) SetGoneStores(gone func(store uint64) bool) { h.gone = gone }
 
 // Stats is a host's state in numbers.
 type Stats struct {

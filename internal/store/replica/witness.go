@@ -51,7 +51,7 @@ type tail struct {
 
 // Witness reports whether a starting peer has every write that we have seen of
 // it. If so, its earlier processes are ignored from now on.
-func (h *Host) Witness(p support.Process) bool { return h.peer(p.Store).Admit(p) }
+func (h *Host) Witness(p support.Process) bool { return !h.gone(p.Store) && h.peer(p.Store).Admit(p) }
 
 // testify tells p where r's log ends. Most ranges are idle, and can be left out: what
 // they have applied came with counts that we still know.

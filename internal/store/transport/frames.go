@@ -38,7 +38,8 @@ const (
 )
 
 type queue struct {
-	wake chan struct{}
+	wake  chan struct{}
+	close context.CancelFunc // Ends its goroutine.
 
 	mu     sync.Mutex
 	frames [][]byte
@@ -51,10 +52,12 @@ func (t *Transport) Send(store uint64, frame []byte) {
 	t.mu.Lock()
 	q := t.queues[store]
 	if q == nil {
-		q = &queue{wake: make(chan struct{}, 1), cancel: func() {}}
+		ctx, cancel := context.WithCancel(t.ctx)
+		q = &queue{wake: make(chan struct{}, 1), close: cancel, cancel: func() {}}
 		t.queues[store] = q
-		t.wg.Go(func() { t.run(store, q) })
+		t.wg.Go(func() { t.run(ctx, store, q) })
 	}
+	t.used[store] = true
 	t.mu.Unlock()
 
 	q.mu.Lock()
@@ -83,27 +86,27 @@ func (q *queue) hangUp() {
 	q.cancel()
 }
 
-func (t *Transport) run(store uint64, q *queue) {
+func (t *Transport) run(ctx context.Context, store uint64, q *queue) {
 	for {
 		select {
 		case <-q.wake:
-		case <-t.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
-		ctx, cancel := context.WithCancel(t.ctx)
+		connCtx, cancel := context.WithCancel(ctx)
 		q.mu.Lock()
 		q.cancel = cancel
 		q.mu.Unlock()
 		began := time.Now()
 		// Any other failure the host sees as silence.
-		if err := t.stream(ctx, store, q); errors.Is(err, syscall.ECONNREFUSED) {
+		if err := t.stream(connCtx, store, q); errors.Is(err, syscall.ECONNREFUSED) {
 			t.cfg.Refused(store)
 		}
 		cancel()
 		q.take()
 		select {
 		case <-time.After(redialPause - time.Since(began)):
-		case <-t.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
 	}

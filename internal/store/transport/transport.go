@@ -1,7 +1,8 @@
 // Package transport carries frames, snapshots and questions between stores.
 //
 // Sending never blocks. Frames to one peer arrive in order or not at all: they
-// are dropped while it is unreachable, and when it falls too far behind.
+// are dropped while it is unreachable, and when it falls too far behind. A peer that
+// is no longer used costs no goroutine and no connection.
 package transport
 
 import (
@@ -9,13 +10,19 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
+
+// idleInterval is how long a peer goes unused, at the least, before it is hung up on.
+// One that shares a range with this store is probed many times a second.
+const idleInterval = time.Minute
 
 var errNoAddress = errors.New("the store has no known address")
 
@@ -41,6 +48,7 @@ type Transport struct {
 	mu     sync.Mutex
 	queues map[uint64]*queue
 	conns  map[uint64]conn
+	used   map[uint64]bool // Since the last closeIdle.
 }
 
 type conn struct {
@@ -50,9 +58,32 @@ type conn struct {
 
 // New returns a transport, which the caller must Close.
 func New(cfg Config) *Transport {
-	t := &Transport{cfg: cfg, web: rpc.HTTPClient(cfg.Certs), queues: map[uint64]*queue{}, conns: map[uint64]conn{}}
+	t := &Transport{cfg: cfg, web: rpc.HTTPClient(cfg.Certs), queues: map[uint64]*queue{}, conns: map[uint64]conn{}, used: map[uint64]bool{}}
 	t.ctx, t.stop = context.WithCancel(context.Background())
+	t.wg.Go(func() {
+		for sleep.For(t.ctx, idleInterval) {
+			t.closeIdle()
+		}
+	})
 	return t
+}
+
+// closeIdle drops all that is kept for the peers that were not used since its last call.
+func (t *Transport) closeIdle() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for store, q := range t.queues {
+		if !t.used[store] {
+			q.close()
+			delete(t.queues, store)
+		}
+	}
+	for store := range t.conns {
+		if !t.used[store] {
+			t.closeLocked(store)
+		}
+	}
+	clear(t.used)
 }
 
 // Close drops what is queued. Nothing may be sent afterwards.
@@ -69,6 +100,7 @@ func (t *Transport) Peer(store uint64) (pb.PeerClient, error) {
 	address := t.cfg.Address(store)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.used[store] = true
 	if c := t.conns[store]; c.address != address {
 		t.closeLocked(store)
 		if address != "" {

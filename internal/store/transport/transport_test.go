@@ -7,11 +7,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -58,6 +62,47 @@ func TestFramesKeepTheirOrderAndComeAgainAfterABrokenConnection(t *testing.T) {
 			t.Fatalf("frames stopped on connection %d", connections)
 		}
 	}
+}
+
+func TestAPeerThatIsNoLongerUsedCostsNoGoroutine(t *testing.T) {
+	arrivals := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = ReceiveFrames(w, r, func([]byte) error {
+			arrivals <- struct{}{}
+			return nil
+		})
+	}))
+	t.Cleanup(server.Close)
+	transport := New(Config{
+		Address: func(uint64) string { return strings.TrimPrefix(server.URL, "http://") },
+		Dial:    func(address string, _ ...grpc.DialOption) (*grpc.ClientConn, error) { return rpc.Dial(address, nil) },
+	})
+	defer transport.Close()
+	use := func(store uint64) {
+		transport.Send(store, nil)
+		<-arrivals
+		if _, err := transport.Peer(store); err != nil {
+			t.Fatal(err)
+		}
+	}
+	use(1)
+	withOnePeer, lasting := runtime.NumGoroutine(), transport.queues[1]
+	for store := range uint64(50) {
+		use(2 + store)
+	}
+	for range 2 {
+		use(1)
+		transport.closeIdle()
+	}
+	if transport.queues[1] != lasting {
+		t.Error("a peer in use was hung up on")
+	}
+	for deadline := time.Now().Add(time.Minute); runtime.NumGoroutine() > withOnePeer; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("there are %d goroutines, and were %d before 50 other peers came and went", runtime.NumGoroutine(), withOnePeer)
+		}
+	}
+	use(2)
 }
 
 func TestAPeerOfAnotherReleaseIsToldSo(t *testing.T) {
