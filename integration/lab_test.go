@@ -175,7 +175,22 @@ func (l *lab) rangefeed(t testing.TB, args ...string) *process {
 // startSink copies the keys under name/ to the place of that name.
 func (l *lab) startSink(t testing.TB, s system, name string, flags ...string) *process {
 	common := []string{"--name", name, "--prefix", name + "/", "--interval", "50ms", "--capture", strings.Join(l.CaptureAddrs(), ",")}
-	return l.rangefeed(t, slices.Concat([]string{"sink"}, s.flags(name), common, flags)...)
+	return l.rangefeed(t, overriding(slices.Concat([]string{"sink"}, s.flags(name), common), flags)...)
+}
+
+// overriding adds flags to a command line, in place of any there of the same names.
+func overriding(line, flags []string) (out []string) {
+	name := func(arg string) string { return strings.SplitN(arg, "=", 2)[0] }
+	keep := true
+	for _, arg := range line {
+		if strings.HasPrefix(arg, "--") {
+			keep = !slices.ContainsFunc(flags, func(f string) bool { return name(f) == name(arg) })
+		}
+		if keep {
+			out = append(out, arg)
+		}
+	}
+	return append(out, flags...)
 }
 
 func (p *process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }

@@ -63,6 +63,7 @@ Scenarios:` + list.String(),
 				return err
 			}
 		}
+		warnOfUnusedBenchFlags(cmd, *name, cfg)
 		if err := checkBenchConfig(&cfg); err != nil {
 			return err
 		}
@@ -116,6 +117,26 @@ func checkWriting(how bench.Writing) error {
 		return usageErrorf("--busy-retry cannot be negative, nor go with --stock, whose client always backs off")
 	}
 	return nil
+}
+
+func warnOfUnusedBenchFlags(cmd *cobra.Command, scenario string, cfg bench.Config) {
+	for _, own := range [][]string{{"overload", "peak"}, {"hot-key", "hot-rate", "hot-writers"}, {"large", "transactions", "size"}} {
+		if scenario != own[0] {
+			warnOfUnused(cmd, "without --scenario "+own[0], own[1:]...)
+		}
+	}
+	ofCaptures := []string{"shards", "capture-memory", "capture-disk"}
+	existing := len(cfg.Existing.Control) > 0
+	if existing {
+		warnOfUnused(cmd, "on the existing cluster of --control", append(ofCaptures, "binary", "data", "stores", "racks", "tls")...)
+	} else {
+		warnOfUnused(cmd, "without --control", "capture", "certs")
+	}
+	if cfg.Local.Captures == 0 {
+		warnOfUnused(cmd, "with --captures 0", append(ofCaptures, "consumers")...)
+	} else if existing {
+		warnOfUnused(cmd, "on the existing cluster of --control, unless it is 0", "captures")
+	}
 }
 
 func checkBenchConfig(cfg *bench.Config) error {

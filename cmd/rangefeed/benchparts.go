@@ -132,9 +132,10 @@ func newBenchLoad() *cobra.Command {
 			})
 			return err
 		})
+		repeatable(cmd, name)
 	}
-	mischief("locks", "also make long and orphaned locks during `FROM-TO`; give it to one generator", (*bench.Session).Locks)
-	mischief("splits", "also make 5,000 splits a minute during `FROM-TO`; give it to one generator", (*bench.Session).Storm)
+	mischief("locks", "also make long and orphaned locks during `FROM-TO`; give it to one generator, and repeat it for more windows", (*bench.Session).Locks)
+	mischief("splits", "also make 5,000 splits a minute during `FROM-TO`; give it to one generator, and repeat it for more windows", (*bench.Session).Storm)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkWriting(how); err != nil {
 			return err
@@ -189,7 +190,10 @@ func newBenchWatch() *cobra.Command {
 	every := wholeSeconds(5)
 	cmd.Flags().Var(&every, "every", "time between readings")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return p.play(cmd, func(s *bench.Session, ctx context.Context) error { return s.WatchNodes(ctx, max(int(every), 1)) })
+		if every < 1 {
+			return usageErrorf("--every must be above 0")
+		}
+		return p.play(cmd, func(s *bench.Session, ctx context.Context) error { return s.WatchNodes(ctx, int(every)) })
 	}
 	return cmd
 }
@@ -206,6 +210,7 @@ func newBenchMerge() *cobra.Command {
 		windows = append(windows, w)
 		return err
 	})
+	repeatable(cmd, "window")
 	asJSON := jsonFlag(cmd)
 	svg := cmd.Flags().String("plot", "", "also draw lag over time into this SVG `FILE`")
 	about := cmd.Flags().String("cluster", "", "`TEXT` that describes the cluster, for the report and the plot")

@@ -46,6 +46,9 @@ The same command line restarts a node whose directory is intact, old or empty.`,
 			return usageErrorf("--max-range-size and --max-range-rate must be above zero")
 		case len(cfg.Peers) > 0 && cfg.PeerListen == "":
 			return usageErrorf("--peers needs --peer-listen")
+		case len(cfg.Peers) == 0 && cfg.PeerListen+cfg.PeerAdvertise != "":
+			// Three nodes that had all lost their --peers would found three clusters.
+			return usageErrorf("--peer-listen and --peer-advertise need --peers; leave out all three for a lone control node")
 		case len(cfg.Peers) > 0:
 			if err := nodeCfg.CheckListen(cfg.PeerListen); err != nil {
 				return exitError{err, exitUsage}

@@ -84,11 +84,12 @@ func keyFilterFlags(cmd *cobra.Command, keys *client.Keys) {
 		keys.Prefixes = append(keys.Prefixes, []byte(text))
 		return keys.Check()
 	})
-	cmd.Flags().Func("prefix-base64", "--prefix in `BASE64`", func(text string) error {
+	cmd.Flags().Func("prefix-base64", "--prefix in `BASE64`; repeat it likewise", func(text string) error {
 		prefix, err := base64.StdEncoding.DecodeString(text)
 		keys.Prefixes = append(keys.Prefixes, prefix)
 		return errors.Join(err, keys.Check())
 	})
+	repeatable(cmd, "prefix", "prefix-base64")
 	bytesFlag(cmd, &keys.Start, "start", "only keys at or above `KEY`")
 	bytesFlag(cmd, &keys.End, "end", "only keys below `KEY`")
 	for _, prefix := range []string{"prefix", "prefix-base64"} {

@@ -42,6 +42,16 @@ func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *n
 	if err := cfg.CheckListen(cfg.Listen); err != nil {
 		return exitError{err, exitUsage}
 	}
+	switch {
+	case cfg.MaxConns < 1 || cfg.MaxConsumerConns < 1:
+		return usageErrorf("--max-connections and --max-consumer-connections must be above zero")
+	case cfg.Certs == "":
+		if err := refuseUnused(cmd, "without --certs, by which consumers are told apart", "max-consumer-connections"); err != nil {
+			return err
+		}
+	case cfg.Insecure:
+		warnOfUnused(cmd, "with --certs: this node serves only TLS", "insecure")
+	}
 	n, err := node.Open(*cfg)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -172,6 +173,13 @@ func newKVPut() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		given := map[string]bool{}
+		for pair := range slices.Chunk(pairs, 2) {
+			if given[string(pair[0])] {
+				return usageErrorf("key %q is given more than once, and a transaction writes it once", pair[0])
+			}
+			given[string(pair[0])] = true
+		}
 		return f.write(cmd, func(txn *transaction.KVTxn) error { return stagePuts(txn, pairs) })
 	}
 	return cmd
@@ -238,6 +246,15 @@ func newKVScan() *cobra.Command {
 	bytesFlag(cmd, &keys.End, "end", "only keys below `KEY`")
 	limit := cmd.Flags().Uint("limit", 0, "stop after so many keys; 0 means never")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var err error
+		if len(args) == 0 {
+			err = refuseUnused(cmd, "without an argument; there are --prefix-base64, --start-base64 and --end-base64", "base64")
+		} else {
+			prefix, err = nil, refuseUnused(cmd, "beside a prefix that is given as the argument", "prefix", "prefix-base64")
+		}
+		if err != nil {
+			return err
+		}
 		if len(args) == 1 && args[0] != "" {
 			given, err := decodeArgs(args, 1, *f.base64)
 			if err != nil {
@@ -253,7 +270,7 @@ func newKVScan() *cobra.Command {
 		case len(prefix) > 0:
 			keys = span.Prefix(prefix)
 		}
-		_, err := f.scan(cmd, keys, int(*limit), func(key, value []byte) string { return quoteIfOdd(key) + "\t" + quoteIfOdd(value) })
+		_, err = f.scan(cmd, keys, int(*limit), func(key, value []byte) string { return quoteIfOdd(key) + "\t" + quoteIfOdd(value) })
 		return err
 	}
 	return cmd

@@ -3,7 +3,9 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 
@@ -105,8 +107,8 @@ func newRangeMove() *cobra.Command {
 		Use: "move KEY", Short: "Move a replica of a key's range to another store",
 		Example: "  rangefeed range move load/17\n  rangefeed range move load/17 --from 2 --to 5",
 	}
-	from := cmd.Flags().Uint64("from", 0, "the `STORE` to move it off (default: the leader's)")
-	to := cmd.Flags().Uint64("to", 0, "the `STORE` to move it to (default: any eligible one)")
+	from := storeFlag(cmd, "from", "the `STORE` to move it off (default: the leader's)")
+	to := storeFlag(cmd, "to", "the `STORE` to move it to (default: any eligible one)")
 	return placeVerb(cmd, func(a *client.Admin, ctx context.Context, key []byte) (client.RangeStatus, error) {
 		return a.Move(ctx, key, *from, *to)
 	})
@@ -114,10 +116,23 @@ func newRangeMove() *cobra.Command {
 
 func newRangeTransfer() *cobra.Command {
 	cmd := &cobra.Command{Use: "transfer KEY", Short: "Pass on the leadership of a key's range", Example: "  rangefeed range transfer load/17 --to 3"}
-	to := cmd.Flags().Uint64("to", 0, "the `STORE` to lead it (default: any follower)")
+	to := storeFlag(cmd, "to", "the `STORE` to lead it (default: any follower)")
 	return placeVerb(cmd, func(a *client.Admin, ctx context.Context, key []byte) (client.RangeStatus, error) {
 		return a.Transfer(ctx, key, *to)
 	})
+}
+
+// storeFlag adds a flag that names a store, and is 0 only if it is left out.
+func storeFlag(cmd *cobra.Command, name, usage string) *uint64 {
+	var id uint64
+	cmd.Flags().Func(name, usage, func(text string) (err error) {
+		id, err = strconv.ParseUint(text, 10, 64)
+		if err != nil || id == 0 {
+			return errors.New("it must be a store's id, and those begin at 1")
+		}
+		return nil
+	})
+	return &id
 }
 
 // placeVerb completes a verb that changes one key's range, and prints the result.

@@ -1,15 +1,12 @@
 package main
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"runtime/debug"
-	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
 const version = "0.1.0"
@@ -56,6 +53,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 resume point too old.`,
 			logs = slog.NewJSONHandler(cmd.ErrOrStderr(), opts)
 		}
 		slog.SetDefault(slog.New(logs))
+		warnOfMisspeltTwins(cmd)
 		return nil
 	}
 	for _, verb := range verbs[""] {
@@ -69,36 +67,17 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 resume point too old.`,
 	return root
 }
 
-// makeStrict closes the gaps through which cobra lets bad usage succeed.
-func makeStrict(cmd *cobra.Command, began func()) {
-	if cmd.Args == nil && cmd.HasParent() {
-		cmd.Args = cobra.NoArgs
-	}
-	run := cmd.RunE
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if run == nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), cmd.UsageString())
-			return errors.New("a command is required")
+// execute runs one command line on the tree.
+func execute(ctx context.Context, root *cobra.Command, line []string) (*cobra.Command, error) {
+	root.SetArgs(append([]string{}, line...)) // Given nil, cobra would read os.Args.
+	prepare := root.PersistentPreRunE
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		if err := refuseRepeats(cmd, line); err != nil {
+			return err
 		}
-		began()
-		return run(cmd, args)
+		return prepare(cmd, args)
 	}
-	for _, sub := range cmd.Commands() {
-		makeStrict(sub, began)
-	}
-}
-
-// readEnvironment sets each flag that the command line left out from its twin.
-func readEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(f *pflag.Flag) {
-		twin := "RANGEFEED_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if value := os.Getenv(twin); value != "" && !f.Changed && f.Name != "help" && f.Name != "version" {
-			if e := flags.Set(f.Name, value); e != nil {
-				err = fmt.Errorf("%s: %w", twin, e)
-			}
-		}
-	})
-	return err
+	return root.ExecuteContextC(ctx)
 }
 
 func fullVersion() string {

@@ -60,8 +60,13 @@ nothing are left out. A TIMESTAMP is decimal, an RFC 3339 time, or a time ago.`,
 	f.BoolVar(&t.ack, "ack", false, "acknowledge what has been printed, as --consumer")
 	t.json = jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if t.ack && o.Consumer == "" {
+		switch {
+		case f.Changed("consumer") && o.Consumer == "":
+			return usageErrorf("--consumer needs a name")
+		case t.ack && o.Consumer == "":
 			return usageErrorf("--ack needs --consumer")
+		case len(o.SnapshotAfter) > 0 && (!o.Snapshot || o.From == nil):
+			return usageErrorf("--snapshot-after resumes a snapshot, so it needs --snapshot and that snapshot's --from")
 		}
 		if err := checkInterval(o.From, o.Until); err != nil {
 			return err

@@ -25,7 +25,9 @@ func init() { register(newUp) }
 
 func newUp() *cobra.Command {
 	var control, capture string
+	var logFlags []string // Up logs nothing itself, so they are meant for the nodes.
 	cfg := cluster.Config{Controls: 3, Customize: func(n *cluster.Node) {
+		n.Args = append(n.Args, logFlags...)
 		switch {
 		case n.Index == 0 && n.Role == cluster.Control:
 			n.Listen = control
@@ -48,6 +50,16 @@ If a node exits, the others carry on, and up says how to start it again.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cfg.Stores < 3 || cfg.Captures < 0 {
 				return usageErrorf("--stores must be at least 3, for three replicas, and --captures at least 0")
+			}
+			if cfg.Captures == 0 {
+				if err := refuseUnused(cmd, "with --captures 0", "capture-listen"); err != nil {
+					return err
+				}
+			}
+			for _, name := range []string{"log-level", "log-json"} {
+				if f := cmd.Flags().Lookup(name); f.Changed {
+					logFlags = append(logFlags, "--"+name+"="+f.Value.String())
+				}
 			}
 			return up(cmd, cfg)
 		},

@@ -61,6 +61,9 @@ the command that repeats the run. It needs Linux, but not root.`,
 				return usageErrorf("--faults: %q is not one of %s", name, strings.Join(verify.Faults(), ", "))
 			}
 		}
+		if cfg.Captures == 0 {
+			warnOfUnused(cmd, "with --captures 0", "shards")
+		}
 		if cfg.Duration < time.Second || cfg.Patience <= 0 || cfg.Rate < 1 || cfg.Overlap < 1 || cfg.Shards < 1 || cfg.Bulk < 0 {
 			return usageErrorf("--duration must be at least 1s, --bulk at least zero, and --patience, --rate, --overlap and --shards above zero")
 		}
