@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -25,6 +26,18 @@ func init() {
 
 const bulkUsage = "further transactions to offer per second, which seldom conflict and spread unevenly over 300 ranges"
 
+const hostileUsage = "the hostile writers to play"
+
+// checkNames refuses a flag that names anything but what is known.
+func checkNames(flag string, names, known []string) error {
+	for _, name := range names {
+		if !slices.Contains(known, name) {
+			return usageErrorf("--%s: %q is not one of %s", flag, name, strings.Join(known, ", "))
+		}
+	}
+	return nil
+}
+
 func newVerify() *cobra.Command {
 	cfg := verify.Defaults()
 	cmd := &cobra.Command{
@@ -46,6 +59,8 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "ordinary transactions to offer per second, beside the odd ones")
 	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject; stuck-disk only if it is named")
 	f.IntVar(&cfg.Bulk, "bulk", 0, bulkUsage)
+	f.StringSliceVar(&cfg.Hostile, "hostile", cfg.Hostile, hostileUsage)
+	f.BoolVar(&cfg.Trial, "trial", cfg.Trial, "then test how long those can hold the checkpoint, and that the cluster returns to calm")
 	f.IntVar(&cfg.Overlap, "overlap", cfg.Overlap, "how many faults may be in force at once")
 	f.IntVar(&cfg.Controls, "controls", cfg.Controls, "number of control nodes: 1 or 3")
 	f.IntVar(&cfg.Stores, "stores", cfg.Stores, "number of stores")
@@ -56,10 +71,8 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.BoolVar(&cfg.Keep, "keep", false, "keep that directory after a pass too")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		for _, name := range cfg.Faults {
-			if !slices.Contains(verify.Faults(), name) {
-				return usageErrorf("--faults: %q is not one of %s", name, strings.Join(verify.Faults(), ", "))
-			}
+		if err := cmp.Or(checkNames("faults", cfg.Faults, verify.Faults()), checkNames("hostile", cfg.Hostile, witness.HostileWriters())); err != nil {
+			return err
 		}
 		if cfg.Captures == 0 {
 			warnOfUnused(cmd, "with --captures 0", "shards")
@@ -111,10 +124,14 @@ cluster or a new prefix. The faults must heal within --patience of the end.`,
 	f.IntVar(&cfg.Bulk, "bulk", 0, bulkUsage)
 	f.DurationVar(&cfg.Patience, "patience", 2*time.Minute, "how long each step of recovery may take")
 	f.DurationVar(&cfg.Retention, "gc-ttl", 0, "the cluster's retention, to check the horizon against")
+	f.StringSliceVar(&cfg.Hostile, "hostile", verify.Defaults().Hostile, hostileUsage)
 	f.BoolVar(&cfg.Reshape, "reshape", true, "split, merge, move and transfer ranges")
 	f.BoolVar(&cfg.Collect, "collect", false, "force garbage collection, which destroys the whole cluster's history; only for a lone recorder")
 	require(cmd, "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := checkNames("hostile", cfg.Hostile, witness.HostileWriters()); err != nil {
+			return err
+		}
 		if !witnessName.MatchString(cfg.Process) || cfg.Rate < 1 || cfg.Bulk < 0 {
 			return usageErrorf("--name must be 1 to 20 letters, digits and hyphens, --bulk at least zero, and --rate above zero")
 		}

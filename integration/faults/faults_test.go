@@ -30,10 +30,12 @@ func TestPromisesHold(t *testing.T) {
 		{"three stores", func(c *verify.Config) { c.Stores = 3 }},
 		{"stuck disks", only("stuck-disk", "kill", "pause")},
 		{"heavy load", func(c *verify.Config) { c.Bulk, c.Duration = 2000, 40*time.Second }},
+		{"hostile writers", func(c *verify.Config) { c.Trial, c.Duration = true, 20*time.Second }},
 	} {
 		t.Run(run.name, func(t *testing.T) {
 			cfg := verify.Defaults()
 			cfg.Seed, cfg.Patience, cfg.Binary, cfg.Progress = uint64(100+i), 2*time.Minute, clustertest.Binary(t), t.Output()
+			cfg.Trial = false // One is enough, since it is much the same whatever came before.
 			run.adjust(&cfg)
 			v, err := verify.Run(t.Context(), cfg)
 			if err != nil {

@@ -22,41 +22,45 @@ import (
 // maxExamples bounds the violations that one checker spells out.
 const maxExamples = 5
 
-// checkers lists the eleven promises in order, and then the other checks.
+// checkers lists those of the numbered promises in order, and then the others.
 var checkers = []struct {
-	name string
-	run  func(*world, *Result)
+	promise int
+	name    string
+	run     func(*world, *Result)
 }{
-	{"complete", complete},
-	{"nothing-else", nothingElse},
-	{"duplicates-identical", duplicatesIdentical},
-	{"ordered", ordered},
-	{"checkpoint-complete", checkpointComplete},
-	{"checkpoint-final", checkpointFinal},
-	{"checkpoints-increase", checkpointsIncrease},
-	{"resume-exact", resumeExact},
-	{"refusal-never-gaps", refusalNeverGaps},
-	{"recovers", recovers},
-	{"timestamps-real-time", timestampsRealTime},
+	{1, "complete", complete},
+	{2, "nothing-else", nothingElse},
+	{3, "duplicates-identical", duplicatesIdentical},
+	{4, "ordered", ordered},
+	{5, "checkpoint-complete", checkpointComplete},
+	{6, "checkpoint-final", checkpointFinal},
+	{7, "checkpoints-increase", checkpointsIncrease},
+	{8, "resume-exact", resumeExact},
+	{9, "refusal-never-gaps", refusalNeverGaps},
+	{10, "recovers", recovers},
+	{11, "timestamps-real-time", timestampsRealTime},
+	{12, "no-node-stops", noNodeStops},
+	{12, "closed-stays-closed", closedStaysClosed},
+	{12, "no-writer-holds", noWriterHolds},
 
-	{"protocol", protocol},
-	{"digests", digests},
-	{"filters", filters},
-	{"snapshots", snapshots},
-	{"before-values", beforeValues},
-	{"audits", audits},
-	{"captures-agree", capturesAgree},
-	{"replay-equals-store", replayEqualsStore},
-	{"no-commit-lost", noCommitLost},
-	{"snapshot-isolation", snapshotIsolation},
-	{"living-spared", livingSpared},
-	{"bank-total", bankTotal},
-	{"oracle-linearizable", oracleLinearizable},
-	{"keys-linearizable", keysLinearizable},
+	{0, "protocol", protocol},
+	{0, "digests", digests},
+	{0, "filters", filters},
+	{0, "snapshots", snapshots},
+	{0, "before-values", beforeValues},
+	{0, "audits", audits},
+	{0, "captures-agree", capturesAgree},
+	{0, "replay-equals-store", replayEqualsStore},
+	{0, "no-commit-lost", noCommitLost},
+	{0, "snapshot-isolation", snapshotIsolation},
+	{0, "living-spared", livingSpared},
+	{0, "bank-total", bankTotal},
+	{0, "oracle-linearizable", oracleLinearizable},
+	{0, "keys-linearizable", keysLinearizable},
+	{0, "strays-contained", straysContained},
+	{0, "future-refused", futureRefused},
+	{0, "returns-to-calm", returnsToCalm},
 }
-
-// promises is how many of the checkers are numbered promises.
-const promises = 11
 
 // Options tune a check. The zero value is ready to use.
 type Options struct {
@@ -70,11 +74,12 @@ type Options struct {
 // A Result is one checker's verdict.
 type Result struct {
 	Name       string   `json:"name"`
-	Promise    int      `json:"promise,omitzero"` // 1 to 11, or zero for another check.
+	Promise    int      `json:"promise,omitzero"` // Its number, or zero for another check.
 	Checked    int      `json:"checked"`          // Zero means that the run proved nothing here.
 	Violations int      `json:"violations"`
 	Timeouts   int      `json:"timeouts"` // Searches given up: neither passes nor violations.
 	Examples   []string `json:"examples,omitzero"`
+	Note       string   `json:"note,omitzero"` // What a check of time measured.
 }
 
 // expect counts one check, and reports whether it held. The caller explains a
@@ -113,10 +118,7 @@ func Run(opts Options, histories ...*history.History) Report {
 	workers.SetLimit(max(opts.Workers, 1))
 	for i, c := range checkers {
 		workers.Go(func() error { // The world is only read from here on.
-			result := Result{Name: c.name}
-			if i < promises {
-				result.Promise = i + 1
-			}
+			result := Result{Name: c.name, Promise: c.promise}
 			c.run(w, &result)
 			report.Results[i] = result
 			return nil
@@ -155,6 +157,9 @@ func (r Report) String() string {
 			verdict = fmt.Sprintf("UNDECIDED: %d searches timed out", res.Timeouts)
 		case res.Checked == 0:
 			verdict = "not exercised"
+		}
+		if res.Note != "" {
+			verdict += ": " + res.Note
 		}
 		fmt.Fprintf(&b, "%2s %-21s %9d checks  %s\n", number, res.Name, res.Checked, verdict)
 		for _, example := range res.Examples {

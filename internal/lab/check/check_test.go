@@ -44,7 +44,7 @@ func seal(c *h.Conn) {
 // The connections and transactions of the good history, by index.
 const (
 	first, resumed, byKey, snapshot, refused, named = 0, 1, 2, 3, 4, 5
-	lostCommit, lostAbort                           = 3, 4
+	lostCommit, lostAbort, torn                     = 3, 4, 5
 )
 
 var long = strings.Repeat("long", 100)
@@ -65,8 +65,14 @@ func good() *h.History {
 				Writes: []h.Write{{Key: "gone"}, row("k", long)}},
 			{Interval: when(41, 45), StartTS: 41, CommitTS: 45, Outcome: h.Unknown, Settled: h.Aborted,
 				Writes: []h.Write{row("m", "lost"), row("n", "lost")}},
+			// It comes after all that the feeds and reads cover. One stray was refused, and the other tore it.
+			{Interval: when(80, 90), StartTS: 80, CommitTS: 85, Outcome: h.Committed,
+				Writes: []h.Write{row("x", "primary"), row("y", "refused"), row("z", "apart")},
+				Strays: []h.Stray{{Interval: when(86, 87), Key: "y", CommitTS: 82, Refused: true}, {Interval: when(88, 89), Key: "z", CommitTS: 87}},
+				Fates:  []h.TS{85, 85, 87}},
 		},
-		Stamps: []h.Stamp{{Interval: when(1, 3), TS: 2}, {Interval: when(2, 4), TS: 1}, {Interval: when(50, 51), TS: 50}},
+		Forgeries: []h.Forgery{{Field: "far", TS: 1000, Oracle: 90, Refused: true}, {Field: "overtaken by the oracle", TS: 89, Oracle: 90}},
+		Stamps:    []h.Stamp{{Interval: when(1, 3), TS: 2}, {Interval: when(2, 4), TS: 1}, {Interval: when(50, 51), TS: 50}},
 		Reads: []h.Read{
 			{Interval: when(32, 33), TS: 32, Register: true, Rows: []h.Write{row("k", "")}},
 			{Interval: when(52, 53), TS: 50, Final: true, Scan: &h.Span{},
@@ -91,8 +97,9 @@ func good() *h.History {
 		Horizons:    []h.Horizon{{Interval: when(65, 66), Now: 60}, {Interval: when(74, 75), TS: 30, Now: 61}},
 		Audits: []h.Audit{{Interval: when(76, 77), From: 30, Until: 50, Count: 2,
 			Digest: del.Digest + put(40, "k", long).Digest}, {Interval: when(76, 77), From: 29, Until: 50, Horizon: 30}},
-		Goals: []h.Goal{{What: "catch up", Lineage: "all", Checkpoint: 50}, {What: "be ready"}},
+		Goals: []h.Goal{{What: "catch up", Lineage: "all", Checkpoint: 50}, {What: "be ready"}, {What: h.NoExit}},
 	}
+	withTrial(calmMachine, heldFor(time.Second), calmMachine)(hist)
 	for i := range hist.Conns {
 		seal(&hist.Conns[i])
 	}
@@ -172,6 +179,34 @@ var badHistories = []struct {
 	{"timestamps-real-time", "a timestamp is handed out twice", func(x *h.History) { x.Stamps[1].TS = 2 }},
 	{"timestamps-real-time", "a timestamp lies below a checkpoint", func(x *h.History) { x.Conns[byKey].Events[4].At = 40 }},
 	{"timestamps-real-time", "a feed from now starts in the past", func(x *h.History) { x.Conns[byKey].Resume = 0 }},
+	{"no-node-stops", "a capture node ends", func(x *h.History) { x.Goals[2].Missed = "capture1 ended by itself" }},
+	{"closed-stays-closed", "a secondary is committed below a checkpoint", func(x *h.History) {
+		x.Conns[byKey].Events = append(x.Conns[byKey].Events, h.Event{Type: h.Checkpoint, TS: 87, At: 87})
+	}},
+	{"closed-stays-closed", "the audit and the writers know of a change that the feeds closed without", func(x *h.History) {
+		for _, conn := range []int{resumed, byKey, snapshot} {
+			x.Conns[conn].Events = slices.DeleteFunc(x.Conns[conn].Events, func(e h.Event) bool { return e.Key == "gone" })
+		}
+	}},
+	{"no-writer-holds", "the checkpoint is held for 2.2 s", withTrial(calmMachine, heldFor(2200*time.Millisecond), calmMachine)},
+	{"no-writer-holds", "a store hangs, and the control client with it", withTrial(calmMachine, pace{pulses: 30, takes: time.Second, behind: 30, fails: true}, calmMachine)},
+	{"no-writer-holds", "100 MB of locks hold it for 3.2 s", func(x *h.History) {
+		withTrial(calmMachine, heldFor(3200*time.Millisecond), calmMachine)(x)
+		x.Phases[1].LockedBytes = 100e6
+	}},
+	{"strays-contained", "a refused commit takes effect", func(x *h.History) { x.Txns[torn].Fates[1] = 82 }},
+	{"strays-contained", "one key's stray commits another", func(x *h.History) { x.Txns[torn].Fates[1] = 87 }},
+	{"strays-contained", "a stray undoes the primary's commit", func(x *h.History) { x.Txns[torn].Fates[0] = 0 }},
+	{"strays-contained", "a transaction is torn though every stray was refused", func(x *h.History) {
+		x.Txns[torn].Strays[1].Refused, x.Txns[torn].Fates[2] = true, 0
+	}},
+	{"complete", "a feed has a torn transaction as its client meant it, and not as the store has it", edit(byKey, 5, 0,
+		put(85, "x", "primary"), put(85, "y", "refused"), put(85, "z", "apart"), checkpoint(90))},
+	{"future-refused", "a timestamp that the oracle has not reached is accepted", func(x *h.History) { x.Forgeries[0].Refused = false }},
+	{"returns-to-calm", "the checkpoint advances, but stays 700 ms old", withTrial(calmMachine, calmMachine, heldFor(700*time.Millisecond))},
+	{"returns-to-calm", "commits stay slow", withTrial(calmMachine, calmMachine, pace{pulses: 100, takes: 500 * time.Millisecond})},
+	{"returns-to-calm", "commits keep failing", withTrial(calmMachine, calmMachine, pace{pulses: 100, takes: pulseTime, fails: true})},
+	{"returns-to-calm", "calm is too brief to tell", withTrial(calmMachine, calmMachine, pace{pulses: CalmPulses - 1, takes: pulseTime})},
 	{"protocol", "the stream ends early", edit(resumed, 4, 1, checkpoint(49))},
 	{"protocol", "a line is not JSON", func(x *h.History) { x.Conns[first].Ending = h.Garbled }},
 	{"digests", "a count is off", func(x *h.History) { x.Conns[resumed].Events[1].Count++ }},
@@ -239,7 +274,7 @@ func TestUnsettledTransactionsMayGoEitherWay(t *testing.T) {
 	hist := good()
 	hist.Txns[lostCommit].Settled, hist.Txns[lostAbort].Settled = "", ""
 	report := Run(Options{}, hist)
-	if report.Err() != nil || report.Unsettled != 2 || report.Committed != 3 {
+	if report.Err() != nil || report.Unsettled != 2 || report.Committed != 4 {
 		t.Fatal(report)
 	}
 }

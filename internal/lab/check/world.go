@@ -66,6 +66,26 @@ func (t *txn) String() string {
 	return fmt.Sprintf("%s transaction %d of %s (told %s)", t.Kind, t.StartTS, t.history.Process, t.Outcome)
 }
 
+// fate returns the primary's commit timestamp, or zero if it did not commit.
+func (t *txn) fate() history.TS {
+	if t.committed {
+		return t.CommitTS
+	}
+	return 0
+}
+
+// fateOf returns the timestamp at which a key was committed, or zero. That is the
+// primary's, unless the client broke the protocol. Then it is what the store said
+// of that key, and every feed, read and audit is held to the same.
+func (t *txn) fateOf(key history.Key) history.TS {
+	for i, ts := range t.Fates {
+		if t.Writes[i].Key == key {
+			return ts
+		}
+	}
+	return t.fate()
+}
+
 // A world is what truly happened, and an index of what was seen.
 type world struct {
 	Options
@@ -96,13 +116,15 @@ func newWorld(opts Options, histories []*history.History, report *Report) *world
 		if t.committed || w.byCommit[t.CommitTS] == nil {
 			w.byCommit[t.CommitTS] = t
 		}
-		if !t.committed {
+		if t.committed {
+			report.Committed++
+		} else {
 			report.Aborted++
-			continue
 		}
-		report.Committed++
 		for _, write := range t.Writes {
-			w.versions = append(w.versions, version{position{t.CommitTS, write.Key}, write.Value, t})
+			if ts := t.fateOf(write.Key); ts != 0 {
+				w.versions = append(w.versions, version{position{ts, write.Key}, write.Value, t})
+			}
 		}
 	}
 	w.versions.sort()

@@ -27,6 +27,9 @@ type line struct {
 	Audit      *Audit      `json:",omitzero"`
 	Goal       *Goal       `json:",omitzero"`
 	Fault      *Fault      `json:",omitzero"`
+	Forgery    *Forgery    `json:",omitzero"`
+	Pulse      *Pulse      `json:",omitzero"`
+	Phase      *Phase      `json:",omitzero"`
 	End        bool        `json:",omitzero"`
 }
 
@@ -43,6 +46,9 @@ func (h *History) Encode(w io.Writer) error {
 	lines = wrap(lines, h.Collections, func(r *Collection) line { return line{Collection: r} })
 	lines = wrap(lines, h.Audits, func(r *Audit) line { return line{Audit: r} })
 	lines = wrap(lines, h.Goals, func(r *Goal) line { return line{Goal: r} })
+	lines = wrap(lines, h.Forgeries, func(r *Forgery) line { return line{Forgery: r} })
+	lines = wrap(lines, h.Pulses, func(r *Pulse) line { return line{Pulse: r} })
+	lines = wrap(lines, h.Phases, func(r *Phase) line { return line{Phase: r} })
 	out := json.NewEncoder(w)
 	for _, l := range append(lines, line{End: true}) {
 		if err := out.Encode(l); err != nil {
@@ -90,6 +96,9 @@ func Decode(r io.Reader) (*History, error) {
 		unwrap(&h.Collections, l.Collection)
 		unwrap(&h.Audits, l.Audit)
 		unwrap(&h.Goals, l.Goal)
+		unwrap(&h.Forgeries, l.Forgery)
+		unwrap(&h.Pulses, l.Pulse)
+		unwrap(&h.Phases, l.Phase)
 	}
 }
 

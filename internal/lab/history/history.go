@@ -38,6 +38,9 @@ type History struct {
 	Audits      []Audit      `json:"-"`
 	Goals       []Goal       `json:"-"`
 	Faults      []Fault      `json:"-"`
+	Forgeries   []Forgery    `json:"-"`
+	Pulses      []Pulse      `json:"-"`
+	Phases      []Phase      `json:"-"`
 }
 
 // An Outcome is what is known of a transaction's fate.
@@ -77,6 +80,12 @@ type Txn struct {
 	// taken after the store had refused the commit for good.
 	AliveUntil TS `json:",omitzero"`
 	EvictedBy  TS `json:",omitzero"`
+
+	// Strays are the requests that its client sent out of turn. They may tear the
+	// transaction, so the store is then asked about every key. Fates has its answers,
+	// one for each of Writes: the commit timestamp, or zero if the key was not committed.
+	Strays []Stray `json:",omitzero"`
+	Fates  []TS    `json:",omitzero"`
 }
 
 // A Write gives a key a value. Absent makes it a delete.
@@ -147,6 +156,9 @@ type Audit struct {
 	Digest      uint64
 	Horizon     TS `json:",omitzero"` // If set, the audit was refused as too old.
 }
+
+// NoExit is the goal that no node ends unless it is told to.
+const NoExit = "no node exits by itself"
 
 // A Goal is something that had to happen once the faults had healed.
 type Goal struct {

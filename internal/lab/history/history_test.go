@@ -14,7 +14,8 @@ func sample() *History {
 	odd := Key("\x00\xff\"\\é\n")
 	return &History{
 		Process: "p", Retention: 5, Banks: []Bank{{Prefix("b\xff"), 7}},
-		Txns:        []Txn{{StartTS: 1 << 63, Outcome: Unknown, Writes: []Write{{odd, ValueOf([]byte(odd))}, {"empty", ValueOf(nil)}, {Key: "gone"}}}},
+		Txns: []Txn{{StartTS: 1 << 63, Outcome: Unknown, Writes: []Write{{odd, ValueOf([]byte(odd))}, {"empty", ValueOf(nil)}, {Key: "gone"}},
+			Strays: []Stray{{Key: odd, CommitTS: 2}}, Fates: []TS{2, 0, 2}}},
 		Reads:       []Read{{Scan: &Span{}, Final: true}},
 		Stamps:      []Stamp{{Interval{1, 2}, 3}},
 		Conns:       []Conn{{Request: Request{Resume: 4, Filter: Filter{Span: Span{"a", odd}}}, From: 4, Events: []Event{Put(5, []byte(odd), make([]byte, 99))}}},
@@ -24,6 +25,9 @@ func sample() *History {
 		Audits:      []Audit{{Digest: 1<<64 - 1}},
 		Goals:       []Goal{{What: "w"}},
 		Faults:      []Fault{{Kind: "kill"}},
+		Forgeries:   []Forgery{{Field: "f", TS: 1<<64 - 2}},
+		Pulses:      []Pulse{{TS: 2, Checkpoint: 1}},
+		Phases:      []Phase{{Kind: Siege, LockedBytes: 1}},
 	}
 }
 

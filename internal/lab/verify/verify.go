@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/check"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
@@ -27,6 +28,8 @@ import (
 const (
 	// reshape is the name in Config.Faults for splits, merges, moves and transfers.
 	reshape = "reshape"
+	// trialFaults is long enough for one or two faults after another.
+	trialFaults = 5 * time.Second
 	// HistoryFile is the history's name in a run's directory.
 	HistoryFile = "history.jsonl.gz"
 )
@@ -50,8 +53,12 @@ type Config struct {
 	Rate     int           // Ordinary transactions offered per second.
 	Bulk     int           // Transactions that seldom conflict, offered per second beside those.
 	Faults   []string      // From Faults.
-	Overlap  int           // How many faults may be in force at once.
-	Controls int           // 1 or 3.
+	Hostile  []string      // From witness.HostileWriters. They write during the faults, and in the trial.
+	// Trial adds a second part to the run, which tests how long writers can hold
+	// the checkpoint, and that the cluster returns to calm.
+	Trial    bool
+	Overlap  int // How many faults may be in force at once.
+	Controls int // 1 or 3.
 	Stores   int
 	Captures int // With none, only the store is tested, by the bank and the registers.
 	Shards   int
@@ -73,6 +80,7 @@ func Faults() []string { return append(fault.Kinds(), reshape, witness.Collectio
 func Defaults() Config {
 	faults := slices.DeleteFunc(Faults(), func(name string) bool { return name == fault.StuckDisk })
 	return Config{Seed: 1, Duration: time.Minute, Patience: time.Minute, Rate: 200, Faults: faults, Overlap: 2,
+		Hostile: []string{"endless-ttl", "distant"}, Trial: true,
 		Controls: 3, Stores: 5, Captures: 2, Shards: 1, Progress: io.Discard}
 }
 
@@ -89,6 +97,8 @@ func (c Config) Command() string {
 	flag("rate", c.Rate, d.Rate)
 	flag("bulk", c.Bulk, d.Bulk)
 	flag("faults", strings.Join(c.Faults, ","), strings.Join(d.Faults, ","))
+	flag("hostile", strings.Join(c.Hostile, ","), strings.Join(d.Hostile, ","))
+	flag("trial", c.Trial, d.Trial)
 	flag("overlap", c.Overlap, d.Overlap)
 	flag("controls", c.Controls, d.Controls)
 	flag("stores", c.Stores, d.Stores)
@@ -137,12 +147,11 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 	w, err := witness.Open(ctx, witness.Config{
 		Control: advertised(rig.Controls), Capture: advertised(rig.Captures), Process: "verify",
 		Seed: cfg.Seed, Rate: cfg.Rate, Bulk: cfg.Bulk, Retention: cfg.retention(), Patience: cfg.Patience, BankOnly: cfg.Captures == 0,
-		Reshape: slices.Contains(cfg.Faults, reshape), Collect: slices.Contains(cfg.Faults, witness.Collection),
+		Reshape: slices.Contains(cfg.Faults, reshape), Collect: slices.Contains(cfg.Faults, witness.Collection), Hostile: cfg.Hostile,
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, rig.Crashed())
 	}
-	const noExit = "no node exits by itself"
 	stormy, calm := context.WithTimeout(ctx, cfg.Duration)
 	defer calm()
 	loadEnded := w.Load(stormy)
@@ -151,28 +160,62 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 	if cfg.Soak {
 		soak.Go(func() { usage = watchUsage(stormy, rig.Nodes(), cfg.Duration) })
 	}
-	err = rig.Inject(stormy, fault.Plan{Seed: cfg.Seed, Kinds: cfg.Faults, Overlap: cfg.Overlap, Spare: cfg.Soak,
-		Exited: func(err error) { w.Expect(noExit, err) },
+	plan := fault.Plan{Seed: cfg.Seed, Kinds: cfg.Faults, Overlap: cfg.Overlap, Spare: cfg.Soak,
+		Exited: func(err error) { w.Expect(history.NoExit, err) },
 		Injected: func(kind, detail string, lasted time.Duration) {
 			w.Note(kind, detail, lasted)
 			fmt.Fprintf(cfg.Progress, "%s %7.1fs  %s: %s, for %.1fs\n",
 				time.Now().Add(-lasted).Format("15:04:05.000"), (w.Now() - lasted).Seconds(), kind, detail, lasted.Seconds())
-		}})
+		}}
+	err = rig.Inject(stormy, plan)
 	calm()
 	<-loadEnded
 	soak.Wait()
 	if err == nil {
 		fmt.Fprintf(cfg.Progress, "%s %7.1fs  healed\n", time.Now().Format("15:04:05.000"), w.Now().Seconds())
-		if !w.Recover() {
+		recovered := w.Recover()
+		if recovered && cfg.Trial && cfg.Captures > 0 {
+			err = trial(ctx, cfg, w, rig, plan)
+			recovered = err == nil && w.Recover()
+		}
+		if !recovered {
 			rig.Describe(ctx)
 		}
-		w.Expect(noExit, rig.Crashed())
+		w.Expect(history.NoExit, rig.Crashed())
 		for _, u := range usage {
 			w.Expect("resources are level", u.err())
 		}
 	}
 	w.Close()
 	return w.History(), usage, err
+}
+
+// trial comes after the recovery, because that must do without the help of any
+// writer, while a return to calm must happen under load.
+func trial(ctx context.Context, cfg Config, w *witness.Witness, rig *fault.Rig, plan fault.Plan) error {
+	say := func(what string) {
+		fmt.Fprintf(cfg.Progress, "%s %7.1fs  %s\n", time.Now().Format("15:04:05.000"), w.Now().Seconds(), what)
+	}
+	t, err := w.BeginTrial(check.CalmPulses, check.Calm)
+	if err != nil {
+		return err
+	}
+	defer t.End()
+	say("hostile writers, and no fault")
+	t.Besiege()
+	if !t.AwaitCalm("the hostile writers had stopped") {
+		return nil
+	}
+	say("faults, under hot keys")
+	stormy, cancel := context.WithTimeout(ctx, trialFaults)
+	defer cancel()
+	plan.Seed = ^plan.Seed // Or these would be the run's first faults again.
+	if err := rig.Inject(stormy, plan); err != nil {
+		return err
+	}
+	say("healed")
+	t.AwaitCalm("the faults had healed")
+	return nil
 }
 
 // retention is short, so that the horizon moves by itself during a run, unless

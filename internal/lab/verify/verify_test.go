@@ -34,7 +34,8 @@ func mustPass(t *testing.T, v Verdict, exercised ...string) {
 		t.Fatal(err)
 	}
 	for _, r := range v.Results {
-		if r.Checked == 0 && (len(exercised) == 0 || slices.Contains(exercised, r.Name)) {
+		unplayed := r.Name == "strays-contained" || r.Name == "future-refused" // Their writers are not yet among the defaults.
+		if r.Checked == 0 && !unplayed && (len(exercised) == 0 || slices.Contains(exercised, r.Name)) {
 			t.Errorf("%s had nothing to check", r.Name)
 		}
 	}
@@ -46,6 +47,11 @@ func TestPromisesHoldUnderOverlappingFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	mustPass(t, v)
+	for _, honest := range []string{"distant"} {
+		if v.Commits[honest] == 0 {
+			t.Errorf("no %s transaction committed", honest)
+		}
+	}
 }
 
 func TestBankKeepsItsTotalAndEveryAcknowledgedCommit(t *testing.T) {
@@ -67,7 +73,8 @@ func TestHistoriesOfTwoRecordersPassOnlyTogether(t *testing.T) {
 		recorders.Go(func() {
 			var err error
 			histories[i], err = Record(t.Context(), witness.Config{Control: c.ControlAddrs(), Capture: c.CaptureAddrs(),
-				Process: name, Prefix: "run/", Seed: uint64(i), Rate: 20, Patience: 2 * time.Minute, Reshape: true}, 5*time.Second)
+				Process: name, Prefix: "run/", Seed: uint64(i), Rate: 20, Patience: 2 * time.Minute, Reshape: true,
+				Hostile: Defaults().Hostile}, 5*time.Second)
 			if err != nil {
 				t.Error(err)
 			}

@@ -60,8 +60,9 @@ type handTxn struct {
 	mutations []mutation
 	minCommit uint64        // Zero, as the Python client sends, or just above the start.
 	slack     time.Duration // How far ahead it asks its locks to live.
+	roundTrip time.Duration // Added to each of its requests.
 	err       error
-	unpin     func()
+	unpin     func() // Nil until it is about to take a commit timestamp.
 }
 
 // byHand starts a transaction, lets act play it out, and records it.
@@ -71,7 +72,7 @@ func (w *Witness) byHand(ctx context.Context, kind string, mutations []mutation,
 	if err != nil {
 		return
 	}
-	t := &handTxn{w: w, ctx: ctx, mutations: mutations, slack: lockTTL, unpin: func() {},
+	t := &handTxn{w: w, ctx: ctx, mutations: mutations, slack: lockTTL,
 		record: history.Txn{Kind: kind, StartTS: start, Outcome: history.Aborted}}
 	t.record.Call = call
 	if sendMinCommit {
@@ -84,7 +85,36 @@ func (w *Witness) byHand(ctx context.Context, kind string, mutations []mutation,
 	if t.record.Return = w.Now(); t.err != nil {
 		t.record.Error = brief(t.err)
 	}
+	t.pin()
 	w.conclude(t.record, t.primary(), t.unpin)
+}
+
+func (t *handTxn) pin() {
+	if t.unpin == nil {
+		t.unpin = t.w.pin()
+	}
+}
+
+// call and timestamp are the witness's, from as far away as the client is.
+func (t *handTxn) call(ctx context.Context, key string, cmd tikvrpc.CmdType, request any) (any, error) {
+	t.travel()
+	defer t.travel()
+	return t.w.call(ctx, key, cmd, request)
+}
+
+func (t *handTxn) timestamp() (ts history.TS) {
+	if t.err == nil {
+		t.travel()
+		ts, t.err = t.w.timestamp(t.ctx)
+		t.travel()
+	}
+	return ts
+}
+
+func (t *handTxn) travel() {
+	if t.roundTrip > 0 {
+		sleep.For(t.ctx, t.roundTrip/2)
+	}
 }
 
 func (t *handTxn) primary() string { return t.mutations[0].key }
@@ -102,22 +132,41 @@ func (t *handTxn) prewrite(mutations ...mutation) {
 }
 
 func (t *handTxn) lock(m mutation) error {
-	op := kvrpcpb.Op_Put
-	if m.value == nil {
-		op = kvrpcpb.Op_Del
-	}
-	ttl := t.ttl()
-	reply, err := t.w.call(t.ctx, m.key, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
-		Mutations:   []*kvrpcpb.Mutation{{Op: op, Key: []byte(m.key), Value: m.value}},
-		PrimaryLock: []byte(t.primary()), StartVersion: t.start(), LockTtl: ttl, MinCommitTs: t.minCommit, TxnSize: 1,
-	})
-	if err == nil && len(reply.(*kvrpcpb.PrewriteResponse).Errors) > 0 {
-		err = errors.New(reply.(*kvrpcpb.PrewriteResponse).Errors[0].String())
+	req := t.prewriteOf(m)
+	reply, err := t.call(t.ctx, m.key, tikvrpc.CmdPrewrite, req)
+	if refusal := refusalIn(reply); refusal != nil {
+		err = errors.New(refusal.String())
 	}
 	if err == nil && m.key == t.primary() && t.record.AliveUntil == 0 { // A repeat changes nothing.
-		t.granted(ttl)
+		t.granted(req.LockTtl)
 	}
 	return err
+}
+
+func (t *handTxn) prewriteOf(mutations ...mutation) *kvrpcpb.PrewriteRequest {
+	req := &kvrpcpb.PrewriteRequest{PrimaryLock: []byte(t.primary()), StartVersion: t.start(),
+		LockTtl: t.ttl(), MinCommitTs: t.minCommit, TxnSize: uint64(len(mutations))}
+	for _, m := range mutations {
+		op := kvrpcpb.Op_Put
+		if m.value == nil {
+			op = kvrpcpb.Op_Del
+		}
+		req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Op: op, Key: []byte(m.key), Value: m.value})
+	}
+	return req
+}
+
+// refusalIn returns the first key error of any reply, or nil.
+func refusalIn(reply any) *kvrpcpb.KeyError {
+	switch reply := reply.(type) {
+	case interface{ GetError() *kvrpcpb.KeyError }:
+		return reply.GetError()
+	case *kvrpcpb.PrewriteResponse:
+		if len(reply.Errors) > 0 {
+			return reply.Errors[0]
+		}
+	}
+	return nil
 }
 
 // granted notes that the store has acknowledged a time to live for the primary.
@@ -149,39 +198,40 @@ func (t *handTxn) live(d time.Duration) {
 // it. When that is turned back it takes a fresh one, as client-go does. It gives
 // up on an answer after patience.
 func (t *handTxn) commitPrimary(stale, patience time.Duration) {
-	if t.err != nil {
-		return
-	}
-	t.unpin = t.w.pin()
-	for ; ; stale = 0 {
-		var ts history.TS
-		if ts, t.err = t.w.timestamp(t.ctx); t.err != nil {
-			return
-		}
+	t.pin()
+	for again := true; again; stale = 0 {
+		ts := t.timestamp()
 		t.live(stale)
-		t.record.CommitTS = ts
-		ctx, cancel := context.WithTimeout(t.ctx, patience)
-		refusal, err := t.commitKey(ctx, t.primary())
-		cancel()
-		switch {
-		case err != nil:
-			t.record.Outcome, t.err = history.Unknown, err
-		case refusal == nil:
-			t.record.Outcome = history.Committed
-		case refusal.CommitTsExpired != nil:
-			continue
-		default:
-			t.err = errors.New(refusal.String())
-			if now, err := t.w.timestamp(t.ctx); err == nil {
-				t.record.EvictedBy = now
-			}
-		}
-		return
+		again = t.commitAt(ts, patience)
 	}
 }
 
+// commitAt sends the primary's commit once, and reports whether it was turned back for a later timestamp.
+func (t *handTxn) commitAt(ts history.TS, patience time.Duration) (again bool) {
+	if t.err != nil {
+		return false
+	}
+	t.record.CommitTS = ts
+	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	defer cancel()
+	switch refusal, err := t.commitKey(ctx, t.primary()); {
+	case err != nil:
+		t.record.Outcome, t.err = history.Unknown, err
+	case refusal == nil:
+		t.record.Outcome = history.Committed
+	case refusal.CommitTsExpired != nil:
+		return true
+	default:
+		t.err = errors.New(refusal.String())
+		if now, err := t.w.timestamp(t.ctx); err == nil {
+			t.record.EvictedBy = now
+		}
+	}
+	return false
+}
+
 func (t *handTxn) commitKey(ctx context.Context, key string) (*kvrpcpb.KeyError, error) {
-	reply, err := t.w.call(ctx, key, tikvrpc.CmdCommit,
+	reply, err := t.call(ctx, key, tikvrpc.CmdCommit,
 		&kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(key)}, StartVersion: t.start(), CommitVersion: uint64(t.record.CommitTS)})
 	if err != nil {
 		return nil, err
@@ -194,16 +244,21 @@ func (t *handTxn) finish() {
 	for _, m := range t.mutations {
 		switch t.record.Outcome {
 		case history.Committed:
-			// The pin keeps the commit record, so nothing can excuse a refusal.
-			if refusal, _ := t.commitKey(t.ctx, m.key); refusal != nil {
-				t.w.Expect("a committed transaction's keys are never refused",
-					fmt.Errorf("transaction %d: %.200s", t.start(), refusal))
-			}
+			refusal, _ := t.commitKey(t.ctx, m.key)
+			t.expectNone(refusal)
 		case history.Aborted:
 			_, _ = t.w.call(t.ctx, m.key, tikvrpc.CmdBatchRollback,
 				&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{[]byte(m.key)}, StartVersion: t.start()})
 		case history.Unknown:
 		}
+	}
+}
+
+// expectNone notes the refusal of a committed transaction's key. The pin keeps
+// the commit record, so nothing can excuse one.
+func (t *handTxn) expectNone(refusal *kvrpcpb.KeyError) {
+	if refusal != nil {
+		t.w.Expect("a committed transaction's keys are never refused", fmt.Errorf("transaction %d: %.200s", t.start(), refusal))
 	}
 }
 

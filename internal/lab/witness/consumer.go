@@ -57,6 +57,8 @@ func (w *Witness) startConsumers() {
 		{name: "sleepy", Request: history.Request{Filter: all, Before: true}, sleepy: true},
 		{name: "bank", Request: history.Request{Filter: history.Filter{Span: w.keys.bank()}, Before: true}},
 		{name: "plain-by-key", Request: history.Request{Filter: history.Filter{Span: w.keys.under("plain/0")}, ByKey: true, Before: true}},
+		// It reads so little that its checkpoint shows the cluster's lag, and not its own.
+		{name: "sparse", Request: history.Request{Filter: history.Filter{Span: all.Span, Partitions: 64}}},
 		{name: "library", Request: history.Request{Filter: all}, library: true},
 		{name: "library-by-key", Request: history.Request{Filter: odd, ByKey: true, Before: true}, library: true},
 	}

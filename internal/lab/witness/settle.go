@@ -70,37 +70,66 @@ func (w *Witness) nearCommit(dice *rand.Rand, limit history.TS) history.TS {
 	return min(limit, recent[len(recent)-1-back]+pick[history.TS](dice, 0, 1, 1, 2)-1)
 }
 
-// conclude records a transaction, after asking the store about an unknown outcome.
+// conclude records a transaction, after asking the store about an outcome that is unknown or may be torn.
 func (w *Witness) conclude(record history.Txn, primary string, unpin func()) {
 	file := func() {
 		unpin()
 		w.Update(func(h *history.History) { h.Txns = append(h.Txns, record) })
 	}
-	switch l := &w.ledger; record.Outcome {
-	case history.Unknown:
-		l.unsettled.Add(1)
-		w.background.Go(func() {
-			for sleep.For(w.life, 2*retryPause) && !w.settle(&record, primary) {
-				continue
-			}
-			file()
-			l.unsettled.Add(-1)
-		})
+	if record.Outcome == history.Unknown || len(record.Strays) > 0 {
+		w.pursue(func() bool { return w.settle(&record, primary) && w.learnFates(&record) }, file)
 		return
-	case history.Committed:
-		if record.Kind == BulkKind { // They would leave only the last moment to resume from.
-			break
-		}
+	}
+	// Bulk commits would leave only the last moment to resume from.
+	if l := &w.ledger; record.Outcome == history.Committed && record.Kind != BulkKind {
 		l.mu.Lock()
 		l.recent = append(l.recent[max(0, len(l.recent)-recentCommits+1):], record.CommitTS)
 		l.mu.Unlock()
-	case history.Aborted:
 	}
 	file()
 }
 
-// settle reports whether the primary has told the transaction's fate.
+// pursue repeats an attempt in the background until it succeeds or the witness
+// closes, and then calls done. Recovery is not complete before that.
+func (w *Witness) pursue(attempt func() bool, done func()) {
+	w.ledger.unsettled.Add(1)
+	w.background.Go(func() {
+		for sleep.For(w.life, 2*retryPause) && !attempt() {
+			continue
+		}
+		done()
+		w.ledger.unsettled.Add(-1)
+	})
+}
+
+// learnFates reports whether the store has told the fate of every key, if the
+// transaction may be torn. It ends no lock: that is for the stores to do.
+func (w *Witness) learnFates(record *history.Txn) bool {
+	if len(record.Strays) == 0 {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(w.life, callTimeout)
+	defer cancel()
+	var fates []history.TS
+	for _, write := range record.Writes {
+		// The rollback of a key that has no lock bars a prewrite that is still on its way.
+		reply, err := w.call(ctx, string(write.Key), tikvrpc.CmdCheckTxnStatus, &kvrpcpb.CheckTxnStatusRequest{
+			PrimaryKey: []byte(write.Key), LockTs: uint64(record.StartTS), CurrentTs: uint64(record.StartTS), RollbackIfNotExist: true})
+		status, _ := reply.(*kvrpcpb.CheckTxnStatusResponse)
+		if err != nil || status.Error != nil || status.LockTtl != 0 {
+			return false
+		}
+		fates = append(fates, history.TS(status.CommitVersion))
+	}
+	record.Fates = fates
+	return true
+}
+
+// settle reports whether the transaction's fate is known, after asking its primary if need be.
 func (w *Witness) settle(record *history.Txn, primary string) bool {
+	if record.Outcome != history.Unknown || record.Settled != "" {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(w.life, callTimeout)
 	defer cancel()
 	now := record.StartTS

@@ -11,6 +11,7 @@ import (
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/txnkv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
@@ -27,13 +28,17 @@ const (
 // commit runs a transaction through the stock client. plan may read, and says
 // what to write.
 func (w *Witness) commit(ctx context.Context, kind string, plan func(start history.TS) ([]mutation, error)) error {
+	return w.commitThrough(ctx, w.db, kind, plan)
+}
+
+func (w *Witness) commitThrough(ctx context.Context, db *txnkv.Client, kind string, plan func(start history.TS) ([]mutation, error)) error {
 	call := w.Now()
 	// Begin would take the timestamp itself, and wait for the oracle for ever.
 	start, err := w.timestamp(ctx)
 	if err != nil {
 		return err
 	}
-	txn, err := w.db.Begin(tikv.WithStartTS(uint64(start)))
+	txn, err := db.Begin(tikv.WithStartTS(uint64(start)))
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,11 @@
 // Package witness plays every kind of client against a running cluster, and
 // writes down what each sent and got back.
 //
-// Its writers commit, roll back, dawdle and vanish. Its consumers stall, hang up
-// and resume elsewhere, over plain HTTP and through the Go client. Its operator
-// reshapes ranges and forces garbage collection. It neither injects faults nor
-// judges: the result is a history for package check.
+// Its writers commit, roll back, dawdle and vanish, and the hostile ones break the
+// protocol or try to hold the checkpoint. Its consumers stall, hang up and resume
+// elsewhere, over plain HTTP and through the Go client. Its operator reshapes ranges
+// and forces garbage collection. It neither injects faults nor judges: the result
+// is a history for package check.
 //
 // Several witnesses, on any machines, may share a cluster and a key prefix.
 // Nobody else may write under that prefix.
@@ -35,6 +36,7 @@ const (
 	// callTimeout bounds one transaction, read or admin call.
 	callTimeout = 15 * time.Second
 	retryPause  = 100 * time.Millisecond
+	transferers = 6
 )
 
 // Config says where the cluster is and what to do to it.
@@ -55,6 +57,8 @@ type Config struct {
 	// Collect forces garbage collection. It would take from another witness the
 	// commit records that settle its unknown outcomes, so use it only when alone.
 	Collect bool
+	// Hostile names the hostile writers to play, from HostileWriters.
+	Hostile []string
 }
 
 // A Witness is one process's clients.
@@ -140,21 +144,8 @@ func Open(ctx context.Context, cfg Config) (_ *Witness, err error) {
 // Load runs every client until ctx ends, and returns a channel that closes once
 // their last transactions have ended too, which a fault may hold up.
 func (w *Witness) Load(ctx context.Context) <-chan struct{} {
-	var clients sync.WaitGroup
-	// Each of n clients pauses for an average of mean between its acts.
-	every := func(n int, mean time.Duration, act func(context.Context, *rand.Rand)) {
-		for range n {
-			dice := w.dice()
-			clients.Go(func() {
-				for sleep.For(ctx, upTo(dice, 2*mean)) {
-					call, cancel := context.WithTimeout(w.life, callTimeout)
-					act(call, dice)
-					cancel()
-				}
-			})
-		}
-	}
-	const transferers = 6
+	clients := &crowd{w: w, ctx: ctx}
+	every := clients.every
 	every(transferers, 40*time.Millisecond, w.transfer)
 	every(1, 100*time.Millisecond, w.countMoney)
 	every(4, 20*time.Millisecond, w.useRegister)
@@ -168,9 +159,8 @@ func (w *Witness) Load(ctx context.Context) <-chan struct{} {
 		every(4, 300*time.Millisecond, w.reshape)
 	}
 	if !w.cfg.BankOnly {
-		// Many, or all would soon be waiting for the one range that a fault has hit.
-		writers := max(w.cfg.Rate/2, 1)
-		every(writers, time.Duration(writers)*time.Second/time.Duration(w.cfg.Rate), w.ordinary)
+		clients.writeOrdinarily()
+		clients.harass()
 		every(1, time.Second, w.wide)
 		every(1, 3*time.Second, w.huge)
 		every(6, 100*time.Millisecond, w.misbehave)
@@ -194,6 +184,34 @@ func (w *Witness) Load(ctx context.Context) <-chan struct{} {
 		clients.Wait()
 	}()
 	return done
+}
+
+// A crowd is some clients that go on until its context ends.
+type crowd struct {
+	sync.WaitGroup
+	w   *Witness
+	ctx context.Context
+}
+
+// every starts n clients, each of which pauses for an average of mean between its acts.
+func (c *crowd) every(n int, mean time.Duration, act func(context.Context, *rand.Rand)) {
+	for range n {
+		dice := c.w.dice()
+		c.Go(func() {
+			for sleep.For(c.ctx, upTo(dice, 2*mean)) {
+				call, cancel := context.WithTimeout(c.w.life, callTimeout)
+				act(call, dice)
+				cancel()
+			}
+		})
+	}
+}
+
+// writeOrdinarily offers Config.Rate. It takes many writers, or all would soon be
+// waiting for the one range that a fault has hit.
+func (c *crowd) writeOrdinarily() {
+	writers := max(c.w.cfg.Rate/2, 1)
+	c.every(writers, time.Duration(writers)*time.Second/time.Duration(c.w.cfg.Rate), c.w.ordinary)
 }
 
 // Close stops the consumers, which completes the history.

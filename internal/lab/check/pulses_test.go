@@ -1,0 +1,75 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	h "github.com/rangefeed/rangefeed/internal/lab/history"
+)
+
+const pulseTime = 50 * time.Millisecond
+
+// A pace is how the control client fares during a phase.
+type pace struct {
+	pulses int
+	takes  time.Duration
+	behind int // By how many pulses the checkpoint comes to trail.
+	fails  bool
+}
+
+var calmMachine = pace{pulses: 100, takes: pulseTime, behind: 1}
+
+func heldFor(d time.Duration) pace {
+	return pace{pulses: 100, takes: pulseTime, behind: int(d/pulseTime) + 1}
+}
+
+// withTrial gives a history the three phases, in place of any that it had.
+func withTrial(baseline, siege, aftermath pace) func(*h.History) {
+	return func(x *h.History) {
+		x.Pulses, x.Phases = nil, nil
+		now, ts, checkpoint := time.Second, h.TS(1000), h.TS(0)
+		add := func(kind h.PhaseKind, p pace) {
+			began := now
+			for range p.pulses {
+				ts++
+				checkpoint = max(checkpoint, ts-h.TS(p.behind))
+				x.Pulses = append(x.Pulses, h.Pulse{Interval: when(now, now+p.takes), TS: ts, Committed: !p.fails, Checkpoint: checkpoint})
+				now += p.takes
+			}
+			x.Phases = append(x.Phases, h.Phase{Interval: when(began, now), Kind: kind})
+		}
+		add(h.Baseline, baseline)
+		add(h.Siege, siege)
+		add(h.Aftermath, aftermath)
+	}
+}
+
+func TestChecksOfTimeAllowFor(t *testing.T) {
+	slow := pace{pulses: 100, takes: 600 * time.Millisecond, behind: 6}
+	for what, change := range map[string]func(*h.History){
+		"a machine that is slow throughout": withTrial(slow, slow, slow),
+		"a hold of just two seconds":        withTrial(calmMachine, heldFor(2*time.Second), calmMachine),
+		"a machine that stands still for a minute": func(x *h.History) {
+			withTrial(calmMachine, heldFor(time.Second), calmMachine)(x)
+			const stall = 150
+			for i := stall; i < len(x.Pulses); i++ {
+				x.Pulses[i].Call += time.Minute
+				x.Pulses[i].Return += time.Minute
+			}
+			x.Phases[1].Return += time.Minute
+			x.Phases[2].Interval = when(x.Phases[1].Return, x.Pulses[len(x.Pulses)-1].Return)
+		},
+		"a second for each 100 MB": func(x *h.History) {
+			withTrial(calmMachine, heldFor(3*time.Second), calmMachine)(x)
+			x.Phases[1].LockedBytes = 100e6
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			hist := good()
+			change(hist)
+			if err := Run(Options{}, hist).Err(); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}

@@ -1,0 +1,210 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/tikvrpc"
+
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+)
+
+// The hostile writers, as Config.Hostile names them.
+const (
+	outOfTurnWriter = "out-of-turn"
+	futureWriter    = "future"
+	largeWriter     = "large"
+	hotKeyWriter    = "hot-key"
+	floodWriter     = "flood"
+	overtakenWriter = "overtaken"
+	endlessWriter   = "endless-ttl"
+	distantWriter   = "distant"
+)
+
+// HostileWriters lists what Config.Hostile may name.
+func HostileWriters() []string {
+	return []string{outOfTurnWriter, futureWriter, largeWriter, hotKeyWriter, floodWriter, overtakenWriter, endlessWriter, distantWriter}
+}
+
+const (
+	endlessTTL       = 100 * 365 * 24 * time.Hour
+	distantRoundTrip = 300 * time.Millisecond
+	// maxHold is how long a holder keeps its lock while faults are being injected.
+	maxHold      = 3 * time.Second
+	overtakings  = 8
+	hotKeyTries  = 3
+	hotKeyOthers = 5000 // How many keys are written beside the hot one.
+)
+
+// A holder tries to hold the checkpoint with the locks that it has taken, until busy ends.
+type holder struct {
+	writer, kind string
+	pushable     bool // Whether it sends min_commit_ts, as clients do that can repeat a commit.
+	hold         func(t *handTxn, busy context.Context)
+}
+
+var holders = []holder{
+	{floodWriter, "heartbeat-flood", true, func(t *handTxn, busy context.Context) {
+		t.flood(busy, 64, func() error {
+			_, err := t.call(busy, t.primary(), tikvrpc.CmdTxnHeartBeat,
+				&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte(t.primary()), StartVersion: t.start(), AdviseLockTtl: t.ttl()})
+			return err
+		})
+	}},
+	{floodWriter, "rollback-flood", true, func(t *handTxn, busy context.Context) {
+		t.flood(busy, 200, func() error {
+			stranger, err := t.w.timestamp(busy)
+			if err == nil {
+				_, err = t.call(busy, t.primary(), tikvrpc.CmdBatchRollback,
+					&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{[]byte(t.primary())}, StartVersion: uint64(stranger)})
+			}
+			return err
+		})
+	}},
+	{floodWriter, "read-flood", true, func(t *handTxn, busy context.Context) {
+		t.flood(busy, 64, func() error { return t.readPast(busy) })
+	}},
+	{overtakenWriter, "overtaken", true, func(t *handTxn, busy context.Context) {
+		// A store that takes each refusal for a sign of a slow client waits longer and longer for it.
+		for range overtakings {
+			ts := t.timestamp()
+			if t.err != nil || t.readPast(busy) != nil || !t.commitAt(ts, callTimeout) {
+				break
+			}
+		}
+		<-busy.Done()
+	}},
+	{endlessWriter, "endless-ttl", true, func(_ *handTxn, busy context.Context) { <-busy.Done() }},
+	{endlessWriter, "endless-ttl", false, func(_ *handTxn, busy context.Context) { <-busy.Done() }},
+}
+
+func (w *Witness) plays(writer string) bool { return slices.Contains(w.cfg.Hostile, writer) }
+
+func (w *Witness) holders() []holder {
+	return slices.DeleteFunc(slices.Clone(holders), func(h holder) bool { return !w.plays(h.writer) })
+}
+
+// harass adds the hostile writers to a load.
+func (c *crowd) harass() {
+	w := c.w
+	c.breakProtocol()
+	c.heatKey()
+	if w.plays(largeWriter) {
+		c.every(1, 12*time.Second, func(ctx context.Context, dice *rand.Rand) { w.interleave(ctx, dice) })
+	}
+	if w.plays(distantWriter) {
+		c.every(1, time.Second, func(ctx context.Context, dice *rand.Rand) { _ = w.commitFromAfar(ctx, dice) })
+	}
+	if holders := w.holders(); len(holders) > 0 {
+		c.every(1, time.Second, func(ctx context.Context, dice *rand.Rand) {
+			busy, cancel := context.WithTimeout(ctx, upTo(dice, maxHold))
+			defer cancel()
+			w.hold(ctx, busy, dice, pick(dice, holders...))
+		})
+	}
+}
+
+func (c *crowd) breakProtocol() {
+	if c.w.plays(outOfTurnWriter) {
+		c.every(3, 100*time.Millisecond, c.w.outOfTurn)
+	}
+	if c.w.plays(futureWriter) {
+		c.every(1, 100*time.Millisecond, c.w.forge)
+	}
+}
+
+// heatKey offers twice Config.Rate on one key, from as many writers.
+func (c *crowd) heatKey() {
+	if c.w.plays(hotKeyWriter) {
+		c.every(2*c.w.cfg.Rate, time.Second, c.w.writeHotKey)
+	}
+}
+
+// writeHotKey retries at once, on top of the stock client's own retries. That
+// client makes the lowest key the primary, which is the hot one half of the time.
+func (w *Witness) writeHotKey(ctx context.Context, dice *rand.Rand) {
+	other := dice.IntN(hotKeyOthers)
+	for range hotKeyTries {
+		mutations := []mutation{
+			{w.keys.key("hottest"), w.value(dice, 0)},
+			{w.keys.key("%s/%04d", pick(dice, "beside-hottest", "near-hottest"), other), w.value(dice, 0)},
+			{key: w.keys.key("with-hottest/%04d", other)},
+		}
+		err := w.commit(ctx, hotKeyWriter, func(history.TS) ([]mutation, error) { return mutations, nil })
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// ownKeys returns writes to two keys, mostly of different ranges, that nobody has written or will.
+func (w *Witness) ownKeys(dice *rand.Rand, kind string) []mutation {
+	own := "/" + kind + "/" + w.cfg.Process + "/" + strconv.FormatUint(w.serial.Add(1), 10)
+	return []mutation{{w.keys.lonely(dice) + own, w.value(dice, 0)}, {key: w.keys.key("register") + own}}
+}
+
+// hold lets h loose on locks that never expire. Unless it has committed, it is rolled
+// back in the end, as an operator would do, so that the whole store can be read.
+func (w *Witness) hold(ctx, busy context.Context, dice *rand.Rand, h holder) {
+	w.byHand(ctx, h.kind, w.ownKeys(dice, h.kind), h.pushable, func(t *handTxn) {
+		t.slack = endlessTTL
+		t.pin()
+		t.prewrite(t.mutations...)
+		if t.err == nil {
+			h.hold(t, busy)
+		}
+		if t.record.Outcome == history.Committed {
+			return
+		}
+		cmd, request := t.endingOf(t.primary(), 0, false)
+		w.pursue(func() bool {
+			_, err := w.call(w.life, t.primary(), cmd, request)
+			return err == nil
+		}, func() {})
+	})
+}
+
+// flood has n clients repeat a request until busy ends, and then commits.
+func (t *handTxn) flood(busy context.Context, n int, request func() error) {
+	var clients sync.WaitGroup
+	for range n {
+		clients.Go(func() {
+			for busy.Err() == nil {
+				if request() != nil {
+					sleep.For(busy, retryPause)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	t.commit()
+}
+
+// readPast reads the primary through the stock client, which pushes its min_commit_ts above the read.
+func (t *handTxn) readPast(ctx context.Context) error {
+	read := history.Read{Interval: t.w.Since(t.w.Now())}
+	var err error
+	if read.TS, err = t.w.timestamp(ctx); err == nil {
+		_, err = t.w.get(ctx, read, t.primary())
+	}
+	return err
+}
+
+// commitFromAfar plays an honest client whose commit timestamps are always stale when they arrive.
+func (w *Witness) commitFromAfar(ctx context.Context, dice *rand.Rand) error {
+	err := errors.New("the oracle gave no timestamp")
+	w.byHand(ctx, distantWriter, w.ownKeys(dice, distantWriter), true, func(t *handTxn) {
+		t.roundTrip, t.slack = distantRoundTrip, callTimeout
+		t.prewrite(t.mutations...)
+		t.commit()
+		err = t.err
+	})
+	return err
+}
