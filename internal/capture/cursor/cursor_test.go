@@ -168,6 +168,26 @@ func TestAStuckRangeHoldsSeveralPrefixesOnlyIfOneIsInIt(t *testing.T) {
 	}
 }
 
+// A cursor finds that the log has nothing more, and turns to the pending set. If a seal comes
+// between the two, the changes have left the set for the log, and the cursor must go back.
+func TestASealBetweenTheLogAndThePendingSetSkipsNothing(t *testing.T) {
+	for _, req := range []Request{{Keys: rangeKeys(1)}, {Order: ByKey}} {
+		w := newWorld(t, 1<<20)
+		req.From = w.now
+		r := w.read(req).drain()
+		w.commit(20, wide("b", 20)...)
+		w.settle()
+		w.commit(20, "b00000")
+		w.send(1)
+		c := r.Cursor.(*cursor)
+		c.lookAtFrontier()
+		batch, _ := c.readPending()
+		r.check(batch)
+		w.settle()
+		r.mustReach(w.now)
+	}
+}
+
 // A restart drops the waiting changes, but the shard and its readers still have the
 // resolved timestamps that the old subscription gave them.
 func TestARestartOfTheSubscriptionSkipsNoChangeThatWasResolvedButNotSealed(t *testing.T) {

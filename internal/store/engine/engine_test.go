@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -231,5 +232,31 @@ func TestAStageRefusesKeysOutOfOrderOrOutOfBounds(t *testing.T) {
 			}
 		}
 		stage.Discard()
+	}
+}
+
+// Sync leaves its group for the returned function to write, on another goroutine. If the
+// next group got in first, an old value would replace a new one, and a crash could keep
+// the later group without the earlier.
+func TestACommitDoesNotOvertakeASyncThatHasYetToBeWritten(t *testing.T) {
+	e, key := open(t, vfs.NewMem()), []byte("k")
+	e.Set(key, []byte("earlier"))
+	wait := e.Sync()
+	committed := make(chan struct{})
+	var syncer sync.WaitGroup
+	syncer.Go(func() {
+		select { // It is slow to start, for as long as it can be.
+		case <-committed:
+		case <-time.After(200 * time.Millisecond):
+		}
+		wait()
+	})
+	e.Set(key, []byte("later"))
+	e.Commit()
+	close(committed)
+	syncer.Wait()
+	value, err := Get(e, key)
+	if check(t, err); string(value) != "later" {
+		t.Errorf("the key has the %s value", value)
 	}
 }

@@ -94,6 +94,9 @@ func (q *quietStore) insert() (took time.Duration, allocatedBytes uint64) {
 	runtime.ReadMemStats(&after)
 	c.settle()
 	(&client{rig: c, start: start}).commit(key, c.now())
+	deleter := c.client() // Or the other stores, whose disks are in memory, would grow.
+	deleter.deletes = true
+	deleter.lock(key).commit(key, c.now())
 	return took, after.TotalAlloc - before.TotalAlloc
 }
 
