@@ -73,17 +73,20 @@ a document back, and never revives a deleted one.`,
 func newSinkParquet() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "parquet",
-		Short: "Load Parquet files by hour, in a directory or on S3",
+		Short: "Load typed Parquet files by table and hour, in a directory or on S3",
 		Long: `Write every change to Parquet files, exactly once. A file counts only once a
 manifest lists it. For S3, credentials come from where the AWS tools find them.`,
-		Example: `  rangefeed sink parquet --name warehouse --to ./warehouse
+		Example: `  rangefeed sink parquet --name warehouse --to ./warehouse --tables tables.yaml
   rangefeed sink parquet --name warehouse --to s3://lake/rangefeed --interval 5m`,
 	}
 	var cfg parquet.Config
 	cmd.Flags().StringVar(&cfg.Location, "to", "", "a `DIR`, or s3://BUCKET/PREFIX (required)")
 	cmd.Flags().StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of an S3 service other than Amazon's")
 	require(cmd, "to")
-	return sinkVerb(cmd, time.Minute, func(*tables.Set) (sink.Destination, error) { return parquet.New(cfg) })
+	return sinkVerb(cmd, time.Minute, func(set *tables.Set) (sink.Destination, error) {
+		cfg.Tables = set
+		return parquet.New(cfg)
+	})
 }
 
 func newSinkKafka() *cobra.Command {

@@ -22,8 +22,8 @@ report = duckdb.execute("""
     SET VARIABLE files = (SELECT list(f.path) FROM (SELECT unnest(files) AS f
         FROM read_json('manifests/*/*.json', columns = {files: 'STRUCT(path TEXT)[]'})));
 
-    WITH latest AS (FROM read_parquet(getvariable('files')) QUALIFY ts = max(ts) OVER (PARTITION BY key))
-    SELECT split_part(decode(key), '/', 1) AS kind, count(*) FROM latest WHERE op <> 'delete' GROUP BY kind ORDER BY kind
+    WITH latest AS (FROM read_parquet(getvariable('files')) QUALIFY ts = max(ts) OVER (PARTITION BY key, key_bytes))
+    SELECT split_part(key, '/', 1) AS kind, count(*) FROM latest WHERE op <> 'delete' GROUP BY kind ORDER BY kind
 """)
 for kind, count in report.fetchall():
     print(f"{kind}\t{count}")

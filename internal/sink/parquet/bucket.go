@@ -21,7 +21,7 @@ import (
 const (
 	maxManifestBytes = 64 << 20
 	readTimeout      = time.Minute
-	uploadTimeout    = 10 * time.Minute
+	transferTimeout  = 10 * time.Minute
 )
 
 // A bucket keeps objects in S3, or in a service like it that honours If-None-Match.
@@ -59,6 +59,40 @@ func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
 	return data, classify(err)
 }
 
+// open downloads the object, since a Parquet reader seeks about in small steps.
+func (b *bucket) open(ctx context.Context, name string) (*os.File, error) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	object, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, classify(err)
+	}
+	defer object.Close()
+	local, err := b.spool("download")
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.Copy(local, object); err != nil {
+		_ = local.Close()
+		return nil, classify(err)
+	}
+	return local, nil
+}
+
+func (b *bucket) list(ctx context.Context, name string) (names []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, name) + "/"}) {
+		if object.Err != nil {
+			return nil, classify(object.Err)
+		}
+		if strings.HasSuffix(object.Key, "/") {
+			names = append(names, path.Base(object.Key))
+		}
+	}
+	return names, ctx.Err()
+}
+
 // spool unlinks the file at once, so that a crash leaves nothing to sweep.
 func (b *bucket) spool(slot string) (*os.File, error) {
 	file, err := os.CreateTemp("", "rangefeed-"+slot+"-")
@@ -75,7 +109,7 @@ func (b *bucket) create(ctx context.Context, name string, spooled *os.File) erro
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	// In one part: files are small enough, and a crash leaves no upload to abort.
 	options := minio.PutObjectOptions{DisableMultipart: true}

@@ -18,6 +18,23 @@ func (d directory) read(_ context.Context, path string) ([]byte, error) {
 	return os.ReadFile(filepath.Join(string(d), path))
 }
 
+func (d directory) open(_ context.Context, path string) (*os.File, error) {
+	return os.Open(filepath.Join(string(d), path))
+}
+
+func (d directory) list(_ context.Context, path string) (names []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(string(d), path))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, e := range entries {
+		if e.IsDir() {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
 func (d directory) spoolDir(slot string) string { return filepath.Join(string(d), ".spool", slot) }
 
 func (d directory) spool(slot string) (*os.File, error) {

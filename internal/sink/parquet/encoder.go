@@ -10,76 +10,74 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 )
 
-// Compression is most of the sink's work, so several row groups are compressed
-// at once. They are all that a transaction of any size costs in memory.
+// Parsing and compression are most of the sink's work, so several row groups
+// are encoded at once. They are all that a transaction of any size costs in memory.
 const (
-	maxRowGroupBytes  = 8 << 20 // Before compression.
-	maxGroupsInFlight = 4
-	// valuesPerCall keeps pages near their intended size.
-	valuesPerCall = 64
+	// A row group has this much before compression. Each table fills its own,
+	// so they are smaller where there are many.
+	maxRowGroupBytes  = 4 << 20
+	minRowGroupBytes  = 512 << 10
+	maxGroupsInFlight = 8
+	// rowsPerCall keeps pages near their intended size.
+	rowsPerCall = 64
 )
+
+func rowGroupBytes(tables int) int {
+	return max(minRowGroupBytes, min(maxRowGroupBytes, 2*maxRowGroupBytes/tables))
+}
 
 // rowBytes counts a row's fixed cost too, so that tiny rows fill a group as well.
 func rowBytes(c client.Change) int { return len(c.Key) + len(c.Value) + 96 }
-
-// row is the files' schema.
-type row struct {
-	TS    int64  `parquet:"ts,delta"`
-	Time  int64  `parquet:"time,timestamp(millisecond),delta"`
-	Op    string `parquet:"op,dict"`
-	Key   []byte `parquet:"key"`
-	Value []byte `parquet:"value,optional"`
-}
-
-var opPut, opDelete, opRow = parquet.ValueOf("put"), parquet.ValueOf("delete"), parquet.ValueOf("row")
-
-// columns has a function for each of row's fields.
-var columns = []func(*client.Change) parquet.Value{
-	func(c *client.Change) parquet.Value { return parquet.Int64Value(int64(c.TS)) },
-	func(c *client.Change) parquet.Value { return parquet.Int64Value(c.TS.Time().UnixMilli()) },
-	func(c *client.Change) parquet.Value {
-		switch {
-		case c.Row:
-			return opRow
-		case c.Delete:
-			return opDelete
-		}
-		return opPut
-	},
-	func(c *client.Change) parquet.Value { return parquet.ByteArrayValue(c.Key) },
-	func(c *client.Change) parquet.Value {
-		if c.Delete {
-			return parquet.NullValue()
-		}
-		return parquet.ByteArrayValue(c.Value).Level(0, 1, 0)
-	},
-}
 
 var codec = &zstd.Codec{Level: zstd.SpeedFastest, Concurrency: 1}
 
 // An encoder writes one file.
 type encoder struct {
-	file      *parquet.GenericWriter[row]
-	rows      []client.Change // Of the next group.
-	rowsBytes int
-	inFlight  []group // Oldest first.
+	layout     *layout
+	groupBytes int
+	refuse     func(client.Change, error) error
+	file       *parquet.GenericWriter[any]
+	next       batch
+	inFlight   []group // Oldest first.
+}
+
+// A batch is the changes of one row group. It copies their bytes, because a
+// table that changes rarely would otherwise keep one of the feed's batches
+// alive for each of its rows, until the next commit.
+type batch struct {
+	changes []client.Change
+	data    []byte
+	bytes   int // By rowBytes.
+}
+
+func (b *batch) add(c client.Change) {
+	start := len(b.data)
+	b.data = append(append(b.data, c.Key...), c.Value...)
+	c.Key, c.Value = b.data[start:start+len(c.Key)], b.data[start+len(c.Key):]
+	b.changes, b.bytes = append(b.changes, c), b.bytes+rowBytes(c)
 }
 
 type group struct {
 	*parquet.ConcurrentRowGroupWriter
-	rows    []client.Change
+	batch
 	encoded chan error
 }
 
-func newEncoder(out io.Writer) *encoder {
-	return &encoder{file: parquet.NewGenericWriter[row](out, parquet.Compression(codec), parquet.WriteBufferSize(1<<20),
-		// Bounds would put two whole values in the footer for each row group.
-		parquet.SkipPageBounds("value"), parquet.SkipPageStatistics("value"))}
+// newEncoder returns an encoder that tells refuse of each misfit, from any
+// goroutine. If that returns nil, the row is written with the reason in it.
+func newEncoder(out io.Writer, l *layout, groupBytes int, refuse func(client.Change, error) error) *encoder {
+	options := []parquet.WriterOption{l.schema, parquet.Compression(codec), parquet.WriteBufferSize(groupBytes / 8)}
+	for _, c := range l.columns {
+		if c.unbounded {
+			options = append(options, parquet.SkipPageBounds(c.name), parquet.SkipPageStatistics(c.name))
+		}
+	}
+	return &encoder{layout: l, groupBytes: groupBytes, refuse: refuse, file: parquet.NewGenericWriter[any](out, options...)}
 }
 
 func (e *encoder) add(c client.Change) error {
-	e.rows, e.rowsBytes = append(e.rows, c), e.rowsBytes+rowBytes(c)
-	if e.rowsBytes < maxRowGroupBytes {
+	e.next.add(c)
+	if e.next.bytes < e.groupBytes {
 		return nil
 	}
 	return e.startGroup()
@@ -95,26 +93,35 @@ func (e *encoder) startGroup() error {
 			return err
 		}
 	}
-	g.rows, e.rows, e.rowsBytes = e.rows, g.rows[:0], 0
+	g.batch, e.next = e.next, batch{changes: g.changes[:0], data: slices.Grow(g.data[:0], len(e.next.data))}
 	e.inFlight = append(e.inFlight, g)
-	go func() {
-		err := g.encode()
-		clear(g.rows) // Lets go of the feed's batches.
-		g.encoded <- err
-	}()
+	go func() { g.encoded <- e.encode(g) }()
 	return nil
 }
 
-func (g group) encode() error {
-	values := make([]parquet.Value, 0, valuesPerCall)
-	for i, column := range g.ColumnWriters() {
-		for some := range slices.Chunk(g.rows, valuesPerCall) {
-			values = values[:0]
-			for j := range some {
-				v := columns[i](&some[j])
-				values = append(values, v.Level(0, v.DefinitionLevel(), i))
+func (e *encoder) encode(g group) error {
+	rows, values := make([]row, rowsPerCall), make([]parquet.Value, rowsPerCall)
+	for some := range slices.Chunk(g.changes, rowsPerCall) {
+		for i := range some {
+			e.layout.fill(&rows[i], &some[i])
+			if rows[i].misfit == nil {
+				continue
 			}
-			if _, err := column.WriteRowValues(values); err != nil {
+			if err := e.refuse(some[i], rows[i].misfit); err != nil {
+				return err
+			}
+		}
+		for index, writer := range g.ColumnWriters() {
+			c := e.layout.columns[index]
+			optional := c.node.Optional()
+			for i := range some {
+				v, defined := c.value(&rows[i]), 0
+				if optional && !v.IsNull() {
+					defined = 1
+				}
+				values[i] = v.Level(0, defined, index)
+			}
+			if _, err := writer.WriteRowValues(values[:len(some)]); err != nil {
 				return err
 			}
 		}
@@ -134,7 +141,7 @@ func (e *encoder) writeOldest() error {
 
 func (e *encoder) finish() (err error) {
 	defer e.abandon()
-	if len(e.rows) > 0 {
+	if len(e.next.changes) > 0 {
 		err = e.startGroup()
 	}
 	for len(e.inFlight) > 0 && err == nil {

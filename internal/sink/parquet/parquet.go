@@ -1,13 +1,19 @@
-// Package parquet loads the feed into Parquet files, by hour, exactly once.
+// Package parquet loads the feed into typed Parquet files, by table and hour, exactly once.
 //
 // A file counts only once a manifest lists it. Each partition's manifests are
 // numbered without gaps and created only if absent, and each holds the sink's
 // progress. So creating one is the commit, and of two copies that try the same
 // number only one goes on.
 //
+//	sink.json
 //	manifests/NAME.PARTITION/00000000000000000001.json
-//	snapshot/NAME.PARTITION-MANIFEST-RANDOM.parquet
-//	changes/2027-01-01/04/NAME.PARTITION-MANIFEST-RANDOM.parquet
+//	tables/TABLE/snapshot/NAME.PARTITION-MANIFEST-RANDOM.parquet
+//	tables/TABLE/changes/2027-01-01/04/NAME.PARTITION-MANIFEST-RANDOM.parquet
+//
+// Without a tables file, the one table's snapshot/ and changes/ are at the root.
+//
+// The files hold every change with its exact key and value, even one that does
+// not fit its table's columns. So the manifests' sums always equal an audit's.
 package parquet
 
 import (
@@ -21,21 +27,35 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // Config says where to write.
 type Config struct {
-	Location   string // A directory, or s3://BUCKET/PREFIX.
-	S3Endpoint string // The URL of a service other than Amazon's.
+	Location   string      // A directory, or s3://BUCKET/PREFIX.
+	S3Endpoint string      // The URL of a service other than Amazon's.
+	Tables     *tables.Set // Nil for one table, named defaultTable, without typed columns.
 }
 
+const defaultTable = "kv"
+
 // A Destination is a directory, or a prefix in a bucket.
-type Destination struct{ objects objects }
+type Destination struct {
+	objects objects
+	tables  *tables.Set
+	layouts []*layout // For each table.
+
+	backfillFiles int // The most that one manifest replaces.
+}
 
 // objects is a store of files that never change. Paths use slashes.
 type objects interface {
 	// read returns an error that is fs.ErrNotExist if there is no such file.
 	read(ctx context.Context, path string) ([]byte, error)
+	// open is read for a file of any size. The caller closes it.
+	open(ctx context.Context, path string) (*os.File, error)
+	// list returns the names of the directories in a directory, which need not exist.
+	list(ctx context.Context, path string) ([]string, error)
 	// spool returns a local file to fill and then create or discard. A crash may leave it
 	// behind, until sweep is called with the same slot.
 	spool(slot string) (*os.File, error)
@@ -48,40 +68,66 @@ type objects interface {
 func New(cfg Config) (*Destination, error) {
 	if rest, ok := strings.CutPrefix(cfg.Location, "s3://"); ok {
 		b, err := newBucket(rest, cfg.S3Endpoint)
-		return &Destination{b}, err
+		return newDestination(b, cfg.Tables), err
 	}
 	if cfg.Location == "" || strings.Contains(cfg.Location, "://") || cfg.S3Endpoint != "" {
 		return nil, errors.New("the location must be a directory, or s3://BUCKET/PREFIX; only the latter takes an endpoint")
 	}
-	return &Destination{directory(cfg.Location)}, nil
+	return newDestination(directory(cfg.Location), cfg.Tables), nil
 }
 
-// Needs implements sink.Destination.
-func (d *Destination) Needs() sink.Needs { return sink.Needs{} }
+func newDestination(o objects, set *tables.Set) *Destination {
+	d := &Destination{objects: o, tables: set, backfillFiles: backfillCommitFiles}
+	if set == nil {
+		d.tables = tables.Default(defaultTable, tables.Any, tables.Any)
+		d.layouts = []*layout{newLayout(d.tables.Tables[0], "")}
+		return d
+	}
+	for _, t := range set.Tables {
+		d.layouts = append(d.layouts, newLayout(t, "tables/"+t.Name+"/"))
+	}
+	return d
+}
+
+// Needs implements sink.Destination. The first files had only binary keys and
+// values, and a query could not read both kinds as one table.
+func (d *Destination) Needs() sink.Needs { return sink.Needs{Settings: "files=typed"} }
 
 // A Manifest adds files to the destination, and moves the sink's progress.
 type Manifest struct {
 	// The files of changes hold all that lie above From and at or below Progress.Checkpoint.
-	From     client.Timestamp `json:"from"`
-	Count    uint64           `json:"count"` // Of those changes, as in a checkpoint or an audit.
-	Digest   string           `json:"digest"`
-	Files    []File           `json:"files"`
-	Progress sink.Progress    `json:"progress"`
+	From   client.Timestamp `json:"from"`
+	Count  uint64           `json:"count"` // Of those changes, as in a checkpoint or an audit.
+	Digest string           `json:"digest"`
+	Files  []File           `json:"files"`
+	// Rewritten files have the rows of earlier ones, with other typed columns. They add no change.
+	Rewritten []File        `json:"rewritten,omitempty"`
+	Progress  sink.Progress `json:"progress"`
 }
 
-// A File is one Parquet file: a part of the snapshot, or of one hour's changes.
+// A File is one Parquet file: a part of one table's snapshot, or of one hour's changes to it.
 type File struct {
-	Path    string           `json:"path"`           // From the destination's root.
-	Hour    string           `json:"hour,omitempty"` // RFC 3339. Absent for the snapshot.
-	FirstTS client.Timestamp `json:"first_ts"`
-	LastTS  client.Timestamp `json:"last_ts"`
-	Count   uint64           `json:"count"`
-	Digest  string           `json:"digest"`
-	Bytes   int64            `json:"bytes"`
+	Path     string           `json:"path"`           // From the destination's root.
+	Hour     string           `json:"hour,omitempty"` // RFC 3339. Absent for the snapshot.
+	FirstTS  client.Timestamp `json:"first_ts"`
+	LastTS   client.Timestamp `json:"last_ts"`
+	Count    uint64           `json:"count"`
+	Digest   string           `json:"digest"`
+	Bytes    int64            `json:"bytes"`
+	Table    string           `json:"table"`
+	Columns  string           `json:"columns"`            // A hash of the typed columns' definitions.
+	Replaces string           `json:"replaces,omitempty"` // The path that a rewritten file stands in for.
 }
 
 func manifestPath(slot string, number uint64) string {
 	return fmt.Sprintf("manifests/%s/%020d.json", slot, number)
+}
+
+func parseManifest(data []byte, path string) (m Manifest, err error) {
+	if err := json.Unmarshal(data, &m); err != nil || m.Progress.Version == 0 {
+		return m, sink.Fatal(fmt.Errorf("%s is not a manifest of this sink; restore it, or load a new location", path))
+	}
+	return m, nil
 }
 
 // Open implements sink.Destination.
@@ -92,9 +138,12 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	}
 	var last Manifest
 	if number > 0 {
-		if err := json.Unmarshal(data, &last); err != nil || last.Progress.Version == 0 {
-			return nil, sink.Progress{}, sink.Fatal(fmt.Errorf("%s is not a manifest of this sink; restore it, or load a new location", manifestPath(s.Slot(), number)))
-		}
+		last, err = parseManifest(data, manifestPath(s.Slot(), number))
+	} else {
+		err = checkLocation(ctx, d.objects, s.Name)
+	}
+	if err != nil {
+		return nil, sink.Progress{}, err
 	}
 	if err := s.Admit(last.Progress); err != nil {
 		return nil, sink.Progress{}, err
@@ -102,7 +151,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err := d.objects.sweep(s.Slot()); err != nil {
 		return nil, sink.Progress{}, err
 	}
-	return &writer{objects: d.objects, slot: s.Slot(), number: number + 1, from: last.Progress.Checkpoint}, last.Progress, nil
+	return &writer{Destination: d, session: s, number: number + 1, stored: last.Progress, open: make([]*openFile, len(d.layouts))}, last.Progress, nil
 }
 
 // lastManifest finds the highest number that read has, or zero. As there are

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/parquet-go/parquet-go"
-
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
@@ -20,7 +18,7 @@ import (
 var session = sink.Session{Name: "test", Admit: func(sink.Progress) error { return nil }}
 
 func open(t *testing.T, dir string) sink.Writer {
-	w, _, err := (&Destination{directory(dir)}).Open(t.Context(), session)
+	w, _, err := newDestination(directory(dir), nil).Open(t.Context(), session)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,12 +43,12 @@ func visible(t *testing.T, dir string) (keys []string) {
 			t.Fatal(err)
 		}
 		for _, f := range m.Files {
-			rows, err := parquet.ReadFile[row](filepath.Join(dir, f.Path))
+			err := readFile(t.Context(), directory(dir), f, func(c client.Change) error {
+				keys = append(keys, string(c.Key))
+				return nil
+			})
 			if err != nil {
 				t.Fatal(err)
-			}
-			for _, row := range rows {
-				keys = append(keys, string(row.Key))
 			}
 		}
 	}
@@ -84,7 +82,7 @@ func TestLargeTransactionLeavesMemoryBeforeItsCommit(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if info, err := w.open.spooled.Stat(); err != nil || info.Size() == 0 {
+	if info, err := w.open[0].spooled.Stat(); err != nil || info.Size() == 0 {
 		t.Errorf("nothing has been spooled: %v", err)
 	}
 	if err := apply(t, w, 1, "last"); err != nil || !slices.Equal(visible(t, dir), append(want, "last")) {
@@ -117,7 +115,7 @@ func FuzzDamagedManifestIsNeverTakenForAFreshStart(f *testing.F) {
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if _, p, err := (&Destination{directory(dir)}).Open(t.Context(), session); err == nil && p.Version == 0 {
+		if _, p, err := newDestination(directory(dir), nil).Open(t.Context(), session); err == nil && p.Version == 0 {
 			t.Fatalf("%q was read as no progress", data)
 		}
 	})

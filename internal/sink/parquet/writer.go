@@ -16,15 +16,15 @@ import (
 const maxFileBytes = 512 << 20
 
 type writer struct {
-	objects objects
-	slot    string
-	number  uint64           // Of the next manifest.
-	from    client.Timestamp // The checkpoint of the last one.
+	*Destination
+	session sink.Session
+	number  uint64        // Of the next manifest.
+	stored  sink.Progress // In the last one.
 
-	files []File     // Stored, and waiting for that manifest.
-	sum   client.Sum // Of their changes.
+	files, rewritten []File     // Stored, and waiting for that manifest.
+	sum              client.Sum // Of the changes in files.
 
-	open *openFile // The feed is in commit order, so one at a time will do.
+	open []*openFile // For each table. The feed is in commit order, so one will do.
 }
 
 type openFile struct {
@@ -37,53 +37,68 @@ type openFile struct {
 }
 
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
-	for i, c := range changes {
-		if i == 0 || c.TS != w.open.LastTS || w.open.bytes >= maxFileBytes {
-			var hour time.Time
-			if !c.Row {
-				hour = c.TS.Time().Truncate(time.Hour)
-			}
-			if err := w.turnTo(ctx, hour, c.TS); err != nil {
+	for _, c := range changes {
+		table := w.tables.Lookup(c.Key).Position
+		if f := w.open[table]; f == nil || c.TS != f.LastTS || f.bytes >= maxFileBytes {
+			if err := w.turnTo(ctx, table, c); err != nil {
 				return err
 			}
 		}
-		f := w.open
-		f.sum, f.LastTS, f.bytes = f.sum.Plus(c.Sum()), c.TS, f.bytes+rowBytes(c)
-		if err := f.encoder.add(c); err != nil {
+		if err := w.open[table].add(c); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// turnTo makes sure that a file of this hour is open and has room.
-func (w *writer) turnTo(ctx context.Context, hour time.Time, first client.Timestamp) error {
-	if w.open != nil && w.open.hour.Equal(hour) && w.open.bytes < maxFileBytes {
+func (f *openFile) add(c client.Change) error {
+	if f.sum.Count == 0 {
+		f.FirstTS = c.TS
+	}
+	f.sum, f.LastTS, f.bytes = f.sum.Plus(c.Sum()), c.TS, f.bytes+rowBytes(c)
+	return f.encoder.add(c)
+}
+
+// turnTo makes sure that the table has an open file of the change's hour, with room.
+func (w *writer) turnTo(ctx context.Context, table int, c client.Change) error {
+	var hour time.Time
+	if !c.Row {
+		hour = c.TS.Time().Truncate(time.Hour)
+	}
+	if f := w.open[table]; f != nil && f.hour.Equal(hour) && f.bytes < maxFileBytes {
 		return nil
 	}
-	if err := w.finishFile(ctx); err != nil {
+	if err := w.finishFile(ctx, table); err != nil {
 		return err
 	}
-	spooled, err := w.objects.spool(w.slot)
+	return w.beginFile(table, hour)
+}
+
+func (w *writer) beginFile(table int, hour time.Time) error {
+	spooled, err := w.objects.spool(w.session.Slot())
 	if err != nil {
 		return err
 	}
-	// The name owes nothing to the checkpoint, and no two attempts share one.
-	name := fmt.Sprintf("%s-%d-%s.parquet", w.slot, w.number, rand.Text())
-	w.open = &openFile{File: File{Path: "snapshot/" + name, FirstTS: first}, spooled: spooled, hour: hour}
+	l := w.layouts[table]
+	f := &openFile{File: File{Table: l.table.Name, Columns: l.fingerprint}, spooled: spooled, hour: hour}
+	directory := "snapshot/"
 	if !hour.IsZero() {
-		w.open.Path, w.open.Hour = hour.Format("changes/2006-01-02/15/")+name, hour.Format(time.RFC3339)
+		directory, f.Hour = hour.Format("changes/2006-01-02/15/"), hour.Format(time.RFC3339)
 	}
-	w.open.encoder = newEncoder(spooled)
+	// The name owes nothing to the checkpoint, and no two attempts share one.
+	f.Path = fmt.Sprintf("%s%s%s-%d-%s.parquet", l.directory, directory, w.session.Slot(), w.number, rand.Text())
+	f.encoder = newEncoder(spooled, l, rowGroupBytes(len(w.layouts)), w.session.Refuse)
+	w.open[table] = f
 	return nil
 }
 
-func (w *writer) finishFile(ctx context.Context) error {
-	f := w.open
+// finishFile stores the table's open file, if it has one, for the next manifest to list.
+func (w *writer) finishFile(ctx context.Context, table int) error {
+	f := w.open[table]
 	if f == nil {
 		return nil
 	}
-	w.open = nil
+	w.open[table] = nil
 	defer discard(f.spooled)
 	if err := f.encoder.finish(); err != nil {
 		return err
@@ -93,37 +108,74 @@ func (w *writer) finishFile(ctx context.Context) error {
 		return err
 	}
 	f.Count, f.Digest, f.Bytes = f.sum.Count, sink.Hex(f.sum.Digest), info.Size()
-	w.files = append(w.files, f.File)
-	if !f.hour.IsZero() {
-		w.sum = w.sum.Plus(f.sum)
+	switch {
+	case f.Replaces != "":
+		w.rewritten = append(w.rewritten, f.File)
+	case f.hour.IsZero():
+		w.files = append(w.files, f.File)
+	default:
+		w.files, w.sum = append(w.files, f.File), w.sum.Plus(f.sum)
 	}
 	return w.objects.create(ctx, f.Path, f.spooled)
 }
 
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
-	if err := w.finishFile(ctx); err != nil {
+	if w.number == 1 {
+		if err := w.moveIn(ctx, p); err != nil {
+			return err
+		}
+	}
+	for table := range w.open {
+		if err := w.finishFile(ctx, table); err != nil {
+			return err
+		}
+	}
+	m := Manifest{
+		From: max(w.stored.Checkpoint, p.Start), Count: w.sum.Count, Digest: sink.Hex(w.sum.Digest),
+		Files: append([]File{}, w.files...), Rewritten: w.rewritten, Progress: p,
+	}
+	if err := w.createJSON(ctx, manifestPath(w.session.Slot(), w.number), m); err != nil {
+		return fmt.Errorf("create manifest %d: %w", w.number, err)
+	}
+	w.number, w.stored, w.files, w.rewritten, w.sum = w.number+1, p, nil, nil, client.Sum{}
+	return nil
+}
+
+// moveIn prepares a partition's first manifest. That lists a file for each
+// table, without rows if need be, so that a table can be queried before it has any.
+func (w *writer) moveIn(ctx context.Context, p sink.Progress) error {
+	if err := w.claimLocation(ctx, p); err != nil {
 		return err
 	}
-	spooled, err := w.objects.spool(w.slot)
+	for table, f := range w.open {
+		if f != nil {
+			continue
+		}
+		if err := w.beginFile(table, time.Time{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) createJSON(ctx context.Context, path string, value any) error {
+	spooled, err := w.objects.spool(w.session.Slot())
 	if err != nil {
 		return err
 	}
 	defer discard(spooled)
-	m := Manifest{From: max(w.from, p.Start), Count: w.sum.Count, Digest: sink.Hex(w.sum.Digest), Files: append([]File{}, w.files...), Progress: p}
-	if err := json.NewEncoder(spooled).Encode(m); err != nil {
+	if err := json.NewEncoder(spooled).Encode(value); err != nil {
 		return err
 	}
-	if err := w.objects.create(ctx, manifestPath(w.slot, w.number), spooled); err != nil {
-		return fmt.Errorf("create manifest %d: %w", w.number, err)
-	}
-	w.number, w.from, w.files, w.sum = w.number+1, p.Checkpoint, nil, client.Sum{}
-	return nil
+	return w.objects.create(ctx, path, spooled)
 }
 
 func (w *writer) Close() {
-	if w.open != nil {
-		w.open.encoder.abandon()
-		discard(w.open.spooled)
+	for _, f := range w.open {
+		if f != nil {
+			f.encoder.abandon()
+			discard(f.spooled)
+		}
 	}
 }
 

@@ -1,0 +1,230 @@
+//go:build integration
+
+package integration
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// everyType is a table with a column of each type, and everyValue a row that is awkward for each.
+const (
+	everyType = `
+tables:
+  t:
+    prefix: t/
+    columns:
+      id: bigint from key[1]
+      name: text
+      n: bigint
+      ratio: double
+      small: decimal(4,2)
+      money: decimal(18,2)
+      wide: decimal(38,10)
+      paid: boolean
+      due: timestamp
+      day: date
+      extra: json
+`
+	everyValue = `{"name":"é\"","n":9007199254740993,"ratio":0.1,"small":-0.5,"money":"-9999999999999999.99",` +
+		`"wide":-1234567890123456789012345678.0123456789,"paid":true,"due":"2027-01-01T04:00:00.123456+01:00","day":"1969-12-31","extra":{"a": [1]}}`
+)
+
+// A typedLog is a system that keeps every change, for the tables invoices and loads.
+type typedLog interface {
+	system
+	// tableFlags is flags, for a sink that is also given a tables file.
+	tableFlags(name string) []string
+	// readTables is read, for both tables together.
+	readTables(t testing.TB, name string) contents
+	// column returns a column of the current state as text, by key, without its nulls.
+	column(t testing.TB, name, table, column string) map[string]string
+}
+
+var typedLogs = map[string]func(testing.TB) typedLog{
+	"parquet":    func(t testing.TB) typedLog { d := startDirectory(t); return warehouse{d, d.local} },
+	"parquet-s3": func(t testing.TB) typedLog { s := startS3(t); return warehouse{s, s.local} },
+}
+
+// TestContractOfTypedLogs is what Parquet and Kafka promise with a tables file.
+func TestContractOfTypedLogs(t *testing.T) {
+	t.Parallel()
+	for kind, start := range typedLogs {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			s, l := start(t), startLab(t)
+			run := func(title, name string, story func(*typedTrial)) {
+				t.Run(title, func(t *testing.T) {
+					story(&typedTrial{T: t, lab: l, system: s, name: name, file: filepath.Join(t.TempDir(), "tables.yaml")})
+				})
+			}
+			run("TablesMoveTogetherThroughKillsAndGainAColumn", "together", tablesMoveTogether)
+			run("MisfitStopsTheSinkOrIsSetAside", "misfit", misfitInALog)
+			run("AnotherSinksOutputIsRefused", "taken", anotherSinksLog)
+		})
+	}
+}
+
+type typedTrial struct {
+	*testing.T
+	lab        *lab
+	system     typedLog
+	name, file string
+	from       client.Timestamp
+}
+
+func (t *typedTrial) declare(invoiceColumns string) {
+	must(t, os.WriteFile(t.file, fmt.Appendf(nil, `
+tables:
+  invoices: {prefix: %[1]s/invoice/, topic: %[1]s-invoices, columns: {id: "bigint from key[1]", %s}}
+  loads: {prefix: %[1]s/load/, topic: %[1]s-loads}
+`, t.name, invoiceColumns), 0o600))
+}
+
+func (t *typedTrial) startAs(name string, flags ...string) *process {
+	return t.lab.rangefeed(t, slices.Concat([]string{"sink"}, t.system.tableFlags(t.name), flags, []string{
+		"--name", name, "--tables", t.file, "--interval", "50ms", "--capture", strings.Join(t.lab.CaptureAddrs(), ","), "--snapshot", "--from", t.from.String(),
+	})...)
+}
+
+func (t *typedTrial) start(flags ...string) *process { return t.startAs(t.name, flags...) }
+
+// bill changes an invoice, its load, and a key between them that is in neither table.
+func (t *typedTrial) bill(ids ...int) error {
+	writes := map[string]string{}
+	for _, id := range ids {
+		invoice := fmt.Sprintf(`{"amount":%d.%02d,"carrier":"c%d"}`, rand.N(int64(1e17)), rand.N(100), rand.N(9)) // More digits than a float has.
+		if rand.N(10) == 0 {
+			invoice = ""
+		}
+		writes[fmt.Sprint(t.name, "/invoice/", id)], writes[fmt.Sprint(t.name, "/load/", id)], writes[fmt.Sprint(t.name, "/junk/", id)] = invoice, document(id, 60), "junk"
+	}
+	return t.lab.commit(context.Background(), writes)
+}
+
+// compare holds the destination to the store at until, and returns the store's invoices.
+func (t *typedTrial) compare(until client.Timestamp) map[string]string {
+	t.Helper()
+	invoices, all := t.lab.scan(t, t.name+"/invoice/", until), t.lab.scan(t, t.name+"/load/", until)
+	maps.Copy(all, invoices)
+	audit, err := t.lab.feed.Audit(t.Context(), t.from, until, client.Keys{Prefixes: [][]byte{[]byte(t.name + "/invoice/"), []byte(t.name + "/load/")}})
+	must(t, err)
+	got := t.system.readTables(t, t.name)
+	sameRows(t, got.rows, all)
+	if *got.log != audit || audit.Count == 0 {
+		t.Fatalf("the destination's changes add up to %+v, and the stores' to %+v", *got.log, audit)
+	}
+	return invoices
+}
+
+func field(t testing.TB, rows map[string]string, name string) map[string]string {
+	values := map[string]string{}
+	for key, value := range rows {
+		var fields map[string]json.RawMessage
+		must(t, json.Unmarshal([]byte(value), &fields))
+		values[key] = strings.Trim(string(fields[name]), `"`)
+	}
+	return values
+}
+
+func tablesMoveTogether(t *typedTrial) {
+	const invoices, busy = 5000, 200
+	must(t, t.bill(rand.Perm(invoices)...))
+	t.from = t.lab.now(t)
+	ctx, stop := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	load.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			_ = t.bill(rand.N(busy), rand.N(busy)) // The store is the judge of what was committed.
+		}
+	})
+	defer load.Wait()
+	defer stop()
+	// Lives that grow longer end in the claim, the snapshot, the filling of the new column and the catch-up.
+	killAgainAndAgain := func() client.Timestamp {
+		for life := 10 * time.Millisecond; life < time.Second; life += life / 3 {
+			s := t.start()
+			time.Sleep(life)
+			if !s.running() {
+				t.Fatal("the sink has exited")
+			}
+			s.kill()
+		}
+		until := t.lab.now(t)
+		t.start("--until", until.String()).expectExit(t, 0, "")
+		return until
+	}
+	t.declare(`amount: "decimal(19,2) not null"`)
+	stored := t.compare(killAgainAndAgain())
+	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), field(t, stored, "amount"))
+
+	t.declare(`amount: "decimal(19,2) not null", carrier: text`)
+	before, stored := stored, t.compare(killAgainAndAgain())
+	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), field(t, stored, "amount"))
+	if _, rewrites := t.system.(warehouse); !rewrites { // A topic's old records stay as they were.
+		maps.DeleteFunc(stored, func(key, value string) bool { return before[key] == value })
+	}
+	sameRows(t, t.system.column(t, t.name, "invoices", "carrier"), field(t, stored, "carrier"))
+}
+
+func misfitInALog(t *typedTrial) {
+	t.from = t.lab.now(t)
+	t.declare(`amount: "decimal(9,2)"`)
+	good, bad := t.name+"/invoice/1", t.name+"/invoice/2"
+	must(t, t.lab.commit(t.Context(), map[string]string{good: `{"amount":1.25}`, bad: `{"amount":12.505}`}))
+	until := t.lab.now(t)
+	for range 2 { // A restart must not get past it either.
+		t.start("--until", until.String()).expectExit(t, 1, `value.amount of key "`+bad+`" does not fit column invoices.amount`)
+	}
+	letters := filepath.Join(t.TempDir(), "refused.ndjson")
+	t.start("--until", until.String(), "--dead-letter", letters).expectExit(t, 0, "")
+	line, err := os.ReadFile(letters)
+	var letter event
+	must(t, err, json.Unmarshal(line, &letter))
+	if c := letter.change(); string(c.Key) != bad || string(c.Value) != `{"amount":12.505}` {
+		t.Errorf("the dead letter is %s", line)
+	}
+	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), map[string]string{good: "1.25"})
+
+	if _, keepsMisfits := t.system.(warehouse); keepsMisfits {
+		t.compare(until)
+		if got := t.system.column(t, t.name, "invoices", "misfit"); len(got) != 1 || !strings.Contains(got[bad], "12.505 has more than 2 digits") {
+			t.Errorf("the misfits are %v", got)
+		}
+		t.declare(`amount: "decimal(9,3)"`)
+		t.start("--until", until.String()).expectExit(t, 0, "")
+		t.compare(until)
+		sameRows(t, t.system.column(t, t.name, "invoices", "amount"), map[string]string{good: "1.250", bad: "12.505"})
+		sameRows(t, t.system.column(t, t.name, "invoices", "misfit"), nil)
+		return
+	}
+	// The change that corrects it has the misfit as its previous value.
+	must(t, t.lab.commit(t.Context(), map[string]string{bad: `{"amount":12.51}`}))
+	t.start("--until", t.lab.now(t).String()).expectExit(t, 0, "")
+	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), map[string]string{good: "1.25", bad: "12.51"})
+}
+
+func anotherSinksLog(t *typedTrial) {
+	t.declare(`amount: "decimal(19,2)"`)
+	t.from = t.lab.now(t)
+	must(t, t.bill(1, 2, 3, 4, 5, 6, 7, 8))
+	until := t.lab.now(t)
+	flags := []string{"--until", until.String(), "--partition"}
+	t.start(append(flags, "0/2")...).expectExit(t, 0, "")
+	t.startAs("newcomer", "--until", until.String()).expectExit(t, 1, "another sink")
+	t.start(append(flags, "1/3")...).expectExit(t, 1, "load a new")
+	t.start(append(flags, "1/2")...).expectExit(t, 0, "") // Its own other half is welcome.
+	t.compare(until)
+}
