@@ -60,10 +60,14 @@ func sinkVerb(cmd *cobra.Command, interval time.Duration, open func(*tables.Set)
 	metrics := f.String("metrics-listen", "", "`HOST:PORT` to serve /metrics on")
 	require(cmd, "name")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cfg.Snapshot = cfg.Snapshot || !f.Changed("snapshot") && cfg.From == nil
 		destination, err := open(cfg.Tables)
 		if err = errors.Join(cfg.Check(), err); err != nil {
 			return exitError{err, exitUsage}
+		}
+		needsSnapshot := destination.Needs().Snapshot
+		cfg.Snapshot = cfg.Snapshot || !f.Changed("snapshot") && (cfg.From == nil || needsSnapshot)
+		if needsSnapshot && !cfg.Snapshot {
+			return usageErrorf("--history needs the snapshot: without it, a key's first change would seem to have no previous value")
 		}
 		if *metrics != "" {
 			registry, stop, err := serveMetrics(*metrics)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,22 +29,33 @@ func init() {
 func newSinkPostgres() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "postgres",
-		Short: "Keep a PostgreSQL table equal to the store, and close audited periods",
-		Long: `Apply whole transactions to a table, exactly once. A period gets a row in
-TABLE_closed_periods once every partition has passed its end, and its count and
-digest match the stores' own audit.`,
+		Short: "Keep PostgreSQL tables equal to the store, and close audited periods",
+		Long: `Apply whole transactions to one or more tables, exactly once. A period gets a
+row in TABLE_closed_periods (with --tables, NAME_closed_periods) once every
+partition has passed its end, and its changes match the stores' own audit.`,
 		Example: `  rangefeed sink postgres --name billing --url postgres://localhost/billing \
-      --table loads --prefix load/ --value-type jsonb --history`,
+      --tables tables.yaml --history
+  rangefeed sink postgres --name loads --url postgres://localhost/billing \
+      --table loads --prefix load/`,
 	}
 	var cfg postgres.Config
 	f := cmd.Flags()
 	f.StringVar(&cfg.URL, "url", "", "the database's `URL`; PGPASSWORD and the like work too (required)")
-	f.StringVar(&cfg.Table, "table", "", "`NAME` of the table, created if missing (required)")
-	f.StringVar(&cfg.ValueType, "value-type", "bytea", "`TYPE` of the value column: bytea, text or jsonb")
-	f.BoolVar(&cfg.History, "history", false, "also append every change to TABLE_changes")
+	f.StringVar(&cfg.Table, "table", "", "`NAME` or SCHEMA.NAME of the table, created if missing (required without --tables)")
+	f.StringVar(&cfg.ValueType, "value-type", "any", "`TYPE` of the value column: jsonb, text, bytea, or any, which is json where it can be")
+	f.BoolVar(&cfg.History, "history", false, "also keep every change, with its previous value, in TABLE_changes")
 	f.DurationVar(&cfg.Period, "period", time.Hour, "the length of closed periods, or 0 for none")
-	require(cmd, "url", "table")
-	return sinkVerb(cmd, 100*time.Millisecond, func(*tables.Set) (sink.Destination, error) { return postgres.New(cfg) })
+	require(cmd, "url")
+	sinkVerb(cmd, 100*time.Millisecond, func(file *tables.Set) (sink.Destination, error) {
+		if file != nil {
+			cfg.Tables, cfg.Table = file, strings.ToLower(strings.ReplaceAll(f.Lookup("name").Value.String(), "-", "_"))
+		}
+		return postgres.New(cfg)
+	})
+	cmd.MarkFlagsOneRequired("table", "tables")
+	cmd.MarkFlagsMutuallyExclusive("table", "tables")
+	cmd.MarkFlagsMutuallyExclusive("value-type", "tables")
+	return cmd
 }
 
 func newSinkOpenSearch() *cobra.Command {

@@ -84,15 +84,17 @@ func (r *runner) checkHistory(ctx context.Context, p Progress) error {
 // adoptColumns stores this copy's columns as the sink's, once the rows that are
 // already in the destination have them.
 func (r *runner) adoptColumns(ctx context.Context, w Writer, p Progress) (Progress, error) {
-	if maps.Equal(p.Columns, r.columns) {
-		return p, nil
-	}
+	changed := !maps.Equal(p.Columns, r.columns)
 	if b, ok := w.(Backfiller); ok {
-		r.cfg.Log.Info("filling in new columns from the values that the destination holds", "columns", len(r.columns)-len(p.Columns))
-		r.reporter.setState(client.SinkLoading)
+		if changed {
+			r.cfg.Log.Info("filling in new columns from the values that the destination holds", "columns", len(r.columns)-len(p.Columns))
+		}
 		if err := b.Backfill(ctx, p.Columns); err != nil {
 			return p, err
 		}
+	}
+	if !changed {
+		return p, nil
 	}
 	p.Columns = r.columns
 	return p, w.Commit(ctx, p)

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,11 @@ type Follower interface {
 type Needs struct {
 	Before   bool // Previous values.
 	KeyOrder bool // Each change as soon as it is committed, ordered only per key.
+	// Snapshot says that the destination would be wrong without the keys that are already there.
+	Snapshot bool
+	// Superseded asks that a replay also write the dead letters whose keys have
+	// changed since. Without it a key's versions never arrive out of order.
+	Superseded bool
 
 	// Settings names the options that must not change while there is progress.
 	Settings string
@@ -65,8 +71,9 @@ type Writer interface {
 // new column must be filled in for the rows that are already there.
 type Backfiller interface {
 	// Backfill computes, from the values in the destination, every column that
-	// is not among filled. It is called once this copy owns the progress, and
-	// before any Write. If the sink dies in it, the next copy calls it again.
+	// is not among filled. It is called whenever this copy has connected and
+	// owns the progress, before any Write. If there was such a column, a Commit
+	// follows, and until that succeeds the column does not count as filled.
 	Backfill(ctx context.Context, filled tables.Definitions) error
 }
 
@@ -118,6 +125,15 @@ type Progress struct {
 	// key LoadedThrough, inclusive.
 	Loading       bool   `json:"loading,omitempty"`
 	LoadedThrough []byte `json:"loaded_through,omitempty"`
+}
+
+// Covers reports whether the progress has passed a change. If a Writer is given
+// such a change all the same, it is a dead letter that is being replayed.
+func (p Progress) Covers(c client.Change) bool {
+	if p.Loading {
+		return c.Row && bytes.Compare(c.Key, p.LoadedThrough) <= 0
+	}
+	return c.TS <= p.Checkpoint
 }
 
 // ErrFenced ends a copy of a sink whose place another copy has taken.

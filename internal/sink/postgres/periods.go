@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -95,21 +94,11 @@ func (d *Destination) closePeriods(ctx context.Context, conn *pgx.Conn, feed sin
 	}
 }
 
+const alteredRemedy = "the period stays open: undo whatever has altered the tables, or load new ones"
+
 // closePeriod closes the period that begins at d.open. Every partition has
-// passed its end, so its sums are final.
+// passed its end, so its sums and its changes are final.
 func (d *Destination) closePeriod(ctx context.Context, conn *pgx.Conn, feed sink.Feed, cfg sink.Config) error {
-	var applied client.Sum
-	var digest string
-	var refused int64
-	err := conn.QueryRow(ctx, d.sql(`
-		SELECT coalesce(sum(count), 0)::bigint, (coalesce(sum(digest), 0) % 18446744073709551616)::text, coalesce(sum(refused), 0)::bigint
-		FROM {sums} WHERE sink = $1 AND period_start = $2`), cfg.Name, d.open).Scan(&applied.Count, &digest, &refused)
-	if err != nil {
-		return err
-	}
-	if applied.Digest, err = strconv.ParseUint(digest, 10, 64); err != nil {
-		return err
-	}
 	end := d.open.Add(d.cfg.Period)
 	from, until := client.LastBefore(d.open), client.LastBefore(end)
 	keys := cfg.Keys
@@ -118,12 +107,83 @@ func (d *Destination) closePeriod(ctx context.Context, conn *pgx.Conn, feed sink
 	if err != nil {
 		return err
 	}
-	if applied != audit {
-		return sink.Fatal(fmt.Errorf("the table has had %d changes with digest %s, but the stores count %d with digest %s; "+
-			"the period stays open: find what altered the table's sums, or load a new table",
-			applied.Count, sink.Hex(applied.Digest), audit.Count, sink.Hex(audit.Digest)))
+	// The sink goes on writing, so all the checks must see the tables as of one moment.
+	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error {
+		// A table that ALTER TABLE rewrites after that moment would seem empty.
+		for _, r := range d.relations() {
+			if _, err := tx.Exec(ctx, `LOCK TABLE `+r.String()+` IN ACCESS SHARE MODE`); err != nil {
+				return err
+			}
+		}
+		applied, refused, err := d.readSums(ctx, tx, cfg.Name)
+		if err != nil {
+			return err
+		}
+		// The row shows only if the checks pass. It comes first, so that no other partition repeats them.
+		tag, err := tx.Exec(ctx, d.sql(`INSERT INTO {closed} VALUES ($1, $2, $3, $4, $5, $6, $7, $8) ON CONFLICT DO NOTHING`),
+			cfg.Name, d.open, end, int64(from), int64(until), audit.Count, sink.Hex(audit.Digest), refused.Count)
+		if err != nil || tag.RowsAffected() == 0 {
+			return err
+		}
+		if applied != audit {
+			return sink.Fatal(fmt.Errorf("the sink has applied %d changes with digest %s, but the stores count %d with digest %s; %s",
+				applied.Count, sink.Hex(applied.Digest), audit.Count, sink.Hex(audit.Digest), alteredRemedy))
+		}
+		if !d.cfg.History {
+			return nil
+		}
+		if err := d.checkChanges(ctx, tx, from, until, refused, audit); err != nil {
+			return err
+		}
+		filled, err := d.filledColumns(ctx, tx)
+		if err != nil {
+			return err
+		}
+		for _, t := range d.tables {
+			if err := d.checkState(ctx, tx, t, filled, until); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readSums adds up what the partitions counted in the period from d.open.
+func (d *Destination) readSums(ctx context.Context, tx pgx.Tx, name string) (all, refused client.Sum, err error) {
+	var row, rowRefused client.Sum
+	rows, _ := tx.Query(ctx, d.sql(`SELECT count, digest, refused, refused_digest FROM {sums} WHERE sink = $1 AND period_start = $2`), name, d.open)
+	_, err = pgx.ForEachRow(rows, []any{&row.Count, &row.Digest, &rowRefused.Count, &rowRefused.Digest}, func() error {
+		all, refused = all.Plus(row), refused.Plus(rowRefused)
+		return nil
+	})
+	return all, refused, err
+}
+
+// checkChanges reads a period's changes back, as billing will, and fails unless
+// they and the refused ones are exactly those that the stores have.
+func (d *Destination) checkChanges(ctx context.Context, tx pgx.Tx, from, until client.Timestamp, refused, audit client.Sum) error {
+	var found client.Sum
+	for _, t := range d.tables {
+		var c client.Change
+		var ts int64
+		var committedAt time.Time
+		rows, _ := tx.Query(ctx, fmt.Sprintf(`SELECT ts, committed_at, op <> 'put', key, %s FROM %s WHERE ts > %d AND ts <= %d AND NOT replayed`,
+			t.valueBytes(ownName), t.changes, from, until), pgx.QueryExecModeDescribeExec)
+		_, err := pgx.ForEachRow(rows, []any{&ts, &committedAt, &c.Delete, &c.Key, &c.Value}, func() error {
+			c.TS, c.Key = client.Timestamp(ts), t.decodeKey(c.Key)
+			if !committedAt.Equal(c.TS.Time()) {
+				return sink.Fatal(fmt.Errorf("%s gives the change of %q at %s another commit time; %s", t.changes, c.Key, c.TS, alteredRemedy))
+			}
+			found = found.Plus(c.Sum())
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 	}
-	_, err = conn.Exec(ctx, d.sql(`INSERT INTO {closed} VALUES ($1, $2, $3, $4, $5, $6, $7, $8) ON CONFLICT DO NOTHING`),
-		cfg.Name, d.open, end, int64(from), int64(until), audit.Count, sink.Hex(audit.Digest), refused)
-	return err
+	if all := found.Plus(refused); all != audit {
+		return sink.Fatal(fmt.Errorf("the history has %d changes and %d were set aside, with digest %s, but the stores count %d with digest %s; %s",
+			found.Count, refused.Count, sink.Hex(all.Digest), audit.Count, sink.Hex(audit.Digest), alteredRemedy))
+	}
+	return nil
 }

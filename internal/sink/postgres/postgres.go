@@ -1,17 +1,19 @@
-// Package postgres keeps a PostgreSQL table equal to the store, exactly once.
+// Package postgres keeps PostgreSQL tables equal to the store, exactly once.
 //
-// Whole transactions, their count and digest by period, and the sink's
-// progress are written in one database transaction, which commits only if the
-// progress row is still the one that this copy last saw. A period gets a row
-// among the closed periods once every partition has passed its boundary and
-// their sums add up to what the stores compute by themselves.
+// Whole transactions, in all tables, their count and digest by period, and the
+// sink's progress are written in one database transaction, which commits only
+// if the progress row is still the one that this copy last saw. A period gets a
+// row among the closed periods once every partition has passed its boundary, and
+// what the tables hold for it adds up to what the stores compute by themselves.
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,58 +21,120 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 const (
 	connectTimeout = 10 * time.Second
 	// evictTimeout is how long a copy waits for another's session to end.
 	evictTimeout = 3 * time.Second
-	// maxTableBytes leaves room for a suffix in PostgreSQL's 63 bytes.
-	maxTableBytes = 48
+
+	dependentObjectsClass = "2B"
 )
 
 // Config says where and how to write.
 type Config struct {
-	URL       string        // A libpq connection string.
-	Table     string        // In the first schema of the search path.
-	ValueType string        // bytea, text or jsonb.
-	History   bool          // Also append every change to the table TABLE_changes.
-	Period    time.Duration // The length of closed periods. Zero closes none.
+	URL string // A libpq connection string.
+
+	// Tables is the tables file. Without one, all keys go to Table, as ValueType:
+	// any (the default), jsonb, text or bytea.
+	Tables    *tables.Set
+	ValueType string
+	// Table is TABLE or SCHEMA.TABLE. The sink's own tables are named after it.
+	// With Tables it only names those, and they go to the first table's schema
+	// unless it has one.
+	Table string
+
+	History bool          // Also append every change to the table TABLE_changes.
+	Period  time.Duration // The length of closed periods. Zero closes none.
 }
 
-// A Destination is a table, and the tables beside it that describe it.
+// A Destination is some tables, and the tables beside them that describe them.
 type Destination struct {
-	cfg  Config
-	conn *pgx.ConnConfig
+	cfg      Config
+	conn     *pgx.ConnConfig
+	set      *tables.Set
+	tables   []*table // By their Position.
+	own      name
+	ownNames *strings.Replacer
+
 	open time.Time // The start of the first period not known to be closed.
 }
 
 // New checks cfg. It does not connect.
 func New(cfg Config) (*Destination, error) {
 	conn, err := pgx.ParseConfig(cfg.URL)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case cfg.Table == "" || len(cfg.Table) > maxTableBytes:
-		return nil, fmt.Errorf("the table's name must have 1 to %d bytes", maxTableBytes)
-	case fromBytes[cfg.ValueType] == "":
-		return nil, fmt.Errorf("the value type is %q; it must be bytea, text or jsonb", cfg.ValueType)
-	case cfg.Period < 0 || cfg.Period%time.Second != 0:
+	}
+	if cfg.Period < 0 || cfg.Period%time.Second != 0 {
 		return nil, fmt.Errorf("the period is %s; it must be whole seconds", cfg.Period)
 	}
 	if conn.ConnectTimeout == 0 {
 		conn.ConnectTimeout = connectTimeout
 	}
-	conn.RuntimeParams["application_name"] = "rangefeed sink"
-	return &Destination{cfg: cfg, conn: conn}, nil
+	conn.RuntimeParams["application_name"], conn.RuntimeParams["client_encoding"] = "rangefeed sink", "UTF8"
+	cfg.ValueType = cmp.Or(cfg.ValueType, "any")
+	d := &Destination{cfg: cfg, conn: conn, set: cfg.Tables}
+	if d.set == nil {
+		formats, ok := map[string][2]tables.Format{
+			"any": {tables.Any, tables.Any}, "jsonb": {tables.Any, tables.JSON}, "text": {tables.Any, tables.Text}, "bytea": {tables.Bytes, tables.Bytes},
+		}[cfg.ValueType]
+		if !ok {
+			return nil, fmt.Errorf("the value type is %q; it must be any, jsonb, text or bytea", cfg.ValueType)
+		}
+		d.set = tables.Default(cfg.Table, formats[0], formats[1])
+	}
+	if err := d.nameTables(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *Destination) nameTables() (err error) {
+	if d.own, err = parseName(d.cfg.Table); err != nil {
+		return err
+	}
+	for _, t := range d.set.Tables {
+		named, err := newTable(t)
+		if err != nil {
+			return err
+		}
+		d.tables = append(d.tables, named)
+	}
+	d.own.schema = cmp.Or(d.own.schema, d.tables[0].rows.schema)
+	var replacements []string
+	taken := map[name]bool{}
+	for placeholder, suffix := range ownSuffixes {
+		replacements = append(replacements, placeholder, d.own.plus(suffix).String())
+		taken[d.own.plus(suffix)] = true
+	}
+	d.ownNames = strings.NewReplacer(replacements...)
+	for _, r := range d.relations() {
+		if taken[r.name] {
+			return fmt.Errorf("two of the sink's tables would be named %s; rename one in the tables file", r.name)
+		}
+		taken[r.name] = true
+	}
+	return nil
 }
 
 // Needs implements sink.Destination.
 func (d *Destination) Needs() sink.Needs {
+	layout := "value-type=" + d.cfg.ValueType
+	if d.cfg.Tables != nil {
+		var places []string
+		for _, t := range d.tables {
+			places = append(places, t.Name+":"+t.SQLName)
+		}
+		slices.Sort(places)
+		layout = "into=" + strings.Join(places, ",")
+	}
 	return sink.Needs{
-		Settings: fmt.Sprintf("value-type=%s history=%t period=%s", d.cfg.ValueType, d.cfg.History, d.cfg.Period),
+		// The history's previous values come from the table, so that must have every key.
+		Snapshot: d.cfg.History,
+		Settings: fmt.Sprintf("%s history=%t period=%s", layout, d.cfg.History, d.cfg.Period),
 		// A new sink's hold waits out the rest of one period, and then the first whole one.
 		FollowerSuffix: ".periods", FollowerLag: 2*d.cfg.Period + standInAfter,
 	}
@@ -82,7 +146,10 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err != nil {
 		return nil, sink.Progress{}, classify(err)
 	}
-	w := &writer{d: d, session: s, conn: conn, sums: map[time.Time]client.Sum{}, refused: map[time.Time]int{}, cancel: func() {}}
+	w := &writer{d: d, session: s, conn: conn, sums: map[time.Time]*periodSums{}, cancel: func() {}}
+	for _, t := range d.tables {
+		w.statements = append(w.statements, d.statementsFor(t, s.Partition))
+	}
 	if err := w.open(ctx); err != nil {
 		w.Close()
 		return nil, sink.Progress{}, classify(err)
@@ -91,16 +158,22 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 }
 
 func (w *writer) open(ctx context.Context) error {
-	if err := w.d.createTables(ctx, w.conn); err != nil {
+	if err := w.setUp(ctx); err != nil {
 		return err
 	}
 	if err := w.readProgress(ctx); err != nil {
 		return err
 	}
+	if err := w.inspect(ctx); err != nil { // A copy that cannot run must not end one that can.
+		return err
+	}
 	if err := w.evict(ctx); err != nil {
 		return err
 	}
-	return w.readProgress(ctx)
+	if err := w.readProgress(ctx); err != nil || w.stored.Version != 0 {
+		return err
+	}
+	return w.checkPartitionUnused(ctx)
 }
 
 func (w *writer) readProgress(ctx context.Context) error {
@@ -129,7 +202,7 @@ func (w *writer) readProgress(ctx context.Context) error {
 // the progress row fences. But a copy that is paused inside a transaction
 // holds row locks, and this one would wait behind them for ever.
 func (w *writer) evict(ctx context.Context) error {
-	lock := int64(xxhash.Sum64String(w.d.cfg.Table+"\x00"+w.session.Slot()) >> 1)
+	lock := int64(xxhash.Sum64String(w.d.own.String()+"\x00"+w.session.Slot()) >> 1)
 	if w.session.Returning {
 		// We may just have been evicted ourselves. Give the newcomer time to take
 		// over, or the two of us would end each other's sessions for ever.
@@ -164,11 +237,27 @@ func (w *writer) awaitLock(ctx context.Context, before string, lock int64) (lock
 // classify makes fatal the errors that need a person: a wrong password,
 // database, privilege or table.
 func classify(err error) error {
-	if inClass(err, "28", "3D", "3F", "42", "0A") {
+	if inClass(err, "28", "3D", "3F", "42", "0A", dependentObjectsClass) {
 		return sink.Fatal(err)
 	}
 	return err
 }
+
+// asRefusal reports whether PostgreSQL objects to the data, and would again:
+// through a type, a constraint, a limit, or a trigger with an error code of its own.
+func asRefusal(err error) (*pgconn.PgError, bool) {
+	pg, ok := errors.AsType[*pgconn.PgError](err)
+	return pg, ok && (inClass(err, "22", "23", "54", "P0") || pg.Routine == "exec_stmt_raise")
+}
+
+// detailed is an error of PostgreSQL's with its detail, which names the offending values.
+type detailed struct{ *pgconn.PgError }
+
+func (e detailed) Error() string {
+	return strings.TrimSpace(fmt.Sprintf("%v %.300s", e.PgError, strings.TrimSuffix(e.Detail, ".")))
+}
+
+func (e detailed) Unwrap() error { return e.PgError }
 
 // inClass reports whether err is PostgreSQL's, with one of these beginnings of an SQLSTATE.
 func inClass(err error, classes ...string) bool {

@@ -9,18 +9,18 @@ import (
 )
 
 func TestOnlyEachKeysLastChangeReachesTheTable(t *testing.T) {
-	var chunk []*client.Change
+	var chunk []*entry
 	for i, write := range []string{"+b", "+a", "-b", "-c", "+c", "+a"} {
-		chunk = append(chunk, &client.Change{TS: client.Timestamp(i), Key: []byte(write[1:]), Delete: write[0] == '-'})
+		chunk = append(chunk, &entry{Change: client.Change{TS: client.Timestamp(i), Key: []byte(write[1:]), Delete: write[0] == '-'}})
 	}
-	show := func(changes []*client.Change) (s string) {
+	show := func(changes []*entry) (s string) {
 		for _, c := range changes {
 			s += fmt.Sprintf("%s%d ", c.Key, c.TS)
 		}
 		return s
 	}
-	puts, deletes, replaced := lastVersions(chunk)
-	if got := show(puts) + "| " + show(deletes) + "| " + show(replaced); got != "a5 c4 | b2 | a1 b0 c3 " {
+	v := sortVersions(chunk)
+	if got := show(v.puts) + "| " + show(v.deletes) + "| " + show(v.replaced) + "| " + show(v.later); got != "a5 c4 | b2 | a1 b0 c3 | a5 b2 c4 " {
 		t.Error(got)
 	}
 }

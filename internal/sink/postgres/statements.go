@@ -4,89 +4,290 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-const unnest = `unnest($1::bigint[], $2::bytea[], $3::bytea[]) AS c (ts, key, value)`
+// An entry is a change that fits its table, ready to be sent.
+type entry struct {
+	client.Change
+	table *table
+	// cells has a value for each column.cell, in the form that wireType names. Nil is null.
+	cells [][]byte
+	// replayed marks a dead letter. See encoder.encode.
+	replayed bool
+}
 
-// statements returns what applies a chunk, in one round trip and under a savepoint.
-func (d *Destination) statements(chunk []client.Change) *pgconn.Batch {
+// Cells are cut from blocks of memory, which saves several allocations on each entry.
+const (
+	blockCells = 4096
+	blockBytes = 64 << 10
+)
+
+// An encoder turns changes into entries.
+type encoder struct {
+	row   []tables.Value
+	cells [][]byte
+	bytes []byte
+}
+
+var (
+	putCell, deleteCell = []byte("put"), []byte("delete")
+	trueCell, falseCell = []byte("t"), []byte("f")
+
+	postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+)
+
+// encode returns the entry of a change, or a *tables.MisfitError. ts is what
+// the column ts gets: the change's own, or for a replayed dead letter the first
+// timestamp of what is still open, since a closed period must never change.
+func (e *encoder) encode(t *table, c client.Change, ts client.Timestamp) (entry, error) {
+	var err error
+	e.row, err = t.Row(e.row, c.Key, c.Value, c.Delete)
+	if err != nil {
+		return entry{}, err
+	}
+	cells := e.newCells(t)
+	cells[keyCell], cells[opCell], cells[replayedCell] = t.encodeKey(c.Key), putCell, falseCell
+	cells[tsCell], cells[committedAtCell] = e.integer(int64(ts)), e.integer(c.TS.Time().UnixMicro()-postgresEpoch)
+	if ts != c.TS {
+		cells[replayedCell] = trueCell
+	}
+	switch {
+	case c.Delete:
+		cells[opCell] = deleteCell
+	case t.Value == tables.Any && !tables.IsJSON(c.Value):
+		cells[valueCell+1] = notNull(c.Value)
+	default:
+		cells[valueCell] = notNull(c.Value)
+	}
+	e.setTyped(t, cells)
+	return entry{Change: c, table: t, cells: cells, replayed: ts != c.TS}, nil
+}
+
+func notNull(b []byte) []byte {
+	if b == nil {
+		return []byte{}
+	}
+	return b
+}
+
+func (e *encoder) newCells(t *table) [][]byte {
+	n := valueCell + len(t.values) + len(t.typed)
+	if len(e.cells) < n {
+		e.cells = make([][]byte, blockCells)
+	}
+	cells := e.cells[:n:n]
+	e.cells = e.cells[n:]
+	return cells
+}
+
+// setTyped fills the cells of the typed columns from e.row.
+func (e *encoder) setTyped(t *table, cells [][]byte) {
+	for i, c := range t.typed {
+		switch v, kind := e.row[i], c.typed.Type.Kind; {
+		case v.Null:
+		case kind == tables.TextKind, kind == tables.JSONKind:
+			cells[c.cell] = v.Bytes
+		case kind == tables.BigintKind:
+			cells[c.cell] = e.integer(v.Int)
+		case kind == tables.TimestampKind:
+			cells[c.cell] = e.integer(v.Int - postgresEpoch)
+		default:
+			cells[c.cell] = e.keep(c.typed.Type.AppendText(e.room(), v))
+		}
+	}
+}
+
+func (e *encoder) integer(n int64) []byte {
+	return e.keep(binary.BigEndian.AppendUint64(e.room(), uint64(n)))
+}
+
+// room returns an empty slice that any number fits into. Pass it to keep once it is filled.
+func (e *encoder) room() []byte {
+	const maxNumberBytes = 64
+	if len(e.bytes) < maxNumberBytes {
+		e.bytes = make([]byte, blockBytes)
+	}
+	return e.bytes[:0]
+}
+
+func (e *encoder) keep(filled []byte) []byte {
+	e.bytes = e.bytes[len(filled):]
+	return filled
+}
+
+// wireType returns the type in which a column's cells are sent. Those that go
+// as text are left to PostgreSQL to convert, and to refuse.
+func wireType(c column) (sqlType string, oid uint32) {
+	switch c.sqlType {
+	case bigintType:
+		return bigintType, pgtype.Int8OID
+	case timestampType:
+		return timestampType, pgtype.TimestamptzOID
+	case byteaType:
+		return byteaType, pgtype.ByteaOID
+	}
+	return textType, pgtype.TextOID
+}
+
+// input returns SQL for a relation c with these columns, whose rows come from
+// one array parameter for each. In a FROM clause, unnest would first copy them all.
+func input(columns []column) string {
+	var n int
+	return "(SELECT " + list(columns, func(c column) string {
+		n++
+		wire, _ := wireType(c)
+		return fmt.Sprintf("unnest($%d::%s[])::%s AS %s", n, wire, c.sqlType, quote(c.name))
+	}) + ") c"
+}
+
+// A statement takes its rows from input(columns).
+type statement struct {
+	sql     string
+	columns []column
+}
+
+// queue adds the statement for these entries to a batch. previous, if not nil,
+// has for each of them the one that the columns of previous values come from.
+func (s statement) queue(batch *pgconn.Batch, entries, previous []*entry) {
+	if len(entries) == 0 {
+		return
+	}
+	var arrays [][]byte
+	for _, c := range s.columns {
+		if c.previous == "" {
+			arrays = append(arrays, array(c, entries, false))
+		} else {
+			arrays = append(arrays, array(c, previous, true))
+		}
+	}
+	batch.ExecParams(s.sql, arrays, nil, []int16{pgtype.BinaryFormatCode}, nil)
+}
+
+// array encodes one column in PostgreSQL's binary format. pgx can do that, but
+// spent 3.5 µs a row on regrowing its buffer.
+func array(c column, entries []*entry, nullIfDeleted bool) []byte {
+	be := binary.BigEndian
+	size := 20 + 4*len(entries)
+	for _, e := range entries {
+		size += len(e.cells[c.cell])
+	}
+	b := make([]byte, 0, size)
+	_, oid := wireType(c)
+	for _, field := range []uint32{1, 1, oid, uint32(len(entries)), 1} { // Dimensions, nulls allowed, type, length, first index.
+		b = be.AppendUint32(b, field)
+	}
+	for _, e := range entries {
+		if cell := e.cells[c.cell]; cell == nil || nullIfDeleted && e.Delete {
+			b = be.AppendUint32(b, math.MaxUint32)
+		} else {
+			b = append(be.AppendUint32(b, uint32(len(cell))), cell...)
+		}
+	}
+	return b
+}
+
+// statements are those that write one table.
+type statements struct {
+	put, delete statement
+	load        statement // put, for the rows of a snapshot.
+	try         statement // Converts values, and stores nothing.
+	// A change's previous value is in the table if it is its key's first in the
+	// chunk, and otherwise in the chunk.
+	recordFirst, recordLater statement
+}
+
+func (d *Destination) statementsFor(t *table, partition client.Partition) statements {
+	rows, changes := t.rowColumns(), t.changeColumns()
+	own := slices.DeleteFunc(slices.Clone(changes), func(c column) bool { return c.previous != "" })
+	converted := slices.Concat(t.values, t.typed)
+	s := statements{
+		put: statement{fmt.Sprintf(`INSERT INTO %s (%s) SELECT * FROM %s ON CONFLICT (key) DO UPDATE SET %s`, t.rows, names(rows), input(rows),
+			list(rows[1:], func(c column) string { return quote(c.name) + " = excluded." + quote(c.name) })), rows},
+		delete: statement{fmt.Sprintf(`DELETE FROM %s WHERE key = ANY($1::%s[])`, t.rows, t.key.sqlType), []column{t.key}},
+		try:    statement{fmt.Sprintf(`SELECT count(c) FROM %s`, input(converted)), converted},
+		// The LIMIT keeps the planner from joining by a scan of the whole table.
+		recordFirst: statement{fmt.Sprintf(`INSERT INTO %s (%s) SELECT %s FROM %s LEFT JOIN LATERAL (SELECT * FROM %s WHERE key = c.key LIMIT 1) r ON true`,
+			t.changes, names(changes), list(changes, func(c column) string {
+				if c.previous != "" {
+					return "r." + quote(c.previous)
+				}
+				return "c." + quote(c.name)
+			}), input(own), t.rows), own},
+		recordLater: statement{fmt.Sprintf(`INSERT INTO %s (%s) SELECT * FROM %s`, t.changes, names(changes), input(changes)), changes},
+	}
+	s.load = s.put
+	if d.cfg.History && d.cfg.Period != 0 {
+		s.load.sql = d.summingSnapshot(t, partition, s.put.sql)
+	}
+	return s
+}
+
+// batch returns what applies a chunk to all tables, in one round trip and under a savepoint.
+func (w *writer) batch(chunk []entry) *pgconn.Batch {
 	var batch pgconn.Batch
-	queue := func(sql string, arrays ...[]byte) {
-		batch.ExecParams(d.sql(sql), arrays, nil, []int16{pgtype.BinaryFormatCode}[:min(1, len(arrays))], nil)
-	}
-	all := make([]*client.Change, len(chunk))
+	batch.ExecParams(`SAVEPOINT chunk`, nil, nil, nil, nil)
+	byTable := make([][]*entry, len(w.statements))
 	for i := range chunk {
-		all[i] = &chunk[i]
+		position := chunk[i].table.Position
+		byTable[position] = append(byTable[position], &chunk[i])
 	}
-	puts, deletes, replaced := lastVersions(all)
-	queue(`SAVEPOINT chunk`)
-	if len(deletes) > 0 {
-		queue(`DELETE FROM {rows} WHERE key = ANY($1::bytea[])`, columns(deletes)[1])
+	loading := chunk[0].Row && !chunk[0].replayed
+	for position, s := range w.statements {
+		v := sortVersions(byTable[position])
+		if loading {
+			s.load.queue(&batch, v.puts, nil)
+			continue
+		}
+		if w.d.cfg.History { // Before the rows are overwritten.
+			s.recordFirst.queue(&batch, v.first, nil)
+			s.recordLater.queue(&batch, v.later, v.replaced)
+		} else { // Whether a bad value is reported must not depend on where chunks end.
+			s.try.queue(&batch, v.replaced, nil)
+		}
+		s.delete.queue(&batch, v.deletes, nil)
+		s.put.queue(&batch, v.puts, nil)
 	}
-	if len(puts) > 0 {
-		queue(`INSERT INTO {rows} (ts, key, value) SELECT ts, key, {value} FROM `+unnest+`
-			ON CONFLICT (key) DO UPDATE SET value = excluded.value, ts = excluded.ts`, columns(puts)...)
-	}
-	if d.cfg.History && !chunk[0].Row {
-		queue(`INSERT INTO {changes} (ts, key, value) SELECT ts, key, {value} FROM `+unnest, columns(all)...)
-	} else if d.cfg.ValueType != "bytea" && len(replaced) > 0 {
-		// Whether a bad value is reported must not depend on where chunks end.
-		queue(`SELECT count({value}) FROM `+unnest, columns(replaced)...)
-	}
-	queue(`RELEASE chunk`)
+	batch.ExecParams(`RELEASE chunk`, nil, nil, nil, nil)
 	return &batch
 }
 
-// lastVersions separates each key's last change from those that it replaces.
-// One statement may not touch a row twice, and nobody could see the others.
-// Key order also makes the walk through the index short.
-func lastVersions(changes []*client.Change) (puts, deletes, replaced []*client.Change) {
-	sorted := slices.Clone(changes)
-	slices.SortFunc(sorted, func(a, b *client.Change) int { return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.TS, b.TS)) })
-	for i, c := range sorted {
-		switch {
-		case i+1 < len(sorted) && bytes.Equal(c.Key, sorted[i+1].Key):
-			replaced = append(replaced, c)
-		case c.Delete:
-			deletes = append(deletes, c)
-		default:
-			puts = append(puts, c)
-		}
-	}
-	return puts, deletes, replaced
+// versions are a chunk's changes of one table, by their place among their key's.
+type versions struct {
+	first, later  []*entry
+	replaced      []*entry // For each of later, the one before it.
+	puts, deletes []*entry // The last ones.
 }
 
-// columns encodes timestamps, keys and values as three arrays in PostgreSQL's
-// binary format. pgx can do that, but spent 3.5 µs a row on regrowing its buffer.
-func columns(changes []*client.Change) [][]byte {
-	be := binary.BigEndian
-	var keyBytes, valueBytes int
-	for _, c := range changes {
-		keyBytes, valueBytes = keyBytes+len(c.Key), valueBytes+len(c.Value)
-	}
-	array := func(oid uint32, dataBytes int) []byte {
-		b := make([]byte, 0, 20+4*len(changes)+dataBytes)
-		for _, field := range []uint32{1, 1, oid, uint32(len(changes)), 1} { // Dimensions, nulls allowed, type, length, first index.
-			b = be.AppendUint32(b, field)
-		}
-		return b
-	}
-	ts, keys, values := array(pgtype.Int8OID, 8*len(changes)), array(pgtype.ByteaOID, keyBytes), array(pgtype.ByteaOID, valueBytes)
-	for _, c := range changes {
-		ts = be.AppendUint64(be.AppendUint32(ts, 8), uint64(c.TS))
-		keys = append(be.AppendUint32(keys, uint32(len(c.Key))), c.Key...)
-		if c.Delete {
-			values = be.AppendUint32(values, math.MaxUint32) // NULL.
+// sortVersions separates each key's last change from those that it replaces.
+// One statement may not touch a row twice, and nobody could see the others.
+// Key order also makes the walk through the index short.
+func sortVersions(entries []*entry) versions {
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.TS, b.TS)) })
+	var v versions
+	for i, e := range entries {
+		if i > 0 && bytes.Equal(e.Key, entries[i-1].Key) {
+			v.later = append(v.later, e)
 		} else {
-			values = append(be.AppendUint32(values, uint32(len(c.Value))), c.Value...)
+			v.first = append(v.first, e)
+		}
+		switch {
+		case i+1 < len(entries) && bytes.Equal(e.Key, entries[i+1].Key):
+			v.replaced = append(v.replaced, e)
+		case e.Delete:
+			v.deletes = append(v.deletes, e)
+		default:
+			v.puts = append(v.puts, e)
 		}
 	}
-	return [][]byte{ts, keys, values}
+	return v
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -22,24 +21,32 @@ const (
 	maxChunkChanges = 20_000
 	maxChunkBytes   = 8 << 20
 
+	// cellOverheadBytes is the size of a slice, and most of a row with many small columns.
+	cellOverheadBytes = 24
+
 	closeTimeout = time.Second
 )
 
+type periodSums struct{ all, refused client.Sum }
+
 type writer struct {
-	d       *Destination
-	session sink.Session
-	conn    *pgx.Conn
-	stored  sink.Progress // What the progress row must still say for a commit to go through.
+	d          *Destination
+	session    sink.Session
+	conn       *pgx.Conn
+	statements []statements  // By their table's Position.
+	stored     sink.Progress // What the progress row must still say for a commit to go through.
 
-	chunk      []client.Change
+	encoder    encoder
+	chunk      []entry
 	chunkBytes int
-	sums       map[time.Time]client.Sum // Of the open transaction, by the period's start.
 
-	// While a chunk is being applied, conn, refused and err are its goroutine's.
+	// While a chunk is being applied, conn and err are its goroutine's.
 	applying sync.WaitGroup
 	cancel   context.CancelFunc
-	refused  map[time.Time]int
 	err      error
+
+	mu   sync.Mutex
+	sums map[time.Time]*periodSums // Of the open transaction, by the period's start.
 }
 
 func (w *writer) slot() []any {
@@ -48,12 +55,20 @@ func (w *writer) slot() []any {
 
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	for _, c := range changes {
-		if !c.Row && w.d.cfg.Period != 0 {
-			start := periodStart(c.TS, w.d.cfg.Period)
-			w.sums[start] = w.sums[start].Plus(c.Sum())
+		w.count(c, func(s *periodSums) { s.all = s.all.Plus(c.Sum()) })
+		ts := c.TS
+		if w.stored.Covers(c) {
+			ts = w.stored.Checkpoint + 1
 		}
-		w.chunk = append(w.chunk, c)
-		w.chunkBytes += len(c.Key) + len(c.Value)
+		e, misfit := w.encoder.encode(w.d.tables[w.d.set.Lookup(c.Key).Position], c, ts)
+		if misfit != nil {
+			if err := w.refuse(c, misfit); err != nil {
+				return err
+			}
+			continue
+		}
+		w.chunk = append(w.chunk, e)
+		w.chunkBytes += len(c.Key) + len(c.Value) + len(e.cells)*cellOverheadBytes
 		if len(w.chunk) >= maxChunkChanges || w.chunkBytes >= maxChunkBytes {
 			if err := w.flush(ctx); err != nil {
 				return err
@@ -63,7 +78,28 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	return nil
 }
 
+// count updates the sums of a change's period. A snapshot's row is in none, and
+// a replayed dead letter was counted when it first came.
+func (w *writer) count(c client.Change, update func(*periodSums)) {
+	if c.Row || w.d.cfg.Period == 0 || w.stored.Covers(c) {
+		return
+	}
+	start := periodStart(c.TS, w.d.cfg.Period)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.sums[start] == nil {
+		w.sums[start] = &periodSums{}
+	}
+	update(w.sums[start])
+}
+
+func (w *writer) refuse(c client.Change, reason error) error {
+	w.count(c, func(s *periodSums) { s.refused = s.refused.Plus(c.Sum()) })
+	return w.session.Refuse(c, reason)
+}
+
 // begin waits for the connection, and opens a transaction unless one is open.
+// Constraints wait for its end, where the tables are in a state that the store has had.
 func (w *writer) begin(ctx context.Context) error {
 	w.applying.Wait()
 	if w.cancel(); w.err != nil {
@@ -72,7 +108,7 @@ func (w *writer) begin(ctx context.Context) error {
 	if w.conn.PgConn().TxStatus() != 'I' {
 		return nil
 	}
-	_, err := w.conn.Exec(ctx, `BEGIN ISOLATION LEVEL READ COMMITTED`)
+	_, err := w.conn.Exec(ctx, `BEGIN ISOLATION LEVEL READ COMMITTED; SET CONSTRAINTS ALL DEFERRED; SET LOCAL jit = off`)
 	return err
 }
 
@@ -82,8 +118,8 @@ func (w *writer) flush(ctx context.Context) error {
 	if len(w.chunk) == 0 {
 		return nil
 	}
-	chunk, statements := w.chunk, w.d.statements(w.chunk)
-	w.chunk, w.chunkBytes = make([]client.Change, 0, len(chunk)), 0
+	chunk, statements := w.chunk, w.batch(w.chunk)
+	w.chunk, w.chunkBytes = make([]entry, 0, len(chunk)), 0
 	if err := w.begin(ctx); err != nil {
 		return classify(err)
 	}
@@ -95,20 +131,27 @@ func (w *writer) flush(ctx context.Context) error {
 // applyOrSplit halves a chunk that PostgreSQL refuses until the changes at
 // fault stand alone. So whatever it objects to, a value, a key too long for
 // the index or the user's own constraint, the key can be named.
-func (w *writer) applyOrSplit(ctx context.Context, changes []client.Change, statements *pgconn.Batch) error {
-	refusal := w.conn.PgConn().ExecBatch(ctx, statements).Close()
-	if !inClass(refusal, "22", "23", "54", "P0") { // Bad data, a constraint, a limit, a trigger.
-		return refusal
+func (w *writer) applyOrSplit(ctx context.Context, entries []entry, statements *pgconn.Batch) error {
+	err := w.conn.PgConn().ExecBatch(ctx, statements).Close()
+	refusal, refused := asRefusal(err)
+	if !refused {
+		return err
 	}
 	if _, err := w.conn.Exec(ctx, `ROLLBACK TO chunk; RELEASE chunk`); err != nil {
 		return err
 	}
-	if len(changes) == 1 {
-		w.refused[periodStart(changes[0].TS, w.d.cfg.Period)]++
-		return w.session.Refuse(changes[0], refusal)
+	// A constraint that was added since the start may be one that refuses valid
+	// changes. Setting those aside would leave the table wrong.
+	if inClass(refusal, "23503", "23505", "23P01") { // A foreign key, UNIQUE, EXCLUDE.
+		if err := w.checkConstraints(ctx); err != nil {
+			return err
+		}
 	}
-	for half := range slices.Chunk(changes, (len(changes)+1)/2) {
-		if err := w.applyOrSplit(ctx, half, w.d.statements(half)); err != nil {
+	if len(entries) == 1 {
+		return w.refuse(entries[0].Change, detailed{refusal})
+	}
+	for half := range slices.Chunk(entries, (len(entries)+1)/2) {
+		if err := w.applyOrSplit(ctx, half, w.batch(half)); err != nil {
 			return err
 		}
 	}
@@ -126,18 +169,21 @@ func (w *writer) commit(ctx context.Context, p sink.Progress) error {
 	if err := w.begin(ctx); err != nil {
 		return err
 	}
-	for start, sum := range w.sums {
+	if err := w.checkDeferred(ctx); err != nil {
+		return err
+	}
+	for start, sums := range w.sums {
 		_, err := w.conn.Exec(ctx, w.d.sql(`
-			INSERT INTO {sums} AS s VALUES ($1, $2, $3, $4, $5::text::numeric, $6)
-			ON CONFLICT (sink, period_start, partition) DO UPDATE SET count = s.count + excluded.count,
-				digest = (s.digest + excluded.digest) % 18446744073709551616, refused = s.refused + excluded.refused`),
-			w.session.Name, start, w.session.Partition.Index, sum.Count, strconv.FormatUint(sum.Digest, 10), w.refused[start])
+			INSERT INTO {sums} AS s VALUES ($1, $2, $3, $4, $5, $6, $7)
+			ON CONFLICT (sink, period_start, partition) DO UPDATE SET
+				count = s.count + excluded.count, digest = (s.digest + excluded.digest) % 18446744073709551616,
+				refused = s.refused + excluded.refused, refused_digest = (s.refused_digest + excluded.refused_digest) % 18446744073709551616`),
+			w.session.Name, start, w.session.Partition.Index, sums.all.Count, sums.all.Digest, sums.refused.Count, sums.refused.Digest)
 		if err != nil {
 			return err
 		}
 	}
 	clear(w.sums)
-	clear(w.refused)
 	next, _ := json.Marshal(p)
 	previous, _ := json.Marshal(w.stored)
 	var checkpoint *int64

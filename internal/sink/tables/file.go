@@ -28,7 +28,7 @@ var (
 	// reserved are the columns that sinks add by themselves.
 	reserved = []string{
 		"key", "key_bytes", "key_base64", "value", "value_bytes", "value_base64", "value_text", "before",
-		"ts", "time", "committed_at", "op", "deleted", "misfit", "rangefeed",
+		"ts", "time", "committed_at", "op", "deleted", "misfit", "replayed", "rangefeed",
 	}
 
 	definition = regexp.MustCompile(`^(\w+(?:\([^)]*\))?)(\s+not null)?(?:\s+from\s+(.+?))?(\s+not null)?$`)
