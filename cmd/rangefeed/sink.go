@@ -57,6 +57,7 @@ func sinkVerb(cmd *cobra.Command, interval time.Duration, open func(*tables.Set)
 	f.BoolVar(&cfg.Snapshot, "snapshot", false, "load a new destination with every key first (default true, unless --from is given)")
 	f.DurationVar(&cfg.Interval, "interval", interval, "the time between commits")
 	f.StringVar(&cfg.DeadLetter, "dead-letter", "", "append what the destination refuses to this `FILE`, rather than stop")
+	f.BoolVar(&cfg.Replay, "replay", false, "first offer the changes in the dead-letter file to the destination again")
 	metrics := f.String("metrics-listen", "", "`HOST:PORT` to serve /metrics on")
 	require(cmd, "name")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -65,21 +65,27 @@ func newSinkOpenSearch() *cobra.Command {
 		Long: `Write each key as a document as soon as it is committed. A replay never moves
 a document back, and never revives a deleted one.`,
 		Example: `  rangefeed sink opensearch --name search --url http://localhost:9200 \
-      --index loads --prefix load/ --dead-letter refused.ndjson`,
+      --index loads --prefix load/ --dead-letter refused.ndjson
+  rangefeed sink opensearch --name search --url http://localhost:9200 --tables tables.yaml`,
 	}
 	var cfg opensearch.Config
 	f := cmd.Flags()
 	f.StringVar(&cfg.URL, "url", "", "the cluster's `URL`, with user and password if it needs them (required)")
-	f.StringVar(&cfg.Index, "index", "", "`NAME` to search: an alias of NAME-storage, created if missing (required)")
+	f.StringVar(&cfg.Index, "index", "", "`NAME` to search: an alias of NAME-storage, created if missing (required without --tables)")
 	f.BoolVar(&cfg.Text, "text", false, "index values as strings, rather than as JSON")
 	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust, in place of the system's")
-	require(cmd, "url", "index")
-	return sinkVerb(cmd, time.Second, func(*tables.Set) (_ sink.Destination, err error) {
+	require(cmd, "url")
+	sinkVerb(cmd, time.Second, func(file *tables.Set) (_ sink.Destination, err error) {
 		if cfg.TLS, err = trusting(*ca); err != nil {
 			return nil, err
 		}
+		cfg.Tables = file
 		return opensearch.New(cfg)
 	})
+	cmd.MarkFlagsOneRequired("index", "tables")
+	cmd.MarkFlagsMutuallyExclusive("index", "tables")
+	cmd.MarkFlagsMutuallyExclusive("text", "tables")
+	return cmd
 }
 
 func newSinkParquet() *cobra.Command {

@@ -51,6 +51,14 @@ func (r *runner) copy(ctx context.Context) error {
 		return err
 	}
 	r.noteStored(p)
+	if r.deadLetters != nil {
+		if p, err = r.replay(ctx, w, p); err != nil {
+			return err
+		}
+		if err := r.deadLetters.noteResumed(r.cfg.Consumer(), p); err != nil {
+			return Fatal(fmt.Errorf("write to the dead-letter file: %w", err))
+		}
+	}
 	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
 	if r.cfg.Until != nil && *r.cfg.Until <= p.Checkpoint && !p.Loading {
 		return nil

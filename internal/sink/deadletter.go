@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,8 +15,12 @@ import (
 // synced before any progress that passes them is stored, so a change is listed
 // at least once. After a crash it may be listed again.
 type deadLetters struct {
+	path string
+
 	mu   sync.Mutex
 	file *os.File
+	// notedBytes is the file's size after the last noteResumed.
+	notedBytes int64
 }
 
 func openDeadLetters(path string) (*deadLetters, error) {
@@ -30,7 +35,7 @@ func openDeadLetters(path string) (*deadLetters, error) {
 		_ = file.Close()
 		return nil, fmt.Errorf("open the dead-letter file: %w", err)
 	}
-	return &deadLetters{file: file}, nil
+	return &deadLetters{path: path, file: file}, nil
 }
 
 // endLastLine keeps a line that a crash tore from spoiling the next one.
@@ -49,15 +54,97 @@ func endLastLine(file *os.File) error {
 // add appends a change and syncs it. Refusals are rare enough to afford that,
 // and a Writer may then commit as soon as Refuse has returned.
 func (d *deadLetters) add(c client.Change, reason error) error {
-	line := AppendChange([]byte{'{'}, c)
-	line = ndjson.AppendField(append(line, ','), "reason", []byte(reason.Error()))
+	text := AppendChange([]byte{'{'}, c)
+	text = ndjson.AppendField(append(text, ','), "reason", []byte(reason.Error()))
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, err := d.file.Write(append(line, '}', '\n')); err != nil {
+	return d.appendLine(append(text, '}'))
+}
+
+func (d *deadLetters) appendLine(text []byte) error {
+	if _, err := d.file.Write(append(text, '\n')); err != nil {
 		return err
 	}
 	return d.file.Sync()
 }
+
+const resumedType = "resumed"
+
+// A line is a letter, or a note of where the sink resumed.
+type line struct {
+	Type string `json:"type"`
+
+	TS          client.Timestamp `json:"ts,omitzero"`
+	Op          string           `json:"op,omitzero"`
+	Key         *string          `json:"key,omitzero"`
+	KeyBase64   []byte           `json:"key_base64,omitzero"`
+	Value       *string          `json:"value,omitzero"`
+	ValueBase64 []byte           `json:"value_base64,omitzero"`
+
+	Sink          string           `json:"sink,omitzero"`
+	Copy          string           `json:"copy,omitzero"`
+	Checkpoint    client.Timestamp `json:"checkpoint,omitzero"`
+	Loading       bool             `json:"loading,omitzero"`
+	LoadedThrough []byte           `json:"loaded_through,omitzero"`
+}
+
+func (l line) valid() bool {
+	hasKey, hasValue := l.Key != nil || l.KeyBase64 != nil, l.Value != nil || l.ValueBase64 != nil
+	isChange := l.Type == "change" && l.TS != 0 && (l.Op == "put" && hasValue || l.Op == "delete" && !hasValue)
+	return l.Type == resumedType || hasKey && (isChange || l.Type == "row" && hasValue)
+}
+
+// change returns a letter's change. A row has the timestamp of the sink's snapshot.
+func (l line) change(snapshot client.Timestamp) client.Change {
+	c := client.Change{TS: l.TS, Key: l.KeyBase64, Value: l.ValueBase64, Delete: l.Op == "delete", Row: l.Type == "row"}
+	if l.Key != nil {
+		c.Key = []byte(*l.Key)
+	}
+	if l.Value != nil {
+		c.Value = []byte(*l.Value)
+	}
+	if c.Row {
+		c.TS = snapshot
+	}
+	return c
+}
+
+// noteResumed records that the feed is about to bring again what p has not
+// passed. If the destination takes such a change this time, its earlier letter
+// must not be replayed. It writes nothing unless there may be such a letter.
+// The note names the copy, which also keeps any two files from having one hash.
+func (d *deadLetters) noteResumed(sink string, p Progress) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	info, err := d.file.Stat()
+	if err != nil || info.Size() == d.notedBytes {
+		return err
+	}
+	text, _ := json.Marshal(line{Type: resumedType, Sink: sink, Copy: p.Owner, Checkpoint: p.Checkpoint, Loading: p.Loading, LoadedThrough: p.LoadedThrough})
+	d.notedBytes = info.Size() + int64(len(text)) + 1
+	return d.appendLine(text)
+}
+
+// moveTo ends the file with a note, renames it, and begins an empty one in its place.
+func (d *deadLetters) moveTo(path, sink string, p Progress) error {
+	if err := d.noteResumed(sink, p); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := os.Rename(d.path, path); err != nil {
+		return err
+	}
+	fresh, err := openDeadLetters(d.path)
+	if err != nil {
+		return err
+	}
+	_ = d.file.Close() // Every line is synced.
+	d.file, d.notedBytes = fresh.file, 0
+	return nil
+}
+
+func (d *deadLetters) close() { _ = d.file.Close() }
 
 // SyncDir makes the names in a directory durable.
 func SyncDir(path string) error {

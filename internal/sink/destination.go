@@ -56,7 +56,8 @@ type Writer interface {
 	// end inside a transaction. It must not hold on to more than a bounded
 	// amount of them: it passes them on, and blocks while the destination is slow.
 	// It may keep keys and values, but not the slice. A Commit separates the
-	// last row from the first change.
+	// last row from the first change. Replayed dead letters, which the stored
+	// progress already Covers, have a Commit of their own, with the same checkpoint.
 	Write(ctx context.Context, changes []client.Change) error
 
 	// Commit makes all that was written durable and stores p, unless another
@@ -125,6 +126,9 @@ type Progress struct {
 	// key LoadedThrough, inclusive.
 	Loading       bool   `json:"loading,omitempty"`
 	LoadedThrough []byte `json:"loaded_through,omitempty"`
+
+	// Replayed is the hash of the last dead-letter file that was replayed.
+	Replayed string `json:"replayed,omitempty"`
 }
 
 // Covers reports whether the progress has passed a change. If a Writer is given

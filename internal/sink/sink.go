@@ -65,6 +65,8 @@ type Config struct {
 	Interval time.Duration
 	// DeadLetter is the file that takes refused changes. Without it they end the sink.
 	DeadLetter string
+	// Replay offers that file's changes to the destination again, at the start.
+	Replay bool
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // May be nil.
@@ -82,6 +84,8 @@ func (cfg Config) Check() error {
 		return errors.New("until lies below from")
 	case cfg.Tables != nil && len(cfg.Keys.AllPrefixes())+len(cfg.Keys.Start)+len(cfg.Keys.End) > 0:
 		return errors.New("the tables file selects the keys, so give no prefix, start or end with it")
+	case cfg.Replay && cfg.DeadLetter == "":
+		return errors.New("a replay needs the dead-letter file")
 	case cfg.Interval < 0:
 		return errors.New("the interval is negative")
 	}
@@ -126,12 +130,13 @@ type runner struct {
 	metrics     *metrics
 	reporter    *reporter
 
-	owner    string // Names this copy.
-	settings string
-	columns  tables.Definitions
-	claimed  bool // Whether this copy has ever been the owner.
-	pause    time.Duration
-	stored   atomic.Pointer[Progress]
+	owner        string // Names this copy.
+	settings     string
+	columns      tables.Definitions
+	claimed      bool // Whether this copy has ever been the owner.
+	pause        time.Duration
+	replayWanted bool // Whether Config.Replay is still to be done.
+	stored       atomic.Pointer[Progress]
 }
 
 func run(ctx context.Context, feed Feed, read func(context.Context, client.Options) (reader, error), d Destination, cfg Config) (err error) {
@@ -147,7 +152,7 @@ func run(ctx context.Context, feed Feed, read func(context.Context, client.Optio
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	r := &runner{
 		cfg: cfg, feed: feed, read: read, destination: d, metrics: newMetrics(cfg.Metrics), owner: rand.Text(),
-		settings: describeKeys(cfg.Keys) + " " + d.Needs().Settings,
+		settings: describeKeys(cfg.Keys) + " " + d.Needs().Settings, replayWanted: cfg.Replay,
 	}
 	if cfg.Tables != nil {
 		r.settings, r.columns = r.settings+" tables="+cfg.Tables.Settings(), cfg.Tables.Definitions()
@@ -159,7 +164,7 @@ func run(ctx context.Context, feed Feed, read func(context.Context, client.Optio
 		if r.deadLetters, err = openDeadLetters(cfg.DeadLetter); err != nil {
 			return err
 		}
-		defer r.deadLetters.file.Close()
+		defer r.deadLetters.close()
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	finished := make(chan struct{})

@@ -3,20 +3,22 @@ package opensearch
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"strconv"
 	"unicode/utf8"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/ndjson"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 const (
 	maxIDBytes = 512
 	// reservedPrefix begins every id that is not simply a key.
 	reservedPrefix = "~"
+	progressPrefix = reservedPrefix + "progress:"
 )
 
 // DocumentID returns the key itself where OpenSearch allows that, and
@@ -29,26 +31,105 @@ func DocumentID(key []byte) []byte {
 	return hex.AppendEncode([]byte(reservedPrefix), hash[:])
 }
 
-// appendAction appends a change's two lines of a bulk request. If the value
-// cannot be a document it returns dst as it was, and the reason.
-func appendAction(dst []byte, c client.Change, text bool) ([]byte, error) {
-	out := ndjson.AppendField(append(dst, `{"index":{`...), "_id", DocumentID(c.Key))
-	out = strconv.AppendUint(append(out, `,"version_type":"external","version":`...), uint64(c.TS), 10)
-	out = ndjson.AppendField(append(out, "}}\n{"...), "key", c.Key)
-	out = strconv.AppendUint(append(out, `,"ts":"`...), uint64(c.TS), 10)
-	switch {
-	case c.Delete:
-		out = append(out, `","deleted":true`...)
-	case text:
-		out = ndjson.AppendField(append(out, `","deleted":false,`...), "value", c.Value)
-	default:
-		// Checked here, and put on one line, because a value that broke the
-		// request's framing could write any document.
-		buf := bytes.NewBuffer(append(out, `","deleted":false,"value":`...))
-		if err := json.Compact(buf, c.Value); err != nil {
-			return dst, fmt.Errorf("the value is not JSON: %w", err)
-		}
-		out = buf.Bytes()
+// An encoder turns changes into the lines of a bulk request.
+type encoder struct {
+	set *tables.Set
+	// overwrite lets a write replace a document of the same version, which may
+	// have been written before the tables file had a column.
+	overwrite bool
+	// anyText is Config.Text, under which a value that is not UTF-8 goes in base64.
+	anyText bool
+	row     []tables.Value
+}
+
+// appendAction appends a change's two lines. If the change does not fit its
+// table it returns dst as it was, and the reason.
+func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
+	t := e.set.Lookup(c.Key)
+	// This also checks that a value is JSON. One that broke the request's
+	// framing could write any document.
+	var misfit error
+	e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
+	if misfit != nil && !e.anyText {
+		return dst, misfit
 	}
-	return append(out, "}\n"...), nil
+	return e.appendRow(dst, t, c), nil
+}
+
+// appendRow appends the lines of a change whose columns are in e.row.
+func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change) []byte {
+	dst = append(dst, `{"index":{`...)
+	if len(e.set.Tables) > 1 {
+		dst = append(ndjson.AppendField(dst, "_index", []byte(t.Index+StorageSuffix)), ',')
+	}
+	dst = append(ndjson.AppendField(dst, "_id", DocumentID(c.Key)), `,"version_type":"external`...)
+	if e.overwrite {
+		dst = append(dst, "_gte"...)
+	}
+	dst = append(strconv.AppendUint(append(dst, `","version":`...), uint64(c.TS), 10), "}}\n{"...)
+	if t.Key == tables.Bytes {
+		dst = appendBase64(dst, "key_base64", c.Key)
+	} else {
+		dst = ndjson.AppendField(dst, "key", c.Key)
+	}
+	dst = strconv.AppendUint(append(dst, `,"ts":"`...), uint64(c.TS), 10)
+	dst = strconv.AppendBool(append(dst, `","deleted":`...), c.Delete)
+	if !c.Delete {
+		dst = appendValue(append(dst, ','), t.Value, c.Value)
+	}
+	for i, column := range t.Columns {
+		if !e.row[i].Null {
+			dst = append(append(append(dst, `,"`...), column.Name...), `":`...)
+			dst = column.Type.AppendJSON(dst, e.row[i])
+		}
+	}
+	return append(dst, "}\n"...)
+}
+
+func appendValue(dst []byte, format tables.Format, value []byte) []byte {
+	// A field has one type in an index, so among mixed values only objects go under "value".
+	isObject := format == tables.Any && tables.IsJSON(value) && bytes.TrimSpace(value)[0] == '{'
+	switch {
+	case format == tables.JSON || isObject:
+		return tables.AppendOneLine(append(dst, `"value":`...), value)
+	case format == tables.Bytes || !utf8.Valid(value):
+		return appendBase64(dst, "value_base64", value)
+	case format == tables.Any:
+		return ndjson.AppendField(dst, "value_text", value)
+	}
+	return ndjson.AppendField(dst, "value", value)
+}
+
+func appendBase64(dst []byte, name string, b []byte) []byte {
+	dst = append(append(append(dst, '"'), name...), `":"`...)
+	return append(base64.StdEncoding.AppendEncode(dst, b), '"')
+}
+
+// A document is what the sink reads back from an index.
+type document struct {
+	Key         *string          `json:"key"`
+	KeyBase64   []byte           `json:"key_base64"`
+	TS          client.Timestamp `json:"ts"`
+	Deleted     bool             `json:"deleted"`
+	Value       json.RawMessage  `json:"value"`
+	ValueText   *string          `json:"value_text"`
+	ValueBase64 []byte           `json:"value_base64"`
+}
+
+// change is the inverse of appendRow, but for the line breaks in a value.
+func (d document) change(format tables.Format) client.Change {
+	c := client.Change{TS: d.TS, Key: d.KeyBase64, Value: d.ValueBase64, Delete: d.Deleted}
+	if d.Key != nil {
+		c.Key = []byte(*d.Key)
+	}
+	if format == tables.Text {
+		_ = json.Unmarshal(d.Value, &d.ValueText) // There is none if the value is in base64.
+	}
+	switch {
+	case d.ValueText != nil:
+		c.Value = []byte(*d.ValueText)
+	case d.Value != nil:
+		c.Value = d.Value
+	}
+	return c
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 func FuzzNoChangeBreaksOutOfItsTwoLines(f *testing.F) {
@@ -15,8 +16,9 @@ func FuzzNoChangeBreaksOutOfItsTwoLines(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, 600), []byte("\xff\n"), true)
 	f.Fuzz(func(t *testing.T, key, value []byte, text bool) {
 		const earlier = "earlier\n"
-		body, err := appendAction([]byte(earlier), client.Change{TS: 7, Key: key, Value: value}, text)
-		if (err == nil) != (text || json.Valid(value)) || err != nil && string(body) != earlier {
+		d, _ := New(Config{URL: "http://localhost", Index: "loads", Text: text})
+		body, err := (&encoder{set: d.set, anyText: text}).appendAction([]byte(earlier), client.Change{TS: 7, Key: key, Value: value})
+		if (err == nil) != (text || tables.IsJSON(value)) || err == nil && !text && !json.Valid(value) || err != nil && string(body) != earlier {
 			t.Fatalf("%v, with %q", err, body)
 		}
 		if err != nil {

@@ -1,4 +1,4 @@
-// Package opensearch keeps an OpenSearch index equal to the store.
+// Package opensearch keeps OpenSearch indexes equal to the store.
 //
 // Each key is a document whose external version is its commit timestamp, so
 // writes may be repeated and reordered freely: an older one is turned away. A
@@ -20,10 +20,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 const (
@@ -35,16 +37,21 @@ const (
 
 // Config says where and how to write.
 type Config struct {
-	URL   string      // With the user and password, if any.
-	Index string      // The alias that readers search.
-	Text  bool        // Index values as strings, rather than as JSON.
-	TLS   *tls.Config // Nil trusts the system's authorities.
+	URL string      // With the user and password, if any.
+	TLS *tls.Config // Nil trusts the system's authorities.
+
+	// Tables is the tables file. Without one, all keys go to Index.
+	Tables *tables.Set
+	Index  string // The alias that readers search.
+	Text   bool   // Index values as strings, rather than as JSON.
 }
 
-// A Destination is an index and its alias.
+// A Destination is an index and its alias for each table.
 type Destination struct {
 	cfg  Config
-	base string // The URL of the index.
+	set  *tables.Set
+	home *tables.Table // The one whose index keeps the progress.
+	base string        // The URL of the cluster.
 	http *http.Client
 }
 
@@ -54,17 +61,40 @@ func New(cfg Config) (*Destination, error) {
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("the URL must look like http://HOST:9200")
 	}
-	if cfg.Index == "" || strings.ContainsAny(cfg.Index, `/\*?"<>|,#: `) {
-		return nil, fmt.Errorf("%q cannot name an index", cfg.Index)
+	set := cfg.Tables
+	switch {
+	case set != nil:
+	case cfg.Text:
+		set = tables.Default(cfg.Index, tables.Any, tables.Text)
+	default:
+		set = tables.Default(cfg.Index, tables.Any, tables.JSON)
 	}
+	for _, t := range set.Tables {
+		if t.Index == "" || strings.ContainsAny(t.Index, `/\*?"<>|,#: `) {
+			return nil, fmt.Errorf("%q cannot name an index", t.Index)
+		}
+	}
+	home := slices.MinFunc(set.Tables, func(a, b *tables.Table) int { return bytes.Compare(a.Prefix, b.Prefix) })
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, MaxIdleConnsPerHost: maxBulksInFlight + 1}
-	return &Destination{cfg, u.JoinPath(cfg.Index + StorageSuffix).String(), &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+	return &Destination{cfg, set, home, strings.TrimSuffix(u.String(), "/"), &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
 }
+
+// storage returns the path of the index behind a table's alias.
+func storage(t *tables.Table) string { return "/" + url.PathEscape(t.Index+StorageSuffix) }
 
 // Needs implements sink.Destination. In key order, search stays fresh while
 // some other range holds the checkpoint back.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{KeyOrder: true, Settings: fmt.Sprintf("text=%t", d.cfg.Text)}
+	settings := fmt.Sprintf("text=%t", d.cfg.Text)
+	if d.cfg.Tables != nil {
+		var places []string
+		for _, t := range d.set.Tables {
+			places = append(places, t.Name+":"+t.Index)
+		}
+		slices.Sort(places)
+		settings = "into=" + strings.Join(places, ",")
+	}
+	return sink.Needs{KeyOrder: true, Settings: settings}
 }
 
 // A revision is OpenSearch's token for compare-and-set.
@@ -73,7 +103,7 @@ type revision struct {
 	Term  int64 `json:"_primary_term"` // Zero if there is no document.
 }
 
-// progressDocument lives in the index that it describes, so that deleting or
+// progressDocument lives in an index that it describes, so that deleting or
 // restoring the index takes the progress along.
 type progressDocument struct {
 	Progress sink.Progress `json:"rangefeed"`
@@ -81,49 +111,46 @@ type progressDocument struct {
 
 // Open implements sink.Destination.
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
-	if err := d.createIndex(ctx); err != nil {
+	stored, at, err := d.readProgress(ctx, s)
+	if err != nil {
 		return nil, sink.Progress{}, err
 	}
-	path := "/_doc/" + url.PathEscape(reservedPrefix+"progress:"+s.Slot())
+	if err := s.Admit(stored); err != nil {
+		return nil, sink.Progress{}, err
+	}
+	for _, t := range d.set.Tables {
+		if stored.Version == 0 {
+			err = d.setUp(ctx, s, t)
+		} else {
+			err = d.checkIndex(ctx, t, stored)
+		}
+		if err != nil {
+			return nil, sink.Progress{}, err
+		}
+	}
+	return newWriter(ctx, d, s, at), stored, nil
+}
+
+func progressID(s sink.Session) string { return progressPrefix + s.Slot() }
+
+func (d *Destination) progressPath(s sink.Session) string {
+	return storage(d.home) + "/_doc/" + url.PathEscape(progressID(s))
+}
+
+func (d *Destination) readProgress(ctx context.Context, s sink.Session) (sink.Progress, revision, error) {
 	var found struct {
 		revision
 		Source progressDocument `json:"_source"`
 	}
 	// A replica may be behind, and would fail the compare-and-set.
-	if err := d.call(ctx, http.MethodGet, path+"?preference=_primary", nil, &found); err != nil && status(err) != http.StatusNotFound {
-		return nil, sink.Progress{}, err
+	err := d.call(ctx, http.MethodGet, d.progressPath(s)+"?preference=_primary", nil, &found)
+	if status(err) == http.StatusNotFound {
+		err = nil
 	}
-	if err := s.Admit(found.Source.Progress); err != nil {
-		return nil, sink.Progress{}, err
-	}
-	return newWriter(ctx, d, s, path, found.revision), found.Source.Progress, nil
+	return found.Source.Progress, found.revision, err
 }
 
-// createIndex leaves the mapping of values to OpenSearch, or to the user's
-// index template.
-func (d *Destination) createIndex(ctx context.Context) error {
-	if err := d.call(ctx, http.MethodGet, "/_alias/"+d.cfg.Index, nil, nil); status(err) != http.StatusNotFound {
-		return err
-	}
-	body := fmt.Appendf(nil, `{
-		"aliases": {%q: {"filter": {"term": {"deleted": false}}}},
-		"mappings": {"properties": {
-			"key":          {"type": "keyword"},
-			"key_base64":   {"type": "keyword"},
-			"value_base64": {"type": "binary"},
-			"ts":           {"type": "long"},
-			"deleted":      {"type": "boolean"},
-			"rangefeed":    {"type": "object", "enabled": false}}}}`, d.cfg.Index)
-	err := d.call(ctx, http.MethodPut, "", body, nil)
-	if status(err) != http.StatusBadRequest {
-		return err
-	}
-	// Another partition may have been quicker. An index without the alias is not this sink's.
-	if again := d.call(ctx, http.MethodGet, "/_alias/"+d.cfg.Index, nil, nil); status(again) != http.StatusNotFound {
-		return again
-	}
-	return sink.Fatal(fmt.Errorf("create the index %s%s with the alias %[1]s; choose a name that is free: %[3]w", d.cfg.Index, StorageSuffix, err))
-}
+var errAnswerTooLarge = fmt.Errorf("OpenSearch's answer has over %d bytes", maxResponseBytes)
 
 type statusError struct {
 	status int
@@ -141,7 +168,7 @@ func status(err error) int {
 	return 0
 }
 
-// call makes a request under the index, and decodes the answer into out unless that is nil.
+// call makes a request, and decodes the answer into out unless that is nil.
 func (d *Destination) call(ctx context.Context, method, path string, body []byte, out any) error {
 	req, err := http.NewRequestWithContext(ctx, method, d.base+path, bytes.NewReader(body))
 	if err != nil {
@@ -163,6 +190,8 @@ func (d *Destination) call(ctx context.Context, method, path string, body []byte
 		return &statusError{resp.StatusCode, answer}
 	case out == nil:
 		return nil
+	case len(answer) == maxResponseBytes:
+		return errAnswerTooLarge
 	}
 	return json.Unmarshal(answer, out)
 }

@@ -27,27 +27,40 @@ const (
 type bulk struct {
 	body    []byte
 	changes []client.Change
+	starts  []int // Of each change's lines in body.
+}
+
+// add notes a change, given the body with its lines appended.
+func (b *bulk) add(c client.Change, body []byte) {
+	b.changes, b.starts, b.body = append(b.changes, c), append(b.starts, len(b.body)), body
+}
+
+func (b *bulk) lines(i int) []byte {
+	if i+1 == len(b.starts) {
+		return b.body[b.starts[i]:]
+	}
+	return b.body[b.starts[i]:b.starts[i+1]]
 }
 
 // A writer sends whatever has gathered as soon as a sender is free, so a bulk
 // is one change when idle and full under load. It never waits for a checkpoint.
 type writer struct {
-	d            *Destination
-	session      sink.Session
-	progressPath string
-	revision     revision
-	stop         context.CancelFunc
-	senders      sync.WaitGroup
+	d        *Destination
+	session  sink.Session
+	revision revision
+	stop     context.CancelFunc
+	senders  sync.WaitGroup
 
 	mu       sync.Mutex
 	changed  *sync.Cond // Of any field below.
+	encoder  encoder
 	waiting  bulk
 	inFlight int
 	err      error
 }
 
-func newWriter(ctx context.Context, d *Destination, s sink.Session, progressPath string, r revision) *writer {
-	w := &writer{d: d, session: s, progressPath: progressPath, revision: r}
+func newWriter(ctx context.Context, d *Destination, s sink.Session, r revision) *writer {
+	w := &writer{d: d, session: s, revision: r, encoder: encoder{set: d.set, anyText: d.cfg.Text}}
 	w.changed = sync.NewCond(&w.mu)
 	ctx, w.stop = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { w.finish(0, ctx.Err()) })
@@ -62,6 +75,11 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progressPath
 }
 
 func (w *writer) Write(_ context.Context, changes []client.Change) error {
+	return w.enqueue(changes, (*encoder).appendAction)
+}
+
+// enqueue hands changes to the senders. It refuses those for which encode returns an error.
+func (w *writer) enqueue(changes []client.Change, encode func(*encoder, []byte, client.Change) ([]byte, error)) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
@@ -73,11 +91,14 @@ func (w *writer) Write(_ context.Context, changes []client.Change) error {
 		if w.err != nil {
 			return w.err
 		}
-		var refusal error
-		if w.waiting.body, refusal = appendAction(w.waiting.body, c, w.d.cfg.Text); refusal == nil {
-			w.waiting.changes = append(w.waiting.changes, c)
-		} else if err := w.session.Refuse(c, refusal); err != nil {
-			return err
+		body, refusal := encode(&w.encoder, w.waiting.body, c)
+		if len(body) > len(w.waiting.body) {
+			w.waiting.add(c, body)
+		}
+		if refusal != nil {
+			if err := w.session.Refuse(c, refusal); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -112,13 +133,10 @@ func (w *writer) finish(bulks int, err error) {
 func (w *writer) send(ctx context.Context, b bulk) error {
 	for try := range maxBulkTries {
 		busy, err := w.sendOnce(ctx, b)
-		if err != nil || len(busy) == 0 {
+		if err != nil || len(busy.changes) == 0 {
 			return err
 		}
-		b = bulk{changes: busy}
-		for _, c := range busy {
-			b.body, _ = appendAction(b.body, c, w.d.cfg.Text) // It passed before.
-		}
+		b = busy
 		select {
 		case <-time.After(firstPause << try):
 		case <-ctx.Done():
@@ -128,7 +146,7 @@ func (w *writer) send(ctx context.Context, b bulk) error {
 	return errors.New("OpenSearch keeps answering that it is too busy or out of disk")
 }
 
-func (w *writer) sendOnce(ctx context.Context, b bulk) (busy []client.Change, err error) {
+func (w *writer) sendOnce(ctx context.Context, b bulk) (busy bulk, err error) {
 	var answer struct {
 		Items []struct {
 			Index struct {
@@ -137,30 +155,30 @@ func (w *writer) sendOnce(ctx context.Context, b bulk) (busy []client.Change, er
 			}
 		}
 	}
-	err = w.d.call(ctx, http.MethodPost, "/_bulk?filter_path=items.*.status,items.*.error", b.body, &answer)
+	err = w.d.call(ctx, http.MethodPost, storage(w.d.home)+"/_bulk?filter_path=items.*.status,items.*.error", b.body, &answer)
 	switch {
 	case status(err) == http.StatusTooManyRequests:
-		return b.changes, nil
+		return b, nil
 	case err != nil:
-		return nil, err
+		return bulk{}, err
 	case len(answer.Items) != len(b.changes):
-		return nil, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Items), len(b.changes))
+		return bulk{}, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Items), len(b.changes))
 	}
 	for i, item := range answer.Items {
 		switch item.Index.Status {
 		case http.StatusOK, http.StatusCreated:
 		case http.StatusConflict: // The index has this version, or a later one.
 		case http.StatusTooManyRequests:
-			busy = append(busy, b.changes[i])
+			busy.add(b.changes[i], append(busy.body, b.lines(i)...))
 		case http.StatusBadRequest:
 			if isAboutIndex(item.Index.Error) {
-				return nil, &statusError{item.Index.Status, item.Index.Error}
+				return bulk{}, &statusError{item.Index.Status, item.Index.Error}
 			}
 			if err := w.session.Refuse(b.changes[i], &statusError{item.Index.Status, item.Index.Error}); err != nil {
-				return nil, err
+				return bulk{}, err
 			}
 		default:
-			return nil, &statusError{item.Index.Status, item.Index.Error}
+			return bulk{}, &statusError{item.Index.Status, item.Index.Error}
 		}
 	}
 	return busy, nil
@@ -182,12 +200,21 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err != nil {
 		return err
 	}
+	// A write to a deleted index makes a new one, without the alias and the older
+	// documents. Only the index that has the progress would be missed by itself.
+	for _, t := range w.d.set.Tables {
+		if t != w.d.home {
+			if err := w.d.findAlias(ctx, t); err != nil {
+				return err
+			}
+		}
+	}
 	condition := "?op_type=create"
 	if w.revision.Term != 0 {
 		condition = fmt.Sprintf("?if_seq_no=%d&if_primary_term=%d", w.revision.SeqNo, w.revision.Term)
 	}
 	body, _ := json.Marshal(progressDocument{p})
-	return w.d.call(ctx, http.MethodPut, w.progressPath+condition, body, &w.revision)
+	return w.d.call(ctx, http.MethodPut, w.d.progressPath(w.session)+condition, body, &w.revision)
 }
 
 func (w *writer) Close() {
