@@ -61,7 +61,7 @@ func anyKey(t *testing.T, s system) {
 	var changes []client.Change
 	want := map[string]string{}
 	for i, key := range []string{
-		"\x00", "\xff\xfe", "a\"b\\c\nd", "é/ü ?#%", "~progress:byhand.0", "progress", "..", strings.Repeat("long", 1024),
+		"\x00", `\x00`, "\xff\xfe", "a\"b\\c\nd", "é/ü ?#%", "~progress:byhand.0", "progress", "..", strings.Repeat("long", 1024),
 	} {
 		value := fmt.Sprintf(`{"n":%d,"text":"\"é\\"}`, i)
 		changes, want[key] = append(changes, put(10, key, value)), value

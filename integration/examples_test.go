@@ -31,14 +31,17 @@ func TestExamples(t *testing.T) {
 	}
 
 	t.Run("billing", func(t *testing.T) {
-		write(t, "invoice/early", `{"carrier":"acme","cents":1}`)
+		write(t, "invoice/early", `{"carrier":"acme","amount":0.01}`)
+		write(t, "invoice/cancelled", `{"carrier":"bolt","amount":40}`)
 		begin := boundary(t)
-		write(t, "invoice/1", `{"carrier":"acme","cents":12500}`)
-		write(t, "invoice/2", `{"carrier":"acme","cents":50}`)
+		write(t, "invoice/1", `{"carrier":"acme","amount":100}`)
+		write(t, "invoice/1", `{"carrier":"acme","amount":125.00}`)
+		write(t, "invoice/cancelled", "")
+		write(t, "invoice/2", `{"carrier":"acme","amount":0.5}`)
 		end := boundary(t)
-		write(t, "invoice/late", `{"carrier":"acme","cents":2}`)
+		write(t, "invoice/late", `{"carrier":"acme","amount":0.02}`)
 		cmd := exec.Command(filepath.Join(bin, "billing"), "-capture", capture, "-start", begin.Format(time.RFC3339Nano), "-period", end.Sub(begin).String())
-		start(t, cmd).expectExit(t, 0, "acme\t125.50\nclosed: 2 changes")
+		start(t, cmd).expectExit(t, 0, "acme\t125.50\nbolt\t-40.00\nclosed: 4 changes")
 	})
 
 	t.Run("search", func(t *testing.T) {

@@ -3,8 +3,10 @@
 package integration
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -48,12 +50,23 @@ func (p postgresSystem) read(t testing.TB, name string) contents {
 	return contents{tableRows(t, conn, name), new(historySum(t, conn, name, 0, 1<<63-1))}
 }
 
+// storedKey reads a key as the guide says: in hexadecimal if it begins with \x.
+func storedKey(t testing.TB, text []byte) []byte {
+	digits, marked := bytes.CutPrefix(text, []byte(`\x`))
+	if !marked {
+		return text
+	}
+	key, err := hex.DecodeString(string(digits))
+	must(t, err)
+	return key
+}
+
 func tableRows(t testing.TB, conn *pgx.Conn, table string) map[string]string {
 	var key, value []byte
 	found := map[string]string{}
 	rows, _ := conn.Query(t.Context(), `SELECT key, value FROM `+table)
 	_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error {
-		found[string(key)] = string(value)
+		found[string(storedKey(t, key))] = string(value)
 		return nil
 	})
 	must(t, err)
@@ -65,7 +78,7 @@ func historySum(t testing.TB, conn *pgx.Conn, table string, from, until int64) (
 	var key, value []byte
 	rows, _ := conn.Query(t.Context(), `SELECT ts, key, value FROM `+table+`_changes WHERE ts > $1 AND ts <= $2`, from, until)
 	_, err := pgx.ForEachRow(rows, []any{&ts, &key, &value}, func() error {
-		sum = sum.Plus(client.Change{TS: client.Timestamp(ts), Key: key, Value: value, Delete: value == nil}.Sum())
+		sum = sum.Plus(client.Change{TS: client.Timestamp(ts), Key: storedKey(t, key), Value: value, Delete: value == nil}.Sum())
 		return nil
 	})
 	must(t, err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -47,12 +48,14 @@ partition has passed its end, and its changes match the stores' own audit.`,
 	f.DurationVar(&cfg.Period, "period", time.Hour, "the length of closed periods, or 0 for none")
 	require(cmd, "url")
 	sinkVerb(cmd, 100*time.Millisecond, func(file *tables.Set) (sink.Destination, error) {
+		if file == nil && cfg.Table == "" {
+			return nil, errors.New("give --table, or --tables")
+		}
 		if file != nil {
 			cfg.Tables, cfg.Table = file, strings.ToLower(strings.ReplaceAll(f.Lookup("name").Value.String(), "-", "_"))
 		}
 		return postgres.New(cfg)
 	})
-	cmd.MarkFlagsOneRequired("table", "tables")
 	cmd.MarkFlagsMutuallyExclusive("table", "tables")
 	cmd.MarkFlagsMutuallyExclusive("value-type", "tables")
 	return cmd
@@ -76,13 +79,15 @@ a document back, and never revives a deleted one.`,
 	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust, in place of the system's")
 	require(cmd, "url")
 	sinkVerb(cmd, time.Second, func(file *tables.Set) (_ sink.Destination, err error) {
+		if file == nil && cfg.Index == "" {
+			return nil, errors.New("give --index, or --tables")
+		}
 		if cfg.TLS, err = trusting(*ca); err != nil {
 			return nil, err
 		}
 		cfg.Tables = file
 		return opensearch.New(cfg)
 	})
-	cmd.MarkFlagsOneRequired("index", "tables")
 	cmd.MarkFlagsMutuallyExclusive("index", "tables")
 	cmd.MarkFlagsMutuallyExclusive("text", "tables")
 	return cmd

@@ -1,10 +1,14 @@
-// Billing totals one period's invoices, and proves that none is missing.
+// Billing says what to bill each carrier for one period, and proves that no change is missing.
 //
 // It reads exactly the changes between the period's boundaries, waiting for the
 // end if that is still to come, and checks them against the stores' own audit.
+// Each change takes back the invoice's previous value and bills its new one. So
+// an amendment bills the difference, and a cancellation is a credit.
 //
 //	go run ./examples/billing -period 10s
-//	rangefeed kv put invoice/1 '{"carrier":"acme","cents":12500}'
+//	rangefeed kv put invoice/1 '{"carrier":"acme","amount":125.00}'
+//
+// README.md does the same in PostgreSQL, with no program.
 package main
 
 import (
@@ -14,6 +18,7 @@ import (
 	"fmt"
 	"log"
 	"maps"
+	"math/big"
 	"slices"
 	"time"
 
@@ -40,29 +45,28 @@ func closePeriod(ctx context.Context, capture string, start, end time.Time) erro
 
 	from, until := client.LastBefore(start), client.LastBefore(end)
 	invoices := client.Keys{Prefix: []byte("invoice/")}
-	feed, err := c.Read(ctx, client.Options{From: &from, Until: &until, Keys: invoices})
+	feed, err := c.Read(ctx, client.Options{From: &from, Until: &until, Keys: invoices, Before: true})
 	if err != nil {
 		return err
 	}
 	defer feed.Close()
 
 	var seen client.Sum
-	cents := map[string]int{}
+	bills := ledger{}
 	for change, err := range feed.Changes(ctx) {
 		if err != nil {
 			return err
 		}
-		if seen = seen.Plus(change.Sum()); change.Delete {
-			continue
+		seen = seen.Plus(change.Sum())
+		if change.Before != nil {
+			err = bills.enter(change.Before, (*big.Rat).Sub)
 		}
-		var invoice struct {
-			Carrier string
-			Cents   int
+		if err == nil && !change.Delete {
+			err = bills.enter(change.Value, (*big.Rat).Add)
 		}
-		if err := json.Unmarshal(change.Value, &invoice); err != nil {
+		if err != nil {
 			return fmt.Errorf("%s: %w", change.Key, err)
 		}
-		cents[invoice.Carrier] += invoice.Cents
 	}
 
 	audit, err := c.Audit(ctx, from, until, invoices)
@@ -72,9 +76,32 @@ func closePeriod(ctx context.Context, capture string, start, end time.Time) erro
 	if seen != audit {
 		return fmt.Errorf("billed %+v, but the stores have %+v", seen, audit)
 	}
-	for _, carrier := range slices.Sorted(maps.Keys(cents)) {
-		fmt.Printf("%s\t%.2f\n", carrier, float64(cents[carrier])/100)
+	for _, carrier := range slices.Sorted(maps.Keys(bills)) {
+		fmt.Printf("%s\t%s\n", carrier, bills[carrier].FloatString(2))
 	}
 	fmt.Printf("closed: %d changes, and the stores agree\n", audit.Count)
+	return nil
+}
+
+// A ledger has each carrier's total. It is exact, as a float would not be.
+type ledger map[string]*big.Rat
+
+// enter adds an invoice's amount to its carrier's total, or subtracts it.
+func (l ledger) enter(value []byte, operation func(result, total, amount *big.Rat) *big.Rat) error {
+	var invoice struct {
+		Carrier string
+		Amount  json.Number
+	}
+	if err := json.Unmarshal(value, &invoice); err != nil {
+		return err
+	}
+	amount, ok := new(big.Rat).SetString(invoice.Amount.String())
+	if !ok {
+		return fmt.Errorf("%s has no amount", value)
+	}
+	if l[invoice.Carrier] == nil {
+		l[invoice.Carrier] = new(big.Rat)
+	}
+	operation(l[invoice.Carrier], l[invoice.Carrier], amount)
 	return nil
 }

@@ -37,9 +37,9 @@ type Needs struct {
 	KeyOrder bool // Each change as soon as it is committed, ordered only per key.
 	// Snapshot says that the destination would be wrong without the keys that are already there.
 	Snapshot bool
-	// Superseded asks that a replay also write the dead letters whose keys have
-	// changed since. Without it a key's versions never arrive out of order.
-	Superseded bool
+	// KeepsRefused says that the destination stores a change even as it refuses
+	// it, with what did fit. A replay then has nothing to write.
+	KeepsRefused bool
 
 	// Settings names the options that must not change while there is progress.
 	Settings string

@@ -54,7 +54,10 @@ func (r *runner) replay(ctx context.Context, w Writer, p Progress) (Progress, er
 	if err != nil {
 		return p, Fatal(fmt.Errorf("%s: %w", path, err))
 	}
-	if letters.hash != p.Replayed && len(letters.latest) > 0 {
+	switch {
+	case r.destination.Needs().KeepsRefused:
+		r.cfg.Log.Info("there is nothing to replay, since this destination already holds the changes that it lists")
+	case letters.hash != p.Replayed && len(letters.lines) > 0:
 		if err := r.writeLetters(ctx, w, p, letters); err != nil {
 			return p, err
 		}
@@ -140,9 +143,7 @@ func (r *runner) writeLetters(ctx context.Context, w Writer, p Progress, letters
 	var runBytes, written int
 	var failure error // Of the destination or the feed, and not of the file.
 	flush := func() error {
-		if !r.destination.Needs().Superseded {
-			run, failure = r.dropSuperseded(ctx, p, letters, run)
-		}
+		run, failure = r.dropSuperseded(ctx, p, letters, run)
 		if failure == nil && len(run) > 0 {
 			failure = w.Write(ctx, run)
 		}

@@ -91,7 +91,9 @@ func appendValue(dst []byte, format tables.Format, value []byte) []byte {
 	isObject := format == tables.Any && tables.IsJSON(value) && bytes.TrimSpace(value)[0] == '{'
 	switch {
 	case format == tables.JSON || isObject:
-		return tables.AppendOneLine(append(dst, `"value":`...), value)
+		line := bytes.NewBuffer(append(dst, `"value":`...))
+		_ = json.Compact(line, value) // It is known to be JSON.
+		return line.Bytes()
 	case format == tables.Bytes || !utf8.Valid(value):
 		return appendBase64(dst, "value_base64", value)
 	case format == tables.Any:
@@ -116,7 +118,7 @@ type document struct {
 	ValueBase64 []byte           `json:"value_base64"`
 }
 
-// change is the inverse of appendRow, but for the line breaks in a value.
+// change is the inverse of appendRow, but for the white space in a value.
 func (d document) change(format tables.Format) client.Change {
 	c := client.Change{TS: d.TS, Key: d.KeyBase64, Value: d.ValueBase64, Delete: d.Deleted}
 	if d.Key != nil {

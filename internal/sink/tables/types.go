@@ -186,7 +186,7 @@ func (t Type) AppendJSON(dst []byte, v Value) []byte {
 		dst, _ = jsontext.AppendQuote(dst, v.Bytes) // It fails only on bad UTF-8.
 		return dst
 	case JSONKind:
-		return AppendOneLine(dst, v.Bytes)
+		return appendOneLine(dst, v.Bytes)
 	case DecimalKind, TimestampKind, DateKind:
 		return append(t.AppendText(append(dst, '"'), v), '"')
 	default:
@@ -194,8 +194,8 @@ func (t Type) AppendJSON(dst []byte, v Value) []byte {
 	}
 }
 
-// AppendOneLine appends valid JSON without its line breaks, which can only be between tokens.
-func AppendOneLine(dst, json []byte) []byte {
+// appendOneLine appends valid JSON without its line breaks, which can only be between tokens.
+func appendOneLine(dst, json []byte) []byte {
 	for {
 		end := bytes.IndexAny(json, "\r\n")
 		if end < 0 {

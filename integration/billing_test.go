@@ -1,0 +1,336 @@
+//go:build integration
+
+package integration
+
+import (
+	"fmt"
+	"maps"
+	"math/big"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+)
+
+// documentedQueries returns the guide's queries for a period's bill and for its closing state.
+func documentedQueries(t testing.TB, sink, table string, end time.Time) (bill, state string) {
+	guide, err := os.ReadFile(outside.Root("docs", "sinks", "postgres.md"))
+	must(t, err)
+	blocks := regexp.MustCompile("(?s)```sql\n(.*?)```").FindAllStringSubmatch(string(guide), -1)
+	fill := strings.NewReplacer("billing_", sink+"_", "invoices_", table+"_", ":'end'", "'"+end.Format(time.RFC3339)+"'")
+	return fill.Replace(blocks[0][1]), fill.Replace(blocks[1][1])
+}
+
+// A billingTrial is a mirrorTrial on PostgreSQL, with periods of a second.
+type billingTrial struct {
+	*mirrorTrial
+	postgresSystem
+	conn *pgx.Conn
+}
+
+func TestBilling(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLab(t)
+	run := func(title, name string, story func(billingTrial)) {
+		t.Run(title, func(t *testing.T) {
+			t.Parallel()
+			trial := billingTrial{newMirrorTrial(t, l, p, name), p, p.connect(t)}
+			trial.declare("carrier: text", "amount: decimal(19,2)")
+			story(trial)
+		})
+	}
+	run("EveryPeriodsBillAndStateEqualTheStores", "totals", totalsEqualTheStores)
+	run("TablesMoveInOneTransaction", "atomic", tablesMoveInOneTransaction)
+	run("PeriodStaysOpenWhileItsRowsAreAltered", "altered", alteredRowsKeepAPeriodOpen)
+	run("ReplayIsBookedInTheOpenPeriod", "late", replayIsBookedLate)
+	run("ConstraintsWorkOrAreRefusedAtTheStart", "rules", constraintsWorkOrAreRefused)
+	run("UsersTablesWorkOrAreRefusedAtTheStart", "made", usersTablesWorkOrAreRefused)
+	run("WithoutAFileKeysAreTextAndValuesJSON", "plain", withoutAFile)
+	run("Example", "example", billingExample)
+}
+
+// endPeriod waits for the end of the current period, and returns it.
+func (t billingTrial) endPeriod() time.Time {
+	end := t.lab.now(t).Time().Truncate(time.Second).Add(time.Second)
+	for t.lab.now(t).Time().Before(end) {
+		time.Sleep(20 * time.Millisecond)
+	}
+	return end
+}
+
+func (t billingTrial) lastClosed() (end time.Time) {
+	must(t, t.conn.QueryRow(t.Context(), `SELECT coalesce(max(period_end), 'epoch') FROM `+t.sink+`_closed_periods`).Scan(&end))
+	return end
+}
+
+// addTotals adds each carrier's invoices in the store to totals, or takes them off.
+func (t billingTrial) addTotals(totals map[string]*big.Rat, at time.Time, sign int64) {
+	carriers := t.stored("invoice", "carrier", client.LastBefore(at))
+	for key, text := range t.stored("invoice", "amount", client.LastBefore(at)) {
+		amount, _ := new(big.Rat).SetString(text)
+		amount.Mul(amount, big.NewRat(sign, 1))
+		if total := totals[carriers[key]]; total != nil {
+			amount.Add(amount, total)
+		}
+		totals[carriers[key]] = amount
+	}
+}
+
+func (t billingTrial) expectTotals(query string, totals map[string]*big.Rat) {
+	t.Helper()
+	got, want := pairs(t, t.conn, query), map[string]string{}
+	for carrier, total := range totals {
+		want[carrier] = total.FloatString(2)
+	}
+	isZero := func(_, total string) bool { return total == "0.00" }
+	maps.DeleteFunc(got, isZero)
+	maps.DeleteFunc(want, isZero)
+	sameRows(t, got, want)
+}
+
+func totalsEqualTheStores(t billingTrial) {
+	must(t, t.bill(rand.Perm(500)...))
+	t.keepBilling(100)
+	t.declare("amount: decimal(19,2)")
+	both := func() []*process { return []*process{t.start("--partition", "0/2"), t.start("--partition", "1/2")} }
+	closeSome := func(sinks []*process) {
+		t.lab.waitForAck(t, t.name+".periods", t.lab.now(t).Add(3*time.Second), sinks[0])
+	}
+	sinks := both()
+	closeSome(sinks)
+	// The carrier comes late, and to one partition at a time, yet must show in every period.
+	t.declare("amount: decimal(19,2)", "carrier: text")
+	for i := range sinks {
+		sinks[i].kill()
+		sinks[i] = t.start("--partition", fmt.Sprint(i, "/2"))
+		closeSome(sinks)
+	}
+
+	rows, _ := t.conn.Query(t.Context(), `SELECT period_end FROM totals_closed_periods WHERE count > 0 ORDER BY 1`)
+	ends, err := pgx.CollectRows(rows, pgx.RowTo[time.Time])
+	must(t, err, atLeast(len(ends), 6))
+	for _, end := range ends {
+		bill, state := documentedQueries(t, t.sink, t.invoices, end)
+		totals := map[string]*big.Rat{}
+		t.addTotals(totals, end, 1)
+		t.expectTotals(state, totals)
+		t.addTotals(totals, end.Add(-time.Second), -1)
+		t.expectTotals(bill, totals)
+		loads := pairs(t, t.conn, fmt.Sprintf(`SELECT key, n FROM totals_loads_as_of('%s')`, end.Format(time.RFC3339)))
+		sameRows(t, loads, t.stored("load", "n", client.LastBefore(end)))
+	}
+	_, state := documentedQueries(t, t.sink, t.invoices, time.Now().Add(time.Hour))
+	if _, err := t.conn.Exec(t.Context(), state); err == nil || !strings.Contains(err.Error(), "no closed period ends at") {
+		t.Errorf("the state of a period that is still open: %v", err)
+	}
+}
+
+func tablesMoveInOneTransaction(t billingTrial) {
+	t.keepBilling(100)
+	s := t.start()
+	t.lab.waitForAck(t, t.sink, t.lab.now(t), s)
+	// An invoice and its load are always written together, so each query must find them at one timestamp.
+	for seen := map[string]bool{}; len(seen) < 20; {
+		for last, apart := range pairs(t, t.conn, `
+			SELECT max(i.ts), count(*) FILTER (WHERE i.ts IS DISTINCT FROM l.ts)
+			FROM atomic_invoices i FULL JOIN atomic_loads l ON l.key = 'atomic/load/' || i.id`) {
+			if apart != "0" || !s.running() {
+				t.Fatalf("%s invoices differ from their loads, or the sink has exited", apart)
+			}
+			seen[last] = true
+		}
+	}
+}
+
+func alteredRowsKeepAPeriodOpen(t billingTrial) {
+	t.write(1, `{"carrier":"acme","amount":10}`, 2, `{"carrier":"acme","amount":20}`)
+	t.sync(0, "")
+	for i, c := range []struct{ table, alteration, saying string }{
+		{"_changes", `DELETE FROM %s WHERE ts = (SELECT max(ts) FROM %[1]s)`, "the stores count"},
+		{"_changes", `INSERT INTO %s SELECT * FROM %[1]s ORDER BY ts DESC LIMIT 1`, "the stores count"},
+		{"_changes", `UPDATE %s SET value = '{}' WHERE ts = (SELECT max(ts) FROM %[1]s)`, "the stores count"},
+		{"_changes", `UPDATE %s SET committed_at = now()`, "another commit time"},
+		{"_changes", `UPDATE %s SET amount = 0 WHERE ts = (SELECT max(ts) FROM %[1]s)`, "a typed column has been altered"},
+		{"_changes", `UPDATE %s SET before_amount = NULL`, "a typed column has been altered"},
+		{"", `DELETE FROM %s WHERE id = 2`, "there are 1 rows at the period's end, and should be 2"},
+		{"", `UPDATE %s SET value = '{}' WHERE id = 2`, "a value has been altered"},
+		{"", `UPDATE %s SET amount = 0 WHERE id = 2`, "a typed column has been altered"},
+	} {
+		// The sink stops at the change's own timestamp, so that its period cannot be closed yet.
+		t.endPeriod()
+		from := t.lab.now(t)
+		t.write(1, fmt.Sprintf(`{"carrier":"acme","amount":%d}`, 11+i))
+		feed, err := t.lab.feed.Read(t.Context(), client.Options{From: &from, Until: new(t.lab.now(t)), Keys: client.Keys{Prefix: []byte(t.name + "/")}})
+		must(t, err)
+		for change, err := range feed.Changes(t.Context()) {
+			must(t, err)
+			t.start("--until", change.TS.String()).expectExit(t, 0, "")
+		}
+		table, closed := t.invoices+c.table, t.lastClosed()
+		t.exec(t, fmt.Sprintf(`CREATE TABLE saved AS TABLE %s; `, table)+fmt.Sprintf(c.alteration, table))
+		end := t.endPeriod()
+		t.sync(1, c.saying)
+		if got := t.lastClosed(); !got.Equal(closed) {
+			t.Fatalf("after %s, periods are closed up to %s, not %s", c.alteration, got, closed)
+		}
+		t.exec(t, fmt.Sprintf(`TRUNCATE %s; INSERT INTO %[1]s TABLE saved; DROP TABLE saved`, table))
+		t.sync(0, "")
+		if got := t.lastClosed(); got.Before(end) {
+			t.Fatalf("with the rows put back, periods are closed up to %s, not %s", got, end)
+		}
+	}
+}
+
+func replayIsBookedLate(t billingTrial) {
+	letters := []string{"--dead-letter", filepath.Join(t.TempDir(), "refused.ndjson")}
+	t.write(1, `{"carrier":"acme","amount":10}`)
+	t.sync(0, "")
+	t.exec(t, `ALTER TABLE late_invoices ADD CONSTRAINT modest CHECK (amount < 1000)`)
+	t.endPeriod()
+	t.write(1, `{"carrier":"acme","amount":5000}`)
+	refusedIn := t.endPeriod()
+	t.sync(0, "modest", letters...)
+	t.exec(t, `ALTER TABLE late_invoices DROP CONSTRAINT modest`)
+	t.sync(0, "", append(letters, "--replay")...)
+	end := t.endPeriod()
+	t.sync(0, "")
+
+	_, state := documentedQueries(t, t.sink, t.invoices, refusedIn)
+	sameRows(t, pairs(t, t.conn, state), map[string]string{"acme": "10.00"})
+	_, state = documentedQueries(t, t.sink, t.invoices, end)
+	sameRows(t, pairs(t, t.conn, state), map[string]string{"acme": "5000.00"})
+	sameRows(t, pairs(t, t.conn, `
+		SELECT amount - before_amount, format('%s %s', replayed, p.period_start > c.committed_at)
+		FROM late_closed_periods p JOIN late_invoices_changes c ON c.ts > p.from_ts AND c.ts <= p.until_ts
+		UNION ALL SELECT 0, sum(refused)::text FROM late_closed_periods`), map[string]string{"4990.00": "t t", "0": "1"})
+}
+
+func constraintsWorkOrAreRefused(t billingTrial) {
+	letters := []string{"--dead-letter", filepath.Join(t.TempDir(), "refused.ndjson")}
+	swap := func(first, second string) {
+		t.write(1, `{"carrier":"`+first+`"}`, 2, `{"carrier":"`+second+`"}`)
+	}
+	swap("a", "b")
+	t.sync(0, "")
+	t.exec(t, `CREATE TABLE carriers (name text PRIMARY KEY); INSERT INTO carriers VALUES ('a'), ('b'), ('c'); ALTER TABLE rules_invoices ADD UNIQUE (key, carrier)`)
+	for rule, reason := range map[string]string{
+		`UNIQUE (carrier)`:         "DEFERRABLE",
+		`EXCLUDE (carrier WITH =)`: "DEFERRABLE",
+		`FOREIGN KEY (carrier) REFERENCES carriers ON DELETE CASCADE`: "would change or delete rows",
+		`FOREIGN KEY (key) REFERENCES rules_loads NOT VALID`:          "in either order",
+	} {
+		t.exec(t, `ALTER TABLE rules_invoices ADD CONSTRAINT mine `+rule)
+		t.sync(1, reason)
+		t.exec(t, `ALTER TABLE rules_invoices DROP CONSTRAINT mine`)
+	}
+
+	// One that comes while the sink runs must not send a valid swap to the dead letters.
+	s := t.start(letters...)
+	t.lab.waitForAck(t, t.sink, t.lab.now(t), s)
+	t.exec(t, `CREATE UNIQUE INDEX mine ON rules_invoices (carrier)`)
+	swap("b", "a")
+	s.expectExit(t, 1, "may swap the values of two rows")
+	t.exec(t, `DROP INDEX mine; ALTER TABLE rules_invoices ADD CONSTRAINT mine UNIQUE (carrier) DEFERRABLE`)
+	t.sync(0, "")
+	t.expect("carrier", 1, "b", 2, "a")
+
+	swap("c", "c")
+	t.sync(1, `the keys ["rules/invoice/1" "rules/invoice/2"] break a deferred constraint`, letters...)
+	t.exec(t, `ALTER TABLE rules_invoices DROP CONSTRAINT mine, ADD CONSTRAINT mine FOREIGN KEY (carrier) REFERENCES carriers`)
+	t.write(3, `{"carrier":"unknown"}`)
+	t.sync(1, `refuses key "rules/invoice/3"`)
+	t.exec(t, `ALTER TABLE rules_invoices DROP CONSTRAINT mine`)
+	t.sync(0, "")
+
+	// A load must have its invoice. Both come in one transaction, and go in one.
+	t.exec(t, `ALTER TABLE rules_invoices ADD UNIQUE (id) DEFERRABLE;
+		ALTER TABLE rules_loads ADD invoice text GENERATED ALWAYS AS ('rules/invoice/' || n) STORED REFERENCES rules_invoices DEFERRABLE`)
+	for _, value := range []string{`{"n":4}`, ""} {
+		must(t, t.lab.commit(t.Context(), map[string]string{t.invoice(4): value, "rules/load/4": value}))
+		t.sync(0, "")
+	}
+	must(t, t.lab.commit(t.Context(), map[string]string{"rules/load/5": `{"n":5}`}))
+	t.sync(1, `the keys ["rules/load/5"] break a deferred constraint`)
+}
+
+func usersTablesWorkOrAreRefused(t billingTrial) {
+	flags := []string{"sink", "postgres", "--url", t.URL, "--capture", t.lab.CaptureAddrs()[0], "--period", "0", "--until", ""}
+	sync := func(code int, saying string, more ...string) {
+		t.Helper()
+		flags[len(flags)-1] = t.lab.now(t).String()
+		t.lab.rangefeed(t, append(flags, more...)...).expectExit(t, code, saying)
+	}
+	t.write(1, `{"amount":1.25}`)
+	must(t, os.WriteFile(t.file, []byte("tables: {made: {prefix: made/, table: books.made, columns: {amount: 'decimal(9,2)'}}}"), 0o600))
+	const own = `value jsonb, ts bigint, committed_at timestamptz`
+	t.exec(t, `CREATE SCHEMA books`)
+	for columns, reason := range map[string]string{
+		`key text PRIMARY KEY, value jsonb, ts bigint`: "has no column committed_at",
+		`key text, ` + own: "needs PRIMARY KEY (key)",
+		`key text PRIMARY KEY, amount numeric(9,0), ` + own:       "has the column amount as numeric(9,0), and the sink needs numeric(9,2)",
+		`key text PRIMARY KEY, approver text NOT NULL, ` + own:    "approver, which is NOT NULL and has no default",
+		`key text PRIMARY KEY, amount numeric(9,2) UNIQUE,` + own: "DEFERRABLE",
+	} {
+		t.exec(t, `CREATE TABLE books.made (`+columns+`)`)
+		sync(1, reason, "--name", "made", "--tables", t.file)
+		t.exec(t, `DROP TABLE books.made`)
+	}
+	t.exec(t, `CREATE TABLE books.made (note text DEFAULT 'new', key text PRIMARY KEY, `+own+`)`)
+	sync(0, "", "--name", "made", "--tables", t.file)
+	sameRows(t, pairs(t, t.conn, `SELECT note, amount FROM books.made, books.made_progress`), map[string]string{"new": "1.25"})
+	for columns, reason := range map[string]string{"": "would go stale", "amount: 'decimal(9,2)', note: text": "of your own"} {
+		must(t, os.WriteFile(t.file, []byte("tables: {made: {prefix: made/, table: books.made, columns: {"+columns+"}}}"), 0o600))
+		sync(1, reason, "--name", "made", "--tables", t.file)
+	}
+
+	sync(0, "", "--name", "first", "--prefix", "made/", "--table", "fresh.Schema")
+	sameRows(t, t.cells(t, `fresh."Schema"`, "(value->>'amount')"), map[string]string{t.invoice(1): "1.25"})
+	t.write(1, "")
+	sync(1, `kept by the sink "first"`, "--name", "second", "--prefix", "made/", "--table", "fresh.Schema")
+}
+
+func withoutAFile(t billingTrial) {
+	must(t, t.lab.commit(t.Context(), map[string]string{"plain/old": `{"carrier":"acme"}`}))
+	from := t.lab.now(t)
+	sync := func(code int, saying string, more ...string) {
+		t.Helper()
+		t.lab.rangefeed(t, append([]string{"sink", "postgres", "--url", t.URL, "--capture", t.lab.CaptureAddrs()[0], "--name", "plain", "--table", "plain",
+			"--prefix", "plain/", "--history", "--period", "1s", "--from", from.String(), "--until", t.lab.now(t).String()}, more...)...).expectExit(t, code, saying)
+	}
+	t.endPeriod()
+	must(t, t.lab.commit(t.Context(), map[string]string{"plain/old": `{"carrier": "bolt"}`, "plain/\xff": "\x00\xff", "plain/nul": `"\u0000"`}))
+	end := t.endPeriod()
+	sync(2, "needs the snapshot", "--snapshot=false")
+	sync(0, "")
+	sameRows(t, pairs(t, t.conn, `SELECT key, concat(value, value_bytes) FROM plain_as_of('`+end.Format(time.RFC3339)+`')`),
+		map[string]string{"plain/old": `{"carrier": "bolt"}`, `\x706c61696e2fff`: `\x00ff`, "plain/nul": `"\u0000"`})
+	sameRows(t, pairs(t, t.conn, `SELECT before->>'carrier', value->>'carrier' FROM plain_changes WHERE key = 'plain/old'`), map[string]string{"acme": "bolt"})
+}
+
+func billingExample(t billingTrial) {
+	cmd := exec.Command(outside.Root("examples", "billing", "close.sh"), t.URL)
+	cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(clustertest.Binary(t))+":"+os.Getenv("PATH"),
+		"RANGEFEED_CAPTURE="+t.lab.CaptureAddrs()[0], "RANGEFEED_CONTROL="+t.lab.ControlAddrs()[0])
+	page, err := os.ReadFile(outside.Root("examples", "billing", "README.md"))
+	must(t, err)
+	shown := regexp.MustCompile("(?s)Z:\n(.*?)```").FindSubmatch(page)
+	start(t, cmd).expectExit(t, 0, string(shown[1]))
+
+	example, err := os.ReadFile(outside.Root("examples", "billing", "invoice.sql"))
+	must(t, err)
+	guide, err := os.ReadFile(outside.Root("docs", "sinks", "postgres.md"))
+	must(t, err)
+	if _, query, _ := strings.Cut(string(example), "\n"); !strings.Contains(string(guide), query) {
+		t.Error("invoice.sql is not the guide's query")
+	}
+}

@@ -1,0 +1,336 @@
+//go:build integration
+
+package integration
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// A mirror is a system that keeps the current state of each table.
+type mirror interface {
+	system
+	// tablesFlags is flags, for a sink that is also given a tables file.
+	tablesFlags() []string
+	// cells returns one column of a table as text, by key, without its nulls.
+	cells(t testing.TB, table, column string) map[string]string
+	drop(t testing.TB, table string)
+	// forget removes one partition's progress, from beside this table.
+	forget(t testing.TB, table, sink string, partition int)
+}
+
+func (p postgresSystem) tablesFlags() []string {
+	return []string{"postgres", "--url", p.URL, "--history", "--period", "1s"}
+}
+
+func (p postgresSystem) cells(t testing.TB, table, column string) map[string]string {
+	return pairs(t, p.connect(t), fmt.Sprintf(`SELECT key, %s::text FROM %s WHERE %[1]s IS NOT NULL`, column, table))
+}
+
+// pairs runs a query of two columns.
+func pairs(t testing.TB, conn *pgx.Conn, query string) map[string]string {
+	t.Helper()
+	found := map[string]string{}
+	rows, _ := conn.Query(t.Context(), query, pgx.QueryExecModeSimpleProtocol)
+	for rows.Next() {
+		found[string(rows.RawValues()[0])] = string(rows.RawValues()[1])
+	}
+	must(t, rows.Err())
+	return found
+}
+
+func (p postgresSystem) exec(t testing.TB, statements string) {
+	t.Helper()
+	conn := p.connect(t)
+	_, err := conn.Exec(t.Context(), statements)
+	must(t, err, conn.Close(t.Context()))
+}
+
+func (p postgresSystem) drop(t testing.TB, table string) { p.exec(t, `DROP TABLE `+table) }
+
+func (p postgresSystem) forget(t testing.TB, _, sink string, partition int) {
+	p.exec(t, fmt.Sprintf(`DELETE FROM %s_progress WHERE partition = %d`, sink, partition))
+}
+
+func (o openSearchSystem) tablesFlags() []string { return []string{"opensearch", "--url", o.URL} }
+
+func (o openSearchSystem) cells(t testing.TB, table, column string) map[string]string {
+	var page struct {
+		Hits struct {
+			Hits []struct {
+				ID     string                     `json:"_id"`
+				Source map[string]json.RawMessage `json:"_source"`
+			}
+		}
+	}
+	// The query finds a field only if it is indexed.
+	query := fmt.Appendf(nil, `{"size":10000,"query":{"exists":{"field":%q}}}`, column)
+	must(t, o.call("POST", "/"+table+"/_refresh", nil, nil), o.call("POST", "/"+table+"/_search", query, &page))
+	found := map[string]string{}
+	for _, hit := range page.Hits.Hits {
+		found[hit.ID] = strings.Trim(string(hit.Source[column]), `"`)
+	}
+	return found
+}
+
+func (o openSearchSystem) drop(t testing.TB, table string) {
+	must(t, o.call("DELETE", "/"+table+"-storage", nil, nil))
+}
+
+func (o openSearchSystem) forget(t testing.TB, table, sink string, partition int) {
+	must(t, o.call("DELETE", fmt.Sprintf("/%s-storage/_doc/~progress:%s.%d", table, sink, partition), nil, nil))
+}
+
+// TestContractOfMirrors is what PostgreSQL and OpenSearch promise with a tables file.
+func TestContractOfMirrors(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"postgres", "opensearch"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			m, l := systems[kind](t).(mirror), startLab(t)
+			run := func(title, name string, story func(*mirrorTrial)) {
+				t.Run(title, func(t *testing.T) { story(newMirrorTrial(t, l, m, name)) })
+			}
+			run("TablesFollowTheStoreThroughKillsAndGainAColumn", "follow", tablesFollowTheStore)
+			run("MisfitStopsTheSinkOrIsSetAsideAndReplayed", "misfit", misfitIsReplayed)
+			run("OldValueThatDoesNotFitANewColumnIsNamed", "unfit", oldValueDoesNotFit)
+			run("AnotherSinksRowsAreRefused", "taken", anotherSinksRows)
+			run("ProposedFileFitsEveryType", "proposed", proposedFileFits)
+		})
+	}
+}
+
+// A mirrorTrial has the tables NAME_invoices and NAME_loads, of the prefixes NAME/invoice/ and NAME/load/.
+type mirrorTrial struct {
+	*testing.T
+	lab                   *lab
+	system                mirror
+	name, file            string
+	invoices, loads, sink string
+}
+
+func newMirrorTrial(t *testing.T, l *lab, m mirror, name string) *mirrorTrial {
+	return &mirrorTrial{t, l, m, name, filepath.Join(t.TempDir(), "tables.yaml"), name + "_invoices", name + "_loads", name}
+}
+
+func (t *mirrorTrial) declare(invoiceColumns ...string) {
+	must(t, os.WriteFile(t.file, fmt.Appendf(nil, `
+tables:
+  %[1]s_invoices:
+    prefix: %[1]s/invoice/
+    columns:
+      id: bigint from key[1]
+      %s
+  %[1]s_loads:
+    prefix: %[1]s/load/
+    columns:
+      n: bigint
+`, t.name, strings.Join(invoiceColumns, "\n      ")), 0o600))
+}
+
+func (t *mirrorTrial) start(flags ...string) *process {
+	return t.lab.rangefeed(t, slices.Concat([]string{"sink"}, t.system.tablesFlags(), flags, []string{
+		"--name", t.sink, "--tables", t.file, "--interval", "50ms", "--capture", strings.Join(t.lab.CaptureAddrs(), ","),
+	})...)
+}
+
+// sync runs the sink until it has all that is committed by now, or fails as expected.
+func (t *mirrorTrial) sync(code int, saying string, flags ...string) client.Timestamp {
+	t.Helper()
+	now := t.lab.now(t)
+	t.start(append(flags, "--until", now.String())...).expectExit(t, code, saying)
+	return now
+}
+
+func (t *mirrorTrial) invoice(id int) string { return fmt.Sprint(t.name, "/invoice/", id) }
+
+// write commits invoices, given as an id and a value each.
+func (t *mirrorTrial) write(idsAndValues ...any) {
+	writes := map[string]string{}
+	for pair := range slices.Chunk(idsAndValues, 2) {
+		writes[t.invoice(pair[0].(int))] = pair[1].(string)
+	}
+	must(t, t.lab.commit(t.Context(), writes))
+}
+
+// bill writes, amends or cancels invoices, with their loads, and a key between them that is in neither table.
+func (t *mirrorTrial) bill(ids ...int) error {
+	writes := map[string]string{}
+	for _, id := range ids {
+		invoice := fmt.Sprintf(`{"carrier":"c%d", "amount":%d.%02d}`, rand.N(5), rand.N(int64(1e17)), rand.N(100)) // More digits than a float has.
+		load := document(rand.N(1000), 60)
+		if rand.N(5) == 0 {
+			invoice, load = "", ""
+		}
+		writes[t.invoice(id)], writes[fmt.Sprint(t.name, "/load/", id)], writes[fmt.Sprint(t.name, "/junk/", id)] = invoice, load, "junk"
+	}
+	return t.lab.commit(context.Background(), writes)
+}
+
+func (t *mirrorTrial) keepBilling(invoices int) {
+	var load sync.WaitGroup
+	load.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(2 * time.Millisecond) {
+			_ = t.bill(rand.N(invoices), rand.N(invoices)) // The store is the judge of what was committed.
+		}
+	})
+	t.Cleanup(load.Wait)
+}
+
+// stored returns one field of each of the store's values under NAME/KIND/.
+func (t *mirrorTrial) stored(kind, name string, at client.Timestamp) map[string]string {
+	found := map[string]string{}
+	for key, value := range t.lab.scan(t, t.name+"/"+kind+"/", at) {
+		var fields map[string]json.RawMessage
+		must(t, json.Unmarshal([]byte(value), &fields))
+		found[key] = strings.Trim(string(fields[name]), `"`)
+	}
+	return found
+}
+
+func (t *mirrorTrial) expect(column string, idsAndCells ...any) {
+	t.Helper()
+	want := map[string]string{}
+	for pair := range slices.Chunk(idsAndCells, 2) {
+		want[t.invoice(pair[0].(int))] = pair[1].(string)
+	}
+	sameRows(t, t.system.cells(t, t.invoices, column), want)
+}
+
+func tablesFollowTheStore(t *mirrorTrial) {
+	must(t, t.bill(rand.Perm(3000)...))
+	halves := []string{"0/2", "1/2"}
+	// Lives that grow longer end in the claim, the snapshot, the filling of a new column and the catch-up.
+	killAgainAndAgain := func(title string, columns ...string) {
+		t.Run(title, func(writing *testing.T) {
+			under := *t
+			under.T = writing
+			under.keepBilling(200)
+			for life := 10 * time.Millisecond; life < 1500*time.Millisecond; life += life / 2 {
+				sinks := []*process{under.start("--partition", halves[0]), under.start("--partition", halves[1])}
+				time.Sleep(life)
+				for _, s := range sinks {
+					if !s.running() {
+						writing.Fatal("the sink has exited")
+					}
+					s.kill()
+				}
+			}
+		})
+		t.sync(0, "", "--partition", halves[0])
+		at := t.sync(0, "", "--partition", halves[1])
+		for _, column := range columns {
+			sameRows(t, t.system.cells(t, t.invoices, column), t.stored("invoice", column, at))
+		}
+		sameRows(t, t.system.cells(t, t.loads, "n"), t.stored("load", "n", at))
+	}
+	t.declare("amount: decimal(19,2) not null")
+	killAgainAndAgain("AtFirst", "amount")
+	t.declare("amount: decimal(19,2) not null", "carrier: text")
+	killAgainAndAgain("WithANewColumn", "amount", "carrier")
+}
+
+func misfitIsReplayed(t *mirrorTrial) {
+	const stays, corrected, cancelled, again, hopeless, inSnapshot = 1, 2, 3, 4, 5, 6
+	letters := filepath.Join(t.TempDir(), "refused.ndjson")
+	t.declare("amount: decimal(9,2) from value.total")
+	t.write(inSnapshot, `{"total":6.005}`)
+	for range 2 { // A restart must not get past it either.
+		t.sync(1, `value.total of key "`+t.invoice(inSnapshot)+`" does not fit column `+t.invoices+`.amount`)
+	}
+	t.sync(0, "", "--dead-letter", letters)
+	t.write(stays, `{"total":1.5}`)
+	t.write(stays, `{"total":1.005}`, corrected, `{"total":2.005}`, cancelled, `{"total":3.005}`, again, `{"total":4.005}`, hopeless, `{"total":5.00005}`)
+	t.write(corrected, `{"total":2.25}`, cancelled, "", again, `{"total":4.015}`)
+	t.sync(0, "", "--dead-letter", letters)
+	t.expect("amount", stays, "1.50", corrected, "2.25")
+
+	t.declare("amount: decimal(10,3) from value.total")
+	for range 3 {
+		t.sync(0, "", "--dead-letter", letters, "--replay")
+		t.expect("amount", stays, "1.005", corrected, "2.250", again, "4.015", inSnapshot, "6.005")
+		left, err := os.ReadFile(letters)
+		if err != nil || strings.Count(string(left), `"reason"`) != 1 || !strings.Contains(string(left), t.invoice(hopeless)) {
+			t.Fatalf("the letters that are left are %s, %v", left, err)
+		}
+	}
+}
+
+func oldValueDoesNotFit(t *mirrorTrial) {
+	t.declare()
+	t.write(1, `{"miles":"310"}`, 2, `{"miles":"far"}`)
+	t.sync(0, "")
+	t.declare("miles: bigint")
+	for range 2 {
+		t.sync(1, `value.miles of key "`+t.invoice(2)+`" does not fit`)
+	}
+	letters := filepath.Join(t.TempDir(), "refused.ndjson")
+	t.sync(0, "", "--dead-letter", letters)
+	t.expect("miles", 1, "310")
+	t.expect("id", 1, "1", 2, "2")
+	if listed, err := os.ReadFile(letters); !strings.Contains(string(listed), t.invoice(2)) {
+		t.Errorf("the letters are %s, %v", listed, err)
+	}
+}
+
+func anotherSinksRows(t *mirrorTrial) {
+	t.declare()
+	t.sync(0, "", "--partition", "0/2")
+	t.sink = "newcomer"
+	t.sync(1, `is kept by the sink "taken"`) // Though there is no row yet.
+
+	t.sink = t.name
+	must(t, t.bill(rand.Perm(100)...))
+	t.sync(0, "", "--partition", "0/2")
+	at := t.sync(0, "", "--partition", "1/2") // Its own other half is welcome.
+	sameRows(t, t.system.cells(t, t.loads, "n"), t.stored("load", "n", at))
+
+	t.system.forget(t, t.invoices, t.name, 1)
+	t.sync(1, "could stay for ever", "--partition", "1/2")
+	t.system.drop(t, t.loads)
+	t.sync(1, "is gone", "--partition", "0/2")
+	t.system.forget(t, t.invoices, t.name, 0)
+	t.sync(1, "could stay for ever")
+}
+
+func proposedFileFits(t *mirrorTrial) {
+	t.invoices = "proposed_invoice"
+	t.write(17, `{"name":"é\\","n":9007199254740993,"ratio":0.123456789,"total":{"amount":-1234567890123456789012.5},`+
+		`"paid":true,"due":"2027-01-01T04:00:00.123456+01:00","day":"1969-12-31"}`)
+	run := func(code int, saying string, args ...string) string {
+		p := t.lab.rangefeed(t, append(args, "--capture", t.lab.CaptureAddrs()[0])...)
+		p.expectExit(t, code, saying)
+		return p.output()
+	}
+	run(0, "prefix: proposed/\n", "tables", "propose")
+	must(t, os.WriteFile(t.file, []byte(run(0, "", "tables", "propose", "--prefix", "proposed/invoice/")), 0o600))
+	run(0, "1 of 1 rows fit", "tables", "check", t.file)
+	t.sync(0, "")
+	want := map[string]string{
+		"id": "17", "name": `é\\`, "n": "9007199254740993", "ratio": "0.123456789", "total_amount": "-1234567890123456789012.50",
+		"paid": "true", "due": "2027-01-01T03:00:00.123456Z", "day": "1969-12-31",
+	}
+	if _, isSQL := t.system.(postgresSystem); isSQL {
+		maps.Copy(want, map[string]string{"name": `é\`, "(due AT TIME ZONE 'UTC')": "2027-01-01 03:00:00.123456"})
+		delete(want, "due")
+	}
+	for column, cell := range want {
+		t.expect(column, 17, cell)
+	}
+	t.write(18, `{"paid":"later"}`)
+	run(1, `value.paid of key "proposed/invoice/18"`, "tables", "check", t.file)
+}
