@@ -3,6 +3,7 @@ package sink
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -19,8 +20,8 @@ type deadLetters struct {
 
 	mu   sync.Mutex
 	file *os.File
-	// notedBytes is the file's size after the last noteResumed.
-	notedBytes int64
+	// checkedBytes is the size at which noteResumed last read the file.
+	checkedBytes int64
 }
 
 func openDeadLetters(path string) (*deadLetters, error) {
@@ -111,27 +112,40 @@ func (l line) change(snapshot client.Timestamp) client.Change {
 
 // noteResumed records that the feed is about to bring again what p has not
 // passed. If the destination takes such a change this time, its earlier letter
-// must not be replayed. It writes nothing unless there may be such a letter.
-// The note names the copy, which also keeps any two files from having one hash.
+// must not be replayed. It writes nothing unless there is such a letter.
 func (d *deadLetters) noteResumed(sink string, p Progress) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	info, err := d.file.Stat()
-	if err != nil || info.Size() == d.notedBytes {
+	if err != nil || info.Size() == d.checkedBytes {
 		return err
 	}
+	var needed bool
+	unreadable := eachLine(d.path, io.Discard, func(_ int, l line) error {
+		needed = l.Type != resumedType && (needed || !p.Covers(l.change(p.Start)))
+		return nil
+	})
+	d.checkedBytes = info.Size()
+	if !needed && unreadable == nil {
+		return nil
+	}
+	return d.appendNote(sink, p)
+}
+
+func (d *deadLetters) appendNote(sink string, p Progress) error {
 	text, _ := json.Marshal(line{Type: resumedType, Sink: sink, Copy: p.Owner, Checkpoint: p.Checkpoint, Loading: p.Loading, LoadedThrough: p.LoadedThrough})
-	d.notedBytes = info.Size() + int64(len(text)) + 1
 	return d.appendLine(text)
 }
 
-// moveTo ends the file with a note, renames it, and begins an empty one in its place.
+// moveTo renames the file, and begins an empty one in its place. It ends the
+// old one with a note that names this copy, or the same letters refused twice
+// would make two files with one hash, and the second would count as replayed.
 func (d *deadLetters) moveTo(path, sink string, p Progress) error {
-	if err := d.noteResumed(sink, p); err != nil {
-		return err
-	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := d.appendNote(sink, p); err != nil {
+		return err
+	}
 	if err := os.Rename(d.path, path); err != nil {
 		return err
 	}
@@ -140,7 +154,7 @@ func (d *deadLetters) moveTo(path, sink string, p Progress) error {
 		return err
 	}
 	_ = d.file.Close() // Every line is synced.
-	d.file, d.notedBytes = fresh.file, 0
+	d.file, d.checkedBytes = fresh.file, 0
 	return nil
 }
 

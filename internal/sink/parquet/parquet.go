@@ -91,7 +91,9 @@ func newDestination(o objects, set *tables.Set) *Destination {
 
 // Needs implements sink.Destination. The first files had only binary keys and
 // values, and a query could not read both kinds as one table.
-func (d *Destination) Needs() sink.Needs { return sink.Needs{Settings: "files=typed"} }
+func (d *Destination) Needs() sink.Needs {
+	return sink.Needs{KeepsRefused: true, Settings: "files=typed"}
+}
 
 // A Manifest adds files to the destination, and moves the sink's progress.
 type Manifest struct {

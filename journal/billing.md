@@ -1,0 +1,1 @@
+# Previous values, past states, and what a closed period vouches for
