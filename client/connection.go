@@ -71,6 +71,9 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 	only := streams[0]
 	if len(streams) > 1 {
 		only = startMerge(conn.ctx, &conn.tasks, streams, conn.from, req.GetKeyOrder())
+		if only, err = conn.withEvidence(only, nodes); err != nil {
+			return err
+		}
 	}
 	conn.batches = make(chan Batch, readAheadBatches)
 	conn.tasks.Go(func() { conn.err = conn.receive(only); close(conn.batches) })

@@ -84,8 +84,11 @@ func classify(address string, err error) error {
 			refusal = r
 		}
 	}
-	if refusal.GetCode() == httpapi.CodeHistoryDiverged {
+	switch refusal.GetCode() {
+	case httpapi.CodeHistoryDiverged:
 		return &HistoryDivergedError{Message: s.Message()}
+	case pb.FeedOtherCluster:
+		return &nodeError{address, errOtherCluster}
 	}
 	switch s.Code() {
 	case codes.OutOfRange:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,15 +10,14 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 // mergedBatchBytes ends a merged batch once its changes reach it.
 const mergedBatchBytes = 64 << 10
 
 // A merger joins the feeds of disjoint shards under one checkpoint. Shards cut
-// their checkpoints at different timestamps, so it sums the changes afresh. It
-// does no I/O.
+// their checkpoints at different timestamps, so it sums the changes afresh. A
+// merged checkpoint has the history of the shard that cut it. It does no I/O.
 type merger struct {
 	shards []shardFeed
 	tally  tally
@@ -29,6 +29,7 @@ type shardFeed struct {
 	checkpoint *Checkpoint // Follows run.
 	of         Batch       // What run is the rest of.
 	passed     Timestamp   // Everything at or below it is merged.
+	history    string      // Of passed.
 }
 
 func (s *shardFeed) drained() bool { return s.empty() && s.checkpoint == nil }
@@ -63,13 +64,11 @@ func newMerger(shards int, from Timestamp, keyOrder bool) *merger {
 func (m *merger) passOn(shard int, b Batch) (Batch, error) {
 	err := m.tally.addAll(b.Changes)
 	if b.Checkpoint != nil {
-		m.shards[shard].passed, b.Checkpoint = b.Checkpoint.TS, nil
-		lowest := timestamp.Max
-		for _, s := range m.shards {
-			lowest = min(lowest, s.passed)
-		}
-		if lowest > m.tally.checkpoint {
-			b.Checkpoint = new(m.tally.take(lowest))
+		m.shards[shard].passed, m.shards[shard].history, b.Checkpoint = b.Checkpoint.TS, b.Checkpoint.History, nil
+		lowest := slices.MinFunc(m.shards, func(a, b shardFeed) int { return cmp.Compare(a.passed, b.passed) })
+		if lowest.passed > m.tally.checkpoint {
+			b.Checkpoint = new(m.tally.take(lowest.passed))
+			b.Checkpoint.History = lowest.history
 		}
 	}
 	return b, err
@@ -107,6 +106,7 @@ func (m *merger) sort() (Batch, error) {
 		if lowest.empty() {
 			if ts := lowest.checkpoint.TS; ts > m.tally.checkpoint {
 				checkpoint = new(m.tally.take(ts))
+				checkpoint.History = lowest.checkpoint.History
 			}
 			lowest.checkpoint = nil
 			break

@@ -102,8 +102,9 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	type answer struct {
-		node captureNode
-		err  error
+		address string
+		node    captureNode
+		err     error
 	}
 	var (
 		answers = make(chan answer)
@@ -111,6 +112,7 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 		waiting int
 		nodes   []captureNode
 		failure error
+		foreign = map[string]bool{}
 		grace   *time.Timer
 	)
 	for {
@@ -121,7 +123,7 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 				waiting++
 				go func() {
 					node, err := c.describe(ctx, address, keys)
-					answers <- answer{node, err}
+					answers <- answer{address, node, err}
 				}()
 			}
 		}
@@ -132,6 +134,7 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 		a := <-answers
 		waiting--
 		if a.err != nil {
+			foreign[a.address] = errors.Is(a.err, errOtherCluster)
 			// One node's refusal is not final while another may yet answer.
 			if _, retry := errors.AsType[*nodeError](failure); !retry {
 				failure = a.err
@@ -148,6 +151,10 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 	switch {
 	case len(nodes) > 0:
 		return nodes, nil
+	case !slices.ContainsFunc(c.cfg.Addresses, func(address string) bool { return !foreign[address] }):
+		// If only some are, the cluster may be down and their addresses reused.
+		return nil, &HistoryDivergedError{Message: "the position is from another history (every listed address now answers for another cluster " +
+			"than the one that was being read). If that is the right cluster, build what was built from the feed afresh, from a snapshot"}
 	case failure != nil:
 		return nil, failure
 	}

@@ -25,6 +25,10 @@ paths:
           in: query
           description: Changes strictly above this. By default, the consumer's checkpoint, or a fresh timestamp.
           schema: {$ref: "#/components/schemas/TimestampInput"}
+        - name: history
+          in: query
+          description: That of the checkpoint that from came from. 409 unless this cluster holds everything up to that position.
+          schema: {$ref: "#/components/schemas/History"}
         - name: until
           in: query
           description: Stop after a checkpoint of exactly this. It may lie in the future.
@@ -50,8 +54,10 @@ paths:
           description: One event on each line.
           headers:
             Rangefeed-From: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
+            Rangefeed-History: {required: true, schema: {$ref: "#/components/schemas/History"}}
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}
+        "409": {$ref: "#/components/responses/Diverged"}
         "410": {$ref: "#/components/responses/TooOld"}
         default: {$ref: "#/components/responses/Refusal"}
 
@@ -387,6 +393,20 @@ components:
             required: [range]
             properties:
               range: {$ref: "#/components/schemas/Range"}
+    Diverged:
+      description: This is another cluster, or was restored to a state before the position.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [code, message]
+                properties:
+                  code: {type: string, enum: [history_diverged]}
+                  message: {type: string}
     TooOld:
       description: The timestamp is below the horizon.
       content:
@@ -425,6 +445,7 @@ components:
     TimestampInput:
       description: A timestamp, or an RFC 3339 time, which means the last timestamp before that instant.
       type: string
+    History: {type: string, minLength: 1, description: Opaque. It needs no escaping in a URL.}
     Digest: {type: string, pattern: "^[0-9a-f]{16}$"}
     ConsumerName: {type: string, minLength: 1, maxLength: 200}
     Consumer:
@@ -470,13 +491,14 @@ components:
         before_base64: {type: string, format: byte}
     CheckpointEvent:
       type: object
-      required: [type, ts, time, count, digest]
+      required: [type, ts, time, count, digest, history]
       properties:
         type: {type: string, enum: [checkpoint]}
         ts: {$ref: "#/components/schemas/Timestamp"}
         time: {type: string, format: date-time}
         count: {type: integer}
         digest: {$ref: "#/components/schemas/Digest"}
+        history: {$ref: "#/components/schemas/History"}
     HeartbeatEvent:
       type: object
       required: [type, held_by]
@@ -501,6 +523,7 @@ components:
         after_base64: {type: string, format: byte}
         ranges_done: {type: integer}
         ranges: {type: integer}
+        history: {$ref: "#/components/schemas/History"}
     ErrorEvent:
       type: object
       required: [type, code, message]

@@ -42,6 +42,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 ## Clients and sinks
 
 - [client-resume](client-resume.md): handing out each change once, through failovers.
+- [one-history](one-history.md): telling a restored cluster from one that lost its power, when their disks are the same.
 - [sink-progress](sink-progress.md): where a sink keeps its place, and how a stale copy is fenced.
 - [sink-status](sink-status.md): how a sink's last error outlives it, and why an hourly sink is not late.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.

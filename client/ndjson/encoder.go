@@ -47,7 +47,7 @@ func Write(w io.Writer, b client.Batch) error {
 		e.text("}\n")
 	}
 	if b.Progress != nil {
-		e.progress(*b.Progress)
+		e.progress(*b.Progress, b.History)
 	}
 	e.changes(client.Batch{Changes: b.Changes, Before: b.Before})
 	if b.Checkpoint != nil {
@@ -119,7 +119,9 @@ func (e *encoder) checkpoint(c client.Checkpoint) {
 	e.number(`","count":`, c.Count)
 	e.text(`,"digest":"`)
 	e.buf = hex.AppendEncode(e.buf, binary.BigEndian.AppendUint64(make([]byte, 0, 8), c.Digest))
-	e.text(`"}` + "\n")
+	e.text(`"`)
+	e.history(c.History)
+	e.text("}\n")
 }
 
 func (e *encoder) heartbeat(h client.Heartbeat) {
@@ -137,12 +139,19 @@ func (e *encoder) heartbeat(h client.Heartbeat) {
 	e.text("}}\n")
 }
 
-func (e *encoder) progress(p client.Progress) {
+func (e *encoder) progress(p client.Progress, history string) {
 	e.text(`{"type":"progress"`)
 	e.field("after", p.After)
 	e.number(`,"ranges_done":`, p.RangesDone)
 	e.number(`,"ranges":`, p.Ranges)
+	e.history(history)
 	e.text("}\n")
+}
+
+func (e *encoder) history(history string) {
+	if history != "" {
+		e.field("history", []byte(history))
+	}
 }
 
 func (e *encoder) text(s string) { e.buf = append(e.buf, s...) }

@@ -36,7 +36,10 @@ func newTail() *cobra.Command {
 
 It checks every digest, and moves to another capture node if its own fails.
 With --json the lines are those of GET /v1/feed. Without, checkpoints that cover
-nothing are left out. A TIMESTAMP is decimal, an RFC 3339 time, or a time ago.`,
+nothing are left out. A TIMESTAMP is decimal, an RFC 3339 time, or a time ago.
+
+To resume, give the last checkpoint's ts and history, which --json prints, as
+--from and --history.`,
 		Example: `  rangefeed tail
   rangefeed tail --prefix load/ --from -5m --before
   rangefeed tail --snapshot --json
@@ -44,6 +47,7 @@ nothing are left out. A TIMESTAMP is decimal, an RFC 3339 time, or a time ago.`,
 	}
 	nodes, o, f := newFeedFlags(cmd), &t.options, cmd.Flags()
 	f.Var(optionalTimestamp{&o.From}, "from", "print changes above this (default: the consumer's checkpoint, or now)")
+	f.StringVar(&o.History, "history", "", "the `HISTORY` that came with --from; exit 4 unless the cluster holds everything up to there")
 	f.Var(optionalTimestamp{&o.Until}, "until", "stop after a checkpoint at exactly this")
 	keyFilterFlags(cmd, &o.Keys)
 	f.Func("order", "`ORDER` of changes: commit (default), or key for as soon as committed", func(text string) error {
@@ -67,6 +71,9 @@ nothing are left out. A TIMESTAMP is decimal, an RFC 3339 time, or a time ago.`,
 			return usageErrorf("--ack needs --consumer")
 		case len(o.SnapshotAfter) > 0 && (!o.Snapshot || o.From == nil):
 			return usageErrorf("--snapshot-after resumes a snapshot, so it needs --snapshot and that snapshot's --from")
+		}
+		if f.Changed("history") && (o.History == "" || o.From == nil) {
+			return usageErrorf("--history takes a checkpoint's history, and needs that checkpoint's timestamp as --from")
 		}
 		if err := checkInterval(o.From, o.Until); err != nil {
 			return err
@@ -92,6 +99,9 @@ func (t *tail) run(ctx context.Context, c *client.Client) error {
 	for b, err := range r.Batches(ctx) {
 		if e, ok := errors.AsType[*client.ResumeTooOldError](err); ok && *t.json {
 			return errors.Join(err, ndjson.WriteError(t.data, httpapi.CodeResumeTooOld, e.Error(), &e.Horizon))
+		}
+		if _, ok := errors.AsType[*client.HistoryDivergedError](err); ok && *t.json {
+			return errors.Join(err, ndjson.WriteError(t.data, httpapi.CodeHistoryDiverged, err.Error(), nil))
 		}
 		if err != nil {
 			return err

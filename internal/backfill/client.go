@@ -89,7 +89,7 @@ func ask[R any](ctx context.Context, c *Client, store uint64, failures int,
 	const maxDoublings = 4
 	ctx, cancel := context.WithTimeout(ctx, c.cfg.CallTimeout<<min(failures, maxDoublings))
 	defer cancel()
-	return call(ctx, pb.NewHistoryClient(conn), pb.NewStreamTarget(view.ClusterID, store))
+	return call(ctx, pb.NewHistoryClient(conn), pb.NewStreamTarget(view.ClusterID, view.Timelines.Current(), store))
 }
 
 // pause waits before a retry, for longer after more of them in a row.

@@ -20,6 +20,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/subscriber"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -99,7 +100,7 @@ func cpuTime() time.Duration {
 func startIntake(b *testing.B, stores *simulated) *cursor.Source {
 	cfg := Config{Memory: 2 << 30, Disk: 2 << 30}
 	LimitMemory(cfg.Memory)
-	sh, err := shard.Open(cfg.shard(vfs.Default, b.TempDir(), 1, slog.Default()))
+	sh, err := shard.Open(cfg.shard(vfs.Default, b.TempDir(), timeline.Chain{}.Begin(1, 0), slog.Default()))
 	if err != nil {
 		b.Fatal(err)
 	}

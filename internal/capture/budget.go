@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
 // The least budgets that a node accepts.
@@ -48,9 +49,9 @@ func (cfg Config) streamWindow(stores int) grpc.DialOption {
 	return grpc.WithInitialWindowSize(int32(min(max(heapBytes(cfg.Memory)/windowShare/int64(max(stores, 1)), minWindowBytes), maxWindowBytes)))
 }
 
-func (cfg Config) shard(fs vfs.FS, dir string, cluster uint64, log *slog.Logger) shard.Config {
+func (cfg Config) shard(fs vfs.FS, dir string, timelines timeline.Chain, log *slog.Logger) shard.Config {
 	return shard.Config{
-		FS: fs, Dir: dir, Cluster: cluster, Partition: cfg.Shard, Log: log, BlockBytes: cursor.MaxBatchBytes, DiskBytes: cfg.Disk,
+		FS: fs, Dir: dir, Timelines: timelines, Partition: cfg.Shard, Log: log, BlockBytes: cursor.MaxBatchBytes, DiskBytes: cfg.Disk,
 		PendingBytes: heapBytes(cfg.Memory) / pendingShare, IndexBytes: heapBytes(cfg.Memory) / indexShare, TailBytes: heapBytes(cfg.Memory) / tailShare,
 	}
 }

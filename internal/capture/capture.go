@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +32,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
@@ -54,14 +56,14 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if cfg.Shard.Of <= 1 {
 		cfg.Shard = change.Partition{}
 	}
-	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Log: n.Log, Stuck: n.Stuck})
+	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Cache: true, Log: n.Log, Stuck: n.Stuck})
 	if err != nil {
 		return err
 	}
 	c := &capture{cfg: cfg, node: n, link: link, history: backfill.New(backfill.Config{Directory: link, Dial: n.Dial})}
 	defer c.history.Close()
 	c.started = make(chan struct{})
-	c.front, err = serve.New(n, serve.Config{Control: link, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started})
+	c.front, err = serve.New(n, serve.Config{Control: link, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started, Timeline: c.timeline})
 	if err != nil {
 		return err
 	}
@@ -84,59 +86,97 @@ type capture struct {
 	history *backfill.Client
 	front   *serve.Server
 
-	// started is closed once control has been heard, and the rest are set.
+	// started is closed once control has been heard, and current is set.
 	started chan struct{}
-	shard   *shard.Shard
-	intake  *intake
-	cursors *cursor.Source
+	current atomic.Pointer[pipeline]
+}
+
+// A pipeline is all that a node holds of one timeline. When another begins, the
+// cluster may have been restored to an earlier state. So the node then does as it
+// does at a start: it drops the changes that wait, and opens its log anew, which
+// keeps only what the new timeline is sure to have.
+type pipeline struct {
+	timeline uint64
+	shard    *shard.Shard
+	intake   *intake
+	cursors  *cursor.Source
 }
 
 // Open implements cursor.Opener.
-func (c *capture) Open(req cursor.Request) cursor.Cursor { return c.cursors.Open(req) }
+func (c *capture) Open(req cursor.Request) cursor.Cursor { return c.current.Load().cursors.Open(req) }
 
-func (c *capture) checkpoint(keys span.Set) timestamp.TS { return c.cursors.Oldest(keys).Resolved }
+func (c *capture) checkpoint(keys span.Set) timestamp.TS {
+	return c.current.Load().cursors.Oldest(keys).Resolved
+}
 
-func (c *capture) run(ctx context.Context) (err error) {
-	cluster, err := c.awaitCluster(ctx)
-	if err != nil {
-		return err
+func (c *capture) timeline() uint64 { return c.current.Load().timeline }
+
+func (c *capture) run(ctx context.Context) error {
+	notice := time.AfterFunc(waitNotice, func() { c.node.Log.Info("waiting for control", "addresses", c.cfg.Control) })
+	timelines, err := c.awaitTimelineAfter(ctx, 0)
+	notice.Stop()
+	for err == nil {
+		if err = c.follow(ctx, timelines); errors.Is(err, errTimelineEnded) {
+			c.node.Log.Info("control has started afresh; this node reads the latest changes from the stores again")
+			timelines, err = c.awaitTimelineAfter(ctx, timelines.Current())
+		}
 	}
+	return err
+}
+
+var errTimelineEnded = errors.New("the timeline has ended")
+
+// follow runs a pipeline until the current one of timelines ends. It never returns nil.
+func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err error) {
+	p := &pipeline{timeline: timelines.Current()}
 	fs := disk.Watch(vfs.Default, disk.Hooks{Begin: c.node.WatchDisk})
-	c.shard, err = shard.Open(c.cfg.shard(fs, filepath.Join(c.node.Dir, "feed"), cluster, c.node.Log))
+	p.shard, err = shard.Open(c.cfg.shard(fs, filepath.Join(c.node.Dir, "feed"), timelines, c.node.Log))
 	if err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(err, c.shard.Close()) }()
+	defer func() { err = cmp.Or(p.shard.Close(), err) }()
 
 	g, ctx := errgroup.WithContext(ctx)
-	c.intake = &intake{cfg: c.cfg, node: c.node, link: c.link, shard: c.shard}
-	if err := c.intake.restart(ctx); err != nil {
-		return err
-	}
-	c.cursors = cursor.NewSource(c.cfg.cursors(c.shard, c.intake, c.history))
-	c.registerMetrics()
-	close(c.started)
-	c.node.SetReady(true)
-	g.Go(func() error { return c.shard.Run(ctx) })
-	g.Go(func() error { return c.intake.run(ctx) })
-	g.Go(func() error { c.report(ctx); return nil })
+	g.Go(func() error {
+		_, err := c.awaitTimelineAfter(ctx, p.timeline)
+		return cmp.Or(err, errTimelineEnded)
+	})
+	g.Go(func() error {
+		p.intake = &intake{cfg: c.cfg, node: c.node, link: c.link, timeline: p.timeline, shard: p.shard}
+		if err := p.intake.restart(ctx); err != nil {
+			return err
+		}
+		p.cursors = cursor.NewSource(c.cfg.cursors(p.shard, p.intake, c.history))
+		c.publish(p)
+		g.Go(func() error { return p.shard.Run(ctx) })
+		g.Go(func() error { c.report(ctx, p); return nil })
+		return p.intake.run(ctx)
+	})
 	return g.Wait()
 }
 
-// awaitCluster returns the cluster's id, without which the log cannot be trusted.
-func (c *capture) awaitCluster(ctx context.Context) (uint64, error) {
-	notice := time.After(waitNotice)
+// publish has readers served from p.
+func (c *capture) publish(p *pipeline) {
+	first := c.current.Swap(p) == nil
+	if first {
+		c.registerMetrics()
+		close(c.started)
+		c.node.SetReady(true)
+	}
+}
+
+// awaitTimelineAfter returns the cluster's timelines, once there is a current one
+// other than the given one. Without them, the log cannot be trusted.
+func (c *capture) awaitTimelineAfter(ctx context.Context, id uint64) (timeline.Chain, error) {
 	for {
 		view, changed := c.link.View()
-		if view.ClusterID != 0 {
-			return view.ClusterID, nil
+		if view.Timelines.Current() != id {
+			return view.Timelines, nil
 		}
 		select {
 		case <-changed:
-		case <-notice:
-			c.node.Log.Info("waiting for control", "addresses", c.cfg.Control)
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }

@@ -26,10 +26,11 @@ const maxResumeGap = 10 * time.Second
 // intake keeps a subscriber feeding the shard, and replaces one that garbage
 // collection has overtaken.
 type intake struct {
-	cfg   Config
-	node  *node.Node
-	link  *uplink.Link
-	shard *shard.Shard
+	cfg      Config
+	node     *node.Node
+	link     *uplink.Link
+	timeline uint64
+	shard    *shard.Shard
 
 	current atomic.Pointer[subscriber.Subscriber]
 	mu      sync.Mutex // Orders a change of eager with a change of subscriber.
@@ -52,7 +53,7 @@ func (in *intake) restart(ctx context.Context) error {
 	}
 	in.shard.Restart(from)
 	next := subscriber.New(subscriber.Config{
-		Partition: in.shard.Partition(), From: from,
+		Partition: in.shard.Partition(), From: from, Timeline: in.timeline,
 		Deliver:   func(b change.Block) error { return in.shard.Add(ctx, b) },
 		Advanced:  in.shard.Advance,
 		Directory: in.link, Dial: in.dial, Log: in.node.Log, Metrics: in.node.Metrics,

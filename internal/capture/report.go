@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -19,19 +20,19 @@ const (
 
 // report tells control how this node is doing, until ctx ends. It always names
 // what is furthest behind. Control has the oracle, and judges if that is late.
-func (c *capture) report(ctx context.Context) {
+func (c *capture) report(ctx context.Context, p *pipeline) {
 	ticker := time.NewTicker(reportInterval)
 	defer ticker.Stop()
 	var changesPerSecond, counted uint64
 	for countedAt := time.Now(); ; {
-		stats, oldest := c.shard.Stats(), c.intake.Oldest(span.Span{})
+		stats, oldest := p.shard.Stats(), p.intake.Oldest(span.Span{})
 		if elapsed := time.Since(countedAt); elapsed >= time.Second {
 			changesPerSecond = uint64(float64(stats.SealedChanges-counted) / elapsed.Seconds())
 			counted, countedAt = stats.SealedChanges, time.Now()
 		}
 		readers := c.front.Readers(maxReportedReaders)
 		for _, r := range readers {
-			r.BacklogBytes = c.shard.Backlog(timestamp.TS(r.GetCheckpoint()))
+			r.BacklogBytes = p.shard.Backlog(timestamp.TS(r.GetCheckpoint()))
 		}
 		blocker := cursor.BlockerOf(oldest)
 		c.link.Reporter().SetCapture(&pb.CaptureState{
@@ -57,7 +58,8 @@ func (c *capture) registerMetrics() {
 		c.node.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help}, value))
 	}
 	seconds := func(ts timestamp.TS) float64 { return float64(ts.Time().UnixMilli()) / 1000 }
-	shard, cursors := c.shard.Stats, c.cursors.Stats
+	shard := func() shard.Stats { return c.current.Load().shard.Stats() }
+	cursors := func() cursor.Stats { return c.current.Load().cursors.Stats() }
 
 	gauge("checkpoint_timestamp_seconds", "The checkpoint, as Unix time.",
 		func() float64 { return seconds(c.checkpoint(span.Set{})) })

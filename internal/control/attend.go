@@ -83,30 +83,21 @@ func hear(stream pb.Control_AttendServer, reports *live.Stream, report *pb.Repor
 
 // inform sends the state, and then its changes, until the stream must end.
 func (s service) inform(ctx context.Context, stream pb.Control_AttendServer, g *pb.Greeting) error {
-	var told *pb.RosterRecord
-	var captures *pb.CaptureList
+	var told informed
 	for {
 		news := s.nextNews()
 		r := s.roster.Local()
-		notice := &pb.Notice{
-			ClusterId: s.quorum.ClusterID(), Revision: s.quorum.Revision(), Horizon: uint64(s.localHorizon()),
-			Stores: roster.Since(r, told.GetVersion()), Oracle: s.oracle.Active(),
-		}
-		if told.GetFirstRange() == nil {
-			notice.FirstRange = r.FirstRange
-		}
-		if list := s.live.CaptureList(); list != captures {
-			notice.Captures, captures = list, list
-		}
-		told = r
+		notice := s.nextNotice(r, &told)
 		if err := s.serving(); err != nil {
 			return err
 		}
 		if err := checkStart(r, g); err != nil {
 			return err
 		}
-		if err := stream.Send(notice); err != nil {
-			return err
+		if notice != nil {
+			if err := stream.Send(notice); err != nil {
+				return err
+			}
 		}
 		sleep.For(ctx, noticeGap)
 		select {
@@ -116,4 +107,37 @@ func (s service) inform(ctx context.Context, stream pb.Control_AttendServer, g *
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// informed is what one stream has been told.
+type informed struct {
+	timeline uint64
+	roster   *pb.RosterRecord
+	captures *pb.CaptureList
+}
+
+// nextNotice returns what a stream has yet to be told, or nil while this node
+// cannot say which timeline that belongs to.
+func (s service) nextNotice(r *pb.RosterRecord, told *informed) *pb.Notice {
+	timelines, known := s.oracle.Timelines()
+	if !known {
+		return nil
+	}
+	notice := &pb.Notice{
+		ClusterId: s.quorum.ClusterID(), Revision: s.quorum.Revision(), Horizon: uint64(s.localHorizon()),
+		Oracle: s.oracle.Active(), Timelines: timelines[max(len(timelines)-1, 0):],
+	}
+	if timelines.Current() != told.timeline {
+		// With a new timeline, a capture node forgets all that it was told.
+		*told, notice.Timelines = informed{timeline: timelines.Current()}, timelines
+	}
+	notice.Stores = roster.Since(r, told.roster.GetVersion())
+	if told.roster.GetFirstRange() == nil {
+		notice.FirstRange = r.FirstRange
+	}
+	if list := s.live.CaptureList(); list != told.captures {
+		notice.Captures, told.captures = list, list
+	}
+	told.roster = r
+	return notice
 }

@@ -183,6 +183,8 @@ func (s *server) watch(ctx context.Context) {
 		horizon  timestamp.TS
 		captures *pb.CaptureList
 		oracle   bool
+		timeline uint64
+		settled  uint64
 	}
 	var last told
 	var judged time.Time
@@ -197,7 +199,10 @@ func (s *server) watch(ctx context.Context) {
 			ready = !ready
 			s.node.SetReady(ready)
 		}
-		now := told{s.roster.Local(), s.localHorizon(), s.live.CaptureList(), s.oracle.Active()}
+		now := told{roster: s.roster.Local(), horizon: s.localHorizon(), captures: s.live.CaptureList(), oracle: s.oracle.Active()}
+		if timelines, known := s.oracle.Timelines(); known && len(timelines) > 0 {
+			now.timeline, now.settled = timelines.Current(), timelines[len(timelines)-1].Settled
+		}
 		if now == last {
 			return
 		}

@@ -10,12 +10,16 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
 	// recordInterval is how often the stores' counters and the horizon are written.
 	recordInterval = time.Second
+	// counterAge is more than the age of the count that control has last heard from
+	// a working store, which reports twice a second what it read the time before.
+	counterAge = 1500 * time.Millisecond
 	// rangeIDsPerWrite is how many ids one write reserves. A restart skips the rest.
 	rangeIDsPerWrite = 4096
 )
@@ -37,7 +41,8 @@ func (s *server) doDuties(ctx context.Context) {
 		})
 	}
 	duty(watchInterval, s.chooseFirstRange)
-	duty(recordInterval, s.recordCounters)
+	var resolved []sighting
+	duty(recordInterval, func(ctx context.Context) error { return s.recordCounters(ctx, &resolved) })
 	duty(recordInterval, s.advanceHorizon)
 	duty(recordInterval, s.retireDisplaced)
 	s.mover.Run(ctx)
@@ -61,12 +66,32 @@ func (s *server) chooseFirstRange(ctx context.Context) error {
 	})
 }
 
-func (s *server) recordCounters(ctx context.Context) error {
+// A sighting is the resolved timestamp of all keys, and when control knew of it.
+type sighting struct {
+	resolved timestamp.TS
+	at       time.Time
+}
+
+// recordCounters records the stores' counts of synced writes, and settles what
+// those counts cover. A store whose disk is behind its recorded count is not let
+// in. So however old the copies that the cluster is restored from, if it comes up
+// with this record, it holds what had been resolved before the counts were taken.
+func (s *server) recordCounters(ctx context.Context, unsettled *[]sighting) error {
+	now := time.Now()
+	var covered timestamp.TS
+	for len(*unsettled) > 0 && now.Sub((*unsettled)[0].at) >= counterAge {
+		covered, *unsettled = (*unsettled)[0].resolved, (*unsettled)[1:]
+	}
+	*unsettled = append(*unsettled, sighting{s.live.Oldest().Resolved, now})
 	counters := s.live.Counters()
-	return s.counters.Update(ctx, func(r *pb.CountersRecord) error {
+	err := s.counters.Update(ctx, func(r *pb.CountersRecord) error {
 		roster.RaiseCounters(r, counters)
 		return nil
 	})
+	if err == nil && covered != 0 {
+		s.oracle.Settle(covered)
+	}
+	return err
 }
 
 func (s *server) advanceHorizon(ctx context.Context) error {
@@ -75,7 +100,8 @@ func (s *server) advanceHorizon(ctx context.Context) error {
 		return nil //nolint:nilerr // No longer the oracle.
 	}
 	founded, _ := s.oracle.Bounds()
-	moment := horizon.Moment{Founded: founded, Resolved: s.live.Oldest().Resolved, Now: now}
+	timelines, _ := s.oracle.Timelines() // The holder has them.
+	moment := horizon.Moment{Timelines: timelines, Founded: founded, Resolved: s.live.Oldest().Resolved, Now: now}
 	return s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
 		s.policy.Advance(r, moment)
 		return nil

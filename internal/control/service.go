@@ -175,7 +175,11 @@ func (s service) GetHorizon(ctx context.Context, _ *pb.GetHorizonRequest) (*pb.G
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	return &pb.GetHorizonResponse{Horizon: r.Horizon, ClusterId: s.quorum.ClusterID()}, nil
+	timelines, known := s.oracle.Timelines() // As late as the horizon, being read after it.
+	if !known {
+		return nil, unavailable(errors.New("this control node has not heard from an oracle yet"))
+	}
+	return &pb.GetHorizonResponse{Horizon: r.Horizon, ClusterId: s.quorum.ClusterID(), Timeline: timelines.Current()}, nil
 }
 
 // latestHorizon reads the horizon and the holds linearizably.

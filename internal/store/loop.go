@@ -80,8 +80,8 @@ func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse, fence ti
 		Refused: func(store uint64) { s.do(func() { s.host.Suspect(store) }) },
 	})
 	budget := scan.NewBudget()
-	s.publisher = publisher.NewServer(s, s.do, publisher.Config{Cluster: joined.ClusterId, Store: s.id, Budget: budget, Metrics: p.metrics})
-	s.history = history.NewServer(s.publisher.Observer(), s.do, history.Config{Cluster: joined.ClusterId, Store: s.id, Budget: budget})
+	s.publisher = publisher.NewServer(s, s.do, publisher.Config{Cluster: joined.ClusterId, Store: s.id, Timeline: p.link.Timeline, Budget: budget, Metrics: p.metrics})
+	s.history = history.NewServer(s.publisher.Observer(), s.do, history.Config{Cluster: joined.ClusterId, Store: s.id, Timeline: p.link.Timeline, Budget: budget})
 	s.host, err = replica.Open(replica.Config{
 		Store: s.id, Incarnation: s.incarnation, Fence: fence, Engine: disk, Limits: replica.DefaultLimits(),
 		Env: s, Observer: observer{s.publisher.Observer(), s},

@@ -89,6 +89,9 @@ func (l *Link) attend(ctx context.Context, c *control, lastHeard *time.Time) err
 	box, greeting := l.reporter.open()
 	defer l.reporter.close(box)
 	greeting.Memory = l.memory.get()
+	if l.cache {
+		greeting.Memory = &pb.Memory{ClusterId: greeting.Memory.ClusterId}
+	}
 
 	g.Go(func() error {
 		heartbeat := time.NewTimer(heartbeatInterval)

@@ -87,11 +87,21 @@ func (l *Link) CheckReplicas(ctx context.Context, sp span.Span) (*pb.CheckReplic
 }
 
 // Horizon returns a horizon at least as high as any shown anywhere before the
-// call began.
+// call began. By then, the view has every timeline that had begun before the call.
 func (l *Link) Horizon(ctx context.Context) (timestamp.TS, error) {
 	resp, err := call(ctx, l, pb.ControlClient.GetHorizon, &pb.GetHorizonRequest{})
 	if err != nil {
 		return 0, err
+	}
+	if err := l.memory.hear(&pb.Memory{ClusterId: resp.ClusterId}); err != nil {
+		return 0, err
+	}
+	for view, changed := l.View(); resp.Timeline != 0 && !view.Timelines.Has(resp.Timeline); view, changed = l.View() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return 0, fmt.Errorf("control has not told of its timeline: %w", context.Cause(ctx))
+		}
 	}
 	if err := l.memory.hear(&pb.Memory{ClusterId: resp.ClusterId, Horizon: resp.Horizon}); err != nil {
 		return 0, err

@@ -91,6 +91,13 @@ func (m *memory) hear(heard *pb.Memory) error {
 	return nil
 }
 
+// forget keeps only the cluster's id.
+func (m *memory) forget() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.known = &pb.Memory{ClusterId: m.known.ClusterId}
+}
+
 // keep saves the memory until ctx ends, and at once on first meeting a cluster.
 func (m *memory) keep(ctx context.Context) error {
 	if m.path == "" {

@@ -12,6 +12,9 @@
 //     has already heard, is refused.
 //   - At each control node, a watermark covers exactly the ranges that had been
 //     set and not dropped when SetWatermark was called.
+//
+// With Config.Cache, a Link forgets what it has heard whenever a new timeline
+// begins, so the first three hold only within one.
 package uplink
 
 import (
@@ -41,7 +44,11 @@ type Config struct {
 	// Dir is where the Link remembers its cluster, in the file MemoryFile. If
 	// empty, it remembers only while the process lives.
 	Dir string
-	Log *slog.Logger
+	// Cache says that the node holds nothing but copies, as a capture node does.
+	// It then follows a cluster that was restored to an earlier state, where a
+	// store would show control that it has been set back, and so stop it.
+	Cache bool
+	Log   *slog.Logger
 	// Stuck is usually Node.Stuck. While it returns an error, control hears nothing of this node.
 	Stuck func() error
 }
@@ -51,6 +58,7 @@ type Config struct {
 type Link struct {
 	log       *slog.Logger
 	stuck     func() error
+	cache     bool
 	controls  []*control
 	preferred atomic.Pointer[control] // Asked first: the oracle, as far as is known.
 	accepted  atomic.Bool             // Some control node has accepted this process.
@@ -90,6 +98,7 @@ func New(cfg Config) (*Link, error) {
 	l := &Link{
 		log:      cfg.Log,
 		stuck:    cfg.Stuck,
+		cache:    cfg.Cache,
 		memory:   memory,
 		reporter: newReporter(),
 		view:     &View{},

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -25,6 +26,8 @@ type View struct {
 	Captures []*pb.CaptureInfo
 	// FirstRange is nil until three stores have joined, and then never changes.
 	FirstRange *pb.Range
+	// Timelines may be behind; after Link.Horizon, only in how far they are settled.
+	Timelines timeline.Chain
 }
 
 // StoreAddresses lists the addresses of the stores that may be dialled, in no order. Its
@@ -44,6 +47,12 @@ func (l *Link) View() (*View, <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.view, l.changed
+}
+
+// Timeline returns the id of the view's current timeline, or 0 if it has none.
+func (l *Link) Timeline() uint64 {
+	view, _ := l.View()
+	return view.Timelines.Current()
 }
 
 // Watch calls f with the view once control has been heard, and again after each
@@ -68,11 +77,18 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.view
+	timelines, news := mergeTimelines(old.Timelines, n.Timelines)
+	if l.cache && timelines.Current() != old.Timelines.Current() {
+		// If the cluster was restored, then its roster, its horizon and its
+		// timestamps have gone back, and what is remembered would mask them.
+		old = &View{}
+		l.memory.forget()
+	}
 	next := *old
-	next.ClusterID = n.ClusterId
+	next.ClusterID, next.Timelines = n.ClusterId, timelines
 	next.Horizon = max(old.Horizon, timestamp.TS(n.Horizon))
 	next.FirstRange = cmp.Or(old.FirstRange, n.FirstRange)
-	changed := next.ClusterID != old.ClusterID || next.Horizon != old.Horizon || next.FirstRange != old.FirstRange
+	changed := news || next.ClusterID != old.ClusterID || next.Horizon != old.Horizon || next.FirstRange != old.FirstRange
 
 	later := slices.DeleteFunc(n.Stores, func(s *pb.StoreInfo) bool { return s.Version <= old.Stores[s.Id].GetVersion() })
 	if len(later) > 0 {
@@ -93,6 +109,22 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 		close(l.changed)
 		l.changed = make(chan struct{})
 	}
+}
+
+// mergeTimelines returns the later of two chains, and whether that is the one
+// heard. A chain whose current timeline is unknown is the later even if it is
+// shorter, since it may be that of a restored cluster.
+func mergeTimelines(known, heard timeline.Chain) (timeline.Chain, bool) {
+	switch id := heard.Current(); {
+	case id == 0:
+		return known, false
+	case id == known.Current():
+		settled := heard[len(heard)-1].Settled
+		return known.Settle(timestamp.TS(settled)), settled > known[len(known)-1].Settled
+	case known.Has(id):
+		return known, false
+	}
+	return heard, true
 }
 
 // forgetCaptures drops what a silent control node said, unless it is all there is.

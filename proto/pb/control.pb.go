@@ -1227,7 +1227,10 @@ type Notice struct {
 	// The capture nodes that this control node hears, when that has changed.
 	Captures *CaptureList `protobuf:"bytes,6,opt,name=captures,proto3" json:"captures,omitempty"`
 	// The sender is the oracle.
-	Oracle        bool `protobuf:"varint,7,opt,name=oracle,proto3" json:"oracle,omitempty"`
+	Oracle bool `protobuf:"varint,7,opt,name=oracle,proto3" json:"oracle,omitempty"`
+	// The whole chain, oldest first, if the current timeline is new to this stream.
+	// Otherwise only the current one.
+	Timelines     []*Timeline `protobuf:"bytes,8,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1314,79 @@ func (x *Notice) GetOracle() bool {
 	return false
 }
 
+func (x *Notice) GetTimelines() []*Timeline {
+	if x != nil {
+		return x.Timelines
+	}
+	return nil
+}
+
+// A Timeline lasts for as long as some control process of the cluster is alive,
+// so the cluster cannot be restored from older disks within one.
+type Timeline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and never 0.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Its timestamps are above this, and those of earlier timelines are not.
+	Began uint64 `protobuf:"varint,2,opt,name=began,proto3" json:"began,omitempty"`
+	// Any stores' disks that control will accept hold every change at or below
+	// this. It never falls, and is final once the next timeline has begun.
+	Settled       uint64 `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timeline) Reset() {
+	*x = Timeline{}
+	mi := &file_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timeline) ProtoMessage() {}
+
+func (x *Timeline) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
+func (*Timeline) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Timeline) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Timeline) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Timeline) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
 type CaptureList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Captures      []*CaptureInfo         `protobuf:"bytes,1,rep,name=captures,proto3" json:"captures,omitempty"`
@@ -1320,7 +1396,7 @@ type CaptureList struct {
 
 func (x *CaptureList) Reset() {
 	*x = CaptureList{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1408,7 @@ func (x *CaptureList) String() string {
 func (*CaptureList) ProtoMessage() {}
 
 func (x *CaptureList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1421,7 @@ func (x *CaptureList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureList.ProtoReflect.Descriptor instead.
 func (*CaptureList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CaptureList) GetCaptures() []*CaptureInfo {
@@ -1368,7 +1444,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1456,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1469,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRangesRequest) GetStart() []byte {
@@ -1427,7 +1503,7 @@ type LocateKeysRequest struct {
 
 func (x *LocateKeysRequest) Reset() {
 	*x = LocateKeysRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1515,7 @@ func (x *LocateKeysRequest) String() string {
 func (*LocateKeysRequest) ProtoMessage() {}
 
 func (x *LocateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1528,7 @@ func (x *LocateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeysRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LocateKeysRequest) GetKeys() [][]byte {
@@ -1474,7 +1550,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1562,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1575,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeState {
@@ -1524,7 +1600,7 @@ type GetHorizonRequest struct {
 
 func (x *GetHorizonRequest) Reset() {
 	*x = GetHorizonRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1612,7 @@ func (x *GetHorizonRequest) String() string {
 func (*GetHorizonRequest) ProtoMessage() {}
 
 func (x *GetHorizonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,20 +1625,22 @@ func (x *GetHorizonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHorizonRequest.ProtoReflect.Descriptor instead.
 func (*GetHorizonRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 type GetHorizonResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Horizon       uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	ClusterId     uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Horizon   uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	ClusterId uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The id of the current one.
+	Timeline      uint64 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHorizonResponse) Reset() {
 	*x = GetHorizonResponse{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1652,7 @@ func (x *GetHorizonResponse) String() string {
 func (*GetHorizonResponse) ProtoMessage() {}
 
 func (x *GetHorizonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1665,7 @@ func (x *GetHorizonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHorizonResponse.ProtoReflect.Descriptor instead.
 func (*GetHorizonResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetHorizonResponse) GetHorizon() uint64 {
@@ -1600,6 +1678,13 @@ func (x *GetHorizonResponse) GetHorizon() uint64 {
 func (x *GetHorizonResponse) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *GetHorizonResponse) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
 	}
 	return 0
 }
@@ -1617,7 +1702,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1714,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1727,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hold) GetName() string {
@@ -1676,7 +1761,7 @@ type AckHoldRequest struct {
 
 func (x *AckHoldRequest) Reset() {
 	*x = AckHoldRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1773,7 @@ func (x *AckHoldRequest) String() string {
 func (*AckHoldRequest) ProtoMessage() {}
 
 func (x *AckHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1786,7 @@ func (x *AckHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckHoldRequest.ProtoReflect.Descriptor instead.
 func (*AckHoldRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AckHoldRequest) GetName() string {
@@ -1730,7 +1815,7 @@ type AckHoldResponse struct {
 
 func (x *AckHoldResponse) Reset() {
 	*x = AckHoldResponse{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1827,7 @@ func (x *AckHoldResponse) String() string {
 func (*AckHoldResponse) ProtoMessage() {}
 
 func (x *AckHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1840,7 @@ func (x *AckHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckHoldResponse.ProtoReflect.Descriptor instead.
 func (*AckHoldResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AckHoldResponse) GetHold() *Hold {
@@ -1782,7 +1867,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1879,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1892,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListHoldsRequest) GetName() string {
@@ -1831,7 +1916,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1928,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1941,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -1889,7 +1974,7 @@ type DeleteHoldRequest struct {
 
 func (x *DeleteHoldRequest) Reset() {
 	*x = DeleteHoldRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1986,7 @@ func (x *DeleteHoldRequest) String() string {
 func (*DeleteHoldRequest) ProtoMessage() {}
 
 func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1999,7 @@ func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldRequest.ProtoReflect.Descriptor instead.
 func (*DeleteHoldRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteHoldRequest) GetName() string {
@@ -1932,7 +2017,7 @@ type DeleteHoldResponse struct {
 
 func (x *DeleteHoldResponse) Reset() {
 	*x = DeleteHoldResponse{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2029,7 @@ func (x *DeleteHoldResponse) String() string {
 func (*DeleteHoldResponse) ProtoMessage() {}
 
 func (x *DeleteHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2042,7 @@ func (x *DeleteHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldResponse.ProtoReflect.Descriptor instead.
 func (*DeleteHoldResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -2067,7 +2152,7 @@ const file_control_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\x04R\n" +
 	"checkpoint\x12#\n" +
 	"\rbacklog_bytes\x18\x04 \x01(\x04R\fbacklogBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\"\x93\x02\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\"\xc9\x02\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1a\n" +
@@ -2077,7 +2162,12 @@ const file_control_proto_rawDesc = "" +
 	"\vfirst_range\x18\x05 \x01(\v2\x13.rangefeed.v1.RangeR\n" +
 	"firstRange\x125\n" +
 	"\bcaptures\x18\x06 \x01(\v2\x19.rangefeed.v1.CaptureListR\bcaptures\x12\x16\n" +
-	"\x06oracle\x18\a \x01(\bR\x06oracle\"D\n" +
+	"\x06oracle\x18\a \x01(\bR\x06oracle\x124\n" +
+	"\ttimelines\x18\b \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\"J\n" +
+	"\bTimeline\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05began\x18\x02 \x01(\x04R\x05began\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\x04R\asettled\"D\n" +
 	"\vCaptureList\x125\n" +
 	"\bcaptures\x18\x01 \x03(\v2\x19.rangefeed.v1.CaptureInfoR\bcaptures\"Q\n" +
 	"\x11ListRangesRequest\x12\x14\n" +
@@ -2089,11 +2179,12 @@ const file_control_proto_rawDesc = "" +
 	"\x12ListRangesResponse\x120\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x18.rangefeed.v1.RangeStateR\x06ranges\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\x13\n" +
-	"\x11GetHorizonRequest\"M\n" +
+	"\x11GetHorizonRequest\"i\n" +
 	"\x12GetHorizonResponse\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x04R\tclusterId\"D\n" +
+	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x1a\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\"D\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x18\n" +
@@ -2145,7 +2236,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_control_proto_goTypes = []any{
 	(StoreInfo_State)(0),          // 0: rangefeed.v1.StoreInfo.State
 	(*TimestampsRequest)(nil),     // 1: rangefeed.v1.TimestampsRequest
@@ -2164,73 +2255,75 @@ var file_control_proto_goTypes = []any{
 	(*CaptureState)(nil),          // 14: rangefeed.v1.CaptureState
 	(*CaptureReader)(nil),         // 15: rangefeed.v1.CaptureReader
 	(*Notice)(nil),                // 16: rangefeed.v1.Notice
-	(*CaptureList)(nil),           // 17: rangefeed.v1.CaptureList
-	(*ListRangesRequest)(nil),     // 18: rangefeed.v1.ListRangesRequest
-	(*LocateKeysRequest)(nil),     // 19: rangefeed.v1.LocateKeysRequest
-	(*ListRangesResponse)(nil),    // 20: rangefeed.v1.ListRangesResponse
-	(*GetHorizonRequest)(nil),     // 21: rangefeed.v1.GetHorizonRequest
-	(*GetHorizonResponse)(nil),    // 22: rangefeed.v1.GetHorizonResponse
-	(*Hold)(nil),                  // 23: rangefeed.v1.Hold
-	(*AckHoldRequest)(nil),        // 24: rangefeed.v1.AckHoldRequest
-	(*AckHoldResponse)(nil),       // 25: rangefeed.v1.AckHoldResponse
-	(*ListHoldsRequest)(nil),      // 26: rangefeed.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),     // 27: rangefeed.v1.ListHoldsResponse
-	(*DeleteHoldRequest)(nil),     // 28: rangefeed.v1.DeleteHoldRequest
-	(*DeleteHoldResponse)(nil),    // 29: rangefeed.v1.DeleteHoldResponse
-	(*RangeState)(nil),            // 30: rangefeed.v1.RangeState
-	(*Watermark)(nil),             // 31: rangefeed.v1.Watermark
-	(*Laggard)(nil),               // 32: rangefeed.v1.Laggard
-	(*Range)(nil),                 // 33: rangefeed.v1.Range
-	(*SinkReport)(nil),            // 34: rangefeed.v1.SinkReport
-	(*SinkReportResponse)(nil),    // 35: rangefeed.v1.SinkReportResponse
+	(*Timeline)(nil),              // 17: rangefeed.v1.Timeline
+	(*CaptureList)(nil),           // 18: rangefeed.v1.CaptureList
+	(*ListRangesRequest)(nil),     // 19: rangefeed.v1.ListRangesRequest
+	(*LocateKeysRequest)(nil),     // 20: rangefeed.v1.LocateKeysRequest
+	(*ListRangesResponse)(nil),    // 21: rangefeed.v1.ListRangesResponse
+	(*GetHorizonRequest)(nil),     // 22: rangefeed.v1.GetHorizonRequest
+	(*GetHorizonResponse)(nil),    // 23: rangefeed.v1.GetHorizonResponse
+	(*Hold)(nil),                  // 24: rangefeed.v1.Hold
+	(*AckHoldRequest)(nil),        // 25: rangefeed.v1.AckHoldRequest
+	(*AckHoldResponse)(nil),       // 26: rangefeed.v1.AckHoldResponse
+	(*ListHoldsRequest)(nil),      // 27: rangefeed.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),     // 28: rangefeed.v1.ListHoldsResponse
+	(*DeleteHoldRequest)(nil),     // 29: rangefeed.v1.DeleteHoldRequest
+	(*DeleteHoldResponse)(nil),    // 30: rangefeed.v1.DeleteHoldResponse
+	(*RangeState)(nil),            // 31: rangefeed.v1.RangeState
+	(*Watermark)(nil),             // 32: rangefeed.v1.Watermark
+	(*Laggard)(nil),               // 33: rangefeed.v1.Laggard
+	(*Range)(nil),                 // 34: rangefeed.v1.Range
+	(*SinkReport)(nil),            // 35: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),    // 36: rangefeed.v1.SinkReportResponse
 }
 var file_control_proto_depIdxs = []int32{
 	3,  // 0: rangefeed.v1.JoinRequest.memory:type_name -> rangefeed.v1.Memory
 	0,  // 1: rangefeed.v1.StoreInfo.state:type_name -> rangefeed.v1.StoreInfo.State
 	10, // 2: rangefeed.v1.Report.greeting:type_name -> rangefeed.v1.Greeting
-	30, // 3: rangefeed.v1.Report.ranges:type_name -> rangefeed.v1.RangeState
-	31, // 4: rangefeed.v1.Report.watermark:type_name -> rangefeed.v1.Watermark
+	31, // 3: rangefeed.v1.Report.ranges:type_name -> rangefeed.v1.RangeState
+	32, // 4: rangefeed.v1.Report.watermark:type_name -> rangefeed.v1.Watermark
 	11, // 5: rangefeed.v1.Report.stats:type_name -> rangefeed.v1.StoreStats
 	14, // 6: rangefeed.v1.Report.capture:type_name -> rangefeed.v1.CaptureState
 	3,  // 7: rangefeed.v1.Greeting.memory:type_name -> rangefeed.v1.Memory
 	12, // 8: rangefeed.v1.StoreStats.peers:type_name -> rangefeed.v1.PeerStats
 	13, // 9: rangefeed.v1.CaptureState.info:type_name -> rangefeed.v1.CaptureInfo
-	32, // 10: rangefeed.v1.CaptureState.held_by:type_name -> rangefeed.v1.Laggard
+	33, // 10: rangefeed.v1.CaptureState.held_by:type_name -> rangefeed.v1.Laggard
 	15, // 11: rangefeed.v1.CaptureState.readers:type_name -> rangefeed.v1.CaptureReader
 	8,  // 12: rangefeed.v1.Notice.stores:type_name -> rangefeed.v1.StoreInfo
-	33, // 13: rangefeed.v1.Notice.first_range:type_name -> rangefeed.v1.Range
-	17, // 14: rangefeed.v1.Notice.captures:type_name -> rangefeed.v1.CaptureList
-	13, // 15: rangefeed.v1.CaptureList.captures:type_name -> rangefeed.v1.CaptureInfo
-	30, // 16: rangefeed.v1.ListRangesResponse.ranges:type_name -> rangefeed.v1.RangeState
-	23, // 17: rangefeed.v1.AckHoldResponse.hold:type_name -> rangefeed.v1.Hold
-	23, // 18: rangefeed.v1.ListHoldsResponse.holds:type_name -> rangefeed.v1.Hold
-	1,  // 19: rangefeed.v1.Control.Timestamps:input_type -> rangefeed.v1.TimestampsRequest
-	4,  // 20: rangefeed.v1.Control.Join:input_type -> rangefeed.v1.JoinRequest
-	9,  // 21: rangefeed.v1.Control.Attend:input_type -> rangefeed.v1.Report
-	18, // 22: rangefeed.v1.Control.ListRanges:input_type -> rangefeed.v1.ListRangesRequest
-	19, // 23: rangefeed.v1.Control.LocateKeys:input_type -> rangefeed.v1.LocateKeysRequest
-	6,  // 24: rangefeed.v1.Control.CheckReplicas:input_type -> rangefeed.v1.CheckReplicasRequest
-	21, // 25: rangefeed.v1.Control.GetHorizon:input_type -> rangefeed.v1.GetHorizonRequest
-	24, // 26: rangefeed.v1.Control.AckHold:input_type -> rangefeed.v1.AckHoldRequest
-	26, // 27: rangefeed.v1.Control.ListHolds:input_type -> rangefeed.v1.ListHoldsRequest
-	28, // 28: rangefeed.v1.Control.DeleteHold:input_type -> rangefeed.v1.DeleteHoldRequest
-	34, // 29: rangefeed.v1.Control.ReportSink:input_type -> rangefeed.v1.SinkReport
-	2,  // 30: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
-	5,  // 31: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
-	16, // 32: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
-	20, // 33: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
-	20, // 34: rangefeed.v1.Control.LocateKeys:output_type -> rangefeed.v1.ListRangesResponse
-	7,  // 35: rangefeed.v1.Control.CheckReplicas:output_type -> rangefeed.v1.CheckReplicasResponse
-	22, // 36: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
-	25, // 37: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
-	27, // 38: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
-	29, // 39: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
-	35, // 40: rangefeed.v1.Control.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	30, // [30:41] is the sub-list for method output_type
-	19, // [19:30] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	34, // 13: rangefeed.v1.Notice.first_range:type_name -> rangefeed.v1.Range
+	18, // 14: rangefeed.v1.Notice.captures:type_name -> rangefeed.v1.CaptureList
+	17, // 15: rangefeed.v1.Notice.timelines:type_name -> rangefeed.v1.Timeline
+	13, // 16: rangefeed.v1.CaptureList.captures:type_name -> rangefeed.v1.CaptureInfo
+	31, // 17: rangefeed.v1.ListRangesResponse.ranges:type_name -> rangefeed.v1.RangeState
+	24, // 18: rangefeed.v1.AckHoldResponse.hold:type_name -> rangefeed.v1.Hold
+	24, // 19: rangefeed.v1.ListHoldsResponse.holds:type_name -> rangefeed.v1.Hold
+	1,  // 20: rangefeed.v1.Control.Timestamps:input_type -> rangefeed.v1.TimestampsRequest
+	4,  // 21: rangefeed.v1.Control.Join:input_type -> rangefeed.v1.JoinRequest
+	9,  // 22: rangefeed.v1.Control.Attend:input_type -> rangefeed.v1.Report
+	19, // 23: rangefeed.v1.Control.ListRanges:input_type -> rangefeed.v1.ListRangesRequest
+	20, // 24: rangefeed.v1.Control.LocateKeys:input_type -> rangefeed.v1.LocateKeysRequest
+	6,  // 25: rangefeed.v1.Control.CheckReplicas:input_type -> rangefeed.v1.CheckReplicasRequest
+	22, // 26: rangefeed.v1.Control.GetHorizon:input_type -> rangefeed.v1.GetHorizonRequest
+	25, // 27: rangefeed.v1.Control.AckHold:input_type -> rangefeed.v1.AckHoldRequest
+	27, // 28: rangefeed.v1.Control.ListHolds:input_type -> rangefeed.v1.ListHoldsRequest
+	29, // 29: rangefeed.v1.Control.DeleteHold:input_type -> rangefeed.v1.DeleteHoldRequest
+	35, // 30: rangefeed.v1.Control.ReportSink:input_type -> rangefeed.v1.SinkReport
+	2,  // 31: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
+	5,  // 32: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
+	16, // 33: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
+	21, // 34: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
+	21, // 35: rangefeed.v1.Control.LocateKeys:output_type -> rangefeed.v1.ListRangesResponse
+	7,  // 36: rangefeed.v1.Control.CheckReplicas:output_type -> rangefeed.v1.CheckReplicasResponse
+	23, // 37: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
+	26, // 38: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
+	28, // 39: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
+	30, // 40: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
+	36, // 41: rangefeed.v1.Control.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	31, // [31:42] is the sub-list for method output_type
+	20, // [20:31] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2246,7 +2339,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,9 @@ const FeedVersion = 1
 // FeedClusterKey is the metadata by which a call names the cluster that it is for.
 const FeedClusterKey = "rangefeed-cluster"
 
+// FeedOtherCluster is the code with which a node of another cluster refuses that call.
+const FeedOtherCluster = "other_cluster"
+
 // NewFeedPartition encodes p.
 func NewFeedPartition(p change.Partition) *FeedPartition {
 	return &FeedPartition{Index: p.Index, Of: p.Of}

@@ -171,7 +171,8 @@ type FeedRequest struct {
 	SnapshotOnly bool   `protobuf:"varint,9,opt,name=snapshot_only,json=snapshotOnly,proto3" json:"snapshot_only,omitempty"`
 	Consumer     string `protobuf:"bytes,10,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	// Only the changes of this shard, which must be the node's own. Without it
-	// the node merges from other shards as needed.
+	// the node merges from other shards as needed. If the keys span shards, the
+	// checkpoints' histories are weaker until the client has added the merged sums.
 	Shard *FeedPartition `protobuf:"bytes,11,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The history that came with from. The request is refused with
 	// history_diverged unless this cluster holds everything up to that position.
@@ -975,10 +976,13 @@ func (x *FeedNowResponse) GetTs() uint64 {
 }
 
 type FeedAuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Until         uint64                 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
-	Keys          *FeedKeys              `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until uint64                 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Keys  *FeedKeys              `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	// Only the changes of this shard, which must be the node's own. The node then
+	// counts them as it would serve them, from its log if it can.
+	Shard         *FeedPartition `protobuf:"bytes,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1034,13 @@ func (x *FeedAuditRequest) GetUntil() uint64 {
 func (x *FeedAuditRequest) GetKeys() *FeedKeys {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *FeedAuditRequest) GetShard() *FeedPartition {
+	if x != nil {
+		return x.Shard
 	}
 	return nil
 }
@@ -1398,11 +1409,12 @@ const file_feed_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\x04R\tclusterId\"\x10\n" +
 	"\x0eFeedNowRequest\"!\n" +
 	"\x0fFeedNowResponse\x12\x0e\n" +
-	"\x02ts\x18\x01 \x01(\x04R\x02ts\"h\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\"\x9b\x01\n" +
 	"\x10FeedAuditRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12*\n" +
-	"\x04keys\x18\x03 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\"4\n" +
+	"\x04keys\x18\x03 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\x121\n" +
+	"\x05shard\x18\x04 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\"4\n" +
 	"\x0eFeedAckRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\"&\n" +
@@ -1480,30 +1492,31 @@ var file_feed_proto_depIdxs = []int32{
 	1,  // 8: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
 	0,  // 9: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
 	1,  // 10: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	17, // 11: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
-	2,  // 12: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	10, // 13: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	12, // 14: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	14, // 15: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	15, // 16: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	18, // 17: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	16, // 18: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	16, // 19: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	21, // 20: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
-	3,  // 21: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	11, // 22: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	13, // 23: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	5,  // 24: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	17, // 25: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	19, // 26: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	17, // 27: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	20, // 28: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	22, // 29: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 11: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
+	17, // 12: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	2,  // 13: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
+	10, // 14: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	12, // 15: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	14, // 16: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	15, // 17: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	18, // 18: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	16, // 19: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	16, // 20: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	21, // 21: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	3,  // 22: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	11, // 23: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	13, // 24: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	5,  // 25: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	17, // 26: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	19, // 27: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	17, // 28: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	20, // 29: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	22, // 30: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

@@ -317,7 +317,9 @@ type OracleRecord struct {
 	// No timestamp above this has been handed out. It never falls.
 	Mark uint64 `protobuf:"varint,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The cluster's first timestamp is above this.
-	Founded       uint64 `protobuf:"varint,4,opt,name=founded,proto3" json:"founded,omitempty"`
+	Founded uint64 `protobuf:"varint,4,opt,name=founded,proto3" json:"founded,omitempty"`
+	// Oldest first.
+	Timelines     []*Timeline `protobuf:"bytes,5,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +380,13 @@ func (x *OracleRecord) GetFounded() uint64 {
 		return x.Founded
 	}
 	return 0
+}
+
+func (x *OracleRecord) GetTimelines() []*Timeline {
+	if x != nil {
+		return x.Timelines
+	}
+	return nil
 }
 
 type RosterRecord struct {
@@ -807,12 +816,13 @@ const file_quorum_proto_rawDesc = "" +
 	"\tVERB_MOVE\x10\x04\x12\x11\n" +
 	"\rVERB_TRANSFER\x10\x05\"A\n" +
 	"\rPlaceResponse\x120\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x18.rangefeed.v1.RangeStateR\x06ranges\"j\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x18.rangefeed.v1.RangeStateR\x06ranges\"\xa0\x01\n" +
 	"\fOracleRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04mark\x18\x03 \x01(\x04R\x04mark\x12\x18\n" +
-	"\afounded\x18\x04 \x01(\x04R\afounded\"\xbb\x02\n" +
+	"\afounded\x18\x04 \x01(\x04R\afounded\x124\n" +
+	"\ttimelines\x18\x05 \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\"\xbb\x02\n" +
 	"\fRosterRecord\x128\n" +
 	"\x06stores\x18\x01 \x03(\v2 .rangefeed.v1.RosterRecord.EntryR\x06stores\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
@@ -872,29 +882,31 @@ var file_quorum_proto_goTypes = []any{
 	(*RangeIDsRecord)(nil),     // 11: rangefeed.v1.RangeIDsRecord
 	(*RosterRecord_Entry)(nil), // 12: rangefeed.v1.RosterRecord.Entry
 	(*RangeState)(nil),         // 13: rangefeed.v1.RangeState
-	(*Range)(nil),              // 14: rangefeed.v1.Range
-	(*Hold)(nil),               // 15: rangefeed.v1.Hold
-	(*SinkReport)(nil),         // 16: rangefeed.v1.SinkReport
-	(*StoreInfo)(nil),          // 17: rangefeed.v1.StoreInfo
+	(*Timeline)(nil),           // 14: rangefeed.v1.Timeline
+	(*Range)(nil),              // 15: rangefeed.v1.Range
+	(*Hold)(nil),               // 16: rangefeed.v1.Hold
+	(*SinkReport)(nil),         // 17: rangefeed.v1.SinkReport
+	(*StoreInfo)(nil),          // 18: rangefeed.v1.StoreInfo
 }
 var file_quorum_proto_depIdxs = []int32{
 	0,  // 0: rangefeed.v1.PlaceRequest.verb:type_name -> rangefeed.v1.PlaceRequest.Verb
 	13, // 1: rangefeed.v1.PlaceResponse.ranges:type_name -> rangefeed.v1.RangeState
-	12, // 2: rangefeed.v1.RosterRecord.stores:type_name -> rangefeed.v1.RosterRecord.Entry
-	14, // 3: rangefeed.v1.RosterRecord.first_range:type_name -> rangefeed.v1.Range
-	15, // 4: rangefeed.v1.HorizonRecord.holds:type_name -> rangefeed.v1.Hold
-	10, // 5: rangefeed.v1.SinksRecord.sinks:type_name -> rangefeed.v1.SinkEntry
-	16, // 6: rangefeed.v1.SinkEntry.report:type_name -> rangefeed.v1.SinkReport
-	17, // 7: rangefeed.v1.RosterRecord.Entry.info:type_name -> rangefeed.v1.StoreInfo
-	1,  // 8: rangefeed.v1.ControlPeer.Confirm:input_type -> rangefeed.v1.ConfirmRequest
-	3,  // 9: rangefeed.v1.ControlPeer.Place:input_type -> rangefeed.v1.PlaceRequest
-	2,  // 10: rangefeed.v1.ControlPeer.Confirm:output_type -> rangefeed.v1.ConfirmResponse
-	4,  // 11: rangefeed.v1.ControlPeer.Place:output_type -> rangefeed.v1.PlaceResponse
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 2: rangefeed.v1.OracleRecord.timelines:type_name -> rangefeed.v1.Timeline
+	12, // 3: rangefeed.v1.RosterRecord.stores:type_name -> rangefeed.v1.RosterRecord.Entry
+	15, // 4: rangefeed.v1.RosterRecord.first_range:type_name -> rangefeed.v1.Range
+	16, // 5: rangefeed.v1.HorizonRecord.holds:type_name -> rangefeed.v1.Hold
+	10, // 6: rangefeed.v1.SinksRecord.sinks:type_name -> rangefeed.v1.SinkEntry
+	17, // 7: rangefeed.v1.SinkEntry.report:type_name -> rangefeed.v1.SinkReport
+	18, // 8: rangefeed.v1.RosterRecord.Entry.info:type_name -> rangefeed.v1.StoreInfo
+	1,  // 9: rangefeed.v1.ControlPeer.Confirm:input_type -> rangefeed.v1.ConfirmRequest
+	3,  // 10: rangefeed.v1.ControlPeer.Place:input_type -> rangefeed.v1.PlaceRequest
+	2,  // 11: rangefeed.v1.ControlPeer.Confirm:output_type -> rangefeed.v1.ConfirmResponse
+	4,  // 12: rangefeed.v1.ControlPeer.Place:output_type -> rangefeed.v1.PlaceResponse
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_quorum_proto_init() }

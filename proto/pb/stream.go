@@ -13,12 +13,13 @@ import (
 const StreamProtocolVersion = 1
 
 // NewStreamTarget names a store in this build's protocol.
-func NewStreamTarget(cluster, store uint64) *StreamTarget {
-	return &StreamTarget{Version: StreamProtocolVersion, Cluster: cluster, Store: store}
+func NewStreamTarget(cluster, timeline, store uint64) *StreamTarget {
+	return &StreamTarget{Version: StreamProtocolVersion, Cluster: cluster, Timeline: timeline, Store: store}
 }
 
 // Check returns the gRPC error with which a store refuses a call meant for t.
-func (t *StreamTarget) Check(cluster, store uint64) error {
+// It calls timeline for the store's own only if t names one.
+func (t *StreamTarget) Check(cluster, store uint64, timeline func() uint64) error {
 	if t.GetVersion() != StreamProtocolVersion {
 		return status.Errorf(codes.Unimplemented,
 			"the caller speaks version %d of the stream protocol and store %d speaks version %d: run the same release on both",
@@ -27,6 +28,9 @@ func (t *StreamTarget) Check(cluster, store uint64) error {
 	if t.GetCluster() != cluster || t.GetStore() != store {
 		return status.Errorf(codes.FailedPrecondition, "this is store %d of cluster %d, not store %d of cluster %d",
 			store, cluster, t.GetStore(), t.GetCluster())
+	}
+	if t.GetTimeline() != 0 && t.GetTimeline() != timeline() {
+		return status.Errorf(codes.Unavailable, "store %d and the caller are in different timelines, until both have heard from control", store)
 	}
 	return nil
 }

@@ -210,9 +210,12 @@ func (PreviousResponse_Outcome) EnumDescriptor() ([]byte, []int) {
 type StreamTarget struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the messages in this file.
-	Version       uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Cluster       uint64 `protobuf:"varint,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Store         uint64 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Cluster uint64 `protobuf:"varint,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Store   uint64 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
+	// The timeline that the caller's other changes are from, or 0 if it keeps none.
+	// A store in another may have been restored to an earlier state, and refuses.
+	Timeline      uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +267,13 @@ func (x *StreamTarget) GetCluster() uint64 {
 func (x *StreamTarget) GetStore() uint64 {
 	if x != nil {
 		return x.Store
+	}
+	return 0
+}
+
+func (x *StreamTarget) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
 	}
 	return 0
 }
@@ -1052,11 +1062,12 @@ var File_stream_proto protoreflect.FileDescriptor
 
 const file_stream_proto_rawDesc = "" +
 	"\n" +
-	"\fstream.proto\x12\frangefeed.v1\x1a\vrange.proto\"X\n" +
+	"\fstream.proto\x12\frangefeed.v1\x1a\vrange.proto\"t\n" +
 	"\fStreamTarget\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x04R\acluster\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\x04R\x05store\"\x93\x01\n" +
+	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x1a\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimeline\"\x93\x01\n" +
 	"\rStreamRequest\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.rangefeed.v1.StreamHelloR\x05hello\x12;\n" +
 	"\tsubscribe\x18\x02 \x03(\v2\x1d.rangefeed.v1.StreamSubscribeR\tsubscribe\x12\x14\n" +

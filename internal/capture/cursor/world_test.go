@@ -21,6 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/frontier"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -53,7 +54,7 @@ type world struct {
 func newWorld(t *testing.T, diskBytes int64) *world {
 	w := &world{t: t, fs: vfs.NewMem(), now: 1000 * tick}
 	w.cfg = shard.Config{
-		FS: w.fs, Dir: "feed", Cluster: 1, BlockBytes: blockBytes, PendingBytes: 8 * blockBytes, TailBytes: 4 * blockBytes,
+		FS: w.fs, Dir: "feed", Timelines: timeline.Chain{}.Begin(1, 0), BlockBytes: blockBytes, PendingBytes: 8 * blockBytes, TailBytes: 4 * blockBytes,
 		IndexBytes: diskBytes, DiskBytes: diskBytes, Log: slog.New(slog.DiscardHandler),
 	}
 	w.open()

@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -41,9 +42,12 @@ type Offset uint64
 type Config struct {
 	FS  vfs.FS
 	Dir string
-	// Segments of another cluster or shard are discarded.
-	Cluster uint64
-	Shard   change.Partition
+	// Timelines are the cluster's. New segments belong to the current one. Of an
+	// earlier one's, only the changes that are trusted are kept, since the
+	// cluster may have been restored to a state without the rest.
+	Timelines timeline.Chain
+	// Segments of another shard are discarded.
+	Shard change.Partition
 	// SegmentBytes is the unit of deletion, and the most that a seek reads: the
 	// list of segments is the only index.
 	SegmentBytes int64
@@ -171,7 +175,7 @@ func (l *Log) startSegmentLocked() {
 		l.segments = l.segments[:len(l.segments)-1]
 		l.stats.Bytes -= segmentHeaderBytes
 	}
-	l.segments = append(l.segments, &segment{base: l.end, end: l.end, from: l.reach, bytes: segmentHeaderBytes})
+	l.segments = append(l.segments, &segment{timeline: l.cfg.Timelines.Current(), base: l.end, end: l.end, from: l.reach, bytes: segmentHeaderBytes})
 	l.stats.Bytes += segmentHeaderBytes
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -23,7 +24,7 @@ import (
 const frameBytes = 50
 
 func config(t *testing.T) Config {
-	return Config{FS: vfs.Default, Dir: t.TempDir(), Cluster: 7, SegmentBytes: 10 * frameBytes, TailBytes: 400}
+	return Config{FS: vfs.Default, Dir: t.TempDir(), Timelines: timeline.Chain{}.Begin(7, 0), SegmentBytes: 10 * frameBytes, TailBytes: 400}
 }
 
 func must(t *testing.T, err error) {
@@ -137,7 +138,7 @@ func TestRestartWithEveryKindOfDisk(t *testing.T) {
 
 func TestLogOfAnotherClusterOrShardIsDiscarded(t *testing.T) {
 	for _, other := range []func(*Config){
-		func(c *Config) { c.Cluster++ },
+		func(c *Config) { c.Timelines = timeline.Chain{}.Begin(8, 0) },
 		func(c *Config) { c.Shard = change.Partition{Index: 0, Of: 2} },
 	} {
 		cfg := config(t)
@@ -145,6 +146,26 @@ func TestLogOfAnotherClusterOrShardIsDiscarded(t *testing.T) {
 		other(&cfg)
 		if l, err := Open(cfg); err != nil || l.Head() != 0 || len(files(t, cfg)) != 0 {
 			t.Errorf("error %v, and files %v left", err, files(t, cfg))
+		}
+	}
+}
+
+func TestOfAnEndedTimelineOnlyWhatWasSettledIsKept(t *testing.T) {
+	for settled, want := range map[timestamp.TS]string{90: "101-150", 110: "111-150", 111: "112-150", 125: "126-150", 145: "141-150"} {
+		cfg := config(t)
+		must(t, resume(t, cfg, 140).Close())
+		cfg.Timelines = cfg.Timelines.Settle(settled).Begin(8, 150)
+		l, err := Open(cfg)
+		must(t, err)
+		l.Skip(150)
+		l.Append(frame(151))
+		if got := gaps(t, l, 100); got != want {
+			t.Errorf("settled at %d, the gaps are %q, want %q", settled, got, want)
+		}
+		must(t, l.Close())
+		// The files still hold the rest, and it must not come back.
+		if got := gaps(t, resume(t, cfg, 180), 100); got != want {
+			t.Errorf("settled at %d and opened again, the gaps are %q, want %q", settled, got, want)
 		}
 	}
 }

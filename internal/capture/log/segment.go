@@ -14,7 +14,7 @@ import (
 )
 
 // A segment's file begins with the magic, a checksum of the rest of the header,
-// the version, the cluster, the shard, base and from. Frames follow.
+// the version, the timeline, the shard, base and from. Frames follow.
 const (
 	magic              = "RFLG"
 	formatVersion      = 1
@@ -25,10 +25,11 @@ const (
 var errForeign = errors.New("not a segment of this log")
 
 type segment struct {
-	base  Offset
-	from  timestamp.TS
-	end   Offset // Of the frames that are believed sound.
-	bytes int64  // Of the file.
+	timeline uint64
+	base     Offset
+	from     timestamp.TS
+	end      Offset // Of the frames that are believed sound.
+	bytes    int64  // Of the file.
 }
 
 func (l *Log) path(base Offset) string {
@@ -45,7 +46,7 @@ func (l *Log) remove(path string) error {
 func (l *Log) encodeHeader(s *segment) []byte {
 	b := append([]byte(magic), 0, 0, 0, 0)
 	b = binary.BigEndian.AppendUint32(b, formatVersion)
-	b = binary.BigEndian.AppendUint64(b, l.cfg.Cluster)
+	b = binary.BigEndian.AppendUint64(b, s.timeline)
 	b = binary.BigEndian.AppendUint32(b, l.cfg.Shard.Index)
 	b = binary.BigEndian.AppendUint32(b, l.cfg.Shard.Of)
 	b = binary.BigEndian.AppendUint64(b, uint64(s.base))
@@ -64,15 +65,16 @@ func (l *Log) decodeHeader(b []byte) (*segment, error) {
 			"it is only a cache, so delete that directory and start again", l.cfg.Dir, v, formatVersion)
 	}
 	shard := change.Partition{Index: binary.BigEndian.Uint32(b[20:]), Of: binary.BigEndian.Uint32(b[24:])}
-	if binary.BigEndian.Uint64(b[12:]) != l.cfg.Cluster || shard != l.cfg.Shard {
+	s := &segment{timeline: binary.BigEndian.Uint64(b[12:]), base: Offset(binary.BigEndian.Uint64(b[28:])), from: timestamp.TS(binary.BigEndian.Uint64(b[36:]))}
+	if s.from >= l.cfg.Timelines.Trusted(s.timeline) || shard != l.cfg.Shard {
 		return nil, errForeign
 	}
-	return &segment{base: Offset(binary.BigEndian.Uint64(b[28:])), from: timestamp.TS(binary.BigEndian.Uint64(b[36:]))}, nil
+	return s, nil
 }
 
 // Open takes up what is sound of the log in cfg.Dir, and deletes every other
-// file there. It reads the newest segment, to find the last checkpoint. Damage
-// to older ones is found by whoever reads them.
+// file there. It reads the newest segment of each timeline, to find its last
+// checkpoint. Damage to other ones is found by whoever reads them.
 func Open(cfg Config) (*Log, error) {
 	l := &Log{cfg: cfg}
 	if err := cfg.FS.MkdirAll(cfg.Dir, 0o755); err != nil {
@@ -96,7 +98,7 @@ func Open(cfg Config) (*Log, error) {
 			return nil, err
 		}
 	}
-	return l, l.recoverHead()
+	return l, l.recoverEnds()
 }
 
 func (l *Log) openSegment(path string) (*segment, error) {
@@ -124,32 +126,48 @@ func (l *Log) openSegment(path string) (*segment, error) {
 	return s, nil
 }
 
-// recoverHead ends the log at its last sound checkpoint.
-func (l *Log) recoverHead() error {
+// recoverEnds ends each timeline's part of the log at its last checkpoint that is
+// sound and trusted. The newest of those is the head.
+func (l *Log) recoverEnds() error {
 	buf := make([]byte, 1<<20)
-	for len(l.segments) > 0 {
-		s := l.last()
-		end := s.base
-		for at := s.base; at < s.end; {
-			f, next, err := l.readFrames(s.base, at, s.end, buf)
-			if err != nil {
-				break
-			}
-			if at = next; f.Through != 0 {
-				l.head, end = f.Through, next
-			}
+	for i := len(l.segments) - 1; i >= 0; i-- {
+		s := l.segments[i]
+		if i+1 < len(l.segments) && l.segments[i+1].timeline == s.timeline {
+			continue // It holds nothing above the next one's start, which is trusted.
 		}
-		if l.head != 0 {
-			s.end, l.recorded, l.reach = end, l.head, l.head
-			return nil
+		checkpoint, end := l.lastCheckpoint(s, buf)
+		if checkpoint != 0 {
+			s.end, l.head = end, max(l.head, checkpoint)
+			continue
 		}
-		l.segments = l.segments[:len(l.segments)-1]
+		l.segments = slices.Delete(l.segments, i, i+1)
 		l.stats.Bytes -= s.bytes
 		if err := l.remove(l.path(s.base)); err != nil {
 			return err
 		}
 	}
+	l.recorded, l.reach = l.head, l.head
 	return nil
+}
+
+// lastCheckpoint returns the last of a segment that is sound and trusted, or 0,
+// and the offset at which its frame ends.
+func (l *Log) lastCheckpoint(s *segment, buf []byte) (checkpoint timestamp.TS, end Offset) {
+	trusted := l.cfg.Timelines.Trusted(s.timeline)
+	for at := s.base; at < s.end; {
+		f, next, err := l.readFrames(s.base, at, s.end, buf)
+		switch {
+		case err == nil && f.Through > trusted && cap(buf) > FrameHeaderBytes:
+			buf = make([]byte, FrameHeaderBytes) // It may be several joined. With no room, they come singly.
+			continue
+		case err != nil || f.Through > trusted:
+			return checkpoint, end
+		case f.Through != 0:
+			checkpoint, end = f.Through, next
+		}
+		at = next
+	}
+	return checkpoint, end
 }
 
 // readFile fills b. It opens the file each time, so that a reader that stalls

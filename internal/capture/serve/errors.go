@@ -12,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -36,6 +37,8 @@ func refusal(err error) error {
 		old      *timestamp.TooOldError
 		control  *uplink.RefusedError
 		promises *client.BrokenFeedError
+		lost     *timeline.DivergedError
+		relayed  *client.HistoryDivergedError
 	)
 	switch {
 	case err == nil:
@@ -44,6 +47,10 @@ func refusal(err error) error {
 		return api
 	case errors.As(err, &old):
 		return tooOld(old.TS, old.Horizon)
+	case errors.As(err, &lost):
+		return diverged(lost.Reason)
+	case errors.As(err, &relayed):
+		return httpapi.Errorf(http.StatusConflict, httpapi.CodeHistoryDiverged, "%s", relayed.Message)
 	case errors.As(err, &control) && control.Code == codes.InvalidArgument:
 		return httpapi.BadRequest("%s", control.Message)
 	case errors.As(err, &control) && control.Code == codes.ResourceExhausted:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -19,7 +20,7 @@ const pulsesPerHeartbeat = 5
 
 // A wire is one protocol's way to write a feed. It blocks while the reader does.
 type wire interface {
-	begin(from timestamp.TS) error
+	begin(from timestamp.TS, history string) error
 	// send flushes b, and keeps none of its memory. An empty b says that the
 	// node is alive.
 	send(b client.Batch) error
@@ -28,10 +29,16 @@ type wire interface {
 // A feed is one admitted request being answered.
 type feed struct {
 	*Server
-	req       request
-	merged    bool
-	certified string // See certifiedConsumer.
-	limited   bool   // The caller may not read every key.
+	req    request
+	merged bool
+	// partial says that the reader merges this feed with those of other shards.
+	// Only it has the sums of all the keys, so it adds the histories' evidence.
+	partial bool
+	tracker *timeline.Tracker
+	// atCheckpoint says that nothing above the last checkpoint has been sent.
+	atCheckpoint bool
+	certified    string // See certifiedConsumer.
+	limited      bool   // The caller may not read every key.
 
 	heldBy     atomic.Pointer[client.Heartbeat]
 	checkpoint atomic.Uint64 // The last one sent, or from.
@@ -51,14 +58,23 @@ func (s *Server) read(ctx context.Context, r request, w wire) error {
 	if err := s.admit(ctx, &r); err != nil {
 		return err
 	}
-	f := &feed{Server: s, req: r, merged: s.spansShards(&r) && !r.snapshotOnly, wire: w, previousAtOnce: maxPreviousAtOnce}
+	f := &feed{Server: s, req: r, wire: w, previousAtOnce: maxPreviousAtOnce}
+	f.merged, f.partial = s.spansShards(&r) && r.shard.Of == 0 && !r.snapshotOnly, s.spansShards(&r) && r.shard.Of != 0
+	f.tracker, f.atCheckpoint = timeline.Track(r.start, r.evidenceKeys()), true
 	f.certified, f.limited = certifiedConsumer(ctx), limited(ctx)
 	f.checkpoint.Store(uint64(r.From))
 	if err := s.readers.add(f); err != nil {
 		return err
 	}
 	defer s.readers.remove(f)
-	if err := w.begin(r.From); err != nil {
+	if r.snapshot {
+		// Over HTTP, rows come with no history but the first. A range that is not
+		// resolved must not keep the reader waiting for its heartbeats, though.
+		brief, cancel := context.WithTimeout(ctx, s.cfg.Heartbeat/pulsesPerHeartbeat)
+		_ = f.payEvidence(brief, f.sumFromStores) // The snapshot tries again.
+		cancel()
+	}
+	if err := w.begin(r.From, f.tracker.Position().String()); err != nil {
 		return err
 	}
 	f.sentAt, f.spokeAt = time.Now(), time.Now()
@@ -80,14 +96,27 @@ func (s *Server) read(ctx context.Context, r request, w wire) error {
 	if f.merged {
 		return f.sendMerged(ctx)
 	}
-	return f.sendOwn(ctx)
+	for {
+		err := f.sendOwn(ctx)
+		if !errors.Is(err, errNewTimeline) || f.partial || !f.atCheckpoint {
+			return err
+		}
+		if err := f.enterNewTimeline(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 // sendOwn sends the changes of the node's own shard.
 func (f *feed) sendOwn(ctx context.Context) error {
-	c := f.cfg.Cursors.Open(f.req.Request)
+	rest := f.req.Request
+	rest.From = timestamp.TS(f.checkpoint.Load())
+	c := f.cfg.Cursors.Open(rest)
 	defer c.Close()
 	for ctx.Err() == nil {
+		if _, err := f.viewFor(&f.req); err != nil {
+			return err
+		}
 		if done, err := f.sendForOnePulse(ctx, c); done || err != nil {
 			return err
 		}
@@ -116,12 +145,22 @@ func (f *feed) sendForOnePulse(ctx context.Context, c cursor.Cursor) (done bool,
 func (f *feed) sendChanges(ctx context.Context, next cursor.Batch) error {
 	b := client.Batch{Changes: next.Changes}
 	if next.Checkpoint != 0 {
-		b.Checkpoint = &client.Checkpoint{TS: next.Checkpoint, Sum: next.Sum}
+		history, err := f.historyAt(ctx, next.Checkpoint, next.Sum)
+		if err != nil {
+			return err
+		}
+		b.Checkpoint = &client.Checkpoint{TS: next.Checkpoint, Sum: next.Sum, History: history}
 	}
+	// In key order, changes above a checkpoint may have come before it.
+	exact := b.Checkpoint != nil && (f.req.Order == cursor.ByCommit || f.atCheckpoint && len(b.Changes) == 0)
+	var err error
 	if f.req.before && len(b.Changes) > 0 {
-		return f.sendWithPrevious(ctx, b)
+		err = f.sendWithPrevious(ctx, b)
+	} else {
+		err = f.send(b)
 	}
-	return f.send(b)
+	f.atCheckpoint = exact && err == nil
+	return err
 }
 
 func describeBlocker(h *cursor.Blocker) *client.Heartbeat {
@@ -137,6 +176,7 @@ func (f *feed) sendMerged(ctx context.Context) error {
 	r := f.req
 	o := client.Options{
 		From:     &r.From,
+		History:  f.tracker.Position().String(),
 		Until:    &r.Until,
 		Keys:     r.clientKeys(),
 		Before:   r.before,
@@ -166,7 +206,8 @@ func (f *feed) relay(ctx context.Context, o client.Options) error {
 			f.heldBy.Store(b.Heartbeat)
 		}
 		b.Heartbeat = nil
-		if err := f.send(b); err != nil {
+		// The reader has checked its position in any new timeline.
+		if err := f.write(b); err != nil {
 			return err
 		}
 		b.Release()
@@ -174,7 +215,15 @@ func (f *feed) relay(ctx context.Context, o client.Options) error {
 	return nil
 }
 
+// send writes what was read from a cursor or from the stores.
 func (f *feed) send(b client.Batch) error {
+	if _, err := f.viewFor(&f.req); err != nil {
+		return err
+	}
+	return f.write(b)
+}
+
+func (f *feed) write(b client.Batch) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.sendLocked(b)

@@ -55,6 +55,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 			Partition: m.GetKeys().GetPartition().Decode(),
 		},
 		hasFrom:       m.From != nil,
+		history:       m.GetHistory(),
 		before:        m.GetBefore(),
 		snapshot:      m.GetSnapshot(),
 		snapshotAfter: m.GetSnapshotAfter(),
@@ -81,8 +82,8 @@ type grpcWire struct {
 	keys   span.Set
 }
 
-func (w grpcWire) begin(from timestamp.TS) error {
-	return w.stream.Send(&pb.FeedBatch{From: new(uint64(from))})
+func (w grpcWire) begin(from timestamp.TS, history string) error {
+	return w.stream.Send(&pb.FeedBatch{From: new(uint64(from)), History: history})
 }
 
 func (w grpcWire) send(b client.Batch) error {
@@ -100,12 +101,12 @@ func (w grpcWire) send(b client.Batch) error {
 		}
 		b = rest
 	}
-	m := &pb.FeedBatch{Rows: b.Rows, Changes: b.Changes, Before: b.Before}
+	m := &pb.FeedBatch{Rows: b.Rows, History: b.History, Changes: b.Changes, Before: b.Before}
 	if p := b.Progress; p != nil {
 		m.Progress = &pb.FeedProgress{After: p.After, RangesDone: p.RangesDone, Ranges: p.Ranges}
 	}
 	if c := b.Checkpoint; c != nil {
-		m.Checkpoint = &pb.FeedCheckpoint{Ts: uint64(c.TS), Sum: pb.NewFeedSum(c.Sum)}
+		m.Checkpoint = &pb.FeedCheckpoint{Ts: uint64(c.TS), Sum: pb.NewFeedSum(c.Sum), History: c.History}
 	}
 	if h := b.Heartbeat; h != nil {
 		m.Heartbeat = &pb.FeedHeartbeat{
@@ -130,17 +131,22 @@ func cutMessage(b client.Batch, limit int) (*pb.FeedBatch, client.Batch) {
 		}
 	}
 	front := func(all, rest change.Block) []byte { return all[:len(all)-len(rest)] }
-	return &pb.FeedBatch{Rows: front(b.Rows, rest.Rows), Changes: front(b.Changes, rest.Changes), Before: front(b.Before, rest.Before)}, rest
+	return &pb.FeedBatch{Rows: front(b.Rows, rest.Rows), History: b.History, Changes: front(b.Changes, rest.Changes), Before: front(b.Before, rest.Before)}, rest
 }
 
 // checkCluster refuses a client that has been reading another cluster. To it,
 // this one's feed would look like a valid one with changes missing.
 func (s *Server) checkCluster(ctx context.Context) error {
 	view, _ := s.cfg.Control.View()
-	if want := metadata.ValueFromIncomingContext(ctx, pb.FeedClusterKey); len(want) > 0 && want[0] != strconv.FormatUint(view.ClusterID, 10) {
-		return httpapi.Unavailable("this node has not joined cluster %s, which the client began with", want[0])
+	want := metadata.ValueFromIncomingContext(ctx, pb.FeedClusterKey)
+	if len(want) == 0 || want[0] == strconv.FormatUint(view.ClusterID, 10) {
+		return nil
 	}
-	return nil
+	e := httpapi.Unavailable("this node has not joined cluster %s, which the client began with", want[0])
+	if view.ClusterID != 0 {
+		e.Code = pb.FeedOtherCluster
+	}
+	return e
 }
 
 func (s service) Describe(ctx context.Context, req *pb.FeedDescribeRequest) (*pb.FeedNode, error) {
@@ -171,7 +177,7 @@ func (s service) Audit(ctx context.Context, m *pb.FeedAuditRequest) (*pb.FeedSum
 	if err != nil {
 		return nil, grpcError(httpapi.BadRequest("%v", err))
 	}
-	r := request{hasFrom: true, Request: cursor.Request{
+	r := request{hasFrom: true, shard: m.GetShard().Decode(), remote: remoteOf(ctx), Request: cursor.Request{
 		From:      timestamp.TS(m.GetFrom()),
 		Until:     timestamp.TS(m.GetUntil()),
 		Keys:      keys,
@@ -195,12 +201,10 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 	if err != nil {
 		return change.Sum{}, err
 	}
-	release, err := s.scans.acquire(ctx, callerOf(ctx, remoteOf(ctx), ""), false)
-	if err != nil {
-		return change.Sum{}, err
+	if r.shard.Of != 0 {
+		return s.sumFromCursor(ctx, r, r.From, r.Until)
 	}
-	defer release()
-	return s.cfg.History.Sum(ctx, r.keys(), r.From, r.Until)
+	return s.sumFromStores(ctx, r, r.From, r.Until)
 }
 
 func (s service) Ack(ctx context.Context, m *pb.FeedAckRequest) (*pb.FeedConsumer, error) {

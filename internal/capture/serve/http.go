@@ -30,6 +30,9 @@ func parseQuery(r *http.Request) (request, error) {
 	req := request{before: p.Bool("before"), snapshot: p.Bool("snapshot"), remote: r.RemoteAddr}
 	var given bool
 	req.From, req.hasFrom = p.Timestamp("from")
+	if req.history, given = p.String("history"); given && req.history == "" {
+		p.Fail("history must not be empty")
+	}
 	if req.Until, given = p.Timestamp("until"); !given {
 		req.Until = timestamp.Max
 	}
@@ -91,10 +94,11 @@ type httpWire struct {
 	begun    bool
 }
 
-func (h *httpWire) begin(from timestamp.TS) error {
+func (h *httpWire) begin(from timestamp.TS, history string) error {
 	h.begun = true
 	h.w.Header().Set("Content-Type", ndjson.ContentType)
 	h.w.Header().Set("Rangefeed-From", from.String())
+	h.w.Header().Set("Rangefeed-History", history)
 	h.w.Header().Set("Cache-Control", "no-store")
 	if h.headOnly {
 		return errHeadOnly

@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
@@ -25,6 +26,7 @@ const clockGrace = 3 * time.Millisecond
 type request struct {
 	cursor.Request
 	hasFrom       bool
+	history       string // Of From, if it was given.
 	before        bool
 	snapshot      bool
 	snapshotAfter []byte
@@ -33,7 +35,13 @@ type request struct {
 	// shard, unless it is zero, limits the feed to the node's own changes.
 	shard  change.Partition
 	remote string
+
+	// Once it is admitted: the timeline in which it was, and the position of From.
+	timeline uint64
+	start    timeline.Position
 }
+
+func (r *request) evidenceKeys() timeline.Keys { return timeline.KeysOf(r.Keys, r.Partition) }
 
 func (r *request) keys() backfill.Keys { return backfill.Keys{Set: r.Keys, Partition: r.Partition} }
 
@@ -56,6 +64,8 @@ func (r *request) check() error {
 	switch {
 	case r.hasFrom && r.Until < r.From:
 		return httpapi.BadRequest("until (%s) is below from (%s)", r.Until, r.From)
+	case r.history != "" && !r.hasFrom:
+		return httpapi.BadRequest("history belongs to a checkpoint, so it needs that checkpoint's ts as from")
 	case len(r.snapshotAfter) > 0 && (!r.snapshot || !r.hasFrom):
 		return httpapi.BadRequest("snapshot_after resumes a snapshot, so it needs snapshot=true and that snapshot's from")
 	case r.snapshotOnly && !r.snapshot, r.snapshot && r.shard.Of != 0:
@@ -94,6 +104,11 @@ func (s *Server) admit(ctx context.Context, r *request) error {
 	if r.shard.Of != 0 && r.shard != s.cfg.Shard {
 		return httpapi.Unavailable("this node now holds shard %d/%d", s.cfg.Shard.Index, s.cfg.Shard.Of)
 	}
+	return s.settle(ctx, r)
+}
+
+// settle checks r against the cluster.
+func (s *Server) settle(ctx context.Context, r *request) error {
 	return s.askControl(ctx, func(ctx context.Context) error {
 		select {
 		case <-s.cfg.Started:
@@ -107,17 +122,17 @@ func (s *Server) admit(ctx context.Context, r *request) error {
 func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	var now, horizon timestamp.TS
 	var acked *timestamp.TS
-	g, ctx := errgroup.WithContext(ctx)
+	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
 		// In this order, so that a default from is never below the horizon.
-		if horizon, err = s.cfg.Control.Horizon(ctx); err == nil {
-			now, err = s.nowAtLeast(ctx, r.From)
+		if horizon, err = s.cfg.Control.Horizon(gctx); err == nil {
+			now, err = s.nowAtLeast(gctx, r.From)
 		}
 		return err
 	})
 	if r.consumer != "" && !r.hasFrom {
 		g.Go(func() error {
-			hold, err := s.cfg.Control.Consumer(ctx, r.consumer)
+			hold, err := s.cfg.Control.Consumer(gctx, r.consumer)
 			if errors.Is(err, uplink.ErrNoConsumer) {
 				return nil
 			}
@@ -129,8 +144,6 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 		return err
 	}
 	switch {
-	case r.hasFrom && r.From > now:
-		return httpapi.BadRequest("from (%s) is ahead of the oracle (%s)", r.From, now)
 	case r.hasFrom:
 	case acked != nil && (*acked >= horizon || !r.snapshot):
 		r.From = *acked
@@ -139,7 +152,14 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 		// for the snapshot that its refusal told it to take.
 		r.From = now
 	}
+	// A position of another history may also be ahead of the oracle or below the
+	// horizon, and the advice for those would hide what has happened.
+	if err := s.settleHistory(ctx, r, horizon, now); err != nil {
+		return err
+	}
 	switch {
+	case r.hasFrom && r.From > now:
+		return httpapi.BadRequest("from (%s) is ahead of the oracle (%s)", r.From, now)
 	case r.Until < r.From:
 		return httpapi.BadRequest("until (%s) is below from, which defaults to %s; give a from to read the past", r.Until, r.From)
 	case r.From < horizon:
@@ -171,5 +191,5 @@ func (s *Server) nowAtLeast(ctx context.Context, ts timestamp.TS) (timestamp.TS,
 // partition i/n are in shard j/m only if m divides n and i leaves j.
 func (s *Server) spansShards(r *request) bool {
 	p, shard := r.Partition, s.cfg.Shard
-	return r.shard.Of == 0 && (max(p.Of, 1)%shard.Of != 0 || p.Index%shard.Of != shard.Index)
+	return max(p.Of, 1)%shard.Of != 0 || p.Index%shard.Of != shard.Index
 }

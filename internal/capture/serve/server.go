@@ -12,6 +12,8 @@
 //     which then holds one batch and nothing that another reader needs.
 //   - A feed that stops for a reason that resuming can cure just closes. Only
 //     a final refusal is reported in the stream.
+//   - A feed sends nothing that it has read after the end of the timeline in
+//     which its position was last checked.
 package serve
 
 import (
@@ -61,6 +63,9 @@ type Config struct {
 	Checkpoint func(span.Set) timestamp.TS
 	// Started is closed once Cursors and Checkpoint may be used.
 	Started <-chan struct{}
+	// Timeline returns the one whose changes Cursors now yields. It follows the
+	// current one of Control's view.
+	Timeline func() uint64
 	// History defaults to a client of the stores that reads in small pieces.
 	History History
 	Limits
@@ -99,13 +104,14 @@ const (
 
 // A Server answers for one node.
 type Server struct {
-	cfg     Config
-	node    *node.Node
-	stores  *backfill.Client
-	shards  *client.Client
-	scans   *scanSlots
-	readers *readers
-	metrics metrics
+	cfg      Config
+	node     *node.Node
+	stores   *backfill.Client
+	shards   *client.Client
+	scans    *scanSlots
+	recounts *recounts
+	readers  *readers
+	metrics  metrics
 }
 
 // New registers the feed's HTTP routes and gRPC service on n.
@@ -128,12 +134,13 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		cfg:     cfg,
-		node:    n,
-		shards:  shards,
-		stores:  backfill.New(backfill.Config{Directory: cfg.Control, Dial: n.Dial, CallBytes: rowBytes, PreviousBytes: previousBytes}),
-		scans:   newScanSlots(cfg.Limits),
-		readers: &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
+		cfg:      cfg,
+		node:     n,
+		shards:   shards,
+		stores:   backfill.New(backfill.Config{Directory: cfg.Control, Dial: n.Dial, CallBytes: rowBytes, PreviousBytes: previousBytes}),
+		scans:    newScanSlots(cfg.Limits),
+		recounts: newRecounts(),
+		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
 	}
 	if cfg.History == nil {
 		s.cfg.History = s.stores
@@ -146,6 +153,7 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 
 // Close releases the connections to other nodes, after the node has stopped serving.
 func (s *Server) Close() {
+	s.recounts.close()
 	s.stores.Close()
 	_ = s.shards.Close() // Nothing is in flight on them.
 }

@@ -22,7 +22,8 @@ const maxMilestones = 200
 // without a leader keeps them from other snapshots.
 type snapshot struct {
 	*feed
-	after []byte // The last row sent.
+	after   []byte // The last row sent.
+	history string // Of the snapshot's timestamp.
 
 	reportedAt time.Time
 	milestones []milestone
@@ -35,7 +36,10 @@ type milestone struct {
 }
 
 func (f *feed) sendSnapshot(ctx context.Context) error {
-	s := &snapshot{feed: f, after: f.req.snapshotAfter, reportedAt: time.Now()}
+	if err := f.payEvidence(ctx, f.sumFromStores); err != nil {
+		return err
+	}
+	s := &snapshot{feed: f, history: f.tracker.Position().String(), after: f.req.snapshotAfter, reportedAt: time.Now()}
 	for length := f.cfg.ScanTurn; ; {
 		before := s.after
 		done, err := s.turn(ctx, length)
@@ -43,7 +47,7 @@ func (f *feed) sendSnapshot(ctx context.Context) error {
 		case err != nil:
 			return err
 		case done:
-			return f.send(client.Batch{Checkpoint: &client.Checkpoint{TS: f.req.From}})
+			return f.send(client.Batch{Checkpoint: &client.Checkpoint{TS: f.req.From, History: s.history}})
 		case bytes.Equal(before, s.after):
 			// Or a long stretch of deleted keys would never be crossed.
 			length *= 2
@@ -88,7 +92,7 @@ func (s *snapshot) sendRows(ctx context.Context, rows change.Block) error {
 		last = r.Key()
 	}
 	s.after = bytes.Clone(last)
-	b := client.Batch{Rows: rows}
+	b := client.Batch{Rows: rows, History: s.history}
 	if time.Since(s.reportedAt) >= s.cfg.Heartbeat/2 {
 		s.reportedAt, b.Progress = time.Now(), s.progress(ctx)
 	}

@@ -2,6 +2,7 @@ package serve_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,6 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -33,6 +35,7 @@ type world struct {
 	// Set before the first front starts.
 	security  node.Security
 	heldByTxn uint64
+	listen    string
 
 	mu          sync.Mutex
 	history     []change.Record
@@ -40,6 +43,7 @@ type world struct {
 	stuckAt     timestamp.TS // If not zero, every node's checkpoint of stuckKeys.
 	stuckKeys   span.Span
 	horizon     timestamp.TS
+	timelines   timeline.Chain
 	controlDown bool
 	holds       map[string]timestamp.TS
 	fronts      []*front
@@ -48,7 +52,9 @@ type world struct {
 }
 
 func newWorld(t testing.TB) *world {
-	return &world{t: t, id: rand.Uint64() | 1, holds: map[string]timestamp.TS{}}
+	w := &world{t: t, id: rand.Uint64() | 1, holds: map[string]timestamp.TS{}}
+	w.timelines = w.timelines.Begin(rand.Uint64()|1, w.tick())
+	return w
 }
 
 func (w *world) locked(f func()) {
@@ -157,11 +163,16 @@ func (w *world) DeleteConsumer(ctx context.Context, name string) error {
 func (w *world) View() (*uplink.View, <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	view := &uplink.View{ClusterID: w.id}
+	view := &uplink.View{ClusterID: w.id, Timelines: w.timelines}
 	for _, f := range w.fronts {
 		view.Captures = append(view.Captures, &pb.CaptureInfo{Address: f.addr})
 	}
 	return view, nil
+}
+
+func (w *world) timeline() uint64 {
+	view, _ := w.View()
+	return view.Timelines.Current()
 }
 
 func (w *world) Ranges(context.Context, span.Span) ([]*pb.RangeState, error) {
@@ -236,13 +247,13 @@ type front struct {
 
 func (w *world) start(shard change.Partition, edit ...func(*serve.Config)) *front {
 	w.t.Helper()
-	n, err := node.Open(node.Config{Role: "capture", Data: w.t.TempDir(), Listen: "127.0.0.1:0", Security: w.security, Log: slog.New(slog.DiscardHandler)})
+	n, err := node.Open(node.Config{Role: "capture", Data: w.t.TempDir(), Listen: cmp.Or(w.listen, "127.0.0.1:0"), Security: w.security, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		w.t.Fatal(err)
 	}
 	f, started := &front{world: w, addr: n.Addr, shard: shard}, make(chan struct{})
 	close(started)
-	cfg := serve.Config{Control: w, History: w, Cursors: f, Shard: shard, Checkpoint: f.checkpoint, Started: started}
+	cfg := serve.Config{Control: w, History: w, Cursors: f, Shard: shard, Checkpoint: f.checkpoint, Started: started, Timeline: w.timeline}
 	cfg.Heartbeat = 200 * time.Millisecond
 	for _, edit := range edit {
 		edit(&cfg)
@@ -333,7 +344,7 @@ func (c *sliceCursor) read() (b cursor.Batch, idle bool) {
 			room--
 		}
 	}
-	if idle = c.next == len(c.history); !idle {
+	if idle = c.next >= len(c.history); !idle {
 		complete = min(complete, c.history[c.next].TS()-1)
 	}
 	midTransaction := c.req.Order == cursor.ByCommit && len(c.sent) > 0 && c.sent[len(c.sent)-1].TS() > complete

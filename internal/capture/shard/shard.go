@@ -31,6 +31,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/log"
 	"github.com/rangefeed/rangefeed/internal/capture/pending"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -38,8 +39,8 @@ import (
 type Config struct {
 	FS  vfs.FS
 	Dir string
-	// Cluster and Partition say whose changes these are.
-	Cluster   uint64
+	// Timelines and Partition say whose changes these are.
+	Timelines timeline.Chain
 	Partition change.Partition
 
 	// BlockBytes bounds a block of changes, unless it holds a single larger one.
@@ -91,7 +92,7 @@ func Open(cfg Config) (*Shard, error) {
 		return nil, diskError(cfg.Dir, err)
 	}
 	l, err := log.Open(log.Config{
-		FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, "log"), Cluster: cfg.Cluster, Shard: cfg.Partition,
+		FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, "log"), Timelines: cfg.Timelines, Shard: cfg.Partition,
 		SegmentBytes: min(cfg.DiskBytes/minSegments, maxSegmentBytes), TailBytes: cfg.TailBytes,
 	})
 	if err != nil {

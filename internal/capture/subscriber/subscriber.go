@@ -31,6 +31,8 @@ type Config struct {
 	Partition change.Partition
 	// From is the first checkpoint. Only changes above it are delivered.
 	From timestamp.TS
+	// Timeline is the one that From belongs to. Stores in any other refuse.
+	Timeline uint64
 
 	// Deliver is given each block of changes, already checked, and may keep it.
 	// It is called on one goroutine per store, with no lock held. While it
@@ -89,7 +91,7 @@ func (s *Subscriber) Run(parent context.Context) error {
 				old.stop()
 			}
 			if info.Reachable() {
-				f := &follower{Subscriber: s, target: pb.NewStreamTarget(view.ClusterID, id),
+				f := &follower{Subscriber: s, target: pb.NewStreamTarget(view.ClusterID, s.cfg.Timeline, id),
 					address: info.GetAddress(), incarnation: info.GetIncarnation(), done: make(chan struct{})}
 				storeCtx, cancel := context.WithCancel(ctx)
 				f.stop = func() { f.address = ""; cancel() }

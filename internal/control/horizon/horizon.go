@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -42,6 +43,7 @@ type Policy struct {
 // A Moment is the cluster's progress. Resolved may be stale, but never ahead.
 type Moment struct {
 	Founded, Resolved, Now timestamp.TS
+	Timelines              timeline.Chain
 }
 
 // Expires returns when a hold at ts lapses.
@@ -64,6 +66,7 @@ func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
 	if h := p.lowestHold(r, m.Now); h != nil {
 		target = min(target, timestamp.TS(h.Ts))
 	}
+	target = m.Timelines.Spare(target)
 	if target >= m.Founded {
 		r.Horizon = max(r.Horizon, uint64(target))
 	}

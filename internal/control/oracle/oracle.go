@@ -13,6 +13,12 @@
 // of it, and the old holder can never answer again, however long it was paused.
 // There is no lease, and no disk on that path: a node that restarts learns the
 // latest epoch from etcd before it says anything.
+//
+// # Timelines
+//
+// A process that claims an epoch without having heard any holder since it started
+// cannot rule out that every node was just restored from older disks. So with its
+// claim it begins a new timeline; see package timeline.
 package oracle
 
 import (
@@ -20,6 +26,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +35,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -68,6 +76,7 @@ type Oracle struct {
 	started time.Time
 	term    atomic.Pointer[term] // Nil unless this node holds an epoch.
 	relay   relay
+	settled atomic.Uint64 // To be recorded with the next mark.
 
 	mu    sync.Mutex
 	epoch uint64    // The highest that a holder has asked about.
@@ -127,6 +136,25 @@ func (o *Oracle) Bounds() (founded, mark timestamp.TS) {
 	return timestamp.TS(record.Founded), timestamp.TS(record.Mark)
 }
 
+// Timelines returns the cluster's timelines as far as this node knows. It returns
+// false until the node has heard a holder and applied its claim. Till then its
+// record may be that of restored disks, whose last timeline has yet to be ended.
+func (o *Oracle) Timelines() (timeline.Chain, bool) {
+	heard := o.heardEpoch()
+	record := o.record.Local()
+	return record.Timelines, heard != 0 && heard <= record.Epoch
+}
+
+// Settle has the holder record, with its next mark, that the current timeline is
+// settled up to ts.
+func (o *Oracle) Settle(ts timestamp.TS) { o.settled.Store(uint64(ts)) }
+
+func (o *Oracle) heardEpoch() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.epoch
+}
+
 func (o *Oracle) silence() time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -180,6 +208,9 @@ func (o *Oracle) claim(ctx context.Context, after uint64) (*term, error) {
 		}
 		floor = timestamp.TS(r.Mark)
 		mark = max(floor.Add(window/2), now.Add(window))
+		if o.heardEpoch() == 0 || len(r.Timelines) == 0 {
+			r.Timelines = timeline.Chain(r.Timelines).Begin(rand.Uint64()|1, floor)
+		}
 		r.Epoch, r.Holder, r.Mark = after+1, o.cfg.Address, uint64(mark)
 		return nil
 	})
@@ -231,6 +262,7 @@ func (o *Oracle) keepRaising(ctx context.Context, t *term) error {
 				return errDeposed
 			}
 			r.Mark = max(r.Mark, uint64(mark))
+			r.Timelines = timeline.Chain(r.Timelines).Settle(timestamp.TS(o.settled.Load()))
 			return nil
 		})
 		resign.Stop()

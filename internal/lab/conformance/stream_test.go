@@ -23,6 +23,7 @@ const absent = "(absent)"
 // An event is a line of the feed.
 type event struct {
 	Type, Op, Code     string
+	History            string
 	TS, Horizon        ts
 	Key, Value, Before string `json:"-"`
 	Time               time.Time

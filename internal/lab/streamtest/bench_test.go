@@ -31,7 +31,7 @@ func newFleet(b *testing.B, stores, ranges int) *fleet {
 	source := &store{engine: engine.NewMemory()}
 	for s := range stores {
 		f.stores = append(f.stores, publisher.NewCore(source, publisher.Limits{}))
-		f.sessions = append(f.sessions, f.stores[s].Open(f.core.Connect(pb.NewStreamTarget(1, uint64(s)), time.Time{})))
+		f.sessions = append(f.sessions, f.stores[s].Open(f.core.Connect(pb.NewStreamTarget(1, 0, uint64(s)), time.Time{})))
 	}
 	bound := func(i int) []byte {
 		if i%ranges == 0 {

@@ -92,13 +92,13 @@ func FuzzARequestNeverCrashesHistory(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		s := history.NewServer(smallRig(t).stores[0].core, func(f func()) { f() }, history.Config{Cluster: 1, Store: 1, Budget: scan.NewBudget()})
 		if req := (&pb.HistoryRequest{}); proto.Unmarshal(b, req) == nil {
-			req.Target = pb.NewStreamTarget(1, 1)
+			req.Target = pb.NewStreamTarget(1, 0, 1)
 			if resp, err := s.Read(t.Context(), req); err == nil && change.Block(resp.GetChanges()).Check() != nil {
 				t.Fatal("a malformed block was sent")
 			}
 		}
 		if req := (&pb.PreviousRequest{}); proto.Unmarshal(b, req) == nil {
-			req.Target = pb.NewStreamTarget(1, 1)
+			req.Target = pb.NewStreamTarget(1, 0, 1)
 			_, _ = s.Previous(t.Context(), req)
 		}
 	})

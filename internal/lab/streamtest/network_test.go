@@ -25,7 +25,9 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-const clusterID = 7
+const clusterID, timelineID = 7, 9
+
+func currentTimeline() uint64 { return timelineID }
 
 // A network serves a world over gRPC, with the real shells. One lock stands for
 // all the stores' loops.
@@ -55,9 +57,9 @@ func newNetwork(t *testing.T, stores int, limits publisher.Limits) *network {
 		}
 		g := grpc.NewServer(append(rpc.ServerOptions(), grpc.StreamInterceptor(n.interceptStream), grpc.UnaryInterceptor(n.interceptCall))...)
 		budget := scan.NewBudget()
-		p := publisher.NewServer(s, n.do, publisher.Config{Cluster: clusterID, Store: s.id, Limits: limits, Budget: budget})
+		p := publisher.NewServer(s, n.do, publisher.Config{Cluster: clusterID, Timeline: currentTimeline, Store: s.id, Limits: limits, Budget: budget})
 		pb.RegisterPublisherServer(g, p)
-		pb.RegisterHistoryServer(g, history.NewServer(p.Observer(), n.do, history.Config{Cluster: clusterID, Store: s.id, Budget: budget}))
+		pb.RegisterHistoryServer(g, history.NewServer(p.Observer(), n.do, history.Config{Cluster: clusterID, Timeline: currentTimeline, Store: s.id, Budget: budget}))
 		go func() { _ = g.Serve(listener) }()
 		t.Cleanup(g.Stop)
 		n.servers = append(n.servers, p)
@@ -265,8 +267,9 @@ func TestAStoreRefusesCallsMeantForAnotherStoreClusterOrVersion(t *testing.T) {
 	}
 	defer conn.Close()
 	for target, want := range map[*pb.StreamTarget]codes.Code{
-		pb.NewStreamTarget(clusterID, 2):                                      codes.FailedPrecondition,
-		pb.NewStreamTarget(clusterID+1, 1):                                    codes.FailedPrecondition,
+		pb.NewStreamTarget(clusterID, 0, 2):                                   codes.FailedPrecondition,
+		pb.NewStreamTarget(clusterID+1, 0, 1):                                 codes.FailedPrecondition,
+		pb.NewStreamTarget(clusterID, timelineID+1, 1):                        codes.Unavailable,
 		{Version: pb.StreamProtocolVersion + 1, Cluster: clusterID, Store: 1}: codes.Unimplemented,
 	} {
 		stream, err := pb.NewPublisherClient(conn).Stream(n.ctx)

@@ -72,7 +72,7 @@ func (w *wire) connect() {
 		w.session.Close()
 	}
 	w.frames, w.requests = nil, nil
-	w.session = w.store.core.Open(w.core.Connect(pb.NewStreamTarget(1, w.store.id), w.clock))
+	w.session = w.store.core.Open(w.core.Connect(pb.NewStreamTarget(1, 0, w.store.id), w.clock))
 }
 
 // send puts a frame on the wire, if one is due or eager asks for it.

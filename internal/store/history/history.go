@@ -40,6 +40,8 @@ type Ranges interface {
 // Config says which store a Server speaks for.
 type Config struct {
 	Cluster, Store uint64
+	// Timeline returns the id of the store's current timeline.
+	Timeline func() uint64
 	// Budget is shared with the store's other scans.
 	Budget *scan.Budget
 }
@@ -61,7 +63,7 @@ func NewServer(ranges Ranges, do func(func()), cfg Config) *Server {
 // step waits for a slot, runs plan on the loop, and then runs read with a
 // snapshot of the same moment.
 func (s *Server) step(ctx context.Context, target *pb.StreamTarget, plan func(), read func(engine.Reader, timestamp.TS) error) error {
-	if err := target.Check(s.cfg.Cluster, s.cfg.Store); err != nil {
+	if err := target.Check(s.cfg.Cluster, s.cfg.Store, s.cfg.Timeline); err != nil {
 		return err
 	}
 	var err error

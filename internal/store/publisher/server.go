@@ -29,7 +29,9 @@ const (
 // Config says which store a Server speaks for.
 type Config struct {
 	Cluster, Store uint64
-	Limits         Limits
+	// Timeline returns the id of the store's current timeline.
+	Timeline func() uint64
+	Limits   Limits
 	// Budget is shared with the store's other scans.
 	Budget *scan.Budget
 	// Metrics may be nil.
@@ -130,7 +132,7 @@ func (s *Server) Stream(rpc pb.Publisher_StreamServer) error {
 	if err != nil {
 		return err
 	}
-	if err := first.GetHello().GetTarget().Check(s.cfg.Cluster, s.cfg.Store); err != nil {
+	if err := first.GetHello().GetTarget().Check(s.cfg.Cluster, s.cfg.Store, s.cfg.Timeline); err != nil {
 		return err
 	}
 	ctx, fail := context.WithCancelCause(rpc.Context())

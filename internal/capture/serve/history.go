@@ -1,0 +1,187 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
+)
+
+// timelinePoll is how often a request looks whether the node has followed
+// control into a new timeline, which takes it some milliseconds.
+const timelinePoll = 5 * time.Millisecond
+
+// errNewTimeline stops a feed that was admitted in a timeline that has ended.
+// Whatever it has read since may be of a cluster that was restored.
+var errNewTimeline = httpapi.Unavailable("control has started afresh, so this feed's position must be checked again; resume it")
+
+func diverged(reason string) *httpapi.Error {
+	return httpapi.Errorf(http.StatusConflict, httpapi.CodeHistoryDiverged, "the saved position is from another history (%s). "+
+		"What was built from the feed may hold changes that this cluster does not. "+
+		"If this is the right cluster, build it afresh from a snapshot", reason)
+}
+
+// awaitTimeline returns the view, once the node's cursors are of its timeline.
+func (s *Server) awaitTimeline(ctx context.Context) (*uplink.View, error) {
+	for {
+		view, _ := s.cfg.Control.View()
+		if view.Timelines.Current() == s.cfg.Timeline() {
+			return view, nil
+		}
+		if !sleep.For(ctx, timelinePoll) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// settleHistory checks the history that r was given, if any, and finds the position
+// of its start.
+func (s *Server) settleHistory(ctx context.Context, r *request, horizon, now timestamp.TS) error {
+	view, err := s.awaitTimeline(ctx)
+	if err != nil {
+		return err
+	}
+	r.timeline, r.start = view.Timelines.Current(), view.Timelines.At(view.ClusterID, r.From)
+	if r.history == "" {
+		return nil
+	}
+	p, err := timeline.Parse(r.history)
+	if err != nil {
+		return diverged("it is " + err.Error())
+	}
+	if p.TS == r.From && p.Keys == r.evidenceKeys() {
+		r.start.Settled, r.start.Keys, r.start.Older, r.start.Newer = min(r.start.Settled, p.Settled), p.Keys, p.Older, p.Newer
+	}
+	return s.checkPosition(ctx, r, p, timeline.Cluster{ID: view.ClusterID, Timelines: view.Timelines, Horizon: horizon, Now: now})
+}
+
+// checkPosition fails unless the cluster holds everything up to p.
+func (s *Server) checkPosition(ctx context.Context, r *request, p timeline.Position, c timeline.Cluster) error {
+	keys := r.keys()
+	if p.Keys != r.evidenceKeys() {
+		// A made-up history must not let its caller test guesses about keys that
+		// it may not read.
+		set, partition, spelled := p.Keys.Decode()
+		keys = backfill.Keys{Set: set, Partition: partition}
+		if !spelled || node.CheckKeys(ctx, set) != nil {
+			p.Keys = ""
+		}
+	}
+	for {
+		doubt, err := c.Judge(p)
+		if doubt == nil {
+			return err
+		}
+		id := recountID{c.Timelines.Current(), p.Keys, doubt.From, p.TS}
+		held, err := s.recounts.await(ctx, id, callerOf(ctx, r.remote, ""), func(ctx context.Context) (change.Sum, error) {
+			return s.cfg.History.Sum(ctx, keys, id.from, id.until)
+		})
+		if old, ok := errors.AsType[*timestamp.TooOldError](err); ok && old.Horizon > c.Horizon {
+			c.Horizon = old.Horizon
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		return p.Confirm(*doubt, held)
+	}
+}
+
+// viewFor returns the node's view, unless r's timeline has ended. A feed calls it
+// between reading anything and sending it.
+func (s *Server) viewFor(r *request) (*uplink.View, error) {
+	view, _ := s.cfg.Control.View()
+	if view.Timelines.Current() != r.timeline {
+		return nil, errNewTimeline
+	}
+	return view, nil
+}
+
+// historyAt returns the history of the feed's next checkpoint.
+func (f *feed) historyAt(ctx context.Context, ts timestamp.TS, sum change.Sum) (string, error) {
+	if !f.partial {
+		// This waits for nothing: From is resolved, since a later checkpoint is.
+		if err := f.payEvidence(ctx, f.sumFromCursor); err != nil {
+			return "", err
+		}
+	}
+	view, err := f.viewFor(&f.req)
+	if err != nil {
+		return "", err
+	}
+	p := view.Timelines.At(view.ClusterID, ts)
+	if !f.partial {
+		p = f.tracker.Advance(p, sum)
+	}
+	return p.String(), nil
+}
+
+// payEvidence counts the changes just below the feed's start, unless it was
+// resumed with a history that has done so.
+func (f *feed) payEvidence(ctx context.Context, count func(context.Context, *request, timestamp.TS, timestamp.TS) (change.Sum, error)) error {
+	return f.tracker.Pay(func(from, until timestamp.TS) (change.Sum, error) { return count(ctx, &f.req, from, until) })
+}
+
+// sumFromCursor counts changes of the node's own shard, which costs the stores
+// nothing if the log has them.
+func (s *Server) sumFromCursor(ctx context.Context, r *request, from, until timestamp.TS) (change.Sum, error) {
+	c := s.cfg.Cursors.Open(cursor.Request{From: from, Until: until, Keys: r.Keys, Partition: r.Partition})
+	defer c.Close()
+	for sum := (change.Sum{}); ; {
+		// A cursor of a timeline that has ended would wait for ever.
+		pulse, cancel := context.WithTimeout(ctx, s.cfg.Heartbeat/pulsesPerHeartbeat)
+		b, err := c.Next(pulse)
+		idle := ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded)
+		cancel()
+		if _, ended := s.viewFor(r); ended != nil {
+			return change.Sum{}, ended
+		}
+		switch {
+		case errors.Is(err, io.EOF):
+			return sum, nil
+		case err != nil && !idle:
+			return change.Sum{}, err
+		case b.Checkpoint != 0:
+			sum = sum.Plus(b.Sum)
+		}
+	}
+}
+
+func (s *Server) sumFromStores(ctx context.Context, r *request, from, until timestamp.TS) (change.Sum, error) {
+	release, err := s.scans.acquire(ctx, callerOf(ctx, r.remote, r.consumer), false)
+	if err != nil {
+		return change.Sum{}, err
+	}
+	defer release()
+	return s.cfg.History.Sum(ctx, r.keys(), from, until)
+}
+
+// enterNewTimeline lets a feed go on from its last checkpoint after control has
+// started afresh. It is admitted again exactly as if its reader had resumed it, so
+// a reader that stays connected through a restore gets history_diverged too.
+func (f *feed) enterNewTimeline(ctx context.Context) error {
+	at := f.tracker.Position()
+	r := f.req
+	r.From, r.hasFrom, r.history = at.TS, true, at.String()
+	for {
+		err := f.settle(ctx, &r)
+		if e, ok := errors.AsType[*httpapi.Error](err); !ok || e.Status != http.StatusServiceUnavailable {
+			f.req.timeline = r.timeline
+			return err
+		}
+		if !sleep.For(ctx, f.cfg.Heartbeat/pulsesPerHeartbeat) {
+			return ctx.Err()
+		}
+	}
+}

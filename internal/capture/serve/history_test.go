@@ -1,0 +1,173 @@
+package serve_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/serve"
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// restart begins a new timeline, without the commit at lost unless that is zero.
+// Nothing has been settled, so only a position's evidence can tell the difference.
+func (w *world) restart(lost timestamp.TS) {
+	w.locked(func() {
+		w.history = slices.DeleteFunc(w.history, func(r change.Record) bool { return r.TS() == lost })
+		w.timelines = w.timelines.Begin(rand.Uint64()|1, w.tickLocked())
+	})
+}
+
+func isDiverged(err error) bool { return errors.As(err, new(*client.HistoryDivergedError)) }
+
+func TestAMergedPositionVouchesForEveryShard(t *testing.T) {
+	eachOrder(t, func(t *testing.T, w *world, o client.Options) {
+		fronts := []*front{w.start(change.Partition{Index: 0, Of: 2}), w.start(change.Partition{Index: 1, Of: 2})}
+		c := w.dial(client.Config{}, fronts...)
+		// Each shard has one change before the reader starts, and one after.
+		keys := map[uint32]string{}
+		for _, key := range []string{"a", "b", "c", "d", "e", "f"} {
+			for _, f := range fronts {
+				if f.shard.Contains([]byte(key)) {
+					keys[f.shard.Index] = key
+				}
+			}
+		}
+		commits := []timestamp.TS{w.commit(put(keys[0], "1")), w.commit(put(keys[1], "1"))}
+		o.From = nil
+		p := w.tap(c, o)
+		commits = append(commits, w.commit(put(keys[0], "2")), w.commit(put(keys[1], "2")))
+		p.catchUp()
+		p.r.Close()
+		o.From, o.History = new(p.r.Checkpoint()), p.r.History()
+
+		whole := slices.Clone(w.history)
+		for _, lost := range append(commits, 0) {
+			w.locked(func() { w.history = slices.Clone(whole) })
+			w.restart(lost)
+			r, err := c.Read(testContext(t), o)
+			if err == nil {
+				r.Close()
+			}
+			if isDiverged(err) != (lost != 0) || lost == 0 && err != nil {
+				t.Errorf("without the commit at %d of %d: %v", lost, commits, err)
+			}
+		}
+	})
+}
+
+func TestARunningReaderGoesOnThroughARestartAndEndsAtARestore(t *testing.T) {
+	for _, shards := range []uint32{1, 3} {
+		eachOrder(t, func(t *testing.T, w *world, o client.Options) {
+			var fronts []*front
+			for i := range shards {
+				fronts = append(fronts, w.start(change.Partition{Index: i, Of: shards}))
+			}
+			o.From = nil
+			p := w.tap(w.dial(client.Config{}, fronts...), o)
+			w.traffic(100)
+			w.restart(0)
+			w.traffic(100)
+			last := w.commit(put("invoice/2", "b"))
+			p.catchUp()
+			w.restart(last)
+			for _, err := range p.r.Batches(testContext(t)) {
+				if err != nil && !isDiverged(err) {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func TestAReaderEndsOnceEveryListedAddressIsAnotherClusters(t *testing.T) {
+	w := newWorld(t)
+	r := w.read(w.dial(client.Config{}, w.start(unsharded)), client.Options{})
+	must(r.Next(testContext(t)))
+	other := newWorld(t)
+	other.listen = w.fronts[0].addr
+	w.fronts[0].stop()
+	other.start(unsharded)
+	for _, err := range r.Batches(testContext(t)) {
+		if err != nil && !isDiverged(err) {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAMadeUpHistoryCannotTestGuessesAboutForbiddenKeys(t *testing.T) {
+	w := newWorld(t)
+	as := w.startSecure()
+	p := w.timelines.At(w.id, w.commit(put("pay/1", "secret")))
+	p.Keys, p.Older.From, p.Newer.From = timeline.KeysOf(span.Prefixes([]byte("pay/")), unsharded), p.Settled, p.TS // It guesses at no change.
+	w.restart(0)
+	for role, told := range map[certs.Role]bool{certs.Admin: true, certs.Consumer: false} {
+		req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
+		if _, err := must(as(role, "x").Read(testContext(t), req)).Recv(); (err != nil) != told {
+			t.Errorf("the %s got %v", role, err)
+		}
+	}
+}
+
+// slowSums are stores that answer no sum until they are released.
+type slowSums struct {
+	*world
+	begun   atomic.Int64
+	release chan struct{}
+}
+
+func (s *slowSums) Sum(ctx context.Context, keys backfill.Keys, from, until timestamp.TS) (change.Sum, error) {
+	s.begun.Add(1)
+	select {
+	case <-s.release:
+		return s.world.Sum(ctx, keys, from, until)
+	case <-ctx.Done():
+		return change.Sum{}, ctx.Err()
+	}
+}
+
+func TestOnlyADoubtfulPositionCostsTheStoresAndOnlyOnce(t *testing.T) {
+	w := newWorld(t)
+	stores := &slowSums{world: w, release: make(chan struct{})}
+	f := w.start(unsharded, func(cfg *serve.Config) { cfg.History, cfg.ControlTimeout = stores, 50*time.Millisecond })
+	w.commit(put("a", "1"))
+	r := w.read(w.dial(client.Config{}, f), client.Options{})
+	for r.Checkpoint() == r.From() {
+		must(r.Next(testContext(t)))
+	}
+	r.Close()
+	resume := func() int {
+		resp := f.do("GET", "/v1/feed?from="+r.Checkpoint().String()+"&history="+r.History(), "")
+		defer resp.Body.Close()
+		return resp.StatusCode
+	}
+	if status := resume(); status != http.StatusOK || stores.begun.Load() != 0 {
+		t.Fatalf("within its timeline: status %d after %d sums", status, stores.begun.Load())
+	}
+	w.restart(0)
+	for range 3 {
+		if status := resume(); status != http.StatusServiceUnavailable {
+			t.Fatalf("before the stores have answered: status %d", status)
+		}
+	}
+	close(stores.release)
+	status := resume()
+	for status == http.StatusServiceUnavailable {
+		status = resume()
+	}
+	if status != http.StatusOK || stores.begun.Load() != 1 {
+		t.Fatalf("status %d after %d sums", status, stores.begun.Load())
+	}
+}

@@ -1,0 +1,112 @@
+package serve
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// maxRecounts are kept, finished or not, and one caller may have
+	// maxRecountsPerCaller under way. Beyond either, it is told to try again.
+	maxRecounts, maxRecountsPerCaller = 1024, 16
+	// recountTimeout ends one that waits for a range without a quorum.
+	recountTimeout = 10 * time.Minute
+)
+
+var errRecounting = httpapi.Unavailable("the position lies just before a restart of the whole cluster, " +
+	"and the stores have yet to confirm that they hold everything up to it; try again")
+
+// recounts runs the stores' sums by which positions are checked. Each outlives the
+// request that began it. Otherwise one that takes longer than a client waits for
+// an answer would be begun again and again, and never end.
+type recounts struct {
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	mu  sync.Mutex
+	all map[recountID]*recount
+}
+
+type recountID struct {
+	timeline    uint64
+	keys        timeline.Keys
+	from, until timestamp.TS
+}
+
+type recount struct {
+	caller caller
+	done   chan struct{} // Closed once sum and err are set.
+	sum    change.Sum
+	err    error
+}
+
+func newRecounts() *recounts {
+	r := &recounts{all: map[recountID]*recount{}}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	return r
+}
+
+func (r *recounts) close() {
+	r.stop()
+	r.tasks.Wait()
+}
+
+// await returns the result of count, which it runs unless it has been begun already.
+func (r *recounts) await(ctx context.Context, id recountID, who caller, count func(context.Context) (change.Sum, error)) (change.Sum, error) {
+	c := r.begin(id, who, count)
+	if c == nil {
+		return change.Sum{}, errRecounting
+	}
+	select {
+	case <-c.done:
+		return c.sum, c.err
+	case <-ctx.Done():
+		return change.Sum{}, errRecounting
+	}
+}
+
+// begin returns nil if there is no room.
+func (r *recounts) begin(id recountID, who caller, count func(context.Context) (change.Sum, error)) *recount {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c := r.all[id]; c != nil && (!c.finished() || c.err == nil) {
+		return c
+	}
+	own := 0
+	for id, c := range r.all {
+		switch {
+		case c.finished() && len(r.all) >= maxRecounts:
+			delete(r.all, id)
+		case !c.finished() && c.caller == who:
+			own++
+		}
+	}
+	if own >= maxRecountsPerCaller || len(r.all) >= maxRecounts {
+		return nil
+	}
+	c := &recount{caller: who, done: make(chan struct{})}
+	r.all[id] = c
+	r.tasks.Go(func() {
+		defer close(c.done)
+		ctx, cancel := context.WithTimeout(r.ctx, recountTimeout)
+		defer cancel()
+		c.sum, c.err = count(ctx)
+	})
+	return c
+}
+
+func (c *recount) finished() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,129 @@
+package timeline
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// A Position is a checkpoint's history, decoded.
+type Position struct {
+	Cluster, Timeline uint64
+	TS                timestamp.TS
+	// Settled is at or below TS. Control had recorded that the timeline was settled
+	// at least this far, so a control that has no such record was set back.
+	Settled timestamp.TS
+
+	// Keys are those of the feed, or empty if the position has no evidence.
+	Keys Keys
+	// Older and Newer are the evidence. Older is the one that reaches back to a
+	// settled timestamp, and Newer takes its place once that does too.
+	Older, Newer Window
+}
+
+// A Window is the count and digest of a feed's changes above From, and at or
+// below the position.
+type Window struct {
+	From timestamp.TS
+	Sum  change.Sum
+}
+
+const format = 1
+
+// ErrMalformed says that a string is not a history that this version can read.
+var ErrMalformed = errors.New("not a history that a capture node has handed out")
+
+// String returns the history: in URL-safe base64, the format, the fields in their
+// order and a checksum. Timestamps but the first are distances below it.
+func (p Position) String() string {
+	b := append(make([]byte, 0, 160), format)
+	b = binary.BigEndian.AppendUint64(b, p.Cluster)
+	b = binary.BigEndian.AppendUint64(b, p.Timeline)
+	b = binary.BigEndian.AppendUint64(b, uint64(p.TS))
+	b = binary.AppendUvarint(b, uint64(p.TS-p.Settled))
+	b = appendCounted(b, []byte(p.Keys))
+	if p.Keys != "" {
+		for _, w := range [...]Window{p.Older, p.Newer} {
+			b = binary.AppendUvarint(b, uint64(p.TS-w.From))
+			b = binary.AppendUvarint(b, w.Sum.Count)
+			b = binary.BigEndian.AppendUint64(b, w.Sum.Digest)
+		}
+	}
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+}
+
+// Parse reads what String wrote. Its error is ErrMalformed.
+func Parse(history string) (Position, error) {
+	b, err := base64.RawURLEncoding.Strict().DecodeString(history)
+	end := len(b) - crc32.Size
+	if err != nil || end < 1 || b[0] != format || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+		return Position{}, ErrMalformed
+	}
+	d := decoder{rest: b[1:end]}
+	p := Position{Cluster: d.fixed(), Timeline: d.fixed(), TS: timestamp.TS(d.fixed())}
+	p.Settled = d.below(p.TS)
+	p.Keys = Keys(d.counted())
+	if p.Keys != "" {
+		for _, w := range [...]*Window{&p.Older, &p.Newer} {
+			w.From, w.Sum = d.below(p.TS), change.Sum{Count: d.varying(), Digest: d.fixed()}
+		}
+	}
+	if d.failed || len(d.rest) > 0 || len(p.Keys) > maxKeysBytes || p.Older.From > p.Newer.From {
+		return Position{}, ErrMalformed
+	}
+	return p, nil
+}
+
+func appendCounted(b, field []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(field))), field...)
+}
+
+// A decoder takes fields off the front of some bytes. For one that is not there,
+// it returns zero and sets failed.
+type decoder struct {
+	rest   []byte
+	failed bool
+}
+
+func (d *decoder) take(n uint64) []byte {
+	if n > uint64(len(d.rest)) {
+		d.failed = true
+		return nil
+	}
+	field := d.rest[:n]
+	d.rest = d.rest[n:]
+	return field
+}
+
+func (d *decoder) fixed() uint64 {
+	field := d.take(8)
+	if field == nil {
+		return 0
+	}
+	return binary.BigEndian.Uint64(field)
+}
+
+func (d *decoder) varying() uint64 {
+	value, n := binary.Uvarint(d.rest)
+	if n <= 0 {
+		d.failed = true
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return value
+}
+
+func (d *decoder) counted() []byte { return d.take(d.varying()) }
+
+func (d *decoder) below(ts timestamp.TS) timestamp.TS {
+	distance := timestamp.TS(d.varying())
+	if distance > ts {
+		d.failed = true
+		return 0
+	}
+	return ts - distance
+}

@@ -1,0 +1,253 @@
+package timeline
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const clusterID = 7
+
+var allKeys = KeysOf(span.Set{}, change.Partition{})
+
+// disks is all that a cluster keeps. Every change is known in full, which is the
+// naive twin of a position's evidence.
+type disks struct {
+	chain   Chain
+	mark    timestamp.TS
+	horizon timestamp.TS
+	changes []timestamp.TS
+}
+
+func (d disks) copy() disks {
+	d.changes = slices.Clone(d.changes)
+	return d
+}
+
+func (d disks) sum(from, until timestamp.TS) (sum change.Sum, _ error) {
+	if from < d.horizon {
+		return sum, &timestamp.TooOldError{TS: from, Horizon: d.horizon}
+	}
+	for _, ts := range d.changes {
+		if from < ts && ts <= until {
+			sum = sum.Plus(change.Sum{Count: 1, Digest: uint64(ts) * 0x9e3779b97f4a7c15})
+		}
+	}
+	return sum, nil
+}
+
+func (d disks) upTo(ts timestamp.TS) []timestamp.TS {
+	n, _ := slices.BinarySearch(d.changes, ts+1)
+	return d.changes[:n]
+}
+
+// judge goes through the history's text, as a capture node does.
+func (d disks) judge(t *testing.T, p Position, now timestamp.TS) error {
+	t.Helper()
+	parsed, err := Parse(p.String())
+	if err != nil || parsed != p {
+		t.Fatalf("%+v came back as %+v: %v", p, parsed, err)
+	}
+	doubt, err := Cluster{ID: clusterID, Timelines: d.chain, Horizon: d.horizon, Now: now}.Judge(p)
+	if doubt == nil {
+		return err
+	}
+	held, err := d.sum(doubt.From, p.TS)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p.Confirm(*doubt, held)
+}
+
+// A run is a cluster with one consumer, in steps of a tenth of a second.
+type run struct {
+	*rand.Rand
+	disks
+	now     timestamp.TS
+	tracker *Tracker
+	handed  []handed
+	busy    bool
+}
+
+type handed struct {
+	Position
+	changes []timestamp.TS
+}
+
+func (r *run) start() {
+	r.chain = r.chain.Begin(r.Uint64()|1, r.mark)
+	r.now = max(r.now, r.mark)
+}
+
+func (r *run) step(t *testing.T) {
+	r.now = r.now.Add(100 * time.Millisecond)
+	r.mark = r.now.Add(time.Second)
+	r.chain = r.chain.Settle(r.now.Add(-time.Duration(2000+r.IntN(1800)) * time.Millisecond))
+	r.busy = r.busy != (r.IntN(40) == 0)
+	if r.busy && r.IntN(3) == 0 {
+		r.changes = append(r.changes, r.now-1)
+	}
+	switch r.IntN(30) {
+	case 0:
+		r.tracker = Track(r.chain.At(clusterID, r.now-2), allKeys)
+	case 1, 2, 3:
+		r.tracker = Track(r.tracker.Position(), allKeys)
+	}
+	sum, err := r.sum(r.tracker.Position().TS, r.now)
+	if err = errors.Join(err, r.tracker.Pay(r.sum)); err != nil {
+		t.Fatal(err)
+	}
+	p := r.tracker.Advance(r.chain.At(clusterID, r.now), sum)
+	if reach := r.now.Sub(p.Older.From); reach > maxOwed+2*minEvidenceAge {
+		t.Fatalf("the evidence reaches back %s", reach)
+	}
+	r.handed = append(r.handed, handed{p, slices.Clone(r.changes)})
+}
+
+func (r *run) steps(t *testing.T, most int) {
+	for range r.IntN(most) {
+		r.step(t)
+	}
+}
+
+func TestAPositionIsAcceptedOnlyIfHeldAndAlwaysIfNothingWasSetBackBeforeIt(t *testing.T) {
+	for seed := range uint64(400) {
+		r := &run{Rand: rand.New(rand.NewPCG(seed, 0)), now: timestamp.At(time.Unix(1000, 0))}
+		r.mark = r.now
+		r.start()
+		r.tracker = Track(r.chain.At(clusterID, r.now), allKeys)
+		live := func() {
+			for range r.IntN(3) {
+				r.steps(t, 100)
+				r.start()
+			}
+			r.steps(t, 1+r.IntN(100))
+		}
+		live()
+		backup, before := r.copy(), len(r.handed)
+		live()
+		restored, positions := seed%4 != 0, r.handed
+		if restored {
+			r.disks = backup
+		}
+		r.start()
+		r.tracker = Track(r.chain.At(clusterID, r.now), allKeys)
+		live()
+
+		for i, p := range positions {
+			d := r.disks
+			if seed%2 == 0 { // The position's consumer holds the horizon.
+				d.horizon = d.chain.Spare(p.TS)
+			}
+			err := d.judge(t, p.Position, r.now)
+			if err == nil && !slices.Equal(p.changes, d.upTo(p.TS)) {
+				t.Fatalf("seed %d: %+v is accepted by a cluster that does not hold it", seed, p.Position)
+			}
+			if err != nil && (!restored || i < before) {
+				t.Fatalf("seed %d: %+v is refused: %v", seed, p.Position, err)
+			}
+		}
+	}
+}
+
+func at(second int64) timestamp.TS { return timestamp.At(time.Unix(second, 0)) }
+
+func TestPositionsThatTheEvidenceCannotDecide(t *testing.T) {
+	chain := Chain{}.Begin(1, at(100)).Settle(at(200)).Begin(2, at(204))
+	position := func(ts timestamp.TS, keys Keys) Position {
+		p := Position{Cluster: clusterID, Timeline: 1, TS: ts, Settled: at(196), Keys: keys}
+		if keys != "" {
+			p.Older.From, p.Newer.From = at(196), at(201)
+		}
+		return p
+	}
+	for name, tc := range map[string]struct {
+		p       Position
+		horizon timestamp.TS
+		changes []timestamp.TS
+		refused bool
+	}{
+		"no evidence, within the oracle's bound":    {p: position(at(204), "")},
+		"no evidence, beyond the bound":             {p: position(at(205), ""), refused: true},
+		"named by a node that had not heard yet":    {p: position(at(205), allKeys)},
+		"ahead of the oracle":                       {p: position(at(301), allKeys), refused: true},
+		"all collected, within the bound":           {p: position(at(204), allKeys), horizon: at(204)},
+		"partly collected, and the rest differs":    {p: position(at(204), allKeys), horizon: at(200), changes: []timestamp.TS{at(202)}, refused: true},
+		"partly collected, and beyond the bound":    {p: position(at(205), allKeys), horizon: at(200), refused: true},
+		"another cluster with the same timeline id": {p: Position{Cluster: clusterID + 1, Timeline: 2, TS: at(150)}, refused: true},
+	} {
+		err := disks{chain: chain, horizon: tc.horizon, changes: tc.changes}.judge(t, tc.p, at(300))
+		if _, diverged := errors.AsType[*DivergedError](err); diverged != tc.refused {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAChainIsBoundedAndStillJudgesWhatItHasDropped(t *testing.T) {
+	d := disks{chain: Chain{}.Begin(1, at(100)), changes: []timestamp.TS{at(101)}}
+	tracker := Track(d.chain.At(clusterID, at(102)), allKeys)
+	if err := tracker.Pay(d.sum); err != nil {
+		t.Fatal(err)
+	}
+	for i := range int64(3 * MaxTimelines) {
+		d.chain = d.chain.Begin(uint64(2+i), at(200+i))
+	}
+	if err := d.judge(t, tracker.Position(), at(1000)); err != nil || len(d.chain) != MaxTimelines {
+		t.Errorf("with %d timelines: %v", len(d.chain), err)
+	}
+	d.changes = nil
+	if d.judge(t, tracker.Position(), at(1000)) == nil {
+		t.Error("a position whose change is gone is accepted")
+	}
+}
+
+func TestKeysAreSpelledOutIfShort(t *testing.T) {
+	odd := change.Partition{Index: 1, Of: 2}
+	for _, set := range []span.Set{{}, span.Prefixes([]byte("load/")), span.Prefixes([]byte("load/"), []byte("invoice/")), span.Only(span.Span{Start: []byte("m")})} {
+		got, partition, ok := KeysOf(set, odd).Decode()
+		if !ok || partition != odd || !slices.EqualFunc(got.Spans(), set.Spans(), span.Span.Equal) {
+			t.Errorf("%v came back as %v of %v", set, got, partition)
+		}
+	}
+	long := func(last string) Keys { return KeysOf(span.Prefixes([]byte(strings.Repeat("k", 4000)+last)), odd) }
+	if _, _, ok := long("a").Decode(); ok || len(long("a")) > maxKeysBytes || long("a") == long("b") {
+		t.Errorf("long keys became %q and %q", long("a"), long("b"))
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(Position{TS: 9, Settled: 3}.String(), "b\x00\x00\x01a\x01b")
+	f.Add(Position{TS: 9, Keys: allKeys, Newer: Window{From: 5}}.String(), "p\x01\x02\x01a\x01b")
+	f.Fuzz(func(t *testing.T, history, keys string) {
+		if set, partition, ok := Keys(keys).Decode(); ok && KeysOf(set, partition) != Keys(keys) {
+			t.Fatalf("%q was taken for %v", keys, set)
+		}
+		p, err := Parse(history)
+		if err != nil {
+			return
+		}
+		if again, err := Parse(p.String()); err != nil || again != p || p.Settled > p.TS || p.Newer.From > p.TS {
+			t.Fatalf("%+v came back as %+v: %v", p, again, err)
+		}
+	})
+}
+
+// This is all that a checkpoint pays for its history.
+func BenchmarkHistoryOfACheckpoint(b *testing.B) {
+	chain, now := Chain{}.Begin(1, at(100)), at(100)
+	tracker := Track(chain.At(clusterID, now), allKeys)
+	if err := tracker.Pay(disks{}.sum); err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		now++
+		_ = tracker.Advance(chain.At(clusterID, now), change.Sum{Count: 1, Digest: uint64(now)}).String()
+	}
+}

@@ -1,0 +1,66 @@
+# One history
+
+**The problem.** A sink [resumed against a restored cluster](bugs/a-sink-resumed-against-a-restored-cluster.md), and kept
+an invoice that the store no longer had. A position must be refused by any cluster that does not hold everything up to it.
+A restart, a failover or a power cut must never have that effect, since the cure is to reload a whole destination.
+
+The hard case is a copy of a *running* cluster. Its disks are exactly those that a power cut at that moment would have left.
+After the power cut every position ever handed out is good. After the restore, one from 10 ms later may not be. No record
+on the disks can tell the two apart, unless it was made durable before each checkpoint was sent.
+
+## Options
+
+| | Stopped copy | Running copy | Cost |
+|---|---|---|---|
+| The cluster's id | Missed | Missed | None |
+| Timelines as in PostgreSQL, each ending at the oracle's saved bound | Caught | Missed for up to a second, which the bound runs ahead, and for longer if the stores were copied before control | None |
+| Sync each watermark to a quorum before it is sent | Caught | Caught | A round of syncs in every checkpoint's lag, a hundred syncs a second on an idle store, and a feed that stops with a slow disk |
+| The position names the last commit | Caught | Missed if an earlier commit was the later to become durable, or was on a store that was copied earlier | None |
+| The position holds every store's count of synced writes | Caught | Caught | About 1 KB on each checkpoint at 400 stores |
+| **Timelines, and the position holds the count and digest of its feed's last seconds** | Caught | Caught | 0.7 µs and about 110 bytes a checkpoint, on a busy machine |
+
+Only the last was built in full. The second is what remains of it under the planted bug `evidence-unchecked`, which the tests of
+a running copy catch. The others were rejected on paper.
+
+## The design
+
+**A timeline begins only when no control process has lived through.** We first meant to begin one with each epoch of the oracle.
+But every new timeline costs the capture nodes a new subscription, and each consumer that reconnects a question to the stores. A
+process that heard the last oracle is proof that the cluster was not restored, so a failover costs nothing.
+
+**Settled** is how far back the evidence must reach. Control already records each store's count of synced writes, and does not let
+in a disk that is behind it. So what was resolved before those counts were taken is on any set of disks that can come up with
+that record. The oracle writes that timestamp along with its bound, and it trails the present by two to four seconds.
+A position claims a settled timestamp. A cluster that never recorded as much was set back, and no store need be asked.
+
+**The evidence is the feed's own sums.** Each checkpoint has a count and a digest anyway. The history keeps two running totals of
+them, and drops the older once the newer begins at a settled timestamp. That is the whole state, so a consumer that reconnects every
+second carries it along, and capture keeps nothing. A sum for the whole cluster would not do: a filtered feed runs ahead of it, no shard
+has it, and it would tell a consumer about keys that it may not read. Where shards are merged, whoever merges them adds the sums.
+
+A feed that starts without a history first counts the few seconds below its start, from capture's log. A snapshot shows the effects of
+those changes, and any checkpoint claims them.
+
+**The stores are asked only about a position that lies above what its timeline had settled when it ended.** That is one audit of
+four to eight seconds of the feed's keys. It goes on when the request gives up, or one that takes longer than a client's patience would never end.
+
+**Capture is a consumer too.** Its log's segments name their timeline, and only the settled part of an ended one is kept. Its calls to
+the stores name it as well, so a node that has not heard of a restore cannot splice the new history onto the old. It no longer shows
+control what it remembers. If it did, a capture directory that was not restored with the rest would stop control for good.
+
+## What we got wrong on the way
+
+- *The oracle's bound is where a timeline ends.* A capture node can get a watermark of the next timeline from a running store before it
+  hears of that timeline, and would hand out a position beyond the end of its own. Refusing that would fail an ordinary restart. So the
+  bound decides only where there is no evidence.
+- *A position above the horizon can be checked.* A sink that is down holds the horizon exactly at its position, and the evidence lies
+  below. The horizon now steps over the end of a past timeline. An operator's `gc` can still land there, and
+  [the guarantees](../docs/guarantees.md#one-history) say what happens then.
+- *A position names the current timeline.* A consumer that replayed last week would then be refused after a restore to yesterday. It names the
+  timeline in which its timestamp fell.
+
+## Declaring a divergence
+
+A tool that gives up lost ranges will have to say that positions after some T have diverged. It can lower the settled timestamp and the
+end of the last timelines to T, and begin a new one. Capture then drops its log above T, and a later position is refused unless its
+evidence shows that nothing of its keys was lost.
