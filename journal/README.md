@@ -9,6 +9,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 
 - [raft-log](raft-log.md): one journal for the entries of all ranges, and locks in memory.
 - [store-loop](store-loop.md): one loop for all ranges, and how it bears an overload.
+- [client-memory](client-memory.md): bounding in bytes what clients make a store hold, without ceasing to read them.
 - [support](support.md): confirming leadership, and resolving idle ranges, at no cost for each range.
 - [locks](locks.md): keeping long transactions and dead clients from holding the checkpoint.
 - [pushing](pushing.md): the second design for that, in which a push writes nothing.

@@ -34,7 +34,7 @@ the pacer's doing: see the next section, and a later unpaced run with 87 ms.
 Under overload a single queue makes a commit wait behind new prewrites. Locks then live as long as the queue, and
 the checkpoint waits with them. So a turn takes peers' frames first, then up to 256 requests that release locks, and
 only then those that take locks or read. If endings are left over, or frames are piling up, it begins just 16. New work
-waits where it holds no lock, and a connection that is too far ahead of its replies is not read.
+waits where it holds no lock, and a connection that is too far ahead of its replies [is refused](client-memory.md).
 
 ## Stalls
 

@@ -34,6 +34,10 @@ func Caller(ctx context.Context) certs.Identity {
 	return certs.Identity{}
 }
 
+// Connection returns the connection of the call that ctx belongs to. It is equal
+// for all of a connection's calls, and closing it breaks them all at once.
+func Connection(ctx context.Context) net.Conn { return connOf(ctx).raw }
+
 func connOf(ctx context.Context) *conn {
 	if p, ok := peer.FromContext(ctx); ok {
 		c, _ := p.AuthInfo.(*conn)
@@ -83,12 +87,11 @@ func (n *Node) guardHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *Node) grpcGuard() []grpc.ServerOption {
-	opts := []grpc.ServerOption{grpc.InTapHandle(n.guardCall)}
+	opts := []grpc.ServerOption{grpc.InTapHandle(n.guardCall), grpc.Creds(alreadySecure{insecure.NewCredentials()})}
 	if n.Certs == nil {
 		return opts
 	}
 	return append(opts,
-		grpc.Creds(alreadySecure{insecure.NewCredentials()}),
 		grpc.UnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
 			requestArrived(ctx)
 			return next(ctx, req)
@@ -150,7 +153,7 @@ func (s timedStream) RecvMsg(m any) error {
 	return s.ServerStream.RecvMsg(m)
 }
 
-// alreadySecure hands gRPC a connection whose handshake is done, with the
+// alreadySecure hands gRPC a connection whose handshake, if any, is done, with the
 // connection itself as the record of who is calling.
 type alreadySecure struct {
 	credentials.TransportCredentials

@@ -12,7 +12,7 @@ import (
 // have, bypass protobuf's reflection. The slice that Marshal returns must not
 // change afterwards. Unmarshal owns the slice that it is given, and may keep it.
 // A message sent in bulk may have MarshalPooled and UnmarshalFrames instead, to
-// reuse its buffers.
+// reuse its buffers. A mem.BufferSlice is a message that is encoded already.
 type codec struct{}
 
 var standard = encoding.GetCodecV2(proto.Name)
@@ -20,6 +20,9 @@ var standard = encoding.GetCodecV2(proto.Name)
 func (codec) Name() string { return proto.Name }
 
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
+	if frames, ok := v.(mem.BufferSlice); ok {
+		return frames, nil
+	}
 	if m, ok := v.(interface{ MarshalPooled() (mem.Buffer, error) }); ok {
 		b, err := m.MarshalPooled()
 		return mem.BufferSlice{b}, err

@@ -13,6 +13,7 @@ import (
 type metrics struct {
 	prometheus.Registerer
 	syncSeconds prometheus.Histogram
+	refusals    *prometheus.CounterVec
 }
 
 func (m *metrics) Register(c prometheus.Collector) error {
@@ -36,7 +37,10 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	m := &metrics{Registerer: registry, syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: prefix + "sync_seconds", Help: "How long syncs of the disk take.", Buckets: prometheus.ExponentialBuckets(250e-6, 2, 14),
 	})}
-	m.MustRegister(m.syncSeconds)
+	m.refusals = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "refusals_total", Help: "Clients' requests refused, and connections cut off, for lack of room.",
+	}, []string{"reason"})
+	m.MustRegister(m.syncSeconds, m.refusals)
 	type stats = *replica.Stats
 	reader := func(read func(stats) uint64) func() float64 {
 		return func() float64 {

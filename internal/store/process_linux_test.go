@@ -2,10 +2,17 @@ package store_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sys/unix"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/rpc"
 )
 
 func TestAFullDiskStopsItsStoreWithAdviceAndLosesNothingAcknowledged(t *testing.T) {
@@ -26,5 +33,60 @@ func TestAFullDiskStopsItsStoreWithAdviceAndLosesNothingAcknowledged(t *testing.
 	s.check(n.Start())
 	s.check(n.WaitHealthy(s.ctx))
 	s.lead("k", id)
+	s.readBack()
+}
+
+func TestOneSmallMessageCannotMakeAStoreHoldGigabytes(t *testing.T) {
+	const gets = 600 // Of 2.4 GiB in all.
+	s := start(t, 3)
+	s.check(s.put("k", change.MaxValueBytes))
+	n := s.stores()[s.rangeOf("k").Leader]
+	now, err := s.db.GetTimestamp(s.ctx)
+	s.check(err)
+	batch := &tikvpb.BatchCommandsRequest{}
+	for id := range uint64(gets) {
+		get := &tikvpb.BatchCommandsRequest_Request_Get{Get: &kvrpcpb.GetRequest{Key: []byte("k"), Version: now}}
+		batch.Requests, batch.RequestIds = append(batch.Requests, &tikvpb.BatchCommandsRequest_Request{Cmd: get}), append(batch.RequestIds, id)
+	}
+	ask := func() tikvpb.Tikv_BatchCommandsClient {
+		conn, err := rpc.Dial(n.Addr(), nil)
+		s.check(err)
+		t.Cleanup(func() { conn.Close() })
+		stream, err := tikvpb.NewTikvClient(conn).BatchCommands(s.ctx)
+		s.check(err)
+		s.check(stream.Send(batch))
+		return stream
+	}
+	ask() // This client never reads.
+	began, values := time.Now(), 0
+	for honest, answered := ask(), 0; answered < gets; {
+		replies, err := honest.Recv()
+		s.check(err)
+		for _, r := range replies.Responses {
+			answered++
+			// On a busy machine the range may change leaders meanwhile.
+			if len(r.GetGet().GetValue()) == change.MaxValueBytes {
+				values++
+			} else if r.GetGet().GetRegionError().GetNotLeader() == nil {
+				t.Fatalf("got %.200v", r)
+			}
+		}
+	}
+	took := time.Since(began)
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
+	s.check(err)
+	_, peak, _ := strings.Cut(string(status), "VmHWM:")
+	var peakKiB int
+	_, err = fmt.Sscan(peak, &peakKiB)
+	s.check(err)
+	t.Logf("%d values took %v, and the store's memory peaked at %d MiB", values, took, peakKiB>>10)
+	if peakKiB > 2<<20 {
+		t.Fatal("the store held the replies that were not read")
+	}
+	for !strings.Contains(n.LogTail(), "cut off a client") {
+		s.check(s.ctx.Err())
+		s.check(s.put("other", 100))
+		time.Sleep(100 * time.Millisecond)
+	}
 	s.readBack()
 }

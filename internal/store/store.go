@@ -14,7 +14,6 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -70,7 +69,10 @@ func newProcess(n *node.Node, cfg Config) (*process, error) {
 	}
 	p := &process{cfg: cfg, node: n, link: link}
 	p.metrics = newMetrics(n.Metrics, p)
-	tikvpb.RegisterTikvServer(n.GRPC, &tikv.Server{Store: func() (tikv.Store, error) { return p.running() }})
+	tikv.Register(n.GRPC, tikv.Config{
+		Store: func() (tikv.Store, error) { return p.running() }, Connection: node.Connection,
+		Limits: tikv.DefaultLimits(), Refusals: p.metrics.refusals, Log: n.Log,
+	})
 	n.HTTP.Route(transport.FramesRoute, p.receiveFrames)
 	pb.RegisterPeerServer(n.GRPC, peerService{process: p})
 	pb.RegisterPlacementServer(n.GRPC, placementService{process: p})

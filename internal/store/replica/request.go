@@ -28,6 +28,8 @@ var ErrUnknown = errors.New("the replica was replaced before the outcome of the 
 var (
 	ErrNoRange = errors.New("this store holds no replica of that range")
 	ErrBusy    = errors.New("the range has too many requests waiting")
+	// ErrOverloaded asks the client to slow down. An error that wraps it says why.
+	ErrOverloaded = errors.New("the store is overloaded")
 )
 
 // A NotLeaderError names the replica to ask instead, or 0.
@@ -48,8 +50,11 @@ type Request struct {
 	// zero, the version that it must have. Otherwise the first key decides.
 	Range, Version uint64
 	Command        txn.Command
-	// Done is called once: in a turn, or for a read from within Env.Read.
+	// Done is called once: in a turn, or for a read from within that read.
 	Done func(reply any, err error)
+	// RunRead, if set, takes the place of Env.Read. It must call read once, and
+	// soon, because read holds a view of the engine. Done may then get txn.ErrNoRoom.
+	RunRead func(read func(txn.Room))
 
 	patience time.Duration // If not maxParkedTime.
 	deadline time.Duration
@@ -170,13 +175,7 @@ func (h *Host) evaluate(r *replica, req *Request) {
 		h.confirming.add(r)
 		h.park(r, req, ErrBusy)
 	case out.Read != nil:
-		view := h.disk.View()
-		h.env.Read(func() {
-			reply, err := out.Read(view)
-			view.Close()
-			h.must(err)
-			req.Done(reply, nil)
-		})
+		h.startRead(req, out)
 	default:
 		req.Done(out.Reply, nil)
 	}

@@ -3,17 +3,31 @@
 //
 // A region error always means that the request had no effect. When that is not
 // known, the call or its whole stream fails instead.
+//
+// # Bounds
+//
+// All that a client makes the store hold is charged to its connection and to the
+// whole store (see [Limits]), from before a request is read off the wire until
+// gRPC has written its reply.
+//
+//   - A request that does not fit is skipped without being decoded, and refused
+//     with ServerIsBusy. A stream is always read, because the commits that would
+//     end an overload arrive on it among the prewrites that cause it.
+//   - ServerIsBusy is sent late, so that a client that retries at once cannot
+//     make the store spend its time on refusing.
+//   - A read whose reply does not fit gives up its view of the engine, waits for
+//     room, and is submitted again.
+//   - A connection that stops reading its replies, or stops in the middle of a
+//     request, is cut off.
 package tikv
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -27,6 +41,8 @@ type Store interface {
 	ID() uint64
 	Submit([]Request)
 	Stopped() <-chan struct{}
+	// Read calls read on a goroutine for which the store waits before it closes its engine.
+	Read(read func())
 }
 
 // A Request is a replica's, with what a busy store needs to order and bound them.
@@ -36,13 +52,6 @@ type Request struct {
 	Weight int
 	// Begins marks a prewrite or a read, as against the ending of a transaction.
 	Begins bool
-}
-
-// A Server implements tikvpb.TikvServer.
-type Server struct {
-	tikvpb.UnimplementedTikvServer
-	// Store returns the store, or an error for the caller if none is running.
-	Store func() (Store, error)
 }
 
 var errStopped = status.Error(codes.Unavailable, "the store has stopped; the outcome is unknown")
@@ -59,10 +68,10 @@ type call struct {
 	refuse func(*errorpb.Error, *kvrpcpb.KeyError) any
 }
 
-// weight is never more than one stream may have unanswered.
-func (c call) weight() int { return min(1+len(c.command.Keys)/4+c.bytes>>12, maxUnansweredWeight) }
+func (c call) weight() int { return 1 + len(c.command.Keys)/4 + c.bytes>>12 }
 
 // request returns what to submit for c, unless it has already called done.
+// The error that done gets is replica.ErrOverloaded, txn.ErrNoRoom or an unknown outcome.
 func (c call) request(store uint64, done func(reply any, err error)) (_ Request, ok bool) {
 	if asked := c.context.GetPeer().GetStoreId(); asked != 0 && asked != store {
 		done(c.refuse(&errorpb.Error{
@@ -79,8 +88,8 @@ func (c call) request(store uint64, done func(reply any, err error)) (_ Request,
 	return Request{Weight: c.weight(), Begins: c.begins, Request: &replica.Request{
 		Range: rangeID, Version: c.context.GetRegionEpoch().GetVersion(), Command: c.command,
 		Done: func(reply any, err error) {
-			if err == nil {
-				done(reply, nil)
+			if err == nil || errors.Is(err, replica.ErrOverloaded) || errors.Is(err, txn.ErrNoRoom) {
+				done(reply, err)
 			} else if refusal := regionError(rangeID, err); refusal != nil {
 				done(refuse(refusal, nil), nil)
 			} else {
@@ -112,85 +121,4 @@ func regionError(rangeID uint64, err error) *errorpb.Error {
 		return nil
 	}
 	return e
-}
-
-func unary[Response any](ctx context.Context, s *Server, c call) (*Response, error) {
-	store, err := s.Store()
-	if err != nil {
-		return nil, err
-	}
-	type result struct {
-		reply any
-		err   error
-	}
-	done := make(chan result, 1)
-	if req, ok := c.request(store.ID(), func(reply any, err error) { done <- result{reply, err} }); ok {
-		store.Submit([]Request{req})
-	}
-	select {
-	case r := <-done:
-		response, _ := r.reply.(*Response)
-		return response, r.err
-	case <-ctx.Done():
-		return nil, status.FromContextError(ctx.Err()).Err()
-	case <-store.Stopped():
-		return nil, errStopped
-	}
-}
-
-// SplitRegion declines, in a way that clients accept. They ask before a large
-// transaction, and would take an error for a fault and try again for minutes.
-func (*Server) SplitRegion(context.Context, *kvrpcpb.SplitRegionRequest) (*kvrpcpb.SplitRegionResponse, error) {
-	refusal := txn.Abort("ranges split by themselves; to split one by hand, use `rangefeed range split`")
-	return &kvrpcpb.SplitRegionResponse{Errors: []*kvrpcpb.KeyError{refusal}}, nil
-}
-
-// KvGet implements tikvpb.TikvServer.
-func (s *Server) KvGet(ctx context.Context, req *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
-	return unary[kvrpcpb.GetResponse](ctx, s, get(req))
-}
-
-// KvBatchGet implements tikvpb.TikvServer.
-func (s *Server) KvBatchGet(ctx context.Context, req *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
-	return unary[kvrpcpb.BatchGetResponse](ctx, s, batchGet(req))
-}
-
-// KvScan implements tikvpb.TikvServer.
-func (s *Server) KvScan(ctx context.Context, req *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
-	return unary[kvrpcpb.ScanResponse](ctx, s, scan(req))
-}
-
-// KvPrewrite implements tikvpb.TikvServer.
-func (s *Server) KvPrewrite(ctx context.Context, req *kvrpcpb.PrewriteRequest) (*kvrpcpb.PrewriteResponse, error) {
-	return unary[kvrpcpb.PrewriteResponse](ctx, s, prewrite(req))
-}
-
-// KvCommit implements tikvpb.TikvServer.
-func (s *Server) KvCommit(ctx context.Context, req *kvrpcpb.CommitRequest) (*kvrpcpb.CommitResponse, error) {
-	return unary[kvrpcpb.CommitResponse](ctx, s, commit(req))
-}
-
-// KvBatchRollback implements tikvpb.TikvServer.
-func (s *Server) KvBatchRollback(ctx context.Context, req *kvrpcpb.BatchRollbackRequest) (*kvrpcpb.BatchRollbackResponse, error) {
-	return unary[kvrpcpb.BatchRollbackResponse](ctx, s, rollback(req))
-}
-
-// KvCheckTxnStatus implements tikvpb.TikvServer.
-func (s *Server) KvCheckTxnStatus(ctx context.Context, req *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
-	return unary[kvrpcpb.CheckTxnStatusResponse](ctx, s, checkStatus(req))
-}
-
-// KvTxnHeartBeat implements tikvpb.TikvServer.
-func (s *Server) KvTxnHeartBeat(ctx context.Context, req *kvrpcpb.TxnHeartBeatRequest) (*kvrpcpb.TxnHeartBeatResponse, error) {
-	return unary[kvrpcpb.TxnHeartBeatResponse](ctx, s, heartbeat(req))
-}
-
-// KvResolveLock implements tikvpb.TikvServer.
-func (s *Server) KvResolveLock(ctx context.Context, req *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
-	return unary[kvrpcpb.ResolveLockResponse](ctx, s, resolve(req))
-}
-
-// KvScanLock implements tikvpb.TikvServer.
-func (s *Server) KvScanLock(ctx context.Context, req *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
-	return unary[kvrpcpb.ScanLockResponse](ctx, s, scanLocks(req))
 }

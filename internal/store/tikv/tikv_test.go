@@ -2,12 +2,11 @@ package tikv
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -15,9 +14,10 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/mem"
 
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -29,81 +29,12 @@ type (
 	response = tikvpb.BatchCommandsResponse_Response
 )
 
-// A store is one range with no Raft, unless it is told to fail.
-type store struct {
-	txn.Range
-	fail      error
-	stopped   chan struct{}
-	submitted int
-}
-
-func newStore() *store {
-	return &store{Range: txn.Range{Table: &txn.Table{}, Applier: &txn.Applier{Engine: engine.NewMemory()}, Leeway: &txn.Leeway{}}}
-}
-
-func (s *store) ID() uint64               { return 1 }
-func (s *store) Stopped() <-chan struct{} { return s.stopped }
-func (s *store) server() *Server          { return &Server{Store: func() (Store, error) { return s, nil }} }
-
-func (s *store) Submit(requests []Request) {
-	for _, req := range requests {
-		if s.submitted++; s.stopped == nil {
-			req.Done(s.run(req.Command))
-		}
-	}
-}
-
-func (s *store) run(c txn.Command) (any, error) {
-	out := txn.Outcome{Again: true, Err: s.fail}
-	for out.Again && out.Err == nil {
-		if out = c.Eval(&s.Range); out.Effects != nil {
-			out.Err = s.Applier.Apply(s.Table, out.Effects, 0, func(change.Change) {})
-			s.Applier.Engine.Commit()
-		}
-	}
-	if out.Read != nil {
-		return out.Read(s.Applier.Engine)
-	}
-	return out.Reply, out.Err
-}
-
-// A stream sends one batch, and then closes its side.
-type stream struct {
-	grpc.ServerStream
-	ctx     context.Context
-	batch   *tikvpb.BatchCommandsRequest
-	replies map[uint64]*response
-}
-
-func (s *stream) Context() context.Context { return s.ctx }
-
-func (s *stream) Recv() (batch *tikvpb.BatchCommandsRequest, err error) {
-	if batch, s.batch = s.batch, nil; batch == nil {
-		return nil, io.EOF
-	}
-	return batch, nil
-}
-
-func (s *stream) Send(r *tikvpb.BatchCommandsResponse) error {
-	for i, id := range r.RequestIds {
-		s.replies[id] = r.Responses[i]
-	}
-	_, err := r.Marshal()
-	return err
-}
-
 func batchOf(requests ...*request) *tikvpb.BatchCommandsRequest {
 	batch := &tikvpb.BatchCommandsRequest{Requests: requests}
 	for i := range requests {
 		batch.RequestIds = append(batch.RequestIds, uint64(i))
 	}
 	return batch
-}
-
-func (s *store) batch(t *testing.T, batch *tikvpb.BatchCommandsRequest) (map[uint64]*response, error) {
-	rpc := &stream{ctx: t.Context(), batch: batch, replies: map[uint64]*response{}}
-	err := s.server().BatchCommands(rpc)
-	return rpc.replies, err
 }
 
 // wrap puts a request of any kind that is served in its envelope.
@@ -181,11 +112,11 @@ func TestBadInputIsRefusedWithAdviceAndNeverReachesARange(t *testing.T) {
 	} {
 		s := newStore()
 		replies, err := s.batch(t, batchOf(wrap(c.req)))
-		if err != nil || !strings.Contains(replies[0].String(), c.want) || s.submitted > 0 {
+		if err != nil || !strings.Contains(replies[0].String(), c.want) || s.submitted.Load() > 0 {
 			t.Errorf("%T: got %.200v, %v, want %q", c.req, replies[0], err, c.want)
 		}
 	}
-	if reply, err := newStore().server().KvPrewrite(t.Context(), putOf(bytes.Repeat(k, change.MaxKeyBytes), largest)); err != nil || reply.Errors != nil {
+	if reply, err := newStore().client(t).KvPrewrite(t.Context(), putOf(bytes.Repeat(k, change.MaxKeyBytes), largest)); err != nil || reply.Errors != nil {
 		t.Errorf("the largest key and value got %v, %v", reply, err)
 	}
 }
@@ -219,10 +150,10 @@ func TestAnUnknownOutcomeIsNeverAReply(t *testing.T) {
 	for _, fail := range []error{replica.ErrUnknown, txn.ErrForgotten, errors.New("anything new"), nil} {
 		s := newStore()
 		if s.fail = fail; fail == nil {
-			s.stopped = make(chan struct{})
+			s.silent = true
 			close(s.stopped)
 		}
-		if reply, err := s.server().KvCommit(t.Context(), req); err == nil {
+		if reply, err := s.client(t).KvCommit(t.Context(), req); err == nil {
 			t.Errorf("%v became %v", fail, reply)
 		}
 		if replies, err := s.batch(t, batchOf(wrap(req))); err == nil || len(replies) > 0 {
@@ -231,14 +162,28 @@ func TestAnUnknownOutcomeIsNeverAReply(t *testing.T) {
 	}
 }
 
-func TestABatchLargerThanAStreamMayHaveUnansweredIsAnsweredInFull(t *testing.T) {
-	requests := oneOfEach(nil)
-	for range 2 * maxUnansweredWeight {
-		requests = append(requests, wrap(&kvrpcpb.GetRequest{Key: k, Version: 9}))
-	}
-	replies, err := newStore().batch(t, batchOf(requests...))
-	if last := replies[uint64(len(requests)-1)]; err != nil || len(replies) != len(requests) || string(last.GetGet().GetValue()) != "k" {
-		t.Fatalf("%d of %d were answered, the last with %v; %v", len(replies), len(requests), last, err)
+func TestEveryKindIsAnsweredInKindBatchedUnaryAndCompressed(t *testing.T) {
+	for _, options := range [][]grpc.CallOption{nil, {grpc.UseCompressor(gzip.Name)}} {
+		requests := append(oneOfEach(nil), wrap(putOf([]byte("large"), make([]byte, 1<<20))))
+		batched := newStore()
+		batched.options = options
+		replies, err := batched.batch(t, batchOf(append(requests, wrap(&tikvpb.BatchCommandsEmptyRequest{TestId: 7}), wrap(&kvrpcpb.GCRequest{}))...))
+		if n := uint64(len(requests)); err != nil || replies[n].GetEmpty().GetTestId() != 7 || replies[n+1] == nil || replies[n+1].Cmd != nil {
+			t.Fatalf("got %v, %v", replies, err)
+		}
+		unary := newStore()
+		conn := unary.dial(t)
+		for i, req := range requests {
+			in, want := reflect.ValueOf(req.Cmd).Elem(), reflect.ValueOf(replies[uint64(i)].Cmd).Elem()
+			name := in.Type().Field(0).Name
+			got := reflect.New(want.Field(0).Type().Elem()).Interface()
+			err := conn.Invoke(t.Context(), "/tikvpb.Tikv/Kv"+name, in.Field(0).Interface(), got, options...)
+			if err != nil || want.Type().Field(0).Name != name || fmt.Sprint(got) != fmt.Sprint(want.Field(0)) {
+				t.Errorf("%s got %v, %v alone and %v in a batch", name, got, err, replies[uint64(i)])
+			}
+		}
+		batched.awaitNothingHeld(t)
+		unary.awaitNothingHeld(t)
 	}
 }
 
@@ -256,12 +201,16 @@ func FuzzNoRequestCrashesARange(f *testing.F) {
 		}
 		f.Add(encoded)
 	}
+	var current atomic.Pointer[store]
+	conn := serve(f, DefaultLimits(), current.Load).dial(f)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		current.Store(newStore())
+		defer close(current.Load().stopped)
+		replies, err := exchange(t, conn, mem.BufferSlice{mem.SliceBuffer(encoded)})
 		var batch tikvpb.BatchCommandsRequest
 		if batch.Unmarshal(encoded) != nil {
 			return
 		}
-		replies, err := newStore().batch(t, &batch)
 		for _, id := range batch.RequestIds {
 			if replies[id] == nil && err == nil {
 				t.Fatalf("request %d was never answered", id)

@@ -50,7 +50,7 @@ type Outcome struct {
 	// Again asks for another evaluation after Effects, instead of the reply.
 	Again bool
 	// Read makes the reply from a view taken now. It may take long.
-	Read func(engine.Reader) (any, error)
+	Read func(engine.Reader, Room) (any, error)
 	// Certain marks a reply that even a deposed leader may give.
 	Certain bool
 	// Err is ErrForgotten, or a failure of the engine.

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -13,20 +14,35 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// maxReplyBytes bounds a read's reply. The protocol cannot say "there is more",
-// so a larger one is refused.
-const maxReplyBytes = 192 << 20
+const (
+	// maxReplyBytes bounds a read's reply. The protocol cannot say "there is more",
+	// so a larger one is refused.
+	maxReplyBytes = 192 << 20
+	// pairBytes is the memory that a pair takes beside its key and value.
+	pairBytes = 96
+)
+
+// A Room reports whether a reply may grow to that many bytes. A read asks before
+// it begins and before it keeps each pair, and gives up with ErrNoRoom.
+type Room func(bytes int) bool
+
+// AnyRoom is the Room of a caller that sets no limit.
+func AnyRoom(int) bool { return true }
+
+// ErrNoRoom says that a read gave up because its Room told it to.
+var ErrNoRoom = errors.New("there is no room for the reply")
 
 // A shadow is a lock's say in what a reader gets for its key.
 type shadow struct {
 	key []byte
-	// pair is an error if the reader must wait, the value if the reader knows
-	// that the transaction committed, and nil if that deleted the key.
-	pair *kvrpcpb.KvPair
+	// locked is set if the reader must wait. Otherwise the reader knows that the
+	// transaction committed, and put is a copy of the lock, unless it deletes the key.
+	locked *kvrpcpb.LockInfo
+	put    *lock
 }
 
 // shadows returns those of the locks that a read at ts cannot pass, in order.
-func (r *Range) shadows(locks []*lock, ts timestamp.TS, known *kvrpcpb.Context) (shadows []shadow, err error) {
+func (r *Range) shadows(locks []*lock, ts timestamp.TS, known *kvrpcpb.Context) (shadows []shadow) {
 	for _, l := range locks {
 		start := uint64(l.holder.Start)
 		if l.minCommit > ts || !l.kind.IsChange() || slices.Contains(known.GetResolvedLocks(), start) {
@@ -34,16 +50,13 @@ func (r *Range) shadows(locks []*lock, ts timestamp.TS, known *kvrpcpb.Context) 
 		}
 		s := shadow{key: l.Key}
 		if !slices.Contains(known.GetCommittedLocks(), start) {
-			s.pair = &kvrpcpb.KvPair{Key: l.Key, Error: &kvrpcpb.KeyError{Locked: l.info()}}
+			s.locked = l.info()
 		} else if l.kind == mvcc.Put {
-			s.pair = &kvrpcpb.KvPair{Key: l.Key}
-			if s.pair.Value, err = l.readValue(r.Applier.Engine); err != nil {
-				return nil, err
-			}
+			s.put = new(*l)
 		}
 		shadows = append(shadows, s)
 	}
-	return shadows, nil
+	return shadows
 }
 
 // A reading is the part that all reads share.
@@ -63,31 +76,62 @@ func (r *Range) read(q reading) Outcome {
 		refusal := Abort("cannot read at %d, below the garbage-collection horizon %d; begin a new transaction", q.ts, r.Horizon)
 		return Outcome{Reply: q.reply(nil, refusal), Certain: true}
 	}
-	shadows, err := r.shadows(q.locks, q.ts, q.known)
-	return Outcome{Err: err, Certain: q.ts <= r.Resolved, Read: func(view engine.Reader) (any, error) {
-		var pairs []*kvrpcpb.KvPair
-		shadowed := make(map[string]bool, len(shadows))
-		size := 0
-		for _, s := range shadows {
-			shadowed[string(s.key)] = true
-		}
-		err := q.rows(view, func(key, value []byte) bool {
-			if !shadowed[string(key)] {
-				pairs = append(pairs, &kvrpcpb.KvPair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-				size += len(key) + len(value)
-			}
-			return len(pairs) < q.limit && size <= maxReplyBytes
-		})
-		if size > maxReplyBytes {
-			return q.reply(nil, Abort("the reply would be over %d MiB; read fewer keys at a time", maxReplyBytes>>20)), err
-		}
-		for _, s := range shadows {
-			if s.pair != nil {
-				pairs = append(pairs, s.pair)
-			}
-		}
-		return q.reply(pairs, nil), err
+	shadows := r.shadows(q.locks, q.ts, q.known)
+	return Outcome{Certain: q.ts <= r.Resolved, Read: func(view engine.Reader, room Room) (any, error) {
+		return q.gather(view, shadows, room)
 	}}
+}
+
+// gather makes the reply from the versions in view and the locks that shadow them.
+func (q reading) gather(view engine.Reader, shadows []shadow, room Room) (any, error) {
+	if !room(0) {
+		return nil, ErrNoRoom
+	}
+	var pairs []*kvrpcpb.KvPair
+	size, fits := 0, true
+	grow := func(bytes int) {
+		size += pairBytes + bytes
+		fits = size <= maxReplyBytes && room(size)
+	}
+	shadowed := make(map[string]bool, len(shadows))
+	for _, s := range shadows {
+		shadowed[string(s.key)] = true
+	}
+	err := q.rows(view, func(key, value []byte) bool {
+		if shadowed[string(key)] {
+			return true
+		}
+		grow(len(key) + len(value))
+		if fits {
+			pairs = append(pairs, &kvrpcpb.KvPair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		}
+		return fits && len(pairs) < q.limit
+	})
+	for _, s := range shadows {
+		if err != nil || !fits {
+			break
+		}
+		pair := &kvrpcpb.KvPair{Key: s.key}
+		switch {
+		case s.locked != nil:
+			pair.Error = &kvrpcpb.KeyError{Locked: s.locked}
+		case s.put != nil:
+			pair.Value, err = s.put.readValue(view)
+		default:
+			continue
+		}
+		grow(pair.Size())
+		pairs = append(pairs, pair)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case size > maxReplyBytes:
+		return q.reply(nil, Abort("the reply would be over %d MiB; read fewer keys at a time", maxReplyBytes>>20)), nil
+	case !fits:
+		return nil, ErrNoRoom
+	}
+	return q.reply(pairs, nil), nil
 }
 
 func lookUp(keys [][]byte, ts timestamp.TS, known *kvrpcpb.Context, reply func([]*kvrpcpb.KvPair, *kvrpcpb.KeyError) any) Command {

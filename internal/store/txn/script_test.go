@@ -46,7 +46,7 @@ func (l *leader) run(c Command) (out Outcome, changes []change.Change) {
 		}
 	}
 	if out.Read != nil {
-		out.Reply, out.Err = out.Read(l.Applier.Engine)
+		out.Reply, out.Err = out.Read(l.Applier.Engine, AnyRoom)
 	}
 	return out, changes
 }

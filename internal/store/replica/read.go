@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
+
+// startRead takes a view of the engine, and has out.Read answer req from it, off the loop.
+func (h *Host) startRead(req *Request, out txn.Outcome) {
+	view, gather := h.disk.View(), out.Read
+	read := func(room txn.Room) {
+		reply, err := gather(view, room)
+		view.Close()
+		if !errors.Is(err, txn.ErrNoRoom) {
+			h.must(err)
+		}
+		req.Done(reply, err)
+	}
+	if req.RunRead != nil {
+		req.RunRead(read)
+	} else {
+		h.env.Read(func() { read(txn.AnyRoom) })
+	}
+}

@@ -1,0 +1,103 @@
+package tikv
+
+import (
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
+
+// A message is any of the protocol's responses.
+type message interface {
+	Size() int
+	MarshalToSizedBuffer([]byte) (int, error)
+}
+
+// A kind is one of the protocol's calls.
+type kind struct {
+	// field is its number in a batch, which is the same for request and response.
+	field protowire.Number
+	// method is its name as a unary call, if it is served as one.
+	method string
+	// reads marks a kind that never has effects, and so may be run twice.
+	reads  bool
+	decode func(request []byte) (call, error)
+	// blank is the call for an empty request. It serves to refuse one that was not decoded.
+	blank call
+}
+
+// A kindID is an index into kinds.
+type kindID uint8
+
+const onlyOptimistic = "this store serves only optimistic transactions; use the client's transactional API in optimistic mode"
+
+var kinds = []kind{
+	// This stands for any kind not listed. Clients report a response without a command as an error.
+	declined(0, "", &tikvpb.BatchCommandsResponse_Response{}),
+
+	reading(served(1, "KvGet", get)),
+	reading(served(2, "KvScan", scan)),
+	served(3, "KvPrewrite", prewrite),
+	served(4, "KvCommit", commit),
+	reading(served(7, "KvBatchGet", batchGet)),
+	served(8, "KvBatchRollback", rollback),
+	reading(served(9, "KvScanLock", scanLocks)),
+	served(10, "KvResolveLock", resolve),
+	served(25, "KvCheckTxnStatus", checkStatus),
+	served(26, "KvTxnHeartBeat", heartbeat),
+	served(255, "", func(req *tikvpb.BatchCommandsEmptyRequest) call {
+		return answered(&tikvpb.BatchCommandsEmptyResponse{TestId: req.TestId})
+	}),
+
+	// These explain themselves, because users are likely to stray there.
+	declined(13, "", &kvrpcpb.RawGetResponse{Error: onlyOptimistic}),
+	declined(15, "", &kvrpcpb.RawPutResponse{Error: onlyOptimistic}),
+	declined(17, "", &kvrpcpb.RawDeleteResponse{Error: onlyOptimistic}),
+	declined(23, "", &kvrpcpb.PessimisticLockResponse{Errors: []*kvrpcpb.KeyError{txn.Abort(onlyOptimistic)}}),
+	declined(24, "", &kvrpcpb.PessimisticRollbackResponse{}),
+	// Clients ask for this before a large transaction. They would take a failed
+	// call for a fault, and try again for minutes.
+	declined(0, "SplitRegion", &kvrpcpb.SplitRegionResponse{Errors: []*kvrpcpb.KeyError{
+		txn.Abort("ranges split by themselves; to split one by hand, use `rangefeed range split`"),
+	}}),
+}
+
+func kindOf(field protowire.Number) kindID {
+	for i := range kinds {
+		if kinds[i].field == field {
+			return kindID(i)
+		}
+	}
+	return 0
+}
+
+func served[T any, Request interface {
+	*T
+	Unmarshal([]byte) error
+}](field protowire.Number, method string, callOf func(Request) call) kind {
+	return kind{field: field, method: method, blank: callOf(new(T)), decode: func(encoded []byte) (call, error) {
+		req := Request(new(T))
+		if err := req.Unmarshal(encoded); err != nil {
+			return call{}, err
+		}
+		return callOf(req), nil
+	}}
+}
+
+func reading(k kind) kind {
+	k.reads = true
+	return k
+}
+
+// declined returns a kind whose requests all get the same reply.
+func declined(field protowire.Number, method string, reply message) kind {
+	c := answered(reply)
+	return kind{field: field, method: method, blank: c, decode: func([]byte) (call, error) { return c, nil }}
+}
+
+// answered returns a call that gets reply without reaching the store.
+func answered(reply message) call {
+	return call{invalid: &kvrpcpb.KeyError{}, refuse: func(*errorpb.Error, *kvrpcpb.KeyError) any { return reply }}
+}

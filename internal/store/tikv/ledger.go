@@ -1,0 +1,235 @@
+package tikv
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// A resource is something that clients make a store hold. Each has its own limit,
+// so that one running out leaves the others, and above all commits, unharmed.
+type resource int
+
+const (
+	beginnings resource = iota // Bytes of prewrites and reads, from their arrival until they are answered.
+	bulk                       // The same, for those that are over smallBytes on the wire.
+	endings                    // The same, for commits, rollbacks and the like.
+	replies                    // Bytes of replies over inlineReplyBytes, until gRPC has written them.
+	views                      // Reads that hold a view of the engine, or have been promised one.
+	refusals                   // Refusals that are yet to be sent, at 16 bytes each.
+	streams                    // Unary calls and batch streams, at one or two goroutines each.
+	resources
+)
+
+const (
+	// smallBytes is the most that counts as small. An eighth of each limit is kept
+	// for small charges, so that large ones cannot crowd them out.
+	smallBytes = 64 << 10
+	// callBytes is charged for any request: for our records of it, and a short reply.
+	callBytes = 2 << 10
+	// inlineReplyBytes is the reply that callBytes pays for.
+	inlineReplyBytes = 1 << 10
+	// stallChecks is how many times the streams are looked at in Limits.PressedStall.
+	stallChecks = 8
+)
+
+// A Limit bounds one resource. A connection that is below its limit may pass it
+// by one charge, so the largest request or reply need only fit the store's.
+type Limit struct{ Connection, Store int }
+
+// largest returns the greatest charge that can ever fit.
+func (l Limit) largest() int { return l.Store - l.Store/8 }
+
+// Limits bound what clients can make a store hold.
+type Limits struct {
+	Of [resources]Limit
+	// Readers bounds the goroutines that read the engine.
+	Readers Limit
+	// RefusalDelay is how long ServerIsBusy is held back.
+	RefusalDelay time.Duration
+	// Stall is how long a stream may leave its replies unread, or a request half
+	// sent. PressedStall takes its place while the store as a whole lacks room.
+	Stall, PressedStall time.Duration
+}
+
+// DefaultLimits returns the limits of a real store.
+func DefaultLimits() Limits {
+	return Limits{
+		Of: [resources]Limit{
+			beginnings: {32 << 20, 128 << 20},
+			bulk:       {64 << 20, 256 << 20},
+			endings:    {64 << 20, 256 << 20},
+			replies:    {32 << 20, 256 << 20},
+			views:      {1024, 8192},
+			refusals:   {2 << 20, 8 << 20},
+			streams:    {4096, 16384},
+		},
+		Readers:      Limit{8, 32},
+		RefusalDelay: 500 * time.Millisecond,
+		Stall:        10 * time.Second,
+		PressedStall: 2 * time.Second,
+	}
+}
+
+// A reason says why something was refused.
+type reason uint8
+
+const (
+	admitted reason = iota
+	connectionFull
+	storeFull
+	tooManyStreams
+	stalled
+	flooding
+	overloaded // The store's own, which it words and counts.
+)
+
+var reasons = [overloaded]struct{ label, text string }{
+	connectionFull: {"connection_full", "this connection has too many bytes of requests unanswered, or of replies unread"},
+	storeFull:      {"store_full", "the store's clients together have too many bytes of requests unanswered, or of replies unread"},
+	tooManyStreams: {"too_many_calls", "too many calls are open at once, on this connection or on this store"},
+	stalled:        {"cut_off_stalled", "it has stopped reading its replies, or stopped in the middle of a request"},
+	flooding:       {"cut_off_flooding", "it has too many refusals waiting to be sent"},
+}
+
+// A ledger records what each connection makes one store hold. Its mutex also
+// guards the accounts, streams and pending calls.
+type ledger struct {
+	Config
+	store    Store
+	began    time.Time
+	counters [overloaded]prometheus.Counter
+
+	mu       sync.Mutex
+	used     [resources]int
+	accounts map[net.Conn]*account
+	watching bool // A call of checkStalls is due.
+	pressed  bool // The store as a whole has lacked room since the last such call.
+	readQueues
+	// resubmit is what unlock will submit.
+	resubmit []*pending
+}
+
+// An account is one connection's part of the ledger. It lasts while anything is charged to it.
+type account struct {
+	conn    net.Conn
+	used    [resources]int
+	streams map[*stream]struct{}
+	cut     bool
+	accountReads
+}
+
+func newLedger(cfg Config, store Store) *ledger {
+	l := &ledger{Config: cfg, store: store, began: time.Now(), accounts: map[net.Conn]*account{}}
+	for why := connectionFull; why < overloaded; why++ {
+		l.counters[why] = cfg.Refusals.WithLabelValues(reasons[why].label)
+	}
+	return l
+}
+
+// unlock releases the mutex, and submits the reads that were given room under it.
+// The store may answer from within Submit, and so must be called without the mutex.
+func (l *ledger) unlock() {
+	woken := l.resubmit
+	l.resubmit = nil
+	l.mu.Unlock()
+	if len(woken) > 0 {
+		l.submit(woken)
+	}
+}
+
+func (l *ledger) submit(calls []*pending) {
+	requests := make([]Request, 0, len(calls))
+	for _, p := range calls {
+		req, ok := p.call.request(l.store.ID(), p.done)
+		if !ok {
+			continue
+		}
+		if kinds[p.kind].reads {
+			req.RunRead = p.queueRead
+		}
+		requests = append(requests, req)
+	}
+	l.store.Submit(requests)
+}
+
+// take charges n to a, unless it does not fit.
+//
+// A connection that holds as much as the store has left gets no more. However
+// many connections are greedy, they then leave a newcomer as much as each of them has.
+func (l *ledger) take(a *account, r resource, n int) reason {
+	limit := l.Limits.Of[r]
+	free := limit.Store - l.used[r]
+	switch {
+	case a.used[r] >= limit.Connection:
+		return connectionFull
+	case a.used[r] >= free, n > free, n > smallBytes && l.used[r]+n > limit.largest():
+		l.pressed = true
+		return storeFull
+	}
+	l.charge(a, r, n)
+	return admitted
+}
+
+// charge adds n, which may be negative, whether or not it fits.
+func (l *ledger) charge(a *account, r resource, n int) {
+	a.used[r] += n
+	l.used[r] += n
+}
+
+// checkStalls cuts off the connections that hold memory and make no progress. It
+// counts its own calls and not the time, so that a pause of this process blames nobody.
+func (l *ledger) checkStalls() {
+	l.mu.Lock()
+	defer l.unlock()
+	patience := int32(stallChecks)
+	if !l.pressed {
+		patience = int32(stallChecks * l.Limits.Stall / l.Limits.PressedStall)
+	}
+	l.pressed = false
+	for conn, a := range l.accounts {
+		for s := range a.streams {
+			if s.stalledFor() > patience {
+				l.cutOff(a, stalled)
+			}
+		}
+		if a.used == [resources]int{} {
+			delete(l.accounts, conn)
+		}
+	}
+	l.wakeAll()
+	l.watching = false
+	l.watch()
+}
+
+// watch keeps checkStalls coming while the store runs and has any client.
+func (l *ledger) watch() {
+	select {
+	case <-l.store.Stopped():
+		return
+	default:
+	}
+	if !l.watching && len(l.accounts) > 0 {
+		l.watching = true
+		time.AfterFunc(l.Limits.PressedStall/stallChecks, l.checkStalls)
+	}
+}
+
+// cutOff closes a's connection. Ending only the stream would free nothing, since
+// gRPC keeps a stream's replies until the client has read them.
+func (l *ledger) cutOff(a *account, why reason) {
+	if !a.cut {
+		a.cut = true
+		l.counters[why].Inc()
+		l.Log.Warn("cut off a client", "from", a.conn.RemoteAddr(), "why", reasons[why].text)
+		a.conn.Close()
+	}
+	// gRPC drops a closed connection's buffers without telling us.
+	for s := range a.streams {
+		for p := range s.unwritten {
+			p.settle()
+		}
+	}
+}

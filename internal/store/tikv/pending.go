@@ -1,0 +1,115 @@
+package tikv
+
+import (
+	"errors"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
+
+// A pending is a call that was admitted, until its reply is encoded.
+type pending struct {
+	stream *stream
+	id     uint64
+	kind   kindID
+	call   call
+
+	// What it has been charged.
+	resource resource
+	cost     int
+	room     int // Of replies.
+	hasView  bool
+
+	// These are for a read.
+	read       func(txn.Room)
+	replyBytes int  // The most that this try has asked of its Room.
+	wantBytes  int  // The room that the next try needs, or 0 if that is unknown.
+	woken      bool // It has waited its turn.
+	hopeless   bool // It is to give up at once.
+
+	reply     message
+	wireBytes int
+}
+
+// done takes the call's outcome. It is called on the store's loop, or from a read.
+func (p *pending) done(reply any, err error) {
+	s := p.stream
+	l, a := s.ledger, s.account
+	if err == nil {
+		p.setReply(reply)
+	}
+	if largest := l.Limits.Of[replies].largest(); kinds[p.kind].reads && max(p.wireBytes, p.replyBytes) > largest {
+		// It would wait for room for ever.
+		p.setReply(p.call.refuse(nil, txn.Abort("the reply would be over %d MiB; read fewer keys at a time", largest>>20)))
+		p.replyBytes, err = 0, nil
+	}
+	l.mu.Lock()
+	defer l.unlock()
+	hadRoom := p.room
+	if p.hasView {
+		p.hasView = false
+		l.charge(a, views, -1)
+	}
+	if err == nil || p.replyBytes > 0 {
+		a.guessBytes = min(max(p.replyBytes, a.guessBytes-a.guessBytes/8), maxGuessBytes)
+	}
+	switch {
+	case s.closed:
+		p.release()
+	case errors.Is(err, txn.ErrNoRoom):
+		p.wait()
+	case errors.Is(err, replica.ErrOverloaded):
+		p.release()
+		s.overload = err
+		if s.chargeRefusal() {
+			s.hold(refusal{id: p.id, kind: p.kind, why: overloaded})
+		}
+	case err != nil:
+		p.release()
+		s.fail(err)
+	case p.fitReply():
+		s.ready = append(s.ready, p)
+		s.ring()
+	default:
+		p.reply, p.wireBytes = nil, 0
+		p.wait()
+	}
+	l.wake(a, hadRoom-p.room)
+}
+
+func (p *pending) setReply(reply any) {
+	p.reply = reply.(message)
+	p.wireBytes = p.reply.Size()
+}
+
+// fitReply charges for p's reply. It reports false for a read that must wait for room.
+func (p *pending) fitReply() bool {
+	bytes := max(p.wireBytes, p.replyBytes)
+	switch {
+	case bytes <= inlineReplyBytes:
+		p.setRoom(0)
+	case bytes <= p.room:
+		p.setRoom(bytes)
+	case p.reserve(bytes):
+	case kinds[p.kind].reads:
+		p.replyBytes = bytes
+		return false
+	default:
+		// This may have had effects, so it cannot run again. But only a prewrite's list
+		// of errors can be longer than a few keys, and its client needs only the first.
+		if r, ok := p.reply.(*kvrpcpb.PrewriteResponse); ok && len(r.Errors) > 1 {
+			p.setReply(&kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{r.Errors[0]}})
+		}
+		p.setRoom(p.wireBytes)
+	}
+	return true
+}
+
+// release gives back all that p was charged.
+func (p *pending) release() {
+	p.stream.ledger.charge(p.stream.account, p.resource, -p.cost)
+	p.cost = 0
+	p.setRoom(0)
+}

@@ -1,0 +1,76 @@
+package tikv
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+)
+
+// Config is what the server needs from the process around it.
+type Config struct {
+	// Store returns the store, or an error for the caller if none is running.
+	Store func() (Store, error)
+	// Connection returns the connection that a call came on.
+	Connection func(context.Context) net.Conn
+	Limits     Limits
+	// Refusals has one label, the reason. Refusals that the store makes are not counted here.
+	Refusals *prometheus.CounterVec
+	Log      *slog.Logger
+}
+
+type server struct {
+	cfg Config
+
+	mu     sync.Mutex
+	ledger *ledger // Of the latest store.
+}
+
+// Register serves TiKV's protocol on g, which must use the codec of package rpc.
+func Register(g *grpc.Server, cfg Config) { (&server{cfg: cfg}).register(g) }
+
+// register declares unary calls as streams too, which makes no difference on the
+// wire. As unary calls, gRPC would read and decode them before we could refuse.
+func (s *server) register(g *grpc.Server) {
+	desc := &grpc.ServiceDesc{ServiceName: "tikvpb.Tikv"}
+	add := func(method string, serve func(*stream) error) {
+		desc.Streams = append(desc.Streams, grpc.StreamDesc{
+			StreamName: method, ClientStreams: true, ServerStreams: true,
+			Handler: func(_ any, rpc grpc.ServerStream) error { return s.handle(rpc, serve) },
+		})
+	}
+	add("BatchCommands", (*stream).serveBatches)
+	for id, k := range kinds {
+		if k.method != "" {
+			add(k.method, func(s *stream) error { return s.serveUnary(kindID(id)) })
+		}
+	}
+	g.RegisterService(desc, nil)
+}
+
+func (s *server) handle(rpc grpc.ServerStream, serve func(*stream) error) error {
+	store, err := s.cfg.Store()
+	if err != nil {
+		return err
+	}
+	opened, err := s.ledgerOf(store).open(s.cfg.Connection(rpc.Context()), rpc)
+	if err != nil {
+		return err
+	}
+	defer opened.close()
+	return serve(opened)
+}
+
+// ledgerOf begins a new ledger for a new store, because one that has stopped
+// never answers its last requests, which would stay charged for ever.
+func (s *server) ledgerOf(store Store) *ledger {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ledger == nil || s.ledger.store != store {
+		s.ledger = newLedger(s.cfg, store)
+	}
+	return s.ledger
+}

@@ -1,0 +1,67 @@
+# Bounding what clients make a store hold
+
+**Problem.** [One 25 KB message took a store to 4.8 GiB](bugs/one-message-takes-gigabytes.md). Reading the code showed
+more ways to the same end. gRPC buffers and decodes a message of up to 256 MiB before a handler sees it, on each of any
+number of streams. An empty mutation takes two bytes on the wire and about a hundred once decoded. And the one defence,
+to stop reading a stream that was too far ahead, made an overload worse: the commits that release locks were stuck in
+the socket behind the prewrites that take them.
+
+The limits are in [deploy.md](../docs/deploy.md#what-clients-can-make-a-store-hold). Only the design below was built.
+The alternatives were ruled out by argument, and have no figures.
+
+## Requests: skip, rather than wait
+
+A stream that waits for room is not read, and each such stream holds a window of 2 MiB in gRPC. So we never wait. The
+server reads a message from gRPC's transport in pieces, and walks the batch's framing itself. It learns each request's
+kind and length before its body. If there is no room it skips the body, and keeps the kind and the id. Before decoding
+it counts the request's fields, and charges for what they will become.
+
+The price is two methods of gRPC's transport stream that are exported but not promised. Every test of the package goes
+through them, so an upgrade that removes them cannot go unnoticed. Counting bytes at the socket would need no such
+thing, but cannot tell a commit from a prewrite, nor know when gRPC has dropped a cancelled stream's bytes.
+
+Large requests, small ones and those that end transactions have separate limits. With one limit, a bulk import would
+have had its neighbours' commits refused.
+
+## Refusals: late
+
+A refusal is cheap, but a client that retries after 2 ms asks for 500 of them a second for each transaction that waits.
+Holding it for 500 ms makes that two, whatever the client does. The delay is the same for all, so a stream's refusals
+are a queue of 16 bytes each, with one timer.
+
+## Replies: ask while reading, and start again
+
+A reply's size is not known until it has been read. Setting aside the worst case, 4 MiB for a Get and 192 MiB for a
+scan, would let few small reads run at once. A small fixed allowance with a second try would cost every ordinary scan
+a second confirmation of its leader. So a read asks for room as its reply grows, which costs nothing up to 1 KiB. If
+it is refused it drops what it has, closes its snapshot, and waits to be submitted again with room set aside.
+
+Once 16 reads of a connection are waiting, further ones join them untried. Otherwise a client that never reads could
+still have the store fetch 64 GiB of values, only to drop them.
+
+A reply stays charged until gRPC hands its buffer back. That a handler has returned, or that `Send` has, says nothing:
+gRPC keeps the bytes until the client's window opens. For the same reason a stalled client loses its connection, and
+not only its stream.
+
+## Figures
+
+Three stores on a shared 32-core machine with a load average of 25 to 80, so times are rough.
+
+| | Before | After |
+|---|---|---|
+| Two clients each ask for 600 values of 4 MiB, and one never reads: the store's peak resident memory | 8,664 MiB | 932 MiB |
+| The same: time until the other has all 600 | 4.0 s | 3.1 s |
+| 6,000 commits/s, two runs of 10 s each, alternately: store µs per commit | 488, 542 | 444, 492 |
+| `bench --scenario largest-values --stores 3 --rate 1000`, one run each: time to commit | 22.8 s | 17.1 s |
+| The same: the largest store's memory | 1,881 MiB | 1,011 MiB |
+
+The difference in CPU is within what the machine's load explains. It shows only that small calls are no dearer.
+
+## What is not bounded here
+
+- gRPC accepts a window of 2 MiB on each stream ahead of our reading. We never wait for room, so windows fill only
+  while the store is short of CPU, but then they can.
+- Each open call has up to about 64 KiB of stacks and buffers that are bounded by the count of calls, not by bytes.
+- The list of locks that a scan meets, and the reply to `ScanLock`, are made on the loop before they can be charged.
+- A connection that reads just fast enough not to be cut off keeps its share. Many of them slow others' large reads,
+  though not their small ones, nor their writes.
