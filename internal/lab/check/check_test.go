@@ -212,6 +212,14 @@ var badHistories = []struct {
 	{"digests", "a count is off", func(x *h.History) { x.Conns[resumed].Events[1].Count++ }},
 	{"digests", "a digest is off", func(x *h.History) { x.Conns[byKey].Events[4].Digest++ }},
 	{"filters", "the end of a span is taken as inclusive", func(x *h.History) { x.Conns[byKey].End = "k" }},
+	{"filters", "a key between two prefixes arrives", func(x *h.History) { x.Conns[first].Prefixes = [4]h.Key{"bank/", "z"} }},
+	{"complete", "the second of two prefixes is dropped", func(x *h.History) {
+		x.Conns[resumed].Prefixes, x.Conns[first].Prefixes = [4]h.Key{"bank/", "k"}, [4]h.Key{"bank/", "k"}
+		for _, c := range []*h.Conn{&x.Conns[first], &x.Conns[resumed]} {
+			c.Events = slices.DeleteFunc(c.Events, func(e h.Event) bool { return e.Key >= "c" })
+			seal(c)
+		}
+	}},
 	{"filters", "a partition is ignored", func(x *h.History) { x.Conns[first].Partitions = 1000 }},
 	{"snapshots", "a row is missing", edit(snapshot, 2, 1)},
 	{"snapshots", "rows are out of order", edit(snapshot, 0, 2, snapshotRow("bank/b", "6 x"), snapshotRow("bank/a", "4 x"))},

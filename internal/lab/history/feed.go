@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,13 +37,27 @@ func (s Span) Covers(inner Span) bool {
 // A Filter picks keys. The zero Filter picks them all.
 type Filter struct {
 	Span
+	// Prefixes, if any is set, leaves only the keys that begin with one of those
+	// that are. It is an array so that filters can be compared.
+	Prefixes   [4]Key `json:",omitzero"`
 	Partition  uint64 `json:",omitzero"`
 	Partitions uint64 `json:",omitzero"` // Zero: not partitioned.
 }
 
 // Picks reports whether key passes the filter.
 func (f Filter) Picks(key Key) bool {
-	return f.Has(key) && (f.Partitions == 0 || xxhash.Sum64String(string(key))%f.Partitions == f.Partition)
+	return f.Has(key) && f.underAPrefix(key) && (f.Partitions == 0 || xxhash.Sum64String(string(key))%f.Partitions == f.Partition)
+}
+
+func (f Filter) underAPrefix(key Key) bool {
+	unset := true
+	for _, p := range f.Prefixes {
+		if p != "" && strings.HasPrefix(string(key), string(p)) {
+			return true
+		}
+		unset = unset && p == ""
+	}
+	return unset
 }
 
 // A Request is what a consumer asked of the feed.

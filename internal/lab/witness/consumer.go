@@ -51,6 +51,7 @@ func (w *Witness) anchored() history.TS {
 func (w *Witness) startConsumers() {
 	all := history.Filter{Span: w.keys.all()}
 	odd := history.Filter{Span: all.Span, Partition: 1, Partitions: 2}
+	several := w.keys.several("plain/1", "bank/", "hot/0", "plain/10")
 	w.standing = []*consumer{
 		{name: "anchor", Request: history.Request{Filter: all}, restless: true},
 		{name: "by-key", Request: history.Request{Filter: all, ByKey: true}, restless: true},
@@ -61,6 +62,8 @@ func (w *Witness) startConsumers() {
 		{name: "sparse", Request: history.Request{Filter: history.Filter{Span: all.Span, Partitions: 64}}},
 		{name: "library", Request: history.Request{Filter: all}, library: true},
 		{name: "library-by-key", Request: history.Request{Filter: odd, ByKey: true, Before: true}, library: true},
+		{name: "prefixes", Request: history.Request{Filter: several}, restless: true},
+		{name: "library-prefixes-by-key", Request: history.Request{Filter: several, ByKey: true}, library: true},
 	}
 	for i, node := range w.cfg.Capture {
 		w.standing = append(w.standing, &consumer{name: fmt.Sprintf("loyal-%d", i+1), Request: history.Request{Filter: all}, node: node})

@@ -90,12 +90,24 @@ func (k keyspace) boundary(dice *rand.Rand) string {
 	return k.plain(dice.IntN(plainKeys/cutEvery)*cutEvery) + pick(dice, "", "", "\x00")
 }
 
+// several returns a filter of up to four prefixes, which may overlap.
+func (k keyspace) several(prefixes ...string) (f history.Filter) {
+	for i, p := range prefixes {
+		f.Prefixes[i] = history.Key(k.prefix + p)
+	}
+	return f
+}
+
 // filter returns any of the ways to ask for some keys, or for all.
 func (k keyspace) filter(dice *rand.Rand) history.Filter {
 	f := history.Filter{Span: k.all()}
 	switch a, b := k.boundary(dice), k.boundary(dice); dice.IntN(4) {
 	case 0:
 		f.Span = pick(dice, k.bank(), k.under("hot/"), k.under("plain/1"), k.under("\xff"), k.under("odd/8bys"))
+	case 2:
+		if oneIn(dice, 2) {
+			f = k.several(pick(dice, "hot/", "hot/0", "\xff"), pick(dice, "plain/1", "plain/", "odd/"), pick(dice, "bank/", "plain/10", "hot/"))
+		}
 	case 1:
 		if f.Start = history.Key(min(a, b)); a != b {
 			f.End = history.Key(max(a, b))

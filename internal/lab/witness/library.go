@@ -53,6 +53,11 @@ func libraryOptions(r history.Request) client.Options {
 	o := client.Options{Before: r.Before, Snapshot: r.Snapshot, Consumer: r.Consumer,
 		Keys: client.Keys{Start: []byte(r.Start), End: []byte(r.End),
 			Partition: client.Partition{Index: uint32(r.Partition), Of: uint32(r.Partitions)}}}
+	for _, prefix := range r.Prefixes {
+		if prefix != "" {
+			o.Keys.Prefixes = append(o.Keys.Prefixes, []byte(prefix))
+		}
+	}
 	if r.Resume != 0 {
 		o.From = new(client.Timestamp(r.Resume))
 	}

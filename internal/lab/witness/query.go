@@ -33,15 +33,18 @@ func feedQuery(r history.Request) url.Values {
 	q := url.Values{}
 	setIf := func(present bool, name string, value any) {
 		if present {
-			q.Set(name, fmt.Sprint(value))
+			q.Add(name, fmt.Sprint(value))
 		}
 	}
 	setKey := func(name string, key history.Key) {
 		if utf8.ValidString(string(key)) {
 			setIf(key != "", name, string(key))
 		} else {
-			q.Set(name+"_base64", base64.StdEncoding.EncodeToString([]byte(key)))
+			q.Add(name+"_base64", base64.StdEncoding.EncodeToString([]byte(key)))
 		}
+	}
+	for _, prefix := range r.Prefixes {
+		setKey("prefix", prefix)
 	}
 	if r.Span == history.Prefix(r.Start) {
 		setKey("prefix", r.Start)
