@@ -16,7 +16,7 @@ import (
 // A Consumer is a name under which checkpoints have been acknowledged.
 type Consumer struct {
 	Name string
-	// TS is the highest timestamp acknowledged.
+	// TS is the highest timestamp acknowledged or, before the first, where its feed started.
 	TS Timestamp
 	// Lag is how far TS is behind the oracle.
 	Lag time.Duration

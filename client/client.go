@@ -35,6 +35,8 @@ const (
 	// maxAddresses bounds the nodes that a client learns of. Beyond it, it
 	// forgets those that it learned of first.
 	maxAddresses = 256
+	// warnEvery paces the warnings of a call or a Reader that no node serves.
+	warnEvery = 10 * time.Second
 )
 
 // A Route says which nodes a client may read from.
@@ -42,7 +44,8 @@ type Route int
 
 const (
 	// RouteAny reads the shards directly where it can reach them all, and else
-	// has one node merge them. It prefers the listed nodes, and learns of others.
+	// has one node merge them. It prefers the listed nodes, and learns of others
+	// as they join.
 	RouteAny Route = iota
 	// RouteListed dials only the listed nodes, as behind a proxy.
 	RouteListed
@@ -70,7 +73,7 @@ type Config struct {
 	// KeyOrder remembers, at 16 bytes each. Beyond it, the Reader waits for the
 	// checkpoint as in CommitOrder. Default 16 million.
 	MaxEarlyChanges int
-	// Log hears of reconnects. Nil is silent.
+	// Log hears of reconnects and of new consumers. Nil is silent.
 	Log *slog.Logger
 }
 
@@ -79,6 +82,9 @@ type Client struct {
 	cfg Config
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64
+
+	// The watch for new nodes begins when the first node has described itself.
+	startWatch, stopWatch func()
 
 	mu       sync.Mutex
 	conns    map[string]*grpc.ClientConn // Nil once closed.
@@ -104,6 +110,15 @@ func New(cfg Config) (*Client, error) {
 	cfg.MaxEarlyChanges = cmp.Or(cfg.MaxEarlyChanges, defaultMaxEarlyChanges)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	c := &Client{cfg: cfg, conns: map[string]*grpc.ClientConn{}, failedAt: map[string]time.Time{}}
+	watching, stop := context.WithCancel(context.Background())
+	var once sync.Once
+	var watch sync.WaitGroup
+	c.startWatch = func() { once.Do(func() { watch.Go(func() { c.watchPeers(watching) }) }) }
+	c.stopWatch = func() {
+		stop()
+		once.Do(func() {})
+		watch.Wait()
+	}
 	for _, address := range cfg.Addresses {
 		if _, err := c.conn(address); err != nil {
 			return nil, errors.Join(err, c.Close())
@@ -114,6 +129,7 @@ func New(cfg Config) (*Client, error) {
 
 // Close ends the client's connections, and with them its Readers.
 func (c *Client) Close() error {
+	c.stopWatch()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var err error
@@ -169,6 +185,7 @@ func (c *Client) learn(peers []string) {
 	if c.cfg.Route == RouteListed {
 		return
 	}
+	c.startWatch()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, i := range rand.Perm(len(peers)) {
@@ -194,6 +211,7 @@ func (c *Client) suspect(address string) bool {
 type retrier struct {
 	client  *Client
 	failing time.Time // Since when; zero while all is well.
+	warned  time.Time
 	pause   time.Duration
 }
 
@@ -215,8 +233,11 @@ func (r *retrier) failed(ctx context.Context, err error) error {
 	c.failedAt[node.address] = now
 	c.mu.Unlock()
 	if r.failing.IsZero() {
-		r.failing = now
+		r.failing, r.warned = now, now
 		c.cfg.Log.Warn("capture node failed; trying again", "node", node.address, "error", node.err)
+	} else if now.Sub(r.warned) >= warnEvery {
+		r.warned = now
+		c.cfg.Log.Warn("no capture node serves; still trying", "for", now.Sub(r.failing).Round(time.Second), "nodes", c.addresses(), "error", err)
 	}
 	if limit := c.cfg.GiveUpAfter; limit > 0 && now.Sub(r.failing) >= limit {
 		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())

@@ -15,11 +15,12 @@ import (
 // another from its checkpoint. So one rule serves for a lost node, a change of
 // replica and a change in the number of shards.
 type connection struct {
-	from      Timestamp
-	history   string // Of from.
-	addresses []string
-	batches   chan Batch
-	err       error // Set before batches is closed.
+	from        Timestamp
+	history     string // Of from.
+	newConsumer bool
+	addresses   []string
+	batches     chan Batch
+	err         error // Set before batches is closed.
 
 	client   *Client
 	keys     *pb.FeedKeys
@@ -62,7 +63,7 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 		if i == 0 {
 			// The first stream settles the default for the others. It has checked
 			// the history of all the keys, so they need not.
-			conn.from, conn.history = s.from, s.history
+			conn.from, conn.history, conn.newConsumer = s.from, s.history, s.newConsumer
 			req.From, req.History = new(uint64(s.from)), ""
 		}
 		streams[i] = s

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	// ErrNoConsumer is returned for a name that has never been acknowledged.
+	// ErrNoConsumer is returned for a name that has never been read as or acknowledged.
 	ErrNoConsumer = errors.New("no such consumer")
 	// ErrUnavailable is returned after Config.GiveUpAfter.
 	ErrUnavailable = errors.New("no capture node can serve")

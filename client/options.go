@@ -98,7 +98,9 @@ type Options struct {
 	// SnapshotAfter resumes a snapshot that an earlier process began: only the
 	// rows above this key are read. It needs that snapshot's From.
 	SnapshotAfter []byte
-	// Consumer names the reader. See [Client.Ack].
+	// Consumer names the reader. A name that does not exist is created at the
+	// feed's starting point, and resumes from there until its first [Client.Ack].
+	// See [Reader.NewConsumer].
 	Consumer string
 }
 

@@ -19,18 +19,19 @@ const (
 )
 
 // A Reader hands out a feed, with each change once. Its methods other than
-// Close, From, Nodes and Reconnects are for one goroutine at a time.
+// Close, From, NewConsumer, Nodes and Reconnects are for one goroutine at a time.
 type Reader struct {
-	from       Timestamp
-	order      Order
-	checkpoint Timestamp
-	history    string // Of checkpoint.
-	batches    chan Batch
-	err        error // Set before batches is closed.
-	cancel     context.CancelCauseFunc
-	done       chan struct{}
-	nodes      atomic.Pointer[[]string]
-	reconnects atomic.Int64
+	from        Timestamp
+	newConsumer bool
+	order       Order
+	checkpoint  Timestamp
+	history     string // Of checkpoint.
+	batches     chan Batch
+	err         error // Set before batches is closed.
+	cancel      context.CancelCauseFunc
+	done        chan struct{}
+	nodes       atomic.Pointer[[]string]
+	reconnects  atomic.Int64
 }
 
 // Read starts a feed, which lasts until ctx ends or the Reader is closed. It
@@ -50,6 +51,11 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	}
 	o.History = conn.history
 	r.from, r.checkpoint, r.history, f.lineage = conn.from, conn.from, conn.history, newLineage(conn.from, o)
+	r.newConsumer = conn.newConsumer
+	if r.newConsumer {
+		c.cfg.Log.Warn("this consumer is new, and has acknowledged nothing yet; if its name is misspelt, remove it with `rangefeed consumer delete`",
+			"consumer", o.Consumer, "from", r.from)
+	}
 	go func() {
 		r.err = f.follow(ctx, conn)
 		close(r.batches)
@@ -112,6 +118,10 @@ func (r *Reader) pass(b Batch) {
 
 // From returns the feed's starting point.
 func (r *Reader) From() Timestamp { return r.from }
+
+// NewConsumer reports whether Options.Consumer had acknowledged nothing when the
+// feed began. A program that expects to be resuming should take that as an error.
+func (r *Reader) NewConsumer() bool { return r.newConsumer }
 
 // Checkpoint returns the last checkpoint that the caller has been taken past,
 // or From. Once a snapshot is complete, it is safe to resume from.

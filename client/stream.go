@@ -29,12 +29,15 @@ type stream struct {
 	address string
 	from    Timestamp
 	history string // Of from.
-	grpc    grpc.ClientStream
-	ctx     context.Context
-	fail    context.CancelCauseFunc
+	// newConsumer says that the request's consumer has acknowledged nothing.
+	newConsumer bool
+	grpc        grpc.ClientStream
+	ctx         context.Context
+	fail        context.CancelCauseFunc
 	// watchdog runs only while waiting for the node, never for a slow caller.
 	watchdog *time.Timer
 	ended    bool
+	hadRows  bool          // Since the last heartbeat.
 	probing  chan struct{} // Holds a token while other nodes are being asked.
 }
 
@@ -60,6 +63,7 @@ func (conn *connection) openStream(address string, req *pb.FeedRequest) (*stream
 		return nil, broken("%s did not start where it was asked to", address)
 	}
 	s.from, s.history = Timestamp(first.GetFrom()), first.GetHistory()
+	s.newConsumer = first.GetNewConsumer()
 	return s, nil
 }
 
@@ -90,8 +94,13 @@ func (s *stream) next() (Batch, error) {
 			return Batch{}, err
 		}
 		s.ended = m.GetEnd()
-		if h := m.GetHeartbeat(); h != nil && !s.conn.snapshot {
-			s.leaveIfBehind(Timestamp(h.GetNodeCheckpoint()))
+		s.hadRows = s.hadRows || len(m.GetRows()) > 0
+		if h := m.GetHeartbeat(); h != nil {
+			// A snapshot that brings rows needs nothing of the node's checkpoint.
+			if !s.hadRows {
+				s.leaveIfBehind(Timestamp(h.GetNodeCheckpoint()))
+			}
+			s.hadRows = false
 		}
 		if b, err := decodeBatch(m); err != nil || !b.empty() {
 			return b, err

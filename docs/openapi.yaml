@@ -48,13 +48,14 @@ paths:
         - {name: snapshot, in: query, description: First every live key as of from., schema: {type: boolean, default: false}}
         - {name: snapshot_after, in: query, description: Resume the snapshot at from above this key., schema: {type: string}}
         - {name: snapshot_after_base64, in: query, schema: {type: string, format: byte}}
-        - {name: consumer, in: query, schema: {$ref: "#/components/schemas/ConsumerName"}}
+        - {name: consumer, in: query, description: Created at the starting point if it does not exist., schema: {$ref: "#/components/schemas/ConsumerName"}}
       responses:
         "200":
           description: One event on each line.
           headers:
             Rangefeed-From: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
             Rangefeed-History: {required: true, schema: {$ref: "#/components/schemas/History"}}
+            Rangefeed-New-Consumer: {description: The consumer has acknowledged nothing yet., schema: {type: string, enum: ["true"]}}
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}
         "409": {$ref: "#/components/responses/Diverged"}
@@ -272,7 +273,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
   /v1/audit:
     get:
-      tags: [control]
+      tags: [control, capture]
       operationId: audit
       summary: Have the stores count the changes above from and at or below until
       parameters:

@@ -39,6 +39,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [key-order](key-order.md): sending a change on arrival, once, in bounded memory.
 - [sharding](sharding.md): by hash or by span; both were built.
 - [merging-shards](merging-shards.md): one checkpoint and one digest from several shards.
+- [several-prefixes](several-prefixes.md): one feed of several prefixes, as a set of spans.
+- [new-consumers](new-consumers.md): what a feed does with a name that does not exist yet.
 
 ## Clients and sinks
 

@@ -121,8 +121,8 @@ func checkWriting(how bench.Writing) error {
 
 func warnOfUnusedBenchFlags(cmd *cobra.Command, scenario string, cfg bench.Config) {
 	for _, own := range [][]string{{"overload", "peak"}, {"hot-key", "hot-rate", "hot-writers"}, {"large", "transactions", "size"}} {
-		if scenario != own[0] {
-			warnOfUnused(cmd, "without --scenario "+own[0], own[1:]...)
+		if !strings.HasPrefix(scenario, own[0]) {
+			warnOfUnused(cmd, "outside the "+own[0]+" scenarios", own[1:]...)
 		}
 	}
 	ofCaptures := []string{"shards", "capture-memory", "capture-disk"}

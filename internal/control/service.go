@@ -216,14 +216,18 @@ func (s service) AckHold(ctx context.Context, req *pb.AckHoldRequest) (*pb.AckHo
 	if timestamp.TS(req.Ts) > now {
 		return nil, status.Errorf(codes.InvalidArgument, "ts %d is ahead of the oracle, which is at %s", req.Ts, now)
 	}
+	move := horizon.Ack
+	if req.Starting {
+		move = horizon.Start
+	}
 	var resp *pb.AckHoldResponse
 	err = s.horizon.Update(ctx, func(r *pb.HorizonRecord) error {
-		at, ok, err := horizon.Ack(r, req.Name, timestamp.TS(req.Ts))
+		_, ok, err := move(r, req.Name, timestamp.TS(req.Ts))
 		if err != nil {
 			return status.Error(codes.ResourceExhausted, err.Error())
 		}
 		if resp = (&pb.AckHoldResponse{Horizon: r.Horizon}); ok {
-			resp.Hold = &pb.Hold{Name: req.Name, Ts: uint64(at), Expires: uint64(s.policy.Expires(at))}
+			resp.Hold = s.policy.List(r, req.Name)[0]
 		}
 		return nil
 	})

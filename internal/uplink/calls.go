@@ -110,15 +110,25 @@ func (l *Link) Horizon(ctx context.Context) (timestamp.TS, error) {
 }
 
 // Ack creates or advances a named consumer, and returns its hold, which never
-// falls. It returns a *timestamp.TooOldError if that would be below the horizon, and a
+// falls once it has been acknowledged. It returns a *timestamp.TooOldError if that would be below the horizon, and a
 // *RefusedError for a bad name or a timestamp ahead of the oracle.
 func (l *Link) Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error) {
-	resp, err := call(ctx, l, pb.ControlClient.AckHold, &pb.AckHoldRequest{Name: name, Ts: uint64(ts)})
+	return l.hold(ctx, &pb.AckHoldRequest{Name: name, Ts: uint64(ts)})
+}
+
+// StartConsumer is Ack for a feed that starts at ts. It creates or lowers a
+// provisional hold, and moves no other.
+func (l *Link) StartConsumer(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error) {
+	return l.hold(ctx, &pb.AckHoldRequest{Name: name, Ts: uint64(ts), Starting: true})
+}
+
+func (l *Link) hold(ctx context.Context, req *pb.AckHoldRequest) (*pb.Hold, error) {
+	resp, err := call(ctx, l, pb.ControlClient.AckHold, req)
 	if err != nil {
 		return nil, err
 	}
 	if resp.Hold == nil {
-		return nil, &timestamp.TooOldError{TS: ts, Horizon: timestamp.TS(resp.Horizon)}
+		return nil, &timestamp.TooOldError{TS: timestamp.TS(req.Ts), Horizon: timestamp.TS(resp.Horizon)}
 	}
 	return resp.Hold, nil
 }

@@ -1695,7 +1695,10 @@ type Hold struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Ts    uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
 	// The hold lapses once the oracle passes this timestamp.
-	Expires       uint64 `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	Expires uint64 `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	// Nothing has been acknowledged yet, and ts is the earliest point at which a
+	// feed has started under this name.
+	Provisional   bool `protobuf:"varint,4,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1751,10 +1754,20 @@ func (x *Hold) GetExpires() uint64 {
 	return 0
 }
 
+func (x *Hold) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 type AckHoldRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Ts            uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Ts    uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	// A feed is starting at ts, which is not an acknowledgement. This creates or
+	// lowers a provisional hold, and leaves any other as it is.
+	Starting      bool `protobuf:"varint,3,opt,name=starting,proto3" json:"starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1801,6 +1814,13 @@ func (x *AckHoldRequest) GetTs() uint64 {
 		return x.Ts
 	}
 	return 0
+}
+
+func (x *AckHoldRequest) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
 }
 
 type AckHoldResponse struct {
@@ -2184,14 +2204,16 @@ const file_control_proto_rawDesc = "" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x1a\n" +
-	"\btimeline\x18\x03 \x01(\x06R\btimeline\"D\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\"f\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x18\n" +
-	"\aexpires\x18\x03 \x01(\x04R\aexpires\"4\n" +
+	"\aexpires\x18\x03 \x01(\x04R\aexpires\x12 \n" +
+	"\vprovisional\x18\x04 \x01(\bR\vprovisional\"P\n" +
 	"\x0eAckHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"S\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1a\n" +
+	"\bstarting\x18\x03 \x01(\bR\bstarting\"S\n" +
 	"\x0fAckHoldResponse\x12&\n" +
 	"\x04hold\x18\x01 \x01(\v2\x12.rangefeed.v1.HoldR\x04hold\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"&\n" +

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -25,6 +26,9 @@ const FeedClusterKey = "rangefeed-cluster"
 
 // FeedOtherCluster is the code with which a node of another cluster refuses that call.
 const FeedOtherCluster = "other_cluster"
+
+// FeedPeersWait is the longest that Describe waits for a node's peers to change.
+const FeedPeersWait = 2 * time.Second
 
 // NewFeedPartition encodes p.
 func NewFeedPartition(p change.Partition) *FeedPartition {

@@ -168,8 +168,9 @@ type FeedRequest struct {
 	// Resumes a snapshot: only rows above this key. Needs from.
 	SnapshotAfter []byte `protobuf:"bytes,8,opt,name=snapshot_after,json=snapshotAfter,proto3" json:"snapshot_after,omitempty"`
 	// End after the snapshot's checkpoint.
-	SnapshotOnly bool   `protobuf:"varint,9,opt,name=snapshot_only,json=snapshotOnly,proto3" json:"snapshot_only,omitempty"`
-	Consumer     string `protobuf:"bytes,10,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	SnapshotOnly bool `protobuf:"varint,9,opt,name=snapshot_only,json=snapshotOnly,proto3" json:"snapshot_only,omitempty"`
+	// A name that does not exist is created at the feed's starting point.
+	Consumer string `protobuf:"bytes,10,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	// Only the changes of this shard, which must be the node's own. Without it
 	// the node merges from other shards as needed. If the keys span shards, the
 	// checkpoints' histories are weaker until the client has added the merged sums.
@@ -315,6 +316,8 @@ type FeedBatch struct {
 	Heartbeat  *FeedHeartbeat  `protobuf:"bytes,7,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The feed is complete. A stream that closes without this was broken.
 	End bool `protobuf:"varint,8,opt,name=end,proto3" json:"end,omitempty"`
+	// With from: the request's consumer has acknowledged nothing yet.
+	NewConsumer bool `protobuf:"varint,9,opt,name=new_consumer,json=newConsumer,proto3" json:"new_consumer,omitempty"`
 	// The history of from. It comes with from, and again with a snapshot's rows,
 	// for which it then vouches too.
 	History       string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
@@ -404,6 +407,13 @@ func (x *FeedBatch) GetHeartbeat() *FeedHeartbeat {
 func (x *FeedBatch) GetEnd() bool {
 	if x != nil {
 		return x.End
+	}
+	return false
+}
+
+func (x *FeedBatch) GetNewConsumer() bool {
+	if x != nil {
+		return x.NewConsumer
 	}
 	return false
 }
@@ -773,7 +783,10 @@ func (x *FeedRefusal) GetHorizon() uint64 {
 type FeedDescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those whose checkpoint is wanted.
-	Keys          *FeedKeys `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys *FeedKeys `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// Answer only once the node's peers differ from known_peers, or after two seconds.
+	AwaitPeers    bool     `protobuf:"varint,2,opt,name=await_peers,json=awaitPeers,proto3" json:"await_peers,omitempty"`
+	KnownPeers    []string `protobuf:"bytes,3,rep,name=known_peers,json=knownPeers,proto3" json:"known_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +824,20 @@ func (*FeedDescribeRequest) Descriptor() ([]byte, []int) {
 func (x *FeedDescribeRequest) GetKeys() *FeedKeys {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *FeedDescribeRequest) GetAwaitPeers() bool {
+	if x != nil {
+		return x.AwaitPeers
+	}
+	return false
+}
+
+func (x *FeedDescribeRequest) GetKnownPeers() []string {
+	if x != nil {
+		return x.KnownPeers
 	}
 	return nil
 }
@@ -1358,7 +1385,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05shard\x18\v \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x14 \x01(\tR\ahistoryB\a\n" +
 	"\x05_fromB\b\n" +
-	"\x06_until\"\xd0\x02\n" +
+	"\x06_until\"\xf3\x02\n" +
 	"\tFeedBatch\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x126\n" +
@@ -1369,7 +1396,8 @@ const file_feed_proto_rawDesc = "" +
 	"checkpoint\x18\x06 \x01(\v2\x1c.rangefeed.v1.FeedCheckpointR\n" +
 	"checkpoint\x129\n" +
 	"\theartbeat\x18\a \x01(\v2\x1b.rangefeed.v1.FeedHeartbeatR\theartbeat\x12\x10\n" +
-	"\x03end\x18\b \x01(\bR\x03end\x12\x18\n" +
+	"\x03end\x18\b \x01(\bR\x03end\x12!\n" +
+	"\fnew_consumer\x18\t \x01(\bR\vnewConsumer\x12\x18\n" +
 	"\ahistory\x18\x14 \x01(\tR\ahistoryB\a\n" +
 	"\x05_from\"]\n" +
 	"\fFeedProgress\x12\x14\n" +
@@ -1395,9 +1423,13 @@ const file_feed_proto_rawDesc = "" +
 	"\x03txn\x18\x04 \x01(\x04R\x03txn\";\n" +
 	"\vFeedRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"A\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"\x83\x01\n" +
 	"\x13FeedDescribeRequest\x12*\n" +
-	"\x04keys\x18\x01 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\"\xac\x01\n" +
+	"\x04keys\x18\x01 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\x12\x1f\n" +
+	"\vawait_peers\x18\x02 \x01(\bR\n" +
+	"awaitPeers\x12\x1f\n" +
+	"\vknown_peers\x18\x03 \x03(\tR\n" +
+	"knownPeers\"\xac\x01\n" +
 	"\bFeedNode\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x121\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x1e\n" +

@@ -40,7 +40,7 @@ const (
 // whose details hold a FeedRefusal. A call whose metadata has "rangefeed-cluster"
 // is served only by a node of the cluster with that decimal id.
 type FeedClient interface {
-	// Read streams changes and checkpoints. The first batch holds only `from` and `history`.
+	// Read streams changes and checkpoints. The first batch only says where the feed starts.
 	// A batch follows about every 200 ms at least, empty if there is nothing to say.
 	Read(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedBatch], error)
 	// Describe answers from the node's memory, so it also shows that it is alive.
@@ -49,7 +49,7 @@ type FeedClient interface {
 	Now(ctx context.Context, in *FeedNowRequest, opts ...grpc.CallOption) (*FeedNowResponse, error)
 	// Audit has the stores count an interval's changes, without capture's log.
 	Audit(ctx context.Context, in *FeedAuditRequest, opts ...grpc.CallOption) (*FeedSum, error)
-	// Ack creates or advances a named consumer. It never moves one back.
+	// Ack creates or advances a named consumer. Only its first can move one back.
 	Ack(ctx context.Context, in *FeedAckRequest, opts ...grpc.CallOption) (*FeedConsumer, error)
 	ListConsumers(ctx context.Context, in *FeedListConsumersRequest, opts ...grpc.CallOption) (*FeedConsumers, error)
 	GetConsumer(ctx context.Context, in *FeedConsumerName, opts ...grpc.CallOption) (*FeedConsumer, error)
@@ -173,7 +173,7 @@ func (c *feedClient) ReportSink(ctx context.Context, in *SinkReport, opts ...grp
 // whose details hold a FeedRefusal. A call whose metadata has "rangefeed-cluster"
 // is served only by a node of the cluster with that decimal id.
 type FeedServer interface {
-	// Read streams changes and checkpoints. The first batch holds only `from` and `history`.
+	// Read streams changes and checkpoints. The first batch only says where the feed starts.
 	// A batch follows about every 200 ms at least, empty if there is nothing to say.
 	Read(*FeedRequest, grpc.ServerStreamingServer[FeedBatch]) error
 	// Describe answers from the node's memory, so it also shows that it is alive.
@@ -182,7 +182,7 @@ type FeedServer interface {
 	Now(context.Context, *FeedNowRequest) (*FeedNowResponse, error)
 	// Audit has the stores count an interval's changes, without capture's log.
 	Audit(context.Context, *FeedAuditRequest) (*FeedSum, error)
-	// Ack creates or advances a named consumer. It never moves one back.
+	// Ack creates or advances a named consumer. Only its first can move one back.
 	Ack(context.Context, *FeedAckRequest) (*FeedConsumer, error)
 	ListConsumers(context.Context, *FeedListConsumersRequest) (*FeedConsumers, error)
 	GetConsumer(context.Context, *FeedConsumerName) (*FeedConsumer, error)

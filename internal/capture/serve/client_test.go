@@ -202,6 +202,22 @@ func TestReaderOfSomeKeysLeavesACutOffNodeWhileOtherKeysAreStuck(t *testing.T) {
 	p.catchUp()
 }
 
+func TestASnapshotLeavesANodeThatIsCutOffFromTheStores(t *testing.T) {
+	w := newWorld(t)
+	w.commit(put("k", "v"))
+	a, b := w.start(unsharded), w.start(unsharded)
+	c := w.dial(client.Config{}, a, b)
+	w.cutOff(a.addr) // Too lately for it to look behind.
+	at := w.tick()
+	var rows int
+	for _, err := range w.read(c, client.Options{From: &at, Until: &at, Snapshot: true}).Changes(testContext(t)) {
+		rows += must(1, err)
+	}
+	if rows != 1 {
+		t.Errorf("got %d rows", rows)
+	}
+}
+
 func TestClientNeverFailsOverToAnotherCluster(t *testing.T) {
 	ours, theirs := newWorld(t), newWorld(t)
 	a := ours.start(unsharded)

@@ -20,7 +20,7 @@ const pulsesPerHeartbeat = 5
 
 // A wire is one protocol's way to write a feed. It blocks while the reader does.
 type wire interface {
-	begin(from timestamp.TS, history string) error
+	begin(r *request, history string) error
 	// send flushes b, and keeps none of its memory. An empty b says that the
 	// node is alive.
 	send(b client.Batch) error
@@ -74,7 +74,7 @@ func (s *Server) read(ctx context.Context, r request, w wire) error {
 		_ = f.payEvidence(brief, f.sumFromStores) // The snapshot tries again.
 		cancel()
 	}
-	if err := w.begin(r.From, f.tracker.Position().String()); err != nil {
+	if err := w.begin(&r, f.tracker.Position().String()); err != nil {
 		return err
 	}
 	f.sentAt, f.spokeAt = time.Now(), time.Now()

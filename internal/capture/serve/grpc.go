@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"google.golang.org/grpc"
@@ -15,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -82,8 +84,8 @@ type grpcWire struct {
 	keys   span.Set
 }
 
-func (w grpcWire) begin(from timestamp.TS, history string) error {
-	return w.stream.Send(&pb.FeedBatch{From: new(uint64(from)), History: history})
+func (w grpcWire) begin(r *request, history string) error {
+	return w.stream.Send(&pb.FeedBatch{From: new(uint64(r.From)), History: history, NewConsumer: r.newConsumer})
 }
 
 func (w grpcWire) send(b client.Batch) error {
@@ -157,14 +159,38 @@ func (s service) Describe(ctx context.Context, req *pb.FeedDescribeRequest) (*pb
 	if err != nil || node.CheckKeys(ctx, keys) != nil {
 		keys = span.Set{}
 	}
+	if req.GetAwaitPeers() {
+		s.awaitPeers(ctx, req.GetKnownPeers())
+	}
 	view, _ := s.cfg.Control.View()
 	m := &pb.FeedNode{Address: s.node.Addr, Shard: pb.NewFeedPartition(s.cfg.Shard), Checkpoint: uint64(s.checkpoint(keys)), ClusterId: view.ClusterID}
+	m.Peers = s.peersIn(view)
+	return m, nil
+}
+
+func (s *Server) peersIn(view *uplink.View) (peers []string) {
 	for _, c := range view.Captures {
 		if c.GetAddress() != s.node.Addr {
-			m.Peers = append(m.Peers, c.GetAddress())
+			peers = append(peers, c.GetAddress())
 		}
 	}
-	return m, nil
+	return peers
+}
+
+// awaitPeers returns once the other capture nodes are not the known ones, or the wait is over.
+func (s *Server) awaitPeers(ctx context.Context, known []string) {
+	ctx, cancel := context.WithTimeout(ctx, pb.FeedPeersWait)
+	defer cancel()
+	for ctx.Err() == nil {
+		view, changed := s.cfg.Control.View()
+		if !slices.Equal(s.peersIn(view), known) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (s service) Now(ctx context.Context, _ *pb.FeedNowRequest) (*pb.FeedNowResponse, error) {

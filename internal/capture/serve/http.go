@@ -3,11 +3,13 @@ package serve
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/ndjson"
+	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -19,6 +21,7 @@ const maxAckBytes = 4 << 10
 func (s *Server) registerHTTP() {
 	s.node.HTTP.Route("GET /v1/feed", s.getFeed)
 	s.node.HTTP.Route("GET /v1/now", s.getNow)
+	s.node.HTTP.Route("GET /v1/audit", s.getAudit)
 	s.node.HTTP.Route("GET /v1/consumers", s.getConsumers)
 	s.node.HTTP.Route("GET /v1/consumers/{name}", s.getConsumer)
 	s.node.HTTP.Route("DELETE /v1/consumers/{name}", s.removeConsumer)
@@ -27,7 +30,7 @@ func (s *Server) registerHTTP() {
 
 func parseQuery(r *http.Request) (request, error) {
 	p := httpapi.Query(r)
-	req := request{before: p.Bool("before"), snapshot: p.Bool("snapshot"), remote: r.RemoteAddr}
+	req := request{before: p.Bool("before"), snapshot: p.Bool("snapshot"), remote: r.RemoteAddr, headOnly: r.Method == http.MethodHead}
 	var given bool
 	req.From, req.hasFrom = p.Timestamp("from")
 	if req.history, given = p.String("history"); given && req.history == "" {
@@ -51,7 +54,7 @@ func parseQuery(r *http.Request) (request, error) {
 }
 
 func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) error {
-	out := &httpWire{w: w, control: http.NewResponseController(w), headOnly: r.Method == http.MethodHead}
+	out := &httpWire{w: w, control: http.NewResponseController(w)}
 	req, err := parseQuery(r)
 	if err == nil {
 		// A write to a stalled reader does not notice the context by itself.
@@ -88,19 +91,21 @@ func (s *Server) ended(ctx context.Context, err error) *httpapi.Error {
 var errHeadOnly = errors.New("only the headers were asked for")
 
 type httpWire struct {
-	w        http.ResponseWriter
-	control  *http.ResponseController
-	headOnly bool
-	begun    bool
+	w       http.ResponseWriter
+	control *http.ResponseController
+	begun   bool
 }
 
-func (h *httpWire) begin(from timestamp.TS, history string) error {
+func (h *httpWire) begin(r *request, history string) error {
 	h.begun = true
 	h.w.Header().Set("Content-Type", ndjson.ContentType)
-	h.w.Header().Set("Rangefeed-From", from.String())
+	h.w.Header().Set("Rangefeed-From", r.From.String())
 	h.w.Header().Set("Rangefeed-History", history)
+	if r.newConsumer {
+		h.w.Header().Set("Rangefeed-New-Consumer", "true")
+	}
 	h.w.Header().Set("Cache-Control", "no-store")
-	if h.headOnly {
+	if r.headOnly {
 		return errHeadOnly
 	}
 	return h.control.Flush()
@@ -122,6 +127,24 @@ func (s *Server) getNow(w http.ResponseWriter, r *http.Request) error {
 		httpapi.WriteJSON(w, map[string]any{"ts": now})
 	}
 	return err
+}
+
+// getAudit is control's call of that name, for readers that know only the capture nodes.
+func (s *Server) getAudit(w http.ResponseWriter, r *http.Request) error {
+	p := httpapi.Query(r)
+	p.Require("from", "until")
+	req := request{hasFrom: true, remote: r.RemoteAddr}
+	req.From, _ = p.Timestamp("from")
+	req.Until, _ = p.Timestamp("until")
+	req.Keys, req.Partition = p.KeyFilter()
+	if err := p.Err(); err != nil {
+		return err
+	}
+	sum, err := s.audit(r.Context(), &req)
+	if err == nil {
+		httpapi.WriteJSON(w, adminapi.Audit{Count: sum.Count, Digest: fmt.Sprintf("%016x", sum.Digest)})
+	}
+	return refusal(discreet(r.Context(), err))
 }
 
 func consumerJSON(c *pb.FeedConsumer) client.Consumer {

@@ -16,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // clockGrace is how far ahead of the oracle a timestamp may be and still be
@@ -32,6 +33,10 @@ type request struct {
 	snapshotAfter []byte
 	snapshotOnly  bool
 	consumer      string
+	// newConsumer says that the consumer has acknowledged nothing. It is set by admit.
+	newConsumer bool
+	// headOnly asks how a feed would begin, and so must create no consumer.
+	headOnly bool
 	// shard, unless it is zero, limits the feed to the node's own changes.
 	shard  change.Partition
 	remote string
@@ -121,7 +126,7 @@ func (s *Server) settle(ctx context.Context, r *request) error {
 
 func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	var now, horizon timestamp.TS
-	var acked *timestamp.TS
+	var hold *pb.Hold
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
 		// In this order, so that a default from is never below the horizon.
@@ -130,13 +135,12 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 		}
 		return err
 	})
-	if r.consumer != "" && !r.hasFrom {
-		g.Go(func() error {
-			hold, err := s.cfg.Control.Consumer(gctx, r.consumer)
+	if r.consumer != "" {
+		g.Go(func() (err error) {
+			hold, err = s.cfg.Control.Consumer(gctx, r.consumer)
 			if errors.Is(err, uplink.ErrNoConsumer) {
 				return nil
 			}
-			acked = new(timestamp.TS(hold.GetTs()))
 			return err
 		})
 	}
@@ -145,8 +149,8 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	}
 	switch {
 	case r.hasFrom:
-	case acked != nil && (*acked >= horizon || !r.snapshot):
-		r.From = *acked
+	case hold != nil && (timestamp.TS(hold.Ts) >= horizon || !r.snapshot):
+		r.From = timestamp.TS(hold.Ts)
 	default:
 		// Also for a consumer that fell behind the horizon, and has come back
 		// for the snapshot that its refusal told it to take.
@@ -165,7 +169,22 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	case r.From < horizon:
 		return tooOld(r.From, horizon)
 	}
-	return nil
+	return s.startConsumer(ctx, r, hold)
+}
+
+// startConsumer records where a consumer with no acknowledgement starts, before
+// anything is sent to it. If it then restarts without a from it starts there
+// again, and not at a later present with the changes in between skipped.
+func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold) error {
+	r.newConsumer = r.consumer != "" && (hold == nil || hold.Provisional)
+	if !r.newConsumer || r.headOnly || hold != nil && timestamp.TS(hold.Ts) <= r.From {
+		return nil
+	}
+	hold, err := s.cfg.Control.StartConsumer(ctx, r.consumer, r.From)
+	if err == nil && !r.hasFrom && timestamp.TS(hold.Ts) != r.From {
+		return s.settleFrom(ctx, r) // Another request has created it meanwhile.
+	}
+	return err
 }
 
 func (s *Server) now(ctx context.Context) (now timestamp.TS, err error) {

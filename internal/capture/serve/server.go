@@ -40,6 +40,7 @@ type Control interface {
 	Timestamp(context.Context) (timestamp.TS, error)
 	Horizon(context.Context) (timestamp.TS, error)
 	Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error)
+	StartConsumer(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error)
 	Consumer(ctx context.Context, name string) (*pb.Hold, error)
 	Consumers(context.Context) ([]*pb.Hold, error)
 	DeleteConsumer(ctx context.Context, name string) error

@@ -136,6 +136,15 @@ func (w *world) Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold
 	})
 }
 
+func (w *world) StartConsumer(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error) {
+	return control(ctx, w, func() (*pb.Hold, error) {
+		if _, exists := w.holds[name]; !exists {
+			w.holds[name] = ts
+		}
+		return w.holdLocked(name)
+	})
+}
+
 func (w *world) Consumer(ctx context.Context, name string) (*pb.Hold, error) {
 	return control(ctx, w, func() (*pb.Hold, error) { return w.holdLocked(name) })
 }
@@ -235,6 +244,15 @@ func (w *world) Sum(_ context.Context, keys backfill.Keys, from, until timestamp
 	return sum, nil
 }
 
+// Rows never answers on a front that is cut off from the stores.
+func (f *front) Rows(ctx context.Context, keys backfill.Keys, at timestamp.TS, emit func(change.Block) error) error {
+	if f.cutAt.Load() != 0 {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return f.world.Rows(ctx, keys, at, emit)
+}
+
 // A front is one capture node.
 type front struct {
 	*world
@@ -253,7 +271,7 @@ func (w *world) start(shard change.Partition, edit ...func(*serve.Config)) *fron
 	}
 	f, started := &front{world: w, addr: n.Addr, shard: shard}, make(chan struct{})
 	close(started)
-	cfg := serve.Config{Control: w, History: w, Cursors: f, Shard: shard, Checkpoint: f.checkpoint, Started: started, Timeline: w.timeline}
+	cfg := serve.Config{Control: w, History: f, Cursors: f, Shard: shard, Checkpoint: f.checkpoint, Started: started, Timeline: w.timeline}
 	cfg.Heartbeat = 200 * time.Millisecond
 	for _, edit := range edit {
 		edit(&cfg)

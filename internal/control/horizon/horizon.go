@@ -98,24 +98,41 @@ func Raise(r *pb.HorizonRecord, to, resolved timestamp.TS) error {
 
 // Ack creates or advances a hold, and returns where it now is. It returns false,
 // and changes nothing, if that would be below the horizon.
+//
+// The first acknowledgement may lie below a provisional hold. Otherwise a look at
+// the feed under a name would keep it from being given an earlier position.
 func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok bool, err error) {
-	i, found := search(r, name)
-	if found {
+	if i, found := search(r, name); found && !r.Holds[i].Provisional {
 		ts = max(ts, timestamp.TS(r.Holds[i].Ts))
 	}
+	return place(r, &pb.Hold{Name: name, Ts: uint64(ts)})
+}
+
+// Start notes that a feed begins at ts under a name, and returns as Ack does.
+// Until the name is acknowledged it has a provisional hold at the earliest such
+// point, so a reader that restarts before its first acknowledgement misses nothing.
+func Start(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok bool, err error) {
+	if i, found := search(r, name); found && (!r.Holds[i].Provisional || r.Holds[i].Ts <= uint64(ts)) {
+		return timestamp.TS(r.Holds[i].Ts), true, nil
+	}
+	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true})
+}
+
+func place(r *pb.HorizonRecord, h *pb.Hold) (at timestamp.TS, ok bool, err error) {
+	i, found := search(r, h.Name)
 	switch {
-	case uint64(ts) < r.Horizon:
+	case h.Ts < r.Horizon:
 		return 0, false, nil
 	case found:
-		r.Holds[i].Ts = uint64(ts)
+		r.Holds[i] = h
 	case len(r.Holds) >= MaxHolds:
 		return 0, false, ErrTooManyHolds
-	case familySize(r, name) >= maxFamilyHolds:
-		return 0, false, fmt.Errorf("%d consumers share the part of %q before its dot; delete one with `rangefeed consumer delete`", maxFamilyHolds, name)
+	case familySize(r, h.Name) >= maxFamilyHolds:
+		return 0, false, fmt.Errorf("%d consumers share the part of %q before its dot; delete one with `rangefeed consumer delete`", maxFamilyHolds, h.Name)
 	default:
-		r.Holds = slices.Insert(r.Holds, i, &pb.Hold{Name: name, Ts: uint64(ts)})
+		r.Holds = slices.Insert(r.Holds, i, h)
 	}
-	return ts, true, nil
+	return timestamp.TS(h.Ts), true, nil
 }
 
 // Delete removes a hold, if it exists.
@@ -130,7 +147,7 @@ func (p Policy) List(r *pb.HorizonRecord, name string) []*pb.Hold {
 	var holds []*pb.Hold
 	for _, h := range r.Holds {
 		if name == "" || h.Name == name {
-			holds = append(holds, &pb.Hold{Name: h.Name, Ts: h.Ts, Expires: uint64(p.Expires(timestamp.TS(h.Ts)))})
+			holds = append(holds, &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Expires: uint64(p.Expires(timestamp.TS(h.Ts)))})
 		}
 	}
 	return holds

@@ -33,6 +33,7 @@ func TestFeed(t *testing.T) {
 			s.run("before", testBefore)
 			s.run("snapshot", testSnapshot)
 			s.run("consumers", testConsumers)
+			s.run("new consumers", testNewConsumers)
 			s.run("bad parameters", testBadParameters)
 			s.run("horizon", testHorizon) // Last, as it removes the history.
 		})
@@ -126,8 +127,10 @@ func testKeyFilters(s site) {
 		want := only(all, keep)
 		s.feed("from=%d&until=%d&%s", from, until, filter).ends(until, want)
 		s.feed("from=%d&until=%d&%s&order=key", from, until, filter).ends(until, want)
-		if got := decode[sum](s.call(s.control, "GET /v1/audit?from=%d&until=%d&%s", from, until, filter)); got != sumOf(want) {
-			s.Errorf("the audit of %s is %v, want %v", filter, got, sumOf(want))
+		for _, node := range []string{s.control, s.capture} {
+			if got := decode[sum](s.call(node, "GET /v1/audit?from=%d&until=%d&%s", from, until, filter)); got != sumOf(want) {
+				s.Errorf("the audit of %s on %s is %v, want %v", filter, node, got, sumOf(want))
+			}
 		}
 	}
 }
@@ -252,10 +255,10 @@ type consumer struct {
 func testConsumers(s site) {
 	a, b := s.commit("c/1", "1"), s.commit("c/2", "2")
 	at, bt, other := a[0].TS, b[0].TS, s.CaptureAddrs()[1]
+	s.call(other, "GET /v1/consumers/billing").names(404, "billing")
 	if f := s.feed("consumer=billing"); f.from <= bt {
 		s.Fatalf("a consumer that has acknowledged nothing starts at %d", f.from)
 	}
-	s.call(other, "GET /v1/consumers/billing").names(404, "billing")
 	s.call(other, `POST /v1/consumers/billing/ack {"ts":"%d"}`, at).is(200)
 	s.feed("consumer=billing&until=%d", bt).ends(bt, b)
 	s.feed("consumer=billing&from=%d&until=%d", at-1, bt).ends(bt, a, b)
@@ -278,6 +281,55 @@ func testConsumers(s site) {
 	s.call(other, "DELETE /v1/consumers/a%%2Fb%%20%%C3%%A9").is(200)
 	s.call(other, "DELETE /v1/consumers/billing").is(200)
 	s.call(s.capture, "DELETE /v1/consumers/billing").names(404, "billing")
+}
+
+func testNewConsumers(s site) {
+	isNew := func(f *stream) bool { return f.resp.Header.Get("Rangefeed-New-Consumer") == "true" }
+	earlier := s.commit("n/0", "before it began")
+	s.request(s.capture, "HEAD /v1/feed?consumer=dispatch", "")
+	s.call(s.capture, "GET /v1/feed?consumer=dispatch&until=1").is(400)
+	s.call(s.capture, "GET /v1/consumers/dispatch").is(404)
+
+	first := s.feed("consumer=dispatch")
+	first.resp.Body.Close()
+	want := s.commit("n/1", "while it was down")
+	s.capture = s.CaptureAddrs()[1]
+	until := s.now()
+	second := s.feed("consumer=dispatch&until=%d", until)
+	second.ends(until, want)
+	if !isNew(first) || !isNew(second) || isNew(s.feed("")) {
+		s.Errorf("the headers were %v and then %v", first.resp.Header, second.resp.Header)
+	}
+
+	// A later from moves nothing, and an earlier one is kept.
+	s.feed("consumer=dispatch&from=%d", until)
+	s.feed("consumer=dispatch&from=%d", earlier[0].TS-1)
+	s.feed("consumer=dispatch&until=%d", until).ends(until, earlier, want)
+
+	s.call(s.capture, `POST /v1/consumers/dispatch/ack {"ts":"%d"}`, until).is(200)
+	s.feed("consumer=dispatch&from=%d", earlier[0].TS)
+	if f := s.feed("consumer=dispatch"); isNew(f) || f.from != until {
+		s.Errorf("after an ack at %d: %v", until, f.resp.Header)
+	}
+	s.call(s.capture, "DELETE /v1/consumers/dispatch").is(200)
+
+	// The verb, and so the Go client.
+	tail := func(flags ...string) string {
+		out, err := s.command(append([]string{"tail", "--consumer", "biling", "--until", fmt.Sprint(s.now() + 300<<18)}, flags...)...).CombinedOutput()
+		s.must(err)
+		return string(out)
+	}
+	if out := tail("--from", fmt.Sprint(until)); !strings.Contains(out, "is new") || !strings.Contains(out, "biling") {
+		s.Errorf("the first tail printed %s", out)
+	}
+	s.commit("n/2", "between two tails")
+	if out := tail("--ack"); !strings.Contains(out, "between two tails") {
+		s.Errorf("the second tail printed %s", out)
+	}
+	if out := tail(); strings.Contains(out, "is new") {
+		s.Errorf("the third tail printed %s", out)
+	}
+	s.call(s.capture, "DELETE /v1/consumers/biling").is(200)
 }
 
 func testBadParameters(s site) {

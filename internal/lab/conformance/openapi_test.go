@@ -18,9 +18,10 @@ import (
 )
 
 // An operation is one call of the OpenAPI file.
-type operation struct {
-	*openapi3.Operation
-	role string
+type operation struct{ *openapi3.Operation }
+
+func (op operation) servedBy(role string) bool {
+	return op.Operation != nil && slices.Contains(op.Tags, role)
 }
 
 // operations are by "METHOD /path". Their schemas are closed, so that a field that
@@ -36,7 +37,7 @@ var operations = sync.OnceValue(func() map[string]operation {
 	all := map[string]operation{}
 	for route, item := range doc.Paths.Map() {
 		for method, op := range item.Operations() {
-			all[method+" "+route] = operation{op, op.Tags[0]}
+			all[method+" "+route] = operation{op}
 			if op.RequestBody != nil {
 				closeSchema(op.RequestBody.Value.Content.Get("application/json").Schema)
 			}
@@ -109,13 +110,13 @@ func TestOpenAPIFileListsWhatIsServed(t *testing.T) {
 		var served map[string]any
 		s.must(json.NewDecoder(s.request(at, "GET /debug/access", "").Body).Decode(&served))
 		for call := range served {
-			if strings.Contains(call, " /v1/") && operations()[call].role != role {
+			if strings.Contains(call, " /v1/") && !operations()[call].servedBy(role) {
 				s.Errorf("%s serves %s, which is not documented", role, call)
 			}
 		}
 	}
 	for call, op := range operations() {
-		at, call := address[op.role], strings.Replace(call, "{name}", "billing", 1)
+		at, call := address[op.Tags[0]], strings.Replace(call, "{name}", "billing", 1)
 		s.call(at, "%s?colour=red {}", call).names(400, "colour")
 		s.call(at, "PUT %s", strings.Fields(call)[1]).names(405, "PUT")
 		s.call(at, "%s/nothing/here", call).names(404, path.Base(call))

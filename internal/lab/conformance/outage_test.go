@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
@@ -97,4 +98,35 @@ func TestChangingTheNumberOfShardsLosesNothing(t *testing.T) {
 	s.same(tail.past(until), want)
 	s.capture = s.Captures[4].Listen
 	s.feed("from=%d&until=%d", merged.from, until).ends(until, want)
+}
+
+func TestAReaderFindsTheNodesThatReplaceAllThatItWasGiven(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 2, Shards: 2})
+	old := slices.Clone(s.Captures)
+	feed := must(client.New(client.Config{Addresses: s.CaptureAddrs(), GiveUpAfter: patience / 3}))
+	defer feed.Close()
+	r := must(feed.Read(s.context(), client.Options{}))
+	defer r.Close()
+	for _, shard := range []string{"0/3", "1/3", "2/3"} {
+		n := must(s.Add(cluster.Capture))
+		n.Shard = shard
+		s.must(n.Start())
+		s.must(n.WaitHealthy(s.context()))
+	}
+	s.eventually("the new nodes are known", func() bool { return len(s.status().Captures) == 5 })
+	s.feed("").past(s.now() + 500<<18) // An old node has heard from control since then.
+	// The reader has been stalled all the while, so its streams can have told it nothing.
+	for _, n := range old {
+		n.Kill()
+	}
+	want := s.commit("a", "1", "b", "2", "c", "3", "d", "4")
+	var got int
+	for r.Checkpoint() < client.Timestamp(want[0].TS) {
+		b, err := r.Next(s.context())
+		s.must(err)
+		got += len(slices.Collect(b.All()))
+	}
+	if got != len(want) {
+		s.Fatalf("got %d changes, want %d", got, len(want))
+	}
 }

@@ -81,6 +81,9 @@ func (r *Rig) InstallGates() {
 	}
 }
 
+// Apply puts a rule of the network in force until lift is called.
+func (r *Rig) Apply(rule Rule) (lift func()) { return r.network.Apply(rule) }
+
 // Close kills the nodes and ends the network.
 func (r *Rig) Close() error {
 	defer r.network.Close()
