@@ -30,6 +30,7 @@ with client.read(prefix=prefix, snapshot=True, before=True, consumer=name, order
 
 # The same again as transactions, and up to a time rather than a timestamp.
 assert client.now() > feed.checkpoint == client.consumer(name).ts
+assert client.audit(feed.start, feed.checkpoint, prefix=[prefix, prefix + "0"]) == rangefeed.Sum(count, digest)
 until = datetime.now(timezone.utc) + timedelta(milliseconds=100)
 again = list(client.read(prefix=prefix, from_ts=feed.start, until=until).transactions())
 assert sum(len(t.changes) for t in again) == count and len({t.ts for t in again}) == len(again)

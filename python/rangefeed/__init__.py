@@ -1,10 +1,13 @@
-"""Read Rangefeed's feed of committed changes: each one once, under checked checkpoints."""
+"""Read Rangefeed's feed of committed changes: each one once, under checked checkpoints.
+
+For asyncio, import `rangefeed.aio`.
+"""
 
 from .client import Client, Feed
 from .errors import BrokenFeed, Error, Refused, ResumeTooOld, Unavailable
-from .events import Change, Checkpoint, Consumer, Event, Heartbeat, Progress, Row, Transaction, time_of
+from .events import Change, Checkpoint, Consumer, Event, Heartbeat, Progress, Row, Sum, Transaction, time_of
 
 __all__ = [
     "BrokenFeed", "Change", "Checkpoint", "Client", "Consumer", "Error", "Event", "Feed", "Heartbeat",
-    "Progress", "Refused", "ResumeTooOld", "Row", "Transaction", "Unavailable", "time_of",
+    "Progress", "Refused", "ResumeTooOld", "Row", "Sum", "Transaction", "Unavailable", "time_of",
 ]  # fmt: skip

@@ -50,6 +50,17 @@ class Checkpoint:
 
 
 @dataclass(frozen=True, slots=True)
+class Sum:
+    """The count and digest of some changes. Add a feed's checkpoints to `Sum()` to compare them with an audit."""
+
+    count: int = 0
+    digest: int = 0
+
+    def __add__(self, other: "Sum | Checkpoint") -> "Sum":
+        return Sum(self.count + other.count, (self.digest + other.digest) % 2**64)
+
+
+@dataclass(frozen=True, slots=True)
 class Row:
     """A key that was live at a snapshot's timestamp."""
 

@@ -1,4 +1,4 @@
-"""Makes HTTP requests of whichever capture node answers."""
+"""Chooses the capture node to try next, and when. It does no I/O."""
 
 import http.client
 import json
@@ -8,7 +8,6 @@ import ssl
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
 
 from .errors import Unavailable, refusal
 
@@ -19,6 +18,7 @@ TRANSIENT = (OSError, http.client.HTTPException)
 
 _MAX_PAUSE = 0.5
 _MAX_SILENCE_FACTOR = 16
+_SECONDS_BETWEEN_WARNINGS = 10
 
 
 class Nodes:
@@ -26,85 +26,67 @@ class Nodes:
         if not addresses:
             raise ValueError("give the address of at least one capture node")
         self.addresses = list(addresses)
-        self.certs = None if certs is None else Path(certs)
         self.silence = silence
         self.give_up_after = give_up_after
         self.preferred = 0
+        self._certs = None if certs is None else Path(certs)
+        self.tls()  # A missing file is an OSError, which later on would be retried for ever.
 
-    def connect(self, address: str, timeout: float) -> http.client.HTTPConnection:
-        if self.certs is None:
-            return http.client.HTTPConnection(address, timeout=timeout)
-        # Read for each connection, so that renewed certificates are picked up.
-        tls = ssl.create_default_context(cafile=self.certs / "ca.crt")
-        tls.load_cert_chain(self.certs / "tls.crt", self.certs / "tls.key")
-        return http.client.HTTPSConnection(address, timeout=timeout, context=tls)
-
-    def call(self, method: str, path: str, body: object = None) -> Any:
-        tries = Tries(self)
-        while True:
-            with tries.open(method, path, None if body is None else json.dumps(body)) as response:
-                try:
-                    return json.load(response)
-                except (*TRANSIENT, json.JSONDecodeError) as error:
-                    tries.failed(error)
+    def tls(self) -> ssl.SSLContext | None:
+        """Reads the certificates. Each connection does, so that renewed ones are picked up."""
+        if self._certs is None:
+            return None
+        context = ssl.create_default_context(cafile=self._certs / "ca.crt")
+        context.load_cert_chain(self._certs / "tls.crt", self._certs / "tls.key")
+        return context
 
 
 class Tries:
     """Paces the tries of one call or feed, going round the nodes."""
 
     def __init__(self, nodes: Nodes) -> None:
-        self._nodes = nodes
+        self.nodes = nodes
+        self.silence = nodes.silence
+        """How long the node may send nothing."""
+        self.pause = 0.0
+        """How long to wait before the next try."""
         self._at = nodes.preferred
-        self._silence = nodes.silence
-        self._pause = 0.0
+        self._backoff = 0.0
         self._failing_since: float | None = None
+        self._warned_at = 0.0
 
     @property
     def address(self) -> str:
-        return self._nodes.addresses[self._at]
-
-    def open(self, method: str, path: str, body: str | None = None) -> http.client.HTTPResponse:
-        """Returns a 200 reply, which the caller closes."""
-        while True:
-            connection = self._nodes.connect(self.address, self._silence)
-            try:
-                # With this header the reply takes over the socket.
-                connection.request(method, path, body, {"Connection": "close"})
-                response = connection.getresponse()
-                if response.status == 200:
-                    return response
-                with response:
-                    text = response.read()
-                if response.status < 500:
-                    raise refusal(_error_in(text))
-                raise http.client.HTTPException(_error_in(text)["message"])
-            except TRANSIENT as error:
-                connection.close()
-                self.failed(error)
+        return self.nodes.addresses[self._at]
 
     def served(self) -> None:
-        self._pause, self._failing_since = 0.0, None
+        self.pause, self._backoff, self._failing_since = 0.0, 0.0, None
 
     def advanced(self) -> None:
-        self._silence = self._nodes.silence
+        self.silence = self.nodes.silence
 
     def failed(self, error: Exception) -> None:
-        """Waits, and turns to the next node."""
-        nodes, now = self._nodes, time.monotonic()
+        """Turns to the next node, or raises Unavailable."""
+        nodes, now = self.nodes, time.monotonic()
         if self._failing_since is None:
-            self._failing_since = now
+            self._failing_since = self._warned_at = now
             log.warning("capture node %s failed; trying again: %r", self.address, error)
+        elif now - self._warned_at >= _SECONDS_BETWEEN_WARNINGS:
+            self._warned_at = now
+            log.warning("none of the capture nodes %s has served for %.0f s; still trying: %r", nodes.addresses, now - self._failing_since, error)
         if nodes.give_up_after is not None and now - self._failing_since >= nodes.give_up_after:
             raise Unavailable(f"no capture node can serve; {self.address}: {error!r}") from error
         if isinstance(error, TimeoutError):
-            self._silence = min(2 * self._silence, _MAX_SILENCE_FACTOR * nodes.silence)
+            self.silence = min(2 * self.silence, _MAX_SILENCE_FACTOR * nodes.silence)
         self._at = nodes.preferred = (self._at + 1) % len(nodes.addresses)
-        time.sleep(self._pause * random.uniform(0.5, 1))
-        self._pause = min(max(2 * self._pause, 0.01), _MAX_PAUSE)
+        self.pause = self._backoff * random.uniform(0.5, 1)
+        self._backoff = min(max(2 * self._backoff, 0.01), _MAX_PAUSE)
 
 
-def _error_in(text: bytes) -> dict[str, Any]:
+def failure(status: int, body: bytes) -> Exception:
+    """Returns the error for a reply other than 200: a refusal, or a transient one."""
     try:
-        return dict(json.loads(text)["error"])
+        error = dict(json.loads(body)["error"])
     except (ValueError, KeyError, TypeError):
-        return {"code": "unknown", "message": text[:200].decode(errors="replace")}
+        error = {"code": "unknown", "message": body[:200].decode(errors="replace")}
+    return refusal(error) if status < 500 else http.client.HTTPException(error["message"])

@@ -1,14 +1,16 @@
 """Runs the client against scripted nodes, for what a real one does rarely or never."""
 
+import asyncio
+import inspect
 import json
 import logging
 import threading
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
-from urllib.parse import parse_qsl, urlsplit
+from urllib.parse import parse_qs, parse_qsl, urlsplit
 
-from rangefeed import BrokenFeed, Change, Checkpoint, Client, ResumeTooOld, Row, Unavailable
+from rangefeed import BrokenFeed, Change, Checkpoint, Client, ResumeTooOld, Row, Sum, Unavailable, aio
 
 logging.getLogger("rangefeed").disabled = True
 
@@ -36,30 +38,53 @@ def encode(event: Any) -> bytes:
 
 
 class FeedTest(unittest.TestCase):
-    def serve(self, *connections: list[Any], **options: Any) -> Client:
-        """Returns a client whose successive connections get these events."""
+    client: Any = Client
+
+    def serve(self, *connections: list[Any], healthy: bool = True, **options: Any) -> Client:
+        """Returns a client whose successive connections get these events. A float is a pause."""
         script, done = list(connections), threading.Event()
         queries: list[dict[str, str]] = []
-        self.queries = queries
+        paths: list[str] = []
+        self.queries, self.paths = queries, paths
 
         class Node(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
+                if self.path == "/healthz":
+                    if healthy:
+                        self.send_response(200)
+                        self.end_headers()
+                    else:
+                        done.wait()
+                    return
+                paths.append(self.path)
                 queries.append(dict(parse_qsl(urlsplit(self.path).query)))
                 events = script.pop(0) if script else []
+                if events and isinstance(events[0], float):
+                    done.wait(events.pop(0))
                 self.send_response(200 if events else 503)
                 self.send_header("Rangefeed-From", queries[-1].get("from", "10"))
                 self.end_headers()
                 for event in events:
-                    done.wait() if event is SILENCE else self.wfile.write(encode(event))
+                    if event is SILENCE:
+                        done.wait()
+                    elif isinstance(event, float):
+                        done.wait(event)
+                    else:
+                        self.wfile.write(encode(event))
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.do_GET()
 
             def log_message(self, *_: Any) -> None:
                 pass
 
         server = ThreadingHTTPServer(("127.0.0.1", 0), Node)
+        server.handle_error = lambda *_: None  # The client hangs up when it likes.
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         for cleanup in (server.server_close, server.shutdown, done.set):
             self.addCleanup(cleanup)
-        return Client([f"127.0.0.1:{server.server_port}"] * 2, give_up_after=1, **options)
+        return self.client([f"127.0.0.1:{server.server_port}"] * 2, give_up_after=1, **options)
 
     def test_a_stream_that_breaks_in_mid_line_resumes_without_repeats(self) -> None:
         client = self.serve([A, B, b'{"type":"cha'], [A, checkpoint(12, A), B, {"type": "new"}, C, checkpoint(14, B, C), END])
@@ -85,6 +110,34 @@ class FeedTest(unittest.TestCase):
         client = self.serve([A, SILENCE], [HEARTBEAT, HEARTBEAT, END], [A, checkpoint(12, A), END], silence=0.5)
         self.assertEqual(list(client.read().checkpoints()), [checkpoint(12, A)])
 
+    def test_a_snapshot_leaves_a_node_only_when_no_rows_come_between_its_heartbeats(self) -> None:
+        rows = [Row(b"a", b"1"), Row(b"b", b"2"), Row(b"c", b"3")]
+        stuck = [HEARTBEAT, rows[0], HEARTBEAT, rows[1], HEARTBEAT, HEARTBEAT, END]
+        feed = self.serve(stuck, [rows[2], checkpoint(10), END]).read(snapshot=True)
+        self.assertEqual([event for event in feed if isinstance(event, Row)], rows)
+        self.assertEqual([q.get("snapshot_after_base64") for q in self.queries], [None, "Yg=="])
+
+    def test_every_prefix_is_asked_for_again(self) -> None:
+        client = self.serve([A], [A, END])
+        list(client.read(prefix=["a", b"\xff"]))
+        self.assertEqual([parse_qs(urlsplit(path).query)["prefix_base64"] for path in self.paths], [["YQ==", "/w=="]] * 2)
+        with self.assertRaises(ValueError):
+            client.read(prefix=[])
+
+    def test_an_audit_is_awaited_only_while_its_node_lives(self) -> None:
+        reply = {"count": 3, "digest": "00000000000000ff"}
+        self.assertEqual(self.serve([1.2, reply], silence=0.5).audit(1, 2), Sum(3, 255))
+        self.assertEqual(self.serve([60.0, {}], [reply], healthy=False, silence=0.3).audit(1, 2), Sum(3, 255))
+
+    def test_a_feed_acknowledges_at_once_only_after_changes(self) -> None:
+        consumer = {"name": "c", "ts": "12", "lag_seconds": 0, "hold_left_seconds": 0}
+        feed = self.serve([checkpoint(11), B, checkpoint(13, B), checkpoint(14), END], [consumer]).read(consumer="c")
+        requests = []
+        for _ in feed.checkpoints():
+            feed.ack()
+            requests.append(len(self.paths))
+        self.assertEqual((requests, self.paths[1]), ([1, 2, 2], "/v1/consumers/c/ack"))
+
     def test_transactions_are_whole_and_ahead_of_the_checkpoint(self) -> None:
         feed = self.serve([A, B], [A, B, C, checkpoint(14, A, B, C), END]).read()
         self.assertEqual([(t.changes, feed.checkpoint) for t in feed.transactions()], [((A,), 10), ((B, C), 10)])
@@ -106,3 +159,65 @@ class FeedTest(unittest.TestCase):
         self.assertEqual(caught.exception.horizon, 99)
         with self.assertRaises(Unavailable):
             list(self.serve([A]).read())
+
+
+class Blocking:
+    """Makes an object of rangefeed.aio look like its blocking twin."""
+
+    def __init__(self, inner: Any, loop: asyncio.AbstractEventLoop) -> None:
+        self.inner, self._loop = inner, loop
+
+    def __getattr__(self, name: str) -> Any:
+        member = getattr(self.inner, name)
+        if not callable(member):
+            return member
+
+        def call(*args: Any, **options: Any) -> Any:
+            result = member(*args, **options)
+            if inspect.isawaitable(result):
+                result = self._loop.run_until_complete(result)
+            return Blocking(result, self._loop) if hasattr(result, "__anext__") else result
+
+        return call
+
+    def __iter__(self) -> Any:
+        while (item := self._loop.run_until_complete(anext(self.inner, None))) is not None:
+            yield item
+
+
+class AsyncFeedTest(FeedTest):
+    """Holds the client for asyncio to every test above."""
+
+    def setUp(self) -> None:
+        self.loop = asyncio.new_event_loop()
+        self.addCleanup(self.loop.close)
+        self.addCleanup(lambda: self.loop.run_until_complete(asyncio.sleep(0.01)))  # For connections to close.
+        self.client = lambda *args, **options: Blocking(aio.Client(*args, **options), self.loop)
+
+    def test_cancelled_waits_lose_nothing_and_a_silent_node_is_still_left(self) -> None:
+        client = self.serve([0.1, A, 0.1, B, SILENCE], [0.1, A, B, C, checkpoint(14, A, B, C), END], silence=0.5).inner
+
+        async def poll() -> list[Change]:
+            got: list[Change] = []
+            changes, cancelled = client.read().changes(), 0
+            while True:
+                try:
+                    got.append(await asyncio.wait_for(anext(changes), 0.02))
+                except asyncio.TimeoutError:
+                    cancelled += 1
+                except StopAsyncIteration:
+                    self.assertGreater(cancelled, 0)
+                    return got
+
+        self.assertEqual(self.loop.run_until_complete(asyncio.wait_for(poll(), 30)), [A, B, C])
+
+    def test_closing_ends_a_wait_and_leaves_no_task(self) -> None:
+        feed = self.serve([A, SILENCE], silence=60).read().inner
+
+        async def close_in_mid_wait() -> None:
+            self.loop.call_later(0.1, feed.close)
+            self.assertLessEqual(len([event async for event in feed]), 1)
+            await asyncio.sleep(0.01)
+            self.assertEqual(asyncio.all_tasks(), {asyncio.current_task()})
+
+        self.loop.run_until_complete(close_in_mid_wait())

@@ -1,0 +1,272 @@
+"""The client for asyncio. It has the same methods as `rangefeed.Client`, and uses no threads.
+
+    client = rangefeed.aio.Client("127.0.0.1:7500")
+    async with client.read(prefix="load/") as feed:
+        async for event in feed:
+            ...
+"""
+
+import asyncio
+import http.client
+from collections.abc import AsyncIterator, Awaitable, Generator, Sequence
+from contextlib import closing
+from typing import Any
+from urllib.parse import urlsplit
+
+import h11
+
+from . import calls
+from .calls import Call, Key, Query, T, Timestamp
+from .core import READ_BYTES, BaseClient, BaseFeed
+from .events import Change, Checkpoint, Consumer, Event, Sum, Transaction
+from .nodes import TRANSIENT, Nodes, Tries, failure
+
+__all__ = ["Client", "Feed"]
+
+
+class Client(BaseClient["Feed"]):
+    """Reads the feed without blocking the event loop. Await what `read` returns, or use it in `async with`."""
+
+    def _feed(self, query: Query) -> "Feed":
+        return Feed(self._nodes, query, self._max_early_changes)
+
+    async def now(self) -> int:
+        """Returns a fresh timestamp, above every commit acknowledged before the call."""
+        return await _call(self._nodes, calls.now())
+
+    async def audit(
+        self,
+        from_ts: Timestamp,
+        until: Timestamp,
+        *,
+        prefix: Key | Sequence[Key] | None = None,
+        start: Key | None = None,
+        end: Key | None = None,
+        partition: tuple[int, int] | None = None,
+    ) -> Sum:
+        """Has the stores count the changes above `from_ts` and at or below `until`, from their own data."""
+        return await _call(self._nodes, calls.audit(from_ts, until, calls.keys(prefix, start, end, partition)))
+
+    async def ack(self, name: str, ts: Timestamp) -> Consumer:
+        """Creates or advances a named consumer, so that the history above `ts` is kept."""
+        return await _call(self._nodes, calls.ack(name, ts))
+
+    async def consumer(self, name: str) -> Consumer:
+        """Raises Refused, with the code not_found, if there is none of that name."""
+        return await _call(self._nodes, calls.consumer(name))
+
+    async def consumers(self) -> list[Consumer]:
+        return await _call(self._nodes, calls.consumers())
+
+    async def delete_consumer(self, name: str) -> None:
+        await _call(self._nodes, calls.delete_consumer(name))
+
+
+class Feed(BaseFeed):
+    """An asynchronous iterator of events, with each change once. It is for one task at a time.
+
+    A wait for the feed's next event may be cancelled, as by `asyncio.wait_for`. No event is
+    lost, and the feed stays usable.
+    """
+
+    def __init__(self, nodes: Nodes, query: Query, max_early_changes: int) -> None:
+        super().__init__(nodes, query, max_early_changes)
+        self._connection: _Connection | None = None
+        self._advancing: asyncio.Task[None] | None = None
+
+    def __await__(self) -> Generator[Any, None, "Feed"]:
+        return self.__aenter__().__await__()
+
+    async def __aenter__(self) -> "Feed":
+        """Returns once a node has accepted the feed."""
+        try:
+            while not self._began and not self._over:
+                await self._wait()
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._over = True
+        if self._advancing is not None:
+            self._advancing.cancel()
+        self._disconnect()
+
+    def __aiter__(self) -> AsyncIterator[Event]:
+        return self
+
+    async def __anext__(self) -> Event:
+        event = await self._take()
+        if event is None:
+            raise StopAsyncIteration
+        self._pass(event)
+        return event
+
+    def changes(self) -> AsyncIterator[Change]:
+        self._refuse_snapshot()
+        return _Only(self, Change)
+
+    def checkpoints(self) -> AsyncIterator[Checkpoint]:
+        return _Only(self, Checkpoint)
+
+    async def transactions(self) -> AsyncIterator[Transaction]:
+        """Yields whole transactions, each held in memory. The feed is closed when the loop ends or is cancelled."""
+        gatherer = self._gatherer()
+        with closing(self):
+            while (event := await self._take()) is not None:
+                if (whole := gatherer.add(event)) is not None:
+                    yield whole
+                self._pass(event)
+
+    async def ack(self) -> None:
+        """Acknowledges `checkpoint` as the feed's consumer. See `rangefeed.Feed.ack`."""
+        if (call := self._ack_due()) is not None:
+            changes = self._unacknowledged
+            await _call(self._tries.nodes, call)
+            self._acknowledged(changes)
+
+    async def _take(self) -> Event | None:
+        """Returns the next event, or None once the feed is over."""
+        try:
+            while (event := self._next_event()) is None and not self._over:
+                await self._wait()
+        except Exception:
+            self.close()
+            raise
+        if event is None:
+            self.close()
+        return event
+
+    async def _wait(self) -> None:
+        """Waits for one try to end.
+
+        The try has a task of its own, which outlives a cancelled wait. Otherwise a caller that
+        polled more often than the silence lasts would never let a silent node be left.
+        """
+        if self._advancing is None:
+            self._advancing = asyncio.create_task(self._advance())
+        await asyncio.wait([self._advancing])
+        ended, self._advancing = self._advancing, None
+        if not ended.cancelled():
+            ended.result()
+
+    async def _advance(self) -> None:
+        """Makes one try to connect, or to receive."""
+        try:
+            if self._connected and self._connection is not None:
+                self._receive(await _within(self._tries.silence, self._connection.read()))
+                return
+            self._disconnect()
+            await asyncio.sleep(self._tries.pause)
+            self._connection = _Connection(self._tries)
+            self._accepted(await _within(self._tries.silence, self._connection.request("GET", self._path())))
+        except TRANSIENT as error:
+            self._hang_up(error)
+
+    def _disconnect(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+
+
+class _Only(AsyncIterator[T]):
+    """A feed's events of one type. A generator would do, but that cancelling a wait would end it."""
+
+    def __init__(self, feed: Feed, kind: type[T]) -> None:
+        self._feed, self._kind = feed, kind
+
+    async def __anext__(self) -> T:
+        while True:
+            event = await anext(self._feed)
+            if isinstance(event, self._kind):
+                return event
+
+
+class _Connection:
+    """Carries one request to the node whose turn it is."""
+
+    def __init__(self, tries: Tries) -> None:
+        self._address, self._tls = tries.address, tries.nodes.tls()
+        self._http = h11.Connection(h11.CLIENT)
+        self._writer: asyncio.StreamWriter | None = None
+
+    async def request(self, method: str, path: str, body: bytes = b"") -> dict[str, str]:
+        """Returns the headers of a 200 reply."""
+        node = urlsplit("//" + self._address)
+        self._reader, self._writer = await asyncio.open_connection(node.hostname, node.port, ssl=self._tls, limit=READ_BYTES)
+        headers = [("Host", self._address), ("Connection", "close"), ("Content-Length", str(len(body)))]
+        self._writer.write(self._http.send(h11.Request(method=method, target=path, headers=headers)) + body)
+        reply = await self._event()
+        while not isinstance(reply, h11.Response):
+            reply = await self._event()
+        if reply.status_code != 200:
+            raise failure(reply.status_code, await self.read_all())
+        return {name.decode(): value.decode("latin-1") for name, value in reply.headers}
+
+    async def read(self) -> bytes:
+        """Returns some of the reply's body, or nothing at its end."""
+        event = await self._event()
+        return bytes(event.data) if isinstance(event, h11.Data) else b""
+
+    async def read_all(self) -> bytes:
+        body = b""
+        while data := await self.read():
+            body += data
+        return body
+
+    async def _event(self) -> object:
+        try:
+            while (event := self._http.next_event()) is h11.NEED_DATA:
+                self._http.receive_data(await self._reader.read(READ_BYTES))
+        except h11.RemoteProtocolError as error:
+            raise http.client.HTTPException(str(error)) from error
+        return event
+
+    def close(self) -> None:
+        if self._writer is not None:
+            self._writer.transport.abort()  # To close TLS politely would wait for a node that may be silent.
+
+
+async def _call(nodes: Nodes, call: Call[T]) -> T:
+    tries = Tries(nodes)
+    while True:
+        await asyncio.sleep(tries.pause)
+        try:
+            reply = _fetch(tries, call.method, call.path, call.body)
+            return call.result(await (_while_alive(tries, reply) if call.lengthy else _within(tries.silence, reply)))
+        except TRANSIENT as error:
+            tries.failed(error)
+
+
+async def _fetch(tries: Tries, method: str, path: str, body: bytes = b"") -> bytes:
+    with closing(_Connection(tries)) as connection:
+        await connection.request(method, path, body)
+        return await connection.read_all()
+
+
+async def _within(seconds: float, work: Awaitable[T]) -> T:
+    """Is `asyncio.wait_for`, which before Python 3.12 could swallow a cancellation."""
+    task = asyncio.ensure_future(work)
+    try:
+        await asyncio.wait([task], timeout=seconds)
+        if not task.done():
+            raise TimeoutError("the node is silent")
+        return task.result()
+    finally:
+        task.cancel()
+
+
+async def _while_alive(tries: Tries, work: Awaitable[T]) -> T:
+    """Waits for work for as long as the node answers other requests."""
+    task = asyncio.ensure_future(work)
+    try:
+        while True:
+            await asyncio.wait([task], timeout=tries.silence)
+            if task.done():
+                return task.result()
+            await _within(tries.silence, _fetch(tries, "GET", calls.HEALTH))
+    finally:
+        task.cancel()

@@ -1,0 +1,97 @@
+"""The requests of the HTTP API, and how to read their replies. It does no I/O."""
+
+import base64
+import http.client
+import json
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from datetime import datetime, timezone
+from typing import Any, Generic, TypeVar
+from urllib.parse import quote, urlencode
+
+from .events import Consumer, Sum, decode_consumer
+
+Timestamp = int | datetime
+"""A datetime means the last timestamp before that instant."""
+
+Key = bytes | str
+
+Query = dict[str, str | list[str]]
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Call(Generic[T]):
+    method: str
+    path: str
+    decode: Callable[[Any], T]
+    body: bytes = b""
+    lengthy: bool = False
+    """The reply may take any time, so it is awaited for as long as the node answers HEALTH."""
+
+    def result(self, reply: bytes) -> T:
+        try:
+            return self.decode(json.loads(reply))
+        except json.JSONDecodeError as error:
+            raise http.client.HTTPException("the reply was cut short") from error
+
+
+HEALTH = "/healthz"
+
+
+def now() -> Call[int]:
+    return Call("GET", "/v1/now", lambda reply: int(reply["ts"]))
+
+
+def audit(from_ts: Timestamp, until: Timestamp, keys: Query) -> Call[Sum]:
+    query = keys | {"from": timestamp(from_ts), "until": timestamp(until)}
+    return Call("GET", with_query("/v1/audit", query), lambda reply: Sum(reply["count"], int(reply["digest"], 16)), lengthy=True)
+
+
+def ack(name: str, ts: Timestamp) -> Call[Consumer]:
+    return Call("POST", _consumer_path(name) + "/ack", decode_consumer, json.dumps({"ts": timestamp(ts)}).encode())
+
+
+def consumer(name: str) -> Call[Consumer]:
+    return Call("GET", _consumer_path(name), decode_consumer)
+
+
+def consumers() -> Call[list[Consumer]]:
+    return Call("GET", "/v1/consumers", lambda reply: [decode_consumer(c) for c in reply["consumers"]])
+
+
+def delete_consumer(name: str) -> Call[None]:
+    return Call("DELETE", _consumer_path(name), lambda _: None)
+
+
+def keys(prefix: Key | Sequence[Key] | None, start: Key | None, end: Key | None, partition: tuple[int, int] | None) -> Query:
+    """Returns the parameters that select keys."""
+    query: Query = {name + "_base64": encode(key) for name, key in (("start", start), ("end", end)) if key is not None}
+    if prefix is not None:
+        query["prefix_base64"] = [encode(p) for p in ([prefix] if isinstance(prefix, (bytes, bytearray, str)) else prefix)]
+        if not query["prefix_base64"]:
+            raise ValueError("the list of prefixes is empty; leave prefix out to read every key")
+    if partition is not None:
+        query["partition"] = "%d/%d" % partition
+    return query
+
+
+def with_query(path: str, query: Query) -> str:
+    return path + "?" + urlencode(query, doseq=True)
+
+
+def timestamp(ts: Timestamp) -> str:
+    if not isinstance(ts, datetime):
+        return str(ts)
+    if ts.tzinfo is None:
+        raise ValueError("a datetime needs a time zone")
+    return ts.astimezone(timezone.utc).isoformat()
+
+
+def encode(key: Key) -> str:
+    return base64.b64encode(key.encode() if isinstance(key, str) else key).decode()
+
+
+def _consumer_path(name: str) -> str:
+    return "/v1/consumers/" + quote(name, safe="")

@@ -1,0 +1,238 @@
+"""All that the blocking client and the one for asyncio share, which is all but their I/O."""
+
+import base64
+import json
+import time
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Generic, Literal, TypeVar
+
+from . import calls
+from .calls import Call, Key, Query, Timestamp
+from .errors import BrokenFeed, refusal
+from .events import Change, Checkpoint, Consumer, Event, Heartbeat, Row, Transaction, decode
+from .lineage import Lineage
+from .nodes import Nodes, Tries, log
+
+READ_BYTES = 1 << 16
+
+_HEARTBEATS_BEFORE_LEAVING = 2
+_SECONDS_BETWEEN_QUIET_ACKS = 5
+
+F = TypeVar("F")
+
+
+class BaseClient(ABC, Generic[F]):
+    def __init__(
+        self,
+        addresses: str | Sequence[str] = "127.0.0.1:7500",
+        *,
+        certs: str | Path | None = None,
+        silence: float = 2.0,
+        give_up_after: float | None = None,
+        max_early_changes: int = 2_000_000,
+    ) -> None:
+        """Talks to a cluster's capture nodes, given as host:port in order of preference.
+
+        A node that sends nothing for `silence` seconds is left. After `give_up_after`
+        seconds without any node, a call raises Unavailable; by default it keeps trying.
+        `certs` is a directory made by `rangefeed cert`. A feed in key order remembers at
+        most `max_early_changes` above its checkpoint, and then waits as in commit order.
+        """
+        listed = addresses.split(",") if isinstance(addresses, str) else addresses
+        self._nodes = Nodes(listed, certs, silence, give_up_after)
+        self._max_early_changes = max_early_changes
+
+    def read(
+        self,
+        *,
+        from_ts: Timestamp | None = None,
+        until: Timestamp | None = None,
+        prefix: Key | Sequence[Key] | None = None,
+        start: Key | None = None,
+        end: Key | None = None,
+        partition: tuple[int, int] | None = None,
+        order: Literal["commit", "key"] = "commit",
+        before: bool = False,
+        snapshot: bool = False,
+        snapshot_after: Key | None = None,
+        consumer: str | None = None,
+    ) -> F:
+        """Starts a feed of the changes above `from_ts`.
+
+        `from_ts` defaults to the consumer's acknowledged checkpoint, or else to now. A consumer
+        that does not exist is created where the feed starts. `prefix` may be a list of up to 64,
+        which are read as one feed.
+        """
+        query = calls.keys(prefix, start, end, partition)
+        query |= {"order": order, "before": str(before).lower(), "snapshot": str(snapshot).lower()}
+        query |= {name: calls.timestamp(ts) for name, ts in (("from", from_ts), ("until", until)) if ts is not None}
+        if snapshot_after is not None:
+            query["snapshot_after_base64"] = calls.encode(snapshot_after)
+        if consumer is not None:
+            query["consumer"] = consumer
+        return self._feed(query)
+
+    @abstractmethod
+    def _feed(self, query: Query) -> F: ...
+
+
+class BaseFeed:
+    """Turns the bytes of successive connections into events.
+
+    A subclass takes events from `_next_event` until there are none. Then, unless the feed is
+    `_over`, it passes more bytes to `_receive`. If the feed is not `_connected` it first asks
+    for `_path` and calls `_accepted`. It reports a transient error to `_hang_up`.
+    """
+
+    start: int
+    """The feed has the changes above this."""
+    checkpoint: int
+    """The last checkpoint passed. Once a snapshot is complete, it is safe to resume from."""
+    new_consumer: bool
+    """The consumer had acknowledged nothing when the feed began. Perhaps its name is misspelt."""
+
+    def __init__(self, nodes: Nodes, query: Query, max_early_changes: int) -> None:
+        self.reconnects = 0
+        self._tries = Tries(nodes)
+        self._query = query
+        self._key_order = query["order"] == "key"
+        self._max_early_changes = max_early_changes
+        self._began = self._connected = self._over = False
+        self._lines: deque[bytes] = deque()
+        self._unfinished_line: list[bytes] = []
+        self._heartbeats, self._patience = 0, _HEARTBEATS_BEFORE_LEAVING
+        self._unacknowledged = 0  # Changes at or below the checkpoint.
+        self._acknowledged_at = time.monotonic()
+
+    def _path(self) -> str:
+        """Returns the request for the next connection."""
+        if self._began:
+            lineage = self._lineage
+            self._query.pop("snapshot_after_base64", None)
+            self._query |= {"from": str(lineage.resume), "order": self._order(), "snapshot": str(lineage.in_snapshot).lower()}
+            if lineage.in_snapshot:
+                self._query["snapshot_after_base64"] = calls.encode(lineage.after)
+        return calls.with_query("/v1/feed", self._query)
+
+    def _accepted(self, headers: Mapping[str, str]) -> None:
+        """Takes the headers of a 200, with their names in lower case."""
+        self._connected, self._heartbeats = True, 0
+        if self._began:
+            self._lineage.reconnected()
+            return
+        self._began = True
+        self.start = self.checkpoint = int(headers["rangefeed-from"])
+        after = base64.b64decode(str(self._query.get("snapshot_after_base64", "")))
+        self._lineage: Lineage = Lineage(self.start, self._key_order, self._query["snapshot"] == "true", after)
+        self.new_consumer = headers.get("rangefeed-new-consumer") == "true"
+        if self.new_consumer:
+            log.warning("consumer %r is new: it has acknowledged nothing yet, and starts from %d", self._query["consumer"], self.start)
+
+    def _receive(self, data: bytes) -> None:
+        if not data:
+            raise ConnectionError("the stream closed before the feed's end")
+        self._unfinished_line.append(data)
+        if b"\n" in data:
+            *lines, rest = b"".join(self._unfinished_line).split(b"\n")
+            self._lines.extend(lines)
+            self._unfinished_line = [rest]
+
+    def _hang_up(self, error: Exception | None = None) -> None:
+        """Gives up the connection and all that is unread of it. An error also gives up the node."""
+        if error is not None:
+            self._tries.failed(error)
+            self.reconnects += int(self._connected)
+        self._connected, self._unfinished_line = False, []
+        self._lines.clear()
+
+    def _next_event(self) -> Event | None:
+        while self._lines and not self._over:
+            event = self._decode(self._lines.popleft())
+            if event is None:
+                continue
+            fresh = self._lineage.accept(event)
+            self._judge_node(event)
+            if self._key_order and self._order() != self._query["order"]:
+                self._hang_up()
+            if fresh is not None:
+                return fresh
+        return None
+
+    def _decode(self, text: bytes) -> Event | None:
+        try:
+            line = json.loads(text)
+            event = decode(line)
+        except (ValueError, KeyError, TypeError) as error:
+            raise BrokenFeed(f"cannot read the line {text[:200]!r}") from error
+        self._tries.served()
+        if line["type"] == "error":
+            raise refusal(line)
+        self._over = line["type"] == "end"
+        return event
+
+    def _judge_node(self, event: Event) -> None:
+        """Leaves a node that sends only heartbeats, since it may be cut off from the stores.
+
+        A healthy snapshot has heartbeats too, but with rows between them. If all the nodes
+        are stuck, each is given twice as long as the last.
+        """
+        if isinstance(event, (Checkpoint, Row)):
+            self._heartbeats, self._patience = 0, _HEARTBEATS_BEFORE_LEAVING
+            self._tries.advanced()
+        elif isinstance(event, Heartbeat) and len(self._tries.nodes.addresses) > 1:
+            self._heartbeats += 1
+            if self._heartbeats >= self._patience:
+                self._patience *= 2
+                self._hang_up(ConnectionError("the node sends only heartbeats"))
+
+    def _order(self) -> str:
+        """Commit order is also in order for each key, and needs nothing remembered."""
+        limit = self._max_early_changes // (1 if self._query["order"] == "key" else 2)
+        return "key" if self._key_order and len(self._lineage.early) <= limit else "commit"
+
+    def _pass(self, event: Event) -> None:
+        """Notes that the caller has had everything before the event."""
+        if isinstance(event, Checkpoint):
+            self.checkpoint = event.ts
+            self._unacknowledged += event.count
+
+    def _ack_due(self) -> Call[Consumer] | None:
+        """Returns the call that acknowledges the checkpoint, unless there is no hurry."""
+        if "consumer" not in self._query:
+            raise ValueError("only a feed that was read with a consumer can acknowledge")
+        if not self._unacknowledged and time.monotonic() - self._acknowledged_at < _SECONDS_BETWEEN_QUIET_ACKS:
+            return None
+        return calls.ack(str(self._query["consumer"]), self.checkpoint)
+
+    def _acknowledged(self, changes: int) -> None:
+        self._unacknowledged -= min(changes, self._unacknowledged)
+        self._acknowledged_at = time.monotonic()
+
+    def _refuse_snapshot(self) -> None:
+        if self._lineage.in_snapshot if self._began else self._query["snapshot"] == "true":
+            raise ValueError("this would skip the snapshot's rows: first loop over the feed up to its first checkpoint")
+
+    def _gatherer(self) -> "Gatherer":
+        self._refuse_snapshot()
+        if self._key_order:
+            raise ValueError("transactions arrive whole only in commit order")
+        return Gatherer()
+
+
+class Gatherer:
+    """Gathers changes in commit order into transactions."""
+
+    def __init__(self) -> None:
+        self._changes: list[Change] = []
+
+    def add(self, event: Event) -> Transaction | None:
+        """Returns the transaction that the event shows to be whole, if there is one."""
+        whole, changes = None, self._changes
+        if changes and (isinstance(event, Checkpoint) or isinstance(event, Change) and event.ts != changes[0].ts):
+            whole, self._changes = Transaction(changes[0].ts, tuple(changes)), []
+        if isinstance(event, Change):
+            self._changes.append(event)
+        return whole
