@@ -38,7 +38,8 @@ func (s Span) Covers(inner Span) bool {
 type Filter struct {
 	Span
 	// Prefixes, if any is set, leaves only the keys that begin with one of those
-	// that are. It is an array so that filters can be compared.
+	// that are. They lie within Span, and are asked for in its place. It is an
+	// array so that filters can be compared.
 	Prefixes   [4]Key `json:",omitzero"`
 	Partition  uint64 `json:",omitzero"`
 	Partitions uint64 `json:",omitzero"` // Zero: not partitioned.
@@ -46,13 +47,20 @@ type Filter struct {
 
 // Picks reports whether key passes the filter.
 func (f Filter) Picks(key Key) bool {
-	return f.Has(key) && f.underAPrefix(key) && (f.Partitions == 0 || xxhash.Sum64String(string(key))%f.Partitions == f.Partition)
+	begins := func(p Key) bool { return strings.HasPrefix(string(key), string(p)) }
+	return f.Has(key) && f.anyPrefix(begins) && (f.Partitions == 0 || xxhash.Sum64String(string(key))%f.Partitions == f.Partition)
 }
 
-func (f Filter) underAPrefix(key Key) bool {
+// Covers reports whether the filter, but for its partition, picks every key of inner.
+func (f Filter) Covers(inner Span) bool {
+	return f.Span.Covers(inner) && f.anyPrefix(func(p Key) bool { return Prefix(p).Covers(inner) })
+}
+
+// anyPrefix reports whether one of the prefixes passes the test, or none is set.
+func (f Filter) anyPrefix(test func(prefix Key) bool) bool {
 	unset := true
 	for _, p := range f.Prefixes {
-		if p != "" && strings.HasPrefix(string(key), string(p)) {
+		if p != "" && test(p) {
 			return true
 		}
 		unset = unset && p == ""

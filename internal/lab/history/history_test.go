@@ -87,3 +87,13 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAFilterOfPrefixesCoversOnlyWhatLiesUnderOne(t *testing.T) {
+	f := Filter{Prefixes: [4]Key{"a/", "c/"}}
+	if !f.Covers(Prefix("c/1")) || f.Covers(Span{"a/", "c0"}) || f.Covers(Span{}) || !(Filter{}).Covers(Span{}) {
+		t.Errorf("%+v is wrong about what it covers", f)
+	}
+	if !f.Picks("c/1") || f.Picks("b") {
+		t.Errorf("%+v is wrong about what it picks", f)
+	}
+}

@@ -91,7 +91,8 @@ func (k keyspace) boundary(dice *rand.Rand) string {
 }
 
 // several returns a filter of up to four prefixes, which may overlap.
-func (k keyspace) several(prefixes ...string) (f history.Filter) {
+func (k keyspace) several(prefixes ...string) history.Filter {
+	f := history.Filter{Span: k.all()}
 	for i, p := range prefixes {
 		f.Prefixes[i] = history.Key(k.prefix + p)
 	}

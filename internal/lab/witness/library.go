@@ -55,7 +55,7 @@ func libraryOptions(r history.Request) client.Options {
 			Partition: client.Partition{Index: uint32(r.Partition), Of: uint32(r.Partitions)}}}
 	for _, prefix := range r.Prefixes {
 		if prefix != "" {
-			o.Keys.Prefixes = append(o.Keys.Prefixes, []byte(prefix))
+			o.Keys.Prefixes, o.Keys.Start, o.Keys.End = append(o.Keys.Prefixes, []byte(prefix)), nil, nil
 		}
 	}
 	if r.Resume != 0 {

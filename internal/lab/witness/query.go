@@ -43,12 +43,14 @@ func feedQuery(r history.Request) url.Values {
 			q.Add(name+"_base64", base64.StdEncoding.EncodeToString([]byte(key)))
 		}
 	}
-	for _, prefix := range r.Prefixes {
-		setKey("prefix", prefix)
-	}
-	if r.Span == history.Prefix(r.Start) {
+	switch {
+	case r.Prefixes[0] != "":
+		for _, prefix := range r.Prefixes {
+			setKey("prefix", prefix)
+		}
+	case r.Span == history.Prefix(r.Start):
 		setKey("prefix", r.Start)
-	} else {
+	default:
 		setKey("start", r.Start)
 		setKey("end", r.End)
 	}
