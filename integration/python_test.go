@@ -181,3 +181,24 @@ for result in first, asyncio.run(main()):
     show(*result)
 `, strings.Join(r.CaptureAddrs(), ",")).expectExit(t, 0, "[b'a'] True\n[b'a'] True\n")
 }
+
+func TestPythonPositionsAreRefusedByAnotherCluster(t *testing.T) {
+	t.Parallel()
+	python, ours, other := installPackage(t), startLab(t), startLabOf(t, cluster.Config{Captures: 1})
+	python("-c", `
+import asyncio, sys, rangefeed.aio
+async def main():
+    async with rangefeed.aio.Client(sys.argv[1]).read(prefix=["a", "b"]) as feed:
+        await anext(feed.checkpoints())
+    position = dict(prefix=["a", "b"], from_ts=feed.checkpoint, history=feed.history)
+    for address in sys.argv[2:]:
+        for module in rangefeed, rangefeed.aio:
+            try:
+                resumed = module.Client(address).read(**position)
+                (resumed if module is rangefeed else await resumed).close()
+                print("resumed", end=" ")
+            except rangefeed.HistoryDiverged:
+                print("diverged", end=" ")
+asyncio.run(main())
+`, ours.CaptureAddrs()[0], ours.CaptureAddrs()[1], other.CaptureAddrs()[0]).expectExit(t, 0, "resumed resumed diverged diverged")
+}

@@ -12,7 +12,7 @@ from typing import Generic, Literal, TypeVar
 from . import calls
 from .calls import Call, Key, Query, Timestamp
 from .errors import BrokenFeed, refusal
-from .events import Change, Checkpoint, Consumer, Event, Heartbeat, Row, Transaction, decode
+from .events import Change, Checkpoint, Consumer, Event, Heartbeat, Progress, Row, Transaction, decode
 from .lineage import Lineage
 from .nodes import Nodes, Tries, log
 
@@ -49,6 +49,7 @@ class BaseClient(ABC, Generic[F]):
         self,
         *,
         from_ts: Timestamp | None = None,
+        history: str | None = None,
         until: Timestamp | None = None,
         prefix: Key | Sequence[Key] | None = None,
         start: Key | None = None,
@@ -65,12 +66,17 @@ class BaseClient(ABC, Generic[F]):
         `from_ts` defaults to the consumer's acknowledged checkpoint, or else to now. A consumer
         that does not exist is created where the feed starts. `prefix` may be a list of up to 64,
         which are read as one feed.
+
+        `history` is that of the checkpoint that `from_ts` came from. With it, a cluster that does
+        not hold everything up to there raises HistoryDiverged. Without it, nothing can tell.
         """
         query = calls.keys(prefix, start, end, partition)
         query |= {"order": order, "before": str(before).lower(), "snapshot": str(snapshot).lower()}
         query |= {name: calls.timestamp(ts) for name, ts in (("from", from_ts), ("until", until)) if ts is not None}
         if snapshot_after is not None:
             query["snapshot_after_base64"] = calls.encode(snapshot_after)
+        if history is not None:
+            query["history"] = history
         if consumer is not None:
             query["consumer"] = consumer
         return self._feed(query)
@@ -91,6 +97,8 @@ class BaseFeed:
     """The feed has the changes above this."""
     checkpoint: int
     """The last checkpoint passed. Once a snapshot is complete, it is safe to resume from."""
+    history: str
+    """The history of `checkpoint`. Save the two together."""
     new_consumer: bool
     """The consumer had acknowledged nothing when the feed began. Perhaps its name is misspelt."""
 
@@ -112,6 +120,9 @@ class BaseFeed:
         if self._began:
             lineage = self._lineage
             self._query.pop("snapshot_after_base64", None)
+            self._query.pop("history", None)
+            if lineage.history:
+                self._query["history"] = lineage.history
             self._query |= {"from": str(lineage.resume), "order": self._order(), "snapshot": str(lineage.in_snapshot).lower()}
             if lineage.in_snapshot:
                 self._query["snapshot_after_base64"] = calls.encode(lineage.after)
@@ -125,8 +136,9 @@ class BaseFeed:
             return
         self._began = True
         self.start = self.checkpoint = int(headers["rangefeed-from"])
+        self.history = headers.get("rangefeed-history", "")
         after = base64.b64decode(str(self._query.get("snapshot_after_base64", "")))
-        self._lineage: Lineage = Lineage(self.start, self._key_order, self._query["snapshot"] == "true", after)
+        self._lineage: Lineage = Lineage(self.start, self.history, self._key_order, self._query["snapshot"] == "true", after)
         self.new_consumer = headers.get("rangefeed-new-consumer") == "true"
         if self.new_consumer:
             log.warning("consumer %r is new: it has acknowledged nothing yet, and starts from %d", self._query["consumer"], self.start)
@@ -196,8 +208,10 @@ class BaseFeed:
     def _pass(self, event: Event) -> None:
         """Notes that the caller has had everything before the event."""
         if isinstance(event, Checkpoint):
-            self.checkpoint = event.ts
+            self.checkpoint, self.history = event.ts, event.history
             self._unacknowledged += event.count
+        elif isinstance(event, Progress):
+            self.history = event.history or self.history
 
     def _ack_due(self) -> Call[Consumer] | None:
         """Returns the call that acknowledges the checkpoint, unless there is no hurry."""

@@ -23,6 +23,16 @@ class ResumeTooOld(Refused):
         self.horizon = horizon
 
 
+class HistoryDiverged(Refused):
+    """The cluster does not hold the position: it is another, or was restored to an earlier state.
+
+    What was built from the feed may have changes that the cluster has not. Build it afresh from a snapshot.
+    """
+
+    def __init__(self, message: str) -> None:
+        super().__init__("history_diverged", message)
+
+
 class BrokenFeed(Error):
     """What arrived breaks a promise. Nothing since the last checkpoint can be trusted."""
 
@@ -35,4 +45,6 @@ def refusal(error: dict[str, Any]) -> Refused:
     """Decodes the API's error object."""
     if error["code"] == "resume_too_old":
         return ResumeTooOld(error["message"], int(error["horizon"]))
+    if error["code"] == "history_diverged":
+        return HistoryDiverged(error["message"])
     return Refused(error["code"], error["message"])

@@ -2,7 +2,7 @@
 
 import base64
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
@@ -47,6 +47,8 @@ class Checkpoint:
     count: int
     """Like `digest`, of the changes since the previous checkpoint's timestamp."""
     digest: int
+    history: str = field(default="", compare=False)
+    """Ties `ts` to this cluster and to what it held. Save the two together, and resume with both."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,6 +77,7 @@ class Progress:
     after: bytes
     ranges_done: int
     ranges: int
+    history: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,11 +111,11 @@ def decode(line: dict[str, Any]) -> Event | None:
             before = _bytes(line, "before") if "before" in line or "before_base64" in line else None
             return Change(int(line["ts"]), _bytes(line, "key"), value, before)
         case "checkpoint":
-            return Checkpoint(int(line["ts"]), line["count"], int(line["digest"], 16))
+            return Checkpoint(int(line["ts"]), line["count"], int(line["digest"], 16), line.get("history", ""))
         case "row":
             return Row(_bytes(line, "key"), _bytes(line, "value"))
         case "progress":
-            return Progress(_bytes(line, "after"), line["ranges_done"], line["ranges"])
+            return Progress(_bytes(line, "after"), line["ranges_done"], line["ranges"], line.get("history", ""))
         case "heartbeat":
             held = line.get("held_by") or {}
             txn = int(held["txn"]) if "txn" in held else None

@@ -7,15 +7,17 @@ arrives, so they also vouch for the dropping of duplicates.
 import heapq
 
 from .errors import BrokenFeed
-from .events import Change, Checkpoint, Event, Row
+from .events import Change, Checkpoint, Event, Progress, Row
 
 _MASK = 2**64 - 1
 
 
 class Lineage:
-    def __init__(self, start: int, key_order: bool, snapshot: bool, after: bytes) -> None:
+    def __init__(self, start: int, history: str, key_order: bool, snapshot: bool, after: bytes) -> None:
         self.resume = start
         """The last checkpoint received."""
+        self.history = history
+        """That of `resume`."""
         self.in_snapshot = snapshot
         self.after = after
         """The last row handed out."""
@@ -43,6 +45,8 @@ class Lineage:
                 if not self.in_snapshot or event.key <= self.after:
                     raise BrokenFeed(f"row {event.key!r} is out of place")
                 self.after = event.key
+            case Progress():
+                self.history = event.history or self.history
         return event
 
     def _is_new(self, change: Change) -> bool:
@@ -67,7 +71,7 @@ class Lineage:
         ts = checkpoint.ts
         if ts != self.resume if self.in_snapshot else ts <= self.resume:
             raise BrokenFeed(f"checkpoint {ts} followed {self.resume}")
-        self.resume, self.in_snapshot = ts, False
+        self.resume, self.history, self.in_snapshot = ts, checkpoint.history, False
         _add(self._promised, checkpoint.count, checkpoint.digest)
         if self._repeating and ts < self._last[0]:
             # Another node may cut its checkpoints elsewhere. This one would follow
@@ -79,7 +83,7 @@ class Lineage:
             raise BrokenFeed(f"checkpoint {ts} has count and digest {self._promised}, but what arrived has {self._handed}")
         count, digest = self._handed
         self._handed, self._promised = [0, 0], [0, 0]
-        return Checkpoint(ts, count, digest)
+        return Checkpoint(ts, count, digest, checkpoint.history)
 
 
 def _add(total: list[int], count: int, digest: int) -> None:

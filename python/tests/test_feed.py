@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from urllib.parse import parse_qs, parse_qsl, urlsplit
 
-from rangefeed import BrokenFeed, Change, Checkpoint, Client, ResumeTooOld, Row, Sum, Unavailable, aio
+from rangefeed import BrokenFeed, Change, Checkpoint, Client, HistoryDiverged, ResumeTooOld, Row, Sum, Unavailable, aio
 
 logging.getLogger("rangefeed").disabled = True
 
@@ -31,7 +31,7 @@ def encode(event: Any) -> bytes:
         case Change(ts, key, bytes(value)):
             event = {"type": "change", "ts": str(ts), "op": "put", "key": key.decode(), "value": value.decode()}
         case Checkpoint(ts, count, digest):
-            event = {"type": "checkpoint", "ts": str(ts), "count": count, "digest": f"{digest:016x}"}
+            event = {"type": "checkpoint", "ts": str(ts), "count": count, "digest": f"{digest:016x}", "history": f"h{ts}"}
         case Row(key, value):
             event = {"type": "row", "key": key.decode(), "value": value.decode()}
     return json.dumps(event).encode() + b"\n"
@@ -63,6 +63,7 @@ class FeedTest(unittest.TestCase):
                     done.wait(events.pop(0))
                 self.send_response(200 if events else 503)
                 self.send_header("Rangefeed-From", queries[-1].get("from", "10"))
+                self.send_header("Rangefeed-History", queries[-1].get("history", "h10"))
                 self.end_headers()
                 for event in events:
                     if event is SILENCE:
@@ -116,6 +117,18 @@ class FeedTest(unittest.TestCase):
         feed = self.serve(stuck, [rows[2], checkpoint(10), END]).read(snapshot=True)
         self.assertEqual([event for event in feed if isinstance(event, Row)], rows)
         self.assertEqual([q.get("snapshot_after_base64") for q in self.queries], [None, "Yg=="])
+
+    def test_each_connection_resumes_with_the_history_of_its_position(self) -> None:
+        progress = {"type": "progress", "after": "a", "ranges_done": 1, "ranges": 2, "history": "rows"}
+        diverged = {"type": "error", "code": "history_diverged", "message": "restored"}
+        # The checkpoint at 12 follows a change above it, so it is resumed from but never handed out.
+        client = self.serve([Row(b"a", b"1")], [progress], [checkpoint(10), B], [checkpoint(12)], [B, checkpoint(13, B), diverged])
+        feed, passed = client.read(snapshot=True), []
+        with self.assertRaises(HistoryDiverged):
+            for _ in feed:
+                passed.append((feed.checkpoint, feed.history))
+        self.assertEqual([q.get("history") for q in self.queries], [None, "h10", "rows", "h10", "h12"])
+        self.assertEqual(passed, [(10, "h10"), (10, "rows"), (10, "h10"), (10, "h10"), (13, "h13")])
 
     def test_every_prefix_is_asked_for_again(self) -> None:
         client = self.serve([A], [A, END])
