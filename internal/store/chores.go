@@ -58,7 +58,8 @@ func (s *store) report() *replica.Stats {
 		s.wg.Go(func() {
 			defer s.node.Watch("its loop")()
 			get(s, func() time.Duration {
-				s.stats.Store(new(s.host.Stats()))
+				stats := s.host.Stats()
+				s.metrics.countRefusals(s.stats.Swap(&stats), &stats)
 				return s.loopDelay.end()
 			})
 		})

@@ -53,7 +53,7 @@ func (s *store) fenceForever() {
 			view, _ := s.link.View()
 			rate := float64(stats.Syncs-last.Syncs) / max(elapsed.Seconds(), 1)
 			// An old lock is passed only after two stores' fences, one after the other.
-			quiet = !s.asked.Swap(false) && stats.Asks == last.Asks && rate < busySyncsPerSecond
+			quiet = stats.Pushes == last.Pushes && stats.PushesAnswered == last.PushesAnswered && rate < busySyncsPerSecond
 			interval = fenceInterval(rate, quiet, len(stats.Peers), len(view.StoreAddresses()))
 			last, pacedAt = stats.Counts, began
 		}

@@ -4,41 +4,25 @@ import (
 	"sync"
 
 	"github.com/rangefeed/rangefeed/internal/store/replica"
-	"github.com/rangefeed/rangefeed/internal/store/tikv"
 )
 
-const (
-	// turnWeight is how much of each kind of request one turn takes on.
-	turnWeight = 256
-	// behindWeight is how much it begins while it is behind with its peers' frames.
-	behindWeight = 16
-)
-
-// An intake holds clients' requests until the loop has room. Each connection
-// bounds what it has here.
-//
-// Under overload, requests that release locks pass those that take them. Locks
-// then stay short-lived, and the checkpoint keeps moving while new work waits.
+// An intake carries clients' requests to the loop, where admission decides what becomes of
+// them. Adding never blocks, and each connection bounds what it has in the store.
 type intake struct {
 	bell chan struct{}
 
-	mu                sync.Mutex
-	ending, beginning []tikv.Request
+	mu              sync.Mutex
+	requests, spare []*replica.Request
 }
 
-func (in *intake) add(requests []tikv.Request) {
+func (in *intake) add(requests []*replica.Request) {
 	in.mu.Lock()
-	for _, req := range requests {
-		if req.Begins {
-			in.beginning = append(in.beginning, req)
-		} else {
-			in.ending = append(in.ending, req)
-		}
-	}
+	in.requests = append(in.requests, requests...)
 	in.mu.Unlock()
 	in.ring()
 }
 
+// ring makes the loop take another turn.
 func (in *intake) ring() {
 	select {
 	case in.bell <- struct{}{}:
@@ -46,32 +30,15 @@ func (in *intake) ring() {
 	}
 }
 
-// admit submits one turn's worth.
-func (in *intake) admit(behind bool, submit func(*replica.Request)) {
+// drain may be called only by the loop.
+func (in *intake) drain(submit func(*replica.Request)) {
 	in.mu.Lock()
-	ending, room := take(&in.ending, turnWeight), turnWeight
-	if behind || len(in.ending) > 0 {
-		room = behindWeight
-	}
-	beginning := take(&in.beginning, room)
-	if len(in.ending)+len(in.beginning) > 0 {
-		in.ring()
-	}
+	taken := in.requests
+	in.requests = in.spare
 	in.mu.Unlock()
-	for _, taken := range [][]tikv.Request{ending, beginning} {
-		for _, req := range taken {
-			submit(req.Request)
-		}
-		clear(taken)
+	for _, req := range taken {
+		submit(req)
 	}
-}
-
-func take(queue *[]tikv.Request, weight int) []tikv.Request {
-	n := 0
-	for ; n < len(*queue) && weight > 0; n++ {
-		weight -= (*queue)[n].Weight
-	}
-	taken := (*queue)[:n:n]
-	*queue = (*queue)[n:]
-	return taken
+	clear(taken)
+	in.spare = taken[:0]
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/scan"
-	"github.com/rangefeed/rangefeed/internal/store/tikv"
 	"github.com/rangefeed/rangefeed/internal/store/transport"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
@@ -40,7 +39,6 @@ type store struct {
 	transport       *transport.Transport
 	publisher       *publisher.Server
 	history         *history.Server
-	asker           *asker
 
 	pacer     pacer
 	intake    intake
@@ -58,13 +56,12 @@ type store struct {
 	stats                atomic.Pointer[replica.Stats]
 	syncDelay, loopDelay delay
 	stopping             atomic.Bool
-	asked                atomic.Bool // About a lock, since fences were last paced.
 	reportWatermarkAt    time.Time
 }
 
 func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse, fence timestamp.TS) (s *store, err error) {
 	s = &store{
-		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk, asker: newAsker(), pacer: newPacer(), intake: intake{bell: make(chan struct{}, 1)},
+		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk, pacer: newPacer(), intake: intake{bell: make(chan struct{}, 1)},
 		inbox: make(chan func(), maxWaitingInputs), syncs: make(chan func(), 1), loopEnded: make(chan struct{}),
 		snapshotSlots: make(chan struct{}, maxSnapshotsSent), snapshotPace: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes),
 	}
@@ -108,7 +105,7 @@ func (s *store) run(ctx context.Context) error {
 	defer s.node.SetReady(false)
 	s.node.Log.Info("serving", "store", s.id, "replicas", s.stats.Load().Replicas)
 
-	for _, task := range []func(){s.tickForever, s.syncForever, s.fenceForever, s.askForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl} {
+	for _, task := range []func(){s.tickForever, s.syncForever, s.fenceForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl} {
 		s.wg.Go(task)
 	}
 	s.wg.Go(s.deleteRetiredOnceRepaired)
@@ -151,8 +148,10 @@ func (s *store) loop() {
 		if s.ctx.Err() != nil {
 			return // A store that has just learnt that it is behind must say nothing more.
 		}
-		s.intake.admit(len(s.inbox) > maxWaitingInputs/4, s.host.Submit)
-		s.host.Flush()
+		s.intake.drain(s.host.Submit)
+		if more := s.host.Flush(); more {
+			s.intake.ring()
+		}
 		s.publisher.Flush()
 		s.pacer.rest()
 	}
@@ -246,4 +245,4 @@ func (s *store) ID() uint64 { return s.id }
 func (s *store) Stopped() <-chan struct{} { return s.ctx.Done() }
 
 // Submit implements tikv.Store.
-func (s *store) Submit(requests []tikv.Request) { s.intake.add(requests) }
+func (s *store) Submit(requests []*replica.Request) { s.intake.add(requests) }

@@ -72,8 +72,18 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	counter("merges_aborted", "Merges called off.", func(s stats) uint64 { return s.MergesAborted })
 	counter("snapshots_installed", "Snapshots received and installed.", func(s stats) uint64 { return s.SnapshotsInstalled })
 	counter("replicas_destroyed", "Replicas removed from this store.", func(s stats) uint64 { return s.Destroyed })
-	counter("lock_asks", "Questions put to the primaries of old locks.", func(s stats) uint64 { return s.Asks })
-	counter("commits_turned_back", "Commits whose clients were sent for a later timestamp.", func(s stats) uint64 { return s.TurnedBack })
+	gauge("lock_bytes", "Memory in locks.", func(s stats) uint64 { return uint64(s.LockBytes) })
+	gauge("old_transactions", "Transactions that are being pushed, once for each range that they have locks in.", func(s stats) uint64 { return uint64(s.OldTransactions) })
+	gauge("queued_requests", "Requests that wait for admission.", func(s stats) uint64 { return uint64(s.Queued) })
+	gauge("hot_key_conflicts", "Prewrites that lost on the hottest key in the last second.", func(s stats) uint64 { return uint64(s.HotKey.PerSecond) })
+	counter("pushes", "Pushes sent to the primaries of old locks.", func(s stats) uint64 { return s.Pushes })
+	counter("commit_ts_expired", "Commits whose clients were sent for a later timestamp.", func(s stats) uint64 { return s.CommitsExpired })
 	counter("garbage_bytes", "Bytes of old versions collected.", func(s stats) uint64 { return s.GarbageBytes })
 	return m
+}
+
+// countRefusals adds admission's refusals to those of the port.
+func (m *metrics) countRefusals(before, now *replica.Stats) {
+	m.refusals.WithLabelValues("queue_full").Add(float64(now.RefusedQueued - before.RefusedQueued))
+	m.refusals.WithLabelValues("too_many_locks").Add(float64(now.RefusedLocks - before.RefusedLocks))
 }

@@ -52,12 +52,12 @@ func (p peerService) Snapshot(stream pb.Peer_SnapshotServer) error {
 		if err := onLoop(func() error { return s.host.CheckSnapshot(first.Header) }); err != nil {
 			return nil, err
 		}
-		stage := s.disk.NewStage(replica.SnapshotBounds(first.Header)...)
-		defer stage.Discard()
-		if err := transport.ReceiveSnapshot(first, stream, stage); err != nil {
+		incoming := replica.NewIncoming(s.disk, first.Header)
+		defer incoming.Discard()
+		if err := transport.ReceiveSnapshot(first, stream, incoming); err != nil {
 			return nil, err
 		}
-		return &pb.PeerDone{}, onLoop(func() error { return s.host.InstallSnapshot(first.Header, stage) })
+		return &pb.PeerDone{}, onLoop(func() error { return s.host.InstallSnapshot(incoming) })
 	})
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (p peerService) Witness(ctx context.Context, peer *pb.PeerProcess) (*pb.Wit
 }
 
 func (p peerService) Push(ctx context.Context, req *pb.PushRequest) (*pb.PushResponse, error) {
-	return serve(ctx, p.process, func(ctx context.Context, s *store) (*pb.PushResponse, error) { return s.push(ctx, req) })
+	return serve(ctx, p.process, func(ctx context.Context, s *store) (*pb.PushResponse, error) { return s.answerPushes(ctx, req) })
 }
 
 type placementService struct {

@@ -389,9 +389,10 @@ func (x *SnapshotChunk) GetLast() bool {
 	return false
 }
 
+// A PushRequest asks the leader of some primaries about their transactions.
 type PushRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Asks          []*PushRequest_Ask     `protobuf:"bytes,1,rep,name=asks,proto3" json:"asks,omitempty"`
+	Pushes        []*PushRequest_Push    `protobuf:"bytes,2,rep,name=pushes,proto3" json:"pushes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,16 +427,16 @@ func (*PushRequest) Descriptor() ([]byte, []int) {
 	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *PushRequest) GetAsks() []*PushRequest_Ask {
+func (x *PushRequest) GetPushes() []*PushRequest_Push {
 	if x != nil {
-		return x.Asks
+		return x.Pushes
 	}
 	return nil
 }
 
 type PushResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answers       []*PushResponse_Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	Statuses      []*PushResponse_Status `protobuf:"bytes,2,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,9 +471,9 @@ func (*PushResponse) Descriptor() ([]byte, []int) {
 	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *PushResponse) GetAnswers() []*PushResponse_Answer {
+func (x *PushResponse) GetStatuses() []*PushResponse_Status {
 	if x != nil {
-		return x.Answers
+		return x.Statuses
 	}
 	return nil
 }
@@ -960,30 +961,30 @@ func (x *RangeCommand) GetOther() *Range {
 	return nil
 }
 
-type PushRequest_Ask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	Primary       []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
-	Fence         uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
-	Abandoned     bool                   `protobuf:"varint,4,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+type PushRequest_Push struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Start   uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	// The sender's locks are past their time to live.
+	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PushRequest_Ask) Reset() {
-	*x = PushRequest_Ask{}
+func (x *PushRequest_Push) Reset() {
+	*x = PushRequest_Push{}
 	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PushRequest_Ask) String() string {
+func (x *PushRequest_Push) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PushRequest_Ask) ProtoMessage() {}
+func (*PushRequest_Push) ProtoMessage() {}
 
-func (x *PushRequest_Ask) ProtoReflect() protoreflect.Message {
+func (x *PushRequest_Push) ProtoReflect() protoreflect.Message {
 	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -995,63 +996,57 @@ func (x *PushRequest_Ask) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PushRequest_Ask.ProtoReflect.Descriptor instead.
-func (*PushRequest_Ask) Descriptor() ([]byte, []int) {
+// Deprecated: Use PushRequest_Push.ProtoReflect.Descriptor instead.
+func (*PushRequest_Push) Descriptor() ([]byte, []int) {
 	return file_replica_proto_rawDescGZIP(), []int{5, 0}
 }
 
-func (x *PushRequest_Ask) GetStart() uint64 {
+func (x *PushRequest_Push) GetStart() uint64 {
 	if x != nil {
 		return x.Start
 	}
 	return 0
 }
 
-func (x *PushRequest_Ask) GetPrimary() []byte {
+func (x *PushRequest_Push) GetPrimary() []byte {
 	if x != nil {
 		return x.Primary
 	}
 	return nil
 }
 
-func (x *PushRequest_Ask) GetFence() uint64 {
-	if x != nil {
-		return x.Fence
-	}
-	return 0
-}
-
-func (x *PushRequest_Ask) GetAbandoned() bool {
+func (x *PushRequest_Push) GetAbandoned() bool {
 	if x != nil {
 		return x.Abandoned
 	}
 	return false
 }
 
-type PushResponse_Answer struct {
+type PushResponse_Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The store does not lead the primary's range, and says nothing.
-	Misdirected   bool   `protobuf:"varint,1,opt,name=misdirected,proto3" json:"misdirected,omitempty"`
-	MinCommit     uint64 `protobuf:"varint,2,opt,name=min_commit,json=minCommit,proto3" json:"min_commit,omitempty"`
-	Final         bool   `protobuf:"varint,3,opt,name=final,proto3" json:"final,omitempty"`
+	// Zero if the store does not lead the primary's range, and says nothing.
+	MinCommit uint64 `protobuf:"varint,1,opt,name=min_commit,json=minCommit,proto3" json:"min_commit,omitempty"`
+	// The transaction has committed at commit, or rolled back if that is zero.
+	Decided       bool   `protobuf:"varint,2,opt,name=decided,proto3" json:"decided,omitempty"`
+	Commit        uint64 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PushResponse_Answer) Reset() {
-	*x = PushResponse_Answer{}
+func (x *PushResponse_Status) Reset() {
+	*x = PushResponse_Status{}
 	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PushResponse_Answer) String() string {
+func (x *PushResponse_Status) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PushResponse_Answer) ProtoMessage() {}
+func (*PushResponse_Status) ProtoMessage() {}
 
-func (x *PushResponse_Answer) ProtoReflect() protoreflect.Message {
+func (x *PushResponse_Status) ProtoReflect() protoreflect.Message {
 	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1063,30 +1058,30 @@ func (x *PushResponse_Answer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PushResponse_Answer.ProtoReflect.Descriptor instead.
-func (*PushResponse_Answer) Descriptor() ([]byte, []int) {
+// Deprecated: Use PushResponse_Status.ProtoReflect.Descriptor instead.
+func (*PushResponse_Status) Descriptor() ([]byte, []int) {
 	return file_replica_proto_rawDescGZIP(), []int{6, 0}
 }
 
-func (x *PushResponse_Answer) GetMisdirected() bool {
-	if x != nil {
-		return x.Misdirected
-	}
-	return false
-}
-
-func (x *PushResponse_Answer) GetMinCommit() uint64 {
+func (x *PushResponse_Status) GetMinCommit() uint64 {
 	if x != nil {
 		return x.MinCommit
 	}
 	return 0
 }
 
-func (x *PushResponse_Answer) GetFinal() bool {
+func (x *PushResponse_Status) GetDecided() bool {
 	if x != nil {
-		return x.Final
+		return x.Decided
 	}
 	return false
+}
+
+func (x *PushResponse_Status) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
 }
 
 var File_replica_proto protoreflect.FileDescriptor
@@ -1113,21 +1108,20 @@ const file_replica_proto_rawDesc = "" +
 	"\rSnapshotChunk\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.rangefeed.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xab\x01\n" +
-	"\vPushRequest\x121\n" +
-	"\x04asks\x18\x01 \x03(\v2\x1d.rangefeed.v1.PushRequest.AskR\x04asks\x1ai\n" +
-	"\x03Ask\x12\x14\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xa1\x01\n" +
+	"\vPushRequest\x126\n" +
+	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x1aT\n" +
+	"\x04Push\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x18\n" +
-	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x1c\n" +
-	"\tabandoned\x18\x04 \x01(\bR\tabandoned\"\xac\x01\n" +
-	"\fPushResponse\x12;\n" +
-	"\aanswers\x18\x01 \x03(\v2!.rangefeed.v1.PushResponse.AnswerR\aanswers\x1a_\n" +
-	"\x06Answer\x12 \n" +
-	"\vmisdirected\x18\x01 \x01(\bR\vmisdirected\x12\x1d\n" +
+	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1c\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandonedJ\x04\b\x01\x10\x02\"\xae\x01\n" +
+	"\fPushResponse\x12=\n" +
+	"\bstatuses\x18\x02 \x03(\v2!.rangefeed.v1.PushResponse.StatusR\bstatuses\x1aY\n" +
+	"\x06Status\x12\x1d\n" +
 	"\n" +
-	"min_commit\x18\x02 \x01(\x04R\tminCommit\x12\x14\n" +
-	"\x05final\x18\x03 \x01(\bR\x05final\"\x8e\x02\n" +
+	"min_commit\x18\x01 \x01(\x04R\tminCommit\x12\x18\n" +
+	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\x04R\x06commitJ\x04\b\x01\x10\x02\"\x8e\x02\n" +
 	"\n" +
 	"RangeImage\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05range\x12\x14\n" +
@@ -1212,8 +1206,8 @@ var file_replica_proto_goTypes = []any{
 	(*StoreRecord)(nil),         // 12: rangefeed.v1.StoreRecord
 	(*StoreIdentity)(nil),       // 13: rangefeed.v1.StoreIdentity
 	(*RangeCommand)(nil),        // 14: rangefeed.v1.RangeCommand
-	(*PushRequest_Ask)(nil),     // 15: rangefeed.v1.PushRequest.Ask
-	(*PushResponse_Answer)(nil), // 16: rangefeed.v1.PushResponse.Answer
+	(*PushRequest_Push)(nil),    // 15: rangefeed.v1.PushRequest.Push
+	(*PushResponse_Status)(nil), // 16: rangefeed.v1.PushResponse.Status
 	(*Range)(nil),               // 17: rangefeed.v1.Range
 	(*Split)(nil),               // 18: rangefeed.v1.Split
 }
@@ -1221,8 +1215,8 @@ var file_replica_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.SnapshotHeader.sender:type_name -> rangefeed.v1.PeerProcess
 	8,  // 1: rangefeed.v1.SnapshotHeader.image:type_name -> rangefeed.v1.RangeImage
 	4,  // 2: rangefeed.v1.SnapshotChunk.header:type_name -> rangefeed.v1.SnapshotHeader
-	15, // 3: rangefeed.v1.PushRequest.asks:type_name -> rangefeed.v1.PushRequest.Ask
-	16, // 4: rangefeed.v1.PushResponse.answers:type_name -> rangefeed.v1.PushResponse.Answer
+	15, // 3: rangefeed.v1.PushRequest.pushes:type_name -> rangefeed.v1.PushRequest.Push
+	16, // 4: rangefeed.v1.PushResponse.statuses:type_name -> rangefeed.v1.PushResponse.Status
 	17, // 5: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
 	10, // 6: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
 	9,  // 7: rangefeed.v1.RangeImage.splits:type_name -> rangefeed.v1.EntryID

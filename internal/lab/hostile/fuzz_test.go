@@ -72,7 +72,7 @@ func requests() map[string]proto.Message {
 			Capture:  &pb.CaptureState{Info: &pb.CaptureInfo{Address: "127.0.0.1:1", Shards: 2}, HeldBy: &pb.Laggard{}},
 		},
 		"ControlPeer/Place":  &pb.PlaceRequest{Verb: pb.PlaceRequest_VERB_TRANSFER},
-		"Peer/Push":          &pb.PushRequest{Asks: []*pb.PushRequest_Ask{{Start: past, Primary: k, Fence: past, Abandoned: true}, {}}},
+		"Peer/Push":          &pb.PushRequest{Pushes: []*pb.PushRequest_Push{{Start: past, Primary: k, Abandoned: true}, {}}},
 		"Peer/Snapshot":      &pb.SnapshotChunk{Header: &pb.SnapshotHeader{Image: &pb.RangeImage{Range: middle, Index: 9}}},
 		"Placement/SplitKey": &pb.SplitKeyRequest{RangeId: 2},
 	}

@@ -23,9 +23,10 @@ import (
 
 // Books are what the audit has recorded.
 type books struct {
-	ledgers []ledger                      // By key.
-	locked  [][][]byte                    // The keys of each transaction of the history.
-	bounds  map[timestamp.TS]timestamp.TS // By start: the most that any store said of its commit.
+	ledgers     []ledger                       // By key.
+	locked      [][][]byte                     // The keys of each transaction of the history.
+	bounds      map[timestamp.TS]timestamp.TS  // By start: the most that any store said of its commit.
+	committedAt map[history.Write]timestamp.TS // Of the liar's writes, which are all different.
 }
 
 // A ledger is what all stores have committed and promised of one key.
@@ -66,9 +67,15 @@ func (p *process) lead(r *pb.Range) {
 }
 
 func (p *process) saw(c change.Change) bool {
-	i := slices.IndexFunc(p.w.keys, func(key []byte) bool { return string(key) == string(c.Key) })
+	i := slices.IndexFunc(p.w.allKeys, func(key []byte) bool { return string(key) == string(c.Key) })
 	if l := &p.w.ledgers[i]; !slices.Contains(l.versions, c.TS) {
 		l.versions = append(l.versions, c.TS)
+		if c.TS.Sub(p.w.control.timestamp()) > time.Second {
+			object("a commit is false: %q has a version at %d, far ahead of the oracle", c.Key, c.TS)
+		}
+		if i >= len(p.w.keys) {
+			p.w.committedAt[history.Write{Key: history.Key(c.Key), Value: history.ValueOf(c.Value)}] = c.TS
+		}
 		for _, made := range l.promises {
 			made.check(c.Key, c.TS)
 		}
@@ -90,7 +97,7 @@ func (p *process) audit(w *pb.Watermark) {
 		view, horizon := p.host.View()
 		must(mvcc.Changes(view, span.Span{}, horizon, timestamp.Max, p.saw))
 		view.Close()
-		for i := range p.w.keys {
+		for i := range p.w.allKeys {
 			p.seenThrough(i, horizon)
 		}
 	}
@@ -99,7 +106,7 @@ func (p *process) audit(w *pb.Watermark) {
 		if i := slices.IndexFunc(w.Laggards, func(l *pb.Laggard) bool { return l.RangeId == id }); i >= 0 {
 			resolved = timestamp.TS(w.Laggards[i].Resolved)
 		}
-		for i, key := range p.w.keys {
+		for i, key := range p.w.allKeys {
 			if made := p.latest[i]; sp.Contains(key) && resolved > made.through {
 				made.through, made.at = resolved, p.w.now
 				for _, version := range p.w.ledgers[i].versions {
@@ -116,6 +123,10 @@ func (w *world) settle() {
 	for i := range w.history.Txns {
 		t := &w.history.Txns[i]
 		if t.Outcome != history.Unknown {
+			continue
+		}
+		if len(t.Strays) > 0 {
+			w.settleLie(t)
 			continue
 		}
 		t.Settled = history.Aborted
@@ -136,7 +147,7 @@ func (w *world) auditCommits() {
 		if w.bounds[start] > commit {
 			object("an answer is false: %d could commit only from %d, and did at %d", start, w.bounds[start], commit)
 		}
-		for k, key := range w.keys {
+		for k, key := range w.allKeys {
 			if has(w.locked[i], key) && slices.ContainsFunc(w.ledgers[k].versions, func(v timestamp.TS) bool { return start < v && v < commit }) {
 				object("a lock is false: %q was written between the start at %d and the commit at %d", key, start, commit)
 			}

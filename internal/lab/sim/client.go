@@ -29,13 +29,20 @@ func (w *world) stir() {
 	}
 	w.spawn(w.runLoyalReader)
 	w.clients += n + 1
+	if len(w.liarKeys) > 0 {
+		w.clients++
+		w.spawn(w.runLiar)
+	}
 }
 
 func (w *world) runClient(a *actor) {
 	for ; w.stirring; a.sleep(w.upTo(20 * ms)) {
-		if w.oneIn(4) {
+		switch {
+		case w.oneIn(4):
 			a.read(pick(w, w.keys...))
-		} else {
+		case w.calm:
+			a.transact("plain")
+		default:
 			a.transact(pick(w, kinds...))
 		}
 	}
@@ -140,7 +147,7 @@ func (a *actor) read(key []byte) (ok bool) {
 	if !a.healed && a.oneIn(3) {
 		ts = uint64(timestamp.TS(ts).Add(-a.upTo(2 * time.Second)))
 	}
-	if !a.loyal && a.oneIn(8) {
+	if !a.loyal && len(a.liarKeys) == 0 && a.oneIn(8) { // A liar's own keys do not read repeatably while it is at work.
 		key = nil
 	}
 	for from, tries := key, 0; ; {

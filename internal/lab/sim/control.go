@@ -118,7 +118,7 @@ func (w *world) reshapeForever(a *actor) {
 		i := w.rand.IntN(len(all))
 		state := all[i]
 		req := w.repair(state)
-		if w.stirring && (req == nil || w.oneIn(5)) {
+		if w.stirring && !w.calm && (req == nil || w.oneIn(5)) {
 			req = w.anyStep(all, i)
 		}
 		if req != nil {

@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -12,6 +12,8 @@ import (
 )
 
 // This file is how a host reaches its peers and its disk.
+
+const pushTimeout = time.Second
 
 // running returns the process of a store, or nil.
 func (w *world) running(store uint64) *process {
@@ -77,31 +79,39 @@ func (p *process) Sync(wait func()) {
 
 func (p *process) Read(read func()) { p.after(p.w.latency(), read) }
 
-// Ask keeps to a store for as long as it answers, so a deposed leader gets its chance to lie.
-func (p *process) Ask(asks []txn.Ask) {
-	for _, ask := range asks {
-		key := string(ask.Primary)
-		leader := cmp.Or(p.routes[key], p.w.control.locate(ask.Primary).Leader)
-		delete(p.routes, key)
-		p.push(leader, ask, func() { p.routes[key] = leader })
-		if !p.w.healed && p.w.oneIn(8) {
-			p.push(pick(p.w, p.w.machines...).id, ask, func() {})
+// Push sometimes goes astray, as with a stale route, so a deposed leader gets its chance to lie.
+func (p *process) Push(call *push.Call) {
+	returned := false
+	end := func(answers []txn.Status) {
+		if !returned {
+			returned = true
+			p.host.Pushed(call, answers)
 		}
+	}
+	p.after(pushTimeout, func() { end(nil) })
+	stores := []uint64{call.Store}
+	if !p.w.healed && p.w.oneIn(8) {
+		stores = append(stores, pick(p.w, p.w.machines...).id)
+	}
+	for _, store := range stores {
+		p.call(store, func(to *process) {
+			to.host.Push(call.Pushes, func(answers []txn.Status) {
+				for i, a := range answers {
+					start := call.Pushes[i].Start
+					p.w.bounds[start] = max(p.w.bounds[start], a.MinCommit)
+				}
+				to.call(p.store, func(*process) { p.do(func() { end(answers) }) })
+			})
+		})
 	}
 }
 
-func (p *process) push(store uint64, ask txn.Ask, answered func()) {
-	p.call(store, func(to *process) {
-		to.host.Submit(replica.Push(ask, func(status txn.Status, err error) {
-			p.w.bounds[ask.Start] = max(p.w.bounds[ask.Start], status.MinCommit)
-			to.call(p.store, func(*process) {
-				if err == nil {
-					answered()
-				}
-				p.do(func() { p.host.Answer(ask, status) })
-			})
-		}))
-	})
+func (p *process) Locate(keys [][]byte) {
+	var found []*pb.RangeState
+	for _, key := range keys {
+		found = append(found, p.w.control.locate(key))
+	}
+	p.after(2*p.w.latency(), func() { p.host.Located(found) })
 }
 
 func (p *process) SendSnapshot(t replica.Transfer) {
@@ -115,7 +125,7 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 		if snapshot == nil {
 			return
 		}
-		stage := p.disk.NewStage(replica.SnapshotBounds(snapshot.Header)...)
+		stage := replica.NewIncoming(p.disk, snapshot.Header)
 		must(snapshot.Read(stage.Set))
 		// It has a connection of its own, so frames may pass it.
 		if to := p.w.running(pb.StoreOf(t.To)); to != nil && !p.w.loses(p.index, to.index) {
@@ -124,7 +134,7 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 				to.after(checked, func() { _ = to.host.CheckSnapshot(snapshot.Header) }) // Installing checks again.
 			}
 			to.after(checked+transit, func() {
-				err := to.host.InstallSnapshot(snapshot.Header, stage)
+				err := to.host.InstallSnapshot(stage)
 				p.w.log("store %d gets %v at %d: %v", to.store, snapshot.Header.Image.Range, snapshot.Header.Image.Index, err)
 				if installed = err == nil; !installed {
 					p.w.count("snapshots refused", 1)

@@ -36,7 +36,7 @@ type process struct {
 	backlog  []func()
 	flushDue bool
 	began    time.Duration
-	routes   map[string]uint64 // Who last answered for each primary.
+	fencing  bool // It is waiting for the oracle.
 
 	beforeSync, afterCommit func() // A plot's cues, or nil.
 }
@@ -64,8 +64,8 @@ func (m *machine) start() {
 			return
 		}
 	}
-	p := &process{machine: m, store: m.id, began: w.now, routes: map[string]uint64{}}
-	p.account = account{led: map[uint64]span.Span{}, terms: map[uint64]uint64{}, latest: make([]*promise, len(w.keys))}
+	p := &process{machine: m, store: m.id, began: w.now}
+	p.account = account{led: map[uint64]span.Span{}, terms: map[uint64]uint64{}, latest: make([]*promise, len(w.allKeys))}
 	p.Core = publisher.NewCore(source{p}, w.publisherLimits)
 	p.host, err = replica.Open(replica.Config{Store: m.id, Incarnation: self.Incarnation, Fence: w.control.timestamp(), Engine: m.disk, Env: p, Observer: p, Limits: w.hostLimits})
 	must(err)
@@ -77,9 +77,13 @@ func (m *machine) start() {
 		lastTick = w.now
 	})
 	p.every(fenceInterval, func() {
-		if !w.control.down && m.blind == 0 {
+		if !w.control.down && m.blind == 0 && !p.fencing {
 			fence := w.control.timestamp()
-			p.after(w.latency(), func() { p.host.Fence(fence) })
+			p.fencing = true
+			p.after(w.latency(), func() {
+				p.fencing = false
+				p.host.Fence(fence)
+			})
 		}
 	})
 	p.every(500*ms, p.chores)
@@ -125,7 +129,8 @@ func (m *machine) tally() {
 	host, feed := m.process.host.Stats(), m.process.Counts()
 	for what, n := range map[string]uint64{
 		"campaigns": host.Campaigns, "splits": host.Splits, "merges": host.Merges, "merges aborted": host.MergesAborted,
-		"snapshots": host.SnapshotsInstalled, "replicas destroyed": host.Destroyed, "asks": host.Asks, "garbage bytes": host.GarbageBytes,
+		"snapshots": host.SnapshotsInstalled, "replicas destroyed": host.Destroyed, "pushes": host.Pushes, "requests shed": host.RefusedQueued, "prewrites refused for their locks": host.RefusedLocks,
+		"garbage bytes":  host.GarbageBytes,
 		"catch-up scans": feed.Scans, "catch-up slices": feed.Slices, "subscriptions dropped": feed.Drops,
 	} {
 		m.w.count(what, int(n))
@@ -156,7 +161,9 @@ func (p *process) flush() {
 	if p.flushDue = false; p.machine.process != p || p.paused {
 		return
 	}
-	p.host.Flush()
+	if more := p.host.Flush(); more {
+		p.planFlush()
+	}
 	for _, s := range p.streams {
 		s.pump()
 	}

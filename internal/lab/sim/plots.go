@@ -94,7 +94,7 @@ func (w *world) depose(m *machine) (undo func()) {
 	}
 }
 
-// raiseTheDead has stores ask a deposed leader about primaries that its successor has locked.
+// raiseTheDead has stores push a deposed leader for primaries that its successor has locked.
 func (a *actor) raiseTheDead() {
 	c := a.cast()
 	if c == nil {
@@ -105,7 +105,7 @@ func (a *actor) raiseTheDead() {
 	a.sleep(time.Second)
 	for _, m := range a.machines {
 		if p := m.process; p != nil {
-			p.routes[string(c.key)] = c.leader.id // As if it had asked there before.
+			p.host.Located([]*pb.RangeState{{Range: c.r, Leader: c.leader.id}}) // As if it had pushed there before.
 		}
 	}
 	a.begin(pick(a.world, "vanishes after primary", "stale commit"), c.key).run()
@@ -164,7 +164,7 @@ func (a *actor) crownTooLate(c *cast) {
 		a.after(1700*ms, func() { heir.drift, in.slow, out.stalls = 0, 0, out.stalls-1 })
 	}
 	if a.sleep(800 * ms); heir.process != nil {
-		heir.process.routes[string(c.key)] = heir.id
+		heir.process.host.Located([]*pb.RangeState{{Range: c.r, Leader: heir.id}})
 	}
 }
 

@@ -7,7 +7,8 @@
 // moment, and must recover again. The history is judged by the same checker as a
 // run of real processes.
 //
-// Real: replica, txn, mvcc, support, resolver, publisher, subscriber, frontier,
+// Real: replica, txn, mvcc, support, resolver, push, admission, latch, publisher,
+// subscriber, frontier,
 // horizon, pending and the log's framer. Modelled: control, the clients, and the shells.
 package sim
 
@@ -16,10 +17,12 @@ import (
 	"iter"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/check"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -59,6 +62,8 @@ type world struct {
 	net             network
 	history         history.History
 	keys            [][]byte
+	liarKeys        [][]byte // Empty in a run without a liar.
+	allKeys         [][]byte
 	ambushOdds      int          // 0 for none.
 	encore          func(*actor) // Or nil.
 	books
@@ -70,8 +75,10 @@ type world struct {
 
 	// healed ends the storm. Clients and random steps go on while stirring, as in an encore.
 	healed, stirring, lastAct, finished bool
-	clients                             int // How many are still running.
-	stops                               []func()
+	// calm leaves out the random steps and all but plain writers, though the world is stirring.
+	calm    bool
+	clients int // How many are still running.
+	stops   []func()
 }
 
 // Run simulates one seed. logf, unless nil, is told the story.
@@ -117,7 +124,11 @@ func (w *world) build() {
 	w.hostLimits = replica.Limits{
 		LogBytes: pick(w, 2000, 20_000, 1<<20), JournalBytes: pick(w, 200, 2000, 1<<20), AppendBytes: pick[uint64](w, 1, 500, 1<<20),
 		UncommittedBytes: pick[uint64](w, 300, 1<<20), WaitingRequests: pick(w, 3, 1000), SweepVersions: pick(w, 2, 100),
-		BulkBytes: pick(w, 50, 1<<20), BytesPerTick: 2000, CatchUpBytes: pick(w, 1, 1<<20), PromptRanges: pick(w, 0, 0, 16),
+		CatchUpBytes: pick(w, 1, 1<<20), PromptRanges: pick(w, 0, 0, 16), UnsavedLocks: pick(w, 2, 1000, 1000, 1000),
+		Admission: admission.Limits{
+			TurnWork: pick[admission.Work](w, 10, 4000, 4000), Beginnings: pick(w, 2, 1000, 1000, 1000), MaxWait: 500 * ms,
+			BulkBytes: pick(w, 50, 1<<20), BytesPerTick: 2000, LockBytes: pick(w, 8<<10, 1<<30, 1<<30, 1<<30), OldTransactions: 1000,
+		},
 	}
 	w.publisherLimits = publisher.Limits{
 		BufferBytes: pick(w, 200, 2000, 0), FrameBytes: pick(w, 1, 100, 0), StepBytes: pick(w, 100, 1000, 0), Slice: pick(w, 100*ms, 0),
@@ -126,11 +137,17 @@ func (w *world) build() {
 	for i := range pick(w, 4, 12, 30) {
 		w.keys = append(w.keys, fmt.Appendf(nil, "k%02d", i))
 	}
-	w.books = books{ledgers: make([]ledger, len(w.keys)), bounds: map[timestamp.TS]timestamp.TS{}}
+	if w.oneIn(3) {
+		w.liarKeys = [][]byte{{0, '~'}, []byte("k01~"), []byte("k03~"), {0xff, '~'}}
+	}
+	w.allKeys = slices.Concat(w.keys, w.liarKeys)
+	w.books = books{ledgers: make([]ledger, len(w.allKeys)), bounds: map[timestamp.TS]timestamp.TS{}, committedAt: map[history.Write]timestamp.TS{}}
 	w.ambushOdds = pick(w, 0, 0, 25, 100)
 	if w.oneIn(4) {
 		w.encore = pick(w, (*actor).loseALeadersLastSync, (*actor).loseAFollowersLastSyncs, (*actor).sleepThroughASplit)
 		w.hostLimits.LogBytes = pick(w, 300, w.hostLimits.LogBytes)
+	} else if w.oneIn(8) {
+		w.encore = (*actor).besiege
 	}
 	w.weather = weather{
 		turn: pick(w, 0, 0, 0, 0, 15*ms), snapshot: pick(w, 0, 0, 0, 1500*ms), strayOdds: pick(w, 0, 0, 30, 300),
@@ -157,6 +174,14 @@ func (w *world) build() {
 	}
 	if !w.oneIn(3) {
 		w.spawn(w.plotForever)
+	}
+	if w.oneIn(16) {
+		w.clients++
+		w.spawn(func(a *actor) {
+			a.sleep(time.Second + w.upTo(3*time.Second))
+			a.importAtOnce()
+			w.clients--
+		})
 	}
 }
 

@@ -19,10 +19,11 @@ var (
 
 // mustReach are the rare paths. If no seed takes one, the simulation has stopped testing it.
 var mustReach = []string{
-	"commits", "unknown outcomes", "commits turned back", "locks cleared by clients", "asks", "unsynced groups lost",
+	"commits", "unknown outcomes", "commits turned back", "locks cleared by clients", "pushes", "requests shed", "prewrites refused for their locks", "unsynced groups lost",
 	"splits", "merges", "merges aborted", "snapshots", "snapshots refused", "replicas destroyed", "garbage bytes",
 	"catch-up scans", "catch-up slices", "subscriptions dropped", "spills", "feeds overtaken by the horizon",
 	"ambushes", "stray frames", "long absences", "wiped disks", "further disks lost", "old disks caught by control", "old disks caught by a peer",
+	"secondaries refused", "commits overtaken by readers", "plots: a siege", "plots: large transactions at once",
 	"lock-only keys", "locks that name a secondary",
 	"plots: a commit outlives its leader", "plots: a commit lands behind a scan", "secondaries committed with their primary",
 	"plots: a leader is deposed unawares", "plots: a leader goes deaf and dies", "plots: the horizon overtakes a replay",

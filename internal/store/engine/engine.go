@@ -42,7 +42,7 @@ func (b Bounds) Contains(key []byte) bool {
 }
 
 // An Iterator's moves report whether it stands on a key. Key and Value last
-// until the next move. A failed read ends the iteration, and Close returns why.
+// until the next move. A failed read ends the iteration, and Error and Close return why.
 type Iterator interface {
 	First() bool
 	Next() bool
@@ -51,6 +51,7 @@ type Iterator interface {
 	SeekLT(key []byte) bool
 	Key() []byte
 	Value() []byte
+	Error() error
 	Close() error
 }
 

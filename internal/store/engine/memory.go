@@ -92,6 +92,7 @@ func (it *memoryIter) Next() bool    { return it.seek(it.tree.AscendGreaterOrEqu
 func (it *memoryIter) Prev() bool    { return it.SeekLT(it.at.Key) }
 func (it *memoryIter) Key() []byte   { return it.at.Key }
 func (it *memoryIter) Value() []byte { return it.at.Value }
+func (*memoryIter) Error() error     { return nil }
 func (it *memoryIter) Close() error  { return nil }
 
 func (it *memoryIter) SeekGE(key []byte) bool {

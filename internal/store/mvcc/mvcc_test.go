@@ -146,11 +146,13 @@ func TestEveryReadEqualsAFullScanOfAList(t *testing.T) {
 			}
 			same(t, what+"Get", got, all.rows(span.Key(key), ts))
 			got = nil
-			check(t, Since(e, key, ts, func(v Version) bool {
+			cursor := NewCursor(e, [][]byte{{0}, key, {0xff, 0xff}}, ts)
+			check(t, cursor.Visit(key, func(v Version) bool {
 				got = append(got, v.String())
 				return true
 			}))
-			same(t, what+"Since", got, all.versions(span.Key(key), ts-1, timestamp.Max))
+			check(t, cursor.Close())
+			same(t, what+"Cursor", got, all.versions(span.Key(key), ts-1, timestamp.Max))
 		}
 	}
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -17,19 +18,44 @@ func Changes(r engine.Reader, sp span.Span, after, until timestamp.TS, visit fun
 	})
 }
 
-// Since visits key's versions at or above ts, oldest first.
-func Since(r engine.Reader, key []byte, ts timestamp.TS, visit func(Version) bool) error {
-	it := r.Iter(engine.Bounds{
-		Lower: appendAt(appendKey(nil, key), ts), Upper: above(key, timestamp.Max),
-		After: max(ts, 1) - 1, Until: timestamp.Max,
-	})
-	for ok := it.First(); ok; ok = it.Next() {
-		v, err := decode(it.Key(), it.Value())
-		if err != nil || !visit(v) {
-			return errors.Join(err, it.Close())
+// A Cursor reads the versions that some keys have at or above one timestamp. Its keys
+// share an iterator, since opening one costs several times as much as a seek.
+type Cursor struct {
+	reader engine.Reader
+	keys   [][]byte
+	from   timestamp.TS
+	it     engine.Iterator // Nil until the first read.
+}
+
+// NewCursor returns a cursor over the versions of keys at or above from. It must be closed.
+func NewCursor(r engine.Reader, keys [][]byte, from timestamp.TS) Cursor {
+	return Cursor{reader: r, keys: keys, from: from}
+}
+
+// Visit visits the versions of one of the cursor's keys, oldest first.
+func (c *Cursor) Visit(key []byte, visit func(Version) bool) error {
+	if c.it == nil {
+		first, last := slices.MinFunc(c.keys, bytes.Compare), slices.MaxFunc(c.keys, bytes.Compare)
+		c.it = c.reader.Iter(engine.Bounds{
+			Lower: appendAt(appendKey(nil, first), c.from), Upper: above(last, timestamp.Max),
+			After: max(c.from, 1) - 1, Until: timestamp.Max,
+		})
+	}
+	for ok := c.it.SeekGE(appendAt(appendKey(nil, key), c.from)); ok; ok = c.it.Next() {
+		v, err := decode(c.it.Key(), c.it.Value())
+		if err != nil || !bytes.Equal(v.Key, key) || !visit(v) {
+			return err
 		}
 	}
-	return it.Close()
+	return c.it.Error()
+}
+
+// Close frees the cursor.
+func (c *Cursor) Close() error {
+	if c.it == nil {
+		return nil
+	}
+	return c.it.Close()
 }
 
 // Get returns a copy of key's value as of ts, and whether it had one.

@@ -35,7 +35,7 @@ func (h *Host) unload(r *replica) {
 	}
 	h.logBytes -= r.log.bytes
 	h.dropProposals(r, unknown)
-	h.retries, r.parked = append(h.retries, r.parked...), nil
+	h.wake(&r.parked)
 	if r.step != nil {
 		h.finishStep(r, pb.StepResponse_REFUSAL_NOT_LEADER, "the replica is gone")
 	}

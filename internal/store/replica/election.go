@@ -190,7 +190,9 @@ func (h *Host) followRole(r *replica, lead uint64) {
 // serve begins to take requests, and to resolve from floor.
 func (h *Host) serve(r *replica, floor timestamp.TS) {
 	l := r.leader
-	l.serving, l.resolved = true, resolver.Range{Range: r.desc, Locks: r.table, Frozen: r.frozen}
+	l.serving, l.resolved = true, resolver.Range{Range: r.desc, Locks: r.table, InFlight: timestamp.Max, Frozen: r.frozen}
+	r.table.Lead(r.rangeID)
+	h.takeOverLocks(r)
 	h.resolver.Add(&l.resolved, h.quorum(r), floor)
 	h.leaders++
 	h.env.Report(r.state())
@@ -204,6 +206,8 @@ func (h *Host) resign(r *replica) {
 	}
 	if l.serving {
 		h.leaders--
+		r.table.Lead(0)
+		h.wake(&r.unconfirmed)
 		h.resolver.Remove(&l.resolved)
 		h.observer.Unlead(r.rangeID)
 		h.env.Unreport(r.rangeID)

@@ -19,7 +19,9 @@ func (c *rig) leastCommit(key string) timestamp.TS {
 
 // push returns what n says of the transaction, which may be nothing.
 func (t *client) push(n *node) (said timestamp.TS) {
-	n.host.Submit(Push(txn.Ask{Start: t.start, Primary: []byte(t.primary), Fence: t.now()}, func(s txn.Status, _ error) { said = s.MinCommit }))
+	done := false
+	n.host.Push([]txn.Push{{ID: txn.ID{Start: t.start, Primary: t.primary}}}, func(s []txn.Status) { said, done = s[0].MinCommit, true })
+	t.until("the push is answered", func() bool { return done })
 	return said
 }
 
@@ -148,40 +150,23 @@ func TestALeapOfTheOraclesClockDoesNotEndAnOldClientsGrace(t *testing.T) {
 	txn.commit("k", commit)
 }
 
-func TestAStoreGivesMoreLeewayOnlyWhileCommitsComeLate(t *testing.T) {
-	c := newRig(t, 3)
-	turnedBack := func(late time.Duration) (n int) {
-		var txns []*client
-		for i := range 20 {
-			txns = append(txns, c.client().lock(string(rune('a'+i))))
-		}
+func TestASlowClientCommitsAtItsSecondTryAndThenHoldsNothingBack(t *testing.T) {
+	for _, late := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {
+		c := newRig(t, 3)
+		slow := c.client().lock("k")
 		c.run(100 * time.Millisecond)
-		stale := make([]timestamp.TS, len(txns))
-		for i := range stale {
-			stale[i] = c.now()
-		}
+		first := c.now()
 		c.run(late)
-		for i, txn := range txns {
-			if txn.tryCommit(txn.primary, stale[i]) != nil {
-				n++
-				txn.commit(txn.primary, c.now())
-			}
+		slow.isTurnedBack(first)
+		c.run(late)
+		second := c.now()
+		c.run(late)
+		slow.commit("k", second)
+
+		c.client().lock("k")
+		c.run(200 * time.Millisecond)
+		if lag := c.oracle.Sub(c.nodes[1].resolved("k")); lag > 100*time.Millisecond {
+			t.Fatalf("after a client that was %s late, another's lock holds the feed %s back", late, lag)
 		}
-		return n
-	}
-	if n := turnedBack(TickInterval); n > 0 {
-		t.Fatalf("%d prompt commits were turned back", n)
-	}
-	total := 0
-	for range 20 {
-		total += turnedBack(100 * time.Millisecond)
-	}
-	if total == 0 || total > 20*20/4 {
-		t.Fatalf("%d late commits of 400 were turned back", total)
-	}
-	c.run(2 * time.Second)
-	c.client().lock("k")
-	if c.run(200 * time.Millisecond); c.oracle.Sub(c.nodes[1].resolved("k")) > 100*time.Millisecond {
-		t.Fatal("the leeway did not come down again")
 	}
 }

@@ -6,9 +6,9 @@
 // news and yields one sync and one frame for each peer, however many ranges were
 // busy. A range with nothing to do costs no message, timer or work.
 //
-// The path of a write is request.go (evaluate), proposal.go (follow the entry),
+// The path of a write is request.go (admit, evaluate), proposal.go (follow the entry),
 // ready.go (append, send, apply) and journal.go (make durable). The path of a
-// watermark is peers.go (support) and resolve.go.
+// watermark is peers.go (support), resolve.go and push.go.
 //
 // # Invariants
 //
@@ -30,7 +30,10 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/latch"
+	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
 	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
@@ -54,8 +57,10 @@ type Env interface {
 	Sync(wait func())
 	// Read calls read elsewhere.
 	Read(read func())
-	// Ask puts questions to the leaders of their primaries, and passes any answers to Host.Answer.
-	Ask([]txn.Ask)
+	// Push gives the call's pushes to Host.Push on its store, and at last calls Host.Pushed.
+	Push(*push.Call)
+	// Locate asks control for the ranges of some keys, and at last calls Host.Located.
+	Locate(keys [][]byte)
 	// SendSnapshot calls Host.OpenSnapshot when it has room, and at last Host.SnapshotSent.
 	SendSnapshot(Transfer)
 	// Report tells control of a range that is led here, and Unreport that it is not.
@@ -87,8 +92,9 @@ type Limits struct {
 	// LogBytes bounds the entries kept for followers that lag. Beyond it, the
 	// furthest behind get snapshots.
 	LogBytes int
-	// JournalBytes is how much is journalled before the replicas are saved.
-	JournalBytes int
+	// The replicas are saved once JournalBytes have been journalled, or once about
+	// UnsavedLocks would have to be written. That bounds the work of a save.
+	JournalBytes, UnsavedLocks int
 	// AppendBytes bounds one message of entries.
 	AppendBytes uint64
 	// CatchUpBytes is about what a peer that has been away is sent in one tick.
@@ -97,9 +103,7 @@ type Limits struct {
 	// them, requests are refused as busy.
 	UncommittedBytes uint64
 	WaitingRequests  int
-	// A request that writes more than BulkBytes waits until the store has written
-	// less than BytesPerTick in a tick, as leader and follower together.
-	BulkBytes, BytesPerTick int
+	Admission        admission.Limits
 	// PromptRanges is how many ranges may be busy and still get a notice at every tick.
 	PromptRanges int
 	// SweepVersions bounds the garbage deleted in one turn.
@@ -109,9 +113,9 @@ type Limits struct {
 // DefaultLimits suit a real store.
 func DefaultLimits() Limits {
 	return Limits{
-		LogBytes: 192 << 20, JournalBytes: 16 << 20, AppendBytes: 1 << 20, CatchUpBytes: 256 << 10,
+		LogBytes: 192 << 20, JournalBytes: 16 << 20, UnsavedLocks: 4096, AppendBytes: 1 << 20, CatchUpBytes: 256 << 10,
 		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024, PromptRanges: 16,
-		BulkBytes: 8 << 10, BytesPerTick: 2560 << 10,
+		Admission: admission.DefaultLimits(),
 	}
 }
 
@@ -128,13 +132,14 @@ type Config struct {
 
 // Counts are totals since the host began.
 type Counts struct {
-	Handovers                         uint64
-	Campaigns, Suspicions             uint64
-	Proposals, Changes, Syncs, Frames uint64
-	Splits, Merges, MergesAborted     uint64
-	SnapshotsInstalled, Destroyed     uint64
-	Asks, TurnedBack                  uint64
-	GarbageBytes                      uint64
+	Handovers                              uint64
+	Campaigns, Suspicions                  uint64
+	Proposals, Changes, Syncs, Frames      uint64
+	Splits, Merges, MergesAborted          uint64
+	SnapshotsInstalled, Destroyed          uint64
+	Pushes, PushesAnswered, CommitsExpired uint64
+	RefusedQueued, RefusedLocks            uint64
+	GarbageBytes                           uint64
 }
 
 // A Host is all the replicas of one store.
@@ -145,11 +150,11 @@ type Host struct {
 	limits   Limits
 	disk     *journal
 	applier  txn.Applier
-	leeway   txn.Leeway
 	effects  txn.Effects // Reused for each entry.
 	view     txn.Range   // Reused for each evaluation.
 	scratch  []byte      // Reused for each proposal.
 	resolver *resolver.Resolver
+	pusher   *push.Pusher
 	counts   Counts
 
 	now      time.Duration
@@ -163,6 +168,8 @@ type Host struct {
 	ordered  *btree.BTreeG[*replica] // Those that have data, by start key.
 	leaders  int
 	logBytes int
+	// lockBytes is that of all tables. Each upkeep corrects it for the replicas that have gone.
+	lockBytes int
 
 	// Each set lets a turn or a tick visit only the replicas that need it.
 	dirty       set // Raft has news.
@@ -173,8 +180,11 @@ type Host struct {
 	merging     set // Is the left of a merge.
 	unsaved     set // Needs something that is only in the journal.
 
-	bulk    bulk
-	retries []*Request // Their proposals came to nothing, or their range is gone.
+	queue   *admission.Queue[*Request]
+	latches latch.Table[*Request]
+	// hotKeys paces the prewrites that lose, and idleKeys other requests that get nowhere.
+	hotKeys, idleKeys admission.HotKeys
+	expiring          map[txn.ID]bool // Abandoned transactions whose rollback is under way.
 
 	witnessUntil time.Duration // Some peer may be waiting for our logs. See witness.go.
 
@@ -184,6 +194,7 @@ type Host struct {
 	probeAt, forgetSilencesAt time.Duration
 	// nextFence awaits the end of the turn.
 	nextFence timestamp.TS
+	fences    uint64 // How many the store has taken itself.
 	// stamp is the highest fence heard of at all. Every frame passes it on, so the votes
 	// that elect a leader bring it any fence that its predecessors had confirmed.
 	stamp         timestamp.TS
@@ -209,70 +220,68 @@ func Open(cfg Config) (*Host, error) {
 		env:  cfg.Env, observer: cfg.Observer, limits: cfg.Limits, stamp: cfg.Fence,
 		disk:     &journal{Engine: cfg.Engine},
 		resolver: resolver.New(),
+		pusher:   push.New(),
+		expiring: map[txn.ID]bool{},
 		gone:     func(uint64) bool { return false },
 		replicas: map[uint64]*replica{},
 		ordered:  btree.NewG(16, func(a, b *replica) bool { return bytes.Compare(a.desc.Start, b.desc.Start) < 0 }),
 	}
-	h.applier.Engine = h.disk
+	h.applier.Engine, h.queue = h.disk, admission.NewQueue(cfg.Limits.Admission, h.shed)
 	for i, s := range []*set{&h.dirty, &h.replicating, &h.leaderless, &h.waiting, &h.confirming, &h.merging, &h.unsaved} {
 		s.bit = 1 << i
 	}
 	return h, h.recover()
 }
 
-// Flush ends a turn.
-func (h *Host) Flush() {
+// Flush ends a turn. It reports whether requests are waiting for another.
+func (h *Host) Flush() (more bool) {
 	h.settle()
+	h.runRequests()
 	h.resolve()
-	h.settle()
 	h.sync()
 	h.sendFrames()
+	return h.queue.EndTurn()
 }
 
 // settle handles Raft's news until there is none.
 func (h *Host) settle() {
-	if h.echoed {
-		h.echoed = false
-		h.drainAll()
-		h.confirming.keep(func(r *replica) bool {
-			h.retryParked(r)
-			return len(r.parked) > 0
-		})
-	}
 	for h.drainAll(); h.mergeNews; h.drainAll() {
 		h.mergeNews = false
 		h.merging.keep(h.advanceMerge)
 	}
+	if h.echoed {
+		h.echoed = false
+		h.confirming.keep(h.wakeConfirmed)
+	}
 }
 
 func (h *Host) drainAll() {
-	for len(h.dirty.members) > 0 || len(h.retries) > 0 {
+	for len(h.dirty.members) > 0 {
 		h.dirty.keep(func(r *replica) bool {
 			h.drain(r)
 			return false
 		})
-		retries := h.retries
-		h.retries = nil
-		for _, req := range retries {
-			h.run(req)
-		}
 	}
 }
 
 // Tick says how much time has passed. No answer depends on its being right.
 func (h *Host) Tick(elapsed time.Duration) {
 	h.now += min(elapsed, maxTick)
-	h.counts.TurnedBack += uint64(h.leeway.Tick(h.now))
 	h.drainAll()
 	h.watchPeers()
 	h.checkHealth(elapsed)
 	h.holdElections()
-	h.releaseBulk(elapsed)
+	h.queue.Tick(h.now)
+	h.latches.Expire(h.now, h.enqueue)
+	h.hotKeys.Tick(h.now)
+	h.idleKeys.Tick(h.now)
+	h.doPushWork(h.pusher.Tick(h.stamp, h.now))
 	h.tendLeaders()
 	h.merging.keep(h.advanceMerge)
 	h.waiting.keep(func(r *replica) bool {
 		h.attend(r)
-		return len(r.parked) > 0 || r.step != nil
+		r.parked, r.unconfirmed = h.wakeOverdue(r.parked), h.wakeOverdue(r.unconfirmed)
+		return len(r.parked) > 0 || len(r.unconfirmed) > 0 || r.step != nil
 	})
 	if h.stopping || h.leaders > 0 && slices.ContainsFunc(h.peers, h.betterOff) {
 		h.shedLeaders()

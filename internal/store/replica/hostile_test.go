@@ -62,17 +62,17 @@ func FuzzAStepIsRefusedOrLeavesEveryKeyServed(f *testing.F) {
 	})
 }
 
-func FuzzAQuestionAboutAPrimaryIsAnsweredAndLeavesEveryKeyServed(f *testing.F) {
-	f.Add([]byte("k"), int64(-1), int64(0), false)
-	f.Add([]byte("k"), int64(-1), int64(1<<62), true)
-	f.Add([]byte(""), int64(-1<<62), int64(-9), true)
-	f.Fuzz(func(t *testing.T, primary []byte, start, fence int64, abandoned bool) {
+func FuzzAPushIsAnsweredAndLeavesEveryKeyServed(f *testing.F) {
+	f.Add("k", int64(-1), false)
+	f.Add("k", int64(-1), true)
+	f.Add("j", int64(0), true)
+	f.Add("", int64(-1<<62), true)
+	f.Fuzz(func(t *testing.T, primary string, start int64, abandoned bool) {
 		c, answered := busyRig(t), false
 		lock := c.client().lock("j")
-		// The timestamps are counted from a live transaction's. A fence that the
-		// oracle has not given out would be a lie, and would turn every commit back.
-		ask := txn.Ask{Primary: primary, Start: lock.start + timestamp.TS(start), Fence: min(lock.start+timestamp.TS(fence), c.now()), Abandoned: abandoned}
-		c.nodes[1].host.Submit(Push(ask, func(txn.Status, error) { answered = true }))
+		// The start is counted from a live transaction's.
+		push := txn.Push{ID: txn.ID{Primary: primary, Start: lock.start + timestamp.TS(start)}, Abandoned: abandoned}
+		c.nodes[1].host.Push([]txn.Push{push}, func([]txn.Status) { answered = true })
 		c.until("it is answered", func() bool { return answered })
 		c.stillWorks()
 	})
@@ -140,7 +140,7 @@ func FuzzASnapshotsHeaderIsRefusedOrTakenOrTripsAnAssertion(f *testing.F) {
 		c := busyRig(t)
 		defer mayAssert(t)
 		if n := c.nodes[3]; n.host.CheckSnapshot(&header) == nil {
-			_ = n.host.InstallSnapshot(&header, n.disk.NewStage(SnapshotBounds(&header)...))
+			_ = n.host.InstallSnapshot(NewIncoming(n.disk, &header))
 		}
 		c.runDeceived()
 	})

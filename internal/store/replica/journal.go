@@ -114,7 +114,7 @@ type heldMessage struct {
 // sync starts one if anything waits for it. Only one runs at a time, so a slow
 // disk gets larger batches and not a longer queue.
 func (h *Host) sync() {
-	if h.disk.newBytes > h.limits.JournalBytes {
+	if h.disk.newBytes > h.limits.JournalBytes || h.applier.Unsaved > h.limits.UnsavedLocks {
 		h.saveAll()
 	}
 	if h.syncing || len(h.held) == 0 {
@@ -204,5 +204,5 @@ func (h *Host) saveAll() {
 	h.write(h.storeRecord())
 	h.disk.writeRecord() // Even if empty: its number is the count of synced writes.
 	h.disk.Engine.Commit()
-	h.disk.newBytes, h.saveAt = 0, h.now+saveInterval
+	h.disk.newBytes, h.applier.Unsaved, h.saveAt = 0, 0, h.now+saveInterval
 }

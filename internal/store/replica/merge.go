@@ -126,8 +126,8 @@ func (h *Host) absorb(left *replica) {
 	merged := successor(left.desc)
 	merged.End, merged.Version = right.desc.End, max(left.desc.Version, right.desc.Version)+1
 	left.merge, left.unmeasured = nil, left.unmeasured || right.unmeasured
-	left.splits = nil            // Every store has applied the beginning of the merge, and so all of them.
-	right.table.Inherit(h.stamp) // Its leader may have been on another store.
+	left.splits = nil           // Every store has applied the beginning of the merge, and so all of them.
+	left.table.Inherit(h.stamp) // The right range's leader may have been on another store.
 	left.table.Absorb(right.table)
 	if left.serving() {
 		var floor timestamp.TS
@@ -135,6 +135,7 @@ func (h *Host) absorb(left *replica) {
 			floor = h.resolver.Resolved(&right.leader.resolved)
 		}
 		h.resolver.Extend(&left.leader.resolved, floor)
+		h.takeOverLocks(left)
 		h.observer.Merge(merged, right.rangeID)
 	}
 	h.dropProposals(right, void) // They all follow its freeze.

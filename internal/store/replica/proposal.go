@@ -1,6 +1,10 @@
 package replica
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
 
 // A fate is what became of a proposal.
 type fate int
@@ -53,4 +57,33 @@ func (h *Host) dropProposals(r *replica, f fate) {
 	for _, p := range dropped {
 		p.proposer.settle(h, f)
 	}
+}
+
+// An inFlight is a proposal that holds the range's resolved timestamp below minCommit.
+type inFlight struct {
+	index     uint64
+	minCommit timestamp.TS
+}
+
+// addInFlight counts the entry just proposed. Proposals settle in order, so an earlier one
+// with a timestamp that is no lower will never again be the lowest, and is dropped.
+func (l *leadership) addInFlight(minCommit timestamp.TS) {
+	n := len(l.inFlight)
+	for n > 0 && l.inFlight[n-1].minCommit >= minCommit {
+		n--
+	}
+	l.inFlight = append(l.inFlight[:n], inFlight{l.proposed, minCommit})
+	l.resolved.InFlight = l.inFlight[0].minCommit
+}
+
+func (l *leadership) removeInFlight(index uint64) {
+	if len(l.inFlight) == 0 || l.inFlight[0].index != index {
+		return
+	}
+	if len(l.inFlight) == 1 {
+		l.inFlight, l.resolved.InFlight = l.inFlight[:0], timestamp.Max
+		return
+	}
+	l.inFlight = l.inFlight[1:]
+	l.resolved.InFlight = l.inFlight[0].minCommit
 }

@@ -29,7 +29,9 @@ func (h *Host) drain(r *replica) {
 
 // attend gives whatever waits on r another chance.
 func (h *Host) attend(r *replica) {
-	h.retryParked(r)
+	if len(r.parked) > 0 && !h.unavailable(r) {
+		h.wake(&r.parked)
+	}
 	if r.step != nil {
 		h.advanceStep(r)
 	}
@@ -52,7 +54,9 @@ func (h *Host) handleReady(r *replica, rd raft.Ready) {
 			r.replayTo = min(r.replayTo, kept)
 		}
 		h.logBytes += r.log.append(rd.Entries)
-		h.bulk.written += lockCopies * sizeOf(rd.Entries)
+		if r.leader == nil {
+			h.queue.Wrote(lockCopies * sizeOf(rd.Entries))
+		}
 		if r.merge != nil { // Whoever has a merge's commit is a lasting witness of its leader's freeze.
 			h.write(h.storeRecord())
 		}
@@ -163,17 +167,22 @@ func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
 			return false
 		}
 	}
-	serving := r.serving()
-	if serving && e.Locks() {
-		h.resolver.Watch(&r.leader.resolved)
-	}
-	before := r.table.Bytes
-	h.must(h.applier.Apply(r.table, e, h.now, func(c change.Change) {
+	serving, before, lockBytes := r.serving(), r.table.Bytes, r.table.LockBytes()
+	holder, err := h.applier.Apply(r.table, e, h.now, func(c change.Change) {
 		if serving {
 			h.counts.Changes++
 			h.observer.Commit(r.rangeID, c)
 		}
-	}))
-	h.bulk.written += int(r.table.Bytes - before)
+	})
+	h.must(err)
+	written := int(r.table.Bytes - before)
+	h.lockBytes += r.table.LockBytes() - lockBytes
+	h.queue.Spend(applyWork(len(e.Writes), written))
+	switch {
+	case !serving:
+		h.queue.Wrote(written)
+	case holder != nil:
+		h.pusher.Track(holder, h.now)
+	}
 	return true
 }

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
@@ -105,7 +104,7 @@ func (h *Host) recover() error {
 	for _, p := range h.peers {
 		p.awaited = p.active
 	}
-	return txn.Load(h.disk, span.Span{}, h.now, func(key []byte) *txn.Table {
+	return txn.Load(h.disk, func(key []byte) *txn.Table {
 		if r := h.holding(key); r != nil {
 			return r.table
 		}
@@ -120,10 +119,14 @@ func usable(image *pb.RangeImage) bool {
 		len(slices.Compact(ids)) == len(ids) && firstIndex <= image.Index && image.Index < math.MaxInt64
 }
 
+func tableOf(image *pb.RangeImage) *txn.Table {
+	return &txn.Table{LastWrite: timestamp.TS(image.LastWrite), LastLoaded: timestamp.TS(image.LastWrite), Bytes: image.Bytes}
+}
+
 // restore makes r the range in the image, with no log and no locks yet.
 func (r *replica) restore(image *pb.RangeImage) {
 	r.desc, r.merge, r.frozen, r.splits = image.Range, image.Merge, image.Frozen, image.Splits
-	r.table = &txn.Table{LastWrite: timestamp.TS(image.LastWrite), LastLoaded: timestamp.TS(image.LastWrite), Bytes: image.Bytes}
+	r.table = tableOf(image)
 	r.log = raftLog{base: image.Index, baseTerm: image.Term}
 	r.applied, r.commit, r.replayTo = image.Index, image.Index, 0
 }

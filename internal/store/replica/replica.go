@@ -57,8 +57,10 @@ type replica struct {
 
 	leader    *leadership // Nil unless Raft is the leader.
 	proposals []proposal  // In log order. They outlive the leadership.
-	parked    []*Request
-	step      *step
+	// parked requests wait for the range to have a leader that can serve them, and
+	// unconfirmed ones, in order of round, for a quorum to confirm that it still leads.
+	parked, unconfirmed []*Request
+	step                *step
 
 	grantedTo, grantedTerm uint64 // The store that we support, or 0.
 	campaigns, deferrals   int    // Since a leader was last known.
@@ -80,8 +82,13 @@ type leadership struct {
 	supporters []uint64
 	followers  []follower
 
-	proposed uint64          // The index of our last entry.
-	latches  map[uint64]bool // Hashes of the keys that have effects in flight.
+	proposed uint64 // The index of our last entry.
+	// inFlight has the proposals that could yet be the one with the lowest min_commit_ts.
+	// Their indexes and their timestamps both ascend.
+	inFlight []inFlight
+	// firstRound is the first round of probes to have told the voters of the fence from
+	// which the table has inherited. An earlier round confirms nothing.
+	firstRound uint64
 	// shapedAt is our last entry that was not a write. Followers hear of its commit promptly.
 	shapedAt uint64
 	noticeAt time.Duration

@@ -1,22 +1,28 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/rangefeed/rangefeed/internal/store/admission"
+	"github.com/rangefeed/rangefeed/internal/store/latch"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
-	// maxParkedTime is how long a request waits out an election, a transfer or a
-	// merge. That is usually quicker than the client's backoff.
+	// maxParkedTime is how long a request waits out an election, a transfer, a merge
+	// or a latch. That is usually quicker than the client's backoff.
 	maxParkedTime = 700 * time.Millisecond
+	// maxLockedTime is how long a request may be told to wait for locks. A reader may have
+	// to wait out the whole leeway of a slow writer.
+	maxLockedTime = 1500 * time.Millisecond
+	// A timestamp up to maxAhead past the latest fence is taken on trust, or nearly every
+	// commit would have to wait for a fence. A false one can block its keys for that long.
+	maxAhead = 250 * time.Millisecond
 	// maxRangesInError bounds the ranges that a StaleError describes.
 	maxRangesInError = 16
 )
@@ -24,13 +30,23 @@ const (
 // ErrUnknown says that a request may or may not have taken effect.
 var ErrUnknown = errors.New("the replica was replaced before the outcome of the request was known")
 
-// These, and the two types below, say that a request has had no effect.
+// These, and the types below, say that a request has had no effect.
 var (
 	ErrNoRange = errors.New("this store holds no replica of that range")
 	ErrBusy    = errors.New("the range has too many requests waiting")
 	// ErrOverloaded asks the client to slow down. An error that wraps it says why.
 	ErrOverloaded = errors.New("the store is overloaded")
+
+	errQueueFull    = fmt.Errorf("%w: it has more new transactions than it can begin", ErrOverloaded)
+	errTooManyLocks = fmt.Errorf("%w: it holds as many locks as it may, until some transactions end", ErrOverloaded)
 )
+
+// A FutureError refuses a timestamp that the oracle has not handed out.
+type FutureError struct{ TS, Now timestamp.TS }
+
+func (e *FutureError) Error() string {
+	return fmt.Sprintf("timestamp %d lies in the future, as the oracle is at %d: take every timestamp from the oracle", e.TS, e.Now)
+}
 
 // A NotLeaderError names the replica to ask instead, or 0.
 type NotLeaderError struct{ Range, Leader uint64 }
@@ -56,44 +72,102 @@ type Request struct {
 	// soon, because read holds a view of the engine. Done may then get txn.ErrNoRoom.
 	RunRead func(read func(txn.Room))
 
-	patience time.Duration // If not maxParkedTime.
-	deadline time.Duration
-	round    uint64 // The probe that must be confirmed first, or 0.
-	cleared  bool   // Its turn among the bulk writes has come.
+	class admission.Class
+	// waited says that it has had to wait, from waitingSince on, since it last made progress.
+	waited       bool
+	waitingSince time.Duration
+	round        uint64 // The probe that must be confirmed first, or 0.
+	judgeAt      uint64 // The count of fences at which its timestamp must have come, or 0.
 	// These are set while its effects are in flight.
 	outcome txn.Outcome
 	leader  *leadership
+	index   uint64
 }
 
-// Submit starts a request.
+// Submit queues a request. It runs at the end of this turn, if the turn has room for it.
 func (h *Host) Submit(req *Request) {
-	req.deadline = h.now + cmp.Or(req.patience, maxParkedTime)
-	h.run(req)
+	req.waited = false
+	switch c := &req.Command; {
+	case c.Kind == txn.Continues:
+		req.class = admission.Ending
+	case h.queue.Bulk(c.Bytes):
+		req.class = admission.BulkBeginning
+	default:
+		req.class = admission.Beginning
+	}
+	h.enqueue(req)
+}
+
+func (h *Host) enqueue(req *Request) { h.queue.Add(req, req.class, req.Command.Start) }
+
+func (h *Host) shed(req *Request) {
+	h.counts.RefusedQueued++
+	req.Done(nil, errQueueFull)
+}
+
+// runRequests runs as many as the turn has room for.
+func (h *Host) runRequests() {
+	for req, ok := h.queue.Next(); ok; req, ok = h.queue.Next() {
+		h.queue.Spend(requestWork(len(req.Command.Keys)))
+		h.run(req)
+	}
+	h.settle()
 }
 
 func (h *Host) run(req *Request) {
 	r := h.route(req)
-	if r == nil {
-		req.Done(nil, ErrNoRange)
-		return
-	}
-	l := r.leader
 	switch {
-	case l == nil && r.lead != 0 && !h.quiet(r.lead):
+	case r == nil:
+		req.Done(nil, ErrNoRange)
+	case r.leader == nil && !h.unavailable(r):
 		req.Done(nil, &NotLeaderError{r.rangeID, r.lead})
-	case !r.serving() || l.transferUntil != 0 || !h.quorumAlive(r.desc.Voters):
-		req.round = 0 // A new term brings new floors, of which an old round has told nobody.
-		h.park(r, req, &NotLeaderError{Range: r.rangeID})
-	case !req.fits(r.desc):
+	case r.serving() && !req.fits(r.desc):
 		req.Done(nil, h.staleError(r, req.Version))
-	case r.frozen || slices.ContainsFunc(req.Command.Keys, l.latched):
-		h.park(r, req, ErrBusy)
-	case req.round != 0 && req.round > l.resolved.Quorum().Confirmed(h.probe).Round:
-		h.confirming.add(r)
-		h.park(r, req, ErrBusy)
+	case h.unavailable(r):
+		h.park(r, &r.parked, req, &NotLeaderError{Range: r.rangeID})
+	case req.Command.Latest > h.stamp.Add(maxAhead):
+		h.awaitFence(req)
+	case req.Command.Kind == txn.Locks && !h.roomForLocks(r):
+		h.counts.RefusedLocks++
+		req.Done(nil, errTooManyLocks)
 	default:
-		h.evaluate(r, req)
+		if id, held := h.latchInTheWay(&req.Command); held {
+			h.awaitLatch(req, id)
+		} else {
+			h.evaluate(r, req)
+		}
 	}
+}
+
+// unavailable reports whether r's requests can neither run here nor be sent elsewhere just now.
+func (h *Host) unavailable(r *replica) bool {
+	if r.leader == nil {
+		return r.member() && (r.lead == 0 || h.quiet(r.lead))
+	}
+	return !r.serving() || r.leader.transferUntil != 0 || r.frozen || !h.quorumAlive(r.desc.Voters)
+}
+
+func (h *Host) roomForLocks(r *replica) bool {
+	return h.limits.Admission.RoomForLocks(
+		admission.Locks{Bytes: h.lockBytes, Transactions: h.pusher.Old()},
+		admission.Locks{Bytes: r.table.LockBytes(), Transactions: len(r.table.Holders())},
+	)
+}
+
+// latchInTheWay returns a latch that c must wait for. See [txn.Effects.Latch].
+func (h *Host) latchInTheWay(c *txn.Command) (id latch.ID, held bool) {
+	if c.Kind == txn.Reads {
+		return id, false
+	}
+	for _, key := range c.Keys {
+		all := latch.On(key, 0)
+		for _, id := range [...]latch.ID{all, all.For(c.Start)} {
+			if h.latches.Held(id) {
+				return id, true
+			}
+		}
+	}
+	return id, false
 }
 
 // route returns the replica that req names or, failing that, the leader that now
@@ -129,33 +203,23 @@ func (h *Host) staleError(r *replica, version uint64) *StaleError {
 	return e
 }
 
-// park keeps req for another try, or refuses it if it has waited long enough.
-func (h *Host) park(r *replica, req *Request, refusal error) {
-	if h.now >= req.deadline || len(r.parked) >= h.limits.WaitingRequests {
-		req.Done(nil, refusal)
-		return
+func (h *Host) viewOf(r *replica) *txn.Range {
+	l := r.leader
+	h.view = txn.Range{
+		Span: r.desc.Span(), Table: r.table, Applier: &h.applier,
+		Fence: h.stamp, Confirmed: l.resolved.Quorum().Confirmed(h.probe).Fence,
+		Resolved: h.resolver.Resolved(&l.resolved), InFlight: l.resolved.InFlight, Horizon: h.horizon, Now: h.now,
 	}
-	r.parked = append(r.parked, req)
-	h.waiting.add(r)
-}
-
-func (h *Host) retryParked(r *replica) {
-	parked := r.parked
-	r.parked = nil
-	for _, req := range parked {
-		h.run(req)
-	}
+	return &h.view
 }
 
 func (h *Host) evaluate(r *replica, req *Request) {
-	l := r.leader
-	h.view = txn.Range{
-		Span: r.desc.Span(), Table: r.table, Applier: &h.applier, Leeway: &h.leeway,
-		Fence: h.stamp, Confirmed: l.resolved.Quorum().Confirmed(h.probe).Fence,
-		Resolved: h.resolver.Resolved(&l.resolved), Horizon: h.horizon, Now: h.now,
-	}
-	out := req.Command.Eval(&h.view)
-	if req.round == 0 {
+	l, view := r.leader, h.viewOf(r)
+	view.Impatient = req.waited && h.now >= req.waitingSince+maxLockedTime
+	out := req.Command.Eval(view)
+	h.queue.Spend(readWork(view))
+	h.counts.CommitsExpired += uint64(view.Expired)
+	if !req.waited {
 		l.load.add(req.Command.Keys)
 	}
 	switch {
@@ -163,65 +227,79 @@ func (h *Host) evaluate(r *replica, req *Request) {
 		req.Done(nil, out.Err)
 	case out.Err != nil:
 		h.env.Fatal(out.Err)
+	case out.Wait != nil:
+		h.awaitLock(req, out.Wait, view.Impatient)
 	case out.Effects != nil:
 		h.proposeEffects(r, req, out)
-	case !out.Certain && req.round == 0:
-		req.round, h.roundWanted = h.probe.Round+1, true
-		for _, id := range r.desc.Voters {
-			if id != r.id {
-				h.peerOf(id).urgent = true
-			}
-		}
-		h.confirming.add(r)
-		h.park(r, req, ErrBusy)
+	case !out.Certain && !h.confirmed(r, req):
+		h.awaitConfirmation(r, req)
 	case out.Read != nil:
 		h.startRead(req, out)
 	default:
-		req.Done(out.Reply, nil)
+		h.reply(req, &out)
 	}
 }
 
-func (l *leadership) latched(key []byte) bool {
-	return len(l.latches) > 0 && l.latches[xxhash.Sum64(key)]
+func (h *Host) reply(req *Request, out *txn.Outcome) {
+	reply := out.Reply
+	switch {
+	case out.Lost != nil:
+		h.hotKeys.Reply(out.Lost, func() { req.Done(reply, nil) })
+	case out.Idle != nil:
+		h.idleKeys.Reply(out.Idle, func() { req.Done(reply, nil) })
+	default:
+		req.Done(reply, nil)
+	}
 }
 
 func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
-	l, writes := r.leader, out.Effects.Writes
-	if len(req.Command.Keys) == 0 && slices.ContainsFunc(writes, func(w txn.Write) bool { return l.latched(w.Key) }) {
-		h.park(r, req, ErrBusy)
-		return
-	}
-	if h.holdBulk(req, out.Effects) {
+	l, e := r.leader, out.Effects
+	// What a commit moves is known only now. One that decides its transaction must not wait,
+	// or it would be pushed past its timestamp meanwhile. Its prewrite was paced.
+	if req.class < admission.BulkEnding && h.queue.Bulk(e.Bytes) && !e.Decides {
+		req.class = admission.BulkEnding
+		h.enqueue(req)
 		return
 	}
 	// Raft copies the entry, so the buffer can be used again.
-	h.scratch = out.Effects.Append(append(h.scratch[:0], entryEffects))
+	h.scratch = e.Append(append(h.scratch[:0], entryEffects))
 	if !h.propose(r, r.raft.Propose(h.scratch), req) {
-		h.park(r, req, ErrBusy)
+		h.awaitTick(req) // The range has too much in flight.
 		return
 	}
-	if l.latches == nil {
-		l.latches = map[uint64]bool{}
+	req.outcome, req.leader, req.index = out, l, l.proposed
+	h.queue.Spend(proposalWork(e))
+	h.queue.Proposed(req.class, bytesWritten(e))
+	h.resolver.Watch(&l.resolved)
+	l.addInFlight(e.MinCommit())
+	e.SetInFlight(true)
+	if owner, latches := e.Latch(); latches {
+		for _, w := range e.Writes {
+			h.latches.Acquire(latch.On(w.Key, owner))
+		}
 	}
-	for _, w := range writes {
-		l.latches[xxhash.Sum64(w.Key)] = true
-	}
-	req.outcome, req.leader = out, l
 }
 
 func (req *Request) settle(h *Host, f fate) {
-	out := req.outcome
-	for _, w := range out.Effects.Writes {
-		delete(req.leader.latches, xxhash.Sum64(w.Key))
-	}
+	out, e := req.outcome, req.outcome.Effects
+	req.leader.removeInFlight(req.index)
 	req.outcome, req.leader = txn.Outcome{}, nil
+	e.SetInFlight(false)
+	if owner, latches := e.Latch(); latches {
+		for _, w := range e.Writes {
+			h.latches.Release(latch.On(w.Key, owner), h.enqueue)
+			if e.Releases() {
+				h.hotKeys.Freed(w.Key)
+			}
+		}
+	}
 	switch {
 	case f == unknown:
 		req.Done(nil, ErrUnknown)
 	case f == took && !out.Again:
-		req.Done(out.Reply, nil)
+		h.reply(req, &out)
 	default:
-		// It waits for the end of the drain, since more entries may be committed.
-		h.retries = append(h.retries, req)
+		req.waited = req.waited && f != took
+		h.enqueue(req)
 	}
 }

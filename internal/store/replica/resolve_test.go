@@ -165,7 +165,7 @@ func TestAMergedRangeTakesOnTheRightHalfsLocksAndItsLowerTimestamp(t *testing.T)
 	commit := txn.commit("y", c.now())
 	n := c.nodes[1]
 	n.passes("a", commit)
-	n.clockStopped, c.nodes[2].clockStopped = true, true // Nobody finishes the lock.
+	n.mute, c.nodes[2].mute = true, true // Nobody finishes the lock.
 	c.lead("z", 1)
 	c.order("a", c.mergeWith("z"))
 	c.run(time.Second)
@@ -173,6 +173,7 @@ func TestAMergedRangeTakesOnTheRightHalfsLocksAndItsLowerTimestamp(t *testing.T)
 		t.Fatal("the lock did not live through a merge, so nothing is tested")
 	}
 	n.staysBelow("z", commit)
+	n.mute = false
 	txn.commit("z", commit)
 	n.passes("z", commit)
 }
@@ -319,7 +320,7 @@ func TestAnOrphansLocksInHundredsOfRangesGoTogether(t *testing.T) {
 			t.Fatalf("%s is still held", key)
 		}
 	}
-	if asks := n.host.Stats().Asks; asks > uint64(txn.ttl/TickInterval)+5 { // One a fence, and not one a range.
+	if asks := n.host.Stats().Pushes; asks > uint64(txn.ttl/TickInterval)+5 { // One a fence, and not one a range.
 		t.Errorf("one transaction took %d questions", asks)
 	}
 	if reply := c.call(get(keys[299], c.now())).(*kvrpcpb.GetResponse); !reply.NotFound {

@@ -9,6 +9,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/store/push"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -42,7 +43,7 @@ type node struct {
 
 	// A node whose clock stands still never suspects a peer.
 	clockStopped, diskHeld bool
-	mute                   bool // Its questions are lost.
+	mute                   bool // Its pushes are lost.
 	fenceless              bool // It cannot reach the oracle.
 	sync                   func()
 	behind                 bool
@@ -117,7 +118,7 @@ func (c *rig) turn() (busy bool) {
 		c.Fatal("the stores never stop talking")
 	}
 	for _, n := range c.running() {
-		n.host.Flush()
+		busy = n.host.Flush() || busy
 	}
 	for _, n := range c.running() {
 		for _, from := range c.nodes[1:] {
@@ -227,20 +228,32 @@ func (n *node) Unreport(uint64)         {}
 func (n *node) Behind(uint64)           { n.behind = true }
 func (n *node) Fatal(err error)         { panic(err) }
 
-// Ask is not hindered by cuts, so even an isolated store gets its answers.
-func (n *node) Ask(asks []txn.Ask) {
-	if n.mute {
-		return
-	}
+// Push is not hindered by cuts, so even an isolated store gets its answers. Each push goes
+// to the best leader, wherever the pusher's routes lead.
+func (n *node) Push(call *push.Call) {
 	c, host := n.rig, n.host
-	for _, ask := range asks {
+	answers, missing := make([]txn.Status, len(call.Pushes)), len(call.Pushes)
+	for i, p := range call.Pushes {
+		answer := func(statuses []txn.Status) {
+			copy(answers[i:], statuses)
+			missing--
+			if missing == 0 {
+				c.events = append(c.events, func() { host.Pushed(call, answers) })
+			}
+		}
 		c.events = append(c.events, func() {
-			answer := func(status txn.Status, _ error) { c.events = append(c.events, func() { host.Answer(ask, status) }) }
-			if to := c.leader(string(ask.Primary)); to != nil {
-				to.host.Submit(Push(ask, answer))
+			if to := c.leader(p.Primary); to != nil && !n.mute {
+				to.host.Push([]txn.Push{p}, answer)
+			} else {
+				answer(nil)
 			}
 		})
 	}
+}
+
+func (n *node) Locate([][]byte) {
+	c, host := n.rig, n.host
+	c.events = append(c.events, func() { host.Located([]*pb.RangeState{{Range: &pb.Range{}, Leader: n.id}}) })
 }
 
 func (n *node) SendSnapshot(t Transfer) {
@@ -253,9 +266,9 @@ func (n *node) SendSnapshot(t Transfer) {
 }
 
 func (n *node) install(s *Snapshot) error {
-	stage := n.disk.NewStage(SnapshotBounds(s.Header)...)
+	stage := NewIncoming(n.disk, s.Header)
 	n.rig.must(s.Read(stage.Set))
-	return n.host.InstallSnapshot(s.Header, stage)
+	return n.host.InstallSnapshot(stage)
 }
 
 func (n *node) Commit(rangeID uint64, c change.Change) {

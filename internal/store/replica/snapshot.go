@@ -78,10 +78,32 @@ func (h *Host) SnapshotSent(t Transfer, installed bool) {
 	}
 }
 
+// An Incoming gathers a snapshot's keys. It may be filled from any goroutine.
+//
+// It builds the table of locks as their keys come in. There may be millions, and the
+// host must not have to read them all back in the turn that installs them.
+type Incoming struct {
+	engine.Stage
+	header *pb.SnapshotHeader
+	table  *txn.Table
+}
+
+// NewIncoming prepares to receive a snapshot that has passed CheckSnapshot.
+func NewIncoming(e engine.Engine, header *pb.SnapshotHeader) *Incoming {
+	return &Incoming{Stage: e.NewStage(SnapshotBounds(header)...), header: header, table: tableOf(header.Image)}
+}
+
+// Set takes the snapshot's next key.
+func (in *Incoming) Set(key, value []byte) error {
+	if err := in.Stage.Set(key, value); err != nil || key[0] != engine.LockPrefix {
+		return err
+	}
+	return in.table.Load(key, value)
+}
+
 // An arrival is a snapshot that Raft has been offered.
 type arrival struct {
-	header *pb.SnapshotHeader
-	stage  engine.Stage
+	*Incoming
 	// absorbed are replicas of ranges that have since merged into this one.
 	absorbed []*replica
 }
@@ -124,14 +146,15 @@ func (h *Host) admit(header *pb.SnapshotHeader) (r *replica, absorbed []*replica
 	return r, absorbed, nil
 }
 
-// InstallSnapshot offers Raft a snapshot whose keys are in a finished stage.
-func (h *Host) InstallSnapshot(header *pb.SnapshotHeader, stage engine.Stage) error {
+// InstallSnapshot offers Raft a snapshot that has all its keys, and is finished.
+func (h *Host) InstallSnapshot(in *Incoming) error {
+	header := in.header
 	r, absorbed, err := h.admit(header)
 	if err != nil {
 		return err
 	}
 	image := header.Image
-	r.incoming = &arrival{header, stage, absorbed}
+	r.incoming = &arrival{in, absorbed}
 	h.stepRaft(r, &raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: &header.From, To: &header.To, Term: &header.Term,
 		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &image.Index, Term: &image.Term, ConfState: membersOf(image.Range)}},
@@ -158,16 +181,17 @@ func (h *Host) install(r *replica) {
 	h.disk.Commit()
 	h.logBytes -= r.log.bytes
 	r.restore(in.header.Image)
+	r.table = in.table
+	r.table.Arrived(h.now)
 	r.logFrom, r.replayTo = h.disk.last+1, in.header.ReplayTo
 	h.horizon = max(h.horizon, timestamp.TS(in.header.Horizon))
-	h.disk.Install(in.stage, append(records, r.record(), h.storeRecord()))
+	h.disk.Install(in.Stage, append(records, r.record(), h.storeRecord()))
 
 	h.ordered.ReplaceOrInsert(r)
 	h.meet(desc)
 	if r.merge != nil {
 		h.merging.add(r)
 	}
-	h.must(txn.Load(h.disk, desc.Span(), h.now, func([]byte) *txn.Table { return r.table }))
 	for _, old := range vacated {
 		if span.CompareEnds(old.End, desc.End) > 0 {
 			h.clear(span.Span{Start: desc.End, End: old.End})

@@ -64,10 +64,14 @@ func (h *Host) applySplit(r *replica, split *pb.Split) {
 	share, unmeasured := r.table.Bytes/uint64(len(parts)), r.table.Bytes >= minRemeasuredBytes
 	r.table.Save(h.disk)
 	r.unmeasured = r.unmeasured || unmeasured
+	tables := make([]*txn.Table, len(news))
+	for i, part := range slices.Backward(news) {
+		tables[i] = r.table.SplitOff(part.Start, share)
+	}
 	var made []*replica
 	var unwanted []*pb.Range
 	for i, part := range news {
-		table, record := r.table.SplitOff(part.Span(), share), records[i]
+		table, record := tables[i], records[i]
 		if max(record.GoneBelow, record.Replica) > r.id {
 			unwanted = append(unwanted, part) // It has moved on while we lagged.
 			continue

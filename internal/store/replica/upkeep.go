@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -65,7 +66,9 @@ func (h *Host) upkeep() {
 	h.upkeepAt = h.now + upkeepInterval
 	shared := map[uint64]bool{}
 	var last []uint64
+	h.lockBytes = 0
 	h.each(func(r *replica) {
+		h.lockBytes += r.table.LockBytes()
 		if !slices.Equal(r.desc.Voters, last) || len(r.desc.Learners) > 0 {
 			for _, id := range r.desc.Replicas() {
 				shared[pb.StoreOf(id)] = true
@@ -87,8 +90,8 @@ func (h *Host) upkeep() {
 			l.load.rate, l.load.bytes = rate, r.table.Bytes
 			h.env.Report(r.state())
 		}
-		if l.load.requests == 0 && len(l.latches) == 0 {
-			l.latches, l.load.samples = nil, nil
+		if l.load.requests == 0 {
+			l.load.samples = nil
 		}
 		l.load.requests = 0
 	})
@@ -108,7 +111,9 @@ func (h *Host) SetGoneStores(gone func(store uint64) bool) { h.gone = gone }
 // Stats is a host's state in numbers.
 type Stats struct {
 	Counts
-	Replicas, Leaders, LogBytes int
+	Replicas, Leaders, LogBytes        int
+	LockBytes, OldTransactions, Queued int
+	HotKey                             admission.HotKey
 	// Synced is the count of synced writes.
 	Synced uint64
 	// Ailing says that some peer should lead in its place.
@@ -119,6 +124,7 @@ type Stats struct {
 // Stats costs nothing for each range.
 func (h *Host) Stats() Stats {
 	s := Stats{Counts: h.counts, Replicas: h.ordered.Len(), Leaders: h.leaders, LogBytes: h.logBytes, Synced: h.synced}
+	s.LockBytes, s.OldTransactions, s.Queued, s.HotKey = h.lockBytes, h.pusher.Old(), h.queue.Waiting(), h.hotKeys.Hottest()
 	for _, p := range h.peers {
 		if p.active {
 			s.Ailing = s.Ailing || h.betterOff(p)

@@ -1,10 +1,10 @@
 // Package resolver works out how far each range that a store leads is resolved:
 // the timestamp at or below which no commit is still to come.
 //
-// A range is resolved to the latest fence at which its leadership is confirmed,
-// or to just below its lowest lock if that is less. That is safe because a
-// commit timestamp is taken only after all locks are written, so a commit at or
-// below the fence already shows as a lock or has been applied.
+// A range is resolved to the latest fence at which its leadership is confirmed, or to
+// just below the lowest min_commit_ts of its locks if that is less. Locks that are
+// proposed and not yet applied count too. That is safe because a lock proposed later gets
+// a min_commit_ts above the fence, and no lock commits below its min_commit_ts.
 //
 // A round costs nothing for a range that is idle. Such ranges are represented
 // by the few distinct quorums that they have; only those with locks, or in some
@@ -32,10 +32,13 @@ import (
 // farBehind is how far a range may hold the watermark back before it is left out.
 const farBehind = 200 * time.Millisecond
 
-// A Range is a led range. Call Watch before changing it or adding locks to it.
+// A Range is a led range. Call Watch before changing it or proposing locks for it.
 type Range struct {
 	Range *pb.Range
 	Locks *txn.Table
+	// InFlight is the lowest timestamp at which a proposal that is not yet applied may
+	// lead to a commit, or timestamp.Max.
+	InFlight timestamp.TS
 	// Frozen stops the range from advancing: its keys may pass to a neighbour.
 	Frozen bool
 
@@ -58,12 +61,11 @@ type Resolver struct {
 	groups    []*group
 	byQuorum  map[support.Quorum]*group
 	watched   []*Range
-	pusher    pusher
 }
 
 // New returns a resolver with no ranges.
 func New() *Resolver {
-	return &Resolver{byQuorum: map[support.Quorum]*group{}, pusher: pusher{txns: map[txnID]*inquiry{}}}
+	return &Resolver{byQuorum: map[support.Quorum]*group{}}
 }
 
 // Add starts following r, which is known to be resolved to at least floor.
@@ -132,8 +134,8 @@ func (rs *Resolver) Confirmed(own support.Probe) bool {
 	})
 }
 
-// Advance returns the watermark, and what to do about the locks that hold it back.
-func (rs *Resolver) Advance(own support.Probe, now time.Duration) (*pb.Watermark, Work) {
+// Advance returns the watermark.
+func (rs *Resolver) Advance(own support.Probe) *pb.Watermark {
 	far := own.Fence.Add(-farBehind)
 	next := own.Fence
 	rs.groups = slices.DeleteFunc(rs.groups, func(g *group) bool {
@@ -152,7 +154,6 @@ func (rs *Resolver) Advance(own support.Probe, now time.Duration) (*pb.Watermark
 		return false
 	})
 
-	rs.pusher.begin(own.Fence, now)
 	rs.watched = slices.DeleteFunc(rs.watched, func(r *Range) bool { return r.group == nil })
 	var laggards []*pb.Laggard
 	for _, r := range rs.watched {
@@ -165,11 +166,11 @@ func (rs *Resolver) Advance(own support.Probe, now time.Duration) (*pb.Watermark
 	}
 	rs.watermark = max(rs.watermark, next)
 	rs.watched = slices.DeleteFunc(rs.watched, func(r *Range) bool {
-		r.watched = r.Frozen || r.group.stuck || len(r.Locks.Holders()) > 0 || r.resolved < rs.watermark
+		r.watched = r.Frozen || r.group.stuck || len(r.Locks.Holders()) > 0 || r.InFlight != timestamp.Max || r.resolved < rs.watermark
 		return !r.watched
 	})
 	laggards = slices.DeleteFunc(laggards, func(l *pb.Laggard) bool { return l.Resolved >= uint64(rs.watermark) })
-	return &pb.Watermark{Ts: uint64(rs.watermark), Laggards: laggards}, rs.pusher.end()
+	return &pb.Watermark{Ts: uint64(rs.watermark), Laggards: laggards}
 }
 
 // advance raises r as far as it may go, and returns the locks that stop it, if any.
@@ -177,14 +178,11 @@ func (rs *Resolver) advance(r *Range) (blocker *txn.Holder) {
 	if r.Frozen {
 		return nil
 	}
-	limit := r.group.confirmed
-	for _, h := range r.Locks.Holders() {
-		if minCommit := rs.pusher.consider(r, h); minCommit <= limit {
-			limit, blocker = minCommit-1, h // A commit may equal MinCommit.
-		}
+	limit := min(r.group.confirmed, r.InFlight-1)
+	if holders := r.Locks.Holders(); len(holders) > 0 && holders[0].MinCommit() <= limit {
+		blocker = holders[0]
+		limit = blocker.MinCommit() - 1 // A commit may equal its min_commit_ts.
 	}
-	// A lock may be stamped below r.resolved, having been in flight meanwhile.
-	// Its commit timestamp is taken later still.
 	r.resolved = max(r.resolved, limit)
 	return blocker
 }
@@ -195,7 +193,7 @@ func (r *Range) laggard(blocker *txn.Holder) *pb.Laggard {
 	case r.Frozen:
 		l.Cause = pb.Cause_CAUSE_MERGING
 	case blocker != nil && !r.group.stuck:
-		l.Cause, l.Txn, l.Primary = pb.Cause_CAUSE_LOCK, uint64(blocker.Start), blocker.Primary
+		l.Cause, l.Txn, l.Primary = pb.Cause_CAUSE_LOCK, uint64(blocker.Start), []byte(blocker.Primary)
 	default:
 		l.Cause = pb.Cause_CAUSE_NO_QUORUM
 	}

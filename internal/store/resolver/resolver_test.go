@@ -42,12 +42,12 @@ func (s *store) supportedBy(peer int) support.Quorum {
 
 func (s *store) add(peer int) *Range {
 	s.ranges++
-	r := &Range{Range: &pb.Range{Id: s.ranges}, Locks: &txn.Table{}}
+	r := &Range{Range: &pb.Range{Id: s.ranges}, Locks: &txn.Table{}, InFlight: timestamp.Max}
 	s.Add(r, s.supportedBy(peer), 0)
 	return r
 }
 
-func (s *store) round() (*pb.Watermark, Work) {
+func (s *store) round() *pb.Watermark {
 	s.now += interval
 	s.probe = support.Probe{Round: s.probe.Round + 1, Fence: s.probe.Fence.Add(interval)}
 	for i := range s.links {
@@ -55,23 +55,21 @@ func (s *store) round() (*pb.Watermark, Work) {
 			s.links[i].Echoed = s.probe
 		}
 	}
-	return s.Advance(s.probe, s.now)
+	return s.Advance(s.probe)
 }
 
-// rounds returns the last watermark, and all the work.
-func (s *store) rounds(d time.Duration) (w *pb.Watermark, all Work) {
+// rounds returns the last watermark.
+func (s *store) rounds(d time.Duration) (w *pb.Watermark) {
 	for range d / interval {
-		var work Work
-		w, work = s.round()
-		all = Work{append(all.Asks, work.Asks...), append(all.Finishes, work.Finishes...)}
+		w = s.round()
 	}
-	return w, all
+	return w
 }
 
 func (s *store) apply(r *Range, c txn.Command) {
 	s.Watch(r)
 	if e := c.Eval(&txn.Range{Table: r.Locks, Applier: &s.applier, Fence: s.probe.Fence}).Effects; e != nil {
-		_ = s.applier.Apply(r.Locks, e, s.now, func(change.Change) {}) // It fails only if a read does.
+		_, _ = s.applier.Apply(r.Locks, e, s.now, func(change.Change) {}) // It fails only if a read does.
 	}
 }
 
@@ -131,11 +129,11 @@ func TestWatermarksPromiseNoMoreThanANaiveTwinAndLittleLess(t *testing.T) {
 					s.unlock(x.Range, holders[0].Start)
 				}
 			}
-			w, _ := s.round()
+			w := s.round()
 			for _, x := range twins {
 				limit := s.links[x.peer].Echoed.Fence
 				for _, h := range x.Locks.Holders() {
-					limit = min(limit, h.MinCommit-1)
+					limit = min(limit, h.MinCommit()-1)
 				}
 				if !x.Frozen {
 					x.resolved = max(x.resolved, limit)
@@ -161,7 +159,7 @@ func TestOnlyRangesInTroubleAreVisitedAndEachIsNamedWithItsCause(t *testing.T) {
 	s.Watch(frozen)
 	frozen.Frozen, s.silent[1] = true, true
 	s.lock(locked, 7)
-	w, _ := s.rounds(time.Second)
+	w := s.rounds(time.Second)
 	var causes []string
 	for _, l := range w.Laggards {
 		causes = append(causes, fmt.Sprint(l.RangeId, " ", l.Cause, " ", l.Txn))
@@ -175,124 +173,17 @@ func TestOnlyRangesInTroubleAreVisitedAndEachIsNamedWithItsCause(t *testing.T) {
 	}
 }
 
-func TestAnOldTransactionIsAskedAboutOnceAndFinishedInEachRange(t *testing.T) {
-	for _, committed := range []bool{true, false} {
-		s := newStore()
-		a, b := s.add(0), s.add(0)
-		s.lock(a, 7)
-		s.lock(b, 7)
-		if _, work := s.rounds(askAfter - interval); work.Asks != nil {
-			t.Fatalf("a young lock was asked about: %v", work)
-		}
-		s.rounds(time.Second)
-		_, work := s.rounds(askEvery)
-		if len(work.Asks) != 1 {
-			t.Fatalf("asked %v", work.Asks)
-		}
-		pushed := s.probe.Fence
-		s.Answer(work.Asks[0], txn.Status{MinCommit: pushed})
-		w, work := s.rounds(askEvery)
-		if promised(w, a) != pushed-1 || promised(w, b) != pushed-1 || len(work.Asks) != 1 {
-			t.Fatalf("after a push to %d: %v, %v", pushed, w, work)
-		}
-
-		// A rollback gives no bound: the locks must go first.
-		fate, want := txn.Status{Final: true}, pushed-1
-		if committed {
-			fate.MinCommit, want = pushed+5, pushed+4
-		}
-		s.Answer(work.Asks[0], fate)
-		w, work = s.round()
-		if promised(w, a) != want || !slices.Equal(work.Finishes, []Finish{{1, 7, "p", fate.MinCommit}, {2, 7, "p", fate.MinCommit}}) {
-			t.Fatalf("after %+v: %v, %v", fate, w, work)
-		}
-		s.unlock(a, 7)
-		if _, work = s.rounds(finishEvery + interval); !slices.Equal(work.Finishes, []Finish{{2, 7, "p", fate.MinCommit}}) {
-			t.Fatalf("a finish that failed was followed by %v", work)
-		}
-		s.unlock(b, 7)
-		if w, _ = s.round(); promised(w, b) != s.probe.Fence || len(s.pusher.txns) > 0 {
-			t.Fatalf("with the locks gone: %v, and %d transactions remembered", w, len(s.pusher.txns))
-		}
-	}
-}
-
-func TestQuestionsAreBoundedAndEveryLockGetsItsTurn(t *testing.T) {
-	const locks = 3*maxAsks + 10
+func TestAProposalInFlightHoldsItsRange(t *testing.T) {
 	s := newStore()
 	r := s.add(0)
-	for i := range timestamp.TS(locks) {
-		s.lock(r, i+1)
-	}
-	asks, worst := 0, time.Duration(0)
-	for s.now < 2*time.Second {
-		w, work := s.round()
-		if len(work.Asks) > maxAsks {
-			t.Fatalf("a batch has %d questions", len(work.Asks))
-		}
-		asks, worst = asks+len(work.Asks), max(worst, s.probe.Fence.Sub(promised(w, r)))
-		for _, ask := range work.Asks {
-			s.Answer(ask, txn.Status{MinCommit: ask.Fence + 1})
-		}
-	}
-	if asks > int(s.now/pausePerAsk)+maxAsks || worst > 400*time.Millisecond {
-		t.Fatalf("%d questions in %s, and the range was up to %s behind", asks, s.now, worst)
-	}
-}
-
-func TestALateAnswerUndoesNothing(t *testing.T) {
-	s := newStore()
-	r := s.add(0)
-	s.lock(r, 7)
-	_, work := s.rounds(time.Second)
-	s.Answer(work.Asks[0], txn.Status{Final: true})
-	s.Answer(work.Asks[0], txn.Status{MinCommit: s.probe.Fence})
-	if _, work := s.round(); !slices.Equal(work.Finishes, []Finish{{1, 7, "p", 0}}) {
-		t.Fatalf("a rollback was followed by %v", work)
-	}
-	s.unlock(r, 7)
 	s.round()
-	if s.Answer(work.Asks[0], txn.Status{Final: true}); len(s.pusher.txns) > 0 {
-		t.Fatal("a transaction without locks is remembered")
+	s.Watch(r)
+	r.InFlight = s.probe.Fence + 1
+	if got := promised(s.rounds(time.Second), r); got != r.InFlight-1 {
+		t.Fatalf("the range is promised to %d, with a lock in flight that may commit at %d", got, r.InFlight)
 	}
-}
-
-func TestLocksWhosePrimariesAreDownDoNotCrowdOutTheOthers(t *testing.T) {
-	s := newStore()
-	stuck, other := s.add(0), s.add(0)
-	for i := range timestamp.TS(2 * maxAsks) {
-		s.lock(stuck, i+100)
-	}
-	s.rounds(time.Second)
-	s.lock(other, 7)
-	for s.now < 3*time.Second {
-		w, work := s.round()
-		if i := slices.IndexFunc(work.Asks, func(ask txn.Ask) bool { return ask.Start == 7 }); i >= 0 {
-			s.Answer(work.Asks[i], txn.Status{MinCommit: s.probe.Fence})
-		}
-		if lag := s.probe.Fence.Sub(promised(w, other)); lag > 2*farBehind {
-			t.Fatalf("the range whose lock can be pushed is %s behind", lag)
-		}
-	}
-}
-
-func TestAnOverloadIsAskedAboutLittleAndAnOrphanInItStillIs(t *testing.T) {
-	const perRound, life = 300, 6 // Rounds.
-	s := newStore()
-	busy, orphaned := s.add(0), s.add(0)
-	s.lock(orphaned, 1)
-	for round := range timestamp.TS(200) {
-		for i := range timestamp.TS(perRound) {
-			if s.lock(busy, 2+round*perRound+i); round >= life {
-				s.unlock(busy, 2+(round-life)*perRound+i)
-			}
-		}
-		w, work := s.round()
-		for _, ask := range work.Asks {
-			s.Answer(ask, txn.Status{MinCommit: s.probe.Fence})
-		}
-		if lag := s.probe.Fence.Sub(promised(w, orphaned)); round > 100 && (len(work.Asks) > maxAsks/8 || lag > farBehind) {
-			t.Fatalf("round %d had %d questions, and the orphan's range is %s behind", round, len(work.Asks), lag)
-		}
+	r.InFlight = timestamp.Max
+	if got := promised(s.round(), r); got != s.probe.Fence {
+		t.Fatalf("once that has come to nothing, the range is still %s behind", s.probe.Fence.Sub(got))
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 const valueBytes = 256 << 10
@@ -184,7 +185,7 @@ func TestAStreamOverItsBudgetRefusesBeginningsLateAndStillCommits(t *testing.T) 
 	const prewrites = 5000
 	s := smallStore(t)
 	s.limits.Of[beginnings].Connection = 100 * callBytes
-	s.keep = func(req Request) bool { return req.Begins }
+	s.keep = func(req *replica.Request) bool { return req.Command.Kind != txn.Continues }
 	began := time.Now()
 	stream := send(t, s.client(t), times(prewrites, putOf([]byte("other"), k)))
 	check(t, stream.Send(&tikvpb.BatchCommandsRequest{
@@ -239,7 +240,7 @@ func TestTheStoresOwnRefusalIsFreedAtOnceAndSentLate(t *testing.T) {
 func TestLargeRequestsOnManyConnectionsShareOneBudgetAndSpareSmallOnes(t *testing.T) {
 	s := newStore()
 	s.limits.Of[bulk] = Limit{4 * valueBytes, 16 * valueBytes}
-	s.keep = func(req Request) bool { return req.Weight > 1 }
+	s.keep = func(req *replica.Request) bool { return req.Command.Bytes >= 4<<10 }
 	var c tikvpb.TikvClient
 	for range 10 {
 		c = s.client(t)

@@ -13,13 +13,16 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// maxPrewriteBytes bounds one entry of a range's log. Clients send large
-// transactions in batches far smaller than this.
-const maxPrewriteBytes = 64 << 20
+// These bound the work of one request, which a turn of the store's loop cannot divide.
+// Clients send large transactions in batches far smaller than this.
+const (
+	maxPrewriteBytes = 64 << 20
+	maxKeys          = 1 << 15
+)
 
 func get(req *kvrpcpb.GetRequest) call {
 	return call{
-		context: req.Context, command: txn.Get(req), begins: true,
+		context: req.Context, command: txn.Get(req),
 		invalid: checkKeys(req.Key),
 		refuse:  func(r *errorpb.Error, k *kvrpcpb.KeyError) any { return &kvrpcpb.GetResponse{RegionError: r, Error: k} },
 	}
@@ -28,7 +31,7 @@ func get(req *kvrpcpb.GetRequest) call {
 func batchGet(req *kvrpcpb.BatchGetRequest) call {
 	req.Keys = distinct(req.Keys)
 	return call{
-		context: req.Context, command: txn.BatchGet(req), begins: true,
+		context: req.Context, command: txn.BatchGet(req),
 		invalid: checkKeys(req.Keys...),
 		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
 			return &kvrpcpb.BatchGetResponse{RegionError: r, Error: k}
@@ -38,7 +41,7 @@ func batchGet(req *kvrpcpb.BatchGetRequest) call {
 
 func scan(req *kvrpcpb.ScanRequest) call {
 	return call{
-		context: req.Context, command: txn.Scan(req), begins: true,
+		context: req.Context, command: txn.Scan(req),
 		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
 			return &kvrpcpb.ScanResponse{RegionError: r, Error: k}
 		},
@@ -47,7 +50,7 @@ func scan(req *kvrpcpb.ScanRequest) call {
 
 func scanLocks(req *kvrpcpb.ScanLockRequest) call {
 	return call{
-		context: req.Context, command: txn.ScanLocks(req), begins: true,
+		context: req.Context, command: txn.ScanLocks(req),
 		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
 			return &kvrpcpb.ScanLockResponse{RegionError: r, Error: k}
 		},
@@ -55,13 +58,10 @@ func scanLocks(req *kvrpcpb.ScanLockRequest) call {
 }
 
 func prewrite(req *kvrpcpb.PrewriteRequest) call {
-	size := 0
-	for _, m := range req.Mutations {
-		size += len(m.Key) + len(m.Value)
-	}
+	command := txn.Prewrite(req)
 	return call{
-		context: req.Context, command: txn.Prewrite(req), begins: true, bytes: size,
-		invalid: cmp.Or(checkStart(req.StartVersion), checkKeys(req.PrimaryLock), checkMutations(req, size)),
+		context: req.Context, command: command,
+		invalid: cmp.Or(checkStart(req.StartVersion), checkKeys(req.PrimaryLock), checkMutations(req, command.Bytes)),
 		refuse: func(r *errorpb.Error, k *kvrpcpb.KeyError) any {
 			if k != nil {
 				return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{k}}
@@ -115,7 +115,7 @@ func heartbeat(req *kvrpcpb.TxnHeartBeatRequest) call {
 
 func resolve(req *kvrpcpb.ResolveLockRequest) call {
 	req.Keys = distinct(req.Keys)
-	var invalid *kvrpcpb.KeyError
+	invalid := checkCount(len(req.Keys) + len(req.TxnInfos))
 	for _, fate := range append(req.TxnInfos, &kvrpcpb.TxnInfo{Txn: req.StartVersion, Status: req.CommitVersion}) {
 		if fate.Status != 0 {
 			invalid = cmp.Or(invalid, checkCommit(fate.Txn, fate.Status))
@@ -135,13 +135,20 @@ func distinct(keys [][]byte) [][]byte {
 	return slices.CompactFunc(keys, bytes.Equal)
 }
 
+func checkCount(n int) *kvrpcpb.KeyError {
+	if n > maxKeys {
+		return txn.Abort("a request for %d keys or transactions: send it in batches of at most %d", n, maxKeys)
+	}
+	return nil
+}
+
 func checkKeys(keys ...[]byte) *kvrpcpb.KeyError {
 	for _, key := range keys {
 		if len(key) == 0 || len(key) > change.MaxKeyBytes {
 			return txn.Abort("a key of %d bytes: keys must have 1 to %d bytes", len(key), change.MaxKeyBytes)
 		}
 	}
-	return nil
+	return checkCount(len(keys))
 }
 
 func checkStart(start uint64) *kvrpcpb.KeyError {
@@ -175,7 +182,7 @@ func checkMutations(req *kvrpcpb.PrewriteRequest, size int) *kvrpcpb.KeyError {
 		keys[i] = m.Key
 	}
 	if size > maxPrewriteBytes {
-		return txn.Abort("a prewrite of %d bytes: send it in batches of at most %d MiB", size, maxPrewriteBytes>>20)
+		return txn.Abort("a prewrite of %d bytes, counting the primary once for each key: send it in batches of at most %d MiB", size, maxPrewriteBytes>>20)
 	}
 	if len(distinct(keys)) < len(req.Mutations) {
 		return txn.Abort("a prewrite names a key twice: send only its last mutation")

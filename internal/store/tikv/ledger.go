@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
 
 // A resource is something that clients make a store hold. Each has its own limit,
@@ -141,7 +143,7 @@ func (l *ledger) unlock() {
 }
 
 func (l *ledger) submit(calls []*pending) {
-	requests := make([]Request, 0, len(calls))
+	requests := make([]*replica.Request, 0, len(calls))
 	for _, p := range calls {
 		req, ok := p.call.request(l.store.ID(), p.done)
 		if !ok {

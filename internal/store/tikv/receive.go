@@ -409,7 +409,7 @@ func (in *inbound) admit(p *pending, wireBytes, memoryBytes int) (fits bool, err
 	defer l.unlock()
 	p.release()
 	switch {
-	case !blank.begins:
+	case blank.command.Kind == txn.Continues:
 		p.resource = endings
 	case wireBytes > smallBytes:
 		p.resource = bulk

@@ -18,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
@@ -27,8 +28,8 @@ type store struct {
 	limits  Limits
 	options []grpc.CallOption
 	fail    error
-	silent  bool               // It answers nothing.
-	keep    func(Request) bool // Requests that it leaves unanswered.
+	silent  bool                        // It answers nothing.
+	keep    func(*replica.Request) bool // Requests that it leaves unanswered.
 	stopped chan struct{}
 
 	submitted, views gauge
@@ -54,7 +55,7 @@ func (g *gauge) up() {
 func newStore() *store {
 	return &store{
 		limits: DefaultLimits(), stopped: make(chan struct{}),
-		Range: txn.Range{Table: &txn.Table{}, Applier: &txn.Applier{Engine: engine.NewMemory()}, Leeway: &txn.Leeway{}},
+		Range: txn.Range{Table: &txn.Table{}, Applier: &txn.Applier{Engine: engine.NewMemory()}, Impatient: true},
 	}
 }
 
@@ -63,7 +64,7 @@ func (s *store) Stopped() <-chan struct{} { return s.stopped }
 
 func (s *store) Read(read func()) { go read() }
 
-func (s *store) Submit(requests []Request) {
+func (s *store) Submit(requests []*replica.Request) {
 	for _, req := range requests {
 		s.submitted.up()
 		if s.silent || s.keep != nil && s.keep(req) {
@@ -96,7 +97,7 @@ func (s *store) evaluate(c txn.Command) (txn.Outcome, engine.View) {
 	for out.Again && out.Err == nil {
 		out = c.Eval(&s.Range)
 		if out.Effects != nil {
-			out.Err = s.Applier.Apply(s.Table, out.Effects, 0, func(change.Change) {})
+			_, out.Err = s.Applier.Apply(s.Table, out.Effects, 0, func(change.Change) {})
 			s.Applier.Engine.Commit()
 		}
 	}

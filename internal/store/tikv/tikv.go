@@ -39,19 +39,10 @@ import (
 // A Store takes requests. It calls each one's Done, unless it stops first.
 type Store interface {
 	ID() uint64
-	Submit([]Request)
+	Submit([]*replica.Request)
 	Stopped() <-chan struct{}
 	// Read calls read on a goroutine for which the store waits before it closes its engine.
 	Read(read func())
-}
-
-// A Request is a replica's, with what a busy store needs to order and bound them.
-type Request struct {
-	*replica.Request
-	// Weight is 1, and more for many keys or bytes.
-	Weight int
-	// Begins marks a prewrite or a read, as against the ending of a transaction.
-	Begins bool
 }
 
 var errStopped = status.Error(codes.Unavailable, "the store has stopped; the outcome is unknown")
@@ -60,43 +51,41 @@ var errStopped = status.Error(codes.Unavailable, "the store has stopped; the out
 type call struct {
 	context *kvrpcpb.Context
 	command txn.Command
-	begins  bool
-	bytes   int // Of the values that it writes.
 	// invalid, if set, is the answer, and command is not.
 	invalid *kvrpcpb.KeyError
 	// refuse makes the kind's response to either sort of error.
 	refuse func(*errorpb.Error, *kvrpcpb.KeyError) any
 }
 
-func (c call) weight() int { return 1 + len(c.command.Keys)/4 + c.bytes>>12 }
-
 // request returns what to submit for c, unless it has already called done.
 // The error that done gets is replica.ErrOverloaded, txn.ErrNoRoom or an unknown outcome.
-func (c call) request(store uint64, done func(reply any, err error)) (_ Request, ok bool) {
+func (c call) request(store uint64, done func(reply any, err error)) (_ *replica.Request, ok bool) {
 	if asked := c.context.GetPeer().GetStoreId(); asked != 0 && asked != store {
 		done(c.refuse(&errorpb.Error{
 			Message:       fmt.Sprintf("this is store %d, not store %d", store, asked),
 			StoreNotMatch: &errorpb.StoreNotMatch{RequestStoreId: asked, ActualStoreId: store},
 		}, nil), nil)
-		return Request{}, false
+		return nil, false
 	}
 	if c.invalid != nil {
 		done(c.refuse(nil, c.invalid), nil)
-		return Request{}, false
+		return nil, false
 	}
 	rangeID, refuse := c.context.GetRegionId(), c.refuse
-	return Request{Weight: c.weight(), Begins: c.begins, Request: &replica.Request{
+	return &replica.Request{
 		Range: rangeID, Version: c.context.GetRegionEpoch().GetVersion(), Command: c.command,
 		Done: func(reply any, err error) {
 			if err == nil || errors.Is(err, replica.ErrOverloaded) || errors.Is(err, txn.ErrNoRoom) {
 				done(reply, err)
+			} else if future, ok := errors.AsType[*replica.FutureError](err); ok {
+				done(refuse(nil, txn.Abort("%v", future)), nil)
 			} else if refusal := regionError(rangeID, err); refusal != nil {
 				done(refuse(refusal, nil), nil)
 			} else {
 				done(nil, status.Error(codes.Aborted, err.Error()))
 			}
 		},
-	}}, true
+	}, true
 }
 
 // regionError returns nil unless err proves that the request had no effect.

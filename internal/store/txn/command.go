@@ -13,15 +13,39 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// ErrForgotten answers a commit whose record may have been collected as garbage.
-// It must not reach the client as a refusal: the transaction may have committed.
-var ErrForgotten = errors.New("the commit timestamp is below the garbage-collection horizon, so its outcome is no longer known")
+// ErrForgotten answers a request about a transaction whose record may have been collected
+// as garbage, or cannot be found in reasonable time. It must not reach the client as a
+// refusal: the transaction may have committed.
+var ErrForgotten = errors.New("the transaction's outcome is no longer known: it lies below the garbage-collection horizon, or behind very many rollbacks")
+
+// maxRollbacksRead bounds the walk to one request's records. Only a flood of rollbacks reaches it.
+const maxRollbacksRead = 1 << 16
+
+// A Kind is what a command is for.
+type Kind int
+
+const (
+	// Reads never write, and so take no notice of latches.
+	Reads Kind = iota
+	// Locks is a prewrite.
+	Locks
+	// Continues is whatever keeps a transaction alive, ends it, or finds out how it ended.
+	Continues
+)
 
 // A Command is one request, ready to be evaluated any number of times.
 type Command struct {
-	// Keys must all be in the range, and have no effects in flight.
+	Kind Kind
+	// Start is the start timestamp of the transaction that it is about.
+	Start timestamp.TS
+	// Latest is the highest timestamp that it might store. The caller must not evaluate
+	// it if that lies far ahead of the oracle.
+	Latest timestamp.TS
+	// Keys must all be in the range.
 	Keys [][]byte
-	Eval func(*Range) Outcome
+	// Bytes is what it will write, if that is known beforehand.
+	Bytes int
+	Eval  func(*Range) Outcome
 }
 
 // A Range is what the leader knows when it evaluates a command.
@@ -29,16 +53,25 @@ type Range struct {
 	Span    span.Span
 	Table   *Table
 	Applier *Applier
-	Leeway  *Leeway
-	// Fence is a recent timestamp from the oracle. A transaction that is still
-	// taking locks will commit above it.
+	// Fence is the latest timestamp known to have come from the oracle. A transaction
+	// that is still taking locks will commit above it.
 	Fence timestamp.TS
 	// Confirmed is a fence that was taken before any later leader was elected.
 	Confirmed timestamp.TS
 	// Resolved is what the feed has been promised: no commit at or below it.
 	Resolved timestamp.TS
+	// InFlight is the lowest [Effects.MinCommit] of those that are proposed and not yet applied.
+	InFlight timestamp.TS
 	Horizon  timestamp.TS
 	Now      time.Duration
+	// Impatient says that the request has waited long enough, and would rather have
+	// a refusal than be told to wait again.
+	Impatient bool
+
+	// Seeks and Examined count the reads of the engine, and the locks and versions looked at.
+	Seeks, Examined int
+	// Expired counts the commits refused with CommitTsExpired.
+	Expired int
 }
 
 // An Outcome is what a command decided. Without Effects it holds only if the
@@ -49,12 +82,29 @@ type Outcome struct {
 	Effects *Effects
 	// Again asks for another evaluation after Effects, instead of the reply.
 	Again bool
+	// Wait, unless nil, asks for another evaluation later. Nothing else is then set.
+	Wait *Wait
 	// Read makes the reply from a view taken now. It may take long.
 	Read func(engine.Reader, Room) (any, error)
 	// Certain marks a reply that even a deposed leader may give.
 	Certain bool
+	// Lost is the key on which a prewrite lost to another transaction. Idle is the key of
+	// some other request that neither takes nor releases a lock. The caller may hold such a
+	// reply back, so that its client does not come again at once.
+	Lost, Idle []byte
 	// Err is ErrForgotten, or a failure of the engine.
 	Err error
+}
+
+// A Wait lasts until the transaction that began at Owner has released Key, or for a time.
+type Wait struct {
+	Key    []byte
+	Owner  timestamp.TS
+	AtMost time.Duration
+}
+
+func waitFor(l *lock, atMost time.Duration) Outcome {
+	return Outcome{Wait: &Wait{Key: l.Key, Owner: l.holder.Start, AtMost: atMost}}
 }
 
 // untouchedSince reports whether key is known, without a read, to have no
@@ -63,26 +113,96 @@ func (r *Range) untouchedSince(key []byte, ts timestamp.TS) bool {
 	return ts > r.Table.LastWrite || ts > r.Table.LastLoaded && ts > r.Applier.recent.bound(key)
 }
 
-// ending returns the version that ends the transaction on key, without its
-// value. Its Kind is zero if there is none.
-func (r *Range) ending(key []byte, start timestamp.TS) (end mvcc.Version, err error) {
-	if r.untouchedSince(key, start) {
-		return end, nil
-	}
-	err = mvcc.Since(r.Applier.Engine, key, start, func(v mvcc.Version) bool {
-		if v.Start == start {
-			end = mvcc.Version{TS: v.TS, Kind: v.Kind}
-		}
-		// Its rollback would sort first, and its commit before any other's.
-		return end.Kind == 0 && (v.TS == start || v.Kind == mvcc.Rollback)
-	})
-	return end, err
+// A record is what a key's versions say of a transaction that holds no lock on it.
+type record struct {
+	// commit is the timestamp at which the transaction committed the key, or zero.
+	commit timestamp.TS
+	// rolledBack says that it has a rollback record, and no commit.
+	rolledBack bool
+	// winner is the first commit by another transaction since it began, without its value.
+	winner mvcc.Version
 }
 
-func (l *lock) info() *kvrpcpb.LockInfo {
+// barred reports whether the transaction has not committed the key, and can never lock it.
+// Another's commit bars it as surely as a rollback record would, since each prewrite of the
+// key will meet that conflict. The losers of a hot key therefore need no record.
+func (rec record) barred() bool { return rec.rolledBack || rec.winner.Kind != 0 }
+
+// readRecord reads key's record from a cursor that begins at start. If the transaction
+// committed, its commit is the first since it began, as it held the lock until then.
+func readRecord(c *mvcc.Cursor, key []byte, start timestamp.TS, limit int) (rec record, examined int, err error) {
+	err = c.Visit(key, func(v mvcc.Version) bool {
+		examined++
+		switch {
+		case v.Kind == mvcc.Rollback:
+			// We read on even past its own. An earlier leader that had collected the commit
+			// as garbage may have written that, and it must not hide a commit that we still have.
+			rec.rolledBack = rec.rolledBack || v.Start == start
+			return examined < limit
+		case v.Start == start:
+			rec = record{commit: v.TS}
+		default:
+			rec.winner = mvcc.Version{TS: v.TS, Start: v.Start, Kind: v.Kind}
+		}
+		return false
+	})
+	return rec, examined, err
+}
+
+// records reads the records of one transaction during one evaluation.
+type records struct {
+	r         *Range
+	start     timestamp.TS
+	cursor    mvcc.Cursor
+	rollbacks int // Stepped over so far.
+	err       error
+}
+
+func (r *Range) records(keys [][]byte, start timestamp.TS) records {
+	return records{r: r, start: start, cursor: mvcc.NewCursor(r.Applier.Engine, keys, start)}
+}
+
+// of returns key's record, which means nothing if the read fails. See close.
+func (rs *records) of(key []byte) record {
+	if rs.err != nil || rs.r.untouchedSince(key, rs.start) {
+		return record{}
+	}
+	rec, examined, err := readRecord(&rs.cursor, key, rs.start, maxRollbacksRead-rs.rollbacks)
+	rs.r.Seeks, rs.r.Examined, rs.err = rs.r.Seeks+1, rs.r.Examined+examined, err
+	rs.rollbacks += max(examined-1, 0)
+	if err == nil && rs.rollbacks+1 >= maxRollbacksRead {
+		rs.err = ErrForgotten
+	}
+	return rec
+}
+
+// close returns out, or a failure in its place if any read has failed.
+func (rs *records) close(out Outcome) Outcome {
+	if err := errors.Join(rs.err, rs.cursor.Close()); err != nil {
+		return Outcome{Err: err}
+	}
+	return out
+}
+
+// A lockInfo is a copy of what clients are told of a lock. It is cheap to make, and may
+// be read while the table changes.
+type lockInfo struct {
+	ID
+	key       []byte
+	kind      mvcc.Kind
+	minCommit timestamp.TS
+	ttlMillis uint64
+	locks     int
+}
+
+func (l *lock) info() lockInfo {
+	return lockInfo{ID: l.holder.ID, key: l.Key, kind: l.kind, minCommit: l.leastCommit(), ttlMillis: l.ttlMillis, locks: l.holder.count}
+}
+
+func (l lockInfo) proto() *kvrpcpb.LockInfo {
 	info := &kvrpcpb.LockInfo{
-		Key: l.Key, PrimaryLock: l.holder.Primary, LockVersion: uint64(l.holder.Start),
-		LockTtl: l.ttlMillis, TxnSize: uint64(l.holder.locks), MinCommitTs: uint64(l.leastCommit()),
+		Key: l.key, PrimaryLock: []byte(l.Primary), LockVersion: uint64(l.Start),
+		LockTtl: l.ttlMillis, TxnSize: uint64(l.locks), MinCommitTs: uint64(l.minCommit),
 	}
 	switch l.kind {
 	case mvcc.Delete:
@@ -98,8 +218,19 @@ func Abort(format string, args ...any) *kvrpcpb.KeyError {
 	return &kvrpcpb.KeyError{Abort: fmt.Sprintf(format, args...)}
 }
 
-func oneKey(op op, start timestamp.TS, key []byte) *Effects {
-	return &Effects{op: op, start: start, Writes: []Write{{Key: key}}}
+// rollBack returns the effects that roll back one key, whose lock may be nil.
+func rollBack(start timestamp.TS, key []byte, l *lock) *Effects {
+	e := &Effects{op: opRollback, start: start}
+	e.rollBack(key, l)
+	return e
+}
+
+func (e *Effects) rollBack(key []byte, l *lock) {
+	if l != nil {
+		e.release(l)
+	} else {
+		e.add(Write{Key: key}, 0)
+	}
 }
 
 // unlessEmpty returns e if it writes anything.

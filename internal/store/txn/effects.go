@@ -8,10 +8,12 @@
 //
 //   - A key has at most one lock, and its commits are in timestamp order.
 //   - A transaction's fate is the version on its primary key.
-//   - Only a primary's lock can turn a commit back, and never one at or above
-//     its MinCommit and its floor unless the range was already resolved past it.
+//   - A lock never commits below its min_commit_ts, nor below anything that a push was
+//     told of its transaction. That holds whatever clients send, and on every later leader.
+//   - A client that keeps to the protocol never has the commit of a secondary refused.
 //
-// The caller keeps two commands from having effects in flight on one key.
+// The caller must not evaluate a command while effects that it conflicts with are in flight.
+// See [Effects.Latch].
 package txn
 
 import (
@@ -26,21 +28,27 @@ const (
 	opLock op = iota + 1
 	opCommit
 	opRollback
-	opExtend // Raises a primary's MinCommit or TTL.
+	opExtend // Lengthens a primary's time to live.
 )
 
 // Effects are what one transaction does to some keys of a range, in one step.
 type Effects struct {
 	op    op
 	start timestamp.TS
-	// ts is the commit timestamp for opCommit, and otherwise MinCommit.
+	// ts is the commit timestamp for opCommit, and min_commit_ts for opLock.
 	ts        timestamp.TS
 	ttlMillis uint64
 	pushable  bool
 	primary   []byte
 	Writes    []Write
-	// Bytes is about what applying the effects will write. Only the leader knows it.
+
+	// The rest is known only to the leader, and is not encoded.
+
+	// Bytes is about what applying the effects will write.
 	Bytes int
+	// Decides says that the effects commit a primary.
+	Decides  bool
+	releases []*lock
 }
 
 // A Write names a key of some effects. Only a new lock has the other fields.
@@ -50,9 +58,49 @@ type Write struct {
 	value []byte
 }
 
-// add appends a write that moves a value of some size.
-func (e *Effects) add(w Write, valueBytes int) {
-	e.Writes, e.Bytes = append(e.Writes, w), e.Bytes+len(w.Key)+valueBytes
+// add appends a write that moves some bytes besides its key.
+func (e *Effects) add(w Write, bytes int) {
+	e.Writes, e.Bytes = append(e.Writes, w), e.Bytes+len(w.Key)+bytes
+}
+
+// release adds the commit or rollback of a lock.
+func (e *Effects) release(l *lock) {
+	bytes := 0
+	if e.op == opCommit {
+		bytes, e.Decides = l.valueBytes, e.Decides || l.primary
+	}
+	e.add(Write{Key: l.Key}, bytes)
+	e.releases = append(e.releases, l)
+}
+
+// Latch says whom the effects keep from their keys while they are in flight. New locks
+// keep everyone out, and their owner is zero. Commits and rollbacks keep out only the
+// transaction that they end, and a heartbeat latches nothing. So no number of requests
+// from other transactions can come between a lock and its own commit.
+func (e *Effects) Latch() (owner timestamp.TS, latches bool) {
+	if e.op == opLock {
+		return 0, true
+	}
+	return e.start, e.op != opExtend
+}
+
+// MinCommit returns the lowest timestamp at which the effects may lead to a commit. The
+// range must not be resolved to it while they are in flight.
+func (e *Effects) MinCommit() timestamp.TS {
+	if e.op == opLock || e.op == opCommit {
+		return e.ts
+	}
+	return timestamp.Max
+}
+
+// Releases reports whether the effects release any lock.
+func (e *Effects) Releases() bool { return len(e.releases) > 0 }
+
+// SetInFlight must be called when the effects are proposed, and again when their fate is known.
+func (e *Effects) SetInFlight(inFlight bool) {
+	for _, l := range e.releases {
+		l.releasing = inFlight
+	}
 }
 
 // Locks reports whether the effects add locks.
@@ -78,7 +126,7 @@ func (e *Effects) Decode(b []byte) error {
 	for range r.Count() {
 		e.Writes = append(e.Writes, Write{r.Bytes(), mvcc.Kind(r.Uint()), r.Bytes()})
 	}
-	if e.op < opLock || e.op > opExtend || r.More() {
+	if e.op < opLock || e.op > opExtend || len(e.Writes) == 0 || r.More() {
 		r.Fail()
 	}
 	return r.Err()

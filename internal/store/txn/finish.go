@@ -5,106 +5,140 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
-	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 // These bound one step of ending a transaction's locks, since a few bytes of
 // request may move megabytes of value.
 const (
-	maxResolvedLocks  = 4096
-	maxCommittedBytes = 1 << 20
+	// StepLocks is the most locks that one step finds for itself.
+	StepLocks    = 512
+	maxStepBytes = 256 << 10
 )
 
 // Commit turns a transaction's locks on some distinct keys into versions. If
-// their values are large it leaves some of the secondaries to the resolver.
+// their values are large it leaves some of the secondaries to [Finish].
 func Commit(req *kvrpcpb.CommitRequest) Command {
-	return Command{Keys: req.Keys, Eval: func(r *Range) Outcome { return r.commit(req) }}
+	start := timestamp.TS(req.StartVersion)
+	return Command{Kind: Continues, Start: start, Latest: timestamp.TS(req.CommitVersion), Keys: req.Keys, Eval: func(r *Range) Outcome {
+		past := r.records(req.Keys, start)
+		return past.close(r.commit(req, &past))
+	}}
 }
 
-func (r *Range) commit(req *kvrpcpb.CommitRequest) Outcome {
-	e := &Effects{op: opCommit, start: timestamp.TS(req.StartVersion), ts: timestamp.TS(req.CommitVersion)}
-	var holder *Holder
-	decides := false
+func (r *Range) commit(req *kvrpcpb.CommitRequest, past *records) Outcome {
+	start, commit := timestamp.TS(req.StartVersion), timestamp.TS(req.CommitVersion)
+	locks := make([]*lock, 0, 8)
+	committed := false
 	for _, key := range req.Keys {
-		if l := r.Table.heldBy(key, e.start); l != nil {
-			if refusal := r.turnBack(l, e.ts); refusal != nil {
-				return Outcome{Reply: &kvrpcpb.CommitResponse{Error: refusal}}
-			}
-			if e.Bytes < maxCommittedBytes || l.primary {
-				e.add(Write{Key: key}, l.valueBytes)
-			}
-			holder, decides = l.holder, decides || l.primary
+		if l := r.Table.heldBy(key, start); l != nil {
+			locks = append(locks, l)
 			continue
 		}
-		end, err := r.ending(key, e.start)
-		switch {
-		case err != nil:
-			return Outcome{Err: err}
-		case end.Kind != 0 && end.Kind != mvcc.Rollback:
+		if committed { // One key's record speaks for the whole transaction.
+			continue
+		}
+		switch rec := past.of(key); {
+		case rec.commit != 0:
 			// An earlier try, or someone who met the lock, has committed it. This
-			// may be a late copy of a try that was turned back, so its timestamp yields.
-			e.ts = end.TS
-		case e.ts <= r.Horizon:
+			// may be a late copy of a try that was refused, so its timestamp yields.
+			commit, committed = rec.commit, true
+		case commit <= r.Horizon:
 			return Outcome{Err: ErrForgotten}
 		default:
-			why := fmt.Sprintf("TxnLockNotFound: transaction %d holds no lock on %q; it was rolled back", e.start, key)
+			why := fmt.Sprintf("TxnLockNotFound: transaction %d holds no lock on %q; it was rolled back", start, key)
 			return Outcome{Reply: &kvrpcpb.CommitResponse{Error: &kvrpcpb.KeyError{Retryable: why}}}
 		}
 	}
-	if holder != nil && !decides {
-		// The primary has committed at e.ts, whatever becomes of this request. So the
-		// feed may go up to there at once, a round of Raft before the locks are gone.
-		holder.MinCommit = max(holder.MinCommit, e.ts)
+	refusal, unsure := r.checkCommit(locks, commit)
+	switch {
+	case refusal != nil:
+		return Outcome{Reply: &kvrpcpb.CommitResponse{Error: refusal}}
+	case unsure != nil:
+		return waitFor(unsure, maxLockWait)
 	}
-	return Outcome{Reply: &kvrpcpb.CommitResponse{CommitVersion: uint64(e.ts)}, Effects: unlessEmpty(e)}
+	return Outcome{Reply: &kvrpcpb.CommitResponse{CommitVersion: uint64(commit)}, Effects: unlessEmpty(step(locks, start, commit))}
 }
 
-// turnBack refuses to commit a primary at a timestamp that readers or the feed
-// have been told it is above. A secondary is never refused: its fate is sealed.
-func (r *Range) turnBack(l *lock, commit timestamp.TS) *kvrpcpb.KeyError {
-	if !l.primary {
-		return nil
+// checkCommit decides whether a client may commit some locks at a timestamp.
+//
+// A primary decides for itself. For a secondary we have only the client's word that the
+// primary has committed there. A lie could tear the liar's own transaction, which is its
+// own affair, but it must never put a change below a timestamp that the feed has closed.
+// This leader knows what it has promised. What an earlier leader promised, it knows only
+// to be at most Table.inherited. A commit at or below that has to wait for a push to
+// bring the primary's own word, and the first such lock is returned as unsure.
+func (r *Range) checkCommit(locks []*lock, commit timestamp.TS) (refusal *kvrpcpb.KeyError, unsure *lock) {
+	var primary string
+	for _, l := range locks {
+		if !l.primary {
+			continue
+		}
+		if refusal := r.checkPrimary(l, commit); refusal != nil {
+			return refusal, nil
+		}
+		primary = l.holder.Primary
 	}
-	least := max(l.leastCommit(), r.Resolved+1)
-	if commit >= least {
-		r.Leeway.admit(commit, r.Confirmed)
-		return nil
+	for _, l := range locks {
+		h := l.holder
+		switch {
+		case commit < max(l.minCommit, h.minCommit) || commit <= r.Resolved || h.decided && commit != h.commit:
+			return Abort("transaction %d cannot commit %q at %d: its primary has not committed there, or did so before this key was locked; "+
+				"take the commit timestamp after every prewrite, and commit the primary first", h.Start, l.Key, commit), nil
+		case commit <= r.Table.inherited && !h.decided && h.Primary != primary && unsure == nil:
+			unsure = l
+		}
 	}
-	// A timestamp that the last refusal had ruled out is a repeat, or a broken client's.
-	// It says nothing of how slow the client is, and earns it no more time.
-	if h := l.holder; commit >= h.refusedBelow {
-		h.refusedBelow, h.heardAt, h.turnedBack = least, r.Now, min(h.turnedBack+1, maxTurnedBack)
-		r.Leeway.turnedBack++
+	return nil, unsure
+}
+
+// step returns the effects that commit as many of the locks as fit one entry, the primary
+// always among them. With a commit of zero they roll the locks back.
+func step(locks []*lock, start, commit timestamp.TS) *Effects {
+	e := &Effects{op: opCommit, start: start, ts: commit}
+	if commit == 0 {
+		e.op = opRollback
 	}
-	return &kvrpcpb.KeyError{CommitTsExpired: &kvrpcpb.CommitTsExpired{
-		StartTs: uint64(l.holder.Start), AttemptedCommitTs: uint64(commit), Key: l.Key, MinCommitTs: uint64(least),
-	}}
+	for _, l := range locks {
+		if e.Bytes < maxStepBytes || l.primary {
+			e.release(l)
+		}
+	}
+	return e
 }
 
 // Rollback removes a transaction's locks on some distinct keys, and bars it
 // from locking them later.
 func Rollback(req *kvrpcpb.BatchRollbackRequest) Command {
-	return Command{Keys: req.Keys, Eval: func(r *Range) Outcome {
-		e := &Effects{op: opRollback, start: timestamp.TS(req.StartVersion)}
-		for _, key := range req.Keys {
-			var end mvcc.Version
-			var err error
-			if r.Table.heldBy(key, e.start) == nil {
-				end, err = r.ending(key, e.start)
-			}
-			switch {
-			case err != nil:
-				return Outcome{Err: err}
-			case end.Kind == 0:
-				e.Writes = append(e.Writes, Write{Key: key})
-			case end.Kind != mvcc.Rollback:
-				refusal := Abort("transaction %d cannot roll back: it committed at %d", e.start, end.TS)
-				return Outcome{Reply: &kvrpcpb.BatchRollbackResponse{Error: refusal}, Certain: true}
-			}
-		}
-		return Outcome{Reply: &kvrpcpb.BatchRollbackResponse{}, Effects: unlessEmpty(e)}
+	start := timestamp.TS(req.StartVersion)
+	return Command{Kind: Continues, Start: start, Latest: start, Keys: req.Keys, Eval: func(r *Range) Outcome {
+		past := r.records(req.Keys, start)
+		return past.close(r.rollback(req.Keys, start, &past))
 	}}
+}
+
+func (r *Range) rollback(keys [][]byte, start timestamp.TS, past *records) Outcome {
+	e := &Effects{op: opRollback, start: start}
+	for _, key := range keys {
+		var rec record
+		l := r.Table.heldBy(key, start)
+		if l == nil {
+			rec = past.of(key)
+		}
+		if rec.commit != 0 {
+			refusal := Abort("transaction %d cannot roll back: it committed at %d", start, rec.commit)
+			return Outcome{Reply: &kvrpcpb.BatchRollbackResponse{Error: refusal}, Certain: true}
+		}
+		if !rec.barred() {
+			e.rollBack(key, l)
+		}
+	}
+	// With nothing to write, every key is barred by a version, and no later leader can undo that.
+	out := Outcome{Reply: &kvrpcpb.BatchRollbackResponse{}, Effects: unlessEmpty(e), Certain: len(e.Writes) == 0}
+	if len(e.Writes) > 0 && len(e.releases) == 0 {
+		out.Idle = e.Writes[0].Key
+	}
+	return out
 }
 
 // Resolve finishes the locks of transactions whose fate the caller has learnt
@@ -114,56 +148,103 @@ func Resolve(req *kvrpcpb.ResolveLockRequest) Command {
 	if req.StartVersion != 0 {
 		fates = []*kvrpcpb.TxnInfo{{Txn: req.StartVersion, Status: req.CommitVersion}}
 	}
-	return Command{Keys: req.Keys, Eval: func(r *Range) Outcome {
-		for _, fate := range fates {
-			start := timestamp.TS(fate.Txn)
-			if locks := r.locksOf(start, req.Keys); len(locks) > 0 {
-				return r.finish(locks, start, timestamp.TS(fate.Status))
-			}
+	commits, latest := make(map[timestamp.TS]timestamp.TS, len(fates)), timestamp.TS(0)
+	for _, fate := range fates {
+		commits[timestamp.TS(fate.Txn)], latest = timestamp.TS(fate.Status), max(latest, timestamp.TS(fate.Status))
+	}
+	return Command{Kind: Continues, Latest: latest, Keys: req.Keys, Eval: func(r *Range) Outcome {
+		var locks []*lock
+		var releasing *lock
+		if len(req.Keys) > 0 {
+			locks, releasing = r.locksOn(req.Keys, commits)
+		} else {
+			locks, releasing = r.locksOf(fates)
+		}
+		switch {
+		case len(locks) > 0:
+			return r.resolve(locks, commits[locks[0].holder.Start])
+		case releasing != nil:
+			return waitFor(releasing, maxLockWait)
 		}
 		return finished()
 	}}
 }
 
-// Finish is Resolve for the feed, with a commit of zero for a rollback. It leaves alone
-// any locks that began at start but name another primary.
-func Finish(start timestamp.TS, primary string, commit timestamp.TS) Command {
-	return Command{Eval: func(r *Range) Outcome {
-		own := func(h *Holder) bool { return h.Start == start && string(h.Primary) == primary }
-		if locks := r.Table.of(own, maxResolvedLocks); len(locks) > 0 {
-			return r.finish(locks, start, commit)
+// locksOn returns the locks that one of the transactions has on keys and that are not being
+// released, and any lock of theirs that is.
+func (r *Range) locksOn(keys [][]byte, txns map[timestamp.TS]timestamp.TS) (locks []*lock, releasing *lock) {
+	for _, key := range keys {
+		l := r.Table.locks.get(key)
+		if l == nil {
+			continue
 		}
-		return finished()
+		switch _, wanted := txns[l.holder.Start]; {
+		case !wanted:
+		case l.releasing:
+			releasing = l
+		case len(locks) == 0 || l.holder.Start == locks[0].holder.Start:
+			locks = append(locks, l)
+		}
+	}
+	return locks, releasing
+}
+
+// locksOf is locksOn for one step's worth of the whole range.
+func (r *Range) locksOf(txns []*kvrpcpb.TxnInfo) (locks []*lock, releasing *lock) {
+	for _, txn := range txns {
+		r.Examined++
+		for h := r.Table.byStart[timestamp.TS(txn.Txn)]; h != nil; h = h.sibling {
+			locks = h.oldest(StepLocks)
+			if len(locks) > 0 {
+				return locks, nil
+			}
+			releasing = h.locks[0]
+		}
+	}
+	return nil, releasing
+}
+
+func (r *Range) resolve(locks []*lock, commit timestamp.TS) Outcome {
+	if commit != 0 {
+		refusal, unsure := r.checkCommit(locks, commit)
+		switch {
+		case refusal != nil:
+			return Outcome{Reply: &kvrpcpb.ResolveLockResponse{Error: refusal}}
+		case unsure != nil:
+			return waitFor(unsure, maxLockWait)
+		}
+	}
+	return Outcome{Effects: step(locks, locks[0].holder.Start, commit), Again: true}
+}
+
+// Finish is Resolve for the feed. It ends the locks of a holder whose transaction a push
+// has found to be decided. Several may run at once, each on locks of its own.
+func Finish(h *Holder) Command {
+	return Command{Kind: Continues, Start: h.Start, Eval: func(r *Range) Outcome {
+		if h.table != r.Table {
+			return finished()
+		}
+		locks := h.oldest(StepLocks)
+		if len(locks) == 0 {
+			return finished()
+		}
+		// A lock that was taken after its primary's commit timestamp is no part of that
+		// commit. Only a broken client leaves one, and the feed may have passed the timestamp.
+		var strays []*lock
+		for _, l := range locks {
+			if h.commit < l.minCommit {
+				strays = append(strays, l)
+			}
+		}
+		if len(strays) > 0 {
+			return Outcome{Effects: step(strays, h.Start, 0), Again: true}
+		}
+		if h.commit <= r.Resolved {
+			panic(fmt.Sprintf("txn: %d committed at %d, but its locks were resolved to %d", h.Start, h.commit, r.Resolved))
+		}
+		return Outcome{Effects: step(locks, h.Start, h.commit), Again: true}
 	}}
 }
 
 // finished is certain: at worst a deposed leader leaves a lock, which is met again.
 func finished() Outcome { return Outcome{Reply: &kvrpcpb.ResolveLockResponse{}, Certain: true} }
-
-// finish ends as many of the locks as fit one step.
-func (r *Range) finish(locks []*lock, start, commit timestamp.TS) Outcome {
-	e := &Effects{op: opCommit, start: start, ts: commit}
-	for _, l := range locks {
-		if commit == 0 {
-			e.op = opRollback
-			e.add(Write{Key: l.Key}, 0)
-		} else if refusal := r.turnBack(l, commit); refusal != nil {
-			return Outcome{Reply: &kvrpcpb.ResolveLockResponse{Error: refusal}}
-		} else if e.Bytes < maxCommittedBytes || l.primary {
-			e.add(Write{Key: l.Key}, l.valueBytes)
-		}
-	}
-	return Outcome{Effects: e, Again: true}
-}
-
-func (r *Range) locksOf(start timestamp.TS, keys [][]byte) (locks []*lock) {
-	if len(keys) == 0 {
-		return r.Table.of(func(h *Holder) bool { return h.Start == start }, maxResolvedLocks)
-	}
-	for _, key := range keys {
-		if l := r.Table.heldBy(key, start); l != nil {
-			locks = append(locks, l)
-		}
-	}
-	return locks
-}

@@ -1,105 +1,162 @@
 package txn
 
 import (
+	"bytes"
+	"slices"
+	"time"
+
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
+const (
+	// maxLockWait is the age up to which a prewrite waits for a lock in its way. Nearly
+	// every lock is gone by then, and the client is spared resolving it and backing off.
+	maxLockWait = 100 * time.Millisecond
+	// maxLocksReported bounds the locks that one refusal lists.
+	maxLocksReported = 1024
+	// maxPrimaries bounds the holders in one range that share a start. An honest client has one.
+	maxPrimaries = 16
+)
+
+// contenders are the start timestamps of the latest transactions to have met a lock.
+//
+// A client that is told of a lock keeps its other locks while it waits. If everyone who
+// wanted a hot key waited for a dead client's lock, their locks would stop others in turn,
+// and the jam would outlive its cause. Only one of them can win anyway, so all but the
+// newest few are told that they have lost, and roll back.
+type contenders [4]timestamp.TS
+
+// admit reports whether the transaction that began at start may go on waiting.
+func (c *contenders) admit(start timestamp.TS) bool {
+	if slices.Contains(c[:], start) {
+		return true
+	}
+	oldest := slices.Index(c[:], slices.Min(c[:]))
+	if start < c[oldest] {
+		return false
+	}
+	c[oldest] = start
+	return true
+}
+
 // Prewrite locks all of the request's keys, or none. They must be distinct.
 // Requests for one-phase or asynchronous commit get an ordinary reply, which
 // makes clients fall back to two phases.
 func Prewrite(req *kvrpcpb.PrewriteRequest) Command {
-	keys := make([][]byte, len(req.Mutations))
+	start := timestamp.TS(req.StartVersion)
+	c := Command{Kind: Locks, Start: start, Latest: max(start, timestamp.TS(req.MinCommitTs)), Keys: make([][]byte, len(req.Mutations))}
 	for i, m := range req.Mutations {
-		keys[i] = m.Key
+		c.Keys[i] = m.Key
+		c.Bytes += len(m.Key) + len(m.Value) + len(req.PrimaryLock) // Each lock is saved with its primary.
 	}
-	return Command{Keys: keys, Eval: func(r *Range) Outcome { return r.prewrite(req) }}
+	keys := c.Keys
+	c.Eval = func(r *Range) Outcome {
+		past := r.records(keys, start)
+		return past.close(r.prewrite(req, &past))
+	}
+	return c
 }
 
-func (r *Range) prewrite(req *kvrpcpb.PrewriteRequest) Outcome {
+func refusePrewrite(refusals ...*kvrpcpb.KeyError) Outcome {
+	return Outcome{Reply: &kvrpcpb.PrewriteResponse{Errors: refusals}, Certain: true}
+}
+
+func (r *Range) prewrite(req *kvrpcpb.PrewriteRequest, past *records) Outcome {
 	start := timestamp.TS(req.StartVersion)
-	reply := &kvrpcpb.PrewriteResponse{}
-	// Stamping above the fence is what keeps a transaction that began long ago
+	// A min_commit_ts above the fence is what keeps a transaction that began long ago
 	// from holding the checkpoint there.
 	e := &Effects{
 		op: opLock, start: start, ts: max(start, r.Fence) + 1, ttlMillis: req.LockTtl,
 		pushable: req.MinCommitTs > req.StartVersion, primary: req.PrimaryLock, Writes: make([]Write, 0, len(req.Mutations)),
 	}
+	var inTheWay []*lock
 	for _, m := range req.Mutations {
-		needed, refusal, err := r.admit(m, req)
-		if err != nil {
-			return Outcome{Err: err}
+		l := r.Table.locks.get(m.Key)
+		if l != nil && l.holder.Start == start {
+			continue
 		}
-		if refusal != nil {
-			reply.Errors = append(reply.Errors, refusal)
-			if refusal.Locked == nil { // A client can clear many locks at once, but nothing else.
-				return Outcome{Reply: &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{refusal}}, Certain: refusal.AlreadyExist == nil}
+		switch rec := past.of(m.Key); {
+		case rec.commit != 0: // This is a late copy.
+			continue
+		case rec.rolledBack:
+			return conflict(req, m.Key, start, start)
+		case rec.barred():
+			return conflict(req, m.Key, rec.winner.Start, rec.winner.TS)
+		case l != nil:
+			inTheWay = append(inTheWay, l)
+			continue
+		case start <= r.Horizon:
+			return refusePrewrite(Abort("transaction %d began at or below the garbage-collection horizon %d; begin it again", start, r.Horizon))
+		}
+		if m.Op == kvrpcpb.Op_Insert || m.Op == kvrpcpb.Op_CheckNotExists {
+			r.Seeks++
+			_, exists, err := mvcc.Get(r.Applier.Engine, m.Key, start)
+			if exists || err != nil {
+				refusal := &kvrpcpb.KeyError{AlreadyExist: &kvrpcpb.AlreadyExist{Key: m.Key}}
+				return Outcome{Reply: &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{refusal}}, Err: err}
 			}
 		}
-		if needed {
-			e.add(writeOf(m), len(m.Value))
-			if string(m.Key) == string(req.PrimaryLock) {
-				e.ts = max(e.ts, timestamp.TS(req.MinCommitTs))
-			}
+		if m.Op != kvrpcpb.Op_CheckNotExists {
+			e.add(writeOf(m), len(m.Value)+len(req.PrimaryLock))
+		}
+		if bytes.Equal(m.Key, req.PrimaryLock) {
+			e.ts = max(e.ts, timestamp.TS(req.MinCommitTs))
 		}
 	}
-	if reply.Errors != nil {
-		return Outcome{Reply: reply, Certain: true}
+	if len(inTheWay) > 0 {
+		return r.contend(req, inTheWay)
 	}
-	return Outcome{Reply: reply, Effects: unlessEmpty(e)}
+	if r.Table.primaries(start) >= maxPrimaries {
+		return refusePrewrite(Abort("transaction %d names many different primaries: name the same one in every prewrite", start))
+	}
+	return Outcome{Reply: &kvrpcpb.PrewriteResponse{}, Effects: unlessEmpty(e)}
 }
 
-// admit reports whether m needs a new lock, or why it may not have one.
-func (r *Range) admit(m *kvrpcpb.Mutation, req *kvrpcpb.PrewriteRequest) (needed bool, refusal *kvrpcpb.KeyError, err error) {
-	start := timestamp.TS(req.StartVersion)
-	l := r.Table.get(m.Key)
-	if l != nil && l.holder.Start == start {
-		return false, nil, nil
+func (t *Table) primaries(start timestamp.TS) (n int) {
+	for h := t.byStart[start]; h != nil; h = h.sibling {
+		n++
 	}
-	if !r.untouchedSince(m.Key, start) {
-		var committed bool
-		if committed, refusal, err = r.conflict(m.Key, req); committed || refusal != nil || err != nil {
-			return false, refusal, err
-		}
-	}
-	if l != nil {
-		return false, &kvrpcpb.KeyError{Locked: l.info()}, nil
-	}
-	if start <= r.Horizon {
-		return false, Abort("transaction %d began at or below the garbage-collection horizon %d; begin it again", start, r.Horizon), nil
-	}
-	if m.Op == kvrpcpb.Op_Insert || m.Op == kvrpcpb.Op_CheckNotExists {
-		if _, exists, err := mvcc.Get(r.Applier.Engine, m.Key, start); exists || err != nil {
-			return false, &kvrpcpb.KeyError{AlreadyExist: &kvrpcpb.AlreadyExist{Key: m.Key}}, err
-		}
-	}
-	return m.Op != kvrpcpb.Op_CheckNotExists, nil, nil
+	return n
 }
 
-// conflict looks for what has happened to key since the transaction began: its
-// own commit, its own rollback, or another's commit.
-func (r *Range) conflict(key []byte, req *kvrpcpb.PrewriteRequest) (committed bool, refusal *kvrpcpb.KeyError, err error) {
-	start := timestamp.TS(req.StartVersion)
-	err = mvcc.Since(r.Applier.Engine, key, start, func(v mvcc.Version) bool {
-		own := v.Start == start
-		if v.Kind == mvcc.Rollback && !own {
-			return true
+// contend answers a prewrite that has met other transactions' locks.
+func (r *Range) contend(req *kvrpcpb.PrewriteRequest, locks []*lock) Outcome {
+	start, first := timestamp.TS(req.StartVersion), locks[0]
+	// A transaction waits only for an older one, so that two never wait for each other.
+	soonGone := first.releasing || first.holder.decided || first.holder.Start < start && r.Now < first.holder.since+maxLockWait
+	if soonGone && !r.Impatient {
+		return waitFor(first, maxLockWait/2)
+	}
+	var refusals []*kvrpcpb.KeyError
+	for _, l := range locks[:min(len(locks), maxLocksReported)] {
+		if l.contenders == nil {
+			l.contenders = &contenders{}
 		}
-		if committed = own && v.Kind != mvcc.Rollback; committed {
-			return false
+		if !l.contenders.admit(start) {
+			return conflict(req, l.Key, l.holder.Start, 0)
 		}
-		refusal = &kvrpcpb.KeyError{Conflict: &kvrpcpb.WriteConflict{
-			StartTs: req.StartVersion, Key: key, Primary: req.PrimaryLock,
-			ConflictTs: uint64(v.Start), ConflictCommitTs: uint64(v.TS), Reason: kvrpcpb.WriteConflict_Optimistic,
-		}}
-		if own {
-			refusal.Conflict.Reason = kvrpcpb.WriteConflict_SelfRolledBack
-		}
-		return false
-	})
-	return committed, refusal, err
+		refusals = append(refusals, &kvrpcpb.KeyError{Locked: l.info().proto()})
+	}
+	out := refusePrewrite(refusals...)
+	out.Lost = first.Key
+	return out
+}
+
+// conflict says that key went to the transaction that began at winner, which has
+// committed it unless commit is zero.
+func conflict(req *kvrpcpb.PrewriteRequest, key []byte, winner, commit timestamp.TS) Outcome {
+	reason := kvrpcpb.WriteConflict_Optimistic
+	if uint64(winner) == req.StartVersion {
+		reason = kvrpcpb.WriteConflict_SelfRolledBack
+	}
+	out := refusePrewrite(&kvrpcpb.KeyError{Conflict: &kvrpcpb.WriteConflict{
+		StartTs: req.StartVersion, Key: key, Primary: req.PrimaryLock, ConflictTs: uint64(winner), ConflictCommitTs: uint64(commit), Reason: reason,
+	}})
+	out.Lost = key
+	return out
 }
 
 func writeOf(m *kvrpcpb.Mutation) Write {

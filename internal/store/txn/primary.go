@@ -1,10 +1,13 @@
 package txn
 
 import (
+	"errors"
+	"math"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -18,132 +21,170 @@ func expired(start timestamp.TS, ttlMillis uint64, now timestamp.TS) bool {
 }
 
 // Abandoned reports whether the feed may roll the transaction back. Waiting
-// costs the feed nothing, since it can raise the transaction meanwhile.
+// costs the feed nothing, since it can push the transaction meanwhile.
 func (h *Holder) Abandoned(fence timestamp.TS, now time.Duration) bool {
 	silence := uint64((now - h.heardAt).Milliseconds())
 	return expired(h.Start, h.ttlMillis, fence) && silence >= min(h.ttlMillis, uint64(maxSilence.Milliseconds()))
 }
 
-// An Ask is a store's question about a transaction whose locks hold it back.
-type Ask struct {
-	Start   timestamp.TS
-	Primary []byte
-	// Fence is the oracle's time, against which the time to live is measured.
-	Fence timestamp.TS
-	// Abandoned is the asker's own view, which decides if the primary is absent.
+// A Push is a store's request to the primary of a transaction whose locks hold it back.
+type Push struct {
+	ID
+	// Abandoned is the sender's own view, which decides if the primary is not locked.
 	Abandoned bool
 }
 
-// A Status answers an Ask. The zero Status says nothing.
+// A Status answers a Push. The zero Status says nothing: the store does not lead the primary.
 type Status struct {
-	// MinCommit is at or below the commit timestamp.
+	// MinCommit is at or below the commit timestamp, and is never zero.
 	MinCommit timestamp.TS
-	// Final says that the transaction has committed at MinCommit, or rolled back
-	// if that is zero.
-	Final bool
+	// Decided says that the transaction has committed at Commit, or rolled back if that is zero.
+	Decided bool
+	Commit  timestamp.TS
 }
 
-// rolledBack gives no bound, so the asker advances only once its own rollback
-// has gone through Raft. A deposed leader may hold a lock that was committed and
-// then collected long ago, and must not advance past it.
-var rolledBack = Status{Final: true}
+// noBound is the MinCommit of a Status that promises nothing.
+const noBound = 1
 
-// Push answers an Ask with a Status, moving the transaction out of the feed's
-// way if it can do so without harming a live one.
-func Push(ask Ask) Command {
-	return Command{Keys: [][]byte{ask.Primary}, Eval: func(r *Range) Outcome {
-		rollBack := Outcome{Reply: rolledBack, Effects: oneKey(opRollback, ask.Start, ask.Primary)}
-		if l := r.Table.heldBy(ask.Primary, ask.Start); l != nil {
-			switch {
-			case !l.primary:
-				// The asker's locks name a secondary, which can neither be raised nor turn a
-				// commit back. Only a broken client does that, and they must not hold the feed.
-				return Outcome{Reply: rolledBack, Certain: true}
-			case l.holder.Abandoned(ask.Fence, r.Now):
-				return rollBack
-			}
-			return Outcome{Reply: Status{MinCommit: r.raise(l)}, Certain: true}
+// A Pushed is what came of a push.
+type Pushed struct {
+	Status Status
+	// Read, unless nil, gives the status instead, from a view taken now.
+	Read func(engine.Reader) (Status, error)
+	// Abandoned says that the caller should run [Expire].
+	Abandoned bool
+}
+
+// Push moves a transaction out of the feed's way, as far as that can be done without
+// harming it. It needs no latch, and neither writes nor reads the engine, so nothing that
+// clients send can delay it. Its answer holds even if the leader has been deposed.
+func (r *Range) Push(p Push) Pushed {
+	primary := []byte(p.Primary)
+	if l := r.Table.heldBy(primary, p.Start); l != nil {
+		if !l.primary {
+			// The sender's locks name a secondary, which can neither be pushed nor refuse a
+			// commit. Only a broken client does that, and its locks must not hold the feed.
+			return Pushed{Status: Status{MinCommit: noBound, Decided: true}}
 		}
-		end, err := r.ending(ask.Primary, ask.Start)
+		return Pushed{Status: Status{MinCommit: r.push(l)}, Abandoned: l.holder.Abandoned(r.Fence, r.Now)}
+	}
+	// If the primary is yet to be locked, whichever leader locks it will give it a
+	// min_commit_ts above the last fence that was confirmed here, unless its prewrite
+	// is in flight and has one already.
+	unlocked, collectable := Status{MinCommit: min(r.Confirmed+1, r.InFlight)}, p.Start <= r.Horizon
+	if !collectable && r.untouchedSince(primary, p.Start) {
+		return Pushed{Status: unlocked, Abandoned: p.Abandoned}
+	}
+	return Pushed{Abandoned: p.Abandoned || collectable, Read: func(view engine.Reader) (Status, error) {
+		cursor := mvcc.NewCursor(view, [][]byte{primary}, p.Start)
+		rec, _, err := readRecord(&cursor, primary, p.Start, math.MaxInt)
+		err = errors.Join(err, cursor.Close())
 		switch {
-		case err != nil:
-			return Outcome{Err: err}
-		case end.Kind == mvcc.Rollback:
-			return Outcome{Reply: rolledBack, Certain: true}
-		case end.Kind != 0:
-			return Outcome{Reply: Status{MinCommit: end.TS, Final: true}, Certain: true}
-		case ask.Abandoned, ask.Start <= r.Horizon:
-			return rollBack
+		case rec.commit != 0:
+			return Status{MinCommit: rec.commit, Decided: true, Commit: rec.commit}, err
+		case collectable:
+			// Its commit may have been collected as garbage. Then no leader still has its
+			// locks, but the sender may be a deposed one, which must not advance past them.
+			return Status{MinCommit: noBound, Decided: rec.barred()}, err
+		case rec.barred():
+			return Status{MinCommit: timestamp.Max, Decided: true}, err
 		}
-		// The commit timestamp is taken after the primary is locked. Whichever leader
-		// locks it does so after the last fence that was confirmed here.
-		return Outcome{Reply: Status{MinCommit: r.Confirmed + 1}, Certain: true}
+		return unlocked, err
 	}}
 }
 
-// CheckStatus is Push for a client that has met one of the transaction's locks.
+// Expire rolls back the primary of a transaction that a push has found abandoned, unless
+// it has come to life or ended since.
+func Expire(id ID) Command {
+	keys := [][]byte{[]byte(id.Primary)}
+	return Command{Kind: Continues, Start: id.Start, Keys: keys, Eval: func(r *Range) Outcome {
+		l := r.Table.heldBy(keys[0], id.Start)
+		if l != nil {
+			if !l.primary || !l.holder.Abandoned(r.Fence, r.Now) {
+				return finished()
+			}
+			return Outcome{Effects: rollBack(id.Start, keys[0], l)}
+		}
+		past := r.records(keys, id.Start)
+		if rec := past.of(keys[0]); rec.commit != 0 || rec.barred() {
+			return past.close(finished())
+		}
+		return past.close(Outcome{Effects: rollBack(id.Start, keys[0], nil)})
+	}}
+}
+
+// CheckStatus is a push by a client that has met one of the transaction's locks.
 func CheckStatus(req *kvrpcpb.CheckTxnStatusRequest) Command {
-	key, start := req.PrimaryKey, timestamp.TS(req.LockTs)
-	return Command{Keys: [][]byte{key}, Eval: func(r *Range) Outcome {
-		if l := r.Table.heldBy(key, start); l != nil {
+	keys, start := [][]byte{req.PrimaryKey}, timestamp.TS(req.LockTs)
+	c := Command{Kind: Continues, Start: start, Latest: start, Keys: keys, Eval: func(r *Range) Outcome {
+		if l := r.Table.heldBy(req.PrimaryKey, start); l != nil {
 			return r.checkLocked(l, req)
 		}
-		end, err := r.ending(key, start)
-		reply := &kvrpcpb.CheckTxnStatusResponse{}
-		switch {
-		case err != nil:
-			return Outcome{Err: err}
-		case end.Kind == mvcc.Rollback:
-		case end.Kind != 0:
-			reply.CommitVersion = uint64(end.TS)
-		case req.RollbackIfNotExist:
-			reply.Action = kvrpcpb.Action_LockNotExistRollback
-			return Outcome{Reply: reply, Effects: oneKey(opRollback, start, key)}
-		default:
-			reply.Error = notFound(key, start)
-		}
-		return Outcome{Reply: reply, Certain: end.Kind != 0}
+		past := r.records(keys, start)
+		return past.close(checkUnlocked(past.of(req.PrimaryKey), req))
 	}}
+	if caller := timestamp.TS(req.CallerStartTs); caller != timestamp.Max {
+		c.Latest = max(start, caller)
+	}
+	return c
+}
+
+func checkUnlocked(rec record, req *kvrpcpb.CheckTxnStatusRequest) Outcome {
+	start := timestamp.TS(req.LockTs)
+	switch {
+	case rec.commit != 0 || rec.barred():
+		return Outcome{Reply: &kvrpcpb.CheckTxnStatusResponse{CommitVersion: uint64(rec.commit)}, Certain: true}
+	case req.RollbackIfNotExist:
+		reply := &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_LockNotExistRollback}
+		return Outcome{Reply: reply, Effects: rollBack(start, req.PrimaryKey, nil), Idle: req.PrimaryKey}
+	}
+	return Outcome{Reply: &kvrpcpb.CheckTxnStatusResponse{Error: notFound(req.PrimaryKey, start)}}
 }
 
 func (r *Range) checkLocked(l *lock, req *kvrpcpb.CheckTxnStatusRequest) Outcome {
-	start, caller := l.holder.Start, timestamp.TS(req.CallerStartTs)
+	h, caller := l.holder, timestamp.TS(req.CallerStartTs)
 	if !l.primary {
-		mismatch := &kvrpcpb.KeyError{PrimaryMismatch: &kvrpcpb.PrimaryMismatch{LockInfo: l.info()}}
+		mismatch := &kvrpcpb.KeyError{PrimaryMismatch: &kvrpcpb.PrimaryMismatch{LockInfo: l.info().proto()}}
 		return Outcome{Reply: &kvrpcpb.CheckTxnStatusResponse{Error: mismatch}}
 	}
-	if expired(start, l.ttlMillis, timestamp.TS(req.CurrentTs)) {
+	if expired(h.Start, h.ttlMillis, timestamp.TS(req.CurrentTs)) {
 		reply := &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_TTLExpireRollback}
-		return Outcome{Reply: reply, Effects: oneKey(opRollback, start, l.Key)}
+		return Outcome{Reply: reply, Effects: rollBack(h.Start, l.Key, l)}
 	}
 	// Clients read a time to live of zero as a rollback.
-	reply := &kvrpcpb.CheckTxnStatusResponse{LockTtl: max(l.ttlMillis, 1), LockInfo: l.info()}
-	if !l.holder.pushable || caller == 0 {
-		return Outcome{Reply: reply}
+	reply := &kvrpcpb.CheckTxnStatusResponse{LockTtl: max(h.ttlMillis, 1)}
+	certain := false
+	switch {
+	case !h.pushable || caller == 0:
+	case caller == timestamp.Max: // It reads the latest value, so it may pass the locks as things stand.
+		reply.Action = kvrpcpb.Action_MinCommitTSPushed
+	case r.push(l) > caller:
+		reply.Action, certain = kvrpcpb.Action_MinCommitTSPushed, true
+	case !r.Impatient:
+		// The reader is within the writer's leeway. Either that passes, or the writer commits.
+		return waitFor(l, caller.Add(r.leeway(h)).Sub(r.Confirmed))
 	}
-	// The reader may now pass the transaction's locks. One that reads the latest
-	// value may do so as things stand.
-	reply.Action = kvrpcpb.Action_MinCommitTSPushed
-	if caller == timestamp.Max || l.minCommit > caller {
-		return Outcome{Reply: reply}
-	}
-	e := oneKey(opExtend, start, l.Key)
-	e.ts = caller + 1
-	return Outcome{Reply: reply, Effects: e}
+	reply.LockInfo = l.info().proto()
+	return Outcome{Reply: reply, Certain: certain}
 }
 
 // Heartbeat lengthens the life of a transaction that is still running.
 func Heartbeat(req *kvrpcpb.TxnHeartBeatRequest) Command {
 	key, start := req.PrimaryLock, timestamp.TS(req.StartVersion)
-	return Command{Keys: [][]byte{key}, Eval: func(r *Range) Outcome {
+	return Command{Kind: Continues, Start: start, Keys: [][]byte{key}, Eval: func(r *Range) Outcome {
 		l := r.Table.heldBy(key, start)
 		if l == nil || !l.primary {
 			return Outcome{Reply: &kvrpcpb.TxnHeartBeatResponse{Error: notFound(key, start)}}
 		}
-		l.holder.heardAt = r.Now
-		e := oneKey(opExtend, start, key)
-		e.ttlMillis = max(l.ttlMillis, req.AdviseLockTtl)
-		return Outcome{Reply: &kvrpcpb.TxnHeartBeatResponse{LockTtl: e.ttlMillis}, Effects: e}
+		// The holder has the new time to live at once, or the transaction could be found
+		// expired while this heartbeat, which will be acknowledged, is in flight.
+		ttl := max(l.ttlMillis, req.AdviseLockTtl)
+		l.holder.heardAt, l.holder.ttlMillis = r.Now, max(l.holder.ttlMillis, ttl)
+		out := Outcome{Reply: &kvrpcpb.TxnHeartBeatResponse{LockTtl: ttl}, Idle: key}
+		if ttl > l.ttlMillis {
+			out.Effects = &Effects{op: opExtend, start: start, ttlMillis: ttl, Writes: []Write{{Key: key}}}
+		}
+		return out
 	}}
 }
 

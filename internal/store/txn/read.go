@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -20,6 +22,10 @@ const (
 	maxReplyBytes = 192 << 20
 	// pairBytes is the memory that a pair takes beside its key and value.
 	pairBytes = 96
+	// A few bytes of request may cover millions of locks. These bound how many a scan
+	// reports one by one, and how many ScanLocks lists.
+	maxScanShadows = 2048
+	maxListedLocks = 1 << 14
 )
 
 // A Room reports whether a reply may grow to that many bytes. A read asks before
@@ -32,43 +38,77 @@ func AnyRoom(int) bool { return true }
 // ErrNoRoom says that a read gave up because its Room told it to.
 var ErrNoRoom = errors.New("there is no room for the reply")
 
+// copyWork is how many locks could be examined in the time that it takes to copy one.
+const copyWork = 4
+
 // A shadow is a lock's say in what a reader gets for its key.
 type shadow struct {
-	key []byte
-	// locked is set if the reader must wait. Otherwise the reader knows that the
-	// transaction committed, and put is a copy of the lock, unless it deletes the key.
-	locked *kvrpcpb.LockInfo
-	put    *lock
+	lockInfo
+	// committed says that the reader knows the transaction to have committed, and so
+	// reads through the lock. Otherwise it must wait.
+	committed bool
+	value     []byte
+	evicted   bool
 }
 
-// shadows returns those of the locks that a read at ts cannot pass, in order.
-func (r *Range) shadows(locks []*lock, ts timestamp.TS, known *kvrpcpb.Context) (shadows []shadow) {
-	for _, l := range locks {
-		start := uint64(l.holder.Start)
-		if l.minCommit > ts || !l.kind.IsChange() || slices.Contains(known.GetResolvedLocks(), start) {
+// pair returns what the reader gets in place of the key's versions, which is nil for a delete.
+func (s shadow) pair(view engine.Reader) (*kvrpcpb.KvPair, error) {
+	switch {
+	case !s.committed:
+		return &kvrpcpb.KvPair{Key: s.key, Error: &kvrpcpb.KeyError{Locked: s.proto()}}, nil
+	case s.kind == mvcc.Delete:
+		return nil, nil
+	}
+	l := &lock{Write: Write{Key: s.key, value: s.value}, evicted: s.evicted}
+	err := readValues(view, []*lock{l})
+	return &kvrpcpb.KvPair{Key: s.key, Value: l.value}, err
+}
+
+// known is what a reader has found out about transactions, as sorted start timestamps.
+type known struct{ passed, committed []uint64 }
+
+func knownFrom(c *kvrpcpb.Context) known {
+	return known{slices.Sorted(slices.Values(c.GetResolvedLocks())), slices.Sorted(slices.Values(c.GetCommittedLocks()))}
+}
+
+// shadows returns the locks that a read cannot pass, as far as they can matter within its
+// limit. If one of them is being released, it returns that alone, for the reader to wait for.
+func (r *Range) shadows(q *reading) (shadows []shadow, releasing *lock) {
+	pairs := 0
+	for l := range q.locks {
+		r.Examined++
+		if l.minCommit > q.ts || !l.kind.IsChange() {
 			continue
 		}
-		s := shadow{key: l.Key}
-		if !slices.Contains(known.GetCommittedLocks(), start) {
-			s.locked = l.info()
-		} else if l.kind == mvcc.Put {
-			s.put = new(*l)
+		if _, passed := slices.BinarySearch(q.known.passed, uint64(l.holder.Start)); passed {
+			continue
 		}
-		shadows = append(shadows, s)
+		_, committed := slices.BinarySearch(q.known.committed, uint64(l.holder.Start))
+		if l.releasing && !committed && !r.Impatient {
+			return nil, l
+		}
+		shadows = append(shadows, shadow{l.info(), committed, l.value, l.evicted})
+		if !committed || l.kind == mvcc.Put {
+			pairs++
+		}
+		if pairs >= q.limit || len(shadows) > q.maxShadows {
+			break
+		}
 	}
-	return shadows
+	r.Examined += copyWork * len(shadows)
+	return shadows, nil
 }
 
 // A reading is the part that all reads share.
 type reading struct {
 	ts    timestamp.TS
-	known *kvrpcpb.Context
-	locks []*lock
+	known known
+	locks iter.Seq[*lock] // In the order of the reply.
 	// rows visits the versions that the request asks for.
 	rows func(r engine.Reader, visit func(key, value []byte) bool) error
 	// reply shapes the pairs, which are in no order.
-	reply func([]*kvrpcpb.KvPair, *kvrpcpb.KeyError) any
-	limit int
+	reply             func([]*kvrpcpb.KvPair, *kvrpcpb.KeyError) any
+	limit, maxShadows int
 }
 
 func (r *Range) read(q reading) Outcome {
@@ -76,7 +116,14 @@ func (r *Range) read(q reading) Outcome {
 		refusal := Abort("cannot read at %d, below the garbage-collection horizon %d; begin a new transaction", q.ts, r.Horizon)
 		return Outcome{Reply: q.reply(nil, refusal), Certain: true}
 	}
-	shadows := r.shadows(q.locks, q.ts, q.known)
+	shadows, releasing := r.shadows(&q)
+	switch {
+	case releasing != nil:
+		return waitFor(releasing, maxLockWait)
+	case len(shadows) > q.maxShadows:
+		// Clients resolve the one lock, which lets them pass its whole transaction, and ask again.
+		return Outcome{Reply: q.reply(nil, &kvrpcpb.KeyError{Locked: shadows[0].proto()}), Certain: true}
+	}
 	return Outcome{Certain: q.ts <= r.Resolved, Read: func(view engine.Reader, room Room) (any, error) {
 		return q.gather(view, shadows, room)
 	}}
@@ -111,17 +158,12 @@ func (q reading) gather(view engine.Reader, shadows []shadow, room Room) (any, e
 		if err != nil || !fits {
 			break
 		}
-		pair := &kvrpcpb.KvPair{Key: s.key}
-		switch {
-		case s.locked != nil:
-			pair.Error = &kvrpcpb.KeyError{Locked: s.locked}
-		case s.put != nil:
-			pair.Value, err = s.put.readValue(view)
-		default:
-			continue
+		var pair *kvrpcpb.KvPair
+		pair, err = s.pair(view)
+		if pair != nil {
+			grow(pair.Size())
+			pairs = append(pairs, pair)
 		}
-		grow(pair.Size())
-		pairs = append(pairs, pair)
 	}
 	switch {
 	case err != nil:
@@ -134,7 +176,7 @@ func (q reading) gather(view engine.Reader, shadows []shadow, room Room) (any, e
 	return q.reply(pairs, nil), nil
 }
 
-func lookUp(keys [][]byte, ts timestamp.TS, known *kvrpcpb.Context, reply func([]*kvrpcpb.KvPair, *kvrpcpb.KeyError) any) Command {
+func lookUp(keys [][]byte, ts timestamp.TS, c *kvrpcpb.Context, reply func([]*kvrpcpb.KvPair, *kvrpcpb.KeyError) any) Command {
 	rows := func(r engine.Reader, visit func(key, value []byte) bool) error {
 		for _, key := range keys {
 			if value, found, err := mvcc.Get(r, key, ts); err != nil || found && !visit(key, value) {
@@ -143,14 +185,16 @@ func lookUp(keys [][]byte, ts timestamp.TS, known *kvrpcpb.Context, reply func([
 		}
 		return nil
 	}
-	return Command{Keys: keys, Eval: func(r *Range) Outcome {
-		q := reading{ts: ts, known: known, rows: rows, reply: reply, limit: len(keys)}
-		for _, key := range keys {
-			if l := r.Table.get(key); l != nil {
-				q.locks = append(q.locks, l)
+	known := knownFrom(c)
+	return Command{Start: ts, Keys: keys, Eval: func(r *Range) Outcome {
+		locks := func(yield func(*lock) bool) {
+			for _, key := range keys {
+				if l := r.Table.locks.get(key); l != nil && !yield(l) {
+					return
+				}
 			}
 		}
-		return r.read(q)
+		return r.read(reading{ts: ts, known: known, locks: locks, rows: rows, reply: reply, limit: len(keys), maxShadows: len(keys)})
 	}}
 }
 
@@ -174,9 +218,9 @@ func BatchGet(req *kvrpcpb.BatchGetRequest) Command {
 // Scan reads the part of a span that lies in the range, up to a limit.
 func Scan(req *kvrpcpb.ScanRequest) Command {
 	ts, limit := timestamp.TS(req.Version), int(req.Limit)
-	asked, rows, direction := span.Span{Start: req.StartKey, End: req.EndKey}, mvcc.Rows, 1
+	asked, rows, locks, direction := span.Span{Start: req.StartKey, End: req.EndKey}, mvcc.Rows, (*index).ascend, 1
 	if req.Reverse {
-		asked, rows, direction = span.Span{Start: req.EndKey, End: req.StartKey}, mvcc.RowsBackward, -1
+		asked, rows, locks, direction = span.Span{Start: req.EndKey, End: req.StartKey}, mvcc.RowsBackward, (*index).descend, -1
 	}
 	reply := func(pairs []*kvrpcpb.KvPair, refusal *kvrpcpb.KeyError) any {
 		slices.SortFunc(pairs, func(a, b *kvrpcpb.KvPair) int { return direction * bytes.Compare(a.Key, b.Key) })
@@ -188,10 +232,11 @@ func Scan(req *kvrpcpb.ScanRequest) Command {
 		}
 		return &kvrpcpb.ScanResponse{Pairs: pairs, Error: refusal}
 	}
-	return Command{Eval: func(r *Range) Outcome {
+	known := knownFrom(req.Context)
+	return Command{Start: ts, Eval: func(r *Range) Outcome {
 		sp := asked.Intersect(r.Span)
 		return r.read(reading{
-			ts: ts, known: req.Context, locks: slices.Collect(r.Table.within(sp)), reply: reply, limit: limit,
+			ts: ts, known: known, locks: locks(&r.Table.locks, sp), reply: reply, limit: limit, maxShadows: maxScanShadows,
 			rows: func(view engine.Reader, visit func(key, value []byte) bool) error { return rows(view, sp, ts, visit) },
 		})
 	}}
@@ -199,16 +244,33 @@ func Scan(req *kvrpcpb.ScanRequest) Command {
 
 // ScanLocks lists the range's locks that began at or below a timestamp.
 func ScanLocks(req *kvrpcpb.ScanLockRequest) Command {
-	const defaultLimit = 1 << 20
-	return Command{Eval: func(r *Range) Outcome {
-		reply := &kvrpcpb.ScanLockResponse{}
-		for l := range r.Table.within(span.Span{Start: req.StartKey, End: req.EndKey}) {
+	limit := int(cmp.Or(req.Limit, math.MaxUint32))
+	return Command{Start: timestamp.TS(req.MaxVersion), Eval: func(r *Range) Outcome {
+		var found []lockInfo
+		for l := range r.Table.locks.ascend(span.Span{Start: req.StartKey, End: req.EndKey}) {
+			r.Examined++
 			if uint64(l.holder.Start) <= req.MaxVersion {
-				if reply.Locks = append(reply.Locks, l.info()); len(reply.Locks) == int(cmp.Or(req.Limit, defaultLimit)) {
-					break
-				}
+				found = append(found, l.info())
+			}
+			if len(found) > maxListedLocks { // A short list would pass for the whole.
+				refusal := Abort("the span has over %d locks: ask for them with a limit of at most that", maxListedLocks)
+				return Outcome{Reply: &kvrpcpb.ScanLockResponse{Error: refusal}, Certain: true}
+			}
+			if len(found) == limit {
+				break
 			}
 		}
-		return Outcome{Reply: reply}
+		r.Examined += copyWork * len(found)
+		return Outcome{Read: func(_ engine.Reader, room Room) (any, error) {
+			reply, size := &kvrpcpb.ScanLockResponse{}, 0
+			for _, l := range found {
+				size += pairBytes + len(l.key) + len(l.Primary)
+				if !room(size) {
+					return nil, ErrNoRoom
+				}
+				reply.Locks = append(reply.Locks, l.proto())
+			}
+			return reply, nil
+		}}
 	}}
 }

@@ -45,7 +45,7 @@ func (t *Table) Save(e engine.Engine) {
 			continue
 		}
 		h := l.holder
-		saved := Effects{op: opLock, start: h.Start, ts: l.minCommit, ttlMillis: l.ttlMillis, pushable: h.pushable, primary: h.Primary, Writes: []Write{l.Write}}
+		saved := Effects{op: opLock, start: h.Start, ts: l.minCommit, ttlMillis: l.ttlMillis, pushable: h.pushable, primary: []byte(h.Primary), Writes: []Write{l.Write}}
 		buf = saved.Append(buf[:0])
 		e.Set(lockKey(l.Key), buf)
 		// Most are about to be committed, and reading them all back would stall the store.
@@ -59,17 +59,11 @@ func (t *Table) Resident() bool { return len(t.resident) > 0 }
 
 // evict lets go of the log entry that a saved lock came in.
 func (l *lock) evict() {
-	// A primary keeps its value, since it is saved again whenever it is raised.
+	// A primary keeps its value, since it is saved again after each heartbeat.
 	if l.evicted = len(l.value) > maxKeptValueBytes && !l.primary; l.evicted {
 		l.value = nil
 	}
 	l.Key, l.value = bytes.Clone(l.Key), bytes.Clone(l.value)
-}
-
-func (l *lock) readValue(r engine.Reader) ([]byte, error) {
-	filled := *l
-	err := readValues(r, []*lock{&filled})
-	return filled.value, err
 }
 
 // readValues brings back the locks' evicted values. One iterator serves them all,
@@ -99,18 +93,35 @@ func (e *Effects) decodeLock(key, b []byte) error {
 	return nil
 }
 
-// Load adds the locks saved in sp to the tables that tableOf names for them.
-// A lock for which it names none belongs to no range, and is skipped.
-func Load(r engine.Reader, sp span.Span, now time.Duration, tableOf func(key []byte) *Table) error {
-	var saved Effects
-	it := r.Iter(LockBounds(sp))
+// Load adds every saved lock to the table that tableOf names for it. A lock for which
+// it names none belongs to no range, and is skipped.
+func Load(r engine.Reader, tableOf func(key []byte) *Table) error {
+	it := r.Iter(engine.Prefixed(engine.LockPrefix))
 	for ok := it.First(); ok; ok = it.Next() {
-		if err := saved.decodeLock(it.Key()[1:], it.Value()); err != nil {
-			return errors.Join(fmt.Errorf("saved lock on %q: %w", it.Key()[1:], err), it.Close())
+		t := tableOf(it.Key()[1:])
+		if t == nil {
+			continue
 		}
-		if t := tableOf(saved.Writes[0].Key); t != nil {
-			t.addAll(&saved, now, true)
+		if err := t.Load(it.Key(), it.Value()); err != nil {
+			return errors.Join(err, it.Close())
 		}
 	}
 	return it.Close()
+}
+
+// Load adds a saved lock, given its key and value in the engine. It keeps neither.
+func (t *Table) Load(key, value []byte) error {
+	var saved Effects
+	if err := saved.decodeLock(key[1:], value); err != nil {
+		return fmt.Errorf("saved lock on %q: %w", key[1:], err)
+	}
+	t.add(&saved, 0, true)
+	return nil
+}
+
+// Arrived gives the time, by the store's clock, at which the loaded locks came to it.
+func (t *Table) Arrived(now time.Duration) {
+	for _, h := range t.holders {
+		h.since, h.heardAt = now, now
+	}
 }

@@ -25,7 +25,7 @@ type leader struct {
 }
 
 func newLeader(t *testing.T) *leader {
-	return &leader{Range{Table: &Table{}, Applier: &Applier{Engine: engine.NewMemory()}, Leeway: &Leeway{}}, t}
+	return &leader{Range{Table: &Table{}, Applier: &Applier{Engine: engine.NewMemory()}, InFlight: timestamp.Max}, t}
 }
 
 func (l *leader) check(err error) {
@@ -41,7 +41,8 @@ func (l *leader) run(c Command) (out Outcome, changes []change.Change) {
 		if out = c.Eval(&l.Range); out.Effects != nil {
 			var e Effects
 			l.check(e.Decode(out.Effects.Append(nil)))
-			l.check(l.Applier.Apply(l.Table, &e, l.Now, func(c change.Change) { changes = append(changes, c) }))
+			_, err := l.Applier.Apply(l.Table, &e, l.Now, func(c change.Change) { changes = append(changes, c) })
+			l.check(err)
 			l.Applier.Engine.Commit()
 		}
 	}
@@ -57,7 +58,8 @@ func (l *leader) saved() *Table {
 	l.Table.Save(e)
 	e.Commit()
 	loaded := &Table{LastWrite: l.Table.LastWrite, LastLoaded: l.Table.LastWrite}
-	l.check(Load(e, span.Span{}, l.Now, func([]byte) *Table { return loaded }))
+	l.check(Load(e, func([]byte) *Table { return loaded }))
+	loaded.Arrived(l.Now)
 	return loaded
 }
 
@@ -77,7 +79,7 @@ func (l *leader) collect(horizon timestamp.TS) {
 // is written in milliseconds, and "20+1" is the one after 20. A reply that a
 // deposed leader could also give is marked "certain".
 func TestScripts(t *testing.T) {
-	for _, name := range []string{"commit", "late", "push", "read"} {
+	for _, name := range []string{"commit", "contention", "late", "liars", "push", "read"} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader(t)
 			datadriven.RunTest(t, "testdata/"+name+".txt", func(_ *testing.T, d *datadriven.TestData) string { return l.line(args{d}) })
@@ -171,7 +173,11 @@ func (l *leader) line(a args) string {
 	case "heartbeat":
 		c = Heartbeat(&kvrpcpb.TxnHeartBeatRequest{StartVersion: start, PrimaryLock: primary, AdviseLockTtl: a.number("ttl")})
 	case "push":
-		c = Push(Ask{Start: timestamp.TS(start), Primary: primary, Fence: l.Fence, Abandoned: a.HasArg("abandoned")})
+		return describeStatus(l.push(Push{ID{timestamp.TS(start), string(primary)}, a.HasArg("abandoned")}))
+	case "finish": // As the pusher does.
+		h := l.Table.byStart[timestamp.TS(start)]
+		h.Learn(l.push(Push{ID: h.ID}))
+		c = Finish(h)
 	case "get":
 		c = BatchGet(&kvrpcpb.BatchGetRequest{Context: known, Keys: a.keys("keys"), Version: a.ts("at")})
 	case "scan":
@@ -181,7 +187,11 @@ func (l *leader) line(a args) string {
 	default:
 		a.Fatalf(l.t, "unknown command")
 	}
+	l.Impatient = a.HasArg("impatient")
 	out, changes := l.run(c)
+	if w := out.Wait; w != nil {
+		return fmt.Sprintf("waits up to %s for %s on %s", w.AtMost, show(w.Owner), w.Key)
+	}
 	if out.Err != nil {
 		return "unknown: " + out.Err.Error()
 	}
@@ -197,13 +207,37 @@ func (l *leader) line(a args) string {
 	return strings.Join(lines, "\n")
 }
 
+// push returns the status once any rollback that the push calls for has been made.
+func (l *leader) push(p Push) Status {
+	if l.Push(p).Abandoned {
+		l.run(Expire(p.ID))
+	}
+	pushed := l.Push(p)
+	if pushed.Read == nil {
+		return pushed.Status
+	}
+	status, err := pushed.Read(l.Applier.Engine)
+	l.check(err)
+	return status
+}
+
+func describeStatus(s Status) string {
+	switch {
+	case !s.Decided:
+		return "min-commit=" + show(s.MinCommit)
+	case s.Commit != 0:
+		return "committed at " + show(s.Commit)
+	case s.MinCommit == timestamp.Max:
+		return "rolled back"
+	}
+	return "rolled back, with no bound"
+}
+
 func describe(reply any) (lines []string) {
 	if r, ok := reply.(interface{ GetError() *kvrpcpb.KeyError }); ok && r.GetError() != nil {
 		return []string{refusal(r.GetError())}
 	}
 	switch r := reply.(type) {
-	case Status:
-		return []string{fmt.Sprintf("min-commit=%s final=%v", show(r.MinCommit), r.Final)}
 	case *kvrpcpb.CheckTxnStatusResponse:
 		return []string{fmt.Sprintf("%s ttl=%d commit=%s", r.Action, r.LockTtl, show(r.CommitVersion))}
 	case *kvrpcpb.PrewriteResponse:
@@ -234,7 +268,7 @@ func refusal(e *kvrpcpb.KeyError) string {
 	case e.Conflict != nil:
 		return fmt.Sprintf("conflict on %s at %s: %s", e.Conflict.Key, show(e.Conflict.ConflictCommitTs), e.Conflict.Reason)
 	case e.CommitTsExpired != nil:
-		return "turned back until " + show(e.CommitTsExpired.MinCommitTs)
+		return "CommitTsExpired until " + show(e.CommitTsExpired.MinCommitTs)
 	case e.AlreadyExist != nil:
 		return fmt.Sprintf("%s exists", e.AlreadyExist.Key)
 	case e.TxnNotFound != nil:

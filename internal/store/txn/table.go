@@ -2,58 +2,45 @@ package txn
 
 import (
 	"bytes"
-	"iter"
+	"container/heap"
+	"fmt"
 	"slices"
 	"time"
 
-	"github.com/google/btree"
-
-	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
-	"github.com/rangefeed/rangefeed/internal/store/engine"
-	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// lockOverheadBytes is about what a lock takes in memory besides its key, with the
+	// most of a value that stays there.
+	lockOverheadBytes = 192 + maxKeptValueBytes
+	// holderBytes is about what a holder takes besides its primary's key.
+	holderBytes = 384
+	// maxKeptHolders is the most holders that an empty table keeps room for.
+	maxKeptHolders = 64
 )
 
 type lock struct {
 	Write
 	holder     *Holder // Nil once the lock is gone.
-	prev, next *lock   // Among its holder's.
 	valueBytes int
 	minCommit  timestamp.TS
-	floor      timestamp.TS // Of a primary. See floor.go.
 	ttlMillis  uint64
+	contenders *contenders // Nil until another transaction has wanted the key.
 	primary    bool
-	saved      bool // The engine has this lock, though perhaps with lower numbers.
+	releasing  bool // The leader has proposed its commit or rollback.
+	saved      bool // The engine has this lock, though perhaps with a shorter time to live.
 	current    bool // The engine has exactly this lock.
 	evicted    bool // Only the engine has the value.
 }
 
-// A Holder is some of one transaction's locks in a range. It lets the resolver
-// look at a million locks of one transaction as one thing.
-type Holder struct {
-	Start   timestamp.TS
-	Primary []byte
-	// MinCommit is at or below the timestamp that the transaction will commit at.
-	MinCommit timestamp.TS
-	// Since is when this store first saw the locks, by its own clock.
-	Since time.Duration
-
-	ttlMillis uint64
-	pushable  bool // The client sent a min_commit_ts above its start, so it knows to retry a commit.
-	locks     int
-	newest    *lock
-
-	// These are what the leader has seen of the client.
-	heardAt      time.Duration
-	turnedBack   int
-	refusedBelow timestamp.TS
-}
-
-// alike decides which locks may share a holder. Replicas group them differently, so
-// nothing on which they must agree may depend on the grouping.
-func (h *Holder) alike(other *Holder) bool {
-	return h.Start == other.Start && h.pushable == other.pushable && bytes.Equal(h.Primary, other.Primary)
+// bytes is about what l takes in memory for as long as it lives.
+func (l *lock) bytes() int {
+	if l.primary {
+		return lockOverheadBytes + len(l.Key) + l.valueBytes
+	}
+	return lockOverheadBytes + len(l.Key)
 }
 
 // A Table is a range's locks, and what it knows of its versions without reading.
@@ -70,185 +57,139 @@ type Table struct {
 	// Bytes estimates the size of the versions.
 	Bytes uint64
 
-	locks    *btree.BTreeG[*lock] // Nil until needed: most ranges are idle.
-	probe    lock                 // The argument of lookups, to spare an allocation.
-	holders  []*Holder
+	// led is the range's id while this store leads it, and otherwise zero.
+	led uint64
+	// inherited is at or above every timestamp that an earlier leader had confirmed.
+	inherited timestamp.TS
+
+	locks     index
+	lockBytes int
+	holders   holderHeap
+	byStart   map[timestamp.TS]*Holder // Nil until needed: most ranges are idle.
+
 	unsaved  []*lock  // All that are not current, among some that are gone.
 	resident []*lock  // Those that the last Save wrote, which still have their values.
 	released [][]byte // Keys whose saved locks are gone.
 }
 
-// Holders returns the transactions that hold locks. One may appear more than once.
+// Lead says that this store leads the table's range, or with zero that it does not.
+func (t *Table) Lead(rangeID uint64) { t.led = rangeID }
+
+// Holders returns the transactions that hold locks. The first has the lowest MinCommit.
 func (t *Table) Holders() []*Holder { return t.holders }
 
-func (t *Table) get(key []byte) *lock {
-	if len(t.holders) == 0 {
-		return nil
-	}
-	t.probe.Key = key
-	l, _ := t.locks.Get(&t.probe)
-	t.probe.Key = nil
-	return l
-}
+// LockBytes returns about how much memory the locks take.
+func (t *Table) LockBytes() int { return t.lockBytes }
+
+func (t *Table) fix(h *Holder) { heap.Fix(&t.holders, h.heapIndex) }
 
 // heldBy returns key's lock if the transaction that began at start holds it.
 func (t *Table) heldBy(key []byte, start timestamp.TS) *lock {
-	if l := t.get(key); l != nil && l.holder.Start == start {
-		return l
+	l := t.locks.get(key)
+	if l == nil || l.holder.Start != start {
+		return nil
 	}
-	return nil
+	return l
 }
 
-// within returns the locks in sp, in order of key.
-func (t *Table) within(sp span.Span) iter.Seq[*lock] {
-	return func(yield func(*lock) bool) {
-		if len(t.holders) > 0 {
-			t.locks.AscendGreaterOrEqual(&lock{Write: Write{Key: sp.Start}}, func(l *lock) bool {
-				return sp.EndsAfter(l.Key) && yield(l)
-			})
+// holderLike returns the table's holder for the same transaction as like, which it
+// makes as a copy of like if there is none.
+func (t *Table) holderLike(like *Holder) *Holder {
+	for h := t.byStart[like.Start]; h != nil; h = h.sibling {
+		if h.ID == like.ID && h.pushable == like.pushable {
+			h.setMinCommit(min(h.minCommit, like.minCommit))
+			h.ttlMillis, h.heardAt = max(h.ttlMillis, like.ttlMillis), max(h.heardAt, like.heardAt)
+			h.floor = max(h.floor, like.floor)
+			return h
 		}
 	}
+	if t.byStart == nil {
+		t.byStart = map[timestamp.TS]*Holder{}
+	}
+	h := new(*like)
+	h.table, h.sibling, h.count, h.locks, h.Tracked = t, t.byStart[h.Start], 0, nil, false
+	t.byStart[h.Start] = h
+	t.lockBytes += holderBytes + len(h.Primary)
+	heap.Push(&t.holders, h)
+	return h
 }
 
-// of returns up to limit locks of the holders that are wanted, in order of key. It
-// passes over no other's, of which there may be millions.
-func (t *Table) of(wanted func(*Holder) bool, limit int) (locks []*lock) {
-	for _, h := range t.holders {
-		if !wanted(h) {
-			continue
+// hold makes l one of h's. It must be in the index.
+func (t *Table) hold(l *lock, h *Holder) {
+	l.holder, h.locks = h, append(h.locks, l)
+	h.count++
+	t.lockBytes += l.bytes()
+}
+
+// letGo undoes hold.
+func (t *Table) letGo(l *lock) {
+	h := l.holder
+	l.holder = nil
+	t.lockBytes -= l.bytes()
+	h.count--
+	if h.count > 0 {
+		return
+	}
+	heap.Remove(&t.holders, h.heapIndex)
+	switch before := t.byStart[h.Start]; {
+	case before != h:
+		for before.sibling != h {
+			before = before.sibling
 		}
-		for l := h.newest; l != nil && len(locks) < limit; l = l.prev {
-			locks = append(locks, l)
-		}
+		before.sibling = h.sibling
+	case h.sibling != nil:
+		t.byStart[h.Start] = h.sibling
+	default:
+		delete(t.byStart, h.Start)
 	}
-	slices.SortFunc(locks, func(a, b *lock) int { return bytes.Compare(a.Key, b.Key) })
-	return locks
-}
-
-// add puts l in the table, under a holder like the one given.
-func (t *Table) add(l *lock, like *Holder) {
-	if t.locks == nil {
-		t.locks = btree.NewG(8, func(a, b *lock) bool { return bytes.Compare(a.Key, b.Key) < 0 })
-	}
-	var h *Holder
-	if n := len(t.holders); n > 0 && t.holders[n-1].alike(like) {
-		h = t.holders[n-1]
-	} else {
-		h = new(*like)
-		h.Primary, h.locks, h.newest = bytes.Clone(like.Primary), 0, nil
-		t.holders = append(t.holders, h)
-	}
-	h.locks++
-	h.MinCommit, h.ttlMillis = min(h.MinCommit, like.MinCommit), max(h.ttlMillis, l.ttlMillis)
-	if h.newest != nil {
-		h.newest.next = l
-	}
-	l.holder, l.prev, l.next, h.newest = h, h.newest, nil, l
-	if !l.current {
-		t.unsaved = append(t.unsaved, l)
-	}
-	if old, replaced := t.locks.ReplaceOrInsert(l); replaced {
-		panic("txn: " + old.holder.Start.String() + " already holds the lock that " + h.Start.String() + " takes")
+	h.table, h.locks = nil, nil
+	t.lockBytes -= holderBytes + len(h.Primary)
+	if len(t.holders) == 0 && cap(t.holders) > maxKeptHolders {
+		t.holders, t.byStart = nil, nil
 	}
 }
 
-func (t *Table) addAll(e *Effects, now time.Duration, saved bool) {
-	like := Holder{Start: e.start, Primary: e.primary, MinCommit: e.ts, Since: now, heardAt: now, pushable: e.pushable}
+// add takes the locks of e, and returns their holder.
+func (t *Table) add(e *Effects, now time.Duration, saved bool) *Holder {
+	h := t.holderLike(&Holder{
+		ID: ID{e.start, string(e.primary)}, pushable: e.pushable, minCommit: e.ts, ttlMillis: e.ttlMillis, since: now, heardAt: now,
+	})
 	for _, w := range e.Writes {
 		l := &lock{Write: w, valueBytes: len(w.value), minCommit: e.ts, ttlMillis: e.ttlMillis, primary: bytes.Equal(w.Key, e.primary)}
 		if saved {
 			l.saved, l.current = true, true
 			l.evict()
+		} else {
+			t.unsaved = append(t.unsaved, l)
 		}
-		t.add(l, &like)
+		if !t.locks.insert(l) {
+			panic(fmt.Sprintf("txn: %d already holds the lock that %d takes", t.locks.get(l.Key).holder.Start, h.Start))
+		}
+		t.hold(l, h)
 	}
+	return h
 }
 
 func (t *Table) remove(l *lock) {
-	t.locks.Delete(l)
-	if l.prev != nil {
-		l.prev.next = l.next
+	h := l.holder
+	t.locks.delete(l)
+	t.letGo(l)
+	if len(h.locks) > 2*h.count+StepLocks {
+		h.purge()
 	}
-	if l.next != nil {
-		l.next.prev = l.prev
-	} else {
-		l.holder.newest = l.prev
+	if l.saved {
+		t.released = append(t.released, l.Key)
 	}
-	if l.holder.locks--; l.holder.locks == 0 {
-		i := slices.Index(t.holders, l.holder)
-		t.holders = slices.Delete(t.holders, i, i+1)
-	}
+	*l = lock{}
 }
 
-// An Applier applies effects to the tables of one store.
-type Applier struct {
-	Engine engine.Engine
-	writer mvcc.Writer
-	recent recentWrites
-}
-
-// Apply carries out e on t, and passes each committed change to emit.
-func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(change.Change)) error {
-	if e.op == opLock {
-		// A transaction that still takes locks is alive, though its heartbeats wait behind them.
-		for _, h := range t.holders {
-			if h.Start == e.start {
-				h.heardAt = now
-			}
-		}
-		t.addAll(e, now, false)
-		return nil
-	}
-	// All reads come first, since each would commit the writes before it.
-	locks := make([]*lock, 0, 8)
-	for _, w := range e.Writes {
-		l := t.heldBy(w.Key, e.start)
-		if locks = append(locks, l); l == nil && e.op != opRollback {
-			panic("txn: the lock of " + e.start.String() + " went missing between evaluation and application")
-		}
-	}
-	if e.op == opCommit {
-		if err := readValues(a.Engine, locks); err != nil {
-			return err
-		}
-	}
-	for i, w := range e.Writes {
-		l := locks[i]
-		v := mvcc.Version{Key: w.Key, TS: e.start, Kind: mvcc.Rollback, Start: e.start}
-		switch e.op {
-		case opExtend:
-			l.minCommit, l.ttlMillis = max(l.minCommit, e.ts), max(l.ttlMillis, e.ttlMillis)
-			l.holder.MinCommit, l.holder.ttlMillis = l.minCommit, max(l.holder.ttlMillis, l.ttlMillis)
-			l.current, t.unsaved = false, append(t.unsaved, l)
-			continue
-		case opCommit:
-			v.TS, v.Kind, v.Value = e.ts, l.kind, l.value
-		}
-		t.Bytes += uint64(a.writer.Write(a.Engine, v))
-		t.LastWrite, t.Swept = max(t.LastWrite, v.TS), min(t.Swept, v.TS-1)
-		a.recent.add(v.Key, v.TS)
-		if v.Kind.IsChange() {
-			emit(change.Change{TS: v.TS, Key: v.Key, Value: v.Value, Delete: v.Kind == mvcc.Delete})
-		}
-		if l != nil {
-			t.remove(l)
-			if l.saved {
-				t.released = append(t.released, l.Key)
-			}
-			*l = lock{}
-		}
-	}
-	return nil
-}
-
-// SplitOff moves the locks in sp, and a share of the size, to a new table.
-func (t *Table) SplitOff(sp span.Span, bytes uint64) *Table {
-	right := &Table{LastWrite: t.LastWrite, LastLoaded: t.LastLoaded, Swept: t.Swept, Bytes: bytes}
+// SplitOff moves the locks at or above key, and a share of the size, to a new table.
+// The table must just have been saved.
+func (t *Table) SplitOff(key []byte, bytes uint64) *Table {
+	right := &Table{LastWrite: t.LastWrite, LastLoaded: t.LastLoaded, Swept: t.Swept, Bytes: bytes, inherited: t.inherited}
 	t.Bytes -= bytes
-	for _, l := range slices.Collect(t.within(sp)) {
-		t.remove(l)
-		right.add(l, l.holder)
-	}
+	right.locks = t.locks.cut(key)
+	right.adopt(&right.locks, t)
 	return right
 }
 
@@ -256,8 +197,26 @@ func (t *Table) SplitOff(sp span.Span, bytes uint64) *Table {
 func (t *Table) Absorb(right *Table) {
 	t.LastWrite, t.Swept = max(t.LastWrite, right.LastWrite), min(t.Swept, right.Swept)
 	t.LastLoaded, t.Bytes = max(t.LastLoaded, right.LastLoaded), t.Bytes+right.Bytes
+	t.unsaved, t.resident = slices.Concat(t.unsaved, right.unsaved), slices.Concat(t.resident, right.resident)
 	t.released = append(t.released, right.released...)
-	for l := range right.within(span.Span{}) {
-		t.add(l, l.holder)
+	t.adopt(&right.locks, right)
+	t.locks.join(right.locks.pages...)
+}
+
+// adopt passes some locks from the holders of another table to t's own.
+func (t *Table) adopt(locks *index, from *Table) {
+	twins := map[*Holder]*Holder{}
+	var old, twin *Holder
+	for l := range locks.ascend(span.Span{}) {
+		if l.holder != old {
+			old, twin = l.holder, twins[l.holder]
+		}
+		if twin == nil {
+			twin = t.holderLike(old)
+			twins[old] = twin
+			twin.purge() // Its list may still have the locks that a split took, and that now come back.
+		}
+		from.letGo(l)
+		t.hold(l, twin)
 	}
 }

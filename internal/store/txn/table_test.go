@@ -20,17 +20,18 @@ import (
 // locksIn describes a table's locks, having checked that its holders are exactly theirs.
 func (l *leader) locksIn(t *Table) (all []string) {
 	held := map[*Holder]int{}
-	for k := range t.within(span.Span{}) {
-		value, err := k.readValue(l.Applier.Engine)
-		l.check(err)
+	for k := range t.locks.ascend(span.Span{}) {
+		filled := *k
+		l.check(readValues(l.Applier.Engine, []*lock{&filled}))
+		value := filled.value
 		held[k.holder]++
-		if own := t.of(func(h *Holder) bool { return h.Start == k.holder.Start }, maxResolvedLocks); !slices.Contains(own, k) || slices.ContainsFunc(own, func(o *lock) bool { return t.heldBy(o.Key, k.holder.Start) != o }) {
+		if own := k.holder.oldest(StepLocks); len(own) != k.holder.count || !slices.Contains(own, k) || slices.ContainsFunc(own, func(o *lock) bool { return t.heldBy(o.Key, k.holder.Start) != o }) {
 			l.t.Fatalf("the lock on %s is not among its transaction's, or a stranger is", k.Key)
 		}
 		all = append(all, fmt.Sprintf("%s %d %s %d %d %v %q", k.Key, k.holder.Start, k.holder.Primary, k.minCommit, k.ttlMillis, k.primary, value))
 	}
 	for _, h := range t.Holders() {
-		if held[h] != h.locks || h.locks == 0 || len(held) != len(t.Holders()) {
+		if held[h] != h.count || h.count == 0 || h.table != t || h.minCommit < t.Holders()[0].minCommit || len(held) != len(t.Holders()) {
 			l.t.Fatalf("%+v is one of %d holders, with the locks %v", h, len(t.Holders()), all)
 		}
 	}
@@ -56,7 +57,7 @@ func TestTheHoldersThatTheResolverSeesAreTheLocksThatARestartFinds(t *testing.T)
 			case 3, 4:
 				c = Resolve(&kvrpcpb.ResolveLockRequest{StartVersion: start - min(start-1, 3)})
 			case 5:
-				c = Push(Ask{Start: timestamp.TS(start), Primary: primary, Fence: l.Fence, Abandoned: r.IntN(2) == 0})
+				c = Expire(ID{timestamp.TS(start), string(primary)})
 			case 6:
 				c = Heartbeat(&kvrpcpb.TxnHeartBeatRequest{StartVersion: start, PrimaryLock: primary, AdviseLockTtl: step})
 			default:
@@ -77,7 +78,7 @@ func TestTheHoldersThatTheResolverSeesAreTheLocksThatARestartFinds(t *testing.T)
 					t.Fatalf("seed %d, step %d: saved %v, want %v", seed, step, got, want)
 				}
 			case 2:
-				l.Table.Absorb(l.Table.SplitOff(span.Span{Start: key()}, 0))
+				l.Table.Absorb(l.Table.SplitOff(key(), 0))
 			}
 			if got := l.locksIn(l.Table); !slices.Equal(got, want) {
 				t.Fatalf("seed %d, step %d: the locks became %v from %v", seed, step, got, want)
@@ -88,7 +89,7 @@ func TestTheHoldersThatTheResolverSeesAreTheLocksThatARestartFinds(t *testing.T)
 
 func TestResolvingFinishesMoreLocksThanOneEntryHolds(t *testing.T) {
 	l, req := newLeader(t), &kvrpcpb.PrewriteRequest{StartVersion: 1, PrimaryLock: []byte("elsewhere")}
-	for i := range 2*maxResolvedLocks + 1 {
+	for i := range 2*StepLocks + 1 {
 		req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Key: fmt.Append(nil, i)})
 	}
 	l.run(Prewrite(req))
@@ -105,17 +106,16 @@ func TestOneTransactionsLocksAreFoundWithoutWalkingAnothers(t *testing.T) {
 	for i, key := range []string{"a", "b", "c", "d"} {
 		l.run(Prewrite(&kvrpcpb.PrewriteRequest{StartVersion: 1 + uint64(i%2), PrimaryLock: []byte("p"), Mutations: []*kvrpcpb.Mutation{{Key: []byte(key)}}}))
 	}
-	l.Table.locks = nil // A walk would panic.
-	if got := l.locksOf(2, nil); len(got) != 2 || string(got[0].Key) != "b" || string(got[1].Key) != "d" {
+	l.Table.locks = index{} // A walk would find nothing.
+	if got, _ := l.locksOf([]*kvrpcpb.TxnInfo{{Txn: 2}}); len(got) != 2 || string(got[0].Key) != "b" || string(got[1].Key) != "d" {
 		t.Errorf("got %v", got)
 	}
 }
 
 func TestATransactionThatStillTakesLocksIsNotAbandoned(t *testing.T) {
 	l, late := newLeader(t), timestamp.TS(5).Add(time.Minute)
-	l.check(l.Applier.Apply(l.Table, someLock("p"), 0, nil))
-	primary := l.Table.Holders()[0]
-	l.check(l.Applier.Apply(l.Table, someLock("q"), time.Minute, nil))
+	primary := l.Table.add(someLock("p"), 0, false)
+	l.Table.add(someLock("q"), time.Minute, false)
 	if primary.Abandoned(late, time.Minute) || !primary.Abandoned(late, time.Minute+maxSilence) {
 		t.Error("its silence must count from its last lock")
 	}
@@ -137,7 +137,7 @@ func FuzzEffectsAreRefusedOrEncodeBackToThemselves(f *testing.F) {
 		}
 	}
 	f.Add(whole)
-	f.Add(oneKey(opRollback, 5, []byte("k")).Append(nil))
+	f.Add(rollBack(5, []byte("k"), nil).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var e, again Effects
 		if e.Decode(b) != nil {
@@ -159,10 +159,10 @@ func FuzzSavedLocksAreRefusedOrCanBeCommitted(f *testing.F) {
 		disk.Set(lockKey([]byte("a")), a)
 		disk.Set(lockKey([]byte("p")), p)
 		disk.Commit()
-		if Load(disk, span.Span{}, 0, func([]byte) *Table { return l.Table }) != nil {
+		if Load(disk, func([]byte) *Table { return l.Table }) != nil {
 			return
 		}
-		for _, k := range slices.Collect(l.Table.within(span.Span{})) {
+		for _, k := range slices.Collect(l.Table.locks.ascend(span.Span{})) {
 			l.run(Commit(&kvrpcpb.CommitRequest{Keys: [][]byte{k.Key}, StartVersion: uint64(k.holder.Start), CommitVersion: uint64(timestamp.Max)}))
 		}
 		if left := l.locksIn(l.saved()); left != nil {

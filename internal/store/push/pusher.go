@@ -1,0 +1,234 @@
+// Package push keeps the locks of slow and dead clients from holding the checkpoint.
+//
+// A lock holds its range's resolved timestamp at its min_commit_ts. Once it is older than
+// nearly all locks ever get, its store pushes the transaction: it asks the leader of the
+// primary for a later min_commit_ts, or for the transaction's fate. It does so again and
+// again until the locks are gone. The answers come from [txn.Range.Push].
+//
+// The pusher visits old transactions in rotation, and never looks at the others twice. So
+// a tick costs little however many locks there are, and transactions whose primaries
+// cannot be reached do not crowd out the rest.
+//
+// The package has no goroutines, clock or I/O, and is not safe for concurrent use.
+package push
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	// pushAfter is the age at which a lock is first pushed, by a clock that moves in ticks.
+	pushAfter = 60 * time.Millisecond
+	// With n old transactions, a tick pushes rotation×√n of them. Both the cost of
+	// pushing and the wait between two pushes then grow only with the root: at ticks of
+	// 20 ms, up to 170 are pushed at every tick, and 100,000 twice a second.
+	rotation = 13
+	// maxPushes bounds the first pushes of one tick, and the pushes of one call.
+	maxPushes = 8192
+	// slowCall is how long a call may take before we look for its store's successor.
+	slowCall = 100 * time.Millisecond
+	// maxFinishers is how many steps of finishing one holder's locks may be in flight.
+	maxFinishers = 4
+)
+
+// A Call takes pushes to one store. The caller must pass it to [Pusher.Returned] in the
+// end, whatever becomes of it.
+type Call struct {
+	Store  uint64
+	Pushes []txn.Push
+	sentAt time.Duration
+	// A transaction with locks in many ranges has an entry for each, but one push.
+	entries []*entry
+	pushOf  map[txn.ID]int
+}
+
+func (c *Call) add(e *entry, abandoned bool) {
+	id := e.holder.ID
+	i, shared := c.pushOf[id]
+	if !shared {
+		if c.pushOf == nil {
+			c.pushOf = map[txn.ID]int{}
+		}
+		i, c.pushOf[id], c.Pushes = len(c.Pushes), len(c.Pushes), append(c.Pushes, txn.Push{ID: id, Abandoned: true})
+	}
+	c.entries, c.Pushes[i].Abandoned = append(c.entries, e), c.Pushes[i].Abandoned && abandoned
+}
+
+// A Finish asks the caller to run [txn.Finish] on a holder, and then to call Done.
+type Finish struct {
+	*txn.Holder
+	entry *entry
+}
+
+// Done says that the command has ended, whether or not it succeeded.
+func (f Finish) Done() { f.entry.finishers-- }
+
+// Work is what the pusher wants done.
+type Work struct {
+	Calls []*Call
+	// Locate has sorted keys whose ranges are wanted. Unless it is empty, the caller must
+	// call [Pusher.Located] in the end.
+	Locate   [][]byte
+	Finishes []Finish
+}
+
+// An entry is a holder in one of the pusher's queues.
+type entry struct {
+	holder    *txn.Holder
+	pushAt    time.Duration
+	calling   *destination // Has it in a call, or waiting for one.
+	finishers int
+}
+
+// A destination is a store that has a call under way. There is at most one, so a store
+// that is slow to answer is pushed less.
+type destination struct {
+	sent *Call // Nil only within Tick.
+	next *Call
+}
+
+// A Pusher follows the transactions that have locks in the ranges that one store leads.
+type Pusher struct {
+	// Each entry is in one queue, whose oldest is first.
+	young []entry
+	due   []*entry // Have not been pushed yet.
+	old   []*entry
+
+	routes       routes
+	destinations map[uint64]*destination
+	locating     bool
+}
+
+// New returns a pusher that follows nothing.
+func New() *Pusher { return &Pusher{routes: newRoutes(), destinations: map[uint64]*destination{}} }
+
+// Track follows a holder that has just taken locks, until it has none or its range is led elsewhere.
+func (p *Pusher) Track(h *txn.Holder, now time.Duration) {
+	if !h.Tracked {
+		h.Tracked, p.young = true, append(p.young, entry{holder: h, pushAt: now + pushAfter})
+	}
+}
+
+// Inherit is Track for the holders that a new leader finds. They are pushed at the next
+// tick, since they may be old, and their clients' commits wait for the answer.
+func (p *Pusher) Inherit(holders []*txn.Holder) {
+	for _, h := range holders {
+		if !h.Tracked {
+			h.Tracked, p.due = true, append(p.due, &entry{holder: h})
+		}
+	}
+}
+
+// Tick returns what is to be done now. fence is the latest timestamp from the oracle.
+func (p *Pusher) Tick(fence timestamp.TS, now time.Duration) Work {
+	for len(p.young) > 0 && p.young[0].pushAt <= now {
+		if h := p.young[0].holder; h.Range() != 0 {
+			p.due = append(p.due, &entry{holder: h})
+		} else {
+			h.Tracked = false
+		}
+		p.young[0], p.young = entry{}, p.young[1:]
+	}
+	var work Work
+	var idle []*destination
+	for _, e := range slices.Concat(take(&p.due, maxPushes), take(&p.old, int(rotation*math.Sqrt(float64(len(p.old)))))) {
+		h := e.holder
+		if h.Range() == 0 {
+			h.Tracked = false
+			continue
+		}
+		p.old = append(p.old, e)
+		if h.Decided() {
+			work.finish(e)
+			continue
+		}
+		leader := p.routes.leader([]byte(h.Primary))
+		d := p.destinations[leader]
+		if leader == 0 || d != nil && d.sent != nil && now-d.sent.sentAt > slowCall {
+			work.Locate = append(work.Locate, []byte(h.Primary))
+			continue
+		}
+		if d == nil {
+			d = &destination{next: &Call{Store: leader}}
+			p.destinations[leader], idle = d, append(idle, d)
+		}
+		if e.calling != d && len(d.next.entries) < maxPushes {
+			e.calling = d
+			d.next.add(e, h.Abandoned(fence, now))
+		}
+	}
+	for _, d := range idle {
+		work.Calls = append(work.Calls, d.send(now))
+	}
+	if p.locating {
+		work.Locate = nil
+	}
+	slices.SortFunc(work.Locate, bytes.Compare)
+	p.locating = p.locating || len(work.Locate) > 0
+	return work
+}
+
+// take removes up to n entries from the front of a queue.
+func take(queue *[]*entry, n int) []*entry {
+	n = min(n, len(*queue))
+	taken := slices.Clone((*queue)[:n])
+	clear((*queue)[:n])
+	*queue = (*queue)[n:]
+	return taken
+}
+
+func (d *destination) send(now time.Duration) *Call {
+	d.sent, d.next = d.next, &Call{Store: d.next.Store}
+	d.sent.sentAt = now
+	return d.sent
+}
+
+func (w *Work) finish(e *entry) {
+	for e.finishers < min(1+e.holder.Locks()/txn.StepLocks, maxFinishers) && e.holder.Range() != 0 {
+		e.finishers++
+		w.Finishes = append(w.Finishes, Finish{e.holder, e})
+	}
+}
+
+// Returned takes the answers to a call, which are nil if it failed.
+func (p *Pusher) Returned(call *Call, answers []txn.Status, now time.Duration) (work Work) {
+	d := p.destinations[call.Store]
+	for _, e := range call.entries {
+		i := call.pushOf[e.holder.ID]
+		if e.calling == d {
+			e.calling = nil
+		}
+		if len(answers) != len(call.Pushes) || answers[i] == (txn.Status{}) {
+			p.routes.forget([]byte(e.holder.Primary), call.Store)
+			continue
+		}
+		e.holder.Learn(answers[i])
+		if e.holder.Decided() {
+			work.finish(e)
+		}
+	}
+	if len(d.next.Pushes) == 0 {
+		delete(p.destinations, call.Store)
+	} else {
+		work.Calls = append(work.Calls, d.send(now))
+	}
+	return work
+}
+
+// Located takes whatever was found of the ranges that [Work.Locate] asked for.
+func (p *Pusher) Located(ranges []*pb.RangeState) {
+	p.locating = false
+	for _, r := range ranges {
+		p.routes.learn(r)
+	}
+}
+
+// Old returns about how many holders are being pushed.
+func (p *Pusher) Old() int { return len(p.due) + len(p.old) }

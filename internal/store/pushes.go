@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/push"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// pushTimeout bounds a call of the pusher's. It looks for another store long before that.
+const pushTimeout = time.Second
+
+// Push implements replica.Env.
+func (s *store) Push(call *push.Call) {
+	s.wg.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, pushTimeout)
+		defer cancel()
+		answers, _ := s.sendPushes(ctx, call) // The pusher tries again.
+		s.do(func() { s.host.Pushed(call, answers) })
+	})
+}
+
+// Locate implements replica.Env.
+func (s *store) Locate(keys [][]byte) {
+	s.wg.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, pushTimeout)
+		defer cancel()
+		found, _ := s.link.Locate(ctx, keys...) // The pusher tries again.
+		s.do(func() { s.host.Located(found) })
+	})
+}
+
+func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, error) {
+	if call.Store == s.id {
+		return s.push(ctx, call.Pushes)
+	}
+	peer, err := s.transport.Peer(call.Store)
+	if err != nil {
+		return nil, err
+	}
+	req := &pb.PushRequest{Pushes: make([]*pb.PushRequest_Push, len(call.Pushes))}
+	for i, p := range call.Pushes {
+		req.Pushes[i] = &pb.PushRequest_Push{Start: uint64(p.Start), Primary: []byte(p.Primary), Abandoned: p.Abandoned}
+	}
+	response, err := peer.Push(ctx, req)
+	answers := make([]txn.Status, len(response.GetStatuses()))
+	for i, a := range response.GetStatuses() {
+		answers[i] = txn.Status{MinCommit: timestamp.TS(a.MinCommit), Decided: a.Decided, Commit: timestamp.TS(a.Commit)}
+	}
+	return answers, err
+}
+
+func (s *store) answerPushes(ctx context.Context, req *pb.PushRequest) (*pb.PushResponse, error) {
+	pushes := make([]txn.Push, len(req.Pushes))
+	for i, p := range req.Pushes {
+		pushes[i] = txn.Push{ID: txn.ID{Start: timestamp.TS(p.Start), Primary: string(p.Primary)}, Abandoned: p.Abandoned}
+	}
+	answers, err := s.push(ctx, pushes)
+	response := &pb.PushResponse{Statuses: make([]*pb.PushResponse_Status, len(answers))}
+	for i, a := range answers {
+		response.Statuses[i] = &pb.PushResponse_Status{MinCommit: uint64(a.MinCommit), Decided: a.Decided, Commit: uint64(a.Commit)}
+	}
+	return response, err
+}
+
+func (s *store) push(ctx context.Context, pushes []txn.Push) ([]txn.Status, error) {
+	return await(ctx, s, func(reply func([]txn.Status)) { s.host.Push(pushes, reply) })
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/store/latch"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
+
+// A request that cannot run yet waits for one particular thing: a latch, a lock, a fence, a
+// leader, or the confirmation of this one. When that comes, or its time is up, it goes
+// back into the queue. Nothing tries a waiting request again just in case, so the number
+// that wait adds nothing to a turn.
+
+// overdue notes that req has to wait, and reports whether it has waited long enough.
+func (h *Host) overdue(req *Request) bool {
+	if !req.waited {
+		req.waited, req.waitingSince = true, h.now
+	}
+	return h.now >= req.waitingSince+maxParkedTime
+}
+
+func (h *Host) awaitLatch(req *Request, id latch.ID) {
+	if h.overdue(req) {
+		req.Done(nil, ErrBusy)
+		return
+	}
+	h.latches.Wait(req, id, req.waitingSince+maxParkedTime)
+}
+
+// awaitTick waits for a latch that nobody ever takes, until the next tick.
+func (h *Host) awaitTick(req *Request) {
+	if h.overdue(req) {
+		req.Done(nil, ErrBusy)
+		return
+	}
+	h.latches.Wait(req, latch.ID{}, h.now+1)
+}
+
+// awaitLock does what a command asked for. One that still asks when it is impatient has
+// no answer that it could give instead.
+func (h *Host) awaitLock(req *Request, w *txn.Wait, impatient bool) {
+	if impatient {
+		req.Done(nil, ErrBusy)
+		return
+	}
+	h.overdue(req)
+	h.latches.Wait(req, latch.On(w.Key, w.Owner), min(h.now+max(w.AtMost, 1), req.waitingSince+maxLockedTime))
+}
+
+// awaitFence holds a request whose timestamp lies well ahead of the latest fence. Perhaps
+// it is the fence that is old. The next one may have been asked for before the request came,
+// but the one after that was not, so an honest timestamp is below it.
+func (h *Host) awaitFence(req *Request) {
+	if req.judgeAt == 0 {
+		req.judgeAt = h.fences + 2
+	}
+	if h.fences >= req.judgeAt {
+		req.Done(nil, &FutureError{TS: req.Command.Latest, Now: h.stamp})
+		return
+	}
+	h.awaitTick(req)
+}
+
+// confirmed reports whether r's leader is known to have led at some time after req came.
+func (h *Host) confirmed(r *replica, req *Request) bool {
+	l := r.leader
+	return req.round >= l.firstRound && req.round <= l.resolved.Quorum().Confirmed(h.probe).Round
+}
+
+func (h *Host) awaitConfirmation(r *replica, req *Request) {
+	req.round, h.roundWanted = h.probe.Round+1, true
+	for _, id := range r.desc.Voters {
+		if id != r.id {
+			h.peerOf(id).urgent = true
+		}
+	}
+	h.confirming.add(r)
+	h.park(r, &r.unconfirmed, req, ErrBusy)
+}
+
+// wakeConfirmed reports whether any of r's requests are still unconfirmed.
+func (h *Host) wakeConfirmed(r *replica) bool {
+	for len(r.unconfirmed) > 0 && r.unconfirmed[0].round <= r.leader.resolved.Quorum().Confirmed(h.probe).Round {
+		h.enqueue(r.unconfirmed[0])
+		r.unconfirmed[0], r.unconfirmed = nil, r.unconfirmed[1:]
+	}
+	return len(r.unconfirmed) > 0
+}
+
+// park adds req to one of r's lists, or refuses it if it has waited long enough.
+func (h *Host) park(r *replica, list *[]*Request, req *Request, refusal error) {
+	if h.overdue(req) || len(*list) >= h.limits.WaitingRequests {
+		req.Done(nil, refusal)
+		return
+	}
+	*list = append(*list, req)
+	h.waiting.add(r)
+}
+
+// wake empties one of a replica's lists into the queue.
+func (h *Host) wake(list *[]*Request) {
+	for _, req := range *list {
+		h.enqueue(req)
+	}
+	*list = nil
+}
+
+// wakeOverdue returns the requests that may go on waiting.
+func (h *Host) wakeOverdue(list []*Request) []*Request {
+	return slices.DeleteFunc(list, func(req *Request) bool {
+		overdue := h.overdue(req)
+		if overdue {
+			h.enqueue(req)
+		}
+		return overdue
+	})
+}

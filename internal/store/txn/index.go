@@ -1,0 +1,122 @@
+package txn
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/rangefeed/rangefeed/internal/span"
+)
+
+// maxPageLocks is the size at which a page of an index is cut in two.
+const maxPageLocks = 256
+
+// An index keeps locks in order of key, as a list of sorted pages. We do not use a
+// B-tree library because none can cut or join a tree without moving every item, and a
+// range that holds a million locks must split within one turn.
+//
+// No page is empty, unless it is the only one.
+type index struct{ pages [][]*lock }
+
+// seek returns the place of the first lock at or above key in the page where key belongs.
+func (x *index) seek(key []byte) (page, i int, found bool) {
+	if len(x.pages) == 0 {
+		return 0, 0, false
+	}
+	page = sort.Search(len(x.pages)-1, func(p int) bool { return bytes.Compare(x.pages[p+1][0].Key, key) > 0 })
+	i, found = slices.BinarySearchFunc(x.pages[page], key, func(l *lock, key []byte) int { return bytes.Compare(l.Key, key) })
+	return page, i, found
+}
+
+func (x *index) get(key []byte) *lock {
+	page, i, found := x.seek(key)
+	if !found {
+		return nil
+	}
+	return x.pages[page][i]
+}
+
+// insert reports false, and changes nothing, if l's key is already locked.
+func (x *index) insert(l *lock) bool {
+	page, i, found := x.seek(l.Key)
+	if found {
+		return false
+	}
+	if len(x.pages) == 0 {
+		x.pages = [][]*lock{nil}
+	}
+	locks := slices.Insert(x.pages[page], i, l)
+	if len(locks) > maxPageLocks {
+		half := len(locks) / 2
+		x.pages = slices.Insert(x.pages, page+1, slices.Clone(locks[half:]))
+		locks = slices.Delete(locks, half, len(locks))
+	}
+	x.pages[page] = locks
+	return true
+}
+
+// delete removes a lock that is in the index.
+func (x *index) delete(l *lock) {
+	page, i, _ := x.seek(l.Key)
+	x.pages[page] = slices.Delete(x.pages[page], i, i+1)
+	if len(x.pages[page]) == 0 && len(x.pages) > 1 {
+		x.pages = slices.Delete(x.pages, page, page+1)
+	}
+}
+
+// ascend yields the locks in sp, in order of key.
+func (x *index) ascend(sp span.Span) iter.Seq[*lock] {
+	return func(yield func(*lock) bool) {
+		for page, i, _ := x.seek(sp.Start); page < len(x.pages); page, i = page+1, 0 {
+			for _, l := range x.pages[page][i:] {
+				if !sp.EndsAfter(l.Key) || !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// descend yields the locks in sp, from the last key to the first.
+func (x *index) descend(sp span.Span) iter.Seq[*lock] {
+	return func(yield func(*lock) bool) {
+		last := len(x.pages) - 1
+		if len(sp.End) > 0 && last > 0 {
+			last, _, _ = x.seek(sp.End)
+		}
+		for _, page := range slices.Backward(x.pages[:last+1]) {
+			for _, l := range slices.Backward(page) {
+				if bytes.Compare(l.Key, sp.Start) < 0 || sp.EndsAfter(l.Key) && !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// cut removes the locks at or above key, and returns them.
+func (x *index) cut(key []byte) (right index) {
+	if len(x.pages) == 0 {
+		return right
+	}
+	page, i, _ := x.seek(key)
+	locks := x.pages[page]
+	right.join(slices.Clone(locks[i:]))
+	right.join(x.pages[page+1:]...)
+	x.pages = slices.Delete(x.pages, page, len(x.pages))
+	x.join(slices.Delete(locks, i, len(locks)))
+	return right
+}
+
+// join appends pages whose keys are all above those of the index.
+func (x *index) join(pages ...[]*lock) {
+	if len(x.pages) == 1 && len(x.pages[0]) == 0 {
+		x.pages = x.pages[:0]
+	}
+	for _, page := range pages {
+		if len(page) > 0 {
+			x.pages = append(x.pages, page)
+		}
+	}
+}
