@@ -211,6 +211,7 @@ func (c *Client) suspect(address string) bool {
 type retrier struct {
 	client  *Client
 	failing time.Time // Since when; zero while all is well.
+	last    error     // The latest failure.
 	warned  time.Time
 	pause   time.Duration
 }
@@ -222,13 +223,15 @@ func (r *retrier) failed(ctx context.Context, err error) error {
 	node, retry := errors.AsType[*nodeError](err)
 	switch {
 	case ctx.Err() != nil && retry && !r.failing.IsZero():
-		return fmt.Errorf("%w, after %s", context.Cause(ctx), err.Error())
+		// This try was only cut short. The one before it says what is wrong.
+		return fmt.Errorf("%w, after %s", context.Cause(ctx), r.last.Error())
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case !retry:
 		return err
 	}
 	c, now := r.client, time.Now()
+	r.last = err
 	c.mu.Lock()
 	c.failedAt[node.address] = now
 	c.mu.Unlock()

@@ -10,17 +10,26 @@ import (
 
 // adminFlags are the flags of every verb that calls control's admin API.
 type adminFlags struct {
+	cmd     *cobra.Command
 	control *[]string
 	certs   *string
 	json    *bool
 }
 
 func newAdminFlags(cmd *cobra.Command) adminFlags {
-	return adminFlags{controlFlag(cmd), certsFlag(cmd), jsonFlag(cmd)}
+	return adminFlags{cmd, controlFlag(cmd), certsFlag(cmd), jsonFlag(cmd)}
 }
 
-// run calls verb with a client of the control nodes.
+// run calls verb with a client of the control nodes, and explains a long wait.
 func (f adminFlags) run(verb func(*client.Admin) error) error {
+	return f.runQuietly(func(admin *client.Admin) error {
+		stop := explainWait(f.cmd.Context(), admin)
+		defer stop()
+		return verb(admin)
+	})
+}
+
+func (f adminFlags) runQuietly(verb func(*client.Admin) error) error {
 	admin, err := client.NewAdmin(client.AdminConfig{Control: *f.control, Certs: *f.certs})
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -28,8 +30,11 @@ import (
 
 const (
 	kvConnectTimeout = 5 * time.Second
-	kvMaxAttempts    = 10 // Of a transaction that conflicts with others.
-	kvScanBatch      = 32 // Values may be 4 MiB each.
+	kvTimeout        = 30 * time.Second
+	// kvStopGrace is how long a transaction that is given up gets to remove its locks.
+	kvStopGrace   = time.Second
+	kvMaxAttempts = 10 // Of a transaction that conflicts with others.
+	kvScanBatch   = 32 // Values may be 4 MiB each.
 )
 
 func init() {
@@ -41,13 +46,20 @@ func init() {
 
 // kvFlags are the flags of every kv verb.
 type kvFlags struct {
-	control      *[]string
-	certs        *string
-	json, base64 *bool
+	adminFlags
+	base64  *bool
+	timeout *time.Duration
 }
 
-func newKVFlags(cmd *cobra.Command) kvFlags {
-	return kvFlags{controlFlag(cmd), certsFlag(cmd), jsonFlag(cmd), base64Flag(cmd)}
+func newKVFlags(cmd *cobra.Command, timeout time.Duration) kvFlags {
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if timeout < 0 {
+			return errors.New("--timeout cannot be negative")
+		}
+		return nil
+	}
+	cmd.Flags().DurationVar(&timeout, "timeout", timeout, "give up after this long; 0 means never")
+	return kvFlags{newAdminFlags(cmd), base64Flag(cmd), &timeout}
 }
 
 func base64Flag(cmd *cobra.Command) *bool {
@@ -71,8 +83,54 @@ func decodeArgs(args []string, stride int, inBase64 bool) (decoded [][]byte, err
 	return decoded, nil
 }
 
-// transact runs f in a transaction, and again if that conflicts with another.
-func (f kvFlags) transact(ctx context.Context, do func(*transaction.KVTxn) error) error {
+// A gaveUpError says that a transaction was left unfinished.
+type gaveUpError struct{ error }
+
+// transact runs do in a transaction, until the verb is interrupted or times out.
+//
+// TiKV's client retries reads and rollbacks for minutes, and takes no context for
+// them. So it runs in a goroutine, which is left behind if it will not stop. The
+// process is about to exit then, and the stores remove any locks that it leaves.
+func (f kvFlags) transact(do func(context.Context, *transaction.KVTxn) error) error {
+	ctx, cancel := context.WithCancelCause(f.cmd.Context())
+	defer cancel(nil)
+	if limit := *f.timeout; limit > 0 {
+		timer := time.AfterFunc(limit, func() { cancel(fmt.Errorf("gave up after --timeout %s", limit)) })
+		defer timer.Stop()
+	}
+	return f.run(func(*client.Admin) error {
+		// Success is known before the client has finished with the secondary keys.
+		var succeeded atomic.Bool
+		var outcome error
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			outcome = f.attempts(ctx, func(txn *transaction.KVTxn) error {
+				err := do(ctx, txn)
+				succeeded.Store(err == nil)
+				return err
+			})
+		}()
+		select {
+		case <-ended:
+			if ctx.Err() == nil {
+				return outcome
+			}
+		case <-ctx.Done():
+			select {
+			case <-ended:
+			case <-time.After(kvStopGrace):
+			}
+		}
+		if succeeded.Load() {
+			return nil
+		}
+		return gaveUpError{context.Cause(ctx)}
+	})
+}
+
+// attempts runs do in a transaction, and again if that conflicts with another.
+func (f kvFlags) attempts(ctx context.Context, do func(*transaction.KVTxn) error) error {
 	cfg := kv.Config{Control: *f.control}
 	if dir, err := certs.Open(*f.certs); err != nil {
 		return err
@@ -102,11 +160,11 @@ func (f kvFlags) transact(ctx context.Context, do func(*transaction.KVTxn) error
 }
 
 func (f kvFlags) write(cmd *cobra.Command, stage func(*transaction.KVTxn) error) error {
-	return f.transact(cmd.Context(), func(txn *transaction.KVTxn) error {
+	err := f.transact(func(ctx context.Context, txn *transaction.KVTxn) error {
 		if err := stage(txn); err != nil {
 			return err
 		}
-		if err := txn.Commit(cmd.Context()); err != nil {
+		if err := txn.Commit(ctx); err != nil {
 			return err
 		}
 		ts := timestamp.TS(transaction.TxnProbe{KVTxn: txn}.GetCommitTS())
@@ -116,12 +174,17 @@ func (f kvFlags) write(cmd *cobra.Command, stage func(*transaction.KVTxn) error)
 		_, err := fmt.Fprintln(cmd.OutOrStdout(), "committed at", ts)
 		return err
 	})
+	if _, gaveUp := errors.AsType[gaveUpError](err); gaveUp {
+		return fmt.Errorf("%w; the transaction may or may not have committed", err)
+	}
+	return err
 }
 
 // scan prints up to limit keys of a span, and returns how many it printed.
-func (f kvFlags) scan(cmd *cobra.Command, keys span.Span, limit int, plain func(key, value []byte) string) (n int, err error) {
-	out := bufio.NewWriter(cmd.OutOrStdout())
-	err = f.transact(cmd.Context(), func(txn *transaction.KVTxn) error {
+func (f kvFlags) scan(cmd *cobra.Command, keys span.Span, limit int, plain func(key, value []byte) string) (int, error) {
+	var n int
+	err := f.transact(func(ctx context.Context, txn *transaction.KVTxn) error {
+		out := bufio.NewWriter(cmd.OutOrStdout())
 		txn.GetSnapshot().SetScanBatchSize(kvScanBatch)
 		rows, err := txn.GetSnapshot().Iter(keys.Start, keys.End)
 		for ; err == nil && rows.Valid() && (limit == 0 || n < limit); n++ {
@@ -130,12 +193,15 @@ func (f kvFlags) scan(cmd *cobra.Command, keys span.Span, limit int, plain func(
 				line = fmt.Sprintf("{%s,%s}", httpapi.AppendField(nil, "key", rows.Key()), httpapi.AppendField(nil, "value", rows.Value()))
 			}
 			if _, err = fmt.Fprintln(out, line); err == nil {
-				err = errors.Join(rows.Next(), cmd.Context().Err())
+				err = errors.Join(rows.Next(), ctx.Err())
 			}
 		}
-		return err
+		return errors.Join(err, out.Flush())
 	})
-	return n, errors.Join(err, out.Flush())
+	if err != nil {
+		return 0, err // The scan may still be running.
+	}
+	return n, nil
 }
 
 func newKVGet() *cobra.Command {
@@ -143,7 +209,7 @@ func newKVGet() *cobra.Command {
 		Use: "get KEY", Short: "Print a key's value, or fail if it has none", Args: cobra.ExactArgs(1),
 		Example: "  rangefeed kv get load/17",
 	}
-	f := newKVFlags(cmd)
+	f := newKVFlags(cmd, kvTimeout)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		keys, err := decodeArgs(args, 1, *f.base64)
 		if err != nil {
@@ -164,7 +230,7 @@ func newKVPut() *cobra.Command {
 		Use: "put KEY VALUE [KEY VALUE]...", Short: "Write keys in one transaction", Args: cobra.MinimumNArgs(2),
 		Example: "  rangefeed kv put load/17 booked\n  rangefeed kv put load/17 delivered invoice/17 due",
 	}
-	f := newKVFlags(cmd)
+	f := newKVFlags(cmd, kvTimeout)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args)%2 != 0 {
 			return usageErrorf("key %q has no value", args[len(args)-1])
@@ -217,7 +283,7 @@ func newKVDelete() *cobra.Command {
 		Use: "delete KEY...", Short: "Delete keys in one transaction", Args: cobra.MinimumNArgs(1),
 		Example: "  rangefeed kv delete bid/90 bid/91",
 	}
-	f := newKVFlags(cmd)
+	f := newKVFlags(cmd, kvTimeout)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		keys, err := decodeArgs(args, 1, *f.base64)
 		if err != nil {
@@ -238,7 +304,7 @@ func newKVScan() *cobra.Command {
 		Use: "scan [PREFIX]", Short: "Print keys and values in order, as of one moment", Args: cobra.MaximumNArgs(1),
 		Example: "  rangefeed kv scan load/\n  rangefeed kv scan --start load/10 --end load/20 --limit 5 --json",
 	}
-	f := newKVFlags(cmd)
+	f := newKVFlags(cmd, 0)
 	var prefix []byte
 	var keys span.Span
 	bytesFlag(cmd, &prefix, "prefix", "only keys that begin with `KEY`")

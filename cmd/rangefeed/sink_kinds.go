@@ -82,6 +82,11 @@ a document back, and never revives a deleted one.`,
 		if file == nil && cfg.Index == "" {
 			return nil, errors.New("give --index, or --tables")
 		}
+		if strings.HasPrefix(cfg.URL, "http://") {
+			if err := refuseUnused(cmd, "with an http:// --url, which is not encrypted", "tls-ca"); err != nil {
+				return nil, err
+			}
+		}
 		if cfg.TLS, err = trusting(*ca); err != nil {
 			return nil, err
 		}
@@ -107,6 +112,11 @@ manifest lists it. For S3, credentials come from where the AWS tools find them.`
 	cmd.Flags().StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of an S3 service other than Amazon's")
 	require(cmd, "to")
 	return sinkVerb(cmd, time.Minute, func(set *tables.Set) (sink.Destination, error) {
+		if !strings.HasPrefix(cfg.Location, "s3://") {
+			if err := refuseUnused(cmd, "unless --to begins with s3://", "s3-endpoint"); err != nil {
+				return nil, err
+			}
+		}
 		cfg.Tables = set
 		return parquet.New(cfg)
 	})

@@ -59,7 +59,7 @@ func newStatus() *cobra.Command {
 			_, err = screen.WriteTo(out)
 			return err
 		}
-		return flags.run(func(admin *client.Admin) error {
+		return flags.runQuietly(func(admin *client.Admin) error {
 			if !*watch {
 				return show(admin)
 			}

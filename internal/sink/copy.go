@@ -19,6 +19,8 @@ const (
 	backlogAge      = 3 * time.Second
 
 	loadReportInterval = 5 * time.Second
+	// waitReportInterval is the longer, because a healthy snapshot has heartbeats too.
+	waitReportInterval = 2 * loadReportInterval
 )
 
 // copy lasts as long as one connection to the destination.
@@ -32,6 +34,8 @@ func (r *runner) copy(ctx context.Context) error {
 		if p, err = r.firstProgress(ctx); err != nil {
 			return Fatal(err)
 		}
+	} else if !r.claimed {
+		r.warnOfIgnoredBounds(p)
 	}
 	if err := r.checkHistory(ctx, p); err != nil {
 		return err
@@ -69,6 +73,18 @@ func (r *runner) copy(ctx context.Context) error {
 	}
 	defer feed.Close()
 	return r.pump(ctx, feed, w, &cutter{next: p, stored: p.Checkpoint, keyOrder: r.destination.Needs().KeyOrder, interval: r.cfg.Interval, last: time.Now()})
+}
+
+// warnOfIgnoredBounds speaks up when stored progress overrides what was asked for.
+// That is no error, because the command line that began a sink must also resume it.
+func (r *runner) warnOfIgnoredBounds(p Progress) {
+	if from := r.cfg.From; from != nil && *from != p.Start {
+		r.cfg.Log.Warn("--from has no effect: the destination began elsewhere, and resumes from its own checkpoint",
+			"from", *from, "began", p.Start, "checkpoint", p.Checkpoint)
+	}
+	if until := r.cfg.Until; until != nil && *until < p.Checkpoint {
+		r.cfg.Log.Warn("the destination is already past --until, and holds later changes too", "until", *until, "checkpoint", p.Checkpoint)
+	}
 }
 
 // checkHistory fails if the cluster does not hold what the destination was given.
@@ -172,6 +188,12 @@ func (r *runner) pump(ctx context.Context, feed reader, w Writer, cut *cutter) e
 		}
 		if b.Progress != nil && time.Since(reported) >= loadReportInterval {
 			r.cfg.Log.Info("loading the snapshot", "ranges", fmt.Sprintf("%d of %d", b.Progress.RangesDone, b.Progress.Ranges))
+			reported = time.Now()
+		}
+		if b.Checkpoint != nil {
+			reported = time.Now()
+		} else if b.Heartbeat != nil && time.Since(reported) >= waitReportInterval {
+			r.cfg.Log.Warn("waiting for the feed", "held_by", b.Heartbeat.String())
 			reported = time.Now()
 		}
 		if ended {

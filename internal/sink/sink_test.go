@@ -237,6 +237,23 @@ func TestSinkTouchesNothingOnceTheClusterHasBeenSetBack(t *testing.T) {
 	}
 }
 
+func TestBoundsThatStoredProgressOverridesAreNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m := &scriptedFeed{}, &memory{fails: never}
+		for _, run := range []struct {
+			from, until client.Timestamp
+			warnings    int
+		}{{first, last, 0}, {first, last, 0}, {first + 1, last, 1}, {first + 1, last - 1, 2}} {
+			var log strings.Builder
+			cfg := testConfig()
+			cfg.From, cfg.Until, cfg.Log = &run.from, &run.until, slog.New(slog.NewTextHandler(&log, nil))
+			if err := f.run(t.Context(), m, cfg); err != nil || strings.Count(log.String(), "WARN") != run.warnings {
+				t.Errorf("%+v: %v\n%s", run, err, &log)
+			}
+		}
+	})
+}
+
 func TestSnapshotResumesPartWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, m := &scriptedFeed{}, &memory{fails: never}

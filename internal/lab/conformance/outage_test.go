@@ -1,7 +1,13 @@
 package conformance
 
 import (
+	"bufio"
+	"fmt"
+	"io"
+	"os/exec"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -128,5 +134,40 @@ func TestAReaderFindsTheNodesThatReplaceAllThatItWasGiven(t *testing.T) {
 	}
 	if got != len(want) {
 		s.Fatalf("got %d changes, want %d", got, len(want))
+	}
+}
+
+func TestVerbsSayWhyTheyWaitForAQuorumAndStopWhenTold(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.commit("k", "1")
+	for _, store := range s.Stores[:2] {
+		store.Pause()
+		defer store.Resume()
+	}
+	type verb struct {
+		*exec.Cmd
+		stderr *bufio.Reader
+	}
+	verbs := map[string]verb{}
+	for _, line := range []string{
+		"kv put k 2 --timeout 0", "kv delete k --timeout 0", "kv get k --timeout 0", "kv scan", fmt.Sprint("audit --from 1 --until ", s.now()),
+	} {
+		cmd := s.command(strings.Fields(line)...)
+		verbs[line] = verb{cmd, bufio.NewReader(must(cmd.StderrPipe()))}
+		s.must(cmd.Start())
+	}
+	if out, _ := s.command("kv", "put", "k", "3", "--timeout", "2s").CombinedOutput(); !strings.Contains(string(out), "may or may not have committed") {
+		s.Errorf("a put that timed out printed %q", out)
+	}
+	for line, v := range verbs {
+		if said, _ := v.stderr.ReadString('\n'); !strings.Contains(said, "still waiting") {
+			s.Errorf("%s printed %q", line, said)
+		}
+		s.must(v.Process.Signal(syscall.SIGTERM))
+		rest, _ := io.ReadAll(v.stderr)
+		// One that ignores the signal is killed when the test's patience ends.
+		if err := v.Wait(); v.ProcessState.ExitCode() != 1 || !strings.Contains(string(rest), "terminated") {
+			s.Errorf("%s, after SIGTERM: %v: %s", line, err, rest)
+		}
 	}
 }
