@@ -27,6 +27,7 @@ jars() {
 
 fetch_kafka() { jars "$1"; }
 fetch_opensearch() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/opensearch/Launcher.java; }
+fetch_readers() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/readers/*.java; }
 fetch_tikv() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/Write.java; }
 fetch_python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/requirements.txt; }
 fetch_ycsb() { (cd ycsb && CGO_ENABLED=0 go build -o "$1/go-ycsb" github.com/pingcap/go-ycsb/cmd/go-ycsb); }
@@ -61,6 +62,7 @@ python=$!
 # One after another, because Maven does not lock its local repository.
 once kafka java/kafka/*
 once opensearch java/opensearch/*
+once readers java/readers/*
 once tikv java/tikv/*
 wait $python
 wait $ycsb

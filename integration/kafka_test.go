@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -36,12 +37,16 @@ func startKafka(t testing.TB, debezium bool) kafkaSystem {
 }
 
 func (k kafkaSystem) flags(name string) []string {
-	return []string{"kafka", "--brokers", k.Addr, "--topic", name, fmt.Sprint("--topic-partitions=", topicPartitions), fmt.Sprint("--debezium=", k.debezium)}
+	return append(k.tableFlags(name), "--topic", name)
+}
+
+func (k kafkaSystem) tableFlags(string) []string {
+	return []string{"kafka", "--brokers", k.Addr, fmt.Sprint("--topic-partitions=", topicPartitions), fmt.Sprint("--debezium=", k.debezium)}
 }
 
 func (k kafkaSystem) destination(t testing.TB, name string) sink.Destination {
 	d, err := kafka.New(kafka.Config{
-		Brokers: []string{k.Addr}, Topic: name, Partitions: topicPartitions, Debezium: k.debezium, TransactionTimeout: patience, Options: k.options,
+		Brokers: []string{k.Addr}, Topic: name, Partitions: topicPartitions, Debezium: k.debezium, Schemas: true, TransactionTimeout: patience, Options: k.options,
 	})
 	must(t, err)
 	return d
@@ -85,67 +90,145 @@ type event struct {
 	Key, Value                  *string
 	KeyBase64                   []byte `json:"key_base64"`
 	ValueBase64                 []byte `json:"value_base64"`
+	Marks                       []mark `json:"topic_partitions"`
+}
+
+// A mark is what a checkpoint says of one partition of a topic.
+type mark struct {
+	Partition int32
+	Offset    int64
+	Count     uint64
+	Digest    string
 }
 
 func (e event) change() client.Change {
 	return client.Change{TS: e.TS, Key: either(e.Key, e.KeyBase64), Value: either(e.Value, e.ValueBase64), Delete: e.Op == "delete", Row: e.Type == "row"}
 }
 
-// read also holds each partition's checkpoints to the feed's promises.
-func (k kafkaSystem) read(t testing.TB, name string) contents {
-	type lane struct { // What one sink writes to one partition of the topic.
-		partition int32
-		sink      client.Partition
+func (k kafkaSystem) read(t testing.TB, name string) contents { return k.readTopics(t, name, name) }
+
+func (k kafkaSystem) readTables(t testing.TB, name string) contents {
+	return k.readTopics(t, name, name+"-invoices", name+"-loads")
+}
+
+func (k kafkaSystem) readTopics(t testing.TB, base string, topics ...string) contents {
+	r := newReplay()
+	envelopes := &envelopeReader{t: t, events: map[string]int64{}, orders: map[string]int64{}, begun: map[string]bool{}, deleted: map[string]bool{}}
+	for _, topic := range topics {
+		k.readTopic(t, topic, r, envelopes)
 	}
-	r, envelopes := newReplay(), envelopeReader{t: t, events: map[string]int64{}}
-	checkpoints, uncovered := map[lane]client.Timestamp{}, map[int32][]client.Change{}
-	byKey := kgo.StickyKeyPartitioner(nil).ForTopic(name)
-	k.consume(t, name, func(record *kgo.Record) {
+	if k.debezium {
+		k.consume(t, base+".transaction", envelopes.boundary)
+		if len(envelopes.events) > 0 {
+			t.Fatalf("%d transactions have no END", len(envelopes.events))
+		}
+	}
+	return r.contents
+}
+
+// A placed change is one at its offset.
+type placed struct {
+	client.Change
+	offset int64
+}
+
+func (k kafkaSystem) readTopic(t testing.TB, topic string, r *replay, envelopes *envelopeReader) {
+	var checkpoints []event
+	changes, byKey := map[int32][]placed{}, kgo.StickyKeyPartitioner(nil).ForTopic(topic)
+	k.consume(t, topic, func(record *kgo.Record) {
 		var e event
 		if !k.debezium {
 			must(t, json.Unmarshal(record.Value, &e))
 		} else if e = envelopes.open(record, r.rows); e.Type == "" {
 			return
 		}
-		if e.Type != "checkpoint" {
-			if int32(byKey.Partition(record, topicPartitions)) != record.Partition {
-				t.Fatalf("key %q is on partition %d", record.Key, record.Partition)
-			}
-			c := e.change()
-			if r.add(t, c); !c.Row {
-				uncovered[record.Partition] = append(uncovered[record.Partition], c)
-			}
+		if e.Type == "checkpoint" {
+			e.Marks = []mark{{record.Partition, record.Offset, e.Count, e.Digest}}
+			checkpoints = append(checkpoints, e)
 			return
 		}
+		if int32(byKey.Partition(record, topicPartitions)) != record.Partition {
+			t.Fatalf("key %q is on partition %d", record.Key, record.Partition)
+		}
+		c := e.change()
+		if r.add(t, c); !c.Row {
+			changes[record.Partition] = append(changes[record.Partition], placed{c, record.Offset})
+		}
+	})
+	if k.debezium {
+		k.consume(t, topic+".checkpoints", func(record *kgo.Record) { checkpoints = append(checkpoints, payload[event](t, record.Value)) })
+	}
+	checkCheckpoints(t, checkpoints, changes)
+}
+
+// checkCheckpoints holds each partition's checkpoints to the feed's promises.
+func checkCheckpoints(t testing.TB, checkpoints []event, changes map[int32][]placed) {
+	type lane struct { // What one sink writes to one partition of the topic.
+		partition int32
+		sink      client.Partition
+	}
+	latest, next := map[lane]client.Timestamp{}, map[lane]int{}
+	for _, e := range checkpoints {
 		writer, err := client.ParsePartition(e.Partition)
 		must(t, err)
-		l := lane{record.Partition, writer}
-		var sum client.Sum
-		var others []client.Change
-		for _, c := range uncovered[l.partition] {
-			if !writer.Contains(c.Key) {
-				others = append(others, c)
-			} else if sum = sum.Plus(c.Sum()); c.TS <= checkpoints[l] || c.TS > e.TS {
-				t.Fatalf("a change at %s lies between checkpoints %s and %s", c.TS, checkpoints[l], e.TS)
+		var total client.Sum
+		for _, m := range e.Marks {
+			l, all := lane{m.Partition, writer}, changes[m.Partition]
+			var sum client.Sum
+			for ; next[l] < len(all) && all[next[l]].offset < m.Offset; next[l]++ {
+				if c := all[next[l]]; !writer.Contains(c.Key) {
+					continue
+				} else if sum = sum.Plus(c.Sum()); c.TS <= latest[l] || c.TS > e.TS {
+					t.Fatalf("a change at %s lies between checkpoints %s and %s", c.TS, latest[l], e.TS)
+				}
 			}
+			if e.TS <= latest[l] || m.Count != sum.Count || m.Digest != sink.Hex(sum.Digest) {
+				t.Fatalf("checkpoint %+v follows %s and changes of %+v", e, latest[l], sum)
+			}
+			latest[l], total = e.TS, total.Plus(sum)
 		}
-		if e.TS <= checkpoints[l] || e.Count != sum.Count || e.Digest != sink.Hex(sum.Digest) {
-			t.Fatalf("checkpoint %+v follows %s and changes of %+v", e, checkpoints[l], sum)
+		if e.Count != total.Count || e.Digest != sink.Hex(total.Digest) {
+			t.Fatalf("the partitions of checkpoint %+v add up to %+v", e, total)
 		}
-		checkpoints[l], uncovered[l.partition] = e.TS, others
+	}
+	for l := range latest {
+		uncovered := slices.ContainsFunc(changes[l.partition][next[l]:], func(c placed) bool { return l.sink.Contains(c.Key) })
+		if uncovered || len(latest) != topicPartitions*int(l.sink.Of) {
+			t.Fatalf("not every partition ends with checkpoints: %v", latest)
+		}
+	}
+	if len(latest) == 0 {
+		t.Fatal("there is no checkpoint")
+	}
+}
+
+func (k kafkaSystem) column(t testing.TB, name, table, column string) map[string]string {
+	values := map[string]string{}
+	k.consume(t, name+"-"+table, func(record *kgo.Record) {
+		var key string
+		var row map[string]json.RawMessage
+		if !k.debezium {
+			var line struct {
+				Key     string
+				Columns map[string]json.RawMessage
+			}
+			must(t, json.Unmarshal(record.Value, &line))
+			key, row = line.Key, line.Columns
+		} else if key = *payload[event](t, record.Key).Key; record.Value != nil {
+			row = payload[struct{ After map[string]json.RawMessage }](t, record.Value).After
+		}
+		if values[key] = strings.Trim(string(row[column]), `"`); values[key] == "" || values[key] == "null" {
+			delete(values, key)
+		}
 	})
-	for l := range checkpoints {
-		if len(uncovered[l.partition]) > 0 || len(checkpoints) != topicPartitions*int(l.sink.Of) {
-			t.Fatalf("not every partition ends with checkpoints: %v", checkpoints)
-		}
-	}
-	if k.debezium {
-		k.consume(t, name+".transaction", envelopes.boundary)
-		if len(envelopes.events) > 0 {
-			t.Fatalf("%d transactions have no END", len(envelopes.events))
-		}
-	}
-	return r.contents
+	return values
+}
+
+// payload reads a record's key or value that has a schema.
+func payload[T any](t testing.TB, data []byte) T {
+	var wrapped struct{ Payload T }
+	must(t, json.Unmarshal(data, &wrapped))
+	return wrapped.Payload
 }
 
 // An envelopeReader checks what is Debezium's own, and turns envelopes into events.
@@ -157,9 +240,23 @@ type envelopeReader struct {
 	deleted map[string]bool // Keys whose tombstone is due.
 }
 
+// byHand reports a change with a timestamp in 1970, which comes without its previous value.
+func byHand(ts client.Timestamp) bool { return ts.Time().Year() == 1970 }
+
+// loneTombstone reads the delete of a key that was absent.
+func (r *envelopeReader) loneTombstone(record *kgo.Record, rows map[string]string) event {
+	e := payload[event](r.t, record.Key)
+	e.Type, e.Op = "change", "delete"
+	must(r.t, e.TS.UnmarshalText(record.Headers[0].Value))
+	if _, existed := rows[string(e.change().Key)]; existed && !byHand(e.TS) || r.deleted[string(record.Key)] {
+		r.t.Fatalf("key %s was there, and its delete has no envelope", record.Key)
+	}
+	return e
+}
+
 func (r *envelopeReader) open(record *kgo.Record, rows map[string]string) event {
-	if r.orders == nil {
-		r.orders, r.begun, r.deleted = map[string]int64{}, map[string]bool{}, map[string]bool{}
+	if record.Value == nil && len(record.Headers) > 0 {
+		return r.loneTombstone(record, rows)
 	}
 	if r.deleted[string(record.Key)] != (record.Value == nil) {
 		r.t.Fatalf("key %s: a tombstone must follow each delete, and nothing else", record.Key)
@@ -168,22 +265,19 @@ func (r *envelopeReader) open(record *kgo.Record, rows map[string]string) event 
 		delete(r.deleted, string(record.Key))
 		return event{}
 	}
-	var envelope struct {
-		Op                        string
-		Before, After, Checkpoint *event
-		Source                    struct {
+	envelope := payload[struct {
+		Op            string
+		Before, After *event
+		Source        struct {
 			TS client.Timestamp `json:"commit_ts"`
 		}
 		Transaction *struct {
 			ID    string
 			Order int64 `json:"total_order"`
 		}
-	}
-	must(r.t, json.Unmarshal(record.Value, &envelope))
+	}](r.t, record.Value)
 	var e event
 	switch envelope.Op {
-	case "m":
-		return *envelope.Checkpoint
 	case "r":
 		e = *envelope.After
 		e.Type, e.TS = "row", envelope.Source.TS
@@ -199,10 +293,9 @@ func (r *envelopeReader) open(record *kgo.Record, rows map[string]string) event 
 	if envelope.Before != nil {
 		before = envelope.Before.change().Value
 	}
-	// Changes made by hand, at timestamps in 1970, come without previous values.
 	previous, existed := rows[string(e.change().Key)]
-	if e.TS.Time().Year() > 1970 && (string(before) != previous || envelope.Op != "d" && existed != (envelope.Op == "u")) {
-		r.t.Fatalf("%.300s follows the value %.100q", record.Value, previous)
+	if !byHand(e.TS) && (string(before) != previous || existed != (envelope.Op != "c")) {
+		r.t.Fatalf("%+v follows the value %.100q", envelope, previous)
 	}
 	r.events[envelope.Transaction.ID]++
 	r.orders[envelope.Transaction.ID] += envelope.Transaction.Order
@@ -210,17 +303,16 @@ func (r *envelopeReader) open(record *kgo.Record, rows map[string]string) event 
 }
 
 func (r *envelopeReader) boundary(record *kgo.Record) {
-	var b struct {
+	b := payload[struct {
 		Status, ID string
 		Events     int64 `json:"event_count"`
-	}
-	must(r.t, json.Unmarshal(record.Value, &b))
+	}](r.t, record.Value)
 	if b.Status == "BEGIN" && !r.begun[b.ID] {
 		r.begun[b.ID] = true
 		return
 	}
 	if b.Status != "END" || !r.begun[b.ID] || b.Events != r.events[b.ID] || r.orders[b.ID] != b.Events*(b.Events+1)/2 {
-		r.t.Fatalf("%s, for a transaction with %d events", record.Value, r.events[b.ID])
+		r.t.Fatalf("%+v, for a transaction with %d events", b, r.events[b.ID])
 	}
 	delete(r.events, b.ID)
 }

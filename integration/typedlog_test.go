@@ -54,8 +54,10 @@ type typedLog interface {
 }
 
 var typedLogs = map[string]func(testing.TB) typedLog{
-	"parquet":    func(t testing.TB) typedLog { d := startDirectory(t); return warehouse{d, d.local} },
-	"parquet-s3": func(t testing.TB) typedLog { s := startS3(t); return warehouse{s, s.local} },
+	"parquet":        func(t testing.TB) typedLog { d := startDirectory(t); return warehouse{d, d.local} },
+	"parquet-s3":     func(t testing.TB) typedLog { s := startS3(t); return warehouse{s, s.local} },
+	"kafka":          func(t testing.TB) typedLog { return startKafka(t, false) },
+	"kafka-debezium": func(t testing.TB) typedLog { return startKafka(t, true) },
 }
 
 // TestContractOfTypedLogs is what Parquet and Kafka promise with a tables file.
@@ -182,7 +184,7 @@ func tablesMoveTogether(t *typedTrial) {
 func misfitInALog(t *typedTrial) {
 	t.from = t.lab.now(t)
 	t.declare(`amount: "decimal(9,2)"`)
-	good, bad := t.name+"/invoice/1", t.name+"/invoice/2"
+	good, bad, later := t.name+"/invoice/1", t.name+"/invoice/2", t.name+"/invoice/3"
 	must(t, t.lab.commit(t.Context(), map[string]string{good: `{"amount":1.25}`, bad: `{"amount":12.505}`}))
 	until := t.lab.now(t)
 	for range 2 { // A restart must not get past it either.
@@ -198,22 +200,30 @@ func misfitInALog(t *typedTrial) {
 	}
 	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), map[string]string{good: "1.25"})
 
-	if _, keepsMisfits := t.system.(warehouse); keepsMisfits {
+	_, keepsMisfits := t.system.(warehouse)
+	if keepsMisfits {
 		t.compare(until)
 		if got := t.system.column(t, t.name, "invoices", "misfit"); len(got) != 1 || !strings.Contains(got[bad], "12.505 has more than 2 digits") {
 			t.Errorf("the misfits are %v", got)
 		}
-		t.declare(`amount: "decimal(9,3)"`)
-		t.start("--until", until.String()).expectExit(t, 0, "")
-		t.compare(until)
-		sameRows(t, t.system.column(t, t.name, "invoices", "amount"), map[string]string{good: "1.250", bad: "12.505"})
-		sameRows(t, t.system.column(t, t.name, "invoices", "misfit"), nil)
-		return
 	}
-	// The change that corrects it has the misfit as its previous value.
-	must(t, t.lab.commit(t.Context(), map[string]string{bad: `{"amount":12.51}`}))
-	t.start("--until", t.lab.now(t).String()).expectExit(t, 0, "")
-	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), map[string]string{good: "1.25", bad: "12.51"})
+
+	// The change that corrects a misfit has that as its previous value.
+	must(t, t.lab.commit(t.Context(), map[string]string{later: `{"amount":0.001}`}))
+	t.start("--until", t.lab.now(t).String(), "--dead-letter", letters).expectExit(t, 0, "")
+	must(t, t.lab.commit(t.Context(), map[string]string{later: `{"amount":3}`}))
+	until = t.lab.now(t)
+	t.start("--until", until.String()).expectExit(t, 0, "")
+
+	t.declare(`amount: "decimal(9,3)"`)
+	t.start("--until", until.String(), "--dead-letter", letters, "--replay").expectExit(t, 0, "")
+	want := map[string]string{good: "1.25", bad: "12.505", later: "3.00"}
+	if keepsMisfits {
+		want[good], want[later] = "1.250", "3.000"
+		t.compare(until)
+		sameRows(t, t.system.column(t, t.name, "invoices", "misfit"), nil)
+	}
+	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), want)
 }
 
 func anotherSinksLog(t *typedTrial) {

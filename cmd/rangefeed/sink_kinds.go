@@ -2,18 +2,12 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/sasl"
-	"github.com/twmb/franz-go/pkg/sasl/plain"
-	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
-	"github.com/rangefeed/rangefeed/internal/sink/kafka"
 	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
 	"github.com/rangefeed/rangefeed/internal/sink/parquet"
 	"github.com/rangefeed/rangefeed/internal/sink/postgres"
@@ -24,7 +18,6 @@ func init() {
 	registerUnder("sink", newSinkPostgres)
 	registerUnder("sink", newSinkOpenSearch)
 	registerUnder("sink", newSinkParquet)
-	registerUnder("sink", newSinkKafka)
 }
 
 func newSinkPostgres() *cobra.Command {
@@ -119,58 +112,5 @@ manifest lists it. For S3, credentials come from where the AWS tools find them.`
 		}
 		cfg.Tables = set
 		return parquet.New(cfg)
-	})
-}
-
-func newSinkKafka() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "kafka",
-		Short: "Copy the feed into a Kafka topic",
-		Long: `Write every change to a topic, partitioned by key, with checkpoints on every
-partition. Readers that use isolation.level=read_committed see each change once.`,
-		Example: `  rangefeed sink kafka --name everyone --brokers localhost:9092 --topic changes
-  rangefeed sink kafka --name connect --brokers localhost:9092 --topic loads --debezium`,
-	}
-	var cfg kafka.Config
-	f := cmd.Flags()
-	f.Var((*addressList)(&cfg.Brokers), "brokers", "addresses of some brokers (required)")
-	f.StringVar(&cfg.Topic, "topic", "", "`NAME` of the topic, created if missing (required)")
-	f.Int32Var(&cfg.Partitions, "topic-partitions", -1, "how many partitions a new topic gets, or -1 for the broker's default")
-	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with transaction metadata in TOPIC.transaction")
-	f.DurationVar(&cfg.TransactionTimeout, "transaction-timeout", 5*time.Minute, "how long the largest transaction may take to send")
-	compression := f.String("compression", "none", "`CODEC` for batches: none, snappy, lz4 or zstd")
-	useTLS := f.Bool("tls", false, "reach the brokers over TLS")
-	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust; implies --tls")
-	mechanism := f.String("sasl", "", "`MECHANISM` to log in with: plain, scram-sha-256 or scram-sha-512")
-	user := f.String("sasl-user", "", "`NAME` to log in with")
-	password := f.String("sasl-password", "", "its `PASSWORD`; prefer RANGEFEED_SASL_PASSWORD")
-	require(cmd, "brokers", "topic")
-	return sinkVerb(cmd, 100*time.Millisecond, func(*tables.Set) (sink.Destination, error) {
-		codec, ok := map[string]kgo.CompressionCodec{
-			"none": kgo.NoCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
-		}[*compression]
-		if !ok {
-			return nil, fmt.Errorf("--compression is %q; it must be none, snappy, lz4 or zstd", *compression)
-		}
-		cfg.Options = []kgo.Opt{kgo.ProducerBatchCompression(codec)}
-		if *useTLS || *ca != "" {
-			trust, err := trusting(*ca)
-			if err != nil {
-				return nil, err
-			}
-			cfg.Options = append(cfg.Options, kgo.DialTLSConfig(trust))
-		}
-		if *mechanism != "" {
-			login, ok := map[string]sasl.Mechanism{
-				"plain":         plain.Auth{User: *user, Pass: *password}.AsMechanism(),
-				"scram-sha-256": scram.Auth{User: *user, Pass: *password}.AsSha256Mechanism(),
-				"scram-sha-512": scram.Auth{User: *user, Pass: *password}.AsSha512Mechanism(),
-			}[*mechanism]
-			if !ok {
-				return nil, fmt.Errorf("--sasl is %q; it must be plain, scram-sha-256 or scram-sha-512", *mechanism)
-			}
-			cfg.Options = append(cfg.Options, kgo.SASL(login))
-		}
-		return kafka.New(cfg)
 	})
 }

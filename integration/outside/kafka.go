@@ -16,10 +16,10 @@ import (
 const kafkaProperties = `
 process.roles=broker,controller
 node.id=1
-listeners=PLAINTEXT://%s,CONTROLLER://%[2]s
+listeners=PLAINTEXT://%s,CONTROLLER://%[2]s%[4]s
 controller.listener.names=CONTROLLER
 controller.quorum.voters=1@%[2]s
-log.dirs=%s
+log.dirs=%[3]s
 auto.create.topics.enable=false
 offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
@@ -30,6 +30,25 @@ broker.session.timeout.ms=4000
 broker.heartbeat.interval.ms=500
 `
 
+const securedKafkaProperties = `
+ssl.keystore.type=PEM
+ssl.keystore.location=%s
+ssl.truststore.type=PEM
+ssl.truststore.location=%s
+ssl.client.auth=required
+sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-256,SCRAM-SHA-512,OAUTHBEARER
+listener.name.sasl_ssl.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_rangefeed="secret";
+listener.name.sasl_ssl.scram-sha-256.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
+listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
+listener.name.sasl_ssl.oauthbearer.sasl.jaas.config=org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required;
+listener.name.sasl_ssl.oauthbearer.sasl.server.callback.handler.class=org.apache.kafka.common.security.oauthbearer.OAuthBearerValidatorCallbackHandler
+sasl.oauthbearer.jwks.endpoint.url=%s
+sasl.oauthbearer.expected.audience=kafka
+sasl.oauthbearer.expected.issuer=tests
+# Without this, a connection outlives its token.
+connections.max.reauth.ms=3600000
+`
+
 // Kafka is one broker that is its own controller.
 type Kafka struct {
 	*server
@@ -37,15 +56,54 @@ type Kafka struct {
 }
 
 // StartKafka starts a broker for the length of the test.
-func StartKafka(t testing.TB) *Kafka {
+func StartKafka(t testing.TB) *Kafka { return startKafka(t, kafkaExtras{}) }
+
+// A SecuredKafka has two listeners with TLS beside its open one.
+type SecuredKafka struct {
+	*Kafka
+	// MutualTLSAddr demands a client certificate of the broker's own authority.
+	MutualTLSAddr string
+	// SASLAddr demands the user "rangefeed" with the password "secret", or an
+	// OAuth token from the issuer "tests" for the audience "kafka".
+	SASLAddr string
+}
+
+// StartSecuredKafka takes a directory as `rangefeed cert` writes them, and the JWKS that signs tokens.
+func StartSecuredKafka(t testing.TB, certs, jwks string) SecuredKafka {
+	var k SecuredKafka
+	k.MutualTLSAddr, _ = address(t)
+	k.SASLAddr, _ = address(t)
+	key, err := os.ReadFile(filepath.Join(certs, "tls.key"))
+	must(t, err)
+	cert, err := os.ReadFile(filepath.Join(certs, "tls.crt"))
+	must(t, err)
+	keyStore, jwksFile := filepath.Join(t.TempDir(), "broker.pem"), filepath.Join(t.TempDir(), "jwks.json")
+	must(t, os.WriteFile(keyStore, append(key, cert...), 0o600))
+	must(t, os.WriteFile(jwksFile, []byte(jwks), 0o600))
+	k.Kafka = startKafka(t, kafkaExtras{
+		listeners: ",SSL://" + k.MutualTLSAddr + ",SASL_SSL://" + k.SASLAddr,
+		properties: fmt.Sprintf(securedKafkaProperties, keyStore, filepath.Join(certs, "ca.crt"), "file://"+jwksFile) +
+			"listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SSL:SSL,SASL_SSL:SASL_SSL\n",
+		java:   []string{"-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=file://" + jwksFile},
+		format: []string{"--add-scram", "SCRAM-SHA-256=[name=rangefeed,password=secret]", "--add-scram", "SCRAM-SHA-512=[name=rangefeed,password=secret]"},
+	})
+	return k
+}
+
+type kafkaExtras struct {
+	listeners, properties string
+	java, format          []string // Arguments of the JVM, and of the tool that formats the disk.
+}
+
+func startKafka(t testing.TB, extras kafkaExtras) *Kafka {
 	addr, _ := address(t)
 	controller, _ := address(t)
 	k := &Kafka{server: newServer(t), Addr: addr}
 	properties := filepath.Join(k.dir, "server.properties")
-	text := fmt.Sprintf(kafkaProperties, k.Addr, controller, filepath.Join(k.dir, "data"))
+	text := fmt.Sprintf(kafkaProperties, k.Addr, controller, filepath.Join(k.dir, "data"), extras.listeners) + extras.properties
 	must(t, os.WriteFile(properties, []byte(text), 0o600))
-	run(t, Java("kafka", "kafka.tools.StorageTool", "format", "--cluster-id", "cmFuZ2VmZWVkLXRlc3RzMQ", "--config", properties))
-	k.command = func() *exec.Cmd { return Java("kafka", "kafka.Kafka", properties) }
+	run(t, Java("kafka", append([]string{"kafka.tools.StorageTool", "format", "--cluster-id", "cmFuZ2VmZWVkLXRlc3RzMQ", "--config", properties}, extras.format...)...))
+	k.command = func() *exec.Cmd { return Java("kafka", append(extras.java, "kafka.Kafka", properties)...) }
 	k.ready = func(ctx context.Context) error {
 		c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
 		if err != nil {

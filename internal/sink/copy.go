@@ -112,6 +112,7 @@ func (r *runner) adoptColumns(ctx context.Context, w Writer, p Progress) (Progre
 	if b, ok := w.(Backfiller); ok {
 		if changed {
 			r.cfg.Log.Info("filling in new columns from the values that the destination holds", "columns", len(r.columns)-len(p.Columns))
+			r.reporter.setState(client.SinkLoading)
 		}
 		if err := b.Backfill(ctx, p.Columns); err != nil {
 			return p, err

@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"time"
@@ -10,78 +12,143 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/ndjson"
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// transactionSuffix makes the name of the topic for BEGIN and END events.
-const transactionSuffix = ".transaction"
+const (
+	// transactionSuffix makes the name of the topic for BEGIN and END events.
+	transactionSuffix = ".transaction"
+	// checkpointSuffix makes the name of the topic for another's checkpoints.
+	// Debezium's readers fail on any record among the changes that is not one.
+	checkpointSuffix = ".checkpoints"
 
-// debeziumFormat is Debezium's envelope, without schemas, for a table with the
-// columns key and value. Names of topics and sinks need no escapes in JSON.
+	// commitHeader gives a delete's timestamp when a tombstone is all there is of it.
+	commitHeader = "rangefeed.commit_ts"
+)
+
+// debeziumFormat is Debezium's envelope. Names of tables, columns and sinks need no escapes in JSON.
 type debeziumFormat struct {
-	topic, boundaries, name string
+	session    sink.Session
+	tables     []debeziumTable
+	boundaries string // The topic.
 	// idSuffix tells apart the pieces of one transaction that several sinks write.
 	idSuffix string
 
+	boundaryKey, boundaryValue, checkpointKey, checkpointValue wrapper
+
 	open   client.Timestamp // The transaction that has had its BEGIN, if events > 0.
 	events int64
+	before []tables.Value // Only memory to reuse.
 }
 
-func newDebeziumFormat(topic string, s sink.Session) *debeziumFormat {
-	f := &debeziumFormat{topic: topic, boundaries: topic + transactionSuffix, name: s.Name}
+type debeziumTable struct {
+	*tables.Table
+	key, envelope wrapper
+	events        int64 // In the open transaction.
+}
+
+func newDebeziumFormat(set *tables.Set, base string, schemas bool, s sink.Session) *debeziumFormat {
+	wrap := func(s schema) wrapper {
+		if schemas {
+			return s.wrapper()
+		}
+		return wrapper{}
+	}
+	f := &debeziumFormat{
+		session: s, boundaries: base + transactionSuffix,
+		boundaryKey: wrap(boundaryKeySchema), boundaryValue: wrap(boundarySchema), checkpointKey: wrap(checkpointKeySchema), checkpointValue: wrap(checkpointSchema),
+	}
+	for _, t := range set.Tables {
+		f.tables = append(f.tables, debeziumTable{Table: t, key: wrap(keySchema(t)), envelope: wrap(envelopeSchema(t))})
+	}
 	if s.Partition.Of > 1 {
 		f.idSuffix = fmt.Sprintf(":%d", s.Partition.Index)
 	}
 	return f
 }
 
-func (*debeziumFormat) appendKey(dst, key []byte) []byte {
-	return append(ndjson.AppendField(append(dst, '{'), "key", key), '}')
+func (f *debeziumFormat) appendKey(dst []byte, t *topic, key []byte) []byte {
+	table := &f.tables[t.table.Position]
+	dst = appendBytes(append(append(dst, table.key.before...), '{'), "key", key, table.Key)
+	return append(append(dst, '}'), table.key.after...)
 }
 
-func (f *debeziumFormat) appendChange(dst []byte, c client.Change) []byte {
-	op := "c"
-	dst = append(dst, `{"before":`...)
+// appendBytes appends NAME if that can be text, and NAME_base64 otherwise.
+func appendBytes(dst []byte, name string, b []byte, format tables.Format) []byte {
+	if format != tables.Bytes {
+		return ndjson.AppendField(dst, name, b)
+	}
+	dst = append(append(append(dst, '"'), name...), `_base64":"`...)
+	return append(base64.StdEncoding.AppendEncode(dst, b), '"')
+}
+
+// deletesNothing reports a delete of an absent key. It gets a tombstone but no
+// envelope, since Flink would take a row that was never there off its sums and counts.
+// A dead letter has no previous value, so its key may well be in the topic.
+func deletesNothing(c entry) bool { return c.Delete && c.Before == nil && !c.replayed }
+
+func (c entry) inTransaction() bool { return !c.Row && !c.replayed }
+
+func (f *debeziumFormat) appendChange(dst []byte, t *topic, c entry) []byte {
+	if deletesNothing(c) {
+		return dst
+	}
+	table, op := &f.tables[t.table.Position], "c"
+	dst = append(append(dst, table.envelope.before...), `{"before":`...)
 	switch {
 	case c.Row:
 		op, dst = "r", append(dst, "null"...)
 	case c.Before != nil:
-		op, dst = "u", appendRow(dst, c.Key, c.Before)
-	case c.Delete: // Of an absent key. Readers look for the key here.
-		dst = append(ndjson.AppendField(append(dst, '{'), "key", c.Key), `,"value":null}`...)
+		f.before, _ = table.Row(f.before, c.Key, c.Before, false) // A misfit must not stop the change that corrects it.
+		op, dst = "u", table.appendRow(dst, c.Key, c.Before, f.before)
+	case c.Delete: // Readers look for its key here.
+		dst = append(table.appendKeyAndColumns(dst, c.Key, c.row), '}')
 	default:
 		dst = append(dst, "null"...)
 	}
-	if dst = append(dst, `,"after":`...); c.Delete {
+	dst = append(dst, `,"after":`...)
+	if c.Delete {
 		op, dst = "d", append(dst, "null"...)
 	} else {
-		dst = appendRow(dst, c.Key, c.Value)
+		dst = table.appendRow(dst, c.Key, c.Value, c.row)
 	}
-	dst = f.appendSourceAndOp(append(dst, ','), c.TS, c.Row, op)
-	if c.Row {
-		return append(dst, `,"transaction":null}`...)
-	}
-	order := int64(1)
-	if c.TS == f.open {
-		order += f.events
-	}
-	dst = f.appendID(append(dst, `,"transaction":{`...), c.TS)
-	dst = strconv.AppendInt(append(dst, `,"total_order":`...), order, 10)
-	return append(strconv.AppendInt(append(dst, `,"data_collection_order":`...), order, 10), "}}"...)
-}
-
-func appendRow(dst, key, value []byte) []byte {
-	dst = ndjson.AppendField(append(dst, '{'), "key", key)
-	return append(ndjson.AppendField(append(dst, ','), "value", value), '}')
-}
-
-func (f *debeziumFormat) appendSourceAndOp(dst []byte, ts client.Timestamp, snapshot bool, op string) []byte {
-	dst = append(append(dst, `"source":{"version":"1","connector":"rangefeed","name":"`...), f.name...)
-	dst = append(append(dst, `","db":"rangefeed","table":"`...), f.topic...)
-	dst = strconv.AppendBool(append(dst, `","snapshot":"`...), snapshot)
-	dst = strconv.AppendUint(append(dst, `","commit_ts":"`...), uint64(ts), 10)
-	dst = strconv.AppendInt(append(dst, `","ts_ms":`...), ts.Time().UnixMilli(), 10)
+	dst = append(append(dst, `,"source":{"version":"1","connector":"rangefeed","name":"`...), f.session.Name...)
+	dst = append(append(dst, `","db":"rangefeed","table":"`...), table.Name...)
+	dst = strconv.AppendBool(append(dst, `","snapshot":"`...), c.Row)
+	dst = strconv.AppendUint(append(dst, `","commit_ts":"`...), uint64(c.TS), 10)
+	dst = strconv.AppendInt(append(dst, `","ts_ms":`...), c.TS.Time().UnixMilli(), 10)
 	dst = append(append(dst, `},"op":"`...), op...)
-	return strconv.AppendInt(append(dst, `","ts_ms":`...), time.Now().UnixMilli(), 10)
+	dst = strconv.AppendInt(append(dst, `","ts_ms":`...), time.Now().UnixMilli(), 10)
+	dst = f.appendPlace(append(dst, `,"transaction":`...), table, c)
+	return append(append(dst, '}'), table.envelope.after...)
+}
+
+func (t *debeziumTable) appendRow(dst, key, value []byte, row []tables.Value) []byte {
+	dst = append(t.appendKeyAndColumns(dst, key, row), ',')
+	return append(appendBytes(dst, "value", value, t.Value), '}')
+}
+
+func (t *debeziumTable) appendKeyAndColumns(dst, key []byte, row []tables.Value) []byte {
+	dst = appendBytes(append(dst, '{'), "key", key, t.Key)
+	for i, column := range t.Columns {
+		dst = append(append(append(dst, `,"`...), column.Name...), `":`...)
+		dst = appendColumn(dst, column.Type, row[i])
+	}
+	return dst
+}
+
+// appendPlace says which event of its transaction a change will be, in all and in its table.
+func (f *debeziumFormat) appendPlace(dst []byte, table *debeziumTable, c entry) []byte {
+	if !c.inTransaction() {
+		return append(dst, "null"...)
+	}
+	var inAll, inTable int64
+	if c.TS == f.open {
+		inAll, inTable = f.events, table.events
+	}
+	dst = f.appendID(append(dst, '{'), c.TS)
+	dst = strconv.AppendInt(append(dst, `,"total_order":`...), inAll+1, 10)
+	return append(strconv.AppendInt(append(dst, `,"data_collection_order":`...), inTable+1, 10), '}')
 }
 
 func (f *debeziumFormat) appendID(dst []byte, ts client.Timestamp) []byte {
@@ -89,41 +156,60 @@ func (f *debeziumFormat) appendID(dst []byte, ts client.Timestamp) []byte {
 	return append(append(dst, f.idSuffix...), '"')
 }
 
-func (f *debeziumFormat) send(r *kgo.Record, c client.Change, produce func(*kgo.Record)) {
-	if !c.Row {
+func (f *debeziumFormat) send(t *topic, r *kgo.Record, c entry, produce func(*kgo.Record)) {
+	if deletesNothing(c) {
+		r.Value, r.Headers = nil, []kgo.RecordHeader{{Key: commitHeader, Value: []byte(c.TS.String())}}
+		produce(r)
+		return
+	}
+	if c.inTransaction() {
 		if c.TS != f.open {
 			f.endTransaction(produce)
 			f.open = c.TS
-			produce(f.boundary("BEGIN", `"event_count":null,"data_collections":null`))
+			produce(f.boundary("BEGIN", []byte(`"event_count":null,"data_collections":null`)))
 		}
 		f.events++
+		f.tables[t.table.Position].events++
 	}
 	key, partition := r.Key, r.Partition // The producer owns r from here on.
 	produce(r)
 	if c.Delete { // A tombstone lets compaction drop the key.
-		produce(&kgo.Record{Topic: f.topic, Partition: partition, Key: key})
+		produce(&kgo.Record{Topic: t.name, Partition: partition, Key: key})
 	}
 }
 
 func (f *debeziumFormat) endTransaction(produce func(*kgo.Record)) {
-	if f.events > 0 {
-		count := `"event_count":` + strconv.FormatInt(f.events, 10)
-		produce(f.boundary("END", count+`,"data_collections":[{"data_collection":"rangefeed.`+f.topic+`",`+count+`}]`))
+	if f.events == 0 {
+		return
 	}
-	f.events = 0
+	counts := fmt.Appendf(nil, `"event_count":%d,"data_collections":[`, f.events)
+	for i := range f.tables {
+		if t := &f.tables[i]; t.events > 0 {
+			counts, t.events = fmt.Appendf(counts, `{"data_collection":"rangefeed.%s","event_count":%d},`, t.Name, t.events), 0
+		}
+	}
+	counts[len(counts)-1], f.events = ']', 0
+	produce(f.boundary("END", counts))
 }
 
-func (f *debeziumFormat) boundary(status, counts string) *kgo.Record {
-	b := append(f.appendID(append(make([]byte, 0, 192+len(counts)), '{'), f.open), '}')
-	keyBytes := len(b)
-	b = f.appendID(append(append(append(b, `{"status":"`...), status...), `",`...), f.open)
-	b = strconv.AppendInt(append(b, `,"ts_ms":`...), f.open.Time().UnixMilli(), 10)
-	b = append(append(append(b, ','), counts...), '}')
-	return &kgo.Record{Topic: f.boundaries, Key: b[:keyBytes], Value: b[keyBytes:]}
+func (f *debeziumFormat) boundary(status string, counts []byte) *kgo.Record {
+	id := f.appendID(nil, f.open)
+	value := fmt.Appendf(nil, `{"status":"%s",%s,"ts_ms":%d,%s}`, status, id, f.open.Time().UnixMilli(), counts)
+	return &kgo.Record{Topic: f.boundaries, Key: f.boundaryKey.wrap(nil, fmt.Appendf(nil, "{%s}", id)), Value: f.boundaryValue.wrap(nil, value)}
 }
 
-// checkpoint uses op "m", which Debezium gives to messages that change no row.
-func (f *debeziumFormat) checkpoint(c checkpoint) []byte {
-	dst := f.appendSourceAndOp([]byte(`{"before":null,"after":null,`), c.TS, false, "m")
-	return fmt.Appendf(dst, `,"transaction":null,"checkpoint":%s}`, feedFormat{}.checkpoint(c))
+// checkpoint needs the topic's offsets, so all that was sent must have been acknowledged.
+func (f *debeziumFormat) checkpoint(t *topic, ts client.Timestamp, produce func(*kgo.Record)) {
+	var total client.Sum
+	marks := make([]partitionMark, len(t.sums))
+	for i, sum := range t.sums {
+		total, marks[i] = total.Plus(sum), partitionMark{i, t.ends[i].Load(), sum.Count, sink.Hex(sum.Digest)}
+	}
+	c := newCheckpoint(ts, total, f.session.Partition)
+	c.Partitions = marks
+	value, _ := json.Marshal(c)
+	produce(&kgo.Record{
+		Topic: t.name + checkpointSuffix, Headers: checkpointHeaders,
+		Key: f.checkpointKey.wrap(nil, fmt.Appendf(nil, `{"partition":%q}`, c.Partition)), Value: f.checkpointValue.wrap(nil, value),
+	})
 }

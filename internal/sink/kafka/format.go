@@ -9,25 +9,39 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
+
+// An entry is a change with what a format needs to know of it.
+type entry struct {
+	client.Change
+	row []tables.Value // Its typed columns.
+	// replayed says that it was a dead letter. Its checkpoint and the end of its
+	// transaction have gone out without it, and no later ones may count it.
+	replayed bool
+}
 
 // A format turns the feed into records.
 type format interface {
-	appendKey(dst, key []byte) []byte
+	appendKey(dst []byte, t *topic, key []byte) []byte
 	// appendChange changes nothing, because its result may yet be refused.
-	appendChange(dst []byte, c client.Change) []byte
+	appendChange(dst []byte, t *topic, c entry) []byte
 	// send produces a change's record, and any that go with it.
-	send(r *kgo.Record, c client.Change, produce func(*kgo.Record))
+	send(t *topic, r *kgo.Record, c entry, produce func(*kgo.Record))
 	// endTransaction is told that the last change sent ended its transaction.
 	endTransaction(produce func(*kgo.Record))
-	checkpoint(c checkpoint) []byte
+	// checkpoint covers all that the topic has been sent since the last one.
+	checkpoint(t *topic, ts client.Timestamp, produce func(*kgo.Record))
 }
+
+// replayedHeaders mark a record that comes after a checkpoint above it.
+var replayedHeaders = []kgo.RecordHeader{{Key: "rangefeed", Value: []byte("replayed")}}
 
 // checkpointHeaders let a reader pass over checkpoints without parsing them.
 var checkpointHeaders = []kgo.RecordHeader{{Key: "rangefeed", Value: []byte("checkpoint")}}
 
 // A checkpoint is the feed's, but its count and digest cover only what one
-// sink wrote to one partition of the topic.
+// sink wrote to one topic, or to one partition of it.
 type checkpoint struct {
 	Type      string           `json:"type"`
 	TS        client.Timestamp `json:"ts"`
@@ -35,26 +49,51 @@ type checkpoint struct {
 	Count     uint64           `json:"count"`
 	Digest    string           `json:"digest"`
 	Partition string           `json:"partition"` // The sink's, as I/N.
+
+	// Partitions is for a checkpoint that is not in the partitions that it covers.
+	Partitions []partitionMark `json:"topic_partitions,omitempty"`
+}
+
+// A partitionMark says that a partition has all of a checkpoint's changes below Offset.
+type partitionMark struct {
+	Partition int    `json:"partition"`
+	Offset    int64  `json:"offset"`
+	Count     uint64 `json:"count"`
+	Digest    string `json:"digest"`
 }
 
 func newCheckpoint(ts client.Timestamp, sum client.Sum, p client.Partition) checkpoint {
-	return checkpoint{"checkpoint", ts, ts.Time(), sum.Count, sink.Hex(sum.Digest), fmt.Sprintf("%d/%d", p.Index, p.Of)}
+	return checkpoint{Type: "checkpoint", TS: ts, Time: ts.Time(), Count: sum.Count, Digest: sink.Hex(sum.Digest), Partition: fmt.Sprintf("%d/%d", p.Index, p.Of)}
 }
 
 // feedFormat is the lines of the HTTP feed, under the store's own keys.
-type feedFormat struct{}
+type feedFormat struct{ partition client.Partition }
 
-func (feedFormat) appendKey(dst, key []byte) []byte { return append(dst, key...) }
+func (feedFormat) appendKey(dst []byte, _ *topic, key []byte) []byte { return append(dst, key...) }
 
-func (feedFormat) appendChange(dst []byte, c client.Change) []byte {
-	return append(sink.AppendChange(append(dst, '{'), c), '}')
+func (feedFormat) appendChange(dst []byte, t *topic, c entry) []byte {
+	dst = sink.AppendChange(append(dst, '{'), c.Change)
+	before := `,"columns":{"`
+	for i, column := range t.table.Columns {
+		dst = append(append(append(dst, before...), column.Name...), `":`...)
+		dst, before = column.Type.AppendJSON(dst, c.row[i]), `,"`
+	}
+	if len(c.row) > 0 {
+		dst = append(dst, '}')
+	}
+	return append(dst, '}')
 }
 
-func (feedFormat) send(r *kgo.Record, _ client.Change, produce func(*kgo.Record)) { produce(r) }
+func (feedFormat) send(_ *topic, r *kgo.Record, _ entry, produce func(*kgo.Record)) {
+	produce(r)
+}
 
 func (feedFormat) endTransaction(func(*kgo.Record)) {}
 
-func (feedFormat) checkpoint(c checkpoint) []byte {
-	value, _ := json.Marshal(c)
-	return value
+func (f feedFormat) checkpoint(t *topic, ts client.Timestamp, produce func(*kgo.Record)) {
+	for i, sum := range t.sums {
+		value, _ := json.Marshal(newCheckpoint(ts, sum, f.partition))
+		// No change has an empty key, and a compacted topic refuses a null one.
+		produce(&kgo.Record{Topic: t.name, Partition: int32(i), Key: []byte{}, Headers: checkpointHeaders, Value: value})
+	}
 }

@@ -1,19 +1,19 @@
-// Package kafka copies the feed into a Kafka topic, exactly once for readers
-// that use read_committed.
+// Package kafka copies the feed into Kafka, a topic for each table, exactly once
+// for readers that use read_committed.
 //
 // One Kafka transaction holds whole transactions of the store, spread over the
-// topic's partitions by key; a checkpoint at the end of every partition; and
-// the sink's progress, in a small compacted topic of its own. The
-// transactional id fences a stale copy.
+// topics' partitions by key; a checkpoint for every partition; and the sink's
+// progress, in a small compacted topic of its own. The transactional id fences
+// a stale copy.
 package kafka
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -21,6 +21,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 const (
@@ -31,37 +32,69 @@ const (
 	// maxBatchBytes caps a topic's own limit. It has room for the largest
 	// value, and the one before it, with every byte escaped.
 	maxBatchBytes = 56 << 20
+	// smallBatchBytes is for the topics of progress, checkpoints and transactions.
+	smallBatchBytes = 512 << 10
 )
+
+// validTopic is Kafka's rule, with room left for the suffixes of the sink's other topics.
+var validTopic = regexp.MustCompile(`^[A-Za-z0-9._-]{1,180}$`)
 
 // Config says where and how to write.
 type Config struct {
-	Brokers    []string
+	Brokers []string
+	// Either Topic takes every key, or Tables gives each prefix a topic.
 	Topic      string
+	Tables     *tables.Set
 	Partitions int32 // For a topic that is not there yet. -1 is the broker's default.
 	Debezium   bool  // Debezium's envelope, rather than the feed's own JSON.
+	Schemas    bool  // With Debezium, put Kafka Connect's schema in each record.
 	// TransactionTimeout is how long the largest transaction may take to send,
 	// and so how long a dead sink with no successor holds up readers.
 	TransactionTimeout time.Duration
 	Options            []kgo.Opt // TLS, SASL and compression.
 }
 
-// A Destination is a topic.
-type Destination struct{ cfg Config }
+// A Destination is some topics.
+type Destination struct {
+	cfg    Config
+	tables *tables.Set
+}
 
 // New checks cfg. It does not connect.
 func New(cfg Config) (*Destination, error) {
-	if len(cfg.Brokers) == 0 || cfg.Topic == "" {
-		return nil, errors.New("brokers and a topic are needed")
+	if len(cfg.Brokers) == 0 || (cfg.Topic == "") == (cfg.Tables == nil) {
+		return nil, errors.New("give brokers, and either a topic or a tables file")
 	}
 	if cfg.Partitions < 1 && cfg.Partitions != -1 || cfg.TransactionTimeout < time.Second {
 		return nil, errors.New("a topic needs at least one partition, and a transaction at least a second")
 	}
-	return &Destination{cfg}, nil
+	d := &Destination{cfg, cfg.Tables}
+	if d.tables == nil {
+		d.tables = tables.Default(cfg.Topic, tables.Any, tables.Any)
+	}
+	for _, t := range d.tables.Tables {
+		if !validTopic.MatchString(t.Topic) {
+			return nil, fmt.Errorf("the topic %q must be 1 to 180 letters, digits, dots, dashes or underscores", t.Topic)
+		}
+	}
+	return d, nil
 }
 
 // Needs implements sink.Destination. Debezium tells a create from an update.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{Before: d.cfg.Debezium, Settings: fmt.Sprintf("debezium=%t", d.cfg.Debezium)}
+	settings := fmt.Sprintf("debezium=%t", d.cfg.Debezium)
+	if d.cfg.Debezium { // A schema is part of a record's key, which picks its partition.
+		settings += fmt.Sprintf(" schemas=%t", d.cfg.Schemas)
+	}
+	if d.cfg.Tables != nil {
+		var topics []string
+		for _, t := range d.tables.Tables {
+			topics = append(topics, t.Name+":"+t.Topic)
+		}
+		slices.Sort(topics)
+		settings += fmt.Sprint(" topics=", topics)
+	}
+	return sink.Needs{Before: d.cfg.Debezium, Settings: settings}
 }
 
 func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
@@ -80,147 +113,75 @@ func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	w := &writer{session: s, topic: d.cfg.Topic, progressTopic: d.cfg.Topic + ".progress." + s.Slot(), timeout: d.cfg.TransactionTimeout}
-	stored, err := d.open(ctx, w)
+	w := &writer{Destination: d, session: s, base: cmp.Or(d.cfg.Topic, s.Name), format: feedFormat{s.Partition}}
+	if d.cfg.Debezium {
+		w.format = newDebeziumFormat(d.tables, w.base, d.cfg.Schemas, s)
+	}
+	stored, err := w.open(ctx)
 	if err != nil {
 		w.Close()
 		return nil, sink.Progress{}, classify(err)
 	}
-	if !stored.Loading {
-		w.checkpoint = stored.Checkpoint
-	}
+	w.stored = stored
 	return w, stored, nil
 }
 
-func (d *Destination) open(ctx context.Context, w *writer) (sink.Progress, error) {
-	w.format = feedFormat{}
-	if d.cfg.Debezium {
-		w.format = newDebeziumFormat(d.cfg.Topic, w.session)
+func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
+	c, err := w.connect()
+	if err != nil {
+		return stored, err
 	}
-	if err := d.prepareTopics(ctx, w); err != nil {
-		return sink.Progress{}, err
+	defer c.Close()
+	admin := kadm.NewClient(c)
+	if err := w.createTopics(ctx, admin); err != nil {
+		return stored, err
+	}
+	if err := w.describeTopics(ctx, admin); err != nil {
+		return stored, err
 	}
 	// Taking the transactional id fences whoever has it, so a stale copy must
 	// find out first that it is stale. It reads uncommitted records, since its
 	// own open transaction could hide its successor's.
-	if _, err := d.admit(ctx, w, kgo.ReadUncommitted()); err != nil {
-		return sink.Progress{}, err
+	if _, err := w.admit(ctx, admin, kgo.ReadUncommitted()); err != nil {
+		return stored, err
 	}
-	var err error
-	w.producer, err = d.connect(
-		kgo.TransactionalID("rangefeed."+d.cfg.Topic+"."+w.session.Slot()), kgo.TransactionTimeout(d.cfg.TransactionTimeout),
+	if err := w.fence(ctx); err != nil {
+		return stored, err
+	}
+	stored, err = w.admit(ctx, admin, kgo.ReadCommitted())
+	if err == nil && stored.Version == 0 {
+		err = w.checkUnused(ctx, admin)
+	}
+	if err != nil {
+		return stored, err
+	}
+	return stored, w.learnEnds(ctx, admin)
+}
+
+// fence returns only once the last transaction under the sink's id has ended, one way or the other.
+func (w *writer) fence(ctx context.Context) (err error) {
+	w.producer, err = w.connect(
+		kgo.TransactionalID("rangefeed."+w.base+"."+w.session.Slot()), kgo.TransactionTimeout(w.cfg.TransactionTimeout),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()),
-		kgo.ProducerBatchMaxBytesFn(func(topic string) int32 {
-			if topic == d.cfg.Topic {
-				return int32(w.maxBatchBytes)
+		kgo.ProducerBatchMaxBytesFn(func(name string) int32 {
+			if t := w.byName[name]; t != nil {
+				return int32(t.maxBatchBytes)
 			}
 			return smallBatchBytes
 		}),
 		kgo.MaxBufferedBytes(maxBufferedBytes), kgo.MaxBufferedRecords(maxBufferedRecords))
 	if err != nil {
-		return sink.Progress{}, err
-	}
-	// This returns only once the last transaction under the id has ended, one way or the other.
-	if _, _, err := w.producer.ProducerID(ctx); err != nil {
-		return sink.Progress{}, err
-	}
-	return d.admit(ctx, w, kgo.ReadCommitted())
-}
-
-// smallBatchBytes is for the topics of progress and of Debezium's transactions.
-const smallBatchBytes = 512 << 10
-
-// prepareTopics creates what is missing, and learns the main topic's shape.
-func (d *Destination) prepareTopics(ctx context.Context, w *writer) error {
-	c, err := d.connect()
-	if err != nil {
 		return err
 	}
-	defer c.Close()
-	admin := kadm.NewClient(c)
-	// Small segments, because only closed ones are compacted and every start reads the whole topic.
-	compacted := map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("1048576")}
-	if _, err = ensureTopic(ctx, admin, w.progressTopic, 1, compacted); err != nil {
-		return err
-	}
-	if d.cfg.Debezium {
-		if _, err = ensureTopic(ctx, admin, d.cfg.Topic+transactionSuffix, 1, nil); err != nil {
-			return err
-		}
-	}
-	partitions, err := ensureTopic(ctx, admin, d.cfg.Topic, d.cfg.Partitions, nil)
-	if err != nil {
-		return err
-	}
-	w.setPartitions(partitions)
-	described, err := admin.DescribeTopicConfigs(ctx, d.cfg.Topic)
-	if err != nil {
-		return err
-	}
-	for _, topic := range described {
-		if topic.Err != nil {
-			return topic.Err
-		}
-		for _, config := range topic.Configs {
-			if config.Key == "max.message.bytes" {
-				limit, err := strconv.Atoi(config.MaybeValue())
-				w.maxBatchBytes = min(limit, maxBatchBytes)
-				return err
-			}
-		}
-	}
-	return fmt.Errorf("the broker did not give max.message.bytes for topic %s", d.cfg.Topic)
-}
-
-// ensureTopic looks first, so that a user who made the topics needs no right to create any.
-func ensureTopic(ctx context.Context, admin *kadm.Client, topic string, partitions int32, configs map[string]*string) (int, error) {
-	topics, err := admin.ListTopics(ctx, topic)
-	if err != nil {
-		return 0, err
-	}
-	if found := topics[topic]; !errors.Is(found.Err, kerr.UnknownTopicOrPartition) {
-		return len(found.Partitions), found.Err
-	}
-	created, err := admin.CreateTopic(ctx, partitions, -1, configs, topic)
-	if err != nil {
-		return 0, fmt.Errorf("create topic %s: %w", topic, err)
-	}
-	return int(created.NumPartitions), nil
+	_, _, err = w.producer.ProducerID(ctx)
+	return err
 }
 
 // admit reads the last progress, and asks whether this copy may follow it.
-func (d *Destination) admit(ctx context.Context, w *writer, isolation kgo.IsolationLevel) (stored sink.Progress, err error) {
-	// Transaction markers are kept because the last offset is always one.
-	c, err := d.connect(kgo.FetchIsolationLevel(isolation), kgo.KeepControlRecords(),
-		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{w.progressTopic: {0: kgo.NewOffset().AtStart()}}))
+func (w *writer) admit(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel) (sink.Progress, error) {
+	stored, err := w.readProgress(ctx, admin, isolation, w.session.Partition.Index)
 	if err != nil {
 		return stored, err
-	}
-	defer c.Close()
-	ends, err := kadm.NewClient(c).ListEndOffsets(ctx, w.progressTopic)
-	if err = errors.Join(err, ends.Error()); err != nil {
-		return stored, err
-	}
-	end, ok := ends.Lookup(w.progressTopic, 0)
-	if !ok {
-		return stored, fmt.Errorf("topic %s is not ready", w.progressTopic)
-	}
-	var last []byte
-	for next := int64(0); next < end.Offset; {
-		fetches := c.PollFetches(ctx)
-		if err := fetches.Err(); err != nil {
-			return stored, err
-		}
-		for record := range fetches.RecordsAll() {
-			if next = record.Offset + 1; !record.Attrs.IsControl() {
-				last = record.Value
-			}
-		}
-	}
-	if last != nil {
-		if err := json.Unmarshal(last, &stored); err != nil {
-			return stored, sink.Fatal(fmt.Errorf("read the sink's progress in topic %s: %w", w.progressTopic, err))
-		}
 	}
 	return stored, w.session.Admit(stored)
 }

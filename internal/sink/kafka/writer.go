@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 const (
@@ -23,35 +24,55 @@ const (
 	abortTimeout = 2 * time.Second
 )
 
-type writer struct {
-	session       sink.Session
-	topic         string
-	progressTopic string
-	format        format
+// A topic is where one table's changes go.
+type topic struct {
+	name          string
+	table         *tables.Table
 	maxBatchBytes int
-	timeout       time.Duration
-	producer      *kgo.Client
 	byKey         kgo.TopicPartitioner
 
-	checkpoint    client.Timestamp // The last one on the topic, so that a restart does not repeat it.
-	inTransaction bool
-	sums          []client.Sum // For each partition of the topic, since its last checkpoint.
-	failed        atomic.Pointer[error]
-	onProduced    func(*kgo.Record, error)
+	// For each partition: the changes since its last checkpoint, and an offset
+	// above every record of this sink that the broker has acknowledged.
+	sums []client.Sum
+	ends []atomic.Int64
+}
 
+type writer struct {
+	*Destination
+	session  sink.Session
+	base     string   // Begins the names of the topics that all tables share.
+	topics   []*topic // For each table.
+	byName   map[string]*topic
+	format   format
+	producer *kgo.Client
+
+	stored        sink.Progress
+	inTransaction bool
+	failed        atomic.Pointer[error]
+
+	row     []tables.Value
 	scratch []byte
 	bytes   []byte
 	records []kgo.Record
 }
 
-func (w *writer) setPartitions(n int) {
-	w.sums = make([]client.Sum, n)
-	w.byKey = kgo.StickyKeyPartitioner(nil).ForTopic(w.topic) // Murmur2, as Kafka's own producer does.
-	w.onProduced = func(_ *kgo.Record, err error) {
+func (w *writer) progressTopic(partition uint32) string {
+	s := w.session
+	s.Partition.Index = partition
+	return w.base + ".progress." + s.Slot()
+}
+
+// producing returns a function that sends a record in the open transaction.
+func (w *writer) producing(ctx context.Context) func(*kgo.Record) {
+	// The producer calls this for each partition's records in their order.
+	done := func(r *kgo.Record, err error) {
 		if err != nil {
 			w.failed.CompareAndSwap(nil, new(err))
+		} else if t := w.byName[r.Topic]; t != nil {
+			t.ends[r.Partition].Store(r.Offset + 1)
 		}
 	}
+	return func(r *kgo.Record) { w.producer.Produce(ctx, r, done) }
 }
 
 func (w *writer) begin() error {
@@ -69,70 +90,97 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	if err := w.begin(); err != nil {
 		return err
 	}
-	produce := func(r *kgo.Record) { w.producer.Produce(ctx, r, w.onProduced) }
+	produce := w.producing(ctx)
 	for _, c := range changes {
-		w.scratch = w.format.appendKey(w.scratch[:0], c.Key)
-		keyBytes := len(w.scratch)
-		w.scratch = w.format.appendChange(w.scratch, c)
-		if len(w.scratch) > w.maxBatchBytes-batchOverheadBytes {
-			reason := fmt.Errorf("its record has %d bytes, too many for the topic's max.message.bytes of %d", len(w.scratch), w.maxBatchBytes)
-			if err := w.session.Refuse(c, reason); err != nil {
-				return err
-			}
+		reason := w.send(c, produce)
+		if reason == nil {
 			continue
 		}
-		record := w.newRecord(w.scratch, keyBytes)
-		record.Partition = int32(w.byKey.Partition(record, len(w.sums)))
-		if !c.Row {
-			w.sums[record.Partition] = w.sums[record.Partition].Plus(c.Sum())
+		if err := w.session.Refuse(c, reason); err != nil {
+			return err
 		}
-		w.format.send(record, c, produce)
 	}
 	return nil
 }
 
-func (w *writer) newRecord(keyAndValue []byte, keyBytes int) *kgo.Record {
-	if len(w.bytes) < len(keyAndValue) {
-		w.bytes = make([]byte, max(arenaBytes, len(keyAndValue)))
+// send produces a change's records, or returns why its topic cannot take them.
+func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error) {
+	t := w.topics[w.tables.Lookup(c.Key).Position]
+	w.row, reason = t.table.Row(w.row, c.Key, c.Value, c.Delete)
+	if reason != nil {
+		return reason
+	}
+	e := entry{Change: c, row: w.row, replayed: w.stored.Covers(c)}
+	record, reason := w.encode(t, e)
+	if reason != nil {
+		return reason
+	}
+	record.Partition = int32(t.byKey.Partition(record, len(t.sums)))
+	if e.replayed {
+		record.Headers = replayedHeaders
+	} else if !c.Row {
+		t.sums[record.Partition] = t.sums[record.Partition].Plus(c.Sum())
+	}
+	w.format.send(t, record, e, produce)
+	return nil
+}
+
+func (w *writer) encode(t *topic, c entry) (*kgo.Record, error) {
+	w.scratch = w.format.appendKey(w.scratch[:0], t, c.Key)
+	keyBytes := len(w.scratch)
+	w.scratch = w.format.appendChange(w.scratch, t, c)
+	if len(w.scratch) > t.maxBatchBytes-batchOverheadBytes {
+		return nil, fmt.Errorf("its record has %d bytes, too many for topic %s, whose max.message.bytes is %d", len(w.scratch), t.name, t.maxBatchBytes)
+	}
+	if len(w.bytes) < len(w.scratch) {
+		w.bytes = make([]byte, max(arenaBytes, len(w.scratch)))
 	}
 	if len(w.records) == 0 {
 		w.records = make([]kgo.Record, arenaRecords)
 	}
-	n, record := copy(w.bytes, keyAndValue), &w.records[0]
-	record.Topic, record.Key, record.Value = w.topic, w.bytes[:keyBytes], w.bytes[keyBytes:n]
+	n, record := copy(w.bytes, w.scratch), &w.records[0]
+	record.Topic, record.Key, record.Value = t.name, w.bytes[:keyBytes], w.bytes[keyBytes:n]
 	w.bytes, w.records = w.bytes[n:], w.records[1:]
-	return record
+	return record, nil
 }
 
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.begin(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, w.timeout)
+	ctx, cancel := context.WithTimeout(ctx, w.cfg.TransactionTimeout)
 	defer cancel()
-	produce := func(r *kgo.Record) { w.producer.Produce(ctx, r, w.onProduced) }
+	produce := w.producing(ctx)
 	w.format.endTransaction(produce)
-	if !p.Loading && p.Checkpoint > w.checkpoint {
-		for i, sum := range w.sums {
-			// No change has an empty key, and a compacted topic refuses a null one.
-			produce(&kgo.Record{Topic: w.topic, Partition: int32(i), Key: []byte{}, Headers: checkpointHeaders,
-				Value: w.format.checkpoint(newCheckpoint(p.Checkpoint, sum, w.session.Partition))})
+	if w.cfg.Debezium { // Its checkpoints name offsets, which only the broker's answers give.
+		if err := w.flush(ctx); err != nil {
+			return err
 		}
-		clear(w.sums)
+	}
+	// A restart stores the same checkpoint again, and must not repeat it in the topics.
+	if !p.Loading && (w.stored.Loading || p.Checkpoint > w.stored.Checkpoint) {
+		for _, t := range w.topics {
+			w.format.checkpoint(t, p.Checkpoint, produce)
+			clear(t.sums)
+		}
 	}
 	progress, _ := json.Marshal(p)
-	produce(&kgo.Record{Topic: w.progressTopic, Key: []byte("progress"), Value: progress})
+	produce(&kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress})
+	if err := w.flush(ctx); err != nil {
+		return err
+	}
+	w.inTransaction, w.stored = false, p
+	return classify(w.producer.EndTransaction(ctx, kgo.TryCommit))
+}
+
+func (w *writer) flush(ctx context.Context) error {
 	if err := w.producer.Flush(ctx); err != nil {
 		return err
 	}
 	if err := w.failed.Load(); err != nil {
 		return classify(*err)
 	}
-	w.inTransaction = false
-	if !p.Loading {
-		w.checkpoint = p.Checkpoint
-	}
-	return classify(w.producer.EndTransaction(ctx, kgo.TryCommit))
+	return nil
 }
 
 // Close aborts if it can do so quickly, since an open transaction holds up

@@ -1,0 +1,187 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+	"golang.org/x/oauth2/clientcredentials"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/kafka"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+func init() { registerUnder("sink", newSinkKafka) }
+
+func newSinkKafka() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "kafka",
+		Short: "Copy the feed into Kafka topics",
+		Long: `Write every change to a topic, or to one for each table, partitioned by key and
+with checkpoints. Readers that use isolation.level=read_committed see each change once.`,
+		Example: `  rangefeed sink kafka --name everyone --brokers localhost:9092 --topic changes
+  rangefeed sink kafka --name connect --brokers localhost:9092 --tables tables.yaml --debezium
+  rangefeed sink kafka --name everyone --brokers kafka:9093 --topic changes \
+      --tls-ca ca.crt --tls-cert client.crt --tls-key client.key`,
+	}
+	var cfg kafka.Config
+	f := cmd.Flags()
+	f.Var((*addressList)(&cfg.Brokers), "brokers", "addresses of some brokers (required)")
+	f.StringVar(&cfg.Topic, "topic", "", "`NAME` of the topic, created if missing (required without --tables)")
+	f.Int32Var(&cfg.Partitions, "topic-partitions", -1, "how many partitions a new topic gets, or -1 for the broker's default")
+	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with checkpoints in TOPIC.checkpoints")
+	f.BoolVar(&cfg.Schemas, "debezium-schemas", true, "put a schema in each Debezium record, as Kafka Connect expects by default")
+	f.DurationVar(&cfg.TransactionTimeout, "transaction-timeout", 5*time.Minute, "how long the largest transaction may take to send")
+	compression := f.String("compression", "", "`CODEC` for batches: none, snappy, lz4 or zstd (default none, but lz4 for records with schemas)")
+	secure, login := kafkaTLSFlags(cmd), kafkaLoginFlags(cmd)
+	require(cmd, "brokers")
+	return sinkVerb(cmd, 100*time.Millisecond, func(set *tables.Set) (sink.Destination, error) {
+		cfg.Tables = set
+		usual := "none"
+		if !cfg.Debezium {
+			if err := refuseUnused(cmd, "without --debezium", "debezium-schemas"); err != nil {
+				return nil, err
+			}
+		} else if cfg.Schemas {
+			usual = "lz4" // Most of each record is the same schema.
+		}
+		codec, ok := map[string]kgo.CompressionCodec{
+			"none": kgo.NoCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+		}[cmp.Or(*compression, usual)]
+		if !ok {
+			return nil, fmt.Errorf("--compression is %q; it must be none, snappy, lz4 or zstd", *compression)
+		}
+		cfg.Options = []kgo.Opt{kgo.ProducerBatchCompression(codec)}
+		trust, err := secure()
+		if err != nil {
+			return nil, err
+		}
+		if trust != nil {
+			cfg.Options = append(cfg.Options, kgo.DialTLSConfig(trust))
+		}
+		mechanism, err := login.mechanism(cmd)
+		if err != nil {
+			return nil, err
+		}
+		if mechanism != nil {
+			cfg.Options = append(cfg.Options, kgo.SASL(mechanism))
+		}
+		return kafka.New(cfg)
+	})
+}
+
+// kafkaTLSFlags returns a function that gives their settings, or nil for plaintext.
+func kafkaTLSFlags(cmd *cobra.Command) func() (*tls.Config, error) {
+	f := cmd.Flags()
+	on := f.Bool("tls", false, "reach the brokers over TLS")
+	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust; implies --tls")
+	cert := f.String("tls-cert", "", "PEM `FILE` of a client certificate, read again for each connection; implies --tls")
+	key := f.String("tls-key", "", "PEM `FILE` of its private key")
+	return func() (*tls.Config, error) {
+		if (*cert == "") != (*key == "") {
+			return nil, errors.New("--tls-cert and --tls-key go together")
+		}
+		if !*on && *ca == "" && *cert == "" {
+			return nil, nil
+		}
+		cfg, err := trusting(*ca)
+		if err != nil || *cert == "" {
+			return cfg, err
+		}
+		// A sink outlives its certificate, so a renewed one must be taken up without a restart.
+		cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			pair, err := tls.LoadX509KeyPair(*cert, *key)
+			return &pair, err
+		}
+		_, err = cfg.GetClientCertificate(nil)
+		return cfg, err
+	}
+}
+
+type kafkaLogin struct {
+	name, user, password           string
+	grant                          clientcredentials.Config
+	tokenFile, tokenCA, extensions string
+}
+
+func kafkaLoginFlags(cmd *cobra.Command) *kafkaLogin {
+	l, f := &kafkaLogin{}, cmd.Flags()
+	f.StringVar(&l.name, "sasl", "", "`MECHANISM` to log in with: plain, scram-sha-256, scram-sha-512 or oauthbearer")
+	f.StringVar(&l.user, "sasl-user", "", "`NAME` to log in with")
+	f.StringVar(&l.password, "sasl-password", "", "its `PASSWORD`; prefer RANGEFEED_SASL_PASSWORD")
+	f.StringVar(&l.grant.TokenURL, "oauth-token-url", "", "`URL` that gives tokens for client credentials")
+	f.StringVar(&l.grant.ClientID, "oauth-client-id", "", "the client's `ID` there")
+	f.StringVar(&l.grant.ClientSecret, "oauth-client-secret", "", "its `SECRET`; prefer RANGEFEED_OAUTH_CLIENT_SECRET")
+	f.Func("oauth-scope", "`SCOPES` to ask for, with spaces between", func(text string) error {
+		l.grant.Scopes = strings.Fields(text)
+		return nil
+	})
+	f.StringVar(&l.tokenCA, "oauth-ca", "", "PEM `FILE` of the authorities to trust for that URL, in place of the system's")
+	f.StringVar(&l.tokenFile, "oauth-token-file", "", "`FILE` in which another program keeps a token fresh, in place of a URL")
+	f.StringVar(&l.extensions, "oauth-extensions", "", "`NAME=VALUE,...` to send the brokers with each token")
+	cmd.MarkFlagsMutuallyExclusive("oauth-token-url", "oauth-token-file")
+	return l
+}
+
+// mechanism returns nil if the sink is not to log in.
+func (l *kafkaLogin) mechanism(cmd *cobra.Command) (sasl.Mechanism, error) {
+	passwordFlags, grantFlags := []string{"sasl-user", "sasl-password"}, []string{"oauth-client-id", "oauth-client-secret", "oauth-scope", "oauth-ca"}
+	if l.name == "oauthbearer" {
+		unused := passwordFlags
+		if l.tokenFile != "" {
+			unused = append(unused, grantFlags...)
+		}
+		if err := refuseUnused(cmd, "with this way of getting tokens", unused...); err != nil {
+			return nil, err
+		}
+		return l.oauth()
+	}
+	if err := refuseUnused(cmd, "without --sasl oauthbearer", append(grantFlags, "oauth-token-url", "oauth-token-file", "oauth-extensions")...); err != nil {
+		return nil, err
+	}
+	switch l.name {
+	case "":
+		return nil, refuseUnused(cmd, "without --sasl", passwordFlags...)
+	case "plain":
+		return plain.Auth{User: l.user, Pass: l.password}.AsMechanism(), nil
+	case "scram-sha-256":
+		return scram.Auth{User: l.user, Pass: l.password}.AsSha256Mechanism(), nil
+	case "scram-sha-512":
+		return scram.Auth{User: l.user, Pass: l.password}.AsSha512Mechanism(), nil
+	}
+	return nil, fmt.Errorf("--sasl is %q; it must be plain, scram-sha-256, scram-sha-512 or oauthbearer", l.name)
+}
+
+func (l *kafkaLogin) oauth() (sasl.Mechanism, error) {
+	extensions := map[string]string{}
+	for pair := range strings.FieldsFuncSeq(l.extensions, func(r rune) bool { return r == ',' }) {
+		name, value, ok := strings.Cut(pair, "=")
+		if !ok {
+			return nil, fmt.Errorf("--oauth-extensions has %q, which is not NAME=VALUE", pair)
+		}
+		extensions[name] = value
+	}
+	if l.tokenFile != "" {
+		return kafka.OAuthFile(l.tokenFile, extensions), nil
+	}
+	u, err := url.Parse(l.grant.TokenURL)
+	if err != nil || u.Scheme != "https" && u.Scheme != "http" || l.grant.ClientID == "" {
+		return nil, errors.New("--sasl oauthbearer needs --oauth-token-file, or --oauth-token-url https://... and --oauth-client-id")
+	}
+	trust, err := trusting(l.tokenCA)
+	if err != nil {
+		return nil, err
+	}
+	return kafka.OAuthClient(l.grant, &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: trust}, extensions), nil
+}

@@ -1,0 +1,135 @@
+//go:build integration
+
+package integration
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/integration/outside"
+)
+
+func block(t testing.TB, guide, language string) string {
+	text, err := os.ReadFile(outside.Root("docs", "sinks", guide))
+	must(t, err)
+	return string(regexp.MustCompile("(?s)```" + language + "\n(.*?)```").FindSubmatch(text)[1])
+}
+
+func reader(args ...string) *exec.Cmd {
+	return outside.Java("readers", append([]string{"-Dfile.encoding=UTF-8", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"}, args...)...)
+}
+
+// linesBy runs a reader, and groups what it prints by the first field of each line.
+func linesBy(t *testing.T, cmd *exec.Cmd) map[string][]string {
+	var stderr strings.Builder
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, stderr.String()[max(0, stderr.Len()-8000):])
+	}
+	groups := map[string][]string{}
+	for line := range strings.Lines(string(out)) {
+		group, rest, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "\t")
+		groups[group] = append(groups[group], rest)
+	}
+	return groups
+}
+
+func sameLines(t *testing.T, got []string, want ...string) {
+	t.Helper()
+	if !slices.Equal(got, want) {
+		t.Errorf("got\n%s\nwant\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
+	}
+}
+
+// TestStandardReadersOfDebezium has the real Flink and Kafka Connect classes read
+// every record that the sink leaves in a real broker.
+func TestStandardReadersOfDebezium(t *testing.T) {
+	t.Parallel()
+	k, l := outside.StartKafka(t), startLab(t)
+	file := filepath.Join(t.TempDir(), "tables.yaml")
+	must(t, os.WriteFile(file, []byte(block(t, "tables.md", "yaml")+strings.TrimPrefix(everyType, "\ntables:\n")), 0o600))
+	invoice := func(carrier, amount string) string {
+		return `{"carrier":"` + carrier + `","total":{"amount":` + amount + `},"issued":"2027-01-01T04:00:00Z"}`
+	}
+	// A sink runs after each step, so that there are checkpoints between them. The first is its snapshot.
+	var second string
+	for step, writes := range []map[string]string{
+		{"invoice/17": invoice("east", "100.10"), "t/1": everyValue, "raw/text": "open"},
+		{"invoice/18": invoice("east", "0.2"), "invoice/19": invoice("west", "7"), "load/1": `{}`, "raw/\xff": "\xfe"},
+		{"invoice/17": invoice("east", "0.1"), "t/2": `{"money":0}`, "raw/text": "booked"},
+		{"invoice/19": "", "invoice/404": "", "raw/\xff": ""},
+	} {
+		must(t, l.commit(t.Context(), writes))
+		common := []string{"sink", "kafka", "--brokers", k.Addr, "--debezium", "--topic-partitions=1", "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()}
+		for _, flags := range [][]string{
+			{"--name", "connect", "--tables", file},
+			{"--name", "raw", "--topic", "raw-keys", "--prefix", "raw/"},
+			{"--name", "bare", "--topic", "bare", "--prefix", "raw/", "--debezium-schemas=false"},
+		} {
+			l.rangefeed(t, slices.Concat(common, flags)...).expectExit(t, 0, "")
+		}
+		if step == 1 {
+			second = l.now(t).String()
+		}
+	}
+	// This one has no snapshot, so it begins by updating and deleting rows that its readers never saw.
+	l.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--debezium", "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String(),
+		"--name", "late", "--topic", "late", "--prefix", "invoice/", "--from", second).expectExit(t, 0, "")
+
+	t.Run("Flink", func(t *testing.T) {
+		t.Parallel()
+		guide := strings.Split(strings.Replace(block(t, "kafka.md", "sql"), "'localhost:9092'", "'"+k.Addr+"', 'scan.bounded.mode' = 'latest-offset'", 1), ";\n")
+		like := func(topic, columns, withSchemas string) string {
+			_, with, _ := strings.Cut(guide[0], ") WITH (")
+			with = strings.Replace(strings.Replace(with, "'invoices'", "'"+topic+"'", 1), "'true'", withSchemas, 1)
+			return fmt.Sprintf("CREATE TABLE `%s` (%s) WITH (%s", topic, columns, with)
+		}
+		const opaque = "`key` STRING, key_base64 BYTES, `value` STRING, value_base64 BYTES"
+		got := linesBy(t, reader("Flink", guide[0], guide[1],
+			like("t", "id BIGINT, name STRING, n BIGINT, ratio DOUBLE, small DECIMAL(4,2), money DECIMAL(18,2), wide DECIMAL(38,10), "+
+				"paid BOOLEAN, due TIMESTAMP_LTZ(6), `day` INT, extra STRING", "'true'"), "SELECT * FROM t",
+			like("raw-keys", opaque, "'true'"), "SELECT * FROM `raw-keys`",
+			like("bare", opaque, "'false'"), "SELECT * FROM bare",
+			"SELECT count(*), count(committed), max(issued) FROM invoices",
+			like("late", "`key` STRING PRIMARY KEY NOT ENFORCED", "'true'"), "SET table.exec.source.cdc-events-duplicate=true", "SELECT * FROM late"))
+		sameLines(t, got["1"], "+I[east, 100.10]", "-U[east, 100.10]", "+U[east, 100.30]", "+I[west, 7.00]",
+			"-U[east, 100.30]", "+U[east, 0.20]", "-U[east, 0.20]", "+U[east, 0.30]", "-D[west, 7.00]")
+		sameLines(t, got["3"],
+			`+I[1, é", 9007199254740993, 0.1, -0.50, -9999999999999999.99, -1234567890123456789012345678.0123456789, true, 2027-01-01T03:00:00.123456Z, -1, {"a": [1]}]`,
+			"+I[2, null, null, null, null, 0.00, null, null, null, null, null]")
+		for _, query := range []string{"5", "7"} {
+			sameLines(t, got[query], "+I[raw/text, null, open, null]", "+I[null, [114, 97, 119, 47, -1], null, [-2]]",
+				"-U[raw/text, null, open, null]", "+U[raw/text, null, booked, null]", "-D[null, [114, 97, 119, 47, -1], null, [-2]]")
+		}
+		sameLines(t, got["8"][len(got["8"])-1:], "+U[2, 2, 2027-01-01T04:00:00Z]") // Invoice 404 never was, and must not be taken off.
+		sameLines(t, got["11"], "+I[invoice/17]")
+	})
+
+	t.Run("Connect", func(t *testing.T) {
+		t.Parallel()
+		got := linesBy(t, reader("Connect", k.Addr, "invoices", "t", "raw-keys", "invoices.checkpoints", "connect.transaction"))
+		row := func(id int, carrier, amount, written string) string {
+			return fmt.Sprintf("key=invoice/%d\tkey=invoice/%[1]d id=Long:%[1]d carrier=%s amount=BigDecimal:%s issued=2027-01-01T04:00:00Z value=%s", id, carrier, amount, invoice(carrier, written))
+		}
+		sameLines(t, got["invoices"], row(17, "east", "100.10", "100.10"), row(18, "east", "0.20", "0.2"), row(19, "west", "7.00", "7"), row(17, "east", "0.10", "0.1"),
+			"key=invoice/19\tnull")
+		sameLines(t, got["t"], "key=t/1\t"+`key=t/1 id=Long:1 name=é" n=Long:9007199254740993 ratio=Double:0.1 small=BigDecimal:-0.50 money=BigDecimal:-9999999999999999.99 `+
+			`wide=BigDecimal:-1234567890123456789012345678.0123456789 paid=Boolean:true due=2027-01-01T03:00:00.123456Z day=Date:1969-12-31T00:00:00Z extra={"a": [1]} value=`+everyValue,
+			"key=t/2\t"+`key=t/2 id=Long:2 money=BigDecimal:0.00 value={"money":0}`)
+		sameLines(t, got["raw-keys"], "key=raw/text\tkey=raw/text value=open", "key_base64=bytes:cmF3L/8=\tkey_base64=bytes:cmF3L/8= value_base64=bytes:/g==",
+			"key=raw/text\tkey=raw/text value=booked", "key_base64=bytes:cmF3L/8=\tnull")
+		if marks := got["invoices.checkpoints"]; len(marks) < 4 || !strings.Contains(marks[len(marks)-1], "count=Long:2") {
+			t.Errorf("the checkpoints are %q", marks)
+		}
+		if ends := got["connect.transaction"]; len(ends) != 6 || !strings.Contains(ends[1], "data_collection=rangefeed.loads,event_count=1") {
+			t.Errorf("the transactions are %q", ends)
+		}
+	})
+}

@@ -1,0 +1,266 @@
+package kafka
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// newTopicPause spaces the looks at topics that were just created.
+const newTopicPause = 50 * time.Millisecond
+
+// createTopics looks first, so that a user who made the topics needs no right to create any.
+func (w *writer) createTopics(ctx context.Context, admin *kadm.Client) error {
+	progress := w.progressTopic(w.session.Partition.Index)
+	partitions := map[string]int32{progress: 1}
+	for _, name := range w.sideTopics() {
+		partitions[name] = 1
+	}
+	for _, table := range w.tables.Tables {
+		partitions[table.Topic] = w.cfg.Partitions
+	}
+	names := slices.Sorted(maps.Keys(partitions))
+	found, err := admin.ListTopics(ctx, names...)
+	if err != nil {
+		return err
+	}
+	missing := slices.DeleteFunc(names, func(name string) bool { return !errors.Is(found[name].Err, kerr.UnknownTopicOrPartition) })
+	for _, name := range missing {
+		var configs map[string]*string
+		if name == progress { // Small segments, because only closed ones are compacted and every start reads the whole topic.
+			configs = map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("1048576")}
+		}
+		_, err := admin.CreateTopic(ctx, partitions[name], -1, configs, name)
+		if err != nil && !errors.Is(err, kerr.TopicAlreadyExists) { // The sink's partitions start together.
+			return fmt.Errorf("create topic %s: %w", name, err)
+		}
+	}
+	return awaitTopics(ctx, admin, missing)
+}
+
+// awaitTopics waits until the brokers serve some new topics. Going on at once
+// would work after a retry, but leave a new sink with an error in status.
+func awaitTopics(ctx context.Context, admin *kadm.Client, names []string) error {
+	for len(names) > 0 {
+		ends, err := admin.ListEndOffsets(ctx, names...)
+		err = errors.Join(err, ends.Error())
+		if err == nil && len(ends) == len(names) {
+			break
+		}
+		select {
+		case <-time.After(newTopicPause):
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the new topics %v: %w", names, errors.Join(ctx.Err(), err))
+		}
+	}
+	return nil
+}
+
+// describeTopics learns the shape of the tables' topics.
+func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
+	w.byName = map[string]*topic{}
+	for _, table := range w.tables.Tables {
+		t, err := describeTopic(ctx, admin, table)
+		if err != nil {
+			return fmt.Errorf("describe topic %s: %w", table.Topic, err)
+		}
+		w.topics, w.byName[t.name] = append(w.topics, t), t
+	}
+	return nil
+}
+
+// sideTopics returns those that Debezium's format has beside the tables' own.
+func (w *writer) sideTopics() []string {
+	if !w.cfg.Debezium {
+		return nil
+	}
+	names := []string{w.base + transactionSuffix}
+	for _, table := range w.tables.Tables {
+		names = append(names, table.Topic+checkpointSuffix)
+	}
+	return names
+}
+
+func describeTopic(ctx context.Context, admin *kadm.Client, table *tables.Table) (*topic, error) {
+	found, err := admin.ListTopics(ctx, table.Topic)
+	if err := errors.Join(err, found.Error()); err != nil {
+		return nil, err
+	}
+	partitions := len(found[table.Topic].Partitions)
+	if partitions == 0 {
+		return nil, errors.New("it has no partitions yet")
+	}
+	t := &topic{
+		name: table.Topic, table: table, sums: make([]client.Sum, partitions), ends: make([]atomic.Int64, partitions),
+		byKey: kgo.StickyKeyPartitioner(nil).ForTopic(table.Topic), // Murmur2, as Kafka's own producer does.
+	}
+	described, err := admin.DescribeTopicConfigs(ctx, t.name)
+	if err != nil {
+		return nil, err
+	}
+	for _, resource := range described {
+		if resource.Err != nil {
+			return nil, resource.Err
+		}
+		for _, config := range resource.Configs {
+			if config.Key == "max.message.bytes" {
+				limit, err := strconv.Atoi(config.MaybeValue())
+				t.maxBatchBytes = min(limit, maxBatchBytes)
+				return t, err
+			}
+		}
+	}
+	return nil, errors.New("the broker did not give its max.message.bytes")
+}
+
+// learnEnds starts each partition's offset above all that earlier copies of the
+// sink wrote. They must have been fenced, or they could write above it yet.
+func (w *writer) learnEnds(ctx context.Context, admin *kadm.Client) error {
+	for _, t := range w.topics {
+		ends, err := admin.ListEndOffsets(ctx, t.name)
+		if err := errors.Join(err, ends.Error()); err != nil {
+			return err
+		}
+		for i := range t.ends {
+			end, ok := ends.Lookup(t.name, int32(i))
+			if !ok {
+				return fmt.Errorf("topic %s is not ready", t.name)
+			}
+			t.ends[i].Store(end.Offset)
+		}
+	}
+	return nil
+}
+
+// checkUnused is for a sink with no progress. It refuses topics that another
+// writer has used: a snapshot cannot say which of that one's keys have since
+// been deleted, so readers would keep them for good. The sink's own other
+// partitions are no such writer, and one of them has made this check.
+func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client) error {
+	if joined, err := w.joinsSibling(ctx, admin); joined || err != nil {
+		return err
+	}
+	names := w.sideTopics() // A sink whose tables are still empty shows only in these.
+	for _, t := range w.topics {
+		names = append(names, t.name)
+	}
+	var used string
+	err := w.scan(ctx, admin, kgo.ReadCommitted(), names, func(r *kgo.Record) bool {
+		used = r.Topic
+		return false
+	})
+	if used == "" || err != nil {
+		return err
+	}
+	// A sibling stores progress before any change, but may have done both since the first look.
+	if joined, err := w.joinsSibling(ctx, admin); joined || err != nil {
+		return err
+	}
+	return sink.Fatal(fmt.Errorf("topic %s has the records of another sink or producer, whose deleted keys this one could not remove; "+
+		"go on under that sink's name, or load a new topic", used))
+}
+
+// joinsSibling reports whether another partition of the sink has progress, and
+// fails if that has other settings.
+func (w *writer) joinsSibling(ctx context.Context, admin *kadm.Client) (bool, error) {
+	for i := range w.session.Partition.Of {
+		if i == w.session.Partition.Index {
+			continue
+		}
+		name := w.progressTopic(i)
+		topics, err := admin.ListTopics(ctx, name)
+		if err != nil {
+			return false, err
+		}
+		if errors.Is(topics[name].Err, kerr.UnknownTopicOrPartition) {
+			continue
+		}
+		// Uncommitted, or a sibling that is paused in a transaction would hold this one up.
+		sibling, err := w.readProgress(ctx, admin, kgo.ReadUncommitted(), i)
+		if err != nil {
+			return false, err
+		}
+		if sibling.Version != 0 {
+			return true, w.session.Admit(sibling)
+		}
+	}
+	return false, nil
+}
+
+func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, partition uint32) (stored sink.Progress, err error) {
+	var last []byte
+	err = w.scan(ctx, admin, isolation, []string{w.progressTopic(partition)}, func(r *kgo.Record) bool {
+		last = r.Value
+		return true
+	})
+	if err != nil || last == nil {
+		return stored, err
+	}
+	if err := json.Unmarshal(last, &stored); err != nil {
+		return stored, sink.Fatal(fmt.Errorf("read the sink's progress in topic %s: %w", w.progressTopic(partition), err))
+	}
+	return stored, nil
+}
+
+// scan yields the records that some topics have now, until yield returns false.
+func (w *writer) scan(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, topics []string, yield func(*kgo.Record) bool) error {
+	starts, startsErr := admin.ListStartOffsets(ctx, topics...)
+	ends, err := admin.ListEndOffsets(ctx, topics...)
+	if err := errors.Join(startsErr, err, starts.Error(), ends.Error()); err != nil {
+		return err
+	}
+	type partition struct {
+		topic string
+		index int32
+	}
+	from, unread := map[string]map[int32]kgo.Offset{}, map[partition]int64{}
+	for _, name := range topics {
+		if len(ends[name]) == 0 {
+			return fmt.Errorf("topic %s is not ready", name)
+		}
+		from[name] = map[int32]kgo.Offset{}
+		for index, end := range ends[name] {
+			if starts[name][index].Offset < end.Offset {
+				from[name][index], unread[partition{name, index}] = kgo.NewOffset().AtStart(), end.Offset
+			}
+		}
+	}
+	if len(unread) == 0 {
+		return nil
+	}
+	// Transaction markers are kept because the last offset is usually one.
+	c, err := w.connect(kgo.FetchIsolationLevel(isolation), kgo.KeepControlRecords(), kgo.ConsumePartitions(from))
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for len(unread) > 0 {
+		fetches := c.PollFetches(ctx)
+		if err := fetches.Err(); err != nil {
+			return err
+		}
+		for r := range fetches.RecordsAll() {
+			if !r.Attrs.IsControl() && !yield(r) {
+				return nil
+			}
+			if p := (partition{r.Topic, r.Partition}); r.Offset+1 >= unread[p] {
+				delete(unread, p)
+			}
+		}
+	}
+	return nil
+}
