@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -67,7 +68,7 @@ Scenarios:` + list.String(),
 		if err := checkBenchConfig(&cfg); err != nil {
 			return err
 		}
-		debug.SetGCPercent(benchGCPercent)
+		debug.SetGCPercent(cmp.Or(cfg.GCPercent, benchGCPercent))
 		report, err := bench.Run(cmd.Context(), scenarios[i], cfg, cmd.ErrOrStderr())
 		if err != nil {
 			return err

@@ -52,6 +52,7 @@ type writer struct {
 	session *Session
 	how     Writing
 	db      driver
+	maxOpen int // Transactions.
 
 	mu         sync.Mutex
 	record     result.Writer
@@ -78,8 +79,12 @@ func (s *Session) newWriter(ctx context.Context, generator int, how Writing) (*w
 }
 
 func (s *Session) writerOn(db driver, generator int, how Writing) *writer {
+	maxOpen := maxOpenTxns
+	if how.Stock {
+		maxOpen = maxOpenStockTxns
+	}
 	return &writer{
-		session: s, how: how, db: db, openSince: map[timestamp.TS]int{},
+		session: s, maxOpen: maxOpen, how: how, db: db, openSince: map[timestamp.TS]int{},
 		record: result.Writer{Generator: generator, Ledger: result.NewLedger(s.plan)},
 	}
 }
@@ -173,13 +178,9 @@ func (w *writer) offer(t *lean.Txn, due, delay time.Duration, over bool) bool {
 	t.BusyPause = w.how.BusyPause
 	w.session.joinSurge(t, due)
 	cool := w.session.plan.Hottest > 0 && !workload.WritesHotLoad(t.Writes)
-	limit := maxOpenTxns
-	if w.how.Stock {
-		limit = maxOpenStockTxns
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	start := !over && w.openTxns < limit && w.openWrites < maxOpenWrites
+	start := !over && w.openTxns < w.maxOpen && w.openWrites < maxOpenWrites
 	if start {
 		w.trackLocked(t, func(r lean.Result) { w.endedLocked(t, micros(due), cool, r) })
 	}

@@ -73,7 +73,7 @@ const (
 	factImported   = "large transactions: committed"
 	factPrewritten = "large transactions: fully prewritten"
 	factImportTook = "large transactions: seconds until the last had ended"
-	factUpset      = "large transactions: the split or move was made"
+	factUpset      = "the split or move:"
 	// importing names the seconds from the large transactions' start until the last had ended.
 	importing = "while open"
 )
@@ -95,17 +95,9 @@ func splitImports(ctx context.Context, admin *client.Admin) error {
 	return admin.Split(ctx, middleOfImports)
 }
 
-// moveImports moves the leader's replica. Where there is no store to move it to, it passes on the leadership.
+// moveImports moves the leader's replica, which takes a second store in the leader's rack.
 func moveImports(ctx context.Context, admin *client.Admin) error {
-	status, err := admin.Status(ctx)
-	if err != nil {
-		return err
-	}
-	if len(upStores(status)) > 3 {
-		_, err = admin.Move(ctx, middleOfImports, 0, 0)
-	} else {
-		_, err = admin.Transfer(ctx, middleOfImports, 0)
-	}
+	_, err := admin.Move(ctx, middleOfImports, 0, 0)
 	return err
 }
 
@@ -128,9 +120,14 @@ func largeTransactions(intent lean.Intent, disturb upset) deed {
 		lasting, cancel := st.untilGivingUp(ctx)
 		defer cancel()
 		disturbOnce := sync.OnceFunc(func() {
-			if disturb != nil {
-				st.note(factUpset, truth(disturb(lasting, st.admin) == nil))
+			if disturb == nil {
+				return
 			}
+			began, how := time.Now(), "was made"
+			if err := disturb(lasting, st.admin); err != nil {
+				how = fmt.Sprintf("FAILED (%.150s)", err)
+			}
+			st.note(factUpset+" "+how+", in ms", float64(time.Since(began).Milliseconds()))
 		})
 		txns := make([]*lean.Txn, st.cfg.Transactions)
 		for i := range txns {

@@ -40,6 +40,9 @@ type Config struct {
 	// Patience, if set, is how long after the end the run waits for a frozen cluster.
 	Patience time.Duration
 
+	// GCPercent, if set, is the Go collector's setting that suits the scenario. The caller applies it.
+	GCPercent int
+
 	Peak                int   // The commits a second of which an overload is a multiple.
 	HotRate, HotWriters int   // Transactions a second on the hot key, and writers that loop on it.
 	Transactions        int   // How many large transactions run at once.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -39,6 +41,63 @@ func TestARunWithLocksSplitsAndAStallIsCheckedAndMeasured(t *testing.T) {
 	}
 	if !slices.Contains(r.Facts, result.Fact{Name: "the long transaction: committed at the first try", Value: 1}) {
 		t.Error("the long transaction did not commit")
+	}
+}
+
+// briefly returns a scenario with a second for each window that does not follow Config.Seconds.
+func briefly(t *testing.T, name string) (Scenario, Config) {
+	all := Scenarios()
+	sc := all[slices.IndexFunc(all, func(sc Scenario) bool { return sc.Name == name })]
+	sc.acts = slices.Clone(sc.acts)
+	for i := range sc.acts {
+		sc.acts[i].seconds = min(sc.acts[i].seconds, 1)
+	}
+	cfg := small(t)
+	cfg.Seconds, cfg.Local.Racks, cfg.Hottest = 2, 3, sc.Config().Hottest/10
+	cfg.Peak, cfg.HotRate, cfg.HotWriters, cfg.Transactions, cfg.LargeBytes = 300, 50, 10, 2, 200_000
+	return sc, cfg
+}
+
+// How well the cluster bears these is for the benchmark to say. This shows that each does what it claims.
+func TestTheHarshScenariosPlayAndAreChecked(t *testing.T) {
+	for name, played := range map[string]func(*summary) bool{
+		"hot-key": func(s *summary) bool {
+			return s.fact(oneWriter+factHotCommits) > 0 && s.fact(manyWriters+factHotTries) > 0
+		},
+		"skewed": func(s *summary) bool {
+			return s.fact(factDeadClients+" begun") >= 10 && s.before.Cool < s.before.Offered
+		},
+		"overload-transfers": func(s *summary) bool { return s.Windows[4].OfferedRate > 750 && s.fact(factTransfers+" made") > 0 },
+		"large-split":        func(s *summary) bool { return s.fact(factImported) == 2 && strings.Contains(s.Summary, "was made") },
+		"large-dead":         func(s *summary) bool { return s.fact(factPrewritten) == 2 && s.fact(factImported) == 0 },
+		"awkward-clients":    func(s *summary) bool { return s.fact("overtaken: times") > 0 && s.fact("old-live: most at once") > 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc, cfg := briefly(t, name)
+			r, err := Run(t.Context(), sc, cfg, io.Discard)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !played(&summary{Report: r, before: r.Windows[1]}) || !strings.Contains(r.Summary, "History clean") || !strings.HasSuffix(r.String(), r.Summary) {
+				t.Error(r)
+			}
+		})
+	}
+}
+
+func TestARunEndsWithAReportThoughTheClusterFreezes(t *testing.T) {
+	for _, stock := range []bool{false, true} {
+		cfg := small(t)
+		cfg.Patience, cfg.Stock = time.Second, stock
+		freeze := func(st *stage, _ context.Context) error { st.pause(st.cluster.Stores...); return nil }
+		r, err := Run(t.Context(), Scenario{acts: []act{{"calm", 2, nothing}, {"frozen", 1, freeze}}}, cfg, io.Discard)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r.Check.Unfinished == 0 || r.Windows[1].Latency.P99.String() != "never" {
+			t.Errorf("with the stock client: %t\n%s", stock, r)
+		}
 	}
 }
 

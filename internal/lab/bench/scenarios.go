@@ -131,6 +131,9 @@ func backlogOf150Million(c *Config) {
 	c.Traffic, c.Seconds = workload.Traffic{Rate: 3000, Wide: true}, 500
 }
 
+// A million open transactions take over a gigabyte, and the usual setting would let the heap grow to five times that.
+func overloaded(c *Config) { c.Seconds, c.GCPercent = 60, 150 }
+
 func oneRange(c *Config) { c.Rate, c.Ranges, c.Local.Stores, c.Seconds = 200, 1, 3, 45 }
 
 func stall(during, catchingUp deed) []act {
@@ -158,10 +161,10 @@ func Scenarios() []Scenario {
 			resize: func(c *Config) { c.Hottest, c.Seconds = 100, 300 }, setUp: needThreeRacks, acts: skewed, separable: true, summarize: summarizeSkewed,
 		}, {
 			Name: "overload", About: "twice and three times the peak rate, from clients that back off and from clients that do not",
-			resize: lasting(60), setUp: planSurges, acts: overloads(nothing), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload,
+			resize: overloaded, setUp: planSurges, acts: overloads(nothing), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload,
 		}, {
 			Name: "overload-transfers", About: "the same, while 200 leaders a second change stores",
-			resize: lasting(60), setUp: planSurges, acts: overloads((*stage).transferLeaders), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload,
+			resize: overloaded, setUp: planSurges, acts: overloads((*stage).transferLeaders), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload,
 		}, {
 			Name: "awkward-clients", About: "floods on one lock, an overtaken commit, 100,000 old transactions, a slow client, endless locks",
 			acts: awkwardClients, separable: true, summarize: summarizeAwkward,

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -32,7 +33,7 @@ func storeCounter(title, metric string) column {
 func whole(n float64) string { return fmt.Sprintf("%.0f", n) }
 
 func ratio[N ~float64](a, b N) string {
-	if b == 0 {
+	if b == 0 || math.IsInf(float64(a), 1) {
 		return "-"
 	}
 	return fmt.Sprintf("%.2fx", float64(a/b))

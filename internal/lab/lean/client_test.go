@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 )
 
 func open(t *testing.T, f *fake, patience time.Duration) *Client {
@@ -149,6 +150,22 @@ func TestNoTransactionIsHeldBackFromAStoreThatRefusesAll(t *testing.T) {
 	drain(t, c)
 	if committed != offered {
 		t.Errorf("%d of %d committed without starting over", committed, offered)
+	}
+}
+
+func TestCallsThatStandInLineAreNotSentAgain(t *testing.T) {
+	for backlog, wantLost := range map[time.Duration]bool{time.Millisecond: true, 4 * time.Second: false} {
+		c := &Client{now: time.Now()}
+		waiting := &call{route: &route{}, sentAt: c.now.Add(-4 * time.Second)}
+		answered := &call{kind: heartbeat, sentAt: c.now.Add(-backlog)}
+		l := &link{inFlight: map[uint64]*call{1: waiting, 2: answered}, lastID: 2}
+		c.received(l, &tikvpb.BatchCommandsResponse{RequestIds: []uint64{2}, Responses: []*tikvpb.BatchCommandsResponse_Response{
+			{Cmd: &tikvpb.BatchCommandsResponse_Response_TxnHeartBeat{}},
+		}})
+		c.takeBackOverdue(l)
+		if waiting.lost != wantLost {
+			t.Errorf("with a store that is %s behind, a call of 4 s ago is lost: %t", backlog, waiting.lost)
+		}
 	}
 }
 

@@ -19,9 +19,13 @@ const (
 	maxUnsentMessages = 8 // Beyond this, calls wait in the link's queue.
 	// Large calls go a few at a time, and the others pass them. Or a huge
 	// transaction's heartbeats would wait behind its own prewrites.
-	minBulkBytes   = 16 << 10
-	maxBulkBytes   = 2 << 20
+	minBulkBytes = 16 << 10
+	maxBulkBytes = 2 << 20
+	// A call is sent again after callTimeout, not counting the time that it takes the
+	// store to get to it. Copies of calls that merely stand in line would multiply an
+	// overload in a way that the stock client, which waits maxCallTimeout, does not.
 	callTimeout    = 3 * time.Second
+	maxCallTimeout = 30 * time.Second
 	connectTimeout = 2 * time.Second
 	reconnectPause = 50 * time.Millisecond
 )
@@ -44,6 +48,9 @@ type link struct {
 	bulkBytes int     // Of those that have it.
 	inFlight  map[uint64]*call
 	lastID    uint64
+	oldestID  uint64        // No call with a lower id is in flight.
+	reachedID uint64        // The highest that the store has answered.
+	backlog   time.Duration // How long that answer took.
 	flushedAt time.Time
 	heardAt   time.Time // Or when the store came to owe an answer, if later.
 }
@@ -125,7 +132,7 @@ func (c *Client) flushLinks() {
 // post sends one message's worth of calls from a queue, and returns what is left of it.
 func (c *Client) post(l *link, queue []*call) []*call {
 	if len(l.inFlight) == 0 {
-		l.heardAt = c.now
+		l.heardAt, l.backlog = c.now, 0
 	}
 	room := min(len(queue), maxMessageCalls)
 	m := &tikvpb.BatchCommandsRequest{
@@ -229,6 +236,9 @@ func (c *Client) received(l *link, m *tikvpb.BatchCommandsResponse) {
 			continue // It timed out, and has been sent again.
 		}
 		c.land(l, id)
+		if id > l.reachedID {
+			l.reachedID, l.backlog = id, c.now.Sub(call.sentAt)
+		}
 		switch a, ok := parseAnswer(m.GetResponses()[i]); {
 		case !ok:
 			c.unanswered(call)
@@ -269,12 +279,22 @@ func (c *Client) sweepLinks() {
 			l.checking = true
 			c.workers.Go(l.check)
 		}
-		for id, call := range l.inFlight {
-			if c.now.Sub(call.sentAt) > callTimeout {
-				c.land(l, id)
-				c.unanswered(call)
-			}
+		c.takeBackOverdue(l)
+	}
+}
+
+// takeBackOverdue goes by id, which is the order of sending, so that its cost does not grow with a backlog.
+func (c *Client) takeBackOverdue(l *link) {
+	for ; l.oldestID <= l.lastID; l.oldestID++ {
+		call := l.inFlight[l.oldestID]
+		if call == nil {
+			continue
 		}
+		if c.now.Sub(call.sentAt) <= min(callTimeout+l.backlog, maxCallTimeout) {
+			return
+		}
+		c.land(l, l.oldestID)
+		c.unanswered(call)
 	}
 }
 

@@ -113,6 +113,48 @@ func TestACleanRunHasTheFiguresItWasBuiltWith(t *testing.T) {
 	}
 }
 
+func TestARunWhoseWritersGaveUpIsCheckedAsFarAsItCanBe(t *testing.T) {
+	merge := func(lose int) (*Report, error) {
+		commits, feed := history()
+		// The writer never heard of the commits of the last ten seconds.
+		p := writerPart(commits[:6000])
+		w := p.Writers[0]
+		w.Unfinished, w.CertainUpTo, w.At(30*Second).Unfinished = 2000, commits[5999].TS, 2000
+		feed = slices.DeleteFunc(feed, func(e event) bool { return e.Key != nil && e.TS == commits[lose].TS })
+		p.Consumers = []*Consumer{consume("tested", feed, true, exact)}
+		return Merge([]*Part{p}, nil)
+	}
+	r, err := merge(7000)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Check.Unfinished != 2000 || r.Windows[0].Latency.P99.String() != "never" || !strings.Contains(r.String(), "INCOMPLETE") {
+		t.Error(r)
+	}
+	if _, err := merge(3000); !errors.As(err, new(*BrokenError)) {
+		t.Errorf("a loss from before the writer's doubts got %v", err)
+	}
+}
+
+func TestAStallShowsInTheWorstTenSecondsAndInTheTimeBackToCalm(t *testing.T) {
+	_, feed := history()
+	for i, e := range feed { // Nothing arrives from 20 s to 24.5 s.
+		if e.at >= 20*Second {
+			feed[i].at = max(e.at, 24500*ms)
+		}
+	}
+	r, err := mergeOne(feed, true, Window{"before", 0, 10}, Window{"worst", 11, 21}, Window{"short", 22, 26}, Window{"long", 22, 40})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if want := (Stretch{11, r.Windows[1].Lag.P99}); r.WorstLag != want || want.Lag < 4000 {
+		t.Errorf("the worst stretch is %+v, want %+v", r.WorstLag, want)
+	}
+	if short, long := r.MeasureCalm(r.Windows[0], r.Windows[2]), r.MeasureCalm(r.Windows[0], r.Windows[3]); short.String() != "never" || long != 3000 {
+		t.Errorf("calm came after %s ms in the short window and %s ms in the long one", short, long)
+	}
+}
+
 func TestTheLedgerHashesAsTheFeedDoes(t *testing.T) {
 	l, want := NewLedger(testPlan), change.Sum{}
 	for _, c := range []change.Change{{TS: 5, Key: []byte("k"), Value: []byte("v")}, {TS: 6, Key: []byte("k"), Delete: true}} {
