@@ -59,7 +59,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 ## Measuring and testing
 
 - [baseline](baseline.md): the first version that worked, with which later ones are compared.
-- [load-generator](load-generator.md): open-loop load that is cheap, and does not collapse what it measures.
+- [load-generator](load-generator.md): open-loop load that is cheap.
+- [honest-generator](honest-generator.md): the generator no longer shields the cluster from overload or hot keys.
 - [lag-across-machines](lag-across-machines.md): lag between a writer and a consumer whose clocks differ.
 - [comparison](comparison.md): comparing with etcd, PostgreSQL and Kafka without tilting the result.
 - [failures](failures.md): locks, split storms and lost racks under the reference load, with the bad runs too.

@@ -1,4 +1,4 @@
-# A load generator that is cheap, and does not collapse what it measures
+# A load generator that is cheap
 
 **Problem.** The generator shares 32 cores with the cluster, and on many machines must offer 250,000
 commits a second. client-go spends goroutines on every transaction and was reckoned at about 250 µs each,
@@ -38,7 +38,7 @@ and were written again, and every hang-up sent the queue a second time.
 These are single runs under different outside load, and the two changes were made together. The schedule
 stays open: a transaction that waits in the generator has its latency running. But the bound is
 back-pressure that stock clients do not apply, so the benchmark says nothing about how a store bears an
-overload from them.
+overload from them. It has since been removed: see [honest-generator](honest-generator.md).
 
 **Skew.** Zipf 0.99 over ten million keys puts about 5.5% of the draws on one key, some 900 writes a second at the
 reference load. A key that is locked for 10 ms at a time takes 100. Rather than lower the exponent, we flatten

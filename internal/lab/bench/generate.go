@@ -17,9 +17,10 @@ import (
 
 const (
 	// These bound a generator's memory. With so much open it sheds new transactions,
-	// and counts them. That is over eight seconds of all that one generator offers.
+	// and counts them. It is room for all that one generator offers in twelve seconds, which
+	// is longer than a transaction tries for its locks in an overload.
 	maxOpenWrites = 2_000_000
-	maxOpenTxns   = 250_000
+	maxOpenTxns   = 360_000
 	// The stock client has several goroutines for each transaction.
 	maxOpenStockTxns = 50_000
 

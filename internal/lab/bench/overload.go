@@ -21,11 +21,7 @@ import (
 
 const (
 	overloadRecoverySeconds = 15
-	// A refused transaction is sent several times, so a generator can offer fewer of them.
-	surgeRatePerGenerator = 12_000
-	// This is room for every one of them to wait until its deadline, and a fifth more.
-	maxOpenSurgeTxns   = surgeRatePerGenerator * int(retryPatience/time.Second) * 6 / 5
-	transfersPerSecond = 200
+	transfersPerSecond      = 200
 
 	factRefusalSaid = "generators that were refused with"
 	factNoReason    = "transactions that were refused without a reason"
@@ -88,7 +84,7 @@ func (s *Session) joinSurge(t *lean.Txn, due time.Duration) {
 // surgeGenerators returns how many generators it takes, beside the plan's, to offer the highest surge.
 func (st *stage) surgeGenerators() (n int) {
 	for _, g := range st.surges {
-		n = max(n, (g.times*st.cfg.Peak-st.cfg.Rate+surgeRatePerGenerator-1)/surgeRatePerGenerator)
+		n = max(n, (g.times*st.cfg.Peak-st.cfg.Rate+ratePerGenerator-1)/ratePerGenerator)
 	}
 	return n
 }
@@ -101,7 +97,6 @@ func (st *stage) generateSurges(ctx context.Context, i int) error {
 		return err
 	}
 	defer w.finish(ctx)
-	w.maxOpen = min(w.maxOpen, maxOpenSurgeTxns)
 	for _, g := range st.surges {
 		traffic := st.cfg.Traffic
 		traffic.Rate = g.times * st.cfg.Peak
