@@ -44,7 +44,7 @@ type Writing struct {
 type driver interface {
 	Submit(...*lean.Txn)
 	Drain(context.Context) error
-	Messages() uint64
+	Stats() lean.Stats
 	Close()
 }
 
@@ -121,7 +121,8 @@ func (w *writer) finish(ctx context.Context) {
 	ctx, cancel := w.session.untilGivingUp(ctx)
 	defer cancel()
 	err := w.db.Drain(ctx)
-	w.record.Messages = w.db.Messages()
+	stats := w.db.Stats()
+	w.record.Messages = stats.Messages
 	w.db.Close()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -130,6 +131,9 @@ func (w *writer) finish(ctx context.Context) {
 	}
 	if w.openTxns > 0 {
 		w.record.Unfinished, w.record.CertainUpTo = w.openTxns, slices.Min(slices.Collect(maps.Keys(w.openSince)))
+	}
+	if stats.SaturatedSeconds > 0 {
+		w.session.note(factSaturated, float64(stats.SaturatedSeconds))
 	}
 	if w.reason != "" {
 		w.session.note(fmt.Sprintf("%s %.100q", factRefusalSaid, w.reason), 1)

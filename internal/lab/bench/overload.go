@@ -25,6 +25,7 @@ const (
 
 	factRefusalSaid = "generators that were refused with"
 	factNoReason    = "transactions that were refused without a reason"
+	factSaturated   = "seconds in which a generator was saturated, and added to the latency"
 	factTransfers   = "leader transfers:"
 	factBehind      = "lines in capture's logs that say it is behind"
 )
@@ -81,10 +82,20 @@ func (s *Session) joinSurge(t *lean.Txn, due time.Duration) {
 	}
 }
 
-// surgeGenerators returns how many generators it takes, beside the plan's, to offer the highest surge.
+// generatorsOf returns how many generators it takes, beside the plan's, to offer a surge.
+// Clients that back off send each transaction several times, and need more of them.
+// Clients that retry at once keep any number busy, and more would take the stores' cores.
+func (st *stage) generatorsOf(g surge) int {
+	each := ratePerGenerator
+	if g.busyPause == 0 {
+		each /= 2
+	}
+	return (g.times*st.cfg.Peak - st.cfg.Rate + each - 1) / each
+}
+
 func (st *stage) surgeGenerators() (n int) {
 	for _, g := range st.surges {
-		n = max(n, (g.times*st.cfg.Peak-st.cfg.Rate+ratePerGenerator-1)/ratePerGenerator)
+		n = max(n, st.generatorsOf(g))
 	}
 	return n
 }
@@ -98,9 +109,12 @@ func (st *stage) generateSurges(ctx context.Context, i int) error {
 	}
 	defer w.finish(ctx)
 	for _, g := range st.surges {
+		if i >= st.generatorsOf(g) {
+			continue
+		}
 		traffic := st.cfg.Traffic
 		traffic.Rate = g.times * st.cfg.Peak
-		share := float64(traffic.Rate-st.cfg.Rate) / float64(st.surgeGenerators())
+		share := float64(traffic.Rate-st.cfg.Rate) / float64(st.generatorsOf(g))
 		w.generate(ctx, workload.NewPartialSource(traffic, st.seed()+uint64(g.From), index, share), g.Window)
 	}
 	return ctx.Err()
@@ -162,27 +176,28 @@ func summarizeOverload(st *stage, s *summary) {
 	s.table(
 		column{"/peak", func(w result.Figures) string { return ratio(w.CommittedRate, float64(st.cfg.Peak)) }},
 		perSecond("started/s", func(w result.Figures) int { return w.Offered - w.Shed }),
-		perSecond("shed/s", func(w result.Figures) int { return w.Shed }),
 		perSecond("refusals/s", func(w result.Figures) int { return w.Refusals }),
 		storeMemory, storeCounter("scans", "rangefeed_store_catchup_scans_total"),
 	)
-	var late, timedOut int
-	var benchMiB float64
+	var shed, late int
+	var benchCores, benchMiB float64
 	refused := map[string]float64{}
 	for _, w := range s.Windows {
-		late, timedOut, benchMiB = late+w.Late, timedOut+w.TimedOut, max(benchMiB, w.Roles["bench"].MiB)
+		shed, late, benchMiB = shed+w.Shed, late+w.Late, max(benchMiB, w.Roles["bench"].MiB)
+		benchCores = max(benchCores, w.Roles["bench"].Cores)
 		for name, rise := range w.Roles["store"].Counters {
 			if strings.Contains(name, "refus") {
 				refused[strings.TrimPrefix(name, "rangefeed_store_")] += rise
 			}
 		}
 	}
-	s.line("Peak %d/s. %d gave up at their deadline. The generator started %d late, and took %.0f MiB.", st.cfg.Peak, timedOut, late, benchMiB)
+	s.line("Peak %d/s. Generators: %d shed, %d late, %.0f s saturated, %.1f cores, %.0f MiB.",
+		st.cfg.Peak, shed, late, s.fact(factSaturated), benchCores, benchMiB)
 	counters := []string{}
 	for _, name := range slices.Sorted(maps.Keys(refused)) {
 		counters = append(counters, fmt.Sprintf("%s %.0f", name, refused[name]))
 	}
-	s.line("Refusals in the metrics: %v. Log lines in which capture is behind: %.0f.", counters, s.fact(factBehind))
+	s.line("Refusals in the metrics: %v. Capture logged \"behind\": %.0f.", counters, s.fact(factBehind))
 	i := slices.IndexFunc(s.Facts, func(f result.Fact) bool { return strings.HasPrefix(f.Name, factRefusalSaid) })
 	if i >= 0 {
 		s.line("One refusal said%s.", strings.TrimPrefix(s.Facts[i].Name, factRefusalSaid))

@@ -83,7 +83,7 @@ func (d *stock) Drain(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (*stock) Messages() uint64 { return 0 }
+func (*stock) Stats() lean.Stats { return lean.Stats{} }
 
 func (d *stock) Close() {
 	d.stop()

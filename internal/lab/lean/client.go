@@ -28,9 +28,10 @@ import (
 )
 
 const (
-	pollInterval  = 5 * time.Millisecond
-	sweepInterval = 50 * time.Millisecond // How often links are checked for silence.
-	connectGrace  = 3 * time.Second       // How long Open waits for stores that may be down.
+	pollInterval   = 5 * time.Millisecond
+	sweepInterval  = 50 * time.Millisecond // How often links are checked for silence.
+	connectGrace   = 3 * time.Second       // How long Open waits for stores that may be down.
+	saturatedShare = 0.7
 )
 
 // Config says where the cluster is and how to treat it.
@@ -67,6 +68,10 @@ type Client struct {
 	open     int // Transactions with work left, be it only tidying.
 	messages uint64
 	fault    error
+
+	held      time.Duration // Of the mutex, since heldSince.
+	heldSince time.Time
+	saturated int
 
 	unstamped []*txn // Waiting for the next request to the oracle.
 	stamping  bool
@@ -124,10 +129,30 @@ func (c *Client) Drain(ctx context.Context) (err error) {
 	return err
 }
 
-// Messages returns how many messages have gone to and come from the cluster.
-func (c *Client) Messages() (n uint64) {
-	c.locked(func() { n = c.messages })
-	return n
+// Stats are what a client has counted since it was opened.
+type Stats struct {
+	Messages uint64 // To and from the cluster.
+	// SaturatedSeconds are those in which the client's one mutex was nearly always
+	// held. Answers then wait for the client, and its latencies are not the cluster's alone.
+	SaturatedSeconds int
+}
+
+// Stats returns the counts so far.
+func (c *Client) Stats() (s Stats) {
+	c.locked(func() { s = Stats{c.messages, c.saturated} })
+	return s
+}
+
+// countStep adds the step that is ending to the time for which the mutex was held.
+func (c *Client) countStep() {
+	end := time.Now()
+	c.held += end.Sub(c.now)
+	if span := end.Sub(c.heldSince); span >= time.Second {
+		if float64(c.held) > saturatedShare*float64(span) {
+			c.saturated += int(span / time.Second)
+		}
+		c.held, c.heldSince = 0, end
+	}
 }
 
 func (c *Client) await(ctx context.Context, condition func() bool) {
@@ -153,6 +178,7 @@ func (c *Client) locked(f func()) {
 	c.flushLinks()
 	c.flushStamps()
 	c.setAlarm()
+	c.countStep()
 }
 
 // setAlarm makes sure of a step when the next timer or lingering message is due.
