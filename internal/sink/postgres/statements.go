@@ -204,6 +204,8 @@ type statements struct {
 	// A change's previous value is in the table if it is its key's first in the
 	// chunk, and otherwise in the chunk.
 	recordFirst, recordLater statement
+	// recordAndPut is recordFirst and put in one, for a key's only change in the chunk.
+	recordAndPut statement
 }
 
 func (d *Destination) statementsFor(t *table, partition client.Partition) statements {
@@ -213,23 +215,43 @@ func (d *Destination) statementsFor(t *table, partition client.Partition) statem
 	s := statements{
 		put: statement{fmt.Sprintf(`INSERT INTO %s (%s) SELECT * FROM %s ON CONFLICT (key) DO UPDATE SET %s`, t.rows, names(rows), input(rows),
 			list(rows[1:], func(c column) string { return quote(c.name) + " = excluded." + quote(c.name) })), rows},
-		delete: statement{fmt.Sprintf(`DELETE FROM %s WHERE key = ANY($1::%s[])`, t.rows, t.key.sqlType), []column{t.key}},
-		try:    statement{fmt.Sprintf(`SELECT count(c) FROM %s`, input(converted)), converted},
-		// The LIMIT keeps the planner from joining by a scan of the whole table.
-		recordFirst: statement{fmt.Sprintf(`INSERT INTO %s (%s) SELECT %s FROM %s LEFT JOIN LATERAL (SELECT * FROM %s WHERE key = c.key LIMIT 1) r ON true`,
-			t.changes, names(changes), list(changes, func(c column) string {
-				if c.previous != "" {
-					return "r." + quote(c.previous)
-				}
-				return "c." + quote(c.name)
-			}), input(own), t.rows), own},
+		delete:      statement{fmt.Sprintf(`DELETE FROM %s WHERE key = ANY($1::%s[])`, t.rows, t.key.sqlType), []column{t.key}},
+		try:         statement{fmt.Sprintf(`SELECT count(c) FROM %s`, input(converted)), converted},
+		recordFirst: statement{fmt.Sprintf(`INSERT INTO %s (%s) %s`, t.changes, names(changes), withPrevious(t, own)), own},
 		recordLater: statement{fmt.Sprintf(`INSERT INTO %s (%s) SELECT * FROM %s`, t.changes, names(changes), input(changes)), changes},
 	}
+	s.recordAndPut = statement{recordAndPut(t, own), own}
 	s.load = s.put
 	if d.cfg.History && d.cfg.Period != 0 {
 		s.load.sql = d.summingSnapshot(t, partition, s.put.sql)
 	}
 	return s
+}
+
+// recordAndPut uses the search for the previous value to tell updates from
+// inserts. ON CONFLICT would search again, and write one more record to the log.
+// Comparing with an array keeps the planner from joining by a scan of the table.
+func recordAndPut(t *table, own []column) string {
+	rows, changes := t.rowColumns(), t.changeColumns()
+	converted := func(c column) string { return "c." + quote(c.name) + "::" + c.sqlType }
+	return fmt.Sprintf(`
+		WITH c AS (%s),
+		recorded AS (INSERT INTO %s (%s) SELECT * FROM c),
+		updated AS (UPDATE %s r SET (%s) = ROW(%s) FROM c WHERE c.before_ts IS NOT NULL AND r.key = ANY(ARRAY[c.key]))
+		INSERT INTO %[4]s (%[7]s) SELECT %s FROM c WHERE c.before_ts IS NULL`,
+		withPrevious(t, own), t.changes, names(changes), t.rows, names(rows[1:]), list(rows[1:], converted), names(rows), list(rows, converted))
+}
+
+// withPrevious returns a query for rows of the history, whose previous values come
+// from the table. The LIMIT keeps the planner from joining by a scan of all of it.
+func withPrevious(t *table, own []column) string {
+	return fmt.Sprintf(`SELECT %s FROM %s LEFT JOIN LATERAL (SELECT * FROM %s WHERE key = c.key LIMIT 1) r ON true`,
+		list(t.changeColumns(), func(c column) string {
+			if c.previous != "" {
+				return "r." + quote(c.previous) + " AS " + quote(c.name)
+			}
+			return "c." + quote(c.name)
+		}), input(own), t.rows)
 }
 
 // batch returns what applies a chunk to all tables, in one round trip and under a savepoint.
@@ -249,6 +271,7 @@ func (w *writer) batch(chunk []entry) *pgconn.Batch {
 			continue
 		}
 		if w.d.cfg.History { // Before the rows are overwritten.
+			s.recordAndPut.queue(&batch, v.takeLonePuts(), nil)
 			s.recordFirst.queue(&batch, v.first, nil)
 			s.recordLater.queue(&batch, v.later, v.replaced)
 		} else { // Whether a bad value is reported must not depend on where chunks end.
@@ -290,4 +313,22 @@ func sortVersions(entries []*entry) versions {
 		}
 	}
 	return v
+}
+
+// takeLonePuts removes and returns the puts that are their key's only change.
+func (v *versions) takeLonePuts() []*entry {
+	var lone, first, puts []*entry
+	rest := v.puts
+	for _, e := range v.first {
+		for len(rest) > 0 && bytes.Compare(rest[0].Key, e.Key) < 0 {
+			puts, rest = append(puts, rest[0]), rest[1:]
+		}
+		if len(rest) > 0 && rest[0] == e {
+			lone, rest = append(lone, e), rest[1:]
+		} else {
+			first = append(first, e)
+		}
+	}
+	v.first, v.puts = first, append(puts, rest...)
+	return lone
 }

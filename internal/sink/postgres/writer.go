@@ -108,7 +108,7 @@ func (w *writer) begin(ctx context.Context) error {
 	if w.conn.PgConn().TxStatus() != 'I' {
 		return nil
 	}
-	_, err := w.conn.Exec(ctx, `BEGIN ISOLATION LEVEL READ COMMITTED; SET CONSTRAINTS ALL DEFERRED; SET LOCAL jit = off`)
+	_, err := w.conn.Exec(ctx, `BEGIN ISOLATION LEVEL READ COMMITTED; SET CONSTRAINTS ALL DEFERRED; SET LOCAL jit = off; SET LOCAL work_mem = '64MB'`)
 	return err
 }
 
