@@ -16,6 +16,7 @@ test:
 test-integration:
 	integration/fetch.sh
 	go test -tags integration -timeout 45m ./integration/...
+	go test -tags integration -run Tutorial ./docs
 
 # Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.
 FUZZTIME ?= 1m

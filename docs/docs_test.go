@@ -4,6 +4,9 @@
 // it must appear in its output, in order. A command keeps running if it ends in
 // "&" or in a comment about its terminal. A block without a command shows more
 // of what those print.
+//
+// Commands that need an outside system are run only with the build tag
+// integration, which starts those systems.
 package docs_test
 
 import (
@@ -28,12 +31,18 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-func TestTheCommandsOfTheREADMEPrintWhatItShows(t *testing.T)   { follow(t, "../README.md") }
-func TestTheCommandsOfTheTutorialPrintWhatItShows(t *testing.T) { follow(t, "tutorial.md") }
+func TestTheCommandsOfTheREADMEPrintWhatItShows(t *testing.T) { follow(t, "../README.md", nil) }
+
+func TestTheCommandsOfTheTutorialPrintWhatItShows(t *testing.T) {
+	follow(t, "tutorial.md", startOutsideSystems(t))
+}
 
 var (
 	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
 	keepsRunning = regexp.MustCompile(` &$| +# .*terminal.*$`)
+	needsOutside = regexp.MustCompile(`\$(DB|SEARCH|KAFKA)\b|duckdb`)
+	// These show what happens a moment later: control notices a death, or a sink delivers.
+	asksAgain = regexp.MustCompile(`^(rangefeed status$|psql |kcat |curl .*_search)`)
 )
 
 // A step is a command, or none, and the lines shown below it.
@@ -42,7 +51,8 @@ type step struct {
 	shown   []string
 }
 
-func follow(t *testing.T, file string) {
+// follow takes the steps of a page. outside is the environment that leads to the outside systems, if they run.
+func follow(t *testing.T, file string, outside []string) {
 	page, err := os.ReadFile(file)
 	if err != nil {
 		t.Fatal(err)
@@ -62,9 +72,11 @@ func follow(t *testing.T, file string) {
 	if len(steps) == 0 {
 		t.Fatal("no console blocks in", file)
 	}
-	d := newDesk(t)
+	d := newDesk(t, outside)
 	for _, s := range steps {
-		d.take(s)
+		if outside != nil || !needsOutside.MatchString(s.command) {
+			d.take(s)
+		}
 	}
 }
 
@@ -78,14 +90,15 @@ type desk struct {
 	terminals output // Of all the commands that keep running.
 }
 
-func newDesk(t *testing.T) *desk {
+func newDesk(t *testing.T, outside []string) *desk {
 	d := &desk{T: t, dir: t.TempDir(), values: values{}}
 	bin := filepath.Dir(clustertest.Binary(t))
 	makefile, err := filepath.Abs("../Makefile")
 	d.must(err)
 	d.must(os.Symlink(bin, filepath.Join(d.dir, "bin")))
 	d.must(os.Symlink(makefile, filepath.Join(d.dir, "Makefile")))
-	d.env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "TMPDIR="+d.dir)
+	d.env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "TMPDIR="+d.dir, "EXAMPLES="+filepath.Join(filepath.Dir(makefile), "examples"))
+	d.env = append(d.env, outside...)
 	for shown, role := range map[string]string{"7400": "CONTROL", "7500": "CAPTURE"} {
 		addr, release, err := cluster.ReserveAddress()
 		d.must(err)
@@ -118,7 +131,7 @@ func (d *desk) take(s step) {
 		cmd := d.start(line, &d.terminals)
 		d.Cleanup(func() { _ = cmd.Wait() }) // It has been interrupted by then.
 		d.await(s, d.terminals.String)
-	case line == "rangefeed status": // Control takes a moment to notice a death.
+	case asksAgain.MatchString(line):
 		d.await(s, func() string { return d.run(line) })
 	default:
 		if printed := d.run(line); !d.values.match(s.shown, printed) {

@@ -18,7 +18,7 @@ var (
 	value = regexp.MustCompile(valuePattern)
 	// token finds a value; then a number that must be as shown; then a time or
 	// a quantity, which may differ; then what needs a pattern of its own.
-	token = regexp.MustCompile(`(` + valuePattern + `)|((?:/|count=|"count":|"value":"|= "|exit |has )\d+|\d of \d up)|(\d[\d,.:hms]*)|█+|…| +`)
+	token = regexp.MustCompile(`(` + valuePattern + `)|((?:/|count=|"count":|"value":"|= "|exit |has )\d+|\d of \d (?:up|rows)|(?:\||"amount":)\d+(?:\.\d+)?)|(\d[\d,.:hms]*)|█+|…| +`)
 )
 
 // fill puts this run's values into text.

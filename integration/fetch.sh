@@ -38,6 +38,7 @@ command -v javac >/dev/null || missing+=(default-jdk-headless)
 command -v mvn >/dev/null || missing+=(maven)
 if [ "${1:-}" != peers ]; then
   command -v chromium >/dev/null || missing+=(chromium)
+  command -v kcat >/dev/null || missing+=(kcat)
   command -v promtool >/dev/null || missing+=(prometheus)
   python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 fi
