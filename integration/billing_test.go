@@ -52,6 +52,7 @@ func TestBilling(t *testing.T) {
 	run("EveryPeriodsBillAndStateEqualTheStores", "totals", totalsEqualTheStores)
 	run("TablesMoveInOneTransaction", "atomic", tablesMoveInOneTransaction)
 	run("PeriodStaysOpenWhileItsRowsAreAltered", "altered", alteredRowsKeepAPeriodOpen)
+	run("NewColumnBalancesThoughJSONBRewritesNumbers", "respelt", respeltNumbersBalance)
 	run("ReplayIsBookedInTheOpenPeriod", "late", replayIsBookedLate)
 	run("ConstraintsWorkOrAreRefusedAtTheStart", "rules", constraintsWorkOrAreRefused)
 	run("UsersTablesWorkOrAreRefusedAtTheStart", "made", usersTablesWorkOrAreRefused)
@@ -189,6 +190,25 @@ func alteredRowsKeepAPeriodOpen(t billingTrial) {
 			t.Fatalf("with the rows put back, periods are closed up to %s, not %s", got, end)
 		}
 	}
+}
+
+// The rows' values are jsonb, and the history's are the store's own text. A column that is filled from each must agree.
+func respeltNumbersBalance(t billingTrial) {
+	t.declare()
+	t.sync(0, "", "--partition", "0/2")
+	t.sync(0, "", "--partition", "1/2")
+	t.endPeriod()
+	t.endPeriod()
+	for id, number := range []string{"1e2", "1.50E-1", "-0.0", "-12.50", "1e2", "1e2", "1e2", "1e2"} {
+		t.write(id, `{"ref":`+number+`}`)
+	}
+	t.endPeriod()
+	t.sync(0, "", "--partition", "0/2") // No period can close yet, since the other partition is behind.
+	t.declare("ref: text")
+	t.start("--partition", "1/2", "--until", "0").expectExit(t, 0, "")
+	t.sync(0, "", "--partition", "0/2")
+	t.sync(0, "", "--partition", "1/2")
+	t.expect("ref", 0, "100", 1, "0.150", 2, "0.0", 3, "-12.50", 4, "100", 5, "100", 6, "100", 7, "100")
 }
 
 func replayIsBookedLate(t billingTrial) {

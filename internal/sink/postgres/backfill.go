@@ -20,12 +20,16 @@ const backfillRows = 5000
 // of their own, because that locks out readers. They are filled in the one that
 // the next Commit ends, so a partition's rows get their values all at once.
 func (w *writer) Backfill(ctx context.Context, filled tables.Definitions) error {
-	err := pgx.BeginTxFunc(ctx, w.conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error {
-		if _, err := w.conn.Exec(ctx, lockSchema); err != nil {
-			return err
-		}
-		return w.migrate(ctx)
-	})
+	// Most starts have nothing to change, and must not wait for the lock behind a copy that is paused.
+	pending, err := w.planMigration(ctx)
+	if len(pending) > 0 {
+		err = pgx.BeginTxFunc(ctx, w.conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error {
+			if _, err := w.conn.Exec(ctx, lockSchema); err != nil {
+				return err
+			}
+			return w.migrate(ctx)
+		})
+	}
 	if _, refused := asRefusal(err); refused {
 		return sink.Fatal(fmt.Errorf("%w; drop the column, and the sink will add and fill it again", err))
 	}

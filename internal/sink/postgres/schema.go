@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -208,14 +207,32 @@ func literal(text string) string {
 	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(text) + "'"
 }
 
-// migrate gives the tables and functions the columns of the file. It changes
-// nothing, and so needs no privilege, unless the file has changed.
+// migrate gives the tables and functions the columns of the file. The caller holds lockSchema.
 func (w *writer) migrate(ctx context.Context) error {
+	statements, err := w.planMigration(ctx)
+	if err != nil {
+		return err
+	}
+	for _, statement := range statements {
+		_, err := w.conn.Exec(ctx, statement)
+		if inClass(err, dependentObjectsClass) {
+			return fmt.Errorf("%.80s: %w; the function's columns have changed, so drop the views that use it, start the sink, and create them again", statement, err)
+		}
+		if err != nil {
+			return fmt.Errorf("%.200s: %w", statement, err)
+		}
+	}
+	return nil
+}
+
+// planMigration returns no statement unless the file has changed, so a sink
+// that merely resumes needs no privilege to alter anything.
+func (w *writer) planMigration(ctx context.Context) ([]string, error) {
 	var statements []string
 	for _, r := range w.d.relations() {
 		found, err := readColumns(ctx, w.conn, r.name)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, c := range r.columns {
 			switch have, ok := found[c.name]; {
@@ -230,52 +247,65 @@ func (w *writer) migrate(ctx context.Context) error {
 			}
 		}
 	}
-	for _, statement := range statements {
-		if _, err := w.conn.Exec(ctx, statement); err != nil {
-			return fmt.Errorf("%s: %w", statement, err)
+	if !w.d.cfg.History || w.d.cfg.Period == 0 {
+		return statements, nil
+	}
+	functions, err := w.functions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range functions {
+		// The result's type is repeated in the body, so that one comparison covers both.
+		signature, body := f.String()+"(timestamptz)", "-- Returns "+f.result+"\n"+f.body
+		var current bool
+		err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure($1) AND prosrc = $2)`, signature, body).Scan(&current)
+		if err != nil {
+			return nil, err
+		}
+		if !current {
+			statements = append(statements, `DROP FUNCTION IF EXISTS `+signature,
+				fmt.Sprintf(`CREATE FUNCTION %s RETURNS %s LANGUAGE %s STABLE PARALLEL SAFE AS %s`, signature, f.result, f.language, literal(body)))
 		}
 	}
-	if !w.d.cfg.History || w.d.cfg.Period == 0 {
-		return nil
-	}
-	return w.defineFunctions(ctx)
+	return statements, nil
 }
 
-// defineFunctions defines TABLE_as_of for each table. It is plain SQL, which the
-// planner merges into the caller's query.
-func (w *writer) defineFunctions(ctx context.Context) error {
-	own, err := qualify(ctx, w.conn, w.d.own.plus(ownSuffixes["{closed}"]))
+// A function takes the end of a period.
+type function struct {
+	name
+	result, language, body string
+}
+
+// functions returns TABLE_as_of for each table, after the check that they share.
+// They are plain SQL, which the planner merges into the caller's query.
+func (w *writer) functions(ctx context.Context) ([]function, error) {
+	closed, err := qualify(ctx, w.conn, w.d.own.plus(ownSuffixes["{closed}"]))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	isClosed := name{own.schema, w.d.own.table + ownSuffixes["{is_closed}"]}
-	err = w.defineFunction(ctx, isClosed, "boolean", "plpgsql", fmt.Sprintf(`BEGIN
+	isClosed := name{closed.schema, w.d.own.table + ownSuffixes["{is_closed}"]}
+	all := []function{{isClosed, "boolean", "plpgsql", fmt.Sprintf(`BEGIN
 		IF NOT EXISTS (SELECT FROM %s p WHERE p.period_end = $1) THEN
 			RAISE EXCEPTION 'no closed period ends at %%', $1 USING HINT = %s;
 		END IF;
 		RETURN true;
-	END`, own, literal("Wait for its row in "+own.String()+".")))
-	if err != nil {
-		return err
-	}
+	END`, closed, literal("Wait for its row in "+closed.String()+"."))}}
 	// client.LastBefore, in a form that the planner can work out beforehand.
 	const until = `(((extract(epoch FROM $1 - timestamptz '1970-01-01 00:00+00') * 1000)::bigint << 18) - 1)`
 	for _, t := range w.d.tables {
 		q := *t
 		if q.rows, err = qualify(ctx, w.conn, t.rows); err != nil {
-			return err
+			return nil, err
 		}
 		if q.changes, err = qualify(ctx, w.conn, t.changes); err != nil {
-			return err
+			return nil, err
 		}
 		columns := t.stateColumns()
 		result := "TABLE (" + list(columns, func(c column) string { return quote(c.name) + " " + c.sqlType }) + ")"
 		body := fmt.Sprintf(`SELECT * FROM (%s) state WHERE %s($1)`, q.stateAt(columns, until), isClosed)
-		if err := w.defineFunction(ctx, name{q.rows.schema, t.asOf.table}, result, "sql", body); err != nil {
-			return err
-		}
+		all = append(all, function{name{q.rows.schema, t.asOf.table}, result, "sql", body})
 	}
-	return nil
+	return all, nil
 }
 
 // qualify adds a table's schema, because a function's body is read with its caller's search path.
@@ -283,21 +313,4 @@ func qualify(ctx context.Context, conn *pgx.Conn, n name) (name, error) {
 	err := conn.QueryRow(ctx, `SELECT nspname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = $1::text::regclass`,
 		n.String()).Scan(&n.schema)
 	return n, err
-}
-
-// defineFunction does nothing if the function is already as it should be.
-func (w *writer) defineFunction(ctx context.Context, n name, result, language, body string) error {
-	body = "-- Returns " + result + "\n" + body
-	signature := n.String() + "(timestamptz)"
-	rows, _ := w.conn.Query(ctx, `SELECT prosrc FROM pg_proc WHERE oid = to_regprocedure($1)`, signature)
-	have, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err != nil || slices.Contains(have, body) {
-		return err
-	}
-	_, err = w.conn.Exec(ctx, fmt.Sprintf(`DROP FUNCTION IF EXISTS %[1]s; CREATE FUNCTION %[1]s RETURNS %s LANGUAGE %s STABLE PARALLEL SAFE AS %s`,
-		signature, result, language, literal(body)))
-	if inClass(err, dependentObjectsClass) {
-		return fmt.Errorf("replace %s, whose columns have changed; drop the views that use it, start the sink, and create them again: %w", n, err)
-	}
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/big"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -93,6 +94,18 @@ func cutDigits(text []byte) (digits, rest []byte) {
 		end++
 	}
 	return text[:end], text[end:]
+}
+
+// plainNumber writes a number as PostgreSQL's jsonb does: without an exponent, or
+// a sign on zero. A text column is then the same whether it was filled from the
+// store's value or from the table's. It returns anything else as it is.
+func plainNumber(text []byte) []byte {
+	n, ok := splitNumber(text)
+	if !ok || !n.negative && !bytes.ContainsAny(text, "eE") {
+		return text
+	}
+	exact, _ := new(big.Rat).SetString(string(text))
+	return []byte(exact.FloatString(max(0, len(n.fraction)-n.exponent)))
 }
 
 // parseDecimal never rounds. Its error completes a sentence about the text.

@@ -89,6 +89,8 @@ func (t Type) fromJSON(raw []byte) (Value, error) {
 		return Value{}, fmt.Errorf("%s is not a single %s", excerpt(raw), t)
 	case raw[0] == '"':
 		text = unquote(raw)
+	case t.Kind == TextKind:
+		text = plainNumber(raw)
 	}
 	v, err := t.fromText(text)
 	if err != nil {
