@@ -144,6 +144,8 @@ func findPrefixes(ctx context.Context, c *client.Client, at client.Timestamp) ([
 	switch {
 	case loose == maxLooseKeys:
 		return nil, errors.New("too many keys have no slash to find the prefixes by; name them with --prefix, or take all keys with --prefix ''")
+	case len(prefixes)+loose == 0:
+		return nil, errors.New("the store has no keys yet, so there is nothing to propose a table from")
 	case len(prefixes) == 0:
 		return [][]byte{nil}, nil
 	case loose > 0:
