@@ -95,6 +95,11 @@ func kafkaTLSFlags(cmd *cobra.Command) func() (*tls.Config, error) {
 		if !*on && *ca == "" && *cert == "" {
 			return nil, nil
 		}
+		if !*on {
+			if err := refuseUnused(cmd, "as false beside --tls-ca or --tls-cert, which imply it", "tls"); err != nil {
+				return nil, err
+			}
+		}
 		cfg, err := trusting(*ca)
 		if err != nil || *cert == "" {
 			return cfg, err
