@@ -154,7 +154,7 @@ func (d *desk) run(line string) string {
 	cmd := d.start(line, &out)
 	defer time.AfterFunc(stepTimeout, func() { _ = cmd.Cancel() }).Stop()
 	if err := cmd.Wait(); err != nil {
-		d.Fatalf("$ %s\n%s%v", line, &out, err)
+		d.Fatalf("$ %s\n%s%v\nThe other terminals show:\n%s", line, &out, err, &d.terminals)
 	}
 	return out.String()
 }
