@@ -18,7 +18,7 @@ var (
 	value = regexp.MustCompile(valuePattern)
 	// token finds a value; then a number that must be as shown; then a time or
 	// a quantity, which may differ; then what needs a pattern of its own.
-	token = regexp.MustCompile(`(` + valuePattern + `)|((?:/|count=|"count":|"value":"|= "|exit |has )\d+|\d of \d (?:up|rows)|(?:\||"amount":)\d+(?:\.\d+)?)|(\d[\d,.:hms]*)|█+|…| +`)
+	token = regexp.MustCompile(`(` + valuePattern + `)|(127\.0\.0\.1:|(?:/|count=|"count":|"value":"|= "|exit |has )\d+|\d of \d (?:up|rows)|(?:\||"amount":)\d+(?:\.\d+)?)|(\d[\d,.:hms]*)|█+|…| +`)
 )
 
 // fill puts this run's values into text.
@@ -70,6 +70,14 @@ func (v values) pattern(line string) (_ *regexp.Regexp, unknown []string) {
 		}
 	}
 	return regexp.MustCompile(pattern + regexp.QuoteMeta(line[end:]) + "$"), unknown
+}
+
+// A port that was not learnt would be used as shown, and two runs on one machine would fight over it.
+func TestAPortIsLearntFromAnAddress(t *testing.T) {
+	v := values{}
+	if !v.match([]string{"store2 127.0.0.1:27343"}, "store2 127.0.0.1:14793\n") || v.fill("--listen 127.0.0.1:27343") != "--listen 127.0.0.1:14793" {
+		t.Errorf("learnt %v", v)
+	}
 }
 
 func TestOutputThatDiffersFromThePageDoesNotMatch(t *testing.T) {
