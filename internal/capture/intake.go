@@ -56,6 +56,7 @@ func (in *intake) restart(ctx context.Context) error {
 		Partition: in.shard.Partition(), From: from, Timeline: in.timeline,
 		Deliver:   func(b change.Block) error { return in.shard.Add(ctx, b) },
 		Advanced:  in.shard.Advance,
+		Now:       in.link.Timestamp,
 		Directory: in.link, Dial: in.dial, Log: in.node.Log, Metrics: in.node.Metrics,
 	})
 	in.mu.Lock()

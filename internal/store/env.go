@@ -3,8 +3,10 @@ package store
 import (
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -38,6 +40,10 @@ func (s *store) Read(read func())            { s.wg.Go(read) }
 
 func (s *store) View() (engine.View, timestamp.TS)     { return s.host.View() }
 func (s *store) LastWrite(rangeID uint64) timestamp.TS { return s.host.LastWrite(rangeID) }
+
+func (s *store) Recent(rangeID uint64, q recent.Query) ([]change.Record, int, bool) {
+	return s.host.Recent(rangeID, q)
+}
 
 func (s *store) syncForever() {
 	synced := s.host.Synced

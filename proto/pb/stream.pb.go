@@ -39,7 +39,7 @@ const (
 	StreamEvent_KIND_MERGED StreamEvent_Kind = 4
 	// The catch-up has sent everything at or below ts.
 	StreamEvent_KIND_PROGRESS StreamEvent_Kind = 5
-	// The catch-up is over and the subscription is live.
+	// The catch-up is over and the subscription is live. It has sent everything at or below ts.
 	StreamEvent_KIND_LIVE StreamEvent_Kind = 6
 	// The subscription has ended because the subscriber read too slowly.
 	StreamEvent_KIND_DROPPED StreamEvent_Kind = 7

@@ -35,6 +35,7 @@ type Core struct {
 	partition change.Partition
 	frontier  *frontier.Frontier
 	streams   map[uint64]*stream // By store.
+	counts    counts
 }
 
 // A stream mirrors what one store has said on its current connection.
@@ -67,6 +68,7 @@ func NewCore(sp span.Span, partition change.Partition, from timestamp.TS) *Core 
 func (c *Core) Connect(target *pb.StreamTarget, now time.Time) *pb.StreamHello {
 	store := target.GetStore()
 	c.Disconnect(store)
+	c.counts.connections++
 	c.streams[store] = &stream{store: store, claims: map[uint64]*claim{}, heard: now, advanced: now}
 	return &pb.StreamHello{Target: target, Start: c.span.Start, End: c.span.End, Partition: c.partition.Index, Partitions: c.partition.Of}
 }
@@ -128,6 +130,7 @@ func (c *Core) event(s *stream, e *pb.StreamEvent) error {
 	own, other := s.claims[e.GetRangeId()], s.claims[e.GetOtherId()]
 	switch e.GetKind() {
 	case pb.StreamEvent_KIND_GAINED:
+		c.counts.gained++
 		c.subscribe(s, c.claim(s, e))
 	case pb.StreamEvent_KIND_SPLIT:
 		if other == nil {
@@ -165,6 +168,7 @@ func (c *Core) news(s *stream, own *claim, e *pb.StreamEvent) error {
 	case pb.StreamEvent_KIND_PROGRESS:
 		c.frontier.Forward(own.span, ts)
 	case pb.StreamEvent_KIND_LIVE:
+		c.frontier.Forward(own.span, ts)
 		c.inherit(s, own, own.generation, true)
 	case pb.StreamEvent_KIND_TOO_OLD:
 		// Another store may have moved these keys on since we asked.
@@ -173,6 +177,7 @@ func (c *Core) news(s *stream, own *claim, e *pb.StreamEvent) error {
 		}
 		fallthrough
 	case pb.StreamEvent_KIND_DROPPED:
+		c.counts.dropped++
 		c.frontier.Unfollow(s.store, own.span, pb.Cause_CAUSE_CATCHING_UP)
 		c.subscribe(s, own)
 	default:

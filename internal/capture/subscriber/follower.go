@@ -1,6 +1,7 @@
 package subscriber
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -31,6 +32,8 @@ type follower struct {
 	incarnation uint64
 	stop        func()
 }
+
+var errSilent = errors.New("the store has sent nothing, not even a heartbeat")
 
 // A fatalError ends the subscriber and not only a stream.
 type fatalError struct{ error }
@@ -69,12 +72,16 @@ func (f *follower) stream(ctx context.Context, address string) (frames int, err 
 		return 0, err
 	}
 	defer conn.Close()
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(f.cfg.RedialAfter, cancel)
-	defer silence.Stop()
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var quiet silence
+	helpers.Go(func() {
+		if quiet.await(ctx, f.cfg.RedialAfter) {
+			cancel(errSilent)
+		}
+	})
 
 	rpc, err := pb.NewPublisherClient(conn).Stream(ctx)
 	if err != nil {
@@ -82,17 +89,17 @@ func (f *follower) stream(ctx context.Context, address string) (frames int, err 
 	}
 	out := f.open()
 	defer f.close()
-	sender.Go(func() { f.send(ctx, rpc, out) })
+	helpers.Go(func() { f.send(ctx, rpc, out) })
 	for ; ; frames++ {
 		frame, err := rpc.Recv()
 		if err != nil {
-			return frames, err
+			return frames, cmp.Or(context.Cause(ctx), err)
 		}
-		silence.Stop()
+		quiet.busy()
 		if err := f.take(frame, out); err != nil {
 			return frames, err
 		}
-		silence.Reset(f.cfg.RedialAfter)
+		quiet.listen()
 	}
 }
 

@@ -42,6 +42,9 @@ type Config struct {
 	// goroutines and with no lock held, so calls may overtake each other.
 	Advanced func(checkpoint timestamp.TS)
 
+	// Now, if set, asks the oracle. Run then logs when the checkpoint is behind, and why.
+	Now func(context.Context) (timestamp.TS, error)
+
 	Directory Directory
 	Dial      func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
 	// RedialAfter is the silence that ends a stream. Default: three seconds.
@@ -79,6 +82,9 @@ func (s *Subscriber) Run(parent context.Context) error {
 	defer fail(nil)
 	var wg sync.WaitGroup
 	wg.Go(func() { s.nameLeaderless(ctx) })
+	if s.cfg.Now != nil {
+		wg.Go(func() { s.logLag(ctx) })
+	}
 
 	followed := map[uint64]*follower{}
 	s.cfg.Directory.Watch(ctx, func(view *uplink.View) {

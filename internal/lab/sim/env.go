@@ -3,8 +3,10 @@ package sim
 import (
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/push"
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -157,3 +159,7 @@ type source struct{ p *process }
 
 func (s source) View() (engine.View, timestamp.TS)     { return s.p.host.View() }
 func (s source) LastWrite(rangeID uint64) timestamp.TS { return s.p.host.LastWrite(rangeID) }
+
+func (s source) Recent(rangeID uint64, q recent.Query) ([]change.Record, int, bool) {
+	return s.p.host.Recent(rangeID, q)
+}

@@ -131,7 +131,7 @@ func (m *machine) tally() {
 		"campaigns": host.Campaigns, "splits": host.Splits, "merges": host.Merges, "merges aborted": host.MergesAborted,
 		"snapshots": host.SnapshotsInstalled, "replicas destroyed": host.Destroyed, "pushes": host.Pushes, "requests shed": host.RefusedQueued, "prewrites refused for their locks": host.RefusedLocks,
 		"garbage bytes":  host.GarbageBytes,
-		"catch-up scans": feed.Scans, "catch-up slices": feed.Slices, "subscriptions dropped": feed.Drops,
+		"catch-up scans": feed.Scans, "catch-up slices": feed.Slices, "subscriptions dropped": feed.Drops, "catch-ups from memory": feed.Recalled,
 	} {
 		m.w.count(what, int(n))
 	}
@@ -162,6 +162,9 @@ func (p *process) flush() {
 		return
 	}
 	if more := p.host.Flush(); more {
+		p.planFlush()
+	}
+	if more := p.Recall(); more {
 		p.planFlush()
 	}
 	for _, s := range p.streams {

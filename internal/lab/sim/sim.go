@@ -24,6 +24,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -132,7 +133,9 @@ func (w *world) build() {
 	}
 	w.publisherLimits = publisher.Limits{
 		BufferBytes: pick(w, 200, 2000, 0), FrameBytes: pick(w, 1, 100, 0), StepBytes: pick(w, 100, 1000, 0), Slice: pick(w, 100*ms, 0),
+		RecallBytes: pick(w, 300, 0, 0),
 	}
+	w.hostLimits.Recent = recent.Limits{Segments: pick(w, 2, 10, 1000), SegmentBytes: pick(w, 0, 150, 1000, 1000), Age: pick(w, 200*ms, time.Minute)}
 	w.keys = [][]byte{{0}, {0, 0}, {0xff}, {0xff, 0xff}}
 	for i := range pick(w, 4, 12, 30) {
 		w.keys = append(w.keys, fmt.Appendf(nil, "k%02d", i))

@@ -21,7 +21,7 @@ var (
 var mustReach = []string{
 	"commits", "unknown outcomes", "commits turned back", "locks cleared by clients", "pushes", "requests shed", "prewrites refused for their locks", "unsynced groups lost",
 	"splits", "merges", "merges aborted", "snapshots", "snapshots refused", "replicas destroyed", "garbage bytes",
-	"catch-up scans", "catch-up slices", "subscriptions dropped", "spills", "feeds overtaken by the horizon",
+	"catch-ups from memory", "catch-up scans", "catch-up slices", "subscriptions dropped", "spills", "feeds overtaken by the horizon",
 	"ambushes", "stray frames", "long absences", "wiped disks", "further disks lost", "old disks caught by control", "old disks caught by a peer",
 	"secondaries refused", "commits overtaken by readers", "plots: a siege", "plots: large transactions at once",
 	"lock-only keys", "locks that name a secondary",

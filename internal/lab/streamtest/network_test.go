@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/subscriber"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/history"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
@@ -40,6 +42,8 @@ type network struct {
 	view    *uplink.View
 	listed  []*pb.RangeState // What the directory says, which is often stale.
 
+	// inbox is held while the loops are too busy to take any call from the publishers.
+	inbox sync.RWMutex
 	// onStream, if set, is asked first about each stream. It may take it over.
 	onStream func(grpc.ServerStream) (handled bool)
 	// onAnswer, if set, may lose the answer to a call.
@@ -57,7 +61,7 @@ func newNetwork(t *testing.T, stores int, limits publisher.Limits) *network {
 		}
 		g := grpc.NewServer(append(rpc.ServerOptions(), grpc.StreamInterceptor(n.interceptStream), grpc.UnaryInterceptor(n.interceptCall))...)
 		budget := scan.NewBudget()
-		p := publisher.NewServer(s, n.do, publisher.Config{Cluster: clusterID, Timeline: currentTimeline, Store: s.id, Limits: limits, Budget: budget})
+		p := publisher.NewServer(s, n.enqueue, publisher.Config{Cluster: clusterID, Timeline: currentTimeline, Store: s.id, Limits: limits, Budget: budget})
 		pb.RegisterPublisherServer(g, p)
 		pb.RegisterHistoryServer(g, history.NewServer(p.Observer(), n.do, history.Config{Cluster: clusterID, Timeline: currentTimeline, Store: s.id, Budget: budget}))
 		go func() { _ = g.Serve(listener) }()
@@ -77,6 +81,12 @@ func (n *network) do(f func()) {
 	for _, p := range n.servers {
 		p.Flush()
 	}
+}
+
+func (n *network) enqueue(f func()) {
+	n.inbox.RLock()
+	defer n.inbox.RUnlock()
+	n.do(f)
 }
 
 func (n *network) interceptStream(srv any, ss grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
@@ -280,6 +290,45 @@ func TestAStoreRefusesCallsMeantForAnotherStoreClusterOrVersion(t *testing.T) {
 		_, readErr := pb.NewHistoryClient(conn).Read(n.ctx, &pb.HistoryRequest{Target: target, Kind: pb.HistoryRequest_KIND_SUM})
 		if status.Code(err) != want || status.Code(readErr) != want {
 			t.Errorf("%v: got %v and %v, want %s", target, err, readErr, want)
+		}
+	}
+}
+
+func TestACatchUpAndItsFramesDoNotWaitInABusyStoresInbox(t *testing.T) {
+	n := newNetwork(t, 1, publisher.Limits{FrameBytes: 60, StepBytes: 200})
+	n.do(func() {
+		for i := range 200 {
+			n.put(keys[i%len(keys)])
+		}
+	})
+	n.inbox.Lock()
+	defer n.inbox.Unlock()
+	n.follow(0, 0).awaitNow()
+}
+
+func TestAStalledLoopDoesNotBreakItsStreamsButAStoppedOneDoes(t *testing.T) {
+	const redialAfter = 1500 * time.Millisecond
+	n := newNetwork(t, 1, publisher.Limits{})
+	var streams atomic.Int32
+	n.do(func() {
+		n.onStream = func(grpc.ServerStream) bool {
+			streams.Add(1)
+			return false
+		}
+	})
+	f := n.follow(0, redialAfter)
+	f.awaitNow()
+	before := streams.Load()
+	time.Sleep(redialAfter / 4) // The subscriber's callbacks take the loop's lock, so let them finish.
+	n.do(func() { time.Sleep(2 * redialAfter) })
+	f.awaitNow()
+	if streams.Load() != before {
+		t.Fatal("the subscriber dialled again")
+	}
+	n.servers[0].Close()
+	for streams.Load() == before {
+		if !sleep.For(n.ctx, time.Millisecond) {
+			t.Fatal("the stream outlived its store")
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 )
 
 var seeds = flag.Uint64("seeds", 200, "how many seeds the random test runs")
@@ -22,25 +23,36 @@ var shards = []shard{
 }
 
 func TestPromisesHoldUnderRandomSplitsMergesElectionsAndTinyLimits(t *testing.T) {
+	runSeeds(t, false)
+}
+
+func TestPromisesHoldUnderRandomChurnWhenStoresRememberRecentChanges(t *testing.T) {
+	runSeeds(t, true)
+}
+
+func runSeeds(t *testing.T, remember bool) {
 	var total publisher.Counts
 	ran := uint64(0)
 	for seed := range *seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			total = add(total, runSeed(t, seed))
+			total = add(total, runSeed(t, seed, remember))
 			ran++
 		})
 	}
 	t.Logf("%+v", total)
-	if ran >= 100 && min(total.Unscanned, total.Scans, total.Slices, total.Drops, total.TooOld) < ran/10 {
+	if ran >= 100 && min(total.Unscanned, total.Scans, total.Slices, total.Drops, total.TooOld) < ran/10 || remember && total.Recalled < ran {
 		t.Errorf("some path hardly ran: %+v", total)
 	}
 }
 
-func runSeed(t *testing.T, seed uint64) publisher.Counts {
+func runSeed(t *testing.T, seed uint64, remember bool) publisher.Counts {
 	rng := rand.New(rand.NewPCG(seed, 1))
 	tiny := func(most int) int { return 1 + rng.IntN(1+rng.IntN(most)) }
 	r := newRig(t, 3, publisher.Limits{BufferBytes: tiny(600), BufferEvents: 4 + tiny(100), FrameBytes: tiny(200),
 		StepBytes: tiny(400), Scans: tiny(3), Slice: time.Duration(tiny(40)) * time.Millisecond})
+	if remember {
+		r.remember(recent.Limits{Segments: tiny(40), SegmentBytes: 200})
+	}
 	for range 2 {
 		r.capture(shards[rng.IntN(len(shards))], 0)
 	}

@@ -140,13 +140,15 @@ func (c *capture) resolved(key string) timestamp.TS {
 	return c.core.Oldest(span.Key([]byte(key)), c.clock).Resolved
 }
 
-// beginScan takes a scan's snapshot, and holds the scan.
-func (r *rig) beginScan(s *store) bool {
+// beginScan serves what it can from memory. It then takes a scan's snapshot, and holds the scan.
+func (r *rig) beginScan(s *store) (moved bool) {
+	before := s.core.Counts().Recalled
+	more := s.core.Recall()
 	sc := s.core.NextScan()
 	if sc != nil {
 		r.scans = append(r.scans, &heldScan{sc, s.core})
 	}
-	return sc != nil
+	return sc != nil || more || s.core.Counts().Recalled > before
 }
 
 func (r *rig) finishScan(i int) {
@@ -193,6 +195,6 @@ func (r *rig) total() (sum publisher.Counts) {
 }
 
 func add(a, b publisher.Counts) publisher.Counts {
-	return publisher.Counts{Subscriptions: a.Subscriptions + b.Subscriptions, Unscanned: a.Unscanned + b.Unscanned, Scans: a.Scans + b.Scans,
+	return publisher.Counts{Subscriptions: a.Subscriptions + b.Subscriptions, Unscanned: a.Unscanned + b.Unscanned, Recalled: a.Recalled + b.Recalled, Scans: a.Scans + b.Scans,
 		ScannedBytes: a.ScannedBytes + b.ScannedBytes, Slices: a.Slices + b.Slices, Drops: a.Drops + b.Drops, TooOld: a.TooOld + b.TooOld}
 }

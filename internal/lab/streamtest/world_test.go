@@ -11,6 +11,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -39,10 +40,24 @@ type store struct {
 	horizon   timestamp.TS
 	lastWrite map[uint64]timestamp.TS
 	deposed   []*pb.Laggard // Ranges that it wrongly thinks it still leads.
+	// memory has the changes of every key as one tail. It keeps none unless a test gives it limits.
+	memory *recent.Log
+	tail   recent.Tail
 }
 
 func (s *store) View() (engine.View, timestamp.TS)     { return s.engine.View(), s.horizon }
 func (s *store) LastWrite(rangeID uint64) timestamp.TS { return s.lastWrite[rangeID] }
+
+func (s *store) Recent(_ uint64, q recent.Query) ([]change.Record, int, bool) {
+	return s.memory.Since(s.tail, q)
+}
+
+// remember gives every store a memory of recent changes.
+func (w *world) remember(limits recent.Limits) {
+	for _, s := range w.stores {
+		s.memory, s.tail = recent.NewLog(limits), recent.Unknown(w.now)
+	}
+}
 
 // newWorld has one range, led by the first store.
 func newWorld(stores int, newCore func(*store) *publisher.Core) *world {
@@ -52,6 +67,7 @@ func newWorld(stores int, newCore func(*store) *publisher.Core) *world {
 		s.core = newCore(s)
 		w.stores = append(w.stores, s)
 	}
+	w.remember(recent.Limits{})
 	w.ranges = []*group{{Range: &pb.Range{Id: 1, Version: 1}}}
 	w.elect(w.ranges[0], w.stores[0])
 	return w
@@ -84,6 +100,9 @@ func (w *world) write(key string, value []byte) timestamp.TS {
 	g := w.at(key)
 	g.leader.store(g.GetId(), c)
 	g.leader.engine.Commit()
+	for _, s := range w.stores {
+		s.tail = s.memory.Add(s.tail, c)
+	}
 	g.leader.core.Commit(g.GetId(), c)
 	return c.TS
 }

@@ -19,7 +19,7 @@ const (
 	maxSlices = 8
 	// One scan serves many ranges, since most have little to catch up on.
 	maxRangesPerScan = 64
-	// A session gets no further scan while this many steps' output waits for it.
+	// This many steps' output may always wait for a session. See Session.hasRoom.
 	maxStepsWaiting = 2
 )
 
@@ -31,6 +31,8 @@ const (
 // key: commits to keys that it has passed are sent at once, and those to keys
 // ahead are left for a later snapshot. Only while a step runs are they held.
 type catchUp struct {
+	needsScan bool // The store's memory of recent changes does not reach back far enough.
+
 	slice time.Duration
 	from  timestamp.TS // Everything at or below it has been sent.
 	until timestamp.TS // The end of the current slice, or 0 between slices.
@@ -74,7 +76,7 @@ func (c *Core) NextScan() *Scan {
 	}
 	for range c.sessions {
 		c.turn = (c.turn + 1) % len(c.sessions)
-		if s := c.sessions[c.turn]; s.waiting.Len() > 0 && s.err == nil && s.outbox.scannedBytes < maxStepsWaiting*c.limits.StepBytes {
+		if s := c.sessions[c.turn]; s.waiting.Len() > 0 && s.hasRoom(scanned) {
 			c.scanning++
 			c.counts.Scans++
 			return s.newScan()
@@ -84,13 +86,15 @@ func (c *Core) NextScan() *Scan {
 }
 
 // newScan takes the shortest catch-ups and the longest by turns. The short ones
-// are soon live again, but it is the longest that holds the checkpoint.
+// are soon live again, but it is the longest that holds the checkpoint. So when
+// the stream is what is scarce, it takes only the longest: a short one would go
+// live, use up the stream, be dropped, and come back as the shortest again.
 func (s *Session) newScan() *Scan {
 	c := s.core
 	view, horizon := c.source.View()
 	sc := &Scan{session: s, view: view, step: scan.Step{Reader: view, Partition: s.partition, Allowance: c.limits.StepBytes}}
 	take := s.waiting.DeleteMax
-	if s.longest {
+	if s.longest || s.outbox.bytes[live]+s.outbox.bytes[scanned] >= c.limits.StepBytes {
 		take = s.waiting.DeleteMin
 	}
 	s.longest = !s.longest
@@ -140,7 +144,7 @@ func (c *Core) Finish(sc *Scan) {
 			// Its successor may be live by now, and past these changes.
 			t.found, t.held = s.stillWanted(t, t.found), s.stillWanted(t, t.held)
 		}
-		s.outbox.scanned(t.found)
+		s.outbox.caughtUp(t.found, scanned)
 		for r := range t.held.Records() {
 			if t.done || bytes.Compare(r.Key(), t.rest.Span.Start) < 0 {
 				s.outbox.change(r.Change())

@@ -6,6 +6,8 @@
 //     and skips none.
 //   - A watermark follows every change that it covers, of every live subscription.
 //   - Writers never wait. A subscriber that stops reading costs a fixed amount.
+//   - Every catch-up that finishes moves its subscriber on, even if the
+//     subscription is dropped or the range is lost straight afterwards.
 //
 // A commit costs a map lookup and a copy per subscriber, and a watermark costs
 // nothing per range unless the range lags.
@@ -26,6 +28,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/scan"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -38,6 +41,8 @@ type Source interface {
 	View() (v engine.View, horizon timestamp.TS)
 	// LastWrite returns a timestamp that no version of the range is above.
 	LastWrite(rangeID uint64) timestamp.TS
+	// Recent answers from memory, as recent.Log.Since does. It has every commit so far.
+	Recent(rangeID uint64, q recent.Query) (changes []change.Record, readBytes int, complete bool)
 }
 
 // Limits bound a Core. A zero field means the default.
@@ -51,8 +56,11 @@ type Limits struct {
 	BufferEvents int
 	// FrameBytes of changes fill a frame. Default: 256 KiB.
 	FrameBytes int
-	// StepBytes is the work of one scan. Default: 1 MiB.
+	// StepBytes is the work of one scan, and of one call of Recall. Default: 1 MiB.
 	StepBytes int
+	// RecallBytes is the most that one subscription is sent from memory, which is
+	// done all at once. One that has missed more gets a scan. Default: 8 MiB.
+	RecallBytes int
 	// Scans may run at once. Default: 2.
 	Scans int
 	// Slice is the least time that a slice of a catch-up covers. Default: 30 s.
@@ -61,10 +69,11 @@ type Limits struct {
 
 // Counts says what a Core has done so far.
 type Counts struct {
-	// Subscriptions were begun, one per range, and Unscanned of them needed no read.
-	Subscriptions, Unscanned uint64
-	Scans, ScannedBytes      uint64
-	Slices, Drops, TooOld    uint64
+	// Subscriptions were begun, one per range. Unscanned of them had missed nothing,
+	// and Recalled were served from memory.
+	Subscriptions, Unscanned, Recalled uint64
+	Scans, ScannedBytes                uint64
+	Slices, Drops, TooOld              uint64
 }
 
 // Core is told what the store leads and commits, and turns that into frames. It
@@ -81,8 +90,9 @@ type Core struct {
 	round     uint64 // Counts watermarks.
 
 	sessions []*Session
-	turn     int // The session whose catch-ups are looked at first.
-	scanning int
+	// These are the sessions that were last looked at for a scan, and by Recall.
+	turn, recallTurn int
+	scanning         int
 }
 
 type ledRange struct {
@@ -102,7 +112,7 @@ func NewCore(source Source, l Limits) *Core {
 	l = Limits{
 		BufferBytes: cmp.Or(l.BufferBytes, 16<<20), BufferEvents: cmp.Or(l.BufferEvents, 1<<16),
 		FrameBytes: cmp.Or(l.FrameBytes, 256<<10), StepBytes: cmp.Or(l.StepBytes, 1<<20),
-		Scans: cmp.Or(l.Scans, 2), Slice: cmp.Or(l.Slice, 30*time.Second),
+		RecallBytes: cmp.Or(l.RecallBytes, 8<<20), Scans: cmp.Or(l.Scans, 2), Slice: cmp.Or(l.Slice, 30*time.Second),
 	}
 	return &Core{source: source, limits: l, ranges: map[uint64]*ledRange{},
 		byStart: btree.NewG(treeDegree, func(a, b *ledRange) bool { return bytes.Compare(a.span.Start, b.span.Start) < 0 })}

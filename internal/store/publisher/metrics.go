@@ -26,6 +26,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	}
 	add("subscriptions", "Subscriptions begun, one per range and subscriber.", func(c Counts) uint64 { return c.Subscriptions })
 	add("subscriptions_unscanned", "Subscriptions that needed no read, because the range had nothing new.", func(c Counts) uint64 { return c.Unscanned })
+	add("subscriptions_recalled", "Subscriptions that caught up from recent changes in memory, with no scan.", func(c Counts) uint64 { return c.Recalled })
 	add("subscriptions_dropped", "Subscriptions dropped because their subscriber read too slowly.", func(c Counts) uint64 { return c.Drops })
 	add("subscriptions_too_old", "Subscriptions refused because the horizon had passed them.", func(c Counts) uint64 { return c.TooOld })
 	add("catchup_scans", "Steps of catch-up scans.", func(c Counts) uint64 { return c.Scans })

@@ -7,8 +7,21 @@ import (
 
 const (
 	maxEventsPerFrame = 1024
-	// With this many frames waiting, a watermark is not worth another.
+	// eventBytes is about what an event costs, in the unit of changes.
+	eventBytes = 256
+	// With this many frames waiting, a watermark is worth another only now and then.
 	maxFramesForWatermarks = 16
+)
+
+// An origin is where changes in an outbox came from. Each has an account of its
+// own, so that none can push the others out or starve them.
+type origin int
+
+const (
+	live origin = iota
+	recalled
+	scanned
+	origins
 )
 
 // An outbox is the frames that wait for a subscriber. The last one is still open.
@@ -23,12 +36,15 @@ type outbox struct {
 	sequence   uint64
 	lastBytes  int // The size of the last frame, as a guess at the next.
 
-	liveBytes, scannedBytes, events int
+	bytes  [origins]int
+	events int
+	// unmarkedBytes have been added since the last watermark that is sure to be sent.
+	unmarkedBytes int
 }
 
 type frame struct {
 	pb.StreamFrame
-	scannedBytes int
+	bytes [origins]int
 }
 
 // open returns the frame to add to.
@@ -43,8 +59,17 @@ func (o *outbox) begin() *frame {
 	if o.closed {
 		return &frame{}
 	}
+	if n := len(o.frames); n == 0 || o.frames[n-1].Watermark != nil {
+		o.unmarkedBytes = 0
+	}
 	o.frames = append(o.frames, &frame{})
 	return o.frames[len(o.frames)-1]
+}
+
+func (o *outbox) charge(f *frame, from origin, bytes int) {
+	f.bytes[from] += bytes
+	o.bytes[from] += bytes
+	o.unmarkedBytes += bytes
 }
 
 func (o *outbox) change(c change.Change) {
@@ -54,12 +79,11 @@ func (o *outbox) change(c change.Change) {
 		f.Changes = make([]byte, 0, min(o.lastBytes+o.lastBytes/4, o.frameBytes))
 	}
 	f.Changes = change.Block(f.Changes).Append(c)
-	o.liveBytes += len(f.Changes) - before
+	o.charge(f, live, len(f.Changes)-before)
 }
 
-// scanned takes over b. It has an account of its own, so that a catch-up cannot
-// push live ranges out, nor they starve it.
-func (o *outbox) scanned(b change.Block) {
+// caughtUp takes over b.
+func (o *outbox) caughtUp(b change.Block, from origin) {
 	if len(b) == 0 {
 		return
 	}
@@ -69,18 +93,21 @@ func (o *outbox) scanned(b change.Block) {
 	} else {
 		f.Changes = append(f.Changes, b...)
 	}
-	f.scannedBytes += len(b)
-	o.scannedBytes += len(b)
+	o.charge(f, from, len(b))
 }
 
+// event must not let a watermark be read after an event that it came before. So it
+// ends the watermark's frame or, in a long queue, discards the watermark. But it
+// leaves one in each frame's worth of the queue. Otherwise a steady flow of events,
+// which is just what a long queue causes, would keep every watermark from the subscriber.
 func (o *outbox) event(e *pb.StreamEvent) {
 	f := o.open()
-	if f.Watermark != nil && len(o.frames) < maxFramesForWatermarks {
+	if f.Watermark != nil && (len(o.frames) < maxFramesForWatermarks || o.unmarkedBytes >= o.frameBytes) {
 		f = o.begin()
 	}
-	// A watermark must not be read after an event that it came before.
 	f.Watermark, f.Events = nil, append(f.Events, e)
 	o.events++
+	o.unmarkedBytes += eventBytes
 }
 
 // watermark replaces one that is still waiting, so an idle store's watermarks
@@ -98,7 +125,7 @@ func (o *outbox) due() bool {
 		return len(o.frames) > 1
 	}
 	f := o.frames[0]
-	return f.Watermark != nil || len(f.Events) > 0 || f.scannedBytes > 0 || len(f.Changes) >= o.frameBytes
+	return f.Watermark != nil || len(f.Events) > 0 || len(f.Changes) > f.bytes[live] || len(f.Changes) >= o.frameBytes
 }
 
 func (o *outbox) next() *pb.StreamFrame {
@@ -107,9 +134,10 @@ func (o *outbox) next() *pb.StreamFrame {
 		f, o.frames[0] = o.frames[0], nil
 		o.frames = o.frames[1:]
 	}
-	o.lastBytes = len(f.Changes) - f.scannedBytes
-	o.liveBytes -= o.lastBytes
-	o.scannedBytes -= f.scannedBytes
+	o.lastBytes = f.bytes[live]
+	for from, bytes := range f.bytes {
+		o.bytes[from] -= bytes
+	}
 	o.events -= len(f.Events)
 	o.sequence++
 	f.Sequence = o.sequence

@@ -46,6 +46,12 @@ type Server struct {
 	metrics *metrics
 	open    atomic.Int32
 	scans   sync.WaitGroup
+	closed  chan struct{}
+
+	// posted is what the next Flush will run. See post.
+	mu     sync.Mutex
+	posted []func()
+	waking atomic.Bool // A turn has been asked for, and has not begun.
 
 	// These belong to the loop.
 	core    *Core
@@ -68,22 +74,54 @@ type stream struct {
 }
 
 // NewServer returns a Server. The function do must run its argument on the loop,
-// in the order of the calls, unless the loop has ended. It is never called from
+// in a turn that ends with Flush, unless the loop has ended. It is never called from
 // the loop, and may block.
 func NewServer(source Source, do func(func()), cfg Config) *Server {
-	return &Server{cfg: cfg, do: do, core: NewCore(source, cfg.Limits), metrics: newMetrics(cfg.Metrics)}
+	return &Server{cfg: cfg, do: do, closed: make(chan struct{}), core: NewCore(source, cfg.Limits), metrics: newMetrics(cfg.Metrics)}
 }
 
 // Observer returns what the loop must tell about its ranges.
 func (s *Server) Observer() *Core { return s.core }
 
-// Close waits for the scans in progress. Call it after the loop has ended, and
-// before the engine is closed.
-func (s *Server) Close() { s.scans.Wait() }
+// Close ends the streams, and waits for the scans in progress. Call it after the
+// loop has ended, and before the engine is closed.
+func (s *Server) Close() {
+	close(s.closed)
+	s.scans.Wait()
+}
 
-// Flush hands over the frames that are due and starts scans. The loop calls it
-// at the end of every turn. It never blocks.
+// post has f run in the next Flush, in the order of the calls. It never blocks.
+//
+// Going through do, each step of a catch-up and each few frames would wait behind
+// all of a busy store's other input. The feed would be slowest when it has most to send.
+// Each stream and each scan has only a few calls posted at a time.
+func (s *Server) post(f func()) {
+	s.mu.Lock()
+	s.posted = append(s.posted, f)
+	s.mu.Unlock()
+	s.wake()
+}
+
+// wake makes sure that another Flush comes, though the store be idle. It never blocks.
+func (s *Server) wake() {
+	if s.waking.CompareAndSwap(false, true) {
+		go s.do(func() { s.waking.Store(false) })
+	}
+}
+
+// Flush takes in subscriptions, moves catch-ups on, and hands over the frames that
+// are due. The loop calls it at the end of every turn. It never blocks.
 func (s *Server) Flush() {
+	s.mu.Lock()
+	posted := s.posted
+	s.posted = nil
+	s.mu.Unlock()
+	for _, f := range posted {
+		f()
+	}
+	if more := s.core.Recall(); more {
+		s.wake()
+	}
 	for _, st := range s.streams {
 		if err := st.session.Err(); err != nil {
 			st.fail(status.Error(codes.Aborted, err.Error()))
@@ -105,7 +143,7 @@ func (s *Server) Flush() {
 		go func() {
 			s.cfg.Budget.Urgent(sc.Run)
 			s.scans.Done()
-			s.do(func() { s.core.Finish(sc) })
+			s.post(func() { s.core.Finish(sc) })
 		}()
 	}
 	s.metrics.update(s.core.Counts())
@@ -138,8 +176,8 @@ func (s *Server) Stream(rpc pb.Publisher_StreamServer) error {
 	ctx, fail := context.WithCancelCause(rpc.Context())
 	defer fail(nil)
 	st := &stream{frames: make(chan *pb.StreamFrame, framesInFlight), fail: fail}
-	st.alarm = time.AfterFunc(eagerEvery, func() { s.do(func() { st.armed = false }) })
-	s.do(func() {
+	st.alarm = time.AfterFunc(eagerEvery, func() { s.post(func() { st.armed = false }) })
+	s.post(func() {
 		st.session = s.core.Open(first.GetHello())
 		s.streams = append(s.streams, st)
 		s.metrics.streams.Inc()
@@ -158,7 +196,7 @@ func (s *Server) Stream(rpc pb.Publisher_StreamServer) error {
 
 // onLoop runs f on the loop, if the stream's session is open then.
 func (s *Server) onLoop(st *stream, f func()) {
-	s.do(func() {
+	s.post(func() {
 		if st.session != nil {
 			f()
 		}
@@ -184,25 +222,46 @@ func (s *Server) receive(ctx context.Context, rpc pb.Publisher_StreamServer, st 
 	return err
 }
 
+// send numbers the frames afresh, because it adds empty ones of its own. Were those
+// to come from the loop, a subscriber would take a busy store for a dead connection,
+// and subscribe to all its ranges again.
 func (s *Server) send(ctx context.Context, rpc pb.Publisher_StreamServer, st *stream) error {
 	heartbeat := time.NewTicker(heartbeatEvery)
 	defer heartbeat.Stop()
+	var sequence uint64
+	var flushing atomic.Bool
 	for quiet := true; ; {
+		var frame *pb.StreamFrame
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case frame := <-st.frames:
-			if err := rpc.Send(frame); err != nil {
-				return err
-			}
-			if quiet = false; st.blocked.Swap(false) {
-				s.do(func() {})
+		case <-s.closed:
+			return status.Error(codes.Unavailable, "the store has stopped")
+		case frame = <-st.frames:
+			quiet = false
+			if st.blocked.Swap(false) {
+				s.wake()
 			}
 		case <-heartbeat.C:
-			if quiet {
-				s.onLoop(st, func() { st.offer() })
+			if !quiet {
+				quiet = true
+				continue
 			}
-			quiet = true
+			frame = &pb.StreamFrame{}
+			// Changes may be waiting for a watermark that does not come.
+			if flushing.CompareAndSwap(false, true) {
+				s.onLoop(st, func() {
+					flushing.Store(false)
+					if st.session.Pending() {
+						st.offer()
+					}
+				})
+			}
+		}
+		sequence++
+		frame.Sequence = sequence
+		if err := rpc.Send(frame); err != nil {
+			return err
 		}
 	}
 }

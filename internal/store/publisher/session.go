@@ -24,7 +24,8 @@ type Session struct {
 	outbox    outbox
 	err       error
 
-	waiting   *btree.BTreeG[*subscription] // Catch-ups that need a scan, furthest behind first.
+	fresh     *btree.BTreeG[*subscription] // Catch-ups that Recall has yet to try, furthest behind first.
+	waiting   *btree.BTreeG[*subscription] // Those that need a scan, in the same order.
 	longest   bool                         // Which end of waiting the last scan took.
 	heldBytes int                          // Of commits that wait for a scan.
 }
@@ -41,10 +42,9 @@ type subscription struct {
 
 // Open begins a session, and announces the ranges that are led.
 func (c *Core) Open(hello *pb.StreamHello) *Session {
+	furtherBehind := func(a, b *subscription) bool { return a.from < b.from || a.from == b.from && a.r.id < b.r.id }
 	s := &Session{core: c, span: hello.Span(), partition: hello.Shard(), outbox: outbox{frameBytes: c.limits.FrameBytes},
-		waiting: btree.NewG(treeDegree, func(a, b *subscription) bool {
-			return a.from < b.from || a.from == b.from && a.r.id < b.r.id
-		})}
+		fresh: btree.NewG(treeDegree, furtherBehind), waiting: btree.NewG(treeDegree, furtherBehind)}
 	c.sessions = append(c.sessions, s)
 	c.overlapping(s.span, func(r *ledRange) bool {
 		s.announce(r.claim(pb.StreamEvent_KIND_GAINED, 0))
@@ -104,11 +104,21 @@ func (s *Session) Subscribe(requests []*pb.StreamSubscribe) {
 				c.counts.Unscanned++
 				sub.goLive()
 			default:
-				s.waiting.ReplaceOrInsert(sub)
+				sub.queue().ReplaceOrInsert(sub)
 			}
 			return true
 		})
 	}
+}
+
+// hasRoom reports whether the session may be given more of one kind of catch-up.
+//
+// A stream that cannot keep up carries each kind in proportion to what is queued
+// of it. So a catch-up may queue as much as live changes have. With less, ranges
+// that are on time would take the stream from those that hold the checkpoint.
+func (s *Session) hasRoom(from origin) bool {
+	limits, queued := s.core.limits, s.outbox.bytes
+	return s.err == nil && queued[from] < max(maxStepsWaiting*limits.StepBytes, min(queued[live], limits.BufferBytes))
 }
 
 func (s *Session) announce(e *pb.StreamEvent) {
@@ -141,7 +151,7 @@ func (sub *subscription) commit(ch change.Change) {
 		limit *= 2
 	}
 	switch {
-	case s.outbox.liveBytes+s.heldBytes >= limit:
+	case s.outbox.bytes[live]+s.heldBytes >= limit:
 		c.counts.Drops++
 		sub.tell(pb.StreamEvent_KIND_DROPPED, 0)
 		sub.end()
@@ -158,9 +168,20 @@ func (sub *subscription) tell(kind pb.StreamEvent_Kind, ts timestamp.TS) {
 	sub.session.announce(&pb.StreamEvent{Kind: kind, RangeId: sub.r.id, Generation: sub.generation, Ts: uint64(ts)})
 }
 
+// goLive says how far the catch-up has come, without waiting for a watermark. Under
+// pressure the subscription may be dropped before the next one, and would otherwise
+// begin again from the same place, with more to send each time.
 func (sub *subscription) goLive() {
 	sub.live, sub.catchUp = true, catchUp{}
-	sub.tell(pb.StreamEvent_KIND_LIVE, 0)
+	sub.tell(pb.StreamEvent_KIND_LIVE, sub.session.core.resolved(sub.r))
+}
+
+// queue returns where sub waits while it is neither live nor in a scan.
+func (sub *subscription) queue() *btree.BTreeG[*subscription] {
+	if sub.needsScan {
+		return sub.session.waiting
+	}
+	return sub.session.fresh
 }
 
 func (sub *subscription) refuse(horizon timestamp.TS) {
@@ -178,7 +199,7 @@ func (sub *subscription) end() {
 	if sub.task != nil {
 		sub.task.abandoned, sub.task = true, nil
 	} else if !sub.live {
-		sub.session.waiting.Delete(sub)
+		sub.queue().Delete(sub)
 	}
 }
 
@@ -190,7 +211,7 @@ func (sub *subscription) copyTo(r *ledRange) {
 	if part.task != nil {
 		part.task.subscriptions = append(part.task.subscriptions, &part)
 	} else if !part.live {
-		part.session.waiting.ReplaceOrInsert(&part)
+		part.queue().ReplaceOrInsert(&part)
 	}
 }
 

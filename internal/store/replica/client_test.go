@@ -201,6 +201,8 @@ func (n *node) feed(from timestamp.TS) (sent []string) {
 	session := n.Open(&pb.StreamHello{})
 	defer session.Close()
 	session.Subscribe([]*pb.StreamSubscribe{{From: uint64(from), Generation: 1}})
+	for n.Recall() {
+	}
 	for scan := n.NextScan(); scan != nil; scan = n.NextScan() {
 		scan.Run()
 		n.Finish(scan)

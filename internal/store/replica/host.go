@@ -34,6 +34,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/latch"
 	"github.com/rangefeed/rangefeed/internal/store/push"
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
 	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
@@ -108,6 +109,8 @@ type Limits struct {
 	PromptRanges int
 	// SweepVersions bounds the garbage deleted in one turn.
 	SweepVersions int
+	// Recent bounds the committed changes that are kept for new subscriptions.
+	Recent recent.Limits
 }
 
 // DefaultLimits suit a real store.
@@ -116,6 +119,7 @@ func DefaultLimits() Limits {
 		LogBytes: 192 << 20, JournalBytes: 16 << 20, UnsavedLocks: 4096, AppendBytes: 1 << 20, CatchUpBytes: 256 << 10,
 		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024, PromptRanges: 16,
 		Admission: admission.DefaultLimits(),
+		Recent:    recent.Limits{Segments: 256, SegmentBytes: 256 << 10, Age: 10 * time.Second},
 	}
 }
 
@@ -156,6 +160,7 @@ type Host struct {
 	resolver *resolver.Resolver
 	pusher   *push.Pusher
 	counts   Counts
+	recent   *recent.Log
 
 	now      time.Duration
 	horizon  timestamp.TS
@@ -224,6 +229,7 @@ func Open(cfg Config) (*Host, error) {
 		expiring: map[txn.ID]bool{},
 		gone:     func(uint64) bool { return false },
 		replicas: map[uint64]*replica{},
+		recent:   recent.NewLog(cfg.Limits.Recent),
 		ordered:  btree.NewG(16, func(a, b *replica) bool { return bytes.Compare(a.desc.Start, b.desc.Start) < 0 }),
 	}
 	h.applier.Engine, h.queue = h.disk, admission.NewQueue(cfg.Limits.Admission, h.shed)
@@ -269,6 +275,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 	h.now += min(elapsed, maxTick)
 	h.drainAll()
 	h.watchPeers()
+	h.recent.Tick(h.now)
 	h.checkHealth(elapsed)
 	h.holdElections()
 	h.queue.Tick(h.now)
@@ -315,6 +322,12 @@ func (h *Host) LastWrite(rangeID uint64) timestamp.TS {
 		return r.table.LastWrite
 	}
 	return timestamp.Max
+}
+
+// Recent answers q from the changes of a range that are still in memory, as
+// recent.Log.Since does. The store must lead the range.
+func (h *Host) Recent(rangeID uint64, q recent.Query) (changes []change.Record, readBytes int, complete bool) {
+	return h.recent.Since(h.replicas[rangeID].tail, q)
 }
 
 // floor returns the last replica with data that starts at or below key.

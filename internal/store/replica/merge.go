@@ -129,6 +129,7 @@ func (h *Host) absorb(left *replica) {
 	left.splits = nil           // Every store has applied the beginning of the merge, and so all of them.
 	left.table.Inherit(h.stamp) // The right range's leader may have been on another store.
 	left.table.Absorb(right.table)
+	left.tail = h.recent.Merge(left.tail, right.tail, right.desc.Start)
 	if left.serving() {
 		var floor timestamp.TS
 		if right.serving() {

@@ -169,6 +169,7 @@ func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
 	}
 	serving, before, lockBytes := r.serving(), r.table.Bytes, r.table.LockBytes()
 	holder, err := h.applier.Apply(r.table, e, h.now, func(c change.Change) {
+		r.tail = h.recent.Add(r.tail, c)
 		if serving {
 			h.counts.Changes++
 			h.observer.Commit(r.rangeID, c)

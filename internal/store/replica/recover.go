@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -129,6 +130,7 @@ func (r *replica) restore(image *pb.RangeImage) {
 	r.table = tableOf(image)
 	r.log = raftLog{base: image.Index, baseTerm: image.Term}
 	r.applied, r.commit, r.replayTo = image.Index, image.Index, 0
+	r.tail = recent.Unknown(timestamp.TS(image.LastWrite))
 }
 
 // replay puts one record's entries back in their logs. Raft applies them again.

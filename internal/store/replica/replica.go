@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/resolver"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -32,6 +33,7 @@ type replica struct {
 	rangeID, id uint64
 	desc        *pb.Range // Replaced, never changed.
 	table       *txn.Table
+	tail        recent.Tail // Of all the changes that it has applied or loaded.
 	merge       *pb.MergeIntent
 	frozen      bool
 	splits      []*pb.EntryID // See learnSplits. Replaced, never changed.

@@ -10,6 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/push"
+	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -287,3 +288,7 @@ type source struct{ n *node }
 
 func (s source) View() (engine.View, timestamp.TS)     { return s.n.host.View() }
 func (s source) LastWrite(rangeID uint64) timestamp.TS { return s.n.host.LastWrite(rangeID) }
+
+func (s source) Recent(rangeID uint64, q recent.Query) ([]change.Record, int, bool) {
+	return s.n.host.Recent(rangeID, q)
+}

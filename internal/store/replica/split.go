@@ -79,6 +79,7 @@ func (h *Host) applySplit(r *replica, split *pb.Split) {
 		// Only the proposer, still in its term, may lead. A restart ends the term,
 		// so it cannot do so twice.
 		child := h.create(part, table, record, r.serving() && h.replicas[part.Id] == nil && record.Replica == 0)
+		child.tail = r.tail
 		child.unmeasured, made = r.unmeasured, append(made, child)
 	}
 	if len(news) > 0 {
