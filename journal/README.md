@@ -28,6 +28,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 
 - [stream](stream.md): one stream for each store, and a frontier of stores instead of ranges.
 - [catch-up](catch-up.md): finding what was missed without reading the whole range.
+- [recent-changes](recent-changes.md): short catch-ups from memory, and why re-subscribing cannot feed itself.
 
 ## Capture
 
