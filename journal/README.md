@@ -67,6 +67,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [failures](failures.md): locks, split storms and lost racks under the reference load, with the bad runs too.
 - [scale](scale.md): what broke on 24 and 64 machines, and why we stopped there.
 - [simulation](simulation.md): the real cores under a seeded network, clock and disk.
+- [hostile-writers](hostile-writers.md): checking promise 12, and a limit on time that a busy machine cannot break.
 - [verify](verify.md): the runs under load and faults, and what they found.
 - [fuzzing](fuzzing.md): every decoder, its fuzz test, and what was found.
 - [bugs/](bugs): each real bug, named for its symptom, with its cause, its fix and its test.

@@ -34,7 +34,7 @@ func mustPass(t *testing.T, v Verdict, exercised ...string) {
 		t.Fatal(err)
 	}
 	for _, r := range v.Results {
-		unplayed := r.Name == "strays-contained" || r.Name == "future-refused" // Their writers are not yet among the defaults.
+		unplayed := r.Name == "future-refused" // Its writer is not yet among the defaults.
 		if r.Checked == 0 && !unplayed && (len(exercised) == 0 || slices.Contains(exercised, r.Name)) {
 			t.Errorf("%s had nothing to check", r.Name)
 		}
@@ -47,7 +47,7 @@ func TestPromisesHoldUnderOverlappingFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	mustPass(t, v)
-	for _, honest := range []string{"distant"} {
+	for _, honest := range []string{"hot-key", "distant", "heartbeat-flood"} {
 		if v.Commits[honest] == 0 {
 			t.Errorf("no %s transaction committed", honest)
 		}

@@ -1,0 +1,231 @@
+package hostile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/oracle"
+	"github.com/tikv/client-go/v2/tikvrpc"
+)
+
+// The primary and the secondary lie in different ranges.
+const primary, secondary = "a", "n"
+
+func TestNoLateCommitChangesAClosedInterval(t *testing.T) {
+	commit := func(txn handTxn, ts uint64) *kvrpcpb.KeyError { return txn.commit(secondary, ts) }
+	resolve := func(txn handTxn, ts uint64) *kvrpcpb.KeyError { return txn.resolve(secondary, ts) }
+	// What closed the interval was known only to the secondary's leader. These
+	// take that leader, or its range, away just before the late commit.
+	transfer := func(t target) {
+		t.insist("transfer", func(ctx context.Context) error {
+			_, err := t.admin.Transfer(ctx, []byte(secondary), 0)
+			return err
+		})
+	}
+	split := func(t target) {
+		t.insist("split", func(ctx context.Context) error { return t.admin.Split(ctx, []byte(secondary)) })
+	}
+	restart := func(t target) {
+		for _, n := range t.cluster.Stores {
+			n.Kill()
+		}
+		check(t, t.cluster.Start())
+	}
+	for _, c := range []struct {
+		name    string
+		disturb func(target)
+		late    func(handTxn, uint64) *kvrpcpb.KeyError
+	}{
+		{"by Commit", func(target) {}, commit},
+		{"by ResolveLock", func(target) {}, resolve},
+		{"under a new leader", transfer, commit},
+		{"after a split", split, commit},
+		{"after every store has restarted", restart, commit},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			tg := startTarget(t)
+			txn := tg.begin(primary)
+			txn.mustLock(primary, secondary)
+			stale := tg.now()
+			closed := tg.agreed(txn.start, stale)
+			if txn.commit(primary, stale) == nil {
+				t.Fatal("the primary was committed in a closed interval")
+			}
+			c.disturb(tg)
+			if c.late(txn, stale) == nil {
+				t.Error("the secondary's commit in a closed interval was acknowledged")
+			}
+			tg.mustServe()
+			if after := tg.agreed(txn.start, stale); after != closed {
+				t.Fatalf("a closed interval went from %v to %v", closed, after)
+			}
+		})
+	}
+}
+
+// Here the client sends no late commit at all. The store itself would finish
+// the lock at its primary's timestamp, and so would any reader that met it.
+func TestLockTakenAfterItsPrimaryCommittedNeitherChangesThePastNorStays(t *testing.T) {
+	for _, key := range []string{secondary, primary + "-same-range"} {
+		t.Run(key, func(t *testing.T) {
+			tg := startTarget(t)
+			txn := tg.begin(primary)
+			txn.mustLock(primary)
+			ts := txn.mustCommit()
+			closed := tg.agreed(txn.start, ts)
+			t.Log("the late prewrite's refusal:", txn.prewrite(txn.prewriteOf([]byte("v"), key)))
+			tg.mustServe()
+			tg.put(key, []byte("the next writer's"))
+			if after := tg.agreed(txn.start, ts); after != closed {
+				t.Fatalf("a closed interval went from %v to %v", closed, after)
+			}
+		})
+	}
+}
+
+// A commit that finds one of its keys committed takes that key's timestamp for the
+// others, since it may be a late copy of an earlier try.
+func TestCommitCannotBorrowATimestampFromThePast(t *testing.T) {
+	tg := startTarget(t)
+	txn := tg.begin(primary)
+	txn.mustLock(primary)
+	ts := txn.mustCommit()
+	closed := tg.agreed(txn.start, ts)
+	txn.primary = "A" // It sorts first, and so is judged by the timestamp that the request gives.
+	txn.mustLock(txn.primary)
+	tg.insist("commit both keys", func(context.Context) error {
+		refusal := call[kvrpcpb.CommitResponse](tg, primary, tikvrpc.CmdCommit,
+			&kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(primary), []byte(txn.primary)}, StartVersion: txn.start, CommitVersion: tg.now()}).Error
+		if expired := refusal.GetCommitTsExpired(); expired != nil && expired.AttemptedCommitTs != ts {
+			return errors.New(refusal.String())
+		}
+		return nil
+	})
+	tg.mustServe()
+	if after := tg.agreed(txn.start, ts); after != closed {
+		t.Fatalf("a closed interval went from %v to %v", closed, after)
+	}
+}
+
+// The commit of one secondary proves to the store when the others will commit,
+// but only if the client is honest.
+func TestSecondariesCommittedAtSeveralTimestampsLeaveAllInAgreement(t *testing.T) {
+	tg := startTarget(t)
+	txn := tg.begin(primary)
+	txn.mustLock(primary)
+	tg.mustAccept(txn.prewrite(txn.prewriteOf([]byte("v"), "n1", "n2", "n3")))
+	txn.mustCommit()
+	for _, key := range []string{"n1", "n2"} {
+		t.Log("the refusal of", key, "is", txn.commit(key, tg.now()))
+	}
+	tg.mustServe()
+	tg.put("n3", []byte("the next writer's"))
+	tg.agreed(txn.start, tg.now())
+}
+
+// A rollback is recorded at its start timestamp. If a key has a version at that
+// very timestamp, the record must not take its place.
+func TestRollbackAtAnotherTransactionsCommitTimestampErasesNothing(t *testing.T) {
+	tg := startTarget(t)
+	honest := tg.begin(primary)
+	honest.mustLock(primary)
+	ts := honest.mustCommit()
+	closed := tg.agreed(honest.start, ts)
+	t.Log("the rollback's refusal:", handTxn{tg, ts, primary}.rollBack(primary))
+	if after := tg.agreed(honest.start, ts); after != closed {
+		t.Fatalf("a closed interval went from %v to %v", closed, after)
+	}
+	tg.mustServe()
+}
+
+func TestTransactionsThatShareTheirTimestampsStopNoNode(t *testing.T) {
+	tg := startTarget(t)
+	first := tg.begin(primary)
+	second := handTxn{tg, first.start, secondary}
+	first.mustLock(primary, "n-first")
+	second.mustLock(secondary, "a-second")
+	t.Log("the second's refusal:", second.commit(secondary, first.mustCommit()))
+	tg.mustServe()
+	tg.agreed(first.start, tg.now())
+}
+
+func TestTimestampsFromTheFutureAreRefused(t *testing.T) {
+	status := func(txn handTxn, req kvrpcpb.CheckTxnStatusRequest) *kvrpcpb.KeyError {
+		req.PrimaryKey = []byte(txn.primary)
+		return call[kvrpcpb.CheckTxnStatusResponse](txn.target, txn.primary, tikvrpc.CmdCheckTxnStatus, &req).Error
+	}
+	// Each acts on a transaction that has locked its primary, but not yet other.
+	fields := []struct {
+		name string
+		send func(txn handTxn, other string, ts uint64) *kvrpcpb.KeyError
+	}{
+		{"a prewrite's start", func(txn handTxn, other string, ts uint64) *kvrpcpb.KeyError {
+			txn.start, txn.primary = ts, other
+			return txn.prewrite(txn.prewriteOf([]byte("v"), other))
+		}},
+		{"min_commit_ts", func(txn handTxn, other string, ts uint64) *kvrpcpb.KeyError {
+			txn.primary = other
+			req := txn.prewriteOf([]byte("v"), other)
+			req.MinCommitTs = ts
+			return txn.prewrite(req)
+		}},
+		{"a primary's commit", func(txn handTxn, _ string, ts uint64) *kvrpcpb.KeyError { return txn.commit(txn.primary, ts) }},
+		{"a secondary's commit", func(txn handTxn, other string, ts uint64) *kvrpcpb.KeyError {
+			txn.mustLock(other)
+			return txn.commit(other, ts)
+		}},
+		{"ResolveLock's commit", func(txn handTxn, _ string, ts uint64) *kvrpcpb.KeyError { return txn.resolve(txn.primary, ts) }},
+		{"a batched ResolveLock's commit", func(txn handTxn, _ string, ts uint64) *kvrpcpb.KeyError {
+			return call[kvrpcpb.ResolveLockResponse](txn.target, txn.primary, tikvrpc.CmdResolveLock,
+				&kvrpcpb.ResolveLockRequest{TxnInfos: []*kvrpcpb.TxnInfo{{Txn: txn.start, Status: ts}}}).Error
+		}},
+		{"a rollback's start", func(txn handTxn, other string, ts uint64) *kvrpcpb.KeyError {
+			txn.start = ts
+			return txn.rollBack(other)
+		}},
+		{"lock_ts", func(txn handTxn, other string, ts uint64) *kvrpcpb.KeyError {
+			txn.primary = other
+			return status(txn, kvrpcpb.CheckTxnStatusRequest{LockTs: ts, RollbackIfNotExist: true})
+		}},
+		{"caller_start_ts", func(txn handTxn, _ string, ts uint64) *kvrpcpb.KeyError {
+			return status(txn, kvrpcpb.CheckTxnStatusRequest{LockTs: txn.start, CallerStartTs: ts})
+		}},
+	}
+	tg := startTarget(t)
+	ahead := func(d time.Duration) func() uint64 {
+		return func() uint64 { return tg.now() + oracle.ComposeTS(d.Milliseconds(), 0) }
+	}
+	for i, future := range []struct {
+		name string
+		ts   func() uint64
+	}{
+		{"ten seconds ahead", ahead(10 * time.Second)},
+		{"ten years ahead", ahead(10 * 365 * 24 * time.Hour)},
+		{"all but the last", func() uint64 { return math.MaxUint64 - 1 }},
+	} {
+		for j, field := range fields {
+			t.Run(future.name+"/"+field.name, func(t *testing.T) {
+				tg := tg
+				tg.T = t
+				txn, other := tg.begin(fmt.Sprintf("a/%d/%d", i, j)), fmt.Sprintf("n/%d/%d", i, j)
+				txn.mustLock(txn.primary)
+				ts := future.ts()
+				if refusal := field.send(txn, other, ts); refusal.GetAbort() == "" {
+					if tg.now() >= ts {
+						t.Skip("the machine was so slow that the timestamp is no longer ahead")
+					}
+					t.Fatalf("the answer was not an abort but %v", refusal)
+				}
+				txn.mustCommit()
+				tg.put(txn.primary, []byte("the next writer's"))
+				tg.put(other, []byte("the next writer's"))
+			})
+		}
+	}
+	tg.mustServe()
+}
