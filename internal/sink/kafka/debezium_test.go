@@ -55,7 +55,7 @@ u u/ {"type":"change","ts":"7","op":"put","key":"u/","value":"{\"n\":1.5}","colu
 		for _, table := range set.Tables {
 			w.topics = append(w.topics, &topic{name: table.Topic, table: table, maxBatchBytes: 1 << 20, sums: make([]client.Sum, 1), byKey: kgo.StickyKeyPartitioner(nil).ForTopic("")})
 		}
-		for _, c := range w.parse([]client.Change{
+		for _, c := range []client.Change{
 			{TS: 3, Key: []byte("t/dead"), Delete: true},
 			{TS: 5, Key: []byte("t/a"), Value: []byte("1"), Row: true},
 			{TS: 7, Key: []byte("t/a"), Value: []byte("\xff"), Before: []byte{}},
@@ -63,7 +63,7 @@ u u/ {"type":"change","ts":"7","op":"put","key":"u/","value":"{\"n\":1.5}","colu
 			{TS: 7, Key: []byte("t/c"), Delete: true},
 			{TS: 7, Key: []byte("t/d"), Delete: true, Before: []byte("2")},
 			{TS: 7, Key: []byte("u/"), Value: []byte(`{"n":1.5}`), Before: []byte("misfit")},
-		}) {
+		} {
 			if err := w.send(c, produce); err != nil {
 				t.Fatal(err)
 			}

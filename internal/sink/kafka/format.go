@@ -15,9 +15,7 @@ import (
 // An entry is a change with what a format needs to know of it.
 type entry struct {
 	client.Change
-	topic  *topic
-	row    []tables.Value // Its typed columns.
-	misfit error
+	row []tables.Value // Its typed columns.
 	// replayed says that it was a dead letter. Its checkpoint and the end of its
 	// transaction have gone out without it, and no later ones may count it.
 	replayed bool

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +20,6 @@ const (
 	// Records are cut from blocks of memory, which saves two allocations on each.
 	arenaBytes   = 256 << 10
 	arenaRecords = 512
-
-	// So many changes are parsed at a time, and so many of them by each goroutine.
-	maxParsedChanges = 4096
-	changesPerParser = 64
 
 	abortTimeout = 2 * time.Second
 )
@@ -56,7 +50,7 @@ type writer struct {
 	inTransaction bool
 	failed        atomic.Pointer[error]
 
-	entries []entry
+	row     []tables.Value
 	scratch []byte
 	bytes   []byte
 	records []kgo.Record
@@ -97,51 +91,26 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 		return err
 	}
 	produce := w.producing(ctx)
-	for some := range slices.Chunk(changes, maxParsedChanges) {
-		for i, e := range w.parse(some) {
-			reason := w.send(e, produce)
-			if reason == nil {
-				continue
-			}
-			if err := w.session.Refuse(some[i], reason); err != nil {
-				return err
-			}
+	for _, c := range changes {
+		reason := w.send(c, produce)
+		if reason == nil {
+			continue
+		}
+		if err := w.session.Refuse(c, reason); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// parse finds the changes' tables and columns. Its result lasts until the next
-// call. Reading JSON takes as long as all else that the sink does, and unlike
-// that it has no order to keep, so a long run is shared among goroutines.
-func (w *writer) parse(changes []client.Change) []entry {
-	if len(w.entries) < len(changes) {
-		w.entries = append(w.entries, make([]entry, len(changes)-len(w.entries))...)
-	}
-	fill := func(from, to int) {
-		for i, c := range changes[from:to] {
-			e := &w.entries[from+i]
-			e.Change, e.topic, e.replayed = c, w.topics[w.tables.Lookup(c.Key).Position], w.stored.Covers(c)
-			e.row, e.misfit = e.topic.table.Row(e.row, c.Key, c.Value, c.Delete)
-		}
-	}
-	var parsers sync.WaitGroup
-	from := 0
-	for ; w.cfg.Tables != nil && len(changes)-from > changesPerParser; from += changesPerParser {
-		start := from
-		parsers.Go(func() { fill(start, start+changesPerParser) })
-	}
-	fill(from, len(changes))
-	parsers.Wait()
-	return w.entries[:len(changes)]
-}
-
 // send produces a change's records, or returns why its topic cannot take them.
-func (w *writer) send(e entry, produce func(*kgo.Record)) (reason error) {
-	if e.misfit != nil {
-		return e.misfit
+func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error) {
+	t := w.topics[w.tables.Lookup(c.Key).Position]
+	w.row, reason = t.table.Row(w.row, c.Key, c.Value, c.Delete)
+	if reason != nil {
+		return reason
 	}
-	t := e.topic
+	e := entry{Change: c, row: w.row, replayed: w.stored.Covers(c)}
 	record, reason := w.encode(t, e)
 	if reason != nil {
 		return reason
@@ -149,8 +118,8 @@ func (w *writer) send(e entry, produce func(*kgo.Record)) (reason error) {
 	record.Partition = int32(t.byKey.Partition(record, len(t.sums)))
 	if e.replayed {
 		record.Headers = replayedHeaders
-	} else if !e.Row {
-		t.sums[record.Partition] = t.sums[record.Partition].Plus(e.Sum())
+	} else if !c.Row {
+		t.sums[record.Partition] = t.sums[record.Partition].Plus(c.Sum())
 	}
 	w.format.send(t, record, e, produce)
 	return nil
