@@ -13,17 +13,23 @@ import (
 // Parsing and compression are most of the sink's work, so several row groups
 // are encoded at once. They are all that a transaction of any size costs in memory.
 const (
-	// A row group has this much before compression. Each table fills its own,
-	// so they are smaller where there are many.
-	maxRowGroupBytes  = 4 << 20
-	minRowGroupBytes  = 512 << 10
+	maxRowGroupBytes  = 4 << 20 // Before compression.
 	maxGroupsInFlight = 8
+	// Each table has groups of its own, so where there are many they get less, down to these.
+	minRowGroupBytes  = 512 << 10
+	minGroupsInFlight = 2
 	// rowsPerCall keeps pages near their intended size.
 	rowsPerCall = 64
 )
 
-func rowGroupBytes(tables int) int {
-	return max(minRowGroupBytes, min(maxRowGroupBytes, 2*maxRowGroupBytes/tables))
+// A share is one table's part of the sink's memory.
+type share struct{ groupBytes, groupsInFlight int }
+
+func shareOf(tables int) share {
+	return share{
+		groupBytes:     max(minRowGroupBytes, min(maxRowGroupBytes, 2*maxRowGroupBytes/tables)),
+		groupsInFlight: max(minGroupsInFlight, min(maxGroupsInFlight, 4*maxGroupsInFlight/tables)),
+	}
 }
 
 // rowBytes counts a row's fixed cost too, so that tiny rows fill a group as well.
@@ -33,12 +39,12 @@ var codec = &zstd.Codec{Level: zstd.SpeedFastest, Concurrency: 1}
 
 // An encoder writes one file.
 type encoder struct {
-	layout     *layout
-	groupBytes int
-	refuse     func(client.Change, error) error
-	file       *parquet.GenericWriter[any]
-	next       batch
-	inFlight   []group // Oldest first.
+	layout *layout
+	share
+	refuse   func(client.Change, error) error
+	file     *parquet.GenericWriter[any]
+	next     batch
+	inFlight []group // Oldest first.
 }
 
 // A batch is the changes of one row group. It copies their bytes, because a
@@ -65,14 +71,14 @@ type group struct {
 
 // newEncoder returns an encoder that tells refuse of each misfit, from any
 // goroutine. If that returns nil, the row is written with the reason in it.
-func newEncoder(out io.Writer, l *layout, groupBytes int, refuse func(client.Change, error) error) *encoder {
-	options := []parquet.WriterOption{l.schema, parquet.Compression(codec), parquet.WriteBufferSize(groupBytes / 8)}
+func newEncoder(out io.Writer, l *layout, s share, refuse func(client.Change, error) error) *encoder {
+	options := []parquet.WriterOption{l.schema, parquet.Compression(codec), parquet.WriteBufferSize(s.groupBytes / 8)}
 	for _, c := range l.columns {
 		if c.unbounded {
 			options = append(options, parquet.SkipPageBounds(c.name), parquet.SkipPageStatistics(c.name))
 		}
 	}
-	return &encoder{layout: l, groupBytes: groupBytes, refuse: refuse, file: parquet.NewGenericWriter[any](out, options...)}
+	return &encoder{layout: l, share: s, refuse: refuse, file: parquet.NewGenericWriter[any](out, options...)}
 }
 
 func (e *encoder) add(c client.Change) error {
@@ -85,7 +91,7 @@ func (e *encoder) add(c client.Change) error {
 
 func (e *encoder) startGroup() error {
 	var g group
-	if len(e.inFlight) < maxGroupsInFlight {
+	if len(e.inFlight) < e.groupsInFlight {
 		g = group{ConcurrentRowGroupWriter: e.file.BeginRowGroup(), encoded: make(chan error, 1)}
 	} else {
 		g = e.inFlight[0] // Its buffers are used again.

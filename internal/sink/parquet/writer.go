@@ -87,7 +87,7 @@ func (w *writer) beginFile(table int, hour time.Time) error {
 	}
 	// The name owes nothing to the checkpoint, and no two attempts share one.
 	f.Path = fmt.Sprintf("%s%s%s-%d-%s.parquet", l.directory, directory, w.session.Slot(), w.number, rand.Text())
-	f.encoder = newEncoder(spooled, l, rowGroupBytes(len(w.layouts)), w.session.Refuse)
+	f.encoder = newEncoder(spooled, l, shareOf(len(w.layouts)), w.session.Refuse)
 	w.open[table] = f
 	return nil
 }
