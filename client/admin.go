@@ -28,6 +28,10 @@ type (
 	ClusterStatus = adminapi.Status
 	// StoreStatus is one store in a ClusterStatus.
 	StoreStatus = adminapi.Store
+	// Refusals are the requests that a store is turning away.
+	Refusals = adminapi.Refusals
+	// HotKey is the key of a store on which the most writers conflict.
+	HotKey = adminapi.HotKey
 	// CaptureStatus is one capture node in a ClusterStatus.
 	CaptureStatus = adminapi.Capture
 	// RangeStatus is a range's bounds and replicas.

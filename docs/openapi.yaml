@@ -584,6 +584,26 @@ components:
               requests_per_second: {type: integer}
               disk_used_bytes: {type: integer}
               disk_free_bytes: {type: integer}
+              refusals:
+                type: object
+                description: Present if the store has refused requests in the last three seconds.
+                required: [per_second, reason]
+                properties:
+                  per_second: {type: integer}
+                  reason:
+                    type: string
+                    description: >-
+                      The commonest one: queue_full, too_many_locks, connection_full, store_full, too_many_calls,
+                      cut_off_stalled or cut_off_flooding. More may be added.
+              hot_key:
+                type: object
+                description: Present if at least 50 prewrites a second have lost on one key. A monitor is not given the key.
+                required: [range, conflicts_per_second]
+                properties:
+                  key: {type: string}
+                  key_base64: {type: string, format: byte}
+                  range: {type: integer}
+                  conflicts_per_second: {type: integer}
         captures:
           type: array
           items:

@@ -55,6 +55,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 
 - [tls-and-roles](tls-and-roles.md): one port, one table of who may call what, and the cost of TLS.
 - [stuck-nodes](stuck-nodes.md): a node whose disk or loop hangs plays dead.
+- [hot-keys-in-status](hot-keys-in-status.md): when a key or a refusal is worth showing, and to whom.
 - [web-page](web-page.md): a page that works when the cluster does not.
 
 ## Measuring and testing

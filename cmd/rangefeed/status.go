@@ -11,6 +11,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -24,6 +25,9 @@ const (
 	statusTimeout  = 10 * time.Second
 	// Without --all, status shows this many of each, those in trouble first.
 	shownStores, shownCaptures, shownConsumers, shownSinks = 12, 4, 4, 6
+	shownRefusing, shownHotKeys                            = 3, 3
+	// shownKeyRunes of a hot key are shown. --json has all of it.
+	shownKeyRunes = 64
 )
 
 func init() { register(newStatus) }
@@ -122,6 +126,7 @@ func (v statusView) write(screen *bytes.Buffer) {
 		func(s client.StoreStatus) string {
 			return fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%d", s.ID, s.Address, cmp.Or(s.Rack, "-"), s.State, s.Replicas, s.Leaders, s.RequestsPerSecond)
 		})
+	v.writeStrain(w)
 	table(w, "CAPTURE\tSHARD\tLAG\tCHANGES/S\tHELD BY", v.Captures, v.limit(shownCaptures),
 		func(c client.CaptureStatus) time.Duration {
 			return v.age(c.Checkpoint).Truncate(time.Second) + trouble(!c.Up)
@@ -143,6 +148,32 @@ func (v statusView) write(screen *bytes.Buffer) {
 		})
 	table(w, "SINK\tKIND\tHOST\tSTATE\tLAG\tINTERVAL\tLAST ERROR", v.Sinks, v.limit(shownSinks),
 		func(s adminapi.Sink) time.Duration { return seconds(s.OverdueSeconds) + trouble(s.InTrouble()) }, v.sinkLine)
+}
+
+// writeStrain lists the stores that refuse requests, and the hot keys, if there are any.
+func (v statusView) writeStrain(w io.Writer) {
+	refusing := slices.DeleteFunc(slices.Clone(v.Stores), func(s client.StoreStatus) bool { return s.Refusals == nil })
+	table(w, "REFUSING STORE\tADDRESS\tREFUSALS/S\tMAIN REASON", refusing, v.limit(shownRefusing),
+		func(s client.StoreStatus) uint64 { return s.Refusals.PerSecond },
+		func(s client.StoreStatus) string {
+			return fmt.Sprintf("%d\t%s\t%d\t%s", s.ID, s.Address, s.Refusals.PerSecond, s.Refusals.Why())
+		})
+	hot := slices.DeleteFunc(slices.Clone(v.Stores), func(s client.StoreStatus) bool { return s.HotKey == nil })
+	table(w, "HOT KEY\tRANGE\tSTORE\tCONFLICTS/S", hot, v.limit(shownHotKeys),
+		func(s client.StoreStatus) uint64 { return s.HotKey.ConflictsPerSecond },
+		func(s client.StoreStatus) string {
+			return fmt.Sprintf("%s\t%d\t%d\t%d", describeHotKey(s.HotKey.Key), s.HotKey.Range, s.ID, s.HotKey.ConflictsPerSecond)
+		})
+}
+
+func describeHotKey(key []byte) string {
+	switch {
+	case key == nil:
+		return "(not shown to a monitor)"
+	case utf8.RuneCount(key) > shownKeyRunes:
+		return fmt.Sprintf("%.*q...", shownKeyRunes, key)
+	}
+	return fmt.Sprintf("%q", key)
 }
 
 func (v statusView) sinkLine(s adminapi.Sink) string {
@@ -225,7 +256,7 @@ func describeHolder(h *adminapi.HeldBy) string {
 }
 
 // table writes rows. If they are more than limit, it writes the worst.
-func table[T any](w io.Writer, header string, rows []T, limit int, badness func(T) time.Duration, line func(T) string) {
+func table[T any, B cmp.Ordered](w io.Writer, header string, rows []T, limit int, badness func(T) B, line func(T) string) {
 	if len(rows) == 0 {
 		return
 	}

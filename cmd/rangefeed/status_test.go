@@ -38,3 +38,27 @@ func TestStatusFitsOneScreenAt400StoresAndShowsTheTrouble(t *testing.T) {
 		t.Errorf("%d lines:\n%s", lines, text)
 	}
 }
+
+func TestStatusListsTheWorstRefusalsAndHotKeys(t *testing.T) {
+	status := &client.ClusterStatus{Ranges: 1, Ready: true}
+	for i := range uint64(400) {
+		status.Stores = append(status.Stores, client.StoreStatus{
+			ID: i + 1, Address: "s", Up: true, State: "active",
+			Refusals: &adminapi.Refusals{PerSecond: 1000 + i, Reason: "queue_full"},
+			HotKey:   &adminapi.HotKey{Key: []byte("a\tb\n"), Range: 7, ConflictsPerSecond: 50 + i},
+		})
+	}
+	status.Stores[398].HotKey.Key, status.Stores[397].HotKey.Key = nil, bytes.Repeat([]byte("k"), 4096)
+
+	var screen bytes.Buffer
+	statusView{ClusterStatus: status}.write(&screen)
+	text := strings.Join(strings.Fields(screen.String()), " ")
+	for _, want := range []string{
+		"MAIN REASON 400 s 1399 queue_full: more prewrites", `CONFLICTS/S "a\tb\n" 7 400 449`,
+		"(not shown to a monitor) 7 399 448", ` "` + strings.Repeat("k", 64) + `"... 7 398 447 and 397 more`,
+	} {
+		if !strings.Contains(text, want) {
+			t.Errorf("status lacks %q:\n%s", want, &screen)
+		}
+	}
+}

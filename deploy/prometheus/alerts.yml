@@ -123,6 +123,31 @@ groups:
           summary: "Store {{ $labels.store }} has {{ $value | humanizePercentage }} of its room left."
           runbook: docs/runbook.md#rangefeeddiskfilling
 
+      - alert: RangefeedStoreOverloaded
+        expr: sum by (instance) (rate(rangefeed_store_refusals_total{reason!="too_many_locks"}[2m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.instance }} refuses {{ $value | humanize }} requests a second; `rangefeed status` says why."
+          runbook: docs/runbook.md#rangefeedstoreoverloaded
+
+      - alert: RangefeedStoreAtLockLimit
+        expr: rate(rangefeed_store_refusals_total{reason="too_many_locks"}[2m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.instance }} holds as many locks as it may, and refuses prewrites."
+          runbook: docs/runbook.md#rangefeedstoreatlocklimit
+
+      # The maximum is over all stores, because a hot key moves with its range's leader.
+      - alert: RangefeedHotKey
+        expr: max(avg_over_time(rangefeed_store_hot_key_conflicts[2m])) >= 50
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} prewrites a second lose on one key; `rangefeed status` names it."
+          runbook: docs/runbook.md#rangefeedhotkey
+
       - alert: RangefeedCertificateExpiring
         expr: rangefeed_node_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
         labels: {severity: warning}

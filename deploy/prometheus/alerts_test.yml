@@ -86,6 +86,24 @@ tests:
           - {labels: '{alertname="RangefeedCertificateExpiring"}', value: 1}
           - {labels: '{alertname="RangefeedClientsRefused"}', value: 1}
 
+  - name: lasting refusals and conflicts alert, and a burst does not
+    interval: 1m
+    input_series:
+      - {series: 'rangefeed_store_refusals_total{instance="busy",reason="queue_full"}', values: 0+6000x20}
+      - {series: 'rangefeed_store_refusals_total{instance="busy",reason="too_many_locks"}', values: 0+0x20}
+      - {series: 'rangefeed_store_refusals_total{instance="locked",reason="too_many_locks"}', values: 0+6000x20}
+      - {series: 'rangefeed_store_refusals_total{instance="burst",reason="queue_full"}', values: 0+0x17 90000+0x2}
+      - {series: 'rangefeed_store_refusals_total{instance="burst",reason="too_many_locks"}', values: 0+0x17 90000+0x2}
+      - {series: 'rangefeed_store_hot_key_conflicts{instance="old-leader"}', values: 400+0x12 0+0x7}
+      - {series: 'rangefeed_store_hot_key_conflicts{instance="new-leader"}', values: 0+0x12 400+0x7}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="RangefeedStoreOverloaded",instance="busy"}', value: 1}
+          - {labels: '{alertname="RangefeedStoreAtLockLimit",instance="locked"}', value: 1}
+          - {labels: '{alertname="RangefeedHotKey"}', value: 1}
+
   - name: a sink alerts if it is dead or keeps failing, and not for an outage that passed
     interval: 1m
     input_series:

@@ -23,7 +23,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
 
-var screenshot = flag.String("screenshot", "", "save the page with its sinks to this PNG `file`")
+var screenshot = flag.String("screenshot", "", "save the page, as the last test that ran left it, to this PNG `file`")
 
 // hourlySinks are real sinks that commit once an hour, and last did so 45 minutes ago.
 type hourlySinks struct {

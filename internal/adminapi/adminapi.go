@@ -43,6 +43,9 @@ type Store struct {
 	RequestsPerSecond int    `json:"requests_per_second"`
 	DiskUsedBytes     uint64 `json:"disk_used_bytes"`
 	DiskFreeBytes     uint64 `json:"disk_free_bytes"`
+	// Refusals and HotKey are nil unless the store is up and has had them in the last three seconds.
+	Refusals *Refusals `json:"refusals,omitempty"`
+	HotKey   *HotKey   `json:"hot_key,omitempty"`
 }
 
 // A Capture is one capture node's line of Status.

@@ -86,6 +86,9 @@ func (id Identity) MayRead(keys span.Span) bool {
 	})
 }
 
+// MayReadAnyKey reports whether the holder may read every key, and so be told the name of any.
+func (id Identity) MayReadAnyKey() bool { return id.Role != Monitor && id.MayRead(span.Span{}) }
+
 // MayActAs reports whether the holder may use or move the named consumer's checkpoint.
 // A consumer has its own name and, for its partitions, those that add a dot and more.
 func (id Identity) MayActAs(consumer string) bool {

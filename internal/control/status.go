@@ -13,6 +13,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -25,6 +26,9 @@ func (s *server) getStatus(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	status, err := s.status(r.Context())
+	if err == nil && !node.Caller(r.Context()).MayReadAnyKey() {
+		status.WithholdKeys()
+	}
 	return answer(w, status, err)
 }
 
@@ -96,14 +100,33 @@ func (s *server) census() *adminapi.Status {
 		status.UnderReplicated = len(short)
 	})
 	for i := range status.Stores {
-		stats := s.live.Stats(status.Stores[i].ID)
-		status.Stores[i].DiskUsedBytes, status.Stores[i].DiskFreeBytes = stats.GetDiskUsedBytes(), stats.GetDiskFreeBytes()
+		s.addStats(&status.Stores[i])
 	}
 	status.Ready = status.Leaderless == 0 && status.UnderReplicated == 0
 	if s.roster.Local().FirstRange == nil {
 		status.Leaderless = 0 // The keyspace is one hole, but no range is missing.
 	}
 	return status
+}
+
+// addStats fills in what a store last said of itself.
+func (s *server) addStats(line *adminapi.Store) {
+	stats := s.live.Stats(line.ID)
+	line.DiskUsedBytes, line.DiskFreeBytes = stats.GetDiskUsedBytes(), stats.GetDiskFreeBytes()
+	if !line.Up { // Its last refusals and hot key would otherwise show for as long as it is down.
+		return
+	}
+	if r := stats.GetRefusals(); r != nil {
+		line.Refusals = &adminapi.Refusals{PerSecond: r.PerSecond, Reason: r.Reason}
+	}
+	if k := stats.GetHotKey(); k != nil {
+		line.HotKey = &adminapi.HotKey{Key: k.Key, ConflictsPerSecond: k.ConflictsPerSecond}
+		s.live.Directory(func(d *directory.Directory) {
+			if r := d.Locate(k.Key); r != nil {
+				line.HotKey.Range = r.Id
+			}
+		})
+	}
 }
 
 func (s *server) storeState(store placement.Store) string {

@@ -66,9 +66,11 @@ func (s *store) report() *replica.Stats {
 	}
 	stats := s.stats.Load()
 	used, free := s.disk.Usage()
+	refusals, hotKey := s.strain.add(strainSample{at: time.Now(), refused: s.metrics.refused(), hottest: stats.HotKey})
 	s.link.Reporter().SetStats(&pb.StoreStats{
 		Counter: stats.Synced, Peers: stats.Peers, Stopping: s.stopping.Load(), Ailing: stats.Ailing, DiskUsedBytes: used, DiskFreeBytes: free,
 		SyncDelayMicros: uint64(s.syncDelay.get().Microseconds()), LoopDelayMicros: uint64(s.loopDelay.get().Microseconds()),
+		Refusals: refusals, HotKey: hotKey,
 	})
 	return stats
 }

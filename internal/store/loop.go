@@ -55,6 +55,7 @@ type store struct {
 
 	stats                atomic.Pointer[replica.Stats]
 	syncDelay, loopDelay delay
+	strain               strainMeter
 	stopping             atomic.Bool
 	reportWatermarkAt    time.Time
 }

@@ -14,6 +14,8 @@ type metrics struct {
 	prometheus.Registerer
 	syncSeconds prometheus.Histogram
 	refusals    *prometheus.CounterVec
+	// ownRefusals has refusals alone, so that reading them gathers nothing else.
+	ownRefusals *prometheus.Registry
 }
 
 func (m *metrics) Register(c prometheus.Collector) error {
@@ -41,6 +43,8 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 		Name: prefix + "refusals_total", Help: "Clients' requests refused, and connections cut off, for lack of room.",
 	}, []string{"reason"})
 	m.MustRegister(m.syncSeconds, m.refusals)
+	m.ownRefusals = prometheus.NewRegistry()
+	m.ownRefusals.MustRegister(m.refusals)
 	type stats = *replica.Stats
 	reader := func(read func(stats) uint64) func() float64 {
 		return func() float64 {
@@ -80,6 +84,18 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	counter("commit_ts_expired", "Commits whose clients were sent for a later timestamp.", func(s stats) uint64 { return s.CommitsExpired })
 	counter("garbage_bytes", "Bytes of old versions collected.", func(s stats) uint64 { return s.GarbageBytes })
 	return m
+}
+
+// refused returns the count of refusals for each reason.
+func (m *metrics) refused() map[string]float64 {
+	families, _ := m.ownRefusals.Gather() // Plain counters cannot fail.
+	counts := map[string]float64{}
+	for _, family := range families {
+		for _, counter := range family.GetMetric() {
+			counts[counter.GetLabel()[0].GetValue()] = counter.GetCounter().GetValue()
+		}
+	}
+	return counts
 }
 
 // countRefusals adds admission's refusals to those of the port.

@@ -820,7 +820,10 @@ type StoreStats struct {
 	// 0 if unknown.
 	DiskFreeBytes uint64 `protobuf:"varint,7,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	// It has just lost time to stalls or slow links, and much more than some peer.
-	Ailing        bool `protobuf:"varint,8,opt,name=ailing,proto3" json:"ailing,omitempty"`
+	Ailing bool `protobuf:"varint,8,opt,name=ailing,proto3" json:"ailing,omitempty"`
+	// Each is absent unless there was such a thing in the last few seconds.
+	Refusals      *Refusals `protobuf:"bytes,9,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	HotKey        *HotKey   `protobuf:"bytes,10,opt,name=hot_key,json=hotKey,proto3" json:"hot_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +914,127 @@ func (x *StoreStats) GetAiling() bool {
 	return false
 }
 
+func (x *StoreStats) GetRefusals() *Refusals {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *StoreStats) GetHotKey() *HotKey {
+	if x != nil {
+		return x.HotKey
+	}
+	return nil
+}
+
+// Refusals are the clients' requests that a store turns away for lack of room.
+type Refusals struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PerSecond uint64                 `protobuf:"varint,1,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	// The commonest reason, as the store's metrics label it.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusals) Reset() {
+	*x = Refusals{}
+	mi := &file_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusals) ProtoMessage() {}
+
+func (x *Refusals) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
+func (*Refusals) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Refusals) GetPerSecond() uint64 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
+func (x *Refusals) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// HotKey is the key of a store on which the most prewrites lose.
+type HotKey struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Key                []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ConflictsPerSecond uint64                 `protobuf:"varint,2,opt,name=conflicts_per_second,json=conflictsPerSecond,proto3" json:"conflicts_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *HotKey) Reset() {
+	*x = HotKey{}
+	mi := &file_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotKey) ProtoMessage() {}
+
+func (x *HotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
+func (*HotKey) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HotKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HotKey) GetConflictsPerSecond() uint64 {
+	if x != nil {
+		return x.ConflictsPerSecond
+	}
+	return 0
+}
+
 type PeerStats struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -923,7 +1047,7 @@ type PeerStats struct {
 
 func (x *PeerStats) Reset() {
 	*x = PeerStats{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1059,7 @@ func (x *PeerStats) String() string {
 func (*PeerStats) ProtoMessage() {}
 
 func (x *PeerStats) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1072,7 @@ func (x *PeerStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStats.ProtoReflect.Descriptor instead.
 func (*PeerStats) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerStats) GetStoreId() uint64 {
@@ -985,7 +1109,7 @@ type CaptureInfo struct {
 
 func (x *CaptureInfo) Reset() {
 	*x = CaptureInfo{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1121,7 @@ func (x *CaptureInfo) String() string {
 func (*CaptureInfo) ProtoMessage() {}
 
 func (x *CaptureInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1134,7 @@ func (x *CaptureInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureInfo.ProtoReflect.Descriptor instead.
 func (*CaptureInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CaptureInfo) GetAddress() string {
@@ -1052,7 +1176,7 @@ type CaptureState struct {
 
 func (x *CaptureState) Reset() {
 	*x = CaptureState{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1188,7 @@ func (x *CaptureState) String() string {
 func (*CaptureState) ProtoMessage() {}
 
 func (x *CaptureState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1201,7 @@ func (x *CaptureState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureState.ProtoReflect.Descriptor instead.
 func (*CaptureState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CaptureState) GetInfo() *CaptureInfo {
@@ -1151,7 +1275,7 @@ type CaptureReader struct {
 
 func (x *CaptureReader) Reset() {
 	*x = CaptureReader{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1287,7 @@ func (x *CaptureReader) String() string {
 func (*CaptureReader) ProtoMessage() {}
 
 func (x *CaptureReader) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1300,7 @@ func (x *CaptureReader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureReader.ProtoReflect.Descriptor instead.
 func (*CaptureReader) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CaptureReader) GetConsumer() string {
@@ -1237,7 +1361,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1373,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1386,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Notice) GetClusterId() uint64 {
@@ -1338,7 +1462,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1474,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1487,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Timeline) GetId() uint64 {
@@ -1396,7 +1520,7 @@ type CaptureList struct {
 
 func (x *CaptureList) Reset() {
 	*x = CaptureList{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1532,7 @@ func (x *CaptureList) String() string {
 func (*CaptureList) ProtoMessage() {}
 
 func (x *CaptureList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1545,7 @@ func (x *CaptureList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureList.ProtoReflect.Descriptor instead.
 func (*CaptureList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CaptureList) GetCaptures() []*CaptureInfo {
@@ -1444,7 +1568,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1580,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1593,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRangesRequest) GetStart() []byte {
@@ -1503,7 +1627,7 @@ type LocateKeysRequest struct {
 
 func (x *LocateKeysRequest) Reset() {
 	*x = LocateKeysRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1639,7 @@ func (x *LocateKeysRequest) String() string {
 func (*LocateKeysRequest) ProtoMessage() {}
 
 func (x *LocateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1652,7 @@ func (x *LocateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeysRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocateKeysRequest) GetKeys() [][]byte {
@@ -1550,7 +1674,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1686,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1699,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeState {
@@ -1600,7 +1724,7 @@ type GetHorizonRequest struct {
 
 func (x *GetHorizonRequest) Reset() {
 	*x = GetHorizonRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1736,7 @@ func (x *GetHorizonRequest) String() string {
 func (*GetHorizonRequest) ProtoMessage() {}
 
 func (x *GetHorizonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1749,7 @@ func (x *GetHorizonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHorizonRequest.ProtoReflect.Descriptor instead.
 func (*GetHorizonRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 type GetHorizonResponse struct {
@@ -1640,7 +1764,7 @@ type GetHorizonResponse struct {
 
 func (x *GetHorizonResponse) Reset() {
 	*x = GetHorizonResponse{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1776,7 @@ func (x *GetHorizonResponse) String() string {
 func (*GetHorizonResponse) ProtoMessage() {}
 
 func (x *GetHorizonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1789,7 @@ func (x *GetHorizonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHorizonResponse.ProtoReflect.Descriptor instead.
 func (*GetHorizonResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetHorizonResponse) GetHorizon() uint64 {
@@ -1705,7 +1829,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1841,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1854,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Hold) GetName() string {
@@ -1774,7 +1898,7 @@ type AckHoldRequest struct {
 
 func (x *AckHoldRequest) Reset() {
 	*x = AckHoldRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1910,7 @@ func (x *AckHoldRequest) String() string {
 func (*AckHoldRequest) ProtoMessage() {}
 
 func (x *AckHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1923,7 @@ func (x *AckHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckHoldRequest.ProtoReflect.Descriptor instead.
 func (*AckHoldRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AckHoldRequest) GetName() string {
@@ -1835,7 +1959,7 @@ type AckHoldResponse struct {
 
 func (x *AckHoldResponse) Reset() {
 	*x = AckHoldResponse{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1971,7 @@ func (x *AckHoldResponse) String() string {
 func (*AckHoldResponse) ProtoMessage() {}
 
 func (x *AckHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1984,7 @@ func (x *AckHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckHoldResponse.ProtoReflect.Descriptor instead.
 func (*AckHoldResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AckHoldResponse) GetHold() *Hold {
@@ -1887,7 +2011,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2023,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2036,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListHoldsRequest) GetName() string {
@@ -1936,7 +2060,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2072,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2085,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -1994,7 +2118,7 @@ type DeleteHoldRequest struct {
 
 func (x *DeleteHoldRequest) Reset() {
 	*x = DeleteHoldRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2130,7 @@ func (x *DeleteHoldRequest) String() string {
 func (*DeleteHoldRequest) ProtoMessage() {}
 
 func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2143,7 @@ func (x *DeleteHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldRequest.ProtoReflect.Descriptor instead.
 func (*DeleteHoldRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeleteHoldRequest) GetName() string {
@@ -2037,7 +2161,7 @@ type DeleteHoldResponse struct {
 
 func (x *DeleteHoldResponse) Reset() {
 	*x = DeleteHoldResponse{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2173,7 @@ func (x *DeleteHoldResponse) String() string {
 func (*DeleteHoldResponse) ProtoMessage() {}
 
 func (x *DeleteHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2186,7 @@ func (x *DeleteHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHoldResponse.ProtoReflect.Descriptor instead.
 func (*DeleteHoldResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -2134,7 +2258,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12,\n" +
 	"\x06memory\x18\x02 \x01(\v2\x14.rangefeed.v1.MemoryR\x06memory\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x04R\astoreId\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\xb1\x02\n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\x94\x03\n" +
 	"\n" +
 	"StoreStats\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
@@ -2144,7 +2268,17 @@ const file_control_proto_rawDesc = "" +
 	"\x05peers\x18\x05 \x03(\v2\x17.rangefeed.v1.PeerStatsR\x05peers\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x06 \x01(\x04R\rdiskUsedBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\a \x01(\x04R\rdiskFreeBytes\x12\x16\n" +
-	"\x06ailing\x18\b \x01(\bR\x06ailing\"p\n" +
+	"\x06ailing\x18\b \x01(\bR\x06ailing\x122\n" +
+	"\brefusals\x18\t \x01(\v2\x16.rangefeed.v1.RefusalsR\brefusals\x12-\n" +
+	"\ahot_key\x18\n" +
+	" \x01(\v2\x14.rangefeed.v1.HotKeyR\x06hotKey\"A\n" +
+	"\bRefusals\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x01 \x01(\x04R\tperSecond\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"L\n" +
+	"\x06HotKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x120\n" +
+	"\x14conflicts_per_second\x18\x02 \x01(\x04R\x12conflictsPerSecond\"p\n" +
 	"\tPeerStats\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\x04R\x0froundTripMicros\x12\x1c\n" +
@@ -2258,7 +2392,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_control_proto_goTypes = []any{
 	(StoreInfo_State)(0),          // 0: rangefeed.v1.StoreInfo.State
 	(*TimestampsRequest)(nil),     // 1: rangefeed.v1.TimestampsRequest
@@ -2272,80 +2406,84 @@ var file_control_proto_goTypes = []any{
 	(*Report)(nil),                // 9: rangefeed.v1.Report
 	(*Greeting)(nil),              // 10: rangefeed.v1.Greeting
 	(*StoreStats)(nil),            // 11: rangefeed.v1.StoreStats
-	(*PeerStats)(nil),             // 12: rangefeed.v1.PeerStats
-	(*CaptureInfo)(nil),           // 13: rangefeed.v1.CaptureInfo
-	(*CaptureState)(nil),          // 14: rangefeed.v1.CaptureState
-	(*CaptureReader)(nil),         // 15: rangefeed.v1.CaptureReader
-	(*Notice)(nil),                // 16: rangefeed.v1.Notice
-	(*Timeline)(nil),              // 17: rangefeed.v1.Timeline
-	(*CaptureList)(nil),           // 18: rangefeed.v1.CaptureList
-	(*ListRangesRequest)(nil),     // 19: rangefeed.v1.ListRangesRequest
-	(*LocateKeysRequest)(nil),     // 20: rangefeed.v1.LocateKeysRequest
-	(*ListRangesResponse)(nil),    // 21: rangefeed.v1.ListRangesResponse
-	(*GetHorizonRequest)(nil),     // 22: rangefeed.v1.GetHorizonRequest
-	(*GetHorizonResponse)(nil),    // 23: rangefeed.v1.GetHorizonResponse
-	(*Hold)(nil),                  // 24: rangefeed.v1.Hold
-	(*AckHoldRequest)(nil),        // 25: rangefeed.v1.AckHoldRequest
-	(*AckHoldResponse)(nil),       // 26: rangefeed.v1.AckHoldResponse
-	(*ListHoldsRequest)(nil),      // 27: rangefeed.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),     // 28: rangefeed.v1.ListHoldsResponse
-	(*DeleteHoldRequest)(nil),     // 29: rangefeed.v1.DeleteHoldRequest
-	(*DeleteHoldResponse)(nil),    // 30: rangefeed.v1.DeleteHoldResponse
-	(*RangeState)(nil),            // 31: rangefeed.v1.RangeState
-	(*Watermark)(nil),             // 32: rangefeed.v1.Watermark
-	(*Laggard)(nil),               // 33: rangefeed.v1.Laggard
-	(*Range)(nil),                 // 34: rangefeed.v1.Range
-	(*SinkReport)(nil),            // 35: rangefeed.v1.SinkReport
-	(*SinkReportResponse)(nil),    // 36: rangefeed.v1.SinkReportResponse
+	(*Refusals)(nil),              // 12: rangefeed.v1.Refusals
+	(*HotKey)(nil),                // 13: rangefeed.v1.HotKey
+	(*PeerStats)(nil),             // 14: rangefeed.v1.PeerStats
+	(*CaptureInfo)(nil),           // 15: rangefeed.v1.CaptureInfo
+	(*CaptureState)(nil),          // 16: rangefeed.v1.CaptureState
+	(*CaptureReader)(nil),         // 17: rangefeed.v1.CaptureReader
+	(*Notice)(nil),                // 18: rangefeed.v1.Notice
+	(*Timeline)(nil),              // 19: rangefeed.v1.Timeline
+	(*CaptureList)(nil),           // 20: rangefeed.v1.CaptureList
+	(*ListRangesRequest)(nil),     // 21: rangefeed.v1.ListRangesRequest
+	(*LocateKeysRequest)(nil),     // 22: rangefeed.v1.LocateKeysRequest
+	(*ListRangesResponse)(nil),    // 23: rangefeed.v1.ListRangesResponse
+	(*GetHorizonRequest)(nil),     // 24: rangefeed.v1.GetHorizonRequest
+	(*GetHorizonResponse)(nil),    // 25: rangefeed.v1.GetHorizonResponse
+	(*Hold)(nil),                  // 26: rangefeed.v1.Hold
+	(*AckHoldRequest)(nil),        // 27: rangefeed.v1.AckHoldRequest
+	(*AckHoldResponse)(nil),       // 28: rangefeed.v1.AckHoldResponse
+	(*ListHoldsRequest)(nil),      // 29: rangefeed.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),     // 30: rangefeed.v1.ListHoldsResponse
+	(*DeleteHoldRequest)(nil),     // 31: rangefeed.v1.DeleteHoldRequest
+	(*DeleteHoldResponse)(nil),    // 32: rangefeed.v1.DeleteHoldResponse
+	(*RangeState)(nil),            // 33: rangefeed.v1.RangeState
+	(*Watermark)(nil),             // 34: rangefeed.v1.Watermark
+	(*Laggard)(nil),               // 35: rangefeed.v1.Laggard
+	(*Range)(nil),                 // 36: rangefeed.v1.Range
+	(*SinkReport)(nil),            // 37: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),    // 38: rangefeed.v1.SinkReportResponse
 }
 var file_control_proto_depIdxs = []int32{
 	3,  // 0: rangefeed.v1.JoinRequest.memory:type_name -> rangefeed.v1.Memory
 	0,  // 1: rangefeed.v1.StoreInfo.state:type_name -> rangefeed.v1.StoreInfo.State
 	10, // 2: rangefeed.v1.Report.greeting:type_name -> rangefeed.v1.Greeting
-	31, // 3: rangefeed.v1.Report.ranges:type_name -> rangefeed.v1.RangeState
-	32, // 4: rangefeed.v1.Report.watermark:type_name -> rangefeed.v1.Watermark
+	33, // 3: rangefeed.v1.Report.ranges:type_name -> rangefeed.v1.RangeState
+	34, // 4: rangefeed.v1.Report.watermark:type_name -> rangefeed.v1.Watermark
 	11, // 5: rangefeed.v1.Report.stats:type_name -> rangefeed.v1.StoreStats
-	14, // 6: rangefeed.v1.Report.capture:type_name -> rangefeed.v1.CaptureState
+	16, // 6: rangefeed.v1.Report.capture:type_name -> rangefeed.v1.CaptureState
 	3,  // 7: rangefeed.v1.Greeting.memory:type_name -> rangefeed.v1.Memory
-	12, // 8: rangefeed.v1.StoreStats.peers:type_name -> rangefeed.v1.PeerStats
-	13, // 9: rangefeed.v1.CaptureState.info:type_name -> rangefeed.v1.CaptureInfo
-	33, // 10: rangefeed.v1.CaptureState.held_by:type_name -> rangefeed.v1.Laggard
-	15, // 11: rangefeed.v1.CaptureState.readers:type_name -> rangefeed.v1.CaptureReader
-	8,  // 12: rangefeed.v1.Notice.stores:type_name -> rangefeed.v1.StoreInfo
-	34, // 13: rangefeed.v1.Notice.first_range:type_name -> rangefeed.v1.Range
-	18, // 14: rangefeed.v1.Notice.captures:type_name -> rangefeed.v1.CaptureList
-	17, // 15: rangefeed.v1.Notice.timelines:type_name -> rangefeed.v1.Timeline
-	13, // 16: rangefeed.v1.CaptureList.captures:type_name -> rangefeed.v1.CaptureInfo
-	31, // 17: rangefeed.v1.ListRangesResponse.ranges:type_name -> rangefeed.v1.RangeState
-	24, // 18: rangefeed.v1.AckHoldResponse.hold:type_name -> rangefeed.v1.Hold
-	24, // 19: rangefeed.v1.ListHoldsResponse.holds:type_name -> rangefeed.v1.Hold
-	1,  // 20: rangefeed.v1.Control.Timestamps:input_type -> rangefeed.v1.TimestampsRequest
-	4,  // 21: rangefeed.v1.Control.Join:input_type -> rangefeed.v1.JoinRequest
-	9,  // 22: rangefeed.v1.Control.Attend:input_type -> rangefeed.v1.Report
-	19, // 23: rangefeed.v1.Control.ListRanges:input_type -> rangefeed.v1.ListRangesRequest
-	20, // 24: rangefeed.v1.Control.LocateKeys:input_type -> rangefeed.v1.LocateKeysRequest
-	6,  // 25: rangefeed.v1.Control.CheckReplicas:input_type -> rangefeed.v1.CheckReplicasRequest
-	22, // 26: rangefeed.v1.Control.GetHorizon:input_type -> rangefeed.v1.GetHorizonRequest
-	25, // 27: rangefeed.v1.Control.AckHold:input_type -> rangefeed.v1.AckHoldRequest
-	27, // 28: rangefeed.v1.Control.ListHolds:input_type -> rangefeed.v1.ListHoldsRequest
-	29, // 29: rangefeed.v1.Control.DeleteHold:input_type -> rangefeed.v1.DeleteHoldRequest
-	35, // 30: rangefeed.v1.Control.ReportSink:input_type -> rangefeed.v1.SinkReport
-	2,  // 31: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
-	5,  // 32: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
-	16, // 33: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
-	21, // 34: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
-	21, // 35: rangefeed.v1.Control.LocateKeys:output_type -> rangefeed.v1.ListRangesResponse
-	7,  // 36: rangefeed.v1.Control.CheckReplicas:output_type -> rangefeed.v1.CheckReplicasResponse
-	23, // 37: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
-	26, // 38: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
-	28, // 39: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
-	30, // 40: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
-	36, // 41: rangefeed.v1.Control.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	31, // [31:42] is the sub-list for method output_type
-	20, // [20:31] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 8: rangefeed.v1.StoreStats.peers:type_name -> rangefeed.v1.PeerStats
+	12, // 9: rangefeed.v1.StoreStats.refusals:type_name -> rangefeed.v1.Refusals
+	13, // 10: rangefeed.v1.StoreStats.hot_key:type_name -> rangefeed.v1.HotKey
+	15, // 11: rangefeed.v1.CaptureState.info:type_name -> rangefeed.v1.CaptureInfo
+	35, // 12: rangefeed.v1.CaptureState.held_by:type_name -> rangefeed.v1.Laggard
+	17, // 13: rangefeed.v1.CaptureState.readers:type_name -> rangefeed.v1.CaptureReader
+	8,  // 14: rangefeed.v1.Notice.stores:type_name -> rangefeed.v1.StoreInfo
+	36, // 15: rangefeed.v1.Notice.first_range:type_name -> rangefeed.v1.Range
+	20, // 16: rangefeed.v1.Notice.captures:type_name -> rangefeed.v1.CaptureList
+	19, // 17: rangefeed.v1.Notice.timelines:type_name -> rangefeed.v1.Timeline
+	15, // 18: rangefeed.v1.CaptureList.captures:type_name -> rangefeed.v1.CaptureInfo
+	33, // 19: rangefeed.v1.ListRangesResponse.ranges:type_name -> rangefeed.v1.RangeState
+	26, // 20: rangefeed.v1.AckHoldResponse.hold:type_name -> rangefeed.v1.Hold
+	26, // 21: rangefeed.v1.ListHoldsResponse.holds:type_name -> rangefeed.v1.Hold
+	1,  // 22: rangefeed.v1.Control.Timestamps:input_type -> rangefeed.v1.TimestampsRequest
+	4,  // 23: rangefeed.v1.Control.Join:input_type -> rangefeed.v1.JoinRequest
+	9,  // 24: rangefeed.v1.Control.Attend:input_type -> rangefeed.v1.Report
+	21, // 25: rangefeed.v1.Control.ListRanges:input_type -> rangefeed.v1.ListRangesRequest
+	22, // 26: rangefeed.v1.Control.LocateKeys:input_type -> rangefeed.v1.LocateKeysRequest
+	6,  // 27: rangefeed.v1.Control.CheckReplicas:input_type -> rangefeed.v1.CheckReplicasRequest
+	24, // 28: rangefeed.v1.Control.GetHorizon:input_type -> rangefeed.v1.GetHorizonRequest
+	27, // 29: rangefeed.v1.Control.AckHold:input_type -> rangefeed.v1.AckHoldRequest
+	29, // 30: rangefeed.v1.Control.ListHolds:input_type -> rangefeed.v1.ListHoldsRequest
+	31, // 31: rangefeed.v1.Control.DeleteHold:input_type -> rangefeed.v1.DeleteHoldRequest
+	37, // 32: rangefeed.v1.Control.ReportSink:input_type -> rangefeed.v1.SinkReport
+	2,  // 33: rangefeed.v1.Control.Timestamps:output_type -> rangefeed.v1.TimestampsResponse
+	5,  // 34: rangefeed.v1.Control.Join:output_type -> rangefeed.v1.JoinResponse
+	18, // 35: rangefeed.v1.Control.Attend:output_type -> rangefeed.v1.Notice
+	23, // 36: rangefeed.v1.Control.ListRanges:output_type -> rangefeed.v1.ListRangesResponse
+	23, // 37: rangefeed.v1.Control.LocateKeys:output_type -> rangefeed.v1.ListRangesResponse
+	7,  // 38: rangefeed.v1.Control.CheckReplicas:output_type -> rangefeed.v1.CheckReplicasResponse
+	25, // 39: rangefeed.v1.Control.GetHorizon:output_type -> rangefeed.v1.GetHorizonResponse
+	28, // 40: rangefeed.v1.Control.AckHold:output_type -> rangefeed.v1.AckHoldResponse
+	30, // 41: rangefeed.v1.Control.ListHolds:output_type -> rangefeed.v1.ListHoldsResponse
+	32, // 42: rangefeed.v1.Control.DeleteHold:output_type -> rangefeed.v1.DeleteHoldResponse
+	38, // 43: rangefeed.v1.Control.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	33, // [33:44] is the sub-list for method output_type
+	22, // [22:33] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2361,7 +2499,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,8 @@ type overview struct {
 	History          []sample   `json:"history"`
 	Cells            []cell     `json:"cells"`
 	Stores           []store    `json:"stores"`
+	Refusing         strains    `json:"refusing"`
+	HotKeys          strains    `json:"hot_keys"`
 	Captures         []capture  `json:"captures"`
 	Consumers        []consumer `json:"consumers"`
 	Sinks            []sink     `json:"sinks"`
@@ -58,6 +60,7 @@ func (h *history) overview(r Reading) *overview {
 		History: append(slices.Clone(h.samples), r.sample()), Consumers: h.consumers(r), Sinks: r.sinks(),
 		Cells: []cell{}, Stores: []store{}, Captures: []capture{},
 	}
+	o.Refusing, o.HotKeys = r.strains()
 	if r.Horizon != 0 {
 		o.HistoryMs = millis(r.Now.Sub(r.Horizon))
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/frontier"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -56,12 +57,18 @@ type Source func(ctx context.Context, stretches int) Reading
 type Page struct {
 	source Source
 
-	asks chan chan *overview // Answered by Run.
+	asks chan ask // Answered by Run.
+}
+
+// An ask is one viewer's request for the overview.
+type ask struct {
+	mayReadKeys bool
+	reply       chan *overview
 }
 
 // New adds the page's routes to mux.
 func New(mux *httpapi.Mux, source Source) *Page {
-	p := &Page{source: source, asks: make(chan chan *overview)}
+	p := &Page{source: source, asks: make(chan ask)}
 	mux.Route("GET /{$}", func(w http.ResponseWriter, r *http.Request) error { return serveAsset(w, r, "index.html") })
 	mux.Route("GET /assets/{file}", func(w http.ResponseWriter, r *http.Request) error { return serveAsset(w, r, r.PathValue("file")) })
 	mux.Route("GET /overview", p.serveOverview)
@@ -73,18 +80,22 @@ func (p *Page) Run(ctx context.Context) {
 	tick := time.NewTicker(readInterval)
 	defer tick.Stop()
 	var h history
-	var latest *overview
-	var latestAt time.Time
+	// Viewers who may read keys share one overview, and those who may not share another.
+	latest, latestAt := map[bool]*overview{}, map[bool]time.Time{}
 	for {
 		select {
 		case <-tick.C:
 			h.add(p.source(ctx, 0))
-		case reply := <-p.asks:
+		case a := <-p.asks:
 			// However many pages are open, they share a few readings a second.
-			if time.Since(latestAt) > overviewLife {
-				latest, latestAt = h.overview(p.source(ctx, maxCells)), time.Now()
+			if time.Since(latestAt[a.mayReadKeys]) > overviewLife {
+				r := p.source(ctx, maxCells)
+				if !a.mayReadKeys {
+					r.WithholdKeys()
+				}
+				latest[a.mayReadKeys], latestAt[a.mayReadKeys] = h.overview(r), time.Now()
 			}
-			reply <- latest
+			a.reply <- latest[a.mayReadKeys]
 		case <-ctx.Done():
 			return
 		}
@@ -97,7 +108,7 @@ func (p *Page) serveOverview(w http.ResponseWriter, r *http.Request) error {
 	}
 	reply := make(chan *overview, 1)
 	select {
-	case p.asks <- reply:
+	case p.asks <- ask{node.Caller(r.Context()).MayReadAnyKey(), reply}:
 	case <-r.Context().Done():
 		return r.Context().Err()
 	}

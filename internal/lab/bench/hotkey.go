@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
@@ -36,13 +38,19 @@ func (st *stage) connectStock(context.Context) error {
 	return err
 }
 
+func theHotKey() []byte { return append(workload.Spread(workload.Loads, 2)[1], "~hot"...) }
+
+func namesHotKey(s client.StoreStatus) bool {
+	return s.HotKey != nil && bytes.Equal(s.HotKey.Key, theHotKey())
+}
+
 // writeHotKey starts a transaction on the hot key and two new ones, and closes the
 // channel when it has ended. The hot key is in the middle of the keyspace, so that
 // it is the primary of a quarter of them and a secondary of the rest.
 func (st *stage) writeHotKey(m *meddler) <-chan struct{} {
 	tables := []string{workload.Bids, workload.Tracks}
 	writes := m.beside(randomKey(tables[rand.IntN(2)]), randomKey(tables[rand.IntN(2)]))
-	hot := lean.Write{Key: append(workload.Spread(workload.Loads, 2)[1], "~hot"...), Value: fmt.Appendf(nil, `{"last":%q}`, writes[0].Key)}
+	hot := lean.Write{Key: theHotKey(), Value: fmt.Appendf(nil, `{"last":%q}`, writes[0].Key)}
 	ended := make(chan struct{})
 	m.start(&lean.Txn{Writes: append(writes, hot), Once: true}, func(r lean.Result) {
 		defer close(ended)
@@ -112,4 +120,5 @@ func summarizeHotKey(st *stage, s *summary) {
 		}},
 	)
 	s.line("commits/s and commit99 are the other writers'. The hot key had %d transactions a second, then %d looping writers.", st.cfg.HotRate, st.cfg.HotWriters)
+	summarizeStatus(st, s, "named the hot key")
 }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
@@ -169,6 +170,8 @@ func (st *stage) noteCaptureLogs(context.Context) error {
 	return nil
 }
 
+func showsRefusals(s client.StoreStatus) bool { return s.Refusals != nil }
+
 func summarizeOverload(st *stage, s *summary) {
 	perSecond := func(title string, n func(result.Figures) int) column {
 		return column{title, func(w result.Figures) string { return whole(float64(n(w)) / float64(w.To-w.From)) }}
@@ -198,6 +201,7 @@ func summarizeOverload(st *stage, s *summary) {
 		counters = append(counters, fmt.Sprintf("%s %.0f", name, refused[name]))
 	}
 	s.line("Refusals in the metrics: %v. Capture logged \"behind\": %.0f.", counters, s.fact(factBehind))
+	summarizeStatus(st, s, "showed refusals")
 	i := slices.IndexFunc(s.Facts, func(f result.Fact) bool { return strings.HasPrefix(f.Name, factRefusalSaid) })
 	if i >= 0 {
 		s.line("One refusal said%s.", strings.TrimPrefix(s.Facts[i].Name, factRefusalSaid))

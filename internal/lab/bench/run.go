@@ -66,6 +66,7 @@ type stage struct {
 	silenced      []*cluster.Node
 	plannedSurges []surge     // For the session, once there is one.
 	hotCommits    map[int]int // On the hot key, in each second.
+	shownInStatus []bool      // Whether status showed the scenario's symptom, in each second.
 }
 
 // Run plays a scenario in this process, and returns its checked figures.
@@ -211,6 +212,9 @@ func (st *stage) play(ctx context.Context, sc Scenario, progress io.Writer) erro
 	}
 	all.Go(func() error { return st.WatchNodes(reading, 1, late...) })
 	all.Go(func() error { st.WatchSelf(reading, "bench"); return nil })
+	if sc.symptom != nil {
+		all.Go(func() error { st.watchStatus(reading, sc.symptom); return nil })
+	}
 	all.Go(func() error { st.ShowProgress(reading, progress); return nil })
 	all.Go(func() error {
 		writers, writing := errgroup.WithContext(reading)

@@ -26,6 +26,7 @@ type Scenario struct {
 	// separable says that any of the disturbances may be played without the others.
 	separable bool
 	summarize func(*stage, *summary)
+	symptom   symptom // Nil if status is not watched.
 }
 
 // A deed is done from the start of a window. Its context ends with the window.
@@ -155,16 +156,16 @@ func Scenarios() []Scenario {
 			acts: disturbed(act{"slow client", mainWindow, (*stage).slowClient}),
 		}, {
 			Name: "hot-key", About: "stock clients share one key: one looping writer, 400 transactions a second, 1,000 looping writers",
-			acts: hotKey, afterwards: (*stage).noteHotCommits, separable: true, summarize: summarizeHotKey,
+			acts: hotKey, afterwards: (*stage).noteHotCommits, separable: true, summarize: summarizeHotKey, symptom: namesHotKey,
 		}, {
 			Name: "skewed", About: "plain Zipf keys, through dead clients' locks, a killed store, a wiped store and a lost rack", NeedsOwnCluster: true,
 			resize: func(c *Config) { c.Hottest, c.Seconds = 100, 300 }, setUp: needThreeRacks, acts: skewed, separable: true, summarize: summarizeSkewed,
 		}, {
 			Name: "overload", About: "twice and three times the peak rate, from clients that back off and from clients that do not",
-			resize: overloaded, setUp: planSurges, acts: overloads(nothing), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload,
+			resize: overloaded, setUp: planSurges, acts: overloads(nothing), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload, symptom: showsRefusals,
 		}, {
 			Name: "overload-transfers", About: "the same, while 200 leaders a second change stores",
-			resize: overloaded, setUp: planSurges, acts: overloads((*stage).transferLeaders), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload,
+			resize: overloaded, setUp: planSurges, acts: overloads((*stage).transferLeaders), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload, symptom: showsRefusals,
 		}, {
 			Name: "awkward-clients", About: "floods on one lock, an overtaken commit, 100,000 old transactions, a slow client, endless locks",
 			acts: awkwardClients, separable: true, summarize: summarizeAwkward,

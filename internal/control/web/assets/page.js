@@ -88,9 +88,19 @@ function sinkRow(s) {
   ];
 }
 
+// A table of strains has a card of its own, which shows only while there are some.
+function drawStrains(table, headings, { worst, more }, subject) {
+  table.parentElement.hidden = worst.length === 0;
+  drawTable(table, headings, worst.map(s => [subject(s), count(s.per_second), titled(s.store, s.address)]), "");
+  if (more > 0) table.append(element("tr", "", element("th", "", `and ${count(more)} more, none worse`)));
+}
+
 function draw(o) {
   drawVerdict(o.ready ? { text: "ready", tone: "good" } : { text: "not ready", tone: "slow" }, o.verdict);
   $("facts").textContent = o.oracle ? `oracle ${o.oracle}` : "no oracle";
+  drawStrains($("hot-keys"), ["Key", "Conflicts/s", "Store"], o.hot_keys,
+    s => titled(s.what || "Not shown to a monitor", s.range ? `range ${s.range}` : ""));
+  drawStrains($("refusing"), ["Main reason", "Refusals/s", "Store"], o.refusing, s => s.what);
   drawTiles(o);
   drawChart($("chart"), $("chart-legend"), o.history, o.at);
   keyspace.draw(o.cells);
