@@ -4,6 +4,7 @@
 package faults_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func TestPromisesHold(t *testing.T) {
 	}{
 		{"one fault at a time", func(c *verify.Config) { c.Overlap, c.Duration = 1, 90*time.Second }},
 		{"four faults at a time", func(c *verify.Config) { c.Overlap = 4 }},
-		{"sharded capture", func(c *verify.Config) { c.Captures, c.Shards = 4, 2 }},
+		{"sharded capture", func(c *verify.Config) { c.Captures, c.Shards, c.Faults = 4, 2, verify.Defaults().Faults }},
 		{"smallest cluster", func(c *verify.Config) { c.Controls, c.Stores, c.Captures = 1, 3, 1 }},
 		{"deposed leaders", only("cut-from-peers", "cut-oracle", "cut-control", "one-way", "pause", "slow-link")},
 		{"bad disks", only("wiped-disk", "old-disk", "full-disk", "corrupt-disk", "slow-disk")},
@@ -36,6 +37,7 @@ func TestPromisesHold(t *testing.T) {
 			cfg := verify.Defaults()
 			cfg.Seed, cfg.Patience, cfg.Binary, cfg.Progress = uint64(100+i), 2*time.Minute, clustertest.Binary(t), t.Output()
 			cfg.Trial = false // One is enough, since it is much the same whatever came before.
+			cfg.Faults = slices.DeleteFunc(cfg.Faults, func(name string) bool { return name == verify.SetBack })
 			run.adjust(&cfg)
 			v, err := verify.Run(t.Context(), cfg)
 			if err != nil {

@@ -42,6 +42,7 @@ var checkers = []struct {
 	{12, "no-node-stops", noNodeStops},
 	{12, "closed-stays-closed", closedStaysClosed},
 	{12, "no-writer-holds", noWriterHolds},
+	{13, "one-history", oneHistory},
 
 	{0, "protocol", protocol},
 	{0, "digests", digests},

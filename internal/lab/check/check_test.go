@@ -81,7 +81,7 @@ func good() *h.History {
 		Conns: []h.Conn{
 			{Interval: when(5, 31), Lineage: "all", Request: h.Request{Resume: 2}, Accepted: true, From: 2, Ending: h.Broken,
 				Events: []h.Event{put(20, "bank/a", "4 x"), put(20, "bank/b", "6 x"), put(20, "k", "one"), checkpoint(25), put(30, "k", "")}},
-			{Interval: when(32, 60), Lineage: "all", Request: h.Request{Resume: 25, Until: 50}, Accepted: true, From: 25, Ending: h.Ended,
+			{Interval: when(32, 60), Lineage: "all", Request: h.Request{Resume: 25, History: "of 25", Until: 50}, Accepted: true, From: 25, Ending: h.Ended,
 				Events: []h.Event{put(30, "k", ""), checkpoint(30), del, put(40, "k", long), checkpoint(50)}},
 			{Interval: when(32, 60), Lineage: "keyed", Accepted: true, From: 20, Ending: h.Broken,
 				Request: h.Request{Resume: 20, ByKey: true, Before: true, Filter: h.Filter{Span: h.Span{Start: "c"}}},
@@ -97,6 +97,11 @@ func good() *h.History {
 		Horizons:    []h.Horizon{{Interval: when(65, 66), Now: 60}, {Interval: when(74, 75), TS: 30, Now: 61}},
 		Audits: []h.Audit{{Interval: when(76, 77), From: 30, Until: 50, Count: 2,
 			Digest: del.Digest + put(40, "k", long).Digest}, {Interval: when(76, 77), From: 29, Until: 50, Horizon: 30}},
+		Positions: []h.Position{
+			{TS: 10, Lasting: true, Received: h.Total{Count: 1}, Stored: &h.Total{Count: 1}, Answer: h.Ended},
+			{TS: 20, Received: h.Total{Count: 2}, Answer: h.Diverged},
+			{TS: 20, Received: h.Total{Count: 2}, Down: true, Answer: h.Broken},
+		},
 		Goals: []h.Goal{{What: "catch up", Lineage: "all", Checkpoint: 50}, {What: "be ready"}, {What: h.NoExit}},
 	}
 	withTrial(calmMachine, heldFor(time.Second), calmMachine)(hist)
@@ -194,6 +199,14 @@ var badHistories = []struct {
 		withTrial(calmMachine, heldFor(3200*time.Millisecond), calmMachine)(x)
 		x.Phases[1].LockedBytes = 100e6
 	}},
+	{"one-history", "an ordinary fault is taken for a restore", func(x *h.History) { x.Conns[first].Ending = h.Diverged }},
+	{"one-history", "a position is accepted without its changes", func(x *h.History) {
+		x.Positions[1].Answer, x.Positions[1].Stored = h.Ended, &h.Total{Count: 1}
+	}},
+	{"one-history", "a position is accepted with other changes", func(x *h.History) { x.Positions[0].Stored.Digest++ }},
+	{"one-history", "a position older than the copies is refused", func(x *h.History) { x.Positions[0].Answer = h.Diverged }},
+	{"one-history", "a lost position gets some other error", func(x *h.History) { x.Positions[1].Answer = h.Rejected }},
+	{"one-history", "a cluster that is up never answers", func(x *h.History) { x.Positions[2].Down = false }},
 	{"strays-contained", "a refused commit takes effect", func(x *h.History) { x.Txns[torn].Fates[1] = 82 }},
 	{"strays-contained", "one key's stray commits another", func(x *h.History) { x.Txns[torn].Fates[1] = 87 }},
 	{"strays-contained", "a stray undoes the primary's commit", func(x *h.History) { x.Txns[torn].Fates[0] = 0 }},

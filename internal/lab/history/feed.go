@@ -72,6 +72,7 @@ func (f Filter) anyPrefix(test func(prefix Key) bool) bool {
 type Request struct {
 	Filter
 	Resume   TS     `json:",omitzero"` // The from parameter. Zero: left to the server.
+	History  string `json:",omitzero"` // That of Resume, if it was given.
 	Until    TS     `json:",omitzero"` // Zero: no end.
 	ByKey    bool   `json:",omitzero"`
 	Before   bool   `json:",omitzero"`
@@ -89,6 +90,8 @@ const (
 	Ended Ending = "end"
 	// TooOld is resume_too_old, at the start or in mid-stream.
 	TooOld Ending = "too_old"
+	// Diverged is history_diverged, likewise.
+	Diverged Ending = "diverged"
 	// Rejected is any other refusal that does not mean "try again".
 	Rejected Ending = "rejected"
 	// Garbled is an answer that does not follow the protocol.
@@ -110,9 +113,11 @@ type Conn struct {
 	Accepted bool
 	From     TS
 	Events   []Event
-	Ending   Ending
-	Horizon  TS     `json:",omitzero"` // With TooOld.
-	Error    string `json:",omitzero"`
+	// LastHistory came with the last checkpoint, or else with From.
+	LastHistory string `json:",omitzero"`
+	Ending      Ending
+	Horizon     TS     `json:",omitzero"` // With TooOld.
+	Error       string `json:",omitzero"`
 }
 
 // An EventType tells the events of a feed apart. Heartbeats are not recorded.

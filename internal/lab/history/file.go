@@ -30,6 +30,7 @@ type line struct {
 	Forgery    *Forgery    `json:",omitzero"`
 	Pulse      *Pulse      `json:",omitzero"`
 	Phase      *Phase      `json:",omitzero"`
+	Position   *Position   `json:",omitzero"`
 	End        bool        `json:",omitzero"`
 }
 
@@ -49,6 +50,7 @@ func (h *History) Encode(w io.Writer) error {
 	lines = wrap(lines, h.Forgeries, func(r *Forgery) line { return line{Forgery: r} })
 	lines = wrap(lines, h.Pulses, func(r *Pulse) line { return line{Pulse: r} })
 	lines = wrap(lines, h.Phases, func(r *Phase) line { return line{Phase: r} })
+	lines = wrap(lines, h.Positions, func(r *Position) line { return line{Position: r} })
 	out := json.NewEncoder(w)
 	for _, l := range append(lines, line{End: true}) {
 		if err := out.Encode(l); err != nil {
@@ -99,6 +101,7 @@ func Decode(r io.Reader) (*History, error) {
 		unwrap(&h.Forgeries, l.Forgery)
 		unwrap(&h.Pulses, l.Pulse)
 		unwrap(&h.Phases, l.Phase)
+		unwrap(&h.Positions, l.Position)
 	}
 }
 

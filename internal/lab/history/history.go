@@ -38,6 +38,7 @@ type History struct {
 	Audits      []Audit      `json:"-"`
 	Goals       []Goal       `json:"-"`
 	Faults      []Fault      `json:"-"`
+	Positions   []Position   `json:"-"`
 	Forgeries   []Forgery    `json:"-"`
 	Pulses      []Pulse      `json:"-"`
 	Phases      []Phase      `json:"-"`

@@ -22,12 +22,16 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/lab/setback"
 	"github.com/rangefeed/rangefeed/internal/lab/witness"
 )
 
 const (
 	// reshape is the name in Config.Faults for splits, merges, moves and transfers.
 	reshape = "reshape"
+	// SetBack is the name for restoring a whole cluster from older disks. It follows
+	// the rest of the run, on clusters of its own.
+	SetBack = "set-back"
 	// trialFaults is long enough for one or two faults after another.
 	trialFaults = 5 * time.Second
 	// HistoryFile is the history's name in a run's directory.
@@ -73,7 +77,7 @@ type Config struct {
 }
 
 // Faults lists what Config.Faults may name.
-func Faults() []string { return append(fault.Kinds(), reshape, witness.Collection) }
+func Faults() []string { return append(fault.Kinds(), reshape, witness.Collection, SetBack) }
 
 // Defaults returns a run of one minute with every fault but the stuck disk, which
 // asks more of the kernel and changes the timing of every sync.
@@ -116,6 +120,9 @@ func Run(ctx context.Context, cfg Config) (Verdict, error) {
 		return Verdict{}, err
 	}
 	h, usage, err := record(ctx, cfg, dir)
+	if err == nil && cfg.Captures > 0 && slices.Contains(cfg.Faults, SetBack) {
+		err = setBack(ctx, cfg, dir, h)
+	}
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return Verdict{}, fmt.Errorf("%w; the nodes' logs are in %s", err, dir)
 	}
@@ -215,6 +222,27 @@ func trial(ctx context.Context, cfg Config, w *witness.Witness, rig *fault.Rig, 
 	}
 	say("healed")
 	t.AwaitCalm("the faults had healed")
+	return nil
+}
+
+// setBack restores a cluster once in each way, and adds the outcomes to h.
+func setBack(ctx context.Context, cfg Config, dir string, h *history.History) error {
+	for _, way := range setback.Copies() {
+		layout := cluster.Config{Binary: cfg.Binary, Dir: filepath.Join(dir, SetBack+"-"+string(way)),
+			Controls: cfg.Controls, Stores: cfg.Stores, Captures: cfg.Captures, Shards: cfg.Shards}
+		detail, positions, err := setback.Run(ctx, setback.Config{Cluster: layout, Copy: way, Seed: cfg.Seed, Patience: cfg.Patience})
+		if err != nil {
+			return fmt.Errorf("set a cluster back to %s copies: %w", way, err)
+		}
+		refused := 0
+		for _, p := range positions {
+			if p.Answer == history.Diverged {
+				refused++
+			}
+		}
+		h.Faults, h.Positions = append(h.Faults, history.Fault{Kind: SetBack, Detail: detail}), append(h.Positions, positions...)
+		fmt.Fprintf(cfg.Progress, "%s %8s  %s: %s; %d of %d positions refused\n", time.Now().Format("15:04:05.000"), "", SetBack, detail, refused, len(positions))
+	}
 	return nil
 }
 

@@ -72,7 +72,7 @@ func (w *Witness) startConsumers() {
 		c.w, c.dice, c.Resume = w, w.dice(), w.began
 		w.background.Go(func() {
 			for c.follow(w.life) == history.TooOld { // The way back is a snapshot.
-				c.Resume, c.Snapshot = 0, true
+				c.Resume, c.History, c.Snapshot = 0, "", true
 			}
 		})
 	}
@@ -116,6 +116,9 @@ func (c *consumer) follow(ctx context.Context) history.Ending {
 		if conn.Accepted {
 			c.Resume = max(conn.From, c.checkpoint)
 			c.Snapshot = c.Snapshot && c.checkpoint == 0
+			if c.node == "" { // The loyal consumers resume from a bare timestamp.
+				c.History = conn.LastHistory
+			}
 		}
 		switch {
 		case conn.Ending != history.Broken:

@@ -14,6 +14,8 @@ func (w *Witness) readLibrary(ctx context.Context, conn *history.Conn, receive f
 	defer func() {
 		if tooOld, ok := errors.AsType[*client.ResumeTooOldError](err); ok {
 			conn.Ending, conn.Horizon = history.TooOld, history.TS(tooOld.Horizon)
+		} else if _, diverged := errors.AsType[*client.HistoryDivergedError](err); diverged {
+			conn.Ending = history.Diverged
 		} else if _, broken := errors.AsType[*client.BrokenFeedError](err); broken {
 			conn.Ending = history.Garbled
 		} else if err == nil {

@@ -43,7 +43,7 @@ func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func
 		conn.Ending = history.Garbled
 		return fmt.Errorf("the header Rangefeed-From: %w", err)
 	}
-	conn.Accepted, conn.From = true, history.TS(from)
+	conn.Accepted, conn.From, conn.LastHistory = true, history.TS(from), resp.Header.Get("Rangefeed-History")
 	for lines := bufio.NewReader(watched{resp.Body, silence}); ; {
 		text, err := lines.ReadBytes('\n')
 		if err != nil {
@@ -86,6 +86,8 @@ func refused(resp *http.Response, conn *history.Conn) error {
 		conn.Ending = history.Garbled
 	case resp.StatusCode == http.StatusGone && body.Error.Code == "resume_too_old":
 		conn.Ending, conn.Horizon = history.TooOld, body.Error.Horizon
+	case resp.StatusCode == http.StatusConflict && body.Error.Code == "history_diverged":
+		conn.Ending = history.Diverged
 	case resp.StatusCode != http.StatusServiceUnavailable:
 		conn.Ending = history.Rejected
 	}
@@ -95,6 +97,7 @@ func refused(resp *http.Response, conn *history.Conn) error {
 // A line is any event, or the inside of an error.
 type line struct {
 	Type, Op, Digest, Code string
+	History                string
 	TS                     history.TS `json:",string"`
 	Horizon                history.TS `json:",string"`
 	Count                  *uint64
@@ -126,18 +129,22 @@ func (l *line) deliver(conn *history.Conn, receive func(history.Event)) error {
 		receive(history.Event{Type: history.Row, Key: history.Key(key), Value: history.ValueOf(value)})
 	case "checkpoint":
 		digest, err := strconv.ParseUint(l.Digest, 16, 64)
-		if err != nil || len(l.Digest) != 16 || l.Count == nil {
-			return errors.New("a checkpoint must have a count and a digest of 16 hex digits")
+		if err != nil || len(l.Digest) != 16 || l.Count == nil || l.History == "" {
+			return errors.New("a checkpoint must have a history, a count and a digest of 16 hex digits")
 		}
 		if l.Time.UnixMilli() != int64(l.TS>>logicalBits) {
 			return errors.New("a checkpoint's time must be its timestamp's")
 		}
+		conn.LastHistory = l.History
 		receive(history.Event{Type: history.Checkpoint, TS: l.TS, Count: *l.Count, Digest: digest})
 	case "end":
 		conn.Ending = history.Ended
 	case "error":
-		if l.Code == "resume_too_old" {
+		switch l.Code {
+		case "resume_too_old":
 			conn.Ending, conn.Horizon = history.TooOld, l.Horizon
+		case "history_diverged":
+			conn.Ending = history.Diverged
 		}
 	}
 	return nil

@@ -56,6 +56,7 @@ func feedQuery(r history.Request) url.Values {
 	}
 	setIf(r.Partitions != 0, "partition", fmt.Sprintf("%d/%d", r.Partition, r.Partitions))
 	setIf(r.Resume != 0, "from", r.Resume)
+	setIf(r.History != "", "history", r.History)
 	setIf(r.Until != 0, "until", r.Until)
 	setIf(r.ByKey, "order", "key")
 	setIf(r.Before, "before", true)
