@@ -10,16 +10,13 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/control/roster"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
 	// recordInterval is how often the stores' counters and the horizon are written.
 	recordInterval = time.Second
-	// counterAge is more than the age of the count that control has last heard from
-	// a working store, which reports twice a second what it read the time before.
-	counterAge = 1500 * time.Millisecond
 	// rangeIDsPerWrite is how many ids one write reserves. A restart skips the rest.
 	rangeIDsPerWrite = 4096
 )
@@ -41,8 +38,8 @@ func (s *server) doDuties(ctx context.Context) {
 		})
 	}
 	duty(watchInterval, s.chooseFirstRange)
-	var resolved []sighting
-	duty(recordInterval, func(ctx context.Context) error { return s.recordCounters(ctx, &resolved) })
+	var settler timeline.Settler
+	duty(recordInterval, func(ctx context.Context) error { return s.recordCounters(ctx, &settler) })
 	duty(recordInterval, s.advanceHorizon)
 	duty(recordInterval, s.retireDisplaced)
 	s.mover.Run(ctx)
@@ -66,32 +63,25 @@ func (s *server) chooseFirstRange(ctx context.Context) error {
 	})
 }
 
-// A sighting is the resolved timestamp of all keys, and when control knew of it.
-type sighting struct {
-	resolved timestamp.TS
-	at       time.Time
-}
-
-// recordCounters records the stores' counts of synced writes, and settles what
-// those counts cover. A store whose disk is behind its recorded count is not let
-// in. So however old the copies that the cluster is restored from, if it comes up
-// with this record, it holds what had been resolved before the counts were taken.
-func (s *server) recordCounters(ctx context.Context, unsettled *[]sighting) error {
-	now := time.Now()
-	var covered timestamp.TS
-	for len(*unsettled) > 0 && now.Sub((*unsettled)[0].at) >= counterAge {
-		covered, *unsettled = (*unsettled)[0].resolved, (*unsettled)[1:]
-	}
-	*unsettled = append(*unsettled, sighting{s.live.Oldest().Resolved, now})
-	counters := s.live.Counters()
+// recordCounters records the stores' counts of synced writes, and then settles
+// the part of the timeline that those counts cover.
+func (s *server) recordCounters(ctx context.Context, settler *timeline.Settler) error {
+	resolved, counters := s.live.Oldest().Resolved, s.live.Counters()
 	err := s.counters.Update(ctx, func(r *pb.CountersRecord) error {
 		roster.RaiseCounters(r, counters)
 		return nil
 	})
-	if err == nil && covered != 0 {
-		s.oracle.Settle(covered)
+	if err != nil {
+		return err
 	}
-	return err
+	now, err := s.oracle.NextHere(ctx, 1)
+	if err != nil {
+		return nil //nolint:nilerr // No longer the oracle.
+	}
+	if settled := settler.Observe(resolved, now); settled != 0 {
+		s.oracle.Settle(settled)
+	}
+	return nil
 }
 
 func (s *server) advanceHorizon(ctx context.Context) error {

@@ -208,6 +208,20 @@ func TestAChainIsBoundedAndStillJudgesWhatItHasDropped(t *testing.T) {
 	}
 }
 
+func TestNothingSettlesUntilEveryRangeHasBeenHeardFromSince(t *testing.T) {
+	var s Settler
+	for _, step := range []struct{ resolved, now, want int64 }{
+		{10, 10, 0}, {11, 11, 0}, {12, 12, 10},
+		// A range's stores fall silent, perhaps with a change that no count covers.
+		{12, 13, 0}, {12, 20, 0}, {12, 30, 0},
+		{31, 31, 12},
+	} {
+		if got := s.Observe(at(step.resolved), at(step.now)); got != at(step.want) {
+			t.Errorf("%+v: settled %s", step, got.Time())
+		}
+	}
+}
+
 func TestKeysAreSpelledOutIfShort(t *testing.T) {
 	odd := change.Partition{Index: 1, Of: 2}
 	for _, set := range []span.Set{{}, span.Prefixes([]byte("load/")), span.Prefixes([]byte("load/"), []byte("invoice/")), span.Only(span.Span{Start: []byte("m")})} {

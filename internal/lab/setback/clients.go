@@ -11,6 +11,7 @@ import (
 
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
@@ -244,21 +245,26 @@ func (u *clients) present(ctx context.Context, dice *rand.Rand, down bool) ([]hi
 		}
 		defer stop()
 	}
-	var all []history.Position
-	for _, c := range u.consumers {
+	byConsumer := make([][]history.Position, len(u.consumers))
+	var g errgroup.Group
+	for n, c := range u.consumers {
 		checkpoints, err := c.received()
-		if err != nil {
-			return nil, err
-		}
-		for _, i := range sample(dice, len(checkpoints), c.beforeCopy) {
-			all = append(all, history.Position{Lasting: i < c.beforeCopy, Down: down})
-			if err := u.resume(ctx, c, checkpoints[i], &all[len(all)-1]); err != nil {
-				return nil, err
+		picked := sample(dice, len(checkpoints), c.beforeCopy)
+		g.Go(func() error {
+			for _, i := range picked {
+				p := history.Position{Lasting: i < c.beforeCopy, Down: down}
+				if err := u.resume(ctx, c, checkpoints[i], &p); err != nil {
+					return err
+				}
+				byConsumer[n] = append(byConsumer[n], p)
 			}
-		}
+			return err
+		})
 	}
-	if down {
-		return all, nil
+	err := g.Wait()
+	all := slices.Concat(byConsumer...)
+	if err != nil || down {
+		return all, err
 	}
 	for _, address := range u.cluster.CaptureAddrs() {
 		p, err := u.replay(ctx, address)
@@ -293,7 +299,8 @@ func (u *clients) replay(ctx context.Context, address string) (history.Position,
 	if err := c.read(ctx, client.Options{From: &u.began, Until: &status.Now}, func(c client.Checkpoint) { last = c }); err != nil {
 		return p, fmt.Errorf("%s: %w", c.name, err)
 	}
-	return p, u.resume(ctx, c, last, &p)
+	err = u.resume(ctx, c, last, &p)
+	return p, err
 }
 
 // downPatience is how long a cluster that is not ready gets for each answer.
