@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
 // TestContract is what every sink promises. Each case runs real sink processes
@@ -38,6 +39,7 @@ func TestContract(t *testing.T) {
 			run("KilledInAHugeTransaction", "huge", killedInAHugeTransaction)
 			run("RefusedRecordIsNeverSkippedSilently", "refused", refusedRecord)
 			run("ChangedSettingsAreRefused", "settings", changedSettings)
+			run("ClusterIsRestoredOrReplaced", "restored", clusterIsRestoredOrReplaced)
 			run("ResumePointTooOld", "old", resumePointTooOld) // Last, since it raises the horizon.
 		})
 	}
@@ -252,6 +254,38 @@ func changedSettings(t *trial) {
 	t.start(until...).expectExit(t, 0, "")
 	t.start(slices.Concat(until, []string{"--prefix", "other/"})...).expectExit(t, 1, "load a new")
 	t.start(slices.Concat(until, []string{"--partition", "0/2"})...).expectExit(t, 1, "load a new")
+}
+
+func clusterIsRestoredOrReplaced(t *trial) {
+	t.lab = startLab(t)
+	t.from = t.lab.now(t)
+	nodes, backup := t.lab.Nodes(), t.TempDir()
+	restart := func(change func(*cluster.Node) error) {
+		for _, n := range nodes {
+			n.Kill()
+		}
+		for _, n := range nodes {
+			must(t, change(n))
+		}
+		must(t, t.lab.Start(), t.lab.WaitReady(t.Context()))
+	}
+	invoices := map[string]string{t.name + "/1": `{"n":1}`}
+	must(t, t.lab.commit(t.Context(), invoices))
+	s := t.start()
+	t.catchUp(s)
+	restart(func(n *cluster.Node) error { return n.BackUp(backup) })
+	invoices[t.name+"/2"] = `{"n":2}`
+	eventually(t, "the second invoice commits", func() error { return t.lab.commit(t.Context(), invoices) })
+	stored := t.catchUp(s)
+
+	restart(func(n *cluster.Node) error { return n.Restore(backup) })
+	eventually(t, "the third invoice commits", func() error { return t.lab.commit(t.Context(), map[string]string{t.name + "/3": `{"n":3}`}) })
+	s.expectExit(t, 4, "another history")
+	t.start().expectExit(t, 4, "restored to an earlier state")
+	t.start("--until", stored.String()).expectExit(t, 4, "restored to an earlier state")
+	restart(func(n *cluster.Node) error { return os.RemoveAll(n.Dir) })
+	t.start().expectExit(t, 4, "this is cluster")
+	sameRows(t, t.system.read(t, t.name).rows, invoices)
 }
 
 func resumePointTooOld(t *trial) {

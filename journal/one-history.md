@@ -30,7 +30,8 @@ process that heard the last oracle is proof that the cluster was not restored, s
 
 **Settled** is how far back the evidence must reach. Control already records each store's count of synced writes, and does not let
 in a disk that is behind it. So what was resolved before those counts were taken is on any set of disks that can come up with
-that record. The oracle writes that timestamp along with its bound, and it trails the present by two to four seconds.
+that record. It must also have heard from every range since, or the stores that hold a change might have fallen silent before
+they reported it. The oracle writes that timestamp along with its bound, and it trails the present by two to four seconds.
 A position claims a settled timestamp. A cluster that never recorded as much was set back, and no store need be asked.
 
 **The evidence is the feed's own sums.** Each checkpoint has a count and a digest anyway. The history keeps two running totals of
@@ -58,6 +59,17 @@ control what it remembers. If it did, a capture directory that was not restored 
   [the guarantees](../docs/guarantees.md#one-history) say what happens then.
 - *A position names the current timeline.* A consumer that replayed last week would then be refused after a restore to yesterday. It names the
   timeline in which its timestamp fell.
+
+## What the tests showed
+
+3,000 simulated restores, with copies taken at once or up to four seconds apart in the middle of a storm, presented over 110,000
+positions. None was accepted wrongly, and none from before the copies was refused. In one seed a store that was copied last had a version
+that its range had lost. The simulation's audit of watermarks objects to that, so such a run is counted and not judged. With copies taken at
+once it is still a failure.
+
+Of twelve real clusters that were copied while running under load, on a very busy machine, all six with one control node and three stores came
+up, and three of the six with three and five. In the others the checks for [old disks](control-disks.md) found too many copies behind
+the rest. None of the twelve accepted a position that it did not hold. We left those checks alone: they cannot tell this from a loss of data.
 
 ## Declaring a divergence
 
