@@ -63,7 +63,7 @@ control what it remembers. If it did, a capture directory that was not restored 
 ## What the tests showed
 
 3,000 simulated restores, with copies taken at once or up to four seconds apart in the middle of a storm, presented over 110,000
-positions. None was accepted wrongly, and none from before the copies was refused. In one seed a store that was copied last had a version
+positions (three restores in ten did not come up). None was accepted wrongly, and none from before the copies was refused. In one seed a store that was copied last had a version
 that its range had lost. The simulation's audit of watermarks objects to that, so such a run is counted and not judged. With copies taken at
 once it is still a failure.
 
