@@ -163,3 +163,18 @@ func TestNodeThatGarbageCollectionOvertakesRefusesTheGapAndGoesOn(t *testing.T) 
 		t.Error("the subscription was never overtaken, so this test showed nothing")
 	}
 }
+
+func TestANodeThatWasPausedDoesNotTakeTheStoresForSilent(t *testing.T) {
+	s := startSite(t)
+	from := s.now()
+	s.commit(1)
+	s.expect("at first", from, s.keys)
+	s.capture.Pause()
+	s.commit(1)
+	time.Sleep(4 * time.Second) // Longer than a store may be silent.
+	s.capture.Resume()
+	s.expect("after the pause", from, s.keys)
+	if log := s.capture.LogTail(); strings.Contains(log, "has sent nothing") {
+		t.Fatalf("it subscribed to everything again:\n%s", log)
+	}
+}

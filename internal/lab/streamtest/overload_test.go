@@ -82,17 +82,25 @@ func TestWatermarksGetThroughALongQueueOfEvents(t *testing.T) {
 	r.split("m")
 	c := r.capture(shard{}, 0)
 	r.settle()
-	late := r.now
-	for i := range 1000 {
-		r.put("a")
-		if mark := r.watermark(r.stores[0]); i == 900 {
-			late = mark
+	for range 200 {
+		r.watermarks()
+		for range 10 {
+			r.put("a")
+			r.elect(r.at("x"), r.stores[0])
 		}
-		r.elect(r.at("x"), r.stores[0])
 	}
-	if c.wires[0].drain(); c.resolved("a") < late {
-		t.Fatalf("a is at %d, want %d", c.resolved("a"), late)
+	frames, unmarked := 0, 0
+	for w := c.wires[0]; w.send(false); frames++ {
+		unmarked++
+		if w.frames[0].GetWatermark() != nil {
+			unmarked = 0
+		}
+		w.receive()
+		if unmarked > 2 {
+			t.Fatalf("frame %d is the third in a row without a watermark", frames)
+		}
 	}
+	r.catchUp(c)
 }
 
 // The subscriber can read only four fifths of what is written, so it must fall behind.
