@@ -10,6 +10,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [raft-log](raft-log.md): one journal for the entries of all ranges, and locks in memory.
 - [store-loop](store-loop.md): one loop for all ranges, and how it bears an overload.
 - [client-memory](client-memory.md): bounding in bytes what clients make a store hold, without ceasing to read them.
+- [uptime](uptime.md): a quiet store through a simulated week, and all else that grew with time.
 - [support](support.md): confirming leadership, and resolving idle ranges, at no cost for each range.
 - [locks](locks.md): keeping long transactions and dead clients from holding the checkpoint.
 - [pushing](pushing.md): the second design for that, in which a push writes nothing.
@@ -54,6 +55,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 ## Operating
 
 - [tls-and-roles](tls-and-roles.md): one port, one table of who may call what, and the cost of TLS.
+- [hostile-clients](hostile-clients.md): what one client could do to a control or capture node, and what stops it.
 - [stuck-nodes](stuck-nodes.md): a node whose disk or loop hangs plays dead.
 - [hot-keys-in-status](hot-keys-in-status.md): when a key or a refusal is worth showing, and to whom.
 - [web-page](web-page.md): a page that works when the cluster does not.

@@ -10,6 +10,7 @@ wrote ourselves. But most messages are protobuf, which decodes anything, and the
 | Bytes | Where the tests are |
 |---|---|
 | Any gRPC method and HTTP route of any node, in a running cluster with data | `lab/hostile` |
+| The HTTP/2 frames of a client's connection, as their unfinished requests are counted | `node` |
 | TiKV's requests, through to their effects | `store/tikv` |
 | Parameters and bodies of HTTP, timestamps, certificates' names | `httpapi`, `timestamp`, `certs` |
 | Between stores: a connection, a frame, its header, a snapshot's chunks, a log entry | `store/transport`, `store/replica`, `store/support`, `store/txn` |

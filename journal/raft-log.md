@@ -20,7 +20,7 @@ recovery, so the table has counts and not timings.
 **What we built.** All entries of a turn go into one record of a *journal*, under one key. It shares Pebble's
 write-ahead log with the versions, so one fsync covers both and a crash keeps a prefix of both. Raft reads its
 logs from memory. Every 2 s or 16 MiB the replicas that were touched are saved (applied index, and the locks
-that still exist) and the journal before that point is deleted with one range deletion. Most records are
+that still exist) and the journal before that point is [deleted](uptime.md). Most records are
 deleted before they are flushed. A lock that lives for 10 ms is never written as a key at all.
 
 After a restart the engine may hold versions from entries that must be applied again. That works because a

@@ -41,6 +41,7 @@ Run two or more, and a consumer fails over by dialling another.`,
 		if least := byteSize(capture.MinDisk); disk < least {
 			return usageErrorf("--disk %s is too little; give at least %s", &disk, &least)
 		}
+		nodeCfg.ClientBytes = max(int64(memory)/2, capture.MinMemory)
 		return runNode(cmd, nodeCfg, func(ctx context.Context, n *node.Node) error {
 			capture.LimitMemory(int64(memory))
 			return capture.Run(ctx, n, capture.Config{

@@ -58,7 +58,7 @@ func (s service) Timestamps(stream pb.Control_TimestampsServer) error {
 		if req.Count == 0 || req.Count > oracle.MaxCount {
 			return status.Errorf(codes.InvalidArgument, "ask for 1 to %d timestamps at a time, not %d", oracle.MaxCount, req.Count)
 		}
-		next := s.oracle.Next
+		next := s.oracle.NextForNode
 		if req.Forwarded {
 			next = s.oracle.NextHere
 		}

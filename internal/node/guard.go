@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -87,7 +88,12 @@ func (n *Node) guardHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *Node) grpcGuard() []grpc.ServerOption {
-	opts := []grpc.ServerOption{grpc.InTapHandle(n.guardCall), grpc.Creds(alreadySecure{insecure.NewCredentials()})}
+	opts := []grpc.ServerOption{
+		grpc.Creds(alreadySecure{insecure.NewCredentials()}), grpc.InTapHandle(n.guardCall), grpc.MaxHeaderListSize(maxHeaderBytes),
+	}
+	if n.door.chargesClients {
+		opts = append(opts, grpc.InitialWindowSize(clientWindowBytes), grpc.ChainUnaryInterceptor(chargeUnary), grpc.ChainStreamInterceptor(chargeStream))
+	}
 	if n.Certs == nil {
 		return opts
 	}
@@ -114,15 +120,21 @@ func (n *Node) guardCall(ctx context.Context, call *tap.Info) (context.Context, 
 	if err := n.Stuck(); err != nil {
 		return ctx, status.Error(codes.Unavailable, err.Error())
 	}
+	c := connOf(ctx)
 	if n.Certs == nil {
+		// Without certificates, a node is known by making a call that only nodes make.
+		if slices.Equal(ruleFor(call.FullMethodName), nodes) {
+			c.closeTab()
+		}
+		chargeCall(ctx, call.Header)
 		return ctx, nil
 	}
-	c := connOf(ctx)
 	if !allowed(call.FullMethodName, c.caller.Role) {
 		n.refused.WithLabelValues(refusedRole).Inc()
 		return ctx, status.Errorf(codes.PermissionDenied, "%s may not call %s", c.caller, call.FullMethodName)
 	}
 	if c.account == nil {
+		chargeCall(ctx, call.Header)
 		return ctx, nil
 	}
 	if limit := n.door.MaxConsumerConns; c.account.calls.Add(1) > int64(limit) {
@@ -130,6 +142,7 @@ func (n *Node) guardCall(ctx context.Context, call *tap.Info) (context.Context, 
 		n.refused.WithLabelValues(refusedLimit).Inc()
 		return ctx, status.Errorf(codes.ResourceExhausted, "%s has its limit of %d calls (--max-consumer-connections): end some", c.caller, limit)
 	}
+	chargeCall(ctx, call.Header)
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(n.door.ConsumerRequestTimeout, cancel)
 	context.AfterFunc(ctx, func() {

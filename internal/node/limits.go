@@ -19,6 +19,7 @@ const (
 	DefaultMaxConns         = 16384
 	DefaultMaxConsumerConns = 2048
 
+	defaultClientBytes            = 256 << 20
 	defaultMaxGreetings           = 4096
 	defaultConsumerBytesPerSecond = 1 << 20
 	defaultConsumerRequestTimeout = 10 * time.Second
@@ -41,11 +42,19 @@ type Limits struct {
 	// cannot: that must admit a writer's largest batch.
 	ConsumerBytesPerSecond int
 	ConsumerRequestTimeout time.Duration
+	// ClientBytes bounds the memory in all clients' calls, requests and unsent replies,
+	// on a control or capture node. See memory.go.
+	ClientBytes int64
 }
 
 // A door counts who is inside.
 type door struct {
 	Limits
+	// chargesClients is false on a store. dropped is told of each connection that is
+	// closed for what it made the node hold.
+	chargesClients bool
+	dropped        func(c *conn, why string)
+	clientBytes    atomic.Int64
 
 	mu        sync.Mutex
 	greetings list.List // Of net.Conn, oldest first.
@@ -65,6 +74,7 @@ type account struct {
 func newDoor(l Limits) *door {
 	return &door{conns: map[*conn]struct{}{}, accounts: map[string]*account{}, Limits: Limits{
 		MaxConns:               cmp.Or(l.MaxConns, DefaultMaxConns),
+		ClientBytes:            cmp.Or(l.ClientBytes, defaultClientBytes),
 		MaxGreetings:           cmp.Or(l.MaxGreetings, defaultMaxGreetings),
 		MaxConsumerConns:       cmp.Or(l.MaxConsumerConns, DefaultMaxConsumerConns),
 		ConsumerBytesPerSecond: cmp.Or(l.ConsumerBytesPerSecond, defaultConsumerBytesPerSecond),
@@ -107,6 +117,12 @@ func (d *door) admit(c *conn) error {
 		c.account.conns++
 	}
 	d.conns[c] = struct{}{}
+	if d.chargesClients && role != certs.Node && role != certs.Admin {
+		c.tab.open.Store(true)
+		if c.isGRPC() {
+			c.uploads = newUploadMeter()
+		}
+	}
 
 	// TLS checks a certificate once, and a feed may stay open for months.
 	var expiry *time.Timer
@@ -117,6 +133,7 @@ func (d *door) admit(c *conn) error {
 		if expiry != nil {
 			expiry.Stop()
 		}
+		c.closeTab()
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if delete(d.conns, c); c.account != nil {

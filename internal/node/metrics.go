@@ -27,6 +27,9 @@ func (n *Node) registerMetrics(role string) {
 		Name: "rangefeed_node_connections", Help: "Open connections to this node.",
 	}, func() float64 { return float64(n.door.open()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "rangefeed_node_client_bytes", Help: "Memory in clients' calls, requests and unsent replies, on a control or capture node.",
+	}, func() float64 { return float64(n.door.clientBytes.Load()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rangefeed_node_ready", Help: "1 while /healthz answers 200.", ConstLabels: prometheus.Labels{"role": role},
 	}, func() float64 {
 		if n.ready.Load() && n.Stuck() == nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -83,6 +84,8 @@ type Node struct {
 	refused  *prometheus.CounterVec
 	ready    atomic.Bool
 	watchdog watchdog
+	// complaints keeps a client that comes back again and again from filling the log.
+	complaints rate.Sometimes
 }
 
 // Open locks the directory and binds the port. Connections wait until Serve.
@@ -90,7 +93,7 @@ func Open(cfg Config) (_ *Node, err error) {
 	if err := cfg.CheckListen(cfg.Listen); err != nil {
 		return nil, err
 	}
-	n := &Node{Dir: cfg.Data, Security: cfg.Security, Log: cfg.Log}
+	n := &Node{Dir: cfg.Data, Security: cfg.Security, Log: cfg.Log, complaints: rate.Sometimes{Interval: 10 * time.Second}}
 	if n.Log == nil {
 		n.Log = slog.Default()
 	}
@@ -113,6 +116,7 @@ func Open(cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.door = newDoor(cfg.Limits)
+	n.door.chargesClients, n.door.dropped = cfg.Role != "store", n.noteDropped
 	n.hosts = ownNames(cfg)
 	n.GRPC = grpc.NewServer(slices.Concat(rpc.ServerOptions(), n.grpcGuard(), []grpc.ServerOption{grpc.WaitForHandlers(true)})...)
 	n.HTTP = httpapi.NewMux()
@@ -140,6 +144,13 @@ func (n *Node) registerCommon() {
 	n.HTTP.HandleFunc("GET /debug/pprof/", pprof.Index)
 	n.HTTP.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	n.HTTP.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+}
+
+func (n *Node) noteDropped(c *conn, why string) {
+	n.refused.WithLabelValues(refusedLimit).Inc()
+	n.complaints.Do(func() {
+		n.Log.Warn("closed a client's connection: "+why, "from", c.RemoteAddr(), "certificate", c.caller.Name)
+	})
 }
 
 // SetReady sets what /healthz and gRPC's health service say. A node starts

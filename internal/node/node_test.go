@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,7 +34,7 @@ func (echo) KvGet(_ context.Context, req *kvrpcpb.GetRequest) (*kvrpcpb.GetRespo
 
 func start(t testing.TB, cfg Config) *Node {
 	t.Helper()
-	cfg.Role, cfg.Data, cfg.Listen = "store", t.TempDir(), "127.0.0.1:0"
+	cfg.Role, cfg.Data, cfg.Listen = cmp.Or(cfg.Role, "store"), t.TempDir(), "127.0.0.1:0"
 	n, err := Open(cfg)
 	if err != nil {
 		t.Fatal(err)

@@ -81,7 +81,7 @@ func (n *Node) greet(ctx context.Context, raw net.Conn) (*conn, error) {
 	if err := raw.SetDeadline(time.Now().Add(greetingTimeout)); err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: raw, raw: raw, unread: make([]byte, len(http2Greeting)), serving: ctx}
+	c := &conn{Conn: raw, raw: raw, unread: make([]byte, len(http2Greeting)), serving: ctx, door: n.door}
 	if n.Certs != nil {
 		if err := n.shakeHands(c); err != nil {
 			return nil, err
@@ -145,8 +145,12 @@ type conn struct {
 	caller  certs.Identity
 	expires time.Time // When the caller's certificate does. Zero in plaintext.
 
+	door *door
+
 	// Set by door.admit.
-	account *account // Nil unless the caller is a consumer.
+	tab     tab
+	uploads *uploadMeter // Nil unless the caller is a client, over gRPC.
+	account *account     // Nil unless the caller is a consumer.
 	leave   func()
 }
 
@@ -154,6 +158,25 @@ type conn struct {
 func (c *conn) isGRPC() bool { return string(c.unread) == http2Greeting }
 
 func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.read(p)
+	if c.uploads == nil || !c.tab.open.Load() {
+		return n, err
+	}
+	before := c.uploads.bytes
+	if refusal := c.uploads.read(p[:n]); refusal != nil {
+		c.door.dropped(c, refusal.Error())
+		return 0, refusal
+	}
+	c.charge(c.uploads.bytes - before)
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	defer c.hold(len(p))()
+	return c.Conn.Write(p)
+}
+
+func (c *conn) read(p []byte) (int, error) {
 	if len(c.unread) > 0 {
 		n := copy(p, c.unread)
 		c.unread = c.unread[n:]

@@ -19,7 +19,32 @@ var standard = encoding.GetCodecV2(proto.Name)
 
 func (codec) Name() string { return proto.Name }
 
-func (codec) Marshal(v any) (mem.BufferSlice, error) {
+// Tracked may be sent in place of its Message, to learn how long gRPC keeps that.
+type Tracked struct {
+	Message any
+	// Queued is told the encoded size. Its result is called once the message has been
+	// written or its stream has been reset, but perhaps never if the connection closes.
+	Queued func(bytes int) (written func())
+}
+
+// A tracker is the pool of one empty buffer at the end of a tracked message. gRPC gives
+// that buffer back when it is done with the message.
+type tracker func()
+
+func (tracker) Get(int) *[]byte { panic("rpc: gRPC took a buffer from a tracker") }
+func (t tracker) Put(*[]byte)   { t() }
+
+// noBytes has a capacity, since gRPC does not give small buffers back to their pools.
+var noBytes = make([]byte, 0, 4<<10)
+
+func (c codec) Marshal(v any) (mem.BufferSlice, error) {
+	if t, ok := v.(Tracked); ok {
+		data, err := c.Marshal(t.Message)
+		if err != nil {
+			return nil, err
+		}
+		return append(data, mem.NewBuffer(&noBytes, tracker(t.Queued(data.Len())))), nil
+	}
 	if frames, ok := v.(mem.BufferSlice); ok {
 		return frames, nil
 	}

@@ -59,6 +59,10 @@ type Config struct {
 type Log struct {
 	cfg Config
 
+	// oversized is held to read a frame that does not fit its reader's buffer. A reader is
+	// charged for that memory only once it sends the frame, so hundreds must not take it at once.
+	oversized sync.Mutex
+
 	flushMu  sync.Mutex // Taken before mu.
 	file     vfs.File
 	fileBase Offset

@@ -137,6 +137,8 @@ func (l *Log) readFrames(base, at, end Offset, buf []byte) (joined Frame, next O
 	}
 	joined, err = decodeFrame(buf, at)
 	if errors.Is(err, errShortFrame) && len(buf) >= FrameHeaderBytes && frameSize(buf) <= int(min(end-at, maxFrameBytes)) {
+		l.oversized.Lock()
+		defer l.oversized.Unlock()
 		buf = make([]byte, frameSize(buf))
 		if err := l.readFile(path, buf, offset); err != nil {
 			return Frame{}, 0, err

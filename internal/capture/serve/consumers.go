@@ -94,6 +94,10 @@ func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
 // consumers lists those that the caller may see.
 func (s *Server) consumers(ctx context.Context) (all []*pb.FeedConsumer, err error) {
 	err = s.askControl(ctx, func(ctx context.Context) error {
+		if err := s.listings.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.listings.Release(1)
 		holds, err := s.cfg.Control.Consumers(ctx)
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -46,6 +47,8 @@ type feed struct {
 	rate       rate // Guarded by readers.mu.
 	// previousAtOnce is how many previous values to ask the stores for.
 	previousAtOnce int
+	// hold charges the reader's connection for memory, until release.
+	hold func(bytes int) (release func())
 
 	mu      sync.Mutex // Held while writing.
 	wire    wire
@@ -62,6 +65,7 @@ func (s *Server) read(ctx context.Context, r request, w wire) error {
 	f.merged, f.partial = s.spansShards(&r) && r.shard.Of == 0 && !r.snapshotOnly, s.spansShards(&r) && r.shard.Of != 0
 	f.tracker, f.atCheckpoint = timeline.Track(r.start, r.evidenceKeys()), true
 	f.certified, f.limited = certifiedConsumer(ctx), limited(ctx)
+	f.hold = node.Holder(ctx)
 	f.checkpoint.Store(uint64(r.From))
 	if err := s.readers.add(f); err != nil {
 		return err
@@ -230,6 +234,7 @@ func (f *feed) write(b client.Batch) error {
 }
 
 func (f *feed) sendLocked(b client.Batch) error {
+	defer f.hold(size(b))() // One change may be megabytes, and each reader has its own copy.
 	if err := f.wire.send(b); err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -98,6 +99,9 @@ const (
 	rowBytes = 128 << 10
 	// previousBytes bounds the previous values that a feed holds at a time.
 	previousBytes = 1 << 20
+	// maxListings bounds the lists of consumers that are fetched at once. Each is of all
+	// consumers, up to a megabyte here and on control, however few its caller may see.
+	maxListings = 4
 	// What a merged feed may hold for each shard, and remember in key order.
 	mergeWindowBytes  = 256 << 10
 	mergeEarlyChanges = 1 << 21
@@ -111,6 +115,7 @@ type Server struct {
 	shards   *client.Client
 	scans    *scanSlots
 	recounts *recounts
+	listings *semaphore.Weighted
 	readers  *readers
 	metrics  metrics
 }
@@ -141,6 +146,7 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		stores:   backfill.New(backfill.Config{Directory: cfg.Control, Dial: n.Dial, CallBytes: rowBytes, PreviousBytes: previousBytes}),
 		scans:    newScanSlots(cfg.Limits),
 		recounts: newRecounts(),
+		listings: semaphore.NewWeighted(maxListings),
 		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
 	}
 	if cfg.History == nil {

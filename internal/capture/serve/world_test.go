@@ -34,6 +34,7 @@ type world struct {
 	id uint64
 	// Set before the first front starts.
 	security  node.Security
+	limits    node.Limits
 	heldByTxn uint64
 	listen    string
 
@@ -257,6 +258,7 @@ func (f *front) Rows(ctx context.Context, keys backfill.Keys, at timestamp.TS, e
 type front struct {
 	*world
 	addr    string
+	server  *serve.Server
 	shard   change.Partition
 	stop    func()
 	cutAt   atomic.Uint64 // If not zero, it hears nothing above this.
@@ -265,7 +267,7 @@ type front struct {
 
 func (w *world) start(shard change.Partition, edit ...func(*serve.Config)) *front {
 	w.t.Helper()
-	n, err := node.Open(node.Config{Role: "capture", Data: w.t.TempDir(), Listen: cmp.Or(w.listen, "127.0.0.1:0"), Security: w.security, Log: slog.New(slog.DiscardHandler)})
+	n, err := node.Open(node.Config{Role: "capture", Data: w.t.TempDir(), Listen: cmp.Or(w.listen, "127.0.0.1:0"), Security: w.security, Limits: w.limits, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -280,6 +282,7 @@ func (w *world) start(shard change.Partition, edit ...func(*serve.Config)) *fron
 	if err != nil {
 		w.t.Fatal(err)
 	}
+	f.server = s
 	ctx, cancel := context.WithCancel(context.Background())
 	var served sync.WaitGroup
 	served.Go(func() { _ = n.Serve(ctx) })

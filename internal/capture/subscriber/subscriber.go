@@ -60,10 +60,12 @@ type Subscriber struct {
 	cfg     Config
 	metrics *metrics
 
-	mu       sync.Mutex
-	core     *Core
-	eager    bool
-	outboxes map[uint64]*outbox // Of the open streams, by store.
+	mu          sync.Mutex
+	core        *Core
+	eager       bool
+	outboxes    map[uint64]*outbox // Of the open streams, by store.
+	marks       []frontier.Mark
+	marksExpire time.Time
 }
 
 // New returns a Subscriber, which does nothing until Run.
@@ -169,9 +171,19 @@ func (s *Subscriber) Summary(n int) []frontier.Stretch {
 	return s.core.Summary(n, time.Now())
 }
 
-// Marks returns the whole frontier, in key order. It visits every range.
+// Marks returns the whole frontier as it recently was, in key order. The caller must not
+// modify it. A later call never returns an earlier frontier.
+//
+// Making a copy visits every range, and holds up all the stores' streams meanwhile. Each
+// reader in key order asks for one when the checkpoint is late, which would make it later
+// still. So readers share a copy, for marksRest times as long as it took to make.
 func (s *Subscriber) Marks() []frontier.Mark {
+	const marksRest = 10
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.core.Marks()
+	if began := time.Now(); began.After(s.marksExpire) {
+		s.marks = s.core.Marks()
+		s.marksExpire = time.Now().Add(marksRest * time.Since(began))
+	}
+	return s.marks
 }

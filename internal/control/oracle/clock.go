@@ -12,6 +12,11 @@ const (
 	// headroom is the part of the window below the mark that time may not enter.
 	// It leaves 26 million timestamps for while a slow disk raises the mark.
 	headroom = 100 * time.Millisecond
+	// A batch of up to smallCount never waits for room. It would take four million such
+	// requests a second to use timestamps faster than time makes them.
+	smallCount = 64
+	// maxBatchLead is how far ahead of the physical time a larger batch may put them.
+	maxBatchLead = 2 * time.Millisecond
 	// A lead under smallLead comes from failovers, and is given up at a tenth of
 	// real time. A larger one comes from a wrong clock, and at a thousandth.
 	smallLead = 5 * time.Second
@@ -47,17 +52,31 @@ func (c *clock) physical(wall time.Time, elapsed time.Duration) timestamp.TS {
 	return timestamp.At(c.base)
 }
 
-// take returns the last of count consecutive timestamps, or false if that would
-// pass the mark. They share one millisecond, as TiKV's clients assume.
+// take returns the last of count consecutive timestamps, or false if that would pass
+// the mark.
 func (c *clock) take(count uint32, physical timestamp.TS) (timestamp.TS, bool) {
-	first := max(c.last+1, min(physical, c.mark.Add(-headroom)))
-	last := first + timestamp.TS(count-1)
-	if millisecond := last >> timestamp.LogicalBits << timestamp.LogicalBits; millisecond > first {
-		last = millisecond + timestamp.TS(count-1)
-	}
+	last := c.peek(count, physical)
 	if last > c.mark {
 		return 0, false
 	}
 	c.last = last
 	return last, true
+}
+
+// hasRoom reports whether a large batch may be taken now. A millisecond has room for only
+// two of the largest, so without this a client could move timestamps ahead of real time.
+// It could also use up the headroom, which the stores need while the mark is being raised.
+func (c *clock) hasRoom(count uint32, physical timestamp.TS) bool {
+	return c.peek(count, physical) < min(physical.Add(maxBatchLead), c.mark.Add(-headroom/2))
+}
+
+// peek returns the last of the next count timestamps. They share one millisecond, as
+// TiKV's clients assume.
+func (c *clock) peek(count uint32, physical timestamp.TS) timestamp.TS {
+	first := max(c.last+1, min(physical, c.mark.Add(-headroom)))
+	last := first + timestamp.TS(count-1)
+	if millisecond := last >> timestamp.LogicalBits << timestamp.LogicalBits; millisecond > first {
+		return millisecond + timestamp.TS(count-1)
+	}
+	return last
 }

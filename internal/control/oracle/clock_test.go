@@ -52,3 +52,16 @@ func TestTimeKeepsPassingWhileTheWallClockIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeBatchesLeaveTheStoresHalfOfTheHeadroomWhileTheMarkIsStuck(t *testing.T) {
+	floor := timestamp.At(time.Unix(1e9, 0))
+	c, late := newClock(floor, floor.Add(window), 0), floor.Add(2*window)
+	for c.hasRoom(smallCount+1, late) {
+		if _, ok := c.take(smallCount+1, late); !ok {
+			t.Fatal("large batches have reached the mark")
+		}
+	}
+	if left := c.mark.Sub(c.last); left < headroom/2 {
+		t.Errorf("%s is left", left)
+	}
+}

@@ -31,6 +31,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
@@ -85,7 +86,7 @@ type Oracle struct {
 
 // New returns an Oracle, which works while Run does.
 func New(cfg Config) *Oracle {
-	return &Oracle{cfg: cfg, record: quorum.NewRecord[*pb.OracleRecord](cfg.Quorum, "oracle"), started: time.Now()}
+	return &Oracle{cfg: cfg, record: quorum.NewRecord[*pb.OracleRecord](cfg.Quorum, "oracle"), started: time.Now(), relay: relay{slots: semaphore.NewWeighted(maxForwarded)}}
 }
 
 // Next returns the last of count consecutive timestamps, from whichever node is
@@ -107,13 +108,34 @@ func (o *Oracle) Next(ctx context.Context, count uint32) (timestamp.TS, error) {
 
 // NextHere is Next, but fails at once unless this node is the oracle.
 func (o *Oracle) NextHere(ctx context.Context, count uint32) (timestamp.TS, error) {
+	return o.nextHere(ctx, count, (*term).enqueueInTurn)
+}
+
+// NextForNode is Next for a store or a capture node, whose request does not wait behind
+// clients' requests. The checkpoint is only as fresh as the stores' timestamps.
+func (o *Oracle) NextForNode(ctx context.Context, count uint32) (timestamp.TS, error) {
+	if ts, err := o.nextHere(ctx, count, (*term).enqueue); err == nil {
+		return ts, nil
+	}
+	return o.Next(ctx, count)
+}
+
+func (o *Oracle) nextHere(ctx context.Context, count uint32, enqueue func(*term, *waiter)) (timestamp.TS, error) {
 	if count == 0 || count > MaxCount {
 		panic(fmt.Sprintf("oracle: asked for %d timestamps", count))
 	}
-	if t := o.term.Load(); t != nil {
-		return t.next(ctx, count)
+	t := o.term.Load()
+	if t == nil {
+		return 0, errDeposed
 	}
-	return 0, errDeposed
+	w := &waiter{count: count, done: make(chan error, 1), caller: ctx}
+	enqueue(t, w)
+	select {
+	case err := <-w.done:
+		return w.ts, err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
 }
 
 // Active reports whether this node believes that it is the oracle.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,5 +75,75 @@ func TestARestartedNodeDoesNotConfirmAnEpochThatHasASuccessorOnRecord(t *testing
 	err = restarted.Confirm(deposed)
 	if deposed.reply.GetEpoch() != 2 {
 		t.Errorf("the holder of epoch 1 was told %v (%v)", deposed.reply, err)
+	}
+}
+
+func TestTheLargestBatchesNeitherRunTheClockAheadNorKeepOthersWaiting(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	o := New(Config{Quorum: startQuorum(t), Address: "127.0.0.1:1", Log: slog.New(slog.DiscardHandler)})
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel()
+	wg.Go(func() { o.Run(ctx, func(context.Context) {}) })
+
+	const greedy, rounds = 1000, 20
+	var largest atomic.Int64
+	for range greedy {
+		wg.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := o.Next(ctx, MaxCount); err == nil {
+					largest.Add(1)
+				}
+			}
+		})
+	}
+	for largest.Load() < greedy && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	var overtakers []int64
+	for i := range 2 * rounds {
+		before := largest.Load()
+		ts, err := o.Next(ctx, []uint32{1, 10_000}[i%2])
+		if err != nil {
+			t.Fatal(err)
+		}
+		overtakers = append(overtakers, largest.Load()-before)
+		// The oracle's clock was read before ours, so a busy machine only shortens this.
+		if lead := time.Until(ts.Time()); lead > 10*maxBatchLead {
+			t.Fatalf("timestamps are %s ahead of the clock", lead)
+		}
+	}
+	// In one queue with them, each request would have waited for all the greedy ones.
+	if slices.Sort(overtakers); overtakers[len(overtakers)*3/4] > greedy/2 {
+		t.Errorf("the smaller requests waited for this many of the largest: %v", overtakers)
+	}
+}
+
+func TestAStoresRequestDoesNotQueueBehindClients(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	o := New(Config{Quorum: startQuorum(t), Address: "127.0.0.1:1", Log: slog.New(slog.DiscardHandler)})
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel()
+	wg.Go(func() { o.Run(ctx, func(context.Context) {}) })
+	if _, err := o.Next(ctx, 1); err != nil {
+		t.Fatal(err)
+	}
+	clients := &o.term.Load().turnstile
+	clients.Lock() // As good as an endless queue.
+	defer clients.Unlock()
+	answered := make(chan error, 1)
+	wg.Go(func() {
+		_, err := o.NextForNode(ctx, 1)
+		answered <- err
+	})
+	select {
+	case err := <-answered:
+		if err != nil {
+			t.Error(err)
+		}
+	case <-ctx.Done():
+		t.Error("the store is still waiting")
 	}
 }

@@ -5,16 +5,25 @@ import (
 	"errors"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// maxIdleStreams bounds the streams kept open for forwarding. More are closed.
-const maxIdleStreams = 64
+const (
+	// maxIdleStreams bounds the streams kept open for forwarding. More are closed.
+	maxIdleStreams = 64
+	// maxForwarded bounds the requests under way. More wait here, because the oracle
+	// takes this node's calls for a node's, and does not limit them as it does a client's.
+	maxForwarded = 512
+)
 
 // A relay holds streams to the oracle, on a node that is not the oracle. Each
 // carries one request at a time.
 type relay struct {
+	slots *semaphore.Weighted
+
 	mu     sync.Mutex
 	holder string
 	ctx    context.Context // Ends when the holder changes, and with it every stream.
@@ -44,6 +53,10 @@ func (r *relay) reset(holder string) {
 // forward makes one attempt to get timestamps from the holder.
 func (o *Oracle) forward(ctx context.Context, count uint32) (timestamp.TS, error) {
 	r := &o.relay
+	if err := r.slots.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer r.slots.Release(1)
 	r.mu.Lock()
 	holder, streamCtx := r.holder, r.ctx
 	var s relayStream

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	maxPeerSilence = 2 * time.Second
 	// maxWaiters bounds the requests that wait for a round. More are refused.
 	maxWaiters = 1 << 16
+	// maxBatches bounds the large requests that wait for room. The largest is then refused.
+	maxBatches = 1 << 12
 )
 
 var errOverdrawn = errors.New("the oracle has reached its durable mark, or its limit of waiting requests")
@@ -35,6 +38,8 @@ type term struct {
 	epoch  uint64
 	depose context.CancelCauseFunc
 
+	turnstile sync.Mutex // Taken before mu. See enqueueInTurn.
+
 	mu        sync.Mutex
 	clock     clock
 	ended     bool
@@ -43,14 +48,19 @@ type term struct {
 	begun     time.Time
 	confirmed uint64 // The latest that a majority has answered.
 	peers     []*peer
+	// batches are the large requests whose rounds are confirmed, the smallest first. A client
+	// that asks for huge batches thus delays only those who ask for even more.
+	batches  []*waiter
+	retrying bool // A timer will call serveBatchesLocked.
 }
 
 // A waiter is a request, which may be answered once its round is confirmed.
 type waiter struct {
-	round uint64
-	count uint32
-	ts    timestamp.TS
-	done  chan error
+	round  uint64
+	count  uint32
+	ts     timestamp.TS
+	done   chan error
+	caller context.Context
 }
 
 // A peer is one of the other control nodes.
@@ -67,9 +77,17 @@ func newTerm(o *Oracle, epoch uint64, c clock) *term {
 	return t
 }
 
-func (t *term) next(ctx context.Context, count uint32) (timestamp.TS, error) {
-	w := &waiter{count: count, done: make(chan error, 1)}
+// enqueueInTurn lets one caller at a time contend for the term's lock. However many clients
+// ask at once, a store's request or a peer's answer then waits for only one of them.
+func (t *term) enqueueInTurn(w *waiter) {
+	t.turnstile.Lock()
+	defer t.turnstile.Unlock()
+	t.enqueue(w)
+}
+
+func (t *term) enqueue(w *waiter) {
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	switch {
 	case t.ended:
 		w.done <- errDeposed
@@ -81,13 +99,6 @@ func (t *term) next(ctx context.Context, count uint32) (timestamp.TS, error) {
 		if t.confirmed == t.round || time.Since(t.begun) >= roundGap {
 			t.beginLocked()
 		}
-	}
-	t.mu.Unlock()
-	select {
-	case err := <-w.done:
-		return w.ts, err
-	case <-ctx.Done():
-		return 0, ctx.Err()
 	}
 }
 
@@ -137,18 +148,64 @@ func (t *term) confirmLocked(round uint64) {
 		if w.round > round {
 			break
 		}
-		var ok bool
-		if w.ts, ok = t.clock.take(w.count, physical); ok {
-			w.done <- nil
+		if w.count <= smallCount {
+			t.serveLocked(w, physical)
 		} else {
-			w.done <- errOverdrawn
+			t.queueBatchLocked(w)
 		}
 		served++
 	}
 	t.waiters = slices.Delete(t.waiters, 0, served)
+	t.serveBatchesLocked(physical)
 	if n := len(t.waiters); n > 0 && t.waiters[n-1].round > t.round {
 		t.beginLocked()
 	}
+}
+
+func (t *term) serveLocked(w *waiter, physical timestamp.TS) {
+	var ok bool
+	w.ts, ok = t.clock.take(w.count, physical)
+	if ok {
+		w.done <- nil
+	} else {
+		w.done <- errOverdrawn
+	}
+}
+
+func (t *term) queueBatchLocked(w *waiter) {
+	i := sort.Search(len(t.batches), func(i int) bool { return t.batches[i].count > w.count })
+	t.batches = slices.Insert(t.batches, i, w)
+	if len(t.batches) > maxBatches {
+		t.batches[maxBatches].done <- errOverdrawn
+		t.batches = slices.Delete(t.batches, maxBatches, maxBatches+1)
+	}
+}
+
+// serveBatchesLocked answers the large requests that there is room for, and comes back for
+// the rest in the next millisecond. Answering late is safe: a request needs only a timestamp
+// above those returned before it arrived, and its round has shown that they were all ours.
+func (t *term) serveBatchesLocked(physical timestamp.TS) {
+	served := 0
+	for _, w := range t.batches {
+		if w.caller.Err() == nil {
+			if !t.clock.hasRoom(w.count, physical) {
+				break
+			}
+			t.serveLocked(w, physical)
+		}
+		served++
+	}
+	t.batches = slices.Delete(t.batches, 0, served)
+	if len(t.batches) == 0 || t.retrying {
+		return
+	}
+	t.retrying = true
+	time.AfterFunc(time.Millisecond, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.retrying = false
+		t.serveBatchesLocked(t.physicalLocked())
+	})
 }
 
 func (t *term) physicalLocked() timestamp.TS {
@@ -170,10 +227,10 @@ func (t *term) raise(mark timestamp.TS) {
 func (t *term) end() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, w := range t.waiters {
+	for _, w := range slices.Concat(t.waiters, t.batches) {
 		w.done <- errDeposed
 	}
-	t.ended, t.waiters = true, nil
+	t.ended, t.waiters, t.batches = true, nil, nil
 }
 
 // keepAsking carries rounds to the peers, and begins one whenever it is quiet.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -50,11 +51,15 @@ type Config struct {
 type server struct {
 	pdpb.UnimplementedPDServer
 	Config
+	largeScan chan struct{} // Held by the one that is under way.
+	// turnstile makes clients queue among themselves, and not on the locks that the
+	// stores' requests for timestamps need too.
+	turnstile sync.Mutex
 }
 
 // Register adds the service, and the little of etcd's protocol that client-go uses.
 func Register(g *grpc.Server, cfg Config) {
-	s := &server{Config: cfg}
+	s := &server{Config: cfg, largeScan: make(chan struct{}, 1)}
 	pdpb.RegisterPDServer(g, s)
 	listOnly := etcdserverpb.Cluster_ServiceDesc
 	listOnly.Methods = slices.DeleteFunc(slices.Clone(listOnly.Methods), func(m grpc.MethodDesc) bool { return m.MethodName != "MemberList" })
@@ -64,6 +69,8 @@ func Register(g *grpc.Server, cfg Config) {
 
 // admit returns the header of a reply, unless the request must be refused.
 func (s *server) admit(req *pdpb.RequestHeader) (*pdpb.ResponseHeader, error) {
+	s.turnstile.Lock()
+	defer s.turnstile.Unlock()
 	if err := s.Serving(); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}

@@ -21,6 +21,9 @@ import (
 const (
 	// maxScanRanges bounds one scan, also when the client sets no limit.
 	maxScanRanges = 1 << 18
+	// Scans that may return more than smallScanRanges take turns. At 150,000 ranges, one
+	// takes over 100 MB while its reply is built.
+	smallScanRanges = 2048
 	// A lookup waits up to lookupWait for its range to be reported,
 	// looking every lookupPause. Clients back off far longer if told of none.
 	lookupWait, lookupPause = time.Second, 5 * time.Millisecond
@@ -87,13 +90,18 @@ func (s *server) describe(r *directory.Range) *pdpb.Region {
 	return &pdpb.Region{Region: region.Of(r.Range), Leader: &metapb.Peer{Id: r.ReplicaOn(leader), StoreId: leader}}
 }
 
-func (s *server) ScanRegions(_ context.Context, req *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
+func (s *server) ScanRegions(ctx context.Context, req *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
 	header, err := s.admit(req.Header)
 	if err != nil {
 		return nil, err
 	}
+	limit, done, err := s.beginScan(ctx, req.Limit)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	resp := &pdpb.ScanRegionsResponse{Header: header}
-	if resp.Regions, err = s.scan(nil, req.StartKey, req.EndKey, req.Limit); err != nil {
+	if resp.Regions, err = s.scan(nil, req.StartKey, req.EndKey, limit); err != nil {
 		return nil, err
 	}
 	for _, r := range resp.Regions { // The form that older clients read.
@@ -102,34 +110,53 @@ func (s *server) ScanRegions(_ context.Context, req *pdpb.ScanRegionsRequest) (*
 	return resp, nil
 }
 
-func (s *server) BatchScanRegions(_ context.Context, req *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
+func (s *server) BatchScanRegions(ctx context.Context, req *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
 	header, err := s.admit(req.Header)
 	if err != nil {
 		return nil, err
 	}
+	limit, done, err := s.beginScan(ctx, req.Limit)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	resp := &pdpb.BatchScanRegionsResponse{Header: header}
 	for _, keys := range req.Ranges {
-		if resp.Regions, err = s.scan(resp.Regions, keys.GetStartKey(), keys.GetEndKey(), req.Limit); err != nil {
+		if resp.Regions, err = s.scan(resp.Regions, keys.GetStartKey(), keys.GetEndKey(), limit); err != nil {
 			return nil, err
 		}
 	}
 	return resp, nil
 }
 
+// beginScan returns the most ranges that a scan may return, once it may begin.
+func (s *server) beginScan(ctx context.Context, asked int32) (limit int, done func(), err error) {
+	limit = int(asked)
+	if limit <= 0 || limit > maxScanRanges {
+		limit = maxScanRanges
+	}
+	if limit <= smallScanRanges {
+		return limit, func() {}, nil
+	}
+	select {
+	case s.largeScan <- struct{}{}:
+		return limit, func() { <-s.largeScan }, nil
+	case <-ctx.Done():
+		return 0, nil, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
 // scan appends the ranges between two encoded keys, until there are limit in all.
-func (s *server) scan(found []*pdpb.Region, from, to []byte, limit int32) ([]*pdpb.Region, error) {
+func (s *server) scan(found []*pdpb.Region, from, to []byte, limit int) ([]*pdpb.Region, error) {
 	start, startErr := region.Key(from)
 	end, endErr := region.Key(to)
 	if err := cmp.Or(startErr, endErr); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	if limit <= 0 || limit > maxScanRanges {
-		limit = maxScanRanges
-	}
 	var ranges []directory.Range
 	s.Live.Directory(func(d *directory.Directory) {
 		for r := range d.Overlapping(span.Span{Start: start, End: end}) {
-			if len(found)+len(ranges) >= int(limit) {
+			if len(found)+len(ranges) >= limit {
 				break
 			}
 			if len(found) == 0 || found[len(found)-1].Region.Id != r.Id {

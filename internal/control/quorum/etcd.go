@@ -24,6 +24,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -32,10 +33,11 @@ const (
 	electionMillis  = 300
 	// loneAddress stands in for the peer address of a node without peers.
 	loneAddress = "127.0.0.1:1"
-	// keptRevisions is how many old values etcd keeps. Nothing reads them.
-	keptRevisions = "1000"
-	// logEntries is how many entries etcd's log keeps for a slow member.
-	logEntries = 1000
+	// compactInterval is how often old values are dropped. Nothing reads them.
+	compactInterval = 2 * time.Second
+	// logEntries is how many entries etcd's log keeps for a slow member. Up to twice
+	// as many are in memory, and each may be a whole record.
+	logEntries = 250
 	// passLeadTimeout bounds a change of leader that is asked for.
 	passLeadTimeout = 500 * time.Millisecond
 )
@@ -72,7 +74,6 @@ func (q *Quorum) startEtcd(clusterState string) (_ *member, err error) {
 	cfg.InitialClusterToken = fmt.Sprint(q.ClusterID())
 	cfg.TickMs, cfg.ElectionMs = heartbeatMillis, electionMillis
 	cfg.StrictReconfigCheck = false // It wants five seconds of health; readmit checks the quorum.
-	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries, cfg.MaxWalFiles = logEntries, logEntries, 2
 	if q.cfg.Certs != nil {
 		ca, cert, key := q.cfg.Certs.Files()
@@ -85,6 +86,18 @@ func (q *Quorum) startEtcd(clusterState string) (_ *member, err error) {
 		return nil, err
 	}
 	return &member{Etcd: e, peerHandler: etcdhttp.NewPeerHandler(logger, e.Server)}, nil
+}
+
+// keepCompacting drops old values while this member leads. etcd's own compactor runs only
+// every five minutes, in which consumers' acknowledgements can fill its database. It then
+// refuses all writes, the oracle's too, until an operator steps in.
+func (m *member) keepCompacting(ctx context.Context) {
+	for sleep.For(ctx, compactInterval) {
+		if m.Server.Leader() == m.Server.MemberID() {
+			// It fails if nothing was written, or without a quorum. The next one makes up for it.
+			_, _ = m.Server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: m.Server.KV().Rev()})
+		}
+	}
 }
 
 func (q *Quorum) peerURL(peer string) url.URL {

@@ -36,6 +36,7 @@ func (q *Quorum) live(ctx context.Context) error {
 	defer q.stopEtcd(m)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	wg.Go(func() { m.keepCompacting(ctx) })
 	wg.Go(func() {
 		m.catchUp(ctx)
 		if m.caughtUp.Load() {

@@ -7,11 +7,19 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
+
+// recordBytesPerSecond paces one node's writes of one record. A change rewrites the whole
+// record, and clients can ask for changes as fast as they like. Unpaced, they could fill
+// etcd's database, and delay the oracle's writes behind their own.
+const recordBytesPerSecond = 4 << 20
 
 var errRaced = errors.New("another node changed the record first")
 
@@ -22,6 +30,8 @@ type Record[T proto.Message] struct {
 	key    []byte
 	latest atomic.Pointer[version[T]]
 	writer chan struct{} // Held by the one call of Update that is writing.
+	// restUntil is when the next write may begin. It belongs to the holder of writer.
+	restUntil time.Time
 
 	mu    sync.Mutex
 	edits []*edit[T] // One for each waiting call of Update.
@@ -34,8 +44,9 @@ type version[T any] struct {
 }
 
 type edit[T any] struct {
-	apply func(T) error
-	done  chan error
+	apply     func(T) error
+	done      chan error
+	withdrawn bool // Guarded by Record.mu.
 }
 
 // NewRecord returns the record with the given name.
@@ -131,11 +142,17 @@ func (r *Record[T]) Update(ctx context.Context, change func(T) error) error {
 func (r *Record[T]) withdraw(gone ...*edit[T]) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.edits = slices.DeleteFunc(r.edits, func(e *edit[T]) bool { return slices.Contains(gone, e) })
+	for _, e := range gone {
+		e.withdrawn = true
+	}
+	r.edits = slices.DeleteFunc(r.edits, func(e *edit[T]) bool { return e.withdrawn })
 }
 
 // write makes one attempt at all waiting edits.
 func (r *Record[T]) write(ctx context.Context, s *etcdserver.EtcdServer) error {
+	if rest := time.Until(r.restUntil); rest > 0 && !sleep.For(ctx, rest) {
+		return ctx.Err()
+	}
 	r.mu.Lock()
 	batch := slices.Clone(r.edits)
 	r.mu.Unlock()
@@ -166,6 +183,7 @@ func (r *Record[T]) replace(ctx context.Context, s *etcdserver.EtcdServer, modif
 	if err != nil {
 		return err
 	}
+	r.restUntil = time.Now().Add(time.Duration(len(data)) * time.Second / recordBytesPerSecond)
 	// A proposal sent to a dead leader would otherwise wait out its timeout.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -53,6 +53,11 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	// it, so the last error stays until there is another.
 	entry := &pb.SinkEntry{Report: proto.CloneOf(report), Heard: uint64(now), ErrorAt: old.GetErrorAt(), DeadLetterAt: old.GetDeadLetterAt()}
 	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), old.GetReport().GetError()
+	// Fields that this version does not know have passed no check, and could be of any size.
+	entry.Report.ProtoReflect().SetUnknown(nil)
+	for _, c := range entry.Report.Consumers {
+		c.ProtoReflect().SetUnknown(nil)
+	}
 	if report.Error != "" {
 		entry.Report.Error, entry.ErrorAt = shorten(printable(report.Error)), before(now, report.ErrorAgeMs)
 	}

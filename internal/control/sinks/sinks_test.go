@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -116,4 +117,15 @@ func FuzzReportThatPassesItsCheckCanBeKeptAndShown(f *testing.F) {
 			t.Fatalf("%+v", lines[0])
 		}
 	})
+}
+
+func TestUnknownFieldsOfAReportAreNotStored(t *testing.T) {
+	junk := protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 100<<10))
+	report := &pb.SinkReport{Name: "s", Consumers: []*pb.SinkConsumer{{Name: "s"}}}
+	report.ProtoReflect().SetUnknown(junk)
+	report.Consumers[0].ProtoReflect().SetUnknown(junk)
+	record := &pb.SinksRecord{}
+	if err := Record(record, report, 1); err != nil || proto.Size(record) > 1<<10 {
+		t.Errorf("the record takes %d bytes: %v", proto.Size(record), err)
+	}
 }
