@@ -50,6 +50,8 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [one-history](one-history.md): telling a restored cluster from one that lost its power, when their disks are the same.
 - [sink-progress](sink-progress.md): where a sink keeps its place, and how a stale copy is fenced.
 - [sink-status](sink-status.md): how a sink's last error outlives it, and why an hourly sink is not late.
+- [typed-parquet](typed-parquet.md): typed files that keep the exact bytes, and what a new column does to old ones.
+- [debezium-readers](debezium-readers.md): schemas, decimals and checkpoints that Flink and Kafka Connect can read.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
 
 ## Operating

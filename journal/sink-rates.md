@@ -47,6 +47,25 @@ one batch at a time, under a budget that rests as long as it works. Fed from mem
 second. One Pebble iterator for each call, rather than for each key, gave 33,800 against 28,400, which is within
 the noise here, so we dropped it.
 
+## With tables and schemas
+
+The Parquet and Kafka sinks of 01b9cb4 and of today, in turn on one backlog and one cluster, three times. The machine was shared, and the runs had the lowest
+share of it (`nice`). *Typed* has three columns, one of which repeats most of the value. These runs read nothing back.
+
+```
+go test -tags integration ./integration -run xxx -bench LogsAgainstABaseline -benchtime 1x -baseline-binary OLD
+```
+
+| Thousands of changes a second | Before | Now | Now, typed | CPU, µs a change | Peak MiB | Load |
+|---|---|---|---|---|---|---|
+| Parquet, directory | 926, 1,078, 1,217 | 1,186, 1,302, 1,195 | 641, 1,055, 554 | 3.0, 4.0, 5.8 | 381, 498, 580 | 73 to 80 |
+| Kafka | 437, 623, 742 | 529, 702, 639 | 287, 284, 283 | 2.8, 2.8, 5.7 | 139, 130, 109 | 58 to 82 |
+| Kafka with `--debezium`, 400,000 changes | 84, 84, 86 | 78, 88, 88 | 79, 87, 76 | 6.5, 13.0, 18.5 | 92, 127, 126 | 34 to 53 |
+
+Without a tables file the rates are as they were, within the noise, though Parquet uses a third more CPU and memory, and Debezium twice the CPU. Two earlier sets of
+three, at loads of 70 to 160, had the new build's median at 74% and 103% of the old for Parquet, and 99% and 89% for Kafka.
+**Typed records into Kafka are just under the target.** [Parsing them on several goroutines](debezium-readers.md#parsing-on-several-goroutines-did-not-pay) did not help.
+
 ## Memory
 
 One transaction of 480 MB (`-bench OneTransaction -changes 30000 -value-bytes 16000`) peaked at 131 MiB into
