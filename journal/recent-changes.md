@@ -49,9 +49,16 @@ We had expected equal shares to be enough, and then from the first column that t
 
 ## On real processes
 
-`rangefeed bench --scenario overload-transfers --only 2x-2ms --peak 8000 --rate 4000 --stores 3 --ranges 600`, with one
-capture node, moves 200 leaders a second for 12 or 15 s. In three runs each, catch-up scans in that window went from
-643, 600 and 347 to none. Every history was clean.
+`rangefeed bench --scenario overload-transfers --only 2x-2ms --stores 3 --ranges 600`, with one capture node, moves 200
+leaders a second for 12 or 15 s. The two builds ran alternately on a shared machine of 32 cores. Every history was clean.
 
-The machine was shared, with a load average of 75 to 165 on 32 cores, and these runs say nothing about lag. It was 3 to 6 s at
-p99 with either build, with 500 to 1,900 elections. Where we read capture's new log line, it mostly named a lock.
+| Offered a second | Load average | Scans, before | Scans, after | Lag p99 before, ms | Lag p99 after, ms |
+|---|---|---|---|---|---|
+| 3,000, which is no overload | 25 to 55 | 196, 255, 251 | none | 58, 1,164, 606 | 66, 822, 64 |
+| 3,000 | 200 to 285 | 477, 295 | none | 250, 9,191 | 4,983, 4,482 |
+| 16,000 | 75 to 165 | 643, 600, 347 | none | 5,582, 4,864, 5,855 | 5,031, 5,589, 3,340 |
+| 30,000 | 18 to 27 | 718 | none | 2,642 | 2,098 |
+
+The scans are gone, but these runs show no gain in lag, and **the goal of 500 ms under overload is missed**. Every run with
+over 500 ms also had elections, from 5 to 2,451 of them. At 30,000 a second the lag was about 1,500 ms with no transfers
+at all, and capture's new log line named a lock. What is left at this size is in the stores' transactions, not in the stream.
