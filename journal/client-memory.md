@@ -57,6 +57,22 @@ Three stores on a shared 32-core machine with a load average of 25 to 80, so tim
 
 The difference in CPU is within what the machine's load explains. It shows only that small calls are no dearer.
 
+## Garbage: a limit that follows the live heap
+
+Bounding what is held did not [bound the process](bugs/garbage-of-unread-replies.md). These are peaks in MiB, on six cores of a busy machine,
+of the three attacks in `internal/lab/hostile` that passed 1,536 MiB, where the test kills the store.
+
+| | Gets on 600 connections | Unary gets on 1,000 | 100 gets of 8 keys |
+|---|---|---|---|
+| A percentage of 100 to 400, chosen every 2 s | killed | killed | killed |
+| `GOGC=100` | 1,286 and 1,504 | killed | 1,005 |
+| The percentage, and a soft limit (three runs) | 1,047 to 1,060 | 1,015 to 1,055 | 953 to 1,059 |
+
+We first blamed only the stale percentage. But the live heap itself reaches 670 MiB, since a read copies a value twice before it can ask
+for room, and twice that is too much. A fixed limit was ruled out by argument: a store with many ranges or locks may need more than any figure
+that we could choose, and would then spend half of its CPU on collecting. So the limit is 1 GiB, or half as much again as the live heap.
+Below about 450 MiB of live heap it changes nothing in a steady state. Above 680 MiB the collector runs twice as often as it did.
+
 ## What is not bounded here
 
 - gRPC accepts a window of 2 MiB on each stream ahead of our reading. We never wait for room, so windows fill only
