@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikvrpc"
+
+	"github.com/rangefeed/rangefeed/internal/rpc"
 )
 
 // The primary and the secondary lie in different ranges.
@@ -226,6 +231,41 @@ func TestTimestampsFromTheFutureAreRefused(t *testing.T) {
 				tg.put(other, []byte("the next writer's"))
 			})
 		}
+	}
+	tg.mustServe()
+}
+
+// An oracle that is ahead of the clock expires locks and collects history early.
+func TestLargestBatchesDoNotRunTheOracleAhead(t *testing.T) {
+	const (
+		largestBatch = 1 << 17 // Half of a millisecond's timestamps.
+		streams      = 8
+		// Twenty seconds' worth, which an oracle that does not refuse or wait hands out in a moment.
+		batchesEach = 20_000 * 2 / streams
+		maxAhead    = 2 * time.Second
+	)
+	tg := startTarget(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	conn, err := rpc.Dial(tg.cluster.Controls[0].Listen, nil)
+	check(t, err)
+	defer conn.Close()
+	var greedy sync.WaitGroup
+	for range streams {
+		stream, err := pdpb.NewPDClient(conn).Tso(ctx)
+		check(t, err)
+		greedy.Go(func() {
+			req := &pdpb.TsoRequest{Header: &pdpb.RequestHeader{ClusterId: tg.db.GetClusterID()}, Count: largestBatch}
+			for sent := 0; sent < batchesEach && stream.Send(req) != io.EOF; sent++ {
+				if _, err := stream.Recv(); err != nil {
+					return
+				}
+			}
+		})
+	}
+	greedy.Wait()
+	if ahead := time.Until(oracle.GetTimeFromTS(tg.now())); ahead > maxAhead {
+		t.Errorf("the oracle is %s ahead of the clock", ahead)
 	}
 	tg.mustServe()
 }
