@@ -237,6 +237,10 @@ func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {
 		{"many small prewrites of empty mutations", nothing, func(a attacker) { a.send(64, 1, tikvService+"KvPrewrite", empties(2, 2<<20)) }},
 		{"a batch of empty requests", nothing, func(a attacker) { a.send(4, 1, tikvService+"BatchCommands", empties(1, 30<<20)) }},
 		{"idle streams", nothing, func(a attacker) { a.send(4, 40_000, tikvService+"BatchCommands", nil) }},
+		{"a question to control about empty spans", nothing, func(a attacker) {
+			a.victim = a.cluster.Controls[0]
+			a.send(1, 1, "/pdpb.PD/BatchScanRegions", empties(3, 30<<20))
+		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			tg := startTarget(t)
