@@ -204,7 +204,9 @@ func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {
 	}{
 		{"unread gets in one batch", writeLargeValues, func(a attacker) { a.send(1, 1, tikvService+"BatchCommands", a.gets(600)) }},
 		{"unread gets on many streams", writeLargeValues, func(a attacker) { a.send(1, 600, tikvService+"BatchCommands", a.gets(2)) }},
+		{"unread gets on many connections", writeLargeValues, func(a attacker) { a.send(600, 1, tikvService+"BatchCommands", a.gets(2)) }},
 		{"unread unary gets", writeLargeValues, func(a attacker) { a.send(1, 1000, tikvService+"KvGet", a.encode(a.get())) }},
+		{"unread unary gets on many connections", writeLargeValues, func(a attacker) { a.send(1000, 1, tikvService+"KvGet", a.encode(a.get())) }},
 		{"unread scans", writeLargeValues, func(a attacker) { a.send(10, 10, tikvService+"KvScan", a.encode(a.scan(100))) }},
 		{"unread gets of many keys", writeLargeValues, func(a attacker) {
 			a.send(10, 10, tikvService+"KvBatchGet", a.encode(&kvrpcpb.BatchGetRequest{Context: a.region, Keys: asBytes(largeKeys), Version: a.now()}))
