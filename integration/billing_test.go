@@ -334,6 +334,12 @@ func withoutAFile(t billingTrial) {
 	sync(0, "")
 	sameRows(t, pairs(t, t.conn, `SELECT key, concat(value, value_bytes) FROM plain_as_of('`+end.Format(time.RFC3339)+`')`),
 		map[string]string{"plain/old": `{"carrier": "bolt"}`, `\x706c61696e2fff`: `\x00ff`, "plain/nul": `"\u0000"`})
+	var plan string
+	_, err := t.conn.Exec(t.Context(), `SET enable_seqscan = off`)
+	must(t, err, t.conn.QueryRow(t.Context(), `EXPLAIN (FORMAT YAML) SELECT value FROM plain_as_of('`+end.Format(time.RFC3339)+`') WHERE key = 'plain/old'`).Scan(&plan))
+	if !strings.Contains(plan, `Index Cond: "(key = `) {
+		t.Errorf("one key's past state cannot use the index:\n%s", plan)
+	}
 	sameRows(t, pairs(t, t.conn, `SELECT before->>'carrier', value->>'carrier' FROM plain_changes WHERE key = 'plain/old'`), map[string]string{"acme": "bolt"})
 }
 

@@ -169,14 +169,10 @@ func (w *writer) create(ctx context.Context, r relation) error {
 		return w.checkUnused(ctx, r)
 	}
 	columns := list(r.columns, func(c column) string {
-		definition := quote(c.name) + " " + c.sqlType
-		if c.cell == keyCell && c.sqlType == textType {
-			definition += ` COLLATE "C"` // The store's order, and the quickest to compare.
-		}
 		if c.notNull {
-			definition += " NOT NULL"
+			return c.declaration() + " NOT NULL"
 		}
-		return definition
+		return c.declaration()
 	})
 	statement := fmt.Sprintf(`CREATE TABLE %s (%s, PRIMARY KEY (key)) WITH (fillfactor = 80)`, r.name, columns)
 	if r.isHistory() {
@@ -255,25 +251,32 @@ func (w *writer) planMigration(ctx context.Context) ([]string, error) {
 		return nil, err
 	}
 	for _, f := range functions {
-		// The result's type is repeated in the body, so that one comparison covers both.
-		signature, body := f.String()+"(timestamptz)", "-- Returns "+f.result+"\n"+f.body
+		// The result's columns are repeated in the body, so that one comparison covers both.
+		signature, body := f.String()+"(timestamptz)", "-- "+f.columns+"\n"+f.body
 		var current bool
 		err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure($1) AND prosrc = $2)`, signature, body).Scan(&current)
 		if err != nil {
 			return nil, err
 		}
-		if !current {
-			statements = append(statements, `DROP FUNCTION IF EXISTS `+signature,
-				fmt.Sprintf(`CREATE FUNCTION %s RETURNS %s LANGUAGE %s STABLE PARALLEL SAFE AS %s`, signature, f.result, f.language, literal(body)))
+		if current {
+			continue
 		}
+		result := "boolean"
+		statements = append(statements, `DROP FUNCTION IF EXISTS `+signature)
+		if f.columns != "" {
+			// RETURNS TABLE cannot give the key its collation, without which a lookup would not use the index.
+			result = "SETOF " + f.name.String()
+			statements = append(statements, fmt.Sprintf(`DROP TYPE IF EXISTS %[1]s; CREATE TYPE %[1]s AS (%s)`, f.name, f.columns))
+		}
+		statements = append(statements, fmt.Sprintf(`CREATE FUNCTION %s RETURNS %s LANGUAGE %s STABLE PARALLEL SAFE AS %s`, signature, result, f.language, literal(body)))
 	}
 	return statements, nil
 }
 
-// A function takes the end of a period.
+// A function takes the end of a period. It returns rows with these columns, or a boolean if there are none.
 type function struct {
 	name
-	result, language, body string
+	columns, language, body string
 }
 
 // functions returns TABLE_as_of for each table, after the check that they share.
@@ -284,7 +287,7 @@ func (w *writer) functions(ctx context.Context) ([]function, error) {
 		return nil, err
 	}
 	isClosed := name{closed.schema, w.d.own.table + ownSuffixes["{is_closed}"]}
-	all := []function{{isClosed, "boolean", "plpgsql", fmt.Sprintf(`BEGIN
+	all := []function{{isClosed, "", "plpgsql", fmt.Sprintf(`BEGIN
 		IF NOT EXISTS (SELECT FROM %s p WHERE p.period_end = $1) THEN
 			RAISE EXCEPTION 'no closed period ends at %%', $1 USING HINT = %s;
 		END IF;
@@ -301,9 +304,8 @@ func (w *writer) functions(ctx context.Context) ([]function, error) {
 			return nil, err
 		}
 		columns := t.stateColumns()
-		result := "TABLE (" + list(columns, func(c column) string { return quote(c.name) + " " + c.sqlType }) + ")"
 		body := fmt.Sprintf(`SELECT * FROM (%s) state WHERE %s($1)`, q.stateAt(columns, until), isClosed)
-		all = append(all, function{name{q.rows.schema, t.asOf.table}, result, "sql", body})
+		all = append(all, function{name{q.rows.schema, t.asOf.table}, list(columns, column.declaration), "sql", body})
 	}
 	return all, nil
 }

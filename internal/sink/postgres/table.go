@@ -82,6 +82,13 @@ type column struct {
 	previous string
 }
 
+func (c column) declaration() string {
+	if c.cell == keyCell && c.sqlType == textType {
+		return quote(c.name) + ` text COLLATE "C"` // The store's order, and the quickest to compare.
+	}
+	return quote(c.name) + " " + c.sqlType
+}
+
 // The first cells of every entry. Those of the value and the typed columns follow.
 const (
 	keyCell = iota
