@@ -82,7 +82,7 @@ func (l *backlog) drain(b *testing.B, s system, flags ...string) {
 	var peakKiB int
 	for range b.N {
 		name := fmt.Sprint("bench", rand.Uint32())
-		cmd := exec.Command(clustertest.Binary(b), slices.Concat([]string{"sink"}, s.flags(name), flags, []string{
+		cmd := exec.Command(clustertest.Binary(b), slices.Concat([]string{"sink"}, overriding(s.flags(name), flags), []string{
 			"--name", name, "--capture", strings.Join(l.CaptureAddrs(), ","), "--from", l.from.String(), "--until", l.until.String(),
 		})...)
 		b.StartTimer()

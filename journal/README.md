@@ -52,6 +52,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [sink-status](sink-status.md): how a sink's last error outlives it, and why an hourly sink is not late.
 - [typed-parquet](typed-parquet.md): typed files that keep the exact bytes, and what a new column does to old ones.
 - [debezium-readers](debezium-readers.md): schemas, decimals and checkpoints that Flink and Kafka Connect can read.
+- [billing](billing.md): where previous values and past states come from, and what a closed period vouches for.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
 
 ## Operating

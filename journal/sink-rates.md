@@ -66,6 +66,25 @@ Without a tables file the rates are as they were, within the noise, though Parqu
 three, at loads of 70 to 160, had the new build's median at 74% and 103% of the old for Parquet, and 99% and 89% for Kafka.
 **Typed records into Kafka are just under the target.** [Parsing them on several goroutines](debezium-readers.md#parsing-on-several-goroutines-did-not-pay) did not help.
 
+## PostgreSQL and OpenSearch with tables
+
+The sinks of 01b9cb4 and of today, in turn on one backlog of a million changes (200,000 for OpenSearch), three times, under `nice` on the shared machine.
+*Before* and *now* store values as text in PostgreSQL. *Typed* stores them as `jsonb`, with two typed columns. These runs read nothing back.
+
+```
+go test -tags integration ./integration -run xxx -bench MirrorsAgainstABaseline -benchtime 1x -changes 1000000 -baseline-binary OLD
+```
+
+| Thousands of changes a second | Before | Now | Now, typed | CPU, µs a change | Peak MiB | Load |
+|---|---|---|---|---|---|---|
+| PostgreSQL | 96, 106, 104 | 99, 103, 104 | 75, 90, 87 | 2.8, 3.7, 5.5 | 128, 145, 155 | 41 to 116 |
+| PostgreSQL with `--history` | 70, 70, 78 | 58, 65, 61 | 50, 51, 48 | 4.2, 3.8, 5.8 | 179, 150, 152 | 26 to 96 |
+| OpenSearch | 47, 27, 40 | 45, 41, 39 | 42, 36, 46 | 6.4, 6.8, 7.7 | 147, 143, 141 | 30 to 64 |
+
+CPU and memory are the medians of the three builds' runs, in the same order. **The history is 13% slower than it was, and with typed columns only just at the target.** It now
+looks up and stores each change's previous value: [billing.md](billing.md#where-previous-values-come-from) has what we won back. The other two are as they were.
+`BenchmarkBacklog`, which checks every row, gave 109,000 and 60,000 for PostgreSQL at a load of 28. One transaction of 480 MB now peaks at 156 MiB, or 161 with the history.
+
 ## Memory
 
 One transaction of 480 MB (`-bench OneTransaction -changes 30000 -value-bytes 16000`) peaked at 131 MiB into
