@@ -276,6 +276,55 @@ func TestAMoveCutShortAtAnyStepIsTidiedUp(t *testing.T) {
 	}
 }
 
+// A split in the middle of a move leaves one half with the move half done. The
+// operator's request still succeeds, on the other half.
+func TestAMoveLeftHalfDoneByARequestThatSucceededIsTidiedUpSoon(t *testing.T) {
+	for steps := 1; steps <= 3; steps++ {
+		w := newWorld(t, 1, 2, 2, 2)
+		r := w.dir.ByID(1)
+		w.planner.Observe(w.now, w.stores)
+		task, err := w.planner.Move(r, 0, 0)
+		if err != nil || !w.planner.Begin(task) {
+			t.Fatal("the move did not begin: ", err)
+		}
+		for range steps {
+			w.step(r, NextStep(r, task.Goal, w.up))
+		}
+		w.planner.End(task, nil)
+		for range 2 * DefaultSettleTime / time.Second {
+			w.tick()
+		}
+		w.check(3, 100)
+	}
+}
+
+func TestARangeStaysWhereAnOperatorPutItThoughALearnerIsRemoved(t *testing.T) {
+	w := newWorld(t, 1, 20, 20, 20)
+	r := w.dir.ByID(1)
+	w.planner.Observe(w.now, w.stores)
+	var task *Task
+	for to := uint64(1); task == nil || w.planner.plan.has[task.Goal.Voters]; to++ {
+		if to > uint64(len(w.stores)) {
+			t.Fatal("no move takes the range off the plan")
+		}
+		task, _ = w.planner.Move(r, 0, to) // Most are refused, for their racks.
+	}
+	w.planner.Begin(task)
+	for step := NextStep(r, task.Goal, w.up); step != nil; step = NextStep(r, task.Goal, w.up) {
+		w.step(r, step)
+	}
+	w.planner.End(task, nil)
+	stranger := uint64(1)
+	for r.VoterOn(stranger) {
+		stranger++
+	}
+	w.step(r, &pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: stranger}})
+	w.settle()
+	if now, _ := r.Copyset(); now != task.Goal.Voters || len(r.Learners) > 0 {
+		t.Fatalf("the range was put on %v, and is now %v", task.Goal.Voters, r.Range)
+	}
+}
+
 func TestOnlyLargeOrLastinglyHotRangesSplit(t *testing.T) {
 	w := newWorld(t, 4, 1, 1, 1)
 	w.change(w.dir.ByID(1), func(s *pb.RangeState) { s.Bytes = DefaultMaxRangeBytes + 1 })

@@ -89,7 +89,13 @@ func (p *Planner) idle(r *directory.Range) bool {
 // calm reports whether a task that could wait may be given to a range.
 func (p *Planner) calm(r *directory.Range) bool {
 	_, resting := p.resting[r.Id]
-	return !resting && p.idle(r) && p.now.Sub(r.Changed) >= p.cfg.SettleTime
+	return !resting && p.still(r)
+}
+
+// still reports whether a range is idle, and has been unchanged for long enough
+// that no other control node is likely to be moving it.
+func (p *Planner) still(r *directory.Range) bool {
+	return p.idle(r) && p.now.Sub(r.Changed) >= p.cfg.SettleTime
 }
 
 // whole returns the copyset of a range that has three voters, all up, and no learner.
@@ -128,14 +134,17 @@ func (p *Planner) mend(r *directory.Range) *Task {
 	}
 	// Sharing a rack is too dangerous to wait for the range to settle.
 	urgent := reason == Repair || three && len(r.Learners) == 0 && !p.plan.valid(now)
-	if 2*up <= len(r.Voters) || !urgent && !p.calm(r) || !p.affords(reason, charge{store: r.Leader, move: true}) {
+	if 2*up <= len(r.Voters) || !urgent && !p.still(r) || !p.affords(reason, charge{store: r.Leader, move: true}) {
 		return nil
 	}
-	to, ok := p.nearest(r, reason, func(directory.Copyset) bool { return true })
-	switch {
-	case ok:
-		return NewTask(reason, p.goal(r, to), r)
-	case three && len(r.Learners) > 0 && p.calm(r):
+	// A rest keeps three voters where they were put, but not a fourth or a learner. A split
+	// during a move leaves those on one half, though the move succeeds on the other.
+	if urgent || !three || p.calm(r) {
+		if to, ok := p.nearest(r, reason, func(directory.Copyset) bool { return true }); ok {
+			return NewTask(reason, p.goal(r, to), r)
+		}
+	}
+	if three && len(r.Learners) > 0 && p.still(r) {
 		return NewTask(Tidy, Goal{Voters: now}, r)
 	}
 	return nil
