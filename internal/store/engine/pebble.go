@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -14,17 +15,33 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/faultseam"
 )
 
 const (
-	cacheBytes = 128 << 20
+	maxCacheBytes = 128 << 20
 	// Writes stand still while Go clears a new memtable, which on a virtual machine's
 	// untouched memory takes up to 6 ms for each MiB. So they are small, and many.
 	memTableBytes   = 8 << 20
 	queuedMemTables = 16
 )
+
+// cacheBytes returns a size at which the block cache can hold the largest value. A search
+// for a key reads the blocks beside it, so one that the cache cannot hold is read from the
+// disk again for every key nearby.
+//
+// A block must fit one shard, beside that shard's part of the memtables. Pebble makes four
+// shards for each core, or four in all if they would be under 4 MiB, and has no option for that.
+func cacheBytes(cores int) int64 {
+	const shardsPerCore, minShardBytes = 4, 4 << 20
+	shards := int64(shardsPerCore * cores)
+	if maxCacheBytes/shards >= 2*change.MaxValueBytes {
+		return maxCacheBytes
+	}
+	return min(maxCacheBytes, shards*minShardBytes-1)
+}
 
 // PebbleConfig says where a Pebble engine lives and how it complains.
 type PebbleConfig struct {
@@ -62,7 +79,7 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 		FS:                          logs,
 		Logger:                      pebbleLogger{cfg},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   cacheBytes,
+		CacheSize:                   cacheBytes(runtime.GOMAXPROCS(0)),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: queuedMemTables,
 		L0CompactionThreshold:       12,
