@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,7 @@ type store struct {
 	snapshotPace  *rate.Limiter
 
 	stats                atomic.Pointer[replica.Stats]
+	gate                 atomic.Pointer[replica.Gate]
 	syncDelay, loopDelay delay
 	strain               strainMeter
 	stopping             atomic.Bool
@@ -100,6 +102,7 @@ func (s *store) close() {
 // run serves until ctx ends or the store finds that it must be replaced.
 func (s *store) run(ctx context.Context) error {
 	s.stats.Store(new(s.host.Stats()))
+	s.gate.Store(new(s.host.Gate()))
 	s.current.Store(s)
 	defer s.current.Store(nil)
 	s.node.SetReady(true)
@@ -166,6 +169,7 @@ func (s *store) tickForever() {
 		last = last.Add(elapsed)
 		get(s, func() struct{} {
 			s.host.Tick(elapsed)
+			s.gate.Store(new(s.host.Gate()))
 			return struct{}{}
 		})
 	}
@@ -246,4 +250,10 @@ func (s *store) ID() uint64 { return s.id }
 func (s *store) Stopped() <-chan struct{} { return s.ctx.Done() }
 
 // Submit implements tikv.Store.
-func (s *store) Submit(requests []*replica.Request) { s.intake.add(requests) }
+func (s *store) Submit(requests []*replica.Request) {
+	passed := slices.DeleteFunc(requests, s.gate.Load().Refuse)
+	if refused := len(requests) - len(passed); refused > 0 {
+		s.metrics.refusals.WithLabelValues(queueFull).Add(float64(refused))
+	}
+	s.intake.add(passed)
+}

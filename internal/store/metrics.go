@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
 
@@ -78,6 +79,7 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	counter("replicas_destroyed", "Replicas removed from this store.", func(s stats) uint64 { return s.Destroyed })
 	gauge("lock_bytes", "Memory in locks.", func(s stats) uint64 { return uint64(s.LockBytes) })
 	gauge("old_transactions", "Transactions that are being pushed, once for each range that they have locks in.", func(s stats) uint64 { return uint64(s.OldTransactions) })
+	gauge("refused_percent", "The share of new transactions that the store refuses.", func(s stats) uint64 { return uint64(100 * s.Cutoff.InForce / admission.Ranks) })
 	gauge("queued_requests", "Requests that wait for admission.", func(s stats) uint64 { return uint64(s.Queued) })
 	gauge("hot_key_conflicts", "Prewrites that lost on the hottest key in the last second.", func(s stats) uint64 { return uint64(s.HotKey.PerSecond) })
 	counter("pushes", "Pushes sent to the primaries of old locks.", func(s stats) uint64 { return s.Pushes })
@@ -98,8 +100,10 @@ func (m *metrics) refused() map[string]float64 {
 	return counts
 }
 
+const queueFull = "queue_full"
+
 // countRefusals adds admission's refusals to those of the port.
 func (m *metrics) countRefusals(before, now *replica.Stats) {
-	m.refusals.WithLabelValues("queue_full").Add(float64(now.RefusedQueued - before.RefusedQueued))
+	m.refusals.WithLabelValues(queueFull).Add(float64(now.RefusedQueued - before.RefusedQueued))
 	m.refusals.WithLabelValues("too_many_locks").Add(float64(now.RefusedLocks - before.RefusedLocks))
 }

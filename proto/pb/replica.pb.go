@@ -966,7 +966,9 @@ type PushRequest_Push struct {
 	Start   uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
 	Primary []byte                 `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	// The sender's locks are past their time to live.
-	Abandoned     bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,3,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// An earlier answer's min_commit, or zero.
+	Since         uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1022,13 @@ func (x *PushRequest_Push) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *PushRequest_Push) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 type PushResponse_Status struct {
@@ -1108,13 +1117,14 @@ const file_replica_proto_rawDesc = "" +
 	"\rSnapshotChunk\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.rangefeed.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xa1\x01\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xb7\x01\n" +
 	"\vPushRequest\x126\n" +
-	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x1aT\n" +
+	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x1aj\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1c\n" +
-	"\tabandoned\x18\x03 \x01(\bR\tabandonedJ\x04\b\x01\x10\x02\"\xae\x01\n" +
+	"\tabandoned\x18\x03 \x01(\bR\tabandoned\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05sinceJ\x04\b\x01\x10\x02\"\xae\x01\n" +
 	"\fPushResponse\x12=\n" +
 	"\bstatuses\x18\x02 \x03(\v2!.rangefeed.v1.PushResponse.StatusR\bstatuses\x1aY\n" +
 	"\x06Status\x12\x1d\n" +

@@ -53,7 +53,7 @@ type Txn struct {
 	// Deadline, if set, is when it stops trying to get its locks, and rolls back.
 	Deadline time.Time
 	// BusyPause is the wait before a request that a store refused as too busy is
-	// sent again. The default is the back-off of TiKV's Go client.
+	// sent again, or the transaction begun again if it was told to. The default is the back-off of TiKV's Go client.
 	BusyPause time.Duration
 	// Locked, if set, is called whenever it has got all its locks, with the client's mutex held.
 	Locked func(start timestamp.TS)
@@ -96,6 +96,7 @@ type txn struct {
 	started       time.Time
 	pending       int     // Calls of this phase.
 	refused       bool    // Whether this attempt must roll back.
+	shed          bool    // Whether that is because a store is overloaded.
 	evicted       bool    // Whether someone else has begun to.
 	locked        []share // What this attempt may have locked.
 	obstacle      []byte  // Set if the txn stands for another client's: its lock in our way.
@@ -181,6 +182,9 @@ func (c *Client) answered(call *call, a answer) {
 		}
 		for _, r := range a.refusals {
 			t.refused = true
+			if r.GetRetryable() != "" { // The store is overloaded.
+				t.result.Busy, t.result.Reason, t.shed = t.result.Busy+1, r.GetRetryable(), true
+			}
 			t.evicted = t.evicted || r.GetConflict().GetReason() == kvrpcpb.WriteConflict_SelfRolledBack
 			c.clearIfStale(r.GetLocked(), t.start)
 		}
@@ -266,8 +270,11 @@ func (c *Client) retry(t *txn) {
 		return
 	}
 	pause := RetryPause(t.result.Retries)
+	if t.shed && t.BusyPause > 0 {
+		pause = t.BusyPause
+	}
 	t.result.Retries++
-	t.start, t.refused, t.evicted, t.locked = 0, false, false, nil
+	t.start, t.refused, t.shed, t.evicted, t.locked = 0, false, false, false, nil
 	c.after(pause, func() { c.stamp(t) })
 }
 

@@ -9,7 +9,7 @@ const (
 	// repliesPerTick is how many fruitless requests are answered for one key in a tick.
 	repliesPerTick = 8
 	// A reply is held for at most maxHold, and only while fewer than maxHeld are.
-	maxHold = 2 * time.Second
+	maxHold = 1500 * time.Millisecond
 	maxHeld = 1 << 14
 	// Keys are counted in windows, and at most maxKeys in each. A hot one is early enough.
 	hotKeyWindow = time.Second
@@ -70,7 +70,7 @@ func (h *HotKeys) Reply(key []byte, reply func()) {
 	if !slices.Contains(h.holding, k) {
 		h.holding = append(h.holding, k)
 	}
-	k.replies = append(k.replies, waiting[func()]{reply, h.now})
+	k.replies = append(k.replies, waiting[func()]{request: reply, since: h.now})
 	h.held++
 }
 

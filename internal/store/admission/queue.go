@@ -1,21 +1,15 @@
 // Package admission decides which of a store's requests run, when, and which are refused.
 //
-// Each turn of the store's loop has a budget of work. What is already under way, such as
-// peers' messages and committed entries, spends it first. Then come the requests that end
-// transactions, and only then those that begin one. When a store has more than it can do,
-// new transactions therefore wait where they hold no lock, the locks that exist stay
-// short-lived, and the checkpoint keeps moving.
-//
-// New transactions that wait are ranked by a hash of their start timestamp. Every store
-// ranks them alike, so overloaded stores refuse the same ones. If each chose for itself,
-// most transactions would be let in by one store and refused by another, and would hold
-// their locks without being able to commit.
+// Requests that end transactions go first. One that begins a transaction runs only while
+// the turn has work to spare and few entries are in flight. When a store has more than it
+// can do, new transactions therefore wait where they hold no lock, the locks that exist
+// stay short-lived, and the checkpoint keeps moving. If they wait for long, the store
+// refuses some of them. [Cutoff] says which.
 //
 // The package has no goroutines, clock or randomness, and is not safe for concurrent use.
 package admission
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -31,10 +25,11 @@ const (
 	Ending
 	// BulkEnding is a commit that moves many bytes.
 	BulkEnding
+	// Cleanup is the store's own removal of dead locks that the checkpoint has passed. It
+	// gets a fixed share of each turn, since there may be a great many.
+	Cleanup
 	// Beginning is a prewrite or a read. It is the only class that may be refused.
 	Beginning
-	// Cleanup is the store's own removal of dead locks that the checkpoint has passed.
-	Cleanup
 	// BulkBeginning is a prewrite of many bytes.
 	BulkBeginning
 	classes
@@ -45,11 +40,17 @@ type Work int
 
 // Limits are all the limits of admission. Tests shrink them to reach rare paths.
 type Limits struct {
-	// TurnWork is the budget of one turn. The request that overdraws it is the turn's last.
+	// TurnWork is the budget of one turn. What is under way, such as peers' messages and
+	// committed entries, spends it first. The request that overdraws it is the turn's last.
 	TurnWork Work
-	// Beginnings may wait at once, each for up to MaxWait. Beyond either, they are refused.
+	// Window is how many entries may be in flight while transactions still begin. It is
+	// what keeps a round of Raft short, whichever replica or resource is the bottleneck.
+	Window int
+	// Beginnings may wait at once. Beyond that, they are refused.
 	Beginnings int
-	MaxWait    time.Duration
+	// Once a beginning has waited for BurstWait, the store is overloaded. A burst or a stall
+	// that is over by then costs only time.
+	BurstWait time.Duration
 	// A request that writes more than BulkBytes is bulk. Unpaced, one large transaction would
 	// fill the memtables faster than they are flushed. So bulk endings get BytesPerTick, and
 	// bulk beginnings get what is left of that by all else that the store writes.
@@ -62,34 +63,48 @@ type Limits struct {
 // DefaultLimits suit a real store.
 func DefaultLimits() Limits {
 	return Limits{
-		TurnWork: 4000, Beginnings: 4096, MaxWait: 500 * time.Millisecond, BulkBytes: 8 << 10, BytesPerTick: 3 << 20,
-		LockBytes: 1 << 30, OldTransactions: 1 << 18,
+		TurnWork: 4000, Window: 384, Beginnings: 8192, BurstWait: 300 * time.Millisecond,
+		BulkBytes: 8 << 10, BytesPerTick: 3 << 20, LockBytes: 1 << 30, OldTransactions: 150_000,
 	}
 }
 
-// Locks is the size of a range's locks, or of all that a store has.
+// Locks is the size of some locks.
 type Locks struct{ Bytes, Transactions int }
 
-// RoomForLocks reports whether a range may take more locks. Once the store is at a limit,
-// only the ranges that hold a good part of it are refused, so that one client's locks do not
-// stop writers elsewhere. At twice the limit, all are.
-func (l Limits) RoomForLocks(store, inRange Locks) bool {
+// RoomForLocks reports whether a transaction may take more locks in a range, given those
+// of the store, of the range, and its own there. Once the store is at a limit, it refuses
+// the transactions that hold a good part of it, so that one client's locks do not stop
+// other writers. If that does not help it refuses whole ranges, and at last everyone.
+func (l Limits) RoomForLocks(store, inRange, own Locks) bool {
 	const goodPart = 1024
-	fits := func(total, part, limit int) bool { return total < limit || total < 2*limit && part < limit/goodPart }
-	return fits(store.Bytes, inRange.Bytes, l.LockBytes) && fits(store.Transactions, inRange.Transactions, l.OldTransactions)
+	fits := func(store, inRange, own, limit int) bool {
+		switch {
+		case store < limit:
+			return true
+		case store < limit+limit/4:
+			return own <= limit/goodPart
+		}
+		return store < limit+limit/2 && inRange <= limit/goodPart
+	}
+	return fits(store.Bytes, inRange.Bytes, own.Bytes, l.LockBytes) &&
+		fits(store.Transactions, inRange.Transactions, own.Transactions, l.OldTransactions)
 }
 
 const (
-	ranks = 64
+	cleanupShare = 4 // One part in so many.
 	// maxDebtTicks bounds how long other stores' writes can keep our own bulk waiting.
 	maxDebtTicks = 10
 	// A class that has waited for starveTicks without a turn gets one request in.
 	starveTicks = 2
+	// An entry leaves the window after windowTicks even if it is still in flight, so that
+	// ranges that have lost their quorum do not stop the others.
+	windowTicks = 10
 )
 
 type waiting[T any] struct {
 	request T
 	since   time.Duration
+	rank    Rank
 }
 
 // A fifo is a queue whose oldest is first.
@@ -104,134 +119,182 @@ func (q *fifo[T]) pop() T {
 // A Queue holds requests until they may run.
 type Queue[T any] struct {
 	limits Limits
-	refuse func(T)
+	refuse func(request T, narrowly bool)
+	cutoff cutoff
 	now    time.Duration
+	fence  timestamp.TS
+	ticks  Ticket
 
-	byClass [classes]fifo[T] // Unused for Beginning.
-	byRank  [ranks]fifo[T]
-	ranked  uint64 // A bit for each rank that has requests.
-	counts  [classes]int
+	byClass [classes]fifo[T]
 	starved [classes]int // Ticks for which the class has waited without running.
+	running Class        // Of the last request.
 
-	spent Work // In this turn.
+	spent, cleaning Work // In this turn: all, and that of cleanup.
 	// These are bytes, less what past ticks have allowed: all, and those of bulk endings.
 	written, ended int
+
+	inFlight       int
+	inFlightByTick [windowTicks]int
+	window         int
 }
 
 // NewQueue returns an empty queue, which gives the requests that it sheds to refuse.
-func NewQueue[T any](limits Limits, refuse func(T)) *Queue[T] {
-	return &Queue[T]{limits: limits, refuse: refuse}
+//
+// A transaction that is refused narrowly may well have been let in by another store, and
+// should be told to roll back at once. Any other probably holds no locks, and should be
+// kept waiting.
+func NewQueue[T any](limits Limits, refuse func(request T, narrowly bool)) *Queue[T] {
+	return &Queue[T]{limits: limits, refuse: refuse, cutoff: newCutoff(), window: limits.Window}
 }
 
-// Bulk reports whether a request that writes so many bytes belongs in a bulk class.
-func (q *Queue[T]) Bulk(bytes int) bool { return bytes > q.limits.BulkBytes }
-
-// rank spreads start timestamps evenly, though their low bits are mostly zero.
-func rank(start timestamp.TS) int {
-	const odd = 0x9e3779b97f4a7c15
-	x := uint64(start) * odd
-	return int((x ^ x>>29) * odd >> (64 - bits.Len(ranks-1)))
-}
-
-// Add queues a request of the transaction that began at start.
-func (q *Queue[T]) Add(request T, class Class, start timestamp.TS) {
-	q.counts[class]++
-	if class != Beginning {
-		q.byClass[class] = append(q.byClass[class], waiting[T]{request, q.now})
+// Begin queues a new request of the class Beginning, or refuses it. Its transaction began
+// at start, and locks says that it is a prewrite.
+func (q *Queue[T]) Begin(request T, start timestamp.TS, locks bool) {
+	rank, beginnings := RankOf(start), &q.byClass[Beginning]
+	if rank >= q.cutoff.inForce || len(*beginnings) >= q.limits.Beginnings || locks && q.cutoff.refusedBefore(rank, start, q.fence) {
+		q.refuse(request, q.cutoff.narrowly(rank))
 		return
 	}
-	r := rank(start)
-	q.byRank[r], q.ranked = append(q.byRank[r], waiting[T]{request, q.now}), q.ranked|1<<r
-	if q.counts[Beginning] > q.limits.Beginnings {
-		q.refuse(q.popRank(bits.Len64(q.ranked) - 1))
-	}
+	q.cutoff.arrived++
+	*beginnings = append(*beginnings, waiting[T]{request, q.now, rank})
 }
 
-func (q *Queue[T]) popRank(r int) T {
-	q.counts[Beginning]--
-	if len(q.byRank[r]) == 1 {
-		q.ranked &^= 1 << r
-	}
-	return q.byRank[r].pop()
+// Add queues any other request, or one that was let in and has had to wait for something.
+func (q *Queue[T]) Add(request T, class Class) {
+	q.byClass[class] = append(q.byClass[class], waiting[T]{request: request, since: q.now})
 }
 
 // Spend charges work to this turn.
-func (q *Queue[T]) Spend(w Work) { q.spent += w }
+func (q *Queue[T]) Spend(w Work) {
+	q.spent += w
+	if q.running == Cleanup {
+		q.cleaning += w
+	}
+}
 
 // Wrote counts bytes that the store writes as a follower.
 func (q *Queue[T]) Wrote(bytes int) { q.written += bytes }
 
-// Proposed counts bytes that the store will write for a request of some class.
-func (q *Queue[T]) Proposed(class Class, bytes int) {
+// A Ticket stands for an entry in flight.
+type Ticket uint64
+
+// Proposed counts an entry for which the store will write so many bytes. Its ticket must
+// be given to Settled once its fate is known.
+func (q *Queue[T]) Proposed(class Class, bytes int) Ticket {
 	q.written += bytes
 	if class == BulkEnding {
 		q.ended += bytes
+	}
+	q.inFlight++
+	q.inFlightByTick[q.ticks%windowTicks]++
+	return q.ticks
+}
+
+// Settled takes an entry out of the window.
+func (q *Queue[T]) Settled(t Ticket) {
+	if q.ticks-t < windowTicks {
+		q.inFlight--
+		q.inFlightByTick[t%windowTicks]--
 	}
 }
 
 // Next returns the request to run now, or false if there is none or the turn is spent.
 func (q *Queue[T]) Next() (request T, ok bool) {
 	for class := range classes {
-		if q.counts[class] == 0 || !q.mayRun(class) {
+		if len(q.byClass[class]) == 0 || !q.mayRun(class) {
 			continue
 		}
-		q.starved[class] = 0
+		q.starved[class], q.running = 0, class
 		if class == Beginning {
-			return q.popRank(bits.TrailingZeros64(q.ranked)), true
+			q.cutoff.served++
 		}
-		q.counts[class]--
 		return q.byClass[class].pop(), true
 	}
+	q.running = Feed
 	return request, false
 }
 
 func (q *Queue[T]) mayRun(class Class) bool {
-	if class == BulkEnding && q.ended >= q.limits.BytesPerTick {
-		return false
+	starved, budget := q.starved[class] >= starveTicks, q.limits.TurnWork
+	switch class {
+	case Feed, Ending:
+		// These have a budget of their own, so that peers' messages do not hold them up.
+		return q.spent < 2*budget || starved
+	case BulkEnding:
+		return q.ended < q.limits.BytesPerTick && (q.spent < 2*budget || starved)
+	case Cleanup:
+		return q.cleaning < max(budget/cleanupShare, 1) && q.inFlight < q.window/2 || starved
+	case BulkBeginning:
+		if q.written >= q.limits.BytesPerTick {
+			return q.starved[class] > maxDebtTicks
+		}
 	}
-	if class == BulkBeginning && q.written >= q.limits.BytesPerTick {
-		return q.starved[class] > maxDebtTicks
-	}
-	// What ends a transaction has a budget of its own, so that peers cannot hold it up.
-	budget := q.limits.TurnWork
-	if class < Beginning {
-		budget *= 2
-	}
-	return q.spent < budget || q.starved[class] >= starveTicks
+	return q.spent < budget && q.inFlight < q.window || starved
 }
 
 // EndTurn renews the budget, and reports whether another turn has something to run.
 func (q *Queue[T]) EndTurn() (more bool) {
-	q.spent = 0
+	q.spent, q.cleaning = 0, 0
 	for class := range classes {
-		more = more || q.counts[class] > 0 && q.mayRun(class)
+		more = more || len(q.byClass[class]) > 0 && q.mayRun(class)
 	}
 	return more
 }
 
-// Tick lets bulk writes go on, and refuses the beginnings that have waited too long.
-func (q *Queue[T]) Tick(now time.Duration) {
-	q.now = now
+// Tick lets bulk writes go on, and moves the cutoff. syncTime is how long the disk takes
+// just now, and peers has the cutoffs of the stores that this one shares ranges with.
+func (q *Queue[T]) Tick(now time.Duration, fence timestamp.TS, syncTime time.Duration, peers []Cutoff) {
+	q.now, q.fence = now, fence
+	q.ticks++
+	expired := &q.inFlightByTick[q.ticks%windowTicks]
+	q.inFlight, *expired = q.inFlight-*expired, 0
+	// A slow disk carries as much as a quick one, in larger batches.
+	const syncTimePerWindow, maxWindows = 10 * time.Millisecond, 16
+	q.window = q.limits.Window * min(1+int(syncTime/syncTimePerWindow), maxWindows)
+
 	q.written = min(max(q.written-q.limits.BytesPerTick, 0), maxDebtTicks*q.limits.BytesPerTick)
 	q.ended = max(q.ended-q.limits.BytesPerTick, 0)
-	for class, n := range q.counts {
-		if n > 0 {
+	for class, waiting := range q.byClass {
+		if len(waiting) > 0 {
 			q.starved[class]++
 		} else {
 			q.starved[class] = 0
 		}
 	}
-	for r := range q.byRank {
-		for len(q.byRank[r]) > 0 && now-q.byRank[r][0].since > q.limits.MaxWait {
-			q.refuse(q.popRank(r))
+
+	beginnings, before := q.byClass[Beginning], q.cutoff.inForce
+	overdue := len(beginnings) > 0 && now-beginnings[0].since >= q.limits.BurstWait
+	q.cutoff.tick(now, len(beginnings), overdue, peers)
+	q.cutoff.remember(fence)
+	if q.cutoff.inForce < before {
+		q.dropBeyondCutoff()
+	}
+}
+
+func (q *Queue[T]) dropBeyondCutoff() {
+	all := q.byClass[Beginning]
+	q.byClass[Beginning] = nil
+	for _, w := range all {
+		if w.rank < q.cutoff.inForce {
+			q.byClass[Beginning] = append(q.byClass[Beginning], w)
+		} else {
+			q.refuse(w.request, true) // Others may have let it in while it waited here.
 		}
 	}
 }
 
+// Cutoff returns what to tell the store's peers.
+func (q *Queue[T]) Cutoff() Cutoff {
+	return Cutoff{Own: Ranks - q.cutoff.own, InForce: Ranks - q.cutoff.inForce}
+}
+
+// Beyond returns the first rank that would be refused, and not narrowly.
+func (q *Queue[T]) Beyond() Rank { return q.cutoff.admitted }
+
 // Waiting returns how many requests are in the queue.
 func (q *Queue[T]) Waiting() (n int) {
-	for _, count := range q.counts {
-		n += count
+	for _, waiting := range q.byClass {
+		n += len(waiting)
 	}
 	return n
 }

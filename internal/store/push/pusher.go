@@ -24,18 +24,26 @@ import (
 )
 
 const (
-	// pushAfter is the age at which a lock is first pushed, by a clock that moves in ticks.
-	pushAfter = 60 * time.Millisecond
-	// With n old transactions, a tick pushes rotation×√n of them. Both the cost of
-	// pushing and the wait between two pushes then grow only with the root: at ticks of
-	// 20 ms, up to 170 are pushed at every tick, and 100,000 twice a second.
-	rotation = 13
+	// A lock is first pushed at an age between these, by a clock that moves in ticks. In an
+	// overload ordinary locks live longer, and pushing them all would only add to it. So the age
+	// rises by ageStep in each tick in which more than one in oldShare reaches it, and else falls.
+	minPushAge, maxPushAge = 60 * time.Millisecond, 160 * time.Millisecond
+	ageStep                = 5 * time.Millisecond
+	oldShare               = 8
+	// fewLocks that reach that age in a tick say nothing of an overload.
+	fewLocks = 16
+	// rollbackCheckEvery is how often a push asks for more than a bound. See [txn.Push.Since].
+	rollbackCheckEvery = 8
+	// With n old transactions, a tick pushes rotation×√n of them, or minRotation if that is
+	// more. Both the cost of pushing and the wait between two pushes then grow only with
+	// the root: at ticks of 20 ms, 100,000 are each pushed every 800 ms.
+	rotation, minRotation = 8, 256
 	// maxPushes bounds the first pushes of one tick, and the pushes of one call.
 	maxPushes = 8192
 	// slowCall is how long a call may take before we look for its store's successor.
 	slowCall = 100 * time.Millisecond
 	// maxFinishers is how many steps of finishing one holder's locks may be in flight.
-	maxFinishers = 4
+	maxFinishers = 8
 )
 
 // A Call takes pushes to one store. The caller must pass it to [Pusher.Returned] in the
@@ -56,8 +64,14 @@ func (c *Call) add(e *entry, abandoned bool) {
 		if c.pushOf == nil {
 			c.pushOf = map[txn.ID]int{}
 		}
-		i, c.pushOf[id], c.Pushes = len(c.Pushes), len(c.Pushes), append(c.Pushes, txn.Push{ID: id, Abandoned: true})
+		i, c.pushOf[id], c.Pushes = len(c.Pushes), len(c.Pushes), append(c.Pushes, txn.Push{ID: id, Abandoned: true, Since: timestamp.Max})
 	}
+	since := e.answered
+	if abandoned || e.pushes%rollbackCheckEvery == 0 {
+		since = 0
+	}
+	e.pushes++
+	c.Pushes[i].Since = min(c.Pushes[i].Since, since)
 	c.entries, c.Pushes[i].Abandoned = append(c.entries, e), c.Pushes[i].Abandoned && abandoned
 }
 
@@ -81,8 +95,13 @@ type Work struct {
 
 // An entry is a holder in one of the pusher's queues.
 type entry struct {
-	holder    *txn.Holder
-	pushAt    time.Duration
+	holder *txn.Holder
+	since  time.Duration
+	pushes int
+	// answered is the highest MinCommit that a push has brought. The holder's own may be higher,
+	// and above the commit timestamp of a client that took that before it took the lock.
+	answered  timestamp.TS
+	leader    uint64       // The store that it was last pushed to, unless that failed.
 	calling   *destination // Has it in a call, or waiting for one.
 	finishers int
 }
@@ -101,18 +120,21 @@ type Pusher struct {
 	due   []*entry // Have not been pushed yet.
 	old   []*entry
 
+	pushAge      time.Duration
 	routes       routes
 	destinations map[uint64]*destination
 	locating     bool
 }
 
 // New returns a pusher that follows nothing.
-func New() *Pusher { return &Pusher{routes: newRoutes(), destinations: map[uint64]*destination{}} }
+func New() *Pusher {
+	return &Pusher{pushAge: minPushAge, routes: newRoutes(), destinations: map[uint64]*destination{}}
+}
 
 // Track follows a holder that has just taken locks, until it has none or its range is led elsewhere.
 func (p *Pusher) Track(h *txn.Holder, now time.Duration) {
 	if !h.Tracked {
-		h.Tracked, p.young = true, append(p.young, entry{holder: h, pushAt: now + pushAfter})
+		h.Tracked, p.young = true, append(p.young, entry{holder: h, since: now})
 	}
 }
 
@@ -128,17 +150,10 @@ func (p *Pusher) Inherit(holders []*txn.Holder) {
 
 // Tick returns what is to be done now. fence is the latest timestamp from the oracle.
 func (p *Pusher) Tick(fence timestamp.TS, now time.Duration) Work {
-	for len(p.young) > 0 && p.young[0].pushAt <= now {
-		if h := p.young[0].holder; h.Range() != 0 {
-			p.due = append(p.due, &entry{holder: h})
-		} else {
-			h.Tracked = false
-		}
-		p.young[0], p.young = entry{}, p.young[1:]
-	}
+	p.ripen(now)
 	var work Work
 	var idle []*destination
-	for _, e := range slices.Concat(take(&p.due, maxPushes), take(&p.old, int(rotation*math.Sqrt(float64(len(p.old)))))) {
+	for _, e := range slices.Concat(take(&p.due, maxPushes), take(&p.old, max(minRotation, int(rotation*math.Sqrt(float64(len(p.old))))))) {
 		h := e.holder
 		if h.Range() == 0 {
 			h.Tracked = false
@@ -149,10 +164,13 @@ func (p *Pusher) Tick(fence timestamp.TS, now time.Duration) Work {
 			work.finish(e)
 			continue
 		}
-		leader := p.routes.leader([]byte(h.Primary))
+		if e.leader == 0 {
+			e.leader = p.routes.leader([]byte(h.Primary))
+		}
+		leader := e.leader
 		d := p.destinations[leader]
 		if leader == 0 || d != nil && d.sent != nil && now-d.sent.sentAt > slowCall {
-			work.Locate = append(work.Locate, []byte(h.Primary))
+			e.leader, work.Locate = 0, append(work.Locate, []byte(h.Primary))
 			continue
 		}
 		if d == nil {
@@ -173,6 +191,25 @@ func (p *Pusher) Tick(fence timestamp.TS, now time.Duration) Work {
 	slices.SortFunc(work.Locate, bytes.Compare)
 	p.locating = p.locating || len(work.Locate) > 0
 	return work
+}
+
+// ripen moves the holders that have grown old from young to due.
+func (p *Pusher) ripen(now time.Duration) {
+	all, old := 0, 0
+	for ; len(p.young) > 0 && now-p.young[0].since >= p.pushAge; all++ {
+		if h := p.young[0].holder; h.Range() != 0 {
+			p.due = append(p.due, &entry{holder: h})
+			old++
+		} else {
+			h.Tracked = false
+		}
+		p.young[0], p.young = entry{}, p.young[1:]
+	}
+	if old > fewLocks+all/oldShare {
+		p.pushAge = min(p.pushAge+4*ageStep, maxPushAge)
+	} else {
+		p.pushAge = max(p.pushAge-ageStep, minPushAge)
+	}
 }
 
 // take removes up to n entries from the front of a queue.
@@ -206,10 +243,12 @@ func (p *Pusher) Returned(call *Call, answers []txn.Status, now time.Duration) (
 			e.calling = nil
 		}
 		if len(answers) != len(call.Pushes) || answers[i] == (txn.Status{}) {
+			e.leader = 0
 			p.routes.forget([]byte(e.holder.Primary), call.Store)
 			continue
 		}
 		e.holder.Learn(answers[i])
+		e.answered = max(e.answered, answers[i].MinCommit)
 		if e.holder.Decided() {
 			work.finish(e)
 		}

@@ -93,9 +93,12 @@ type Limits struct {
 	// LogBytes bounds the entries kept for followers that lag. Beyond it, the
 	// furthest behind get snapshots.
 	LogBytes int
-	// The replicas are saved once JournalBytes have been journalled, or once about
-	// UnsavedLocks would have to be written. That bounds the work of a save.
+	// All replicas are saved once JournalBytes have been journalled, and one is by itself once
+	// about UnsavedLocks of its own would have to be written. That bounds the work of a save.
 	JournalBytes, UnsavedLocks int
+	// LockValueBytes of values stay in memory after their locks are saved. Beyond that they
+	// are read back at their commit, while the checkpoint waits.
+	LockValueBytes int
 	// AppendBytes bounds one message of entries.
 	AppendBytes uint64
 	// CatchUpBytes is about what a peer that has been away is sent in one tick.
@@ -116,7 +119,7 @@ type Limits struct {
 // DefaultLimits suit a real store.
 func DefaultLimits() Limits {
 	return Limits{
-		LogBytes: 192 << 20, JournalBytes: 16 << 20, UnsavedLocks: 4096, AppendBytes: 1 << 20, CatchUpBytes: 256 << 10,
+		LogBytes: 192 << 20, JournalBytes: 16 << 20, UnsavedLocks: 512, LockValueBytes: 640 << 20, AppendBytes: 1 << 20, CatchUpBytes: 256 << 10,
 		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024, PromptRanges: 16,
 		Admission: admission.DefaultLimits(),
 		Recent:    recent.Limits{Segments: 256, SegmentBytes: 256 << 10, Age: 10 * time.Second},
@@ -173,8 +176,8 @@ type Host struct {
 	ordered  *btree.BTreeG[*replica] // Those that have data, by start key.
 	leaders  int
 	logBytes int
-	// lockBytes is that of all tables. Each upkeep corrects it for the replicas that have gone.
-	lockBytes int
+	// These are of all tables. Each upkeep corrects them for the replicas that have come and gone.
+	lockBytes, valueBytes, unsavedLocks int
 
 	// Each set lets a turn or a tick visit only the replicas that need it.
 	dirty       set // Raft has news.
@@ -207,9 +210,10 @@ type Host struct {
 	echoed        bool // Some peer has echoed a later probe in this turn.
 	watermarkOwed bool
 
-	syncing           bool
-	synced, syncingTo uint64 // Records of the journal.
-	held, heldInSync  []heldMessage
+	syncing                    bool
+	syncingSince, lastSyncTime time.Duration
+	synced, syncingTo          uint64 // Records of the journal.
+	held, heldInSync           []heldMessage
 
 	saveAt, upkeepAt time.Duration
 	sweepFrom        []byte
@@ -278,7 +282,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 	h.recent.Tick(h.now)
 	h.checkHealth(elapsed)
 	h.holdElections()
-	h.queue.Tick(h.now)
+	h.queue.Tick(h.now, h.stamp, h.syncTime(), h.peerCutoffs())
 	h.latches.Expire(h.now, h.enqueue)
 	h.hotKeys.Tick(h.now)
 	h.idleKeys.Tick(h.now)

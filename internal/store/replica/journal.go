@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -17,6 +18,8 @@ const (
 	saveInterval = 2 * time.Second
 	// maxPointDeletes is the most records that one truncation deletes one by one.
 	maxPointDeletes = 256
+	// All replicas are saved once they have the unsaved locks of so many full ones.
+	unsavedRanges = 16
 	// maxKeptBufferBytes keeps one huge turn from pinning its buffer for ever.
 	maxKeptBufferBytes = 4 << 20
 )
@@ -114,23 +117,32 @@ type heldMessage struct {
 // sync starts one if anything waits for it. Only one runs at a time, so a slow
 // disk gets larger batches and not a longer queue.
 func (h *Host) sync() {
-	if h.disk.newBytes > h.limits.JournalBytes || h.applier.Unsaved > h.limits.UnsavedLocks {
+	if h.disk.newBytes > h.limits.JournalBytes || h.unsavedLocks > unsavedRanges*h.limits.UnsavedLocks {
 		h.saveAll()
 	}
 	if h.syncing || len(h.held) == 0 {
 		return
 	}
 	h.held, h.heldInSync = h.heldInSync, h.held
-	h.syncing = true
+	h.syncing, h.syncingSince = true, h.now
 	h.counts.Syncs++
 	wait := h.disk.Sync()
 	h.syncingTo = h.disk.last
 	h.env.Sync(wait)
 }
 
+// syncTime is about how long a sync takes, rounded down to ticks.
+func (h *Host) syncTime() time.Duration {
+	took := h.lastSyncTime
+	if h.syncing {
+		took = max(took, h.now-h.syncingSince)
+	}
+	return max(took-TickInterval, 0)
+}
+
 // Synced says that the wait given to Env.Sync has returned.
 func (h *Host) Synced() {
-	h.syncing, h.synced = false, h.syncingTo
+	h.syncing, h.synced, h.lastSyncTime = false, h.syncingTo, h.now-h.syncingSince
 	for _, m := range h.heldInSync {
 		switch {
 		case m.r.gone:
@@ -184,9 +196,22 @@ func (h *Host) write(p engine.Pair) { h.disk.Set(p.Key, p.Value) }
 // save writes r as of its applied entry, in one group.
 func (h *Host) save(r *replica) {
 	if r.desc != nil {
-		r.table.Save(h.disk)
+		h.saveLocks(r)
 	}
 	h.write(r.record())
+}
+
+func (h *Host) saveLocks(r *replica) {
+	h.countLocks(r.table, -1)
+	r.table.Save(h.disk, h.valueBytes+r.table.ValueBytes() < h.limits.LockValueBytes)
+	h.countLocks(r.table, 1)
+}
+
+// countLocks adds a table's locks to the store's totals, or with a sign of -1 takes them out.
+func (h *Host) countLocks(t *txn.Table, sign int) {
+	h.lockBytes += sign * t.LockBytes()
+	h.valueBytes += sign * t.ValueBytes()
+	h.unsavedLocks += sign * t.Unsaved()
 }
 
 // saveAll saves every replica that needs the journal, and empties it.
@@ -204,5 +229,5 @@ func (h *Host) saveAll() {
 	h.write(h.storeRecord())
 	h.disk.writeRecord() // Even if empty: its number is the count of synced writes.
 	h.disk.Engine.Commit()
-	h.disk.newBytes, h.applier.Unsaved, h.saveAt = 0, 0, h.now+saveInterval
+	h.disk.newBytes, h.unsavedLocks, h.saveAt = 0, 0, h.now+saveInterval
 }

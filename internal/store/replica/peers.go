@@ -39,6 +39,7 @@ type peer struct {
 	// roundTrip is by the age of echoed fences, so it is only as fine as their interval.
 	roundTrip time.Duration
 	health    health
+	cutoff    admission.Cutoff
 	// silences holds the longest in this period of silenceMemory, and in the last.
 	silences [2]time.Duration
 }
@@ -81,6 +82,15 @@ func (h *Host) quorumAlive(voters []uint64) bool {
 	return alive > len(voters)/2
 }
 
+func (h *Host) peerCutoffs() (cutoffs []admission.Cutoff) {
+	for _, p := range h.peers {
+		if p.active && !p.suspected {
+			cutoffs = append(cutoffs, p.cutoff)
+		}
+	}
+	return cutoffs
+}
+
 // meet starts probing the stores of a range.
 func (h *Host) meet(desc *pb.Range) {
 	for _, id := range desc.Replicas() {
@@ -117,6 +127,7 @@ func (h *Host) Receive(f *Frame) {
 		return
 	}
 	h.stamp = max(h.stamp, f.header.Stamp)
+	p.cutoff = f.header.Cutoff
 	p.health.hear(f.header.TroubleMillis, h.now)
 	if news.Echoed && p.Echoed.Fence != 0 {
 		p.roundTrip += (min(h.probe.Fence.Sub(p.Echoed.Fence), maxRoundTrip) - p.roundTrip) / 8
@@ -224,7 +235,7 @@ func (h *Host) sendFrames() {
 }
 
 func (h *Host) sendFrame(p *peer, settled bool) {
-	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent, TroubleMillis: uint64(h.health.trouble.Milliseconds())}
+	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent, Cutoff: h.queue.Cutoff(), TroubleMillis: uint64(h.health.trouble.Milliseconds())}
 	if p.Stamp(&header, h.now); header.Regrant != 0 {
 		h.witnessUntil = h.now + 2*tailLife
 		h.each(func(r *replica) {

@@ -167,7 +167,8 @@ func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
 			return false
 		}
 	}
-	serving, before, lockBytes := r.serving(), r.table.Bytes, r.table.LockBytes()
+	serving, before := r.serving(), r.table.Bytes
+	h.countLocks(r.table, -1)
 	holder, err := h.applier.Apply(r.table, e, h.now, func(c change.Change) {
 		r.tail = h.recent.Add(r.tail, c)
 		if serving {
@@ -177,7 +178,10 @@ func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
 	})
 	h.must(err)
 	written := int(r.table.Bytes - before)
-	h.lockBytes += r.table.LockBytes() - lockBytes
+	h.countLocks(r.table, 1)
+	if r.table.Unsaved() > h.limits.UnsavedLocks {
+		h.save(r)
+	}
 	h.queue.Spend(applyWork(len(e.Writes), written))
 	switch {
 	case !serving:

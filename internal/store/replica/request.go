@@ -34,10 +34,10 @@ var ErrUnknown = errors.New("the replica was replaced before the outcome of the 
 var (
 	ErrNoRange = errors.New("this store holds no replica of that range")
 	ErrBusy    = errors.New("the range has too many requests waiting")
-	// ErrOverloaded asks the client to slow down. An error that wraps it says why.
+	// ErrOverloaded asks the client to slow down, and should reach it late. An error that wraps it says why.
 	ErrOverloaded = errors.New("the store is overloaded")
 
-	errQueueFull    = fmt.Errorf("%w: it has more new transactions than it can begin", ErrOverloaded)
+	errQueueFull    = fmt.Errorf("%w: it has more prewrites and reads than it can take", ErrOverloaded)
 	errTooManyLocks = fmt.Errorf("%w: it holds as many locks as it may, until some transactions end", ErrOverloaded)
 )
 
@@ -82,27 +82,57 @@ type Request struct {
 	outcome txn.Outcome
 	leader  *leadership
 	index   uint64
+	ticket  admission.Ticket
 }
 
 // Submit queues a request. It runs at the end of this turn, if the turn has room for it.
 func (h *Host) Submit(req *Request) {
-	req.waited = false
-	switch c := &req.Command; {
-	case c.Kind == txn.Continues:
-		req.class = admission.Ending
-	case h.queue.Bulk(c.Bytes):
-		req.class = admission.BulkBeginning
-	default:
-		req.class = admission.Beginning
+	req.waited, req.class = false, classOf(&req.Command, h.limits.Admission.BulkBytes)
+	if req.class == admission.Beginning {
+		h.queue.Begin(req, req.Command.Start, req.Command.Kind == txn.Locks)
+	} else {
+		h.enqueue(req)
 	}
-	h.enqueue(req)
 }
 
-func (h *Host) enqueue(req *Request) { h.queue.Add(req, req.class, req.Command.Start) }
+func classOf(c *txn.Command, bulkBytes int) admission.Class {
+	switch {
+	case c.Kind == txn.Continues:
+		return admission.Ending
+	case c.Bytes > bulkBytes:
+		return admission.BulkBeginning
+	}
+	return admission.Beginning
+}
 
-func (h *Host) shed(req *Request) {
-	h.counts.RefusedQueued++
+// A Gate refuses what Submit is sure to refuse. It may be used from any goroutine, so that
+// a flood of hopeless requests costs the loop nothing.
+type Gate struct {
+	beyond    admission.Rank
+	bulkBytes int
+}
+
+// Gate returns one that holds until about the next tick.
+func (h *Host) Gate() Gate { return Gate{h.queue.Beyond(), h.limits.Admission.BulkBytes} }
+
+// Refuse reports whether it has answered req.
+func (g Gate) Refuse(req *Request) bool {
+	if admission.RankOf(req.Command.Start) < g.beyond || classOf(&req.Command, g.bulkBytes) != admission.Beginning {
+		return false
+	}
 	req.Done(nil, errQueueFull)
+	return true
+}
+
+func (h *Host) enqueue(req *Request) { h.queue.Add(req, req.class) }
+
+func (h *Host) shed(req *Request, narrowly bool) {
+	h.counts.RefusedQueued++
+	if narrowly && req.Command.Kind == txn.Locks {
+		req.Done(txn.BeginAgain(errQueueFull), nil)
+	} else {
+		req.Done(nil, errQueueFull)
+	}
 }
 
 // runRequests runs as many as the turn has room for.
@@ -127,7 +157,7 @@ func (h *Host) run(req *Request) {
 		h.park(r, &r.parked, req, &NotLeaderError{Range: r.rangeID})
 	case req.Command.Latest > h.stamp.Add(maxAhead):
 		h.awaitFence(req)
-	case req.Command.Kind == txn.Locks && !h.roomForLocks(r):
+	case req.Command.Kind == txn.Locks && !h.roomForLocks(r, req.Command.Start):
 		h.counts.RefusedLocks++
 		req.Done(nil, errTooManyLocks)
 	default:
@@ -147,10 +177,11 @@ func (h *Host) unavailable(r *replica) bool {
 	return !r.serving() || r.leader.transferUntil != 0 || r.frozen || !h.quorumAlive(r.desc.Voters)
 }
 
-func (h *Host) roomForLocks(r *replica) bool {
+func (h *Host) roomForLocks(r *replica, start timestamp.TS) bool {
 	return h.limits.Admission.RoomForLocks(
 		admission.Locks{Bytes: h.lockBytes, Transactions: h.pusher.Old()},
 		admission.Locks{Bytes: r.table.LockBytes(), Transactions: len(r.table.Holders())},
+		admission.Locks{Bytes: r.table.LockBytesOf(start)},
 	)
 }
 
@@ -256,7 +287,7 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 	l, e := r.leader, out.Effects
 	// What a commit moves is known only now. One that decides its transaction must not wait,
 	// or it would be pushed past its timestamp meanwhile. Its prewrite was paced.
-	if req.class < admission.BulkEnding && h.queue.Bulk(e.Bytes) && !e.Decides {
+	if req.class < admission.BulkEnding && e.Bytes > h.limits.Admission.BulkBytes && !e.Decides {
 		req.class = admission.BulkEnding
 		h.enqueue(req)
 		return
@@ -269,7 +300,7 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 	}
 	req.outcome, req.leader, req.index = out, l, l.proposed
 	h.queue.Spend(proposalWork(e))
-	h.queue.Proposed(req.class, bytesWritten(e))
+	req.ticket = h.queue.Proposed(req.class, bytesWritten(e))
 	h.resolver.Watch(&l.resolved)
 	l.addInFlight(e.MinCommit())
 	e.SetInFlight(true)
@@ -283,6 +314,7 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 func (req *Request) settle(h *Host, f fate) {
 	out, e := req.outcome, req.outcome.Effects
 	req.leader.removeInFlight(req.index)
+	h.queue.Settled(req.ticket)
 	req.outcome, req.leader = txn.Outcome{}, nil
 	e.SetInFlight(false)
 	if owner, latches := e.Latch(); latches {

@@ -62,7 +62,7 @@ func (h *Host) applySplit(r *replica, split *pb.Split) {
 	}
 
 	share, unmeasured := r.table.Bytes/uint64(len(parts)), r.table.Bytes >= minRemeasuredBytes
-	r.table.Save(h.disk)
+	h.saveLocks(r)
 	r.unmeasured = r.unmeasured || unmeasured
 	tables := make([]*txn.Table, len(news))
 	for i, part := range slices.Backward(news) {

@@ -66,9 +66,9 @@ func (h *Host) upkeep() {
 	h.upkeepAt = h.now + upkeepInterval
 	shared := map[uint64]bool{}
 	var last []uint64
-	h.lockBytes = 0
+	h.lockBytes, h.valueBytes, h.unsavedLocks = 0, 0, 0
 	h.each(func(r *replica) {
-		h.lockBytes += r.table.LockBytes()
+		h.countLocks(r.table, 1)
 		if !slices.Equal(r.desc.Voters, last) || len(r.desc.Learners) > 0 {
 			for _, id := range r.desc.Replicas() {
 				shared[pb.StoreOf(id)] = true
@@ -113,6 +113,7 @@ type Stats struct {
 	Counts
 	Replicas, Leaders, LogBytes        int
 	LockBytes, OldTransactions, Queued int
+	Cutoff                             admission.Cutoff
 	HotKey                             admission.HotKey
 	// Synced is the count of synced writes.
 	Synced uint64
@@ -124,6 +125,7 @@ type Stats struct {
 // Stats costs nothing for each range.
 func (h *Host) Stats() Stats {
 	s := Stats{Counts: h.counts, Replicas: h.ordered.Len(), Leaders: h.leaders, LogBytes: h.logBytes, Synced: h.synced}
+	s.Cutoff = h.queue.Cutoff()
 	s.LockBytes, s.OldTransactions, s.Queued, s.HotKey = h.lockBytes, h.pusher.Old(), h.queue.Waiting(), h.hotKeys.Hottest()
 	for _, p := range h.peers {
 		if p.active {

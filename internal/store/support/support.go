@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -51,7 +52,9 @@ type Header struct {
 	Deaf   bool // The sender has had no frame from the receiver lately.
 	// TroubleMillis is how much time the sender has lately lost to stalls and slow links.
 	TroubleMillis uint64
-	Losses        uint64 // How often the sender has discarded the receiver's grants.
+	// Cutoff says which new transactions the sender refuses.
+	Cutoff admission.Cutoff
+	Losses uint64 // How often the sender has discarded the receiver's grants.
 
 	// The rest speaks to one incarnation of the receiver.
 	Addressee uint64
@@ -63,7 +66,7 @@ type Header struct {
 // Append encodes the header.
 func (h *Header) Append(b []byte) []byte {
 	return wire.AppendUints(b, h.From.Store, h.From.Incarnation, h.From.Started, h.To, h.Synced, h.Seq, uint64(h.Stamp),
-		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), wire.Flag(h.Deaf), h.TroubleMillis, h.Losses,
+		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), wire.Flag(h.Deaf), h.TroubleMillis, uint64(h.Cutoff.Own), uint64(h.Cutoff.InForce), h.Losses,
 		h.Addressee, h.Echo.Round, uint64(h.Echo.Fence), h.Regrant, wire.Flag(h.Behind))
 }
 
@@ -71,7 +74,8 @@ func (h *Header) Append(b []byte) []byte {
 func ReadHeader(r *wire.Reader) Header {
 	return Header{
 		From: Process{r.Uint(), r.Uint(), r.Uint()}, To: r.Uint(), Synced: r.Uint(), Seq: r.Uint(), Stamp: timestamp.TS(r.Uint()),
-		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Deaf: r.Flag(), TroubleMillis: r.Uint(), Losses: r.Uint(),
+		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Deaf: r.Flag(), TroubleMillis: r.Uint(),
+		Cutoff: admission.Cutoff{Own: admission.Rank(r.Uint()), InForce: admission.Rank(r.Uint())}, Losses: r.Uint(),
 		Addressee: r.Uint(), Echo: Probe{r.Uint(), timestamp.TS(r.Uint())}, Regrant: r.Uint(), Behind: r.Flag(),
 	}
 }

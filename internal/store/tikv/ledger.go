@@ -33,6 +33,9 @@ const (
 	callBytes = 2 << 10
 	// inlineReplyBytes is the reply that callBytes pays for.
 	inlineReplyBytes = 1 << 10
+	// A refusal is held for one more Limits.RefusalDelay for every refusalsPerDelay that
+	// the store holds, up to maxRefusalDelays. Any longer, and clients would time out and send it again.
+	refusalsPerDelay, maxRefusalDelays = 4096, 3
 	// stallChecks is how many times the streams are looked at in Limits.PressedStall.
 	stallChecks = 8
 )
@@ -49,7 +52,7 @@ type Limits struct {
 	Of [resources]Limit
 	// Readers bounds the goroutines that read the engine.
 	Readers Limit
-	// RefusalDelay is how long ServerIsBusy is held back.
+	// RefusalDelay is how long a refusal is held back, at the least.
 	RefusalDelay time.Duration
 	// Stall is how long a stream may leave its replies unread, or a request half
 	// sent. PressedStall takes its place while the store as a whole lacks room.

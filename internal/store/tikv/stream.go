@@ -134,7 +134,11 @@ func (s *stream) chargeRefusal() bool {
 
 // hold keeps a refusal, which has been charged, until it is due.
 func (s *stream) hold(r refusal) {
-	r.dueMillis = s.ledger.nowMillis() + uint32(s.ledger.Limits.RefusalDelay.Milliseconds())
+	// The more clients are waiting, the longer each waits. They then cannot come again
+	// much more often than a few would.
+	l := s.ledger
+	delays := min(1+float64(l.used[refusals])/refusalsPerDelay, maxRefusalDelays)
+	r.dueMillis = l.nowMillis() + uint32(delays*float64(l.Limits.RefusalDelay.Milliseconds()))
 	s.held = append(s.held, r)
 	if len(s.held) == 1 {
 		s.ring()

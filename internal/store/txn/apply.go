@@ -11,15 +11,11 @@ import (
 // An Applier applies effects to the tables of one store.
 type Applier struct {
 	Engine engine.Engine
-	// Unsaved is about how much work it would be to save every table, in small locks.
-	// The caller resets it when it has done so.
-	Unsaved int
-
 	writer mvcc.Writer
 	recent recentWrites
 }
 
-// saveWork is what saving one lock adds to [Applier.Unsaved].
+// saveWork is what saving one lock adds to [Table.Unsaved].
 func saveWork(l *lock) int { return 1 + (len(l.Key)+len(l.holder.Primary)+l.valueBytes)>>10 }
 
 // Apply carries out e on t, and passes each committed change to emit. If e takes locks,
@@ -28,7 +24,7 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 	if e.op == opLock {
 		h := t.add(e, now, false)
 		for _, l := range h.locks[len(h.locks)-len(e.Writes):] {
-			a.Unsaved += saveWork(l)
+			t.saveWork += saveWork(l)
 		}
 		return h, nil
 	}
@@ -43,7 +39,7 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 	}
 	switch e.op {
 	case opExtend:
-		a.extend(t, locks[0], e.ttlMillis)
+		t.extend(locks[0], e.ttlMillis)
 		return nil, nil
 	case opCommit:
 		if err := readValues(a.Engine, locks); err != nil {
@@ -63,26 +59,26 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 			emit(change.Change{TS: v.TS, Key: v.Key, Value: v.Value, Delete: v.Kind == mvcc.Delete})
 		}
 		if l != nil {
-			a.release(t, l)
+			t.release(l)
 		}
 	}
 	return nil, nil
 }
 
-func (a *Applier) extend(t *Table, l *lock, ttlMillis uint64) {
+func (t *Table) extend(l *lock, ttlMillis uint64) {
 	l.ttlMillis, l.holder.ttlMillis = max(l.ttlMillis, ttlMillis), max(l.holder.ttlMillis, ttlMillis)
 	if l.current {
 		l.current, t.unsaved = false, append(t.unsaved, l)
-		a.Unsaved += saveWork(l)
+		t.saveWork += saveWork(l)
 	}
 }
 
-func (a *Applier) release(t *Table, l *lock) {
+func (t *Table) release(l *lock) {
 	if !l.current {
-		a.Unsaved -= saveWork(l)
+		t.saveWork -= saveWork(l)
 	}
 	if l.saved {
-		a.Unsaved++ // It has to be deleted.
+		t.saveWork++ // It has to be deleted.
 	}
 	t.remove(l)
 }

@@ -38,7 +38,7 @@ type Command struct {
 	Kind Kind
 	// Start is the start timestamp of the transaction that it is about.
 	Start timestamp.TS
-	// Latest is the highest timestamp that it might store. The caller must not evaluate
+	// Latest is the highest timestamp that it might store or act on. The caller must not evaluate
 	// it if that lies far ahead of the oracle.
 	Latest timestamp.TS
 	// Keys must all be in the range.

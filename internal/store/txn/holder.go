@@ -36,10 +36,10 @@ type Holder struct {
 	commit  timestamp.TS
 	pushing // Only if the primary is among the locks.
 
-	table     *Table // Nil once the last lock is gone.
-	heapIndex int
-	sibling   *Holder // The table's next holder with the same start.
-	count     int
+	table        *Table // Nil once the last lock is gone.
+	heapIndex    int
+	sibling      *Holder // The table's next holder with the same start.
+	count, bytes int
 	// locks has all of the holder's, oldest first, among some that it no longer holds.
 	locks []*lock
 }

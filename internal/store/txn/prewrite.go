@@ -60,6 +60,11 @@ func Prewrite(req *kvrpcpb.PrewriteRequest) Command {
 	return c
 }
 
+// BeginAgain returns the reply that makes a client roll back, and tell its caller to try again.
+func BeginAgain(why error) *kvrpcpb.PrewriteResponse {
+	return &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{{Retryable: why.Error() + "; begin the transaction again"}}}
+}
+
 func refusePrewrite(refusals ...*kvrpcpb.KeyError) Outcome {
 	return Outcome{Reply: &kvrpcpb.PrewriteResponse{Errors: refusals}, Certain: true}
 }

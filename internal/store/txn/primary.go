@@ -30,6 +30,10 @@ func (h *Holder) Abandoned(fence timestamp.TS, now time.Duration) bool {
 // A Push is a store's request to the primary of a transaction whose locks hold it back.
 type Push struct {
 	ID
+	// Since, unless zero, is an earlier answer's MinCommit. If the primary is not locked, the
+	// engine is then read only if the key may have been written since. That spares a read
+	// for each push, but misses a rollback, whose record lies at Start.
+	Since timestamp.TS
 	// Abandoned is the sender's own view, which decides if the primary is not locked.
 	Abandoned bool
 }
@@ -72,7 +76,7 @@ func (r *Range) Push(p Push) Pushed {
 	// min_commit_ts above the last fence that was confirmed here, unless its prewrite
 	// is in flight and has one already.
 	unlocked, collectable := Status{MinCommit: min(r.Confirmed+1, r.InFlight)}, p.Start <= r.Horizon
-	if !collectable && r.untouchedSince(primary, p.Start) {
+	if !collectable && r.untouchedSince(primary, max(p.Start, p.Since)) {
 		return Pushed{Status: unlocked, Abandoned: p.Abandoned}
 	}
 	return Pushed{Abandoned: p.Abandoned || collectable, Read: func(view engine.Reader) (Status, error) {
@@ -123,8 +127,11 @@ func CheckStatus(req *kvrpcpb.CheckTxnStatusRequest) Command {
 		past := r.records(keys, start)
 		return past.close(checkUnlocked(past.of(req.PrimaryKey), req))
 	}}
-	if caller := timestamp.TS(req.CallerStartTs); caller != timestamp.Max {
-		c.Latest = max(start, caller)
+	// Clients send the highest timestamp of all to mean "now".
+	for _, ts := range []timestamp.TS{timestamp.TS(req.CallerStartTs), timestamp.TS(req.CurrentTs)} {
+		if ts != timestamp.Max {
+			c.Latest = max(c.Latest, ts)
+		}
 	}
 	return c
 }

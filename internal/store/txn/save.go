@@ -12,8 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 )
 
-// maxKeptValueBytes is the largest value that stays in memory once its lock has
-// outlasted two saves. It keeps a huge transaction's values on disk.
+// maxKeptValueBytes is the largest value that always stays in memory.
 const maxKeptValueBytes = 64
 
 // LockBounds returns the engine keys that hold the saved locks of sp.
@@ -30,13 +29,16 @@ func lockKey(key []byte) []byte { return append([]byte{engine.LockPrefix}, key..
 
 // Save makes the engine's locks equal to the table's. It reads nothing, so all
 // of it lands in the engine's current group.
-func (t *Table) Save(e engine.Engine) {
+//
+// The locks that the last Save wrote keep their values if keep is set. Otherwise only the
+// engine has them from now on, and their commits are several times slower.
+func (t *Table) Save(e engine.Engine, keep bool) {
 	for _, key := range t.released {
 		e.Delete(lockKey(key))
 	}
 	t.released = nil
 	for _, l := range t.resident {
-		l.evict()
+		l.detach(keep)
 	}
 	t.resident = nil
 	var buf []byte
@@ -51,17 +53,24 @@ func (t *Table) Save(e engine.Engine) {
 		// Most are about to be committed, and reading them all back would stall the store.
 		l.saved, l.current, t.resident = true, true, append(t.resident, l)
 	}
-	t.unsaved = nil
+	t.unsaved, t.saveWork = nil, 0
 }
+
+// Unsaved returns about how much work a Save would be, counted in small locks.
+func (t *Table) Unsaved() int { return t.saveWork }
 
 // Resident reports whether another Save could free some memory.
 func (t *Table) Resident() bool { return len(t.resident) > 0 }
 
-// evict lets go of the log entry that a saved lock came in.
-func (l *lock) evict() {
+// detach lets go of the log entry that a saved lock came in.
+func (l *lock) detach(keep bool) {
+	if l.holder == nil {
+		return
+	}
 	// A primary keeps its value, since it is saved again after each heartbeat.
-	if l.evicted = len(l.value) > maxKeptValueBytes && !l.primary; l.evicted {
-		l.value = nil
+	if !keep && len(l.value) > maxKeptValueBytes && !l.primary {
+		l.holder.table.valueBytes -= len(l.value)
+		l.evicted, l.value = true, nil
 	}
 	l.Key, l.value = bytes.Clone(l.Key), bytes.Clone(l.value)
 }

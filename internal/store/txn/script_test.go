@@ -55,7 +55,7 @@ func (l *leader) run(c Command) (out Outcome, changes []change.Change) {
 // saved returns the table that a restart would find after a save.
 func (l *leader) saved() *Table {
 	e := l.Applier.Engine
-	l.Table.Save(e)
+	l.Table.Save(e, false)
 	e.Commit()
 	loaded := &Table{LastWrite: l.Table.LastWrite, LastLoaded: l.Table.LastWrite}
 	l.check(Load(e, func([]byte) *Table { return loaded }))
@@ -173,7 +173,7 @@ func (l *leader) line(a args) string {
 	case "heartbeat":
 		c = Heartbeat(&kvrpcpb.TxnHeartBeatRequest{StartVersion: start, PrimaryLock: primary, AdviseLockTtl: a.number("ttl")})
 	case "push":
-		return describeStatus(l.push(Push{ID{timestamp.TS(start), string(primary)}, a.HasArg("abandoned")}))
+		return describeStatus(l.push(Push{ID: ID{timestamp.TS(start), string(primary)}, Abandoned: a.HasArg("abandoned")}))
 	case "finish": // As the pusher does.
 		h := l.Table.byStart[timestamp.TS(start)]
 		h.Learn(l.push(Push{ID: h.ID}))

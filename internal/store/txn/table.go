@@ -43,6 +43,13 @@ func (l *lock) bytes() int {
 	return lockOverheadBytes + len(l.Key)
 }
 
+func (l *lock) valueInMemory() int {
+	if l.evicted {
+		return 0
+	}
+	return l.valueBytes
+}
+
 // A Table is a range's locks, and what it knows of its versions without reading.
 //
 // Most locks live for milliseconds, so they reach the engine only if they are
@@ -62,11 +69,12 @@ type Table struct {
 	// inherited is at or above every timestamp that an earlier leader had confirmed.
 	inherited timestamp.TS
 
-	locks     index
-	lockBytes int
-	holders   holderHeap
-	byStart   map[timestamp.TS]*Holder // Nil until needed: most ranges are idle.
+	locks                 index
+	lockBytes, valueBytes int
+	holders               holderHeap
+	byStart               map[timestamp.TS]*Holder // Nil until needed: most ranges are idle.
 
+	saveWork int
 	unsaved  []*lock  // All that are not current, among some that are gone.
 	resident []*lock  // Those that the last Save wrote, which still have their values.
 	released [][]byte // Keys whose saved locks are gone.
@@ -78,8 +86,19 @@ func (t *Table) Lead(rangeID uint64) { t.led = rangeID }
 // Holders returns the transactions that hold locks. The first has the lowest MinCommit.
 func (t *Table) Holders() []*Holder { return t.holders }
 
-// LockBytes returns about how much memory the locks take.
+// LockBytes returns about how much memory the locks take, besides the values that Save can drop.
 func (t *Table) LockBytes() int { return t.lockBytes }
+
+// ValueBytes returns the size of the locks' values that are in memory.
+func (t *Table) ValueBytes() int { return t.valueBytes }
+
+// LockBytesOf is LockBytes for the transaction that began at start.
+func (t *Table) LockBytesOf(start timestamp.TS) (n int) {
+	for h := t.byStart[start]; h != nil; h = h.sibling {
+		n += h.bytes
+	}
+	return n
+}
 
 func (t *Table) fix(h *Holder) { heap.Fix(&t.holders, h.heapIndex) }
 
@@ -107,7 +126,7 @@ func (t *Table) holderLike(like *Holder) *Holder {
 		t.byStart = map[timestamp.TS]*Holder{}
 	}
 	h := new(*like)
-	h.table, h.sibling, h.count, h.locks, h.Tracked = t, t.byStart[h.Start], 0, nil, false
+	h.table, h.sibling, h.count, h.bytes, h.locks, h.Tracked = t, t.byStart[h.Start], 0, 0, nil, false
 	t.byStart[h.Start] = h
 	t.lockBytes += holderBytes + len(h.Primary)
 	heap.Push(&t.holders, h)
@@ -117,16 +136,16 @@ func (t *Table) holderLike(like *Holder) *Holder {
 // hold makes l one of h's. It must be in the index.
 func (t *Table) hold(l *lock, h *Holder) {
 	l.holder, h.locks = h, append(h.locks, l)
-	h.count++
-	t.lockBytes += l.bytes()
+	h.count, h.bytes = h.count+1, h.bytes+l.bytes()
+	t.lockBytes, t.valueBytes = t.lockBytes+l.bytes(), t.valueBytes+l.valueInMemory()
 }
 
 // letGo undoes hold.
 func (t *Table) letGo(l *lock) {
 	h := l.holder
 	l.holder = nil
-	t.lockBytes -= l.bytes()
-	h.count--
+	t.lockBytes, t.valueBytes = t.lockBytes-l.bytes(), t.valueBytes-l.valueInMemory()
+	h.count, h.bytes = h.count-1, h.bytes-l.bytes()
 	if h.count > 0 {
 		return
 	}
@@ -158,7 +177,6 @@ func (t *Table) add(e *Effects, now time.Duration, saved bool) *Holder {
 		l := &lock{Write: w, valueBytes: len(w.value), minCommit: e.ts, ttlMillis: e.ttlMillis, primary: bytes.Equal(w.Key, e.primary)}
 		if saved {
 			l.saved, l.current = true, true
-			l.evict()
 		} else {
 			t.unsaved = append(t.unsaved, l)
 		}
@@ -166,6 +184,9 @@ func (t *Table) add(e *Effects, now time.Duration, saved bool) *Holder {
 			panic(fmt.Sprintf("txn: %d already holds the lock that %d takes", t.locks.get(l.Key).holder.Start, h.Start))
 		}
 		t.hold(l, h)
+		if saved {
+			l.detach(false)
+		}
 	}
 	return h
 }
@@ -198,7 +219,7 @@ func (t *Table) Absorb(right *Table) {
 	t.LastWrite, t.Swept = max(t.LastWrite, right.LastWrite), min(t.Swept, right.Swept)
 	t.LastLoaded, t.Bytes = max(t.LastLoaded, right.LastLoaded), t.Bytes+right.Bytes
 	t.unsaved, t.resident = slices.Concat(t.unsaved, right.unsaved), slices.Concat(t.resident, right.resident)
-	t.released = append(t.released, right.released...)
+	t.released, t.saveWork = append(t.released, right.released...), t.saveWork+right.saveWork
 	t.adopt(&right.locks, right)
 	t.locks.join(right.locks.pages...)
 }
