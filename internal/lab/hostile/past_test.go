@@ -200,6 +200,9 @@ func TestTimestampsFromTheFutureAreRefused(t *testing.T) {
 		{"caller_start_ts", func(txn handTxn, _ string, ts uint64) *kvrpcpb.KeyError {
 			return status(txn, kvrpcpb.CheckTxnStatusRequest{LockTs: txn.start, CallerStartTs: ts})
 		}},
+		{"current_ts", func(txn handTxn, _ string, ts uint64) *kvrpcpb.KeyError {
+			return status(txn, kvrpcpb.CheckTxnStatusRequest{LockTs: txn.start, CurrentTs: ts})
+		}},
 	}
 	tg := startTarget(t)
 	ahead := func(d time.Duration) func() uint64 {

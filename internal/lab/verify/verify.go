@@ -84,7 +84,7 @@ func Faults() []string { return append(fault.Kinds(), reshape, witness.Collectio
 func Defaults() Config {
 	faults := slices.DeleteFunc(Faults(), func(name string) bool { return name == fault.StuckDisk })
 	return Config{Seed: 1, Duration: time.Minute, Patience: time.Minute, Rate: 200, Faults: faults, Overlap: 2,
-		Hostile: slices.DeleteFunc(witness.HostileWriters(), func(name string) bool { return name == "future" }), Trial: true,
+		Hostile: witness.HostileWriters(), Trial: true,
 		Controls: 3, Stores: 5, Captures: 2, Shards: 1, Progress: io.Discard}
 }
 

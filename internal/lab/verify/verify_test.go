@@ -34,8 +34,7 @@ func mustPass(t *testing.T, v Verdict, exercised ...string) {
 		t.Fatal(err)
 	}
 	for _, r := range v.Results {
-		unplayed := r.Name == "future-refused" // Its writer is not yet among the defaults.
-		if r.Checked == 0 && !unplayed && (len(exercised) == 0 || slices.Contains(exercised, r.Name)) {
+		if r.Checked == 0 && (len(exercised) == 0 || slices.Contains(exercised, r.Name)) {
 			t.Errorf("%s had nothing to check", r.Name)
 		}
 	}
