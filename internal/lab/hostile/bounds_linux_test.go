@@ -259,6 +259,38 @@ func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {
 	}
 }
 
+// A lock with a short key costs its client a few bytes, and each replica hundreds.
+func TestLocksThatAreNeverReleasedTakeBoundedMemory(t *testing.T) {
+	const batches, batchKeys = 5000, 2000
+	tg := startTarget(t)
+	a, _ := tg.aim()
+	txn := tg.begin("z")
+	txn.mustLock(txn.primary)
+	stores := map[*cluster.Node]tikvpb.TikvClient{}
+	for _, n := range tg.cluster.Stores {
+		conn, err := rpc.Dial(n.Listen, nil)
+		check(t, err)
+		defer conn.Close()
+		stores[n] = tikvpb.NewTikvClient(conn)
+	}
+	for i := range batches {
+		req := txn.prewriteOf(nil, numbered(fmt.Sprintf("c%04d/", i), batchKeys)...)
+		req.Context = a.region
+		reply, err := stores[a.victim].KvPrewrite(t.Context(), req)
+		check(t, err)
+		if reply.RegionError.GetServerIsBusy() != nil || len(reply.Errors) > 0 {
+			t.Logf("after %d locks: %.300s", i*batchKeys, reply)
+			break
+		}
+		if reply.RegionError != nil { // Control has split or moved the range.
+			a.victim, a.region = tg.leader(string(req.Mutations[0].Key))
+		}
+		tg.mustBeBounded()
+	}
+	tg.mustLevelOff()
+	tg.mustServe()
+}
+
 // Each of these requests is a few megabytes at most. A store that does work for
 // every pair of the things in it and in its range is busy for many minutes.
 func TestNoRequestStopsAStore(t *testing.T) {
