@@ -7,8 +7,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 const (
@@ -123,13 +121,10 @@ func (s *stream) pack(answers []answer) (*parcel, []answer) {
 
 func (s *stream) busy(r refusal) message {
 	var text string
-	switch {
-	case r.why != overloaded:
-		text = reasons[r.why].text
-	case kinds[r.kind].blank.command.Kind == txn.Locks:
-		return txn.BeginAgain(s.overload)
-	default:
+	if r.why == overloaded {
 		text = s.overload.Error()
+	} else {
+		text = reasons[r.why].text
 	}
 	return kinds[r.kind].blank.refuse(&errorpb.Error{Message: "busy", ServerIsBusy: &errorpb.ServerIsBusy{Reason: text}}, nil).(message)
 }
