@@ -146,7 +146,7 @@ type Counts struct {
 	SnapshotsInstalled, Destroyed          uint64
 	Pushes, PushesAnswered, CommitsExpired uint64
 	RefusedQueued, RefusedLocks            uint64
-	GarbageBytes                           uint64
+	ReplicatedBytes, GarbageBytes          uint64
 }
 
 // A Host is all the replicas of one store.

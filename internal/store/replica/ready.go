@@ -171,6 +171,7 @@ func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
 	h.countLocks(r.table, -1)
 	holder, err := h.applier.Apply(r.table, e, h.now, func(c change.Change) {
 		r.tail = h.recent.Add(r.tail, c)
+		h.counts.ReplicatedBytes += uint64(len(c.Key) + len(c.Value))
 		if serving {
 			h.counts.Changes++
 			h.observer.Commit(r.rangeID, c)

@@ -137,6 +137,14 @@ func (r *Report) table(b *strings.Builder) {
 		})
 		row("  MiB: all / largest", func(w Figures) string { return count(w.Roles[role].MiB) + " / " + count(w.Roles[role].LargestMiB) })
 	}
+	row("stores' disk: MB/s / per byte replicated", func(w Figures) string {
+		counters := w.Roles["store"].Counters
+		written, replicated := counters["rangefeed_store_disk_written_bytes_total"], counters["rangefeed_store_replicated_bytes_total"]
+		if replicated == 0 {
+			return ""
+		}
+		return fmt.Sprintf("%.0f / %.1f", written/1e6/float64(w.To-w.From), written/replicated)
+	})
 	for _, c := range shownCounters {
 		if _, watched := roles["store"]; watched {
 			row(c.label, func(w Figures) string {
