@@ -5,10 +5,12 @@ package disk
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// Hooks hear of the calls that open, read, write, sync or remove a file. Either may be nil.
+// Hooks hear of the calls that open, read, write, sync or remove a file. Any may be nil.
 type Hooks struct {
 	// Begin is called before each, and its result afterwards.
 	Begin func() (end func())
+	// BeforeSync is called after Begin, for each sync that makes a file or a directory durable.
+	BeforeSync func()
 	// WriteFailed is told of a failure to create, write or sync, before the caller is.
 	WriteFailed func(error)
 }
@@ -17,6 +19,9 @@ type Hooks struct {
 func Watch(fs vfs.FS, hooks Hooks) vfs.FS {
 	if hooks.Begin == nil {
 		hooks.Begin = func() func() { return func() {} }
+	}
+	if hooks.BeforeSync == nil {
+		hooks.BeforeSync = func() {}
 	}
 	if hooks.WriteFailed == nil {
 		hooks.WriteFailed = func(error) {}
@@ -93,11 +98,13 @@ func (f watchedFile) Write(p []byte) (int, error) {
 
 func (f watchedFile) Sync() error {
 	defer f.hooks.Begin()()
+	f.hooks.BeforeSync()
 	return f.hooks.wrote(f.File.Sync())
 }
 
 func (f watchedFile) SyncData() error {
 	defer f.hooks.Begin()()
+	f.hooks.BeforeSync()
 	return f.hooks.wrote(f.File.SyncData())
 }
 

@@ -19,7 +19,7 @@ const (
 	markerFile = "rangefeed.json"
 
 	// diskFormat rises when an older binary would misread a directory.
-	diskFormat = 1
+	diskFormat = 2
 
 	// A process that was just killed holds its lock and its port a little longer.
 	releaseWait = time.Second

@@ -4,16 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/disk"
+	"github.com/rangefeed/rangefeed/internal/faultseam"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -21,7 +20,7 @@ import (
 
 const (
 	// format rises when an older binary would misread the engine's keys.
-	format = 1
+	format = 2
 	// dataDirName is the engine's directory, within the node's.
 	dataDirName = "data"
 	// witnessTimeout is how long a start waits for a peer that does not answer.
@@ -48,9 +47,9 @@ func (p *process) fatal(err error) {
 // runStore runs the store that is on the disk, or a new one, until ctx ends.
 // previous describes the store that this process has just given up, and is zero if there is none.
 func (p *process) runStore(ctx context.Context, previous lostDiskError) error {
-	watched := disk.Watch(vfs.Default, disk.Hooks{Begin: p.node.WatchDisk})
+	watched := disk.Watch(vfs.Default, disk.Hooks{Begin: p.node.WatchDisk, BeforeSync: faultseam.DelaySync})
 	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: p.dataDir(), FS: watched, Log: p.node.Log, Fatal: p.fatal})
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+	if engine.IsDamage(err) {
 		return &lostDiskError{reason: "its files are damaged: " + err.Error()}
 	} else if err != nil {
 		return fmt.Errorf("open %s: %w", p.dataDir(), err)

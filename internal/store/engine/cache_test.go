@@ -20,7 +20,7 @@ func TestKeysBesideTheLargestValueDoNotEachReadItFromTheDisk(t *testing.T) {
 		e.Set([]byte("a"), make([]byte, change.MaxValueBytes))
 		e.Set([]byte("z"), nil)
 		e.Commit()
-		check(t, e.db.Compact(t.Context(), []byte("a"), []byte("zz"), false))
+		check(t, e.DB().Compact(t.Context(), []byte("a"), []byte("zz"), false))
 		before := e.db.Metrics().BlockCache.Misses
 		for i := range keys {
 			b := Bounds{Lower: fmt.Appendf(nil, "k%02d", i), Upper: fmt.Appendf(nil, "k%02d", i+1)}

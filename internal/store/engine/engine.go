@@ -1,5 +1,5 @@
-// Package engine is a store's disk: an ordered map of bytes, with writes that
-// are atomic in groups and durable on request.
+// Package engine is a store's disk: an ordered map of bytes and a journal of
+// numbered records, with writes that are atomic in groups and durable on request.
 //
 // After a crash the engine holds a prefix of the groups that were committed,
 // which includes every group up to the last sync that returned.
@@ -16,10 +16,11 @@ import (
 
 // The first byte of a key says what it holds.
 const (
-	JournalPrefix = 'j'
-	LockPrefix    = 'l'
-	MetaPrefix    = 'm'
-	ReplicaPrefix = 'r'
+	positionPrefix = 'a' // Only in Pebble.
+	journalPrefix  = 'j' // Only in Memory.
+	LockPrefix     = 'l'
+	MetaPrefix     = 'm'
+	ReplicaPrefix  = 'r'
 	// VersionPrefix marks keys that end in a timestamp of 8 bytes and one byte more.
 	VersionPrefix = 'v'
 )
@@ -88,10 +89,17 @@ type Engine interface {
 	Set(key, value []byte)
 	Delete(key []byte)
 	DeleteRange(Bounds)
+	// Append adds a record to the journal. Their numbers must ascend.
+	Append(n uint64, record []byte)
+	// Truncate deletes every record of the journal.
+	Truncate()
+	// Records visits the journal that a start has found, in order. It must precede any
+	// Append or Truncate. A record lasts for the call only.
+	Records(visit func(n uint64, record []byte) error) error
 	// Commit shows the writes since the last Commit or Sync, as one group.
 	Commit()
 	// Sync commits, and returns a function that blocks until all is durable.
-	// The functions must be called at once and in order, but on any goroutine.
+	// The function may be called on any goroutine.
 	Sync() (wait func())
 
 	// NewStage prepares to replace all keys within bounds, which must ascend.

@@ -17,7 +17,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-var everything = Bounds{Lower: []byte{0}, Upper: []byte{0xff}}
+var everything = Bounds{Lower: []byte{positionPrefix + 1}, Upper: []byte{0xff}}
 
 func check(t *testing.T, err error) {
 	t.Helper()
@@ -148,7 +148,7 @@ func TestPebbleReadsAsItsTwinInMemoryDoes(t *testing.T) {
 func TestAPowerCutKeepsAPrefixOfTheGroupsWithAllThatWereSynced(t *testing.T) {
 	lost := 0
 	for seed := range uint64(40) {
-		fs := vfs.NewCrashableMem()
+		fs := newBusyFS()
 		d, disk, twin := dice{rand.New(rand.NewPCG(seed, 0))}, open(t, fs), NewMemory()
 		var compaction sync.WaitGroup // It empties the spent logs, and must spare the others.
 		for range 30 + d.IntN(30) {
@@ -182,7 +182,7 @@ func TestAPowerCutKeepsAPrefixOfTheGroupsWithAllThatWereSynced(t *testing.T) {
 }
 
 func TestAStageTooLargeForMemoryIsInstalledWholeOrNotAtAll(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := newBusyFS()
 	disk, twin := open(t, fs), NewMemory()
 	crashed := func() []string { return contents(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{})), everything) }
 	bounds := []Bounds{Prefixed(LockPrefix), {Lower: []byte("vb"), Upper: []byte("vd")}}
@@ -208,7 +208,7 @@ func TestAStageTooLargeForMemoryIsInstalledWholeOrNotAtAll(t *testing.T) {
 	}
 
 	for i, e := range []Engine{disk, twin} {
-		e.Set([]byte("jearlier"), nil) // Unsynced, and not to be overtaken.
+		e.Set([]byte("kearlier"), nil) // Unsynced, and not to be overtaken.
 		e.Set([]byte("vc-late"), nil)
 		e.Install(stages[i], []Pair{{[]byte("rb"), []byte("new")}, {[]byte("mold"), []byte("new")}})
 		stages[i].Discard()

@@ -47,7 +47,7 @@ func writeEveryWay(e *Pebble, synced *atomic.Int32) {
 // reports false if there are fewer calls.
 func failAt(t *testing.T, n int32, lasting bool) (reached bool) {
 	var calls, synced atomic.Int32
-	disk := vfs.NewCrashableMem()
+	disk := newBusyFS()
 	failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if slices.Contains(failingOps, op.Kind) {
 			if call := calls.Add(1); call == n || lasting && call > n {

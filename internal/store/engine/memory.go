@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/google/btree"
 )
@@ -45,6 +46,23 @@ func (m *Memory) DeleteRange(b Bounds) {
 		m.writing.Delete(p)
 		return true
 	})
+}
+
+// Append implements Engine.
+func (m *Memory) Append(n uint64, record []byte) {
+	m.Set(binary.BigEndian.AppendUint64([]byte{journalPrefix}, n), record)
+}
+
+// Truncate implements Engine.
+func (m *Memory) Truncate() { m.DeleteRange(Prefixed(journalPrefix)) }
+
+// Records implements Engine.
+func (m *Memory) Records(visit func(n uint64, record []byte) error) (err error) {
+	it := m.Iter(Prefixed(journalPrefix))
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		err = visit(binary.BigEndian.Uint64(it.Key()[1:]), it.Value())
+	}
+	return err
 }
 
 // Commit implements Engine.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -17,13 +19,11 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/disk"
-	"github.com/rangefeed/rangefeed/internal/faultseam"
+	"github.com/rangefeed/rangefeed/internal/store/raftlog"
 )
 
 const (
-	maxCacheBytes = 128 << 20
-	// Writes stand still while Go clears a new memtable, which on a virtual machine's
-	// untouched memory takes up to 6 ms for each MiB. So they are small, and many.
+	maxCacheBytes   = 128 << 20
 	memTableBytes   = 8 << 20
 	queuedMemTables = 16
 )
@@ -52,19 +52,34 @@ type PebbleConfig struct {
 	// Fatal is told of a full or failing disk, on any goroutine and with locks held.
 	// It must end the process.
 	Fatal func(error)
+
+	logFileBytes int64 // For tests, which need small ones.
 }
 
-// Pebble is an Engine on disk.
+// Pebble is an Engine on disk. Every group goes to the Raft log's files, and only those are
+// synced for the writer. The journal's records stay there. The other writes are then given
+// to Pebble, which has no log of its own, by another goroutine.
 type Pebble struct {
-	cfg   PebbleConfig
-	opts  *pebble.Options
-	logs  *logFS
-	db    *pebble.DB
-	batch *pebble.Batch
-	// applying is held from Sync until its function has put the batch in the
-	// memtable. That takes a fifth of a busy writer's time, which rarely needs
-	// to read it back so soon.
-	applying sync.Mutex
+	cfg  PebbleConfig
+	opts *pebble.Options
+	db   *pebble.DB
+	log  atomic.Pointer[raftlog.Log]
+
+	// These are the writer's.
+	group       []byte
+	forPebble   bool     // The group has more than records of the journal.
+	last        uint64   // The last group that was committed.
+	journalFrom uint64   // The group with the journal's oldest record, or 0.
+	recovered   []record // The journal as it was found, until it is truncated.
+
+	backlog backlog
+	batch   *pebble.Batch // The applying goroutine's.
+	// No memtable has a group above applying, and no flush has one above flushing.
+	applying, flushing atomic.Uint64
+
+	unflushedFiles  atomic.Int32 // How often the log has rotated since the last flush.
+	untidy, closing chan struct{}
+	wg              sync.WaitGroup
 }
 
 // OpenPebble opens or creates an engine.
@@ -74,10 +89,40 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 	}
 	// Pebble must never hear of a failed write. It would panic, in places with a lock half released.
 	cfg.FS = disk.Watch(cfg.FS, disk.Hooks{WriteFailed: cfg.Fatal})
-	logs := &logFS{FS: cfg.FS}
+	e := &Pebble{cfg: cfg, untidy: make(chan struct{}, 1), closing: make(chan struct{})}
+	e.backlog.grew.L, e.backlog.ebbed.L = &e.backlog.mu, &e.backlog.mu
+	e.opts = e.options()
+	if err := checkManifest(cfg); err != nil {
+		return nil, err
+	}
+	var err error
+	e.db, err = pebble.Open(cfg.Dir, e.opts)
+	if errors.Is(err, pebble.ErrDBNotPristine) {
+		return nil, fmt.Errorf("%w: it has data, but its format marker is missing", pebble.ErrCorruption)
+	} else if err != nil {
+		return nil, err
+	}
+	e.batch = e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxKeptGroupBytes))
+	for _, step := range []func() error{e.makeDirs, e.recover, e.clearStages} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, e.Close())
+		}
+	}
+	e.wg.Go(e.applyForever)
+	e.wg.Go(e.tidyForever)
+	return e, nil
+}
+
+// IsDamage reports whether OpenPebble failed because files are damaged or missing.
+func IsDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, fs.ErrNotExist)
+}
+
+func (e *Pebble) options() *pebble.Options {
 	opts := &pebble.Options{
-		FS:                          logs,
-		Logger:                      pebbleLogger{cfg},
+		FS:                          tableFS{e.cfg.FS, e},
+		DisableWAL:                  true,
+		Logger:                      pebbleLogger{e.cfg},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   cacheBytes(runtime.GOMAXPROCS(0)),
 		MemTableSize:                memTableBytes,
@@ -91,31 +136,31 @@ func OpenPebble(cfg PebbleConfig) (*Pebble, error) {
 			return &timesCollector{}
 		}},
 		// Pebble would retry a compaction that cannot read its tables for ever.
-		EventListener: &pebble.EventListener{BackgroundError: cfg.Fatal},
+		EventListener: &pebble.EventListener{BackgroundError: e.cfg.Fatal, FlushBegin: e.flushBegins, FlushEnd: e.flushEnded},
 	}
 	opts.Levels[0].IndexBlockSize = 32 << 10
 	opts.Levels[0].BlockSize = 8 << 10
-	// Half of what is flushed is the journal, which is dropped soon after.
 	opts.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	opts.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	opts.TargetFileSizes[0] = 8 << 20
+	// Otherwise an ingestion would be queued like a memtable, and only Pebble's log would make it durable.
+	opts.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	opts.EnsureDefaults()
-	e := &Pebble{cfg: cfg, opts: opts, logs: logs}
-	if err := cfg.FS.RemoveAll(e.stageDir()); err != nil {
-		return nil, err
+	return opts
+}
+
+func (e *Pebble) logDir() string { return e.cfg.FS.PathJoin(e.cfg.Dir, "raftlog") }
+
+func (e *Pebble) makeDirs() error {
+	return cmp.Or(e.cfg.FS.MkdirAll(e.logDir(), 0o755), e.cfg.FS.MkdirAll(e.stageDir(), 0o755), e.syncDir(e.cfg.Dir))
+}
+
+func (e *Pebble) syncDir(path string) error {
+	dir, err := e.cfg.FS.OpenDir(path)
+	if err != nil {
+		return err
 	}
-	if err := checkManifest(cfg); err != nil {
-		return nil, err
-	}
-	var err error
-	e.db, err = pebble.Open(cfg.Dir, opts)
-	if errors.Is(err, pebble.ErrDBNotPristine) {
-		return nil, fmt.Errorf("%w: it has data, but its format marker is missing", pebble.ErrCorruption)
-	} else if err != nil {
-		return nil, err
-	}
-	e.batch = e.db.NewBatch()
-	return e, cfg.FS.MkdirAll(e.stageDir(), 0o755)
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // checkManifest refuses a directory that has data but no current manifest. Pebble would
@@ -137,26 +182,39 @@ func checkManifest(cfg PebbleConfig) error {
 }
 
 // Close requires that every view and iterator is closed and every sync awaited.
-func (e *Pebble) Close() error { return e.db.Close() }
+func (e *Pebble) Close() error {
+	e.backlog.close()
+	close(e.closing)
+	e.wg.Wait()
+	err := e.db.Close() // First, since a flush that is under way needs the log.
+	if log := e.log.Load(); log != nil {
+		err = errors.Join(err, log.Close())
+	}
+	return err
+}
 
-// DB exposes Pebble itself, for its metrics and for benchmarks.
-func (e *Pebble) DB() *pebble.DB { return e.db }
+// DB exposes Pebble itself, once it has all that is committed, for tests and benchmarks.
+func (e *Pebble) DB() *pebble.DB {
+	e.backlog.drain()
+	return e.db
+}
 
 // Usage returns the bytes that the engine takes, and that its disk has left or 0.
 func (e *Pebble) Usage() (used, free uint64) {
 	usage, _ := e.cfg.FS.GetDiskUsage(e.cfg.Dir)
-	return e.db.Metrics().DiskSpaceUsage(), usage.AvailBytes
+	return e.db.Metrics().DiskSpaceUsage() + e.log.Load().Bytes(), usage.AvailBytes
 }
 
-// TableBytes is Usage without the write-ahead log.
+// TableBytes is Usage without the Raft log.
 func (e *Pebble) TableBytes() uint64 { return uint64(e.db.Metrics().Total().TablesSize) }
 
 // Compact gives back the space of deleted keys. It may be called from any goroutine.
 func (e *Pebble) Compact(ctx context.Context) {
-	if err := e.db.Compact(ctx, []byte{0}, []byte{0xff}, false); ctx.Err() == nil {
+	if err := e.DB().Compact(ctx, []byte{0}, []byte{0xff}, false); ctx.Err() == nil {
 		e.must(err)
-		e.emptyLogs()
-		e.emptyLogs() // The first flush began its log in a full-sized spent one.
+		// In a small store, the log is most of what a collection leaves behind.
+		e.must(e.db.Flush())
+		e.must(e.log.Load().Shrink(e.neededFrom()))
 	}
 }
 
@@ -166,74 +224,40 @@ func (e *Pebble) must(err error) {
 	}
 }
 
+func (e *Pebble) write(o op) { e.group, e.forPebble = o.append(e.group), true }
+
 // Set implements Engine.
-func (e *Pebble) Set(key, value []byte) { e.must(e.batch.Set(key, value, nil)) }
+func (e *Pebble) Set(key, value []byte) { e.write(op{opSet, key, value}) }
 
 // Delete implements Engine.
-func (e *Pebble) Delete(key []byte) { e.must(e.batch.Delete(key, nil)) }
+func (e *Pebble) Delete(key []byte) { e.write(op{opDelete, key, nil}) }
 
 // DeleteRange implements Engine.
-func (e *Pebble) DeleteRange(b Bounds) { e.must(e.batch.DeleteRange(b.Lower, b.Upper, nil)) }
+func (e *Pebble) DeleteRange(b Bounds) { e.write(op{opDeleteRange, b.Lower, b.Upper}) }
 
 // Commit implements Engine.
 func (e *Pebble) Commit() {
-	if !e.batch.Empty() {
-		e.applying.Lock()
-		defer e.applying.Unlock()
-		e.must(e.batch.Commit(pebble.NoSync))
-		e.must(e.batch.Close())
-		e.batch = e.db.NewBatch()
+	if len(e.group) == 0 {
+		return
+	}
+	log := e.log.Load()
+	if log.Buffered() > maxBacklogBytes {
+		e.must(log.Sync(e.last))
+	}
+	e.last = log.Append(e.group)
+	if e.forPebble {
+		e.group, e.forPebble = e.backlog.add(task{group: e.group, at: e.positionAt(e.last)}), false
+	} else if e.group = e.group[:0]; cap(e.group) > maxKeptGroupBytes {
+		e.group = nil
 	}
 }
 
 // Sync implements Engine.
 func (e *Pebble) Sync() func() {
-	b := e.batch
-	e.batch = e.db.NewBatch()
-	if b.Empty() {
-		e.must(b.LogData(nil, nil)) // Pebble would not sync for an empty batch.
-	}
-	e.applying.Lock()
-	return func() {
-		e.must(e.db.ApplyNoSyncWait(b, pebble.Sync))
-		e.applying.Unlock()
-		faultseam.DelaySync()
-		e.must(b.SyncWait())
-		e.must(b.Close())
-	}
+	e.Commit()
+	last := e.last
+	return func() { e.must(e.syncLog(last)) }
 }
-
-// Iter implements Reader.
-func (e *Pebble) Iter(b Bounds) Iterator {
-	e.applying.Lock()
-	defer e.applying.Unlock()
-	return e.iter(e.db, b)
-}
-
-// View implements Engine.
-func (e *Pebble) View() View {
-	e.applying.Lock()
-	defer e.applying.Unlock()
-	return pebbleView{e, e.db.NewSnapshot()}
-}
-
-func (e *Pebble) iter(r pebble.Reader, b Bounds) Iterator {
-	opts := &pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper}
-	if b.Until != 0 {
-		opts.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), newTimesFilter(b.After, b.Until))
-	}
-	it, err := r.NewIter(opts)
-	e.must(err)
-	return it
-}
-
-type pebbleView struct {
-	e    *Pebble
-	snap *pebble.Snapshot
-}
-
-func (v pebbleView) Iter(b Bounds) Iterator { return v.e.iter(v.snap, b) }
-func (v pebbleView) Close()                 { v.e.must(v.snap.Close()) }
 
 type pebbleLogger struct{ cfg PebbleConfig }
 

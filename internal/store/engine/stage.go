@@ -54,7 +54,7 @@ func (b *buffer) install(e Engine, others []Pair) {
 type pebbleStage struct {
 	buffer
 	e      *Pebble
-	paths  []string
+	names  []string          // Nil until it overflows, and again once the engine has taken the tables.
 	tables []*sstable.Writer // Nil once closed.
 }
 
@@ -76,9 +76,11 @@ func (s *pebbleStage) Set(key, value []byte) error {
 }
 
 func (s *pebbleStage) overflow() {
-	if s.paths == nil {
+	if s.names == nil {
 		for _, b := range s.bounds {
-			s.e.must(s.newTable().DeleteRange(b.Lower, b.Upper))
+			name, w := s.e.newTable()
+			s.e.must(w.DeleteRange(b.Lower, b.Upper))
+			s.names, s.tables = append(s.names, name), append(s.tables, w)
 		}
 	}
 	for _, p := range s.pairs {
@@ -88,19 +90,26 @@ func (s *pebbleStage) overflow() {
 	s.pairs = s.pairs[:0]
 }
 
-func (s *pebbleStage) newTable() *sstable.Writer {
-	e := s.e
-	path := e.cfg.FS.PathJoin(e.stageDir(), rand.Text())
-	f, err := e.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
-	e.must(err)
-	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: e.opts.BytesPerSync})
-	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), e.opts.MakeWriterOptions(1, e.db.TableFormat()))
-	s.paths, s.tables = append(s.paths, path), append(s.tables, w)
-	return w
+func (e *Pebble) stagePath(name string) string { return e.cfg.FS.PathJoin(e.stageDir(), name) }
+
+// clearStages must follow recovery, which ingests the tables that the log names.
+func (e *Pebble) clearStages() error {
+	names, err := e.cfg.FS.List(e.stageDir())
+	for _, name := range names {
+		err = errors.Join(err, e.cfg.FS.Remove(e.stagePath(name)))
+	}
+	return err
 }
 
-func (s *pebbleStage) Finish() error {
-	var err error
+func (e *Pebble) newTable() (name string, w *sstable.Writer) {
+	name = rand.Text()
+	f, err := e.cfg.FS.Create(e.stagePath(name), vfs.WriteCategoryUnspecified)
+	e.must(err)
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: e.opts.BytesPerSync})
+	return name, sstable.NewWriter(objstorageprovider.NewFileWritable(f), e.opts.MakeWriterOptions(1, e.db.TableFormat()))
+}
+
+func (s *pebbleStage) closeTables() (err error) {
 	for _, w := range s.tables {
 		err = errors.Join(err, w.Close())
 	}
@@ -108,27 +117,67 @@ func (s *pebbleStage) Finish() error {
 	return err
 }
 
+// Finish makes the tables durable, names and all, since the log will have only their names.
+func (s *pebbleStage) Finish() error {
+	if s.tables == nil {
+		return nil
+	}
+	return errors.Join(s.closeTables(), s.e.syncDir(s.e.stageDir()))
+}
+
 func (s *pebbleStage) Discard() {
-	// Neither error matters: the tables are unwanted, or Pebble has moved them.
-	_ = s.Finish()
-	for _, path := range s.paths {
-		_ = s.e.cfg.FS.Remove(path)
+	// Neither error matters, since the tables are unwanted.
+	_ = s.closeTables()
+	for _, name := range s.names {
+		_ = s.e.cfg.FS.Remove(s.e.stagePath(name))
 	}
 }
 
-// Install implements Engine.
+// Install implements Engine. It only logs the tables' names, and leaves the ingestion to apply.
 func (e *Pebble) Install(stage Stage, others []Pair) {
 	s := stage.(*pebbleStage)
-	if s.paths == nil {
-		e.Commit()
+	e.Commit()
+	if s.names == nil {
 		s.install(e, others)
 		return
 	}
-	e.Sync()() // An ingestion is durable at once, and must not overtake earlier groups.
-	w := s.newTable()
-	for _, p := range slices.SortedFunc(slices.Values(others), func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) }) {
-		e.must(w.Set(p.Key, p.Value))
+	for i, name := range s.names {
+		e.write(op{kind: opTable, key: []byte(name)})
+		e.write(op{opReplace, s.bounds[i].Lower, s.bounds[i].Upper})
 	}
-	e.must(s.Finish())
-	e.must(e.db.Ingest(context.Background(), s.paths))
+	for _, p := range slices.SortedFunc(slices.Values(others), func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) }) {
+		e.Set(p.Key, p.Value)
+	}
+	s.names = nil
+	e.Commit()
+}
+
+// ingest applies a group that Install wrote. Pebble removes the staged tables only once it
+// has them durably, together with the position, so a start either skips this or can repeat it.
+//
+// An ingestion must overtake neither the log nor earlier groups. Each of those wrote the
+// position too, and Pebble first flushes the memtables that an ingested table overlaps.
+func (e *Pebble) ingest(group []byte, at position) error {
+	var paths []string
+	var others []Pair
+	for o := range opsOf(group) {
+		switch o.kind {
+		case opTable:
+			paths = append(paths, e.stagePath(string(o.key)))
+		case opSet:
+			others = append(others, Pair{o.key, o.value})
+		}
+	}
+	for _, pairs := range [][]Pair{{at.pair()}, others} { // One table for both would overlap the stage's locks.
+		name, w := e.newTable()
+		for _, p := range pairs {
+			e.must(w.Set(p.Key, p.Value))
+		}
+		e.must(w.Close())
+		paths = append(paths, e.stagePath(name))
+	}
+	if err := e.syncLog(at.applied); err != nil {
+		return err
+	}
+	return e.db.Ingest(context.Background(), paths)
 }

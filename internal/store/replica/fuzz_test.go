@@ -77,7 +77,7 @@ func FuzzRecoveryFromAnyRecords(f *testing.F) {
 		disk := engine.NewMemory()
 		disk.Set(storeKey(), store)
 		disk.Set(replicaKey(1), record)
-		disk.Set(journalKey(1), journal)
+		disk.Append(1, journal)
 		if len(lock) > 0 {
 			disk.Set(append(txn.LockBounds(image.Range.Span()).Lower, 'k'), lock)
 		}

@@ -16,8 +16,6 @@ import (
 const (
 	// saveInterval bounds what a restart has to apply again.
 	saveInterval = 2 * time.Second
-	// maxPointDeletes is the most records that one truncation deletes one by one.
-	maxPointDeletes = 256
 	// All replicas are saved once they have the unsaved locks of so many full ones.
 	unsavedRanges = 16
 	// maxKeptBufferBytes keeps one huge turn from pinning its buffer for ever.
@@ -25,8 +23,7 @@ const (
 )
 
 // A journal is the engine, with all ranges' new entries gathered into one record
-// for each group of writes. That costs the engine one key where a log for each
-// range would cost one for each entry, and as many again to truncate it.
+// for each group of writes. So one sync serves all ranges, and one truncation too.
 //
 // Applying an entry writes only its versions. The replica's record and locks are
 // saved now and then, after which the journal before that point is deleted.
@@ -37,14 +34,8 @@ type journal struct {
 	entries []byte // For the next record.
 	changed bool
 	// last numbers the last record. Each sync writes one, so it counts synced writes.
-	last uint64
-	// first numbers the first record that has not been deleted.
-	first    uint64
+	last     uint64
 	newBytes int // Since the replicas were last saved.
-}
-
-func journalKey(n uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{engine.JournalPrefix}, n)
 }
 
 func replicaKey(rangeID uint64) []byte {
@@ -61,26 +52,10 @@ func (j *journal) add(r *replica, entries []*raftpb.Entry) {
 
 func (j *journal) writeRecord() {
 	j.last++
-	j.Engine.Set(journalKey(j.last), j.entries)
+	j.Append(j.last, j.entries)
 	j.newBytes += len(j.entries)
 	if j.entries, j.changed = j.entries[:0], false; cap(j.entries) > maxKeptBufferBytes {
 		j.entries = nil
-	}
-}
-
-// truncate deletes every record.
-//
-// After each new range tombstone, Pebble's next read sorts all those in the memtable again,
-// and a quiet store keeps one memtable for hours. So a few records are deleted one by one,
-// which bounds the tombstones that a memtable has room for. Nor may tombstones overlap,
-// since that makes the sort quadratic.
-func (j *journal) truncate() {
-	if end := j.last + 1; end-j.first > maxPointDeletes {
-		j.DeleteRange(engine.Bounds{Lower: journalKey(j.first), Upper: journalKey(end)})
-		j.first = end
-	}
-	for ; j.first <= j.last; j.first++ {
-		j.Delete(journalKey(j.first))
 	}
 }
 
@@ -217,7 +192,7 @@ func (h *Host) countLocks(t *txn.Table, sign int) {
 // saveAll saves every replica that needs the journal, and empties it.
 func (h *Host) saveAll() {
 	h.disk.Commit()
-	h.disk.truncate()
+	h.disk.Truncate()
 	h.unsaved.keep(func(r *replica) bool {
 		h.save(r)
 		unapplied := r.log.after(r.applied)

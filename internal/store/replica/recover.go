@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,13 +19,12 @@ import (
 
 // SyncedWrites returns a count that is at least any that this engine's store
 // has shown to anyone, unless the engine has been set back.
-func SyncedWrites(r engine.Reader) (n uint64, err error) {
-	b := engine.Prefixed(engine.JournalPrefix)
-	it := r.Iter(b)
-	if it.SeekLT(b.Upper) {
-		n, err = numberIn(it.Key())
-	}
-	return n, errors.Join(err, it.Close())
+func SyncedWrites(e engine.Engine) (last uint64, err error) {
+	err = e.Records(func(n uint64, _ []byte) error {
+		last = n
+		return nil
+	})
+	return last, err
 }
 
 func numberIn(key []byte) (uint64, error) {
@@ -91,7 +89,7 @@ func (h *Host) recover() error {
 		return nil
 	})
 	if err == nil {
-		err = h.scan(engine.JournalPrefix, h.replay)
+		err = h.disk.Records(h.replay)
 	}
 	if err != nil {
 		return err
@@ -135,7 +133,7 @@ func (r *replica) restore(image *pb.RangeImage) {
 
 // replay puts one record's entries back in their logs. Raft applies them again.
 func (h *Host) replay(n uint64, record []byte) error {
-	h.disk.first, h.disk.last = cmp.Or(h.disk.first, n), n
+	h.disk.last = n
 	in := wire.NewReader(record)
 	for in.More() {
 		r, commit := h.replicas[in.Uint()], in.Uint()

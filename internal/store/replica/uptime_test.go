@@ -25,22 +25,30 @@ type quietStore struct {
 }
 
 func newQuietStore(c *rig, fs vfs.FS, dir string) *quietStore {
-	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: dir, FS: fs, Log: slog.Default(), Fatal: func(err error) { panic(err) }})
+	cfg := engine.PebbleConfig{Dir: dir, FS: fs, Log: slog.Default(), Fatal: func(err error) { panic(err) }}
+	disk, err := engine.OpenPebble(cfg)
 	c.must(err)
-	c.Cleanup(func() { c.must(disk.Close()) })
-	// Pebble's first memtables are small. Any store that has ever been busy has full-sized
-	// ones, in which a quiet store's writes stay for hours.
-	for range 300 {
-		disk.Set([]byte("z"), make([]byte, 64<<10))
-		disk.Commit()
-	}
 	n := c.nodes[1]
-	it := n.disk.Iter(engine.Bounds{Lower: []byte{0}, Upper: []byte{0xff}})
+	it := n.disk.Iter(engine.Bounds{Lower: []byte{engine.LockPrefix}, Upper: []byte{0xff}})
 	for ok := it.First(); ok; ok = it.Next() {
 		disk.Set(it.Key(), it.Value())
 	}
 	c.must(it.Close())
+	c.must(n.disk.Records(func(n uint64, record []byte) error {
+		disk.Append(n, record)
+		return nil
+	}))
 	disk.Sync()()
+	c.must(disk.Close())
+	disk, err = engine.OpenPebble(cfg)
+	c.must(err)
+	c.Cleanup(func() { c.must(disk.Close()) })
+	// Pebble's first memtables are small. Any store that has ever been busy has full-sized
+	// ones, in which a quiet store's writes stay for hours.
+	for range 600 {
+		disk.Set([]byte("z"), make([]byte, 64<<10))
+		disk.Commit()
+	}
 	c.must(disk.DB().Flush())
 	n.Core = publisher.NewCore(source{n}, publisher.Limits{})
 	n.host, err = Open(Config{Store: n.id, Incarnation: uint64(c.now()), Fence: c.now(), Engine: disk, Env: n, Observer: n, Limits: c.limits})

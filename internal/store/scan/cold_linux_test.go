@@ -102,6 +102,7 @@ func (d *disk) open() {
 
 // chill empties Pebble's caches and the kernel's.
 func (d *disk) chill() {
+	d.must(d.DB().Flush())
 	d.must(d.Close())
 	d.open()
 	for !d.DB().Metrics().Table.InitialStatsCollectionComplete {

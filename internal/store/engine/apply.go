@@ -1,0 +1,217 @@
+package engine
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// maxBacklogBytes bounds the groups that wait for Pebble, and again those that wait for
+	// a sync. Beyond it the disk is not keeping up, and the writer does wait.
+	maxBacklogBytes = 64 << 20
+	// maxOverlayBytes is the most that one iterator copies out of the backlog. For more it
+	// waits for Pebble, which is paid once, where each iterator would copy it all again.
+	maxOverlayBytes = 256 << 10
+	// maxKeptGroupBytes keeps one huge group from pinning its buffer for ever.
+	maxKeptGroupBytes = 16 << 20
+)
+
+// A task is a group that Pebble has yet to be given, or a view that is to be taken at its place.
+type task struct {
+	group []byte
+	at    position
+	view  *pebbleView
+}
+
+// A backlog is what lies between the writer and Pebble. A task stays in it until it is done.
+type backlog struct {
+	mu          sync.Mutex
+	grew, ebbed sync.Cond
+	tasks       []task
+	bytes       int
+	done        uint64 // How many tasks have left.
+	closed      bool
+	unused      [][]byte // Buffers of groups that are done.
+}
+
+// add queues a group, and returns a buffer for the next one.
+func (q *backlog) add(t task) (buffer []byte) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.bytes > maxBacklogBytes {
+		q.ebbed.Wait()
+	}
+	q.tasks, q.bytes = append(q.tasks, t), q.bytes+len(t.group)
+	q.grew.Signal()
+	if last := len(q.unused) - 1; last >= 0 {
+		buffer, q.unused[last] = q.unused[last], nil
+		q.unused = q.unused[:last]
+	}
+	return buffer
+}
+
+// first waits for a task. It reports false once the backlog is closed and empty.
+func (q *backlog) first() (task, bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.tasks) == 0 {
+		if q.closed {
+			return task{}, false
+		}
+		q.grew.Wait()
+	}
+	return q.tasks[0], true
+}
+
+func (q *backlog) finishFirst() {
+	const maxUnusedBuffers = 2
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	group := q.tasks[0].group
+	q.tasks[0] = task{}
+	q.tasks, q.bytes, q.done = q.tasks[1:], q.bytes-len(group), q.done+1
+	if group != nil && cap(group) <= maxKeptGroupBytes && len(q.unused) < maxUnusedBuffers {
+		q.unused = append(q.unused, group[:0])
+	}
+	q.ebbed.Broadcast()
+}
+
+// drain waits for the tasks that are queued now.
+func (q *backlog) drain() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for goal := q.done + uint64(len(q.tasks)); q.done < goal; {
+		q.ebbed.Wait()
+	}
+}
+
+func (q *backlog) close() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.closed = true
+	q.grew.Signal()
+}
+
+// within returns the queued writes that touch b, as one group. It reports false if
+// they are too many, or if an ingestion is among them.
+func (q *backlog) within(b Bounds) (group []byte, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, t := range q.tasks {
+		for o := range opsOf(t.group) {
+			if !o.touches(b) {
+				continue
+			}
+			if o.kind == opReplace || len(group)+len(o.value) > maxOverlayBytes {
+				return nil, false
+			}
+			group = o.append(group)
+		}
+	}
+	return group, true
+}
+
+// applyForever does all that may have to wait for a new memtable, a flush or an ingestion.
+func (e *Pebble) applyForever() {
+	for t, ok := e.backlog.first(); ok; t, ok = e.backlog.first() {
+		if t.view != nil {
+			t.view.take()
+		} else {
+			e.must(e.apply(t.group, t.at))
+		}
+		e.backlog.finishFirst()
+	}
+}
+
+func (e *Pebble) apply(group []byte, at position) error {
+	e.applying.Store(at.applied)
+	for o := range opsOf(group) {
+		if o.kind == opTable {
+			return e.ingest(group, at)
+		}
+		e.must(o.addTo(e.batch))
+	}
+	p := at.pair()
+	err := cmp.Or(e.batch.Set(p.Key, p.Value, nil), e.batch.Commit(pebble.NoSync))
+	e.batch.Reset()
+	return err
+}
+
+// Iter implements Reader. It lays the writes that Pebble may not have yet over those that it
+// has. If Pebble gets some of them meanwhile, repeating them in order changes nothing.
+func (e *Pebble) Iter(b Bounds) Iterator {
+	group, ok := e.backlog.within(b)
+	if !ok {
+		e.backlog.drain()
+	}
+	if len(group) == 0 {
+		return e.iter(e.db, b)
+	}
+	overlay := e.db.NewIndexedBatch()
+	for o := range opsOf(group) {
+		e.must(o.addTo(overlay))
+	}
+	return overlaidIterator{e.iter(overlay, b), overlay}
+}
+
+type overlaidIterator struct {
+	Iterator
+	overlay *pebble.Batch
+}
+
+func (it overlaidIterator) Close() error { return cmp.Or(it.Iterator.Close(), it.overlay.Close()) }
+
+func (e *Pebble) iter(r pebble.Reader, b Bounds) Iterator {
+	opts := &pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper}
+	if b.Until != 0 {
+		opts.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), newTimesFilter(b.After, b.Until))
+	}
+	it, err := r.NewIter(opts)
+	e.must(err)
+	return it
+}
+
+// View implements Engine, and may be called from any goroutine. If Pebble is behind, it is
+// the view's first reader who waits.
+func (e *Pebble) View() View {
+	v, q := &pebbleView{e: e}, &e.backlog
+	v.taken.Add(1)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.tasks) == 0 {
+		v.take()
+	} else {
+		q.tasks = append(q.tasks, task{view: v})
+	}
+	return v
+}
+
+type pebbleView struct {
+	e     *Pebble
+	taken sync.WaitGroup
+	snap  *pebble.Snapshot
+	// steps counts taking and closing, which come in either order. The second frees snap.
+	steps atomic.Int32
+}
+
+func (v *pebbleView) take() {
+	v.snap = v.e.db.NewSnapshot()
+	v.taken.Done()
+	v.step()
+}
+
+func (v *pebbleView) step() {
+	if v.steps.Add(1) == 2 {
+		v.e.must(v.snap.Close())
+	}
+}
+
+func (v *pebbleView) Iter(b Bounds) Iterator {
+	v.taken.Wait()
+	return v.e.iter(v.snap, b)
+}
+
+func (v *pebbleView) Close() { v.step() }
