@@ -25,7 +25,7 @@ func TestADirectoryThatHasLostItsMarkersIsReportedAsDamagedAndLeftAlone(t *testi
 		}
 		e.Set([]byte("k"), []byte("the last copy"))
 		e.Sync()()
-		if err := errors.Join(e.db.Flush(), e.Close()); err != nil {
+		if err := errors.Join(e.DB().Flush(), e.Close()); err != nil {
 			t.Fatal(err)
 		}
 		for _, path := range find(lost) {
