@@ -1,0 +1,172 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const tickInterval = 20 * time.Millisecond
+
+// A rig's requests are their own classes.
+type rig struct {
+	*Queue[Class]
+	refused int
+}
+
+func newRig() *rig {
+	r := &rig{}
+	limits := Limits{TurnWork: 100, Window: 10, Beginnings: 1000, BurstWait: time.Hour, BytesPerTick: 1000}
+	r.Queue = NewQueue(limits, func(Class, bool) { r.refused++ })
+	return r
+}
+
+func (r *rig) add(n int, class Class) {
+	for range n {
+		r.Add(class, class)
+	}
+}
+
+func (r *rig) tick() { r.Tick(r.now+tickInterval, 0, 0, nil) }
+
+// turn calls run for each request that is let through, and counts them by class.
+func (r *rig) turn(run func(Class)) (ran [classes]int) {
+	for class, ok := r.Next(); ok; class, ok = r.Next() {
+		ran[class]++
+		run(class)
+	}
+	r.EndTurn()
+	return ran
+}
+
+func TestEarlierClassesGoFirst(t *testing.T) {
+	r := newRig()
+	for class := range classes {
+		r.add(2, classes-1-class)
+	}
+	var order []Class
+	r.turn(func(class Class) { order = append(order, class) })
+	if len(order) != 2*int(classes) || !slices.IsSorted(order) {
+		t.Fatalf("they ran in the order %v", order)
+	}
+}
+
+func TestEachClassHasItsShareOfATurn(t *testing.T) {
+	for class, want := range map[Class]int{Feed: 200, Ending: 200, BulkEnding: 200, Cleanup: 100 / cleanupShare, Beginning: 100, BulkBeginning: 100} {
+		r := newRig()
+		r.add(500, class)
+		if ran := r.turn(func(Class) { r.Spend(1) }); ran[class] != want || !r.EndTurn() {
+			t.Errorf("a turn ran %d of class %d, want %d and then another turn", ran[class], class, want)
+		}
+	}
+}
+
+func TestAFloodOfEndingsStarvesNoClassForGood(t *testing.T) {
+	for class := Ending + 1; class < classes; class++ {
+		r, ran := newRig(), 0
+		r.add(1, class)
+		for range starveTicks + 1 {
+			r.add(500, Ending)
+			ran += r.turn(func(Class) { r.Spend(1) })[class]
+			r.tick()
+		}
+		if ran != 1 {
+			t.Errorf("class %d never ran", class)
+		}
+	}
+}
+
+func TestAFullWindowStopsOnlyBeginningsAndNotForEver(t *testing.T) {
+	r := newRig()
+	var tickets []Ticket
+	propose := func(class Class) { tickets = append(tickets, r.Proposed(class, 0)) }
+	r.add(100, Beginning)
+	if ran := r.turn(propose); ran[Beginning] != 10 || r.EndTurn() {
+		t.Fatalf("an empty window let in %v", ran)
+	}
+	r.add(1, Ending)
+	if ran := r.turn(propose); ran != [classes]int{Ending: 1} {
+		t.Fatalf("a full window let in %v", ran)
+	}
+	for _, ticket := range tickets[:3] {
+		r.Settled(ticket)
+	}
+	if ran := r.turn(propose); ran[Beginning] != 2 {
+		t.Fatalf("room for two let in %v", ran)
+	}
+
+	// The rest are in a range that has lost its quorum. Once they settle they make no room twice.
+	for range windowTicks {
+		r.tick()
+	}
+	for _, ticket := range tickets[3:] {
+		r.Settled(ticket)
+	}
+	if ran := r.turn(propose); ran[Beginning] != 10 {
+		t.Fatalf("a window of old entries let in %v", ran)
+	}
+	r.Tick(r.now+tickInterval, 0, 25*time.Millisecond, nil)
+	if ran := r.turn(propose); ran[Beginning] == 0 {
+		t.Fatal("a slow disk did not widen the window")
+	}
+}
+
+func TestBulkKeepsToItsPaceAndEndingsGetItFirst(t *testing.T) {
+	const ticks, bytes = 100, 250 // Four for each tick.
+	for _, c := range []struct {
+		endings, followed            int
+		wantEndings, atLeast, atMost int
+	}{
+		{atLeast: 4 * ticks, atMost: 4 * ticks},
+		{followed: 500, atLeast: 2 * ticks, atMost: 2 * ticks},
+		{followed: 5000, atLeast: 1, atMost: ticks / maxDebtTicks},
+		{endings: 1000, wantEndings: 4 * ticks, atLeast: 1, atMost: ticks / maxDebtTicks},
+	} {
+		r, ended, begun := newRig(), 0, 0
+		r.add(1000, BulkBeginning)
+		r.add(c.endings, BulkEnding)
+		for range ticks {
+			r.Wrote(c.followed)
+			ran := r.turn(func(class Class) { r.Settled(r.Proposed(class, bytes)) })
+			ended, begun = ended+ran[BulkEnding], begun+ran[BulkBeginning]
+			r.tick()
+		}
+		if ended != c.wantEndings || begun < c.atLeast || begun > c.atMost {
+			t.Errorf("%+v: %d endings and %d beginnings ran", c, ended, begun)
+		}
+	}
+}
+
+func TestAFullQueueRefusesOnlyNewBeginnings(t *testing.T) {
+	r := newRig()
+	for range 1003 {
+		r.Begin(Beginning, 1, true)
+	}
+	r.add(1, Beginning)
+	r.add(2000, Ending)
+	if r.refused != 3 || r.Waiting() != 3001 {
+		t.Fatalf("%d were refused, and %d wait", r.refused, r.Waiting())
+	}
+}
+
+func TestLockLimitsRefuseTheCulpritThenItsRangeThenEveryone(t *testing.T) {
+	const limit, few, many = 1 << 20, 1, 1 << 18
+	limits := Limits{LockBytes: limit, OldTransactions: limit}
+	for _, c := range []struct {
+		store, inRange, own int
+		room                bool
+	}{
+		{limit - 1, many, many, true},
+		{limit, many, many, false},
+		{limit, many, few, true},
+		{limit * 5 / 4, many, few, false},
+		{limit * 5 / 4, few, few, true},
+		{limit * 3 / 2, 0, 0, false},
+	} {
+		byBytes := limits.RoomForLocks(Locks{Bytes: c.store}, Locks{Bytes: c.inRange}, Locks{Bytes: c.own})
+		byCount := limits.RoomForLocks(Locks{Transactions: c.store}, Locks{Transactions: c.inRange}, Locks{Transactions: c.own})
+		if byBytes != c.room || byCount != c.room {
+			t.Errorf("%+v: %v by bytes, and %v by transactions", c, byBytes, byCount)
+		}
+	}
+}

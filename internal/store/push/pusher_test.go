@@ -1,0 +1,237 @@
+package push
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const (
+	tickInterval = 20 * time.Millisecond
+	// Primaries below "m" are led by store near, and the others by store far.
+	near, far = 1, 2
+)
+
+// A rig is a store whose every holder is in a range of its own.
+type rig struct {
+	*Pusher
+	applier txn.Applier
+	now     time.Duration
+	fence   timestamp.TS
+	ranges  uint64
+}
+
+type held struct {
+	*txn.Holder
+	table *txn.Table
+}
+
+func newRig() *rig {
+	r := &rig{Pusher: New(), applier: txn.Applier{Engine: engine.NewMemory()}, fence: timestamp.TS(0).Add(time.Hour)}
+	r.locate()
+	return r
+}
+
+func (r *rig) locate() {
+	r.Located([]*pb.RangeState{{Range: &pb.Range{End: []byte("m")}, Leader: near}, {Range: &pb.Range{Start: []byte("m")}, Leader: far}})
+}
+
+func (r *rig) lock(start timestamp.TS, primary string) held {
+	table := &txn.Table{}
+	r.ranges++
+	table.Lead(r.ranges)
+	prewrite := txn.Prewrite(&kvrpcpb.PrewriteRequest{
+		StartVersion: uint64(start), PrimaryLock: []byte(primary), LockTtl: 1 << 40, Mutations: []*kvrpcpb.Mutation{{Key: []byte("k")}},
+	})
+	effects := prewrite.Eval(&txn.Range{Table: table, Applier: &r.applier, Fence: r.fence}).Effects
+	h, _ := r.applier.Apply(table, effects, r.now, func(change.Change) {}) // Taking a lock cannot fail.
+	r.Track(h, r.now)
+	return held{h, table}
+}
+
+// end makes the holder's locks no longer this store's concern.
+func (h held) end() { h.table.Lead(0) }
+
+func (r *rig) lag(h held) time.Duration { return r.fence.Sub(h.MinCommit()) }
+
+func (r *rig) tick() Work {
+	r.now, r.fence = r.now+tickInterval, r.fence.Add(tickInterval)
+	work := r.Tick(r.fence, r.now)
+	if len(work.Locate) > 0 {
+		r.locate()
+	}
+	return work
+}
+
+// nextCall ticks until there is one.
+func (r *rig) nextCall(t *testing.T) *Call {
+	t.Helper()
+	for range 100 {
+		if calls := r.tick().Calls; len(calls) > 0 {
+			return calls[0]
+		}
+	}
+	t.Fatal("nothing is pushed")
+	return nil
+}
+
+func (r *rig) answer(call *Call, s txn.Status) Work {
+	return r.Returned(call, slices.Repeat([]txn.Status{s}, len(call.Pushes)), r.now)
+}
+
+// round is a tick in which store near answers at once, and store far never does.
+func (r *rig) round() (pushes int) {
+	for _, call := range r.tick().Calls {
+		pushes += len(call.Pushes)
+		if call.Store == near {
+			r.answer(call, txn.Status{MinCommit: r.fence})
+		}
+	}
+	return pushes
+}
+
+func TestAnOldTransactionIsPushedOnceForManyRangesAndFinishedInEach(t *testing.T) {
+	for _, committed := range []bool{true, false} {
+		r := newRig()
+		a, b := r.lock(7, "a"), r.lock(7, "a")
+		call := r.nextCall(t)
+		if r.now < minPushAge || len(call.Pushes) != 1 {
+			t.Fatalf("at %s it pushed %v", r.now, call.Pushes)
+		}
+		pushed := r.fence
+		r.answer(call, txn.Status{MinCommit: pushed})
+		if a.MinCommit() != pushed || b.MinCommit() != pushed {
+			t.Fatalf("after a push to %d they are at %d and %d", pushed, a.MinCommit(), b.MinCommit())
+		}
+
+		fate, want := txn.Status{MinCommit: 1, Decided: true}, pushed // This rollback gives no bound.
+		if committed {
+			fate.MinCommit, fate.Commit, want = pushed+5, pushed+5, pushed+5
+		}
+		finishes := r.answer(r.nextCall(t), fate).Finishes
+		if len(finishes) != 2 || finishes[0].Holder != a.Holder || finishes[1].Holder != b.Holder || a.MinCommit() != want {
+			t.Fatalf("%+v led to %v, and to %d", fate, finishes, a.MinCommit())
+		}
+		if work := r.tick(); len(work.Finishes)+len(work.Calls) > 0 {
+			t.Fatalf("while they are being finished it wants %+v", work)
+		}
+		a.end()
+		finishes[0].Done()
+		finishes[1].Done()
+		if again := r.tick().Finishes; len(again) != 1 || again[0].Holder != b.Holder {
+			t.Fatalf("a finish that failed was followed by %v", again)
+		}
+		b.end()
+		r.tick()
+		if r.Old() > 0 || len(r.destinations) > 0 || a.Tracked || b.Tracked {
+			t.Fatalf("with the locks gone it still has %+v", r.Pusher)
+		}
+	}
+}
+
+func TestPushesAreBoundedAndEveryLockGetsItsTurn(t *testing.T) {
+	r := newRig()
+	var all []held
+	for i := range timestamp.TS(2*maxPushes + 10) {
+		all = append(all, r.lock(i+1, "a"))
+	}
+	for r.now < 2*time.Second {
+		limit := maxPushes
+		if r.now > 200*time.Millisecond { // Each has had its first push.
+			limit = len(all) / 10
+		}
+		pushes := r.round()
+		worst := slices.MinFunc(all, func(a, b held) int { return int(a.MinCommit().Sub(b.MinCommit())) })
+		if pushes > limit || r.lag(worst) > 500*time.Millisecond {
+			t.Fatalf("at %s a tick had %d pushes, and a lock is %s behind", r.now, pushes, r.lag(worst))
+		}
+	}
+}
+
+func TestLocksWhosePrimariesAreDownDoNotCrowdOutTheOthers(t *testing.T) {
+	r := newRig()
+	for i := range timestamp.TS(2 * maxPushes) {
+		r.lock(i+100, "z")
+	}
+	for r.now < time.Second {
+		r.round()
+	}
+	other := r.lock(7, "a")
+	for r.now < 3*time.Second {
+		if pushes := r.round(); pushes > 1 || r.lag(other) > 400*time.Millisecond {
+			t.Fatalf("a tick had %d pushes, and the lock that can be pushed is %s behind", pushes, r.lag(other))
+		}
+	}
+}
+
+func TestASilentLeadersSuccessorIsPushedAndALateAnswerUndoesNothing(t *testing.T) {
+	for _, news := range []txn.Status{{MinCommit: timestamp.Max - 1}, {MinCommit: timestamp.Max, Decided: true}} {
+		r := newRig()
+		h := r.lock(7, "z")
+		late := r.nextCall(t)
+		r.now += slowCall
+		if work := r.Tick(r.fence, r.now+tickInterval); len(work.Locate) != 1 {
+			t.Fatalf("a slow call led to %+v", work)
+		}
+		r.Located([]*pb.RangeState{{Range: &pb.Range{Start: []byte("m")}, Leader: near}})
+		r.answer(r.nextCall(t), news)
+		r.answer(late, txn.Status{MinCommit: r.fence})
+		if h.MinCommit() != news.MinCommit || h.Decided() != news.Decided {
+			t.Fatalf("after %+v the holder is %+v", news, h.Holder)
+		}
+	}
+}
+
+func TestAnOverloadIsPushedLittleAndAnOrphanInItStillIs(t *testing.T) {
+	const perTick, life = 300, 6 // Ticks.
+	r := newRig()
+	orphan := r.lock(1, "a")
+	var busy []held
+	for tick := range timestamp.TS(200) {
+		for i := range timestamp.TS(perTick) {
+			busy = append(busy, r.lock(2+tick*perTick+i, "a"))
+			if tick >= life {
+				busy[0].end()
+				busy = busy[1:]
+			}
+		}
+		// The age at which locks are pushed hovers about their life, so some ticks push one tick's worth.
+		if pushes := r.round(); tick > 100 && (pushes > perTick+1 || r.lag(orphan) > 200*time.Millisecond) {
+			t.Fatalf("tick %d had %d pushes, and the orphan is %s behind", tick, pushes, r.lag(orphan))
+		}
+	}
+}
+
+// The holder's own MinCommit will not do for Since: a broken client may commit below it.
+func TestSinceIsWhatThePrimaryLastSaidAndIsSometimesLeftOutToFindARollback(t *testing.T) {
+	r := newRig()
+	r.lock(7, "a")
+	for i := range timestamp.TS(3 * rollbackCheckEvery) {
+		call, want := r.nextCall(t), 100+i
+		if i%rollbackCheckEvery == 0 {
+			want = 0
+		}
+		if got := call.Pushes[0].Since; got != want {
+			t.Fatalf("push %d has Since %d, want %d", i, got, want)
+		}
+		r.answer(call, txn.Status{MinCommit: 100 + i + 1})
+	}
+}
+
+func TestInheritedLocksArePushedAtOnce(t *testing.T) {
+	old, r := newRig(), newRig()
+	h := old.lock(7, "a")
+	h.Tracked = false
+	r.Inherit([]*txn.Holder{h.Holder})
+	if r.round() != 1 {
+		t.Fatal("the first tick pushed nothing")
+	}
+}
