@@ -48,7 +48,7 @@ func (s *store) fenceForever() {
 		if err != nil {
 			return
 		}
-		s.do(func() { s.host.Fence(fence) })
+		s.intake.setFence(fence)
 		if stats, elapsed := s.stats.Load(), began.Sub(pacedAt); interval == 0 || elapsed >= 2*reportInterval {
 			view, _ := s.link.View()
 			rate := float64(stats.Syncs-last.Syncs) / max(elapsed.Seconds(), 1)

@@ -4,15 +4,27 @@ import (
 	"sync"
 
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 // An intake carries clients' requests to the loop, where admission decides what becomes of
 // them. Adding never blocks, and each connection bounds what it has in the store.
+//
+// Fences come this way too. In a long inbox the requests would overtake them, and the host
+// would judge an honest timestamp by fences that were taken before it, and refuse it.
 type intake struct {
 	bell chan struct{}
 
 	mu              sync.Mutex
 	requests, spare []*replica.Request
+	fence           timestamp.TS // The latest, or zero if the loop has taken it.
+}
+
+func (in *intake) setFence(fence timestamp.TS) {
+	in.mu.Lock()
+	in.fence = fence
+	in.mu.Unlock()
+	in.ring()
 }
 
 func (in *intake) add(requests []*replica.Request) {
@@ -31,13 +43,16 @@ func (in *intake) ring() {
 }
 
 // drain may be called only by the loop.
-func (in *intake) drain(submit func(*replica.Request)) {
+func (in *intake) drain(host *replica.Host) {
 	in.mu.Lock()
-	taken := in.requests
-	in.requests = in.spare
+	taken, fence := in.requests, in.fence
+	in.requests, in.fence = in.spare, 0
 	in.mu.Unlock()
+	if fence != 0 {
+		host.Fence(fence)
+	}
 	for _, req := range taken {
-		submit(req)
+		host.Submit(req)
 	}
 	clear(taken)
 	in.spare = taken[:0]

@@ -152,7 +152,7 @@ func (s *store) loop() {
 		if s.ctx.Err() != nil {
 			return // A store that has just learnt that it is behind must say nothing more.
 		}
-		s.intake.drain(s.host.Submit)
+		s.intake.drain(s.host)
 		if more := s.host.Flush(); more {
 			s.intake.ring()
 		}

@@ -74,3 +74,25 @@ func TestControlCountsAStoreAsDownWhileItsLoopIsStuck(t *testing.T) {
 	free()
 	await(true)
 }
+
+func TestFencesDoNotWaitInTheInboxWhileRequestsPassThem(t *testing.T) {
+	s, _ := startStore(t, 0)
+	stuck, free := context.WithCancel(t.Context())
+	defer free()
+	s.do(func() { <-stuck.Done() })
+	for len(s.inbox) < maxWaitingInputs/2 {
+		s.do(func() {})
+	}
+	honest, err := s.link.Timestamp(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	controltest.Eventually(t, func() error {
+		s.intake.mu.Lock()
+		defer s.intake.mu.Unlock()
+		if s.intake.fence <= honest {
+			return fmt.Errorf("a request with the timestamp %d would be judged by the fence %d", honest, s.intake.fence)
+		}
+		return nil
+	})
+}

@@ -4,7 +4,8 @@ import "github.com/rangefeed/rangefeed/internal/timestamp"
 
 // Fence takes a timestamp that the oracle has just handed out. Leadership is
 // confirmed after this call, and a watermark follows. The caller must ask for each
-// fence only after it has passed on the one before.
+// fence only after it has got the one before, and submit no request that came after a fence
+// that it has yet to pass on.
 func (h *Host) Fence(fence timestamp.TS) {
 	h.nextFence, h.stamp = max(h.nextFence, fence), max(h.stamp, fence)
 	h.fences++
