@@ -149,7 +149,11 @@ func Resolve(req *kvrpcpb.ResolveLockRequest) Command {
 		fates = []*kvrpcpb.TxnInfo{{Txn: req.StartVersion, Status: req.CommitVersion}}
 	}
 	commits, latest := make(map[timestamp.TS]timestamp.TS, len(fates)), timestamp.TS(0)
+	var distinct []*kvrpcpb.TxnInfo // Or a transaction's locks would be walked each time that it is named.
 	for _, fate := range fates {
+		if _, named := commits[timestamp.TS(fate.Txn)]; !named {
+			distinct = append(distinct, fate)
+		}
 		commits[timestamp.TS(fate.Txn)], latest = timestamp.TS(fate.Status), max(latest, timestamp.TS(fate.Status))
 	}
 	return Command{Kind: Continues, Latest: latest, Keys: req.Keys, Eval: func(r *Range) Outcome {
@@ -158,7 +162,7 @@ func Resolve(req *kvrpcpb.ResolveLockRequest) Command {
 		if len(req.Keys) > 0 {
 			locks, releasing = r.locksOn(req.Keys, commits)
 		} else {
-			locks, releasing = r.locksOf(fates)
+			locks, releasing = r.locksOf(distinct)
 		}
 		switch {
 		case len(locks) > 0:
@@ -194,7 +198,7 @@ func (r *Range) locksOf(txns []*kvrpcpb.TxnInfo) (locks []*lock, releasing *lock
 	for _, txn := range txns {
 		r.Examined++
 		for h := r.Table.byStart[timestamp.TS(txn.Txn)]; h != nil; h = h.sibling {
-			locks = h.oldest(StepLocks)
+			locks = r.oldest(h)
 			if len(locks) > 0 {
 				return locks, nil
 			}
@@ -224,7 +228,7 @@ func Finish(h *Holder) Command {
 		if h.table != r.Table {
 			return finished()
 		}
-		locks := h.oldest(StepLocks)
+		locks := r.oldest(h)
 		if len(locks) == 0 {
 			return finished()
 		}

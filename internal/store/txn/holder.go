@@ -78,15 +78,16 @@ func (h *Holder) setMinCommit(ts timestamp.TS) {
 	}
 }
 
-// oldest returns up to limit of the holder's locks that no entry in flight will release.
-func (h *Holder) oldest(limit int) (locks []*lock) {
+// oldest returns up to StepLocks of a holder's locks that no entry in flight will release.
+func (r *Range) oldest(h *Holder) (locks []*lock) {
 	for len(h.locks) > 0 && h.locks[0].holder != h {
 		h.locks[0], h.locks = nil, h.locks[1:]
 	}
 	for _, l := range h.locks {
-		if len(locks) == limit {
+		if len(locks) == StepLocks {
 			break
 		}
+		r.Examined++
 		if l.holder == h && !l.releasing {
 			locks = append(locks, l)
 		}

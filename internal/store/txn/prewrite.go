@@ -114,17 +114,32 @@ func (r *Range) prewrite(req *kvrpcpb.PrewriteRequest, past *records) Outcome {
 	if len(inTheWay) > 0 {
 		return r.contend(req, inTheWay)
 	}
-	if r.Table.primaries(start) >= maxPrimaries {
-		return refusePrewrite(Abort("transaction %d names many different primaries: name the same one in every prewrite", start))
+	if len(e.Writes) == 0 {
+		return Outcome{Reply: &kvrpcpb.PrewriteResponse{}}
 	}
-	return Outcome{Reply: &kvrpcpb.PrewriteResponse{}, Effects: unlessEmpty(e)}
+	return r.admitLocks(req, e)
 }
 
-func (t *Table) primaries(start timestamp.TS) (n int) {
-	for h := t.byStart[start]; h != nil; h = h.sibling {
-		n++
+// admitLocks returns e as the outcome, unless its transaction may take no more locks here.
+//
+// A decided holder is no longer pushed, and holds the feed until its last lock is gone. If it
+// could still take locks, a client that always had a prewrite in flight would hold it for ever.
+func (r *Range) admitLocks(req *kvrpcpb.PrewriteRequest, e *Effects) Outcome {
+	primaries := 0
+	for h := r.Table.byStart[e.start]; h != nil; h = h.sibling {
+		primaries++
+		switch {
+		case !h.decided || h.Primary != string(e.primary):
+		case h.commit == 0:
+			return conflict(req, e.Writes[0].Key, e.start, e.start)
+		default:
+			return refusePrewrite(Abort("transaction %d has already committed at %d: finish every prewrite before the commit", e.start, h.commit))
+		}
 	}
-	return n
+	if primaries >= maxPrimaries {
+		return refusePrewrite(Abort("transaction %d names many different primaries: name the same one in every prewrite", e.start))
+	}
+	return Outcome{Reply: &kvrpcpb.PrewriteResponse{}, Effects: e}
 }
 
 // contend answers a prewrite that has met other transactions' locks.

@@ -110,7 +110,13 @@ func Expire(id ID) Command {
 			return Outcome{Effects: rollBack(id.Start, keys[0], l)}
 		}
 		past := r.records(keys, id.Start)
-		if rec := past.of(keys[0]); rec.commit != 0 || rec.barred() {
+		rec := past.of(keys[0])
+		if errors.Is(past.err, ErrForgotten) {
+			// Giving up would leave its locks for ever. A rollback record does no harm if a
+			// commit lies behind the flood, since [readRecord] reads on past it.
+			past.err = nil
+		}
+		if rec.commit != 0 || rec.barred() {
 			return past.close(finished())
 		}
 		return past.close(Outcome{Effects: rollBack(id.Start, keys[0], nil)})

@@ -116,7 +116,9 @@ func (t *Table) heldBy(key []byte, start timestamp.TS) *lock {
 func (t *Table) holderLike(like *Holder) *Holder {
 	for h := t.byStart[like.Start]; h != nil; h = h.sibling {
 		if h.ID == like.ID && h.pushable == like.pushable {
-			h.setMinCommit(min(h.minCommit, like.minCommit))
+			if h.minCommit != timestamp.Max { // Otherwise it has rolled back, and the new locks will not commit either.
+				h.setMinCommit(min(h.minCommit, like.minCommit))
+			}
 			h.ttlMillis, h.heardAt = max(h.ttlMillis, like.ttlMillis), max(h.heardAt, like.heardAt)
 			h.floor = max(h.floor, like.floor)
 			return h

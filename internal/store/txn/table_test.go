@@ -25,7 +25,7 @@ func (l *leader) locksIn(t *Table) (all []string) {
 		l.check(readValues(l.Applier.Engine, []*lock{&filled}))
 		value := filled.value
 		held[k.holder]++
-		if own := k.holder.oldest(StepLocks); len(own) != k.holder.count || !slices.Contains(own, k) || slices.ContainsFunc(own, func(o *lock) bool { return t.heldBy(o.Key, k.holder.Start) != o }) {
+		if own := l.oldest(k.holder); len(own) != k.holder.count || !slices.Contains(own, k) || slices.ContainsFunc(own, func(o *lock) bool { return t.heldBy(o.Key, k.holder.Start) != o }) {
 			l.t.Fatalf("the lock on %s is not among its transaction's, or a stranger is", k.Key)
 		}
 		all = append(all, fmt.Sprintf("%s %d %s %d %d %v %q", k.Key, k.holder.Start, k.holder.Primary, k.minCommit, k.ttlMillis, k.primary, value))
