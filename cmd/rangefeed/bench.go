@@ -88,6 +88,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.StringVar(&cfg.Only, "only", "", "play only these `WINDOWS` of hot-key, skewed, overload or awkward-clients, with commas between them")
 	f.DurationVar(&cfg.Patience, "give-up", cfg.Patience, "how long after the end to wait for a frozen cluster, before reporting what there is")
 	f.IntVar(&cfg.Hottest, "hottest", 0, "use plain Zipf keys, the hottest written so many times a second (skewed: 100)")
+	f.IntVar(&cfg.Generators, "generators", cfg.Generators, "clients that share --rate (default: one for each 30,000 commits a second)")
 	f.IntVar(&cfg.Peak, "peak", cfg.Peak, "overload: the commits a second that the cluster can carry")
 	f.IntVar(&cfg.HotRate, "hot-rate", cfg.HotRate, "hot-key: transactions a second on the key")
 	f.IntVar(&cfg.HotWriters, "hot-writers", cfg.HotWriters, "hot-key: writers that loop on the key")
@@ -147,6 +148,8 @@ func checkBenchConfig(cfg *bench.Config) error {
 	switch local := cfg.Local; {
 	case cfg.Peak < 1 || cfg.HotRate < 1 || cfg.HotWriters < 1 || cfg.Transactions < 1 || cfg.LargeBytes < 1 || cfg.Patience <= 0:
 		return usageErrorf("--peak, --hot-rate, --hot-writers, --transactions, --size and --give-up must be above 0")
+	case cfg.Generators < 0:
+		return usageErrorf("--generators cannot be negative")
 	case cfg.Hottest < 0 || cfg.Hottest > 0 && cfg.Wide:
 		return usageErrorf("--hottest cannot be negative, nor go with --wide, which writes no key twice")
 	case cfg.Rate < 1 || cfg.Ranges < 1 || cfg.Seconds < 1:

@@ -34,6 +34,8 @@ type Config struct {
 	Seconds   int // Of the scenario's main window.
 	Ranges    int
 	Consumers int
+	// Generators is the fewest that share the rate. Each is one client, with connections of its own.
+	Generators int
 	Writing
 	// Only, if set, names the disturbances to play, with commas between them.
 	Only string
@@ -150,7 +152,7 @@ func (st *stage) layOut(sc Scenario) result.Plan {
 		}
 		st.consumers = append(st.consumers, c)
 	}
-	return result.Plan{Seconds: at, Traffic: st.cfg.Traffic, Generators: (st.cfg.Rate + ratePerGenerator - 1) / ratePerGenerator, MaxSamples: localSamples}
+	return result.Plan{Seconds: at, Traffic: st.cfg.Traffic, Generators: max(st.cfg.Generators, (st.cfg.Rate+ratePerGenerator-1)/ratePerGenerator), MaxSamples: localSamples}
 }
 
 func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err error) {

@@ -16,9 +16,10 @@ import (
 //     rank on.
 //   - A store moves its cutoff by small steps, and lets nothing beyond it in even when it
 //     has a moment to spare.
-//   - It also keeps to the second lowest cutoff among itself and its peers. So in a general
-//     overload nearly all draw the line at the same rank, and yet one hot or sick store
-//     does not make the others refuse anything.
+//   - Once two of a store and its peers are overloaded, it keeps to the lowest of their
+//     cutoffs, though not to one far below the second lowest. So in a general overload all
+//     draw the line at the same rank, and yet one hot or sick store does not make the
+//     others refuse anything.
 
 // A Rank orders transactions. The lowest are let in first.
 type Rank uint64
@@ -56,6 +57,8 @@ const (
 	// Clients send a refused request again after minRetry at the soonest, and have
 	// mostly given up after maxRetry.
 	minRetry, maxRetry = 400 * time.Millisecond, time.Minute
+	// A store follows the lowest of its peers down to minFollowPercent of the second lowest.
+	minFollowPercent = 60
 	// minCutoff keeps a store that has stood still from needing long to open up again.
 	minCutoff = Ranks / 128
 	// narrowPerTick bounds the refusals that count as narrow, since their clients may come
@@ -144,6 +147,9 @@ func (c *cutoff) tick(now time.Duration, queued int, overdue bool, peers []Cutof
 		highest = max(highest, Ranks-min(p.InForce, Ranks))
 	}
 	c.inForce = min(c.own, second)
+	if second < Ranks {
+		c.inForce = min(c.inForce, max(lowest, second*minFollowPercent/100))
+	}
 	// The margin is for the stores that are not our peers, and for news that is on its way.
 	highest = max(highest, c.inForce)
 	c.admitted = min(max(highest+highest/8, c.admitted-c.admitted/16), Ranks)

@@ -91,7 +91,8 @@ func (l Limits) RoomForLocks(store, inRange, own Locks) bool {
 }
 
 const (
-	cleanupShare = 4 // One part in so many.
+	// Cleanup and bulk beginnings get one part in so many of a turn, and of the window.
+	cleanupShare, importTurnShare, importWindowShare = 4, 4, 8
 	// maxDebtTicks bounds how long other stores' writes can keep our own bulk waiting.
 	maxDebtTicks = 10
 	// A class that has waited for starveTicks without a turn gets one request in.
@@ -228,6 +229,8 @@ func (q *Queue[T]) mayRun(class Class) bool {
 		if q.written >= q.limits.BytesPerTick {
 			return q.starved[class] > maxDebtTicks
 		}
+		// An import holds up nothing while it waits, so it yields as soon as rounds of Raft grow longer.
+		return q.spent <= budget/importTurnShare && q.inFlight <= q.window/importWindowShare || starved
 	}
 	return q.spent < budget && q.inFlight < q.window || starved
 }
