@@ -230,7 +230,7 @@ func (q *Queue[T]) mayRun(class Class) bool {
 			return q.starved[class] > maxDebtTicks
 		}
 		// An import holds up nothing while it waits, so it yields as soon as rounds of Raft grow longer.
-		return q.spent <= budget/importTurnShare && q.inFlight <= q.window/importWindowShare || starved
+		return q.spent < max(budget/importTurnShare, 1) && q.inFlight <= q.window/importWindowShare || starved
 	}
 	return q.spent < budget && q.inFlight < q.window || starved
 }

@@ -52,7 +52,7 @@ func TestEarlierClassesGoFirst(t *testing.T) {
 }
 
 func TestEachClassHasItsShareOfATurn(t *testing.T) {
-	for class, want := range map[Class]int{Feed: 200, Ending: 200, BulkEnding: 200, Cleanup: 100 / cleanupShare, Beginning: 100, BulkBeginning: 100} {
+	for class, want := range map[Class]int{Feed: 200, Ending: 200, BulkEnding: 200, Cleanup: 100 / cleanupShare, Beginning: 100, BulkBeginning: 100 / importTurnShare} {
 		r := newRig()
 		r.add(500, class)
 		if ran := r.turn(func(Class) { r.Spend(1) }); ran[class] != want || !r.EndTurn() {
