@@ -14,6 +14,9 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [support](support.md): confirming leadership, and resolving idle ranges, at no cost for each range.
 - [locks](locks.md): keeping long transactions and dead clients from holding the checkpoint.
 - [pushing](pushing.md): the second design for that, in which a push writes nothing.
+- [lying-clients](lying-clients.md): why no client can change a closed interval, and the lag that this cost.
+- [hot-keys](hot-keys.md): latches, waiting for locks, and pacing the losers.
+- [admission](admission.md): a bound on each turn, and four designs for what an overloaded store refuses.
 - [failover](failover.md): where a lost rack's second went, and why its return was worse.
 - [sick-stores](sick-stores.md): a store that is slow or stutters steps aside by itself.
 - [large-transactions](large-transactions.md): transactions larger than capture's memory, and what they cost others.

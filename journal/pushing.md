@@ -1,5 +1,7 @@
 # Passing a live transaction without writing anything
 
+*The floor is as described here. The leeway and the asking have since been rebuilt: see [the end](#the-third-design). An ask is now called a push.*
+
 **Problem.** In [the first design](locks.md) a push was an entry in the primary's Raft log. It cost a round, so it was allowed every
 200 ms, and lag sat at 250 ms for as long as any old lock existed. Worse, a store that saw many of its pushes wasted doubled the age
 at which it asked, up to 3.2 s. A lost rack or a slow store makes thousands of ordinary transactions old for a moment, so the stores
@@ -62,3 +64,25 @@ that it asks about keep ending by themselves. Unlike the old brake this one neve
 With both, three alternating runs of 10 s on a quieter host carried 39,900 a second, and the old code 38,700 to 39,900.
 
 **What it costs.** With 150 orphans alive the stores took 16.0 cores, against 15.9 (medians of three alternating runs; one earlier pair gave 14.0 and 12.9).
+
+## The third design
+
+**Problem.** A push was an ordinary request. It waited behind its key's latch, so 64 loops of heartbeats on one lock froze the feed for as long as they ran.
+Readers pushed by a write, up to their own timestamp, and so overtook every commit of a hot key. Each refusal quadrupled the leeway, up to 31 s. And every
+watermark walked every transaction that held a lock.
+
+- **A push is answered at once, outside the queue.** It needs no latch: while a commit is in flight it just does not raise the floor. What must be read
+  from the engine is read off the loop, and the rollback of an abandoned primary is a separate request that the next push finds done.
+- **Readers push as the feed does.** One that is within the writer's leeway waits in the store until that has passed or the lock has gone. That removed the only write that a reader could cause on a live lock.
+- **Leeway is twice what the client was seen to need,** at most a second, and lapses after twice its length. The store-wide doubling is gone.
+  Our first lapse was three times its length, and the simulation's new check of the return to calm failed on it.
+- **Each table keeps its transactions in a heap, and the pusher visits old ones in rotation,** 8√n of n in a tick. The limit of 500 calls a second and the halving of batches are gone.
+  The pusher has no I/O, so the simulation runs it.
+
+We weighed having the primary's store remember who is waiting and send each decision, so that cost would follow what changes. It needs registration again after every change
+of leader. Polling keeps 100,000 live transactions within the promise, so it was not built. It is the way on if their lag of about 0.6 s matters.
+
+**A mistake that the simulation caught before it landed.** To spare a read for each push of an absent primary, a push says since when the key need be looked at. We first sent
+the holder's own `min_commit_ts`, which can be above the commit timestamp of a client that took that too early. It now sends only what an earlier answer said.
+
+**Left.** A key's record is found by walking the rollback records since the transaction began. The loop gives up after 65,536, but a push, off the loop, walks them all.
