@@ -93,6 +93,7 @@ func (l Limits) RoomForLocks(store, inRange, own Locks) bool {
 const (
 	// Cleanup and bulk beginnings get one part in so many of a turn, and of the window.
 	cleanupShare, importTurnShare, importWindowShare = 4, 4, 8
+	beginningShare                                   = 8
 	// maxDebtTicks bounds how long other stores' writes can keep our own bulk waiting.
 	maxDebtTicks = 10
 	// A class that has waited for starveTicks without a turn gets one request in.
@@ -130,7 +131,9 @@ type Queue[T any] struct {
 	starved [classes]int // Ticks for which the class has waited without running.
 	running Class        // Of the last request.
 
-	spent, cleaning Work // In this turn: all, and that of cleanup.
+	// These are of this turn. What no request has spent counts as the feed's.
+	spent   Work
+	spentOn [classes]Work
 	// These are bytes, less what past ticks have allowed: all, and those of bulk endings.
 	written, ended int
 
@@ -168,9 +171,7 @@ func (q *Queue[T]) Add(request T, class Class) {
 // Spend charges work to this turn.
 func (q *Queue[T]) Spend(w Work) {
 	q.spent += w
-	if q.running == Cleanup {
-		q.cleaning += w
-	}
+	q.spentOn[q.running] += w
 }
 
 // Wrote counts bytes that the store writes as a follower.
@@ -224,7 +225,7 @@ func (q *Queue[T]) mayRun(class Class) bool {
 	case BulkEnding:
 		return q.ended < q.limits.BytesPerTick && (q.spent < 2*budget || starved)
 	case Cleanup:
-		return q.cleaning < max(budget/cleanupShare, 1) && q.inFlight < q.window/2 || starved
+		return q.spentOn[class] < max(budget/cleanupShare, 1) && q.inFlight < q.window/2 || starved
 	case BulkBeginning:
 		if q.written >= q.limits.BytesPerTick {
 			return q.starved[class] > maxDebtTicks
@@ -232,12 +233,15 @@ func (q *Queue[T]) mayRun(class Class) bool {
 		// An import holds up nothing while it waits, so it yields as soon as rounds of Raft grow longer.
 		return q.spent < max(budget/importTurnShare, 1) && q.inFlight <= q.window/importWindowShare || starved
 	}
-	return q.spent < budget && q.inFlight < q.window || starved
+	// Beginnings are sure of a small share. A large commit can fill every turn for seconds, and
+	// would otherwise make an idle store think itself overloaded.
+	hasRoom := q.spent < budget || q.spentOn[class] < budget/beginningShare
+	return hasRoom && q.inFlight < q.window || starved
 }
 
 // EndTurn renews the budget, and reports whether another turn has something to run.
 func (q *Queue[T]) EndTurn() (more bool) {
-	q.spent, q.cleaning = 0, 0
+	q.spent, q.spentOn = 0, [classes]Work{}
 	for class := range classes {
 		more = more || len(q.byClass[class]) > 0 && q.mayRun(class)
 	}

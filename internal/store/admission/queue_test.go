@@ -61,6 +61,15 @@ func TestEachClassHasItsShareOfATurn(t *testing.T) {
 	}
 }
 
+func TestALargeCommitLeavesBeginningsAShareOfEachTurn(t *testing.T) {
+	r := newRig()
+	r.add(500, BulkEnding)
+	r.add(500, Beginning)
+	if ran := r.turn(func(Class) { r.Spend(1) }); ran[Beginning] != 100/beginningShare {
+		t.Errorf("a turn ran %v", ran)
+	}
+}
+
 func TestAFloodOfEndingsStarvesNoClassForGood(t *testing.T) {
 	for class := Ending + 1; class < classes; class++ {
 		r, ran := newRig(), 0
