@@ -45,11 +45,13 @@ type promise struct {
 // A finding ends the run, by a panic.
 type finding struct{ error }
 
+const falseWatermark = "a watermark is false"
+
 func object(format string, args ...any) { panic(finding{fmt.Errorf(format, args...)}) }
 
 func (p *promise) check(key []byte, version timestamp.TS) {
 	if p.after < version && version <= p.through {
-		object("a watermark is false: at %s store %d resolved %q to %d without its version at %d", p.at, p.store, key, p.through, version)
+		object("%s: at %s store %d resolved %q to %d without its version at %d", falseWatermark, p.at, p.store, key, p.through, version)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -70,7 +71,7 @@ func RunSetBack(seed uint64) (result Result) {
 	var b *backup
 	defer func() {
 		p := recover()
-		if _, audited := p.(finding); audited && b != nil && !b.atOnce {
+		if f, audited := p.(finding); audited && b != nil && !b.atOnce && strings.HasPrefix(f.Error(), falseWatermark) {
 			// The audit of watermarks takes a version on any disk to be committed for
 			// good. Here the last store to be copied may have one that its range has lost.
 			result.Reached["restores whose stores disagree"]++

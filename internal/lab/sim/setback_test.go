@@ -30,7 +30,12 @@ func TestAWholeClusterIsSetBack(t *testing.T) {
 		})
 	}
 	_ = g.Wait() // None fails.
-	t.Logf("%12d restores whose stores disagree", reached["restores whose stores disagree"])
+	// Neither of these presents any position, so they must stay the exception.
+	disagree, down := reached["restores whose stores disagree"], reached["restores that did not come up"]
+	t.Logf("%12d restores whose stores disagree", disagree)
+	if count >= 100 && (disagree > int(count)/50 || down > int(count)/3) {
+		t.Errorf("of %d restores, the stores disagree in %d, and %d did not come up", count, disagree, down)
+	}
 	for _, what := range []string{
 		"positions: end, by control", "positions: end, by the stores", "positions: diverged, by control", "positions: diverged, by the stores",
 		"restores that did not come up",

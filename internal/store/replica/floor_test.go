@@ -150,6 +150,17 @@ func TestALeapOfTheOraclesClockDoesNotEndAnOldClientsGrace(t *testing.T) {
 	txn.commit("k", commit)
 }
 
+func TestAPromptCommitIsNotTurnedBackHoweverLongItsLockHasBeenPushed(t *testing.T) {
+	c := newRig(t, 3)
+	for age := time.Duration(0); age <= 400*time.Millisecond; age += TickInterval {
+		prompt := c.client().lock("k")
+		c.run(age)
+		commit := c.now()
+		c.run(TickInterval)
+		prompt.commit("k", commit)
+	}
+}
+
 func TestASlowClientCommitsAtItsSecondTryAndThenHoldsNothingBack(t *testing.T) {
 	for _, late := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {
 		c := newRig(t, 3)

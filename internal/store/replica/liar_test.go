@@ -127,6 +127,21 @@ func TestACommitThatIsNotYetReplicatedIsNeitherPushedNorPassed(t *testing.T) {
 	}
 }
 
+// Its primary is alive, so pushes go on raising the lock while the commit is in flight.
+func TestASecondaryCommittedOutOfTurnHoldsItsRangeWhileInFlight(t *testing.T) {
+	c := newRig(t, 3)
+	c.split("m")
+	n, liar := c.nodes[1], c.client().lock("a", "z")
+	c.holdDisks(true)
+	ts := c.now()
+	commit := n.submit(liar.commitOf("z", ts))
+	c.run(7 * TickInterval)
+	if commit.done || n.replica("z").table.Holders()[0].MinCommit() <= ts {
+		t.Fatal("the lock was not pushed past a commit in flight, so nothing is tested")
+	}
+	n.staysBelow("z", ts)
+}
+
 func TestAnEndedTransactionThatKeepsTakingLocksDoesNotHoldTheFeed(t *testing.T) {
 	for name, end := range map[string]func(*client){
 		"committed":   func(t *client) { t.commit("a", t.now()) },

@@ -209,6 +209,26 @@ func TestAStreamOverItsBudgetRefusesBeginningsLateAndStillCommits(t *testing.T) 
 	}
 }
 
+func TestEveryRequestOfABatchBeyondItsBudgetsIsServedOrToldToComeAgain(t *testing.T) {
+	const each = 1000
+	s := smallStore(t)
+	s.limits.Of[beginnings].Connection, s.limits.Of[endings].Connection = 100*callBytes, 100*callBytes
+	var requests []*request
+	for range each {
+		requests = append(requests, wrap(getSmall), wrap(&kvrpcpb.CommitRequest{Keys: [][]byte{k}, StartVersion: 5, CommitVersion: 8}))
+	}
+	replies, err := s.batch(t, batchOf(requests...))
+	if err != nil || len(replies) != len(requests) {
+		t.Fatalf("%d of %d were answered; %v", len(replies), len(requests), err)
+	}
+	for id, r := range replies {
+		if string(r.GetGet().GetValue()) != "k" && r.GetCommit().GetCommitVersion() != 8 && regionErrorIn(r).GetServerIsBusy() == nil {
+			t.Fatalf("request %d got %v", id, r)
+		}
+	}
+	s.awaitNothingHeld(t)
+}
+
 func TestTheStoresOwnRefusalIsFreedAtOnceAndSentLate(t *testing.T) {
 	s := newStore()
 	s.fail = fmt.Errorf("%w: its disk is slow", replica.ErrOverloaded)

@@ -38,6 +38,18 @@ func TestAPushWithSinceSparesTheReadButMissesNoCommit(t *testing.T) {
 	}
 }
 
+func TestASecondaryCommitsOnlyWhereItsPrimaryIsKnownToHave(t *testing.T) {
+	for _, fate := range []Status{{MinCommit: 20, Decided: true, Commit: 20}, {MinCommit: noBound, Decided: true}} {
+		l := newLeader(t)
+		l.run(lockFor(ID{10, "p"}, "s"))
+		l.Table.Holders()[0].Learn(fate)
+		out, changes := l.run(Commit(&kvrpcpb.CommitRequest{StartVersion: 10, CommitVersion: 25, Keys: [][]byte{[]byte("s")}}))
+		if out.Reply.(*kvrpcpb.CommitResponse).Error.GetAbort() == "" || changes != nil {
+			t.Errorf("after %+v, a commit at 25 got %v", fate, out.Reply)
+		}
+	}
+}
+
 func TestALockThatWasInFlightDoesNotMakeARolledBackTransactionHoldTheFeedAgain(t *testing.T) {
 	l, id := newLeader(t), ID{10, "p"}
 	l.run(lockFor(id, "a"))

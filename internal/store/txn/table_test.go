@@ -57,6 +57,9 @@ func TestTheHoldersThatTheResolverSeesAreTheLocksThatARestartFinds(t *testing.T)
 			case 3, 4:
 				c = Resolve(&kvrpcpb.ResolveLockRequest{StartVersion: start - min(start-1, 3)})
 			case 5:
+				if h := l.Table.byStart[timestamp.TS(start)]; h != nil {
+					h.Learn(l.push(Push{ID: h.ID}))
+				}
 				c = Expire(ID{timestamp.TS(start), string(primary)})
 			case 6:
 				c = Heartbeat(&kvrpcpb.TxnHeartBeatRequest{StartVersion: start, PrimaryLock: primary, AdviseLockTtl: step})
