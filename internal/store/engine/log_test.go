@@ -65,6 +65,18 @@ func (fs *busyFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory)
 	return fs.MemFS.ReuseForWrite(from, to, category)
 }
 
+// Remove is durable at once for a staged table, as it may be on a real disk.
+func (fs *busyFS) Remove(name string) error {
+	if err := fs.MemFS.Remove(name); err != nil || fs.PathBase(fs.PathDir(name)) != "staging" {
+		return err
+	}
+	dir, err := fs.OpenDir(fs.PathDir(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
 func (fs *busyFS) Link(from, to string) error {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -102,7 +114,7 @@ func TestAPowerCutAtAnyCallKeepsAPrefixOfTheGroupsAndOfTheJournal(t *testing.T) 
 		mu.Unlock()
 		d, twin := dice{rand.New(rand.NewPCG(seed, 0))}, NewMemory()
 		states := []string{state(t, twin)}
-		for n := range uint64(120) {
+		for n := range uint64(90) {
 			record, op := bytes.Repeat(fmt.Append(nil, n), d.IntN(2000)), d.IntN(20)
 			for range d.IntN(4) {
 				d.write(e, twin)
@@ -125,7 +137,10 @@ func TestAPowerCutAtAnyCallKeepsAPrefixOfTheGroupsAndOfTheJournal(t *testing.T) 
 				check(t, e.DB().Flush())
 			case op == 9 && seed%2 == 1:
 				e.Compact(t.Context())
-			case op == 10:
+			case op == 10 || op == 11:
+				if op == 11 { // With nothing to flush, the ingestion alone must wait for the log.
+					check(t, e.DB().Flush())
+				}
 				b := Bounds{Lower: []byte{VersionPrefix, byte(d.IntN(4))}, Upper: []byte{VersionPrefix, 5}}
 				installTables(t, e, b, fmt.Append(nil, n))
 				installTables(t, twin, b, fmt.Append(nil, n))

@@ -23,9 +23,15 @@ import (
 )
 
 const (
-	maxCacheBytes   = 128 << 20
-	memTableBytes   = 8 << 20
-	queuedMemTables = 16
+	maxCacheBytes = 128 << 20
+	// Larger memtables and a deeper level 0 mean fewer compactions, but memtables are taken out
+	// of the cache, and a read looks in every layer. journal/raft-log.md has the measurements.
+	memTableBytes         = 16 << 20
+	queuedMemTables       = 8
+	l0CompactionThreshold = 24
+	// minSeparateValueBytes is the size from which a value is kept apart from its key, where
+	// compactions need not copy it. Smaller ones would cost scans more than they saved.
+	minSeparateValueBytes = 512
 )
 
 // cacheBytes returns a size at which the block cache can hold the largest value. A search
@@ -127,7 +133,7 @@ func (e *Pebble) options() *pebble.Options {
 		CacheSize:                   cacheBytes(runtime.GOMAXPROCS(0)),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: queuedMemTables,
-		L0CompactionThreshold:       12,
+		L0CompactionThreshold:       l0CompactionThreshold,
 		// A write stall would stop every range of the store, and with them the checkpoint.
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              256 << 20,
@@ -145,6 +151,9 @@ func (e *Pebble) options() *pebble.Options {
 	opts.TargetFileSizes[0] = 8 << 20
 	// Otherwise an ingestion would be queued like a memtable, and only Pebble's log would make it durable.
 	opts.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	opts.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minSeparateValueBytes, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.2}
+	}
 	opts.EnsureDefaults()
 	return opts
 }
@@ -206,7 +215,10 @@ func (e *Pebble) Usage() (used, free uint64) {
 }
 
 // TableBytes is Usage without the Raft log.
-func (e *Pebble) TableBytes() uint64 { return uint64(e.db.Metrics().Total().TablesSize) }
+func (e *Pebble) TableBytes() uint64 {
+	m := e.db.Metrics()
+	return uint64(m.Total().TablesSize) + m.BlobFiles.LiveSize
+}
 
 // Compact gives back the space of deleted keys. It may be called from any goroutine.
 func (e *Pebble) Compact(ctx context.Context) {

@@ -42,8 +42,11 @@ func (c *Cursor) Visit(key []byte, visit func(Version) bool) error {
 		})
 	}
 	for ok := c.it.SeekGE(appendAt(appendKey(nil, key), c.from)); ok; ok = c.it.Next() {
-		v, err := decode(c.it.Key(), c.it.Value())
-		if err != nil || !bytes.Equal(v.Key, key) || !visit(v) {
+		v, err := decodeKey(c.it.Key())
+		if err != nil || !bytes.Equal(v.Key, key) {
+			return err
+		}
+		if err := v.decodeValue(c.it.Value()); err != nil || !visit(v) {
 			return err
 		}
 	}

@@ -90,13 +90,30 @@ func above(key []byte, ts timestamp.TS) []byte {
 
 // decode shares the memory of its arguments.
 func decode(key, value []byte) (Version, error) {
-	end := len(key) - engine.VersionSuffixBytes
+	v, err := decodeKey(key)
+	if err == nil {
+		err = v.decodeValue(value)
+	}
+	return v, err
+}
+
+func (v *Version) decodeValue(value []byte) error {
 	age, n := binary.Uvarint(value)
-	if end < 3 || n <= 0 || key[end-2] != 0 || key[end-1] != 1 || Kind(key[len(key)-1]) > Rollback {
+	if n <= 0 {
+		return ErrMalformed
+	}
+	v.Start, v.Value = v.TS-timestamp.TS(age), value[n:]
+	return nil
+}
+
+// decodeKey leaves out Start and Value. The engine keeps large values apart from their
+// keys, so asking for one that is not wanted may cost a read of the disk.
+func decodeKey(key []byte) (Version, error) {
+	end := len(key) - engine.VersionSuffixBytes
+	if end < 3 || key[end-2] != 0 || key[end-1] != 1 || Kind(key[len(key)-1]) > Rollback {
 		return Version{}, ErrMalformed
 	}
-	v := Version{Key: key[1 : end-2], TS: timestamp.TS(binary.BigEndian.Uint64(key[end:])), Kind: Kind(key[len(key)-1]), Value: value[n:]}
-	v.Start = v.TS - timestamp.TS(age)
+	v := Version{Key: key[1 : end-2], TS: timestamp.TS(binary.BigEndian.Uint64(key[end:])), Kind: Kind(key[len(key)-1])}
 	if bytes.IndexByte(v.Key, 0) >= 0 {
 		escaped := v.Key
 		if v.Key = bytes.ReplaceAll(escaped, []byte{0, 0xff}, []byte{0}); len(escaped)-len(v.Key) != bytes.Count(v.Key, []byte{0}) {
@@ -114,7 +131,7 @@ func Versions(r engine.Reader, sp span.Span, after, until timestamp.TS, visit fu
 }
 
 // Walk is Versions for a caller that counts the work: it also visits the
-// versions outside the window that it has to step over.
+// versions outside the window that it has to step over, without Start and Value.
 func Walk(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(v Version, within bool) bool) error {
 	if until <= after || sp.Empty() {
 		return nil
@@ -125,7 +142,10 @@ func Walk(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(v
 	skipped := 0
 	var firstSkipped []byte // The key of the first of them.
 	for ok := it.First(); ok; {
-		v, err := decode(it.Key(), it.Value())
+		v, err := decodeKey(it.Key())
+		if err == nil && after < v.TS && v.TS <= until {
+			err = v.decodeValue(it.Value())
+		}
 		switch {
 		case err != nil:
 			return errors.Join(err, it.Close())

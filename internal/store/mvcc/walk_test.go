@@ -36,3 +36,29 @@ func TestAWalkSeeksOnlyPastAHotKey(t *testing.T) {
 		t.Errorf("found %d versions with %d seeks: %v", found, counter.seeks, err)
 	}
 }
+
+// valueCounter is a seekCounter that counts the values asked for.
+type valueCounter struct {
+	seekCounter
+	values int
+}
+
+func (c *valueCounter) Iter(b engine.Bounds) engine.Iterator { c.seekCounter.Iter(b); return c }
+func (c *valueCounter) Value() []byte                        { c.values++; return c.Iterator.Value() }
+
+func TestOnlyTheValuesThatAreWantedAreFetched(t *testing.T) {
+	disk, w := engine.NewMemory(), Writer{}
+	for i := range timestamp.TS(10) {
+		w.Write(disk, Version{Key: fmt.Append(nil, i), TS: 1 + i, Kind: Put})
+	}
+	disk.Commit()
+	counter, goOn := &valueCounter{seekCounter: seekCounter{disk: disk}}, func(Version) bool { return true }
+	if err := Versions(counter, span.Span{}, 4, 5, goOn); err != nil || counter.values != 1 {
+		t.Fatalf("a window with one version took %d values: %v", counter.values, err)
+	}
+	absent := [][]byte{[]byte("3a"), []byte("7a")}
+	cursor := NewCursor(counter, absent, 0)
+	if err := cursor.Visit(absent[0], goOn); err != nil || counter.values != 1 {
+		t.Fatalf("a key with no versions took its neighbour's value: %v", err)
+	}
+}

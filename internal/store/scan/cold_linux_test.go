@@ -109,7 +109,8 @@ func (d *disk) chill() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	tables, _ := filepath.Glob(filepath.Join(d.dir, "*.sst"))
-	for _, name := range tables {
+	values, _ := filepath.Glob(filepath.Join(d.dir, "*.blob"))
+	for _, name := range append(tables, values...) {
 		if f, err := os.Open(name); err == nil {
 			d.must(unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
 			d.must(f.Close())
@@ -168,7 +169,7 @@ func (d *disk) changes(sp span.Span, from, until timestamp.TS) (n int) {
 func BenchmarkCatchUpOfACold600MBRange(b *testing.B) {
 	d := newDisk(b)
 	d.fill()
-	b.Logf("%d MB on disk", d.DB().Metrics().Total().TablesSize/1e6)
+	b.Logf("%d MB on disk", d.TableBytes()/1e6)
 	for _, r := range coldRanges {
 		for _, w := range windows {
 			b.Run(r.name+"/"+w.name, func(b *testing.B) {
