@@ -11,6 +11,8 @@ type Hooks struct {
 	Begin func() (end func())
 	// BeforeSync is called after Begin, for each sync that makes a file or a directory durable.
 	BeforeSync func()
+	// Wrote is told the size of each write.
+	Wrote func(bytes int)
 	// WriteFailed is told of a failure to create, write or sync, before the caller is.
 	WriteFailed func(error)
 }
@@ -22,6 +24,9 @@ func Watch(fs vfs.FS, hooks Hooks) vfs.FS {
 	}
 	if hooks.BeforeSync == nil {
 		hooks.BeforeSync = func() {}
+	}
+	if hooks.Wrote == nil {
+		hooks.Wrote = func(int) {}
 	}
 	if hooks.WriteFailed == nil {
 		hooks.WriteFailed = func(error) {}
@@ -93,6 +98,7 @@ func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 func (f watchedFile) Write(p []byte) (int, error) {
 	defer f.hooks.Begin()()
 	n, err := f.File.Write(p)
+	f.hooks.Wrote(n)
 	return n, f.hooks.wrote(err)
 }
 

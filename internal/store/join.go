@@ -44,11 +44,26 @@ func (p *process) fatal(err error) {
 		"free some space, or replace the disk, and start the store again", p.node.Dir, err))
 }
 
+// watchedFS lies beneath both Pebble and the Raft log.
+//
+// It counts writes itself. The kernel's count for a process takes a whole folio of the page
+// cache, up to 2 MiB, for each small write to a reused file, though the device gets one page.
+func (p *process) watchedFS() vfs.FS {
+	const pageBytes = 4 << 10
+	return disk.Watch(vfs.Default, disk.Hooks{
+		Begin: p.node.WatchDisk,
+		Wrote: func(bytes int) { p.metrics.writtenBytes.Add(float64(bytes)) },
+		BeforeSync: func() {
+			p.metrics.writtenBytes.Add(pageBytes) // The last page is partly filled, and is written again.
+			faultseam.DelaySync()
+		},
+	})
+}
+
 // runStore runs the store that is on the disk, or a new one, until ctx ends.
 // previous describes the store that this process has just given up, and is zero if there is none.
 func (p *process) runStore(ctx context.Context, previous lostDiskError) error {
-	watched := disk.Watch(vfs.Default, disk.Hooks{Begin: p.node.WatchDisk, BeforeSync: faultseam.DelaySync})
-	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: p.dataDir(), FS: watched, Log: p.node.Log, Fatal: p.fatal})
+	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: p.dataDir(), FS: p.watchedFS(), Log: p.node.Log, Fatal: p.fatal})
 	if engine.IsDamage(err) {
 		return &lostDiskError{reason: "its files are damaged: " + err.Error()}
 	} else if err != nil {

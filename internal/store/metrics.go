@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/procfs"
 
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
@@ -14,8 +13,9 @@ import (
 // the place of its predecessor's.
 type metrics struct {
 	prometheus.Registerer
-	syncSeconds prometheus.Histogram
-	refusals    *prometheus.CounterVec
+	syncSeconds  prometheus.Histogram
+	writtenBytes prometheus.Counter
+	refusals     *prometheus.CounterVec
 	// ownRefusals has refusals alone, so that reading them gathers nothing else.
 	ownRefusals *prometheus.Registry
 }
@@ -87,19 +87,11 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	counter("commit_ts_expired", "Commits whose clients were sent for a later timestamp.", func(s stats) uint64 { return s.CommitsExpired })
 	counter("garbage_bytes", "Bytes of old versions collected.", func(s stats) uint64 { return s.GarbageBytes })
 	counter("replicated_bytes", "Keys and values of committed changes in all replicas, led or not.", func(s stats) uint64 { return s.ReplicatedBytes })
-	m.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
-		Name: prefix + "disk_written_bytes_total", Help: "Bytes that this process has written to block devices. Only Linux says.",
-	}, writtenBytes))
+	m.writtenBytes = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: prefix + "disk_written_bytes_total", Help: "Bytes written to the store's files, with a page more for each sync.",
+	})
+	m.MustRegister(m.writtenBytes)
 	return m
-}
-
-func writtenBytes() float64 {
-	self, err := procfs.Self()
-	if err != nil {
-		return 0
-	}
-	io, _ := self.IO() // It is zero if the kernel does not count.
-	return float64(io.WriteBytes)
 }
 
 // refused returns the count of refusals for each reason.
