@@ -8,6 +8,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 ## The store
 
 - [raft-log](raft-log.md): one journal for the entries of all ranges, and locks in memory.
+- [log-files](log-files.md): that journal in files of its own, Pebble without a log, and values apart from keys.
 - [store-loop](store-loop.md): one loop for all ranges, and how it bears an overload.
 - [client-memory](client-memory.md): bounding in bytes what clients make a store hold, without ceasing to read them.
 - [uptime](uptime.md): a quiet store through a simulated week, and all else that grew with time.

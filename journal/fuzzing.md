@@ -18,7 +18,7 @@ wrote ourselves. But most messages are protobuf, which decodes anything, and the
 | Between store and capture: frames, subscriptions, reads of history and their answers, blocks of changes | `lab/streamtest`, `backfill`, `change` |
 | To and from control: reports, notices, hellos | `control/live`, `uplink`, `control/quorum` |
 | To a client: batches, a node's description, errors, ranges | `client`, `proto/pb`, `httpapi`, `adminapi` |
-| A store's disk: versions, locks, the journal, replicas' records, tables' time filters | `store/mvcc`, `store/txn`, `store/replica`, `store/engine` |
+| A store's disk: versions, locks, the journal, replicas' records, tables' time filters | `store/mvcc`, `store/txn`, `store/replica`, `store/raftlog`, `store/engine` |
 | Capture's disk: segments, frames, spilled runs | `capture/log`, `capture/pending` |
 | Other files: the directory's marker, the memory of the cluster, control's identity, the end of etcd's log | `node`, `uplink`, `control/quorum` |
 | A sink's progress, and Parquet's manifest | `sink`, `sink/parquet` |

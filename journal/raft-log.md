@@ -28,6 +28,8 @@ version is an immutable fact, and because **leaders evaluate and entries carry e
 evaluate on every replica, which needs no latches. But then a replayed prewrite would meet its own
 transaction's commit, and decide otherwise than it had.
 
+The journal has since moved out of Pebble, into [files of its own](log-files.md). They hold the other writes too, so there is still one log.
+
 **What it costs.**
 
 - A restarted store's logs begin at its last save. If it then leads a range whose other follower has been

@@ -6,6 +6,8 @@ lives for a week, and then read every role for state that is added and never rem
 
 ## Truncating the shared Raft log
 
+The log has since moved [out of Pebble](log-files.md), and needs no tombstones. The benchmark and the test remain.
+
 Every 2 s a store deletes the records of its log that it no longer needs. It did so with one range tombstone from record 0. After each
 new tombstone, Pebble's next read sorts all those of the memtable into fragments again, and a quiet store keeps one memtable for
 about four hours.

@@ -46,8 +46,8 @@ func (p *process) fatal(err error) {
 
 // watchedFS lies beneath both Pebble and the Raft log.
 //
-// It counts writes itself. The kernel's count for a process takes a whole folio of the page
-// cache, up to 2 MiB, for each small write to a reused file, though the device gets one page.
+// It counts writes itself. The kernel's count for a process can take a whole folio of the
+// page cache, up to 2 MiB, for each small write to a reused file.
 func (p *process) watchedFS() vfs.FS {
 	const pageBytes = 4 << 10
 	return disk.Watch(vfs.Default, disk.Hooks{

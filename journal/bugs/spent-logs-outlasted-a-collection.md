@@ -9,4 +9,6 @@ that is nothing, but someone who tries `rangefeed gc --force` on a small one see
 **Fix.** After the compaction that follows a collection, the store flushes and empties the spent logs. The same
 directory now goes from 435 MiB to 4 MiB in five seconds.
 
+Pebble now has no log, and the store gives back [the Raft log's](../log-files.md) spare files in the same way.
+
 **Test.** `TestCollectedGarbageLeavesTheDisk`.

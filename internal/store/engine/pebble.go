@@ -25,7 +25,7 @@ import (
 const (
 	maxCacheBytes = 128 << 20
 	// Larger memtables and a deeper level 0 mean fewer compactions, but memtables are taken out
-	// of the cache, and a read looks in every layer. journal/raft-log.md has the measurements.
+	// of the cache, and a read looks in every layer. journal/log-files.md has the measurements.
 	memTableBytes         = 16 << 20
 	queuedMemTables       = 8
 	l0CompactionThreshold = 24
