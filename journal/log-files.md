@@ -66,6 +66,8 @@ took the transactions from 8.6 to 3.0 s, in one run each, of which the first had
 
 `replay --capture-disk 4MiB` at 4,000 commits/s, old and new side by side on one very busy machine, gave 215,000 and 198,000 changes/s before, and 230,000 and 215,000 after.
 
+In [the quiet week](uptime.md), which we stopped after four days, an insert's turn stayed at 120 to 140 µs, and the directory was level at 74 MiB from the second day (33 MiB before).
+
 **A wrong guess.** `bench` first took its bytes from `/proc/self/io`, and after large transactions showed 2.5 GB/s on stores that were all but idle. We blamed
 Pebble's rewriting of value files, but the profile showed no compaction. Our explanation, not checked against the device's own counters, is that the kernel charges a whole folio of the page cache for each small write, and large writes had
 left large folios in the reused files. The store now counts its own writes, with a page for each sync. That leaves out the file system's journal.
