@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -282,4 +283,36 @@ func FuzzGroup(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// With nothing in the memtable, no flush syncs the log on the ingestion's behalf.
+func TestAnIngestionIntoAFlushedEngineDoesNotOvertakeTheLog(t *testing.T) {
+	disk := newBusyFS()
+	e := open(t, disk)
+	e.Set([]byte("z"), nil)
+	e.Sync()()
+	check(t, e.DB().Flush())
+	installTables(t, e, Prefixed('w'), []byte("staged"))
+	want := state(t, e) // Reading waits for the ingestion.
+	if got := state(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}))); got != want {
+		t.Fatalf("after a power cut the engine has %s, want %s", got, want)
+	}
+}
+
+// The log names the staged tables, so they may go only once a start would not look for them.
+func TestAnIngestionBehindASlowFlushIsDurableWhenItsStagedTablesGo(t *testing.T) {
+	disk := newBusyFS()
+	e := open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	})))
+	e.Set([]byte("w-overlapped"), nil)
+	installTables(t, e, Prefixed('w'), []byte("staged"))
+	want := state(t, e)
+	check(t, e.syncDir(e.stageDir()))
+	if got := state(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}))); got != want {
+		t.Fatalf("after a power cut the engine has %s, want %s", got, want)
+	}
 }
