@@ -26,10 +26,14 @@ public final class Write {
       }
       KVClient client = session.createKVClient();
       long now = session.getTimestamp().getVersion();
+      StringBuilder rows = new StringBuilder();
       for (KvPair pair : client.scan(ByteString.copyFromUtf8("java/"), ByteString.copyFromUtf8("java0"), now)) {
         ByteString value = client.get(pair.getKey(), now);
-        System.out.println(pair.getKey().toStringUtf8() + "=" + value.toStringUtf8());
+        rows.append(pair.getKey().toStringUtf8() + "=" + value.toStringUtf8() + "\n");
       }
+      // In one write, or the client's own log could come between two rows.
+      System.out.writeBytes(rows.toString().getBytes(StandardCharsets.UTF_8));
+      System.out.flush();
     }
     System.exit(0); // The client leaves threads behind.
   }
