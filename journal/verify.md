@@ -275,6 +275,49 @@ had hit it, nor had the run on VMs. A smaller one followed on `3b946b3`, and pas
 for 75 s with `--bulk 3000`. It had power cuts of a store, of a rack and of every node within two seconds, partitions both ways and one way, and clocks three
 hours ahead and five behind.
 
+## After the new request path and Raft log
+
+These runs were made by someone who wrote none of that code. Each seed was run once, and passed every check. They had 16 cores
+at a low priority, on a machine whose load average was 80 to 220, so a high `--bulk` overloaded the clients as well as the stores.
+Seeds 1,000,000 to 1,004,999 of the simulation passed at `7f0dd26`.
+
+| Seed | Commit | Beside the defaults | Commits | Unknown outcomes |
+|---|---|---|---|---|
+| 6001 | `7f0dd26` |  | 12,657 | 83 |
+| 6002 | `7f0dd26` | `--bulk 8000` | 166,597 | 22 |
+| 6003 | `7f0dd26` | `--overlap 3 --faults kill-all,old-disk,wiped-disk,full-disk,stuck-disk,set-back,reshape,collect` | 12,937 | 79 |
+| 6004 | `7f0dd26` | `--bulk 30000` | 61,019 | 5,079 |
+| 6005 | `7f0dd26` | `--overlap 4 --stores 3` | 12,323 | 67 |
+| 6006 | `7f0dd26` | `--bulk 10000 --faults kill-all,old-disk,wiped-disk,full-disk,stuck-disk,reshape,collect` | 56,779 | 1,914 |
+| 6007 | `7f0dd26` | `--captures 4 --shards 2` | 15,339 | 80 |
+| 6008 | `7f0dd26` | `--bulk 20000 --stores 3 --faults slow-disk,pause,kill,slow-link,reshape` | 55,894 | 4,112 |
+| 6009 | `7f0dd26` | `--stores 4 --overlap 3 --faults kill,kill-all,old-disk,full-disk,slow-disk,reshape` | 9,117 | 50 |
+| 6010 | `7f0dd26` | `--bulk 8000 --captures 4 --shards 2` | 64,667 | 1,846 |
+| 6011 | `7f0dd26` | `--stores 7 --overlap 3` | 12,259 | 64 |
+| 6012 | `bdd22f1` | `--bulk 30000 --stores 3 --overlap 3` | 13,278 | 7,034 |
+| 6013 | `bdd22f1` | `--rate 2000` | 9,489 | 830 |
+| 6014 | `bdd22f1` | `--bulk 12000 --overlap 3 --faults kill-all,kill,old-disk,wiped-disk,full-disk,stuck-disk,slow-disk,reshape,collect` | 91,332 | 558 |
+| 6015 | `bdd22f1` | `--controls 1 --stores 3 --captures 1` | 13,721 | 85 |
+| 6016 | `bdd22f1` | `--bulk 15000 --overlap 3 --faults partition,one-way,cut-from-peers,pause,clock-skew,reshape` | 180,556 | 21 |
+
+**Power cuts** that dropped unsynced writes were made on four VMs of eight cores. Three were racks, each with a control node and two
+stores, and two of them with a capture node. The fourth ran `verify record` for about two minutes.
+
+| Commit | Load | Cuts of every node | Also | Commits | Unknown outcomes |
+|---|---|---|---|---|---|
+| `7f0dd26` | `--bulk 6000` | 5 | Two cuts of one rack | 706,673 | 212 |
+| `7f0dd26` | `--bulk 12000 --collect` | 8 | Slow disks, a partition, a wrong clock, and restarts of only two racks | 972,903 | 127 |
+| `bdd22f1` | `--bulk 20000` | 9 | Slow disks, and one rack off for 26 s | 852,494 | 1,927 |
+
+All three passed `verify check`, and no node ended by itself. A further reader presented the last positions of its broken connections,
+318 in all, to both capture nodes. None was refused as `history_diverged`. On those VMs any sync saves every new or renamed
+file, so these runs cannot show a missing sync of a directory.
+
+**Found: the loss of one rack can stop the feed.** In the third run, the checkpoint stood for as long as the one rack was off.
+A move promotes the new replica before it removes the old one. If both are in one rack, that rack holds two of four voters meanwhile, and
+without it the range has no quorum. With three racks, every move stays within a rack. On six stores in three racks, killing a rack amid
+moves left a range without a leader in both of two tries, and amid a drain in one of three. `verify`'s checks pass because the rack comes back.
+
 ## Seen, and not a broken promise
 
 A capture node with `--memory 64MiB --disk 8MiB`, fed values of up to 4 MiB, often took several seconds longer than
