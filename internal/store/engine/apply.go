@@ -2,6 +2,8 @@ package engine
 
 import (
 	"cmp"
+	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -95,21 +97,35 @@ func (q *backlog) close() {
 	q.grew.Signal()
 }
 
+// ops yields the operations that are queued now. It does not hold the lock meanwhile, or a
+// writer that reads often would keep Pebble from shortening the queue that makes its reads slow.
+// Only the writer may call it, since only its next add reuses the buffer of a group that is done.
+func (q *backlog) ops() iter.Seq[op] {
+	return func(yield func(op) bool) {
+		q.mu.Lock()
+		tasks := slices.Clone(q.tasks)
+		q.mu.Unlock()
+		for _, t := range tasks {
+			for o := range opsOf(t.group) {
+				if !yield(o) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // within returns the queued writes that touch b, as one group. It reports false if
 // they are too many, or if an ingestion is among them.
 func (q *backlog) within(b Bounds) (group []byte, ok bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, t := range q.tasks {
-		for o := range opsOf(t.group) {
-			if !o.touches(b) {
-				continue
-			}
-			if o.kind == opReplace || len(group)+len(o.value) > maxOverlayBytes {
-				return nil, false
-			}
-			group = o.append(group)
+	for o := range q.ops() {
+		if !o.touches(b) {
+			continue
 		}
+		if o.kind == opReplace || len(group)+len(o.value) > maxOverlayBytes {
+			return nil, false
+		}
+		group = o.append(group)
 	}
 	return group, true
 }
@@ -140,8 +156,8 @@ func (e *Pebble) apply(group []byte, at position) error {
 	return err
 }
 
-// Iter implements Reader. It lays the writes that Pebble may not have yet over those that it
-// has. If Pebble gets some of them meanwhile, repeating them in order changes nothing.
+// Iter implements Reader, for the writer alone. It lays the writes that Pebble may not have yet
+// over those that it has. If Pebble gets some of them meanwhile, repeating them in order changes nothing.
 func (e *Pebble) Iter(b Bounds) Iterator {
 	group, ok := e.backlog.within(b)
 	if !ok {
