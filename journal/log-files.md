@@ -22,7 +22,7 @@ The engine's promise is unchanged: a crash leaves a prefix of the committed grou
   neither a reused file's old frames nor a client's value can pass for one.
 
 **The loop still waits** when 64 MiB are queued for Pebble or for a sync, when one read overlaps more than 256 KiB of that queue or a snapshot
-that is being ingested, and for reads that miss the cache.
+that is being ingested, and for reads that miss the cache. Each read also looks through all of that queue, so [a long one slows it](bugs/reads-kept-pebbles-queue-long.md).
 
 **Not built: leaving versions out of the log.** Each value is logged twice, in its entry and as a version. A vote or a split saves a replica's
 applied index, which is true only if its versions are durable, so those would have to wait for a flush or be logged apart from that index.
@@ -75,5 +75,9 @@ left large folios in the reused files. The store now counts its own writes, with
 ## Tests
 
 The power is cut at every call that writes, keeping none, half or all of the unsynced blocks. Each result must be a prefix of what the twin in memory has, and stay the same through
-a second cut. Other tests fail each call in turn, change bytes in each file, and hang the disk under a writer. Fifteen [planted bugs](../docs/planted-bugs.md)
+a second cut. Other tests fail each call in turn, change bytes in each file, and hang the disk under a writer. Nineteen [planted bugs](../docs/planted-bugs.md)
 undo the rules above. Two survived at first, both about ingestion: no test had ingested with an empty memtable, and Pebble's file system in memory never makes a removal durable by itself.
+
+Two sequences of faults need a word. A process may be killed before Pebble has synced its manifest, and the next start drops files of the log on that manifest's word.
+A power cut after that is harmless only because Pebble writes a new manifest as it opens, so a test holds it to that. And after a failed sync, the kernel may keep
+a frame in its cache that never reaches the disk. A start would read that frame and go on after it, so a later start may find a gap and set the data aside. No test covers this.

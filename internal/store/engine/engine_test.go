@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -235,28 +234,22 @@ func TestAStageRefusesKeysOutOfOrderOrOutOfBounds(t *testing.T) {
 	}
 }
 
-// Sync leaves its group for the returned function to write, on another goroutine. If the
-// next group got in first, an old value would replace a new one, and a crash could keep
-// the later group without the earlier.
+// The function that Sync returns runs on another goroutine, and may run after later commits. If
+// one of those got into Pebble or the log first, an old value would replace a new one, at once
+// or at the next start, and a crash could keep the later group without the earlier.
 func TestACommitDoesNotOvertakeASyncThatHasYetToBeWritten(t *testing.T) {
-	e, key := open(t, vfs.NewMem()), []byte("k")
+	fs := newBusyFS()
+	e, key := open(t, fs), []byte("k")
 	e.Set(key, []byte("earlier"))
 	wait := e.Sync()
-	committed := make(chan struct{})
-	var syncer sync.WaitGroup
-	syncer.Go(func() {
-		select { // It is slow to start, for as long as it can be.
-		case <-committed:
-		case <-time.After(200 * time.Millisecond):
-		}
-		wait()
-	})
 	e.Set(key, []byte("later"))
 	e.Commit()
-	close(committed)
-	syncer.Wait()
-	value, err := Get(e, key)
-	if check(t, err); string(value) != "later" {
-		t.Errorf("the key has the %s value", value)
+	wait()
+	e.Sync()()
+	for name, r := range map[string]Reader{"running": e, "restarted": open(t, fs.CrashClone(vfs.CrashCloneCfg{}))} {
+		value, err := Get(r, key)
+		if check(t, err); string(value) != "later" {
+			t.Errorf("in the %s engine the key has the %s value", name, value)
+		}
 	}
 }
