@@ -318,6 +318,42 @@ A move promotes the new replica before it removes the old one. If both are in on
 without it the range has no quorum. With three racks, every move stays within a rack. On six stores in three racks, killing a rack amid
 moves left a range without a leader in both of two tries, and amid a drain in one of three. `verify`'s checks pass because the rack comes back.
 
+### Repeated at `ff39af8`
+
+Another person who wrote none of the code repeated the check after the last fixes. Seeds 2,000,000 to 2,002,999 of the simulation passed, and so
+did 300 of its restores. Each run below passed every check, with all of the hostile writers. The longest hold in any trial was 1.04 s.
+
+| Seed | Where | Beside the defaults | Commits | Unknown outcomes |
+|---|---|---|---|---|
+| 7001 | A VM of eight cores | | 16,489 | 84 |
+| 7002 | The same | `--bulk 8000` | 209,240 | 28 |
+| 7003 | The same | `--overlap 3 --faults kill-all,old-disk,wiped-disk,full-disk,stuck-disk,slow-disk,corrupt-disk,set-back,reshape,collect` | 13,050 | 70 |
+| 7004 | Eight cores of a busy machine | `--overlap 4 --stores 3` | 13,322 | 68 |
+| 7005 | The same | `--captures 4 --shards 2` | 15,343 | 86 |
+| 7006 | A VM of eight cores | `--bulk 6000 --overlap 3 --faults kill,kill-all,old-disk,wiped-disk,full-disk,stuck-disk,slow-disk,reshape,collect` | 53,476 | 474 |
+
+A first try of all six ended without a verdict, because a node found its port in use. A local cluster takes its ports from 12000 to 32000, and
+those VMs give ports from 16384 up to outgoing connections. On them, the second try ran in a network namespace with the usual range.
+Seeds 6017 and 6018 had been begun at `bdd22f1`, and left no verdict either.
+
+The power cuts were repeated on four VMs as above, with `--bulk 12000 --collect`: seven of every node, two of them with slow disks, and one of a rack.
+`verify check` passed over 463,942 commits and 47 unknown outcomes. No node ended by itself, and none of 141 positions was refused as `history_diverged`.
+
+**Found: large transactions overstep promise 12's time.** `verify`'s large transactions lock only a few megabytes, so we also ran `bench` with
+eight of 20 MB, at `--rate 2000 --ranges 100` on six stores. The promise allows 3.6 s for those 160 MB. Every history was clean.
+
+| Scenario | Where | Greatest checkpoint age | Elections | Committed, of eight |
+|---|---|---|---|---|
+| `large-split` | Three VMs as racks, and `bench` on a fourth | 4.4 s | 0 | 8 |
+| `large-move` | The same | 6.8 s | 1 | 8 |
+| `large-move` | The same, with `status` asked twice a second | 8.4 s | 24 | 8 |
+| `large-split` | All on one VM of eight cores, which was too small | 6.2 s | 230 | 8 |
+| `large-move` | The same | 1.4 s | 21 | 0 |
+
+The age is the consumers', and the VMs' network is slower than a real one. But in the third run the capture nodes' own lag reached 4.6 and 6.9 s.
+`status` blamed the imported range: on three stores in turn as the commits began, at times for want of a quorum, and then for catching up. No node had failed.
+`large-dead` was not measured, since its one try met the same trouble with ports.
+
 ## Seen, and not a broken promise
 
 A capture node with `--memory 64MiB --disk 8MiB`, fed values of up to 4 MiB, often took several seconds longer than
