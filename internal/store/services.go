@@ -52,7 +52,8 @@ func (p peerService) Snapshot(stream pb.Peer_SnapshotServer) error {
 		if err := onLoop(func() error { return s.host.CheckSnapshot(first.Header) }); err != nil {
 			return nil, err
 		}
-		incoming := replica.NewIncoming(s.disk, first.Header)
+		room, _ := get(s, func() int { return s.host.RoomForValues() })
+		incoming := replica.NewIncoming(s.disk, first.Header, room)
 		defer incoming.Discard()
 		if err := transport.ReceiveSnapshot(first, stream, incoming); err != nil {
 			return nil, err

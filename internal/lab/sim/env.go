@@ -127,7 +127,7 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 		if snapshot == nil {
 			return
 		}
-		stage := replica.NewIncoming(p.disk, snapshot.Header)
+		stage := replica.NewIncoming(p.disk, snapshot.Header, p.host.RoomForValues())
 		must(snapshot.Read(stage.Set))
 		// It has a connection of its own, so frames may pass it.
 		if to := p.w.running(pb.StoreOf(t.To)); to != nil && !p.w.loses(p.index, to.index) {

@@ -77,3 +77,26 @@ func TestInterleavedLargeTransactionsHaveOneHolderEachAndEveryTurnIsBounded(t *t
 		t.Fatalf("%d changes were sent, after %d pushes in %s", len(n.changes), stats.Pushes, n.host.now)
 	}
 }
+
+func TestASnapshotKeepsItsLocksValuesInMemoryWhileThereIsRoom(t *testing.T) {
+	const locks, valueBytes = 20, 1000
+	for limit, want := range map[int]int{1 << 20: locks * valueBytes, locks * valueBytes / 2: locks * valueBytes / 4} {
+		c := newRig(t, 3)
+		n := c.nodes[3]
+		n.host.limits.LockValueBytes = limit
+		c.put("a")
+		c.isolate(3)
+		tx := c.client().lock("p")
+		req := &kvrpcpb.PrewriteRequest{PrimaryLock: []byte("p"), StartVersion: uint64(tx.start), MinCommitTs: uint64(tx.start + 1), LockTtl: 60_000}
+		for i := range locks {
+			req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Key: fmt.Append(nil, "s", i), Value: make([]byte, valueBytes)})
+		}
+		c.call(txn.Prewrite(req))
+		c.leaveBehind()
+		c.heal()
+		c.until("it has a snapshot", func() bool { return n.host.Stats().SnapshotsInstalled > 0 })
+		if kept := n.replica("s").table.ValueBytes() - len("p"); kept != want {
+			t.Errorf("with a limit of %d, it kept %d bytes of values, want %d", limit, kept, want)
+		}
+	}
+}

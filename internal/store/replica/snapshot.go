@@ -86,11 +86,17 @@ type Incoming struct {
 	engine.Stage
 	header *pb.SnapshotHeader
 	table  *txn.Table
+	// valueBytes of the locks' values stay in memory, so that their commits need not read them back.
+	valueBytes int
 }
 
+// RoomForValues returns how much of its locks' values a snapshot may keep in memory.
+// It is half of what the store has left, since other snapshots may be arriving too.
+func (h *Host) RoomForValues() int { return (h.limits.LockValueBytes - h.valueBytes) / 2 }
+
 // NewIncoming prepares to receive a snapshot that has passed CheckSnapshot.
-func NewIncoming(e engine.Engine, header *pb.SnapshotHeader) *Incoming {
-	return &Incoming{Stage: e.NewStage(SnapshotBounds(header)...), header: header, table: tableOf(header.Image)}
+func NewIncoming(e engine.Engine, header *pb.SnapshotHeader, valueBytes int) *Incoming {
+	return &Incoming{Stage: e.NewStage(SnapshotBounds(header)...), header: header, table: tableOf(header.Image), valueBytes: valueBytes}
 }
 
 // Set takes the snapshot's next key.
@@ -98,7 +104,7 @@ func (in *Incoming) Set(key, value []byte) error {
 	if err := in.Stage.Set(key, value); err != nil || key[0] != engine.LockPrefix {
 		return err
 	}
-	return in.table.Load(key, value)
+	return in.table.Load(key, value, in.table.ValueBytes() < in.valueBytes)
 }
 
 // An arrival is a snapshot that Raft has been offered.

@@ -111,20 +111,22 @@ func Load(r engine.Reader, tableOf func(key []byte) *Table) error {
 		if t == nil {
 			continue
 		}
-		if err := t.Load(it.Key(), it.Value()); err != nil {
+		if err := t.Load(it.Key(), it.Value(), false); err != nil {
 			return errors.Join(err, it.Close())
 		}
 	}
 	return it.Close()
 }
 
-// Load adds a saved lock, given its key and value in the engine. It keeps neither.
-func (t *Table) Load(key, value []byte) error {
+// Load adds a saved lock, given its key and value in the engine. It copies what it
+// needs of them, which includes the value to be committed if keep is set, as in [Table.Save].
+func (t *Table) Load(key, value []byte, keep bool) error {
 	var saved Effects
 	if err := saved.decodeLock(key[1:], value); err != nil {
 		return fmt.Errorf("saved lock on %q: %w", key[1:], err)
 	}
-	t.add(&saved, 0, true)
+	h := t.add(&saved, 0, true)
+	h.locks[len(h.locks)-1].detach(keep)
 	return nil
 }
 

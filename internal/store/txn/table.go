@@ -186,9 +186,6 @@ func (t *Table) add(e *Effects, now time.Duration, saved bool) *Holder {
 			panic(fmt.Sprintf("txn: %d already holds the lock that %d takes", t.locks.get(l.Key).holder.Start, h.Start))
 		}
 		t.hold(l, h)
-		if saved {
-			l.detach(false)
-		}
 	}
 	return h
 }
