@@ -88,9 +88,10 @@ type event struct {
 	TS                          client.Timestamp
 	Count                       uint64
 	Key, Value                  *string
-	KeyBase64                   []byte `json:"key_base64"`
-	ValueBase64                 []byte `json:"value_base64"`
-	Marks                       []mark `json:"topic_partitions"`
+	KeyBase64                   []byte      `json:"key_base64"`
+	ValueBase64                 []byte      `json:"value_base64"`
+	Marks                       []mark      `json:"topic_partitions"`
+	record                      *kgo.Record // Of a checkpoint.
 }
 
 // A mark is what a checkpoint says of one partition of a topic.
@@ -126,10 +127,16 @@ func (k kafkaSystem) readTopics(t testing.TB, base string, topics ...string) con
 	return r.contents
 }
 
-// A placed change is one at its offset.
+// A placed change is one with its record.
 type placed struct {
 	client.Change
-	offset int64
+	record *kgo.Record
+}
+
+// follows reports whether one producer sent the checkpoint's record after the change's. It
+// has one transaction open at a time, so the checkpoint was then not committed first.
+func follows(checkpoint, change *kgo.Record) bool {
+	return !checkpoint.Timestamp.Before(change.Timestamp) && checkpoint.ProducerID == change.ProducerID
 }
 
 func (k kafkaSystem) readTopic(t testing.TB, topic string, r *replay, envelopes *envelopeReader) {
@@ -143,7 +150,7 @@ func (k kafkaSystem) readTopic(t testing.TB, topic string, r *replay, envelopes 
 			return
 		}
 		if e.Type == "checkpoint" {
-			e.Marks = []mark{{record.Partition, record.Offset, e.Count, e.Digest}}
+			e.Marks, e.record = []mark{{record.Partition, record.Offset, e.Count, e.Digest}}, record
 			checkpoints = append(checkpoints, e)
 			return
 		}
@@ -152,11 +159,15 @@ func (k kafkaSystem) readTopic(t testing.TB, topic string, r *replay, envelopes 
 		}
 		c := e.change()
 		if r.add(t, c); !c.Row {
-			changes[record.Partition] = append(changes[record.Partition], placed{c, record.Offset})
+			changes[record.Partition] = append(changes[record.Partition], placed{c, record})
 		}
 	})
 	if k.debezium {
-		k.consume(t, topic+".checkpoints", func(record *kgo.Record) { checkpoints = append(checkpoints, payload[event](t, record.Value)) })
+		k.consume(t, topic+".checkpoints", func(record *kgo.Record) {
+			e := payload[event](t, record.Value)
+			e.record = record
+			checkpoints = append(checkpoints, e)
+		})
 	}
 	checkCheckpoints(t, checkpoints, changes)
 }
@@ -175,11 +186,13 @@ func checkCheckpoints(t testing.TB, checkpoints []event, changes map[int32][]pla
 		for _, m := range e.Marks {
 			l, all := lane{m.Partition, writer}, changes[m.Partition]
 			var sum client.Sum
-			for ; next[l] < len(all) && all[next[l]].offset < m.Offset; next[l]++ {
+			for ; next[l] < len(all) && all[next[l]].record.Offset < m.Offset; next[l]++ {
 				if c := all[next[l]]; !writer.Contains(c.Key) {
 					continue
 				} else if sum = sum.Plus(c.Sum()); c.TS <= latest[l] || c.TS > e.TS {
 					t.Fatalf("a change at %s lies between checkpoints %s and %s", c.TS, latest[l], e.TS)
+				} else if !follows(e.record, c.record) {
+					t.Fatalf("checkpoint %s was sent before the change at %s, or by another producer", e.TS, c.TS)
 				}
 			}
 			if e.TS <= latest[l] || m.Count != sum.Count || m.Digest != sink.Hex(sum.Digest) {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
 
@@ -58,6 +59,9 @@ func storedKey(t testing.TB, text []byte) []byte {
 	}
 	key, err := hex.DecodeString(string(digits))
 	must(t, err)
+	if utf8.Valid(key) && !bytes.Contains(key, []byte{0}) && !bytes.HasPrefix(key, []byte(`\x`)) {
+		t.Fatalf("the key %q is text, but is stored as %s", key, text)
+	}
 	return key
 }
 
@@ -66,7 +70,11 @@ func tableRows(t testing.TB, conn *pgx.Conn, table string) map[string]string {
 	found := map[string]string{}
 	rows, _ := conn.Query(t.Context(), `SELECT key, value FROM `+table)
 	_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error {
-		found[string(storedKey(t, key))] = string(value)
+		k := string(storedKey(t, key))
+		if _, twice := found[k]; twice {
+			return fmt.Errorf("the key %q has two rows", k)
+		}
+		found[k] = string(value)
 		return nil
 	})
 	must(t, err)
