@@ -38,6 +38,8 @@ The goal is 80% of the peak, a lag of 250 ms, and calm within 2 s.
   and saturate. We have not run it with the generators on other machines, which would tell their share from ours.
 - **One saturated client keeps the overload going.** The reference load comes from a single generator. Once retries saturate it, it sends its commits late, its locks live long, more of its transactions conflict, and it stays
   saturated. In those runs the cluster had not returned to calm after 15 s. With the same load from four (`--generators 4`) it did, after 1 and 5 s. A store should be able to end this, and does not.
+- **Four do too, at full length.** We took those short runs to mean that the fault was the one generator's. But [after 60 s of overload](../docs/performance.md#awkward-writers) calm took 6 and 10 s, and after
+  three times the peak, a wiped store or a flood of old transactions it did not return. The ten minutes of `locks` fell into the same state and stayed there. This is the next thing to fix.
 
 ## Large transactions
 
@@ -52,3 +54,15 @@ Eight of 20 MB at once, beside the reference load:
 
 The goal for other writers is twice. It is the commits that cost them: the loop is half busy with the reference load, and ending 50,000 locks a second takes the other half. Slowing that would hold the
 checkpoint instead. It needs a cheaper lock, or ending locks beside the loop.
+
+### When the range moves
+
+A move made elections and an overload, though a split did not. A replica that came by snapshot left its locks' values in the engine, and so took the slow first row of that table.
+A snapshot now keeps them in memory, up to half of the room that the store has left. In alternating runs of `large-move`:
+
+| | Elections | Greatest checkpoint age, s | Other writers' p99 in their worst second, s | Calm afterwards |
+|---|---|---|---|---|
+| Values left in the engine | 23, 26, 32 | 1.6, 4.4, 4.5 | 5.4, 5.4, 9.9 | In none |
+| Values kept | 0, 0, 0 | 3.9, 3.3, 3.4 | 9.9, 0.4, 3.0 | In the last two |
+
+The age is still three times that without a move, and we have not found why. A restart still leaves the values in the engine, and so do 600 MB of them, which caused 769 elections.
