@@ -133,8 +133,8 @@ type placed struct {
 	record *kgo.Record
 }
 
-// follows reports whether one producer sent the checkpoint's record after the change's. It
-// has one transaction open at a time, so the checkpoint was then not committed first.
+// follows reports whether one producer sent the checkpoint's record no sooner than the change's, to the
+// millisecond. It has one transaction open at a time, so it commits records in the order that it sends them.
 func follows(checkpoint, change *kgo.Record) bool {
 	return !checkpoint.Timestamp.Before(change.Timestamp) && checkpoint.ProducerID == change.ProducerID
 }
