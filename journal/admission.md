@@ -58,7 +58,7 @@ checkpoint instead. It needs a cheaper lock, or ending locks beside the loop.
 ### When the range moves
 
 A move made elections and an overload, though a split did not. A replica that came by snapshot left its locks' values in the engine, and so took the slow first row of that table.
-A snapshot now keeps them in memory, up to half of the room that the store has left. In alternating runs of `large-move`:
+A snapshot now keeps them in memory, up to half of the room that the store has left, which it reserves: the first version did not, and a review showed eight snapshots keeping four times the limit. In alternating runs of `large-move`:
 
 | | Elections | Greatest checkpoint age, s | Other writers' p99 in their worst second, s | Calm afterwards |
 |---|---|---|---|---|

@@ -127,7 +127,9 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 		if snapshot == nil {
 			return
 		}
-		stage := replica.NewIncoming(p.disk, snapshot.Header, p.host.RoomForValues())
+		room, release := p.host.ReserveValues()
+		release()
+		stage := replica.NewIncoming(p.disk, snapshot.Header, room)
 		must(snapshot.Read(stage.Set))
 		// It has a connection of its own, so frames may pass it.
 		if to := p.w.running(pb.StoreOf(t.To)); to != nil && !p.w.loses(p.index, to.index) {

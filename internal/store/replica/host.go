@@ -178,6 +178,7 @@ type Host struct {
 	logBytes int
 	// These are of all tables. Each upkeep corrects them for the replicas that have come and gone.
 	lockBytes, valueBytes, unsavedLocks int
+	reservedValueBytes                  int // For the snapshots that are arriving.
 
 	// Each set lets a turn or a tick visit only the replicas that need it.
 	dirty       set // Raft has news.

@@ -178,7 +178,7 @@ func (h *Host) save(r *replica) {
 
 func (h *Host) saveLocks(r *replica) {
 	h.countLocks(r.table, -1)
-	r.table.Save(h.disk, h.valueBytes+r.table.ValueBytes() < h.limits.LockValueBytes)
+	r.table.Save(h.disk, r.table.ValueBytes() < h.roomForValues())
 	h.countLocks(r.table, 1)
 }
 

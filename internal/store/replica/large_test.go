@@ -98,5 +98,13 @@ func TestASnapshotKeepsItsLocksValuesInMemoryWhileThereIsRoom(t *testing.T) {
 		if kept := n.replica("s").table.ValueBytes() - len("p"); kept != want {
 			t.Errorf("with a limit of %d, it kept %d bytes of values, want %d", limit, kept, want)
 		}
+		held := n.replica("s").table.ValueBytes()
+		for range 8 {
+			reserved, _ := n.host.ReserveValues()
+			held += reserved
+		}
+		if held > limit {
+			t.Errorf("it and eight more snapshots may hold %d bytes of values, over the limit of %d", held, limit)
+		}
 	}
 }

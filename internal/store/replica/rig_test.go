@@ -267,7 +267,9 @@ func (n *node) SendSnapshot(t Transfer) {
 }
 
 func (n *node) install(s *Snapshot) error {
-	stage := NewIncoming(n.disk, s.Header, n.host.RoomForValues())
+	room, release := n.host.ReserveValues()
+	defer release()
+	stage := NewIncoming(n.disk, s.Header, room)
 	n.rig.must(s.Read(stage.Set))
 	return n.host.InstallSnapshot(stage)
 }

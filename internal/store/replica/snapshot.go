@@ -90,9 +90,17 @@ type Incoming struct {
 	valueBytes int
 }
 
-// RoomForValues returns how much of its locks' values a snapshot may keep in memory.
-// It is half of what the store has left, since other snapshots may be arriving too.
-func (h *Host) RoomForValues() int { return (h.limits.LockValueBytes - h.valueBytes) / 2 }
+// ReserveValues sets aside memory for the values of one snapshot's locks: half of what is left,
+// since others may arrive meanwhile. The caller releases it once the snapshot is installed or dropped.
+func (h *Host) ReserveValues() (bytes int, release func()) {
+	bytes = max(h.roomForValues(), 0) / 2
+	h.reservedValueBytes += bytes
+	return bytes, func() { h.reservedValueBytes -= bytes }
+}
+
+func (h *Host) roomForValues() int {
+	return h.limits.LockValueBytes - h.valueBytes - h.reservedValueBytes
+}
 
 // NewIncoming prepares to receive a snapshot that has passed CheckSnapshot.
 func NewIncoming(e engine.Engine, header *pb.SnapshotHeader, valueBytes int) *Incoming {
@@ -188,6 +196,7 @@ func (h *Host) install(r *replica) {
 	h.logBytes -= r.log.bytes
 	r.restore(in.header.Image)
 	r.table = in.table
+	h.countLocks(r.table, 1)
 	r.table.Arrived(h.now)
 	r.logFrom, r.replayTo = h.disk.last+1, in.header.ReplayTo
 	h.horizon = max(h.horizon, timestamp.TS(in.header.Horizon))
