@@ -64,5 +64,7 @@ A snapshot now keeps them in memory, up to half of the room that the store has l
 |---|---|---|---|---|
 | Values left in the engine | 23, 26, 32 | 1.6, 4.4, 4.5 | 5.4, 5.4, 9.9 | In none |
 | Values kept | 0, 0, 0 | 3.9, 3.3, 3.4 | 9.9, 0.4, 3.0 | In the last two |
+| Values left in the engine, again | 0, 0, 57 | 0.9, 6.9, 4.1 | 10.0, 10.5, 5.5 | In none, and in the first only five of eight committed |
+| Values kept, in reserved room | 0, 0, 0 | 3.7, 4.0, 4.4 | 0.9, 5.0, 9.6 | In none |
 
-The age is still three times that without a move, and we have not found why. A restart still leaves the values in the engine, and so do 600 MB of them, which caused 769 elections.
+So it ends the elections, and little else: the age is still three or four times that without a move, other writers still suffer, and we have not found why. A restart still leaves the values in the engine, and so do 600 MB of them, which caused 769 elections.

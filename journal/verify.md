@@ -358,3 +358,6 @@ The age is the consumers', and the VMs' network is slower than a real one. But i
 
 A capture node with `--memory 64MiB --disk 8MiB`, fed values of up to 4 MiB, often took several seconds longer than
 its roomier twin to catch up after a fault: up to 13 s against 0.5 s. Its feed was right throughout.
+
+After snapshots began to keep their locks' values, seeds 8001 and 8002 passed every check, and so did 8003 and 8004 at `ef1e990`: 1.2 million commits in all, with
+`--bulk 6000 --faults kill,wiped-disk,old-disk,reshape`. A snapshot that replaces a replica leaves the old locks counted for up to 2 s, which errs toward refusing.

@@ -98,6 +98,9 @@ func TestASnapshotKeepsItsLocksValuesInMemoryWhileThereIsRoom(t *testing.T) {
 		if kept := n.replica("s").table.ValueBytes() - len("p"); kept != want {
 			t.Errorf("with a limit of %d, it kept %d bytes of values, want %d", limit, kept, want)
 		}
+		if n.host.reservedValueBytes != 0 {
+			t.Errorf("%d bytes are still reserved", n.host.reservedValueBytes)
+		}
 		held := n.replica("s").table.ValueBytes()
 		for range 8 {
 			reserved, _ := n.host.ReserveValues()
