@@ -12,9 +12,16 @@ real processes. A seed costs about 75 ms of one core on a busy machine, so the 2
 ```
 go test ./internal/lab/sim -run TestSeeds -seeds 100000 -timeout 0 -v   # and how often each rare path ran
 go test ./internal/lab/sim -run TestSeeds -seeds 1 -seed 7 -v           # one seed, with its story
+go test ./internal/lab/sim -run TestOnPebble -pebble-seeds 5000 -v      # on the real engine
 ```
 
-Not in it: the shells (sockets, pacing, Pebble), control but for its horizon and frontier, capture's log on disk,
+`make test` also runs 200 seeds **on the real engine**: Pebble and the Raft log's files, on a file system in memory that
+tears unsynced writes. Their sizes are shrunk until a run flushes, compacts and ingests. Every write also goes to the model
+of the engine, and after a power cut the real one must equal the model as it was at the last sync or at some later group.
+Such a seed costs about ten times as much, and may not replay exactly, since Pebble's goroutines decide what a cut leaves.
+So it stands beside the model and not in its place.
+
+Not in it: the shells (sockets, pacing), control but for its horizon and frontier, capture's log on disk,
 its cursors and its API. `rangefeed verify` covers those. A seed's story changes with any change to the store, so
 each bug that a seed finds is pinned by a directed test and not by its number.
 

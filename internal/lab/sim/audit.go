@@ -166,7 +166,7 @@ func (p *process) auditTerm(state *pb.RangeState) {
 	}
 	p.terms[id] = state.Term
 	var record pb.ReplicaRecord
-	saved, err := engine.Get(p.disk.Crash(0), binary.BigEndian.AppendUint64([]byte{engine.ReplicaPrefix}, id))
+	saved, err := engine.Get(p.disk.model.Crash(0), binary.BigEndian.AppendUint64([]byte{engine.ReplicaPrefix}, id))
 	if must(errors.Join(err, proto.Unmarshal(saved, &record))); record.Term < state.Term {
 		object("a term is not on disk: store %d leads range %d in term %d, and would wake in %d", p.store, id, state.Term, record.Term)
 	}

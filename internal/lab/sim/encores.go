@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -25,7 +24,7 @@ func (a *actor) loseALeadersLastSync() {
 	}
 	m := c.leader
 	heal := a.cut(m.index, c.followers[0].index)
-	var old *engine.Memory
+	var old *disk
 	m.process.beforeSync = func() { old = m.disk.Crash(0) }
 	a.sleep(a.upTo(100 * ms))
 	wait(a, 300*ms, func(reply func(bool)) {

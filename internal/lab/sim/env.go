@@ -129,16 +129,22 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 		}
 		room, release := p.host.ReserveValues()
 		release()
-		stage := replica.NewIncoming(p.disk, snapshot.Header, room)
+		to, staging := p.w.running(pb.StoreOf(t.To)), p.disk
+		if to != nil {
+			staging = to.disk
+		}
+		stage := replica.NewIncoming(staging, snapshot.Header, room)
 		must(snapshot.Read(stage.Set))
+		must(stage.Finish())
 		// It has a connection of its own, so frames may pass it.
-		if to := p.w.running(pb.StoreOf(t.To)); to != nil && !p.w.loses(p.index, to.index) {
+		if to != nil && !p.w.loses(p.index, to.index) {
 			checked := 10 * p.w.latency()
 			if transit > 0 {
 				to.after(checked, func() { _ = to.host.CheckSnapshot(snapshot.Header) }) // Installing checks again.
 			}
 			to.after(checked+transit, func() {
 				err := to.host.InstallSnapshot(stage)
+				stage.Discard()
 				p.w.log("store %d gets %v at %d: %v", to.store, snapshot.Header.Image.Range, snapshot.Header.Image.Index, err)
 				if installed = err == nil; !installed {
 					p.w.count("snapshots refused", 1)

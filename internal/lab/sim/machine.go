@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/span"
-	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/support"
@@ -17,7 +16,7 @@ type machine struct {
 	w        *world
 	index    int
 	id       uint64 // Of the store on the disk, or 0.
-	disk     *engine.Memory
+	disk     *disk
 	slowDisk time.Duration
 	drift    float64  // What its clock gains in a second. At -1 it stands still.
 	blind    int      // While positive, it gets no fences.
@@ -47,8 +46,9 @@ func (m *machine) start() {
 		return
 	}
 	if m.id == 0 {
-		m.id, m.disk = w.control.newStore(), engine.NewMemory()
+		m.id, m.disk = w.control.newStore(), w.newDisk()
 	}
+	m.disk.open()
 	synced, err := replica.SyncedWrites(m.disk)
 	must(err)
 	self := support.Process{Store: m.id, Incarnation: uint64(w.control.timestamp()), Started: synced}
@@ -103,10 +103,12 @@ func (m *machine) crash() {
 	}
 	m.tally()
 	m.w.control.frontier.Forget(m.id)
-	unsynced := m.disk.Unsynced()
+	unsynced := m.disk.model.Unsynced()
 	kept := m.w.rand.IntN(unsynced + 1)
 	m.w.count("unsynced groups lost", unsynced-kept)
-	m.disk, m.process = m.disk.Crash(kept), nil
+	lost := m.disk
+	m.disk, m.process = lost.Crash(kept), nil
+	lost.close()
 }
 
 // wipe makes the machine a new store.
@@ -116,7 +118,7 @@ func (m *machine) wipe() {
 	m.start()
 }
 
-func (m *machine) setBack(old *engine.Memory) {
+func (m *machine) setBack(old *disk) {
 	m.crash()
 	m.disk = old
 	m.start()

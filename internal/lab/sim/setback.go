@@ -15,7 +15,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/check"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/span"
-	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -43,7 +42,7 @@ type controlDisk struct {
 
 type storeDisk struct {
 	id   uint64
-	data *engine.Memory
+	data *disk
 }
 
 // A backup is a copy of every disk, and what the lost world went on to do.

@@ -10,6 +10,7 @@
 // Real: replica, txn, mvcc, support, resolver, push, admission, latch, publisher,
 // subscriber, frontier,
 // horizon, pending and the log's framer. Modelled: control, the clients, and the shells.
+// The engine is modelled in [Run], and real in [RunOnPebble].
 package sim
 
 import (
@@ -54,6 +55,8 @@ type world struct {
 	seq    uint64
 	result Result
 	logf   func(format string, args ...any)
+	// powerCuts draws the damage to the real engine's files. It is nil in a run without that engine.
+	powerCuts *rand.Rand
 
 	hostLimits      replica.Limits
 	publisherLimits publisher.Limits
@@ -83,8 +86,23 @@ type world struct {
 }
 
 // Run simulates one seed. logf, unless nil, is told the story.
-func Run(seed uint64, logf func(format string, args ...any)) (result Result) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, result: Result{Reached: map[string]int{}}}
+func Run(seed uint64, logf func(format string, args ...any)) Result {
+	return newWorld(seed, logf).run()
+}
+
+// RunOnPebble is Run with the real engine under every store. Its goroutines decide what a
+// power cut leaves of the unsynced writes, so from the first crash on a seed may go several ways.
+func RunOnPebble(seed uint64, logf func(format string, args ...any)) Result {
+	w := newWorld(seed, logf)
+	w.powerCuts = rand.New(rand.NewPCG(seed, 1))
+	return w.run()
+}
+
+func newWorld(seed uint64, logf func(format string, args ...any)) *world {
+	return &world{rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, result: Result{Reached: map[string]int{}}}
+}
+
+func (w *world) run() (result Result) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:

@@ -13,6 +13,7 @@ import (
 
 var (
 	seeds       = flag.Uint64("seeds", 2000, "how many seeds to run")
+	pebbleSeeds = flag.Uint64("pebble-seeds", 200, "how many seeds to run on the real engine")
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
 	maxFailures = flag.Uint64("failures", 5, "begin no more seeds once so many have failed")
 )
@@ -32,11 +33,40 @@ var mustReach = []string{
 }
 
 func TestSeeds(t *testing.T) {
-	if *seeds == 1 {
-		if err := Run(*firstSeed, t.Logf).Err; err != nil {
+	reached := runSeeds(t, Run, "seeds", *seeds)
+	if *seeds >= 500 {
+		expectReached(t, reached, mustReach...)
+	}
+}
+
+func TestOnPebble(t *testing.T) {
+	reached := runSeeds(t, RunOnPebble, "pebble-seeds", *pebbleSeeds)
+	if *pebbleSeeds >= 50 {
+		expectReached(t, reached, "pebble: recoveries", "pebble: unsynced groups lost", "pebble: flushes", "pebble: compactions", "pebble: ingestions")
+	}
+}
+
+func expectReached(t *testing.T, reached map[string]int, paths ...string) {
+	if t.Failed() {
+		return
+	}
+	for _, what := range slices.Sorted(maps.Keys(reached)) {
+		t.Logf("%12d %s", reached[what], what)
+	}
+	for _, what := range paths {
+		if reached[what] == 0 {
+			t.Errorf("no seed reached %q", what)
+		}
+	}
+}
+
+// runSeeds runs as many seeds as the flag of that name asks for, and adds up what they reached.
+func runSeeds(t *testing.T, run func(uint64, func(string, ...any)) Result, flagName string, count uint64) map[string]int {
+	if count == 1 {
+		if err := run(*firstSeed, t.Logf).Err; err != nil {
 			t.Fatal(err)
 		}
-		return
+		return nil
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var next, failures atomic.Uint64
@@ -47,14 +77,14 @@ func TestSeeds(t *testing.T) {
 		wg.Go(func() {
 			for failures.Load() < *maxFailures {
 				n := next.Add(1)
-				if n > *seeds {
+				if n > count {
 					return
 				}
 				seed := *firstSeed + n - 1
-				result := Run(seed, nil)
+				result := run(seed, nil)
 				if result.Err != nil {
 					failures.Add(1)
-					t.Errorf("seed %d: %v\nrepeat it, with its story: go test ./internal/lab/sim -run TestSeeds -seeds 1 -seed %[1]d -v", seed, result.Err)
+					t.Errorf("seed %d: %v\nrepeat it, with its story: go test ./internal/lab/sim -run %s -%s 1 -seed %[1]d -v", seed, result.Err, t.Name(), flagName)
 				}
 				mu.Lock()
 				for what, n := range result.Reached {
@@ -65,17 +95,7 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	if t.Failed() {
-		return
-	}
-	for _, what := range slices.Sorted(maps.Keys(reached)) {
-		t.Logf("%12d %s", reached[what], what)
-	}
-	for _, what := range mustReach {
-		if reached[what] == 0 && *seeds >= 500 {
-			t.Errorf("no seed reached %q", what)
-		}
-	}
+	return reached
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

@@ -117,12 +117,12 @@ func (q *backlog) ops() iter.Seq[op] {
 
 // within returns the queued writes that touch b, as one group. It reports false if
 // they are too many, or if an ingestion is among them.
-func (q *backlog) within(b Bounds) (group []byte, ok bool) {
+func (q *backlog) within(b Bounds, maxBytes int) (group []byte, ok bool) {
 	for o := range q.ops() {
 		if !o.touches(b) {
 			continue
 		}
-		if o.kind == opReplace || len(group)+len(o.value) > maxOverlayBytes {
+		if o.kind == opReplace || len(group)+len(o.value) > maxBytes {
 			return nil, false
 		}
 		group = o.append(group)
@@ -159,7 +159,7 @@ func (e *Pebble) apply(group []byte, at position) error {
 // Iter implements Reader, for the writer alone. It lays the writes that Pebble may not have yet
 // over those that it has. If Pebble gets some of them meanwhile, repeating them in order changes nothing.
 func (e *Pebble) Iter(b Bounds) Iterator {
-	group, ok := e.backlog.within(b)
+	group, ok := e.backlog.within(b, cmp.Or(e.cfg.Sizes.OverlayBytes, maxOverlayBytes))
 	if !ok {
 		e.backlog.drain()
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangefeed/rangefeed/internal/disk/crashfs"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -147,7 +148,7 @@ func TestPebbleReadsAsItsTwinInMemoryDoes(t *testing.T) {
 func TestAPowerCutKeepsAPrefixOfTheGroupsWithAllThatWereSynced(t *testing.T) {
 	lost := 0
 	for seed := range uint64(40) {
-		fs := newBusyFS()
+		fs := crashfs.New()
 		d, disk, twin := dice{rand.New(rand.NewPCG(seed, 0))}, open(t, fs), NewMemory()
 		var compaction sync.WaitGroup // It empties the spent logs, and must spare the others.
 		for range 30 + d.IntN(30) {
@@ -181,7 +182,7 @@ func TestAPowerCutKeepsAPrefixOfTheGroupsWithAllThatWereSynced(t *testing.T) {
 }
 
 func TestAStageTooLargeForMemoryIsInstalledWholeOrNotAtAll(t *testing.T) {
-	fs := newBusyFS()
+	fs := crashfs.New()
 	disk, twin := open(t, fs), NewMemory()
 	crashed := func() []string { return contents(t, open(t, fs.CrashClone(vfs.CrashCloneCfg{})), everything) }
 	bounds := []Bounds{Prefixed(LockPrefix), {Lower: []byte("vb"), Upper: []byte("vd")}}
@@ -238,7 +239,7 @@ func TestAStageRefusesKeysOutOfOrderOrOutOfBounds(t *testing.T) {
 // one of those got into Pebble or the log first, an old value would replace a new one, at once
 // or at the next start, and a crash could keep the later group without the earlier.
 func TestACommitDoesNotOvertakeASyncThatHasYetToBeWritten(t *testing.T) {
-	fs := newBusyFS()
+	fs := crashfs.New()
 	e, key := open(t, fs), []byte("k")
 	e.Set(key, []byte("earlier"))
 	wait := e.Sync()

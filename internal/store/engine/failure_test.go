@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/rangefeed/rangefeed/internal/disk/crashfs"
 )
 
 // errDisk wraps no errno: the engine must not need one.
@@ -47,7 +49,7 @@ func writeEveryWay(e *Pebble, synced *atomic.Int32) {
 // reports false if there are fewer calls.
 func failAt(t *testing.T, n int32, lasting bool) (reached bool) {
 	var calls, synced atomic.Int32
-	disk := newBusyFS()
+	disk := crashfs.New()
 	failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if slices.Contains(failingOps, op.Kind) {
 			if call := calls.Add(1); call == n || lasting && call > n {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/rangefeed/rangefeed/internal/disk/crashfs"
 )
 
 func readFile(fs vfs.FS, path string) ([]byte, error) {
@@ -22,12 +24,12 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 }
 
 // killedBeforeSync returns a copy of disk in which the end of one file is written but not synced.
-func killedBeforeSync(disk *busyFS, path string) (*busyFS, error) {
+func killedBeforeSync(disk *crashfs.FS, path string) (*crashfs.FS, error) {
 	written, err := readFile(disk, path)
 	if err != nil {
 		return nil, err
 	}
-	killed := &busyFS{MemFS: disk.CrashClone(vfs.CrashCloneCfg{})}
+	killed := disk.CrashClone(vfs.CrashCloneCfg{})
 	durable, err := readFile(killed, path)
 	if err != nil {
 		return nil, err
@@ -46,8 +48,8 @@ func killedBeforeSync(disk *busyFS, path string) (*busyFS, error) {
 func TestAKillBeforeTheManifestIsSyncedAndThenAPowerCutLoseNothing(t *testing.T) {
 	var (
 		mu    sync.Mutex
-		kills []*busyFS
-		disk  = newBusyFS()
+		kills []*crashfs.FS
+		disk  = crashfs.New()
 	)
 	first, err := withSmallFiles(disk)
 	check(t, err)

@@ -34,7 +34,7 @@ func (e *Pebble) recover() error {
 		return err
 	}
 	cfg := raftlog.Config{
-		FS: e.cfg.FS, Dir: e.logDir(), FileBytes: cmp.Or(e.cfg.logFileBytes, logFileBytes), SpareFiles: spareLogFiles,
+		FS: e.cfg.FS, Dir: e.logDir(), FileBytes: int64(cmp.Or(e.cfg.Sizes.LogFileBytes, logFileBytes)), SpareFiles: spareLogFiles,
 		Rotated: func() {
 			e.unflushedFiles.Add(1)
 			e.tidySoon()

@@ -15,12 +15,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/rangefeed/rangefeed/internal/disk/crashfs"
 )
 
 const smallLogFileBytes = 16 << 10
 
 func withSmallFiles(fs vfs.FS) (*Pebble, error) {
-	return OpenPebble(PebbleConfig{Dir: "data", FS: fs, Log: slog.Default(), Fatal: func(err error) { panic(err) }, logFileBytes: smallLogFileBytes})
+	return OpenPebble(PebbleConfig{Dir: "data", FS: fs, Log: slog.Default(), Fatal: func(err error) { panic(err) }, Sizes: Sizes{LogFileBytes: smallLogFileBytes}})
 }
 
 // state is all that a start finds in an engine.
@@ -45,48 +47,9 @@ func installTables(t *testing.T, e Engine, b Bounds, value []byte) {
 	e.Install(stage, []Pair{{[]byte{ReplicaPrefix}, value}})
 }
 
-// A busyFS can lose power while it is being written. Two of MemFS's calls take its lock
-// twice, and would deadlock with a CrashClone that came in between.
-type busyFS struct {
-	*vfs.MemFS
-	mu sync.Mutex
-}
-
-func newBusyFS() *busyFS { return &busyFS{MemFS: vfs.NewCrashableMem()} }
-
-func (fs *busyFS) CrashClone(cfg vfs.CrashCloneCfg) *vfs.MemFS {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	return fs.MemFS.CrashClone(cfg)
-}
-
-func (fs *busyFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	return fs.MemFS.ReuseForWrite(from, to, category)
-}
-
-// Remove is durable at once for a staged table, as it may be on a real disk.
-func (fs *busyFS) Remove(name string) error {
-	if err := fs.MemFS.Remove(name); err != nil || fs.PathBase(fs.PathDir(name)) != "staging" {
-		return err
-	}
-	dir, err := fs.OpenDir(fs.PathDir(name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
-func (fs *busyFS) Link(from, to string) error {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	return fs.MemFS.Link(from, to)
-}
-
 func TestAPowerCutAtAnyCallKeepsAPrefixOfTheGroupsAndOfTheJournal(t *testing.T) {
 	type cut struct {
-		fs     *vfs.MemFS
+		fs     *crashfs.FS
 		synced int
 	}
 	var total, reused int
@@ -96,7 +59,7 @@ func TestAPowerCutAtAnyCallKeepsAPrefixOfTheGroupsAndOfTheJournal(t *testing.T) 
 			cuts   []cut
 			synced atomic.Int64
 		)
-		disk, tearing := newBusyFS(), rand.New(rand.NewPCG(seed, 1))
+		disk, tearing := crashfs.New(), rand.New(rand.NewPCG(seed, 1))
 		e, err := withSmallFiles(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				mu.Lock()
@@ -115,7 +78,7 @@ func TestAPowerCutAtAnyCallKeepsAPrefixOfTheGroupsAndOfTheJournal(t *testing.T) 
 		mu.Unlock()
 		d, twin := dice{rand.New(rand.NewPCG(seed, 0))}, NewMemory()
 		states := []string{state(t, twin)}
-		for n := range uint64(90) {
+		for n := range uint64(120) {
 			record, op := bytes.Repeat(fmt.Append(nil, n), d.IntN(2000)), d.IntN(20)
 			for range d.IntN(4) {
 				d.write(e, twin)
@@ -150,7 +113,7 @@ func TestAPowerCutAtAnyCallKeepsAPrefixOfTheGroupsAndOfTheJournal(t *testing.T) 
 		}
 		check(t, e.Close())
 		for i, c := range cuts {
-			first, fs := "", &busyFS{MemFS: c.fs}
+			first, fs := "", c.fs
 			for start := range 2 { // What one start has found, the next must find too.
 				after, err := withSmallFiles(fs)
 				if err != nil {
@@ -160,7 +123,7 @@ func TestAPowerCutAtAnyCallKeepsAPrefixOfTheGroupsAndOfTheJournal(t *testing.T) 
 				if !slices.Contains(states[c.synced:], found) || start == 1 && found != first {
 					t.Fatalf("seed %d, call %d, start %d: %d groups were synced, and the engine is as after %d", seed, i, start, c.synced, slices.Index(states, found))
 				}
-				first, fs = found, &busyFS{MemFS: fs.CrashClone(vfs.CrashCloneCfg{})}
+				first, fs = found, fs.CrashClone(vfs.CrashCloneCfg{})
 				check(t, after.Close())
 			}
 		}
@@ -287,7 +250,7 @@ func FuzzGroup(f *testing.F) {
 
 // With nothing in the memtable, no flush syncs the log on the ingestion's behalf.
 func TestAnIngestionIntoAFlushedEngineDoesNotOvertakeTheLog(t *testing.T) {
-	disk := newBusyFS()
+	disk := crashfs.New()
 	e := open(t, disk)
 	e.Set([]byte("z"), nil)
 	e.Sync()()
@@ -301,7 +264,7 @@ func TestAnIngestionIntoAFlushedEngineDoesNotOvertakeTheLog(t *testing.T) {
 
 // The log names the staged tables, so they may go only once a start would not look for them.
 func TestAnIngestionBehindASlowFlushIsDurableWhenItsStagedTablesGo(t *testing.T) {
-	disk := newBusyFS()
+	disk := crashfs.New()
 	e := open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
 			time.Sleep(100 * time.Millisecond)

@@ -58,8 +58,14 @@ type PebbleConfig struct {
 	// Fatal is told of a full or failing disk, on any goroutine and with locks held.
 	// It must end the process.
 	Fatal func(error)
+	Sizes Sizes
+}
 
-	logFileBytes int64 // For tests, which need small ones.
+// Sizes can be shrunk by tests, so that a little data fills log files and memtables, is
+// compacted and is ingested. A size that is zero takes its default.
+type Sizes struct {
+	LogFileBytes, MemTableBytes, SeparateValueBytes, StagedInMemoryBytes, OverlayBytes int
+	L0CompactionThreshold                                                              int
 }
 
 // Pebble is an Engine on disk. Every group goes to the Raft log's files, and only those are
@@ -131,9 +137,9 @@ func (e *Pebble) options() *pebble.Options {
 		Logger:                      pebbleLogger{e.cfg},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   cacheBytes(runtime.GOMAXPROCS(0)),
-		MemTableSize:                memTableBytes,
+		MemTableSize:                uint64(cmp.Or(e.cfg.Sizes.MemTableBytes, memTableBytes)),
 		MemTableStopWritesThreshold: queuedMemTables,
-		L0CompactionThreshold:       l0CompactionThreshold,
+		L0CompactionThreshold:       cmp.Or(e.cfg.Sizes.L0CompactionThreshold, l0CompactionThreshold),
 		// A write stall would stop every range of the store, and with them the checkpoint.
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              256 << 20,
@@ -152,7 +158,7 @@ func (e *Pebble) options() *pebble.Options {
 	// Otherwise an ingestion would be queued like a memtable, and only Pebble's log would make it durable.
 	opts.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	opts.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minSeparateValueBytes, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.2}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: cmp.Or(e.cfg.Sizes.SeparateValueBytes, minSeparateValueBytes), MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.2}
 	}
 	opts.EnsureDefaults()
 	return opts

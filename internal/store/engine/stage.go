@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -69,7 +70,7 @@ func (s *pebbleStage) Set(key, value []byte) error {
 	if err := s.buffer.Set(key, value); err != nil {
 		return err
 	}
-	if s.bytes > maxStagedInMemoryBytes {
+	if s.bytes > cmp.Or(s.e.cfg.Sizes.StagedInMemoryBytes, maxStagedInMemoryBytes) {
 		s.overflow()
 	}
 	return nil
