@@ -313,10 +313,10 @@ func usersTablesWorkOrAreRefused(t billingTrial) {
 		sync(1, reason, "--name", "made", "--tables", t.file)
 	}
 
-	sync(0, "", "--name", "first", "--prefix", "made/", "--table", "fresh.Schema")
+	sync(0, "", "--prefix", "made/", "--table", "fresh.Schema")
 	sameRows(t, t.cells(t, `fresh."Schema"`, "(value->>'amount')"), map[string]string{t.invoice(1): "1.25"})
 	t.write(1, "")
-	sync(1, `kept by the sink "first"`, "--name", "second", "--prefix", "made/", "--table", "fresh.Schema")
+	sync(1, "could stay for ever", "--name", "second", "--prefix", "made/", "--table", "fresh.Schema")
 }
 
 func withoutAFile(t billingTrial) {
@@ -324,7 +324,7 @@ func withoutAFile(t billingTrial) {
 	from := t.lab.now(t)
 	sync := func(code int, saying string, more ...string) {
 		t.Helper()
-		t.lab.rangefeed(t, append([]string{"sink", "postgres", "--url", t.URL, "--capture", t.lab.CaptureAddrs()[0], "--name", "plain", "--table", "plain",
+		t.lab.rangefeed(t, append([]string{"sink", "postgres", "--url", t.URL, "--capture", t.lab.CaptureAddrs()[0], "--table", "plain",
 			"--prefix", "plain/", "--history", "--period", "1s", "--from", from.String(), "--until", t.lab.now(t).String()}, more...)...).expectExit(t, code, saying)
 	}
 	t.endPeriod()

@@ -22,6 +22,7 @@ import (
 	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/kafka"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 const topicPartitions = 4
@@ -46,7 +47,7 @@ func (k kafkaSystem) tableFlags(string) []string {
 
 func (k kafkaSystem) destination(t testing.TB, name string) sink.Destination {
 	d, err := kafka.New(kafka.Config{
-		Brokers: []string{k.Addr}, Topic: name, Partitions: topicPartitions, Debezium: k.debezium, Schemas: true, TransactionTimeout: patience, Options: k.options,
+		Brokers: []string{k.Addr}, Name: name, Tables: tables.Default(name), Partitions: topicPartitions, Debezium: k.debezium, Schemas: true, TransactionTimeout: patience, Options: k.options,
 	})
 	must(t, err)
 	return d

@@ -46,8 +46,8 @@ func BenchmarkMirrorsAgainstABaseline(b *testing.B) {
 		}
 		for range *benchRounds {
 			for _, history := range []string{"--history=false", "--history"} {
-				run(history+"/baseline", *baselineBinary, history, "--table", "t", "--value-type", "text")
-				run(history+"/this", this, history, "--table", "t", "--value-type", "text")
+				run(history+"/baseline", *baselineBinary, history, "--table", "t")
+				run(history+"/this", this, history, "--table", "t")
 				run(history+"/typed", this, history, "--tables", file(b, "t"))
 			}
 		}
@@ -73,7 +73,7 @@ func BenchmarkBillingQueries(b *testing.B) {
 	open := func(columns string) (*postgres.Destination, *tables.Set) {
 		set, err := tables.Parse([]byte(`tables: {invoices: {prefix: invoice/, columns: {id: "bigint from key[1]", carrier: text, amount: "decimal(12,2)"` + columns + `}}}`))
 		must(b, err)
-		d, err := postgres.New(postgres.Config{URL: p.URL, Tables: set, Table: "billing", History: true, Period: time.Hour})
+		d, err := postgres.New(postgres.Config{URL: p.URL, Tables: set, Name: "billing", History: true, Period: time.Hour})
 		must(b, err)
 		return d, set
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 type openSearchSystem struct{ *outside.OpenSearch }
@@ -28,12 +29,13 @@ func (o openSearchSystem) flags(name string) []string {
 }
 
 func (o openSearchSystem) destination(t testing.TB, name string) sink.Destination {
-	d, err := opensearch.New(opensearch.Config{URL: o.URL, Index: name})
+	d, err := opensearch.New(opensearch.Config{URL: o.URL, Tables: tables.Default(name)})
 	must(t, err)
 	return d
 }
 
-func (openSearchSystem) unfit() []byte { return []byte("not JSON") }
+// unfit has a field without a name, which no mapping takes.
+func (openSearchSystem) unfit() []byte { return []byte(`{"":1}`) }
 
 func (o openSearchSystem) call(method, path string, body []byte, out any) error {
 	req, err := http.NewRequest(method, o.URL+path, bytes.NewReader(body))

@@ -61,7 +61,7 @@ func (d directorySystem) flags(name string) []string {
 }
 
 func (d directorySystem) destination(t testing.TB, name string) sink.Destination {
-	destination, err := parquet.New(parquet.Config{Location: d.path(name)})
+	destination, err := parquet.New(parquet.Config{Location: d.path(name), Tables: tables.Default("kv")})
 	must(t, err)
 	return destination
 }
@@ -81,7 +81,7 @@ func (s s3System) flags(name string) []string {
 }
 
 func (s s3System) destination(t testing.TB, name string) sink.Destination {
-	d, err := parquet.New(parquet.Config{Location: "s3://" + s.Bucket + "/" + name, S3Endpoint: "http://" + s.Addr})
+	d, err := parquet.New(parquet.Config{Location: "s3://" + s.Bucket + "/" + name, S3Endpoint: "http://" + s.Addr, Tables: tables.Default("kv")})
 	must(t, err)
 	return d
 }
@@ -215,7 +215,7 @@ func answer(t testing.TB, dir, query string) string {
 }
 
 func handWarehouse(t *testing.T, file string) (*hand, string) {
-	cfg := parquet.Config{Location: t.TempDir()}
+	cfg := parquet.Config{Location: t.TempDir(), Tables: tables.Default("kv")}
 	var err error
 	if file != "" {
 		cfg.Tables, err = tables.Parse([]byte(file))

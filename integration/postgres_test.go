@@ -21,6 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/postgres"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 type postgresSystem struct{ *outside.Postgres }
@@ -28,16 +29,25 @@ type postgresSystem struct{ *outside.Postgres }
 func startPostgres(t testing.TB) postgresSystem { return postgresSystem{outside.StartPostgres(t)} }
 
 func (p postgresSystem) flags(name string) []string {
-	return []string{"postgres", "--url", p.URL, "--table", name, "--value-type", "text", "--history", "--period", "2s"}
+	return []string{"postgres", "--url", p.URL + "?max_stack_depth=100kB", "--table", name, "--history", "--period", "2s"}
 }
 
 func (p postgresSystem) destination(t testing.TB, name string) sink.Destination {
-	d, err := postgres.New(postgres.Config{URL: p.URL, Table: name, ValueType: "text", History: true, Period: 2 * time.Second})
+	d, err := postgres.New(postgres.Config{URL: p.URL, Name: name, Tables: oneTable(t, name, "text"), History: true, Period: 2 * time.Second})
 	must(t, err)
 	return d
 }
 
-func (postgresSystem) unfit() []byte { return []byte("\xff") }
+func oneTable(t testing.TB, name, value string) *tables.Set {
+	set, err := tables.Parse(fmt.Appendf(nil, `tables: {%s: {prefix: "", value: %s}}`, name, value))
+	must(t, err)
+	return set
+}
+
+// unfit is JSON that is too deep for the stack which flags allows the server.
+func (postgresSystem) unfit() []byte {
+	return []byte(strings.Repeat("[", 9000) + strings.Repeat("]", 9000))
+}
 
 func (p postgresSystem) connect(t testing.TB) *pgx.Conn {
 	conn, err := pgx.Connect(t.Context(), p.URL)
@@ -96,7 +106,7 @@ func historySum(t testing.TB, conn *pgx.Conn, table string, from, until int64) (
 func TestPostgresNamesTheKeyOfWhateverItRefuses(t *testing.T) {
 	t.Parallel()
 	p := startPostgres(t)
-	d, err := postgres.New(postgres.Config{URL: p.URL, Table: "loads", ValueType: "jsonb"})
+	d, err := postgres.New(postgres.Config{URL: p.URL, Name: "loads", Tables: oneTable(t, "loads", "json")})
 	must(t, err)
 	takeOver(t, d, "creator")
 	_, err = p.connect(t).Exec(t.Context(), `ALTER TABLE loads ADD CHECK (value->>'price' <> '-1')`)
@@ -219,7 +229,7 @@ func (a *auditor) Audit(_ context.Context, from, until client.Timestamp, _ clien
 func TestPostgresClosesAnHourAtItsLastTimestampAndNoSooner(t *testing.T) {
 	t.Parallel()
 	p := startPostgres(t)
-	d, err := postgres.New(postgres.Config{URL: p.URL, Table: "hours", ValueType: "jsonb", Period: time.Hour})
+	d, err := postgres.New(postgres.Config{URL: p.URL, Name: "hours", Tables: oneTable(t, "hours", "json"), Period: time.Hour})
 	must(t, err)
 	before := func(hour int) client.Timestamp {
 		return client.LastBefore(time.Date(2027, 1, 1, hour, 0, 0, 0, time.UTC))

@@ -109,6 +109,7 @@ func TestContractOfMirrors(t *testing.T) {
 			run("MisfitStopsTheSinkOrIsSetAsideAndReplayed", "misfit", misfitIsReplayed)
 			run("OldValueThatDoesNotFitANewColumnIsNamed", "unfit", oldValueDoesNotFit)
 			run("AnotherSinksRowsAreRefused", "taken", anotherSinksRows)
+			run("ChildKeysHaveATableOfTheirOwn", "child", childKeys)
 			run("ProposedFileFitsEveryType", "proposed", proposedFileFits)
 		})
 	}
@@ -307,6 +308,39 @@ func anotherSinksRows(t *mirrorTrial) {
 	t.sync(1, "could stay for ever")
 }
 
+func childKeys(t *mirrorTrial) {
+	check := func(code int, saying, file string) {
+		t.Helper()
+		must(t, os.WriteFile(t.file, []byte("tables:\n"+file), 0o600))
+		t.lab.rangefeed(t, "tables", "check", t.file, "--capture", t.lab.CaptureAddrs()[0]).expectExit(t, code, saying)
+	}
+	const (
+		invoices = `  child_invoices: {pattern: "child/invoice/{id}", columns: {id: bigint, amount: "decimal(9,2) from value.amount", due: timestamp, paid: timestamp(ms)}}` + "\n"
+		lines    = `  child_lines: {pattern: "child/invoice/{id}/line/{n}", columns: {id: bigint, n: bigint, amount: "decimal(9,2)"}}` + "\n"
+		line     = "child/invoice/17/line/1"
+	)
+	must(t, t.lab.commit(t.Context(), map[string]string{
+		t.invoice(17): `{"amount":100,"due":"9999-12-31T23:59:59-05:00","paid":1798761600000}`, line: `{"amount":60}`, "child/other": "x",
+	}))
+	check(1, `key "`+line+`" fits no table`, invoices)
+	check(1, "child_invoices.amount is null in every row", strings.Replace(invoices, "value.amount", "value.amuont", 1)+lines)
+	check(1, "child_lines: no key", invoices+strings.Replace(lines, "/line/", "/lines/", 1))
+	check(0, "sinks will not read them", invoices+lines)
+	t.sync(0, "")
+	t.expect("amount", 17, "100.00")
+	sameRows(t, t.system.cells(t, "child_lines", "amount"), map[string]string{line: "60.00"})
+	if _, isSQL := t.system.(postgresSystem); isSQL {
+		t.expect("((paid AT TIME ZONE 'UTC') || ' ' || (due AT TIME ZONE 'UTC'))", 17, "2027-01-01 00:00:00 10000-01-01 04:59:59")
+	} else {
+		t.expect("paid", 17, "2027-01-01T00:00:00Z")
+		t.expect("due", 17, "+10000-01-01T04:59:59Z")
+	}
+
+	must(t, t.lab.commit(t.Context(), map[string]string{"child/invoice/017": `{"amount":5}`}))
+	t.sync(1, `"017" is another spelling of 17`)
+	t.expect("amount", 17, "100.00")
+}
+
 func proposedFileFits(t *mirrorTrial) {
 	t.invoices = "proposed_invoice"
 	t.write(17, `{"name":"é\\","n":9007199254740993,"ratio":0.123456789,"total":{"amount":-1234567890123456789012.5},`+
@@ -316,7 +350,7 @@ func proposedFileFits(t *mirrorTrial) {
 		p.expectExit(t, code, saying)
 		return p.output()
 	}
-	run(0, "prefix: proposed/\n", "tables", "propose")
+	run(0, "pattern: proposed/{part_1}/{id}\n", "tables", "propose")
 	must(t, os.WriteFile(t.file, []byte(run(0, "", "tables", "propose", "--prefix", "proposed/invoice/")), 0o600))
 	run(0, "1 of 1 rows fit", "tables", "check", t.file)
 	t.sync(0, "")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,25 +35,31 @@ func newSink() *cobra.Command {
 A sink keeps its checkpoint in the destination and has no other state, so the
 same command line resumes it, on any machine. Starting a second copy makes the
 first one exit. To share the work, run one copy for each --partition.`,
-		Example: `  rangefeed sink postgres   --name billing   --url postgres://localhost/billing --table loads
-  rangefeed sink opensearch --name search    --url http://localhost:9200 --index loads
-  rangefeed sink parquet    --name warehouse --to ./warehouse
-  rangefeed sink kafka      --name everyone  --brokers localhost:9092 --topic changes`,
+		Example: `  rangefeed sink postgres   --url postgres://localhost/billing --table loads
+  rangefeed sink opensearch --url http://localhost:9200 --index loads
+  rangefeed sink kafka      --brokers localhost:9092 --topic changes
+  rangefeed sink parquet    --to ./warehouse --name warehouse --tables tables.yaml`,
 	}
 }
 
+// notInSinkName matches what a table or a topic may have in its name, but a sink may not.
+var notInSinkName = regexp.MustCompile(`[^\w-]`)
+
 // sinkVerb gives cmd the flags of every sink, and has it run what open returns.
-// That is given the file of --tables, or nil.
-func sinkVerb(cmd *cobra.Command, interval time.Duration, open func(*tables.Set) (sink.Destination, error)) *cobra.Command {
+// place is what the destination calls a table. Without a tables file, the flag
+// of that name says which one takes all keys.
+func sinkVerb(cmd *cobra.Command, place string, interval time.Duration, open func(name string, set *tables.Set) (sink.Destination, error)) *cobra.Command {
 	cfg := sink.Config{Kind: cmd.Name()}
 	f := cmd.Flags()
 	capture, certs := captureFlag(cmd), certsFlag(cmd)
 	keyFilterFlags(cmd, &cfg.Keys)
-	f.StringVar(&cfg.Name, "name", "", "the sink's `NAME`, in the destination and as a consumer (required)")
-	f.Func("tables", "`FILE` that maps prefixes to tables with typed columns", func(path string) (err error) {
+	f.StringVar(&cfg.Name, "name", "", "the sink's `NAME`, in the destination and as a consumer (default: that of --"+place+")")
+	f.Func("tables", "`FILE` that maps keys to tables with typed columns", func(path string) (err error) {
 		cfg.Tables, err = tables.Load(path)
 		return err
 	})
+	only := f.String(place, "", "without --tables, the `NAME` of the one "+place+" that takes all keys (default: that of --name)")
+	cmd.MarkFlagsMutuallyExclusive(place, "tables")
 	f.Var(optionalTimestamp{&cfg.From}, "from", "where a new destination starts (default: now)")
 	f.Var(optionalTimestamp{&cfg.Until}, "until", "exit once exactly this checkpoint is stored")
 	f.BoolVar(&cfg.Snapshot, "snapshot", false, "load a new destination with every key first (default true, unless --from is given)")
@@ -59,9 +67,12 @@ func sinkVerb(cmd *cobra.Command, interval time.Duration, open func(*tables.Set)
 	f.StringVar(&cfg.DeadLetter, "dead-letter", "", "append what the destination refuses to this `FILE`, rather than stop")
 	f.BoolVar(&cfg.Replay, "replay", false, "first offer the changes in the dead-letter file to the destination again")
 	metrics := f.String("metrics-listen", "", "`HOST:PORT` to serve /metrics on")
-	require(cmd, "name")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		destination, err := open(cfg.Tables)
+		cfg.Name = cmp.Or(cfg.Name, notInSinkName.ReplaceAllString(*only, "_"))
+		if cfg.Name == "" {
+			return usageErrorf("give --%s, or --name and --tables", place)
+		}
+		destination, err := open(cfg.Name, cmp.Or(cfg.Tables, tables.Default(cmp.Or(*only, cfg.Name))))
 		if err = errors.Join(cfg.Check(), err); err != nil {
 			return exitError{err, exitUsage}
 		}

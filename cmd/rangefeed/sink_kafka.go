@@ -30,15 +30,14 @@ func newSinkKafka() *cobra.Command {
 		Short: "Copy the feed into Kafka topics",
 		Long: `Write every change to a topic, or to one for each table, partitioned by key and
 with checkpoints. Readers that use isolation.level=read_committed see each change once.`,
-		Example: `  rangefeed sink kafka --name everyone --brokers localhost:9092 --topic changes
+		Example: `  rangefeed sink kafka --brokers localhost:9092 --topic changes
   rangefeed sink kafka --name connect --brokers localhost:9092 --tables tables.yaml --debezium
-  rangefeed sink kafka --name everyone --brokers kafka:9093 --topic changes \
+  rangefeed sink kafka --brokers kafka:9093 --topic changes \
       --tls-ca ca.crt --tls-cert client.crt --tls-key client.key`,
 	}
 	var cfg kafka.Config
 	f := cmd.Flags()
 	f.Var((*addressList)(&cfg.Brokers), "brokers", "addresses of some brokers (required)")
-	f.StringVar(&cfg.Topic, "topic", "", "`NAME` of the topic, created if missing (required without --tables)")
 	f.Int32Var(&cfg.Partitions, "topic-partitions", -1, "how many partitions a new topic gets, or -1 for the broker's default")
 	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with checkpoints in TOPIC.checkpoints")
 	f.BoolVar(&cfg.Schemas, "debezium-schemas", true, "put a schema in each Debezium record, as Kafka Connect expects by default")
@@ -46,8 +45,8 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 	compression := f.String("compression", "", "`CODEC` for batches: none, snappy, lz4 or zstd (default none, but lz4 for records with schemas)")
 	secure, login := kafkaTLSFlags(cmd), kafkaLoginFlags(cmd)
 	require(cmd, "brokers")
-	return sinkVerb(cmd, 100*time.Millisecond, func(set *tables.Set) (sink.Destination, error) {
-		cfg.Tables = set
+	return sinkVerb(cmd, "topic", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
+		cfg.Name, cfg.Tables = name, set
 		usual := "none"
 		if !cfg.Debezium {
 			if err := refuseUnused(cmd, "without --debezium", "debezium-schemas"); err != nil {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"strings"
 	"time"
 
@@ -25,33 +24,22 @@ func newSinkPostgres() *cobra.Command {
 		Use:   "postgres",
 		Short: "Keep PostgreSQL tables equal to the store, and close audited periods",
 		Long: `Apply whole transactions to one or more tables, exactly once. A period gets a
-row in TABLE_closed_periods (with --tables, NAME_closed_periods) once every
+row in NAME_closed_periods, where NAME is the sink's, once every
 partition has passed its end, and its changes match the stores' own audit.`,
 		Example: `  rangefeed sink postgres --name billing --url postgres://localhost/billing \
       --tables tables.yaml --history
-  rangefeed sink postgres --name loads --url postgres://localhost/billing \
-      --table loads --prefix load/`,
+  rangefeed sink postgres --url postgres://localhost/billing --table loads --prefix load/`,
 	}
 	var cfg postgres.Config
 	f := cmd.Flags()
 	f.StringVar(&cfg.URL, "url", "", "the database's `URL`; PGPASSWORD and the like work too (required)")
-	f.StringVar(&cfg.Table, "table", "", "`NAME` or SCHEMA.NAME of the table, created if missing (required without --tables)")
-	f.StringVar(&cfg.ValueType, "value-type", "any", "`TYPE` of the value column: jsonb, text, bytea, or any, which is json where it can be")
 	f.BoolVar(&cfg.History, "history", false, "also keep every change, with its previous value, in TABLE_changes")
 	f.DurationVar(&cfg.Period, "period", time.Hour, "the length of closed periods, or 0 for none")
 	require(cmd, "url")
-	sinkVerb(cmd, 100*time.Millisecond, func(file *tables.Set) (sink.Destination, error) {
-		if file == nil && cfg.Table == "" {
-			return nil, errors.New("give --table, or --tables")
-		}
-		if file != nil {
-			cfg.Tables, cfg.Table = file, strings.ToLower(strings.ReplaceAll(f.Lookup("name").Value.String(), "-", "_"))
-		}
+	return sinkVerb(cmd, "table", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
+		cfg.Name, cfg.Tables = name, set
 		return postgres.New(cfg)
 	})
-	cmd.MarkFlagsMutuallyExclusive("table", "tables")
-	cmd.MarkFlagsMutuallyExclusive("value-type", "tables")
-	return cmd
 }
 
 func newSinkOpenSearch() *cobra.Command {
@@ -67,14 +55,9 @@ a document back, and never revives a deleted one.`,
 	var cfg opensearch.Config
 	f := cmd.Flags()
 	f.StringVar(&cfg.URL, "url", "", "the cluster's `URL`, with user and password if it needs them (required)")
-	f.StringVar(&cfg.Index, "index", "", "`NAME` to search: an alias of NAME-storage, created if missing (required without --tables)")
-	f.BoolVar(&cfg.Text, "text", false, "index values as strings, rather than as JSON")
 	ca := f.String("tls-ca", "", "PEM `FILE` of the authorities to trust, in place of the system's")
 	require(cmd, "url")
-	sinkVerb(cmd, time.Second, func(file *tables.Set) (_ sink.Destination, err error) {
-		if file == nil && cfg.Index == "" {
-			return nil, errors.New("give --index, or --tables")
-		}
+	return sinkVerb(cmd, "index", time.Second, func(_ string, set *tables.Set) (_ sink.Destination, err error) {
 		if strings.HasPrefix(cfg.URL, "http://") {
 			if err := refuseUnused(cmd, "with an http:// --url, which is not encrypted", "tls-ca"); err != nil {
 				return nil, err
@@ -83,12 +66,9 @@ a document back, and never revives a deleted one.`,
 		if cfg.TLS, err = trusting(*ca); err != nil {
 			return nil, err
 		}
-		cfg.Tables = file
+		cfg.Tables = set
 		return opensearch.New(cfg)
 	})
-	cmd.MarkFlagsMutuallyExclusive("index", "tables")
-	cmd.MarkFlagsMutuallyExclusive("text", "tables")
-	return cmd
 }
 
 func newSinkParquet() *cobra.Command {
@@ -104,7 +84,7 @@ manifest lists it. For S3, credentials come from where the AWS tools find them.`
 	cmd.Flags().StringVar(&cfg.Location, "to", "", "a `DIR`, or s3://BUCKET/PREFIX (required)")
 	cmd.Flags().StringVar(&cfg.S3Endpoint, "s3-endpoint", "", "`URL` of an S3 service other than Amazon's")
 	require(cmd, "to")
-	return sinkVerb(cmd, time.Minute, func(set *tables.Set) (sink.Destination, error) {
+	return sinkVerb(cmd, "table", time.Minute, func(_ string, set *tables.Set) (sink.Destination, error) {
 		if !strings.HasPrefix(cfg.Location, "s3://") {
 			if err := refuseUnused(cmd, "unless --to begins with s3://", "s3-endpoint"); err != nil {
 				return nil, err

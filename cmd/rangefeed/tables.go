@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,12 +16,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
-const (
-	// maxLooseKeys bounds the search for prefixes, which cannot skip keys that have none.
-	maxLooseKeys = 10_000
-	// maxMisfitsShown is for each table.
-	maxMisfitsShown = 20
-)
+// maxLooseKeys bounds the search for prefixes, which cannot skip keys that have none.
+const maxLooseKeys = 10_000
 
 func init() {
 	register(newTables)
@@ -42,8 +39,9 @@ func newTablesPropose() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "propose",
 		Short: "Print a tables file that fits the data in the store",
-		Long: `Print a table for each prefix, with a typed column for each part of its keys and
-each field of its values. Without --prefix, a prefix is whatever comes before a
+		Long: `Print a table for each kind of key under each prefix, with a typed column for each
+part of its keys and each field of its values.
+Without --prefix, a prefix is whatever comes before a
 key's first slash. The types come from each prefix's first rows, so read them
 over, and try them on all the data with "rangefeed tables check".`,
 		Example: `  rangefeed tables propose > tables.yaml
@@ -159,7 +157,8 @@ func newTablesCheck() *cobra.Command {
 		Use:   "check FILE",
 		Short: "Try a tables file on all the data in the store, and list what does not fit",
 		Long: `Read a snapshot of the file's prefixes, and print the first misfits of each table.
-It exits with code 1 if there is any, since a sink would stop at it.`,
+It exits with code 1 if a value or a key does not fit, since a sink would stop at
+it, and if a column is always null or a table has no keys, as after a misspelling.`,
 		Example: "  rangefeed tables check tables.yaml",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -175,34 +174,48 @@ It exits with code 1 if there is any, since a sink would stop at it.`,
 }
 
 func checkTables(cmd *cobra.Command, c *client.Client, set *tables.Set) error {
-	at, err := c.Now(cmd.Context())
+	ctx := cmd.Context()
+	at, err := c.Now(ctx)
 	if err != nil {
 		return err
 	}
-	var all int
-	for _, t := range set.Tables {
-		var rows, misfits int
-		var values []tables.Value
-		err := eachRow(cmd.Context(), c, at, client.Keys{Prefix: t.Prefix}, func(row client.Change) bool {
-			var misfit error
-			values, misfit = t.Row(values, row.Key, row.Value, false)
-			rows++
-			if misfit != nil {
-				misfits++
-			}
-			if misfit != nil && misfits <= maxMisfitsShown {
-				fmt.Fprintln(cmd.OutOrStdout(), misfit)
-			}
-			return true
+	check := tables.NewCheck(set)
+	err = eachRow(ctx, c, at, client.Keys{Prefixes: set.Prefixes()}, func(row client.Change) bool {
+		check.Add(row.Key, row.Value)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	lines, ok := check.Report()
+	// A file may leave keys out on purpose, so these are no failure. One key stands for each gap.
+	for _, gap := range gapsAround(set.Prefixes()) {
+		err := eachRow(ctx, c, at, gap, func(row client.Change) bool {
+			lines = append(lines, fmt.Sprintf("keys such as %q fit no table and have no table's prefix, so sinks will not read them", row.Key))
+			return false
 		})
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "%s: %d of %d rows fit\n", t.Name, rows-misfits, rows)
-		all += misfits
 	}
-	if all > 0 {
-		return errors.New("some rows do not fit: change the file, or give the sinks --dead-letter")
+	fmt.Fprintln(cmd.OutOrStdout(), strings.Join(lines, "\n"))
+	if !ok {
+		return errors.New("the file does not fit the data")
 	}
 	return nil
+}
+
+// gapsAround returns the spans before, between and after some ascending prefixes.
+func gapsAround(prefixes [][]byte) (gaps []client.Keys) {
+	var start []byte
+	for _, prefix := range prefixes {
+		if !bytes.Equal(start, prefix) {
+			gaps = append(gaps, client.Keys{Start: start, End: prefix})
+		}
+		start = span.Prefix(prefix).End
+	}
+	if len(start) > 0 {
+		gaps = append(gaps, client.Keys{Start: start})
+	}
+	return gaps
 }

@@ -1,12 +1,12 @@
 tables:
   invoices:
-    prefix: invoice/
+    pattern: invoice/{id}
     columns:
-      id: bigint from key[1]
+      id: bigint
       carrier: text not null
       amount: decimal(12,2) not null
   loads:
-    prefix: load/
+    pattern: load/{id}
     columns:
-      id: bigint from key[1]
+      id: bigint
       status: text

@@ -8,7 +8,6 @@
 package kafka
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,13 +40,12 @@ var validTopic = regexp.MustCompile(`^[A-Za-z0-9._-]{1,180}$`)
 
 // Config says where and how to write.
 type Config struct {
-	Brokers []string
-	// Either Topic takes every key, or Tables gives each prefix a topic.
-	Topic      string
+	Brokers    []string
 	Tables     *tables.Set
-	Partitions int32 // For a topic that is not there yet. -1 is the broker's default.
-	Debezium   bool  // Debezium's envelope, rather than the feed's own JSON.
-	Schemas    bool  // With Debezium, put Kafka Connect's schema in each record.
+	Name       string // The sink's. It begins the names of the topics that all tables share.
+	Partitions int32  // For a topic that is not there yet. -1 is the broker's default.
+	Debezium   bool   // Debezium's envelope, rather than the feed's own JSON.
+	Schemas    bool   // With Debezium, put Kafka Connect's schema in each record.
 	// TransactionTimeout is how long the largest transaction may take to send,
 	// and so how long a dead sink with no successor holds up readers.
 	TransactionTimeout time.Duration
@@ -62,16 +60,13 @@ type Destination struct {
 
 // New checks cfg. It does not connect.
 func New(cfg Config) (*Destination, error) {
-	if len(cfg.Brokers) == 0 || (cfg.Topic == "") == (cfg.Tables == nil) {
-		return nil, errors.New("give brokers, and either a topic or a tables file")
+	if len(cfg.Brokers) == 0 {
+		return nil, errors.New("give the address of at least one broker")
 	}
 	if cfg.Partitions < 1 && cfg.Partitions != -1 || cfg.TransactionTimeout < time.Second {
 		return nil, errors.New("a topic needs at least one partition, and a transaction at least a second")
 	}
 	d := &Destination{cfg, cfg.Tables}
-	if d.tables == nil {
-		d.tables = tables.Default(cfg.Topic, tables.Any, tables.Any)
-	}
 	for _, t := range d.tables.Tables {
 		if !validTopic.MatchString(t.Topic) {
 			return nil, fmt.Errorf("the topic %q must be 1 to 180 letters, digits, dots, dashes or underscores", t.Topic)
@@ -86,14 +81,12 @@ func (d *Destination) Needs() sink.Needs {
 	if d.cfg.Debezium { // A schema is part of a record's key, which picks its partition.
 		settings += fmt.Sprintf(" schemas=%t", d.cfg.Schemas)
 	}
-	if d.cfg.Tables != nil {
-		var topics []string
-		for _, t := range d.tables.Tables {
-			topics = append(topics, t.Name+":"+t.Topic)
-		}
-		slices.Sort(topics)
-		settings += fmt.Sprint(" topics=", topics)
+	var topics []string
+	for _, t := range d.tables.Tables {
+		topics = append(topics, t.Name+":"+t.Topic)
 	}
+	slices.Sort(topics)
+	settings += fmt.Sprint(" topics=", topics)
 	return sink.Needs{Before: d.cfg.Debezium, Settings: settings}
 }
 
@@ -113,9 +106,9 @@ func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	w := &writer{Destination: d, session: s, base: cmp.Or(d.cfg.Topic, s.Name), format: feedFormat{s.Partition}}
+	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}}
 	if d.cfg.Debezium {
-		w.format = newDebeziumFormat(d.tables, w.base, d.cfg.Schemas, s)
+		w.format = newDebeziumFormat(d.tables, w.cfg.Name, d.cfg.Schemas, s)
 	}
 	stored, err := w.open(ctx)
 	if err != nil {
@@ -161,7 +154,7 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 // fence returns only once the last transaction under the sink's id has ended, one way or the other.
 func (w *writer) fence(ctx context.Context) (err error) {
 	w.producer, err = w.connect(
-		kgo.TransactionalID("rangefeed."+w.base+"."+w.session.Slot()), kgo.TransactionTimeout(w.cfg.TransactionTimeout),
+		kgo.TransactionalID("rangefeed."+w.cfg.Name+"."+w.session.Slot()), kgo.TransactionTimeout(w.cfg.TransactionTimeout),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		kgo.ProducerBatchMaxBytesFn(func(name string) int32 {
 			if t := w.byName[name]; t != nil {

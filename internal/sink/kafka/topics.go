@@ -88,7 +88,7 @@ func (w *writer) sideTopics() []string {
 	if !w.cfg.Debezium {
 		return nil
 	}
-	names := []string{w.base + transactionSuffix}
+	names := []string{w.cfg.Name + transactionSuffix}
 	for _, table := range w.tables.Tables {
 		names = append(names, table.Topic+checkpointSuffix)
 	}

@@ -40,7 +40,6 @@ type topic struct {
 type writer struct {
 	*Destination
 	session  sink.Session
-	base     string   // Begins the names of the topics that all tables share.
 	topics   []*topic // For each table.
 	byName   map[string]*topic
 	format   format
@@ -59,7 +58,7 @@ type writer struct {
 func (w *writer) progressTopic(partition uint32) string {
 	s := w.session
 	s.Partition.Index = partition
-	return w.base + ".progress." + s.Slot()
+	return w.cfg.Name + ".progress." + s.Slot()
 }
 
 // producing returns a function that sends a record in the open transaction.

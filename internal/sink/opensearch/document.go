@@ -37,9 +37,7 @@ type encoder struct {
 	// overwrite lets a write replace a document of the same version, which may
 	// have been written before the tables file had a column.
 	overwrite bool
-	// anyText is Config.Text, under which a value that is not UTF-8 goes in base64.
-	anyText bool
-	row     []tables.Value
+	row       []tables.Value
 }
 
 // appendAction appends a change's two lines. If the change does not fit its
@@ -50,7 +48,7 @@ func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
 	// framing could write any document.
 	var misfit error
 	e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
-	if misfit != nil && !e.anyText {
+	if misfit != nil {
 		return dst, misfit
 	}
 	return e.appendRow(dst, t, c), nil

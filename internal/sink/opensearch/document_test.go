@@ -14,11 +14,14 @@ func FuzzNoChangeBreaksOutOfItsTwoLines(f *testing.F) {
 	f.Add([]byte("a\"\n"), []byte("1}\n{\"delete\":{\"_id\":\"other\"}}"), false)
 	f.Add([]byte("~progress:search.0"), []byte(`1,"deleted":true`), false)
 	f.Add(bytes.Repeat([]byte{0xff}, 600), []byte("\xff\n"), true)
-	f.Fuzz(func(t *testing.T, key, value []byte, text bool) {
+	f.Fuzz(func(t *testing.T, key, value []byte, anyValue bool) {
 		const earlier = "earlier\n"
-		d, _ := New(Config{URL: "http://localhost", Index: "loads", Text: text})
-		body, err := (&encoder{set: d.set, anyText: text}).appendAction([]byte(earlier), client.Change{TS: 7, Key: key, Value: value})
-		if (err == nil) != (text || tables.IsJSON(value)) || err == nil && !text && !json.Valid(value) || err != nil && string(body) != earlier {
+		set := tables.Default("loads")
+		if !anyValue {
+			set.Tables[0].Value = tables.JSON
+		}
+		body, err := (&encoder{set: set}).appendAction([]byte(earlier), client.Change{TS: 7, Key: key, Value: value})
+		if (err == nil) != (anyValue || tables.IsJSON(value)) || err == nil && !anyValue && !json.Valid(value) || err != nil && string(body) != earlier {
 			t.Fatalf("%v, with %q", err, body)
 		}
 		if err != nil {

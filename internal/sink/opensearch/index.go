@@ -97,7 +97,7 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables.Table) error {
 	refuse := func(finding string) error {
 		return sink.Fatal(fmt.Errorf("the index %s%s %s; a snapshot cannot say which of its documents were deleted, so they could stay for ever: "+
-			"delete the index, or load a new one", t.Index, StorageSuffix, finding))
+			"leave it as it is, and load a new one", t.Index, StorageSuffix, finding))
 	}
 	var indexes map[string]struct {
 		Mappings struct {

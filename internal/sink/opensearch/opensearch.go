@@ -40,10 +40,7 @@ type Config struct {
 	URL string      // With the user and password, if any.
 	TLS *tls.Config // Nil trusts the system's authorities.
 
-	// Tables is the tables file. Without one, all keys go to Index.
 	Tables *tables.Set
-	Index  string // The alias that readers search.
-	Text   bool   // Index values as strings, rather than as JSON.
 }
 
 // A Destination is an index and its alias for each table.
@@ -62,19 +59,12 @@ func New(cfg Config) (*Destination, error) {
 		return nil, errors.New("the URL must look like http://HOST:9200")
 	}
 	set := cfg.Tables
-	switch {
-	case set != nil:
-	case cfg.Text:
-		set = tables.Default(cfg.Index, tables.Any, tables.Text)
-	default:
-		set = tables.Default(cfg.Index, tables.Any, tables.JSON)
-	}
 	for _, t := range set.Tables {
 		if t.Index == "" || strings.ContainsAny(t.Index, `/\*?"<>|,#: `) {
 			return nil, fmt.Errorf("%q cannot name an index", t.Index)
 		}
 	}
-	home := slices.MinFunc(set.Tables, func(a, b *tables.Table) int { return bytes.Compare(a.Prefix, b.Prefix) })
+	home := slices.MinFunc(set.Tables, tables.Compare)
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, MaxIdleConnsPerHost: maxBulksInFlight + 1}
 	return &Destination{cfg, set, home, strings.TrimSuffix(u.String(), "/"), &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
 }
@@ -85,16 +75,12 @@ func storage(t *tables.Table) string { return "/" + url.PathEscape(t.Index+Stora
 // Needs implements sink.Destination. In key order, search stays fresh while
 // some other range holds the checkpoint back.
 func (d *Destination) Needs() sink.Needs {
-	settings := fmt.Sprintf("text=%t", d.cfg.Text)
-	if d.cfg.Tables != nil {
-		var places []string
-		for _, t := range d.set.Tables {
-			places = append(places, t.Name+":"+t.Index)
-		}
-		slices.Sort(places)
-		settings = "into=" + strings.Join(places, ",")
+	var places []string
+	for _, t := range d.set.Tables {
+		places = append(places, t.Name+":"+t.Index)
 	}
-	return sink.Needs{KeyOrder: true, Settings: settings}
+	slices.Sort(places)
+	return sink.Needs{KeyOrder: true, Settings: "into=" + strings.Join(places, ",")}
 }
 
 // A revision is OpenSearch's token for compare-and-set.

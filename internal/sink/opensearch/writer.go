@@ -60,7 +60,7 @@ type writer struct {
 }
 
 func newWriter(ctx context.Context, d *Destination, s sink.Session, r revision) *writer {
-	w := &writer{d: d, session: s, revision: r, encoder: encoder{set: d.set, anyText: d.cfg.Text}}
+	w := &writer{d: d, session: s, revision: r, encoder: encoder{set: d.set}}
 	w.changed = sync.NewCond(&w.mu)
 	ctx, w.stop = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { w.finish(0, ctx.Err()) })

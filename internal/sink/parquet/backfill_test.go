@@ -100,7 +100,7 @@ func TestOfTwoSinksThatFindALocationEmptyOnlyOneMovesIn(t *testing.T) {
 	dir := t.TempDir()
 	other := session
 	other.Name = "other"
-	late, _, err := newDestination(directory(dir), nil).Open(t.Context(), other)
+	late, _, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), other)
 	must(t, err, apply(t, open(t, dir), 1, "a"))
 	defer late.Close()
 	if err := apply(t, late, 1, "b"); err == nil || !strings.Contains(err.Error(), `another sink, "test"`) {

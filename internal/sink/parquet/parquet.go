@@ -10,8 +10,6 @@
 //	tables/TABLE/snapshot/NAME.PARTITION-MANIFEST-RANDOM.parquet
 //	tables/TABLE/changes/2027-01-01/04/NAME.PARTITION-MANIFEST-RANDOM.parquet
 //
-// Without a tables file, the one table's snapshot/ and changes/ are at the root.
-//
 // The files hold every change with its exact key and value, even one that does
 // not fit its table's columns. So the manifests' sums always equal an audit's.
 package parquet
@@ -23,6 +21,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -32,12 +31,13 @@ import (
 
 // Config says where to write.
 type Config struct {
-	Location   string      // A directory, or s3://BUCKET/PREFIX.
-	S3Endpoint string      // The URL of a service other than Amazon's.
-	Tables     *tables.Set // Nil for one table, named defaultTable, without typed columns.
+	Location   string // A directory, or s3://BUCKET/PREFIX.
+	S3Endpoint string // The URL of a service other than Amazon's.
+	Tables     *tables.Set
 }
 
-const defaultTable = "kv"
+// validTable keeps a table's directory inside the location.
+var validTable = regexp.MustCompile(`^[\w-]+$`)
 
 // A Destination is a directory, or a prefix in a bucket.
 type Destination struct {
@@ -66,6 +66,11 @@ type objects interface {
 
 // New checks cfg. It does not connect.
 func New(cfg Config) (*Destination, error) {
+	for _, t := range cfg.Tables.Tables {
+		if !validTable.MatchString(t.Name) {
+			return nil, fmt.Errorf("the table's name %q must be letters, digits, dashes or underscores", t.Name)
+		}
+	}
 	if rest, ok := strings.CutPrefix(cfg.Location, "s3://"); ok {
 		b, err := newBucket(rest, cfg.S3Endpoint)
 		return newDestination(b, cfg.Tables), err
@@ -78,13 +83,8 @@ func New(cfg Config) (*Destination, error) {
 
 func newDestination(o objects, set *tables.Set) *Destination {
 	d := &Destination{objects: o, tables: set, backfillFiles: backfillCommitFiles}
-	if set == nil {
-		d.tables = tables.Default(defaultTable, tables.Any, tables.Any)
-		d.layouts = []*layout{newLayout(d.tables.Tables[0], "")}
-		return d
-	}
 	for _, t := range set.Tables {
-		d.layouts = append(d.layouts, newLayout(t, "tables/"+t.Name+"/"))
+		d.layouts = append(d.layouts, newLayout(t))
 	}
 	return d
 }

@@ -13,12 +13,13 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 var session = sink.Session{Name: "test", Admit: func(sink.Progress) error { return nil }}
 
 func open(t *testing.T, dir string) sink.Writer {
-	w, _, err := newDestination(directory(dir), nil).Open(t.Context(), session)
+	w, _, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), session)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -115,7 +116,7 @@ func FuzzDamagedManifestIsNeverTakenForAFreshStart(f *testing.F) {
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if _, p, err := newDestination(directory(dir), nil).Open(t.Context(), session); err == nil && p.Version == 0 {
+		if _, p, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), session); err == nil && p.Version == 0 {
 			t.Fatalf("%q was read as no progress", data)
 		}
 	})

@@ -1,7 +1,6 @@
 package parquet
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"unicode/utf8"
@@ -35,7 +34,7 @@ const (
 // changes, and is safe for concurrent use.
 type layout struct {
 	table     *tables.Table
-	directory string // Ends in a slash, unless it is the root.
+	directory string // Ends in a slash.
 	columns   []column
 	schema    *parquet.Schema
 	// fingerprint changes with the definition of any typed column.
@@ -59,8 +58,8 @@ type row struct {
 	misfit         error
 }
 
-func newLayout(t *tables.Table, directory string) *layout {
-	l := &layout{table: t, directory: directory}
+func newLayout(t *tables.Table) *layout {
+	l := &layout{table: t, directory: "tables/" + t.Name + "/"}
 	l.columns = []column{
 		{name: tsColumn, node: parquet.Encoded(parquet.Int(64), &parquet.DeltaBinaryPacked),
 			value: func(r *row) parquet.Value { return parquet.Int64Value(int64(r.TS)) }},
@@ -97,11 +96,10 @@ func (l *layout) fill(r *row, c *client.Change) {
 	if t.Key == tables.Any && utf8.Valid(c.Key) {
 		r.keyIn = keyColumn
 	}
-	misfit, _ := errors.AsType[*tables.MisfitError](r.misfit)
 	switch {
 	case c.Delete:
 		r.valueIn = ""
-	case t.Value == tables.JSON && (misfit == nil || misfit.Column != ""), // Row has found it to be JSON.
+	case t.Value == tables.JSON && (r.misfit == nil || tables.IsJSON(c.Value)), // Row has looked at a value that fits.
 		t.Value == tables.Any && tables.IsJSON(c.Value),
 		t.Value == tables.Text && utf8.Valid(c.Value):
 		r.valueIn = valueColumn

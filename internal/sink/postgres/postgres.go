@@ -37,14 +37,10 @@ const (
 type Config struct {
 	URL string // A libpq connection string.
 
-	// Tables is the tables file. Without one, all keys go to Table, as ValueType:
-	// any (the default), jsonb, text or bytea.
-	Tables    *tables.Set
-	ValueType string
-	// Table is TABLE or SCHEMA.TABLE. The sink's own tables are named after it.
-	// With Tables it only names those, and they go to the first table's schema
-	// unless it has one.
-	Table string
+	Tables *tables.Set
+	// Name is the sink's. The tables of its progress and periods are named after
+	// it, and go to the first table's schema.
+	Name string
 
 	History bool          // Also append every change to the table TABLE_changes.
 	Period  time.Duration // The length of closed periods. Zero closes none.
@@ -75,17 +71,7 @@ func New(cfg Config) (*Destination, error) {
 		conn.ConnectTimeout = connectTimeout
 	}
 	conn.RuntimeParams["application_name"], conn.RuntimeParams["client_encoding"] = "rangefeed sink", "UTF8"
-	cfg.ValueType = cmp.Or(cfg.ValueType, "any")
 	d := &Destination{cfg: cfg, conn: conn, set: cfg.Tables}
-	if d.set == nil {
-		formats, ok := map[string][2]tables.Format{
-			"any": {tables.Any, tables.Any}, "jsonb": {tables.Any, tables.JSON}, "text": {tables.Any, tables.Text}, "bytea": {tables.Bytes, tables.Bytes},
-		}[cfg.ValueType]
-		if !ok {
-			return nil, fmt.Errorf("the value type is %q; it must be any, jsonb, text or bytea", cfg.ValueType)
-		}
-		d.set = tables.Default(cfg.Table, formats[0], formats[1])
-	}
 	if err := d.nameTables(); err != nil {
 		return nil, err
 	}
@@ -93,7 +79,7 @@ func New(cfg Config) (*Destination, error) {
 }
 
 func (d *Destination) nameTables() (err error) {
-	if d.own, err = parseName(d.cfg.Table); err != nil {
+	if d.own, err = parseName(strings.ToLower(strings.ReplaceAll(d.cfg.Name, "-", "_"))); err != nil {
 		return err
 	}
 	for _, t := range d.set.Tables {
@@ -122,15 +108,12 @@ func (d *Destination) nameTables() (err error) {
 
 // Needs implements sink.Destination.
 func (d *Destination) Needs() sink.Needs {
-	layout := "value-type=" + d.cfg.ValueType
-	if d.cfg.Tables != nil {
-		var places []string
-		for _, t := range d.tables {
-			places = append(places, t.Name+":"+t.SQLName)
-		}
-		slices.Sort(places)
-		layout = "into=" + strings.Join(places, ",")
+	var places []string
+	for _, t := range d.tables {
+		places = append(places, t.Name+":"+t.SQLName)
 	}
+	slices.Sort(places)
+	layout := "into=" + strings.Join(places, ",")
 	return sink.Needs{
 		// The history's previous values come from the table, so that must have every key.
 		Snapshot: d.cfg.History,
@@ -187,8 +170,8 @@ func (w *writer) readProgress(ctx context.Context) error {
 		return err
 	}
 	if others != 0 {
-		return sink.Fatal(fmt.Errorf("sink %q writes table %q in %d partitions, not %d; to change that, load a new table",
-			w.session.Name, w.d.cfg.Table, others, w.session.Partition.Of))
+		return sink.Fatal(fmt.Errorf("sink %q has %d partitions, not %d; to change that, load a new table",
+			w.session.Name, others, w.session.Partition.Of))
 	}
 	if w.stored = (sink.Progress{}); stored != nil {
 		if err := json.Unmarshal(stored, &w.stored); err != nil {

@@ -114,6 +114,17 @@ func parseDecimal(text []byte, precision, scale int) (Decimal, error) {
 	if !ok {
 		return Decimal{}, errors.New("is not a number")
 	}
+	return n.decimal(precision, scale)
+}
+
+// truncated returns the number without what comes after its point.
+func (n number) truncated() number {
+	digits, point := slices.Concat(n.whole, n.fraction), len(n.whole)+n.exponent
+	kept := min(max(point, 0), len(digits))
+	return number{negative: n.negative, whole: digits[:kept], exponent: point - kept}
+}
+
+func (n number) decimal(precision, scale int) (Decimal, error) {
 	var d Decimal
 	// place is the power of ten that the next digit has in d.
 	place := len(n.whole) - 1 + n.exponent + scale

@@ -116,24 +116,45 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 		return nil, fmt.Errorf("the table name %q must be 1 to 40 lower-case letters, digits or underscores, and begin with a letter", name)
 	}
 	t := &Table{Name: name, SQLName: name, Topic: name, Index: name, Separator: "/", Key: Any, Value: JSON}
-	var prefixes int
+	var selectors int
+	var patternText string
+	var columns *yaml.Node
 	err := eachEntry(node, func(setting string, value *yaml.Node) error {
-		if setting == "columns" {
-			return eachEntry(value, t.addColumn)
+		if setting == "pattern" || strings.HasPrefix(setting, "prefix") {
+			selectors++
 		}
-		if strings.HasPrefix(setting, "prefix") {
-			prefixes++
+		switch {
+		case setting == "columns":
+			columns = value
+		case value.Kind != yaml.ScalarNode || value.Tag == "!!null":
+			return fmt.Errorf("%s needs one value; put it in quotes if it begins with a brace", setting)
+		case value.Value == "" && setting != "prefix":
+			return fmt.Errorf("%s is empty", setting)
+		case setting == "pattern":
+			patternText = value.Value
+		default:
+			return t.set(setting, value.Value)
 		}
-		if value.Kind != yaml.ScalarNode || value.Tag == "!!null" {
-			return fmt.Errorf("%s needs one value", setting)
-		}
-		return t.set(setting, value.Value)
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if prefixes != 1 {
-		return nil, fmt.Errorf("table %s needs one of prefix and prefix_base64", name)
+	if selectors != 1 {
+		return nil, fmt.Errorf("table %s needs one of pattern, prefix and prefix_base64", name)
+	}
+	// The pattern needs the separator, and the columns need the pattern, in whatever order they were given.
+	if patternText != "" {
+		var prefix string
+		if t.pattern, prefix, err = parsePattern(patternText, t.Separator); err != nil {
+			return nil, err
+		}
+		t.Prefix = []byte(prefix)
+	}
+	if columns != nil {
+		if err := eachEntry(columns, t.addColumn); err != nil {
+			return nil, err
+		}
 	}
 	if len(t.Columns) > maxColumns {
 		return nil, fmt.Errorf("table %s has %d columns, and may have %d", name, len(t.Columns), maxColumns)
@@ -147,9 +168,6 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 }
 
 func (t *Table) set(setting, value string) (err error) {
-	if value == "" && setting != "prefix" {
-		return fmt.Errorf("%s is empty", setting)
-	}
 	switch setting {
 	case "prefix":
 		t.Prefix = []byte(value)
@@ -168,7 +186,7 @@ func (t *Table) set(setting, value string) (err error) {
 	case "value":
 		t.Value, err = parseFormat(value, JSON, Text, Bytes, Any)
 	default:
-		err = fmt.Errorf("%q is unknown; a table has prefix, prefix_base64, separator, key, value, columns, table, topic and index", setting)
+		err = fmt.Errorf("%q is unknown; a table has pattern, prefix, prefix_base64, separator, key, value, columns, table, topic and index", setting)
 	}
 	return err
 }
@@ -193,20 +211,36 @@ func (t *Table) addColumn(name string, node *yaml.Node) error {
 	if c.Type, err = parseType(parts[1]); err != nil {
 		return fmt.Errorf("column %s: %w", name, err)
 	}
-	switch source, part := parts[3], keySource.FindStringSubmatch(parts[3]); {
-	case source == "":
-		c.path = []step{{name: name}}
-	case part != nil && c.Type.Kind == JSONKind:
+	if err := t.setSource(&c, parts[3]); err != nil {
+		return fmt.Errorf("column %s: %w", name, err)
+	}
+	if c.KeyPart > 0 && c.Type.Kind == JSONKind {
 		return fmt.Errorf("column %s: a part of a key cannot be json", name)
-	case part != nil:
-		c.KeyPart, _ = strconv.Atoi(part[1])
-	default:
-		if c.path, err = parsePath(source); err != nil {
-			return fmt.Errorf("column %s: %w", name, err)
-		}
 	}
 	t.Columns = append(t.Columns, c)
 	return nil
+}
+
+func (t *Table) setSource(c *Column, source string) (err error) {
+	inPrefix := bytes.Count(t.Prefix, []byte(t.Separator))
+	switch named, numbered := t.pattern.find(c.Name), keySource.FindStringSubmatch(source); {
+	case named >= 0 && source != "":
+		return fmt.Errorf(`it is {%s} of the pattern, so it takes no "from"`, c.Name)
+	case named >= 0:
+		c.KeyPart, c.part = named-inPrefix+1, t.pattern[named]
+		if c.KeyPart == 1 {
+			c.part.text = "" // The prefix has it.
+		}
+	case numbered != nil && t.pattern != nil:
+		return errors.New("the table has a pattern, so name the column after one of its placeholders")
+	case numbered != nil:
+		c.KeyPart, _ = strconv.Atoi(numbered[1])
+	case source == "":
+		c.path = []step{{name: c.Name}}
+	default:
+		c.path, err = parsePath(source)
+	}
+	return err
 }
 
 func checkColumnName(name string) error {
@@ -223,8 +257,9 @@ func checkColumnName(name string) error {
 // checkApart makes sure that each key has one table, and each table its own place.
 func checkApart(t *Table, others []*Table) error {
 	for _, o := range others {
-		if bytes.HasPrefix(t.Prefix, o.Prefix) || bytes.HasPrefix(o.Prefix, t.Prefix) {
-			return fmt.Errorf("the prefixes %q of %s and %q of %s overlap", o.Prefix, o.Name, t.Prefix, t.Name)
+		nested := bytes.HasPrefix(t.Prefix, o.Prefix) || bytes.HasPrefix(o.Prefix, t.Prefix)
+		if nested && (t.pattern == nil || o.pattern == nil || t.Separator != o.Separator || t.pattern.overlaps(o.pattern)) {
+			return fmt.Errorf("the keys of %s and %s overlap; give them patterns that no key can match both of, such as a/{id} and a/{id}/b/{n}", o.Name, t.Name)
 		}
 		if t.SQLName == o.SQLName || t.Topic == o.Topic || t.Index == o.Index {
 			return fmt.Errorf("%s and %s name the same table, topic or index", o.Name, t.Name)

@@ -20,11 +20,11 @@ func TestProposalHasTheNarrowestTypes(t *testing.T) {
 	})
 	const want = `tables:
   invoice: # From a sample of 2.
-    prefix: invoice/
+    pattern: invoice/{part_1}/{id}
     columns:
-      part_1: text from key[1]
-      id_2: bigint from key[2]
-      id: text
+      part_1: text
+      id: bigint
+      id_2: text from value.id
       total_amount: decimal(18,2) from value.total.amount
       total_tax: decimal(18,3) from value.total.tax
       zip: text
@@ -35,14 +35,38 @@ func TestProposalHasTheNarrowestTypes(t *testing.T) {
       miles: bigint
       lat: double
   note: # From a sample of 2.
-    prefix: note/
+    pattern: note/{id}
     value: text
     columns:
-      id: text from key[1]
+      id: text
   everything: # From a sample of 1.
     prefix_base64: /y8=
     value: bytes
     columns:
+`
+	if string(got) != want {
+		t.Errorf("got\n%s", got)
+	}
+}
+
+func TestProposalKeepsChildrenApartAndMoneyExact(t *testing.T) {
+	got := Propose([]*Sample{sample("invoice/",
+		"17", `{"amount":12.5,"createdAt":1798761600000,"phone":5595550100}`,
+		"18", `{"amount":0.30000000000000004}`,
+		"17/line/001", `{}`, "17/line/002", `{}`)})
+	const want = `tables:
+  invoice: # From a sample of 2.
+    pattern: invoice/{id}
+    columns:
+      id: bigint
+      amount: decimal(38,17) # A few values have long fractions, as after arithmetic in floats.
+      created_at: timestamp(ms) from value.createdAt
+      phone: bigint
+  invoice_line: # From a sample of 2.
+    pattern: invoice/{part_1}/line/{id:03}
+    columns:
+      part_1: bigint
+      id: bigint
 `
 	if string(got) != want {
 		t.Errorf("got\n%s", got)
@@ -55,11 +79,12 @@ func FuzzSampledRowsFitTheirProposal(f *testing.F) {
 	f.Add("null\n", "k", `{"":{"":{"":{"":1}}}}`, "k", `{"a":1,"a":{"b":2}}`)
 	f.Fuzz(func(t *testing.T, prefix, key1, value1, key2, value2 string) {
 		file := Propose([]*Sample{sample(prefix, key1, value1, key2, value2)})
-		table := parse(t, string(file)).Tables[0]
-		if string(table.Prefix) != prefix {
-			t.Fatalf("the prefix is %q in\n%s", table.Prefix, file)
-		}
+		set := parse(t, string(file))
 		for key, value := range map[string]string{key1: value1, key2: value2} {
+			table := set.Lookup([]byte(prefix + key))
+			if string(table.Prefix) != prefix {
+				t.Fatalf("the prefix is %q in\n%s", table.Prefix, file)
+			}
 			if _, err := table.Row(nil, []byte(prefix+key), []byte(value), false); err != nil {
 				t.Fatalf("%v in\n%s", err, file)
 			}

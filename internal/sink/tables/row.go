@@ -12,13 +12,16 @@ import (
 type MisfitError struct {
 	Table string
 	Key   []byte
-	// Field is "value" for the value as a whole, or else the Source of Column.
+	// Field is "key" or "value" for either as a whole, or else the Source of Column.
 	Field  string
 	Column string
 	Reason error
 }
 
 func (e *MisfitError) Error() string {
+	if e.Field == "key" {
+		return fmt.Sprintf("key %q fits no table: %v", e.Key, e.Reason)
+	}
 	if e.Column == "" {
 		return fmt.Sprintf("the value of key %q does not fit table %s: %v", e.Key, e.Table, e.Reason)
 	}
@@ -33,7 +36,8 @@ var (
 
 // Row returns a Value for each of the table's columns, in the memory of row if
 // that has room. The Values may share memory with key and value. For a delete,
-// only the parts of the key are not null.
+// only the parts of the key are not null. A delete always fits, since deleting a
+// key that does not fit is one way to cure it.
 //
 // The error is a *MisfitError for the first thing that does not fit. The row is
 // complete even then, with null in place of each misfit. That is what to use
@@ -41,7 +45,16 @@ var (
 func (t *Table) Row(row []Value, key, value []byte, deleted bool) ([]Value, error) {
 	row = slices.Grow(row[:0], len(t.Columns))[:len(t.Columns)]
 	clear(row)
-	var first error
+	first := t.checkKey(key)
+	if first != nil {
+		for i := range row {
+			row[i].Null = true
+		}
+		if deleted {
+			return row, nil
+		}
+		return row, first
+	}
 	if !deleted {
 		if err := t.findFields(row, value); err != nil {
 			first = &MisfitError{Table: t.Name, Key: key, Field: "value", Reason: err}
@@ -52,23 +65,62 @@ func (t *Table) Row(row []Value, key, value []byte, deleted bool) ([]Value, erro
 		var err error
 		switch {
 		case c.KeyPart > 0:
-			row[i], err = c.Type.fromKeyPart(t.keyPart(key, c.KeyPart))
+			row[i], err = c.fromKeyPart(t.keyPart(key, c.KeyPart))
 		case row[i].blocked:
 			err = fmt.Errorf("the path runs into %s", excerpt(row[i].Bytes))
 		default:
 			row[i], err = c.Type.fromJSON(row[i].Bytes)
 		}
-		if err == nil && row[i].Null && c.NotNull && (!deleted || c.KeyPart > 0) {
+		if err == nil && row[i].Null && c.NotNull {
 			err = errMissing
 		}
 		if err != nil {
 			row[i] = Value{Null: true}
 		}
-		if err != nil && first == nil {
+		if err != nil && first == nil && !deleted {
 			first = &MisfitError{Table: t.Name, Key: key, Field: c.Source(), Column: c.Name, Reason: err}
 		}
 	}
 	return row, first
+}
+
+// checkKey keeps a child such as invoice/17/line/1 from passing for invoice 17.
+func (t *Table) checkKey(key []byte) error {
+	var reason error
+	switch {
+	case !t.Owns(key):
+		reason = fmt.Errorf("%s has only the keys %s, so add a table whose pattern it matches", t.Name, t.pattern.shape(t.Separator))
+	case t.pattern == nil && t.keyParts > 0 && t.keyPart(key, t.keyParts+1) != nil:
+		reason = fmt.Errorf("it has more parts than the columns of %s read, so give each kind of key a table with a pattern", t.Name)
+	default:
+		return nil
+	}
+	return &MisfitError{Table: t.Name, Key: key, Field: "key", Reason: reason}
+}
+
+// fromKeyPart converts a part of a key, which is nil if it is missing. A number
+// has only one spelling there, or the keys 17, 017 and 1.7e1 would share an id.
+func (c *Column) fromKeyPart(piece []byte) (Value, error) {
+	if piece == nil {
+		return Value{Null: true}, nil
+	}
+	if !utf8.Valid(piece) {
+		return Value{}, errNotText
+	}
+	piece = piece[len(c.part.text):]
+	v, err := c.Type.fromText(piece)
+	if err != nil {
+		return Value{}, fmt.Errorf("%q %w", excerpt(piece), err)
+	}
+	if kind := c.Type.Kind; c.part.width > 0 || kind != BigintKind && kind != DecimalKind && kind != DoubleKind {
+		return v, nil
+	}
+	var room [48]byte
+	if plain := c.Type.AppendText(room[:0], v); !bytes.Equal(plain, piece) {
+		return Value{}, fmt.Errorf("%q is another spelling of %s, so two keys could share it; make the column text, or for padded numbers use a pattern with {%s:08}",
+			excerpt(piece), string(plain), c.Name)
+	}
+	return v, nil
 }
 
 func (t *Table) findFields(row []Value, value []byte) error {

@@ -3,9 +3,9 @@
 //
 //	tables:
 //	  invoices:
-//	    prefix: invoice/
+//	    pattern: invoice/{id}
 //	    columns:
-//	      id: bigint from key[1]
+//	      id: bigint
 //	      carrier: text not null
 //	      amount: decimal(12,2) from value.total.amount
 //
@@ -18,21 +18,23 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 )
 
-// A Set is the tables of one sink. No table's prefix begins with another's.
+// A Set is the tables of one sink. No key belongs to two of them.
 type Set struct {
 	// Tables are in the file's order.
 	Tables []*Table
 
-	byPrefix []*Table
+	// families has the tables that share each outermost prefix, all in the order of Compare.
+	families [][]*Table
 }
 
-// A Table is the keys with one prefix.
+// A Table is the keys that match a pattern, or all keys with a prefix.
 type Table struct {
 	// Name is the table's name in the file, which every destination can use.
 	Name string
@@ -41,15 +43,18 @@ type Table struct {
 	// Position is the table's index in Set.Tables.
 	Position int
 
+	// Prefix begins each of the table's keys. With a pattern it may begin other tables' keys too.
 	Prefix []byte
-	// Separator divides the rest of a key into its parts.
+	// Separator divides a key into its parts.
 	Separator string
 	// Key is Any or Bytes.
 	Key     Format
 	Value   Format
 	Columns []Column
 
-	fields *field // The paths of all columns that read the value, or nil.
+	pattern  pattern
+	keyParts int    // The highest KeyPart of any column.
+	fields   *field // The paths of all columns that read the value, or nil.
 }
 
 // A Format says what a table's whole keys or values are.
@@ -78,42 +83,71 @@ type Column struct {
 	KeyPart int
 
 	path []step
+	part part // Of the pattern, for a part of the key.
 }
 
 // Default returns the Set of a sink that has no file: one table without
-// columns, which takes every key that the sink reads.
-func Default(name string, key, value Format) *Set {
-	return newSet([]*Table{{Name: name, SQLName: name, Topic: name, Index: name, Separator: "/", Key: key, Value: value}})
+// columns, which takes every key and value that the sink reads.
+func Default(name string) *Set {
+	return newSet([]*Table{{Name: name, SQLName: name, Topic: name, Index: name, Separator: "/", Key: Any, Value: Any}})
 }
 
 func newSet(all []*Table) *Set {
 	for i, t := range all {
 		t.Position = i
 		t.fields = fieldTree(t.Columns)
+		for _, c := range t.Columns {
+			t.keyParts = max(t.keyParts, c.KeyPart)
+		}
 	}
-	byPrefix := slices.SortedFunc(slices.Values(all), func(a, b *Table) int { return bytes.Compare(a.Prefix, b.Prefix) })
-	return &Set{Tables: all, byPrefix: byPrefix}
+	s := &Set{Tables: all}
+	for _, t := range slices.SortedFunc(slices.Values(all), Compare) {
+		if last := len(s.families) - 1; last >= 0 && bytes.HasPrefix(t.Prefix, s.families[last][0].Prefix) {
+			s.families[last] = append(s.families[last], t)
+		} else {
+			s.families = append(s.families, []*Table{t})
+		}
+	}
+	return s
 }
 
-// Lookup returns the table of a key, or nil. A sink reads only Prefixes, so
-// every change that it sees has one.
+// Compare orders tables whatever their order in the file: by prefix, and then a parent before its children.
+func Compare(a, b *Table) int {
+	return cmp.Or(bytes.Compare(a.Prefix, b.Prefix), cmp.Compare(len(a.pattern), len(b.pattern)), strings.Compare(a.Name, b.Name))
+}
+
+// Lookup returns the table of a key, or nil if no table's prefix begins it. A
+// sink reads only Prefixes, so every change that it sees has a table.
+//
+// A key that matches no pattern is given to the first table with its prefix,
+// whose Row refuses it. So it is treated as any other misfit, and never skipped.
 func (s *Set) Lookup(key []byte) *Table {
-	i, exact := slices.BinarySearchFunc(s.byPrefix, key, func(t *Table, key []byte) int { return bytes.Compare(t.Prefix, key) })
+	i, exact := slices.BinarySearchFunc(s.families, key, func(f []*Table, key []byte) int { return bytes.Compare(f[0].Prefix, key) })
 	if !exact {
-		i-- // Prefixes do not nest, so only the last one below the key can begin it.
+		i-- // Families do not nest, so only the last one below the key can begin it.
 	}
-	if i < 0 || !bytes.HasPrefix(key, s.byPrefix[i].Prefix) {
+	if i < 0 || !bytes.HasPrefix(key, s.families[i][0].Prefix) {
 		return nil
 	}
-	return s.byPrefix[i]
+	for _, t := range s.families[i][1:] {
+		if t.Owns(key) {
+			return t
+		}
+	}
+	return s.families[i][0]
 }
 
-// Prefixes returns the tables' prefixes in key order, or nil if one table takes every key.
+// Owns reports whether a key is one of the table's.
+func (t *Table) Owns(key []byte) bool {
+	return bytes.HasPrefix(key, t.Prefix) && t.pattern.matches(key, t.Separator)
+}
+
+// Prefixes returns the outermost of the tables' prefixes in key order, or nil if they begin every key.
 func (s *Set) Prefixes() [][]byte {
 	var prefixes [][]byte
-	for _, t := range s.byPrefix {
-		if len(t.Prefix) > 0 {
-			prefixes = append(prefixes, t.Prefix)
+	for _, f := range s.families {
+		if len(f[0].Prefix) > 0 {
+			prefixes = append(prefixes, f[0].Prefix)
 		}
 	}
 	return prefixes
@@ -123,10 +157,19 @@ func (s *Set) Prefixes() [][]byte {
 // which table, and in what format. Columns can change, and are left out.
 func (s *Set) Settings() string {
 	var all []string
-	for _, t := range s.byPrefix {
-		all = append(all, fmt.Sprintf("%s(prefix=%q separator=%q key=%s value=%s)", t.Name, t.Prefix, t.Separator, t.Key, t.Value))
+	for _, t := range slices.Concat(s.families...) {
+		all = append(all, t.Name+"("+t.Settings()+")")
 	}
 	return strings.Join(all, " ")
+}
+
+// Settings is one table's part of those of its Set.
+func (t *Table) Settings() string {
+	keys := fmt.Sprintf("prefix=%q", t.Prefix)
+	if t.pattern != nil {
+		keys = fmt.Sprintf("pattern=%q", t.pattern.shape(t.Separator))
+	}
+	return fmt.Sprintf("%s separator=%q key=%s value=%s", keys, t.Separator, t.Key, t.Value)
 }
 
 // Definitions maps "TABLE.COLUMN" to the column's definition. A sink stores

@@ -54,7 +54,7 @@ func TestRowsAreTyped(t *testing.T) {
 		`{"carrier":7,"total":{"amount":"-0.01"},"stops":[]}`:                   `"west" 17 "7" "-0.01" null null null null null`,
 		`{"carrier":"old","c\u0061rrier":"","total":{"amount":1},"total":null}`: `"west" 17 "" null null null null null null`,
 	} {
-		row, err := invoices.Row(nil, []byte("invoice/west/0017"), []byte(value), false)
+		row, err := invoices.Row(nil, []byte("invoice/west/17"), []byte(value), false)
 		if got := show(invoices, row); err != nil || got != want {
 			t.Errorf("%s\n got %s, %v\nwant %s", value, got, err, want)
 		}
@@ -102,7 +102,7 @@ func TestEachKeyHasAtMostOneTable(t *testing.T) {
 			t.Errorf("%q is in %v", key, got)
 		}
 	}
-	all := Default("all", Any, Any)
+	all := Default("all")
 	if _, err := all.Lookup([]byte("\xff")).Row(nil, []byte("\xff"), []byte("\xff"), false); err != nil || all.Prefixes() != nil {
 		t.Errorf("without a file: %v, %q", err, all.Prefixes())
 	}
@@ -123,7 +123,7 @@ func TestColumnsAreNoPartOfTheSettings(t *testing.T) {
 func TestMistakesInTheFileAreRefusedWithTheirLine(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"tables:", "table:", `line 2: "table" is unknown`},
-		{"    prefix: note/\n", "", "line 16: table notes needs one of prefix"},
+		{"    prefix: note/\n", "", "line 16: table notes needs one of pattern"},
 		{"prefix: note/", "prefix:", "line 17: prefix needs one value"},
 		{"note/", "invoice/x", "overlap"},
 		{"notes:", "invoices:", "given twice"},

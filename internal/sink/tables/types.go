@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -35,6 +34,9 @@ type Type struct {
 	Kind Kind
 	// A decimal has Precision digits in all, and Scale of them after the point.
 	Precision, Scale int
+	// Epoch is the unit in which a timestamp may be given as a number since 1970, or empty.
+	// It is never guessed, since a wrong guess would still give a time.
+	Epoch string
 }
 
 // A Value is one column of one row. The column's Kind says which field is set.
@@ -50,6 +52,15 @@ type Value struct {
 
 const secondsPerDay = 24 * 60 * 60
 
+// microDigits is how far the point moves to turn each unit into microseconds.
+var microDigits = map[string]int{"s": 6, "ms": 3, "us": 0, "ns": -3}
+
+// An epoch number must lie in the years that RFC 3339 can write, which also catches a unit that is too large.
+var (
+	firstMicro = time.Date(1, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+	endMicro   = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+)
+
 var decimalType = regexp.MustCompile(`^decimal\(\s*(\d{1,2})\s*,\s*(\d{1,2})\s*\)$`)
 
 func parseType(text string) (Type, error) {
@@ -59,11 +70,16 @@ func parseType(text string) (Type, error) {
 		if precision < 1 || precision > MaxPrecision || scale > precision {
 			return Type{}, fmt.Errorf("%s must have 1 to %d digits, and no more than that after the point", text, MaxPrecision)
 		}
-		return Type{DecimalKind, precision, scale}, nil
+		return Type{Kind: DecimalKind, Precision: precision, Scale: scale}, nil
+	}
+	for unit := range microDigits {
+		if text == "timestamp("+unit+")" {
+			return Type{Kind: TimestampKind, Epoch: unit}, nil
+		}
 	}
 	kind := Kind(slices.Index(kindNames, text))
 	if kind < 0 || kind == DecimalKind {
-		return Type{}, fmt.Errorf("the type is %q, and must be text, bigint, double, decimal(DIGITS,SCALE), boolean, timestamp, date or json", text)
+		return Type{}, fmt.Errorf("the type is %q, and must be text, bigint, double, decimal(DIGITS,SCALE), boolean, timestamp, timestamp(s|ms|us|ns), date or json", text)
 	}
 	return Type{Kind: kind}, nil
 }
@@ -71,6 +87,9 @@ func parseType(text string) (Type, error) {
 func (t Type) String() string {
 	if t.Kind == DecimalKind {
 		return fmt.Sprintf("decimal(%d,%d)", t.Precision, t.Scale)
+	}
+	if t.Epoch != "" {
+		return "timestamp(" + t.Epoch + ")"
 	}
 	return kindNames[t.Kind]
 }
@@ -95,21 +114,6 @@ func (t Type) fromJSON(raw []byte) (Value, error) {
 	v, err := t.fromText(text)
 	if err != nil {
 		return Value{}, fmt.Errorf("%s %w", excerpt(raw), err)
-	}
-	return v, nil
-}
-
-// fromKeyPart converts a part of a key, which is nil if it is missing.
-func (t Type) fromKeyPart(part []byte) (Value, error) {
-	if part == nil {
-		return Value{Null: true}, nil
-	}
-	if !utf8.Valid(part) {
-		return Value{}, errNotText
-	}
-	v, err := t.fromText(part)
-	if err != nil {
-		return Value{}, fmt.Errorf("%q %w", excerpt(part), err)
 	}
 	return v, nil
 }
@@ -141,6 +145,9 @@ func (t Type) fromText(text []byte) (Value, error) {
 		}
 		return Value{Int: int64(n)}, nil
 	case TimestampKind:
+		if n, isNumber := splitNumber(text); isNumber {
+			return t.fromEpoch(n)
+		}
 		at, err := time.Parse(time.RFC3339Nano, string(text))
 		if err != nil {
 			return Value{}, errors.New("is not an RFC 3339 time, such as 2027-01-01T04:00:00Z")
@@ -157,6 +164,20 @@ func (t Type) fromText(text []byte) (Value, error) {
 	}
 }
 
+// fromEpoch drops what is finer than a microsecond, as is done for RFC 3339.
+func (t Type) fromEpoch(n number) (Value, error) {
+	if t.Epoch == "" {
+		return Value{}, errors.New("is a number; for a time since 1970, give the column its unit: timestamp(s), timestamp(ms), timestamp(us) or timestamp(ns)")
+	}
+	n.exponent += microDigits[t.Epoch]
+	d, err := n.truncated().decimal(MaxPrecision, 0)
+	micros, fits := d.Int64()
+	if err != nil || !fits || micros < firstMicro || micros >= endMicro {
+		return Value{}, fmt.Errorf("is outside the years 1 to 9999, if its unit is %s", t.Epoch)
+	}
+	return Value{Int: micros}, nil
+}
+
 // AppendText appends a value that is not null, as SQL or a person would write it.
 func (t Type) AppendText(dst []byte, v Value) []byte {
 	switch t.Kind {
@@ -169,6 +190,11 @@ func (t Type) AppendText(dst []byte, v Value) []byte {
 	case BooleanKind:
 		return strconv.AppendBool(dst, v.Int != 0)
 	case TimestampKind:
+		if v.Int >= endMicro {
+			// 9999-12-31T23:59:59-05:00 often stands for "never", and is in the year 10000 in UTC.
+			// ISO 8601 gives such a year a sign, without which Java's parsers fail.
+			dst = append(dst, '+')
+		}
 		return time.UnixMicro(v.Int).UTC().AppendFormat(dst, time.RFC3339Nano)
 	case DateKind:
 		return time.Unix(v.Int*secondsPerDay, 0).UTC().AppendFormat(dst, time.DateOnly)
