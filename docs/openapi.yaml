@@ -567,6 +567,7 @@ components:
         ranges: {type: integer}
         leaderless: {type: integer}
         under_replicated: {type: integer}
+        racks: {type: integer, description: "Racks with an active store that is up. With fewer than three, the loss of one more can stop ranges."}
         stores:
           type: array
           items:

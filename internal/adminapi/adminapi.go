@@ -19,12 +19,15 @@ type Status struct {
 	Ranges          int          `json:"ranges"`
 	Leaderless      int          `json:"leaderless"`
 	UnderReplicated int          `json:"under_replicated"`
-	Stores          []Store      `json:"stores"`
-	Captures        []Capture    `json:"captures"`
-	Controls        []Control    `json:"controls"`
-	Consumers       []Consumer   `json:"consumers"`
-	Sinks           []Sink       `json:"sinks"`
-	ClusterID       uint64       `json:"cluster_id,string"`
+	// Racks counts those with an active store that is up. With fewer than three, the loss
+	// of one more can stop ranges.
+	Racks     int        `json:"racks"`
+	Stores    []Store    `json:"stores"`
+	Captures  []Capture  `json:"captures"`
+	Controls  []Control  `json:"controls"`
+	Consumers []Consumer `json:"consumers"`
+	Sinks     []Sink     `json:"sinks"`
+	ClusterID uint64     `json:"cluster_id,string"`
 }
 
 // A Store is one store's line of Status.

@@ -22,7 +22,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		quorum     = describe("has_quorum", "1 if this node is serving and knows of a leader of etcd.")
 		ranges     = describe("ranges", "Ranges in the directory.")
 		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up and has a quorum.")
-		short      = describe("under_replicated_ranges", "Ranges with fewer than three voters on stores that are up.")
+		short      = describe("under_replicated_ranges", "Ranges with a replica on a store that is down.")
 		stores     = describe("stores", "Stores, by state.", "state")
 		used       = describe("store_disk_used_bytes", "Disk that a store takes.", "store")
 		free       = describe("store_disk_free_bytes", "Disk that is left to a store.", "store")

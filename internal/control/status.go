@@ -67,6 +67,7 @@ func (s *server) census() *adminapi.Status {
 		Stores:   []adminapi.Store{}, Captures: []adminapi.Capture{},
 	}
 	stores := s.live.Stores(s.roster.Local())
+	status.Racks = placement.RacksUp(stores)
 	up := func(id uint64) bool { return id > 0 && id <= uint64(len(stores)) && stores[id-1].Up }
 	s.live.Directory(func(d *directory.Directory) {
 		status.Ranges, status.Leaderless = d.Len(), d.Leaderless()
@@ -90,12 +91,15 @@ func (s *server) census() *adminapi.Status {
 			} else {
 				status.Leaderless += held.Leaders
 				for _, r := range held.Ranges {
-					if r.VotersThat(up) < directory.Replicas {
-						short[r.Id] = true
-					}
+					short[r.Id] = true
 				}
 			}
 			status.Stores = append(status.Stores, line)
+		}
+		for r := range d.WithLearners() {
+			if !r.Replicated(up) {
+				short[r.Id] = true
+			}
 		}
 		status.UnderReplicated = len(short)
 	})

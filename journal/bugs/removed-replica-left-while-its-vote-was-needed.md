@@ -12,3 +12,5 @@ replica. Control is now shown the old members until then too. The same goes for 
 removal.
 
 **Test.** `TestControlHearsOfARemovalOnlyOnceTheRangeCanElectWithoutTheReplica` in `internal/store/replica`.
+
+*That entry has since given way to [demotion by joint consensus](a-move-made-one-rack-indispensable.md).*

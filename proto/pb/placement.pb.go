@@ -78,7 +78,7 @@ func (x StepResponse_Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StepResponse_Refusal.Descriptor instead.
 func (StepResponse_Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{2, 0}
+	return file_placement_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type StepRequest struct {
@@ -90,8 +90,9 @@ type StepRequest struct {
 	//	*StepRequest_Split
 	//	*StepRequest_Merge
 	//	*StepRequest_AddLearner
-	//	*StepRequest_Promote
-	//	*StepRequest_Remove
+	//	*StepRequest_EnterJoint
+	//	*StepRequest_LeaveJoint
+	//	*StepRequest_RemoveLearner
 	//	*StepRequest_Transfer
 	Step          isStepRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
@@ -169,19 +170,28 @@ func (x *StepRequest) GetAddLearner() uint64 {
 	return 0
 }
 
-func (x *StepRequest) GetPromote() uint64 {
+func (x *StepRequest) GetEnterJoint() *Stores {
 	if x != nil {
-		if x, ok := x.Step.(*StepRequest_Promote); ok {
-			return x.Promote
+		if x, ok := x.Step.(*StepRequest_EnterJoint); ok {
+			return x.EnterJoint
 		}
 	}
-	return 0
+	return nil
 }
 
-func (x *StepRequest) GetRemove() uint64 {
+func (x *StepRequest) GetLeaveJoint() bool {
 	if x != nil {
-		if x, ok := x.Step.(*StepRequest_Remove); ok {
-			return x.Remove
+		if x, ok := x.Step.(*StepRequest_LeaveJoint); ok {
+			return x.LeaveJoint
+		}
+	}
+	return false
+}
+
+func (x *StepRequest) GetRemoveLearner() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*StepRequest_RemoveLearner); ok {
+			return x.RemoveLearner
 		}
 	}
 	return 0
@@ -211,22 +221,29 @@ type StepRequest_Merge struct {
 }
 
 type StepRequest_AddLearner struct {
-	// Each of these names a store.
+	// A store.
 	AddLearner uint64 `protobuf:"varint,4,opt,name=add_learner,json=addLearner,proto3,oneof"`
 }
 
-type StepRequest_Promote struct {
-	// Waits until the learner has caught up.
-	Promote uint64 `protobuf:"varint,5,opt,name=promote,proto3,oneof"`
+type StepRequest_EnterJoint struct {
+	// Begins joint consensus between the range's voters and as many stores, each
+	// of which holds a voter or a learner. Waits until those learners have caught up.
+	EnterJoint *Stores `protobuf:"bytes,5,opt,name=enter_joint,json=enterJoint,proto3,oneof"`
 }
 
-type StepRequest_Remove struct {
-	// A voter or a learner, but never the leader.
-	Remove uint64 `protobuf:"varint,6,opt,name=remove,proto3,oneof"`
+type StepRequest_LeaveJoint struct {
+	// Ends joint consensus, and makes learners of the outgoing voters. The leader
+	// must not be one of them.
+	LeaveJoint bool `protobuf:"varint,8,opt,name=leave_joint,json=leaveJoint,proto3,oneof"`
+}
+
+type StepRequest_RemoveLearner struct {
+	// A store.
+	RemoveLearner uint64 `protobuf:"varint,6,opt,name=remove_learner,json=removeLearner,proto3,oneof"`
 }
 
 type StepRequest_Transfer struct {
-	// Answers when the store has ceased to lead.
+	// A store. Answers when the leader has ceased to lead.
 	Transfer uint64 `protobuf:"varint,7,opt,name=transfer,proto3,oneof"`
 }
 
@@ -236,11 +253,57 @@ func (*StepRequest_Merge) isStepRequest_Step() {}
 
 func (*StepRequest_AddLearner) isStepRequest_Step() {}
 
-func (*StepRequest_Promote) isStepRequest_Step() {}
+func (*StepRequest_EnterJoint) isStepRequest_Step() {}
 
-func (*StepRequest_Remove) isStepRequest_Step() {}
+func (*StepRequest_LeaveJoint) isStepRequest_Step() {}
+
+func (*StepRequest_RemoveLearner) isStepRequest_Step() {}
 
 func (*StepRequest_Transfer) isStepRequest_Step() {}
+
+type Stores struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stores) Reset() {
+	*x = Stores{}
+	mi := &file_placement_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stores) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stores) ProtoMessage() {}
+
+func (x *Stores) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stores.ProtoReflect.Descriptor instead.
+func (*Stores) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stores) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
 
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -258,7 +321,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_placement_proto_msgTypes[1]
+	mi := &file_placement_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +333,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[1]
+	mi := &file_placement_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +346,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{1}
+	return file_placement_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Split) GetKeys() [][]byte {
@@ -327,7 +390,7 @@ type StepResponse struct {
 
 func (x *StepResponse) Reset() {
 	*x = StepResponse{}
-	mi := &file_placement_proto_msgTypes[2]
+	mi := &file_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +402,7 @@ func (x *StepResponse) String() string {
 func (*StepResponse) ProtoMessage() {}
 
 func (x *StepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[2]
+	mi := &file_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +415,7 @@ func (x *StepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepResponse.ProtoReflect.Descriptor instead.
 func (*StepResponse) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{2}
+	return file_placement_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StepResponse) GetRefusal() StepResponse_Refusal {
@@ -393,7 +456,7 @@ type SplitKeyRequest struct {
 
 func (x *SplitKeyRequest) Reset() {
 	*x = SplitKeyRequest{}
-	mi := &file_placement_proto_msgTypes[3]
+	mi := &file_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +468,7 @@ func (x *SplitKeyRequest) String() string {
 func (*SplitKeyRequest) ProtoMessage() {}
 
 func (x *SplitKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[3]
+	mi := &file_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +481,7 @@ func (x *SplitKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitKeyRequest.ProtoReflect.Descriptor instead.
 func (*SplitKeyRequest) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{3}
+	return file_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SplitKeyRequest) GetRangeId() uint64 {
@@ -445,7 +508,7 @@ type SplitKeyResponse struct {
 
 func (x *SplitKeyResponse) Reset() {
 	*x = SplitKeyResponse{}
-	mi := &file_placement_proto_msgTypes[4]
+	mi := &file_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +520,7 @@ func (x *SplitKeyResponse) String() string {
 func (*SplitKeyResponse) ProtoMessage() {}
 
 func (x *SplitKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[4]
+	mi := &file_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +533,7 @@ func (x *SplitKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitKeyResponse.ProtoReflect.Descriptor instead.
 func (*SplitKeyResponse) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{4}
+	return file_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SplitKeyResponse) GetKey() []byte {
@@ -484,17 +547,22 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\frangefeed.v1\x1a\vrange.proto\"\x91\x02\n" +
+	"\x0fplacement.proto\x12\frangefeed.v1\x1a\vrange.proto\"\xe0\x02\n" +
 	"\vStepRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05range\x12+\n" +
 	"\x05split\x18\x02 \x01(\v2\x13.rangefeed.v1.SplitH\x00R\x05split\x12+\n" +
 	"\x05merge\x18\x03 \x01(\v2\x13.rangefeed.v1.RangeH\x00R\x05merge\x12!\n" +
 	"\vadd_learner\x18\x04 \x01(\x04H\x00R\n" +
-	"addLearner\x12\x1a\n" +
-	"\apromote\x18\x05 \x01(\x04H\x00R\apromote\x12\x18\n" +
-	"\x06remove\x18\x06 \x01(\x04H\x00R\x06remove\x12\x1c\n" +
+	"addLearner\x127\n" +
+	"\venter_joint\x18\x05 \x01(\v2\x14.rangefeed.v1.StoresH\x00R\n" +
+	"enterJoint\x12!\n" +
+	"\vleave_joint\x18\b \x01(\bH\x00R\n" +
+	"leaveJoint\x12'\n" +
+	"\x0eremove_learner\x18\x06 \x01(\x04H\x00R\rremoveLearner\x12\x1c\n" +
 	"\btransfer\x18\a \x01(\x04H\x00R\btransferB\x06\n" +
-	"\x04step\"g\n" +
+	"\x04step\"\x1a\n" +
+	"\x06Stores\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"g\n" +
 	"\x05Split\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1b\n" +
 	"\trange_ids\x18\x02 \x03(\x04R\brangeIds\x12\x10\n" +
@@ -533,32 +601,34 @@ func file_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_placement_proto_goTypes = []any{
 	(StepResponse_Refusal)(0), // 0: rangefeed.v1.StepResponse.Refusal
 	(*StepRequest)(nil),       // 1: rangefeed.v1.StepRequest
-	(*Split)(nil),             // 2: rangefeed.v1.Split
-	(*StepResponse)(nil),      // 3: rangefeed.v1.StepResponse
-	(*SplitKeyRequest)(nil),   // 4: rangefeed.v1.SplitKeyRequest
-	(*SplitKeyResponse)(nil),  // 5: rangefeed.v1.SplitKeyResponse
-	(*Range)(nil),             // 6: rangefeed.v1.Range
-	(*RangeState)(nil),        // 7: rangefeed.v1.RangeState
+	(*Stores)(nil),            // 2: rangefeed.v1.Stores
+	(*Split)(nil),             // 3: rangefeed.v1.Split
+	(*StepResponse)(nil),      // 4: rangefeed.v1.StepResponse
+	(*SplitKeyRequest)(nil),   // 5: rangefeed.v1.SplitKeyRequest
+	(*SplitKeyResponse)(nil),  // 6: rangefeed.v1.SplitKeyResponse
+	(*Range)(nil),             // 7: rangefeed.v1.Range
+	(*RangeState)(nil),        // 8: rangefeed.v1.RangeState
 }
 var file_placement_proto_depIdxs = []int32{
-	6, // 0: rangefeed.v1.StepRequest.range:type_name -> rangefeed.v1.Range
-	2, // 1: rangefeed.v1.StepRequest.split:type_name -> rangefeed.v1.Split
-	6, // 2: rangefeed.v1.StepRequest.merge:type_name -> rangefeed.v1.Range
-	0, // 3: rangefeed.v1.StepResponse.refusal:type_name -> rangefeed.v1.StepResponse.Refusal
-	7, // 4: rangefeed.v1.StepResponse.ranges:type_name -> rangefeed.v1.RangeState
-	1, // 5: rangefeed.v1.Placement.Step:input_type -> rangefeed.v1.StepRequest
-	4, // 6: rangefeed.v1.Placement.SplitKey:input_type -> rangefeed.v1.SplitKeyRequest
-	3, // 7: rangefeed.v1.Placement.Step:output_type -> rangefeed.v1.StepResponse
-	5, // 8: rangefeed.v1.Placement.SplitKey:output_type -> rangefeed.v1.SplitKeyResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 0: rangefeed.v1.StepRequest.range:type_name -> rangefeed.v1.Range
+	3, // 1: rangefeed.v1.StepRequest.split:type_name -> rangefeed.v1.Split
+	7, // 2: rangefeed.v1.StepRequest.merge:type_name -> rangefeed.v1.Range
+	2, // 3: rangefeed.v1.StepRequest.enter_joint:type_name -> rangefeed.v1.Stores
+	0, // 4: rangefeed.v1.StepResponse.refusal:type_name -> rangefeed.v1.StepResponse.Refusal
+	8, // 5: rangefeed.v1.StepResponse.ranges:type_name -> rangefeed.v1.RangeState
+	1, // 6: rangefeed.v1.Placement.Step:input_type -> rangefeed.v1.StepRequest
+	5, // 7: rangefeed.v1.Placement.SplitKey:input_type -> rangefeed.v1.SplitKeyRequest
+	4, // 8: rangefeed.v1.Placement.Step:output_type -> rangefeed.v1.StepResponse
+	6, // 9: rangefeed.v1.Placement.SplitKey:output_type -> rangefeed.v1.SplitKeyResponse
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -571,8 +641,9 @@ func file_placement_proto_init() {
 		(*StepRequest_Split)(nil),
 		(*StepRequest_Merge)(nil),
 		(*StepRequest_AddLearner)(nil),
-		(*StepRequest_Promote)(nil),
-		(*StepRequest_Remove)(nil),
+		(*StepRequest_EnterJoint)(nil),
+		(*StepRequest_LeaveJoint)(nil),
+		(*StepRequest_RemoveLearner)(nil),
 		(*StepRequest_Transfer)(nil),
 	}
 	type x struct{}
@@ -581,7 +652,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,6 +4,8 @@ package pb
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
@@ -38,4 +40,80 @@ func (r *Range) ReplicaOn(store uint64) uint64 {
 // SameEpoch reports whether r and o describe one range at the same moment.
 func (r *Range) SameEpoch(o *Range) bool {
 	return r.GetId() == o.GetId() && r.GetVersion() == o.GetVersion() && r.GetConfVersion() == o.GetConfVersion()
+}
+
+// Joint reports whether the range is in joint consensus.
+func (r *Range) Joint() bool { return len(r.GetOutgoing()) > 0 }
+
+// OldVoters returns the voters from before joint consensus began, if it has.
+func (r *Range) OldVoters() []uint64 { return without(r.GetVoters(), r.GetIncoming()) }
+
+// NewVoters returns the voters that remain once any joint consensus has ended.
+func (r *Range) NewVoters() []uint64 { return without(r.GetVoters(), r.GetOutgoing()) }
+
+// HasQuorum reports whether the replicas that pass a test can elect a leader and commit.
+// In joint consensus that takes a majority of both the old and the new voters.
+func (r *Range) HasQuorum(test func(replica uint64) bool) bool {
+	return isMajority(r.OldVoters(), test) && (!r.Joint() || isMajority(r.NewVoters(), test))
+}
+
+func isMajority(voters []uint64, test func(uint64) bool) bool {
+	passed := 0
+	for _, id := range voters {
+		if test(id) {
+			passed++
+		}
+	}
+	return passed > len(voters)/2
+}
+
+// without returns ids itself if there is nothing to leave out.
+func without(ids, unwanted []uint64) []uint64 {
+	if len(unwanted) == 0 {
+		return ids
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return slices.Contains(unwanted, id) })
+}
+
+// AfterStep returns the range as a step that changes its replicas would leave it. It
+// returns nil for any other step, and for one that does not fit the range.
+func (r *Range) AfterStep(step *StepRequest) *Range {
+	next := proto.CloneOf(r)
+	next.ConfVersion++
+	switch s := step.GetStep().(type) {
+	case *StepRequest_AddLearner:
+		if r.Joint() || s.AddLearner == 0 || s.AddLearner != StoreOf(s.AddLearner) || r.ReplicaOn(s.AddLearner) != 0 {
+			return nil
+		}
+		next.Learners = append(next.Learners, ReplicaID(next.ConfVersion, s.AddLearner))
+	case *StepRequest_EnterJoint:
+		var wanted []uint64
+		for _, store := range s.EnterJoint.GetIds() {
+			id := r.ReplicaOn(store)
+			if id == 0 || slices.Contains(wanted, id) {
+				return nil
+			}
+			wanted = append(wanted, id)
+		}
+		next.Incoming, next.Outgoing = without(wanted, r.Voters), without(r.Voters, wanted)
+		if r.Joint() || len(wanted) != len(r.Voters) || !next.Joint() {
+			return nil
+		}
+		next.Voters, next.Learners = slices.Concat(r.Voters, next.Incoming), without(r.Learners, wanted)
+	case *StepRequest_LeaveJoint:
+		if !r.Joint() {
+			return nil
+		}
+		next.Voters, next.Learners = r.NewVoters(), slices.Concat(r.Learners, r.Outgoing)
+		next.Incoming, next.Outgoing = nil, nil
+	case *StepRequest_RemoveLearner:
+		id := r.ReplicaOn(s.RemoveLearner)
+		if r.Joint() || !slices.Contains(r.Learners, id) {
+			return nil
+		}
+		next.Learners = without(r.Learners, []uint64{id})
+	default:
+		return nil
+	}
+	return next
 }

@@ -105,7 +105,11 @@ type Range struct {
 	Voters   []uint64 `protobuf:"varint,6,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners []uint64 `protobuf:"varint,7,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// The boundary at start is never merged away automatically.
-	Pinned        bool `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	Pinned bool `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// While the range is in joint consensus, these are the voters that are joining
+	// and those that are leaving. Both are listed in voters too.
+	Incoming      []uint64 `protobuf:"varint,9,rep,packed,name=incoming,proto3" json:"incoming,omitempty"`
+	Outgoing      []uint64 `protobuf:"varint,10,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +198,20 @@ func (x *Range) GetPinned() bool {
 		return x.Pinned
 	}
 	return false
+}
+
+func (x *Range) GetIncoming() []uint64 {
+	if x != nil {
+		return x.Incoming
+	}
+	return nil
+}
+
+func (x *Range) GetOutgoing() []uint64 {
+	if x != nil {
+		return x.Outgoing
+	}
+	return nil
 }
 
 // RangeState is a range as its leader last reported it.
@@ -429,7 +447,7 @@ var File_range_proto protoreflect.FileDescriptor
 
 const file_range_proto_rawDesc = "" +
 	"\n" +
-	"\vrange.proto\x12\frangefeed.v1\"\xc8\x01\n" +
+	"\vrange.proto\x12\frangefeed.v1\"\x80\x02\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -438,7 +456,10 @@ const file_range_proto_rawDesc = "" +
 	"\fconf_version\x18\x05 \x01(\x04R\vconfVersion\x12\x16\n" +
 	"\x06voters\x18\x06 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\blearners\x18\a \x03(\x04R\blearners\x12\x16\n" +
-	"\x06pinned\x18\b \x01(\bR\x06pinned\"\xa9\x01\n" +
+	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x1a\n" +
+	"\bincoming\x18\t \x03(\x04R\bincoming\x12\x1a\n" +
+	"\boutgoing\x18\n" +
+	" \x03(\x04R\boutgoing\"\xa9\x01\n" +
 	"\n" +
 	"RangeState\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05range\x12\x16\n" +

@@ -185,8 +185,10 @@ func (s *Store) Step(_ context.Context, req *pb.StepRequest) (*pb.StepResponse, 
 	case !old.Range.SameEpoch(req.Range) || req.GetMerge() != nil && (!right.GetRange().SameEpoch(req.GetMerge()) || right.Leader != s.ID):
 		return &pb.StepResponse{Refusal: pb.StepResponse_REFUSAL_STALE, Ranges: []*pb.RangeState{old}}, nil
 	}
-	if target := w.stores[req.GetPromote()+req.GetTransfer()]; target != nil && !target.up {
-		return &pb.StepResponse{Refusal: pb.StepResponse_REFUSAL_BUSY}, nil
+	for _, id := range append(old.Range.AfterStep(req).GetIncoming(), req.GetTransfer()) {
+		if target := w.stores[pb.StoreOf(id)]; target != nil && !target.up {
+			return &pb.StepResponse{Refusal: pb.StepResponse_REFUSAL_BUSY}, nil
+		}
 	}
 	changed, valid := w.stepLocked(proto.CloneOf(old), req)
 	if !valid {
@@ -202,29 +204,19 @@ func (s *Store) Step(_ context.Context, req *pb.StepRequest) (*pb.StepResponse, 
 
 func (w *Stores) stepLocked(state *pb.RangeState, req *pb.StepRequest) (changed []*pb.RangeState, valid bool) {
 	r := state.Range
-	r.ConfVersion++
 	changed = []*pb.RangeState{state}
-	without := func(ids []uint64, store uint64) []uint64 {
-		return slices.DeleteFunc(ids, func(id uint64) bool { return pb.StoreOf(id) == store })
+	if next := r.AfterStep(req); next != nil {
+		state.Range = next
+		return changed, slices.Contains(next.Voters, r.ReplicaOn(state.Leader))
 	}
+	r.ConfVersion++
 	switch step := req.Step.(type) {
-	case *pb.StepRequest_AddLearner:
-		valid = r.ReplicaOn(step.AddLearner) == 0
-		r.Learners = append(r.Learners, pb.ReplicaID(r.ConfVersion, step.AddLearner))
-	case *pb.StepRequest_Promote:
-		id := r.ReplicaOn(step.Promote)
-		valid = slices.Contains(r.Learners, id) && len(r.Voters) == 3
-		r.Voters, r.Learners = append(r.Voters, id), without(r.Learners, step.Promote)
-	case *pb.StepRequest_Remove:
-		valid = r.ReplicaOn(step.Remove) != 0 && step.Remove != state.Leader
-		r.Voters, r.Learners = without(r.Voters, step.Remove), without(r.Learners, step.Remove)
-		valid = valid && len(r.Voters) >= 3
 	case *pb.StepRequest_Transfer:
 		valid = slices.Contains(r.Voters, r.ReplicaOn(step.Transfer))
 		r.ConfVersion, state.Leader, state.Term = r.ConfVersion-1, step.Transfer, state.Term+1
 	case *pb.StepRequest_Merge:
 		right := step.Merge
-		valid = bytes.Equal(r.End, right.Start) && len(r.Learners)+len(right.Learners) == 0 && len(r.Voters) == len(right.Voters) &&
+		valid = bytes.Equal(r.End, right.Start) && len(r.Learners)+len(right.Learners) == 0 && !r.Joint() && !right.Joint() &&
 			!slices.ContainsFunc(right.Voters, func(id uint64) bool { return r.ReplicaOn(pb.StoreOf(id)) == 0 })
 		r.End, r.Version = right.End, max(r.Version, right.Version)+1
 		delete(w.ranges, right.Id)

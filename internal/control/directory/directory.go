@@ -49,10 +49,11 @@ func (r *Range) State() *pb.RangeState {
 
 // A Directory holds the known ranges.
 type Directory struct {
-	byStart  *btree.BTreeG[keyed]
-	byID     map[uint64]*Range
-	stores   map[uint64]*Store
-	copysets map[Copyset]int
+	byStart      *btree.BTreeG[keyed]
+	byID         map[uint64]*Range
+	stores       map[uint64]*Store
+	copysets     map[Copyset]int
+	withLearners map[*Range]int
 	// ragged counts, for each key, the ranges that start there less those that end
 	// there. It omits zeros, so it is empty if the ranges tile the keyspace.
 	ragged map[string]int
@@ -68,11 +69,12 @@ type keyed struct {
 func New() *Directory {
 	const degree = 32
 	return &Directory{
-		byStart:  btree.NewG(degree, func(a, b keyed) bool { return bytes.Compare(a.start, b.start) < 0 }),
-		byID:     map[uint64]*Range{},
-		stores:   map[uint64]*Store{},
-		copysets: map[Copyset]int{},
-		ragged:   map[string]int{},
+		byStart:      btree.NewG(degree, func(a, b keyed) bool { return bytes.Compare(a.start, b.start) < 0 }),
+		byID:         map[uint64]*Range{},
+		stores:       map[uint64]*Store{},
+		copysets:     map[Copyset]int{},
+		withLearners: map[*Range]int{},
+		ragged:       map[string]int{},
 	}
 }
 

@@ -132,10 +132,12 @@ func TestReplicationCountsAnUnknownKeyAsLost(t *testing.T) {
 	expect("b", "d", false, false)
 	expect("b", "e", false, false)
 	add(1, "", "b", 1, 2, 3)
-	add(3, "c", "d", 1, 2, 3, 4)
+	add(3, "c", "d", 1, 2, 3)
 	expect("", "d", true, true)
 	expect("", "e", true, false)
 	expect("", "", false, false)
-	add(5, "e", "", 1, 2, 4, 5)
+	add(5, "e", "", 1, 4, 5)
 	expect("", "", false, false)
+	d.Report(&pb.RangeState{Range: &pb.Range{Id: 1, Version: 2, End: []byte("b"), Voters: []uint64{1, 2, 3}, Learners: []uint64{4}}}, time.Time{})
+	expect("", "b", true, false) // The learner may be an outgoing voter, whose vote the others still need.
 }

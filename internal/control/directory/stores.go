@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -45,21 +46,31 @@ func (r *Range) VotersThat(test func(store uint64) bool) (n int) {
 	return n
 }
 
+// QuorumOn reports whether the stores that pass a test hold a quorum of the voters.
+func (r *Range) QuorumOn(test func(store uint64) bool) bool {
+	return r.HasQuorum(func(id uint64) bool { return test(pb.StoreOf(id)) })
+}
+
+// Replicated reports whether the range could lose any one more store. A learner on a store
+// that is down counts against it: that may be an outgoing voter whose vote is still needed.
+func (r *Range) Replicated(up func(store uint64) bool) bool {
+	return len(r.Voters) >= Replicas && !slices.ContainsFunc(r.Replicas(), func(id uint64) bool { return !up(pb.StoreOf(id)) })
+}
+
 func (r *Range) voterIndex(store uint64) int {
 	return slices.IndexFunc(r.Voters, func(id uint64) bool { return pb.StoreOf(id) == store })
 }
 
-// Replication reports whether every key of sp lies in a known range that has a majority
-// of its voters on stores that are up, and whether in one that has Replicas such voters.
+// Replication reports whether every key of sp lies in a known range that has a quorum
+// on stores that are up, and whether in one that is Replicated.
 func (d *Directory) Replication(sp span.Span, up func(store uint64) bool) (quorum, full bool) {
 	next := sp.Start // The first key not yet accounted for.
 	full = true
 	for r := range d.Overlapping(sp) {
-		voters := r.VotersThat(up)
-		if !r.Span().Contains(next) || 2*voters <= len(r.Voters) {
+		if !r.Span().Contains(next) || !r.QuorumOn(up) {
 			return false, false
 		}
-		full = full && voters >= Replicas
+		full = full && r.Replicated(up)
 		if span.CompareEnds(r.End, sp.End) >= 0 {
 			return true, full
 		}
@@ -82,6 +93,9 @@ func (d *Directory) Store(id uint64) Store {
 	}
 	return Store{}
 }
+
+// WithLearners yields the ranges that have a learner, in no order.
+func (d *Directory) WithLearners() iter.Seq[*Range] { return maps.Keys(d.withLearners) }
 
 // Copysets returns those in use, the one with the most ranges first.
 func (d *Directory) Copysets() []Copyset {
@@ -141,6 +155,9 @@ func (d *Directory) remove(r *Range) {
 func (d *Directory) count(r *Range, sign int) {
 	if c, ok := r.Copyset(); ok {
 		add(d.copysets, c, sign)
+	}
+	if len(r.Learners) > 0 {
+		add(d.withLearners, r, sign)
 	}
 	add(d.ragged, string(r.Start), sign)
 	add(d.ragged, string(r.End), -sign)

@@ -20,9 +20,9 @@ import (
 const (
 	// stallTimeout is how long a task may go without a step that takes effect.
 	stallTimeout = 20 * time.Second
-	// stepTimeout bounds one step, and promoteTimeout one that waits for a snapshot.
+	// stepTimeout bounds one step, and catchUpTimeout one that waits for a snapshot.
 	stepTimeout    = 5 * time.Second
-	promoteTimeout = 10 * time.Minute
+	catchUpTimeout = 10 * time.Minute
 	// maxSteps bounds one task. A range that needs more is being pulled two ways.
 	maxSteps = 64
 	// checkInterval is how often a step under way is checked for having become pointless.
@@ -161,8 +161,13 @@ func (m *Mover) need(stores ...uint64) error {
 
 // send has a range's leader take one step, and returns nil if it took effect.
 func (m *Mover) send(ctx context.Context, r *directory.Range, step *pb.StepRequest) error {
-	target := step.GetAddLearner() + step.GetPromote() + step.GetTransfer() // At most one is set.
-	if err := m.need(target); err != nil {
+	targets := []uint64{step.GetAddLearner(), step.GetTransfer()}
+	for _, store := range step.GetEnterJoint().GetIds() {
+		if !r.VoterOn(store) {
+			targets = append(targets, store)
+		}
+	}
+	if err := m.need(targets...); err != nil {
 		return err
 	}
 	client, err := m.client(r.Leader)
@@ -170,8 +175,8 @@ func (m *Mover) send(ctx context.Context, r *directory.Range, step *pb.StepReque
 		return err
 	}
 	timeout := stepTimeout
-	if step.GetPromote() != 0 {
-		timeout = promoteTimeout
+	if step.GetEnterJoint() != nil {
+		timeout = catchUpTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -193,7 +198,7 @@ func (m *Mover) send(ctx context.Context, r *directory.Range, step *pb.StepReque
 			return m.absorb(ctx, r, step, resp)
 		case <-check.C:
 			// A store that has gone silent would hold the step until its timeout.
-			if m.need(r.Leader, target) != nil || m.deposed(r) {
+			if m.need(r.Leader) != nil || m.need(targets...) != nil || m.deposed(r) {
 				cancel()
 			}
 		}

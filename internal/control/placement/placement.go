@@ -76,6 +76,17 @@ func (s Store) rack() string {
 	return s.Rack
 }
 
+// RacksUp counts the racks that have an active store that is up.
+func RacksUp(stores []Store) int {
+	racks := map[string]bool{}
+	for _, s := range stores {
+		if s.Up && s.State == pb.StoreInfo_STATE_ACTIVE {
+			racks[s.rack()] = true
+		}
+	}
+	return len(racks)
+}
+
 // A store is a Store with what follows from it.
 type store struct {
 	Store

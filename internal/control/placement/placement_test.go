@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -85,25 +86,44 @@ func (w *world) change(r *directory.Range, f func(*pb.RangeState)) {
 }
 
 func (w *world) step(r *directory.Range, step *pb.StepRequest) {
+	neededBefore := w.neededRacks(r)
 	w.change(r, func(s *pb.RangeState) {
-		gone := func(id uint64) bool { return pb.StoreOf(id) == step.GetRemove()+step.GetPromote() }
 		if to := step.GetTransfer(); to != 0 {
 			s.Leader, s.Term = to, s.Term+1
 			w.transfers++
-			return
+		} else if s.Range = s.Range.AfterStep(step); s.Range == nil {
+			w.t.Fatalf("step %v does not fit %v", step.Step, r.Range)
 		}
-		s.Range.ConfVersion++
-		s.Range.Voters, s.Range.Learners = slices.DeleteFunc(s.Range.Voters, gone), slices.DeleteFunc(s.Range.Learners, gone)
-		if to := step.GetPromote(); to != 0 {
-			s.Range.Voters = append(s.Range.Voters, r.ReplicaOn(to))
-		}
-		if to := step.GetAddLearner(); to != 0 {
-			s.Range.Learners = append(s.Range.Learners, pb.ReplicaID(s.Range.ConfVersion, to))
+		if step.GetAddLearner() != 0 {
 			w.moves++
 		}
 	})
-	if len(r.Voters) < 3 || len(r.Voters) > 4 || !r.VoterOn(r.Leader) || !w.up(r.Leader) || 2*r.VotersThat(w.up) <= len(r.Voters) {
+	if len(r.OldVoters()) != 3 || len(r.NewVoters()) != 3 || !r.VoterOn(r.Leader) || !w.up(r.Leader) || !r.QuorumOn(w.up) {
 		w.t.Fatalf("step %v left %v, led by %d", step.Step, r.Range, r.Leader)
+	}
+	if needed := w.neededRacks(r); neededBefore == nil && needed != nil && RacksUp(w.stores) >= 3 {
+		w.t.Fatalf("step %v left %v without a quorum outside the racks %v", step.Step, r.Range, needed)
+	}
+}
+
+// neededRacks returns those without which r's other voters are no quorum. Every commit is
+// on a quorum, so a rack that is not needed is never the only one to hold a commit either.
+func (w *world) neededRacks(r *directory.Range) (needed []string) {
+	for _, voter := range r.Voters {
+		rack := w.stores[pb.StoreOf(voter)-1].Rack
+		if !r.QuorumOn(func(id uint64) bool { return w.stores[id-1].Rack != rack }) {
+			needed = append(needed, rack)
+		}
+	}
+	return needed
+}
+
+func (w *world) carryOut(t *Task) {
+	for _, own := range t.Ranges {
+		r := w.dir.ByID(own.Id)
+		for step := NextStep(r, t.Goal, w.up); step != nil; step = NextStep(r, t.Goal, w.up) {
+			w.step(r, step)
+		}
 	}
 }
 
@@ -121,10 +141,7 @@ func (w *world) tick() int {
 		if t.Goal == (Goal{}) || len(t.Ranges) == 2 {
 			w.asked = append(w.asked, t)
 		}
-		r := w.dir.ByID(t.Ranges[0].Id)
-		for step := NextStep(r, t.Goal, w.up); step != nil; step = NextStep(r, t.Goal, w.up) {
-			w.step(r, step)
-		}
+		w.carryOut(t)
 		w.planner.End(t, nil)
 	}
 	return len(tasks)
@@ -198,6 +215,63 @@ func TestALargeClusterKeepsItsPeersBoundedThroughLossAndGrowth(t *testing.T) {
 
 }
 
+// The world checks after every step that the range has not come to depend on one rack.
+func TestNoRepairDrainMoveOrMergeDependsOnOneRackAt400Stores(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30_000, slices.Repeat([]int{8}, 50)...)
+	w.settle()
+	moved := func(what string) {
+		if w.moves == 0 {
+			t.Errorf("%s moved nothing, so nothing was tested", what)
+		}
+	}
+	for _, id := range []uint64{1, 77, 200, 333} {
+		w.set(false, id)
+		w.settle()
+		moved("a lost store")
+	}
+	w.set(false, 9, 10, 11, 12, 13, 14, 15, 16)
+	w.settle()
+	moved("a lost rack")
+	w.add(8, "new")
+	w.settle()
+	moved("a new rack")
+	w.stores[49].StoreInfo = &pb.StoreInfo{Id: 50, Rack: w.stores[49].Rack, State: pb.StoreInfo_STATE_DRAINING}
+	w.settle()
+	moved("a drain")
+
+	all, random := slices.Collect(w.dir.Overlapping(span.Span{})), rand.New(rand.NewPCG(1, 1))
+	for what, choose := range map[string]func(i int) (*Task, error){
+		"merging": func(i int) (*Task, error) { return w.planner.Merge(all[i], all[i+1]) },
+		"moving":  func(i int) (*Task, error) { return w.planner.Move(all[i], 0, 1+random.Uint64N(400)) },
+	} {
+		w.moves = 0
+		for range 4000 {
+			if task, err := choose(random.IntN(len(all) - 1)); err == nil {
+				w.carryOut(task)
+			}
+		}
+		moved(what)
+	}
+}
+
+func TestAMergeDoesNotFollowANeighbourThatSharesARack(t *testing.T) {
+	w := newWorld(t, 2, 2, 2, 2)
+	left, right := w.dir.ByID(1), w.dir.ByID(2)
+	w.change(left, func(s *pb.RangeState) {
+		s.Range.Voters = []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(1, 3)}
+		s.Range.ConfVersion, s.Leader, s.Term = 2, 1, 3
+	})
+	w.planner.Observe(w.now, w.stores)
+	task, err := w.planner.Merge(left, right)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if w.carryOut(task); w.neededRacks(left) != nil {
+		t.Errorf("the ranges meet on %v", task.Goal.Voters)
+	}
+}
+
 func TestAPlannerThatStartsBeforeTheReportsArriveKeepsTheCopysetsInUse(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 6000, slices.Repeat([]int{8}, 6)...)
@@ -256,7 +330,7 @@ func TestThreeRacksShareWhileOneIsLostAndPartWhenItReturns(t *testing.T) {
 }
 
 func TestAMoveCutShortAtAnyStepIsTidiedUp(t *testing.T) {
-	for steps := 1; steps <= 3; steps++ {
+	for steps := 1; steps <= 4; steps++ {
 		for _, targetDies := range []bool{false, true} {
 			w := newWorld(t, 1, 2, 2, 2)
 			r := w.dir.ByID(1)
@@ -279,7 +353,7 @@ func TestAMoveCutShortAtAnyStepIsTidiedUp(t *testing.T) {
 // A split in the middle of a move leaves one half with the move half done. The
 // operator's request still succeeds, on the other half.
 func TestAMoveLeftHalfDoneByARequestThatSucceededIsTidiedUpSoon(t *testing.T) {
-	for steps := 1; steps <= 3; steps++ {
+	for steps := 1; steps <= 4; steps++ {
 		w := newWorld(t, 1, 2, 2, 2)
 		r := w.dir.ByID(1)
 		w.planner.Observe(w.now, w.stores)

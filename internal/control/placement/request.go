@@ -48,7 +48,7 @@ func (p *Planner) Move(r *directory.Range, from, to uint64) (*Task, error) {
 		return nil, refuse("range %d has no replica on store %d", r.Id, from)
 	}
 	var stay []uint64
-	for _, voter := range r.Voters {
+	for _, voter := range r.NewVoters() {
 		if id := pb.StoreOf(voter); id != from && id != to {
 			stay = append(stay, id)
 		}
@@ -56,7 +56,7 @@ func (p *Planner) Move(r *directory.Range, from, to uint64) (*Task, error) {
 	if r.VoterOn(to) && len(stay) < directory.Replicas-1 || to == from {
 		return nil, refuse("range %d already has a replica on store %d", r.Id, to)
 	}
-	// A fourth voter, left by a move that was cut short, goes too.
+	// There are three if from is already leaving, in a move that was cut short.
 	slices.SortStableFunc(stay, func(a, b uint64) int { return p.rank(a) - p.rank(b) })
 	if len(stay) < directory.Replicas-1 {
 		return nil, refuseForNow("range %d has too few replicas", r.Id)
@@ -139,7 +139,7 @@ func (p *Planner) Merge(left, right *directory.Range) (*Task, error) {
 		slices.Reverse(order)
 	}
 	for _, r := range order {
-		if c, three := r.Copyset(); three && !slices.ContainsFunc(c[:], func(id uint64) bool { return p.usable(id) != nil }) {
+		if c, three := r.Copyset(); three && p.plan.valid(c) && !slices.ContainsFunc(c[:], func(id uint64) bool { return p.usable(id) != nil }) {
 			return NewTask(Requested, Goal{Voters: c, Leader: r.Leader}, left, right), nil
 		}
 	}

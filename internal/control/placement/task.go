@@ -177,25 +177,25 @@ func (p *Planner) End(t *Task, err error) {
 	}
 }
 
-// NextStep returns the one step that brings a led range nearer to its goal, or nil
-// if it is there. The range never has fewer than three voters or more than four.
+// NextStep returns the one step that brings a led range nearer to its goal, or nil if it is
+// there. All of a move's voters are swapped at once, by joint consensus. So a range that
+// begins and ends on three racks never depends on one, however many replicas move.
 func NextStep(r *directory.Range, g Goal, up func(store uint64) bool) *pb.StepRequest {
 	step := &pb.StepRequest{Range: r.Range}
 	if g.Voters != (directory.Copyset{}) {
-		if i := slices.IndexFunc(r.Learners, func(id uint64) bool { return !g.Voters.Has(pb.StoreOf(id)) }); i >= 0 {
-			step.Step = &pb.StepRequest_Remove{Remove: pb.StoreOf(r.Learners[i])}
-			return step
-		}
-		missing := slices.IndexFunc(g.Voters[:], func(id uint64) bool { return !r.VoterOn(id) })
-		switch leaver := nextToLeave(r, g, up); {
-		case len(r.Voters) > directory.Replicas && leaver == r.Leader:
+		spare := slices.IndexFunc(r.Learners, func(id uint64) bool { return !g.Voters.Has(pb.StoreOf(id)) })
+		missing := slices.IndexFunc(g.Voters[:], func(id uint64) bool { return r.ReplicaOn(id) == 0 })
+		switch {
+		case slices.Contains(r.Outgoing, r.ReplicaOn(r.Leader)):
 			step.Step = &pb.StepRequest_Transfer{Transfer: heir(r, g, up)}
-		case len(r.Voters) > directory.Replicas:
-			step.Step = &pb.StepRequest_Remove{Remove: leaver}
-		case len(r.Learners) > 0:
-			step.Step = &pb.StepRequest_Promote{Promote: pb.StoreOf(r.Learners[0])}
+		case r.Joint():
+			step.Step = &pb.StepRequest_LeaveJoint{LeaveJoint: true}
+		case spare >= 0:
+			step.Step = &pb.StepRequest_RemoveLearner{RemoveLearner: pb.StoreOf(r.Learners[spare])}
 		case missing >= 0:
 			step.Step = &pb.StepRequest_AddLearner{AddLearner: g.Voters[missing]}
+		case len(r.Learners) > 0:
+			step.Step = &pb.StepRequest_EnterJoint{EnterJoint: &pb.Stores{Ids: g.Voters[:]}}
 		}
 	}
 	if step.Step == nil && g.Leader != 0 && g.Leader != r.Leader {
@@ -207,27 +207,12 @@ func NextStep(r *directory.Range, g Goal, up func(store uint64) bool) *pb.StepRe
 	return step
 }
 
-// nextToLeave returns the voter outside the goal to remove first: one that is down,
-// so that the quorum gains, and the leader last.
-func nextToLeave(r *directory.Range, g Goal, up func(uint64) bool) (leaver uint64) {
-	for _, voter := range r.Voters {
-		switch id := pb.StoreOf(voter); {
-		case g.Voters.Has(id):
-		case !up(id):
-			return id
-		case leaver == 0 || leaver == r.Leader:
-			leaver = id
+// heir returns the store to take over from a leader that is an outgoing voter.
+func heir(r *directory.Range, g Goal, up func(uint64) bool) (best uint64) {
+	for _, voter := range r.NewVoters() {
+		if id := pb.StoreOf(voter); best == 0 || up(id) && (id == g.Leader || !up(best)) {
+			best = id
 		}
 	}
-	return leaver
-}
-
-// heir returns the voter to take over from a leader that is leaving.
-func heir(r *directory.Range, g Goal, up func(uint64) bool) uint64 {
-	for _, id := range append([]uint64{g.Leader}, g.Voters[:]...) {
-		if r.VoterOn(id) && up(id) {
-			return id
-		}
-	}
-	return g.Voters[0]
+	return best
 }

@@ -128,16 +128,16 @@ func (p *Planner) mend(r *directory.Range) *Task {
 	if three && len(r.Learners) == 0 && p.plan.has[now] || !p.idle(r) {
 		return nil
 	}
-	reason, up := Tidy, r.VotersThat(func(id uint64) bool { return p.at(id).Up })
+	reason := Tidy
 	if r.VotersThat(p.plan.unplanned) > 0 {
 		reason = Repair
 	}
 	// Sharing a rack is too dangerous to wait for the range to settle.
 	urgent := reason == Repair || three && len(r.Learners) == 0 && !p.plan.valid(now)
-	if 2*up <= len(r.Voters) || !urgent && !p.still(r) || !p.affords(reason, charge{store: r.Leader, move: true}) {
+	if !r.QuorumOn(func(id uint64) bool { return p.at(id).Up }) || !urgent && !p.still(r) || !p.affords(reason, charge{store: r.Leader, move: true}) {
 		return nil
 	}
-	// A rest keeps three voters where they were put, but not a fourth or a learner. A split
+	// A rest keeps three voters where they were put, but not joint consensus or a learner. A split
 	// during a move leaves those on one half, though the move succeeds on the other.
 	if urgent || !three || p.calm(r) {
 		if to, ok := p.nearest(r, reason, func(directory.Copyset) bool { return true }); ok {
@@ -164,7 +164,7 @@ func (p *Planner) nearest(r *directory.Range, reason Reason, allowed func(direct
 				switch {
 				case r.VoterOn(id) && s.Up:
 				case r.VoterOn(id):
-					cost[0]++ // Of four voters, keep the three that are up.
+					cost[0]++ // In joint consensus, prefer the voters that are up.
 				case !s.fit():
 					usable = false
 				case r.ReplicaOn(id) != 0:

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"time"
 
@@ -121,7 +122,7 @@ func (w *world) reshapeForever(a *actor) {
 		if w.stirring && !w.calm && (req == nil || w.oneIn(5)) {
 			req = w.anyStep(all, i)
 		}
-		if req != nil {
+		if req != nil && !w.steered {
 			a.order(state, req)
 		}
 	}
@@ -140,32 +141,41 @@ func (a *actor) order(state *pb.RangeState, req *pb.StepRequest) {
 	a.log("step %v: %v %s", req, response.GetRefusal(), response.GetReason())
 }
 
-// repair returns the next step towards three voters on stores that exist, or nil.
+// repair returns the next step towards three voters on stores that exist, or nil. It
+// promotes the learners that were added after every voter, and removes the others.
 func (w *world) repair(state *pb.RangeState) *pb.StepRequest {
 	r := state.Range
-	var lost uint64
-	for _, id := range r.Replicas() {
-		if w.control.gone[pb.StoreOf(id)] {
-			lost = id
-		}
-	}
+	lost := func(id uint64) bool { return w.control.gone[pb.StoreOf(id)] }
+	spare := slices.IndexFunc(r.Learners, func(id uint64) bool { return lost(id) || id < slices.Max(r.Voters) })
 	switch {
-	case lost != 0 && (len(r.Voters) > 3 || slices.Contains(r.Learners, lost)):
-		return remove(lost)
-	case len(r.Learners) > 0 && len(r.Voters) == 3 && !w.oneIn(10):
-		return &pb.StepRequest{Step: &pb.StepRequest_Promote{Promote: pb.StoreOf(r.Learners[0])}}
-	case len(r.Learners) > 0:
+	case slices.Contains(r.Outgoing, r.ReplicaOn(state.Leader)):
+		return transfer(pb.StoreOf(pick(w, r.NewVoters()...)))
+	case r.Joint():
+		return &pb.StepRequest{Step: &pb.StepRequest_LeaveJoint{LeaveJoint: true}}
+	case spare >= 0:
+		return remove(r.Learners[spare])
+	case len(r.Learners) > 0 && w.oneIn(10):
 		return remove(r.Learners[0])
-	case len(r.Voters) > 3:
-		return remove(pick(w, r.Voters...))
-	case lost != 0:
+	case len(r.Learners) > 0:
+		staying := slices.Clone(r.Voters)
+		w.rand.Shuffle(len(staying), reflect.Swapper(staying))
+		return enterJoint(slices.Concat(r.Learners, slices.DeleteFunc(staying, lost), r.Voters)[:len(r.Voters)])
+	case slices.ContainsFunc(r.Voters, lost):
 		return addLearner(pick(w, w.machines...).id)
 	}
 	return nil
 }
 
+func enterJoint(replicas []uint64) *pb.StepRequest {
+	stores := &pb.Stores{}
+	for _, id := range replicas {
+		stores.Ids = append(stores.Ids, pb.StoreOf(id))
+	}
+	return &pb.StepRequest{Step: &pb.StepRequest_EnterJoint{EnterJoint: stores}}
+}
+
 func remove(replica uint64) *pb.StepRequest {
-	return &pb.StepRequest{Step: &pb.StepRequest_Remove{Remove: pb.StoreOf(replica)}}
+	return &pb.StepRequest{Step: &pb.StepRequest_RemoveLearner{RemoveLearner: pb.StoreOf(replica)}}
 }
 
 func addLearner(store uint64) *pb.StepRequest {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -119,8 +120,9 @@ func (a *actor) moveAway(key []byte, store uint64) {
 		switch r := state.Range; {
 		case r.ReplicaOn(store) == 0:
 			return
-		case len(r.Voters) > 3:
-			a.order(state, remove(r.ReplicaOn(store)))
+		case len(r.Learners) > 0 && !r.Joint() && slices.Contains(r.Voters, r.ReplicaOn(store)):
+			staying := slices.DeleteFunc(r.Replicas(), func(id uint64) bool { return pb.StoreOf(id) == store })
+			a.order(state, enterJoint(staying[:3]))
 		default:
 			a.order(state, cmp.Or(a.repair(state), addLearner(pick(a.world, a.machines...).id)))
 		}

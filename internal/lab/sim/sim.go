@@ -80,7 +80,9 @@ type world struct {
 	// healed ends the storm. Clients and random steps go on while stirring, as in an encore.
 	healed, stirring, lastAct, finished bool
 	// calm leaves out the random steps and all but plain writers, though the world is stirring.
-	calm    bool
+	calm bool
+	// steered leaves every step, even of repair, to the encore.
+	steered bool
 	clients int // How many are still running.
 	stops   []func()
 }
@@ -163,18 +165,21 @@ func (w *world) build() {
 	}
 	w.allKeys = slices.Concat(w.keys, w.liarKeys)
 	w.books = books{ledgers: make([]ledger, len(w.allKeys)), bounds: map[timestamp.TS]timestamp.TS{}, committedAt: map[history.Write]timestamp.TS{}}
+	machines := pick(w, 4, 5)
 	w.ambushOdds = pick(w, 0, 0, 25, 100)
 	if w.oneIn(4) {
 		w.encore = pick(w, (*actor).loseALeadersLastSync, (*actor).loseAFollowersLastSyncs, (*actor).sleepThroughASplit)
 		w.hostLimits.LogBytes = pick(w, 300, w.hostLimits.LogBytes)
 	} else if w.oneIn(8) {
 		w.encore = (*actor).besiege
+	} else if w.oneIn(4) {
+		w.encore, machines = (*actor).loseARackAmidAChange, 2*racks
 	}
 	w.weather = weather{
 		turn: pick(w, 0, 0, 0, 0, 15*ms), snapshot: pick(w, 0, 0, 0, 1500*ms), strayOdds: pick(w, 0, 0, 30, 300),
 	}
 	w.control.init(w)
-	for i := range pick(w, 4, 5) {
+	for i := range machines {
 		m := &machine{w: w, index: i}
 		w.machines = append(w.machines, m)
 		m.start()

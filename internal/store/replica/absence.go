@@ -75,11 +75,7 @@ func (h *Host) catchUp(p *peer) {
 
 // spares reports whether r has a quorum that is up to date without one replica.
 func (h *Host) spares(r *replica, id uint64) bool {
-	others := 0
-	for _, voter := range r.desc.Voters {
-		if voter == r.id || voter != id && h.alive(voter) && !r.leader.follower(voter).owed {
-			others++
-		}
-	}
-	return others > len(r.desc.Voters)/2
+	return r.desc.HasQuorum(func(voter uint64) bool {
+		return voter == r.id || voter != id && h.alive(voter) && !r.leader.follower(voter).owed
+	})
 }

@@ -83,11 +83,7 @@ func (h *Host) yields(r *replica) bool {
 	if r.yielded || r.campaigns > 0 || h.now < h.witnessUntil {
 		return false
 	}
-	well := 0
-	for _, id := range r.desc.Voters {
-		if id != r.id && h.alive(id) && wellFactor*h.peerOf(id).health.trouble <= h.health.trouble {
-			well++
-		}
-	}
-	return h.health.trouble >= stallAfter && well > len(r.desc.Voters)/2
+	return h.health.trouble >= stallAfter && r.desc.HasQuorum(func(id uint64) bool {
+		return id != r.id && h.alive(id) && wellFactor*h.peerOf(id).health.trouble <= h.health.trouble
+	})
 }

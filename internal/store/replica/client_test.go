@@ -80,13 +80,42 @@ func (c *rig) mergeWith(right string) *pb.StepRequest {
 	return &pb.StepRequest{Step: &pb.StepRequest_Merge{Merge: c.leader(right).replica(right).desc}}
 }
 
-func (c *rig) addVoter(key string, store uint64) {
-	c.order(key, &pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: store}})
-	c.order(key, &pb.StepRequest{Step: &pb.StepRequest_Promote{Promote: store}})
+func addLearner(store uint64) *pb.StepRequest {
+	return &pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: store}}
+}
+
+func enterJoint(stores ...uint64) *pb.StepRequest {
+	return &pb.StepRequest{Step: &pb.StepRequest_EnterJoint{EnterJoint: &pb.Stores{Ids: stores}}}
+}
+
+func leaveJoint() *pb.StepRequest {
+	return &pb.StepRequest{Step: &pb.StepRequest_LeaveJoint{LeaveJoint: true}}
+}
+
+// beginMove leaves the range in joint consensus, with its voter on from outgoing.
+func (c *rig) beginMove(key string, from, to uint64) {
+	stores := []uint64{to}
+	for _, id := range c.leader(key).replica(key).desc.Voters {
+		if pb.StoreOf(id) != from {
+			stores = append(stores, pb.StoreOf(id))
+		}
+	}
+	c.order(key, addLearner(to))
+	c.order(key, enterJoint(stores...))
+}
+
+func (c *rig) finishMove(key string, from uint64) {
+	c.order(key, leaveJoint())
+	c.order(key, removal(from))
+}
+
+func (c *rig) move(key string, from, to uint64) {
+	c.beginMove(key, from, to)
+	c.finishMove(key, from)
 }
 
 func removal(store uint64) *pb.StepRequest {
-	return &pb.StepRequest{Step: &pb.StepRequest_Remove{Remove: store}}
+	return &pb.StepRequest{Step: &pb.StepRequest_RemoveLearner{RemoveLearner: store}}
 }
 
 type answer struct {

@@ -31,8 +31,7 @@ func TestARemovedReplicaDoesNotTakeASplitThatIsInItsLogWithIt(t *testing.T) {
 		c.until("the split is in its log", func() bool { return r.log.last() > before })
 		c.isolate(2)
 		c.run(time.Second)
-		c.addVoter("a", 4)
-		c.order("a", removal(2))
+		c.move("a", 2, 4)
 		switch parent := c.leader("a").replica("a").desc; how {
 		case "by its leader":
 			n.host.receive(&message{kind: kindRemoved, rangeID: r.rangeID, to: r.id})
@@ -62,8 +61,7 @@ func (c *rig) removedInASplit() (*node, timestamp.TS) {
 	c.until("the split is in its log", func() bool { return r.log.last() > before })
 	c.isolate(2)
 	c.run(time.Second)
-	c.addVoter("a", 4)
-	c.order("a", removal(2))
+	c.move("a", 2, 4)
 	n.host.Reconcile(nil, c.leader("a").replica("a").desc)
 	return n, kept
 }
@@ -91,7 +89,7 @@ func TestARemovedReplicaGoesOnceASnapshotHasProvedTheSplitInItsLog(t *testing.T)
 
 func TestARemovedReplicaGoesOnceTheSplitInItsLogProvesVoid(t *testing.T) {
 	c := newRig(t, 4)
-	c.addVoter("a", 4)
+	c.beginMove("a", 2, 4)
 	n := c.nodes[2]
 	r := n.replica("a")
 	c.link(1, 3).cut, c.link(1, 4).cut, c.nodes[1].diskHeld = true, true, true
@@ -102,7 +100,7 @@ func TestARemovedReplicaGoesOnceTheSplitInItsLogProvesVoid(t *testing.T) {
 	c.nodes[1].start()
 	c.link(1, 3).cut, c.link(1, 4).cut = false, false
 	c.put("a")
-	c.order("a", removal(2))
+	c.finishMove("a", 2)
 	c.split("p")
 	if n.host.Reconcile(nil, c.leader("a").replica("a").desc); r.gone {
 		t.Fatal("it had no doubt, so nothing is tested")
@@ -112,25 +110,18 @@ func TestARemovedReplicaGoesOnceTheSplitInItsLogProvesVoid(t *testing.T) {
 	}
 }
 
-// Raft takes no entry from a leader that is handing over, not even the one that confirms a removal.
-func TestARemovalIsNotTakenAsConfirmedWhenItsConfirmationCannotBeProposed(t *testing.T) {
-	for _, leaderDies := range []bool{true, false} {
-		c := newRig(t, 4)
-		c.addVoter("k", 4)
-		leader, removed := c.nodes[1], c.nodes[4]
-		r := leader.replica("k")
-		c.link(1, 3).cut = true
-		c.begin("k", removal(4))
-		leader.host.transfer(r, r.desc.ReplicaOn(3))
-		c.until("it is applied", func() bool { leader.host.Flush(); return len(r.desc.Voters) == 3 })
-		if !leaderDies {
-			c.until("control hears of it", func() bool { return leader.reports[len(leader.reports)-1] == r.desc })
-			c.until("the replica is gone", func() bool { return removed.replica("k") == nil })
-			continue
-		}
-		leader.losePower(0) // For good, and with its last frames unsent.
-		c.link(1, 2).frames, c.link(1, 4).frames = nil, nil
-		removed.host.Reconcile(nil, leader.reports[len(leader.reports)-1])
-		c.put("k")
-	}
+// Raft takes no entry from a leader that is handing over, so nothing follows the one that demotes a voter.
+func TestADemotedVoterStaysWhileItsVoteMayBeNeeded(t *testing.T) {
+	c := newRig(t, 4)
+	c.beginMove("k", 3, 4)
+	leader, demoted := c.nodes[1], c.nodes[3]
+	r := leader.replica("k")
+	c.link(1, 4).cut = true
+	c.begin("k", leaveJoint())
+	leader.host.transfer(r, r.desc.ReplicaOn(4))
+	c.until("it is applied", func() bool { leader.host.Flush(); return !r.desc.Joint() })
+	leader.losePower(0) // For good, and with its last frames unsent.
+	c.link(1, 2).frames, c.link(1, 3).frames = nil, nil
+	demoted.host.Reconcile(nil, leader.reports[len(leader.reports)-1])
+	c.put("k")
 }

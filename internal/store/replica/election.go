@@ -151,13 +151,13 @@ func (h *Host) holdElections() {
 		case h.now < r.campaignAt:
 		case r.desc == nil:
 			h.unload(r)
-		case !h.quorumAlive(r.desc.Voters):
+		case !r.desc.HasQuorum(h.alive):
 			// It is likely we who are cut off. Once back, give the leader time to find us.
 			h.awaitLeader(r, settleTime)
 		case !h.mayElect(r, r.id, r.log.end()):
 		case h.yields(r):
 			r.yielded, r.campaignAt = true, h.now+yieldTime
-		case budget > 0 && !h.stopping && slices.Contains(r.desc.Voters, r.id):
+		case budget > 0 && !h.stopping && r.voter():
 			budget--
 			h.counts.Campaigns++
 			_ = r.raft.Campaign() // It fails only for proposals.
@@ -233,8 +233,7 @@ func (h *Host) Stop() { h.stopping = true }
 func (h *Host) CanHandOver() (can bool) {
 	h.each(func(r *replica) {
 		if r.leader != nil && !can {
-			others := slices.DeleteFunc(slices.Clone(r.desc.Voters), func(id uint64) bool { return id == r.id || h.quiet(id) })
-			can = len(others) > len(r.desc.Voters)/2
+			can = r.desc.HasQuorum(func(id uint64) bool { return id != r.id && !h.quiet(id) })
 		}
 	})
 	return can

@@ -99,9 +99,6 @@ func (h *Host) tendFollowers(r *replica) (again bool) {
 		r.raft.TransferLeader(r.id) // Gives up.
 		l.transferUntil = 0
 	}
-	if l.removingFrom != nil && r.mayReshape() {
-		h.confirmRemoval(r, func() {})
-	}
 	var stalled []uint64
 	notices := make([]message, 0, 4)
 	shared := uint64(math.MaxUint64)
@@ -140,7 +137,7 @@ func (h *Host) tendFollowers(r *replica) (again bool) {
 	for _, id := range stalled {
 		h.poke(r, id)
 	}
-	return again || l.transferUntil != 0 || l.removingFrom != nil
+	return again || l.transferUntil != 0
 }
 
 // shortenLogs gives up on the followers that are furthest behind, until the

@@ -45,7 +45,7 @@ func FuzzAStepIsRefusedOrLeavesEveryKeyServed(f *testing.F) {
 	}
 	for _, step := range []*pb.StepRequest{
 		{}, split("d", 3), split("d", 0), split("d", 1), split("d", 2), transferTo(2), removal(2),
-		{Step: &pb.StepRequest_AddLearner{AddLearner: 4}}, {Step: &pb.StepRequest_AddLearner{AddLearner: 1 << 40}}, {Step: &pb.StepRequest_Promote{Promote: 4}},
+		addLearner(4), addLearner(1 << 40), enterJoint(), enterJoint(1, 2, 3), enterJoint(1, 2, 4), enterJoint(1, 2, 2), leaveJoint(),
 		{Step: &pb.StepRequest_Merge{Merge: &pb.Range{Id: 2, Version: 2, ConfVersion: 1}}},
 	} {
 		f.Add(marshal(nil, step))

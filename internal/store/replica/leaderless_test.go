@@ -6,17 +6,15 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestAVoterThatTakesItselfForALearnerLearnsBetterFromACandidate(t *testing.T) {
 	c := newRig(t, 4)
-	c.order("k", &pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: 4}})
+	c.order("k", addLearner(4))
 	c.put("k")
 	c.run(time.Second)
 	c.link(1, 3).cut, c.link(2, 1).cut = true, true
-	c.begin("k", &pb.StepRequest{Step: &pb.StepRequest_Promote{Promote: 4}})
+	c.begin("k", enterJoint(1, 2, 4))
 	c.settle()
 	// Only the learner gets one more entry, and only store 2 hears of the commit.
 	c.link(1, 2).cut = true
@@ -76,14 +74,12 @@ func TestAMergeEmptiesTheListOfSplits(t *testing.T) {
 
 func TestADeposedLeaderStepsDownForACandidateThatItHasNeverHeardOf(t *testing.T) {
 	c := newRig(t, 5)
-	c.addVoter("k", 4)
-	c.order("k", removal(3))
+	c.move("k", 3, 4)
 	c.isolate(1)
 	c.link(1, 5).cut, c.link(5, 1).cut = true, true
 	c.replace(c.nodes[1], "k")
 	c.lead("k", 2)
-	c.addVoter("k", 5)
-	c.order("k", removal(4))
+	c.move("k", 4, 5)
 	// Store 1 still takes the voters for 1, 2 and 4, of which it can reach none.
 	c.nodes[2].losePower(0)
 	c.heal()

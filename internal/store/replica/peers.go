@@ -72,16 +72,6 @@ func (h *Host) quiet(replica uint64) bool {
 	return h.now-p.HeardAt >= p.patience()/2
 }
 
-func (h *Host) quorumAlive(voters []uint64) bool {
-	alive := 0
-	for _, id := range voters {
-		if h.alive(id) {
-			alive++
-		}
-	}
-	return alive > len(voters)/2
-}
-
 func (h *Host) peerCutoffs() (cutoffs []admission.Cutoff) {
 	for _, p := range h.peers {
 		if p.active && !p.suspected {
@@ -295,11 +285,21 @@ func (h *Host) setSupport(r *replica, store, supporter uint64) {
 }
 
 func (h *Host) quorum(r *replica) support.Quorum {
-	links := make([]*support.Link, 0, support.MaxVoters)
-	for _, id := range r.leader.supporters {
-		if slices.Contains(r.desc.Voters, id) {
+	q := support.Quorum{h.majority(r, r.desc.OldVoters())}
+	if r.desc.Joint() {
+		q[1] = h.majority(r, r.desc.NewVoters())
+	}
+	return q
+}
+
+func (h *Host) majority(r *replica, voters []uint64) support.Majority {
+	links, needs := make([]*support.Link, 0, support.MaxVoters), len(voters)/2+1
+	for _, id := range voters {
+		if id == r.id {
+			needs--
+		} else if slices.Contains(r.leader.supporters, id) {
 			links = append(links, &h.peerOf(id).Link)
 		}
 	}
-	return support.NewQuorum(links, len(r.desc.Voters))
+	return support.NewMajority(links, needs)
 }

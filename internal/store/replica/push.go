@@ -55,7 +55,7 @@ func (h *Host) Push(pushes []txn.Push, done func([]txn.Status)) {
 	for i, p := range pushes {
 		// A frozen range's keys may already be led elsewhere, though its quorum still confirms it.
 		r := h.holding([]byte(p.Primary))
-		if r == nil || !r.serving() || r.frozen || !h.quorumAlive(r.desc.Voters) {
+		if r == nil || !r.serving() || r.frozen || !r.desc.HasQuorum(h.alive) {
 			continue
 		}
 		pushed := h.viewOf(r).Push(p)

@@ -148,13 +148,10 @@ func (h *Host) apply(r *replica, e *raftpb.Entry) {
 	default:
 		tookEffect = h.applyCommand(r, data[1:])
 	}
-	if l := r.leader; l != nil && !l.serving && e.GetTerm() == l.term && r.member() {
+	if l := r.leader; l != nil && !l.serving && e.GetTerm() == l.term && r.voter() {
 		r.table.Inherit(h.stamp)
 		h.serve(r, 0)
 		h.observer.Lead(r.desc, l.term)
-		if l.removingFrom != nil {
-			h.confirmRemoval(r, func() {})
-		}
 	}
 	h.settleProposals(r, e, tookEffect)
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -105,7 +104,7 @@ func (h *Host) learnCommit(r *replica, index, term uint64) {
 		h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 	}
 	// Hearing from a leader has ended its campaign, and the news may have come with a vote.
-	if h.drain(r); canvassing && !r.gone && slices.Contains(r.desc.Voters, r.id) {
+	if h.drain(r); canvassing && !r.gone && r.voter() {
 		_ = r.raft.Campaign()
 		h.dirty.add(r)
 	}
@@ -116,10 +115,9 @@ func removedFrom(desc *pb.Range, id uint64) bool {
 	return id < pb.ReplicaID(desc.ConfVersion, 0) && desc.ReplicaOn(pb.StoreOf(id)) != id
 }
 
-// dismissIfRemoved tells a replica that still acts as a member to go away. Only
-// a leader with no change in flight knows that its vote is no longer needed.
+// dismissIfRemoved tells a replica that still acts as a member to go away.
 func (h *Host) dismissIfRemoved(r *replica, id uint64) {
-	if r.serving() && !r.leader.reshaping && r.leader.removingFrom == nil && removedFrom(r.desc, id) {
+	if r.serving() && removedFrom(r.desc, id) {
 		h.sendNote(message{kind: kindRemoved, rangeID: r.rangeID, to: id})
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/recent"
+	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -113,9 +114,14 @@ func (h *Host) recover() error {
 
 // usable reports whether Raft can start from an image. It would panic otherwise.
 func usable(image *pb.RangeImage) bool {
-	ids := slices.Sorted(slices.Values(image.GetRange().Replicas()))
-	return len(image.GetRange().GetVoters()) > 0 && ids[0] != 0 && ids[len(ids)-1] < math.MaxInt64 &&
-		len(slices.Compact(ids)) == len(ids) && firstIndex <= image.Index && image.Index < math.MaxInt64
+	desc := image.GetRange()
+	ids := slices.Sorted(slices.Values(desc.Replicas()))
+	before, after := len(desc.OldVoters()), len(desc.NewVoters())
+	return 0 < before && before == after && before <= support.MaxVoters &&
+		before+len(desc.Incoming) == len(desc.Voters) && after+len(desc.Outgoing) == len(desc.Voters) &&
+		!slices.ContainsFunc(desc.Incoming, func(id uint64) bool { return slices.Contains(desc.Outgoing, id) }) &&
+		ids[0] != 0 && ids[len(ids)-1] < math.MaxInt64 && len(slices.Compact(ids)) == len(ids) &&
+		firstIndex <= image.Index && image.Index < math.MaxInt64
 }
 
 func tableOf(image *pb.RangeImage) *txn.Table {

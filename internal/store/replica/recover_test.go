@@ -250,46 +250,52 @@ func TestAFollowerOfAnIdleRangeLearnsItsCommitIndexAgainAfterARestart(t *testing
 
 func TestARemovedReplicaThatMissedItsDismissalGoesAllTheSame(t *testing.T) {
 	c := newRig(t, 4)
-	c.addVoter("k", 4)
+	c.beginMove("k", 3, 4)
 	c.link(1, 3).cut, c.nodes[3].clockStopped = true, true
-	c.order("k", removal(3))
+	c.finishMove("k", 3)
 	c.heal()
 	c.until("the replica is gone", func() bool { return c.nodes[3].replica("k") == nil })
 }
 
-func TestALeaderThatInheritsItsOwnRemovalStepsDown(t *testing.T) {
+func TestALeaderThatInheritsItsOwnDemotionStepsDown(t *testing.T) {
 	c := newRig(t, 4)
-	c.addVoter("k", 4)
+	c.beginMove("k", 3, 4)
 	for id := range uint64(3) {
 		c.link(id+2, 1).cut = true
 	}
-	c.begin("k", removal(3))
+	c.begin("k", leaveJoint())
 	c.settle()
 	heir := c.nodes[3]
 	c.nodes[1].losePower(0)
 	heir.host.stepRaft(heir.replica("k"), &raftpb.Message{
 		Type: raftpb.MsgTimeoutNow.Enum(), From: new(heir.replica("k").lead), Term: new(heir.replica("k").term),
 	})
-	c.until("it applies its removal", func() bool { return !heir.replica("k").member() })
+	c.until("it applies its demotion", func() bool { return !heir.replica("k").voter() })
+	if c.settle(); heir.replica("k").leader != nil {
+		t.Fatal("a learner leads")
+	}
 	c.heal()
 	c.nodes[1].start()
 	c.put("k")
 }
 
+// The outgoing replica hears nothing from its peers, and believes whatever control has been told.
 func TestARangeOutlivesItsLeaderInAnyTurnOfARemoval(t *testing.T) {
 	for turns, ended := 0, false; !ended; turns++ {
 		c := newRig(t, 4)
-		c.addVoter("k", 4)
-		c.isolate(4)
-		leader, removed := c.nodes[1], c.nodes[4]
-		step := c.begin("k", removal(4))
+		c.beginMove("k", 3, 4)
+		c.isolate(3)
+		leader, removed := c.nodes[1], c.nodes[3]
+		left, step := c.begin("k", leaveJoint()), new(*pb.StepResponse)
 		for range turns {
-			c.turn()
+			if c.turn(); *left != nil {
+				left, step = new(*pb.StepResponse), c.begin("k", removal(3))
+			}
 		}
 		leader.host.Flush()
 		ended = *step != nil
 		leader.losePower(0) // For good, and with its last frames unsent.
-		c.link(1, 2).frames, c.link(1, 3).frames = nil, nil
+		c.link(1, 2).frames, c.link(1, 4).frames = nil, nil
 		c.run(doubtAfter + time.Second)
 		for _, key := range removed.host.Doubts() {
 			removed.host.Reconcile(key, leader.reports[len(leader.reports)-1])
@@ -299,14 +305,16 @@ func TestARangeOutlivesItsLeaderInAnyTurnOfARemoval(t *testing.T) {
 	}
 }
 
-// Until they know that the removal is committed, the others need three votes of four.
+// Until they know that joint consensus has ended, the others need the outgoing voter.
 func TestControlHearsOfARemovalOnlyOnceTheRangeCanElectWithoutTheReplica(t *testing.T) {
 	for _, inherited := range []bool{false, true} {
 		c := newRig(t, 4)
-		c.addVoter("k", 4)
-		c.isolate(4)
-		removed := c.nodes[4]
-		c.begin("k", removal(4))
+		c.beginMove("k", 3, 4)
+		c.isolate(3)
+		removed := c.nodes[3]
+		left := c.begin("k", leaveJoint())
+		c.until("joint consensus ends", func() bool { c.nodes[1].host.Flush(); return *left != nil })
+		c.begin("k", removal(3))
 		if c.turn(); inherited {
 			c.nodes[1].losePower(0)
 			c.nodes[1].start()
@@ -315,7 +323,7 @@ func TestControlHearsOfARemovalOnlyOnceTheRangeCanElectWithoutTheReplica(t *test
 		var known *pb.Range
 		c.until("control hears of it", func() bool {
 			for _, n := range c.running() {
-				if n.host.Flush(); len(n.reports) > 0 && n.reports[len(n.reports)-1].ConfVersion > removed.replica("k").desc.ConfVersion {
+				if n.host.Flush(); len(n.reports) > 0 && n.reports[len(n.reports)-1].ReplicaOn(3) == 0 {
 					leader, known = n, n.reports[len(n.reports)-1]
 				}
 			}
@@ -332,13 +340,39 @@ func TestControlHearsOfARemovalOnlyOnceTheRangeCanElectWithoutTheReplica(t *test
 	}
 }
 
+func TestARangeInJointConsensusOutlivesTheRackOfBothMovingVoters(t *testing.T) {
+	c := newRig(t, 4)
+	c.beginMove("k", 3, 4)
+	c.nodes[3].losePower(0)
+	c.nodes[4].losePower(0)
+	commit := c.put("k")
+	c.until("the range is resolved past the commit", func() bool { return c.nodes[1].resolved("k") >= commit })
+}
+
+// The leader and its followers among the old voters could be outvoted by the new ones.
+func TestALeaderInJointConsensusNeedsTheSupportOfBothMajorities(t *testing.T) {
+	for _, cutOff := range [][]uint64{{2, 3}, {4, 5}} {
+		c := newRig(t, 6)
+		for store := uint64(4); store <= 6; store++ {
+			c.order("k", addLearner(store))
+		}
+		c.order("k", enterJoint(4, 5, 6))
+		c.isolate(cutOff[0])
+		c.isolate(cutOff[1])
+		cutAt := c.now()
+		if c.run(time.Second); c.nodes[1].resolved("k") > cutAt {
+			t.Errorf("the range advanced without stores %v", cutOff)
+		}
+	}
+}
+
 func TestARemovedReplicaThatMissedItsLeadersResignationDoesNotFollowItForEver(t *testing.T) {
 	c := newRig(t, 4)
 	c.split("m") // The other range keeps the stores in touch.
-	c.addVoter("z", 4)
+	c.beginMove("z", 3, 4)
 	n := c.nodes[3]
 	c.link(1, 3).cut, n.clockStopped = true, true
-	c.order("z", removal(3))
+	c.finishMove("z", 3)
 	c.lead("z", 2)
 	c.heal()
 	n.clockStopped = false
@@ -348,8 +382,7 @@ func TestARemovedReplicaThatMissedItsLeadersResignationDoesNotFollowItForEver(t 
 func TestARemovedReplicaLeavesNoKeysEvenIfItsStoreNeverWritesAgain(t *testing.T) {
 	c := newRig(t, 4)
 	c.put("k")
-	c.addVoter("k", 4)
-	c.order("k", removal(3))
+	c.move("k", 3, 4)
 	n := c.nodes[3]
 	n.losePower(n.disk.Unsynced())
 	if n.start(); n.replica("k") != nil || n.versions("k") != nil {
@@ -360,10 +393,10 @@ func TestARemovedReplicaLeavesNoKeysEvenIfItsStoreNeverWritesAgain(t *testing.T)
 // Control believes whoever speaks for the highest term.
 func TestAStepThatASnapshotCutsShortNamesTheNewLeader(t *testing.T) {
 	c := newRig(t, 4)
-	c.addVoter("k", 4)
+	c.beginMove("k", 3, 4)
 	old := c.nodes[1]
 	c.isolate(1)
-	step := c.begin("k", removal(4))
+	step := c.begin("k", leaveJoint())
 	next := c.replace(old, "k")
 	c.put("k")
 	c.leaveBehind()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"io"
 	"log"
 	"math"
@@ -95,9 +94,7 @@ type leadership struct {
 	shapedAt uint64
 	noticeAt time.Duration
 	// reshaping says that a command on the range itself is in flight.
-	reshaping bool
-	// removingFrom is the range as control is to see it until confirmRemoval is done.
-	removingFrom  *pb.Range
+	reshaping     bool
 	transferUntil time.Duration // Zero unless handing over.
 	merge         mergeProgress
 	load          load
@@ -108,10 +105,12 @@ func (r *replica) serving() bool { return r.leader != nil && r.leader.serving }
 // member is false once a replica has applied its own removal.
 func (r *replica) member() bool { return r.desc.ReplicaOn(pb.StoreOf(r.id)) == r.id }
 
+func (r *replica) voter() bool { return slices.Contains(r.desc.Voters, r.id) }
+
 func (r *replica) state() *pb.RangeState {
 	s := &pb.RangeState{Range: r.desc, Leader: pb.StoreOf(r.lead), Term: r.term, Bytes: r.table.Bytes}
 	if l := r.leader; l != nil {
-		s.Range, s.RequestsPerSecond = cmp.Or(l.removingFrom, r.desc), l.load.rate
+		s.RequestsPerSecond = l.load.rate
 	}
 	return s
 }
@@ -130,7 +129,7 @@ func (h *Host) start(r *replica) {
 		// until it is told to forget its leader, which is what liveness does.
 		ElectionTick: math.MaxInt32, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		// No leader proposes its own removal, but it may inherit the entry.
+		// No leader proposes its own demotion, but it may inherit the entry.
 		StepDownOnRemoval: true,
 		MaxSizePerMsg:     h.limits.AppendBytes, MaxInflightMsgs: maxAppendsInFlight, MaxInflightBytes: 16 * h.limits.AppendBytes,
 		MaxCommittedSizePerReady: math.MaxUint64 / 2, MaxUncommittedEntriesSize: h.limits.UncommittedBytes,
@@ -155,7 +154,12 @@ func (h *Host) start(r *replica) {
 }
 
 func membersOf(desc *pb.Range) *raftpb.ConfState {
-	return &raftpb.ConfState{Voters: slices.Sorted(slices.Values(desc.GetVoters())), Learners: slices.Sorted(slices.Values(desc.GetLearners())), AutoLeave: new(false)}
+	sorted := func(ids []uint64) []uint64 { return slices.Sorted(slices.Values(ids)) }
+	members := &raftpb.ConfState{Voters: sorted(desc.NewVoters()), Learners: sorted(desc.GetLearners()), AutoLeave: new(false)}
+	if desc.Joint() {
+		members.VotersOutgoing, members.LearnersNext = sorted(desc.OldVoters()), sorted(desc.Outgoing)
+	}
+	return members
 }
 
 // stepRaft hands Raft a message. Raft refuses only responses from replicas that

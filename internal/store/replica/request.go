@@ -174,7 +174,7 @@ func (h *Host) unavailable(r *replica) bool {
 	if r.leader == nil {
 		return r.member() && (r.lead == 0 || h.quiet(r.lead))
 	}
-	return !r.serving() || r.leader.transferUntil != 0 || r.frozen || !h.quorumAlive(r.desc.Voters)
+	return !r.serving() || r.leader.transferUntil != 0 || r.frozen || !r.desc.HasQuorum(h.alive)
 }
 
 func (h *Host) roomForLocks(r *replica, start timestamp.TS) bool {

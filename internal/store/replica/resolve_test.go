@@ -289,8 +289,7 @@ func TestADeposedLeaderDoesNotPassALockThatReadsAsRolledBack(t *testing.T) {
 func TestASilentPeerHoldsBackOnlyTheRangeThatNeedsIt(t *testing.T) {
 	c := newRig(t, 4)
 	c.split("m")
-	c.addVoter("z", 4)
-	c.order("z", removal(2))
+	c.move("z", 2, 4)
 	c.isolate(3)
 	c.isolate(4)
 	n := c.nodes[1]

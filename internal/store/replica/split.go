@@ -46,7 +46,7 @@ func partsOf(desc *pb.Range, split *pb.Split) []*pb.Range {
 		parts[i].End = key
 		parts = append(parts, &pb.Range{
 			Id: split.RangeIds[i], Start: key, End: desc.End, Version: desc.Version + 1, ConfVersion: desc.ConfVersion,
-			Voters: desc.Voters, Learners: desc.Learners, Pinned: split.Pin,
+			Voters: desc.Voters, Learners: desc.Learners, Incoming: desc.Incoming, Outgoing: desc.Outgoing, Pinned: split.Pin,
 		})
 	}
 	return parts

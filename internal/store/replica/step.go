@@ -5,19 +5,15 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
 	// stepTime is how long a step waits to begin before it is refused as busy.
 	stepTime = time.Second
-	// promoteTime leaves room for a large snapshot.
-	promoteTime = 20 * time.Second
+	// catchUpTime is how long learners are waited for. It leaves room for a large snapshot.
+	catchUpTime = 20 * time.Second
 )
 
 const (
@@ -48,8 +44,8 @@ func (h *Host) Step(req *pb.StepRequest, done func(*pb.StepResponse)) {
 		done(&pb.StepResponse{Refusal: busy, Reason: "another step is under way"})
 	default:
 		r.step = &step{StepRequest: req, done: done, deadline: h.now + stepTime}
-		if req.GetPromote() != 0 {
-			r.step.deadline = h.now + promoteTime
+		if req.GetEnterJoint() != nil {
+			r.step.deadline = h.now + catchUpTime
 		}
 		h.waiting.add(r)
 		h.advanceStep(r)
@@ -80,7 +76,7 @@ func (h *Host) advanceStep(r *replica) {
 		h.finishStep(r, notLeader, "this store does not lead the range")
 	case r.serving() && !r.desc.SameEpoch(s.Range):
 		h.finishStep(r, stale, "the range has changed")
-	case !h.quorumAlive(r.desc.Voters):
+	case !r.desc.HasQuorum(h.alive):
 		h.finishStep(r, busy, "the range has no quorum")
 	default:
 		refusal, reason := busy, "the range is in the middle of another change"
@@ -186,7 +182,7 @@ func (h *Host) checkMerge(left *replica, desc *pb.Range) (pb.StepResponse_Refusa
 	if len(left.desc.End) == 0 || !bytes.Equal(left.desc.End, right.desc.Start) {
 		return invalid, "the ranges are not neighbours"
 	}
-	if len(left.desc.Learners)+len(right.desc.Learners) > 0 || len(left.desc.Voters) != len(right.desc.Voters) {
+	if len(left.desc.Learners)+len(right.desc.Learners) > 0 || left.desc.Joint() || right.desc.Joint() {
 		return invalid, "a replica of one of the ranges is on the move"
 	}
 	if !right.mayReshape() || right.frozen || right.merge != nil {
@@ -205,41 +201,4 @@ func (h *Host) checkMerge(left *replica, desc *pb.Range) (pb.StepResponse_Refusa
 		}
 	}
 	return stepDone, ""
-}
-
-func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_Refusal, string) {
-	s, next := r.step, successor(r.desc)
-	id := r.desc.ReplicaOn(s.GetAddLearner() | s.GetPromote() | s.GetRemove())
-	isID := func(other uint64) bool { return other == id }
-	switch {
-	case s.GetAddLearner() != 0 && id == 0 && s.GetAddLearner() == pb.StoreOf(s.GetAddLearner()): // It must fit in a replica's id.
-		id = pb.ReplicaID(next.ConfVersion, s.GetAddLearner())
-		next.Learners = append(next.Learners, id)
-		return proposed(h.changeMembers(r, next, raftpb.ConfChangeAddLearnerNode, id, finish))
-	case slices.Contains(next.Learners, id) && s.GetPromote() != 0 && len(next.Voters) < support.MaxVoters:
-		if !h.caughtUp(r, id) {
-			if !h.alive(id) && r.progress(id).State != tracker.StateSnapshot {
-				s.deadline = h.now
-			}
-			return busy, "the learner has not caught up"
-		}
-		next.Learners, next.Voters = slices.DeleteFunc(next.Learners, isID), append(next.Voters, id)
-		return proposed(h.changeMembers(r, next, raftpb.ConfChangeAddNode, id, finish))
-	case s.GetRemove() != 0 && id != 0 && id != r.id:
-		next.Learners, next.Voters = slices.DeleteFunc(next.Learners, isID), slices.DeleteFunc(next.Voters, isID)
-		if !h.quorumAlive(next.Voters) {
-			return busy, "the range would be left without a quorum"
-		}
-		return proposed(h.changeMembers(r, next, raftpb.ConfChangeRemoveNode, id, func(f fate) {
-			if f == took && r.serving() {
-				h.confirmRemoval(r, func() {
-					h.dismissIfRemoved(r, id)
-					finish(took)
-				})
-			} else {
-				finish(f)
-			}
-		}))
-	}
-	return invalid, "the step does not fit the range's replicas"
 }

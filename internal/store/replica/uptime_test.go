@@ -178,8 +178,7 @@ func TestAStoreForgetsAPeerThatIsGoneOnceTheyShareNoRange(t *testing.T) {
 	if c.run(2 * upkeepInterval); !knows() || n.host.alive(pb.ReplicaID(1, 3)) {
 		t.Fatal("a voter's store must stay suspected")
 	}
-	c.addVoter("", 4)
-	c.order("", removal(3))
+	c.move("", 3, 4)
 	c.run(2 * upkeepInterval)
 	c.heal()
 	if c.settle(); knows() {

@@ -56,7 +56,7 @@ func (h *Host) Witness(p support.Process) bool { return !h.gone(p.Store) && h.pe
 // testify tells p where r's log ends. Most ranges are idle, and can be left out: what
 // they have applied came with counts that we still know.
 func (r *replica) testify(p *peer) {
-	if to := r.desc.ReplicaOn(p.Store); to != 0 && (len(r.log.entries) > 0 || r.replayed) && slices.Contains(r.desc.Voters, r.id) {
+	if to := r.desc.ReplicaOn(p.Store); to != 0 && (len(r.log.entries) > 0 || r.replayed) && r.voter() {
 		end := r.log.end()
 		p.add(&message{kind: kindTail, rangeID: r.rangeID, to: to, from: r.id, logTerm: end.term, index: end.index})
 	}

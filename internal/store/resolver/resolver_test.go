@@ -37,7 +37,7 @@ func newStore() *store {
 }
 
 func (s *store) supportedBy(peer int) support.Quorum {
-	return support.NewQuorum([]*support.Link{&s.links[peer]}, 3)
+	return support.Quorum{support.NewMajority([]*support.Link{&s.links[peer]}, 1)}
 }
 
 func (s *store) add(peer int) *Range {

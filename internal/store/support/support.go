@@ -188,42 +188,54 @@ func (l *Link) Stamp(h *Header, now time.Duration) {
 	}
 }
 
-// MaxVoters is the most that a Quorum can describe: three, and those on the move.
-const MaxVoters = 5
+// MaxVoters is the most voters that a range has outside joint consensus, and the most
+// in either of its two sets within it.
+const MaxVoters = 3
 
-// A Quorum is the peers that support a range's leader, and how many of them it
-// needs. Ranges with equal quorums are confirmed together.
-type Quorum struct {
-	links [MaxVoters - 1]*Link
-	needs int
-}
-
-// NewQuorum describes a range of so many voters, the leader among them. It
-// reorders supporters.
-func NewQuorum(supporters []*Link, voters int) Quorum {
-	slices.SortFunc(supporters, func(a, b *Link) int { return int(a.Store) - int(b.Store) })
-	q := Quorum{needs: voters / 2}
-	copy(q.links[:], supporters)
-	return q
-}
+// A Quorum is the support that a range's leader has, and needs: one majority, or two in
+// joint consensus. Ranges with equal quorums are confirmed together.
+type Quorum [2]Majority
 
 // Confirmed returns the latest probe at which the leader was still the leader.
 // own is the latest that it has made.
-func (q Quorum) Confirmed(own Probe) (best Probe) {
-	if q.needs == 0 {
+func (q Quorum) Confirmed(own Probe) Probe {
+	first, second := q[0].confirmed(own), q[1].confirmed(own)
+	if second.Round < first.Round {
+		return second
+	}
+	return first
+}
+
+// A Majority is the peers among one set of voters that support the leader, and how
+// many of them it needs. The zero value needs none.
+type Majority struct {
+	links [MaxVoters]*Link
+	needs int
+}
+
+// NewMajority reorders supporters.
+func NewMajority(supporters []*Link, needs int) Majority {
+	slices.SortFunc(supporters, func(a, b *Link) int { return int(a.Store) - int(b.Store) })
+	m := Majority{needs: needs}
+	copy(m.links[:], supporters)
+	return m
+}
+
+func (m *Majority) confirmed(own Probe) (best Probe) {
+	if m.needs == 0 {
 		return own
 	}
-	for _, l := range q.links {
+	for _, l := range m.links {
 		if l == nil || l.Echoed.Round <= best.Round {
 			continue
 		}
 		asLate := 0
-		for _, other := range q.links {
+		for _, other := range m.links {
 			if other != nil && other.Echoed.Round >= l.Echoed.Round {
 				asLate++
 			}
 		}
-		if asLate >= q.needs {
+		if asLate >= m.needs {
 			best = l.Echoed
 		}
 	}

@@ -152,24 +152,26 @@ func TestAPeerThatCannotHearUsDoesNotCountAsHeard(t *testing.T) {
 	}
 }
 
-func TestAQuorumIsConfirmedAsFarAsAMajorityWithTheLeaderHasEchoed(t *testing.T) {
+func TestAQuorumIsConfirmedAsFarAsEachMajorityHasEchoed(t *testing.T) {
 	const own = 9
-	for _, c := range []struct {
-		voters int
-		echoes []uint64
-		want   uint64
-	}{
-		{1, nil, own}, {2, nil, 0}, {2, []uint64{4}, 4},
-		{3, nil, 0}, {3, []uint64{4}, 4}, {3, []uint64{4, 7}, 7},
-		{4, []uint64{7}, 0}, {4, []uint64{7, 4}, 4}, {4, []uint64{7, 4, 5}, 5},
-		{5, []uint64{2, 7, 7, 4}, 7}, {5, []uint64{2, 8, 0, 4}, 4},
-	} {
+	majority := func(needs int, echoes ...uint64) Majority {
 		var links []*Link
-		for i, round := range c.echoes {
+		for i, round := range echoes {
 			links = append(links, &Link{Store: uint64(i), Echoed: Probe{Round: round}})
 		}
-		if got := NewQuorum(links, c.voters).Confirmed(Probe{Round: own}).Round; got != c.want {
-			t.Errorf("%d voters with the echoes %v: confirmed to %d, want %d", c.voters, c.echoes, got, c.want)
+		return NewMajority(links, needs)
+	}
+	for i, c := range []struct {
+		quorum Quorum
+		want   uint64
+	}{
+		{Quorum{}, own}, {Quorum{majority(1)}, 0}, {Quorum{majority(1, 4)}, 4}, {Quorum{majority(1, 4, 7)}, 7},
+		{Quorum{majority(2, 7)}, 0}, {Quorum{majority(2, 7, 4)}, 4}, {Quorum{majority(2, 7, 4, 5)}, 5},
+		{Quorum{majority(2, 2, 7, 7)}, 7}, {Quorum{majority(2, 8, 0, 4)}, 4},
+		{Quorum{majority(1, 8), majority(2, 8)}, 0}, {Quorum{majority(1, 8), majority(2, 8, 3)}, 3}, {Quorum{majority(1, 2), majority(2, 8, 3)}, 2},
+	} {
+		if got := c.quorum.Confirmed(Probe{Round: own}).Round; got != c.want {
+			t.Errorf("quorum %d is confirmed to %d, want %d", i, got, c.want)
 		}
 	}
 }

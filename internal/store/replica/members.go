@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A range moves by joint consensus: add learners, enter, leave, remove learners. While it is
+// joint it needs a majority of the old voters and one of the new. If each three are on
+// three racks, no one rack is needed for either. A plain majority of four has no such property.
+//
+// A voter that leaves becomes a learner, and is removed by a later entry. Replicas that have
+// yet to hear that the joint state has ended may still need its vote. The removal's own entry
+// tells them, so once that is committed the replica may be destroyed.
+
+// beginMembersStep proposes a step that changes r's replicas, and returns as beginStep does.
+func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_Refusal, string) {
+	before, next := r.desc, r.desc.AfterStep(r.step.StepRequest)
+	if next == nil {
+		return invalid, "the step does not fit the range's replicas"
+	}
+	if !slices.Contains(next.Voters, r.id) {
+		return busy, "an outgoing voter leads the range"
+	}
+	for _, id := range next.Incoming {
+		if !h.caughtUp(r, id) {
+			if !h.alive(id) && r.progress(id).State != tracker.StateSnapshot {
+				r.step.deadline = h.now
+			}
+			return busy, "a learner has not caught up"
+		}
+	}
+	if !next.HasQuorum(h.alive) {
+		return busy, "the range would be left without a quorum"
+	}
+	return proposed(h.reshape(r, r.raft.ProposeConfChange(confChange(before, next)), func(f fate) {
+		for _, id := range before.Learners {
+			h.dismissIfRemoved(r, id)
+		}
+		finish(f)
+	}))
+}
+
+// confChange returns the entry that takes a range one step, from before to next.
+func confChange(before, next *pb.Range) *raftpb.ConfChangeV2 {
+	change := &raftpb.ConfChangeV2{Context: marshal(nil, &pb.RangeCommand{Kind: pb.RangeCommand_KIND_MEMBERS, Expect: before, Other: next})}
+	add := func(kind raftpb.ConfChangeType, ids, except []uint64) {
+		for _, id := range ids {
+			if !slices.Contains(except, id) {
+				change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &kind, NodeId: &id})
+			}
+		}
+	}
+	switch {
+	case before.Joint(): // An entry without changes leaves joint consensus.
+	case next.Joint():
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		add(raftpb.ConfChangeAddNode, next.Incoming, nil)
+		add(raftpb.ConfChangeAddLearnerNode, next.Outgoing, nil)
+	default:
+		add(raftpb.ConfChangeAddLearnerNode, next.Learners, before.Learners)
+		add(raftpb.ConfChangeRemoveNode, before.Learners, next.Learners)
+	}
+	return change
+}
+
+// applyMembers reports whether the change took effect.
+func (h *Host) applyMembers(r *replica, data []byte) bool {
+	var change raftpb.ConfChangeV2
+	var c pb.RangeCommand
+	h.must(proto.Unmarshal(data, &change))
+	h.must(proto.Unmarshal(change.Context, &c))
+	if !r.desc.SameEpoch(c.Expect) || r.frozen || r.merge != nil {
+		return false
+	}
+	r.raft.ApplyConfChange(&change)
+	h.meet(c.Other)
+	h.redescribe(r, c.Other)
+	for _, id := range c.Other.Learners {
+		if r.leader != nil && !slices.Contains(c.Expect.Replicas(), id) {
+			h.poke(r, id)
+		}
+	}
+	return true
+}
