@@ -98,7 +98,7 @@ func (s s3System) local(t testing.TB, name string) string {
 	must(t, err)
 	dir := t.TempDir()
 	// Manifests first, so that every file that they list is there.
-	for _, part := range []string{"/manifests/", "/snapshot/", "/changes/", "/tables/"} {
+	for _, part := range []string{"/sink.json", "/manifests/", "/_staged/", "/tables/"} {
 		for object := range c.ListObjects(t.Context(), s.Bucket, minio.ListObjectsOptions{Prefix: name + part, Recursive: true}) {
 			must(t, object.Err, c.FGetObject(t.Context(), s.Bucket, object.Key, filepath.Join(dir, object.Key), minio.GetObjectOptions{}))
 		}
@@ -106,7 +106,7 @@ func (s s3System) local(t testing.TB, name string) string {
 	return filepath.Join(dir, name)
 }
 
-// guideSQL returns the blocks of SQL in the guide: the setup, and then the examples.
+// guideSQL returns the blocks of SQL in the guide: the examples for DuckDB, and then for other engines.
 func guideSQL(t testing.TB) (blocks []string) {
 	guide, err := os.ReadFile(outside.Root("docs", "sinks", "parquet.md"))
 	must(t, err)
@@ -116,12 +116,20 @@ func guideSQL(t testing.TB) (blocks []string) {
 	return blocks
 }
 
-// duckDB runs a query in dir, after the lines that the guide gives, and calls row with each result.
+func duckDBCommand(t testing.TB, dir, query string) *exec.Cmd {
+	macros, err := os.ReadFile(outside.Root("examples", "warehouse", "macros.sql"))
+	must(t, err)
+	cmd := exec.Command(outside.Fetched("python", "bin", "python"), outside.Root("integration", "python", "query.py"), "SET TimeZone = 'UTC';"+string(macros)+query)
+	cmd.Dir = dir
+	return cmd
+}
+
+// duckDB runs a query in dir, after the guide's macros, and calls row with each result.
 func duckDB(t testing.TB, dir, query string, row func(columns []string)) {
 	t.Helper()
-	cmd := exec.Command(outside.Fetched("python", "bin", "python"), outside.Root("integration", "python", "query.py"), "SET TimeZone = 'UTC';"+guideSQL(t)[0]+query)
+	cmd := duckDBCommand(t, dir, query)
 	var stderr strings.Builder
-	cmd.Dir, cmd.Stderr = dir, &stderr
+	cmd.Stderr = &stderr
 	out, err := cmd.StdoutPipe()
 	must(t, err, cmd.Start())
 	lines := bufio.NewScanner(out)
@@ -137,7 +145,8 @@ func duckDB(t testing.TB, dir, query string, row func(columns []string)) {
 func readWarehouse(t testing.TB, dir string) contents {
 	r, files := newReplay(), map[string]client.Sum{}
 	// Only a table with values of any kind has value_text.
-	duckDB(t, dir, `FROM (FROM read_parquet(flatten(map_values(getvariable('files'))), filename = true, union_by_name = true) UNION ALL BY NAME SELECT '' AS value_text WHERE false)
+	// It reads every file that is there, as an engine does that knows nothing of manifests.
+	duckDB(t, dir, `FROM (FROM read_parquet('**/*.parquet', filename = true, union_by_name = true) UNION ALL BY NAME SELECT '' AS value_text WHERE false)
 		SELECT ts, op, coalesce(hex(key), hex(key_bytes)), coalesce(hex(value::TEXT), hex(value_text), hex(value_bytes)), filename, strftime(time, 'changes/%Y-%m-%d/%H/') ORDER BY ts`, func(columns []string) {
 		ts, err := strconv.ParseUint(columns[0], 10, 64)
 		c := client.Change{TS: client.Timestamp(ts), Delete: columns[1] == "delete", Row: columns[1] == "row"}
@@ -148,11 +157,6 @@ func readWarehouse(t testing.TB, dir string) contents {
 		}
 		r.add(t, c)
 		files[columns[4]] = files[columns[4]].Plus(c.Sum())
-	})
-	// A file that was replaced is held to the rows of the one that now stands in for it.
-	duckDB(t, dir, `FROM (FROM read_json('manifests/*/*.json', filename = true, columns = {rewritten: 'STRUCT(path TEXT, replaces TEXT)[]'})
-		SELECT filename, unnest(rewritten, recursive := true)) SELECT path, replaces ORDER BY filename DESC`, func(columns []string) {
-		files[columns[1]] = files[columns[0]]
 	})
 	var total client.Sum
 	duckDB(t, dir, `FROM read_json('manifests/*/*.json', columns = {count: 'UBIGINT', digest: 'TEXT',
@@ -203,7 +207,8 @@ func (w warehouse) readTables(t testing.TB, name string) contents { return w.rea
 
 func (w warehouse) column(t testing.TB, name, table, column string) map[string]string {
 	values := map[string]string{}
-	duckDB(t, w.local(t, name), fmt.Sprintf(`SELECT key, %s::TEXT FROM state('%s') WHERE %[1]s IS NOT NULL`, column, table), func(c []string) { values[c[0]] = c[1] })
+	latest := strings.ReplaceAll(strings.TrimSuffix(guideSQL(t)[1], ";\n"), "FROM invoices", "FROM 'tables/"+table+"/**/*.parquet'")
+	duckDB(t, w.local(t, name), fmt.Sprintf(`SELECT key, %s::TEXT FROM (%s) WHERE %[1]s IS NOT NULL`, column, latest), func(c []string) { values[c[0]] = c[1] })
 	return values
 }
 
@@ -223,7 +228,12 @@ func handWarehouse(t *testing.T, file string) (*hand, string) {
 	}
 	d, err := parquet.New(cfg)
 	must(t, err)
-	return takeOver(t, d, "only"), cfg.Location
+	h := takeOver(t, d, "only")
+	h.progress.Loading = true // An empty snapshot.
+	must(t, h.apply(0))
+	h.progress.Loading = false
+	must(t, h.apply(0))
+	return h, cfg.Location
 }
 
 func TestTheGuidesQueriesOnTheGuidesTables(t *testing.T) {
@@ -231,7 +241,7 @@ func TestTheGuidesQueriesOnTheGuidesTables(t *testing.T) {
 	guide, err := os.ReadFile(outside.Root("docs", "sinks", "tables.md"))
 	must(t, err)
 	h, dir := handWarehouse(t, string(regexp.MustCompile("(?s)```yaml\n(.*?)```").FindSubmatch(guide)[1]))
-	queries := strings.Split(strings.TrimSpace(guideSQL(t)[1]), "\n")
+	queries := strings.Split(strings.TrimSpace(guideSQL(t)[0]), "\n")
 	for _, query := range queries {
 		if got := answer(t, dir, query); got != "" {
 			t.Errorf("before any change, %s gave %s", query, got)

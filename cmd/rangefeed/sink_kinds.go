@@ -75,8 +75,9 @@ func newSinkParquet() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "parquet",
 		Short: "Load typed Parquet files by table and hour, in a directory or on S3",
-		Long: `Write every change to Parquet files, exactly once. A file counts only once a
-manifest lists it. For S3, credentials come from where the AWS tools find them.`,
+		Long: `Write every change to Parquet files, exactly once. A file appears under tables/
+once a manifest lists it.
+For S3, credentials come from where the AWS tools find them.`,
 		Example: `  rangefeed sink parquet --name warehouse --to ./warehouse --tables tables.yaml
   rangefeed sink parquet --name warehouse --to s3://lake/rangefeed --interval 5m`,
 	}

@@ -10,6 +10,7 @@ import os
 import subprocess
 import sys
 from datetime import datetime, timezone
+from pathlib import Path
 
 import duckdb
 
@@ -17,13 +18,9 @@ directory = sys.argv[1]
 now = datetime.now(timezone.utc).isoformat()
 subprocess.run(["rangefeed", "sink", "parquet", "--name", "warehouse", "--to", directory, "--until", now], check=True)
 
+macros = Path(__file__).with_name("macros.sql").read_text()
 os.chdir(directory)
-report = duckdb.execute("""
-    SET VARIABLE files = (SELECT list(f.path) FROM (SELECT unnest(files) AS f
-        FROM read_json('manifests/*/*.json', columns = {files: 'STRUCT(path TEXT)[]'})));
-
-    WITH latest AS (FROM read_parquet(getvariable('files')) QUALIFY ts = max(ts) OVER (PARTITION BY key, key_bytes))
-    SELECT split_part(key, '/', 1) AS kind, count(*) FROM latest WHERE op <> 'delete' GROUP BY kind ORDER BY kind
-""")
+duckdb.execute(macros)
+report = duckdb.execute("SELECT split_part(key, '/', 1) AS kind, count(*) FROM state('warehouse') GROUP BY kind ORDER BY kind")
 for kind, count in report.fetchall():
     print(f"{kind}\t{count}")

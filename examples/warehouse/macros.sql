@@ -1,9 +1,63 @@
--- Defines changes(TABLE) and state(TABLE). Run it in the Parquet sink's directory.
+-- Defines changes(TABLE) and state(TABLE). Run it in the Parquet sink's directory,
+-- and again to see later commits. An answer that might be incomplete is an error.
+
+-- The sink creates a manifest, and then moves its files from _staged/ to tables/.
+-- Looking in this order keeps a commit that is under way from seeming to be damage.
+SET VARIABLE present = (SELECT list(replace(file, '\', '/')) FROM glob('tables/**/*.parquet'));
+CREATE OR REPLACE TEMP TABLE rangefeed_manifests AS
+  SELECT parse_filename(parse_dirpath(filename)).split_part('.', 2)::INT AS part, parse_filename(filename, true)::BIGINT AS number,
+    files, coalesce(rewritten, []) AS rewritten, "tables", progress.*, false AS moving
+  FROM read_json('manifests/*/*.json', filename = true, columns = {
+    files: 'STRUCT("table" TEXT, path TEXT, staged TEXT)[]', rewritten: 'STRUCT("table" TEXT, path TEXT, staged TEXT)[]',
+    "tables": 'MAP(TEXT, TEXT)', progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, loading BOOLEAN)'});
+UPDATE rangefeed_manifests SET moving = list_has_any([f.staged FOR f IN files || rewritten],
+  (SELECT coalesce(list(replace(file, '\', '/')), []) FROM glob('_staged/*/*')));
+
+CREATE OR REPLACE TEMP VIEW rangefeed_partitions AS
+  SELECT part, count(*) = max(number) AS unbroken, coalesce(bool_or(loading), false) AS has_snapshot,
+    arg_max({start: start, ts: "checkpoint", loading: coalesce(loading, false), "tables": "tables"}, number) AS last
+  FROM (SELECT unnest(range(partitions)) AS part FROM read_json('sink.json'))
+  LEFT JOIN (FROM rangefeed_manifests WHERE NOT moving) USING (part) GROUP BY part;
+
+-- Partitions commit at their own pace. Only up to the slowest is every transaction whole.
+SET VARIABLE as_of = (SELECT min(last.ts) FROM rangefeed_partitions);
 SET VARIABLE files = (
-  WITH listed AS (SELECT unnest(list_concat(files, rewritten), recursive := true) FROM read_json('manifests/*/*.json', columns = {
-    files: 'STRUCT("table" TEXT, path TEXT, replaces TEXT)[]', rewritten: 'STRUCT("table" TEXT, path TEXT, replaces TEXT)[]'})),
-  current AS (SELECT "table", list(path) AS paths FROM listed f ANTI JOIN listed newer ON newer.replaces = f.path GROUP BY ALL)
-  SELECT map(list("table"), list(paths)) FROM current);
-CREATE OR REPLACE MACRO changes(name) AS TABLE FROM read_parquet(getvariable('files')[name], union_by_name = true);
+  SELECT map(list("table"), list(paths)) FROM (
+    SELECT "table", list(path) AS paths FROM (SELECT unnest(files, recursive := true) FROM rangefeed_manifests WHERE NOT moving) GROUP BY ALL));
+SET VARIABLE has_snapshot = (SELECT bool_and(has_snapshot) FROM rangefeed_partitions);
+SET VARIABLE alike = (
+  SELECT list(key) FROM (SELECT key FROM (SELECT unnest(map_entries(last."tables"), recursive := true) FROM rangefeed_partitions)
+    GROUP BY key, value HAVING count(*) = (SELECT count(*) FROM rangefeed_partitions)));
+SET VARIABLE problem = coalesce(
+  (SELECT min(CASE
+    WHEN unbroken IS NULL THEN format('partition {} has not been loaded; run its sink', part)
+    WHEN NOT unbroken THEN format('a manifest of partition {} is missing; put it back', part)
+    WHEN last.loading THEN format('the snapshot of partition {} is unfinished; run its sink', part)
+    WHEN last.start > getvariable('as_of') THEN format('partition {} began after the checkpoint of another; run them all to the same --until', part)
+    END) FROM rangefeed_partitions),
+  (SELECT 'the manifest that lists ' || min(path) || ' is missing; put it back'
+    FROM unnest(getvariable('present')::TEXT[]) AS present(path) ANTI JOIN (SELECT unnest(files, recursive := true) FROM rangefeed_manifests) USING (path)),
+  (SELECT min('files with new columns are being moved into place; run the sink, if it has stopped') FROM rangefeed_manifests WHERE moving AND rewritten <> []));
+
+CREATE OR REPLACE MACRO changes(name) AS TABLE
+  FROM read_parquet(CASE
+    WHEN getvariable('problem') IS NOT NULL THEN error(getvariable('problem'))
+    WHEN getvariable('files')[name] IS NULL THEN error('there is no table ' || name)
+    WHEN NOT coalesce(list_contains(getvariable('alike'), name), false)
+      THEN error('only some files of ' || name || ' have its new columns; run the sink of every partition with the same tables file')
+    ELSE getvariable('files')[name] END)
+  WHERE ts <= getvariable('as_of');
+
+-- The misfits that no later version has replaced, even in a table that was added for their keys.
+CREATE OR REPLACE MACRO misfits(name) AS TABLE
+  FROM (FROM changes(name) WHERE misfit IS NOT NULL) AS m
+  ANTI JOIN (SELECT key, key_bytes, ts FROM read_parquet(flatten(map_values(getvariable('files')))) WHERE ts <= getvariable('as_of')) AS later
+    ON later.key IS NOT DISTINCT FROM m.key AND later.key_bytes IS NOT DISTINCT FROM m.key_bytes AND later.ts > m.ts;
+
 CREATE OR REPLACE MACRO state(name) AS TABLE
-  FROM changes(name) QUALIFY ts = max(ts) OVER (PARTITION BY key, key_bytes) AND op <> 'delete';
+  FROM changes(name)
+  WHERE (SELECT CASE
+    WHEN NOT getvariable('has_snapshot') THEN error('the sink began without a snapshot, so it has only changes')
+    WHEN count(*) > 0 THEN error(format('{} rows are in misfits(''{}''), such as: {}', count(*), name, min(misfit)))
+    ELSE true END FROM misfits(name))
+  QUALIFY ts = max(ts) OVER (PARTITION BY key, key_bytes) AND op <> 'delete' AND misfit IS NULL;

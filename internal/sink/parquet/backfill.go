@@ -19,11 +19,11 @@ const (
 )
 
 // Backfill implements sink.Backfiller. A file without a column reads as if the
-// field were null in every row, so each is written again from its own keys and
-// values. A manifest puts the new file in the old one's place.
-func (w *writer) Backfill(ctx context.Context, filled tables.Definitions) error {
-	changed := func(l *layout) bool { return len(l.table.ChangedSince(filled)) > 0 }
-	if !slices.ContainsFunc(w.layouts, changed) {
+// field were null in every row. So whenever a table's columns change, each of
+// its files is written again from its own keys and values, and takes the old one's place.
+func (w *writer) Backfill(ctx context.Context, _ tables.Definitions) error {
+	changed := slices.DeleteFunc(slices.Clone(w.layouts), func(l *layout) bool { return w.uniform[l.table.Name] == l.fingerprint })
+	if len(changed) == 0 {
 		return nil
 	}
 	files, err := currentFiles(ctx, w.objects, w.session.Slot(), w.number-1)
@@ -31,27 +31,27 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions) error 
 		return err
 	}
 	var bytes int64
-	for _, old := range files {
-		table := slices.IndexFunc(w.layouts, func(l *layout) bool { return l.table.Name == old.Table })
-		if table < 0 {
-			return sink.Fatal(fmt.Errorf("%s is listed under table %q, which this sink does not have", old.Path, old.Table))
+	for _, l := range changed {
+		delete(w.uniform, l.table.Name)
+		for _, old := range files {
+			if old.Table != l.table.Name || old.Columns == l.fingerprint {
+				continue
+			}
+			if err := w.rewrite(ctx, l.table.Position, old); err != nil {
+				return err
+			}
+			bytes += old.Bytes
+			if len(w.rewritten) < w.backfillFiles && bytes < backfillCommitBytes {
+				continue
+			}
+			if err := w.Commit(ctx, w.stored); err != nil {
+				return err
+			}
+			bytes = 0
 		}
-		if l := w.layouts[table]; old.Columns == l.fingerprint || !changed(l) {
-			continue
-		}
-		if err := w.rewrite(ctx, table, old); err != nil {
-			return err
-		}
-		bytes += old.Bytes
-		if len(w.rewritten) < w.backfillFiles && bytes < backfillCommitBytes {
-			continue
-		}
-		if err := w.Commit(ctx, w.stored); err != nil {
-			return err
-		}
-		bytes = 0
+		w.uniform[l.table.Name] = l.fingerprint
 	}
-	return nil
+	return w.Commit(ctx, w.stored)
 }
 
 func (w *writer) rewrite(ctx context.Context, table int, old File) error {
@@ -60,7 +60,7 @@ func (w *writer) rewrite(ctx context.Context, table int, old File) error {
 		return err
 	}
 	f := w.open[table]
-	f.Replaces = old.Path
+	f.Path, f.rewritten = old.Path, true
 	err := readFile(ctx, w.objects, old, func(c client.Change) error {
 		if f.sum.Count%rowsPerCall == 0 && ctx.Err() != nil {
 			return ctx.Err()
@@ -91,12 +91,11 @@ func currentFiles(ctx context.Context, from objects, slot string, last uint64) (
 			place[f.Path], files = len(files), append(files, f)
 		}
 		for _, f := range m.Rewritten {
-			i, listed := place[f.Replaces]
+			i, listed := place[f.Path]
 			if !listed {
-				return nil, sink.Fatal(fmt.Errorf("%s replaces %s, which no earlier manifest lists", manifestPath(slot, number), f.Replaces))
+				return nil, sink.Fatal(fmt.Errorf("%s replaces %s, which no earlier manifest lists", manifestPath(slot, number), f.Path))
 			}
-			delete(place, f.Replaces)
-			place[f.Path], files[i] = i, f
+			files[i] = f
 		}
 	}
 	return files, nil

@@ -64,14 +64,17 @@ func TestBackfillThatStopsHalfwayGoesOnFromThere(t *testing.T) {
 		t.Fatalf("the backfill gave %v", err)
 	}
 	w = openWith(t, dir, "columns: {n: bigint}", setAside)
-	must(t, w.Backfill(t.Context(), nil))
-	if len(w.rewritten) != 2 {
-		t.Errorf("the second attempt wrote %d files, want the last two", len(w.rewritten))
+	halfway := w.current(t)
+	if len(w.uniform) > 0 {
+		t.Errorf("the manifest says that the files of %v are all alike", w.uniform)
 	}
-	must(t, w.Commit(t.Context(), w.stored))
+	must(t, w.Backfill(t.Context(), nil))
 	for i, f := range w.current(t) {
 		want := before[i]
-		want.Path, want.Bytes, want.Columns, want.Replaces = f.Path, f.Bytes, w.layouts[0].fingerprint, want.Path
+		if (f != halfway[i]) != (i >= backfillFiles) {
+			t.Errorf("the second attempt should write only the last two files, and file %d was %+v", i, halfway[i])
+		}
+		want.Staged, want.Bytes, want.Columns = f.Staged, f.Bytes, w.layouts[0].fingerprint
 		if f != want {
 			t.Fatalf("%+v stands in for %+v", f, before[i])
 		}

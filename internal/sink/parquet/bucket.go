@@ -86,9 +86,7 @@ func (b *bucket) list(ctx context.Context, name string) (names []string, err err
 		if object.Err != nil {
 			return nil, classify(object.Err)
 		}
-		if strings.HasSuffix(object.Key, "/") {
-			names = append(names, path.Base(object.Key))
-		}
+		names = append(names, path.Base(object.Key))
 	}
 	return names, ctx.Err()
 }
@@ -116,6 +114,27 @@ func (b *bucket) create(ctx context.Context, name string, spooled *os.File) erro
 	options.SetMatchETagExcept("*")
 	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), io.NewSectionReader(spooled, 0, info.Size()), info.Size(), options)
 	return classify(err)
+}
+
+// move copies within the service, since S3 cannot rename.
+func (b *bucket) move(ctx context.Context, from, to string) error {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	_, err := b.client.CopyObject(ctx, minio.CopyDestOptions{Bucket: b.name, Object: path.Join(b.prefix, to)},
+		minio.CopySrcOptions{Bucket: b.name, Object: path.Join(b.prefix, from)})
+	switch err = classify(err); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	return b.remove(ctx, from)
+}
+
+func (b *bucket) remove(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return classify(b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
 }
 
 func classify(err error) error {

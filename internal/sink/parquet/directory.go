@@ -28,9 +28,7 @@ func (d directory) list(_ context.Context, path string) (names []string, err err
 		return nil, nil
 	}
 	for _, e := range entries {
-		if e.IsDir() {
-			names = append(names, e.Name())
-		}
+		names = append(names, e.Name())
 	}
 	return names, err
 }
@@ -60,6 +58,21 @@ func (d directory) create(_ context.Context, path string, spooled *os.File) erro
 		return err
 	}
 	return sink.SyncDir(filepath.Dir(path))
+}
+
+func (d directory) move(_ context.Context, from, to string) error {
+	from, to = filepath.Join(string(d), from), filepath.Join(string(d), to)
+	if err := makeDir(filepath.Dir(to)); err != nil {
+		return err
+	}
+	if err := os.Rename(from, to); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return sink.SyncDir(filepath.Dir(to)) // Even if another copy moved it, since that may have died before its sync.
+}
+
+func (d directory) remove(_ context.Context, path string) error {
+	return os.RemoveAll(filepath.Join(string(d), path))
 }
 
 // makeDir is os.MkdirAll, made durable: a manifest must not outlive the

@@ -26,7 +26,7 @@ type owner struct {
 func checkLocation(ctx context.Context, o objects, name string) error {
 	slots, err := o.list(ctx, "manifests")
 	for _, slot := range slots {
-		if other, _, _ := strings.Cut(slot, "."); other != name {
+		if other, _, _ := strings.Cut(slot, "."); other != name && other != "" { // A file manager may leave hidden files.
 			return takenError(other)
 		}
 	}

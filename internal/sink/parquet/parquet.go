@@ -1,12 +1,16 @@
 // Package parquet loads the feed into typed Parquet files, by table and hour, exactly once.
 //
-// A file counts only once a manifest lists it. Each partition's manifests are
-// numbered without gaps and created only if absent, and each holds the sink's
-// progress. So creating one is the commit, and of two copies that try the same
-// number only one goes on.
+// Each partition's manifests are numbered without gaps and created only if
+// absent, and each holds the sink's progress. So creating one is the commit, and
+// of two copies that try the same number only one goes on.
+//
+// A file is staged until a manifest lists it, and is then moved into its table's
+// directory. So a reader that knows nothing of manifests finds each change there
+// once. A copy finishes the moves of the last manifest before it creates the next.
 //
 //	sink.json
 //	manifests/NAME.PARTITION/00000000000000000001.json
+//	_staged/NAME.PARTITION/MANIFEST-RANDOM
 //	tables/TABLE/snapshot/NAME.PARTITION-MANIFEST-RANDOM.parquet
 //	tables/TABLE/changes/2027-01-01/04/NAME.PARTITION-MANIFEST-RANDOM.parquet
 //
@@ -20,8 +24,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -48,13 +54,13 @@ type Destination struct {
 	backfillFiles int // The most that one manifest replaces.
 }
 
-// objects is a store of files that never change. Paths use slashes.
+// objects is a store of files, each of which appears all at once. Paths use slashes.
 type objects interface {
 	// read returns an error that is fs.ErrNotExist if there is no such file.
 	read(ctx context.Context, path string) ([]byte, error)
 	// open is read for a file of any size. The caller closes it.
 	open(ctx context.Context, path string) (*os.File, error)
-	// list returns the names of the directories in a directory, which need not exist.
+	// list returns the names in a directory, which need not exist.
 	list(ctx context.Context, path string) ([]string, error)
 	// spool returns a local file to fill and then create or discard. A crash may leave it
 	// behind, until sweep is called with the same slot.
@@ -62,6 +68,11 @@ type objects interface {
 	sweep(slot string) error
 	// create makes a spooled file durable at path, all at once. It fails if one is there.
 	create(ctx context.Context, path string, spooled *os.File) error
+	// move durably puts a file in the place of any that is there. It does nothing
+	// if there is none to move, since another copy of the sink may have done it.
+	move(ctx context.Context, from, to string) error
+	// remove does nothing if there is no such file.
+	remove(ctx context.Context, path string) error
 }
 
 // New checks cfg. It does not connect.
@@ -89,10 +100,10 @@ func newDestination(o objects, set *tables.Set) *Destination {
 	return d
 }
 
-// Needs implements sink.Destination. The first files had only binary keys and
-// values, and a query could not read both kinds as one table.
+// Needs implements sink.Destination. Earlier builds left files among the tables'
+// own that no manifest listed, so their locations are refused.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{KeepsRefused: true, Settings: "files=typed"}
+	return sink.Needs{KeepsRefused: true, Settings: "files=staged"}
 }
 
 // A Manifest adds files to the destination, and moves the sink's progress.
@@ -102,27 +113,43 @@ type Manifest struct {
 	Count  uint64           `json:"count"` // Of those changes, as in a checkpoint or an audit.
 	Digest string           `json:"digest"`
 	Files  []File           `json:"files"`
-	// Rewritten files have the rows of earlier ones, with other typed columns. They add no change.
-	Rewritten []File        `json:"rewritten,omitempty"`
-	Progress  sink.Progress `json:"progress"`
+	// Rewritten files replace earlier ones of the same paths and rows, with other typed columns.
+	Rewritten []File `json:"rewritten,omitempty"`
+	// Tables gives the Columns that all of this partition's files of each table
+	// have. A table is absent while only some of its files have been rewritten.
+	Tables   map[string]string `json:"tables"`
+	Progress sink.Progress     `json:"progress"`
 }
 
 // A File is one Parquet file: a part of one table's snapshot, or of one hour's changes to it.
 type File struct {
-	Path     string           `json:"path"`           // From the destination's root.
-	Hour     string           `json:"hour,omitempty"` // RFC 3339. Absent for the snapshot.
-	FirstTS  client.Timestamp `json:"first_ts"`
-	LastTS   client.Timestamp `json:"last_ts"`
-	Count    uint64           `json:"count"`
-	Digest   string           `json:"digest"`
-	Bytes    int64            `json:"bytes"`
-	Table    string           `json:"table"`
-	Columns  string           `json:"columns"`            // A hash of the typed columns' definitions.
-	Replaces string           `json:"replaces,omitempty"` // The path that a rewritten file stands in for.
+	Path    string           `json:"path"`           // From the destination's root.
+	Hour    string           `json:"hour,omitempty"` // RFC 3339. Absent for the snapshot.
+	FirstTS client.Timestamp `json:"first_ts"`
+	LastTS  client.Timestamp `json:"last_ts"`
+	Count   uint64           `json:"count"`
+	Digest  string           `json:"digest"`
+	Bytes   int64            `json:"bytes"`
+	Table   string           `json:"table"`
+	Columns string           `json:"columns"` // A hash of the typed columns' definitions.
+	Staged  string           `json:"staged"`  // Where it is until its manifest has been created.
 }
 
 func manifestPath(slot string, number uint64) string {
 	return fmt.Sprintf("manifests/%s/%020d.json", slot, number)
+}
+
+func stagingDirectory(slot string) string { return "_staged/" + slot + "/" }
+
+// publish moves a manifest's files into place. A stale copy that gets here late
+// cannot put an old file over a rewritten one: its successor has moved the staged one away.
+func publish(ctx context.Context, o objects, m Manifest) error {
+	for _, f := range slices.Concat(m.Files, m.Rewritten) {
+		if err := o.move(ctx, f.Staged, f.Path); err != nil {
+			return fmt.Errorf("move %s into place: %w", f.Path, err)
+		}
+	}
+	return nil
 }
 
 func parseManifest(data []byte, path string) (m Manifest, err error) {
@@ -153,7 +180,12 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err := d.objects.sweep(s.Slot()); err != nil {
 		return nil, sink.Progress{}, err
 	}
-	return &writer{Destination: d, session: s, number: number + 1, stored: last.Progress, open: make([]*openFile, len(d.layouts))}, last.Progress, nil
+	if err := publish(ctx, d.objects, last); err != nil {
+		return nil, sink.Progress{}, err
+	}
+	w := &writer{Destination: d, session: s, number: number + 1, stored: last.Progress, uniform: map[string]string{}, open: make([]*openFile, len(d.layouts))}
+	maps.Copy(w.uniform, last.Tables)
+	return w, last.Progress, nil
 }
 
 // lastManifest finds the highest number that read has, or zero. As there are

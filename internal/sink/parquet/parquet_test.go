@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -67,6 +68,53 @@ func TestStaleCopyNeitherReplacesAFileNorAddsOne(t *testing.T) {
 		t.Errorf("the stale commit gave %v", err)
 	}
 	if got := visible(t, dir); !slices.Equal(got, []string{"first", "successor"}) {
+		t.Errorf("visible: %v", got)
+	}
+}
+
+// A mover fails or delays the step that follows a commit.
+type mover struct {
+	objects
+	before func() error
+}
+
+func (m mover) move(ctx context.Context, from, to string) error {
+	if err := m.before(); err != nil {
+		return err
+	}
+	return m.objects.move(ctx, from, to)
+}
+
+func TestSuccessorMovesWhatWasCommittedAndRemovesWhatWasNot(t *testing.T) {
+	dir := t.TempDir()
+	glob := func(pattern string) []string {
+		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+		return paths
+	}
+	first := open(t, dir).(*writer)
+	must(t, apply(t, first, 1, "first"))
+	fenced := open(t, dir)
+	first.objects = mover{first.objects, func() error { return errors.New("killed") }}
+	if apply(t, first, 2, "committed") == nil || apply(t, fenced, 2, "abandoned") == nil {
+		t.Fatal("a commit succeeded")
+	}
+	must(t, open(t, dir).Commit(t.Context(), first.stored))
+	files, staged := glob("tables/kv/changes/*/*/*"), glob("_staged/*/*")
+	if got := visible(t, dir); !slices.Equal(got, []string{"first", "committed"}) || len(files) != 2 || len(staged) != 0 {
+		t.Errorf("the keys are %v, in %v, and %v are staged", got, files, staged)
+	}
+}
+
+func TestCopyThatIsPausedAfterItsCommitSparesItsSuccessorsFiles(t *testing.T) {
+	dir := t.TempDir()
+	var successor *writer
+	stale := open(t, dir).(*writer)
+	stale.objects = mover{stale.objects, func() error {
+		successor = open(t, dir).(*writer)
+		return errors.Join(successor.Write(t.Context(), []client.Change{{TS: 2, Key: []byte("successor")}}), successor.finishFile(t.Context(), 0))
+	}}
+	must(t, apply(t, stale, 1, "stale"), successor.Commit(t.Context(), stale.stored))
+	if got := visible(t, dir); !slices.Equal(got, []string{"stale", "successor"}) {
 		t.Errorf("visible: %v", got)
 	}
 }

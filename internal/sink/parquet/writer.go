@@ -4,8 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -18,10 +21,12 @@ const maxFileBytes = 512 << 20
 type writer struct {
 	*Destination
 	session sink.Session
-	number  uint64        // Of the next manifest.
-	stored  sink.Progress // In the last one.
+	number  uint64            // Of the next manifest.
+	stored  sink.Progress     // In the last one.
+	uniform map[string]string // Its Manifest.Tables, or the next one's.
+	swept   bool
 
-	files, rewritten []File     // Stored, and waiting for that manifest.
+	files, rewritten []File     // Staged, and waiting for that manifest.
 	sum              client.Sum // Of the changes in files.
 
 	open []*openFile // For each table. The feed is in commit order, so one will do.
@@ -29,11 +34,12 @@ type writer struct {
 
 type openFile struct {
 	File
-	spooled *os.File
-	hour    time.Time // Zero for the snapshot.
-	sum     client.Sum
-	bytes   int
-	encoder *encoder
+	spooled   *os.File
+	hour      time.Time // Zero for the snapshot.
+	sum       client.Sum
+	bytes     int
+	encoder   *encoder
+	rewritten bool
 }
 
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
@@ -86,13 +92,14 @@ func (w *writer) beginFile(table int, hour time.Time) error {
 		directory, f.Hour = hour.Format("changes/2006-01-02/15/"), hour.Format(time.RFC3339)
 	}
 	// The name owes nothing to the checkpoint, and no two attempts share one.
-	f.Path = fmt.Sprintf("%s%s%s-%d-%s.parquet", l.directory, directory, w.session.Slot(), w.number, rand.Text())
+	name := fmt.Sprintf("%d-%s", w.number, rand.Text())
+	f.Path, f.Staged = l.directory+directory+w.session.Slot()+"-"+name+".parquet", stagingDirectory(w.session.Slot())+name
 	f.encoder = newEncoder(spooled, l, shareOf(len(w.layouts)), w.session.Refuse)
 	w.open[table] = f
 	return nil
 }
 
-// finishFile stores the table's open file, if it has one, for the next manifest to list.
+// finishFile stages the table's open file, if it has one, for the next manifest to list.
 func (w *writer) finishFile(ctx context.Context, table int) error {
 	f := w.open[table]
 	if f == nil {
@@ -109,14 +116,14 @@ func (w *writer) finishFile(ctx context.Context, table int) error {
 	}
 	f.Count, f.Digest, f.Bytes = f.sum.Count, sink.Hex(f.sum.Digest), info.Size()
 	switch {
-	case f.Replaces != "":
+	case f.rewritten:
 		w.rewritten = append(w.rewritten, f.File)
 	case f.hour.IsZero():
 		w.files = append(w.files, f.File)
 	default:
 		w.files, w.sum = append(w.files, f.File), w.sum.Plus(f.sum)
 	}
-	return w.objects.create(ctx, f.Path, f.spooled)
+	return w.objects.create(ctx, f.Staged, f.spooled)
 }
 
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
@@ -132,13 +139,31 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	m := Manifest{
 		From: max(w.stored.Checkpoint, p.Start), Count: w.sum.Count, Digest: sink.Hex(w.sum.Digest),
-		Files: append([]File{}, w.files...), Rewritten: w.rewritten, Progress: p,
+		Files: append([]File{}, w.files...), Rewritten: w.rewritten, Tables: w.uniform, Progress: p,
 	}
 	if err := w.createJSON(ctx, manifestPath(w.session.Slot(), w.number), m); err != nil {
 		return fmt.Errorf("create manifest %d: %w", w.number, err)
 	}
 	w.number, w.stored, w.files, w.rewritten, w.sum = w.number+1, p, nil, nil, client.Sum{}
-	return nil
+	if err := publish(ctx, w.objects, m); err != nil || w.swept {
+		return err
+	}
+	w.swept = true
+	return w.sweepStaged(ctx)
+}
+
+// sweepStaged removes what earlier copies staged and never committed. It spares
+// the files for manifests above this copy's last, which may be a successor's.
+func (w *writer) sweepStaged(ctx context.Context) error {
+	directory := stagingDirectory(w.session.Slot())
+	names, err := w.objects.list(ctx, directory)
+	for _, name := range names {
+		digits, _, _ := strings.Cut(name, "-")
+		if number, malformed := strconv.ParseUint(digits, 10, 64); malformed == nil && number < w.number {
+			err = errors.Join(err, w.objects.remove(ctx, directory+name))
+		}
+	}
+	return err
 }
 
 // moveIn prepares a partition's first manifest. That lists a file for each
@@ -148,6 +173,7 @@ func (w *writer) moveIn(ctx context.Context, p sink.Progress) error {
 		return err
 	}
 	for table, f := range w.open {
+		w.uniform[w.layouts[table].table.Name] = w.layouts[table].fingerprint
 		if f != nil {
 			continue
 		}

@@ -1,0 +1,117 @@
+//go:build integration
+
+package integration
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// TestDuckDBsStateIsRightOrAnError breaks one load in each way, and mends it again.
+func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
+	t.Parallel()
+	const invoices, sum = 60_000, `SELECT count(*), sum(n)::BIGINT FROM state('invoices')`
+	l, dir, file := startLab(t), t.TempDir(), filepath.Join(t.TempDir(), "tables.yaml")
+	declare := func(columns string) {
+		must(t, os.WriteFile(file, []byte(`tables: {invoices: {pattern: "invoice/{id}", columns: {`+columns+`}}}`), 0o600))
+	}
+	start := func(partition string, flags ...string) *process {
+		return l.rangefeed(t, append([]string{"sink", "parquet", "--name", "w", "--to", dir, "--tables", file, "--interval", "0",
+			"--capture", l.CaptureAddrs()[0], "--partition", partition}, flags...)...)
+	}
+	load := func(partitions string, flags ...string) {
+		until := l.now(t).String()
+		for partition := range strings.FieldsSeq(partitions) {
+			start(partition, append(flags, "--until", until)...).expectExit(t, 0, "")
+		}
+	}
+	fails := func(saying string) {
+		t.Helper()
+		if out, err := duckDBCommand(t, dir, sum).CombinedOutput(); err == nil || !strings.Contains(string(out), saying) {
+			t.Fatalf("got %s, want an error that says %q", out, saying)
+		}
+	}
+	gives := func(count, total int) {
+		t.Helper()
+		if got, want := answer(t, dir, sum), fmt.Sprint(count, "|", total); got != want {
+			t.Fatalf("got %s, want %s", got, want)
+		}
+	}
+	glob := func(pattern string) []string {
+		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+		return paths
+	}
+	without := func(path string, do func()) {
+		aside := filepath.Join(dir, "aside")
+		must(t, os.Rename(path, aside))
+		do()
+		must(t, os.Rename(aside, path))
+	}
+	total := invoices * (invoices - 1) / 2
+	for first := 0; first < invoices; first += 5000 {
+		must(t, l.commit(t.Context(), numbered("invoice/", first, 5000, 300)))
+	}
+
+	declare("n: bigint")
+	load("0/2")
+	fails("partition 1 has not been loaded")
+	killed := start("1/2")
+	for len(glob("manifests/w.1/*")) < 2 && killed.running() {
+		time.Sleep(time.Millisecond)
+	}
+	killed.kill()
+	fails("partition 1 is unfinished")
+	load("1/2")
+	fails("run them all to the same --until")
+	load("0/2 1/2")
+	gives(invoices, total)
+
+	// One partition alone has half of this transaction.
+	must(t, l.commit(t.Context(), numbered("invoice/", invoices, 100, 30)))
+	load("0/2")
+	gives(invoices, total)
+	load("1/2")
+	count := invoices + 100
+	before, total := total, count*(count-1)/2
+	gives(count, total)
+
+	manifests, changes := glob("manifests/w.1/*"), glob("tables/invoices/changes/*/*/w.1-*")
+	var number int
+	_, err := fmt.Sscanf(filepath.Base(changes[0]), "w.1-%d-", &number)
+	must(t, err)
+	without(manifests[1], func() { fails("a manifest of partition 1 is missing") })
+	without(changes[0], func() { fails(filepath.Base(changes[0])) })
+	for _, later := range manifests[number:] {
+		must(t, os.Remove(later)) // They list nothing.
+	}
+	without(manifests[number-1], func() { fails("the manifest that lists") })
+	// As if the sink had died between its commit and the move.
+	staged := strings.TrimSuffix(strings.TrimPrefix(filepath.Base(changes[0]), "w.1-"), ".parquet")
+	must(t, os.Rename(changes[0], filepath.Join(dir, "_staged", "w.1", staged)))
+	gives(invoices, before)
+
+	declare(`n: "decimal(9,1)", note: text`)
+	load("1/2")
+	fails("only some files of invoices have its new columns")
+	load("0/2")
+	gives(count, total)
+
+	letters := filepath.Join(t.TempDir(), "letters")
+	for key, value := range map[string]string{"invoice/new": `{"n":0.25}`, "invoice/1/line/1": `{"n":1}`} {
+		must(t, l.commit(t.Context(), map[string]string{key: value}))
+		load("0/2 1/2", "--dead-letter", letters)
+		fails(`key "` + key + `"`)
+		must(t, l.commit(t.Context(), map[string]string{key: ""}))
+		load("0/2 1/2", "--dead-letter", letters)
+		gives(count, total)
+	}
+	readWarehouse(t, dir) // A plain glob has each change once.
+
+	dir = t.TempDir()
+	load("0/1", "--snapshot=false")
+	fails("without a snapshot")
+}
