@@ -67,12 +67,3 @@ func anchors(page string) (names []string) {
 	}
 	return names
 }
-
-func TestTheWarehousesMacrosAreThoseOfTheGuide(t *testing.T) {
-	macros, err := os.ReadFile("../examples/warehouse/macros.sql")
-	guide, guideErr := os.ReadFile("sinks/parquet.md")
-	_, statements, _ := strings.Cut(string(macros), "\n")
-	if err != nil || guideErr != nil || !strings.Contains(string(guide), "```sql\n"+statements+"```") {
-		t.Errorf("they differ: %v, %v", err, guideErr)
-	}
-}

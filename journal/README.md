@@ -57,6 +57,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [typed-parquet](typed-parquet.md): typed files that keep the exact bytes, and what a new column does to old ones.
 - [debezium-readers](debezium-readers.md): schemas, decimals and checkpoints that Flink and Kafka Connect can read.
 - [billing](billing.md): where previous values and past states come from, and what a closed period vouches for.
+- [parquet-readers](parquet-readers.md): why files are staged until they are committed, and what DuckDB's `state()` checks.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
 
 ## Operating
