@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"runtime/debug"
 	"strconv"
@@ -22,7 +23,7 @@ import (
 const examplePlan = "--control $CONTROL --start $START --duration 5m --rate 250000 --generators 32"
 
 func init() {
-	for _, verb := range []func() *cobra.Command{newBenchPrepare, newBenchLoad, newBenchConsume, newBenchWatch, newBenchMerge, newBenchPlot} {
+	for _, verb := range []func() *cobra.Command{newBenchPrepare, newBenchLoad, newBenchConsume, newBenchWatch, newBenchGather, newBenchMerge, newBenchPlot} {
 		registerUnder("bench", verb)
 	}
 }
@@ -53,6 +54,7 @@ type partFlags struct {
 	target bench.Target
 	plan   result.Plan
 	out    string
+	giveUp time.Duration
 }
 
 func newPartFlags(cmd *cobra.Command) *partFlags {
@@ -72,6 +74,7 @@ func newPartFlags(cmd *cobra.Command) *partFlags {
 	f.IntVar(&p.plan.Rate, "rate", 20_000, "commits that all generators together offer each second")
 	f.BoolVar(&p.plan.Wide, "wide", false, "the traffic is of 100 small values per transaction")
 	f.IntVar(&p.plan.Generators, "generators", 1, "how many generators there are")
+	f.DurationVar(&p.giveUp, "give-up", bench.DefaultPatience, "how long after the end to wait for a frozen cluster, before writing what there is")
 	f.StringVar(&p.out, "out", "", "`FILE` for this process's result (required)")
 	require(cmd, "control", "start", "out")
 	return p
@@ -81,8 +84,8 @@ type partJob func(*bench.Session, context.Context) error
 
 // play joins the run, does the jobs side by side, and writes the result.
 func (p *partFlags) play(cmd *cobra.Command, jobs ...partJob) error {
-	if p.plan.Rate < 1 || p.plan.Seconds < 1 || p.plan.Generators < 1 {
-		return usageErrorf("--rate, --duration and --generators must be above 0")
+	if p.plan.Rate < 1 || p.plan.Seconds < 1 || p.plan.Generators < 1 || p.giveUp <= 0 {
+		return usageErrorf("--rate, --duration, --generators and --give-up must be above 0")
 	}
 	debug.SetGCPercent(benchGCPercent)
 	out, err := os.Create(p.out) // A bad path should not show only after the run.
@@ -93,6 +96,7 @@ func (p *partFlags) play(cmd *cobra.Command, jobs ...partJob) error {
 	if err != nil {
 		return errors.Join(err, out.Close())
 	}
+	s.GiveUpAfter(p.giveUp)
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.Go(func() error { s.WatchSelf(ctx, "bench "+cmd.Name()); return nil })
 	group.Go(func() error { s.ShowProgress(ctx, cmd.ErrOrStderr()); return nil })
@@ -194,6 +198,31 @@ func newBenchWatch() *cobra.Command {
 			return usageErrorf("--every must be above 0")
 		}
 		return p.play(cmd, func(s *bench.Session, ctx context.Context) error { return s.WatchNodes(ctx, int(every)) })
+	}
+	return cmd
+}
+
+func newBenchGather() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "gather", Short: "Receive the result files of a run on many machines, until stopped",
+		Long: `Gather saves what is PUT to /results/NAME under DIR/results, and answers GET /start
+with the file DIR/start. It asks nobody for a certificate, so keep it on a private network.`,
+		Example: "  rangefeed bench gather --listen 10.0.0.9:7700 --dir run",
+	}
+	listen := cmd.Flags().String("listen", "", "`HOST:PORT` to serve on (required)")
+	dir := cmd.Flags().String("dir", "", "`DIR` for the files (required)")
+	require(cmd, "listen", "dir")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		handler, err := bench.Gatherer(*dir)
+		if err != nil {
+			return err
+		}
+		server := &http.Server{Addr: *listen, Handler: handler, ReadTimeout: time.Minute}
+		defer context.AfterFunc(cmd.Context(), func() { _ = server.Close() })()
+		if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
 	}
 	return cmd
 }

@@ -84,6 +84,7 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge("queued_requests", "Requests that wait for admission.", func(s stats) uint64 { return uint64(s.Queued) })
 	gauge("hot_key_conflicts", "Prewrites that lost on the hottest key in the last second.", func(s stats) uint64 { return uint64(s.HotKey.PerSecond) })
 	counter("pushes", "Pushes sent to the primaries of old locks.", func(s stats) uint64 { return s.Pushes })
+	counter("push_calls", "Calls that carried those pushes, to this store or another.", func(s stats) uint64 { return s.PushCalls })
 	counter("commit_ts_expired", "Commits whose clients were sent for a later timestamp.", func(s stats) uint64 { return s.CommitsExpired })
 	counter("garbage_bytes", "Bytes of old versions collected.", func(s stats) uint64 { return s.GarbageBytes })
 	counter("replicated_bytes", "Keys and values of committed changes in all replicas, led or not.", func(s stats) uint64 { return s.ReplicatedBytes })

@@ -114,7 +114,7 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 	if st.Session, err = Join(ctx, target, plan); err != nil {
 		return nil, err
 	}
-	st.patience, st.surges = cmp.Or(cfg.Patience, defaultPatience), st.plannedSurges
+	st.patience, st.surges = cmp.Or(cfg.Patience, DefaultPatience), st.plannedSurges
 	st.note(fmt.Sprintf("seconds to split and scatter to %d ranges", cfg.Ranges), took.Seconds())
 	err = st.play(ctx, sc, progress)
 	part := st.Finish()

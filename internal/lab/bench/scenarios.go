@@ -79,7 +79,7 @@ func (sc Scenario) choose(only string) ([]act, error) {
 func (sc Scenario) Config() Config {
 	cfg := Config{
 		Traffic: workload.Traffic{Rate: 20_000}, Seconds: 30, Ranges: 3000, Consumers: 3, Writing: Writing{Linger: time.Millisecond},
-		Patience: defaultPatience, Peak: 35_000, HotRate: 400, HotWriters: 1000, Transactions: 8, LargeBytes: 160e6,
+		Patience: DefaultPatience, Peak: 35_000, HotRate: 400, HotWriters: 1000, Transactions: 8, LargeBytes: 160e6,
 		Local: cluster.Config{Controls: 3, Stores: 9, Racks: 3, Captures: 2},
 	}
 	if sc.resize != nil {

@@ -29,12 +29,14 @@ import (
 )
 
 const (
-	connectTimeout  = 30 * time.Second
-	leadTime        = time.Second // Between joining and a start that the caller leaves open.
-	meanProbeGap    = 50 * time.Millisecond
-	defaultPatience = 2 * time.Minute
-	settingProbes   = 8 // The quickest of so many sets the session's clock.
+	connectTimeout = 30 * time.Second
+	leadTime       = time.Second // Between joining and a start that the caller leaves open.
+	meanProbeGap   = 50 * time.Millisecond
+	settingProbes  = 8 // The quickest of so many sets the session's clock.
 )
+
+// DefaultPatience is how long after the planned end a run waits for a frozen cluster.
+const DefaultPatience = 2 * time.Minute
 
 // A Target is a running cluster.
 type Target struct {
@@ -83,7 +85,7 @@ type Session struct {
 // that this machine's time of day does not matter. A plan with no start begins
 // in a moment. The caller must call Finish.
 func Join(ctx context.Context, target Target, plan result.Plan) (_ *Session, err error) {
-	s := &Session{target: target, patience: defaultPatience, joined: ctx}
+	s := &Session{target: target, patience: DefaultPatience, joined: ctx}
 	s.until.Store(uint64(timestamp.Max))
 	if s.certs, err = certs.Open(target.Certs); err != nil {
 		return nil, err
@@ -111,6 +113,10 @@ func Join(ctx context.Context, target Target, plan result.Plan) (_ *Session, err
 	s.stopProbes = func() { stop(); prober.Wait() }
 	return s, nil
 }
+
+// GiveUpAfter sets how long after the planned end the session waits for a frozen cluster.
+// It must be called before the session is given any work.
+func (s *Session) GiveUpAfter(patience time.Duration) { s.patience = patience }
 
 // Start returns when the run starts, by the oracle's clock.
 func (s *Session) Start() time.Time { return s.plan.Start }

@@ -23,8 +23,9 @@ import (
 const (
 	cpuMetric        = "process_cpu_seconds_total"
 	memoryMetric     = "process_resident_memory_bytes"
-	scrapeTimeout    = 700 * time.Millisecond
 	progressInterval = 5 // Seconds.
+	// scrapeShare is the percentage of the time between two readings that one may take.
+	scrapeShare = 70
 )
 
 // A meter reads one process's metrics, and tells what changed since the last time.
@@ -82,6 +83,8 @@ func (s *Session) watch(ctx context.Context, every int, meters []*meter) {
 		)
 		for _, m := range meters {
 			wg.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, seconds(every)*scrapeShare/100)
+				defer cancel()
 				families, err := m.read(ctx)
 				if err != nil {
 					return // It is down or paused. What it used shows when it is back.
@@ -111,6 +114,7 @@ func (m *meter) addTo(u *result.Usage, families []*dto.MetricFamily) {
 			}
 		}
 	}
+	u.Nodes++
 	u.Bytes, u.LargestBytes = u.Bytes+now[memoryMetric], max(u.LargestBytes, now[memoryMetric])
 	last := m.last
 	if m.last = now; last == nil {
@@ -122,7 +126,7 @@ func (m *meter) addTo(u *result.Usage, families []*dto.MetricFamily) {
 	for name, value := range now {
 		switch rise := value - last[name]; {
 		case name == cpuMetric:
-			u.CPUSeconds += rise
+			u.CPUSeconds, u.MostCPUSeconds = u.CPUSeconds+rise, max(u.MostCPUSeconds, rise)
 		case name != memoryMetric && rise > 0:
 			u.Counters[name] += rise
 		}
@@ -130,8 +134,6 @@ func (m *meter) addTo(u *result.Usage, families []*dto.MetricFamily) {
 }
 
 func scrape(ctx context.Context, web *http.Client, url string) (families []*dto.MetricFamily, err error) {
-	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
-	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err

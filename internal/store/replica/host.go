@@ -145,6 +145,7 @@ type Counts struct {
 	Splits, Merges, MergesAborted          uint64
 	SnapshotsInstalled, Destroyed          uint64
 	Pushes, PushesAnswered, CommitsExpired uint64
+	PushCalls                              uint64
 	RefusedQueued, RefusedLocks            uint64
 	ReplicatedBytes, GarbageBytes          uint64
 }

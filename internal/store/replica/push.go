@@ -18,6 +18,7 @@ func (h *Host) takeOverLocks(r *replica) {
 func (h *Host) doPushWork(work push.Work) {
 	for _, call := range work.Calls {
 		h.counts.Pushes += uint64(len(call.Pushes))
+		h.counts.PushCalls++
 		h.env.Push(call)
 	}
 	if len(work.Locate) > 0 {

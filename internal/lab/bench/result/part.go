@@ -177,13 +177,15 @@ type Consumer struct {
 
 // Usage is what all nodes of a role used in the time up to the end of one second.
 type Usage struct {
-	Second       int
-	Covers       int // How many seconds.
-	Role         string
-	CPUSeconds   float64
-	Bytes        float64 // Resident, in all.
-	LargestBytes float64
-	Counters     map[string]float64 // By how much each rose.
+	Second         int
+	Covers         int // How many seconds.
+	Role           string
+	Nodes          int // That answered.
+	CPUSeconds     float64
+	MostCPUSeconds float64 // Of any one node.
+	Bytes          float64 // Resident, in all.
+	LargestBytes   float64
+	Counters       map[string]float64 // By how much each rose.
 }
 
 // A Window is a named stretch of whole seconds, without its end.

@@ -52,6 +52,20 @@ type Figures struct {
 	CalmAfter *Millis                `json:"calm_after_ms,omitempty"`
 	Consumers []ConsumerFigures      `json:"consumers"`
 	Roles     map[string]RoleFigures `json:"roles"`
+	// PerCommit is the cluster's work for each commit, by the keys of countedWork.
+	// It is absent if the nodes were not watched, or nothing was committed.
+	PerCommit map[string]float64 `json:"per_commit,omitempty"`
+}
+
+// countedWork is the work that can grow faster than the load does, and so limit a large cluster.
+var countedWork = []struct{ key, role, metric string }{
+	{"pushes", "store", "rangefeed_store_pushes_total"},
+	{"push_calls", "store", "rangefeed_store_push_calls_total"},
+	{"peer_frames", "store", "rangefeed_store_peer_frames_total"},
+	{"proposals", "store", "rangefeed_store_proposals_total"},
+	{"elections", "store", "rangefeed_store_elections_total"},
+	{"handovers", "store", "rangefeed_store_handovers_total"},
+	{"placement_tasks", "control", "rangefeed_control_placement_tasks_total"},
 }
 
 // ConsumerFigures are one consumer's, in one window.
@@ -70,6 +84,12 @@ type RoleFigures struct {
 	MiB             float64            `json:"peak_mib"`
 	LargestMiB      float64            `json:"largest_node_peak_mib"`
 	Counters        map[string]float64 `json:"counters,omitempty"`
+	// Nodes is how many answered, on average. The next two are for one of them.
+	Nodes        float64 `json:"nodes"`
+	CoresPerNode float64 `json:"cores_per_node"`
+	MiBPerNode   float64 `json:"mib_per_node"`
+	// BusiestCores is the average of what the busiest node of each reading used.
+	BusiestCores float64 `json:"busiest_node_cores"`
 }
 
 // A CatchUp is how a stalled consumer fared once it read again.
@@ -220,6 +240,12 @@ func (r *run) figures(w Window, usage [][]Usage) Figures {
 		f.Recovery = max(f.Recovery, millis(slices.Max(m.lastStale[w.From:w.To])-Micros(w.From)*Second))
 	}
 	f.Roles = roleFigures(usage[w.From:w.To], f.CommittedRate)
+	if _, watched := f.Roles["store"]; watched && f.Committed > 0 {
+		f.PerCommit = map[string]float64{}
+		for _, work := range countedWork {
+			f.PerCommit[work.key] = f.Roles[work.role].Counters[work.metric] / float64(f.Committed)
+		}
+	}
 	return f
 }
 
@@ -240,11 +266,14 @@ func roleFigures(seconds [][]Usage, commitRate float64) map[string]RoleFigures {
 	const mebibyte = 1 << 20
 	roles := map[string]RoleFigures{}
 	for _, readings := range seconds {
-		resident := map[string]float64{}
+		resident, busiest := map[string]float64{}, map[string]float64{}
 		for _, u := range readings {
 			f := roles[u.Role]
 			resident[u.Role] += u.Bytes
 			f.Cores += u.CPUSeconds / float64(u.Covers) / float64(len(seconds))
+			f.Nodes += float64(u.Nodes) / float64(len(seconds))
+			f.MiBPerNode += u.Bytes / mebibyte / float64(len(seconds)) // It is divided by the nodes below.
+			busiest[u.Role] = max(busiest[u.Role], u.MostCPUSeconds/float64(u.Covers))
 			f.MiB = max(f.MiB, math.Round(resident[u.Role]/mebibyte))
 			f.LargestMiB = max(f.LargestMiB, math.Round(u.LargestBytes/mebibyte))
 			if commitRate > 0 {
@@ -258,6 +287,16 @@ func roleFigures(seconds [][]Usage, commitRate float64) map[string]RoleFigures {
 			}
 			roles[u.Role] = f
 		}
+		for role, cores := range busiest {
+			f := roles[role]
+			f.BusiestCores += cores / float64(len(seconds))
+			roles[role] = f
+		}
+	}
+	for role, f := range roles {
+		nodes := cmp.Or(f.Nodes, 1)
+		f.CoresPerNode, f.MiBPerNode = f.Cores/nodes, math.Round(f.MiBPerNode/nodes)
+		roles[role] = f
 	}
 	return roles
 }

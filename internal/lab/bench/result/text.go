@@ -15,9 +15,11 @@ import (
 const WarmUp = "warm-up"
 
 // Counters that a report shows beside its figures. Its JSON form has them all.
-var shownCounters = []struct{ label, metric string }{
-	{"elections", "rangefeed_store_elections_total"},
-	{"catch-up scans", "rangefeed_store_catchup_scans_total"},
+var shownCounters = []struct{ label, role, metric string }{
+	{"elections", "store", "rangefeed_store_elections_total"},
+	{"leaders handed over by stores", "store", "rangefeed_store_handovers_total"},
+	{"control's placement tasks", "control", "rangefeed_control_placement_tasks_total"},
+	{"catch-up scans", "store", "rangefeed_store_catchup_scans_total"},
 }
 
 func (m Millis) String() string {
@@ -92,6 +94,15 @@ func (r *Report) String() string {
 	return b.String()
 }
 
+// work lists some of the work that so many commits took.
+func (f Figures) work(commits float64, keys ...string) string {
+	cells := make([]string, len(keys))
+	for i, key := range keys {
+		cells[i] = fmt.Sprintf("%.2f", commits*f.PerCommit[key])
+	}
+	return strings.Join(cells, " / ")
+}
+
 func (r *Report) table(b *strings.Builder) {
 	t := tabwriter.NewWriter(b, 0, 0, 3, ' ', 0)
 	defer t.Flush()
@@ -137,6 +148,13 @@ func (r *Report) table(b *strings.Builder) {
 		})
 		row("  MiB: all / largest", func(w Figures) string { return count(w.Roles[role].MiB) + " / " + count(w.Roles[role].LargestMiB) })
 	}
+	row("each store: cores / the busiest / MiB", func(w Figures) string {
+		store := w.Roles["store"]
+		return fmt.Sprintf("%.2f / %.2f / %s", store.CoresPerNode, store.BusiestCores, count(store.MiBPerNode))
+	})
+	row("per commit: peer frames / proposals", func(w Figures) string { return w.work(1, "peer_frames", "proposals") })
+	row("per commit: pushes / calls for them", func(w Figures) string { return w.work(1, "pushes", "push_calls") })
+	row("per 1,000: elections / hand-overs / tasks", func(w Figures) string { return w.work(1000, "elections", "handovers", "placement_tasks") })
 	row("stores' disk: MB/s / per byte replicated", func(w Figures) string {
 		counters := w.Roles["store"].Counters
 		written, replicated := counters["rangefeed_store_disk_written_bytes_total"], counters["rangefeed_store_replicated_bytes_total"]
@@ -148,7 +166,7 @@ func (r *Report) table(b *strings.Builder) {
 	for _, c := range shownCounters {
 		if _, watched := roles["store"]; watched {
 			row(c.label, func(w Figures) string {
-				if n := w.Roles["store"].Counters[c.metric]; n > 0 {
+				if n := w.Roles[c.role].Counters[c.metric]; n > 0 {
 					return count(n)
 				}
 				return "none"
