@@ -48,6 +48,36 @@ func sameLines(t *testing.T, got []string, want ...string) {
 	}
 }
 
+// flinkGuide returns the guide's setting, and then its table and its query, which end with the topic.
+func flinkGuide(t testing.TB, broker string) (setting string, statements []string) {
+	all := strings.Split(strings.Replace(block(t, "kafka.md", "sql"), "'localhost:9092'", "'"+broker+"', 'scan.bounded.mode' = 'latest-offset'", 1), ";\n")
+	return strings.NewReplacer("'", "", " = ", "=").Replace(all[0]), all[1:]
+}
+
+func TestTheGuidesFlinkJobSurvivesADeadLetterAndTheLastDayOfTime(t *testing.T) {
+	t.Parallel()
+	k, l := outside.StartKafka(t), startLab(t)
+	file := filepath.Join(t.TempDir(), "tables.yaml")
+	must(t, os.WriteFile(file, []byte(block(t, "tables.md", "yaml")), 0o600))
+	invoice := func(amount, issued string) string {
+		return `{"carrier":"east","total":{"amount":` + amount + `},"issued":"` + issued + `"}`
+	}
+	const today, never, ever = "2027-01-01T04:00:00Z", "9999-12-31T23:59:59-05:00", "0000-01-01T00:00:00+05:00"
+	for _, writes := range []map[string]string{
+		{"invoice/1": invoice("100", today), "invoice/2": invoice("100", never), "invoice/3": invoice("7", ever)},
+		{"invoice/1": invoice("12.505", today), "invoice/3": invoice("7.005", today)},
+		{"invoice/1": invoice("150", today), "invoice/3": ""},
+	} {
+		must(t, l.commit(t.Context(), writes))
+		l.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "flink", "--tables", file, "--dead-letter", file+".letters",
+			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, 0, "")
+	}
+	setting, guide := flinkGuide(t, k.Addr)
+	got := linesBy(t, reader("Flink", setting, guide[0], guide[1], "SELECT issued FROM invoices WHERE id = 2"))
+	sameLines(t, got["2"][len(got["2"])-1:], "+U[east, 250.00]")
+	sameLines(t, got["3"], "+I[+10000-01-01T04:59:59Z]")
+}
+
 // TestStandardReadersOfDebezium has the real Flink and Kafka Connect classes read
 // every record that the sink leaves in a real broker.
 func TestStandardReadersOfDebezium(t *testing.T) {
@@ -85,7 +115,9 @@ func TestStandardReadersOfDebezium(t *testing.T) {
 
 	t.Run("Flink", func(t *testing.T) {
 		t.Parallel()
-		guide := strings.Split(strings.Replace(block(t, "kafka.md", "sql"), "'localhost:9092'", "'"+k.Addr+"', 'scan.bounded.mode' = 'latest-offset'", 1), ";\n")
+		setting, guide := flinkGuide(t, k.Addr)
+		// The first queries do without the guide's key, so that they show what each record does to a sum.
+		guide[0] = strings.Replace(guide[0], "`key` STRING PRIMARY KEY NOT ENFORCED,", "", 1)
 		like := func(topic, columns, withSchemas string) string {
 			_, with, _ := strings.Cut(guide[0], ") WITH (")
 			with = strings.Replace(strings.Replace(with, "'invoices'", "'"+topic+"'", 1), "'true'", withSchemas, 1)
@@ -98,7 +130,7 @@ func TestStandardReadersOfDebezium(t *testing.T) {
 			like("raw-keys", opaque, "'true'"), "SELECT * FROM `raw-keys`",
 			like("bare", opaque, "'false'"), "SELECT * FROM bare",
 			"SELECT count(*), count(committed), max(issued) FROM invoices",
-			like("late", "`key` STRING PRIMARY KEY NOT ENFORCED", "'true'"), "SET table.exec.source.cdc-events-duplicate=true", "SELECT * FROM late"))
+			like("late", "`key` STRING PRIMARY KEY NOT ENFORCED", "'true'"), setting, "SELECT * FROM late"))
 		sameLines(t, got["1"], "+I[east, 100.10]", "-U[east, 100.10]", "+U[east, 100.30]", "+I[west, 7.00]",
 			"-U[east, 100.30]", "+U[east, 0.20]", "-U[east, 0.20]", "+U[east, 0.30]", "-D[west, 7.00]")
 		sameLines(t, got["3"],
