@@ -46,7 +46,7 @@ func (s *evidenceSource) next() (Batch, error) {
 	if err != nil {
 		return Batch{}, errUnknownHistory
 	}
-	if err := s.tracker.Pay(s.count); err != nil {
+	if err := s.tracker.LookBack(s.count); err != nil {
 		return Batch{}, err
 	}
 	b.Checkpoint.History = s.tracker.Advance(at, b.Checkpoint.Sum).String()

@@ -63,7 +63,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	c := &capture{cfg: cfg, node: n, link: link, history: backfill.New(backfill.Config{Directory: link, Dial: n.Dial})}
 	defer c.history.Close()
 	c.started = make(chan struct{})
-	c.front, err = serve.New(n, serve.Config{Control: link, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started, Timeline: c.timeline})
+	c.front, err = serve.New(n, serve.Config{
+		Control: link, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started, Timeline: c.timeline, Unanswered: c.unanswered,
+	})
 	if err != nil {
 		return err
 	}
@@ -109,6 +111,15 @@ func (c *capture) checkpoint(keys span.Set) timestamp.TS {
 	return c.current.Load().cursors.Oldest(keys).Resolved
 }
 
+func (c *capture) unanswered(keys span.Set) *cursor.Blocker {
+	p := c.current.Load()
+	oldest := p.cursors.Oldest(keys)
+	if oldest.Resolved > timestamp.TS(p.intake.from.Load()) {
+		return nil
+	}
+	return cursor.BlockerOf(oldest)
+}
+
 func (c *capture) timeline() uint64 { return c.current.Load().timeline }
 
 func (c *capture) run(ctx context.Context) error {
@@ -117,7 +128,7 @@ func (c *capture) run(ctx context.Context) error {
 	notice.Stop()
 	for err == nil {
 		if err = c.follow(ctx, timelines); errors.Is(err, errTimelineEnded) {
-			c.node.Log.Info("control has started afresh; this node reads the latest changes from the stores again")
+			c.node.Log.Info("a new timeline has begun; this node reads the latest changes from the stores again")
 			timelines, err = c.awaitTimelineAfter(ctx, timelines.Current())
 		}
 	}

@@ -33,7 +33,8 @@ type intake struct {
 	shard    *shard.Shard
 
 	current atomic.Pointer[subscriber.Subscriber]
-	mu      sync.Mutex // Orders a change of eager with a change of subscriber.
+	from    atomic.Uint64 // Where current began.
+	mu      sync.Mutex    // Orders a change of eager with a change of subscriber.
 	eager   bool
 }
 
@@ -62,6 +63,7 @@ func (in *intake) restart(ctx context.Context) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	next.SetEager(in.eager)
+	in.from.Store(uint64(from))
 	in.current.Store(next)
 	return nil
 }

@@ -95,6 +95,7 @@ func (s service) inform(ctx context.Context, stream pb.Control_AttendServer, g *
 			return err
 		}
 		if notice != nil {
+			s.live.NoteTimeline(g.StoreId, told.timeline)
 			if err := stream.Send(notice); err != nil {
 				return err
 			}

@@ -93,6 +93,9 @@ func (s service) Join(ctx context.Context, req *pb.JoinRequest) (resp *pb.JoinRe
 	if err != nil {
 		return nil, unavailable(err)
 	}
+	if err := s.endTimelineIfAtRisk(ctx, req); err != nil {
+		return nil, unavailable(err)
+	}
 	known := roster.Known{
 		Counter:    max(roster.Counter(recorded, req.StoreId), s.live.Counters()[req.StoreId]),
 		PreviousUp: s.live.Up(req.PreviousId),
@@ -177,7 +180,7 @@ func (s service) GetHorizon(ctx context.Context, _ *pb.GetHorizonRequest) (*pb.G
 	}
 	timelines, known := s.oracle.Timelines() // As late as the horizon, being read after it.
 	if !known {
-		return nil, unavailable(errors.New("this control node has not heard from an oracle yet"))
+		return nil, unavailable(errNoTimelines)
 	}
 	return &pb.GetHorizonResponse{Horizon: r.Horizon, ClusterId: s.quorum.ClusterID(), Timeline: timelines.Current()}, nil
 }

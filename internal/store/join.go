@@ -78,6 +78,11 @@ func (p *process) runStore(ctx context.Context, previous lostDiskError) error {
 	if err != nil {
 		return err
 	}
+	// This join may have begun a timeline, and Horizon waits until the link has heard of it.
+	// Until then the store would serve capture nodes that are still in the old one.
+	if _, err := p.link.Horizon(ctx); err != nil {
+		return err
+	}
 	fence, err := p.link.Timestamp(ctx)
 	if err != nil {
 		return err

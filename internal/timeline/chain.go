@@ -6,23 +6,27 @@
 //
 // As in PostgreSQL, a timeline is a stretch of a cluster's life with a random
 // id, and the cluster keeps the chain of those that led to its present one. A
-// new one begins whenever control starts with no process left alive from
-// before, because that is when its disks may have been swapped for older ones.
-// A position names its timeline. One that is not in the chain is of another
-// cluster, or of a future that a restore has abandoned.
+// new one begins whenever disks may have been swapped for older ones with no
+// process left to notice: when all control nodes have been down together, or all
+// the replicas of some range. A position names its timeline. If that is not in
+// the chain, the position is from another cluster or from after the backup.
 //
 // # Evidence
 //
-// That settles copies of a stopped cluster, but not of a running one. Such a
-// copy is, byte for byte, what a power cut at that moment would have left, so
-// the cluster cannot know whether its last timeline went on for a while after
-// its disks' last write. Only the position can tell it.
+// That is enough for a backup of a stopped cluster, but not of a running one. Such
+// a backup is, byte for byte, what a power cut at that moment would have left. So
+// the cluster cannot know whether its last timeline went on after the disks' last
+// write, and the position has to carry what is needed to find out.
 //
-// Control records a timestamp, a few seconds old, up to which the timeline is
-// settled: any set of disks that it will accept holds every change at or below
-// it. A position carries the count and digest of its feed's changes since a
-// settled timestamp. If its timeline has ended and it lies above what was
-// settled, the stores count those changes again, and the two must agree.
+// Control keeps two timestamps for each timeline. The mark is the oracle's saved
+// upper bound. The settled timestamp is a few seconds old, and any stores' disks
+// that control will admit hold every change at or below it. A position repeats
+// both as its capture node last heard them. If control now has a lower value for
+// either, then control's own disks were set back.
+//
+// A position also carries evidence: the count and digest of its feed's changes
+// since a settled timestamp. If its timeline has ended and it lies above what was
+// settled, the stores count those changes again, and the two sums must agree.
 //
 // The package does no I/O and reads no clock.
 package timeline
@@ -58,27 +62,39 @@ func (c Chain) index(id uint64) int {
 	return slices.IndexFunc(c, func(t *pb.Timeline) bool { return t.Id == id })
 }
 
-// Begin ends the current timeline and begins another. No timestamp above after
-// may have been handed out.
-func (c Chain) Begin(id uint64, after timestamp.TS) Chain {
-	next := &pb.Timeline{Id: id, Began: uint64(after), Settled: uint64(after)}
+// Begin ends the current timeline and begins another. The oracle must not have
+// handed out a timestamp above mark.
+func (c Chain) Begin(id uint64, mark timestamp.TS) Chain {
+	next := &pb.Timeline{Id: id, Began: uint64(mark), Settled: uint64(mark), Mark: uint64(mark)}
 	if len(c) > 0 {
 		next.Settled = c[len(c)-1].Settled
 	}
 	return slices.Concat(c[max(len(c)+1-MaxTimelines, 0):], Chain{next})
 }
 
-// Settle raises the current timeline's settled timestamp to at least ts.
-func (c Chain) Settle(ts timestamp.TS) Chain {
-	last := len(c) - 1
-	if last < 0 || uint64(ts) <= c[last].Settled {
+// Raise raises the current timeline's settled timestamp and mark. It lowers neither.
+func (c Chain) Raise(settled, mark timestamp.TS) Chain {
+	if len(c) == 0 {
 		return c
 	}
-	return slices.Concat(c[:last], Chain{{Id: c[last].Id, Began: c[last].Began, Settled: uint64(ts)}})
+	old := c[len(c)-1]
+	raised := &pb.Timeline{Id: old.Id, Began: old.Began, Settled: max(old.Settled, uint64(settled)), Mark: max(old.Mark, uint64(mark))}
+	return slices.Concat(c[:len(c)-1], Chain{raised})
 }
 
-// Trusted returns the timestamp through which changes that were read during a
-// timeline are sure to be this cluster's still.
+// MayHaveLost reports whether whole ranges, and with them even settled changes at or
+// above ts, may have been lost when the current timeline began. That is so until
+// control has seen every range work in this timeline.
+func (c Chain) MayHaveLost(ts timestamp.TS) bool {
+	if len(c) < 2 {
+		return false
+	}
+	current := c[len(c)-1]
+	return uint64(ts) <= current.Began && current.Settled <= current.Began
+}
+
+// Trusted returns the timestamp up to which a capture node may keep the changes
+// that it read during a timeline. Later ones may have been lost in a restore.
 func (c Chain) Trusted(id uint64) timestamp.TS {
 	switch i := c.index(id); {
 	case i < 0:
@@ -90,27 +106,33 @@ func (c Chain) Trusted(id uint64) timestamp.TS {
 	}
 }
 
-// At returns the position at ts, with no evidence. It names the timeline in
-// which ts fell and not the current one, so that what is read from the past stays
-// good after a restore that keeps that past. The chain must not be empty.
+// At returns the position at ts, with no evidence. It names the timeline in which
+// ts fell and not the current one, and claims nothing above ts. So a consumer that
+// is replaying last week can still resume after a restore to yesterday. The chain
+// must not be empty.
 func (c Chain) At(cluster uint64, ts timestamp.TS) Position {
 	i := len(c) - 1
 	for i > 0 && uint64(ts) <= c[i].Began {
 		i--
 	}
-	return Position{Cluster: cluster, Timeline: c[i].Id, TS: ts, Settled: min(ts, timestamp.TS(c[i].Settled))}
+	return Position{Cluster: cluster, Timeline: c[i].Id, TS: ts, Settled: min(ts, timestamp.TS(c[i].Settled)), Mark: min(ts, timestamp.TS(c[i].Mark))}
 }
 
-// evidenceReach is how far below a timeline's settled timestamp the evidence of a
-// position above it may begin: two spans of minEvidenceAge, and some slack.
-const evidenceReach = 2*minEvidenceAge + 2*time.Second
+const (
+	// evidenceReach is how far below a timeline's settled timestamp the evidence of a
+	// position above it may begin: two windows of minEvidenceAge, and some slack.
+	evidenceReach = 2*minEvidenceAge + 2*time.Second
+	// markLag is more than a position can be ahead of the mark that it claims, as long
+	// as its capture node hears from control.
+	markLag = 2 * time.Second
+)
 
-// Spare lowers a horizon that would cut into the end of a past timeline. A
-// position there would be above the horizon, but its evidence partly below, so
-// it could be served and not checked. A named consumer's hold leads to just that.
+// Spare lowers a horizon that falls near the end of a past timeline, to below the
+// evidence of any position there. A sink that is down holds the horizon exactly at its
+// position. Its evidence lies just below that, and would otherwise be collected.
 func (c Chain) Spare(horizon timestamp.TS) timestamp.TS {
 	for i := len(c) - 1; i > 0; i-- {
-		if uint64(horizon) <= c[i].Began {
+		if horizon <= timestamp.TS(c[i].Began).Add(markLag) {
 			horizon = min(horizon, timestamp.TS(c[i-1].Settled).Add(-evidenceReach))
 		}
 	}

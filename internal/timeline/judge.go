@@ -20,8 +20,8 @@ func setBack(format string, args ...any) error {
 
 func clock(ts timestamp.TS) string { return ts.Time().Format(time.RFC3339Nano) }
 
-// A Cluster is what a position is judged against. None of it may be older than
-// the position, or a timeline that has just begun would look like a foreign one.
+// A Cluster is what a position is judged against. Its fields must be read after the
+// position was presented. Otherwise a timeline that has just begun would look foreign.
 type Cluster struct {
 	ID           uint64
 	Timelines    Chain
@@ -30,7 +30,11 @@ type Cluster struct {
 
 // Judge returns a *DivergedError if the cluster does not hold everything up to p.
 // If only the stores can tell, it returns the window that they must count again,
-// for [Position.Confirm]. If it returns neither, p is good.
+// for [Position.Confirm]. If it returns neither, p is accepted.
+//
+// It refuses a position only on proof that something was lost. That p lies beyond the
+// end of its timeline is no proof: a capture node that cannot reach control goes on
+// naming the last timeline that it heard of.
 func (c Cluster) Judge(p Position) (*Window, error) {
 	chain := c.Timelines
 	var settled, ended timestamp.TS
@@ -38,32 +42,37 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 	case p.Cluster != c.ID:
 		return nil, &DivergedError{fmt.Sprintf("the position is from cluster %d, and this is cluster %d", p.Cluster, c.ID)}
 	case i < 0 && len(chain) == MaxTimelines && uint64(p.TS) <= chain[0].Began:
+		// The timeline has been dropped from the chain, so only the evidence is left to check.
 		settled, ended = p.Settled, timestamp.TS(chain[0].Began)
 	case i < 0:
-		return nil, setBack("the position is from a run of it that its disks know nothing of")
+		return nil, setBack("the position is from a timeline that its disks have no record of")
 	case i == len(chain)-1:
 		return nil, nil
 	default:
 		settled, ended = timestamp.TS(chain[i].Settled), timestamp.TS(chain[i+1].Began)
 	}
-	switch {
-	case p.TS <= settled:
+	if p.TS <= settled {
 		return nil, nil
-	case p.Settled > settled, p.TS > c.Now:
+	}
+	if p.Settled > settled || p.Mark > ended || p.TS > c.Now {
+		// Control once recorded more than it has now.
 		return nil, setBack("its disks are from about %s, and the position is from %s", clock(ended.Add(-time.Second)), clock(p.TS))
-	case p.Keys == "":
-	case p.Older.From >= c.Horizon && p.Newer.From > settled:
-		return &p.Older, nil
-	case p.Newer.From >= c.Horizon && (p.Newer.From <= settled || p.TS <= ended):
-		return &p.Newer, nil // It is all that is in doubt, or all that has not been collected.
 	}
-	// With no evidence to check, the oracle's bound decides, which runs a second
-	// ahead. It is not used otherwise, because a capture node may go on naming a
-	// timeline for a moment after its end, until it hears of the next.
-	if p.TS > ended {
-		return nil, setBack("it had handed out no timestamp after %s, and the position is from %s", clock(ended), clock(p.TS))
+	return p.windowToCheck(settled, c.Horizon), nil
+}
+
+// windowToCheck returns the shorter of p's windows if that covers every change above
+// settled, and otherwise the longer. The stores cannot count a window that begins below
+// the horizon. If both do, or if p has no evidence, it returns nil.
+func (p Position) windowToCheck(settled, horizon timestamp.TS) *Window {
+	switch {
+	case p.Keys == "" || p.Newer.From < horizon:
+		return nil
+	case p.Newer.From <= settled || p.Older.From < horizon:
+		return &p.Newer
+	default:
+		return &p.Older
 	}
-	return nil, nil
 }
 
 // Confirm compares a window that Judge returned with what the stores hold in it.

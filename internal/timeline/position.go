@@ -14,14 +14,15 @@ import (
 type Position struct {
 	Cluster, Timeline uint64
 	TS                timestamp.TS
-	// Settled is at or below TS. Control had recorded that the timeline was settled
-	// at least this far, so a control that has no such record was set back.
-	Settled timestamp.TS
+	// Settled and Mark are at or below TS. Control had recorded at least these for the
+	// timeline when the position was handed out.
+	Settled, Mark timestamp.TS
 
 	// Keys are those of the feed, or empty if the position has no evidence.
 	Keys Keys
-	// Older and Newer are the evidence. Older is the one that reaches back to a
-	// settled timestamp, and Newer takes its place once that does too.
+	// Older and Newer are the evidence. Both end at TS, and Older begins at a settled
+	// timestamp. Once the start of Newer is settled too, Newer replaces Older and a
+	// new window is opened. That keeps the evidence a few seconds long.
 	Older, Newer Window
 }
 
@@ -32,19 +33,20 @@ type Window struct {
 	Sum  change.Sum
 }
 
-const format = 1
+const format = 2
 
 // ErrMalformed says that a string is not a history that this version can read.
 var ErrMalformed = errors.New("not a history that a capture node has handed out")
 
 // String returns the history: in URL-safe base64, the format, the fields in their
-// order and a checksum. Timestamps but the first are distances below it.
+// order and a checksum. Each timestamp after TS is written as its distance below TS.
 func (p Position) String() string {
 	b := append(make([]byte, 0, 160), format)
 	b = binary.BigEndian.AppendUint64(b, p.Cluster)
 	b = binary.BigEndian.AppendUint64(b, p.Timeline)
 	b = binary.BigEndian.AppendUint64(b, uint64(p.TS))
 	b = binary.AppendUvarint(b, uint64(p.TS-p.Settled))
+	b = binary.AppendUvarint(b, uint64(p.TS-p.Mark))
 	b = appendCounted(b, []byte(p.Keys))
 	if p.Keys != "" {
 		for _, w := range [...]Window{p.Older, p.Newer} {
@@ -66,6 +68,7 @@ func Parse(history string) (Position, error) {
 	d := decoder{rest: b[1:end]}
 	p := Position{Cluster: d.fixed(), Timeline: d.fixed(), TS: timestamp.TS(d.fixed())}
 	p.Settled = d.below(p.TS)
+	p.Mark = d.below(p.TS)
 	p.Keys = Keys(d.counted())
 	if p.Keys != "" {
 		for _, w := range [...]*Window{&p.Older, &p.Newer} {

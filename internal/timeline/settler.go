@@ -7,31 +7,33 @@ import (
 )
 
 const (
-	// counterAge is more than a store's count of synced writes can trail its
-	// watermark at control. It reports twice a second what it read the time before.
+	// counterAge is more than the age of a store's count of synced writes when control
+	// hears it. A store reports twice a second, and sends the count that it read for
+	// the report before.
 	counterAge = 1200 * time.Millisecond
-	// maxSightings wait to be covered. Skipping more only settles a little later.
+	// maxSightings bounds the queue. Dropping a sighting only delays settling.
 	maxSightings = 16
 )
 
 // A Settler finds how far control may call a timeline settled.
 //
-// Control records each store's count of synced writes, and does not let in a disk
-// that is behind it. So if the cluster comes up with that record, however old the
-// copies of the stores' disks, it holds what was committed before they counted.
+// Control records each store's count of synced writes, and refuses a disk that has
+// fewer. So the disks that it admits hold every change that was committed before the
+// recorded counts were taken, however old the backup that they came from.
 // The zero value is ready to use.
 type Settler struct{ waiting []sighting }
 
-// A sighting says that all keys were resolved so far when the oracle was at now.
+// A sighting is the resolved timestamp of all keys, and the time at which control saw it.
 type sighting struct{ resolved, now timestamp.TS }
 
 // Observe takes the resolved timestamp of all keys, and a timestamp from the oracle
-// that was taken after it. It returns what is settled once the counts that control
-// had heard by then are durable, or 0 if that is nothing new.
+// that was taken after it. The caller must just have recorded the stores' counts.
+// It returns a timestamp that those counts cover, or 0 if there is no new one.
 //
-// It is not enough that time has passed since a sighting. The stores that hold its
-// last change might have fallen silent before they next reported. So every range
-// must have been resolved past a later moment, which takes a quorum of its stores.
+// Waiting for counterAge after a sighting is not enough, because the stores that hold
+// its last change might have fallen silent before their next report. So every range
+// must also have been resolved past the end of that wait, which takes a quorum of
+// its stores.
 func (s *Settler) Observe(resolved, now timestamp.TS) (settled timestamp.TS) {
 	for len(s.waiting) > 0 && resolved >= s.waiting[0].now.Add(counterAge) {
 		settled, s.waiting = s.waiting[0].resolved, s.waiting[1:]

@@ -89,7 +89,7 @@ func (r *run) start() {
 func (r *run) step(t *testing.T) {
 	r.now = r.now.Add(100 * time.Millisecond)
 	r.mark = r.now.Add(time.Second)
-	r.chain = r.chain.Settle(r.now.Add(-time.Duration(2000+r.IntN(1800)) * time.Millisecond))
+	r.chain = r.chain.Raise(r.now.Add(-time.Duration(2000+r.IntN(1800))*time.Millisecond), r.mark)
 	r.busy = r.busy != (r.IntN(40) == 0)
 	if r.busy && r.IntN(3) == 0 {
 		r.changes = append(r.changes, r.now-1)
@@ -101,11 +101,11 @@ func (r *run) step(t *testing.T) {
 		r.tracker = Track(r.tracker.Position(), allKeys)
 	}
 	sum, err := r.sum(r.tracker.Position().TS, r.now)
-	if err = errors.Join(err, r.tracker.Pay(r.sum)); err != nil {
+	if err = errors.Join(err, r.tracker.LookBack(r.sum)); err != nil {
 		t.Fatal(err)
 	}
 	p := r.tracker.Advance(r.chain.At(clusterID, r.now), sum)
-	if reach := r.now.Sub(p.Older.From); reach > maxOwed+2*minEvidenceAge {
+	if reach := r.now.Sub(p.Older.From); reach > maxLookBack+2*minEvidenceAge {
 		t.Fatalf("the evidence reaches back %s", reach)
 	}
 	r.handed = append(r.handed, handed{p, slices.Clone(r.changes)})
@@ -160,14 +160,21 @@ func TestAPositionIsAcceptedOnlyIfHeldAndAlwaysIfNothingWasSetBackBeforeIt(t *te
 func at(second int64) timestamp.TS { return timestamp.At(time.Unix(second, 0)) }
 
 func TestPositionsThatTheEvidenceCannotDecide(t *testing.T) {
-	chain := Chain{}.Begin(1, at(100)).Settle(at(200)).Begin(2, at(204))
+	chain := Chain{}.Begin(1, at(100)).Raise(at(200), at(204)).Begin(2, at(204))
 	position := func(ts timestamp.TS, keys Keys) Position {
-		p := Position{Cluster: clusterID, Timeline: 1, TS: ts, Settled: at(196), Keys: keys}
+		p := Position{Cluster: clusterID, Timeline: 1, TS: ts, Settled: at(196), Mark: ts, Keys: keys}
 		if keys != "" {
 			p.Older.From, p.Newer.From = at(196), at(201)
 		}
 		return p
 	}
+	stale := func(p Position) Position {
+		p.Mark = at(204)
+		return p
+	}
+	// Nothing had settled for so long that the feed's evidence does not reach back that far.
+	inOutage := position(at(230), allKeys)
+	inOutage.Older.From, inOutage.Newer.From = at(220), at(230)
 	for name, tc := range map[string]struct {
 		p       Position
 		horizon timestamp.TS
@@ -176,8 +183,11 @@ func TestPositionsThatTheEvidenceCannotDecide(t *testing.T) {
 	}{
 		"no evidence, within the oracle's bound":    {p: position(at(204), "")},
 		"no evidence, beyond the bound":             {p: position(at(205), ""), refused: true},
-		"named by a node that had not heard yet":    {p: position(at(205), allKeys)},
-		"ahead of the oracle":                       {p: position(at(301), allKeys), refused: true},
+		"named by a node that had not heard yet":    {p: stale(position(at(205), allKeys))},
+		"the same, and all collected":               {p: stale(position(at(260), allKeys)), horizon: at(260)},
+		"the same, and the stores differ":           {p: stale(position(at(205), allKeys)), changes: []timestamp.TS{at(202)}, refused: true},
+		"begun long after the backup, in an outage": {p: inOutage, refused: true},
+		"ahead of the oracle":                       {p: stale(position(at(301), allKeys)), refused: true},
 		"all collected, within the bound":           {p: position(at(204), allKeys), horizon: at(204)},
 		"partly collected, and the rest differs":    {p: position(at(204), allKeys), horizon: at(200), changes: []timestamp.TS{at(202)}, refused: true},
 		"partly collected, and beyond the bound":    {p: position(at(205), allKeys), horizon: at(200), refused: true},
@@ -193,7 +203,7 @@ func TestPositionsThatTheEvidenceCannotDecide(t *testing.T) {
 func TestAChainIsBoundedAndStillJudgesWhatItHasDropped(t *testing.T) {
 	d := disks{chain: Chain{}.Begin(1, at(100)), changes: []timestamp.TS{at(101)}}
 	tracker := Track(d.chain.At(clusterID, at(102)), allKeys)
-	if err := tracker.Pay(d.sum); err != nil {
+	if err := tracker.LookBack(d.sum); err != nil {
 		t.Fatal(err)
 	}
 	for i := range int64(3 * MaxTimelines) {
@@ -247,7 +257,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := Parse(p.String()); err != nil || again != p || p.Settled > p.TS || p.Newer.From > p.TS {
+		if again, err := Parse(p.String()); err != nil || again != p || p.Settled > p.TS || p.Mark > p.TS || p.Newer.From > p.TS {
 			t.Fatalf("%+v came back as %+v: %v", p, again, err)
 		}
 	})
@@ -257,7 +267,7 @@ func FuzzParse(f *testing.F) {
 func BenchmarkHistoryOfACheckpoint(b *testing.B) {
 	chain, now := Chain{}.Begin(1, at(100)), at(100)
 	tracker := Track(chain.At(clusterID, now), allKeys)
-	if err := tracker.Pay(disks{}.sum); err != nil {
+	if err := tracker.LookBack(disks{}.sum); err != nil {
 		b.Fatal(err)
 	}
 	for b.Loop() {

@@ -9,15 +9,16 @@ import (
 )
 
 const (
-	// minEvidenceAge is a little more than a timeline's settled timestamp trails
-	// the present. Evidence reaches at least this far back even where all is long
-	// settled, so that a position read from the past is as good as one read live:
-	// it is accepted by any copy of the disks that was taken after it.
+	// minEvidenceAge is a little more than a timeline's settled timestamp trails the
+	// present. Evidence reaches at least this far back even in a replay of changes that
+	// were settled long ago. A backup taken just after such a position has not recorded
+	// them as settled yet, and needs the evidence to accept it.
 	minEvidenceAge = 4 * time.Second
-	// maxOwed bounds how far a new feed looks back before its start. Nothing
-	// settles while any range has no quorum, and feeds of other keys must not
-	// have to read all of that time.
-	maxOwed = 10 * time.Second
+	// maxLookBack bounds the evidence that a new feed gathers from below its start.
+	// Nothing settles while any range has no quorum, and feeds of other keys must not
+	// have to read the whole outage. A backup from earlier in the outage has a lower
+	// mark than the feed's positions claim, so it refuses them without the evidence.
+	maxLookBack = 10 * time.Second
 )
 
 // A Tracker gives each checkpoint of one feed its evidence, from the sums that
@@ -28,9 +29,8 @@ type Tracker struct {
 	keys Keys
 }
 
-// Track begins at start. Unless that has evidence about the same keys, evidence is
-// owed for the changes just below it. The feed does not deliver those, but a
-// snapshot shows their effects, and every checkpoint claims them.
+// Track begins at start. Unless start has evidence about the same keys, the caller
+// must call LookBack before Advance.
 func Track(start Position, keys Keys) *Tracker {
 	if start.Keys != keys {
 		start.Keys, start.Older, start.Newer = "", Window{}, Window{}
@@ -41,17 +41,17 @@ func Track(start Position, keys Keys) *Tracker {
 // Position returns the latest checkpoint's position, or else the start's.
 func (t *Tracker) Position() Position { return t.at }
 
-// owed returns where the start's evidence must begin.
-func (t *Tracker) owed() timestamp.TS { return max(t.at.Settled, t.at.TS.Add(-maxOwed)) }
-
-// Pay gives the start its evidence, if that is owed. It calls count for the sum
-// of the feed's changes above from and at or below until, and makes do with a
-// shorter interval if that fails with a *timestamp.TooOldError.
-func (t *Tracker) Pay(count func(from, until timestamp.TS) (change.Sum, error)) error {
+// LookBack gives the start its evidence, if it has none. A new feed does not deliver
+// the changes just below its start. But its snapshot shows their effects and each of its
+// checkpoints vouches for them, so their loss must be noticed too.
+//
+// It calls count for the sum of the feed's changes above from and at or below until.
+// If that fails with a *timestamp.TooOldError, it counts from the horizon instead.
+func (t *Tracker) LookBack(count func(from, until timestamp.TS) (change.Sum, error)) error {
 	if t.at.Keys != "" {
 		return nil
 	}
-	for from, until := t.owed(), t.at.TS; from < until; {
+	for from, until := max(t.at.Settled, t.at.TS.Add(-maxLookBack)), t.at.TS; from < until; {
 		sum, err := count(from, until)
 		if old, ok := errors.AsType[*timestamp.TooOldError](err); ok && old.Horizon > from {
 			from = old.Horizon
@@ -71,14 +71,14 @@ func (t *Tracker) supply(w Window) {
 }
 
 // Advance moves to the next checkpoint, whose position without evidence is next,
-// and whose changes add up to sum. Nothing may be owed.
+// and whose changes add up to sum.
 func (t *Tracker) Advance(next Position, sum change.Sum) Position {
 	older, newer := t.at.Older, t.at.Newer
 	older.Sum, newer.Sum = older.Sum.Plus(sum), newer.Sum.Plus(sum)
 	if newer.From <= min(next.Settled, next.TS.Add(-minEvidenceAge)) {
 		older, newer = newer, Window{From: next.TS}
 	}
-	// The position claims no more to be settled than its evidence needs.
+	// Claiming more than the evidence needs would make older backups refuse the position.
 	next.Settled = min(next.Settled, older.From)
 	next.Keys, next.Older, next.Newer = t.keys, older, newer
 	t.at = next

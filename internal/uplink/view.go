@@ -26,7 +26,7 @@ type View struct {
 	Captures []*pb.CaptureInfo
 	// FirstRange is nil until three stores have joined, and then never changes.
 	FirstRange *pb.Range
-	// Timelines may be behind; after Link.Horizon, only in how far they are settled.
+	// Timelines may be behind; after Link.Horizon, only in their settled timestamps and marks.
 	Timelines timeline.Chain
 }
 
@@ -119,8 +119,8 @@ func mergeTimelines(known, heard timeline.Chain) (timeline.Chain, bool) {
 	case id == 0:
 		return known, false
 	case id == known.Current():
-		settled := heard[len(heard)-1].Settled
-		return known.Settle(timestamp.TS(settled)), settled > known[len(known)-1].Settled
+		old, next := known[len(known)-1], heard[len(heard)-1]
+		return known.Raise(timestamp.TS(next.Settled), timestamp.TS(next.Mark)), next.Settled > old.Settled || next.Mark > old.Mark
 	case known.Has(id):
 		return known, false
 	}

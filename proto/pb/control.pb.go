@@ -1445,17 +1445,19 @@ func (x *Notice) GetTimelines() []*Timeline {
 	return nil
 }
 
-// A Timeline lasts for as long as some control process of the cluster is alive,
-// so the cluster cannot be restored from older disks within one.
+// A Timeline is a stretch of the cluster's life in which no restore from older disks
+// can have gone unnoticed. See package timeline.
 type Timeline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and never 0.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Its timestamps are above this, and those of earlier timelines are not.
+	// The oracle's mark when it began. No earlier timeline has a timestamp above this.
 	Began uint64 `protobuf:"varint,2,opt,name=began,proto3" json:"began,omitempty"`
 	// Any stores' disks that control will accept hold every change at or below
 	// this. It never falls, and is final once the next timeline has begun.
-	Settled       uint64 `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled uint64 `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The oracle had recorded a mark at least this high while the timeline was current.
+	Mark          uint64 `protobuf:"varint,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1507,6 +1509,13 @@ func (x *Timeline) GetBegan() uint64 {
 func (x *Timeline) GetSettled() uint64 {
 	if x != nil {
 		return x.Settled
+	}
+	return 0
+}
+
+func (x *Timeline) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
 	}
 	return 0
 }
@@ -2317,11 +2326,12 @@ const file_control_proto_rawDesc = "" +
 	"firstRange\x125\n" +
 	"\bcaptures\x18\x06 \x01(\v2\x19.rangefeed.v1.CaptureListR\bcaptures\x12\x16\n" +
 	"\x06oracle\x18\a \x01(\bR\x06oracle\x124\n" +
-	"\ttimelines\x18\b \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\"J\n" +
+	"\ttimelines\x18\b \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\"^\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x04R\x05began\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\x04R\asettled\"D\n" +
+	"\asettled\x18\x03 \x01(\x04R\asettled\x12\x12\n" +
+	"\x04mark\x18\x04 \x01(\x04R\x04mark\"D\n" +
 	"\vCaptureList\x125\n" +
 	"\bcaptures\x18\x01 \x03(\v2\x19.rangefeed.v1.CaptureInfoR\bcaptures\"Q\n" +
 	"\x11ListRangesRequest\x12\x14\n" +

@@ -154,7 +154,7 @@ func TestOfAnEndedTimelineOnlyWhatWasSettledIsKept(t *testing.T) {
 	for settled, want := range map[timestamp.TS]string{90: "101-150", 110: "111-150", 111: "112-150", 125: "126-150", 145: "141-150"} {
 		cfg := config(t)
 		must(t, resume(t, cfg, 140).Close())
-		cfg.Timelines = cfg.Timelines.Settle(settled).Begin(8, 150)
+		cfg.Timelines = cfg.Timelines.Raise(settled, 150).Begin(8, 150)
 		l, err := Open(cfg)
 		must(t, err)
 		l.Skip(150)

@@ -75,7 +75,7 @@ func (s *Server) read(ctx context.Context, r request, w wire) error {
 		// Over HTTP, rows come with no history but the first. A range that is not
 		// resolved must not keep the reader waiting for its heartbeats, though.
 		brief, cancel := context.WithTimeout(ctx, s.cfg.Heartbeat/pulsesPerHeartbeat)
-		_ = f.payEvidence(brief, f.sumFromStores) // The snapshot tries again.
+		_ = f.lookBack(brief, f.sumFromStores) // The snapshot tries again.
 		cancel()
 	}
 	if err := w.begin(&r, f.tracker.Position().String()); err != nil {
@@ -115,6 +115,9 @@ func (s *Server) read(ctx context.Context, r request, w wire) error {
 func (f *feed) sendOwn(ctx context.Context) error {
 	rest := f.req.Request
 	rest.From = timestamp.TS(f.checkpoint.Load())
+	if err := f.awaitRanges(ctx); err != nil {
+		return err
+	}
 	c := f.cfg.Cursors.Open(rest)
 	defer c.Close()
 	for ctx.Err() == nil {

@@ -13,18 +13,19 @@ import (
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
 
-// timelinePoll is how often a request looks whether the node has followed
-// control into a new timeline, which takes it some milliseconds.
-const timelinePoll = 5 * time.Millisecond
+// timelinePoll is how often a request looks whether the node and the stores have
+// followed control into a new timeline, which takes them some milliseconds.
+const timelinePoll = 20 * time.Millisecond
 
 // errNewTimeline stops a feed that was admitted in a timeline that has ended.
 // Whatever it has read since may be of a cluster that was restored.
-var errNewTimeline = httpapi.Unavailable("control has started afresh, so this feed's position must be checked again; resume it")
+var errNewTimeline = httpapi.Unavailable("the cluster has restarted, so this feed's position must be checked again; resume it")
 
 func diverged(reason string) *httpapi.Error {
 	return httpapi.Errorf(http.StatusConflict, httpapi.CodeHistoryDiverged, "the saved position is from another history (%s). "+
@@ -63,7 +64,38 @@ func (s *Server) settleHistory(ctx context.Context, r *request, horizon, now tim
 	if p.TS == r.From && p.Keys == r.evidenceKeys() {
 		r.start.Settled, r.start.Keys, r.start.Older, r.start.Newer = min(r.start.Settled, p.Settled), p.Keys, p.Older, p.Newer
 	}
-	return s.checkPosition(ctx, r, p, timeline.Cluster{ID: view.ClusterID, Timelines: view.Timelines, Horizon: horizon, Now: now})
+	err = s.checkPosition(ctx, r, p, timeline.Cluster{ID: view.ClusterID, Timelines: view.Timelines, Horizon: horizon, Now: now})
+	for err == nil && s.possiblyLost(r.Keys, p.TS) != nil {
+		if !sleep.For(ctx, timelinePoll) {
+			return errRecounting
+		}
+	}
+	return err
+}
+
+// possiblyLost names a range that has yet to show that it still holds some keys as they were
+// at ts, or returns nil. Settled changes are on any disks that control admits, but it may have
+// refused all of a range's. The node's log then has changes that no store has.
+func (s *Server) possiblyLost(keys span.Set, ts timestamp.TS) *cursor.Blocker {
+	if view, _ := s.cfg.Control.View(); !view.Timelines.MayHaveLost(ts) {
+		return nil
+	}
+	return s.cfg.Unanswered(keys)
+}
+
+// awaitRanges waits until the feed may be served from the node's log. Meanwhile its
+// heartbeats name the range that it waits for.
+func (f *feed) awaitRanges(ctx context.Context) error {
+	for {
+		blocker := f.possiblyLost(f.req.Keys, timestamp.TS(f.checkpoint.Load()))
+		if blocker == nil {
+			return nil
+		}
+		f.heldBy.Store(describeBlocker(blocker))
+		if !sleep.For(ctx, timelinePoll) {
+			return ctx.Err()
+		}
+	}
 }
 
 // checkPosition fails unless the cluster holds everything up to p.
@@ -112,7 +144,7 @@ func (s *Server) viewFor(r *request) (*uplink.View, error) {
 func (f *feed) historyAt(ctx context.Context, ts timestamp.TS, sum change.Sum) (string, error) {
 	if !f.partial {
 		// This waits for nothing: From is resolved, since a later checkpoint is.
-		if err := f.payEvidence(ctx, f.sumFromCursor); err != nil {
+		if err := f.lookBack(ctx, f.sumFromCursor); err != nil {
 			return "", err
 		}
 	}
@@ -127,10 +159,10 @@ func (f *feed) historyAt(ctx context.Context, ts timestamp.TS, sum change.Sum) (
 	return p.String(), nil
 }
 
-// payEvidence counts the changes just below the feed's start, unless it was
+// lookBack counts the changes just below the feed's start, unless it was
 // resumed with a history that has done so.
-func (f *feed) payEvidence(ctx context.Context, count func(context.Context, *request, timestamp.TS, timestamp.TS) (change.Sum, error)) error {
-	return f.tracker.Pay(func(from, until timestamp.TS) (change.Sum, error) { return count(ctx, &f.req, from, until) })
+func (f *feed) lookBack(ctx context.Context, count func(context.Context, *request, timestamp.TS, timestamp.TS) (change.Sum, error)) error {
+	return f.tracker.LookBack(func(from, until timestamp.TS) (change.Sum, error) { return count(ctx, &f.req, from, until) })
 }
 
 // sumFromCursor counts changes of the node's own shard, which costs the stores
@@ -167,9 +199,9 @@ func (s *Server) sumFromStores(ctx context.Context, r *request, from, until time
 	return s.cfg.History.Sum(ctx, r.keys(), from, until)
 }
 
-// enterNewTimeline lets a feed go on from its last checkpoint after control has
-// started afresh. It is admitted again exactly as if its reader had resumed it, so
-// a reader that stays connected through a restore gets history_diverged too.
+// enterNewTimeline lets a feed go on from its last checkpoint in a new timeline. It is
+// admitted again exactly as if its reader had resumed it, so a reader that stays
+// connected through a restore gets history_diverged too.
 func (f *feed) enterNewTimeline(ctx context.Context) error {
 	at := f.tracker.Position()
 	r := f.req
@@ -180,6 +212,7 @@ func (f *feed) enterNewTimeline(ctx context.Context) error {
 			f.req.timeline = r.timeline
 			return err
 		}
+		f.heldBy.Store(describeBlocker(f.cfg.Unanswered(r.Keys)))
 		if !sleep.For(ctx, f.cfg.Heartbeat/pulsesPerHeartbeat) {
 			return ctx.Err()
 		}

@@ -19,7 +19,7 @@ const (
 	recountTimeout = 10 * time.Minute
 )
 
-var errRecounting = httpapi.Unavailable("the position lies just before a restart of the whole cluster, " +
+var errRecounting = httpapi.Unavailable("the position is from before a restart of the cluster, " +
 	"and the stores have yet to confirm that they hold everything up to it; try again")
 
 // recounts runs the stores' sums by which positions are checked. Each outlives the

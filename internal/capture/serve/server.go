@@ -68,6 +68,9 @@ type Config struct {
 	// Timeline returns the one whose changes Cursors now yields. It follows the
 	// current one of Control's view.
 	Timeline func() uint64
+	// Unanswered names a range of some keys that has not advanced the node's
+	// checkpoint during that timeline. It returns nil if all of them have.
+	Unanswered func(span.Set) *cursor.Blocker
 	// History defaults to a client of the stores that reads in small pieces.
 	History History
 	Limits

@@ -274,6 +274,7 @@ func (w *world) start(shard change.Partition, edit ...func(*serve.Config)) *fron
 	f, started := &front{world: w, addr: n.Addr, shard: shard}, make(chan struct{})
 	close(started)
 	cfg := serve.Config{Control: w, History: f, Cursors: f, Shard: shard, Checkpoint: f.checkpoint, Started: started, Timeline: w.timeline}
+	cfg.Unanswered = func(span.Set) *cursor.Blocker { return nil }
 	cfg.Heartbeat = 200 * time.Millisecond
 	for _, edit := range edit {
 		edit(&cfg)

@@ -44,6 +44,8 @@ type store struct {
 	since   time.Time // When up last changed.
 	stats   *pb.StoreStats
 	counter uint64
+	// timeline is the last that this node has told the store of, or 0.
+	timeline uint64
 	// noQuorum holds the ranges that its last watermark left out for want of a quorum,
 	// each with whether the one before did too.
 	noQuorum  map[uint64]bool
@@ -163,6 +165,29 @@ func (s *State) Up(id uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.stores[id] != nil && s.stores[id].up
+}
+
+// HeardSince reports whether a store has reported after t.
+func (s *State) HeardSince(id uint64, t time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stores[id] != nil && s.stores[id].heard.After(t)
+}
+
+// NoteTimeline remembers the timeline that a store is being told of. It ignores other nodes, whose id is 0.
+func (s *State) NoteTimeline(id, timeline uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if st := s.stores[id]; st != nil {
+		st.timeline = timeline
+	}
+}
+
+// Timeline returns the last one noted for a store, or 0.
+func (s *State) Timeline(id uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.storeLocked(id).timeline
 }
 
 // CutOff returns the ranges that a store says it leads, but for which it has lacked

@@ -171,6 +171,16 @@ func (o *Oracle) Timelines() (timeline.Chain, bool) {
 // settled up to ts.
 func (o *Oracle) Settle(ts timestamp.TS) { o.settled.Store(uint64(ts)) }
 
+// EndTimeline begins a new timeline, unless the given one has already ended. Any node may call it.
+func (o *Oracle) EndTimeline(ctx context.Context, id uint64) error {
+	return o.record.Update(ctx, func(r *pb.OracleRecord) error {
+		if timelines := timeline.Chain(r.Timelines); timelines.Current() == id {
+			r.Timelines = timelines.Begin(rand.Uint64()|1, timestamp.TS(r.Mark))
+		}
+		return nil
+	})
+}
+
 func (o *Oracle) heardEpoch() uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -284,7 +294,7 @@ func (o *Oracle) keepRaising(ctx context.Context, t *term) error {
 				return errDeposed
 			}
 			r.Mark = max(r.Mark, uint64(mark))
-			r.Timelines = timeline.Chain(r.Timelines).Settle(timestamp.TS(o.settled.Load()))
+			r.Timelines = timeline.Chain(r.Timelines).Raise(timestamp.TS(o.settled.Load()), mark)
 			return nil
 		})
 		resign.Stop()

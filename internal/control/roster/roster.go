@@ -8,6 +8,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -22,6 +23,21 @@ func Find(r *pb.RosterRecord, id uint64) *pb.StoreInfo {
 		return nil
 	}
 	return r.Stores[id-1].Info
+}
+
+// Predecessor returns the id of the store that a request restarts or replaces. It returns 0
+// for an additional store, and for a late copy of a request that has been granted.
+func Predecessor(r *pb.RosterRecord, req *pb.JoinRequest) uint64 {
+	var sameAddress uint64
+	for _, e := range r.Stores {
+		if e.Token == req.Token {
+			return 0
+		}
+		if e.Info.Address == req.Address && e.Info.Reachable() {
+			sameAddress = e.Info.Id
+		}
+	}
+	return Find(r, cmp.Or(req.StoreId, req.PreviousId, sameAddress)).GetId()
 }
 
 // Known is what control knows of a store besides the roster.

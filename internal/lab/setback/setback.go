@@ -42,7 +42,7 @@ const (
 	minLost, maxShortLost, maxLost = 50 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second
 	// tornPatience is how long running copies get to come up. They need not: they
 	// may be torn, or too far apart in time.
-	tornPatience = 10 * time.Second
+	tornPatience = 15 * time.Second
 	// pauseLag is how long a process's threads may run on after SIGSTOP.
 	pauseLag = 50 * time.Millisecond
 )

@@ -116,7 +116,7 @@ func (w *world) backUpAndGoOn() *backup {
 	var record func()
 	record = func() {
 		if !c.down {
-			recorded.timelines = recorded.timelines.Settle(settler.Observe(c.frontier.Checkpoint(), c.timestamp()))
+			recorded.timelines = recorded.timelines.Raise(settler.Observe(c.frontier.Checkpoint(), c.timestamp()), c.timestamp().Add(time.Second))
 			recorded.synced = maps.Clone(c.synced)
 		}
 		b.chains = append(b.chains, recorded.timelines)
@@ -215,7 +215,7 @@ func (w *world) present(conn history.Conn, b *backup) (positions []history.Posit
 	cluster := timeline.Cluster{ID: setBackCluster, Timelines: b.control.timelines.Begin(2, b.control.mark), Horizon: horizon, Now: w.control.timestamp()}
 	tracker := timeline.Track(b.chains[conn.Call/time.Second].At(setBackCluster, from), timeline.KeysOf(span.Set{}, change.Partition{}))
 	// The simulated capture has no log to look back in.
-	must(tracker.Pay(func(_, until timestamp.TS) (change.Sum, error) {
+	must(tracker.LookBack(func(_, until timestamp.TS) (change.Sum, error) {
 		return change.Sum{}, &timestamp.TooOldError{Horizon: until}
 	}))
 	var received history.Total

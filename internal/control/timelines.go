@@ -1,0 +1,71 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+var errNoTimelines = errors.New("this control node has not heard from an oracle yet")
+
+// endTimelineIfAtRisk runs before a store is admitted. It begins a new timeline if one of
+// the store's ranges may have lost commits that capture nodes have already passed on.
+//
+// Control's count of a store's synced writes is about a second old, so only a running
+// peer can notice a smaller rollback of its disk. If all replicas of a range were down
+// together, nobody can. A new timeline makes capture nodes read the last seconds from
+// the stores again, and has consumers' positions checked against them.
+func (s *server) endTimelineIfAtRisk(ctx context.Context, req *pb.JoinRequest) error {
+	r := s.roster.Local()
+	store := roster.Predecessor(r, req)
+	if store == 0 || r.FirstRange == nil {
+		return nil
+	}
+	timelines, known := s.oracle.Timelines()
+	if !known {
+		return errNoTimelines
+	}
+	// A store that has been away for the whole of this timeline has nothing of it to lose.
+	// So a restart of all stores begins one timeline, and not one for each of them.
+	told := s.live.Timeline(store)
+	if told != timelines.Current() && (told != 0 || timelines.MayHaveLost(0)) {
+		return nil
+	}
+	// A peer that was heard a moment ago may have been killed together with this store.
+	asked := time.Now()
+	heardAgain := func(peer uint64) bool { return s.live.HeardSince(peer, asked) }
+	keptDisk := req.StoreId != 0
+	for s.rangesOutlive(store, keptDisk, s.live.Up) {
+		if s.rangesOutlive(store, keptDisk, heardAgain) {
+			return nil
+		}
+		if !sleep.For(ctx, watchInterval) {
+			return ctx.Err()
+		}
+	}
+	s.node.Log.Info("beginning a new timeline, because a store has restarted while other replicas of its ranges were down", "store", store)
+	return s.oracle.EndTimeline(ctx, timelines.Current())
+}
+
+// rangesOutlive reports whether each range of a store has enough other voters alive. One
+// is enough to check the store's disk. If the disk is gone, it takes a quorum to replace it.
+func (s *server) rangesOutlive(store uint64, keptDisk bool, alive func(store uint64) bool) (outlive bool) {
+	// If this node started after the store had stopped, it may never have heard of the ranges.
+	stranger := s.live.Timeline(store) == 0
+	s.live.Directory(func(d *directory.Directory) {
+		if stranger && d.Holes() > 0 {
+			return
+		}
+		outlive = !slices.ContainsFunc(d.Store(store).Ranges, func(r *directory.Range) bool {
+			others := r.VotersThat(func(id uint64) bool { return id != store && alive(id) })
+			return others == 0 || !keptDisk && 2*others <= len(r.Voters)
+		})
+	})
+	return outlive
+}
