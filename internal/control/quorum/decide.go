@@ -24,6 +24,9 @@ type hello struct {
 	Founders []uint64       `json:"founders"`
 	Age      age            `json:"age"`
 	Seen     map[string]age `json:"seen"`
+	Log      logEnd         `json:"log"`
+	// Started says that the node is running etcd, or is about to.
+	Started bool `json:"started"`
 	// Term is etcd's, and 0 if the node knows of no leader.
 	Term       uint64 `json:"term"`
 	UnixMicros int64  `json:"unix_micros"`
@@ -73,6 +76,7 @@ func decide(me hello, size int, peers []hello, firstTerm uint64) decision {
 	d := decision{behind: me.State == behind}
 	leader := slices.IndexFunc(cluster, func(p hello) bool { return p.Term > 0 })
 	founder := slices.IndexFunc(append(cluster, me), func(p hello) bool { return slices.Contains(p.Founders, me.Nonce) })
+	started := slices.DeleteFunc(slices.Clone(cluster), func(p hello) bool { return !p.Started })
 	lost := len(peers) - intactPeers - strangers
 	switch {
 	case 2*strangers > size:
@@ -94,6 +98,11 @@ func decide(me hello, size int, peers []hello, firstTerm uint64) decision {
 		d.why = majorityLost
 	case me.State != intact:
 		d.why = fmt.Sprintf("its disk is %s, and it can rejoin only once the other control nodes have a quorum", me.State)
+	case leader >= 0 && outvoted(me, started, size):
+		d.action, d.peer, d.founders = rejoin, cluster[leader].Peer, cluster[leader].Founders
+		d.why = "the other control nodes have gone on from older disks, so it is rejoining as a new member"
+	case leader < 0 && unsafeElection(me, cluster, size):
+		d.why = "the control nodes' disks are from different moments, so it waits for the others to elect a leader"
 	case leader >= 0 && cluster[leader].Term <= firstTerm:
 		d.action, d.peer, d.why = passOn, cluster[leader].Peer, "it waits for the other control nodes to change leader"
 	case 2*(len(cluster)+1) > size:

@@ -123,10 +123,25 @@ func (q *Quorum) set(s state, waiting string) {
 	q.state, q.waiting = s, waiting
 }
 
+func (q *Quorum) setLog(end logEnd) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.log = end
+}
+
+func (q *Quorum) setStarted(started bool) (was bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	was, q.started = q.started, started
+	return was
+}
+
 // join waits until it is safe to start etcd, and does.
 func (q *Quorum) join(ctx context.Context) (*member, error) {
 	complain := q.complainer()
 	firstTerm, first := uint64(0), true
+	q.setLog(readLogEnd(q.etcdDir()))
+	q.setStarted(false)
 	for ctx.Err() == nil {
 		peers := q.askAll(ctx)
 		if first && len(peers) > 0 {
@@ -138,6 +153,12 @@ func (q *Quorum) join(ctx context.Context) (*member, error) {
 		d := decide(q.hello(), q.Size(), peers, firstTerm)
 		if d.behind && q.hello().State == intact {
 			q.set(behind, d.why)
+		}
+		// A node announces that it will resume, and then asks again. So of two that decide
+		// at the same moment, at least one takes the other into account.
+		announced := q.setStarted(d.action == resume)
+		if d.action == resume && !announced {
+			continue
 		}
 		m, err := q.act(ctx, d)
 		if m != nil || err != nil {
@@ -173,7 +194,7 @@ func (q *Quorum) act(ctx context.Context, d decision) (*member, error) {
 			q.cfg.Log.Debug("not readmitted yet", "error", err)
 			return nil, nil
 		}
-		q.cfg.Log.Warn("rejoining as a new member", "disk", string(q.hello().State))
+		q.cfg.Log.Warn("rejoining as a new member", "why", d.why)
 		if err := q.startOver(d.founders, admitted); err != nil {
 			return nil, err
 		}
@@ -198,6 +219,7 @@ func (q *Quorum) startOver(founders []uint64, a age) error {
 	if err != nil {
 		return err
 	}
+	q.setLog(logEnd{})
 	if kept != "" {
 		q.cfg.Log.Warn("set this control node's data aside", "kept", kept)
 	}

@@ -10,6 +10,8 @@
 //   - A disk set back too little for a peer to have noticed is harmless if the
 //     others have a quorum: they change leader before the node returns, and the
 //     new leader assumes nothing about its log.
+//   - Disks that were copied a moment apart do not elect a leader that lacks what a
+//     running member has committed. See logEnd.
 package quorum
 
 import (
@@ -71,6 +73,8 @@ type Quorum struct {
 	disk    identity // As last saved.
 	state   state
 	waiting string // What the node waits for, while member is nil.
+	log     logEnd
+	started bool // On that log. See hello.
 	seen    map[string]age
 	heard   map[string]hearing
 }

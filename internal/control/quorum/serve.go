@@ -116,7 +116,8 @@ func (q *Quorum) hello() hello {
 	defer q.mu.Unlock()
 	return hello{
 		Format: identityFormat, Peer: q.self, Address: q.cfg.Address, State: q.state, Nonce: q.disk.Nonce,
-		Founders: q.disk.Founders, Age: q.disk.Age, Seen: maps.Clone(q.seen), Term: term, UnixMicros: q.cfg.Clock().UnixMicro(),
+		Founders: q.disk.Founders, Age: q.disk.Age, Seen: maps.Clone(q.seen), Log: q.log, Started: q.started,
+		Term: term, UnixMicros: q.cfg.Clock().UnixMicro(),
 	}
 }
 
