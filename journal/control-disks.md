@@ -24,6 +24,9 @@ nonce in a peer's list is a founder too. A wiped directory draws a new one, and 
 **The peer port is ours**, with etcd's handler mounted on it, because nodes must answer each other before any of
 them runs etcd. etcd has no client port at all.
 
+**Logs from different moments.** Copies of running nodes can be closer than the counter shows, and still disagree on what is committed.
+[Each node shows where its log ends](bugs/restored-control-nodes-panicked-in-etcd.md), and those that could outvote a committed entry do not all start.
+
 **Not solved.** A set-back node that meets only a peer which last saw it before the copy was made. Stores then act
 as witnesses, by the highest revision of etcd that they have heard. The highest timestamp alone would not do: the
 restored oracle's clock passes it at once.

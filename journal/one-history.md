@@ -28,6 +28,20 @@ a running copy catch. The others were rejected on paper.
 But every new timeline costs the capture nodes a new subscription, and each consumer that reconnects a question to the stores. A
 process that heard the last oracle is proof that the cluster was not restored, so a failover costs nothing.
 
+**Or when no replica of some range has.** [Stores can be set back alone](bugs/stores-set-back-under-a-running-control.md), by less than control's
+record of their synced writes can show. We considered, on paper:
+
+| | Why not, or why |
+|---|---|
+| Capture remembers each store's count of synced writes, as peers do | It misses a setback while capture is down too. And a store that is behind must retire its data, so losing 200 ms would lose everything |
+| Capture compares its last seconds with the stores whenever one restarts | Each node would know only of its own checkpoint, and a position may be presented to another. It is a second mechanism for the same question |
+| A timeline for every start of a store | Every capture node would subscribe to all ranges again, 400 times in a rolling restart |
+| A timeline when a range has had no quorum | It also fires while a third replica is there to check the two disks |
+| **A timeline when a store rejoins and no other replica of one of its ranges is alive** | It reuses everything else, costs nothing while stores run, and holds a returning store for one heartbeat of its peers |
+
+**A position claims the oracle's mark** as its capture node last heard it. If the timeline ended at a lower one, control was set back. That is
+proof, where the position's own timestamp is not.
+
 **Settled** is how far back the evidence must reach. Control already records each store's count of synced writes, and does not let
 in a disk that is behind it. So what was resolved before those counts were taken is on any set of disks that can come up with
 that record. It must also have heard from every range since, or the stores that hold a change might have fallen silent before
@@ -52,13 +66,34 @@ control what it remembers. If it did, a capture directory that was not restored 
 ## What we got wrong on the way
 
 - *The oracle's bound is where a timeline ends.* A capture node can get a watermark of the next timeline from a running store before it
-  hears of that timeline, and would hand out a position beyond the end of its own. Refusing that would fail an ordinary restart. So the
-  bound decides only where there is no evidence.
+  hears of that timeline, and would hand out a position beyond the end of its own. Refusing that would fail an ordinary restart. We then let
+  the bound decide only where there was no evidence, and that was wrong twice: it [refused a good position](bugs/a-restart-of-control-was-taken-for-a-restore.md)
+  whose evidence had been collected, and [accepted a bad one](bugs/a-snapshot-from-an-outage-survived-a-restore.md) whose evidence was too short.
+  Now the bound is compared only with the mark that the position claims.
+- *Settled changes are always on the stores.* They are on any disks that control admits, but it may admit none. So after a new timeline, capture
+  waits for a range to answer before it serves that range's keys from its log.
 - *A position above the horizon can be checked.* A sink that is down holds the horizon exactly at its position, and the evidence lies
   below. The horizon now steps over the end of a past timeline. An operator's `gc` can still land there, and
   [the guarantees](../docs/guarantees.md#one-history) say what happens then.
 - *A position names the current timeline.* A consumer that replayed last week would then be refused after a restore to yesterday. It names the
   timeline in which its timestamp fell.
+
+## What cannot be detected
+
+In each of these, a cluster that was restored and one that was not look the same to the node that has to answer. It accepts, because
+a false refusal makes a consumer reload everything after an ordinary restart. [The guarantees](../docs/guarantees.md#one-history) list the same four.
+
+1. **The evidence is gone or unusable, and the position claims nothing that control lacks.** Take a capture node that is cut off from control. In one
+   world control restarts, and the node goes on receiving changes. In the other the disks are copied, the node goes on receiving changes, and the copies are put back.
+   Control's record and the positions are the same in both. Only the stores differ, and they have collected the versions that would show it. The
+   same holds for any position from the second after a copy, which a power cut would also have left. For that one the horizon spares the evidence
+   unless an operator raises it. For a node that is cut off there is no bound on what it would have to spare.
+2. **A capture node has not heard yet.** To it, stores that are being restored are stores that are down, and it must go on serving its log through
+   an outage. New requests ask control first, so this concerns only open feeds, and their next position is checked like any other.
+3. **A witness is alive but out of reach.** Control hears a peer of the returning store and begins no timeline, but the two cannot talk. If the disks of a quorum
+   have lost the same last writes, nothing that they can reach remembers those. A new timeline would not help, since the range may elect
+   its leader at any later time.
+4. **Memory was restored too.** No process has started, and none remembers anything later.
 
 ## What the tests showed
 

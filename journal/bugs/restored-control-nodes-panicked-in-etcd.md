@@ -1,0 +1,15 @@
+# Restored control nodes panicked inside etcd
+
+**Symptom.** Three control nodes were copied one after another while they ran. Started on those copies, they died with `panic: need non-empty snapshot`.
+
+**Cause.** The last copy had committed entries that the first two lacked, which Raft takes to be impossible. The copies were too close for the
+[counters](../control-disks.md) to show it. The first two elected a leader. The third answered that leader with its own commit index, which lay beyond the
+end of the leader's log, and the leader tried to send it a snapshot that did not exist.
+
+**Fix.** Before it starts etcd, each node reads where its log ends and shows that to its peers. If a majority lacks what one has committed, they do not all
+start: the node with the shortest log waits until the others have a leader, so the entries are kept. If the older ones have already started, the newest
+sets its data aside and rejoins as a new member. A node announces that it will start and then asks again, so two cannot overlook each other.
+
+This does not cover copies between which etcd held an election. A later term is also what an ordinary rolling restart leaves, so it proves nothing.
+
+**Tests.** `TestControlComesUpFromCopiesTakenOneAfterAnother`, with real processes, and `TestNodesWithLogsFromDifferentMomentsNeverAllEnterAnElection`.
