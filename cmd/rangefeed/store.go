@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/store"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 func init() { register(newStore) }
@@ -21,19 +22,33 @@ func newStore() *cobra.Command {
 and streams committed changes to the capture nodes.
 
 The same command line restarts it whether its directory is intact, old, empty or
-missing. On SIGTERM it first hands over the ranges that it leads.`,
+missing. On SIGTERM it first hands over the ranges that it leads.
+
+The checkpoint waits while a transaction's locks become versions, so their number
+and size are limited: for one transaction by --max-txn-keys and --max-txn-size, and
+for all on the store to three times that. Beyond it only small transactions are
+taken. If you raise these, do so on every store. Transactions may then hold the
+checkpoint for longer than is promised, and all their values are kept in memory.`,
 		Example: `  rangefeed store --data /var/lib/store --listen 127.0.0.1:7600 --control 127.0.0.1:7400 --rack r1`,
 	}
 	nodeCfg, control := nodeFlags(cmd), controlFlag(cmd)
 	rack := cmd.Flags().String("rack", "", "`NAME` shared by stores that can fail together (default: a rack of its own)")
+	least := txn.DefaultLimit()
+	size := byteSize(least.Bytes)
+	keys := cmd.Flags().Int("max-txn-keys", least.Keys, "the most keys, `N`, that one transaction may lock in a range")
+	cmd.Flags().Var(&size, "max-txn-size", "the most bytes that one transaction may lock in a range")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		const most = 1 << 40
+		if *keys < least.Keys || size < byteSize(least.Bytes) || *keys > most || size > most {
+			return usageErrorf("--max-txn-keys and --max-txn-size can only be raised: give at least %d and %s, and at most 2^40", least.Keys, new(byteSize(least.Bytes)))
+		}
 		fatal := func(err error) {
 			fmt.Fprintln(cmd.ErrOrStderr(), "rangefeed:", err)
 			os.Exit(exitFailure)
 		}
 		go store.TuneRuntime(cmd.Context())
 		return runNode(cmd, nodeCfg, func(ctx context.Context, n *node.Node) error {
-			return store.Run(ctx, n, store.Config{Control: *control, Rack: *rack, Fatal: fatal})
+			return store.Run(ctx, n, store.Config{Control: *control, Rack: *rack, Transaction: txn.Size{Keys: *keys, Bytes: int(size)}, Fatal: fatal})
 		})
 	}
 	return cmd

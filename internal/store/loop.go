@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -82,8 +83,10 @@ func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse, fence ti
 	budget := scan.NewBudget()
 	s.publisher = publisher.NewServer(s, s.do, publisher.Config{Cluster: joined.ClusterId, Store: s.id, Timeline: p.link.Timeline, Budget: budget, Metrics: p.metrics})
 	s.history = history.NewServer(s.publisher.Observer(), s.do, history.Config{Cluster: joined.ClusterId, Store: s.id, Timeline: p.link.Timeline, Budget: budget})
+	limits := replica.DefaultLimits()
+	limits.Transaction = cmp.Or(p.cfg.Transaction, limits.Transaction)
 	s.host, err = replica.Open(replica.Config{
-		Store: s.id, Incarnation: s.incarnation, Fence: fence, Engine: disk, Limits: replica.DefaultLimits(),
+		Store: s.id, Incarnation: s.incarnation, Fence: fence, Engine: disk, Limits: limits,
 		Env: s, Observer: observer{s.publisher.Observer(), s},
 	})
 	return s, err

@@ -52,16 +52,7 @@ func (p peerService) Snapshot(stream pb.Peer_SnapshotServer) error {
 		if err := onLoop(func() error { return s.host.CheckSnapshot(first.Header) }); err != nil {
 			return nil, err
 		}
-		var release func()
-		room, ran := get(s, func() (room int) {
-			room, release = s.host.ReserveValues()
-			return room
-		})
-		if !ran {
-			return nil, errNotRunning
-		}
-		defer s.do(release)
-		incoming := replica.NewIncoming(s.disk, first.Header, room)
+		incoming := replica.NewIncoming(s.disk, first.Header)
 		defer incoming.Discard()
 		if err := transport.ReceiveSnapshot(first, stream, incoming); err != nil {
 			return nil, err

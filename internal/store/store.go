@@ -21,6 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/store/tikv"
 	"github.com/rangefeed/rangefeed/internal/store/transport"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -30,6 +31,8 @@ type Config struct {
 	Control []string
 	// Rack is empty for a rack of its own.
 	Rack string
+	// Transaction is the most that one transaction may lock in a range. Zero is the default.
+	Transaction txn.Size
 	// Fatal is told of a full or failing disk. It must end the process: going on
 	// could acknowledge what was never written.
 	Fatal func(error)

@@ -70,6 +70,8 @@ func stockTransaction(keys, valueBytes int) deed {
 const (
 	importTable    = "import/" // No traffic writes here.
 	importRowBytes = 1000
+	// maxImportBytes of such rows fit the stores' default limits, if no transaction has over a third.
+	maxImportBytes = 96e6
 	factImported   = "large transactions: committed"
 	factPrewritten = "large transactions: fully prewritten"
 	factImportTook = "large transactions: seconds until the last had ended"

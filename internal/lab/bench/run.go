@@ -163,6 +163,9 @@ func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err e
 			local.Args[cluster.Capture] = append(local.Args[cluster.Capture], flag, strconv.FormatInt(size, 10))
 		}
 	}
+	if sc.huge || st.cfg.LargeBytes > maxImportBytes || st.cfg.LargeBytes/int64(max(st.cfg.Transactions, 1)) > maxImportBytes/3 {
+		local.Args[cluster.Store] = []string{"--max-txn-keys", "100000000", "--max-txn-size", "1TB"}
+	}
 	if st.cluster, err = cluster.New(local); err != nil {
 		return Target{}, err
 	}

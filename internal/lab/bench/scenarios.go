@@ -20,6 +20,7 @@ type Scenario struct {
 
 	resize     func(*Config) // Departures from the reference load.
 	proxied    bool
+	huge       bool               // Its transactions need stores with raised limits.
 	setUp      func(*stage) error // Before the run.
 	acts       []act
 	afterwards deed // Once the load has ended.
@@ -79,7 +80,7 @@ func (sc Scenario) choose(only string) ([]act, error) {
 func (sc Scenario) Config() Config {
 	cfg := Config{
 		Traffic: workload.Traffic{Rate: 20_000}, Seconds: 30, Ranges: 3000, Consumers: 3, Writing: Writing{Linger: time.Millisecond},
-		Patience: DefaultPatience, Peak: 35_000, HotRate: 400, HotWriters: 1000, Transactions: 8, LargeBytes: 160e6,
+		Patience: DefaultPatience, Peak: 35_000, HotRate: 400, HotWriters: 1000, Transactions: 8, LargeBytes: 80e6,
 		Local: cluster.Config{Controls: 3, Stores: 9, Racks: 3, Captures: 2},
 	}
 	if sc.resize != nil {
@@ -170,7 +171,7 @@ func Scenarios() []Scenario {
 			Name: "awkward-clients", About: "floods on one lock, an overtaken commit, 100,000 old transactions, a slow client, endless locks",
 			acts: awkwardClients, separable: true, summarize: summarizeAwkward,
 		}, {
-			Name: "large", About: "stock clients write eight transactions of 20 MB into one range at once",
+			Name: "large", About: "stock clients write eight transactions of 10,000 rows of 1 KB into one range at once",
 			acts: large(lean.Commit, nil), summarize: summarizeLarge,
 		}, {
 			Name: "large-split", About: "the same, and the range splits before they commit",
@@ -229,13 +230,13 @@ func Scenarios() []Scenario {
 			resize: lasting(60), acts: disturbed(act{"capture paused", mainWindow, silence(firstCapture)}, act{"capture returns", 20, (*stage).wake}),
 		}, {
 			Name: "huge-transaction", About: "one transaction a quarter larger than capture's memory",
-			acts: disturbed(act{"huge transaction", mainWindow, (*stage).outgrowCapture}),
+			huge: true, acts: disturbed(act{"huge transaction", mainWindow, (*stage).outgrowCapture}),
 		}, {
 			Name: "million-keys", About: "TiKV's client commits a million values of 250 bytes to a cluster of one range",
-			resize: oneRange, acts: disturbed(act{"million keys", mainWindow, stockTransaction(1_000_000, 250)}),
+			resize: oneRange, huge: true, acts: disturbed(act{"million keys", mainWindow, stockTransaction(1_000_000, 250)}),
 		}, {
 			Name: "largest-values", About: "the same with 150 values of 4 MiB",
-			resize: oneRange, acts: disturbed(act{"largest values", mainWindow, stockTransaction(150, 4<<20)}),
+			resize: oneRange, huge: true, acts: disturbed(act{"largest values", mainWindow, stockTransaction(150, 4<<20)}),
 		}, {
 			Name: "stalled-connections", About: "1,000 HTTP feeds that are never read",
 			resize: lasting(60), acts: disturbed(act{"1,000 stalled", mainWindow, (*stage).stallConnections}),

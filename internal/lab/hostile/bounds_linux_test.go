@@ -245,7 +245,7 @@ func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {
 		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			tg := startTarget(t)
+			tg := startRoomyTarget(t)
 			c.prepare(tg)
 			a, hangUp := tg.aim()
 			c.attack(a)
@@ -323,7 +323,7 @@ func TestNoRequestStopsAStore(t *testing.T) {
 		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			tg := startTarget(t)
+			tg := startRoomyTarget(t)
 			a, _ := tg.aim()
 			c.attack(a)
 			tg.mustLevelOff()
@@ -344,7 +344,7 @@ func TestInterleavedLargeTransactionsStopNoStore(t *testing.T) {
 	const transactions, keysEach = 8, 20_000
 	for _, dies := range []bool{false, true} {
 		t.Run(fmt.Sprintf("their client dies=%t", dies), func(t *testing.T) {
-			tg := startTarget(t)
+			tg := startRoomyTarget(t)
 			from, keys := tg.now(), numbered("c/", transactions*keysEach)
 			var txns []handTxn
 			for i := range transactions {

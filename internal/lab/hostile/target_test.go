@@ -40,11 +40,23 @@ type target struct {
 	admin   *client.Admin
 }
 
-func startTarget(t *testing.T) target {
-	c := clustertest.Start(t, cluster.Config{Captures: 2})
+func openClient(t *testing.T, c *cluster.Cluster) *txnkv.Client {
 	db, err := kv.Open(t.Context(), kv.Config{Control: c.ControlAddrs()})
 	check(t, err)
 	t.Cleanup(func() { db.Close() })
+	return db
+}
+
+func startTarget(t *testing.T) target { return startTargetWith(t) }
+
+// startRoomyTarget has stores whose operator has raised their limits on locks.
+func startRoomyTarget(t *testing.T) target {
+	return startTargetWith(t, "--max-txn-keys", "1000000", "--max-txn-size", "256MiB")
+}
+
+func startTargetWith(t *testing.T, storeArgs ...string) target {
+	c := clustertest.Start(t, cluster.Config{Captures: 2, Args: map[cluster.Role][]string{cluster.Store: storeArgs}})
+	db := openClient(t, c)
 	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()})
 	check(t, err)
 	t.Cleanup(admin.Close)

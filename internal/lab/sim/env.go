@@ -127,13 +127,11 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 		if snapshot == nil {
 			return
 		}
-		room, release := p.host.ReserveValues()
-		release()
 		to, staging := p.w.running(pb.StoreOf(t.To)), p.disk
 		if to != nil {
 			staging = to.disk
 		}
-		stage := replica.NewIncoming(staging, snapshot.Header, room)
+		stage := replica.NewIncoming(staging, snapshot.Header)
 		must(snapshot.Read(stage.Set))
 		must(stage.Finish())
 		// It has a connection of its own, so frames may pass it.

@@ -27,6 +27,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/recent"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -145,10 +146,11 @@ func (w *world) build() {
 	w.hostLimits = replica.Limits{
 		LogBytes: pick(w, 2000, 20_000, 1<<20), JournalBytes: pick(w, 200, 2000, 1<<20), AppendBytes: pick[uint64](w, 1, 500, 1<<20),
 		UncommittedBytes: pick[uint64](w, 300, 1<<20), WaitingRequests: pick(w, 3, 1000), SweepVersions: pick(w, 2, 100),
-		CatchUpBytes: pick(w, 1, 1<<20), PromptRanges: pick(w, 0, 0, 16), LockValueBytes: pick(w, 0, 1<<20), UnsavedLocks: pick(w, 2, 1000, 1000, 1000),
+		CatchUpBytes: pick(w, 1, 1<<20), PromptRanges: pick(w, 0, 0, 16), UnsavedLocks: pick(w, 2, 1000, 1000, 1000),
+		Transaction: txn.Size{Keys: pick(w, 256, 1024, 1024), Bytes: 1 << 20},
 		Admission: admission.Limits{
 			TurnWork: pick[admission.Work](w, 10, 4000, 4000), Beginnings: pick(w, 2, 1000, 1000, 1000), BurstWait: pick(w, 20*ms, 250*ms), Window: pick(w, 2, 256, 256),
-			BulkBytes: pick(w, 50, 1<<20), BytesPerTick: 2000, LockBytes: pick(w, 8<<10, 1<<30, 1<<30, 1<<30), OldTransactions: 1000,
+			BulkBytes: pick(w, 50, 1<<20), BytesPerTick: 2000,
 		},
 	}
 	w.publisherLimits = publisher.Limits{

@@ -55,39 +55,14 @@ type Limits struct {
 	// fill the memtables faster than they are flushed. So bulk endings get BytesPerTick, and
 	// bulk beginnings get what is left of that by all else that the store writes.
 	BulkBytes, BytesPerTick int
-	// LockBytes bounds the memory of a store's locks, and OldTransactions how many it may
-	// have to push. See [Limits.RoomForLocks].
-	LockBytes, OldTransactions int
 }
 
 // DefaultLimits suit a real store.
 func DefaultLimits() Limits {
 	return Limits{
 		TurnWork: 4000, Window: 384, Beginnings: 8192, BurstWait: 300 * time.Millisecond,
-		BulkBytes: 8 << 10, BytesPerTick: 3 << 20, LockBytes: 1 << 30, OldTransactions: 150_000,
+		BulkBytes: 8 << 10, BytesPerTick: 3 << 20,
 	}
-}
-
-// Locks is the size of some locks.
-type Locks struct{ Bytes, Transactions int }
-
-// RoomForLocks reports whether a transaction may take more locks in a range, given those
-// of the store, of the range, and its own there. Once the store is at a limit, it refuses
-// the transactions that hold a good part of it, so that one client's locks do not stop
-// other writers. If that does not help it refuses whole ranges, and at last everyone.
-func (l Limits) RoomForLocks(store, inRange, own Locks) bool {
-	const goodPart = 1024
-	fits := func(store, inRange, own, limit int) bool {
-		switch {
-		case store < limit:
-			return true
-		case store < limit+limit/4:
-			return own <= limit/goodPart
-		}
-		return store < limit+limit/2 && inRange <= limit/goodPart
-	}
-	return fits(store.Bytes, inRange.Bytes, own.Bytes, l.LockBytes) &&
-		fits(store.Transactions, inRange.Transactions, own.Transactions, l.OldTransactions)
 }
 
 const (

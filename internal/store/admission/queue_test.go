@@ -157,25 +157,3 @@ func TestAFullQueueRefusesOnlyNewBeginnings(t *testing.T) {
 		t.Fatalf("%d were refused, and %d wait", r.refused, r.Waiting())
 	}
 }
-
-func TestLockLimitsRefuseTheCulpritThenItsRangeThenEveryone(t *testing.T) {
-	const limit, few, many = 1 << 20, 1, 1 << 18
-	limits := Limits{LockBytes: limit, OldTransactions: limit}
-	for _, c := range []struct {
-		store, inRange, own int
-		room                bool
-	}{
-		{limit - 1, many, many, true},
-		{limit, many, many, false},
-		{limit, many, few, true},
-		{limit * 5 / 4, many, few, false},
-		{limit * 5 / 4, few, few, true},
-		{limit * 3 / 2, 0, 0, false},
-	} {
-		byBytes := limits.RoomForLocks(Locks{Bytes: c.store}, Locks{Bytes: c.inRange}, Locks{Bytes: c.own})
-		byCount := limits.RoomForLocks(Locks{Transactions: c.store}, Locks{Transactions: c.inRange}, Locks{Transactions: c.own})
-		if byBytes != c.room || byCount != c.room {
-			t.Errorf("%+v: %v by bytes, and %v by transactions", c, byBytes, byCount)
-		}
-	}
-}

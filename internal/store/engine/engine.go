@@ -21,12 +21,14 @@ const (
 	LockPrefix     = 'l'
 	MetaPrefix     = 'm'
 	ReplicaPrefix  = 'r'
-	// VersionPrefix marks keys that end in a timestamp of 8 bytes and one byte more.
+	// MarkerPrefix is for the ends of transactions that changed nothing, such as rollbacks.
+	MarkerPrefix = 't'
+	// VersionPrefix marks keys that end in a timestamp of 8 bytes and nine bytes more.
 	VersionPrefix = 'v'
 )
 
 // VersionSuffixBytes is the length of that ending.
-const VersionSuffixBytes = 9
+const VersionSuffixBytes = 17
 
 // Bounds select keys from Lower, inclusive, to Upper, exclusive.
 type Bounds struct {

@@ -54,7 +54,7 @@ func (d dice) key() []byte {
 	if d.IntN(4) == 0 {
 		return []byte{LockPrefix, byte(d.IntN(8))}
 	}
-	return append(binary.BigEndian.AppendUint64([]byte{VersionPrefix, byte(d.IntN(8))}, uint64(d.ts())), 1)
+	return append(binary.BigEndian.AppendUint64([]byte{VersionPrefix, byte(d.IntN(8))}, uint64(d.ts())), make([]byte, VersionSuffixBytes-8)...)
 }
 
 func (d dice) bounds() Bounds {

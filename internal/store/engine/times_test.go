@@ -13,7 +13,7 @@ import (
 )
 
 func versionAt(ts timestamp.TS) sstable.InternalKey {
-	return sstable.InternalKey{UserKey: append(binary.BigEndian.AppendUint64([]byte{VersionPrefix, 'k'}, uint64(ts)), 1)}
+	return sstable.InternalKey{UserKey: append(binary.BigEndian.AppendUint64([]byte{VersionPrefix, 'k'}, uint64(ts)), make([]byte, VersionSuffixBytes-8)...)}
 }
 
 func timesOf(c *timesCollector, stamps []timestamp.TS) []byte {

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
@@ -18,22 +19,17 @@ type Sweep struct {
 	Resume []byte
 }
 
-// FindGarbage lists up to about limit versions in sp that no reader at or above
+// FindGarbage lists up to about limit changes in sp that no reader at or above
 // horizon can see: all at or below it but each key's last change, and that too
 // if it is a delete.
 func FindGarbage(r engine.Reader, sp span.Span, horizon timestamp.TS, limit int) (Sweep, error) {
 	var s Sweep
 	var last Version // The key's last change so far, without its value.
 	var lastBytes int
-	discard := func(v Version, valueBytes int) {
-		key := append(appendAt(appendKey(nil, v.Key), v.TS), byte(v.Kind))
-		s.Garbage = append(s.Garbage, key)
-		s.Bytes += uint64(len(key) + valueBytes)
-	}
 	err := Versions(r, sp, 0, horizon, func(v Version) bool {
 		if !bytes.Equal(v.Key, last.Key) {
 			if last.Kind == Delete {
-				discard(last, 0)
+				s.discard(last, 0)
 			}
 			last = Version{Key: append(last.Key[:0], v.Key...)}
 		}
@@ -41,44 +37,85 @@ func FindGarbage(r engine.Reader, sp span.Span, horizon timestamp.TS, limit int)
 			s.Resume = last.Key
 			return false
 		}
-		if !v.Kind.IsChange() {
-			discard(v, 0)
-			return true
-		}
 		if last.Kind != 0 {
-			discard(last, lastBytes)
+			s.discard(last, lastBytes)
 		}
-		last.TS, last.Kind, lastBytes = v.TS, v.Kind, len(v.Value)
+		last.TS, last.Kind, last.Start, lastBytes = v.TS, v.Kind, v.Start, len(v.Value)
 		return true
 	})
 	if s.Resume == nil && last.Kind == Delete {
-		discard(last, 0)
+		s.discard(last, 0)
 	}
 	return s, err
 }
 
-// Size returns about what Write reported for the versions of sp. It reads them all.
-func Size(r engine.Reader, sp span.Span) (bytes uint64, err error) {
-	it := r.Iter(Bounds(sp))
-	for ok := it.First(); ok; ok = it.Next() {
-		bytes += uint64(len(it.Key()) + len(it.Value()))
-	}
-	return bytes, it.Close()
+// FindOldMarkers is FindGarbage for markers, which all go once they are at or below horizon.
+func FindOldMarkers(r engine.Reader, sp span.Span, horizon timestamp.TS, limit int) (Sweep, error) {
+	var s Sweep
+	err := visitAll(r, engine.MarkerPrefix, sp, func(v Version, _ int) bool {
+		switch {
+		case len(s.Garbage) >= limit:
+			s.Resume = bytes.Clone(v.Key)
+		case v.TS <= horizon:
+			s.discard(v, 0)
+		}
+		return s.Resume == nil
+	})
+	return s, err
 }
 
-// Middle returns a key that about halves the bytes of sp, or nil if it holds
-// fewer than two keys. It reads all of sp.
+func (s *Sweep) discard(v Version, valueBytes int) {
+	key := v.appendKey(nil)
+	s.Garbage, s.Bytes = append(s.Garbage, key), s.Bytes+uint64(len(key)+valueBytes)
+}
+
+// visitAll visits the changes or the markers of sp, with the bytes that each takes.
+func visitAll(r engine.Reader, prefix byte, sp span.Span, visit func(v Version, bytes int) bool) error {
+	it := r.Iter(Bounds(prefix, sp))
+	for ok := it.First(); ok; ok = it.Next() {
+		v, err := decodeKey(it.Key())
+		if err != nil || !visit(v, len(it.Key())+len(it.Value())) {
+			return errors.Join(err, it.Close())
+		}
+	}
+	return it.Close()
+}
+
+// Size returns about what Write reported for the versions of sp. It reads them all.
+func Size(r engine.Reader, sp span.Span) (bytes uint64, err error) {
+	add := func(_ Version, n int) bool {
+		bytes += uint64(n)
+		return true
+	}
+	err = errors.Join(visitAll(r, engine.MarkerPrefix, sp, add), visitAll(r, engine.VersionPrefix, sp, add))
+	return bytes, err
+}
+
+// Middle returns a key that about halves the changes of sp, or its markers if those take
+// more bytes. It is nil if they are of fewer than two keys. It reads all of sp.
 func Middle(r engine.Reader, sp span.Span) ([]byte, error) {
+	key, changeBytes, err := middleOf(r, engine.VersionPrefix, sp)
+	if err != nil {
+		return nil, err
+	}
+	markerKey, markerBytes, err := middleOf(r, engine.MarkerPrefix, sp)
+	if markerBytes > changeBytes {
+		key = markerKey
+	}
+	return key, err
+}
+
+func middleOf(r engine.Reader, prefix byte, sp span.Span) (key []byte, seen int, err error) {
 	const maxSamples = 128
 	var samples [][]byte // A key for each stride of bytes.
 	var first, last []byte
-	stride, seen := 1, 0
-	err := Versions(r, sp, 0, timestamp.Max, func(v Version) bool {
+	stride := 1
+	err = visitAll(r, prefix, sp, func(v Version, n int) bool {
 		if first == nil {
 			first = bytes.Clone(v.Key)
 		}
 		last = append(last[:0], v.Key...)
-		for seen += len(v.Key) + len(v.Value); len(samples)*stride < seen; {
+		for seen += n; len(samples)*stride < seen; {
 			if samples = append(samples, bytes.Clone(v.Key)); len(samples) == maxSamples {
 				for i := range maxSamples / 2 {
 					samples[i] = samples[2*i]
@@ -90,8 +127,8 @@ func Middle(r engine.Reader, sp span.Span) ([]byte, error) {
 	})
 	for _, key := range append(samples[len(samples)/2:], last) {
 		if !bytes.Equal(key, first) {
-			return key, err
+			return key, seen, err
 		}
 	}
-	return nil, err
+	return nil, seen, err
 }

@@ -67,11 +67,24 @@ func (v Version) String() string {
 
 func (l list) versions(sp span.Span, after, until timestamp.TS) (found []string) {
 	for _, v := range l {
-		if sp.Contains(v.Key) && after < v.TS && v.TS <= until {
+		if sp.Contains(v.Key) && after < v.TS && v.TS <= until && v.Kind.IsChange() {
 			found = append(found, v.String())
 		}
 	}
 	return found
+}
+
+func (l list) since(key []byte, start timestamp.TS) (first Version, rolledBack bool) {
+	for _, v := range l {
+		switch {
+		case !bytes.Equal(v.Key, key) || v.TS < start:
+		case v.Kind == Rollback:
+			rolledBack = rolledBack || v.TS == start
+		case first.Kind == 0:
+			first, first.Value = v, nil
+		}
+	}
+	return first, rolledBack
 }
 
 func (l list) rows(sp span.Span, ts timestamp.TS) (found []string) {
@@ -145,14 +158,12 @@ func TestEveryReadEqualsAFullScanOfAList(t *testing.T) {
 				got = []string{fmt.Sprintf("%q=%q", key, value)}
 			}
 			same(t, what+"Get", got, all.rows(span.Key(key), ts))
-			got = nil
 			cursor := NewCursor(e, [][]byte{{0}, key, {0xff, 0xff}}, ts)
-			check(t, cursor.Visit(key, func(v Version) bool {
-				got = append(got, v.String())
-				return true
-			}))
+			same(t, what+"Since", []string{fmt.Sprint(cursor.Since(key))}, []string{fmt.Sprint(all.since(key, ts))})
+			if exists := cursor.Exists(key); exists != found {
+				t.Fatalf("%sExists says %v", what, exists)
+			}
 			check(t, cursor.Close())
-			same(t, what+"Cursor", got, all.versions(span.Key(key), ts-1, timestamp.Max))
 		}
 	}
 }
@@ -183,22 +194,28 @@ func TestCollectingAnyPrefixOfTheGarbageChangesNothingAtOrAboveTheHorizon(t *tes
 		what := fmt.Sprintf("seed %d: ", seed)
 		size, err := Size(e, whole)
 		check(t, err)
-		for rest, more := whole, true; more; {
-			sweep, err := FindGarbage(e, rest, horizon, limit)
-			check(t, err)
-			for _, key := range sweep.Garbage {
-				e.Delete(key)
-				e.Commit()
-				same(t, what+"rows at the horizon", rowsOf(t, Rows, e, whole, horizon), all.rows(whole, horizon))
+		for _, find := range []func(engine.Reader, span.Span, timestamp.TS, int) (Sweep, error){FindGarbage, FindOldMarkers} {
+			for rest, more := whole, true; more; {
+				sweep, err := find(e, rest, horizon, limit)
+				check(t, err)
+				for _, key := range sweep.Garbage {
+					e.Delete(key)
+					e.Commit()
+					same(t, what+"rows at the horizon", rowsOf(t, Rows, e, whole, horizon), all.rows(whole, horizon))
+				}
+				size, rest.Start, more = size-sweep.Bytes, sweep.Resume, sweep.Resume != nil
 			}
-			size, rest.Start, more = size-sweep.Bytes, sweep.Resume, sweep.Resume != nil
+		}
+		markers := 0
+		check(t, visitAll(e, engine.MarkerPrefix, whole, func(Version, int) bool { markers++; return true }))
+		if want := slices.DeleteFunc(slices.Clone(all), func(v Version) bool { return v.Kind.IsChange() || v.TS <= horizon }); markers != len(want) {
+			t.Fatalf("%s%d markers are left, want %v", what, markers, want)
 		}
 		same(t, what+"versions above the horizon", versionsOf(t, e, whole, horizon, timestamp.Max), all.versions(whole, horizon, timestamp.Max))
 		if left, live := versionsOf(t, e, whole, 0, horizon), all.rows(whole, horizon); len(left) != len(live) {
 			t.Fatalf("%s%v are left for the rows %v", what, left, live)
 		}
-		// Only a delete's and a rollback's few bytes of value go uncounted.
-		if left, _ := Size(e, whole); left > size || size-left > 2*n {
+		if left, _ := Size(e, whole); left != size {
 			t.Fatalf("%s%d bytes are left, and the sweeps account for all but %d", what, left, size)
 		}
 	}
@@ -245,18 +262,21 @@ func FuzzVersionsSortByKeyThenTimeAndComeBackExactly(f *testing.F) {
 }
 
 func FuzzAnyStoredPairIsAVersionOrAnError(f *testing.F) {
-	f.Add([]byte("k\x00\x01\x00\x00\x00\x00\x00\x00\x00\x09\x01"), []byte("\x02value"))
-	f.Add([]byte("k\x00\x01\x09"), []byte{0x80})
-	f.Add([]byte("k\x00\x02\x00\x00\x00\x00\x00\x00\x00\x09\x01"), []byte{0})
-	f.Add([]byte("\x00k\x00\x01\x00\x00\x00\x00\x00\x00\x00\x09\x01"), []byte{0})
-	f.Fuzz(func(t *testing.T, key, value []byte) {
-		key = append([]byte{engine.VersionPrefix}, key...)
-		v, err := decode(key, value)
-		if err != nil {
-			return
+	for kind := Put; kind <= Touch; kind++ {
+		key := Version{Key: []byte("k\x00"), TS: 9, Start: 7, Kind: kind}.appendKey(nil)
+		f.Add(key[1:], kind.IsChange())
+		f.Add(key[1:], !kind.IsChange())
+		f.Add(key[2:len(key)-1], true)
+		f.Add(append([]byte{0}, key[1:]...), true)
+	}
+	f.Fuzz(func(t *testing.T, key []byte, isChange bool) {
+		key = append([]byte{engine.MarkerPrefix}, key...)
+		if isChange {
+			key[0] = engine.VersionPrefix
 		}
+		v, err := decodeKey(key)
 		// Or a scan that seeks past this version could land on it again, for ever.
-		if again := append(appendAt(appendKey(nil, v.Key), v.TS), byte(v.Kind)); !bytes.Equal(again, key) || v.Kind > Rollback {
+		if err == nil && (!bytes.Equal(v.appendKey(nil), key) || v.Kind > Touch) {
 			t.Fatalf("%q passed for %v", key, v)
 		}
 	})

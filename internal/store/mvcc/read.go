@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -11,75 +12,110 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// Changes is Versions for the versions that are changes.
+// Changes is Versions in the feed's terms.
 func Changes(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(change.Change) bool) error {
 	return Versions(r, sp, after, until, func(v Version) bool {
-		return !v.Kind.IsChange() || visit(change.Change{TS: v.TS, Key: v.Key, Value: v.Value, Delete: v.Kind == Delete})
+		return visit(change.Change{TS: v.TS, Key: v.Key, Value: v.Value, Delete: v.Kind == Delete})
 	})
 }
 
-// A Cursor reads the versions that some keys have at or above one timestamp. Its keys
-// share an iterator, since opening one costs several times as much as a seek.
+// A Cursor answers one transaction's questions about some keys. Each answer takes a fixed
+// number of seeks and reads no value, whatever was written before. The keys share
+// iterators, since opening one costs several times as much as a seek.
 type Cursor struct {
 	reader engine.Reader
 	keys   [][]byte
-	from   timestamp.TS
-	it     engine.Iterator // Nil until the first read.
+	start  timestamp.TS
+	// Each is nil until it is needed. The engine lets newer skip the blocks from before start.
+	markers, newer, older engine.Iterator
+	err                   error
 }
 
-// NewCursor returns a cursor over the versions of keys at or above from. It must be closed.
-func NewCursor(r engine.Reader, keys [][]byte, from timestamp.TS) Cursor {
-	return Cursor{reader: r, keys: keys, from: from}
+// NewCursor returns a cursor for the transaction that began at start. Its answers mean
+// nothing unless Close then returns nil.
+func NewCursor(r engine.Reader, keys [][]byte, start timestamp.TS) Cursor {
+	return Cursor{reader: r, keys: keys, start: start}
 }
 
-// Visit visits the versions of one of the cursor's keys, oldest first.
-func (c *Cursor) Visit(key []byte, visit func(Version) bool) error {
-	if c.it == nil {
-		first, last := slices.MinFunc(c.keys, bytes.Compare), slices.MaxFunc(c.keys, bytes.Compare)
-		c.it = c.reader.Iter(engine.Bounds{
-			Lower: appendAt(appendKey(nil, first), c.from), Upper: above(last, timestamp.Max),
-			After: max(c.from, 1) - 1, Until: timestamp.Max,
-		})
+func (c *Cursor) bounds(prefix byte) engine.Bounds {
+	first, last := slices.MinFunc(c.keys, bytes.Compare), slices.MaxFunc(c.keys, bytes.Compare)
+	return Bounds(prefix, span.Span{Start: first, End: span.Key(last).End})
+}
+
+// Since returns key's first commit at or above the start, whose Kind is zero if there is
+// none, and whether the transaction has a rollback record there.
+func (c *Cursor) Since(key []byte) (first Version, rolledBack bool) {
+	if c.markers == nil {
+		b := c.bounds(engine.VersionPrefix)
+		b.After, b.Until = max(c.start, 1)-1, timestamp.Max
+		c.markers, c.newer = c.reader.Iter(c.bounds(engine.MarkerPrefix)), c.reader.Iter(b)
 	}
-	for ok := c.it.SeekGE(appendAt(appendKey(nil, key), c.from)); ok; ok = c.it.Next() {
-		v, err := decodeKey(c.it.Key())
-		if err != nil || !bytes.Equal(v.Key, key) {
-			return err
-		}
-		if err := v.decodeValue(c.it.Value()); err != nil || !visit(v) {
-			return err
-		}
+	marker := func(kind Kind) Version {
+		return c.versionOf(key, c.markers, c.markers.SeekGE(Version{Key: key, Kind: kind, TS: c.start}.appendKey(nil)))
 	}
-	return c.it.Error()
+	next := marker(Rollback)
+	rolledBack = next.Kind == Rollback && next.TS == c.start
+	if next.Kind == Rollback || next.Kind == Touch && next.TS < c.start {
+		next = marker(Touch)
+	}
+	first = c.versionOf(key, c.newer, c.newer.SeekGE(appendAt(below(key), c.start)))
+	if next.Kind == Touch && (first.Kind == 0 || next.TS < first.TS) {
+		first = next
+	}
+	return first, rolledBack
 }
 
-// Close frees the cursor.
+// Exists reports whether key had a value as of the start.
+func (c *Cursor) Exists(key []byte) bool {
+	if c.older == nil {
+		c.older = c.reader.Iter(c.bounds(engine.VersionPrefix))
+	}
+	return c.versionOf(key, c.older, c.older.SeekLT(above(key, c.start))).Kind == Put
+}
+
+// versionOf returns what a seek has found, if that is a version of key.
+func (c *Cursor) versionOf(key []byte, it engine.Iterator, found bool) Version {
+	v, err := versionOf(key, it, found)
+	c.err = cmp.Or(c.err, err)
+	return v
+}
+
+func versionOf(key []byte, it engine.Iterator, found bool) (Version, error) {
+	if !found {
+		return Version{}, it.Error()
+	}
+	v, err := decodeKey(it.Key())
+	if err != nil || !bytes.Equal(v.Key, key) {
+		return Version{}, err
+	}
+	v.Key = key
+	return v, nil
+}
+
+// Close frees the cursor, and returns the first failure of any read.
 func (c *Cursor) Close() error {
-	if c.it == nil {
-		return nil
+	for _, it := range [...]engine.Iterator{c.markers, c.newer, c.older} {
+		if it != nil {
+			c.err = cmp.Or(c.err, it.Close())
+		}
 	}
-	return c.it.Close()
+	return c.err
 }
 
 // Get returns a copy of key's value as of ts, and whether it had one.
 func Get(r engine.Reader, key []byte, ts timestamp.TS) (value []byte, found bool, err error) {
-	it := r.Iter(engine.Bounds{Lower: appendKey(nil, key), Upper: above(key, ts)})
+	it := r.Iter(engine.Bounds{Lower: below(key), Upper: above(key, ts)})
 	value, found, err = latest(it, key, ts, []byte{})
 	return value, found, errors.Join(err, it.Close())
 }
 
 // latest appends key's value as of ts to buf, and leaves it anywhere.
 func latest(it engine.Iterator, key []byte, ts timestamp.TS, buf []byte) (value []byte, found bool, err error) {
-	for ok := it.SeekLT(above(key, ts)); ok; ok = it.Prev() {
-		v, err := decode(it.Key(), it.Value())
-		if err != nil || !bytes.Equal(v.Key, key) || v.Kind == Delete {
-			return nil, false, err
-		}
-		if v.Kind == Put {
-			return append(buf, v.Value...), true, nil
-		}
+	v, err := versionOf(key, it, it.SeekLT(above(key, ts)))
+	if v.Kind != Put {
+		return nil, false, err
 	}
-	return nil, false, nil
+	return append(buf, it.Value()...), true, nil
 }
 
 // Rows visits the keys of sp that have a value as of ts, in order, for as long
@@ -88,13 +124,13 @@ func Rows(r engine.Reader, sp span.Span, ts timestamp.TS, visit func(key, value 
 	if sp.Empty() {
 		return nil
 	}
-	it := r.Iter(Bounds(sp))
+	it := r.Iter(Bounds(engine.VersionPrefix, sp))
 	var key []byte
 	var err error
 	value, live, steps := []byte{}, false, 0
 	for ok := it.First(); ok && err == nil; {
 		var v Version
-		if v, err = decode(it.Key(), it.Value()); err != nil {
+		if v, err = decodeKey(it.Key()); err != nil {
 			break
 		}
 		if !bytes.Equal(v.Key, key) {
@@ -108,8 +144,8 @@ func Rows(r engine.Reader, sp span.Span, ts timestamp.TS, visit func(key, value 
 			ok = it.SeekGE(above(key, timestamp.Max))
 			continue
 		}
-		if v.TS <= ts && v.Kind.IsChange() {
-			value, live = append(value[:0], v.Value...), v.Kind == Put
+		if v.TS <= ts {
+			value, live = append(value[:0], it.Value()...), v.Kind == Put
 		}
 		ok = it.Next()
 	}
@@ -124,10 +160,10 @@ func RowsBackward(r engine.Reader, sp span.Span, ts timestamp.TS, visit func(key
 	if sp.Empty() {
 		return nil
 	}
-	b := Bounds(sp)
+	b := Bounds(engine.VersionPrefix, sp)
 	it := r.Iter(b)
-	for below := b.Upper; it.SeekLT(below); {
-		v, err := decode(it.Key(), it.Value())
+	for end := b.Upper; it.SeekLT(end); {
+		v, err := decodeKey(it.Key())
 		if err != nil {
 			return errors.Join(err, it.Close())
 		}
@@ -136,7 +172,7 @@ func RowsBackward(r engine.Reader, sp span.Span, ts timestamp.TS, visit func(key
 		if err != nil || live && !visit(key, value) {
 			return errors.Join(err, it.Close())
 		}
-		below = appendKey(nil, key)
+		end = below(key)
 	}
 	return it.Close()
 }

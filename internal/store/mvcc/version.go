@@ -3,7 +3,12 @@
 // A version is an immutable fact: writing it twice changes nothing. Recovery,
 // snapshots and the feed all lean on that.
 //
-// A key's versions are stored oldest first, which is the order the feed wants.
+// A key's changes are stored oldest first, which is the order the feed wants. Rollbacks, and
+// commits of keys that were only locked, are *markers*, and lie in another part of the engine.
+// A client can pile up any number of them on one key, so no read may have to step over them.
+// For the same reason the engine's key says all about a version but its value, which may be
+// megabytes and is read only by those who deliver it.
+//
 // Nothing here knows of locks, leaders or the horizon; callers check those.
 package mvcc
 
@@ -24,10 +29,10 @@ type Kind byte
 const (
 	Put Kind = iota + 1
 	Delete
-	// Touch is the commit of a key that was only locked.
-	Touch
 	// Rollback stands at a transaction's start timestamp, and bars its late prewrite.
 	Rollback
+	// Touch is the commit of a key that was only locked.
+	Touch
 )
 
 // IsChange reports whether readers and the feed see a version of this kind.
@@ -50,28 +55,36 @@ type Writer struct{ buf []byte }
 
 // Write adds v to the engine's current group, and returns the bytes it takes.
 func (w *Writer) Write(e engine.Engine, v Version) int {
-	b := append(appendAt(appendKey(w.buf[:0], v.Key), v.TS), byte(v.Kind))
-	keyBytes := len(b)
-	b = append(binary.AppendUvarint(b, uint64(v.TS-v.Start)), v.Value...)
-	e.Set(b[:keyBytes], b[keyBytes:])
-	w.buf = b
-	return len(b)
+	w.buf = v.appendKey(w.buf[:0])
+	e.Set(w.buf, v.Value)
+	return len(w.buf) + len(v.Value)
 }
 
-// Bounds returns the engine keys that hold the versions of sp.
-func Bounds(sp span.Span) engine.Bounds {
-	b := engine.Prefixed(engine.VersionPrefix)
-	if len(sp.End) > 0 {
-		b.Upper = appendKey(nil, sp.End)
+// appendKey appends v's key in the engine. A key's markers are sorted by kind before
+// time, so that one seek finds its first Touch after any number of rollbacks.
+func (v Version) appendKey(b []byte) []byte {
+	if v.Kind.IsChange() {
+		b = append(appendAt(AppendKey(b, engine.VersionPrefix, v.Key), v.TS), byte(v.Kind))
+	} else {
+		b = appendAt(append(AppendKey(b, engine.MarkerPrefix, v.Key), byte(v.Kind)), v.TS)
 	}
-	b.Lower = appendKey(nil, sp.Start)
+	return appendAt(b, v.Start)
+}
+
+// Bounds returns the engine keys under prefix that belong to the keys of sp.
+func Bounds(prefix byte, sp span.Span) engine.Bounds {
+	b := engine.Prefixed(prefix)
+	if len(sp.End) > 0 {
+		b.Upper = AppendKey(nil, prefix, sp.End)
+	}
+	b.Lower = AppendKey(nil, prefix, sp.Start)
 	return b
 }
 
-// appendKey writes each zero byte as 00 FF and ends with 00 01, so that what
-// follows cannot change the order of keys.
-func appendKey(b, key []byte) []byte {
-	b = append(b, engine.VersionPrefix)
+// AppendKey appends prefix and key. It writes each zero byte as 00 FF and ends with 00 01,
+// so that what follows cannot change the order of keys.
+func AppendKey(b []byte, prefix byte, key []byte) []byte {
+	b = append(b, prefix)
 	for {
 		i := bytes.IndexByte(key, 0)
 		if i < 0 {
@@ -83,37 +96,29 @@ func appendKey(b, key []byte) []byte {
 
 func appendAt(b []byte, ts timestamp.TS) []byte { return binary.BigEndian.AppendUint64(b, uint64(ts)) }
 
-// above returns an engine key just past key's versions at or below ts.
-func above(key []byte, ts timestamp.TS) []byte {
-	return append(appendAt(appendKey(nil, key), ts), 0xff)
-}
+// below returns an engine key just before all of key's changes.
+func below(key []byte) []byte { return AppendKey(nil, engine.VersionPrefix, key) }
 
-// decode shares the memory of its arguments.
-func decode(key, value []byte) (Version, error) {
-	v, err := decodeKey(key)
-	if err == nil {
-		err = v.decodeValue(value)
-	}
-	return v, err
-}
+// above returns an engine key just past key's changes at or below ts.
+func above(key []byte, ts timestamp.TS) []byte { return append(appendAt(below(key), ts), 0xff) }
 
-func (v *Version) decodeValue(value []byte) error {
-	age, n := binary.Uvarint(value)
-	if n <= 0 {
-		return ErrMalformed
-	}
-	v.Start, v.Value = v.TS-timestamp.TS(age), value[n:]
-	return nil
-}
-
-// decodeKey leaves out Start and Value. The engine keeps large values apart from their
-// keys, so asking for one that is not wanted may cost a read of the disk.
+// decodeKey returns all of a version but its value. The result may share key's memory.
 func decodeKey(key []byte) (Version, error) {
 	end := len(key) - engine.VersionSuffixBytes
-	if end < 3 || key[end-2] != 0 || key[end-1] != 1 || Kind(key[len(key)-1]) > Rollback {
+	if end < 3 || key[end-2] != 0 || key[end-1] != 1 {
 		return Version{}, ErrMalformed
 	}
-	v := Version{Key: key[1 : end-2], TS: timestamp.TS(binary.BigEndian.Uint64(key[end:])), Kind: Kind(key[len(key)-1])}
+	isChange, tsAt, kindAt := key[0] == engine.VersionPrefix, end, end+8
+	if !isChange {
+		tsAt, kindAt = end+1, end
+	}
+	v := Version{
+		Key: key[1 : end-2], Kind: Kind(key[kindAt]),
+		TS: timestamp.TS(binary.BigEndian.Uint64(key[tsAt:])), Start: timestamp.TS(binary.BigEndian.Uint64(key[end+9:])),
+	}
+	if v.Kind < Put || v.Kind > Touch || v.Kind.IsChange() != isChange {
+		return Version{}, ErrMalformed
+	}
 	if bytes.IndexByte(v.Key, 0) >= 0 {
 		escaped := v.Key
 		if v.Key = bytes.ReplaceAll(escaped, []byte{0, 0xff}, []byte{0}); len(escaped)-len(v.Key) != bytes.Count(v.Key, []byte{0}) {
@@ -123,7 +128,7 @@ func decodeKey(key []byte) (Version, error) {
 	return v, nil
 }
 
-// Versions visits every version in sp above after and at or below until, in
+// Versions visits every change in sp above after and at or below until, in
 // order of key and then of time, for as long as visit returns true. It reads
 // only the blocks that hold such versions. A version lasts for its call only.
 func Versions(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(Version) bool) error {
@@ -131,26 +136,23 @@ func Versions(r engine.Reader, sp span.Span, after, until timestamp.TS, visit fu
 }
 
 // Walk is Versions for a caller that counts the work: it also visits the
-// versions outside the window that it has to step over, without Start and Value.
+// versions outside the window that it has to step over, without their values.
 func Walk(r engine.Reader, sp span.Span, after, until timestamp.TS, visit func(v Version, within bool) bool) error {
 	if until <= after || sp.Empty() {
 		return nil
 	}
-	b := Bounds(sp)
+	b := Bounds(engine.VersionPrefix, sp)
 	b.After, b.Until = after, until
 	it := r.Iter(b)
 	skipped := 0
 	var firstSkipped []byte // The key of the first of them.
 	for ok := it.First(); ok; {
 		v, err := decodeKey(it.Key())
-		if err == nil && after < v.TS && v.TS <= until {
-			err = v.decodeValue(it.Value())
-		}
 		switch {
 		case err != nil:
 			return errors.Join(err, it.Close())
 		case after < v.TS && v.TS <= until:
-			skipped = 0
+			skipped, v.Value = 0, it.Value()
 			ok = visit(v, true) && it.Next()
 		case !visit(v, false):
 			ok = false

@@ -56,9 +56,9 @@ func TestOnlyTheValuesThatAreWantedAreFetched(t *testing.T) {
 	if err := Versions(counter, span.Span{}, 4, 5, goOn); err != nil || counter.values != 1 {
 		t.Fatalf("a window with one version took %d values: %v", counter.values, err)
 	}
-	absent := [][]byte{[]byte("3a"), []byte("7a")}
-	cursor := NewCursor(counter, absent, 0)
-	if err := cursor.Visit(absent[0], goOn); err != nil || counter.values != 1 {
-		t.Fatalf("a key with no versions took its neighbour's value: %v", err)
+	keys := [][]byte{[]byte("3"), []byte("7a")}
+	cursor := NewCursor(counter, keys, 4)
+	if first, _ := cursor.Since(keys[0]); first.TS != 4 || counter.values != 1 {
+		t.Fatalf("a cursor found %v, and took its value", first)
 	}
 }

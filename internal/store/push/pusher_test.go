@@ -52,7 +52,7 @@ func (r *rig) lock(start timestamp.TS, primary string) held {
 		StartVersion: uint64(start), PrimaryLock: []byte(primary), LockTtl: 1 << 40, Mutations: []*kvrpcpb.Mutation{{Key: []byte("k")}},
 	})
 	effects := prewrite.Eval(&txn.Range{Table: table, Applier: &r.applier, Fence: r.fence}).Effects
-	h, _ := r.applier.Apply(table, effects, r.now, func(change.Change) {}) // Taking a lock cannot fail.
+	h := r.applier.Apply(table, effects, r.now, func(change.Change) {})
 	r.Track(h, r.now)
 	return held{h, table}
 }

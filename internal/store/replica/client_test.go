@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -212,6 +214,11 @@ func (n *node) versions(key string) (all []timestamp.TS) {
 		all = append(all, v.TS)
 		return true
 	}))
+	markers, err := mvcc.FindOldMarkers(view, span.Key([]byte(key)), timestamp.Max, math.MaxInt)
+	n.rig.must(err)
+	for _, marker := range markers.Garbage { // Each ends in its timestamp and its transaction's start.
+		all = append(all, timestamp.TS(binary.BigEndian.Uint64(marker[len(marker)-16:])))
+	}
 	return all
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
-	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -62,7 +61,7 @@ func (h *Host) clear(sp span.Span) {
 
 // boundsOf returns where the engine keeps a span, in ascending order.
 func boundsOf(sp span.Span) []engine.Bounds {
-	return []engine.Bounds{txn.LockBounds(sp), mvcc.Bounds(sp)}
+	return []engine.Bounds{mvcc.Bounds(engine.LockPrefix, sp), mvcc.Bounds(engine.MarkerPrefix, sp), mvcc.Bounds(engine.VersionPrefix, sp)}
 }
 
 // Doubts returns keys of the replicas that may have been left behind by a

@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/support"
-	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -79,7 +79,7 @@ func FuzzRecoveryFromAnyRecords(f *testing.F) {
 		disk.Set(replicaKey(1), record)
 		disk.Append(1, journal)
 		if len(lock) > 0 {
-			disk.Set(append(txn.LockBounds(image.Range.Span()).Lower, 'k'), lock)
+			disk.Set(mvcc.AppendKey(nil, engine.LockPrefix, []byte("k")), lock)
 		}
 		disk.Commit()
 		h, err := Open(Config{Store: 1, Incarnation: 1, Engine: disk, Limits: DefaultLimits()})

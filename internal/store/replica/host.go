@@ -96,9 +96,8 @@ type Limits struct {
 	// All replicas are saved once JournalBytes have been journalled, and one is by itself once
 	// about UnsavedLocks of its own would have to be written. That bounds the work of a save.
 	JournalBytes, UnsavedLocks int
-	// LockValueBytes of values stay in memory after their locks are saved. Beyond that they
-	// are read back at their commit, while the checkpoint waits.
-	LockValueBytes int
+	// Transaction is the most that one transaction may lock in a range. See [txn.Quota].
+	Transaction txn.Size
 	// AppendBytes bounds one message of entries.
 	AppendBytes uint64
 	// CatchUpBytes is about what a peer that has been away is sent in one tick.
@@ -119,7 +118,7 @@ type Limits struct {
 // DefaultLimits suit a real store.
 func DefaultLimits() Limits {
 	return Limits{
-		LogBytes: 192 << 20, JournalBytes: 16 << 20, UnsavedLocks: 512, LockValueBytes: 640 << 20, AppendBytes: 1 << 20, CatchUpBytes: 256 << 10,
+		LogBytes: 192 << 20, JournalBytes: 16 << 20, UnsavedLocks: 512, Transaction: txn.DefaultLimit(), AppendBytes: 1 << 20, CatchUpBytes: 256 << 10,
 		UncommittedBytes: 32 << 20, WaitingRequests: 4096, SweepVersions: 1024, PromptRanges: 16,
 		Admission: admission.DefaultLimits(),
 		Recent:    recent.Limits{Segments: 256, SegmentBytes: 256 << 10, Age: 10 * time.Second},
@@ -177,9 +176,9 @@ type Host struct {
 	ordered  *btree.BTreeG[*replica] // Those that have data, by start key.
 	leaders  int
 	logBytes int
-	// These are of all tables. Each upkeep corrects them for the replicas that have come and gone.
-	lockBytes, valueBytes, unsavedLocks int
-	reservedValueBytes                  int // For the snapshots that are arriving.
+	// quota.Held and unsavedLocks are of all tables. Each upkeep corrects them for the replicas that have gone.
+	quota        txn.Quota
+	unsavedLocks int
 
 	// Each set lets a turn or a tick visit only the replicas that need it.
 	dirty       set // Raft has news.
@@ -230,6 +229,7 @@ func Open(cfg Config) (*Host, error) {
 		self: support.Process{Store: cfg.Store, Incarnation: cfg.Incarnation},
 		env:  cfg.Env, observer: cfg.Observer, limits: cfg.Limits, stamp: cfg.Fence,
 		disk:     &journal{Engine: cfg.Engine},
+		quota:    txn.Quota{Limit: cfg.Limits.Transaction},
 		resolver: resolver.New(),
 		pusher:   push.New(),
 		expiring: map[txn.ID]bool{},

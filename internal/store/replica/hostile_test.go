@@ -140,7 +140,7 @@ func FuzzASnapshotsHeaderIsRefusedOrTakenOrTripsAnAssertion(f *testing.F) {
 		c := busyRig(t)
 		defer mayAssert(t)
 		if n := c.nodes[3]; n.host.CheckSnapshot(&header) == nil {
-			_ = n.host.InstallSnapshot(NewIncoming(n.disk, &header, 0))
+			_ = n.host.InstallSnapshot(NewIncoming(n.disk, &header))
 		}
 		c.runDeceived()
 	})

@@ -178,14 +178,14 @@ func (h *Host) save(r *replica) {
 
 func (h *Host) saveLocks(r *replica) {
 	h.countLocks(r.table, -1)
-	r.table.Save(h.disk, r.table.ValueBytes() < h.roomForValues())
+	r.table.Save(h.disk)
 	h.countLocks(r.table, 1)
 }
 
 // countLocks adds a table's locks to the store's totals, or with a sign of -1 takes them out.
 func (h *Host) countLocks(t *txn.Table, sign int) {
-	h.lockBytes += sign * t.LockBytes()
-	h.valueBytes += sign * t.ValueBytes()
+	h.quota.Held.Keys += sign * t.Size().Keys
+	h.quota.Held.Bytes += sign * t.Size().Bytes
 	h.unsavedLocks += sign * t.Unsaved()
 }
 
@@ -199,7 +199,7 @@ func (h *Host) saveAll() {
 		if len(unapplied) > 0 {
 			h.disk.add(r, unapplied)
 		}
-		return len(unapplied) > 0 || r.desc != nil && r.table.Resident()
+		return len(unapplied) > 0
 	})
 	h.write(h.storeRecord())
 	h.disk.writeRecord() // Even if empty: its number is the count of synced writes.

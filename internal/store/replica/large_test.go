@@ -26,6 +26,7 @@ func TestInterleavedLargeTransactionsHaveOneHolderEachAndEveryTurnIsBounded(t *t
 	const writers, keys, batch = 8, 20_000, 250
 	c := newRig(t, 3)
 	n := c.nodes[1]
+	n.host.quota.Limit.Keys = writers * keys
 	key := func(w, i int) string { return fmt.Sprintf("k%06d", i*writers+w) }
 	// boundedUntil fails if a turn takes or ends more locks than its budget pays for.
 	boundedUntil := func(what string, done func() bool) {
@@ -75,39 +76,5 @@ func TestInterleavedLargeTransactionsHaveOneHolderEachAndEveryTurnIsBounded(t *t
 	})
 	if stats := n.host.Stats(); len(n.changes) != writers/2*keys || stats.Pushes > writers*uint64(n.host.now/TickInterval) {
 		t.Fatalf("%d changes were sent, after %d pushes in %s", len(n.changes), stats.Pushes, n.host.now)
-	}
-}
-
-func TestASnapshotKeepsItsLocksValuesInMemoryWhileThereIsRoom(t *testing.T) {
-	const locks, valueBytes = 20, 1000
-	for limit, want := range map[int]int{1 << 20: locks * valueBytes, locks * valueBytes / 2: locks * valueBytes / 4} {
-		c := newRig(t, 3)
-		n := c.nodes[3]
-		n.host.limits.LockValueBytes = limit
-		c.put("a")
-		c.isolate(3)
-		tx := c.client().lock("p")
-		req := &kvrpcpb.PrewriteRequest{PrimaryLock: []byte("p"), StartVersion: uint64(tx.start), MinCommitTs: uint64(tx.start + 1), LockTtl: 60_000}
-		for i := range locks {
-			req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Key: fmt.Append(nil, "s", i), Value: make([]byte, valueBytes)})
-		}
-		c.call(txn.Prewrite(req))
-		c.leaveBehind()
-		c.heal()
-		c.until("it has a snapshot", func() bool { return n.host.Stats().SnapshotsInstalled > 0 })
-		if kept := n.replica("s").table.ValueBytes() - len("p"); kept != want {
-			t.Errorf("with a limit of %d, it kept %d bytes of values, want %d", limit, kept, want)
-		}
-		if n.host.reservedValueBytes != 0 {
-			t.Errorf("%d bytes are still reserved", n.host.reservedValueBytes)
-		}
-		held := n.replica("s").table.ValueBytes()
-		for range 8 {
-			reserved, _ := n.host.ReserveValues()
-			held += reserved
-		}
-		if held > limit {
-			t.Errorf("it and eight more snapshots may hold %d bytes of values, over the limit of %d", held, limit)
-		}
 	}
 }

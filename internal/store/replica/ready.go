@@ -166,7 +166,7 @@ func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
 	}
 	serving, before := r.serving(), r.table.Bytes
 	h.countLocks(r.table, -1)
-	holder, err := h.applier.Apply(r.table, e, h.now, func(c change.Change) {
+	holder := h.applier.Apply(r.table, e, h.now, func(c change.Change) {
 		r.tail = h.recent.Add(r.tail, c)
 		h.counts.ReplicatedBytes += uint64(len(c.Key) + len(c.Value))
 		if serving {
@@ -174,7 +174,6 @@ func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
 			h.observer.Commit(r.rangeID, c)
 		}
 	})
-	h.must(err)
 	written := int(r.table.Bytes - before)
 	h.countLocks(r.table, 1)
 	if r.table.Unsaved() > h.limits.UnsavedLocks {

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/latch"
@@ -37,8 +40,7 @@ var (
 	// ErrOverloaded asks the client to slow down, and should reach it late. An error that wraps it says why.
 	ErrOverloaded = errors.New("the store is overloaded")
 
-	errQueueFull    = fmt.Errorf("%w: it has more prewrites and reads than it can take", ErrOverloaded)
-	errTooManyLocks = fmt.Errorf("%w: it holds as many locks as it may, until some transactions end", ErrOverloaded)
+	errQueueFull = fmt.Errorf("%w: it has more prewrites and reads than it can take", ErrOverloaded)
 )
 
 // A FutureError refuses a timestamp that the oracle has not handed out.
@@ -66,6 +68,8 @@ type Request struct {
 	// zero, the version that it must have. Otherwise the first key decides.
 	Range, Version uint64
 	Command        txn.Command
+	// Client is the connection that sent it. Without one, it counts as a connection of its own.
+	Client *txn.Client
 	// Done is called once: in a turn, or for a read from within that read.
 	Done func(reply any, err error)
 	// RunRead, if set, takes the place of Env.Read. It must call read once, and
@@ -157,9 +161,6 @@ func (h *Host) run(req *Request) {
 		h.park(r, &r.parked, req, &NotLeaderError{Range: r.rangeID})
 	case req.Command.Latest > h.stamp.Add(maxAhead):
 		h.awaitFence(req)
-	case req.Command.Kind == txn.Locks && !h.roomForLocks(r, req.Command.Start):
-		h.counts.RefusedLocks++
-		req.Done(nil, errTooManyLocks)
 	default:
 		if id, held := h.latchInTheWay(&req.Command); held {
 			h.awaitLatch(req, id)
@@ -177,12 +178,22 @@ func (h *Host) unavailable(r *replica) bool {
 	return !r.serving() || r.leader.transferUntil != 0 || r.frozen || !r.desc.HasQuorum(h.alive)
 }
 
-func (h *Host) roomForLocks(r *replica, start timestamp.TS) bool {
-	return h.limits.Admission.RoomForLocks(
-		admission.Locks{Bytes: h.lockBytes, Transactions: h.pusher.Old()},
-		admission.Locks{Bytes: r.table.LockBytes(), Transactions: len(r.table.Holders())},
-		admission.Locks{Bytes: r.table.LockBytesOf(start)},
-	)
+// admitLocks returns the reply to a prewrite whose locks the store has no room for, or nil.
+func (h *Host) admitLocks(r *replica, req *Request, e *txn.Effects) *kvrpcpb.PrewriteResponse {
+	if !e.Locks() {
+		return nil
+	}
+	client := cmp.Or(req.Client, &txn.Client{})
+	refusal := h.quota.Admit(e, r.table, client, func(rangeID uint64) *txn.Table {
+		if other := h.replicas[rangeID]; other != nil {
+			return other.table
+		}
+		return nil
+	})
+	if refusal != nil {
+		h.queue.Spend(admission.Work(client.Loans() / 32))
+	}
+	return refusal
 }
 
 // latchInTheWay returns a latch that c must wait for. See [txn.Effects.Latch].
@@ -292,6 +303,11 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 		h.enqueue(req)
 		return
 	}
+	if refusal := h.admitLocks(r, req, e); refusal != nil {
+		h.counts.RefusedLocks++
+		req.Done(refusal, nil)
+		return
+	}
 	// Raft copies the entry, so the buffer can be used again.
 	h.scratch = e.Append(append(h.scratch[:0], entryEffects))
 	if !h.propose(r, r.raft.Propose(h.scratch), req) {
@@ -304,6 +320,7 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 	h.resolver.Watch(&l.resolved)
 	l.addInFlight(e.MinCommit())
 	e.SetInFlight(true)
+	h.quota.SetInFlight(e, true)
 	if owner, latches := e.Latch(); latches {
 		for _, w := range e.Writes {
 			h.latches.Acquire(latch.On(w.Key, owner))
@@ -317,6 +334,7 @@ func (req *Request) settle(h *Host, f fate) {
 	h.queue.Settled(req.ticket)
 	req.outcome, req.leader = txn.Outcome{}, nil
 	e.SetInFlight(false)
+	h.quota.SetInFlight(e, false)
 	if owner, latches := e.Latch(); latches {
 		for _, w := range e.Writes {
 			h.latches.Release(latch.On(w.Key, owner), h.enqueue)

@@ -267,9 +267,7 @@ func (n *node) SendSnapshot(t Transfer) {
 }
 
 func (n *node) install(s *Snapshot) error {
-	room, release := n.host.ReserveValues()
-	defer release()
-	stage := NewIncoming(n.disk, s.Header, room)
+	stage := NewIncoming(n.disk, s.Header)
 	n.rig.must(s.Read(stage.Set))
 	return n.host.InstallSnapshot(stage)
 }

@@ -80,31 +80,17 @@ func (h *Host) SnapshotSent(t Transfer, installed bool) {
 
 // An Incoming gathers a snapshot's keys. It may be filled from any goroutine.
 //
-// It builds the table of locks as their keys come in. There may be millions, and the
+// It builds the table of locks as their keys come in. They may be 100 MB, and the
 // host must not have to read them all back in the turn that installs them.
 type Incoming struct {
 	engine.Stage
 	header *pb.SnapshotHeader
 	table  *txn.Table
-	// valueBytes of the locks' values stay in memory, so that their commits need not read them back.
-	valueBytes int
-}
-
-// ReserveValues sets aside memory for the values of one snapshot's locks: half of what is left,
-// since others may arrive meanwhile. The caller releases it once the snapshot is installed or dropped.
-func (h *Host) ReserveValues() (bytes int, release func()) {
-	bytes = max(h.roomForValues(), 0) / 2
-	h.reservedValueBytes += bytes
-	return bytes, func() { h.reservedValueBytes -= bytes }
-}
-
-func (h *Host) roomForValues() int {
-	return h.limits.LockValueBytes - h.valueBytes - h.reservedValueBytes
 }
 
 // NewIncoming prepares to receive a snapshot that has passed CheckSnapshot.
-func NewIncoming(e engine.Engine, header *pb.SnapshotHeader, valueBytes int) *Incoming {
-	return &Incoming{Stage: e.NewStage(SnapshotBounds(header)...), header: header, table: tableOf(header.Image), valueBytes: valueBytes}
+func NewIncoming(e engine.Engine, header *pb.SnapshotHeader) *Incoming {
+	return &Incoming{Stage: e.NewStage(SnapshotBounds(header)...), header: header, table: tableOf(header.Image)}
 }
 
 // Set takes the snapshot's next key.
@@ -112,7 +98,7 @@ func (in *Incoming) Set(key, value []byte) error {
 	if err := in.Stage.Set(key, value); err != nil || key[0] != engine.LockPrefix {
 		return err
 	}
-	return in.table.Load(key, value, in.table.ValueBytes() < in.valueBytes)
+	return in.table.Load(key, value)
 }
 
 // An arrival is a snapshot that Raft has been offered.
@@ -190,6 +176,7 @@ func (h *Host) install(r *replica) {
 	}
 	if r.desc != nil {
 		vacated = append(vacated, r.desc)
+		h.countLocks(r.table, -1)
 	}
 	h.dropProposals(r, unknown)
 	h.disk.Commit()

@@ -24,11 +24,13 @@ type Sweep struct {
 	horizon timestamp.TS
 	limit   int
 
-	rest    span.Span
-	view    engine.View
-	measure bool
-	found   mvcc.Sweep
-	bytes   uint64
+	// It goes over the whole span for changes, and then again for markers.
+	whole, rest span.Span
+	markers     bool
+	view        engine.View
+	measure     bool
+	found       mvcc.Sweep
+	bytes       uint64
 }
 
 // NextSweep returns the next sweep that is due, or nil at the end of a pass over
@@ -40,7 +42,7 @@ func (h *Host) NextSweep() (s *Sweep) {
 			(h.horizon >= t.LastWrite || h.horizon-t.Swept >= (max(h.stamp, h.horizon)-h.horizon)/sweepsPerRetention)
 		// Applying entries again could put back what a collected delete was hiding.
 		if (due || r.unmeasured) && r.applied >= r.replayTo {
-			s = &Sweep{r: r, table: t, version: r.desc.Version, horizon: h.horizon, limit: h.limits.SweepVersions, rest: r.desc.Span(), measure: r.unmeasured}
+			s = &Sweep{r: r, table: t, version: r.desc.Version, horizon: h.horizon, limit: h.limits.SweepVersions, whole: r.desc.Span(), rest: r.desc.Span(), measure: r.unmeasured}
 		}
 		return s == nil
 	})
@@ -59,7 +61,11 @@ func (s *Sweep) Run() (err error) {
 			return err
 		}
 	}
-	s.found, err = mvcc.FindGarbage(s.view, s.rest, s.horizon, s.limit)
+	find := mvcc.FindGarbage
+	if s.markers {
+		find = mvcc.FindOldMarkers
+	}
+	s.found, err = find(s.view, s.rest, s.horizon, s.limit)
 	return err
 }
 
@@ -67,7 +73,7 @@ func (s *Sweep) Run() (err error) {
 func (h *Host) FinishSweep(s *Sweep) (more bool) {
 	r := s.r
 	if r.gone || r.table != s.table || r.desc.Version != s.version {
-		for _, heir := range h.overlapping(s.rest, math.MaxInt) {
+		for _, heir := range h.overlapping(s.whole, math.MaxInt) {
 			heir.table.Swept = 0
 		}
 		return false
@@ -84,8 +90,14 @@ func (h *Host) FinishSweep(s *Sweep) (more bool) {
 		}
 		h.disk.Commit()
 	}
-	if more = s.found.Resume != nil; more {
-		s.rest.Start, s.view = s.found.Resume, h.disk.View()
+	switch {
+	case s.found.Resume != nil:
+		s.rest.Start = s.found.Resume
+	case !s.markers:
+		s.rest, s.markers = s.whole, true
+	default:
+		return false
 	}
-	return more
+	s.view = h.disk.View()
+	return true
 }

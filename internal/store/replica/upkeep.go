@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/admission"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -66,7 +67,7 @@ func (h *Host) upkeep() {
 	h.upkeepAt = h.now + upkeepInterval
 	shared := map[uint64]bool{}
 	var last []uint64
-	h.lockBytes, h.valueBytes, h.unsavedLocks = 0, 0, 0
+	h.quota.Held, h.unsavedLocks = txn.Size{}, 0
 	h.each(func(r *replica) {
 		h.countLocks(r.table, 1)
 		if !slices.Equal(r.desc.Voters, last) || len(r.desc.Learners) > 0 {
@@ -111,10 +112,11 @@ func (h *Host) SetGoneStores(gone func(store uint64) bool) { h.gone = gone }
 // Stats is a host's state in numbers.
 type Stats struct {
 	Counts
-	Replicas, Leaders, LogBytes        int
-	LockBytes, OldTransactions, Queued int
-	Cutoff                             admission.Cutoff
-	HotKey                             admission.HotKey
+	Replicas, Leaders, LogBytes int
+	OldTransactions, Queued     int
+	Locks                       txn.Size
+	Cutoff                      admission.Cutoff
+	HotKey                      admission.HotKey
 	// Synced is the count of synced writes.
 	Synced uint64
 	// Ailing says that some peer should lead in its place.
@@ -126,7 +128,7 @@ type Stats struct {
 func (h *Host) Stats() Stats {
 	s := Stats{Counts: h.counts, Replicas: h.ordered.Len(), Leaders: h.leaders, LogBytes: h.logBytes, Synced: h.synced}
 	s.Cutoff = h.queue.Cutoff()
-	s.LockBytes, s.OldTransactions, s.Queued, s.HotKey = h.lockBytes, h.pusher.Old(), h.queue.Waiting(), h.hotKeys.Hottest()
+	s.Locks, s.OldTransactions, s.Queued, s.HotKey = h.quota.Held, h.pusher.Old(), h.queue.Waiting(), h.hotKeys.Hottest()
 	for _, p := range h.peers {
 		if p.active {
 			s.Ailing = s.Ailing || h.betterOff(p)

@@ -69,7 +69,7 @@ func (s *store) rounds(d time.Duration) (w *pb.Watermark) {
 func (s *store) apply(r *Range, c txn.Command) {
 	s.Watch(r)
 	if e := c.Eval(&txn.Range{Table: r.Locks, Applier: &s.applier, Fence: s.probe.Fence}).Effects; e != nil {
-		_, _ = s.applier.Apply(r.Locks, e, s.now, func(change.Change) {}) // It fails only if a read does.
+		s.applier.Apply(r.Locks, e, s.now, func(change.Change) {})
 	}
 }
 

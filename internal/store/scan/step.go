@@ -55,9 +55,8 @@ func (s *Step) Changes(p Part, from, until timestamp.TS, visit func(change.Chang
 	done = true
 	each := func(v mvcc.Version, within bool) bool {
 		newKey := !bytes.Equal(v.Key, key)
-		// Within a key, stop only at a change. A commit still to come lands above
-		// every change, but may land below another transaction's rollback.
-		if s.Allowance <= 0 && (newKey || within && v.Kind.IsChange()) {
+		// A step may end within a key, since a commit still to come lands above all its changes.
+		if s.Allowance <= 0 && (newKey || within) {
 			rest, done = Part{Span: span.Span{Start: bytes.Clone(v.Key), End: p.Span.End}}, false
 			if !newKey {
 				rest.After = v.TS - 1
@@ -69,7 +68,7 @@ func (s *Step) Changes(p Part, from, until timestamp.TS, visit func(change.Chang
 		}
 		cost := versionBytes + len(v.Key) + len(v.Value)
 		switch {
-		case within && v.Kind.IsChange() && s.Partition.Contains(v.Key):
+		case within && s.Partition.Contains(v.Key):
 			visit(change.Change{TS: v.TS, Key: v.Key, Value: v.Value, Delete: v.Kind == mvcc.Delete})
 			s.Allowance -= cost
 		case within || !bytes.Equal(v.Key, p.Span.Start):

@@ -97,7 +97,7 @@ func (s *store) evaluate(c txn.Command) (txn.Outcome, engine.View) {
 	for out.Again && out.Err == nil {
 		out = c.Eval(&s.Range)
 		if out.Effects != nil {
-			_, out.Err = s.Applier.Apply(s.Table, out.Effects, 0, func(change.Change) {})
+			s.Applier.Apply(s.Table, out.Effects, 0, func(change.Change) {})
 			s.Applier.Engine.Commit()
 		}
 	}

@@ -59,7 +59,7 @@ type call struct {
 
 // request returns what to submit for c, unless it has already called done.
 // The error that done gets is replica.ErrOverloaded, txn.ErrNoRoom or an unknown outcome.
-func (c call) request(store uint64, done func(reply any, err error)) (_ *replica.Request, ok bool) {
+func (c call) request(store uint64, client *txn.Client, done func(reply any, err error)) (_ *replica.Request, ok bool) {
 	if asked := c.context.GetPeer().GetStoreId(); asked != 0 && asked != store {
 		done(c.refuse(&errorpb.Error{
 			Message:       fmt.Sprintf("this is store %d, not store %d", store, asked),
@@ -73,7 +73,7 @@ func (c call) request(store uint64, done func(reply any, err error)) (_ *replica
 	}
 	rangeID, refuse := c.context.GetRegionId(), c.refuse
 	return &replica.Request{
-		Range: rangeID, Version: c.context.GetRegionEpoch().GetVersion(), Command: c.command,
+		Range: rangeID, Version: c.context.GetRegionEpoch().GetVersion(), Command: c.command, Client: client,
 		Done: func(reply any, err error) {
 			if err == nil || errors.Is(err, replica.ErrOverloaded) || errors.Is(err, txn.ErrNoRoom) {
 				done(reply, err)

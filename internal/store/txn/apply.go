@@ -16,38 +16,32 @@ type Applier struct {
 }
 
 // saveWork is what saving one lock adds to [Table.Unsaved].
-func saveWork(l *lock) int { return 1 + (len(l.Key)+len(l.holder.Primary)+l.valueBytes)>>10 }
+func saveWork(l *lock) int {
+	if l.saved { // Only its time to live is left to write.
+		return 1 + len(l.Key)>>10
+	}
+	return 1 + l.size().Bytes>>10
+}
 
 // Apply carries out e on t, and passes each committed change to emit. If e takes locks,
 // it returns their holder.
-func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(change.Change)) (*Holder, error) {
+func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(change.Change)) *Holder {
 	if e.op == opLock {
 		h := t.add(e, now, false)
 		for _, l := range h.locks[len(h.locks)-len(e.Writes):] {
 			t.saveWork += saveWork(l)
 		}
-		return h, nil
+		return h
 	}
-	// All reads come first, since each would commit the writes before it.
-	locks := make([]*lock, 0, 8)
 	for _, w := range e.Writes {
 		l := t.heldBy(w.Key, e.start)
 		if l == nil && e.op != opRollback {
 			panic("txn: the lock of " + e.start.String() + " went missing between evaluation and application")
 		}
-		locks = append(locks, l)
-	}
-	switch e.op {
-	case opExtend:
-		t.extend(locks[0], e.ttlMillis)
-		return nil, nil
-	case opCommit:
-		if err := readValues(a.Engine, locks); err != nil {
-			return nil, err
+		if e.op == opExtend {
+			t.extend(l, e.ttlMillis)
+			continue
 		}
-	}
-	for i, w := range e.Writes {
-		l := locks[i]
 		v := mvcc.Version{Key: w.Key, TS: e.start, Kind: mvcc.Rollback, Start: e.start}
 		if e.op == opCommit {
 			v.TS, v.Kind, v.Value = e.ts, l.kind, l.value
@@ -62,7 +56,7 @@ func (a *Applier) Apply(t *Table, e *Effects, now time.Duration, emit func(chang
 			t.release(l)
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 func (t *Table) extend(l *lock, ttlMillis uint64) {

@@ -14,12 +14,8 @@ import (
 )
 
 // ErrForgotten answers a request about a transaction whose record may have been collected
-// as garbage, or cannot be found in reasonable time. It must not reach the client as a
-// refusal: the transaction may have committed.
-var ErrForgotten = errors.New("the transaction's outcome is no longer known: it lies below the garbage-collection horizon, or behind very many rollbacks")
-
-// maxRollbacksRead bounds the walk to one request's records. Only a flood of rollbacks reaches it.
-const maxRollbacksRead = 1 << 16
+// as garbage. It must not reach the client as a refusal: the transaction may have committed.
+var ErrForgotten = errors.New("the transaction's outcome is no longer known: it lies below the garbage-collection horizon")
 
 // A Kind is what a command is for.
 type Kind int
@@ -68,7 +64,7 @@ type Range struct {
 	// a refusal than be told to wait again.
 	Impatient bool
 
-	// Seeks and Examined count the reads of the engine, and the locks and versions looked at.
+	// Seeks and Examined count the reads of the engine, and the locks looked at.
 	Seeks, Examined int
 	// Expired counts the commits refused with CommitTsExpired.
 	Expired int
@@ -130,55 +126,45 @@ func (rec record) barred() bool { return rec.rolledBack || rec.winner.Kind != 0 
 
 // readRecord reads key's record from a cursor that begins at start. If the transaction
 // committed, its commit is the first since it began, as it held the lock until then.
-func readRecord(c *mvcc.Cursor, key []byte, start timestamp.TS, limit int) (rec record, examined int, err error) {
-	err = c.Visit(key, func(v mvcc.Version) bool {
-		examined++
-		switch {
-		case v.Kind == mvcc.Rollback:
-			// We read on even past its own. An earlier leader that had collected the commit
-			// as garbage may have written that, and it must not hide a commit that we still have.
-			rec.rolledBack = rec.rolledBack || v.Start == start
-			return examined < limit
-		case v.Start == start:
-			rec = record{commit: v.TS}
-		default:
-			rec.winner = mvcc.Version{TS: v.TS, Start: v.Start, Kind: v.Kind}
-		}
-		return false
-	})
-	return rec, examined, err
+func readRecord(c *mvcc.Cursor, key []byte, start timestamp.TS) record {
+	first, rolledBack := c.Since(key)
+	if first.Kind != 0 && first.Start == start {
+		// An earlier leader that had collected the commit as garbage may have written a
+		// rollback record, and that must not hide a commit that we still have.
+		return record{commit: first.TS}
+	}
+	return record{rolledBack: rolledBack, winner: first}
 }
 
-// records reads the records of one transaction during one evaluation.
+// records reads the records of one transaction during one evaluation. They mean
+// nothing if a read fails. See close.
 type records struct {
-	r         *Range
-	start     timestamp.TS
-	cursor    mvcc.Cursor
-	rollbacks int // Stepped over so far.
-	err       error
+	r      *Range
+	start  timestamp.TS
+	cursor mvcc.Cursor
 }
 
 func (r *Range) records(keys [][]byte, start timestamp.TS) records {
 	return records{r: r, start: start, cursor: mvcc.NewCursor(r.Applier.Engine, keys, start)}
 }
 
-// of returns key's record, which means nothing if the read fails. See close.
 func (rs *records) of(key []byte) record {
-	if rs.err != nil || rs.r.untouchedSince(key, rs.start) {
+	if rs.r.untouchedSince(key, rs.start) {
 		return record{}
 	}
-	rec, examined, err := readRecord(&rs.cursor, key, rs.start, maxRollbacksRead-rs.rollbacks)
-	rs.r.Seeks, rs.r.Examined, rs.err = rs.r.Seeks+1, rs.r.Examined+examined, err
-	rs.rollbacks += max(examined-1, 0)
-	if err == nil && rs.rollbacks+1 >= maxRollbacksRead {
-		rs.err = ErrForgotten
-	}
-	return rec
+	rs.r.Seeks++
+	return readRecord(&rs.cursor, key, rs.start)
+}
+
+// exists reports whether key had a value when the transaction began.
+func (rs *records) exists(key []byte) bool {
+	rs.r.Seeks++
+	return rs.cursor.Exists(key)
 }
 
 // close returns out, or a failure in its place if any read has failed.
 func (rs *records) close(out Outcome) Outcome {
-	if err := errors.Join(rs.err, rs.cursor.Close()); err != nil {
+	if err := rs.cursor.Close(); err != nil {
 		return Outcome{Err: err}
 	}
 	return out
@@ -196,7 +182,7 @@ type lockInfo struct {
 }
 
 func (l *lock) info() lockInfo {
-	return lockInfo{ID: l.holder.ID, key: l.Key, kind: l.kind, minCommit: l.leastCommit(), ttlMillis: l.ttlMillis, locks: l.holder.count}
+	return lockInfo{ID: l.holder.ID, key: l.Key, kind: l.kind, minCommit: l.leastCommit(), ttlMillis: l.ttlMillis, locks: l.holder.Locks()}
 }
 
 func (l lockInfo) proto() *kvrpcpb.LockInfo {

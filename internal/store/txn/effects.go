@@ -67,7 +67,7 @@ func (e *Effects) add(w Write, bytes int) {
 func (e *Effects) release(l *lock) {
 	bytes := 0
 	if e.op == opCommit {
-		bytes, e.Decides = l.valueBytes, e.Decides || l.primary
+		bytes, e.Decides = len(l.value), e.Decides || l.primary
 	}
 	e.add(Write{Key: l.Key}, bytes)
 	e.releases = append(e.releases, l)

@@ -15,7 +15,7 @@ type ID struct {
 }
 
 // A Holder is the locks that one transaction has in one range. It lets the resolver and
-// the pusher treat a million locks as one thing.
+// the pusher treat thousands of locks as one thing.
 type Holder struct {
 	ID
 	// Tracked belongs to the pusher, which sets it while the holder is in its queues.
@@ -36,10 +36,10 @@ type Holder struct {
 	commit  timestamp.TS
 	pushing // Only if the primary is among the locks.
 
-	table        *Table // Nil once the last lock is gone.
-	heapIndex    int
-	sibling      *Holder // The table's next holder with the same start.
-	count, bytes int
+	table     *Table // Nil once the last lock is gone.
+	heapIndex int
+	sibling   *Holder // The table's next holder with the same start.
+	size      Size
 	// locks has all of the holder's, oldest first, among some that it no longer holds.
 	locks []*lock
 }
@@ -57,7 +57,7 @@ func (h *Holder) Range() uint64 {
 func (h *Holder) MinCommit() timestamp.TS { return h.minCommit }
 
 // Locks returns how many locks the holder has.
-func (h *Holder) Locks() int { return h.count }
+func (h *Holder) Locks() int { return h.size.Keys }
 
 // Decided reports whether a push has found out how the transaction ended.
 func (h *Holder) Decided() bool { return h.decided }

@@ -14,7 +14,7 @@ const maxPageLocks = 256
 
 // An index keeps locks in order of key, as a list of sorted pages. We do not use a
 // B-tree library because none can cut or join a tree without moving every item, and a
-// range that holds a million locks must split within one turn.
+// range must split within one turn however many locks it holds.
 //
 // No page is empty, unless it is the only one.
 type index struct{ pages [][]*lock }

@@ -15,8 +15,9 @@ const (
 	// maxLockWait is the age up to which a prewrite waits for a lock in its way. Nearly
 	// every lock is gone by then, and the client is spared resolving it and backing off.
 	maxLockWait = 100 * time.Millisecond
-	// maxLocksReported bounds the locks that one refusal lists.
-	maxLocksReported = 1024
+	// maxReportedBytes bounds the locks that one refusal lists. Each names its primary, which
+	// may be a thousand times as long as the key that the request paid for.
+	maxReportedBytes = 128 << 10
 	// maxPrimaries bounds the holders in one range that share a start. An honest client has one.
 	maxPrimaries = 16
 )
@@ -96,13 +97,9 @@ func (r *Range) prewrite(req *kvrpcpb.PrewriteRequest, past *records) Outcome {
 		case start <= r.Horizon:
 			return refusePrewrite(Abort("transaction %d began at or below the garbage-collection horizon %d; begin it again", start, r.Horizon))
 		}
-		if m.Op == kvrpcpb.Op_Insert || m.Op == kvrpcpb.Op_CheckNotExists {
-			r.Seeks++
-			_, exists, err := mvcc.Get(r.Applier.Engine, m.Key, start)
-			if exists || err != nil {
-				refusal := &kvrpcpb.KeyError{AlreadyExist: &kvrpcpb.AlreadyExist{Key: m.Key}}
-				return Outcome{Reply: &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{refusal}}, Err: err}
-			}
+		if (m.Op == kvrpcpb.Op_Insert || m.Op == kvrpcpb.Op_CheckNotExists) && past.exists(m.Key) {
+			refusal := &kvrpcpb.KeyError{AlreadyExist: &kvrpcpb.AlreadyExist{Key: m.Key}}
+			return Outcome{Reply: &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{refusal}}}
 		}
 		if m.Op != kvrpcpb.Op_CheckNotExists {
 			e.add(writeOf(m), len(m.Value)+len(req.PrimaryLock))
@@ -151,7 +148,12 @@ func (r *Range) contend(req *kvrpcpb.PrewriteRequest, locks []*lock) Outcome {
 		return waitFor(first, maxLockWait/2)
 	}
 	var refusals []*kvrpcpb.KeyError
-	for _, l := range locks[:min(len(locks), maxLocksReported)] {
+	reported := 0
+	for _, l := range locks {
+		if reported >= maxReportedBytes {
+			break
+		}
+		reported += pairBytes + len(l.Key) + len(l.holder.Primary)
 		if l.contenders == nil {
 			l.contenders = &contenders{}
 		}

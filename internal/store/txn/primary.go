@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"errors"
-	"math"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -81,8 +79,8 @@ func (r *Range) Push(p Push) Pushed {
 	}
 	return Pushed{Abandoned: p.Abandoned || collectable, Read: func(view engine.Reader) (Status, error) {
 		cursor := mvcc.NewCursor(view, [][]byte{primary}, p.Start)
-		rec, _, err := readRecord(&cursor, primary, p.Start, math.MaxInt)
-		err = errors.Join(err, cursor.Close())
+		rec := readRecord(&cursor, primary, p.Start)
+		err := cursor.Close()
 		switch {
 		case rec.commit != 0:
 			return Status{MinCommit: rec.commit, Decided: true, Commit: rec.commit}, err
@@ -111,11 +109,6 @@ func Expire(id ID) Command {
 		}
 		past := r.records(keys, id.Start)
 		rec := past.of(keys[0])
-		if errors.Is(past.err, ErrForgotten) {
-			// Giving up would leave its locks for ever. A rollback record does no harm if a
-			// commit lies behind the flood, since [readRecord] reads on past it.
-			past.err = nil
-		}
 		if rec.commit != 0 || rec.barred() {
 			return past.close(finished())
 		}

@@ -64,9 +64,8 @@ func TestALockThatWasInFlightDoesNotMakeARolledBackTransactionHoldTheFeedAgain(t
 // Below the horizon a push gives no bound, so such locks hold the feed until they are gone.
 func TestAnUnlockedPrimaryBehindAFloodOfRollbacksStillExpires(t *testing.T) {
 	l, id := newLeader(t), ID{10, "p"}
-	for i := range timestamp.TS(maxRollbacksRead) {
-		_, err := l.Applier.Apply(l.Table, rollBack(100+i, []byte("p"), nil), 0, nil)
-		l.check(err)
+	for i := range timestamp.TS(1 << 16) {
+		l.Applier.Apply(l.Table, rollBack(100+i, []byte("p"), nil), 0, nil)
 	}
 	l.Applier.Engine.Commit()
 	l.Horizon = 20

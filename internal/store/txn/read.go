@@ -22,7 +22,7 @@ const (
 	maxReplyBytes = 192 << 20
 	// pairBytes is the memory that a pair takes beside its key and value.
 	pairBytes = 96
-	// A few bytes of request may cover millions of locks. These bound how many a scan
+	// A few bytes of request may cover all of a store's locks. These bound how many a scan
 	// reports one by one, and how many ScanLocks lists.
 	maxScanShadows = 2048
 	maxListedLocks = 1 << 14
@@ -48,20 +48,17 @@ type shadow struct {
 	// reads through the lock. Otherwise it must wait.
 	committed bool
 	value     []byte
-	evicted   bool
 }
 
 // pair returns what the reader gets in place of the key's versions, which is nil for a delete.
-func (s shadow) pair(view engine.Reader) (*kvrpcpb.KvPair, error) {
+func (s shadow) pair() *kvrpcpb.KvPair {
 	switch {
 	case !s.committed:
-		return &kvrpcpb.KvPair{Key: s.key, Error: &kvrpcpb.KeyError{Locked: s.proto()}}, nil
+		return &kvrpcpb.KvPair{Key: s.key, Error: &kvrpcpb.KeyError{Locked: s.proto()}}
 	case s.kind == mvcc.Delete:
-		return nil, nil
+		return nil
 	}
-	l := &lock{Write: Write{Key: s.key, value: s.value}, evicted: s.evicted}
-	err := readValues(view, []*lock{l})
-	return &kvrpcpb.KvPair{Key: s.key, Value: l.value}, err
+	return &kvrpcpb.KvPair{Key: s.key, Value: s.value}
 }
 
 // known is what a reader has found out about transactions, as sorted start timestamps.
@@ -87,7 +84,7 @@ func (r *Range) shadows(q *reading) (shadows []shadow, releasing *lock) {
 		if l.releasing && !committed && !r.Impatient {
 			return nil, l
 		}
-		shadows = append(shadows, shadow{l.info(), committed, l.value, l.evicted})
+		shadows = append(shadows, shadow{l.info(), committed, l.value})
 		if !committed || l.kind == mvcc.Put {
 			pairs++
 		}
@@ -155,12 +152,10 @@ func (q reading) gather(view engine.Reader, shadows []shadow, room Room) (any, e
 		return fits && len(pairs) < q.limit
 	})
 	for _, s := range shadows {
-		if err != nil || !fits {
+		if !fits {
 			break
 		}
-		var pair *kvrpcpb.KvPair
-		pair, err = s.pair(view)
-		if pair != nil {
+		if pair := s.pair(); pair != nil {
 			grow(pair.Size())
 			pairs = append(pairs, pair)
 		}

@@ -41,8 +41,7 @@ func (l *leader) run(c Command) (out Outcome, changes []change.Change) {
 		if out = c.Eval(&l.Range); out.Effects != nil {
 			var e Effects
 			l.check(e.Decode(out.Effects.Append(nil)))
-			_, err := l.Applier.Apply(l.Table, &e, l.Now, func(c change.Change) { changes = append(changes, c) })
-			l.check(err)
+			l.Applier.Apply(l.Table, &e, l.Now, func(c change.Change) { changes = append(changes, c) })
 			l.Applier.Engine.Commit()
 		}
 	}
@@ -55,7 +54,7 @@ func (l *leader) run(c Command) (out Outcome, changes []change.Change) {
 // saved returns the table that a restart would find after a save.
 func (l *leader) saved() *Table {
 	e := l.Applier.Engine
-	l.Table.Save(e, false)
+	l.Table.Save(e)
 	e.Commit()
 	loaded := &Table{LastWrite: l.Table.LastWrite, LastLoaded: l.Table.LastWrite}
 	l.check(Load(e, func([]byte) *Table { return loaded }))
@@ -69,7 +68,9 @@ func (l *leader) collect(horizon timestamp.TS) {
 	l.Horizon = horizon
 	sweep, err := mvcc.FindGarbage(l.Applier.Engine, span.Span{}, horizon, 1<<20)
 	l.check(err)
-	for _, key := range sweep.Garbage {
+	markers, err := mvcc.FindOldMarkers(l.Applier.Engine, span.Span{}, horizon, 1<<20)
+	l.check(err)
+	for _, key := range append(sweep.Garbage, markers.Garbage...) {
 		l.Applier.Engine.Delete(key)
 	}
 	l.Applier.Engine.Commit()

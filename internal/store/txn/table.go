@@ -4,51 +4,30 @@ import (
 	"bytes"
 	"container/heap"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-const (
-	// lockOverheadBytes is about what a lock takes in memory besides its key, with the
-	// most of a value that stays there.
-	lockOverheadBytes = 192 + maxKeptValueBytes
-	// holderBytes is about what a holder takes besides its primary's key.
-	holderBytes = 384
-	// maxKeptHolders is the most holders that an empty table keeps room for.
-	maxKeptHolders = 64
-)
+// maxKeptHolders is the most holders that an empty table keeps room for.
+const maxKeptHolders = 64
 
 type lock struct {
 	Write
 	holder     *Holder // Nil once the lock is gone.
-	valueBytes int
 	minCommit  timestamp.TS
 	ttlMillis  uint64
 	contenders *contenders // Nil until another transaction has wanted the key.
 	primary    bool
 	releasing  bool // The leader has proposed its commit or rollback.
 	saved      bool // The engine has this lock, though perhaps with a shorter time to live.
+	extended   bool // The engine has a longer time to live for it, in a record of its own.
 	current    bool // The engine has exactly this lock.
-	evicted    bool // Only the engine has the value.
 }
 
-// bytes is about what l takes in memory for as long as it lives.
-func (l *lock) bytes() int {
-	if l.primary {
-		return lockOverheadBytes + len(l.Key) + l.valueBytes
-	}
-	return lockOverheadBytes + len(l.Key)
-}
-
-func (l *lock) valueInMemory() int {
-	if l.evicted {
-		return 0
-	}
-	return l.valueBytes
-}
+// size counts the primary too, since each lock is saved with it.
+func (l *lock) size() Size { return Size{1, len(l.Key) + len(l.value) + len(l.holder.Primary)} }
 
 // A Table is a range's locks, and what it knows of its versions without reading.
 //
@@ -69,15 +48,14 @@ type Table struct {
 	// inherited is at or above every timestamp that an earlier leader had confirmed.
 	inherited timestamp.TS
 
-	locks                 index
-	lockBytes, valueBytes int
-	holders               holderHeap
-	byStart               map[timestamp.TS]*Holder // Nil until needed: most ranges are idle.
+	locks   index
+	size    Size
+	holders holderHeap
+	byStart map[timestamp.TS]*Holder // Nil until needed: most ranges are idle.
 
 	saveWork int
 	unsaved  []*lock  // All that are not current, among some that are gone.
-	resident []*lock  // Those that the last Save wrote, which still have their values.
-	released [][]byte // Keys whose saved locks are gone.
+	released [][]byte // The engine's keys of saved locks that are gone.
 }
 
 // Lead says that this store leads the table's range, or with zero that it does not.
@@ -86,18 +64,15 @@ func (t *Table) Lead(rangeID uint64) { t.led = rangeID }
 // Holders returns the transactions that hold locks. The first has the lowest MinCommit.
 func (t *Table) Holders() []*Holder { return t.holders }
 
-// LockBytes returns about how much memory the locks take, besides the values that Save can drop.
-func (t *Table) LockBytes() int { return t.lockBytes }
+// Size returns the size of the table's locks.
+func (t *Table) Size() Size { return t.size }
 
-// ValueBytes returns the size of the locks' values that are in memory.
-func (t *Table) ValueBytes() int { return t.valueBytes }
-
-// LockBytesOf is LockBytes for the transaction that began at start.
-func (t *Table) LockBytesOf(start timestamp.TS) (n int) {
+// sizeOf is Size for the transaction that began at start.
+func (t *Table) sizeOf(start timestamp.TS) (s Size) {
 	for h := t.byStart[start]; h != nil; h = h.sibling {
-		n += h.bytes
+		s = s.Plus(h.size)
 	}
-	return n
+	return s
 }
 
 func (t *Table) fix(h *Holder) { heap.Fix(&t.holders, h.heapIndex) }
@@ -128,9 +103,8 @@ func (t *Table) holderLike(like *Holder) *Holder {
 		t.byStart = map[timestamp.TS]*Holder{}
 	}
 	h := new(*like)
-	h.table, h.sibling, h.count, h.bytes, h.locks, h.Tracked = t, t.byStart[h.Start], 0, 0, nil, false
+	h.table, h.sibling, h.size, h.locks, h.Tracked = t, t.byStart[h.Start], Size{}, nil, false
 	t.byStart[h.Start] = h
-	t.lockBytes += holderBytes + len(h.Primary)
 	heap.Push(&t.holders, h)
 	return h
 }
@@ -138,17 +112,15 @@ func (t *Table) holderLike(like *Holder) *Holder {
 // hold makes l one of h's. It must be in the index.
 func (t *Table) hold(l *lock, h *Holder) {
 	l.holder, h.locks = h, append(h.locks, l)
-	h.count, h.bytes = h.count+1, h.bytes+l.bytes()
-	t.lockBytes, t.valueBytes = t.lockBytes+l.bytes(), t.valueBytes+l.valueInMemory()
+	h.size, t.size = h.size.Plus(l.size()), t.size.Plus(l.size())
 }
 
 // letGo undoes hold.
 func (t *Table) letGo(l *lock) {
 	h := l.holder
+	h.size, t.size = h.size.Minus(l.size()), t.size.Minus(l.size())
 	l.holder = nil
-	t.lockBytes, t.valueBytes = t.lockBytes-l.bytes(), t.valueBytes-l.valueInMemory()
-	h.count, h.bytes = h.count-1, h.bytes-l.bytes()
-	if h.count > 0 {
+	if h.size.Keys > 0 {
 		return
 	}
 	heap.Remove(&t.holders, h.heapIndex)
@@ -164,7 +136,6 @@ func (t *Table) letGo(l *lock) {
 		delete(t.byStart, h.Start)
 	}
 	h.table, h.locks = nil, nil
-	t.lockBytes -= holderBytes + len(h.Primary)
 	if len(t.holders) == 0 && cap(t.holders) > maxKeptHolders {
 		t.holders, t.byStart = nil, nil
 	}
@@ -176,7 +147,7 @@ func (t *Table) add(e *Effects, now time.Duration, saved bool) *Holder {
 		ID: ID{e.start, string(e.primary)}, pushable: e.pushable, minCommit: e.ts, ttlMillis: e.ttlMillis, since: now, heardAt: now,
 	})
 	for _, w := range e.Writes {
-		l := &lock{Write: w, valueBytes: len(w.value), minCommit: e.ts, ttlMillis: e.ttlMillis, primary: bytes.Equal(w.Key, e.primary)}
+		l := &lock{Write: w, minCommit: e.ts, ttlMillis: e.ttlMillis, primary: bytes.Equal(w.Key, e.primary)}
 		if saved {
 			l.saved, l.current = true, true
 		} else {
@@ -194,11 +165,14 @@ func (t *Table) remove(l *lock) {
 	h := l.holder
 	t.locks.delete(l)
 	t.letGo(l)
-	if len(h.locks) > 2*h.count+StepLocks {
+	if len(h.locks) > 2*h.size.Keys+StepLocks {
 		h.purge()
 	}
 	if l.saved {
-		t.released = append(t.released, l.Key)
+		t.released = append(t.released, lockKey(l.Key))
+	}
+	if l.extended {
+		t.released = append(t.released, extensionKey(l.Key))
 	}
 	*l = lock{}
 }
@@ -217,7 +191,7 @@ func (t *Table) SplitOff(key []byte, bytes uint64) *Table {
 func (t *Table) Absorb(right *Table) {
 	t.LastWrite, t.Swept = max(t.LastWrite, right.LastWrite), min(t.Swept, right.Swept)
 	t.LastLoaded, t.Bytes = max(t.LastLoaded, right.LastLoaded), t.Bytes+right.Bytes
-	t.unsaved, t.resident = slices.Concat(t.unsaved, right.unsaved), slices.Concat(t.resident, right.resident)
+	t.unsaved = append(t.unsaved, right.unsaved...)
 	t.released, t.saveWork = append(t.released, right.released...), t.saveWork+right.saveWork
 	t.adopt(&right.locks, right)
 	t.locks.join(right.locks.pages...)

@@ -21,17 +21,14 @@ import (
 func (l *leader) locksIn(t *Table) (all []string) {
 	held := map[*Holder]int{}
 	for k := range t.locks.ascend(span.Span{}) {
-		filled := *k
-		l.check(readValues(l.Applier.Engine, []*lock{&filled}))
-		value := filled.value
 		held[k.holder]++
-		if own := l.oldest(k.holder); len(own) != k.holder.count || !slices.Contains(own, k) || slices.ContainsFunc(own, func(o *lock) bool { return t.heldBy(o.Key, k.holder.Start) != o }) {
+		if own := l.oldest(k.holder); len(own) != k.holder.Locks() || !slices.Contains(own, k) || slices.ContainsFunc(own, func(o *lock) bool { return t.heldBy(o.Key, k.holder.Start) != o }) {
 			l.t.Fatalf("the lock on %s is not among its transaction's, or a stranger is", k.Key)
 		}
-		all = append(all, fmt.Sprintf("%s %d %s %d %d %v %q", k.Key, k.holder.Start, k.holder.Primary, k.minCommit, k.ttlMillis, k.primary, value))
+		all = append(all, fmt.Sprintf("%s %d %s %d %d %v %q", k.Key, k.holder.Start, k.holder.Primary, k.minCommit, k.ttlMillis, k.primary, k.value))
 	}
 	for _, h := range t.Holders() {
-		if held[h] != h.count || h.count == 0 || h.table != t || h.minCommit < t.Holders()[0].minCommit || len(held) != len(t.Holders()) {
+		if held[h] != h.Locks() || h.Locks() == 0 || h.table != t || h.minCommit < t.Holders()[0].minCommit || len(held) != len(t.Holders()) {
 			l.t.Fatalf("%+v is one of %d holders, with the locks %v", h, len(t.Holders()), all)
 		}
 	}
@@ -43,7 +40,7 @@ func TestTheHoldersThatTheResolverSeesAreTheLocksThatARestartFinds(t *testing.T)
 	for seed := range uint64(30) {
 		r, l := rand.New(rand.NewPCG(seed, 0)), newLeader(t)
 		key := func() []byte { return []byte{'a' + byte(r.IntN(6))} }
-		valueOf := func(start uint64) []byte { return bytes.Repeat([]byte{byte(start)}, int(start%2)*maxKeptValueBytes+1) }
+		valueOf := func(start uint64) []byte { return bytes.Repeat([]byte{byte(start)}, int(start%2)*64+1) }
 		for step := range uint64(300) {
 			l.Fence += 2
 			start := 1 + step/4 + r.Uint64N(4)
