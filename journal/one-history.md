@@ -106,6 +106,12 @@ Of twelve real clusters that were copied while running under load, on a very bus
 up, and three of the six with three and five. In the others the checks for [old disks](control-disks.md) found too many copies behind
 the rest. None of the twelve accepted a position that it did not hold. We left those checks alone: they cannot tell this from a loss of data.
 
+With the stores alone set back by 60 to 340 ms under load, in 24 real clusters of several shapes on a busy machine, all came up. About 2,700 positions were presented, and
+none was accepted wrongly or refused from before the copy. Every capture node's replay agreed with the audit.
+
+Three control nodes were copied up to 200 ms apart under a load of acknowledgements, and started in a random order, 72 times. None panicked. In 16, the counters showed
+a majority to be behind, and the nodes refused to serve.
+
 ## Declaring a divergence
 
 A tool that gives up lost ranges will have to say that positions after some T have diverged. It can lower the settled timestamp and the

@@ -10,6 +10,7 @@ end of the leader's log, and the leader tried to send it a snapshot that did not
 start: the node with the shortest log waits until the others have a leader, so the entries are kept. If the older ones have already started, the newest
 sets its data aside and rejoins as a new member. A node announces that it will start and then asks again, so two cannot overlook each other.
 
-This does not cover copies between which etcd held an election. A later term is also what an ordinary rolling restart leaves, so it proves nothing.
+After a rolling restart, too, two nodes have started without what the third has committed since. We first told that apart by Raft's term, but an election
+between two copies looks the same. Now each start has a random id, and each node saves the ids of the starts that it has worked with.
 
 **Tests.** `TestControlComesUpFromCopiesTakenOneAfterAnother`, with real processes, and `TestNodesWithLogsFromDifferentMomentsNeverAllEnterAnElection`.

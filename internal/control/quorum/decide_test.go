@@ -45,12 +45,12 @@ func TestWhatANodeDoesAtStart(t *testing.T) {
 }
 
 func TestNodesWithLogsFromDifferentMomentsNeverAllEnterAnElection(t *testing.T) {
-	node := func(name string, term, index uint64) hello {
-		return hello{Peer: name, State: intact, Founders: []uint64{1, 2, 3}, Log: logEnd{Term: term, Index: index, Commit: index}}
+	node := func(name string, run, index uint64, met ...uint64) hello {
+		return hello{Peer: name, State: intact, Founders: []uint64{1, 2, 3}, Log: logEnd{Index: index, Commit: index, Run: run, Met: met}}
 	}
 	started := func(h hello) hello { h.Started = true; return h }
 	led := func(h hello) hello { h.Started, h.Term = true, 9; return h }
-	newest, middle, oldest := node("a", 5, 30), node("b", 5, 20), node("c", 5, 10)
+	newest, middle, oldest := node("a", 1, 30), node("b", 2, 20), node("c", 3, 10)
 	for name, c := range map[string]struct {
 		me    hello
 		peers []hello
@@ -63,8 +63,8 @@ func TestNodesWithLogsFromDifferentMomentsNeverAllEnterAnElection(t *testing.T) 
 		"the oldest has already started":      {middle, []hello{newest, started(oldest)}, wait},
 		"both older ones have started":        {newest, []hello{started(middle), started(oldest)}, wait},
 		"and have a leader":                   {newest, []hello{led(middle), led(oldest)}, rejoin},
-		"a majority has it, as after a crash": {oldest, []hello{started(newest), started(node("b", 5, 30))}, resume},
-		"the others were restarted before it": {node("a", 7, 90), []hello{led(middle), led(oldest)}, resume},
+		"a majority has it, as after a crash": {oldest, []hello{started(newest), started(node("b", 2, 30))}, resume},
+		"the others were restarted before it": {node("a", 1, 90, 2, 3), []hello{led(middle), led(oldest)}, resume},
 	} {
 		if got := decide(c.me, 3, c.peers, 0); got.action != c.want {
 			t.Errorf("%s: got %+v, want action %d", name, got, c.want)

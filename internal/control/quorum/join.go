@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -49,7 +50,7 @@ func (q *Quorum) live(ctx context.Context) error {
 	for complain := q.complainer(); ; {
 		// A lone node has no witness, and needs only to show that it once had a log.
 		if len(q.others) > 0 || q.hello().Age.Ticks == 0 {
-			if err := q.save(func(id *identity) { id.Age.Ticks++ }); err != nil {
+			if err := q.save(func(id *identity) { q.tick(id, m) }); err != nil {
 				return err
 			}
 		}
@@ -66,6 +67,13 @@ func (q *Quorum) live(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+	}
+}
+
+func (q *Quorum) tick(id *identity, m *member) {
+	id.Age.Ticks++
+	if m.caughtUp.Load() {
+		id.Met = q.peerRuns()
 	}
 }
 
@@ -123,10 +131,15 @@ func (q *Quorum) set(s state, waiting string) {
 	q.state, q.waiting = s, waiting
 }
 
-func (q *Quorum) setLog(end logEnd) {
+// beginRun shows the peers where this node's log ends, and that it has yet to start etcd on it.
+func (q *Quorum) beginRun() {
+	end := readLogEnd(q.etcdDir())
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.log = end
+	if end.Index > 0 {
+		end.Run, end.Met = rand.Uint64()|1, q.disk.Met
+	}
+	q.log, q.started = end, false
 }
 
 func (q *Quorum) setStarted(started bool) (was bool) {
@@ -140,8 +153,7 @@ func (q *Quorum) setStarted(started bool) (was bool) {
 func (q *Quorum) join(ctx context.Context) (*member, error) {
 	complain := q.complainer()
 	firstTerm, first := uint64(0), true
-	q.setLog(readLogEnd(q.etcdDir()))
-	q.setStarted(false)
+	q.beginRun()
 	for ctx.Err() == nil {
 		peers := q.askAll(ctx)
 		if first && len(peers) > 0 {
@@ -219,7 +231,7 @@ func (q *Quorum) startOver(founders []uint64, a age) error {
 	if err != nil {
 		return err
 	}
-	q.setLog(logEnd{})
+	q.beginRun()
 	if kept != "" {
 		q.cfg.Log.Warn("set this control node's data aside", "kept", kept)
 	}

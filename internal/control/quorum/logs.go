@@ -20,14 +20,19 @@ import (
 // that, since they are taken one after another. The older ones can then elect a leader that
 // lacks what the newest has committed, and etcd panics when the newest answers it.
 type logEnd struct {
-	Term   uint64 `json:"term"`
 	Index  uint64 `json:"index"`
 	Commit uint64 `json:"commit"`
+	// Run is random, and identifies this start. It is 0 if the node had no log.
+	Run uint64 `json:"run"`
+	// Met holds the runs of the peers with which this log was last part of a working quorum.
+	Met []uint64 `json:"met"`
 }
 
-// lacks reports whether a log ends before an entry that the other has committed. That
-// proves nothing if the other has been in a later term, as after an ordinary rolling restart.
-func (l logEnd) lacks(other logEnd) bool { return l.Index < other.Commit && other.Term <= l.Term }
+// lacks reports whether a node started without an entry that the other has committed. If the
+// two have worked together since, as in a rolling restart, the entry is simply a later one.
+func (l logEnd) lacks(other logEnd) bool {
+	return l.Run != 0 && l.Index < other.Commit && !slices.Contains(other.Met, l.Run)
+}
 
 // outvoted reports whether some nodes include a majority of the cluster that lacks what n has committed.
 func outvoted(n hello, nodes []hello, size int) bool {
@@ -54,6 +59,14 @@ func unsafeElection(me hello, peers []hello, size int) bool {
 	return slices.ContainsFunc(voters, func(n hello) bool { return outvoted(n, voters, size) })
 }
 
+// peerRuns returns the runs of the peers, as they were last heard.
+func (q *Quorum) peerRuns() (runs []uint64) {
+	for _, peer := range q.others {
+		runs = append(runs, q.hearing(peer).Log.Run)
+	}
+	return runs
+}
+
 // readLogEnd reads etcd's log as far as it can. Damage is left for etcd to report.
 func readLogEnd(etcdDir string) (end logEnd) {
 	names, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(etcdDir), "*.wal"))
@@ -76,7 +89,7 @@ func readLogEnd(etcdDir string) (end logEnd) {
 		case kind == wal.EntryType && proto.Unmarshal(record.Data, &entry) == nil:
 			end.Index = entry.GetIndex()
 		case kind == wal.StateType && proto.Unmarshal(record.Data, &state) == nil:
-			end.Term, end.Commit = state.GetTerm(), state.GetCommit()
+			end.Commit = state.GetCommit()
 		}
 	}
 	end.Index = max(end.Index, end.Commit) // A snapshot stands in for its entries.
