@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/lab/verify"
 	"github.com/rangefeed/rangefeed/internal/lab/witness"
@@ -57,13 +58,14 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.DurationVar(&cfg.Duration, "duration", cfg.Duration, "how long the load and the faults go on")
 	f.DurationVar(&cfg.Patience, "patience", cfg.Patience, "how long each step of recovery may take")
 	f.IntVar(&cfg.Rate, "rate", cfg.Rate, "ordinary transactions to offer per second, beside the odd ones")
-	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject; stuck-disk only if it is named")
+	f.StringSliceVar(&cfg.Faults, "faults", cfg.Faults, "the faults to inject; stuck-disk and rack-loss only if they are named")
 	f.IntVar(&cfg.Bulk, "bulk", 0, bulkUsage)
 	f.StringSliceVar(&cfg.Hostile, "hostile", cfg.Hostile, hostileUsage)
 	f.BoolVar(&cfg.Trial, "trial", cfg.Trial, "then test how long those can hold the checkpoint, and that the cluster returns to calm")
 	f.IntVar(&cfg.Overlap, "overlap", cfg.Overlap, "how many faults may be in force at once")
 	f.IntVar(&cfg.Controls, "controls", cfg.Controls, "number of control nodes: 1 or 3")
 	f.IntVar(&cfg.Stores, "stores", cfg.Stores, "number of stores")
+	f.IntVar(&cfg.Racks, "racks", 0, "number of racks among the stores (default: each is a rack of its own)")
 	f.IntVar(&cfg.Captures, "captures", cfg.Captures, "number of capture nodes; with 0, the bank tests the store alone")
 	f.IntVar(&cfg.Shards, "shards", cfg.Shards, "number of shards among the capture nodes")
 	f.BoolVar(&cfg.Soak, "soak", false, "also check that memory, disk, goroutines and file descriptors end level")
@@ -82,6 +84,9 @@ the command that repeats the run. It needs Linux, but not root.`,
 		}
 		if cfg.Controls != 1 && cfg.Controls != 3 || cfg.Stores < 3 || cfg.Captures != 0 && cfg.Captures < cfg.Shards {
 			return usageErrorf("a cluster needs --controls of 1 or 3, --stores of at least 3, and --captures of 0 or at least --shards")
+		}
+		if cfg.Racks < 0 || slices.Contains(cfg.Faults, fault.RackLoss) && (cfg.Racks < 3 || cfg.Stores < 2*cfg.Racks || cfg.Captures == 0) {
+			return usageErrorf("--racks must be at least zero, and rack-loss needs at least 3, with two stores in each and a capture node")
 		}
 		if !f.Changed("seed") {
 			cfg.Seed = uint64(rand.Uint32())

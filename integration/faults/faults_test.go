@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/verify"
 	"github.com/rangefeed/rangefeed/internal/lab/witness"
 )
@@ -32,6 +33,9 @@ func TestPromisesHold(t *testing.T) {
 		{"stuck disks", only("stuck-disk", "kill", "pause")},
 		{"heavy load", func(c *verify.Config) { c.Bulk, c.Duration = 2000, 40*time.Second }},
 		{"hostile writers", func(c *verify.Config) { c.Trial, c.Duration = true, 20*time.Second }},
+		{"lost racks", func(c *verify.Config) {
+			c.Stores, c.Racks, c.Duration, c.Faults = 6, 3, 40*time.Second, []string{fault.RackLoss, "reshape"}
+		}},
 	} {
 		t.Run(run.name, func(t *testing.T) {
 			cfg := verify.Defaults()
@@ -48,6 +52,9 @@ func TestPromisesHold(t *testing.T) {
 			}
 			if cfg.Bulk > 0 && v.Commits[witness.BulkKind] == 0 {
 				t.Error("none of the bulk load was committed")
+			}
+			if cfg.Racks > 0 && v.Faults[fault.RackLoss] == 0 {
+				t.Error("no rack was lost")
 			}
 		})
 	}

@@ -27,3 +27,6 @@ counts as a missing replica.
 `TestNoRepairDrainMoveOrMergeDependsOnOneRackAt400Stores` at full size. The simulation loses a rack for good amid each kind of step (`sim/racks.go`), and demands
 that the checkpoint goes on and the ranges are repaired. See also `TestARangeInJointConsensusOutlivesTheRackOfBothMovingVoters` and
 `TestALeaderInJointConsensusNeedsTheSupportOfBothMajorities` in `internal/store/replica`.
+
+On real processes, `verify --faults rack-loss,reshape --stores 6 --racks 3` does the same under load. Against the binary of `0ca3836`, with seed 111, the checkpoint
+stood from the second loss until the rack was let back 30 s later.

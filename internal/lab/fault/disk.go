@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"math"
@@ -95,7 +96,7 @@ func (t *turn) loseDisk(v *victim, replace func() error) error {
 			return nil
 		}
 		defer loss.Unlock()
-		for began := time.Now(); !t.whole(v.Role); {
+		for began := time.Now(); !t.whole(t.ctx, v.Role); {
 			if !sleep.For(t.ctx, watchEvery) || time.Since(began) > repairPatience {
 				return nil
 			}
@@ -116,14 +117,14 @@ func (t *turn) loseDisk(v *victim, replace func() error) error {
 
 // whole reports whether every node of the role serves and, for stores, whether
 // control finds all ranges whole and no replica on a former store.
-func (t *turn) whole(role cluster.Role) bool {
-	if slices.ContainsFunc(t.ofRole(role), func(v *victim) bool { return !v.serves(t.ctx) }) {
+func (t *turn) whole(ctx context.Context, role cluster.Role) bool {
+	if slices.ContainsFunc(t.ofRole(role), func(v *victim) bool { return !v.serves(ctx) }) {
 		return false
 	}
 	if role == cluster.Control {
 		return len(t.Controls) > 1 // A lone node's disk is its whole quorum.
 	}
-	s := t.status(t.ctx)
+	s := t.status(ctx)
 	newest := map[string]uint64{}
 	for _, store := range s.Stores {
 		newest[store.Address] = max(newest[store.Address], store.ID)

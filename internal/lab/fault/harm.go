@@ -31,11 +31,7 @@ func (t *turn) killAll() error {
 func (t *turn) killNodes(nodes []*victim) error {
 	return t.own(nodes, func() (err error) {
 		t.did("%v", names(nodes))
-		var dying sync.WaitGroup
-		for _, v := range nodes {
-			dying.Go(v.Kill)
-		}
-		dying.Wait()
+		killTogether(nodes)
 		for _, v := range nodes {
 			if t.IntN(2) == 0 { // Otherwise connections are taken and dropped, as by a load balancer.
 				reopen := t.network.Refuse(v.Name)
@@ -45,6 +41,14 @@ func (t *turn) killNodes(nodes []*victim) error {
 		t.last()
 		return nil
 	})
+}
+
+func killTogether(nodes []*victim) {
+	var dying sync.WaitGroup
+	for _, v := range nodes {
+		dying.Go(v.Kill)
+	}
+	dying.Wait()
 }
 
 func (t *turn) pause() error {

@@ -50,6 +50,7 @@ var kinds = []kind{
 	{"corrupt-disk", false, (*turn).corruptDisk},
 	{"clock-skew", false, (*turn).clockSkew},
 	{StuckDisk, false, (*turn).stuckDisk},
+	{RackLoss, false, (*turn).rackLoss},
 }
 
 // Kinds lists the faults by name.
@@ -73,6 +74,8 @@ type Plan struct {
 	Injected func(kind, detail string, lasted time.Duration)
 	// Exited hears of each node that exits by itself. The node is started again.
 	Exited func(error)
+	// Clients is needed only for RackLoss.
+	Clients Clients
 }
 
 type injector struct {
@@ -80,6 +83,8 @@ type injector struct {
 	Plan
 	// A role's entry is held from the loss of a disk until that is made good.
 	diskLoss map[cluster.Role]*sync.Mutex
+	// inForce is shared by all faults but the loss of a rack, which holds it alone.
+	inForce sync.RWMutex
 }
 
 // Inject carries out the plan until ctx ends, and returns with every fault
@@ -92,7 +97,7 @@ func (r *Rig) Inject(ctx context.Context, plan Plan) error {
 			return err
 		}
 	}
-	in := &injector{r, plan, map[cluster.Role]*sync.Mutex{cluster.Control: {}, cluster.Store: {}}}
+	in := &injector{Rig: r, Plan: plan, diskLoss: map[cluster.Role]*sync.Mutex{cluster.Control: {}, cluster.Store: {}}}
 	errs := make([]error, plan.Overlap+1)
 	var lanes sync.WaitGroup
 	for lane := range plan.Overlap {
@@ -121,16 +126,31 @@ func (in *injector) runLane(ctx context.Context, deck []kind, lane int) error {
 			if !sleep.For(ctx, t.between(minGap, maxGap)) {
 				return nil
 			}
-			began := time.Now()
-			if err := k.inject(t); err != nil {
+			if err := t.take(k); err != nil {
 				return fmt.Errorf("inject %s: %w", k.name, err)
-			}
-			if t.detail != "" {
-				in.Injected(k.name, t.detail, time.Since(began))
 			}
 		}
 	}
 	return nil
+}
+
+// take injects one fault and undoes it.
+func (t *turn) take(k kind) error {
+	lock := t.inForce.RLocker()
+	if k.name == RackLoss {
+		lock = &t.inForce
+	}
+	lock.Lock()
+	defer lock.Unlock()
+	if t.ctx.Err() != nil {
+		return nil
+	}
+	began := time.Now()
+	err := k.inject(t)
+	if err == nil && t.detail != "" {
+		t.Injected(k.name, t.detail, time.Since(began))
+	}
+	return err
 }
 
 // revive starts the nodes that have exited, and reports those with no excuse.

@@ -159,12 +159,14 @@ func (r *Rig) Describe(ctx context.Context) {
 type status struct {
 	Ready  bool
 	Oracle string
-	Stores []struct {
-		ID       uint64
-		Address  string
-		Up       bool
-		Replicas int
-	}
+	Stores []storeStatus
+}
+
+type storeStatus struct {
+	ID            uint64
+	Address, Rack string
+	Up            bool
+	Replicas      int
 }
 
 // status returns the first answer of a control node, or the zero status.

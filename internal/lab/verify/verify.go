@@ -64,6 +64,7 @@ type Config struct {
 	Overlap  int // How many faults may be in force at once.
 	Controls int // 1 or 3.
 	Stores   int
+	Racks    int // With none, each store is a rack of its own.
 	Captures int // With none, only the store is tested, by the bank and the registers.
 	Shards   int
 	// Soak also demands that every node's use of memory, disk, goroutines and
@@ -80,9 +81,10 @@ type Config struct {
 func Faults() []string { return append(fault.Kinds(), reshape, witness.Collection, SetBack) }
 
 // Defaults returns a run of one minute with every fault but the stuck disk, which
-// asks more of the kernel and changes the timing of every sync.
+// asks more of the kernel and changes the timing of every sync, and the loss of a
+// rack, which needs more stores.
 func Defaults() Config {
-	faults := slices.DeleteFunc(Faults(), func(name string) bool { return name == fault.StuckDisk })
+	faults := slices.DeleteFunc(Faults(), func(name string) bool { return name == fault.StuckDisk || name == fault.RackLoss })
 	return Config{Seed: 1, Duration: time.Minute, Patience: time.Minute, Rate: 200, Faults: faults, Overlap: 2,
 		Hostile: witness.HostileWriters(), Trial: true,
 		Controls: 3, Stores: 5, Captures: 2, Shards: 1, Progress: io.Discard}
@@ -106,6 +108,7 @@ func (c Config) Command() string {
 	flag("overlap", c.Overlap, d.Overlap)
 	flag("controls", c.Controls, d.Controls)
 	flag("stores", c.Stores, d.Stores)
+	flag("racks", c.Racks, d.Racks)
 	flag("captures", c.Captures, d.Captures)
 	flag("shards", c.Shards, d.Shards)
 	flag("soak", c.Soak, d.Soak)
@@ -167,7 +170,7 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 	if cfg.Soak {
 		soak.Go(func() { usage = watchUsage(stormy, rig.Nodes(), cfg.Duration) })
 	}
-	plan := fault.Plan{Seed: cfg.Seed, Kinds: cfg.Faults, Overlap: cfg.Overlap, Spare: cfg.Soak,
+	plan := fault.Plan{Seed: cfg.Seed, Kinds: cfg.Faults, Overlap: cfg.Overlap, Spare: cfg.Soak, Clients: w,
 		Exited: func(err error) { w.Expect(history.NoExit, err) },
 		Injected: func(kind, detail string, lasted time.Duration) {
 			w.Note(kind, detail, lasted)
@@ -257,7 +260,7 @@ func (c Config) retention() time.Duration {
 
 func startRig(ctx context.Context, cfg Config, dir string) (*fault.Rig, error) {
 	rig, err := fault.NewRig(cluster.Config{Binary: cfg.Binary, Dir: dir,
-		Controls: cfg.Controls, Stores: cfg.Stores, Captures: cfg.Captures, Shards: cfg.Shards,
+		Controls: cfg.Controls, Stores: cfg.Stores, Racks: cfg.Racks, Captures: cfg.Captures, Shards: cfg.Shards,
 		Customize: func(n *cluster.Node) {
 			n.Env = []string{"RANGEFEED_LOG_LEVEL=debug"}
 			switch {

@@ -37,7 +37,11 @@ func (w *Witness) spread(ctx context.Context, dice *rand.Rand) error {
 }
 
 func (w *Witness) reshape(ctx context.Context, dice *rand.Rand) {
-	began, verb, key := time.Now(), pick(dice, Reshapings...), w.keys.boundary(dice)
+	w.reshapeBy(ctx, dice, pick(dice, Reshapings...))
+}
+
+func (w *Witness) reshapeBy(ctx context.Context, dice *rand.Rand, verb string) {
+	began, key := time.Now(), w.keys.boundary(dice)
 	body := map[string]any{"key_base64": []byte(key)}
 	if verb == "split" {
 		body = map[string]any{"keys_base64": asBytes([]string{key, w.keys.boundary(dice)}), "scatter": oneIn(dice, 2)}

@@ -39,11 +39,11 @@ func (w *Witness) Recover() bool {
 	// Nothing reads or writes until the consumers have twice caught up, since
 	// a client that met a lock would clear it for the stores.
 	return w.catchUp("checkpoints pass orphaned locks") &&
-		w.goal("every range has a leader and three replicas", w.allReady) &&
+		w.Await("every range has a leader and three replicas", w.allReady) &&
 		w.catchUp("checkpoints advance with no writes") &&
-		w.goal("every unknown outcome is settled", w.allSettled) &&
-		w.goal("the bank and the hot keys take writes", w.writeEverywhere) &&
-		w.goal("the whole store can be read", w.readEverything) &&
+		w.Await("every unknown outcome is settled", w.allSettled) &&
+		w.Await("the bank and the hot keys take writes", w.writeEverywhere) &&
+		w.Await("the whole store can be read", w.readEverything) &&
 		w.catchUp("every commit is covered") &&
 		w.replay() &&
 		w.outliveCheckpoints()
@@ -56,7 +56,7 @@ func (w *Witness) outliveCheckpoints() bool {
 		return true
 	}
 	dice, passed := w.dice(), false
-	return w.goal("a long transaction commits", func(ctx context.Context) error {
+	return w.Await("a long transaction commits", func(ctx context.Context) error {
 		// An earlier attempt's locks may still be there, so each has keys of its own.
 		own := fmt.Sprintf("/long/%s/%d", w.cfg.Process, w.serial.Add(1))
 		mutations := []mutation{{w.keys.hot(0) + own, w.value(dice, 0)}, {w.keys.plain(plainKeys-1) + own, w.value(dice, 0)}}
@@ -72,14 +72,15 @@ func (w *Witness) outliveCheckpoints() bool {
 	}) && passed && w.catchUp("the long transaction is covered")
 }
 
-func (w *Witness) goal(what string, attempt func(context.Context) error) bool {
+// Await repeats an attempt until it succeeds or patience runs out, and records and reports which.
+func (w *Witness) Await(what string, attempt func(context.Context) error) bool {
 	return w.Expect(what, w.insist(attempt))
 }
 
 // catchUp waits for every standing consumer to pass a fresh timestamp.
 func (w *Witness) catchUp(what string) bool {
 	var target history.TS
-	if !w.goal("the oracle answers", func(ctx context.Context) (err error) { target, err = w.timestamp(ctx); return err }) {
+	if !w.Await("the oracle answers", func(ctx context.Context) (err error) { target, err = w.timestamp(ctx); return err }) {
 		return false
 	}
 	met, deadline := true, w.Now()+w.cfg.Patience
@@ -217,7 +218,7 @@ func (w *Witness) replay() bool {
 			return w.Expect("a new consumer can load and replay", fmt.Errorf("%s on %s: %s", c.lineage, node, ending))
 		}
 	}
-	return w.goal("the stores can be audited", func(ctx context.Context) error { return w.audit(ctx, dice, all, from, until) })
+	return w.Await("the stores can be audited", func(ctx context.Context) error { return w.audit(ctx, dice, all, from, until) })
 }
 
 // Release deletes the named consumer, which would hold history back for days.

@@ -129,7 +129,7 @@ func (t *Trial) Besiege() {
 	}
 	if dice := w.dice(); w.plays(distantWriter) {
 		hostile.Go(func() {
-			w.goal("a distant client commits", func(ctx context.Context) error { return w.commitFromAfar(ctx, dice) })
+			w.Await("a distant client commits", func(ctx context.Context) error { return w.commitFromAfar(ctx, dice) })
 		})
 	}
 	t.awaitPulses(siegePulses)

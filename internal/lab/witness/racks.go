@@ -1,0 +1,38 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/history"
+)
+
+const churners, churnPause = 16, 10 * time.Millisecond
+
+// Churn moves, merges and splits ranges, many at once, until ctx ends.
+func (w *Witness) Churn(ctx context.Context) {
+	operators := &crowd{w: w, ctx: ctx}
+	operators.every(churners, churnPause, func(_ context.Context, dice *rand.Rand) {
+		w.reshapeBy(ctx, dice, pick(dice, "move", "move", "merge", "split"))
+	})
+	operators.Wait()
+}
+
+// AwaitCheckpoint waits for some consumer of all keys to pass a fresh timestamp, and
+// reports whether one did. The others may be stalling on purpose.
+func (w *Witness) AwaitCheckpoint(what string) bool {
+	var target history.TS
+	return w.Await(what, func(ctx context.Context) (err error) {
+		if target == 0 {
+			if target, err = w.timestamp(ctx); err != nil {
+				return err
+			}
+		}
+		if checkpoint := w.checkpoint(); checkpoint < target {
+			return fmt.Errorf("it is at %d, short of %d", checkpoint, target)
+		}
+		return nil
+	})
+}
