@@ -272,6 +272,25 @@ func TestAMergeDoesNotFollowANeighbourThatSharesARack(t *testing.T) {
 	}
 }
 
+// The rack of an outgoing voter is not free for its successor: an incoming voter is already there.
+func TestAMoveOfAnOutgoingVoterDoesNotPutTwoReplicasInItsRack(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 3)
+	r := w.dir.ByID(1)
+	w.change(r, func(s *pb.RangeState) {
+		s.Range.Voters = []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 4), pb.ReplicaID(1, 7)}
+		s.Range.ConfVersion, s.Leader, s.Term = 2, 7, 3
+	})
+	for !r.Joint() {
+		w.step(r, NextStep(r, Goal{Voters: directory.NewCopyset(2, 5, 7)}, w.up))
+	}
+	w.planner.Observe(w.now, w.stores)
+	for to := range uint64(10) {
+		if task, err := w.planner.Move(r, 1, to); err == nil && !w.planner.plan.valid(task.Goal.Voters) {
+			t.Errorf("a move from store 1 to %d would end on %v", to, task.Goal.Voters)
+		}
+	}
+}
+
 func TestAPlannerThatStartsBeforeTheReportsArriveKeepsTheCopysetsInUse(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 6000, slices.Repeat([]int{8}, 6)...)

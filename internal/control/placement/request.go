@@ -61,10 +61,12 @@ func (p *Planner) Move(r *directory.Range, from, to uint64) (*Task, error) {
 	if len(stay) < directory.Replicas-1 {
 		return nil, refuseForNow("range %d has too few replicas", r.Id)
 	}
-	// A move may leave the racks as bad as they are, but no worse.
+	// A move may leave the racks as bad as they are, but no worse. An outgoing voter's
+	// place in its rack has already been given to another.
+	outgoing := slices.Contains(r.Outgoing, r.ReplicaOn(from))
 	apart := func(id uint64) bool {
 		shared := p.at(id).rack == p.at(stay[0]).rack || p.at(id).rack == p.at(stay[1]).rack
-		return !shared || p.plan.spread(stay[0], stay[1], id) || p.at(id).rack == p.at(from).rack
+		return !shared || p.plan.spread(stay[0], stay[1], id) || !outgoing && p.at(id).rack == p.at(from).rack
 	}
 	if to != 0 {
 		if err := p.usable(to); err != nil {
