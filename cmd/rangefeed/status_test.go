@@ -39,6 +39,17 @@ func TestStatusFitsOneScreenAt400StoresAndShowsTheTrouble(t *testing.T) {
 	}
 }
 
+func TestStatusWarnsWhenFewerThanThreeRacksAreUp(t *testing.T) {
+	for racks, want := range map[int]bool{1: true, 2: true, 3: false, 50: false} {
+		var screen bytes.Buffer
+		statusView{ClusterStatus: &client.ClusterStatus{Ranges: 1, Ready: true, Racks: racks}}.write(&screen)
+		text := strings.Join(strings.Fields(screen.String()), " ")
+		if strings.Contains(text, fmt.Sprintf("racks ONLY %d UP", racks)) != want {
+			t.Errorf("with %d racks up, status says:\n%s", racks, &screen)
+		}
+	}
+}
+
 func TestStatusListsTheWorstRefusalsAndHotKeys(t *testing.T) {
 	status := &client.ClusterStatus{Ranges: 1, Ready: true}
 	for i := range uint64(400) {

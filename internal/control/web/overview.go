@@ -21,6 +21,7 @@ type overview struct {
 	Ranges           int        `json:"ranges"`
 	Leaderless       int        `json:"leaderless"`
 	UnderReplicated  int        `json:"under_replicated"`
+	Racks            int        `json:"racks"`
 	ChangesPerSecond uint64     `json:"changes_per_second"`
 	HistoryMs        *int64     `json:"history_ms"` // Nil while nothing has been collected.
 	History          []sample   `json:"history"`
@@ -56,7 +57,7 @@ type capture struct {
 func (h *history) overview(r Reading) *overview {
 	o := &overview{
 		At: r.Now.Time().UnixMilli(), Ready: r.Ready, Oracle: r.Oracle, Verdict: r.judge(),
-		Ranges: r.Ranges, Leaderless: r.Leaderless, UnderReplicated: r.UnderReplicated,
+		Ranges: r.Ranges, Leaderless: r.Leaderless, UnderReplicated: r.UnderReplicated, Racks: r.Racks,
 		History: append(slices.Clone(h.samples), r.sample()), Consumers: h.consumers(r), Sinks: r.sinks(),
 		Cells: []cell{}, Stores: []store{}, Captures: []capture{},
 	}

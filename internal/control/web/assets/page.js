@@ -21,14 +21,15 @@ function drawTiles(o) {
   const tile = (name, value, note, tone = "") =>
     element("div", `tile ${tone}`, element("small", "", name), element("b", "", value), element("small", "", note));
   const lags = o.history.map(h => h.capture_ms).filter(ms => ms != null), lag = o.history.at(-1)?.capture_ms;
-  const up = o.stores.filter(s => s.up).length, racks = new Set(o.stores.map(s => s.rack || s.id)).size;
+  const up = o.stores.filter(s => s.up).length;
   $("tiles").replaceChildren(
     lag == null ? tile("Checkpoint lag", "–", "no capture node is up")
       : tile("Checkpoint lag", duration(lag), `worst on the chart: ${duration(Math.max(...lags))}`, tone(lag)),
     tile("Changes checkpointed a second", count(o.changes_per_second), `${count(o.stores.reduce((n, s) => n + s.requests_per_second, 0))} requests a second`),
     tile("Ranges with a leader", count(Math.max(0, o.ranges - o.leaderless)), `of ${count(o.ranges)}; ${count(o.under_replicated)} under-replicated`,
       o.leaderless ? "bad" : o.under_replicated ? "slow" : ""),
-    tile("Stores up", `${up} of ${o.stores.length}`, `in ${racks} rack${racks === 1 ? "" : "s"}`, up < o.stores.length ? "slow" : ""),
+    tile("Stores up", `${up} of ${o.stores.length}`, `in ${o.racks < 3 ? "only " : ""}${o.racks} rack${o.racks === 1 ? "" : "s"}`,
+      up < o.stores.length || o.racks < 3 ? "slow" : ""),
     tile("History kept", o.history_ms == null ? "all" : duration(o.history_ms), "how far back a feed can resume"));
 }
 
