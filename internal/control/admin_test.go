@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -264,6 +265,64 @@ func TestLeadersLeaveSlowAndStoppingStoresAndReplicasADrainingOne(t *testing.T) 
 	f.awaitStore(f.stores[1].ID, func(s client.StoreStatus) bool { return s.State == "stopping" && s.Leaders == 0 })
 	f.awaitStore(f.stores[2].ID, func(s client.StoreStatus) bool { return s.State == "draining" && s.Replicas == 0 })
 	conflict(t, f.admin.RemoveStore(ctx, f.stores[2].ID), "stop it first")
+}
+
+// Replicas that have not heard that joint consensus has ended still need the outgoing voter,
+// so its store must not look drained, or be retired, until that learner has been removed.
+func TestAStoreIsNotEmptyWhileItHoldsADemotedVoter(t *testing.T) {
+	f := start(t, 1, 3, control.Config{Placement: placement.Config{SettleTime: time.Hour}})
+	ctx := bounded(t)
+	leads := must(f.admin.Ranges(ctx, nil, nil))(t)[0].Leader
+	i := slices.IndexFunc(f.stores, func(s *controltest.Store) bool { return s.ID == leads })
+	leader, staying, leaving, joining := f.stores[i], f.stores[(i+1)%3], f.stores[(i+2)%3], f.world.Add(1, 1)[0]
+	order := func(step *pb.StepRequest) {
+		// A stale step is answered with the range as it is.
+		step.Range = must(leader.Step(ctx, &pb.StepRequest{Range: &pb.Range{Id: 1}}))(t).Ranges[0].Range
+		must(leader.Step(ctx, step))(t)
+	}
+	order(&pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: joining.ID}})
+	order(&pb.StepRequest{Step: &pb.StepRequest_EnterJoint{EnterJoint: &pb.Stores{Ids: []uint64{leader.ID, staying.ID, joining.ID}}}})
+	order(&pb.StepRequest{Step: &pb.StepRequest_LeaveJoint{LeaveJoint: true}})
+	controltest.Eventually(t, func() error {
+		if r := must(f.admin.Ranges(ctx, nil, nil))(t)[0]; !slices.Contains(r.Learners, leaving.ID) {
+			return fmt.Errorf("control has not heard of the demotion: %+v", r)
+		}
+		return nil
+	})
+	conflict(t, f.admin.RemoveStore(ctx, leaving.ID), "may still hold replicas")
+	f.awaitStore(leaving.ID, func(s client.StoreStatus) bool { return s.Replicas == 1 })
+
+	order(&pb.StepRequest{Step: &pb.StepRequest_RemoveLearner{RemoveLearner: leaving.ID}})
+	f.awaitStore(leaving.ID, func(s client.StoreStatus) bool { return s.Replicas == 0 })
+}
+
+func TestStatusCountsTheRacksWithAnActiveStoreThatIsUp(t *testing.T) {
+	f := start(t, 1, 7, control.Config{}) // Store i is in rack i mod 3.
+	expect := func(racks, up int) {
+		t.Helper()
+		f.await(func(s *client.ClusterStatus) error {
+			if stores := slices.DeleteFunc(s.Stores, func(s client.StoreStatus) bool { return !s.Up }); s.Racks != racks || len(stores) != up {
+				return fmt.Errorf("%d racks and %d stores are up, want %d and %d", s.Racks, len(stores), racks, up)
+			}
+			return nil
+		})
+	}
+	expect(3, 7)
+	f.stores[1].Kill()
+	expect(3, 6)
+	check(t, f.admin.DrainStore(bounded(t), f.stores[4].ID))
+	expect(2, 6)
+	check(t, f.admin.UndrainStore(bounded(t), f.stores[4].ID))
+	expect(3, 6)
+	f.stores[4].Kill()
+	expect(2, 5)
+
+	resp := must(http.Get("http://" + f.Nodes[0].Address + "/v1/status"))(t)
+	defer resp.Body.Close()
+	var fields map[string]any
+	if check(t, json.NewDecoder(resp.Body).Decode(&fields)); fields["racks"] != 2.0 {
+		t.Errorf("the field racks is %v, want 2", fields["racks"])
+	}
 }
 
 func TestALeadThatAnOperatorGivesToASlowStoreStaysUnlessItIsStillBehind(t *testing.T) {

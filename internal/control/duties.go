@@ -117,12 +117,12 @@ func (s *server) retireDisplaced(ctx context.Context) error {
 	return nil
 }
 
-// holdsNothing reports whether every key has a leader, and none a voter on the store.
+// holdsNothing reports whether every key has a leader, and none a replica on the store.
 func (s *server) holdsNothing(store uint64) (nothing bool) {
 	if s.roster.Local().FirstRange == nil {
 		return true
 	}
-	s.live.Directory(func(d *directory.Directory) { nothing = d.Leaderless() == 0 && len(d.Store(store).Ranges) == 0 })
+	s.live.Directory(func(d *directory.Directory) { nothing = d.Leaderless() == 0 && d.Store(store).Replicas() == 0 })
 	return nothing
 }
 

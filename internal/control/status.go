@@ -74,12 +74,12 @@ func (s *server) census() *adminapi.Status {
 		peers, short := d.Peers(), map[uint64]bool{}
 		for _, store := range stores {
 			held := d.Store(store.Id)
-			if !store.Reachable() && len(held.Ranges) == 0 {
+			if !store.Reachable() && held.Replicas() == 0 {
 				continue
 			}
 			line := adminapi.Store{
 				ID: store.Id, Address: store.Address, Rack: store.Rack, Up: store.Up, State: s.storeState(store),
-				Replicas: len(held.Ranges), Peers: peers[store.Id],
+				Replicas: held.Replicas(), Peers: peers[store.Id],
 			}
 			if store.Up {
 				line.Leaders, line.RequestsPerSecond = held.Leaders, held.Rate

@@ -81,10 +81,15 @@ func (d *Directory) Replication(sp span.Span, up func(store uint64) bool) (quoru
 
 // A Store is what one store holds.
 type Store struct {
-	Ranges  []*Range // Those with a voter on it.
-	Leaders int
-	Rate    int // Requests a second, to the ranges that it leads.
+	Ranges   []*Range // Those with a voter on it.
+	Learners int
+	Leaders  int
+	Rate     int // Requests a second, to the ranges that it leads.
 }
+
+// Replicas counts learners too. One may be an outgoing voter whose vote is still needed,
+// so a store is not empty until they have been removed.
+func (s Store) Replicas() int { return len(s.Ranges) + s.Learners }
 
 // Store returns what a store holds. The list is valid until the next change.
 func (d *Directory) Store(id uint64) Store {
@@ -158,6 +163,9 @@ func (d *Directory) count(r *Range, sign int) {
 	}
 	if len(r.Learners) > 0 {
 		add(d.withLearners, r, sign)
+	}
+	for _, learner := range r.Learners {
+		d.store(pb.StoreOf(learner)).Learners += sign
 	}
 	add(d.ragged, string(r.Start), sign)
 	add(d.ragged, string(r.End), -sign)
