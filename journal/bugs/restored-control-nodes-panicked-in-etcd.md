@@ -12,5 +12,7 @@ sets its data aside and rejoins as a new member. A node announces that it will s
 
 After a rolling restart, too, two nodes have started without what the third has committed since. We first told that apart by Raft's term, but an election
 between two copies looks the same. Now each start has a random id, and each node saves the ids of the starts that it has worked with.
+At first it saved them only once it had caught up, so a node that crashed within half a second of that gave up an intact disk. Now it also saves,
+before etcd starts, those that lack nothing (`TestAControlNodeThatCrashesJustAfterARestartOfAllKeepsItsData`).
 
 **Tests.** `TestControlComesUpFromCopiesTakenOneAfterAnother`, with real processes, and `TestNodesWithLogsFromDifferentMomentsNeverAllEnterAnElection`.

@@ -172,6 +172,11 @@ func (q *Quorum) join(ctx context.Context) (*member, error) {
 		if d.action == resume && !announced {
 			continue
 		}
+		if d.action == resume && len(peers) > 0 {
+			if err := q.meet(peers); err != nil {
+				return nil, err
+			}
+		}
 		m, err := q.act(ctx, d)
 		if m != nil || err != nil {
 			return m, err

@@ -24,7 +24,7 @@ type logEnd struct {
 	Commit uint64 `json:"commit"`
 	// Run is random, and identifies this start. It is 0 if the node had no log.
 	Run uint64 `json:"run"`
-	// Met holds the runs of the peers with which this log was last part of a working quorum.
+	// Met holds the runs of the peers that had all of this log's commits when it last started, or worked with it since.
 	Met []uint64 `json:"met"`
 }
 
@@ -57,6 +57,19 @@ func unsafeElection(me hello, peers []hello, size int) bool {
 		}
 	}
 	return slices.ContainsFunc(voters, func(n hello) bool { return outvoted(n, voters, size) })
+}
+
+// meet saves the runs of the peers that have all that this node has committed. It must precede
+// etcd's start. Otherwise a crash just after the next commit would make their disks look older.
+func (q *Quorum) meet(peers []hello) error {
+	mine := q.hello().Log
+	return q.save(func(id *identity) {
+		for _, p := range peers {
+			if !p.Log.lacks(mine) && !slices.Contains(id.Met, p.Log.Run) {
+				id.Met = append(slices.Clip(id.Met), p.Log.Run)
+			}
+		}
+	})
 }
 
 // peerRuns returns the runs of the peers, as they were last heard.
