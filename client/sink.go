@@ -45,12 +45,24 @@ type SinkReport struct {
 	ErrorAt time.Time
 	// DeadLetterAt is when a change was last set aside, or zero.
 	DeadLetterAt time.Time
+	// DeadLetters is how many wait to be replayed. Nil leaves the last number that was reported.
+	DeadLetters *uint64
+	// Destination, of at most 64 bytes, tells this sink's destination from any
+	// other. With it and no Process, the report only asks whether Name is free.
+	Destination string
 }
+
+// SinkNameTaken is the Code of the [*RefusedError] for a report whose Name is
+// another destination's, until that one's sink has stopped or finished.
+const SinkNameTaken = pb.SinkNameTaken
 
 // ReportSink shows a sink's state in the cluster's status, web page and
 // metrics. DeleteConsumer removes it.
 func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
-	report := &pb.SinkReport{Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State)}
+	report := &pb.SinkReport{
+		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
+		DeadLetters: r.DeadLetters, Destination: r.Destination,
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
 		report.Consumers = append(report.Consumers, &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()})
 	}

@@ -646,7 +646,7 @@ components:
               expires: {$ref: "#/components/schemas/Timestamp"}
               sink: {type: string, description: "The sink that acknowledges under this name, if one does."}
               interval_seconds: {type: number, description: How far it falls behind between two of that sink's commits.}
-              overdue_seconds: {type: number, description: Its lag beyond that. 0 while the sink loads a snapshot.}
+              overdue_seconds: {type: number, description: "Its lag beyond that. 0 while the sink loads a snapshot, and once it has finished."}
         sinks:
           type: array
           description: What each sink last said of itself. Deleting its consumer removes it.
@@ -664,3 +664,4 @@ components:
               error: {type: string, description: "The last one, even if the sink has since recovered or restarted."}
               error_at: {$ref: "#/components/schemas/Timestamp"}
               dead_letter_at: {$ref: "#/components/schemas/Timestamp"}
+              dead_letters: {type: integer, description: How many wait in the destination to be replayed.}

@@ -150,7 +150,9 @@ func (v statusView) write(screen *bytes.Buffer) {
 			return fmt.Sprintf("%s\t%s\t%s", c.Name, v.age(c.Checkpoint), left)
 		})
 	table(w, "SINK\tKIND\tHOST\tSTATE\tLAG\tINTERVAL\tLAST ERROR", v.Sinks, v.limit(shownSinks),
-		func(s adminapi.Sink) time.Duration { return seconds(s.OverdueSeconds) + trouble(s.InTrouble()) }, v.sinkLine)
+		func(s adminapi.Sink) time.Duration {
+			return seconds(s.OverdueSeconds) + trouble(s.InTrouble() || s.DeadLetters > 0)
+		}, v.sinkLine)
 }
 
 // writeStrain lists the stores that refuse requests, and the hot keys, if there are any.
@@ -188,14 +190,11 @@ func (v statusView) sinkLine(s adminapi.Sink) string {
 		lag, interval = v.age(s.Checkpoint).String(), seconds(s.IntervalSeconds).String()
 	}
 	var problems []string
+	if s.DeadLetters > 0 {
+		problems = append(problems, fmt.Sprintf("DEAD LETTERS OUTSTANDING: %d", s.DeadLetters))
+	}
 	if s.Error != "" {
 		problems = append(problems, fmt.Sprintf("%s ago: %s", v.age(s.ErrorAt).Round(time.Second), s.Error))
-	}
-	if s.DeadLetterAt != 0 {
-		problems = append(problems, fmt.Sprintf("%s ago: a dead letter", v.age(s.DeadLetterAt).Round(time.Second)))
-	}
-	if s.DeadLetterAt > s.ErrorAt {
-		slices.Reverse(problems)
 	}
 	return strings.Join([]string{s.Name, s.Kind, s.Host, state, lag, interval, cmp.Or(strings.Join(problems, "; "), "-")}, "\t")
 }

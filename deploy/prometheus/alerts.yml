@@ -59,10 +59,10 @@ groups:
           runbook: docs/runbook.md#rangefeedsinkfailing
 
       - alert: RangefeedSinkDeadLetters
-        expr: min by (sink) (rangefeed_control_sink_dead_letter_age_seconds) < 3600
+        expr: max by (sink) (rangefeed_control_sink_dead_letters) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Sink {{ $labels.sink }} set a change aside {{ $value | humanizeDuration }} ago, so its destination lacks it."
+          summary: "Sink {{ $labels.sink }} has {{ $value }} dead letters outstanding, so its destination is incomplete."
           runbook: docs/runbook.md#rangefeedsinkdeadletters
 
       - alert: RangefeedHoldLapsing

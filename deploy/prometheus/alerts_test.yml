@@ -117,8 +117,8 @@ tests:
       - {series: 'rangefeed_control_sink_state{instance="c1",sink="stopped",state="stopped"}', values: 1+0x10}
       - {series: 'rangefeed_control_sink_state{instance="c1",sink="well",state="running"}', values: 1+0x10}
       - {series: 'rangefeed_control_sink_state{instance="cut-off",sink="well",state="silent"}', values: 1+0x10}
-      - {series: 'rangefeed_control_sink_dead_letter_age_seconds{instance="c1",sink="recovered"}', values: 0+60x10}
-      - {series: 'rangefeed_control_sink_dead_letter_age_seconds{instance="c1",sink="well"}', values: 7200+60x10}
+      - {series: 'rangefeed_control_sink_dead_letters{instance="c1",sink="recovered"}', values: 2+0x10}
+      - {series: 'rangefeed_control_sink_dead_letters{instance="c1",sink="well"}', values: 2+0x4 0+0x5}
     promql_expr_test:
       - expr: count by (alertname, sink) (ALERTS{alertstate="firing"})
         eval_time: 10m

@@ -100,7 +100,7 @@ type Consumer struct {
 	// IntervalSeconds is how far it falls behind between two commits.
 	Sink            string  `json:"sink,omitempty"`
 	IntervalSeconds float64 `json:"interval_seconds"`
-	// OverdueSeconds is its lag beyond that. It is 0 while the sink loads a snapshot.
+	// OverdueSeconds is its lag beyond that. It is 0 while the sink loads a snapshot, and once it has finished.
 	OverdueSeconds float64 `json:"overdue_seconds"`
 }
 
@@ -124,6 +124,8 @@ type Sink struct {
 	Error        string       `json:"error,omitempty"`
 	ErrorAt      timestamp.TS `json:"error_at,omitempty"`
 	DeadLetterAt timestamp.TS `json:"dead_letter_at,omitempty"`
+	// DeadLetters wait in the destination to be replayed.
+	DeadLetters uint64 `json:"dead_letters"`
 }
 
 // InTrouble reports whether the sink should be copying, and cannot.

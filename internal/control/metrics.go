@@ -31,10 +31,11 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		horizon    = describe("horizon_timestamp_seconds", "The garbage-collection horizon, as Unix time.")
 		lag        = describe("consumer_lag_seconds", "Age of a named consumer's acknowledged checkpoint.", "consumer")
 		left       = describe("consumer_hold_left_seconds", "Time until a named consumer's hold lapses.", "consumer")
-		overdue    = describe("consumer_overdue_seconds", "A named consumer's lag beyond the interval at which its sink commits. Zero during a snapshot.", "consumer")
+		overdue    = describe("consumer_overdue_seconds", "A named consumer's lag beyond the interval at which its sink commits. Zero during a snapshot, and once the sink has finished.", "consumer")
 		sinkState  = describe("sink_state", "1 for the state that a sink is in.", "sink", "kind", "state")
 		sinkError  = describe("sink_error_age_seconds", "Time since a sink's last error, or +Inf.", "sink")
 		sinkLetter = describe("sink_dead_letter_age_seconds", "Time since a sink last set a change aside, or +Inf.", "sink")
+		letters    = describe("sink_dead_letters", "Dead letters that wait in a sink's destination to be replayed.", "sink")
 	)
 	tasks := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "rangefeed_control_placement_tasks_total", Help: "Finished moves, transfers, merges and automatic splits.",
@@ -87,6 +88,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 			gauge(sinkState, 1, sink.Name, sink.Kind, sink.State)
 			gauge(sinkError, since(sink.ErrorAt), sink.Name)
 			gauge(sinkLetter, since(sink.DeadLetterAt), sink.Name)
+			gauge(letters, float64(sink.DeadLetters), sink.Name)
 		}
 	}))
 	return tasks

@@ -272,8 +272,10 @@ func (s service) ReportSink(ctx context.Context, report *pb.SinkReport) (*pb.Sin
 		return nil, unavailable(err)
 	}
 	err = s.sinks.Update(ctx, func(r *pb.SinksRecord) error {
-		err := sinks.Record(r, report, now)
-		if err != nil {
+		switch err := sinks.Record(r, report, now); {
+		case errors.Is(err, sinks.ErrNameTaken):
+			return status.Error(codes.FailedPrecondition, err.Error())
+		case err != nil:
 			return status.Error(codes.ResourceExhausted, err.Error())
 		}
 		return nil

@@ -22,6 +22,9 @@ const (
 	// SinkReportInterval is the longest that a sink waits between two reports.
 	SinkReportInterval = 5 * time.Second
 
+	// SinkNameTaken is the code that refuses a report under the name of another destination's sink.
+	SinkNameTaken = "name_taken"
+
 	maxSinkConsumers  = 2
 	maxSinkLabelBytes = 64
 	maxMillis         = math.MaxInt64 / int64(time.Millisecond)
@@ -37,8 +40,8 @@ func (r *SinkReport) Check() error {
 	if !r.Alive() && !slices.Contains([]string{SinkFailed, SinkStopped, SinkFinished}, r.GetState()) {
 		return fmt.Errorf("%.40q is not a state of a sink", r.GetState())
 	}
-	if len(r.Consumers) > maxSinkConsumers || max(len(r.Kind), len(r.Host), len(r.Process)) > maxSinkLabelBytes {
-		return fmt.Errorf("a sink has at most %d consumers, and a kind, host and process of at most %d bytes", maxSinkConsumers, maxSinkLabelBytes)
+	if len(r.Consumers) > maxSinkConsumers || max(len(r.Kind), len(r.Host), len(r.Process), len(r.Destination)) > maxSinkLabelBytes {
+		return fmt.Errorf("a sink has at most %d consumers, and a kind, host, process and destination of at most %d bytes", maxSinkConsumers, maxSinkLabelBytes)
 	}
 	durations := []int64{r.ErrorAgeMs, r.GetDeadLetterAgeMs()}
 	for _, c := range r.Consumers {

@@ -24,7 +24,7 @@ const (
 )
 
 // A SinkReport is one sink process's state. A running sink sends one every few
-// seconds, and a last one as it exits. Nothing but the display depends on it.
+// seconds, and a last one as it exits. No answer of the feed depends on it.
 type SinkReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The consumer as which the sink acknowledges.
@@ -46,8 +46,16 @@ type SinkReport struct {
 	ErrorAgeMs int64  `protobuf:"varint,9,opt,name=error_age_ms,json=errorAgeMs,proto3" json:"error_age_ms,omitempty"`
 	// Absent unless the process has set a change aside as a dead letter.
 	DeadLetterAgeMs *int64 `protobuf:"varint,10,opt,name=dead_letter_age_ms,json=deadLetterAgeMs,proto3,oneof" json:"dead_letter_age_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many dead letters wait in the destination. Absent until the process
+	// has read its progress.
+	DeadLetters *uint64 `protobuf:"varint,11,opt,name=dead_letters,json=deadLetters,proto3,oneof" json:"dead_letters,omitempty"`
+	// Tells the destination from any other, once the process has reached it.
+	// While one destination's sink has a name, reports for another are refused
+	// with the code "name_taken". A report with a destination and no process
+	// only asks whether the name is free, and is not kept.
+	Destination   string `protobuf:"bytes,12,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SinkReport) Reset() {
@@ -150,6 +158,20 @@ func (x *SinkReport) GetDeadLetterAgeMs() int64 {
 	return 0
 }
 
+func (x *SinkReport) GetDeadLetters() uint64 {
+	if x != nil && x.DeadLetters != nil {
+		return *x.DeadLetters
+	}
+	return 0
+}
+
+func (x *SinkReport) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
 type SinkConsumer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -244,7 +266,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xcf\x02\n" +
+	"sink.proto\x12\frangefeed.v1\"\xaa\x03\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -258,8 +280,11 @@ const file_sink_proto_rawDesc = "" +
 	"\ferror_age_ms\x18\t \x01(\x03R\n" +
 	"errorAgeMs\x120\n" +
 	"\x12dead_letter_age_ms\x18\n" +
-	" \x01(\x03H\x00R\x0fdeadLetterAgeMs\x88\x01\x01B\x15\n" +
-	"\x13_dead_letter_age_ms\"C\n" +
+	" \x01(\x03H\x00R\x0fdeadLetterAgeMs\x88\x01\x01\x12&\n" +
+	"\fdead_letters\x18\v \x01(\x04H\x01R\vdeadLetters\x88\x01\x01\x12 \n" +
+	"\vdestination\x18\f \x01(\tR\vdestinationB\x15\n" +
+	"\x13_dead_letter_age_msB\x0f\n" +
+	"\r_dead_letters\"C\n" +
 	"\fSinkConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\x03R\n" +

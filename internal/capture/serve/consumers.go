@@ -3,6 +3,9 @@ package serve
 import (
 	"context"
 	"errors"
+	"net/http"
+
+	"google.golang.org/grpc/codes"
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
@@ -88,7 +91,14 @@ func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
 			return err
 		}
 	}
-	return s.askAbout(ctx, report.Name, func(ctx context.Context) error { return s.cfg.Control.ReportSink(ctx, report) })
+	return s.askAbout(ctx, report.Name, func(ctx context.Context) error {
+		err := s.cfg.Control.ReportSink(ctx, report)
+		refused, _ := errors.AsType[*uplink.RefusedError](err)
+		if refused != nil && refused.Code == codes.FailedPrecondition {
+			return httpapi.Errorf(http.StatusConflict, pb.SinkNameTaken, "%s", refused.Message)
+		}
+		return err
+	})
 }
 
 // consumers lists those that the caller may see.

@@ -11,6 +11,7 @@ package sinks
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,6 +37,10 @@ const (
 	silentAfter = 6 * pb.SinkReportInterval
 )
 
+// ErrNameTaken refuses a second destination under one name. The two would share
+// a hold and a line in status, so that a living sink would hide a dead one.
+var ErrNameTaken = errors.New("the sink of another destination has this name")
+
 // Record stores a report that has passed its Check.
 func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	i, found := search(r, report.Name)
@@ -46,13 +51,25 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	case len(r.Sinks) >= maxSinks || familySize(r, report.Name) >= maxFamilySinks:
 		return fmt.Errorf("control shows at most %d sinks, and %d partitions of one; forget one with `rangefeed consumer delete`", maxSinks, maxFamilySinks)
 	}
-	if found && stale(report, old.Report) {
+	last := old.GetReport()
+	if last.GetDestination() != "" && report.Destination != "" && last.Destination != report.Destination {
+		return ErrNameTaken
+	}
+	onlyAsks := report.Process == "" && report.Destination != ""
+	if onlyAsks || found && stale(report, last) {
 		return nil
 	}
 	// A sink that a supervisor restarts knows nothing of the error that ended
 	// it, so the last error stays until there is another.
 	entry := &pb.SinkEntry{Report: proto.CloneOf(report), Heard: uint64(now), ErrorAt: old.GetErrorAt(), DeadLetterAt: old.GetDeadLetterAt()}
-	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), old.GetReport().GetError()
+	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), last.GetError()
+	entry.Report.Destination = cmp.Or(report.Destination, last.GetDestination())
+	if report.State == pb.SinkStopped || report.State == pb.SinkFinished {
+		entry.Report.Destination = ""
+	}
+	if report.DeadLetters == nil {
+		entry.Report.DeadLetters = new(last.GetDeadLetters())
+	}
 	// Fields that this version does not know have passed no check, and could be of any size.
 	entry.Report.ProtoReflect().SetUnknown(nil)
 	for _, c := range entry.Report.Consumers {
@@ -124,13 +141,14 @@ func Describe(r *pb.SinksRecord, holds []*pb.Hold, now timestamp.TS) ([]adminapi
 	type owner struct {
 		sink     string
 		interval time.Duration
-		loading  bool
+		// A checkpoint stands still for as long as a snapshot takes, and between two batch runs.
+		standsStill bool
 	}
 	lines, owners := make([]adminapi.Sink, len(r.Sinks)), map[string]owner{}
 	for i, e := range r.Sinks {
 		lines[i] = adminapi.Sink{
 			Name: e.Report.Name, Kind: e.Report.Kind, Host: e.Report.Host, State: e.Report.State, Heard: timestamp.TS(e.Heard),
-			Error: e.Report.Error, ErrorAt: timestamp.TS(e.ErrorAt), DeadLetterAt: timestamp.TS(e.DeadLetterAt),
+			Error: e.Report.Error, ErrorAt: timestamp.TS(e.ErrorAt), DeadLetterAt: timestamp.TS(e.DeadLetterAt), DeadLetters: e.Report.GetDeadLetters(),
 		}
 		if e.Report.Alive() && now.Sub(lines[i].Heard) > silentAfter {
 			lines[i].State = adminapi.SinkSilent
@@ -139,9 +157,9 @@ func Describe(r *pb.SinksRecord, holds []*pb.Hold, now timestamp.TS) ([]adminapi
 			// A sink's partitions share the consumer that closes periods, which waits for the slowest.
 			shared := owners[c.Name]
 			owners[c.Name] = owner{
-				sink:     cmp.Or(shared.sink, e.Report.Name),
-				interval: max(shared.interval, time.Duration(c.IntervalMs)*time.Millisecond),
-				loading:  shared.loading || lines[i].State == pb.SinkLoading,
+				sink:        cmp.Or(shared.sink, e.Report.Name),
+				interval:    max(shared.interval, time.Duration(c.IntervalMs)*time.Millisecond),
+				standsStill: shared.standsStill || lines[i].State == pb.SinkLoading || lines[i].State == pb.SinkFinished,
 			}
 		}
 	}
@@ -151,7 +169,7 @@ func Describe(r *pb.SinksRecord, holds []*pb.Hold, now timestamp.TS) ([]adminapi
 		c := adminapi.Consumer{
 			Name: h.Name, Checkpoint: timestamp.TS(h.Ts), Expires: timestamp.TS(h.Expires), Sink: o.sink, IntervalSeconds: o.interval.Seconds(),
 		}
-		if lag := now.Sub(c.Checkpoint); lag > o.interval && !o.loading { // A checkpoint stands still for as long as a snapshot takes.
+		if lag := now.Sub(c.Checkpoint); lag > o.interval && !o.standsStill {
 			c.OverdueSeconds = (lag - o.interval).Seconds()
 		}
 		if j, found := search(r, h.Name); found {

@@ -44,11 +44,36 @@ func TestStateAndLastErrorThroughASinksLives(t *testing.T) {
 	}
 }
 
+func TestNameIsOneDestinationsAndItsLettersOutlastARestart(t *testing.T) {
+	r := &pb.SinksRecord{}
+	for i, step := range []struct {
+		why, process, destination, state string
+		letters                          *uint64
+		want                             string
+	}{
+		{"it runs", "a", "here", "running", new(uint64(2)), "running 2 <nil>"},
+		{"it fails", "a", "here", "failed", new(uint64(2)), "failed 2 <nil>"},
+		{"another destination's sink cannot hide that", "b", "there", "running", nil, "failed 2 " + ErrNameTaken.Error()},
+		{"it starts again, and has read nothing yet", "c", "", "starting", nil, "starting 2 <nil>"},
+		{"the name is still taken", "", "new", "starting", nil, "starting 2 " + ErrNameTaken.Error()},
+		{"it replays its letters, and is stopped", "c", "here", "stopped", new(uint64(0)), "stopped 0 <nil>"},
+		{"asking for the name changes nothing", "", "new", "starting", nil, "stopped 0 <nil>"},
+		{"another destination takes it", "d", "there", "running", nil, "running 0 <nil>"},
+	} {
+		err := Record(r, &pb.SinkReport{Name: "n", Process: step.process, Sequence: uint64(i), State: step.state, Destination: step.destination, DeadLetters: step.letters}, noon)
+		lines, _ := Describe(r, nil, noon)
+		if got := fmt.Sprint(lines[0].State, " ", lines[0].DeadLetters, " ", err); got != step.want {
+			t.Errorf("%s: got %q, want %q", step.why, got, step.want)
+		}
+	}
+}
+
 func TestOnlyLagBeyondASinksIntervalIsOverdue(t *testing.T) {
 	r := &pb.SinksRecord{}
 	hourly := func(name string) *pb.SinkConsumer { return &pb.SinkConsumer{Name: name, IntervalMs: 3_600_000} }
 	for _, report := range []*pb.SinkReport{
 		{Name: "billing", State: "running", Consumers: []*pb.SinkConsumer{{Name: "billing"}, hourly("billing.periods")}},
+		{Name: "batch", State: "finished", Consumers: []*pb.SinkConsumer{{Name: "batch"}}},
 		{Name: "late", State: "running", Consumers: []*pb.SinkConsumer{hourly("late")}},
 		{Name: "loading", State: "loading", Consumers: []*pb.SinkConsumer{{Name: "loading"}}},
 	} {
@@ -59,6 +84,7 @@ func TestOnlyLagBeyondASinksIntervalIsOverdue(t *testing.T) {
 	hold := func(name string, lag time.Duration) *pb.Hold { return &pb.Hold{Name: name, Ts: uint64(noon.Add(-lag))} }
 	holds := []*pb.Hold{
 		hold("billing", time.Second), hold("billing.periods", 59*time.Minute), hold("late", 61*time.Minute), hold("loading", time.Hour), hold("plain", time.Hour),
+		hold("batch", time.Hour),
 	}
 	overdue := func(now timestamp.TS) (all []float64) {
 		_, consumers := Describe(r, holds, now)
@@ -67,7 +93,7 @@ func TestOnlyLagBeyondASinksIntervalIsOverdue(t *testing.T) {
 		}
 		return all
 	}
-	if got := fmt.Sprint(overdue(noon)); got != "[1 0 60 0 3600]" {
+	if got := fmt.Sprint(overdue(noon)); got != "[1 0 60 0 3600 0]" {
 		t.Errorf("overdue: %s", got)
 	}
 	if got := overdue(noon.Add(time.Minute))[3]; got != 3660 {
@@ -82,7 +108,7 @@ func TestTheFullestRecordFitsOneWriteOfEtcd(t *testing.T) {
 		family := i / maxSinks
 		name := fmt.Sprintf("%d.%0198d", family, i)
 		report := &pb.SinkReport{
-			Name: name, Kind: label, Host: label, Process: label, State: "retrying", Error: "key " + strings.Repeat("é", 4096) + " remedy",
+			Name: name, Kind: label, Host: label, Process: label, Destination: label, State: "retrying", Error: "key " + strings.Repeat("é", 4096) + " remedy",
 			Consumers: []*pb.SinkConsumer{{Name: name}, {Name: name}},
 		}
 		if err := report.Check(); err != nil {
@@ -106,7 +132,7 @@ func FuzzReportThatPassesItsCheckCanBeKeptAndShown(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, report := &pb.SinksRecord{}, &pb.SinkReport{}
-		if proto.Unmarshal(data, report) != nil || report.Check() != nil {
+		if proto.Unmarshal(data, report) != nil || report.Check() != nil || report.Process == "" && report.Destination != "" {
 			return
 		}
 		err := Record(r, report, noon)

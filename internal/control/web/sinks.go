@@ -19,17 +19,17 @@ const (
 )
 
 type sink struct {
-	Name            string `json:"name"`
-	Kind            string `json:"kind"`
-	Host            string `json:"host"`
-	State           string `json:"state"`
-	Tone            string `json:"tone"`   // Of the state.
-	LagMs           *int64 `json:"lag_ms"` // Nil until it has acknowledged something.
-	LagTone         string `json:"lag_tone"`
-	IntervalMs      int64  `json:"interval_ms"`
-	Error           string `json:"error"`
-	ErrorAgeMs      *int64 `json:"error_age_ms"`
-	DeadLetterAgeMs *int64 `json:"dead_letter_age_ms"`
+	Name        string `json:"name"`
+	Kind        string `json:"kind"`
+	Host        string `json:"host"`
+	State       string `json:"state"`
+	Tone        string `json:"tone"`   // Of the state.
+	LagMs       *int64 `json:"lag_ms"` // Nil until it has acknowledged something.
+	LagTone     string `json:"lag_tone"`
+	IntervalMs  int64  `json:"interval_ms"`
+	Error       string `json:"error"`
+	ErrorAgeMs  *int64 `json:"error_age_ms"`
+	DeadLetters uint64 `json:"dead_letters"`
 }
 
 // overdueTone judges the lag of a consumer that acknowledges at intervals.
@@ -59,7 +59,7 @@ func (r Reading) sinks() []sink {
 	list := []sink{}
 	for _, s := range r.Sinks {
 		line := sink{
-			Name: s.Name, Kind: s.Kind, Host: s.Host, State: s.State, Tone: stateTone(s), Error: s.Error,
+			Name: s.Name, Kind: s.Kind, Host: s.Host, State: s.State, Tone: stateTone(s), Error: s.Error, DeadLetters: s.DeadLetters,
 			LagTone: overdueTone(s.OverdueSeconds, s.IntervalSeconds), IntervalMs: int64(s.IntervalSeconds * 1000),
 		}
 		if s.Checkpoint != 0 {
@@ -67,9 +67,6 @@ func (r Reading) sinks() []sink {
 		}
 		if s.Error != "" {
 			line.ErrorAgeMs = millis(r.lag(s.ErrorAt, 0))
-		}
-		if s.DeadLetterAt != 0 {
-			line.DeadLetterAgeMs = millis(r.lag(s.DeadLetterAt, 0))
 		}
 		list = append(list, line)
 	}

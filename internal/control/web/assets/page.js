@@ -79,7 +79,7 @@ function sinkRow(s) {
   const event = (ageMs, text) => element("div", "", text, element("small", "", `${duration(ageMs)} ago`));
   const problems = [];
   if (s.error) problems.push(event(s.error_age_ms, s.error));
-  if (s.dead_letter_age_ms != null) problems.push(event(s.dead_letter_age_ms, "Set a change aside as a dead letter"));
+  if (s.dead_letters > 0) problems.push(element("div", "slow", `Dead letters outstanding: ${count(s.dead_letters)}`));
   return [
     titled(s.name, `${s.kind} on ${s.host}`),
     cell(s.tone, s.state),
