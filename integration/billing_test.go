@@ -53,7 +53,13 @@ func TestBilling(t *testing.T) {
 	run("TablesMoveInOneTransaction", "atomic", tablesMoveInOneTransaction)
 	run("PeriodStaysOpenWhileItsRowsAreAltered", "altered", alteredRowsKeepAPeriodOpen)
 	run("NewColumnBalancesThoughJSONBRewritesNumbers", "respelt", respeltNumbersBalance)
-	run("ReplayIsBookedInTheOpenPeriod", "late", replayIsBookedLate)
+	run("DeadLettersHoldPeriodsOpenAndCountWhereTheyCommitted", "late", lettersHoldPeriodsOpen)
+	run("NoEditChangesAClosedPeriod", "edited", noEditChangesAClosedPeriod)
+	run("PartitionWithAnOlderFileStops", "older", olderFileStops)
+	run("AddedTableIsBilledFromItsFirstWholePeriod", "added", addedTableIsBilled)
+	run("TableForStrayKeysSettlesTheirLetters", "stray", strayKeysGetATable)
+	run("TablesOfTwoSchemasMayBeReordered", "reordered", tablesMayBeReordered)
+	run("NameIsOneDatabases", "twice", nameIsOneDatabases)
 	run("ConstraintsWorkOrAreRefusedAtTheStart", "rules", constraintsWorkOrAreRefused)
 	run("UsersTablesWorkOrAreRefusedAtTheStart", "made", usersTablesWorkOrAreRefused)
 	run("WithoutAFileKeysAreTextAndValuesJSON", "plain", withoutAFile)
@@ -91,9 +97,12 @@ func (t billingTrial) expectTotals(query string, totals map[string]*big.Rat) {
 	t.Helper()
 	got, want := pairs(t, t.conn, query), map[string]string{}
 	for carrier, total := range totals {
-		want[carrier] = total.FloatString(2)
+		want[carrier] = total.FloatString(4)
 	}
-	isZero := func(_, total string) bool { return total == "0.00" }
+	for carrier, total := range got {
+		got[carrier] = number(total).FloatString(4)
+	}
+	isZero := func(_, total string) bool { return total == "0.0000" }
 	maps.DeleteFunc(got, isZero)
 	maps.DeleteFunc(want, isZero)
 	sameRows(t, got, want)
@@ -109,11 +118,12 @@ func totalsEqualTheStores(t billingTrial) {
 	}
 	sinks := both()
 	closeSome(sinks)
-	// The carrier comes late, and to one partition at a time, yet must show in every period.
+	// The carrier comes late, yet must show in every period.
 	t.declare("amount: decimal(19,2)", "carrier: text")
-	for i := range sinks {
-		sinks[i].kill()
-		sinks[i] = t.start("--partition", fmt.Sprint(i, "/2"))
+	for range 2 {
+		sinks[0].kill()
+		sinks[1].kill()
+		sinks = both()
 		closeSome(sinks)
 	}
 
@@ -130,10 +140,7 @@ func totalsEqualTheStores(t billingTrial) {
 		loads := pairs(t, t.conn, fmt.Sprintf(`SELECT key, n FROM totals_loads_as_of('%s')`, end.Format(time.RFC3339)))
 		sameRows(t, loads, t.stored("load", "n", client.LastBefore(end)))
 	}
-	_, state := documentedQueries(t, t.sink, t.invoices, time.Now().Add(time.Hour))
-	if _, err := t.conn.Exec(t.Context(), state); err == nil || !strings.Contains(err.Error(), "no closed period ends at") {
-		t.Errorf("the state of a period that is still open: %v", err)
-	}
+	t.expectNoAnswer(t.invoices, time.Now().Add(time.Hour), "no closed period ends at")
 }
 
 func tablesMoveInOneTransaction(t billingTrial) {
@@ -211,32 +218,8 @@ func respeltNumbersBalance(t billingTrial) {
 	t.expect("ref", 0, "100", 1, "0.150", 2, "0.0", 3, "-12.50", 4, "100", 5, "100", 6, "100", 7, "100")
 }
 
-func replayIsBookedLate(t billingTrial) {
-	letters := []string{"--dead-letter", filepath.Join(t.TempDir(), "refused.ndjson")}
-	t.write(1, `{"carrier":"acme","amount":10}`)
-	t.sync(0, "")
-	t.exec(t, `ALTER TABLE late_invoices ADD CONSTRAINT modest CHECK (amount < 1000)`)
-	t.endPeriod()
-	t.write(1, `{"carrier":"acme","amount":5000}`)
-	refusedIn := t.endPeriod()
-	t.sync(0, "modest", letters...)
-	t.exec(t, `ALTER TABLE late_invoices DROP CONSTRAINT modest`)
-	t.sync(0, "", append(letters, "--replay")...)
-	end := t.endPeriod()
-	t.sync(0, "")
-
-	_, state := documentedQueries(t, t.sink, t.invoices, refusedIn)
-	sameRows(t, pairs(t, t.conn, state), map[string]string{"acme": "10.00"})
-	_, state = documentedQueries(t, t.sink, t.invoices, end)
-	sameRows(t, pairs(t, t.conn, state), map[string]string{"acme": "5000.00"})
-	sameRows(t, pairs(t, t.conn, `
-		SELECT amount - before_amount, format('%s %s', replayed, p.period_start > c.committed_at)
-		FROM late_closed_periods p JOIN late_invoices_changes c ON c.ts > p.from_ts AND c.ts <= p.until_ts
-		UNION ALL SELECT 0, sum(refused)::text FROM late_closed_periods`), map[string]string{"4990.00": "t t", "0": "1"})
-}
-
 func constraintsWorkOrAreRefused(t billingTrial) {
-	letters := []string{"--dead-letter", filepath.Join(t.TempDir(), "refused.ndjson")}
+	letters := []string{"--dead-letter"}
 	swap := func(first, second string) {
 		t.write(1, `{"carrier":"`+first+`"}`, 2, `{"carrier":"`+second+`"}`)
 	}
@@ -308,7 +291,7 @@ func usersTablesWorkOrAreRefused(t billingTrial) {
 	t.exec(t, `CREATE TABLE books.made (note text DEFAULT 'new', key text PRIMARY KEY, `+own+`)`)
 	sync(0, "", "--name", "made", "--tables", t.file)
 	sameRows(t, pairs(t, t.conn, `SELECT note, amount FROM books.made, books.made_progress`), map[string]string{"new": "1.25"})
-	for columns, reason := range map[string]string{"": "would go stale", "amount: 'decimal(9,2)', note: text": "of your own"} {
+	for columns, reason := range map[string]string{"": "would leave stale", "amount: 'decimal(9,2)', note: text": "of your own"} {
 		must(t, os.WriteFile(t.file, []byte("tables: {made: {prefix: made/, table: books.made, columns: {"+columns+"}}}"), 0o600))
 		sync(1, reason, "--name", "made", "--tables", t.file)
 	}
@@ -356,7 +339,7 @@ func billingExample(t billingTrial) {
 	must(t, err)
 	guide, err := os.ReadFile(outside.Root("docs", "sinks", "postgres.md"))
 	must(t, err)
-	if _, query, _ := strings.Cut(string(example), "\n"); !strings.Contains(string(guide), query) {
+	if _, query, _ := strings.Cut(string(example), "ON_ERROR_STOP on\n"); query == "" || !strings.Contains(string(guide), query) {
 		t.Error("invoice.sql is not the guide's query")
 	}
 }

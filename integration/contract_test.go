@@ -3,12 +3,9 @@
 package integration
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -237,14 +234,12 @@ func refusedRecord(t *trial) {
 		t.start("--until", until).expectExit(t, 1, `refuses key "`+bad+`"`)
 	}
 
-	file := filepath.Join(t.TempDir(), "refused.ndjson")
-	t.start("--until", until, "--dead-letter", file).expectExit(t, 0, "")
-	sameRows(t, t.system.read(t, t.name).rows, want)
-	line, err := os.ReadFile(file)
-	var letter event
-	must(t, err, json.Unmarshal(line, &letter))
-	if c := letter.change(); string(c.Key) != bad || !bytes.Equal(c.Value, unfit) {
-		t.Errorf("the dead letter is %.200s", line)
+	// The letter is in the destination, so it outlasts the process, and is not lost by a replay that fails.
+	for _, flag := range []string{"--dead-letter", "--dead-letter=false"} {
+		t.start("--until", until, flag).expectExit(t, 0, "")
+		sameRows(t, t.system.read(t, t.name).rows, want)
+		sameLines(t.T, t.system.deadLetters(t, t.name, t.name), bad)
+		t.lab.expectStatus(t, t.name+` .*DEAD LETTERS OUTSTANDING: 1`)
 	}
 }
 

@@ -69,13 +69,38 @@ func TestTheGuidesFlinkJobSurvivesADeadLetterAndTheLastDayOfTime(t *testing.T) {
 		{"invoice/1": invoice("150", today), "invoice/3": ""},
 	} {
 		must(t, l.commit(t.Context(), writes))
-		l.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "flink", "--tables", file, "--dead-letter", file+".letters",
+		l.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "flink", "--tables", file, "--dead-letter",
 			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, 0, "")
 	}
 	setting, guide := flinkGuide(t, k.Addr)
 	got := linesBy(t, reader("Flink", setting, guide[0], guide[1], "SELECT issued FROM invoices WHERE id = 2"))
 	sameLines(t, got["2"][len(got["2"])-1:], "+U[east, 250.00]")
 	sameLines(t, got["3"], "+I[+10000-01-01T04:59:59Z]")
+}
+
+func TestFlinkSumsANewColumnExactlyWithOrWithoutAKey(t *testing.T) {
+	t.Parallel()
+	k, l := outside.StartKafka(t), startLab(t)
+	file := filepath.Join(t.TempDir(), "tables.yaml")
+	step := func(columns string, writes map[string]string, flags ...string) {
+		must(t, os.WriteFile(file, []byte(`tables: {invoices: {pattern: "invoice/{id}", columns: {`+columns+`}}}`), 0o600), l.commit(t.Context(), writes))
+		l.rangefeed(t, append([]string{"sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "flink", "--tables", file,
+			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()}, flags...)...).expectExit(t, 0, "")
+	}
+	invoice := func(amount int) string { return fmt.Sprintf(`{"carrier":"east","amount":%d}`, amount) }
+	const wider = `carrier: text, amount: "decimal(12,2)"`
+	step("carrier: text", map[string]string{"invoice/1": invoice(1), "invoice/2": invoice(20), "invoice/3": invoice(300)})
+	step(wider, map[string]string{"invoice/2": invoice(50), "invoice/3": ""})
+	step(wider, map[string]string{"invoice/4": invoice(4000)}, "--resend=invoices")
+
+	setting, guide := flinkGuide(t, k.Addr)
+	keyless := strings.Replace(guide[0], "`key` STRING PRIMARY KEY NOT ENFORCED,", "", 1)
+	for _, statements := range [][]string{{setting, guide[0], guide[1]}, {keyless, guide[1]}} {
+		got := linesBy(t, reader(append([]string{"Flink"}, statements...)...))[fmt.Sprint(len(statements)-1)]
+		if last := got[len(got)-1]; !strings.HasSuffix(last, "[east, 4051.00]") {
+			t.Errorf("%s ends with %s", statements[0], last)
+		}
+	}
 }
 
 // TestStandardReadersOfDebezium has the real Flink and Kafka Connect classes read

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"net"
 	"slices"
 	"strings"
@@ -115,6 +116,7 @@ func (k kafkaSystem) readTables(t testing.TB, name string) contents {
 
 func (k kafkaSystem) readTopics(t testing.TB, base string, topics ...string) contents {
 	r := newReplay()
+	r.resends = len(topics) > 1
 	envelopes := &envelopeReader{t: t, events: map[string]int64{}, orders: map[string]int64{}, begun: map[string]bool{}, deleted: map[string]bool{}}
 	for _, topic := range topics {
 		k.readTopic(t, topic, r, envelopes)
@@ -238,6 +240,30 @@ func (k kafkaSystem) column(t testing.TB, name, table, column string) map[string
 	return values
 }
 
+// total takes each envelope's previous row off the sum, as Flink does for a table without a key.
+func (k kafkaSystem) total(t testing.TB, name, table, column string) *big.Rat {
+	total := new(big.Rat)
+	if !k.debezium {
+		for _, text := range k.column(t, name, table, column) {
+			total.Add(total, number(text))
+		}
+		return total
+	}
+	k.consume(t, name+"-"+table, func(record *kgo.Record) {
+		if record.Value != nil {
+			envelope := payload[struct{ Before, After map[string]json.RawMessage }](t, record.Value)
+			total.Sub(total.Add(total, number(string(envelope.After[column]))), number(string(envelope.Before[column])))
+		}
+	})
+	return total
+}
+
+func (k kafkaSystem) deadLetters(t testing.TB, name, _ string) []string {
+	var last []byte
+	k.consume(t, name+".progress."+name+".0", func(record *kgo.Record) { last = record.Value })
+	return letterKeys(t, last)
+}
+
 // payload reads a record's key or value that has a schema.
 func payload[T any](t testing.TB, data []byte) T {
 	var wrapped struct{ Payload T }
@@ -283,7 +309,8 @@ func (r *envelopeReader) open(record *kgo.Record, rows map[string]string) event 
 		Op            string
 		Before, After *event
 		Source        struct {
-			TS client.Timestamp `json:"commit_ts"`
+			TS       client.Timestamp `json:"commit_ts"`
+			Snapshot string
 		}
 		Transaction *struct {
 			ID    string
@@ -291,12 +318,15 @@ func (r *envelopeReader) open(record *kgo.Record, rows map[string]string) event 
 		}
 	}](r.t, record.Value)
 	var e event
-	switch envelope.Op {
-	case "r":
+	switch {
+	case envelope.Source.Snapshot == "true":
 		e = *envelope.After
 		e.Type, e.TS = "row", envelope.Source.TS
+		if _, existed := rows[string(e.change().Key)]; existed != (envelope.Op == "u") {
+			r.t.Fatalf("%+v is a row, whose key was there before: %t", envelope, existed)
+		}
 		return e
-	case "d":
+	case envelope.Op == "d":
 		e = event{Op: "delete", Key: envelope.Before.Key, KeyBase64: envelope.Before.KeyBase64}
 		r.deleted[string(record.Key)] = true
 	default:

@@ -70,12 +70,12 @@ func BenchmarkMirrorsAgainstABaseline(b *testing.B) {
 func BenchmarkBillingQueries(b *testing.B) {
 	const hours, run = 10, 10_000
 	invoices, p := *benchInvoices, startPostgres(b)
-	open := func(columns string) (*postgres.Destination, *tables.Set) {
+	open := func(columns string) *postgres.Destination {
 		set, err := tables.Parse([]byte(`tables: {invoices: {prefix: invoice/, columns: {id: "bigint from key[1]", carrier: text, amount: "decimal(12,2)"` + columns + `}}}`))
 		must(b, err)
 		d, err := postgres.New(postgres.Config{URL: p.URL, Tables: set, Name: "billing", History: true, Period: time.Hour})
 		must(b, err)
-		return d, set
+		return d
 	}
 	timed := func(what string, work func()) {
 		began := time.Now()
@@ -87,10 +87,10 @@ func BenchmarkBillingQueries(b *testing.B) {
 		return put(ts, fmt.Sprintf("invoice/%09d", id), fmt.Sprintf(`{"carrier":"c%d","amount":%d.%02d,"miles":%d}`, rand.N(100), rand.N(5000), rand.N(100), rand.N(900)))
 	}
 
-	d, set := open("")
+	d := open("")
 	h, stores := takeOver(b, d, "only"), &summedAudits{sums: map[client.Timestamp]client.Sum{}}
 	start := client.LastBefore(hour(0))
-	h.progress.Start, h.progress.Loading, h.progress.Columns = start, true, set.Definitions()
+	h.progress.Start, h.progress.Loading = start, true
 	must(b, h.apply(start))
 	timed("load the snapshot", func() {
 		for first := 0; first < invoices; first += run {
@@ -150,11 +150,11 @@ func BenchmarkBillingQueries(b *testing.B) {
 			WHERE amount IS NOT NULL GROUP BY carrier`, start, client.LastBefore(hour(n)))))
 	}
 
-	d, _ = open(", miles: bigint")
+	d = open(", miles: bigint")
 	h.Close()
 	h = takeOver(b, d, "next")
 	timed("add a column", func() {
-		must(b, h.Writer.(sink.Backfiller).Backfill(b.Context(), h.progress.Columns), h.Commit(b.Context(), h.progress))
+		must(b, h.Writer.(sink.Backfiller).Backfill(b.Context(), h.progress.Columns, nil))
 	})
 	reportLoad(b)
 }

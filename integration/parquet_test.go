@@ -5,11 +5,15 @@ package integration
 import (
 	"bufio"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
+	"maps"
+	"math/big"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -229,9 +233,9 @@ func handWarehouse(t *testing.T, file string) (*hand, string) {
 	d, err := parquet.New(cfg)
 	must(t, err)
 	h := takeOver(t, d, "only")
-	h.progress.Loading = true // An empty snapshot.
+	h.progress.Loading, h.progress.Loads = true, []sink.Load{{Tables: slices.Collect(maps.Keys(h.progress.Tables))}} // An empty snapshot.
 	must(t, h.apply(0))
-	h.progress.Loading = false
+	h.progress.Loading, h.progress.Loads = false, nil
 	must(t, h.apply(0))
 	return h, cfg.Location
 }
@@ -298,4 +302,26 @@ func TestDuckDBSeesTextAndJSONWithoutATablesFile(t *testing.T) {
 	if got != "empty|None||None|None\njson|east|None|None|None\ntext|None|booked|None|None\nNone|None|None|FF|FE" {
 		t.Errorf("the state is\n%s", got)
 	}
+}
+
+func (d directorySystem) deadLetters(t testing.TB, name, _ string) []string {
+	return lettersInManifest(t, d.path(name))
+}
+
+func (s s3System) deadLetters(t testing.TB, name, _ string) []string {
+	return lettersInManifest(t, s.local(t, name))
+}
+
+func lettersInManifest(t testing.TB, dir string) []string {
+	paths, err := filepath.Glob(filepath.Join(dir, "manifests", "*.0", "*.json"))
+	must(t, err)
+	text, err := os.ReadFile(paths[len(paths)-1])
+	var last struct{ Progress json.RawMessage }
+	must(t, err, json.Unmarshal(text, &last))
+	return letterKeys(t, last.Progress)
+}
+
+func (w warehouse) total(t testing.TB, name, table, column string) (total *big.Rat) {
+	duckDB(t, w.local(t, name), fmt.Sprintf(`SELECT sum(%s) FROM state('%s')`, column, table), func(columns []string) { total = number(columns[0]) })
+	return total
 }

@@ -61,6 +61,13 @@ func (p postgresSystem) read(t testing.TB, name string) contents {
 	return contents{tableRows(t, conn, name), new(historySum(t, conn, name, 0, 1<<63-1))}
 }
 
+func (p postgresSystem) deadLetters(t testing.TB, name, _ string) []string {
+	rows, _ := p.connect(t).Query(t.Context(), `SELECT DISTINCT key FROM `+name+`_dead_letters ORDER BY key`)
+	keys, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	must(t, err)
+	return keys
+}
+
 // storedKey reads a key as the guide says: in hexadecimal if it begins with \x.
 func storedKey(t testing.TB, text []byte) []byte {
 	digits, marked := bytes.CutPrefix(text, []byte(`\x`))

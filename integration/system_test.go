@@ -4,7 +4,9 @@ package integration
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"regexp"
 	"testing"
 	"time"
 
@@ -27,6 +29,8 @@ type system interface {
 	read(t testing.TB, name string) contents
 	// unfit returns a value that the system refuses, or nil if it takes them all.
 	unfit() []byte
+	// deadLetters returns the keys of those that partition 0 of a sink keeps beside a table.
+	deadLetters(t testing.TB, name, table string) []string
 }
 
 type contents struct {
@@ -48,14 +52,20 @@ var systems = map[string]func(testing.TB) system{
 type replay struct {
 	contents
 	latest map[string]client.Timestamp
+	// resends lets a row repeat its key's current value, as it does when a table is sent again.
+	resends bool
 }
 
 func newReplay() *replay {
-	return &replay{contents{map[string]string{}, &client.Sum{}}, map[string]client.Timestamp{}}
+	return &replay{contents: contents{map[string]string{}, &client.Sum{}}, latest: map[string]client.Timestamp{}}
 }
 
 func (r *replay) add(t testing.TB, c client.Change) {
 	key := string(c.Key)
+	if value, present := r.rows[key]; r.resends && c.Row && present && value == string(c.Value) {
+		r.latest[key] = max(r.latest[key], c.TS) // A row in the feed's own format has no timestamp.
+		return
+	}
 	if latest, seen := r.latest[key]; seen && (c.Row || c.TS <= latest) {
 		t.Fatalf("key %q at %s (a row: %t) follows its version at %s", key, c.TS, c.Row, latest)
 	}
@@ -97,7 +107,7 @@ func takeOver(t testing.TB, d sink.Destination, owner string) *hand {
 	h := &hand{t: t}
 	session := sink.Session{
 		Name: "byhand", Partition: client.Partition{Of: 1},
-		Admit: func(sink.Progress) error { return nil },
+		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(sink.Progress) error { return nil }, Schema: d.Needs().Schema,
 		Refuse: func(c client.Change, reason error) error {
 			if h.setAside {
 				return nil
@@ -110,6 +120,12 @@ func takeOver(t testing.TB, d sink.Destination, owner string) *hand {
 		return err
 	})
 	t.Cleanup(h.Close)
+	if h.progress.Version == 0 {
+		h.progress.Schema, h.progress.Since = session.Schema, map[string]client.Timestamp{}
+		for table := range session.Schema.Tables {
+			h.progress.Since[table] = 0
+		}
+	}
 	h.progress.Version, h.progress.Owner = sink.ProgressVersion, owner
 	must(t, h.Commit(t.Context(), h.progress))
 	return h
@@ -152,6 +168,31 @@ func must(t testing.TB, errs ...error) {
 	if err := errors.Join(errs...); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// letterKeys reads the dead letters in a sink's progress.
+func letterKeys(t testing.TB, progress []byte) (keys []string) {
+	var stored struct {
+		Letters []struct{ Key string } `json:"dead_letters"`
+	}
+	must(t, json.Unmarshal(progress, &stored))
+	for _, l := range stored.Letters {
+		keys = append(keys, l.Key)
+	}
+	return keys
+}
+
+// expectStatus waits until a line of `rangefeed status` matches.
+func (l *lab) expectStatus(t testing.TB, pattern string) {
+	t.Helper()
+	eventually(t, "status shows "+pattern, func() error {
+		p := l.rangefeed(t, "status", "--all", "--control", l.ControlAddrs()[0])
+		<-p.exited
+		if !regexp.MustCompile(pattern).MatchString(p.output()) {
+			return errors.New(p.output())
+		}
+		return nil
+	})
 }
 
 // either returns the bytes of a JSON member that has a twin in base64.

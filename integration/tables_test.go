@@ -29,6 +29,8 @@ type mirror interface {
 	// cells returns one column of a table as text, by key, without its nulls.
 	cells(t testing.TB, table, column string) map[string]string
 	drop(t testing.TB, table string)
+	// spoil does to a table what only sending it again can mend.
+	spoil(t testing.TB, table string)
 	// forget removes one partition's progress, from beside this table.
 	forget(t testing.TB, table, sink string, partition int)
 }
@@ -62,6 +64,12 @@ func (p postgresSystem) exec(t testing.TB, statements string) {
 
 func (p postgresSystem) drop(t testing.TB, table string) { p.exec(t, `DROP TABLE `+table) }
 
+func (p postgresSystem) spoil(t testing.TB, table string) {
+	p.exec(t, fmt.Sprintf(`DELETE FROM %s WHERE n %% 2 = 0; UPDATE %[1]s SET n = 0, value = '{}' WHERE n %% 3 = 0`, table))
+}
+
+func (o openSearchSystem) spoil(t testing.TB, table string) { o.drop(t, table) }
+
 func (p postgresSystem) forget(t testing.TB, _, sink string, partition int) {
 	p.exec(t, fmt.Sprintf(`DELETE FROM %s_progress WHERE partition = %d`, sink, partition))
 }
@@ -87,6 +95,12 @@ func (o openSearchSystem) cells(t testing.TB, table, column string) map[string]s
 	return found
 }
 
+func (o openSearchSystem) deadLetters(t testing.TB, name, table string) []string {
+	var document struct{ Rangefeed json.RawMessage }
+	must(t, o.call("GET", fmt.Sprintf("/%s-storage/_source/~progress:%s.0", table, name), nil, &document))
+	return letterKeys(t, document.Rangefeed)
+}
+
 func (o openSearchSystem) drop(t testing.TB, table string) {
 	must(t, o.call("DELETE", "/"+table+"-storage", nil, nil))
 }
@@ -105,7 +119,7 @@ func TestContractOfMirrors(t *testing.T) {
 			run := func(title, name string, story func(*mirrorTrial)) {
 				t.Run(title, func(t *testing.T) { story(newMirrorTrial(t, l, m, name)) })
 			}
-			run("TablesFollowTheStoreThroughKillsAndGainAColumn", "follow", tablesFollowTheStore)
+			run("TablesFollowTheStoreThroughKillsAndGainAColumnAndATable", "follow", tablesFollowTheStore)
 			run("MisfitStopsTheSinkOrIsSetAsideAndReplayed", "misfit", misfitIsReplayed)
 			run("OldValueThatDoesNotFitANewColumnIsNamed", "unfit", oldValueDoesNotFit)
 			run("AnotherSinksRowsAreRefused", "taken", anotherSinksRows)
@@ -216,13 +230,15 @@ func tablesFollowTheStore(t *mirrorTrial) {
 	must(t, t.bill(rand.Perm(3000)...))
 	halves := []string{"0/2", "1/2"}
 	// Lives that grow longer end in the claim, the snapshot, the filling of a new column and the catch-up.
+	var flags []string
+	var at client.Timestamp
 	killAgainAndAgain := func(title string, columns ...string) {
 		t.Run(title, func(writing *testing.T) {
 			under := *t
 			under.T = writing
 			under.keepBilling(200)
 			for life := 10 * time.Millisecond; life < 1500*time.Millisecond; life += life / 2 {
-				sinks := []*process{under.start("--partition", halves[0]), under.start("--partition", halves[1])}
+				sinks := []*process{under.start(append(flags, "--partition", halves[0])...), under.start(append(flags, "--partition", halves[1])...)}
 				time.Sleep(life)
 				for _, s := range sinks {
 					if !s.running() {
@@ -233,7 +249,7 @@ func tablesFollowTheStore(t *mirrorTrial) {
 			}
 		})
 		t.sync(0, "", "--partition", halves[0])
-		at := t.sync(0, "", "--partition", halves[1])
+		at = t.sync(0, "", "--partition", halves[1])
 		for _, column := range columns {
 			sameRows(t, t.system.cells(t, t.invoices, column), t.stored("invoice", column, at))
 		}
@@ -243,31 +259,53 @@ func tablesFollowTheStore(t *mirrorTrial) {
 	killAgainAndAgain("AtFirst", "amount")
 	t.declare("amount: decimal(19,2) not null", "carrier: text")
 	killAgainAndAgain("WithANewColumn", "amount", "carrier")
+
+	// Its prefix is the lowest of all, which in OpenSearch is where a new sink's progress would be.
+	must(t, t.lab.commit(t.Context(), numbered(t.name+"/bid/", 0, 3000, 20)))
+	t.addTable(fmt.Sprintf("%[1]s_bids: {prefix: %[1]s/bid/, columns: {n: bigint}}", t.name))
+	killAgainAndAgain("WithANewTable", "amount")
+	sameRows(t, t.system.cells(t, t.name+"_bids", "n"), t.stored("bid", "n", at))
+
+	t.system.spoil(t, t.loads)
+	for _, half := range halves {
+		t.start("--resend", t.loads, "--partition", half, "--until", "0").expectMended(t)
+	}
+	flags = []string{"--resend", t.loads, "--resend", t.invoices}
+	killAgainAndAgain("SentAgain", "amount", "carrier")
+}
+
+// expectMended waits for a partition that sends a table again. Until the last has, the table need not balance.
+func (p *process) expectMended(t testing.TB) {
+	<-p.exited
+	if !strings.Contains(p.output(), "again=true") || !p.cmd.ProcessState.Success() && !strings.Contains(p.output(), "do not add up") {
+		t.Fatal(p.output())
+	}
+}
+
+func (t *mirrorTrial) addTable(line string) {
+	file, err := os.ReadFile(t.file)
+	must(t, err, os.WriteFile(t.file, fmt.Appendf(file, "  %s\n", line), 0o600))
 }
 
 func misfitIsReplayed(t *mirrorTrial) {
 	const stays, corrected, cancelled, again, hopeless, inSnapshot = 1, 2, 3, 4, 5, 6
-	letters := filepath.Join(t.TempDir(), "refused.ndjson")
 	t.declare("amount: decimal(9,2) from value.total")
 	t.write(inSnapshot, `{"total":6.005}`)
 	for range 2 { // A restart must not get past it either.
 		t.sync(1, `value.total of key "`+t.invoice(inSnapshot)+`" does not fit column `+t.invoices+`.amount`)
 	}
-	t.sync(0, "", "--dead-letter", letters)
+	t.sync(0, "", "--dead-letter")
 	t.write(stays, `{"total":1.5}`)
 	t.write(stays, `{"total":1.005}`, corrected, `{"total":2.005}`, cancelled, `{"total":3.005}`, again, `{"total":4.005}`, hopeless, `{"total":5.00005}`)
 	t.write(corrected, `{"total":2.25}`, cancelled, "", again, `{"total":4.015}`)
-	t.sync(0, "", "--dead-letter", letters)
+	t.sync(0, "", "--dead-letter")
 	t.expect("amount", stays, "1.50", corrected, "2.25")
 
 	t.declare("amount: decimal(10,3) from value.total")
 	for range 3 {
-		t.sync(0, "", "--dead-letter", letters, "--replay")
+		t.sync(0, "", "--dead-letter=false")
 		t.expect("amount", stays, "1.005", corrected, "2.250", again, "4.015", inSnapshot, "6.005")
-		left, err := os.ReadFile(letters)
-		if err != nil || strings.Count(string(left), `"reason"`) != 1 || !strings.Contains(string(left), t.invoice(hopeless)) {
-			t.Fatalf("the letters that are left are %s, %v", left, err)
-		}
+		sameLines(t.T, t.system.deadLetters(t, t.sink, t.invoices), t.invoice(hopeless))
 	}
 }
 
@@ -279,13 +317,17 @@ func oldValueDoesNotFit(t *mirrorTrial) {
 	for range 2 {
 		t.sync(1, `value.miles of key "`+t.invoice(2)+`" does not fit`)
 	}
-	letters := filepath.Join(t.TempDir(), "refused.ndjson")
-	t.sync(0, "", "--dead-letter", letters)
+	if _, closesPeriods := t.system.(postgresSystem); closesPeriods {
+		t.sync(1, "nothing has been changed", "--dead-letter")
+		t.declare("miles: text")
+		t.sync(0, "")
+		t.expect("miles", 1, "310", 2, "far")
+		return
+	}
+	t.sync(0, "", "--dead-letter")
 	t.expect("miles", 1, "310")
 	t.expect("id", 1, "1", 2, "2")
-	if listed, err := os.ReadFile(letters); !strings.Contains(string(listed), t.invoice(2)) {
-		t.Errorf("the letters are %s, %v", listed, err)
-	}
+	sameLines(t.T, t.system.deadLetters(t, t.sink, t.invoices), t.invoice(2))
 }
 
 func anotherSinksRows(t *mirrorTrial) {

@@ -3,12 +3,15 @@
 package integration
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/big"
 	"math/rand/v2"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -51,6 +54,8 @@ type typedLog interface {
 	readTables(t testing.TB, name string) contents
 	// column returns a column of the current state as text, by key, without its nulls.
 	column(t testing.TB, name, table, column string) map[string]string
+	// total sums a column of the current state, as a reader that is told nothing of keys would.
+	total(t testing.TB, name, table, column string) *big.Rat
 }
 
 var typedLogs = map[string]func(testing.TB) typedLog{
@@ -72,7 +77,7 @@ func TestContractOfTypedLogs(t *testing.T) {
 					story(&typedTrial{T: t, lab: l, system: s, name: name, file: filepath.Join(t.TempDir(), "tables.yaml")})
 				})
 			}
-			run("TablesMoveTogetherThroughKillsAndGainAColumn", "together", tablesMoveTogether)
+			run("TablesMoveTogetherThroughKillsAndGainAColumnAndATable", "together", tablesMoveTogether)
 			run("MisfitStopsTheSinkOrIsSetAside", "misfit", misfitInALog)
 			run("AnotherSinksOutputIsRefused", "taken", anotherSinksLog)
 		})
@@ -99,6 +104,12 @@ func (t *typedTrial) startAs(name string, flags ...string) *process {
 	return t.lab.rangefeed(t, slices.Concat([]string{"sink"}, t.system.tableFlags(t.name), flags, []string{
 		"--name", name, "--tables", t.file, "--interval", "50ms", "--capture", strings.Join(t.lab.CaptureAddrs(), ","), "--snapshot", "--from", t.from.String(),
 	})...)
+}
+
+func (t *typedTrial) startWith(file string) *process {
+	other := *t
+	other.file = file
+	return other.start()
 }
 
 func (t *typedTrial) start(flags ...string) *process { return t.startAs(t.name, flags...) }
@@ -155,9 +166,9 @@ func tablesMoveTogether(t *typedTrial) {
 	defer load.Wait()
 	defer stop()
 	// Lives that grow longer end in the claim, the snapshot, the filling of the new column and the catch-up.
-	killAgainAndAgain := func() client.Timestamp {
+	killAgainAndAgain := func(flags ...string) client.Timestamp {
 		for life := 10 * time.Millisecond; life < time.Second; life += life / 3 {
-			s := t.start()
+			s := t.start(flags...)
 			time.Sleep(life)
 			if !s.running() {
 				t.Fatal("the sink has exited")
@@ -172,13 +183,55 @@ func tablesMoveTogether(t *typedTrial) {
 	stored := t.compare(killAgainAndAgain())
 	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), field(t, stored, "amount"))
 
-	t.declare(`amount: "decimal(19,2) not null", carrier: text`)
-	before, stored := stored, t.compare(killAgainAndAgain())
+	t.declare(`amount: "decimal(19,2) not null", carrier: text, again: "decimal(19,2) from value.amount"`)
+	stored = t.compare(killAgainAndAgain())
 	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), field(t, stored, "amount"))
-	if _, rewrites := t.system.(warehouse); !rewrites { // A topic's old records stay as they were.
-		maps.DeleteFunc(stored, func(key, value string) bool { return before[key] == value })
-	}
 	sameRows(t, t.system.column(t, t.name, "invoices", "carrier"), field(t, stored, "carrier"))
+	t.expectTable("invoices", "again", field(t, stored, "amount"))
+
+	// The keys between the two tables become a third, whose prefix the sink has never read.
+	file, err := os.ReadFile(t.file)
+	must(t, err, os.WriteFile(t.file, fmt.Appendf(file, "  junk: {prefix: %[1]s/junk/, topic: %[1]s-junk, value: text, columns: {id: \"bigint from key[1]\"}}\n", t.name), 0o600))
+	until := killAgainAndAgain()
+	t.expectTable("junk", "id", t.ids("junk", until))
+	must(t, os.WriteFile(t.file+".old", file, 0o600))
+	t.startWith(t.file+".old").expectExit(t, 1, "the destination has the table junk")
+
+	// Twice at one checkpoint, and then through kills.
+	for range 2 {
+		t.start("--until", until.String(), "--resend", "invoices").expectExit(t, 0, "again=true")
+	}
+	t.expectTable("invoices", "amount", field(t, t.lab.scan(t, t.name+"/invoice/", until), "amount"))
+	until = killAgainAndAgain("--resend", "invoices", "--resend", "junk")
+	t.expectTable("invoices", "amount", field(t, t.lab.scan(t, t.name+"/invoice/", until), "amount"))
+	t.expectTable("junk", "id", t.ids("junk", until))
+}
+
+func (t *typedTrial) ids(kind string, at client.Timestamp) map[string]string {
+	ids := t.lab.scan(t, t.name+"/"+kind+"/", at)
+	for key := range ids {
+		ids[key] = path.Base(key)
+	}
+	return ids
+}
+
+// expectTable holds a column of numbers to the store's, and its total too, which a row that is counted twice would spoil.
+func (t *typedTrial) expectTable(table, column string, want map[string]string) {
+	t.Helper()
+	sameRows(t, t.system.column(t, t.name, table, column), want)
+	total := new(big.Rat)
+	for _, text := range want {
+		total.Add(total, number(text))
+	}
+	if got := t.system.total(t, t.name, table, column); got.Cmp(total) != 0 {
+		t.Fatalf("%s.%s adds up to %s, and in the store to %s", table, column, got.FloatString(2), total.FloatString(2))
+	}
+}
+
+// number reads a null as zero.
+func number(text string) *big.Rat {
+	n, _ := new(big.Rat).SetString(text)
+	return cmp.Or(n, new(big.Rat))
 }
 
 func misfitInALog(t *typedTrial) {
@@ -190,14 +243,9 @@ func misfitInALog(t *typedTrial) {
 	for range 2 { // A restart must not get past it either.
 		t.start("--until", until.String()).expectExit(t, 1, `value.amount of key "`+bad+`" does not fit column invoices.amount`)
 	}
-	letters := filepath.Join(t.TempDir(), "refused.ndjson")
-	t.start("--until", until.String(), "--dead-letter", letters).expectExit(t, 0, "")
-	line, err := os.ReadFile(letters)
-	var letter event
-	must(t, err, json.Unmarshal(line, &letter))
-	if c := letter.change(); string(c.Key) != bad || string(c.Value) != `{"amount":12.505}` {
-		t.Errorf("the dead letter is %s", line)
-	}
+	t.start("--until", until.String(), "--dead-letter").expectExit(t, 0, "")
+	sameLines(t.T, t.system.deadLetters(t, t.name, "invoices"), bad)
+	t.lab.expectStatus(t, t.name+` .*DEAD LETTERS OUTSTANDING: 1`)
 	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), map[string]string{good: "1.25"})
 
 	_, keepsMisfits := t.system.(warehouse)
@@ -210,13 +258,19 @@ func misfitInALog(t *typedTrial) {
 
 	// The change that corrects a misfit has that as its previous value.
 	must(t, t.lab.commit(t.Context(), map[string]string{later: `{"amount":0.001}`}))
-	t.start("--until", t.lab.now(t).String(), "--dead-letter", letters).expectExit(t, 0, "")
+	t.start("--until", t.lab.now(t).String(), "--dead-letter").expectExit(t, 0, "")
 	must(t, t.lab.commit(t.Context(), map[string]string{later: `{"amount":3}`}))
 	until = t.lab.now(t)
 	t.start("--until", until.String()).expectExit(t, 0, "")
 
-	t.declare(`amount: "decimal(9,3)"`)
-	t.start("--until", until.String(), "--dead-letter", letters, "--replay").expectExit(t, 0, "")
+	sameLines(t.T, t.system.deadLetters(t, t.name, "invoices"), bad)
+
+	t.declare(`amount: "decimal(10,3)"`)
+	t.start("--until", until.String()).expectExit(t, 0, "")
+	sameLines(t.T, t.system.deadLetters(t, t.name, "invoices"))
+	t.declare(`amount: "decimal(9,2)"`)
+	t.start("--until", until.String(), "--dead-letter").expectExit(t, 1, "could change answers")
+	t.declare(`amount: "decimal(10,3)"`)
 	want := map[string]string{good: "1.25", bad: "12.505", later: "3.00"}
 	if keepsMisfits {
 		want[good], want[later] = "1.250", "3.000"

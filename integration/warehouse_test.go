@@ -94,22 +94,38 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 	must(t, os.Rename(changes[0], filepath.Join(dir, "_staged", "w.1", staged)))
 	gives(invoices, before)
 
-	declare(`n: "decimal(9,1)", note: text`)
+	declare(`n: "decimal(20,1)", note: text`)
 	load("1/2")
 	fails("only some files of invoices have its new columns")
 	load("0/2")
 	gives(count, total)
 
-	letters := filepath.Join(t.TempDir(), "letters")
 	for key, value := range map[string]string{"invoice/new": `{"n":0.25}`, "invoice/1/line/1": `{"n":1}`} {
 		must(t, l.commit(t.Context(), map[string]string{key: value}))
-		load("0/2 1/2", "--dead-letter", letters)
+		load("0/2 1/2", "--dead-letter")
 		fails(`key "` + key + `"`)
 		must(t, l.commit(t.Context(), map[string]string{key: ""}))
-		load("0/2 1/2", "--dead-letter", letters)
+		load("0/2 1/2", "--dead-letter")
 		gives(count, total)
 	}
 	readWarehouse(t, dir) // A plain glob has each change once.
+
+	// The invoices are added to a sink whose partitions stand at different checkpoints.
+	dir = t.TempDir()
+	const loads = `loads: {prefix: load/}`
+	must(t, os.WriteFile(file, []byte(`tables: {`+loads+`}`), 0o600))
+	load("0/2 1/2", "--snapshot=false")
+	load("0/2")
+	must(t, os.WriteFile(file, []byte(`tables: {`+loads+`, invoices: {pattern: "invoice/{id}", columns: {n: bigint}}}`), 0o600))
+	for _, partition := range []string{"0/2", "1/2"} {
+		start(partition, "--until", "0").expectExit(t, 0, "")
+	}
+	fails("run them all to the same --until")
+	load("0/2 1/2")
+	gives(count, total)
+	if out, _ := duckDBCommand(t, dir, `FROM state('loads')`).CombinedOutput(); !strings.Contains(string(out), "without a snapshot") {
+		t.Errorf("a table that has had no snapshot gave %s", out)
+	}
 
 	dir = t.TempDir()
 	load("0/1", "--snapshot=false")

@@ -58,6 +58,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [debezium-readers](debezium-readers.md): schemas, decimals and checkpoints that Flink and Kafka Connect can read.
 - [billing](billing.md): where previous values and past states come from, and what a closed period vouches for.
 - [parquet-readers](parquet-readers.md): why files are staged until they are committed, and what DuckDB's `state()` checks.
+- [changing-tables](changing-tables.md): why a tables file may only grow, how a table is loaded in place, and where dead letters live.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
 
 ## Operating

@@ -65,11 +65,11 @@ snapshot of the store would be simpler, but would read all the keys from the sto
 
 They are computed in Go, by the code that every sink shares, so a value fits all sinks or none. Generated columns would need no filling and could not be altered, but a cast to `numeric(12,2)` rounds in
 silence, one to `timestamptz` is not allowed there, and adding one locks readers out while the table is rewritten. Filling a new column into the ten million rows and
-ten million changes took 225 s, in a transaction that takes only row locks. The feed waits for it.
+ten million changes took 225 s, before that became one transaction with the `ALTER`, which [readers wait for](changing-tables.md). The feed waits too.
 
 ## Dead letters
 
-A replay could put a change back at its own timestamp. That would alter a period that has been billed, and the previous value of the key's next change, which has been billed too.
-So a closed period never changes, and a late change is booked in the open one, as an accountant would.
+At first a period closed without its dead letters, and a replay booked them in the open one. That gave bills that were short without a word, so now
+[a period waits for its letters](changing-tables.md#dead-letters).
 
-Which letters to replay is decided once, for all sinks, by asking the store what each key has at the sink's checkpoint. The destinations could not all say: a topic cannot be asked, and a table forgets a delete.
+Where only the current state matters, which letters to replay is decided by asking the store what each key has at the sink's checkpoint. The destinations could not all say: a topic cannot be asked, and a table forgets a delete.

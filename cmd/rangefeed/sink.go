@@ -64,8 +64,9 @@ func sinkVerb(cmd *cobra.Command, place string, interval time.Duration, open fun
 	f.Var(optionalTimestamp{&cfg.Until}, "until", "exit once exactly this checkpoint is stored")
 	f.BoolVar(&cfg.Snapshot, "snapshot", false, "load a new destination with every key first (default true, unless --from is given)")
 	f.DurationVar(&cfg.Interval, "interval", interval, "the time between commits")
-	f.StringVar(&cfg.DeadLetter, "dead-letter", "", "append what the destination refuses to this `FILE`, rather than stop")
-	f.BoolVar(&cfg.Replay, "replay", false, "first offer the changes in the dead-letter file to the destination again")
+	f.BoolVar(&cfg.DeadLetters, "dead-letter", false, "keep refused changes aside in the destination rather than stop; every start offers them again")
+	f.StringArrayVar(&cfg.Resend, "resend", nil, "first send this `TABLE` again, in place; repeat it for several")
+	f.StringArrayVar(&cfg.DropColumns, "drop-column", nil, "give up this `TABLE.COLUMN` for good, once it is out of the tables file; repeat it for several")
 	metrics := f.String("metrics-listen", "", "`HOST:PORT` to serve /metrics on")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg.Name = cmp.Or(cfg.Name, notInSinkName.ReplaceAllString(*only, "_"))
@@ -77,6 +78,7 @@ func sinkVerb(cmd *cobra.Command, place string, interval time.Duration, open fun
 			return exitError{err, exitUsage}
 		}
 		needsSnapshot := destination.Needs().Snapshot
+		cfg.Discard, _ = f.GetStringArray("discard") // Only PostgreSQL has it.
 		cfg.Snapshot = cfg.Snapshot || !f.Changed("snapshot") && (cfg.From == nil || needsSnapshot)
 		if needsSnapshot && !cfg.Snapshot {
 			return usageErrorf("--history needs the snapshot: without it, a key's first change would seem to have no previous value")

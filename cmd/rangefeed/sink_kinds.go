@@ -35,6 +35,7 @@ partition has passed its end, and its changes match the stores' own audit.`,
 	f.StringVar(&cfg.URL, "url", "", "the database's `URL`; PGPASSWORD and the like work too (required)")
 	f.BoolVar(&cfg.History, "history", false, "also keep every change, with its previous value, in TABLE_changes")
 	f.DurationVar(&cfg.Period, "period", time.Hour, "the length of closed periods, or 0 for none")
+	f.StringArray("discard", nil, "with --history, give up the dead letters of this `KEY`, which the store has since corrected; repeat it for several")
 	require(cmd, "url")
 	return sinkVerb(cmd, "table", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
 		cfg.Name, cfg.Tables = name, set
@@ -49,7 +50,7 @@ func newSinkOpenSearch() *cobra.Command {
 		Long: `Write each key as a document as soon as it is committed. A replay never moves
 a document back, and never revives a deleted one.`,
 		Example: `  rangefeed sink opensearch --name search --url http://localhost:9200 \
-      --index loads --prefix load/ --dead-letter refused.ndjson
+      --index loads --prefix load/ --dead-letter
   rangefeed sink opensearch --name search --url http://localhost:9200 --tables tables.yaml`,
 	}
 	var cfg opensearch.Config

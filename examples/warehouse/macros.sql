@@ -9,13 +9,13 @@ CREATE OR REPLACE TEMP TABLE rangefeed_manifests AS
     files, coalesce(rewritten, []) AS rewritten, "tables", progress.*, false AS moving
   FROM read_json('manifests/*/*.json', filename = true, columns = {
     files: 'STRUCT("table" TEXT, path TEXT, staged TEXT)[]', rewritten: 'STRUCT("table" TEXT, path TEXT, staged TEXT)[]',
-    "tables": 'MAP(TEXT, TEXT)', progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, loading BOOLEAN)'});
+    "tables": 'MAP(TEXT, TEXT)', progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT))'});
 UPDATE rangefeed_manifests SET moving = list_has_any([f.staged FOR f IN files || rewritten],
   (SELECT coalesce(list(replace(file, '\', '/')), []) FROM glob('_staged/*/*')));
 
 CREATE OR REPLACE TEMP VIEW rangefeed_partitions AS
-  SELECT part, count(*) = max(number) AS unbroken, coalesce(bool_or(loading), false) AS has_snapshot,
-    arg_max({start: start, ts: "checkpoint", loading: coalesce(loading, false), "tables": "tables"}, number) AS last
+  SELECT part, count(*) = max(number) AS unbroken,
+    arg_max({start: start, ts: "checkpoint", loading: coalesce(loading, false), "tables": "tables", since: since}, number) AS last
   FROM (SELECT unnest(range(partitions)) AS part FROM read_json('sink.json'))
   LEFT JOIN (FROM rangefeed_manifests WHERE NOT moving) USING (part) GROUP BY part;
 
@@ -24,7 +24,13 @@ SET VARIABLE as_of = (SELECT min(last.ts) FROM rangefeed_partitions);
 SET VARIABLE files = (
   SELECT map(list("table"), list(paths)) FROM (
     SELECT "table", list(path) AS paths FROM (SELECT unnest(files, recursive := true) FROM rangefeed_manifests WHERE NOT moving) GROUP BY ALL));
-SET VARIABLE has_snapshot = (SELECT bool_and(has_snapshot) FROM rangefeed_partitions);
+SET VARIABLE with_snapshot = (
+  SELECT list(name) FROM (SELECT name FROM (SELECT part, unnest(flatten([l."tables" FOR l IN loads])) AS name FROM rangefeed_manifests)
+    GROUP BY name HAVING count(DISTINCT part) = (SELECT count(*) FROM rangefeed_partitions)));
+-- Each partition takes on an added table at a checkpoint of its own.
+SET VARIABLE begun = (
+  SELECT list(key) FROM (SELECT key FROM (SELECT unnest(map_entries(last.since), recursive := true) FROM rangefeed_partitions)
+    WHERE value <= getvariable('as_of') GROUP BY key HAVING count(*) = (SELECT count(*) FROM rangefeed_partitions)));
 SET VARIABLE alike = (
   SELECT list(key) FROM (SELECT key FROM (SELECT unnest(map_entries(last."tables"), recursive := true) FROM rangefeed_partitions)
     GROUP BY key, value HAVING count(*) = (SELECT count(*) FROM rangefeed_partitions)));
@@ -45,19 +51,23 @@ CREATE OR REPLACE MACRO changes(name) AS TABLE
     WHEN getvariable('files')[name] IS NULL THEN error('there is no table ' || name)
     WHEN NOT coalesce(list_contains(getvariable('alike'), name), false)
       THEN error('only some files of ' || name || ' have its new columns; run the sink of every partition with the same tables file')
+    WHEN NOT coalesce(list_contains(getvariable('begun'), name), false)
+      THEN error(name || ' was added after the checkpoint of some partition; run them all to the same --until')
     ELSE getvariable('files')[name] END)
   WHERE ts <= getvariable('as_of');
 
 -- The misfits that no later version has replaced, even in a table that was added for their keys.
 CREATE OR REPLACE MACRO misfits(name) AS TABLE
   FROM (FROM changes(name) WHERE misfit IS NOT NULL) AS m
-  ANTI JOIN (SELECT key, key_bytes, ts FROM read_parquet(flatten(map_values(getvariable('files')))) WHERE ts <= getvariable('as_of')) AS later
-    ON later.key IS NOT DISTINCT FROM m.key AND later.key_bytes IS NOT DISTINCT FROM m.key_bytes AND later.ts > m.ts;
+  ANTI JOIN (SELECT key, key_bytes, ts, misfit FROM read_parquet(flatten(map_values(getvariable('files')))) WHERE ts <= getvariable('as_of')) AS later
+    ON later.key IS NOT DISTINCT FROM m.key AND later.key_bytes IS NOT DISTINCT FROM m.key_bytes
+      AND (later.ts > m.ts OR later.ts = m.ts AND later.misfit IS NULL);
 
 CREATE OR REPLACE MACRO state(name) AS TABLE
   FROM changes(name)
   WHERE (SELECT CASE
-    WHEN NOT getvariable('has_snapshot') THEN error('the sink began without a snapshot, so it has only changes')
+    WHEN NOT coalesce(list_contains(getvariable('with_snapshot'), name), false) THEN error('the sink began without a snapshot, so it has only changes')
     WHEN count(*) > 0 THEN error(format('{} rows are in misfits(''{}''), such as: {}', count(*), name, min(misfit)))
     ELSE true END FROM misfits(name))
-  QUALIFY ts = max(ts) OVER (PARTITION BY key, key_bytes) AND op <> 'delete' AND misfit IS NULL;
+  -- A table that was sent again may have two rows of one key and timestamp.
+  QUALIFY row_number() OVER (PARTITION BY key, key_bytes ORDER BY ts DESC) = 1 AND op <> 'delete' AND misfit IS NULL;

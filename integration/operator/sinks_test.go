@@ -113,13 +113,28 @@ func TestSinksShowOnThePageAndInStatus(t *testing.T) {
 		check(t, os.WriteFile(*screenshot, must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100))), 0o600))
 	}
 
+	// A batch that ended long ago is not late, but its dead letter shows until it is settled.
+	file := filepath.Join(t.TempDir(), "tables.yaml")
+	check(t, os.WriteFile(file, []byte("tables: {bids: {prefix: bid/}}"), 0o600))
+	batch := func(until string) {
+		verb("sink", "parquet", "--name", "batch", "--to", filepath.Dir(file), "--tables", file, "--dead-letter", "--capture", c.CaptureAddrs()[0],
+			"--from", sinks.from.String(), "--until", until)
+	}
+	batch(sinks.from.String())
+	b.await(`[...document.querySelectorAll("#sinks tr")].filter(r => r.textContent.startsWith("batch")).map(r => r.cells[1].textContent + " " + r.querySelectorAll(".bad, .slow").length)`, "finished 0")
+	for _, step := range [][2]string{{"not JSON", "[Dead letters outstanding: 1]"}, {"{}", "[]"}} {
+		verb("kv", "put", "bid/1", step[0], "--control", c.ControlAddrs()[0])
+		batch(time.Now().Add(time.Second).Format(time.RFC3339Nano))
+		b.await(`"[" + [...document.querySelectorAll("#sinks div.slow")].map(c => c.textContent) + "]"`, step[1])
+	}
+
 	// This one never reaches its destination, and so has no hold to delete.
 	lost := sinks.start(t, exec.Command(clustertest.Binary(t), "sink", "parquet", "--name", "lost", "--to", os.DevNull))
 	statusShows(`lost +parquet +\S+ +RETRYING +- +- .* not a directory`)
 	check(t, lost.Process.Signal(syscall.SIGTERM))
 	check(t, lost.Wait())
 	statusShows(`lost +parquet +\S+ +stopped`)
-	for _, name := range []string{"lost", "warehouse"} {
+	for _, name := range []string{"lost", "warehouse", "batch"} {
 		verb("consumer", "delete", name, "--capture", c.CaptureAddrs()[0])
 	}
 	out := verb("status", "--control", c.ControlAddrs()[0])

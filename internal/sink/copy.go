@@ -2,11 +2,12 @@ package sink
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -25,54 +26,92 @@ const (
 
 // copy lasts as long as one connection to the destination.
 func (r *runner) copy(ctx context.Context) error {
-	w, p, err := r.destination.Open(ctx, Session{Name: r.cfg.Name, Partition: r.cfg.Keys.Partition, Returning: r.claimed, Admit: r.admit, Refuse: r.refuse})
+	session := Session{
+		Name: r.cfg.Name, Partition: r.cfg.Keys.Partition, Returning: r.claimed,
+		Admit: r.admit, CheckSibling: r.checkSettings, Schema: r.schema, Refuse: r.refuse,
+	}
+	if !r.adopted {
+		session.Resend = r.cfg.Resend
+	}
+	w, p, err := r.destination.Open(ctx, session)
 	if err != nil {
 		return err
 	}
 	defer w.Close()
-	if p.Version == 0 {
-		if p, err = r.firstProgress(ctx); err != nil {
-			return Fatal(err)
+	p, err = r.claim(ctx, w, p)
+	if err != nil {
+		return err
+	}
+	p, err = r.adoptSchema(ctx, w, p, session.Resend)
+	if err != nil {
+		return err
+	}
+	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
+	for p.Loading {
+		r.cfg.Log.Info("loading a snapshot", "tables", strings.Join(p.Loads[0].Tables, ","), "again", p.Resending())
+		p, err = r.pump(ctx, w, p)
+		if err != nil {
+			return err
 		}
+	}
+	if !r.replayed && len(p.Letters) > 0 {
+		p, err = r.replay(ctx, w, p)
+		if err != nil {
+			return err
+		}
+	}
+	r.replayed = true
+	if r.cfg.Until != nil && *r.cfg.Until <= p.Checkpoint {
+		return nil
+	}
+	_, err = r.pump(ctx, w, p)
+	return err
+}
+
+// claim makes this copy the owner of the stored progress, or of a new one. That
+// comes before any data, so that two copies that start together cannot load two
+// different snapshots.
+func (r *runner) claim(ctx context.Context, w Writer, p Progress) (_ Progress, err error) {
+	if !r.claimed {
+		// The name comes first, since an acknowledgement under another sink's name would move that one's hold.
+		err = r.reporter.askForName(ctx, p.Destination)
+	}
+	if err == nil && p.Version == 0 {
+		p, err = r.firstProgress(ctx)
 	} else if !r.claimed {
 		r.warnOfIgnoredBounds(p)
 	}
-	if err := r.checkHistory(ctx, p); err != nil {
-		return err
-	}
-	// The claim comes before any data, so that two copies that start together
-	// cannot load two different snapshots.
-	if p.Owner != r.owner {
-		// A backfill that dies halfway leaves a column with neither definition.
-		p.Owner, p.Columns = r.owner, p.Columns.Unchanged(r.columns)
-		if err := w.Commit(ctx, p); err != nil {
-			return err
-		}
-	}
-	r.claimed = true
-	r.noteStored(p)
-	if p, err = r.adoptColumns(ctx, w, p); err != nil {
-		return err
-	}
-	r.noteStored(p)
-	if r.deadLetters != nil {
-		if p, err = r.replay(ctx, w, p); err != nil {
-			return err
-		}
-		if err := r.deadLetters.noteResumed(r.cfg.Consumer(), p); err != nil {
-			return Fatal(fmt.Errorf("write to the dead-letter file: %w", err))
-		}
-	}
-	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
-	if r.cfg.Until != nil && *r.cfg.Until <= p.Checkpoint && !p.Loading {
-		return nil
-	}
-	feed, err := r.read(ctx, r.options(p))
 	if err != nil {
-		return Fatal(err)
+		return p, Fatal(err)
 	}
-	defer feed.Close()
-	return r.pump(ctx, feed, w, &cutter{next: p, stored: p.Checkpoint, keyOrder: r.destination.Needs().KeyOrder, interval: r.cfg.Interval, last: time.Now()})
+	if err := r.checkHistory(ctx, p); err != nil {
+		return p, err
+	}
+	// In key order a letter can lie above the checkpoint. The feed will bring its change again.
+	r.letters.reset(slices.DeleteFunc(slices.Clone(p.Letters), func(l Letter) bool { return l.TS > p.Checkpoint }))
+	if p.Owner != r.owner {
+		p.Owner = r.owner
+		p, err = r.commit(ctx, w, p)
+		if err != nil {
+			return p, err
+		}
+	}
+	r.claimed, p.Letters = true, r.letters.list()
+	r.noteStored(p)
+	return p, nil
+}
+
+// commit stores p, with the dead letters as they are once the destination has judged all that was written.
+func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, error) {
+	if err := w.Flush(ctx); err != nil {
+		return p, err
+	}
+	p.Letters = r.letters.list()
+	if err := w.Commit(ctx, p); err != nil {
+		return p, err
+	}
+	r.noteStored(p)
+	return p, nil
 }
 
 // warnOfIgnoredBounds speaks up when stored progress overrides what was asked for.
@@ -105,34 +144,44 @@ func (r *runner) checkHistory(ctx context.Context, p Progress) error {
 	return nil
 }
 
-// adoptColumns stores this copy's columns as the sink's, once the rows that are
-// already in the destination have them.
-func (r *runner) adoptColumns(ctx context.Context, w Writer, p Progress) (Progress, error) {
-	changed := !maps.Equal(p.Columns, r.columns)
-	if b, ok := w.(Backfiller); ok {
-		if changed {
-			r.cfg.Log.Info("filling in new columns from the values that the destination holds", "columns", len(r.columns)-len(p.Columns))
+// adoptSchema stores this copy's file as the sink's, once the rows that are already
+// in the destination have its columns, together with the loads that it calls for.
+func (r *runner) adoptSchema(ctx context.Context, w Writer, p Progress, resend []string) (_ Progress, err error) {
+	b, fills := w.(Backfiller)
+	if fills {
+		var unfilled int
+		for _, t := range r.needs.Tables.Tables {
+			if p.hasRows(t.Name) {
+				unfilled += len(t.ChangedSince(p.Columns))
+			}
+		}
+		if unfilled > 0 {
+			r.cfg.Log.Info("filling in new columns from the values that the destination holds", "columns", unfilled)
 			r.reporter.setState(client.SinkLoading)
 		}
-		if err := b.Backfill(ctx, p.Columns); err != nil {
-			return p, err
-		}
+		err = b.Backfill(ctx, p.Columns, func() error {
+			_, err := r.commit(ctx, w, p)
+			r.reporter.setState(client.SinkLoading)
+			return err
+		})
 	}
-	if !changed {
-		return p, nil
+	next := p.adopt(r.schema, fills, resend)
+	if err == nil && (!next.Equal(p.Schema) || len(next.Loads) > len(p.Loads)) {
+		p, err = r.commit(ctx, w, next)
 	}
-	p.Columns = r.columns
-	return p, w.Commit(ctx, p)
+	r.adopted = r.adopted || err == nil
+	return p, err
 }
 
+// options asks for the first of p's loads, or for the changes if it has none.
 func (r *runner) options(p Progress) client.Options {
-	needs := r.destination.Needs()
-	o := client.Options{
-		From: new(p.Checkpoint), History: p.History, Until: r.cfg.Until, Keys: r.cfg.Keys, Before: needs.Before,
-		Snapshot: p.Loading, SnapshotAfter: p.LoadedThrough, Consumer: r.cfg.Consumer(),
-	}
-	if needs.KeyOrder {
+	o := client.Options{From: new(p.Checkpoint), History: p.History, Until: r.cfg.Until, Keys: r.cfg.Keys, Before: r.needs.Before, Consumer: r.cfg.Consumer()}
+	if r.needs.KeyOrder {
 		o.Order = client.KeyOrder
+	}
+	if p.Loading {
+		o.Until, o.Snapshot, o.SnapshotAfter = o.From, true, p.LoadedThrough
+		o.Keys = r.cfg.KeysOf(func(table string) bool { return slices.Contains(p.Loads[0].Tables, table) })
 	}
 	return o
 }
@@ -152,38 +201,55 @@ func (r *runner) firstProgress(ctx context.Context) (Progress, error) {
 	if err := r.ack(ctx, start); err != nil {
 		return Progress{}, err
 	}
-	p := Progress{Version: ProgressVersion, Settings: r.settings, Columns: r.columns, Start: start, Checkpoint: start}
+	p := Progress{Version: ProgressVersion, Settings: r.settings, Destination: rand.Text(), Start: start, Checkpoint: start}
 	trial, err := r.read(ctx, r.options(p))
 	if err != nil {
 		return Progress{}, err
 	}
 	trial.Close()
-	p.History, p.Loading = trial.History(), r.cfg.Snapshot
+	p.History = trial.History()
+	p = p.adopt(r.schema, true, nil)
+	if !r.cfg.Snapshot {
+		p.Loading, p.Loads = false, nil
+	}
 	return p, nil
 }
 
-// pump moves batches from the feed to w, and commits when the cutter says so.
-func (r *runner) pump(ctx context.Context, feed reader, w Writer, cut *cutter) error {
+// pump moves one load, or else the changes, from the feed to w. It commits when the cutter says so.
+func (r *runner) pump(ctx context.Context, w Writer, p Progress) (Progress, error) {
+	feed, err := r.read(ctx, r.options(p))
+	if err != nil {
+		return p, Fatal(err)
+	}
+	defer feed.Close()
+	cut := &cutter{next: p, stored: p.Checkpoint, keyOrder: r.needs.KeyOrder, interval: r.cfg.Interval, last: time.Now()}
 	var changes []client.Change
 	reported := time.Now()
 	for {
 		b, err := nextBefore(ctx, feed, cut.due(time.Now()))
 		ended := errors.Is(err, io.EOF)
 		if err != nil && !ended {
-			return Fatal(err)
+			return p, Fatal(err)
 		}
-		if changes = slices.AppendSeq(changes[:0], b.All()); len(changes) > 0 {
+		changes = slices.AppendSeq(changes[:0], b.All())
+		cut.wrote(b, changes)
+		if p.Loading && len(p.Loads[0].Tables) < len(p.Tables) { // Tables may share a prefix.
+			changes = slices.DeleteFunc(changes, func(c client.Change) bool {
+				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)
+			})
+		}
+		changes = r.letters.sift(changes, p.Resending())
+		if len(changes) > 0 {
 			if err := w.Write(ctx, changes); err != nil {
-				return err
+				return p, err
 			}
 		}
-		cut.wrote(b, changes)
 		if due := cut.due(time.Now()); !due.IsZero() && (ended || !time.Now().Before(due)) {
-			if err := w.Commit(ctx, cut.next); err != nil {
-				return err
+			cut.next, err = r.commit(ctx, w, cut.next)
+			if err != nil {
+				return p, err
 			}
 			r.pause = 0
-			r.noteStored(cut.next)
 			r.metrics.changes.Add(float64(cut.changes))
 			cut.committed(time.Now())
 		}
@@ -198,7 +264,7 @@ func (r *runner) pump(ctx context.Context, feed reader, w Writer, cut *cutter) e
 			reported = time.Now()
 		}
 		if ended {
-			return nil
+			return cut.next, nil
 		}
 	}
 }
@@ -220,6 +286,7 @@ func nextBefore(ctx context.Context, feed reader, deadline time.Time) (client.Ba
 
 func (r *runner) noteStored(p Progress) {
 	r.stored.Store(&p)
+	r.reporter.noteProgress(p)
 	if p.Loading {
 		r.reporter.setState(client.SinkLoading)
 		return
@@ -235,7 +302,6 @@ type cutter struct {
 
 	next    Progress         // What a commit would store.
 	atCut   bool             // Whether next is new, and describes all that was written.
-	urgent  bool             // Whether the snapshot has just ended.
 	changes int              // Written since the last commit.
 	last    time.Time        // Of that commit, or of the connection.
 	stored  client.Timestamp // The checkpoint in the destination.
@@ -245,9 +311,10 @@ func (c *cutter) wrote(b client.Batch, changes []client.Change) {
 	c.changes += len(changes)
 	switch {
 	case b.Checkpoint != nil:
-		c.atCut, c.urgent = true, c.next.Loading
-		c.next.Checkpoint, c.next.History = b.Checkpoint.TS, b.Checkpoint.History
-		c.next.Loading, c.next.LoadedThrough = false, nil
+		c.atCut, c.next.Checkpoint, c.next.History = true, b.Checkpoint.TS, b.Checkpoint.History
+		if c.next.Loading {
+			c.next.Loading, c.next.Loads, c.next.LoadedThrough = len(c.next.Loads) > 1, c.next.Loads[1:], nil
+		}
 	case len(changes) == 0:
 	case c.next.Loading:
 		c.atCut, c.next.LoadedThrough = true, slices.Clone(changes[len(changes)-1].Key)
@@ -264,8 +331,6 @@ func (c *cutter) due(now time.Time) time.Time {
 	switch {
 	case !c.atCut:
 		return time.Time{}
-	case c.urgent:
-		return c.last
 	case c.interval > relaxedInterval && c.next.Checkpoint.Sub(c.stored) > c.interval:
 		// Counting from the connection alone, an hourly sink would be two hours
 		// behind after a restart, and never commit if it were restarted every hour.
@@ -277,6 +342,6 @@ func (c *cutter) due(now time.Time) time.Time {
 }
 
 func (c *cutter) committed(now time.Time) {
-	c.atCut, c.urgent, c.changes, c.last = false, false, 0, now
+	c.atCut, c.changes, c.last = false, 0, now
 	c.stored = c.next.Checkpoint
 }

@@ -1,171 +1,289 @@
 package sink
 
 import (
-	"encoding/json"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
 	"sync"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/client/ndjson"
 )
 
-// deadLetters is the file of refused changes, one line of JSON each. It is
-// synced before any progress that passes them is stored, so a change is listed
-// at least once. After a crash it may be listed again.
-type deadLetters struct {
-	path string
+// Dead letters are a part of the progress. So every destination keeps them,
+// and exactly once: a letter appears in the commit that passes its change, and
+// goes in the commit that replays it. The price is a limit, since each commit
+// writes them all. A sink that reaches it has a wrong file, not a few bad rows.
+const (
+	maxLetters = 1000
+	// maxLetterBytes fits one record of Kafka's. The second is for letters that have their values.
+	maxLetterBytes, maxLetterBytesWithValues = 384 << 10, 16 << 20
+	maxReasonRunes                           = 200
+)
 
-	mu   sync.Mutex
-	file *os.File
-	// checkedBytes is the size at which noteResumed last read the file.
-	checkedBytes int64
+// A Letter is a change or a row that the destination refused, and still lacks.
+type Letter struct {
+	Table  string           `json:"table"`
+	Key    Escaped          `json:"key"`
+	TS     client.Timestamp `json:"ts"`
+	Row    bool             `json:"row,omitempty"`
+	Delete bool             `json:"delete,omitempty"`
+	// Value is kept only with Needs.EveryVersion. Otherwise a replay reads it from
+	// the store, and ValueHash tells whether the key has changed since.
+	Value     Escaped `json:"value,omitempty"`
+	ValueHash string  `json:"value_hash"`
+	Reason    Escaped `json:"reason"`
 }
 
-func openDeadLetters(path string) (*deadLetters, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("open the dead-letter file: %w", err)
+// Escaped is any bytes, in a form that people can read and that every
+// destination's JSON takes: a percent sign, a zero or a byte that is not UTF-8 is written as %XX.
+type Escaped string
+
+// MarshalText implements encoding.TextMarshaler.
+func (e Escaped) MarshalText() (text []byte, _ error) {
+	for len(e) > 0 {
+		r, size := utf8.DecodeRuneInString(string(e))
+		if r == '%' || r == 0 || r == utf8.RuneError && size == 1 {
+			text = fmt.Appendf(text, "%%%02X", e[0])
+		} else {
+			text = append(text, e[:size]...)
+		}
+		e = e[size:]
 	}
-	if err = endLastLine(file); err == nil {
-		err = SyncDir(filepath.Dir(path))
-	}
-	if err != nil {
-		_ = file.Close()
-		return nil, fmt.Errorf("open the dead-letter file: %w", err)
-	}
-	return &deadLetters{path: path, file: file}, nil
+	return text, nil
 }
 
-// endLastLine keeps a line that a crash tore from spoiling the next one.
-func endLastLine(file *os.File) error {
-	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
-		return err
-	}
-	var last [1]byte
-	if _, err = file.ReadAt(last[:], info.Size()-1); err == nil && last[0] != '\n' {
-		_, err = file.WriteString("\n")
-	}
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (e *Escaped) UnmarshalText(text []byte) error {
+	plain, err := url.PathUnescape(string(text))
+	*e = Escaped(plain)
 	return err
 }
 
-// add appends a change and syncs it. Refusals are rare enough to afford that,
-// and a Writer may then commit as soon as Refuse has returned.
-func (d *deadLetters) add(c client.Change, reason error) error {
-	text := AppendChange([]byte{'{'}, c)
-	text = ndjson.AppendField(append(text, ','), "reason", []byte(reason.Error()))
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.appendLine(append(text, '}'))
+func (l Letter) change(value []byte) client.Change {
+	return client.Change{TS: l.TS, Key: []byte(l.Key), Value: value, Delete: l.Delete, Row: l.Row}
 }
 
-func (d *deadLetters) appendLine(text []byte) error {
-	if _, err := d.file.Write(append(text, '\n')); err != nil {
-		return err
-	}
-	return d.file.Sync()
+// is reports whether the letter is for this value of its key, or for its absence.
+func (l Letter) is(value []byte, deleted bool) bool {
+	return l.Delete == deleted && l.ValueHash == Hex(xxhash.Sum64(value))
 }
 
-const resumedType = "resumed"
-
-// A line is a letter, or a note of where the sink resumed.
-type line struct {
-	Type string `json:"type"`
-
-	TS          client.Timestamp `json:"ts,omitzero"`
-	Op          string           `json:"op,omitzero"`
-	Key         *string          `json:"key,omitzero"`
-	KeyBase64   []byte           `json:"key_base64,omitzero"`
-	Value       *string          `json:"value,omitzero"`
-	ValueBase64 []byte           `json:"value_base64,omitzero"`
-
-	Sink          string           `json:"sink,omitzero"`
-	Copy          string           `json:"copy,omitzero"`
-	Checkpoint    client.Timestamp `json:"checkpoint,omitzero"`
-	Loading       bool             `json:"loading,omitzero"`
-	LoadedThrough []byte           `json:"loaded_through,omitzero"`
+// bytes is about the size of the letter's JSON, in which a byte may take six.
+func (l Letter) bytes() int {
+	const fixedBytes = 160
+	size := fixedBytes + len(l.Table)
+	for _, b := range []byte(l.Key + l.Value + l.Reason) {
+		if b < ' ' || b > '~' || strings.IndexByte(`%<>&"\`, b) >= 0 {
+			size += 5
+		}
+		size++
+	}
+	return size
 }
 
-func (l line) valid() bool {
-	hasKey, hasValue := l.Key != nil || l.KeyBase64 != nil, l.Value != nil || l.ValueBase64 != nil
-	isChange := l.Type == "change" && l.TS != 0 && (l.Op == "put" && hasValue || l.Op == "delete" && !hasValue)
-	return l.Type == resumedType || hasKey && (isChange || l.Type == "row" && hasValue)
+// letters are those that the next commit will store. They are safe for concurrent use.
+type letters struct {
+	// everyVersion keeps a letter for each refused version of a key, and not only for its latest.
+	everyVersion bool
+
+	mu    sync.Mutex
+	byKey map[string][]Letter
+	count int
+	bytes int
 }
 
-// change returns a letter's change. A row has the timestamp of the sink's snapshot.
-func (l line) change(snapshot client.Timestamp) client.Change {
-	c := client.Change{TS: l.TS, Key: l.KeyBase64, Value: l.ValueBase64, Delete: l.Op == "delete", Row: l.Type == "row"}
-	if l.Key != nil {
-		c.Key = []byte(*l.Key)
+var errTooManyLetters = errors.New("the sink holds as many dead letters as it may")
+
+func (b *letters) reset(stored []Letter) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.byKey, b.count, b.bytes = map[string][]Letter{}, 0, 0
+	for _, l := range stored {
+		b.put(l)
 	}
-	if l.Value != nil {
-		c.Value = []byte(*l.Value)
-	}
-	if c.Row {
-		c.TS = snapshot
-	}
-	return c
 }
 
-// noteResumed records that the feed is about to bring again what p has not
-// passed. If the destination takes such a change this time, its earlier letter
-// must not be replayed. It writes nothing unless there is such a letter.
-func (d *deadLetters) noteResumed(sink string, p Progress) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	info, err := d.file.Stat()
-	if err != nil || info.Size() == d.checkedBytes {
-		return err
-	}
-	var needed bool
-	unreadable := eachLine(d.path, io.Discard, func(_ int, l line) error {
-		needed = l.Type != resumedType && (needed || !p.Covers(l.change(p.Start)))
-		return nil
-	})
-	d.checkedBytes = info.Size()
-	if !needed && unreadable == nil {
-		return nil
-	}
-	return d.appendNote(sink, p)
+func (b *letters) put(l Letter) {
+	b.byKey[string(l.Key)] = append(b.byKey[string(l.Key)], l)
+	b.count, b.bytes = b.count+1, b.bytes+l.bytes()
 }
 
-func (d *deadLetters) appendNote(sink string, p Progress) error {
-	text, _ := json.Marshal(line{Type: resumedType, Sink: sink, Copy: p.Owner, Checkpoint: p.Checkpoint, Loading: p.Loading, LoadedThrough: p.LoadedThrough})
-	return d.appendLine(text)
-}
-
-// moveTo renames the file, and begins an empty one in its place. It ends the
-// old one with a note that names this copy, or the same letters refused twice
-// would make two files with one hash, and the second would count as replayed.
-func (d *deadLetters) moveTo(path, sink string, p Progress) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if err := d.appendNote(sink, p); err != nil {
-		return err
+func (b *letters) add(table string, c client.Change, reason error) error {
+	l := Letter{
+		Table: table, Key: Escaped(c.Key), TS: c.TS, Row: c.Row, Delete: c.Delete,
+		ValueHash: Hex(xxhash.Sum64(c.Value)), Reason: Escaped(fmt.Sprintf("%.*s", maxReasonRunes, reason.Error())),
 	}
-	if err := os.Rename(d.path, path); err != nil {
-		return err
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	limit := maxLetterBytesWithValues
+	if b.everyVersion {
+		l.Value = Escaped(c.Value)
+	} else {
+		limit = maxLetterBytes
+		b.dropOlder(c)
+		if len(b.byKey[string(c.Key)]) > 0 {
+			return nil
+		}
 	}
-	fresh, err := openDeadLetters(d.path)
-	if err != nil {
-		return err
+	if b.count >= maxLetters || b.bytes+l.bytes() > limit {
+		return fmt.Errorf("%w (%d, in %d bytes)", errTooManyLetters, b.count, b.bytes)
 	}
-	_ = d.file.Close() // Every line is synced.
-	d.file, d.checkedBytes = fresh.file, 0
+	b.put(l)
 	return nil
 }
 
-func (d *deadLetters) close() { _ = d.file.Close() }
-
-// SyncDir makes the names in a directory durable.
-func SyncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
+func (b *letters) dropOlder(c client.Change) {
+	if held := b.byKey[string(c.Key)]; len(held) > 0 && held[0].TS < c.TS {
+		delete(b.byKey, string(c.Key))
+		b.count, b.bytes = b.count-1, b.bytes-held[0].bytes()
 	}
-	defer dir.Close()
-	return dir.Sync()
+}
+
+// sift is given what is about to be written, and returns what should be. A later
+// change settles its key's letter, unless every version matters. A row that is
+// sent again is left out if it is a letter, since the replay will offer it.
+func (b *letters) sift(changes []client.Change, resending bool) []client.Change {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.count == 0 {
+		return changes
+	}
+	return slices.DeleteFunc(changes, func(c client.Change) bool {
+		if !c.Row && !b.everyVersion {
+			b.dropOlder(c)
+		}
+		return resending && slices.ContainsFunc(b.byKey[string(c.Key)], func(l Letter) bool { return l.is(c.Value, false) })
+	})
+}
+
+// list returns the letters in the feed's order.
+func (b *letters) list() []Letter {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	all := slices.Concat(slices.Collect(maps.Values(b.byKey))...)
+	slices.SortFunc(all, func(a, b Letter) int { return cmp.Or(cmp.Compare(a.TS, b.TS), cmp.Compare(a.Key, b.Key)) })
+	return all
+}
+
+// refuse is Session.Refuse. A letter that is refused again stays one, with or without Config.DeadLetters.
+func (r *runner) refuse(c client.Change, reason error) error {
+	refused := &RefusedError{Key: c.Key, TS: c.TS, Reason: reason}
+	replayed := r.replaying.Load()
+	if !r.cfg.DeadLetters && !replayed {
+		return Fatal(refused)
+	}
+	refused.Full = r.letters.add(r.needs.Tables.Lookup(c.Key).Name, c, reason)
+	if refused.Full != nil {
+		return Fatal(refused)
+	}
+	if !replayed {
+		r.metrics.refused.Inc()
+		r.reporter.noteDeadLetter()
+	}
+	r.cfg.Log.Warn("a dead letter: the destination refuses this change", "key", c.Key, "ts", c.TS, "reason", reason)
+	return nil
+}
+
+// replay offers each letter to the destination again, under the checkpoint that it already has.
+func (r *runner) replay(ctx context.Context, w Writer, p Progress) (Progress, error) {
+	r.replaying.Store(true)
+	defer r.replaying.Store(false)
+	r.letters.reset(nil)
+	var changes []client.Change
+	var runBytes int
+	for i, l := range p.Letters {
+		c, wanted, err := r.recall(ctx, p, l)
+		if err != nil {
+			return p, Fatal(fmt.Errorf("look up the dead letter for key %q: %w", l.Key, err))
+		}
+		if wanted {
+			changes, runBytes = append(changes, c), runBytes+len(c.Value)
+		}
+		if runBytes > maxLetterBytesWithValues || i == len(p.Letters)-1 && len(changes) > 0 {
+			if err := r.offer(ctx, w, changes); err != nil {
+				return p, err
+			}
+			changes, runBytes = nil, 0
+		}
+	}
+	next, err := r.commit(ctx, w, p)
+	if err == nil {
+		r.cfg.Log.Info("replayed the dead letters", "settled", len(p.Letters)-len(next.Letters), "outstanding", len(next.Letters))
+	}
+	return next, err
+}
+
+func (r *runner) offer(ctx context.Context, w Writer, changes []client.Change) error {
+	if !r.needs.KeepsRefused {
+		return w.Write(ctx, changes)
+	}
+	// The destination has these already, and its Backfill has filled in what now fits.
+	for _, c := range changes {
+		_, misfit := r.needs.Tables.Lookup(c.Key).Row(nil, c.Key, c.Value, c.Delete)
+		if misfit == nil {
+			continue
+		}
+		if err := r.refuse(c, misfit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recall returns a letter's change, unless the destination is right without it.
+func (r *runner) recall(ctx context.Context, p Progress, l Letter) (c client.Change, wanted bool, err error) {
+	switch table := r.needs.Tables.Lookup([]byte(l.Key)); {
+	case table == nil || table.Name != l.Table:
+		return c, false, nil // A table has been added for the key, and its snapshot has brought it.
+	case !r.needs.EveryVersion:
+		// Any value but the store's would overwrite a later version, or revive a deleted key.
+		value, found, err := r.lookUp(ctx, []byte(l.Key), client.Options{From: &p.Checkpoint, History: p.History})
+		return l.change(value), l.is(value, !found), err
+	case !slices.Contains(r.cfg.Discard, string(l.Key)):
+		return l.change([]byte(l.Value)), true, nil
+	}
+	now, err := r.feed.Now(ctx)
+	if err != nil {
+		return c, false, err
+	}
+	value, found, err := r.lookUp(ctx, []byte(l.Key), client.Options{From: &now})
+	current := l.is(value, !found)
+	if err == nil && current {
+		r.cfg.Log.Warn("a dead letter is not discarded while it is what the store has; correct or delete the key there first", "key", l.Key)
+	} else if err == nil {
+		r.cfg.Log.Warn("discarding a dead letter", "key", l.Key, "ts", l.TS, "value", l.Value)
+	}
+	return l.change([]byte(l.Value)), current, err
+}
+
+// lookUp reads one key as of o.From.
+func (r *runner) lookUp(ctx context.Context, key []byte, o client.Options) (value []byte, found bool, err error) {
+	o.Until, o.Snapshot, o.Keys = o.From, true, client.Keys{Start: key, End: append(bytes.Clone(key), 0)}
+	snapshot, err := r.read(ctx, o)
+	if err != nil {
+		return nil, false, err
+	}
+	defer snapshot.Close()
+	for {
+		b, err := snapshot.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil, false, nil
+		}
+		if err != nil {
+			return nil, false, err
+		}
+		for row := range b.All() {
+			return row.Value, true, nil
+		}
+	}
 }

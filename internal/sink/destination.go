@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +32,10 @@ type Follower interface {
 
 // Needs is what a destination asks of the feed.
 type Needs struct {
+	// Tables are those that it writes, and Schema is what SchemaOf says of them.
+	Tables *tables.Set
+	Schema Schema
+
 	Before   bool // Previous values.
 	KeyOrder bool // Each change as soon as it is committed, ordered only per key.
 	// Snapshot says that the destination would be wrong without the keys that are already there.
@@ -40,6 +43,9 @@ type Needs struct {
 	// KeepsRefused says that the destination stores a change even as it refuses
 	// it, with what did fit. A replay then has nothing to write.
 	KeepsRefused bool
+	// EveryVersion says that the destination answers for past times. A dead letter
+	// is then not settled by a later change of its key, and is replayed even so.
+	EveryVersion bool
 
 	// Settings names the options that must not change while there is progress.
 	Settings string
@@ -60,6 +66,10 @@ type Writer interface {
 	// progress already Covers, have a Commit of their own, with the same checkpoint.
 	Write(ctx context.Context, changes []client.Change) error
 
+	// Flush returns once each change that was written has been taken or refused.
+	// A Commit follows it.
+	Flush(ctx context.Context) error
+
 	// Commit makes all that was written durable and stores p, unless another
 	// copy has stored its own progress since Open. Then it fails.
 	Commit(ctx context.Context, p Progress) error
@@ -68,14 +78,14 @@ type Writer interface {
 	Close()
 }
 
-// A Backfiller is a Writer whose destination keeps the current state, so that a
-// new column must be filled in for the rows that are already there.
+// A Backfiller is a Writer that can fill in a new column from the values that
+// its destination holds. Any other is sent the column's table again.
 type Backfiller interface {
-	// Backfill computes, from the values in the destination, every column that
-	// is not among filled. It is called whenever this copy has connected and
-	// owns the progress, before any Write. If there was such a column, a Commit
-	// follows, and until that succeeds the column does not count as filled.
-	Backfill(ctx context.Context, filled tables.Definitions) error
+	// Backfill computes every column that is not among filled. It is called
+	// whenever this copy has connected and owns the progress, before any Write.
+	// If there was such a column, a Commit follows, and until that succeeds the
+	// column does not count as filled. To keep a part of its work, it calls commit.
+	Backfill(ctx context.Context, filled tables.Definitions, commit func() error) error
 }
 
 // A Session tells a destination which sink is opening it.
@@ -88,6 +98,13 @@ type Session struct {
 
 	// Admit returns an error unless this copy may write after the stored progress.
 	Admit func(stored Progress) error
+	// CheckSibling returns an error if another partition has a newer tables file than this copy.
+	CheckSibling func(theirs Progress) error
+
+	// Schema is this copy's, with the columns that it was told to drop.
+	Schema Schema
+	// Resend names the tables that this copy is about to send again, and so could do without.
+	Resend []string
 
 	// Refuse reports a change that the destination will never take. If it
 	// returns nil the change has been set aside, and the Writer goes on without
@@ -102,7 +119,7 @@ func (s Session) Slot() string { return fmt.Sprintf("%s.%d", s.Name, s.Partition
 
 // ProgressVersion is the version of Progress, and of the layout of every
 // destination that stores one.
-const ProgressVersion = 1
+const ProgressVersion = 2
 
 // Progress is what a sink keeps in its destination, for one partition.
 type Progress struct {
@@ -110,9 +127,14 @@ type Progress struct {
 	Owner    string `json:"owner"`    // The copy that may write.
 	Settings string `json:"settings"` // What was asked of the feed and the destination.
 
-	// Columns are the typed columns that the sink has been writing. They may
-	// change from one start to the next, as Settings may not.
-	Columns tables.Definitions `json:"columns,omitempty"`
+	// Destination is random, and tells the cluster this destination from another.
+	Destination string `json:"destination"`
+
+	// Schema may grow from one start to the next, as Settings may not.
+	Schema
+	// Since says where each table's changes begin, exclusive. For a table that was
+	// added later, that is above Start.
+	Since map[string]client.Timestamp `json:"since"`
 
 	// Start is where the sink's changes begin, exclusive.
 	Start client.Timestamp `json:"start"`
@@ -122,40 +144,44 @@ type Progress struct {
 	// History is the checkpoint's. With it, a cluster that does not hold what the
 	// destination was given refuses to go on.
 	History string `json:"history,omitempty"`
-	// Loading means that the snapshot at Checkpoint is only in as far as the
-	// key LoadedThrough, inclusive.
+	// Loading means that there are Loads to do, in their order. The first is in
+	// as far as the key LoadedThrough, inclusive.
 	Loading       bool   `json:"loading,omitempty"`
+	Loads         []Load `json:"loads,omitempty"`
 	LoadedThrough []byte `json:"loaded_through,omitempty"`
 
-	// Replayed is the hash of the last dead-letter file that was replayed.
-	Replayed string `json:"replayed,omitempty"`
+	// Letters are the outstanding dead letters, in the feed's order.
+	Letters []Letter `json:"dead_letters,omitempty"`
 }
 
 // Covers reports whether the progress has passed a change. If a Writer is given
 // such a change all the same, it is a dead letter that is being replayed.
-func (p Progress) Covers(c client.Change) bool {
-	if p.Loading {
-		return c.Row && bytes.Compare(c.Key, p.LoadedThrough) <= 0
-	}
-	return c.TS <= p.Checkpoint
-}
+func (p Progress) Covers(c client.Change) bool { return !p.Loading && c.TS <= p.Checkpoint }
+
+// Resending reports whether the rows that come next have been sent before.
+func (p Progress) Resending() bool { return len(p.Loads) > 0 && p.Loads[0].Again }
 
 // ErrFenced ends a copy of a sink whose place another copy has taken.
 var ErrFenced = errors.New("another copy of this sink has taken over; if both are wanted, give them different names or partitions")
 
-// A RefusedError ends a sink that has no dead-letter file.
+// A RefusedError ends a sink that cannot set a change aside.
 type RefusedError struct {
 	Key    []byte
 	TS     client.Timestamp
 	Reason error
+	// Full, if not nil, says why there is no room for one more dead letter.
+	Full error
 }
 
 func (e *RefusedError) Error() string {
 	remedy := "make it accept the record"
 	if _, misfit := errors.AsType[*tables.MisfitError](e.Reason); misfit {
-		remedy = "change the tables file to fit it"
+		remedy = "widen the tables file to fit it"
 	}
-	return fmt.Sprintf("the destination refuses key %q at %s: %v; %s, or set such records aside with --dead-letter FILE", e.Key, e.TS, e.Reason, remedy)
+	if e.Full != nil {
+		return fmt.Sprintf("the destination refuses key %q at %s: %v; %v, so %s", e.Key, e.TS, e.Reason, e.Full, remedy)
+	}
+	return fmt.Sprintf("the destination refuses key %q at %s: %v; %s, or with --dead-letter keep such records aside until they fit", e.Key, e.TS, e.Reason, remedy)
 }
 
 func (e *RefusedError) Unwrap() error { return e.Reason }

@@ -17,7 +17,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		changes:    counter("rangefeed_sink_changes_total", "Changes and snapshot rows that the stored progress has passed."),
-		refused:    counter("rangefeed_sink_refused_total", "Changes written to the dead-letter file."),
+		refused:    counter("rangefeed_sink_refused_total", "Changes that were set aside as dead letters."),
 		reconnects: counter("rangefeed_sink_reconnects_total", "Times that the destination failed."),
 		checkpoint: with.NewGauge(prometheus.GaugeOpts{
 			Name: "rangefeed_sink_checkpoint_timestamp_seconds",

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ const (
 )
 
 // A reporter tells the cluster how the sink is doing. It is safe for concurrent
-// use. A report that fails never holds up or ends the sink.
+// use. A report that fails never holds up or ends the sink, unless its name is taken.
 type reporter struct {
 	feed    Feed
 	cfg     Config
@@ -48,6 +49,10 @@ func (r *reporter) setState(state client.SinkState) {
 		return
 	}
 	r.report.State = state
+	r.wake()
+}
+
+func (r *reporter) wake() {
 	select {
 	case r.changed <- struct{}{}:
 	default:
@@ -64,6 +69,33 @@ func (r *reporter) noteDeadLetter() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.DeadLetterAt = time.Now()
+}
+
+func (r *reporter) noteProgress(p Progress) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.report.DeadLetters == nil || *r.report.DeadLetters != uint64(len(p.Letters)) {
+		r.wake()
+	}
+	r.report.Destination, r.report.DeadLetters = p.Destination, new(uint64(len(p.Letters)))
+}
+
+// askForName fails if the cluster knows the sink's name as another destination's.
+// That of a new destination is empty. A cluster that does not answer is taken to agree.
+func (r *reporter) askForName(ctx context.Context, destination string) error {
+	ctx, cancel := context.WithTimeout(ctx, lastReportTimeout)
+	defer cancel()
+	question := client.SinkReport{Name: r.cfg.Consumer(), State: client.SinkStarting, Destination: cmp.Or(destination, "new")}
+	refused, _ := errors.AsType[*client.RefusedError](r.feed.ReportSink(ctx, question))
+	if refused == nil || refused.Code != client.SinkNameTaken {
+		return nil
+	}
+	// With this, the cluster turns away the report of this failure too, which is not the other sink's.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Destination = question.Destination
+	return fmt.Errorf("the cluster knows %q as the sink of another destination, and the two would share one hold and one line in status; "+
+		"give this one another --name, or if that one is retired, release the name with `rangefeed consumer delete %[1]s`", question.Name)
 }
 
 // start reports from now on. The function that it returns takes the sink's

@@ -12,7 +12,10 @@
 // however long it was paused, can store nothing more, and ends with ErrFenced.
 //
 // Nothing is skipped silently. A change that the destination refuses ends the
-// sink, or goes to the dead-letter file before progress passes it.
+// sink, or becomes a dead letter in the same commit that passes it.
+//
+// What has been answered stays answered. A tables file may only grow, and one
+// that does not is refused before anything is written. See Schema.
 package sink
 
 import (
@@ -63,10 +66,14 @@ type Config struct {
 	// Interval is the time between two commits. A sink that is behind commits
 	// whenever it has gained that much of the feed.
 	Interval time.Duration
-	// DeadLetter is the file that takes refused changes. Without it they end the sink.
-	DeadLetter string
-	// Replay offers that file's changes to the destination again, at the start.
-	Replay bool
+	// DeadLetters sets refused changes aside, and each start offers them again.
+	// Without it they end the sink.
+	DeadLetters bool
+
+	// These are done once, at the start. Resend names tables to send again from a
+	// snapshot. Discard names keys whose dead letters are given up, if the store has
+	// replaced them. DropColumns names, as TABLE.COLUMN, columns that have left the file for good.
+	Resend, Discard, DropColumns []string
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // May be nil.
@@ -84,8 +91,6 @@ func (cfg Config) Check() error {
 		return errors.New("until lies below from")
 	case cfg.Tables != nil && len(cfg.Keys.AllPrefixes())+len(cfg.Keys.Start)+len(cfg.Keys.End) > 0:
 		return errors.New("the tables file selects the keys, so give no prefix, start or end with it")
-	case cfg.Replay && cfg.DeadLetter == "":
-		return errors.New("a replay needs the dead-letter file")
 	case cfg.Interval < 0:
 		return errors.New("the interval is negative")
 	}
@@ -98,6 +103,20 @@ func (cfg Config) Consumer() string {
 		return cfg.Name
 	}
 	return fmt.Sprintf("%s.%d", cfg.Name, cfg.Keys.Partition.Index)
+}
+
+// KeysOf returns the keys that the sink reads for some of its tables, of which there must be one.
+func (cfg Config) KeysOf(wanted func(table string) bool) client.Keys {
+	if cfg.Tables == nil {
+		return cfg.Keys
+	}
+	keys := client.Keys{Partition: cfg.Keys.Partition}
+	for _, t := range cfg.Tables.Tables {
+		if wanted(t.Name) {
+			keys.Prefixes = append(keys.Prefixes, t.Prefix)
+		}
+	}
+	return keys
 }
 
 // A Feed is what a sink uses of a *client.Client, apart from reading.
@@ -126,17 +145,20 @@ type runner struct {
 	feed        Feed
 	read        func(context.Context, client.Options) (reader, error)
 	destination Destination
-	deadLetters *deadLetters
+	needs       Needs
+	letters     letters
 	metrics     *metrics
 	reporter    *reporter
 
-	owner        string // Names this copy.
-	settings     string
-	columns      tables.Definitions
-	claimed      bool // Whether this copy has ever been the owner.
-	pause        time.Duration
-	replayWanted bool // Whether Config.Replay is still to be done.
-	stored       atomic.Pointer[Progress]
+	owner    string // Names this copy.
+	settings string
+	schema   Schema
+	pause    time.Duration
+	stored   atomic.Pointer[Progress]
+
+	// What this copy has done, on this connection or an earlier one.
+	claimed, adopted, replayed bool
+	replaying                  atomic.Bool
 }
 
 func run(ctx context.Context, feed Feed, read func(context.Context, client.Options) (reader, error), d Destination, cfg Config) (err error) {
@@ -144,28 +166,20 @@ func run(ctx context.Context, feed Feed, read func(context.Context, client.Optio
 		return err
 	}
 	cfg.Keys.Partition.Of = max(cfg.Keys.Partition.Of, 1)
-	if cfg.Tables != nil {
-		for _, table := range cfg.Tables.Tables {
-			cfg.Keys.Prefixes = append(cfg.Keys.Prefixes, table.Prefix)
-		}
-	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	needs := d.Needs()
+	if err := cfg.checkOperations(needs.Schema); err != nil {
+		return err
+	}
 	r := &runner{
-		cfg: cfg, feed: feed, read: read, destination: d, metrics: newMetrics(cfg.Metrics), owner: rand.Text(),
-		settings: describeKeys(cfg.Keys) + " " + d.Needs().Settings, replayWanted: cfg.Replay,
+		feed: feed, read: read, destination: d, needs: needs, letters: letters{everyVersion: needs.EveryVersion},
+		metrics: newMetrics(cfg.Metrics), owner: rand.Text(), settings: describeKeys(cfg.Keys) + " " + needs.Settings, schema: needs.Schema,
 	}
-	if cfg.Tables != nil {
-		r.settings, r.columns = r.settings+" tables="+cfg.Tables.Settings(), cfg.Tables.Definitions()
-	}
-	r.reporter = newReporter(feed, cfg, d.Needs(), r.owner)
+	cfg.Keys = cfg.KeysOf(func(string) bool { return true })
+	r.cfg, r.schema.Dropped = cfg, cfg.DropColumns
+	r.reporter = newReporter(feed, cfg, needs, r.owner)
 	finishReports := r.reporter.start(ctx)
 	defer func() { finishReports(err) }()
-	if cfg.DeadLetter != "" {
-		if r.deadLetters, err = openDeadLetters(cfg.DeadLetter); err != nil {
-			return err
-		}
-		defer r.deadLetters.close()
-	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	finished := make(chan struct{})
 	tasks.Go(func() error {
@@ -257,28 +271,33 @@ func (r *runner) ack(ctx context.Context, ts client.Timestamp) error {
 func (r *runner) admit(stored Progress) error {
 	switch {
 	case stored.Version == 0 && r.claimed:
-		return Fatal(errors.New("the sink's progress has vanished from the destination; start the sink again to load it afresh"))
+		return Fatal(errors.New("the sink's progress has vanished from the destination; restore it, or load a new destination"))
+	case stored.Version == 0:
+		return nil
+	case stored.Version == ProgressVersion && r.claimed && stored.Owner != r.owner:
+		return Fatal(ErrFenced)
+	}
+	return r.checkSettings(stored)
+}
+
+// checkSettings refuses progress, of this partition or another, that this copy's command line or file does not continue.
+func (r *runner) checkSettings(stored Progress) error {
+	switch {
 	case stored.Version == 0:
 		return nil
 	case stored.Version != ProgressVersion:
-		return Fatal(fmt.Errorf("the destination was written in format %d, and this binary knows format %d", stored.Version, ProgressVersion))
-	case r.claimed && stored.Owner != r.owner:
-		return Fatal(ErrFenced)
+		return Fatal(fmt.Errorf("the destination was written in format %d, and this binary knows format %d; "+
+			"use the binary that wrote it, or load a new destination", stored.Version, ProgressVersion))
+	case stored.Loading != (len(stored.Loads) > 0):
+		return Fatal(errors.New("the sink's progress is damaged; restore it, or load a new destination"))
 	case stored.Settings != r.settings:
 		return Fatal(fmt.Errorf("the destination was loaded with [%s], not [%s]; use the old settings, or load a new destination", stored.Settings, r.settings))
 	}
-	return nil
-}
-
-func (r *runner) refuse(c client.Change, reason error) error {
-	if r.deadLetters == nil {
-		return Fatal(&RefusedError{Key: c.Key, TS: c.TS, Reason: reason})
+	// A copy that is only connecting again has no edit to make. If it took back
+	// one that another partition has just made, the two would take turns for ever.
+	err := r.schema.checkEdit(stored.Schema, func(table string) bool { return !r.adopted && stored.Unanswered(table) })
+	if err != nil {
+		return Fatal(err)
 	}
-	if err := r.deadLetters.add(c, reason); err != nil {
-		return Fatal(fmt.Errorf("write key %q to the dead-letter file: %w", c.Key, err))
-	}
-	r.metrics.refused.Inc()
-	r.reporter.noteDeadLetter()
-	r.cfg.Log.Warn("set aside a change that the destination refuses", "key", c.Key, "ts", c.TS, "reason", reason)
 	return nil
 }

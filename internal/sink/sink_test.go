@@ -1,14 +1,13 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // The scripted feed has rows "row/0" to "row/9" at timestamp first. Each later
@@ -63,6 +63,10 @@ func (f *scriptedFeed) read(_ context.Context, o client.Options) (reader, error)
 		return nil, &client.ResumeTooOldError{Horizon: first}
 	}
 	s := &script{feed: f, from: *o.From, ends: o.Until != nil}
+	if len(o.Keys.End) > 0 { // A dead letter is looked up. Every key is there, with an empty value.
+		s.feed, s.batches = &scriptedFeed{}, []client.Batch{{Rows: block(*o.From, string(o.Keys.Start))}}
+		return s, nil
+	}
 	if o.Snapshot {
 		for i := range 10 {
 			if key := fmt.Sprint("row/", i); key > string(o.SnapshotAfter) {
@@ -71,7 +75,7 @@ func (f *scriptedFeed) read(_ context.Context, o client.Options) (reader, error)
 		}
 		s.batches = append(s.batches, client.Batch{Checkpoint: &client.Checkpoint{TS: *o.From, History: historyAt(*o.From)}})
 	}
-	for ts := *o.From + 1; ts <= last; ts++ {
+	for ts := *o.From + 1; ts <= last && !o.Snapshot; ts++ {
 		s.batches = append(s.batches, client.Batch{Changes: block(ts, "a")}, client.Batch{Changes: block(ts, "b")})
 		if (ts-first)%3 == 0 {
 			s.batches[len(s.batches)-1].Checkpoint = &client.Checkpoint{TS: ts, History: historyAt(ts)}
@@ -125,6 +129,7 @@ func wholeScript() (all []string) {
 type memory struct {
 	fails   func() bool
 	refuses string
+	tables  *tables.Set
 
 	mu       sync.Mutex
 	progress Progress
@@ -134,7 +139,10 @@ type memory struct {
 
 var errDown = errors.New("down")
 
-func (*memory) Needs() Needs { return Needs{} }
+func (m *memory) Needs() Needs {
+	set := cmp.Or(m.tables, tables.Default("test"))
+	return Needs{Tables: set, Schema: SchemaOf(set, func(t *tables.Table) string { return t.Name })}
+}
 
 func (m *memory) Open(_ context.Context, s Session) (Writer, Progress, error) {
 	if m.fails() {
@@ -165,6 +173,8 @@ func (w *memoryWriter) Write(_ context.Context, changes []client.Change) error {
 	}
 	return nil
 }
+
+func (*memoryWriter) Flush(context.Context) error { return nil }
 
 func (w *memoryWriter) Commit(_ context.Context, p Progress) error {
 	w.m.mu.Lock()
@@ -299,18 +309,21 @@ func TestLastCheckpointIsStoredThoughTheFeedFallsSilent(t *testing.T) {
 
 func TestRefusedChangeStopsTheSinkUnlessItIsSetAside(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, m, cfg := &scriptedFeed{}, &memory{fails: never, refuses: "b@130"}, testConfig()
+		f, m, cfg := &scriptedFeed{}, &memory{fails: never, refuses: "b@160"}, testConfig()
 		err := f.run(t.Context(), m, cfg)
-		if refused, ok := errors.AsType[*RefusedError](err); !ok || string(refused.Key) != "b" || m.progress.Checkpoint >= 130 {
+		if refused, ok := errors.AsType[*RefusedError](err); !ok || string(refused.Key) != "b" || m.progress.Checkpoint >= 160 {
 			t.Fatalf("ended at %d with %v", m.progress.Checkpoint, err)
 		}
-		cfg.DeadLetter = filepath.Join(t.TempDir(), "letters")
-		if err := errors.Join(os.WriteFile(cfg.DeadLetter, []byte(`{"torn`), 0o600), f.run(t.Context(), m, cfg)); err != nil {
+		cfg.DeadLetters = true
+		if err := f.run(t.Context(), m, cfg); err != nil {
 			t.Fatal(err)
 		}
-		const want = `{"torn` + "\n" + `{"type":"change","ts":"130","op":"put","key":"b","value":"","reason":"unfit"}` + "\n"
-		if got, _ := os.ReadFile(cfg.DeadLetter); string(got) != want || len(m.log) != len(wholeScript())-1 {
-			t.Fatalf("stored %d, and set aside %s", len(m.log), got)
+		got := m.progress.Letters
+		if len(got) != 1 || got[0].Key != "b" || got[0].TS != 160 || got[0].Reason != "unfit" || len(m.log) != len(wholeScript())-1 {
+			t.Fatalf("stored %d, and set aside %+v", len(m.log), got)
+		}
+		if reported := f.reports[len(f.reports)-1].DeadLetters; *reported != 1 {
+			t.Errorf("it reported %d dead letters", *reported)
 		}
 	})
 }
@@ -326,7 +339,7 @@ func TestStartThatTheFeedRefusesIsNotStored(t *testing.T) {
 
 func TestProgressOfAnotherFormatOrOtherSettingsIsRefused(t *testing.T) {
 	for want, p := range map[string]Progress{
-		"format 2":     {Version: ProgressVersion + 1},
+		"format 3":     {Version: ProgressVersion + 1},
 		"old settings": {Version: ProgressVersion, Settings: "partitions=2"},
 	} {
 		err := new(scriptedFeed).run(t.Context(), &memory{fails: never, progress: p}, testConfig())

@@ -96,6 +96,8 @@ func (f *debeziumFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 	table, op := &f.tables[t.table.Position], "c"
 	dst = append(append(dst, table.envelope.before...), `{"before":`...)
 	switch {
+	case c.resent: // As an update, since readers would add a second "r" to their sums again.
+		op, dst = "u", table.appendRow(dst, c.Key, c.Value, c.sentRow)
 	case c.Row:
 		op, dst = "r", append(dst, "null"...)
 	case c.Before != nil:

@@ -19,6 +19,9 @@ type entry struct {
 	// replayed says that it was a dead letter. Its checkpoint and the end of its
 	// transaction have gone out without it, and no later ones may count it.
 	replayed bool
+	// resent marks a row that the topic has had before, when its columns were sentRow.
+	resent  bool
+	sentRow []tables.Value
 }
 
 // A format turns the feed into records.

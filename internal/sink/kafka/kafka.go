@@ -81,13 +81,8 @@ func (d *Destination) Needs() sink.Needs {
 	if d.cfg.Debezium { // A schema is part of a record's key, which picks its partition.
 		settings += fmt.Sprintf(" schemas=%t", d.cfg.Schemas)
 	}
-	var topics []string
-	for _, t := range d.tables.Tables {
-		topics = append(topics, t.Name+":"+t.Topic)
-	}
-	slices.Sort(topics)
-	settings += fmt.Sprint(" topics=", topics)
-	return sink.Needs{Before: d.cfg.Debezium, Settings: settings}
+	schema := sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Topic })
+	return sink.Needs{Tables: d.tables, Schema: schema, Before: d.cfg.Debezium, Settings: settings}
 }
 
 func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
@@ -138,12 +133,15 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 	if _, err := w.admit(ctx, admin, kgo.ReadUncommitted()); err != nil {
 		return stored, err
 	}
+	if _, err := w.siblingsTables(ctx, admin); err != nil {
+		return stored, err
+	}
 	if err := w.fence(ctx); err != nil {
 		return stored, err
 	}
 	stored, err = w.admit(ctx, admin, kgo.ReadCommitted())
-	if err == nil && stored.Version == 0 {
-		err = w.checkUnused(ctx, admin)
+	if err == nil {
+		err = w.checkUnused(ctx, admin, stored)
 	}
 	if err != nil {
 		return stored, err

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -146,20 +147,20 @@ func (w *writer) learnEnds(ctx context.Context, admin *kadm.Client) error {
 	return nil
 }
 
-// checkUnused is for a sink with no progress. It refuses topics that another
-// writer has used: a snapshot cannot say which of that one's keys have since
-// been deleted, so readers would keep them for good. The sink's own other
-// partitions are no such writer, and one of them has made this check.
-func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client) error {
-	if joined, err := w.joinsSibling(ctx, admin); joined || err != nil {
+// checkUnused is for the tables that are new to the sink. It refuses topics that
+// another writer has used: a snapshot cannot say which of that one's keys have
+// since been deleted, so readers would keep them for good. The sink's own other
+// partitions are no such writer, and one that has a table has made this check.
+func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client, stored sink.Progress) error {
+	if len(stored.Tables) == len(w.topics) {
+		return nil
+	}
+	names, err := w.newTopics(ctx, admin, stored)
+	if len(names) == 0 || err != nil {
 		return err
 	}
-	names := w.sideTopics() // A sink whose tables are still empty shows only in these.
-	for _, t := range w.topics {
-		names = append(names, t.name)
-	}
 	var used string
-	err := w.scan(ctx, admin, kgo.ReadCommitted(), names, func(r *kgo.Record) bool {
+	err = w.scan(ctx, admin, kgo.ReadCommitted(), names, func(r *kgo.Record) bool {
 		used = r.Topic
 		return false
 	})
@@ -167,16 +168,34 @@ func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client) error {
 		return err
 	}
 	// A sibling stores progress before any change, but may have done both since the first look.
-	if joined, err := w.joinsSibling(ctx, admin); joined || err != nil {
+	names, err = w.newTopics(ctx, admin, stored)
+	if !slices.Contains(names, used) || err != nil {
 		return err
 	}
 	return sink.Fatal(fmt.Errorf("topic %s has the records of another sink or producer, whose deleted keys this one could not remove; "+
 		"go on under that sink's name, or load a new topic", used))
 }
 
-// joinsSibling reports whether another partition of the sink has progress, and
-// fails if that has other settings.
-func (w *writer) joinsSibling(ctx context.Context, admin *kadm.Client) (bool, error) {
+// newTopics returns those that no partition of the sink has written to.
+func (w *writer) newTopics(ctx context.Context, admin *kadm.Client, stored sink.Progress) ([]string, error) {
+	known, err := w.siblingsTables(ctx, admin)
+	maps.Copy(known, stored.Tables)
+	var names []string
+	if len(known) == 0 {
+		names = w.sideTopics() // A sink whose tables are still empty shows only in these.
+	}
+	for _, t := range w.tables.Tables {
+		if known[t.Name] == "" {
+			names = append(names, t.Topic)
+		}
+	}
+	return names, err
+}
+
+// siblingsTables returns the tables that the sink's other partitions have, and
+// fails if one of them has other settings or a newer file.
+func (w *writer) siblingsTables(ctx context.Context, admin *kadm.Client) (map[string]string, error) {
+	known := map[string]string{}
 	for i := range w.session.Partition.Of {
 		if i == w.session.Partition.Index {
 			continue
@@ -184,21 +203,19 @@ func (w *writer) joinsSibling(ctx context.Context, admin *kadm.Client) (bool, er
 		name := w.progressTopic(i)
 		topics, err := admin.ListTopics(ctx, name)
 		if err != nil {
-			return false, err
+			return known, err
 		}
 		if errors.Is(topics[name].Err, kerr.UnknownTopicOrPartition) {
 			continue
 		}
 		// Uncommitted, or a sibling that is paused in a transaction would hold this one up.
 		sibling, err := w.readProgress(ctx, admin, kgo.ReadUncommitted(), i)
-		if err != nil {
-			return false, err
+		if err = cmp.Or(err, w.session.CheckSibling(sibling)); err != nil {
+			return known, err
 		}
-		if sibling.Version != 0 {
-			return true, w.session.Admit(sibling)
-		}
+		maps.Copy(known, sibling.Tables)
 	}
-	return false, nil
+	return known, nil
 }
 
 func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, partition uint32) (stored sink.Progress, err error) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -49,10 +51,10 @@ type writer struct {
 	inTransaction bool
 	failed        atomic.Pointer[error]
 
-	row     []tables.Value
-	scratch []byte
-	bytes   []byte
-	records []kgo.Record
+	row, sentRow []tables.Value
+	scratch      []byte
+	bytes        []byte
+	records      []kgo.Record
 }
 
 func (w *writer) progressTopic(partition uint32) string {
@@ -110,6 +112,16 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 		return reason
 	}
 	e := entry{Change: c, row: w.row, replayed: w.stored.Covers(c)}
+	if w.stored.Loading {
+		// Each column reaches a row once, by the load that adds it. Readers that
+		// take a previous row off their sums then take off exactly what they had added.
+		hideAdded(e.row, t.table, w.stored.Loads[1:])
+	}
+	if w.stored.Resending() {
+		w.sentRow = append(w.sentRow[:0], e.row...)
+		hideAdded(w.sentRow, t.table, w.stored.Loads[:1])
+		e.resent, e.sentRow = true, w.sentRow
+	}
 	record, reason := w.encode(t, e)
 	if reason != nil {
 		return reason
@@ -122,6 +134,19 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	}
 	w.format.send(t, record, e, produce)
 	return nil
+}
+
+// hideAdded makes null the columns that these loads are to bring.
+func hideAdded(row []tables.Value, t *tables.Table, loads []sink.Load) {
+	for _, load := range loads {
+		for _, column := range load.Adds {
+			name, ours := strings.CutPrefix(column, t.Name+".")
+			i := slices.IndexFunc(t.Columns, func(c tables.Column) bool { return c.Name == name })
+			if ours && i >= 0 {
+				row[i] = tables.Value{Null: true}
+			}
+		}
+	}
 }
 
 func (w *writer) encode(t *topic, c entry) (*kgo.Record, error) {
@@ -143,6 +168,9 @@ func (w *writer) encode(t *topic, c entry) (*kgo.Record, error) {
 	return record, nil
 }
 
+// Flush has nothing to wait for, since a change is refused before it is sent or not at all.
+func (w *writer) Flush(context.Context) error { return nil }
+
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.begin(); err != nil {
 		return err
@@ -152,27 +180,28 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	produce := w.producing(ctx)
 	w.format.endTransaction(produce)
 	if w.cfg.Debezium { // Its checkpoints name offsets, which only the broker's answers give.
-		if err := w.flush(ctx); err != nil {
+		if err := w.awaitAcks(ctx); err != nil {
 			return err
 		}
 	}
-	// A restart stores the same checkpoint again, and must not repeat it in the topics.
-	if !p.Loading && (w.stored.Loading || p.Checkpoint > w.stored.Checkpoint) {
-		for _, t := range w.topics {
+	// A restart stores the same checkpoint again, and must not repeat it in the
+	// topics. A table's first checkpoint comes at the end of its snapshot.
+	for _, t := range w.topics {
+		if w.stored.Unanswered(t.table.Name) && w.stored.Loading && !p.Unanswered(t.table.Name) || !p.Loading && p.Checkpoint > w.stored.Checkpoint {
 			w.format.checkpoint(t, p.Checkpoint, produce)
 			clear(t.sums)
 		}
 	}
 	progress, _ := json.Marshal(p)
 	produce(&kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress})
-	if err := w.flush(ctx); err != nil {
+	if err := w.awaitAcks(ctx); err != nil {
 		return err
 	}
 	w.inTransaction, w.stored = false, p
 	return classify(w.producer.EndTransaction(ctx, kgo.TryCommit))
 }
 
-func (w *writer) flush(ctx context.Context) error {
+func (w *writer) awaitAcks(ctx context.Context) error {
 	if err := w.producer.Flush(ctx); err != nil {
 		return err
 	}

@@ -42,21 +42,21 @@ func (d *Destination) findAlias(ctx context.Context, t *tables.Table) error {
 	return d.call(ctx, http.MethodGet, storage(t)+"/_alias/"+url.PathEscape(t.Index), nil, nil)
 }
 
-// setUp prepares a table's index for a partition that has no progress.
-func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table) error {
+// setUp prepares a table's index for a partition whose progress, if it has any, does not know the table.
+func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table, before sink.Progress) error {
 	if err := d.createIndex(ctx, s, t); err != nil {
 		return err
 	}
 	err := d.checkUnused(ctx, s, t)
 	if err == nil {
-		return nil
+		return d.checkIndex(ctx, t, before) // Another partition may have made it from an older file.
 	}
 	// Another copy of this partition may have begun since we looked.
 	stored, _, again := d.readProgress(ctx, s)
 	if again != nil {
 		return again
 	}
-	if stored.Version != 0 {
+	if stored.Owner != before.Owner || stored.Tables[t.Name] != "" {
 		return errors.New("another copy of this sink has just started")
 	}
 	return err
@@ -129,7 +129,7 @@ func (d *Destination) checkIndex(ctx context.Context, t *tables.Table, stored si
 	err := d.findAlias(ctx, t)
 	if status(err) == http.StatusNotFound {
 		return sink.Fatal(fmt.Errorf("the index %s%s, or its alias %[1]s, is gone, though the sink's progress says that it is loaded; "+
-			"load new indexes, or delete all of the sink's to begin again", t.Index, StorageSuffix))
+			"start the sink with --resend %[3]s to load it again", t.Index, StorageSuffix, t.Name))
 	}
 	changed := t.ChangedSince(stored.Columns)
 	if err != nil || len(changed) == 0 {
@@ -148,7 +148,7 @@ func (d *Destination) checkIndex(ctx context.Context, t *tables.Table, stored si
 }
 
 // Backfill implements sink.Backfiller. It writes each document again under its own version.
-func (w *writer) Backfill(ctx context.Context, filled tables.Definitions) error {
+func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, _ func() error) error {
 	for _, t := range w.d.set.Tables {
 		if len(t.ChangedSince(filled)) == 0 {
 			continue

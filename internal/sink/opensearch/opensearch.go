@@ -12,6 +12,7 @@ package opensearch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -47,8 +48,7 @@ type Config struct {
 type Destination struct {
 	cfg  Config
 	set  *tables.Set
-	home *tables.Table // The one whose index keeps the progress.
-	base string        // The URL of the cluster.
+	base string // The URL of the cluster.
 	http *http.Client
 }
 
@@ -64,9 +64,8 @@ func New(cfg Config) (*Destination, error) {
 			return nil, fmt.Errorf("%q cannot name an index", t.Index)
 		}
 	}
-	home := slices.MinFunc(set.Tables, tables.Compare)
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, MaxIdleConnsPerHost: maxBulksInFlight + 1}
-	return &Destination{cfg, set, home, strings.TrimSuffix(u.String(), "/"), &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+	return &Destination{cfg, set, strings.TrimSuffix(u.String(), "/"), &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
 }
 
 // storage returns the path of the index behind a table's alias.
@@ -75,12 +74,7 @@ func storage(t *tables.Table) string { return "/" + url.PathEscape(t.Index+Stora
 // Needs implements sink.Destination. In key order, search stays fresh while
 // some other range holds the checkpoint back.
 func (d *Destination) Needs() sink.Needs {
-	var places []string
-	for _, t := range d.set.Tables {
-		places = append(places, t.Name+":"+t.Index)
-	}
-	slices.Sort(places)
-	return sink.Needs{KeyOrder: true, Settings: "into=" + strings.Join(places, ",")}
+	return sink.Needs{Tables: d.set, Schema: sink.SchemaOf(d.set, func(t *tables.Table) string { return t.Index }), KeyOrder: true}
 }
 
 // A revision is OpenSearch's token for compare-and-set.
@@ -104,10 +98,24 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err := s.Admit(stored); err != nil {
 		return nil, sink.Progress{}, err
 	}
+	for i := range s.Partition.Of {
+		if i == s.Partition.Index {
+			continue
+		}
+		sibling := s
+		sibling.Partition.Index = i
+		theirs, _, err := d.readProgress(ctx, sibling)
+		if err = cmp.Or(err, s.CheckSibling(theirs)); err != nil {
+			return nil, sink.Progress{}, err
+		}
+	}
 	for _, t := range d.set.Tables {
-		if stored.Version == 0 {
-			err = d.setUp(ctx, s, t)
-		} else {
+		switch {
+		case stored.Tables[t.Name] == "":
+			err = d.setUp(ctx, s, t, stored)
+		case slices.Contains(s.Resend, t.Name):
+			err = cmp.Or(d.createIndex(ctx, s, t), d.checkIndex(ctx, t, stored))
+		default:
 			err = d.checkIndex(ctx, t, stored)
 		}
 		if err != nil {
@@ -117,23 +125,32 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	return newWriter(ctx, d, s, at), stored, nil
 }
 
-func progressID(s sink.Session) string { return progressPrefix + s.Slot() }
-
-func (d *Destination) progressPath(s sink.Session) string {
-	return storage(d.home) + "/_doc/" + url.PathEscape(progressID(s))
+// A place is where a partition's progress is, or is to go.
+type place struct {
+	home *tables.Table // The one whose index has the document.
+	revision
 }
 
-func (d *Destination) readProgress(ctx context.Context, s sink.Session) (sink.Progress, revision, error) {
-	var found struct {
-		revision
-		Source progressDocument `json:"_source"`
+func (p place) path(s sink.Session) string {
+	return storage(p.home) + "/_doc/" + url.PathEscape(progressPrefix+s.Slot())
+}
+
+// readProgress looks in every index. The progress goes to that of the lowest
+// prefix, and stays there though a table with a lower one is added.
+func (d *Destination) readProgress(ctx context.Context, s sink.Session) (sink.Progress, place, error) {
+	sorted := slices.SortedFunc(slices.Values(d.set.Tables), tables.Compare)
+	for _, t := range sorted {
+		var found struct {
+			revision
+			Source progressDocument `json:"_source"`
+		}
+		// A replica may be behind, and would fail the compare-and-set.
+		err := d.call(ctx, http.MethodGet, place{home: t}.path(s)+"?preference=_primary", nil, &found)
+		if status(err) != http.StatusNotFound {
+			return found.Source.Progress, place{t, found.revision}, err
+		}
 	}
-	// A replica may be behind, and would fail the compare-and-set.
-	err := d.call(ctx, http.MethodGet, d.progressPath(s)+"?preference=_primary", nil, &found)
-	if status(err) == http.StatusNotFound {
-		err = nil
-	}
-	return found.Source.Progress, found.revision, err
+	return sink.Progress{}, place{home: sorted[0]}, nil
 }
 
 var errAnswerTooLarge = fmt.Errorf("OpenSearch's answer has over %d bytes", maxResponseBytes)

@@ -47,7 +47,7 @@ func (b *bulk) lines(i int) []byte {
 type writer struct {
 	d        *Destination
 	session  sink.Session
-	revision revision
+	progress place
 	stop     context.CancelFunc
 	senders  sync.WaitGroup
 
@@ -59,8 +59,8 @@ type writer struct {
 	err      error
 }
 
-func newWriter(ctx context.Context, d *Destination, s sink.Session, r revision) *writer {
-	w := &writer{d: d, session: s, revision: r, encoder: encoder{set: d.set}}
+func newWriter(ctx context.Context, d *Destination, s sink.Session, progress place) *writer {
+	w := &writer{d: d, session: s, progress: progress, encoder: encoder{set: d.set}}
 	w.changed = sync.NewCond(&w.mu)
 	ctx, w.stop = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { w.finish(0, ctx.Err()) })
@@ -155,7 +155,7 @@ func (w *writer) sendOnce(ctx context.Context, b bulk) (busy bulk, err error) {
 			}
 		}
 	}
-	err = w.d.call(ctx, http.MethodPost, storage(w.d.home)+"/_bulk?filter_path=items.*.status,items.*.error", b.body, &answer)
+	err = w.d.call(ctx, http.MethodPost, storage(w.progress.home)+"/_bulk?filter_path=items.*.status,items.*.error", b.body, &answer)
 	switch {
 	case status(err) == http.StatusTooManyRequests:
 		return b, nil
@@ -190,31 +190,34 @@ func isAboutIndex(reason json.RawMessage) bool {
 	return json.Unmarshal(reason, &e) == nil && e.Type == "index_closed_exception"
 }
 
-func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
+func (w *writer) Flush(context.Context) error {
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	for (len(w.waiting.changes) > 0 || w.inFlight > 0) && w.err == nil {
 		w.changed.Wait()
 	}
-	err := w.err
-	w.mu.Unlock()
-	if err != nil {
+	return w.err
+}
+
+func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
+	if err := w.Flush(ctx); err != nil {
 		return err
 	}
 	// A write to a deleted index makes a new one, without the alias and the older
 	// documents. Only the index that has the progress would be missed by itself.
 	for _, t := range w.d.set.Tables {
-		if t != w.d.home {
+		if t != w.progress.home {
 			if err := w.d.findAlias(ctx, t); err != nil {
 				return err
 			}
 		}
 	}
 	condition := "?op_type=create"
-	if w.revision.Term != 0 {
-		condition = fmt.Sprintf("?if_seq_no=%d&if_primary_term=%d", w.revision.SeqNo, w.revision.Term)
+	if w.progress.revision.Term != 0 {
+		condition = fmt.Sprintf("?if_seq_no=%d&if_primary_term=%d", w.progress.revision.SeqNo, w.progress.revision.Term)
 	}
 	body, _ := json.Marshal(progressDocument{p})
-	return w.d.call(ctx, http.MethodPut, w.d.progressPath(w.session)+condition, body, &w.revision)
+	return w.d.call(ctx, http.MethodPut, w.progress.path(w.session)+condition, body, &w.progress.revision)
 }
 
 func (w *writer) Close() {

@@ -21,7 +21,7 @@ const (
 // Backfill implements sink.Backfiller. A file without a column reads as if the
 // field were null in every row. So whenever a table's columns change, each of
 // its files is written again from its own keys and values, and takes the old one's place.
-func (w *writer) Backfill(ctx context.Context, _ tables.Definitions) error {
+func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, commit func() error) error {
 	changed := slices.DeleteFunc(slices.Clone(w.layouts), func(l *layout) bool { return w.uniform[l.table.Name] == l.fingerprint })
 	if len(changed) == 0 {
 		return nil
@@ -44,14 +44,14 @@ func (w *writer) Backfill(ctx context.Context, _ tables.Definitions) error {
 			if len(w.rewritten) < w.backfillFiles && bytes < backfillCommitBytes {
 				continue
 			}
-			if err := w.Commit(ctx, w.stored); err != nil {
+			if err := commit(); err != nil {
 				return err
 			}
 			bytes = 0
 		}
 		w.uniform[l.table.Name] = l.fingerprint
 	}
-	return w.Commit(ctx, w.stored)
+	return commit()
 }
 
 func (w *writer) rewrite(ctx context.Context, table int, old File) error {

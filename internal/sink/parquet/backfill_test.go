@@ -44,6 +44,10 @@ func (w *writer) current(t *testing.T) []File {
 	return files
 }
 
+func (w *writer) backfill(t *testing.T) error {
+	return w.Backfill(t.Context(), nil, func() error { return w.Commit(t.Context(), w.stored) })
+}
+
 func TestBackfillThatStopsHalfwayGoesOnFromThere(t *testing.T) {
 	dir := t.TempDir()
 	w := openWith(t, dir, "value: json", stop)
@@ -60,7 +64,7 @@ func TestBackfillThatStopsHalfwayGoesOnFromThere(t *testing.T) {
 	before := w.current(t)
 
 	w = openWith(t, dir, "columns: {n: bigint}", stop)
-	if err := w.Backfill(t.Context(), nil); !errors.As(err, new(*tables.MisfitError)) {
+	if err := w.backfill(t); !errors.As(err, new(*tables.MisfitError)) {
 		t.Fatalf("the backfill gave %v", err)
 	}
 	w = openWith(t, dir, "columns: {n: bigint}", setAside)
@@ -68,7 +72,7 @@ func TestBackfillThatStopsHalfwayGoesOnFromThere(t *testing.T) {
 	if len(w.uniform) > 0 {
 		t.Errorf("the manifest says that the files of %v are all alike", w.uniform)
 	}
-	must(t, w.Backfill(t.Context(), nil))
+	must(t, w.backfill(t))
 	for i, f := range w.current(t) {
 		want := before[i]
 		if (f != halfway[i]) != (i >= backfillFiles) {
@@ -92,7 +96,7 @@ func TestBackfillRefusesAFileThatIsNotTheOneListed(t *testing.T) {
 		must(t, apply(t, w, 1, "a"), apply(t, w, 2, "b"))
 		files := w.current(t)
 		must(t, damage(filepath.Join(dir, files[0].Path), filepath.Join(dir, files[1].Path)))
-		err := openWith(t, dir, `value: any, columns: {k: "text from key[1]"}`, stop).Backfill(t.Context(), nil)
+		err := openWith(t, dir, `value: any, columns: {k: "text from key[1]"}`, stop).backfill(t)
 		if err == nil || !strings.Contains(err.Error(), files[0].Path+" is not the file") {
 			t.Errorf("a %s file gave %v", name, err)
 		}

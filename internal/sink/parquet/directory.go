@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // A directory keeps objects on a file system that has hard links.
@@ -57,7 +55,7 @@ func (d directory) create(_ context.Context, path string, spooled *os.File) erro
 	if err := os.Link(spooled.Name(), path); err != nil {
 		return err
 	}
-	return sink.SyncDir(filepath.Dir(path))
+	return syncDir(filepath.Dir(path))
 }
 
 func (d directory) move(_ context.Context, from, to string) error {
@@ -68,7 +66,7 @@ func (d directory) move(_ context.Context, from, to string) error {
 	if err := os.Rename(from, to); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return sink.SyncDir(filepath.Dir(to)) // Even if another copy moved it, since that may have died before its sync.
+	return syncDir(filepath.Dir(to)) // Even if another copy moved it, since that may have died before its sync.
 }
 
 func (d directory) remove(_ context.Context, path string) error {
@@ -88,5 +86,15 @@ func makeDir(path string) error {
 	if err := os.Mkdir(path, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return sink.SyncDir(parent)
+	return syncDir(parent)
+}
+
+// syncDir makes the names in a directory durable.
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
 }

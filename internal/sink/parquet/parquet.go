@@ -19,6 +19,7 @@
 package parquet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -103,7 +104,7 @@ func newDestination(o objects, set *tables.Set) *Destination {
 // Needs implements sink.Destination. Earlier builds left files among the tables'
 // own that no manifest listed, so their locations are refused.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{KeepsRefused: true, Settings: "files=staged"}
+	return sink.Needs{Tables: d.tables, Schema: sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Name }), KeepsRefused: true, Settings: "files=staged"}
 }
 
 // A Manifest adds files to the destination, and moves the sink's progress.
@@ -161,20 +162,18 @@ func parseManifest(data []byte, path string) (m Manifest, err error) {
 
 // Open implements sink.Destination.
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
-	number, data, err := lastManifest(func(n uint64) ([]byte, error) { return d.objects.read(ctx, manifestPath(s.Slot(), n)) })
-	if err != nil {
-		return nil, sink.Progress{}, err
-	}
-	var last Manifest
-	if number > 0 {
-		last, err = parseManifest(data, manifestPath(s.Slot(), number))
-	} else {
+	number, last, err := d.readLast(ctx, s.Slot())
+	if err == nil && number == 0 {
 		err = checkLocation(ctx, d.objects, s.Name)
 	}
-	if err != nil {
-		return nil, sink.Progress{}, err
+	err = cmp.Or(err, s.Admit(last.Progress))
+	for i := uint32(0); i < s.Partition.Of && err == nil; i++ {
+		sibling := s
+		sibling.Partition.Index = i
+		_, theirs, readErr := d.readLast(ctx, sibling.Slot())
+		err = cmp.Or(readErr, s.CheckSibling(theirs.Progress))
 	}
-	if err := s.Admit(last.Progress); err != nil {
+	if err != nil {
 		return nil, sink.Progress{}, err
 	}
 	if err := d.objects.sweep(s.Slot()); err != nil {
@@ -186,6 +185,16 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	w := &writer{Destination: d, session: s, number: number + 1, stored: last.Progress, uniform: map[string]string{}, open: make([]*openFile, len(d.layouts))}
 	maps.Copy(w.uniform, last.Tables)
 	return w, last.Progress, nil
+}
+
+// readLast returns a partition's last manifest and its number, which is zero if there is none.
+func (d *Destination) readLast(ctx context.Context, slot string) (uint64, Manifest, error) {
+	number, data, err := lastManifest(func(n uint64) ([]byte, error) { return d.objects.read(ctx, manifestPath(slot, n)) })
+	if err != nil || number == 0 {
+		return 0, Manifest{}, err
+	}
+	last, err := parseManifest(data, manifestPath(slot, number))
+	return number, last, err
 }
 
 // lastManifest finds the highest number that read has, or zero. As there are

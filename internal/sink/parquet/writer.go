@@ -126,16 +126,21 @@ func (w *writer) finishFile(ctx context.Context, table int) error {
 	return w.objects.create(ctx, f.Staged, f.spooled)
 }
 
-func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
-	if w.number == 1 {
-		if err := w.moveIn(ctx, p); err != nil {
-			return err
-		}
-	}
+func (w *writer) Flush(ctx context.Context) error {
 	for table := range w.open {
 		if err := w.finishFile(ctx, table); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
+	if err := w.moveIn(ctx, p); err != nil {
+		return err
+	}
+	if err := w.Flush(ctx); err != nil {
+		return err
 	}
 	m := Manifest{
 		From: max(w.stored.Checkpoint, p.Start), Count: w.sum.Count, Digest: sink.Hex(w.sum.Digest),
@@ -166,15 +171,21 @@ func (w *writer) sweepStaged(ctx context.Context) error {
 	return err
 }
 
-// moveIn prepares a partition's first manifest. That lists a file for each
-// table, without rows if need be, so that a table can be queried before it has any.
+// moveIn prepares the first manifest that has a table. That lists a file for it,
+// without rows if need be, so that a table can be queried before it has any.
 func (w *writer) moveIn(ctx context.Context, p sink.Progress) error {
-	if err := w.claimLocation(ctx, p); err != nil {
-		return err
+	if w.number == 1 {
+		if err := w.claimLocation(ctx, p); err != nil {
+			return err
+		}
 	}
-	for table, f := range w.open {
-		w.uniform[w.layouts[table].table.Name] = w.layouts[table].fingerprint
-		if f != nil {
+	for table, l := range w.layouts {
+		name := l.table.Name
+		if added := w.stored.Tables[name] == "" && p.Tables[name] != ""; w.number > 1 && !added {
+			continue
+		}
+		w.uniform[name] = l.fingerprint
+		if w.open[table] != nil {
 			continue
 		}
 		if err := w.beginFile(table, time.Time{}); err != nil {

@@ -17,6 +17,7 @@ import (
 // An actualColumn is a column as the database has it.
 type actualColumn struct {
 	Name, Type, Comment string
+	Number              int
 	// Demands says that an INSERT must give the column a value.
 	Demands, Generated bool
 }
@@ -24,7 +25,7 @@ type actualColumn struct {
 // readColumns returns nothing for a table that does not exist.
 func readColumns(ctx context.Context, conn *pgx.Conn, n name) (map[string]actualColumn, error) {
 	rows, _ := conn.Query(ctx, `
-		SELECT attname::text, format_type(atttypid, atttypmod), coalesce(col_description(attrelid, attnum), ''),
+		SELECT attname::text, format_type(atttypid, atttypmod), coalesce(col_description(attrelid, attnum), ''), attnum,
 		       attnotnull AND NOT atthasdef AND attidentity = '', attgenerated <> ''
 		FROM pg_attribute WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped`, n.String())
 	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[actualColumn])
@@ -55,11 +56,15 @@ func (w *writer) inspect(ctx context.Context) error {
 
 // checkColumns returns an error that completes a sentence about the table.
 func (w *writer) checkColumns(r relation, found map[string]actualColumn) error {
-	if len(found) == 0 {
-		return errors.New(w.d.sql("is gone, though {progress} says that it is loaded; load a new table, or drop all of the sink's tables to begin again"))
+	loaded := w.known().Tables[r.of.Name] != ""
+	switch {
+	case len(found) == 0 && loaded:
+		return errors.New(w.d.sql("is gone, though {progress} says that it is loaded; restore it, or load new tables under another --name"))
+	case len(found) == 0:
+		return nil
 	}
 	if comment := found[tsColumn.name].Comment; strings.HasPrefix(comment, ownerComment) && comment != w.comment(tsColumn) {
-		return fmt.Errorf("is kept by the sink %q, and a second sink would not delete the rows of the first; drop it, or load a new table",
+		return fmt.Errorf("is kept by the sink %q, and a second sink would not delete the rows of the first; run this one under that --name, or load a new table",
 			strings.TrimSuffix(strings.TrimPrefix(comment, ownerComment), "."))
 	}
 	others := maps.Clone(found)
@@ -69,21 +74,15 @@ func (w *writer) checkColumns(r relation, found map[string]actualColumn) error {
 		switch ours := c.typed != nil && w.hasWritten(r.of, have); {
 		case !ok && c.typed == nil:
 			return fmt.Errorf("has no column %s %s; add it, or let the sink create the table", c.name, c.sqlType)
-		case !ok && w.stored.Columns[r.of.Name+"."+c.typed.Name] == c.typed.Definition():
-			return fmt.Errorf("has lost its column %s; start the sink once without %s in the tables file, and then with it", c.name, c.typed.Name)
 		case !ok || ours:
-		case have.Generated || c.typed != nil && w.stored.Version != 0:
-			return fmt.Errorf("has a column %s of your own, which the sink would overwrite; drop it, or use another name", c.name)
+		case have.Generated || c.typed != nil && loaded:
+			return fmt.Errorf("has a column %s of your own, which the sink would overwrite; rename it, or use another name in the tables file", c.name)
 		case have.Type != c.sqlType:
 			return fmt.Errorf("has the column %s as %s, and the sink needs %s, so that nothing is rounded or rewritten", c.name, have.Type, c.sqlType)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(others)) {
-		if w.hasWritten(r.of, others[name]) {
-			return fmt.Errorf("has the column %s, which is no longer in the tables file and would go stale; put it back, or run ALTER TABLE %s DROP COLUMN %s",
-				name, r.name, quote(name))
-		}
-		if others[name].Demands {
+		if others[name].Demands && !w.hasWritten(r.of, others[name]) {
 			return fmt.Errorf("has the column %s, which is NOT NULL and has no default, so no row of the sink's could go in; give it a default", name)
 		}
 	}
@@ -92,7 +91,7 @@ func (w *writer) checkColumns(r relation, found map[string]actualColumn) error {
 
 // hasWritten reports whether a column came from this or an earlier tables file.
 func (w *writer) hasWritten(t *table, c actualColumn) bool {
-	return strings.HasPrefix(c.Comment, columnComment) || w.stored.Columns[t.Name+"."+c.Name] != ""
+	return strings.HasPrefix(c.Comment, columnComment) || w.known().Columns[t.Name+"."+c.Name] != ""
 }
 
 // A rule is a constraint or an index of the user's that ties rows to each other.
@@ -107,6 +106,13 @@ type rule struct {
 func (w *writer) checkConstraints(ctx context.Context) error {
 	var all, rowTables []string
 	for _, r := range w.d.relations() {
+		found, err := exists(ctx, w.conn, r.name)
+		if err != nil {
+			return err
+		}
+		if !found {
+			continue // The migration is about to create it.
+		}
 		all = append(all, r.String())
 		if !r.isHistory() {
 			rowTables = append(rowTables, r.String())
@@ -153,7 +159,7 @@ func (w *writer) objectTo(r rule) string {
 	switch {
 	case w.session.Partition.Of > 1:
 		return "it ties rows together, and each partition applies its rows at its own pace; drop it, or use a sink without partitions"
-	case r.Foreign && (w.stored.Version == 0 || w.stored.Loading):
+	case r.Foreign && (w.stored.Version == 0 || w.stored.Loading && w.stored.Checkpoint == w.stored.Start):
 		return "the snapshot is loaded in several transactions, in the order of its keys; drop it, and add it once the snapshot is in"
 	case r.Foreign && !r.Deferrable:
 		return "it is checked row by row, and a transaction may write the two rows in either order; declare it DEFERRABLE, and without RESTRICT"
@@ -163,13 +169,13 @@ func (w *writer) objectTo(r rule) string {
 	return ""
 }
 
-const staleRowsRemedy = "a snapshot cannot say which of them were deleted, so they could stay for ever; empty the table, or load a new one"
+const staleRowsRemedy = "a snapshot cannot say which of them were deleted, so they could stay for ever; " +
+	"if they are this sink's, go back to its old --name and search path, and otherwise load a new table"
 
-// checkUnused refuses a table with rows that no partition of this sink has written.
+// checkUnused is for a table that is new to the sink, which must have no rows.
 func (w *writer) checkUnused(ctx context.Context, r relation) error {
 	var used bool
-	// One statement sees both as of one moment, though another partition may be starting.
-	err := w.conn.QueryRow(ctx, w.d.sql(`SELECT NOT EXISTS (SELECT FROM {progress})`)+` AND EXISTS (SELECT FROM `+r.String()+`)`).Scan(&used)
+	err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM `+r.String()+`)`).Scan(&used)
 	if err == nil && used {
 		return sink.Fatal(fmt.Errorf("table %s has rows that this sink did not write; %s", r.name, staleRowsRemedy))
 	}

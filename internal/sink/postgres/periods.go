@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -33,7 +35,7 @@ func (d *Destination) Follow(ctx context.Context, feed sink.Feed, cfg sink.Confi
 	if cfg.Keys.Partition.Index != 0 {
 		end = end.Add(standInAfter)
 	}
-	if d.cfg.Period == 0 || !last && checkpoint < client.LastBefore(end) {
+	if d.cfg.Period == 0 || !last && !d.blocked && checkpoint < client.LastBefore(end) {
 		return nil
 	}
 	conn, err := pgx.ConnectConfig(ctx, d.conn)
@@ -41,27 +43,31 @@ func (d *Destination) Follow(ctx context.Context, feed sink.Feed, cfg sink.Confi
 		return classify(err)
 	}
 	defer conn.Close(ctx)
-	if err := d.closePeriods(ctx, conn, feed, cfg); err != nil {
-		return classify(fmt.Errorf("close the period from %s: %w", d.open.Format(time.RFC3339), err))
-	}
-	return nil
+	return classify(d.auditPeriods(ctx, conn, feed, cfg))
 }
 
-func (d *Destination) closePeriods(ctx context.Context, conn *pgx.Conn, feed sink.Feed, cfg sink.Config) error {
+// auditPeriods asks the stores about each period that every partition has passed,
+// and closes it. A dead letter may keep it open for longer than the stores keep
+// their history, so the answer is stored until then.
+func (d *Destination) auditPeriods(ctx context.Context, conn *pgx.Conn, feed sink.Feed, cfg sink.Config) error {
 	var loaded uint32
 	var start, checkpoint int64
-	var firstSum, lastClosed *time.Time
+	var firstSum, lastAudited *time.Time
 	err := conn.QueryRow(ctx, d.sql(`
-		SELECT count(checkpoint), coalesce(max((progress->>'start')::bigint), 0), coalesce(min(checkpoint), 0),
-		       (SELECT min(period_start) FROM {sums} WHERE sink = $1), (SELECT max(period_start) FROM {closed} WHERE sink = $1)
-		FROM {progress} WHERE sink = $1`), cfg.Name).Scan(&loaded, &start, &checkpoint, &firstSum, &lastClosed)
+		SELECT count(checkpoint), coalesce(max((progress->>'start')::bigint), 0), coalesce(min(checkpoint), 0), (SELECT min(period_start) FROM {sums}),
+		       greatest((SELECT max(period_start) FROM {closed}), (SELECT max(period_start) FROM {audits}))
+		FROM {progress}`)).Scan(&loaded, &start, &checkpoint, &firstSum, &lastAudited)
 	if err != nil {
+		return err
+	}
+	partitions, err := d.readPartitions(ctx, conn)
+	if err != nil || !d.isCurrent(partitions) { // This copy is about to migrate the tables, or to stop.
 		return err
 	}
 	next := firstWholePeriod(client.Timestamp(start), d.cfg.Period)
 	switch {
-	case lastClosed != nil:
-		next = lastClosed.Add(d.cfg.Period)
+	case lastAudited != nil:
+		next = lastAudited.Add(d.cfg.Period)
 	case start == 0: // Begin at the first change, rather than close every hour since 1970.
 		if firstSum == nil || loaded < cfg.Keys.Partition.Of || client.Timestamp(checkpoint) < client.LastBefore(*firstSum) {
 			return nil
@@ -72,6 +78,9 @@ func (d *Destination) closePeriods(ctx context.Context, conn *pgx.Conn, feed sin
 		d.open = next.UTC()
 	}
 	for {
+		if err := d.closeAudited(ctx, conn, cfg.Name); err != nil {
+			return err
+		}
 		// The audit needs the period's history, which may outlast the retention.
 		// The first whole period may not have begun, and a hold cannot lie in the future.
 		err := feed.Ack(ctx, cfg.Name+".periods", min(client.LastBefore(d.open), client.Timestamp(max(start, checkpoint))))
@@ -79,7 +88,7 @@ func (d *Destination) closePeriods(ctx context.Context, conn *pgx.Conn, feed sin
 			if loaded < cfg.Keys.Partition.Of || client.Timestamp(checkpoint) < client.LastBefore(d.open.Add(d.cfg.Period)) {
 				return nil
 			}
-			err = d.closePeriod(ctx, conn, feed, cfg)
+			err = d.auditPeriod(ctx, conn, feed, cfg, partitions)
 		}
 		if tooOld, ok := errors.AsType[*client.ResumeTooOldError](err); ok {
 			resume := firstWholePeriod(tooOld.Horizon, d.cfg.Period)
@@ -88,25 +97,92 @@ func (d *Destination) closePeriods(ctx context.Context, conn *pgx.Conn, feed sin
 			return nil
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("audit the period from %s: %w", d.open.Format(time.RFC3339), err)
 		}
 		d.open = d.open.Add(d.cfg.Period)
 	}
 }
 
-const alteredRemedy = "the period stays open: undo whatever has altered the tables, or load new ones"
-
-// closePeriod closes the period that begins at d.open. Every partition has
-// passed its end, so its sums and its changes are final.
-func (d *Destination) closePeriod(ctx context.Context, conn *pgx.Conn, feed sink.Feed, cfg sink.Config) error {
-	end := d.open.Add(d.cfg.Period)
-	from, until := client.LastBefore(d.open), client.LastBefore(end)
-	keys := cfg.Keys
-	keys.Partition = client.Partition{}
-	audit, err := feed.Audit(ctx, from, until, keys)
-	if err != nil {
-		return err
+// auditPeriod stores what the stores count for the period that begins at d.open.
+func (d *Destination) auditPeriod(ctx context.Context, conn *pgx.Conn, feed sink.Feed, cfg sink.Config, partitions []partitionRow) error {
+	from, until := client.LastBefore(d.open), client.LastBefore(d.open.Add(d.cfg.Period))
+	// One audit serves all partitions, unless a table is newer than the period.
+	// Each partition has then begun to read that table at a time of its own.
+	if !slices.ContainsFunc(d.tables, func(t *table) bool { return since(partitions, t) > from }) {
+		partitions = []partitionRow{{Progress: partitions[0].Progress}}
 	}
+	var total client.Sum
+	for _, p := range partitions {
+		for at := from; at < until; {
+			stop := until
+			for _, begins := range p.Progress.Since {
+				if begins > at {
+					stop = min(stop, begins)
+				}
+			}
+			keys := cfg.KeysOf(func(table string) bool {
+				begins, begun := p.Progress.Since[table]
+				return begun && begins <= at
+			})
+			keys.Partition = client.Partition{Index: p.Index, Of: p.Of}
+			sum, err := feed.Audit(ctx, at, stop, keys)
+			if err != nil {
+				return err
+			}
+			total, at = total.Plus(sum), stop
+		}
+	}
+	_, err := conn.Exec(ctx, d.sql(`INSERT INTO {audits} VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`), d.open, total.Count, total.Digest)
+	return err
+}
+
+// since returns the time after which every partition has a table's changes.
+func since(partitions []partitionRow, t *table) (latest client.Timestamp) {
+	for _, p := range partitions {
+		begins, begun := p.Progress.Since[t.Name]
+		if !begun {
+			return math.MaxUint64
+		}
+		latest = max(latest, begins)
+	}
+	return latest
+}
+
+// closeAudited closes the audited periods in their order, as far as the first dead letter.
+func (d *Destination) closeAudited(ctx context.Context, conn *pgx.Conn, name string) error {
+	for {
+		var start time.Time
+		var audit client.Sum
+		err := conn.QueryRow(ctx, d.sql(`
+			SELECT period_start, count, digest, EXISTS (SELECT FROM {letters} WHERE committed_at < period_start + $1)
+			FROM {audits} ORDER BY period_start LIMIT 1`), d.cfg.Period).Scan(&start, &audit.Count, &audit.Digest, &d.blocked)
+		if errors.Is(err, pgx.ErrNoRows) {
+			d.blocked = false
+			return nil
+		}
+		if err != nil || d.blocked {
+			return err
+		}
+		err = d.closePeriod(ctx, conn, name, start.UTC(), audit)
+		d.blocked = err != nil // So that the next call tries again.
+		if errors.Is(err, errChanging) {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("close the period from %s: %w", start.UTC().Format(time.RFC3339), err)
+		}
+	}
+}
+
+// errChanging puts off a close. A table that is being sent again may not balance until it is in.
+var errChanging = errors.New("the tables are being migrated or loaded")
+
+const alteredRemedy = "the period stays open: undo whatever has altered the tables; --resend TABLE mends a table's current rows"
+
+// closePeriod is for a period whose sums and changes are final.
+func (d *Destination) closePeriod(ctx context.Context, conn *pgx.Conn, name string, start time.Time, audit client.Sum) error {
+	end := start.Add(d.cfg.Period)
+	from, until := client.LastBefore(start), client.LastBefore(end)
 	// The sink goes on writing, so all the checks must see the tables as of one moment.
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error {
 		// A table that ALTER TABLE rewrites after that moment would seem empty.
@@ -115,13 +191,23 @@ func (d *Destination) closePeriod(ctx context.Context, conn *pgx.Conn, feed sink
 				return err
 			}
 		}
-		applied, refused, err := d.readSums(ctx, tx, cfg.Name)
+		partitions, err := d.readPartitions(ctx, tx)
+		if err != nil {
+			return err
+		}
+		if !d.isCurrent(partitions) || slices.ContainsFunc(partitions, func(p partitionRow) bool { return p.Progress.Loading }) {
+			return errChanging
+		}
+		if _, err := tx.Exec(ctx, d.sql(`DELETE FROM {audits} WHERE period_start = $1`), start); err != nil {
+			return err
+		}
+		applied, refused, err := d.readSums(ctx, tx, start)
 		if err != nil {
 			return err
 		}
 		// The row shows only if the checks pass. It comes first, so that no other partition repeats them.
 		tag, err := tx.Exec(ctx, d.sql(`INSERT INTO {closed} VALUES ($1, $2, $3, $4, $5, $6, $7, $8) ON CONFLICT DO NOTHING`),
-			cfg.Name, d.open, end, int64(from), int64(until), audit.Count, sink.Hex(audit.Digest), refused.Count)
+			name, start, end, int64(from), int64(until), audit.Count, sink.Hex(audit.Digest), refused.Count)
 		if err != nil || tag.RowsAffected() == 0 {
 			return err
 		}
@@ -135,12 +221,11 @@ func (d *Destination) closePeriod(ctx context.Context, conn *pgx.Conn, feed sink
 		if err := d.checkChanges(ctx, tx, from, until, refused, audit); err != nil {
 			return err
 		}
-		filled, err := d.filledColumns(ctx, tx)
-		if err != nil {
-			return err
-		}
 		for _, t := range d.tables {
-			if err := d.checkState(ctx, tx, t, filled, until); err != nil {
+			if since(partitions, t) >= until {
+				continue
+			}
+			if err := d.checkState(ctx, tx, t, until); err != nil {
 				return err
 			}
 		}
@@ -148,10 +233,10 @@ func (d *Destination) closePeriod(ctx context.Context, conn *pgx.Conn, feed sink
 	})
 }
 
-// readSums adds up what the partitions counted in the period from d.open.
-func (d *Destination) readSums(ctx context.Context, tx pgx.Tx, name string) (all, refused client.Sum, err error) {
+// readSums adds up what the partitions counted in the period from start.
+func (d *Destination) readSums(ctx context.Context, tx pgx.Tx, start time.Time) (all, refused client.Sum, err error) {
 	var row, rowRefused client.Sum
-	rows, _ := tx.Query(ctx, d.sql(`SELECT count, digest, refused, refused_digest FROM {sums} WHERE sink = $1 AND period_start = $2`), name, d.open)
+	rows, _ := tx.Query(ctx, d.sql(`SELECT count, digest, refused, refused_digest FROM {sums} WHERE period_start = $1`), start)
 	_, err = pgx.ForEachRow(rows, []any{&row.Count, &row.Digest, &rowRefused.Count, &rowRefused.Digest}, func() error {
 		all, refused = all.Plus(row), refused.Plus(rowRefused)
 		return nil
@@ -160,14 +245,14 @@ func (d *Destination) readSums(ctx context.Context, tx pgx.Tx, name string) (all
 }
 
 // checkChanges reads a period's changes back, as billing will, and fails unless
-// they and the refused ones are exactly those that the stores have.
+// they and the ones that were given up are exactly those that the stores have.
 func (d *Destination) checkChanges(ctx context.Context, tx pgx.Tx, from, until client.Timestamp, refused, audit client.Sum) error {
 	var found client.Sum
 	for _, t := range d.tables {
 		var c client.Change
 		var ts int64
 		var committedAt time.Time
-		rows, _ := tx.Query(ctx, fmt.Sprintf(`SELECT ts, committed_at, op <> 'put', key, %s FROM %s WHERE ts > %d AND ts <= %d AND NOT replayed`,
+		rows, _ := tx.Query(ctx, fmt.Sprintf(`SELECT ts, committed_at, op <> 'put', key, %s FROM %s WHERE ts > %d AND ts <= %d`,
 			t.valueBytes(ownName), t.changes, from, until), pgx.QueryExecModeDescribeExec)
 		_, err := pgx.ForEachRow(rows, []any{&ts, &committedAt, &c.Delete, &c.Key, &c.Value}, func() error {
 			c.TS, c.Key = client.Timestamp(ts), t.decodeKey(c.Key)

@@ -4,13 +4,14 @@
 // sink's progress are written in one database transaction, which commits only
 // if the progress row is still the one that this copy last saw. A period gets a
 // row among the closed periods once every partition has passed its boundary, and
-// what the tables hold for it adds up to what the stores compute by themselves.
+// what the tables hold for it adds up to what the stores compute by themselves,
+// and no dead letter up to its end is outstanding. So a closed period is complete,
+// and nothing is ever added to it.
 package postgres
 
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,7 +40,7 @@ type Config struct {
 
 	Tables *tables.Set
 	// Name is the sink's. The tables of its progress and periods are named after
-	// it, and go to the first table's schema.
+	// it, and go to the schema of the table that is first at the first start.
 	Name string
 
 	History bool          // Also append every change to the table TABLE_changes.
@@ -54,8 +55,12 @@ type Destination struct {
 	tables   []*table // By their Position.
 	own      name
 	ownNames *strings.Replacer
+	located  bool // Whether own is final. Follow begins only after that.
+	schema   sink.Schema
 
-	open time.Time // The start of the first period not known to be closed.
+	// These are Follow's.
+	open    time.Time // The start of the first period not known to be audited.
+	blocked bool      // Whether an audited period waits for a dead letter.
 }
 
 // New checks cfg. It does not connect.
@@ -71,7 +76,7 @@ func New(cfg Config) (*Destination, error) {
 		conn.ConnectTimeout = connectTimeout
 	}
 	conn.RuntimeParams["application_name"], conn.RuntimeParams["client_encoding"] = "rangefeed sink", "UTF8"
-	d := &Destination{cfg: cfg, conn: conn, set: cfg.Tables}
+	d := &Destination{cfg: cfg, conn: conn, set: cfg.Tables, schema: sink.SchemaOf(cfg.Tables, func(t *tables.Table) string { return t.SQLName })}
 	if err := d.nameTables(); err != nil {
 		return nil, err
 	}
@@ -89,7 +94,31 @@ func (d *Destination) nameTables() (err error) {
 		}
 		d.tables = append(d.tables, named)
 	}
-	d.own.schema = cmp.Or(d.own.schema, d.tables[0].rows.schema)
+	return d.placeOwnTables(d.tables[0].rows.schema)
+}
+
+// locate looks for the sink's own tables beside each of the file's, which may have been reordered.
+func (d *Destination) locate(ctx context.Context, conn *pgx.Conn) error {
+	for i := 0; i < len(d.tables) && !d.located; i++ {
+		schema := d.tables[i].rows.schema
+		found, err := exists(ctx, conn, name{schema, d.own.table + ownSuffixes["{progress}"]})
+		if err != nil {
+			return err
+		}
+		if !found {
+			continue
+		}
+		if err := d.placeOwnTables(schema); err != nil {
+			return sink.Fatal(err)
+		}
+		break
+	}
+	d.located = true
+	return nil
+}
+
+func (d *Destination) placeOwnTables(schema string) error {
+	d.own.schema = schema
 	var replacements []string
 	taken := map[name]bool{}
 	for placeholder, suffix := range ownSuffixes {
@@ -108,16 +137,11 @@ func (d *Destination) nameTables() (err error) {
 
 // Needs implements sink.Destination.
 func (d *Destination) Needs() sink.Needs {
-	var places []string
-	for _, t := range d.tables {
-		places = append(places, t.Name+":"+t.SQLName)
-	}
-	slices.Sort(places)
-	layout := "into=" + strings.Join(places, ",")
 	return sink.Needs{
+		Tables: d.set, Schema: d.schema, EveryVersion: d.cfg.History,
 		// The history's previous values come from the table, so that must have every key.
 		Snapshot: d.cfg.History,
-		Settings: fmt.Sprintf("%s history=%t period=%s", layout, d.cfg.History, d.cfg.Period),
+		Settings: fmt.Sprintf("history=%t period=%s", d.cfg.History, d.cfg.Period),
 		// A new sink's hold waits out the rest of one period, and then the first whole one.
 		FollowerSuffix: ".periods", FollowerLag: 2*d.cfg.Period + standInAfter,
 	}
@@ -130,9 +154,6 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		return nil, sink.Progress{}, classify(err)
 	}
 	w := &writer{d: d, session: s, conn: conn, sums: map[time.Time]*periodSums{}, cancel: func() {}}
-	for _, t := range d.tables {
-		w.statements = append(w.statements, d.statementsFor(t, s.Partition))
-	}
 	if err := w.open(ctx); err != nil {
 		w.Close()
 		return nil, sink.Progress{}, classify(err)
@@ -141,6 +162,12 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 }
 
 func (w *writer) open(ctx context.Context) error {
+	if err := w.d.locate(ctx, w.conn); err != nil {
+		return err
+	}
+	for _, t := range w.d.tables {
+		w.statements = append(w.statements, w.d.statementsFor(t, w.session.Partition))
+	}
 	if err := w.setUp(ctx); err != nil {
 		return err
 	}
@@ -156,29 +183,61 @@ func (w *writer) open(ctx context.Context) error {
 	if err := w.readProgress(ctx); err != nil || w.stored.Version != 0 {
 		return err
 	}
+	// A new partition stores its schema with its first commit, before any Backfill.
+	if err := w.migrateIfDue(ctx); err != nil {
+		return err
+	}
 	return w.checkPartitionUnused(ctx)
 }
 
-func (w *writer) readProgress(ctx context.Context) error {
-	var stored []byte
-	var others int
-	err := w.conn.QueryRow(ctx, w.d.sql(`
-		SELECT (SELECT progress FROM {progress} WHERE sink = $1 AND partition = $2 AND partitions = $3),
-		       (SELECT coalesce(max(partitions), 0) FROM {progress} WHERE sink = $1 AND partitions <> $3)`),
-		w.slot()...).Scan(&stored, &others)
+// A partitionRow is one row of {progress}.
+type partitionRow struct {
+	Index, Of uint32
+	Progress  sink.Progress
+}
+
+type querier interface {
+	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
+}
+
+func (d *Destination) readPartitions(ctx context.Context, q querier) ([]partitionRow, error) {
+	rows, _ := q.Query(ctx, d.sql(`SELECT partition, partitions, progress FROM {progress} ORDER BY partition`))
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[partitionRow])
+}
+
+// isCurrent reports whether the tables are those of this copy's file.
+func (d *Destination) isCurrent(partitions []partitionRow) bool {
+	return !slices.ContainsFunc(partitions, func(p partitionRow) bool { return !p.Progress.Equal(d.schema) })
+}
+
+// readProgress fails unless this copy may follow its partition's progress, and write beside all the others.
+func (w *writer) readProgress(ctx context.Context) (err error) {
+	w.partitions, err = w.d.readPartitions(ctx, w.conn)
 	if err != nil {
 		return err
 	}
-	if others != 0 {
-		return sink.Fatal(fmt.Errorf("sink %q has %d partitions, not %d; to change that, load a new table",
-			w.session.Name, others, w.session.Partition.Of))
-	}
-	if w.stored = (sink.Progress{}); stored != nil {
-		if err := json.Unmarshal(stored, &w.stored); err != nil {
-			return sink.Fatal(fmt.Errorf("read the sink's progress: %w", err))
+	w.stored = sink.Progress{}
+	for _, p := range w.partitions {
+		if p.Of != w.session.Partition.Of {
+			return sink.Fatal(fmt.Errorf("sink %q has %d partitions, not %d; to change that, load a new table", w.session.Name, p.Of, w.session.Partition.Of))
+		}
+		if p.Index == w.session.Partition.Index {
+			w.stored = p.Progress
 		}
 	}
-	return w.session.Admit(w.stored)
+	err = w.session.Admit(w.stored)
+	for _, p := range w.partitions {
+		err = cmp.Or(err, w.session.CheckSibling(p.Progress))
+	}
+	return err
+}
+
+// known returns the schema that the tables have. A migration stores it for all partitions at once.
+func (w *writer) known() sink.Schema {
+	if len(w.partitions) == 0 {
+		return sink.Schema{}
+	}
+	return w.partitions[0].Progress.Schema
 }
 
 // evict ends the session of any other copy. Safety does not need this, since

@@ -17,7 +17,7 @@ const ownTables = `
 		sink       text,
 		partition  integer,
 		partitions integer NOT NULL,
-		checkpoint bigint, -- Null during the first load.
+		checkpoint bigint, -- Null while a snapshot is loaded.
 		progress   jsonb NOT NULL,
 		PRIMARY KEY (sink, partition)
 	);
@@ -41,6 +41,16 @@ const ownTables = `
 		columns_digest numeric NOT NULL,
 		PRIMARY KEY (name, ts, partition, columns)
 	);
+	CREATE TABLE IF NOT EXISTS {audits} ( -- What the stores count for the periods that are over, until they are closed.
+		period_start timestamptz PRIMARY KEY,
+		count        bigint NOT NULL,
+		digest       numeric(20) NOT NULL
+	);
+	CREATE OR REPLACE VIEW {letters} AS
+		SELECT partition, "table", key, ts, timestamptz 'epoch' + (ts >> 18) * interval '1 ms' AS committed_at,
+		       CASE WHEN "row" THEN 'row' WHEN "delete" THEN 'delete' ELSE 'put' END AS op, value, reason
+		FROM {progress}, jsonb_to_recordset(progress->'dead_letters')
+			AS l ("table" text, key text, ts bigint, "row" boolean, "delete" boolean, value text, reason text);
 	CREATE TABLE IF NOT EXISTS {closed} (
 		sink         text,
 		period_start timestamptz,
@@ -56,14 +66,15 @@ const ownTables = `
 
 // The suffixes of the sink's own tables, and of the function that checks that a period is closed.
 var ownSuffixes = map[string]string{
-	"{progress}": "_progress", "{sums}": "_period_sums", "{states}": "_state_sums", "{closed}": "_closed_periods", "{is_closed}": "_is_closed",
+	"{progress}": "_progress", "{sums}": "_period_sums", "{states}": "_state_sums", "{closed}": "_closed_periods",
+	"{audits}": "_audits", "{letters}": "_dead_letters", "{is_closed}": "_is_closed",
 }
 
 // sql fills in the names of the sink's own tables.
 func (d *Destination) sql(statement string) string { return d.ownNames.Replace(statement) }
 
-// lockSchema makes partitions that start together take turns. IF NOT EXISTS
-// does not stop two creations from colliding.
+// lockSchema makes those that create or alter tables, or join them as a new
+// partition, take turns. IF NOT EXISTS does not stop two creations from colliding.
 const lockSchema = `SELECT pg_advisory_xact_lock(hashtext('rangefeed'), 0)`
 
 // A relation is one table of rows or of changes.
@@ -111,14 +122,6 @@ func (w *writer) setUp(ctx context.Context) error {
 		if _, err := w.conn.Exec(ctx, w.d.sql(ownTables)); err != nil {
 			return err
 		}
-		for _, r := range w.d.relations() {
-			if err := w.create(ctx, r); err != nil {
-				return err
-			}
-		}
-		if err := w.inspect(ctx); err != nil {
-			return err
-		}
 		return w.migrate(ctx)
 	})
 }
@@ -135,12 +138,7 @@ func (w *writer) hasStarted(ctx context.Context) (bool, error) {
 		return true, sink.Fatal(fmt.Errorf(w.d.sql("{progress} says that these tables are kept by the sink %q, and a second sink would not delete the rows of the first; "+
 			"run this one with --name %[1]s, or load a new table"), *owner))
 	}
-	found, err := exists(ctx, w.conn, w.d.own.plus(ownSuffixes["{states}"]))
-	if err == nil && !found {
-		err = sink.Fatal(fmt.Errorf("%s is missing, so the tables are of an earlier build, without commit times and previous values; load a new table",
-			w.d.sql("{states}")))
-	}
-	return true, err
+	return true, nil
 }
 
 // createSchema looks first, since even IF NOT EXISTS needs the privilege to create one.
@@ -201,118 +199,4 @@ func (w *writer) comment(c column) string {
 
 func literal(text string) string {
 	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(text) + "'"
-}
-
-// migrate gives the tables and functions the columns of the file. The caller holds lockSchema.
-func (w *writer) migrate(ctx context.Context) error {
-	statements, err := w.planMigration(ctx)
-	if err != nil {
-		return err
-	}
-	for _, statement := range statements {
-		_, err := w.conn.Exec(ctx, statement)
-		if inClass(err, dependentObjectsClass) {
-			return fmt.Errorf("%.80s: %w; the function's columns have changed, so drop the views that use it, start the sink, and create them again", statement, err)
-		}
-		if err != nil {
-			return fmt.Errorf("%.200s: %w", statement, err)
-		}
-	}
-	return nil
-}
-
-// planMigration returns no statement unless the file has changed, so a sink
-// that merely resumes needs no privilege to alter anything.
-func (w *writer) planMigration(ctx context.Context) ([]string, error) {
-	var statements []string
-	for _, r := range w.d.relations() {
-		found, err := readColumns(ctx, w.conn, r.name)
-		if err != nil {
-			return nil, err
-		}
-		for _, c := range r.columns {
-			switch have, ok := found[c.name]; {
-			case !ok:
-				statements = append(statements, fmt.Sprintf(`ALTER TABLE %s ADD COLUMN %s %s`, r.name, quote(c.name), c.sqlType))
-			case have.Type != c.sqlType: // Backfill corrects whatever the cast rounds or rewrites.
-				statements = append(statements, fmt.Sprintf(`ALTER TABLE %s ALTER COLUMN %s TYPE %s USING %[2]s::text::%[3]s`, r.name, quote(c.name), c.sqlType))
-			}
-			// An owner's comment that the user has replaced stays so.
-			if comment := w.comment(c); comment != "" && comment != found[c.name].Comment && (c.typed != nil || w.stored.Version == 0) {
-				statements = append(statements, fmt.Sprintf(`COMMENT ON COLUMN %s.%s IS %s`, r.name, quote(c.name), literal(comment)))
-			}
-		}
-	}
-	if !w.d.cfg.History || w.d.cfg.Period == 0 {
-		return statements, nil
-	}
-	functions, err := w.functions(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, f := range functions {
-		// The result's columns are repeated in the body, so that one comparison covers both.
-		signature, body := f.String()+"(timestamptz)", "-- "+f.columns+"\n"+f.body
-		var current bool
-		err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure($1) AND prosrc = $2)`, signature, body).Scan(&current)
-		if err != nil {
-			return nil, err
-		}
-		if current {
-			continue
-		}
-		result := "boolean"
-		statements = append(statements, `DROP FUNCTION IF EXISTS `+signature)
-		if f.columns != "" {
-			// RETURNS TABLE cannot give the key its collation, without which a lookup would not use the index.
-			result = "SETOF " + f.name.String()
-			statements = append(statements, fmt.Sprintf(`DROP TYPE IF EXISTS %[1]s; CREATE TYPE %[1]s AS (%s)`, f.name, f.columns))
-		}
-		statements = append(statements, fmt.Sprintf(`CREATE FUNCTION %s RETURNS %s LANGUAGE %s STABLE PARALLEL SAFE AS %s`, signature, result, f.language, literal(body)))
-	}
-	return statements, nil
-}
-
-// A function takes the end of a period. It returns rows with these columns, or a boolean if there are none.
-type function struct {
-	name
-	columns, language, body string
-}
-
-// functions returns TABLE_as_of for each table, after the check that they share.
-// They are plain SQL, which the planner merges into the caller's query.
-func (w *writer) functions(ctx context.Context) ([]function, error) {
-	closed, err := qualify(ctx, w.conn, w.d.own.plus(ownSuffixes["{closed}"]))
-	if err != nil {
-		return nil, err
-	}
-	isClosed := name{closed.schema, w.d.own.table + ownSuffixes["{is_closed}"]}
-	all := []function{{isClosed, "", "plpgsql", fmt.Sprintf(`BEGIN
-		IF NOT EXISTS (SELECT FROM %s p WHERE p.period_end = $1) THEN
-			RAISE EXCEPTION 'no closed period ends at %%', $1 USING HINT = %s;
-		END IF;
-		RETURN true;
-	END`, closed, literal("Wait for its row in "+closed.String()+"."))}}
-	// client.LastBefore, in a form that the planner can work out beforehand.
-	const until = `(((extract(epoch FROM $1 - timestamptz '1970-01-01 00:00+00') * 1000)::bigint << 18) - 1)`
-	for _, t := range w.d.tables {
-		q := *t
-		if q.rows, err = qualify(ctx, w.conn, t.rows); err != nil {
-			return nil, err
-		}
-		if q.changes, err = qualify(ctx, w.conn, t.changes); err != nil {
-			return nil, err
-		}
-		columns := t.stateColumns()
-		body := fmt.Sprintf(`SELECT * FROM (%s) state WHERE %s($1)`, q.stateAt(columns, until), isClosed)
-		all = append(all, function{name{q.rows.schema, t.asOf.table}, list(columns, column.declaration), "sql", body})
-	}
-	return all, nil
-}
-
-// qualify adds a table's schema, because a function's body is read with its caller's search path.
-func qualify(ctx context.Context, conn *pgx.Conn, n name) (name, error) {
-	err := conn.QueryRow(ctx, `SELECT nspname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = $1::text::regclass`,
-		n.String()).Scan(&n.schema)
-	return n, err
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
-	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // The stores' audit covers a period's changes, but billing also reads previous
@@ -51,31 +50,20 @@ func (b balance) sums(columnName func(column) string, filter string) [3]string {
 	return [3]string{"count(*) FILTER (WHERE " + filter + ")", hash(b.values), hash(b.typed)}
 }
 
-// summingSnapshot wraps the statement that puts rows, so that it adds them to the opening balance.
+// summingSnapshot wraps a statement that returns rows of the snapshot, so that it adds them to the opening balance.
 func (d *Destination) summingSnapshot(t *table, partition client.Partition, put string) string {
 	b := balance{t, t.typed}
 	sums := b.sums(ownName, "true")
-	return fmt.Sprintf(`WITH put AS (%s RETURNING %s)
+	return fmt.Sprintf(`WITH put AS (%s)
 		INSERT INTO %s AS s SELECT %s, 0, %d, %d, %s, %s, %s FROM put
 		ON CONFLICT (name, ts, partition, columns) DO UPDATE SET count = s.count + excluded.count,
 			values_digest = s.values_digest + excluded.values_digest, columns_digest = s.columns_digest + excluded.columns_digest`,
-		put, names(t.stateColumns()), d.sql("{states}"), literal(t.Name), partition.Index, b.fingerprint(), sums[0], sums[1], sums[2])
-}
-
-// filledColumns returns those that every partition has filled in, as this copy defines them.
-func (d *Destination) filledColumns(ctx context.Context, tx pgx.Tx) (tables.Definitions, error) {
-	rows, _ := tx.Query(ctx, d.sql(`SELECT progress FROM {progress}`))
-	partitions, err := pgx.CollectRows(rows, pgx.RowTo[sink.Progress])
-	filled := d.set.Definitions()
-	for _, p := range partitions {
-		filled = filled.Unchanged(p.Columns)
-	}
-	return filled, err
+		put, d.sql("{states}"), literal(t.Name), partition.Index, b.fingerprint(), sums[0], sums[1], sums[2])
 }
 
 // checkState fails unless the table balances at until, and then carries the balance forward.
-func (d *Destination) checkState(ctx context.Context, tx pgx.Tx, t *table, filled tables.Definitions, until client.Timestamp) error {
-	b := balance{t, slices.DeleteFunc(slices.Clone(t.typed), func(c column) bool { return filled[t.Name+"."+c.name] == "" })}
+func (d *Destination) checkState(ctx context.Context, tx pgx.Tx, t *table, until client.Timestamp) error {
+	b := balance{t, t.typed}
 	var opened int64
 	err := tx.QueryRow(ctx, d.sql(`SELECT coalesce(max(ts), 0) FROM {states} WHERE name = $1`), t.Name).Scan(&opened)
 	if err != nil {

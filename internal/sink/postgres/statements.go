@@ -22,8 +22,9 @@ type entry struct {
 	table *table
 	// cells has a value for each column.cell, in the form that wireType names. Nil is null.
 	cells [][]byte
-	// replayed marks a dead letter. See encoder.encode.
-	replayed bool
+	// next, for a dead letter that is replayed, is the timestamp of its key's
+	// next change in the history, or zero if there is none.
+	next client.Timestamp
 }
 
 // Cells are cut from blocks of memory, which saves several allocations on each entry.
@@ -46,10 +47,8 @@ var (
 	postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
 )
 
-// encode returns the entry of a change, or a *tables.MisfitError. ts is what
-// the column ts gets: the change's own, or for a replayed dead letter the first
-// timestamp of what is still open, since a closed period must never change.
-func (e *encoder) encode(t *table, c client.Change, ts client.Timestamp) (entry, error) {
+// encode returns the entry of a change, or a *tables.MisfitError.
+func (e *encoder) encode(t *table, c client.Change) (entry, error) {
 	var err error
 	e.row, err = t.Row(e.row, c.Key, c.Value, c.Delete)
 	if err != nil {
@@ -57,10 +56,7 @@ func (e *encoder) encode(t *table, c client.Change, ts client.Timestamp) (entry,
 	}
 	cells := e.newCells(t)
 	cells[keyCell], cells[opCell], cells[replayedCell] = t.encodeKey(c.Key), putCell, falseCell
-	cells[tsCell], cells[committedAtCell] = e.integer(int64(ts)), e.integer(c.TS.Time().UnixMicro()-postgresEpoch)
-	if ts != c.TS {
-		cells[replayedCell] = trueCell
-	}
+	cells[tsCell], cells[committedAtCell] = e.integer(int64(c.TS)), e.integer(c.TS.Time().UnixMicro()-postgresEpoch)
 	switch {
 	case c.Delete:
 		cells[opCell] = deleteCell
@@ -70,7 +66,7 @@ func (e *encoder) encode(t *table, c client.Change, ts client.Timestamp) (entry,
 		cells[valueCell] = notNull(c.Value)
 	}
 	e.setTyped(t, cells)
-	return entry{Change: c, table: t, cells: cells, replayed: ts != c.TS}, nil
+	return entry{Change: c, table: t, cells: cells}, nil
 }
 
 func notNull(b []byte) []byte {
@@ -200,6 +196,7 @@ func array(c column, entries []*entry, nullIfDeleted bool) []byte {
 type statements struct {
 	put, delete statement
 	load        statement // put, for the rows of a snapshot.
+	restore     statement // For rows that are sent again.
 	try         statement // Converts values, and stores nothing.
 	// A change's previous value is in the table if it is its key's first in the
 	// chunk, and otherwise in the chunk.
@@ -221,11 +218,32 @@ func (d *Destination) statementsFor(t *table, partition client.Partition) statem
 		recordLater: statement{fmt.Sprintf(`INSERT INTO %s (%s) SELECT * FROM %s`, t.changes, names(changes), input(changes)), changes},
 	}
 	s.recordAndPut = statement{recordAndPut(t, own), own}
-	s.load = s.put
+	s.load, s.restore = s.put, statement{d.restore(t), rows}
 	if d.cfg.History && d.cfg.Period != 0 {
-		s.load.sql = d.summingSnapshot(t, partition, s.put.sql)
+		s.load.sql = d.summingSnapshot(t, partition, s.put.sql+" RETURNING "+names(t.stateColumns()))
 	}
 	return s
+}
+
+// restore mends rows that somebody has altered or deleted, and leaves the rest
+// alone. Past states depend on a row's ts, so that is kept. A missing row gets
+// that of its last change in the history, or else the one that it comes with.
+func (d *Destination) restore(t *table) string {
+	rows, contents := t.rowColumns(), slices.Concat(t.values, t.typed)
+	of := func(alias string) string {
+		return list(contents, func(c column) string { return alias + quote(c.name) })
+	}
+	last := `SELECT key, ts, committed_at FROM c WHERE false`
+	if d.cfg.History {
+		last = fmt.Sprintf(`SELECT DISTINCT ON (key) key, ts, committed_at FROM %s
+			WHERE EXISTS (TABLE missing) AND key IN (TABLE missing) ORDER BY key, ts DESC`, t.changes)
+	}
+	return fmt.Sprintf(`
+		WITH c AS (SELECT * FROM %[1]s), missing AS (SELECT key FROM c WHERE (SELECT true FROM %[2]s WHERE key = c.key) IS NULL)
+		INSERT INTO %[2]s AS r (key, ts, committed_at, %[3]s)
+		SELECT c.key, coalesce(l.ts, c.ts), coalesce(l.committed_at, c.committed_at), %[4]s FROM c LEFT JOIN (%[5]s) l ON l.key = c.key
+		ON CONFLICT (key) DO UPDATE SET (%[3]s) = ROW(%[6]s) WHERE ROW(%[7]s)::text <> ROW(%[6]s)::text`,
+		input(rows), t.rows, of(""), of("c."), last, of("excluded."), of("r."))
 }
 
 // recordAndPut uses the search for the previous value to tell updates from
@@ -263,10 +281,18 @@ func (w *writer) batch(chunk []entry) *pgconn.Batch {
 		position := chunk[i].table.Position
 		byTable[position] = append(byTable[position], &chunk[i])
 	}
-	loading := chunk[0].Row && !chunk[0].replayed
 	for position, s := range w.statements {
 		v := sortVersions(byTable[position])
-		if loading {
+		switch {
+		case len(v.first) == 0:
+			continue
+		case chunk[0].next != 0:
+			w.splice(&batch, &chunk[0])
+			continue
+		case chunk[0].Row && w.stored.Resending():
+			s.restore.queue(&batch, v.puts, nil)
+			continue
+		case chunk[0].Row:
 			s.load.queue(&batch, v.puts, nil)
 			continue
 		}

@@ -100,10 +100,10 @@ const (
 )
 
 // A table is what the sink keeps in PostgreSQL for one table of the file: its
-// rows, and with Config.History its changes and a function for past states.
+// rows, and with Config.History its changes and functions for closed periods.
 type table struct {
 	*tables.Table
-	rows, changes, asOf name
+	rows, changes name
 
 	key    column
 	values []column // Of the rows: value, and for tables.Any value_bytes.
@@ -134,7 +134,7 @@ func newTable(t *tables.Table) (*table, error) {
 	for i, c := range t.Columns {
 		typed = append(typed, column{name: c.Name, sqlType: sqlType(c.Type), cell: valueCell + len(values) + i, typed: &t.Columns[i]})
 	}
-	return &table{Table: t, rows: rows, changes: rows.plus("_changes"), asOf: rows.plus("_as_of"), key: key, values: values, typed: typed}, nil
+	return &table{Table: t, rows: rows, changes: rows.plus("_changes"), key: key, values: values, typed: typed}, nil
 }
 
 var (

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -33,8 +34,9 @@ type writer struct {
 	d          *Destination
 	session    sink.Session
 	conn       *pgx.Conn
-	statements []statements  // By their table's Position.
-	stored     sink.Progress // What the progress row must still say for a commit to go through.
+	statements []statements   // By their table's Position.
+	stored     sink.Progress  // What the progress row must still say for a commit to go through.
+	partitions []partitionRow // As last read.
 
 	encoder    encoder
 	chunk      []entry
@@ -54,13 +56,16 @@ func (w *writer) slot() []any {
 }
 
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
+	if len(changes) > 0 && w.stored.Covers(changes[0]) {
+		return classify(w.replay(ctx, changes))
+	}
 	for _, c := range changes {
 		w.count(c, func(s *periodSums) { s.all = s.all.Plus(c.Sum()) })
-		ts := c.TS
-		if w.stored.Covers(c) {
-			ts = w.stored.Checkpoint + 1
+		t := w.tableOf(c.Key)
+		if w.d.cfg.History && w.stored.Resending() {
+			c.TS = w.stored.Since[t.Name] // A row without a change in the history is the first snapshot's.
 		}
-		e, misfit := w.encoder.encode(w.d.tables[w.d.set.Lookup(c.Key).Position], c, ts)
+		e, misfit := w.encoder.encode(t, c)
 		if misfit != nil {
 			if err := w.refuse(c, misfit); err != nil {
 				return err
@@ -70,7 +75,7 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 		w.chunk = append(w.chunk, e)
 		w.chunkBytes += len(c.Key) + len(c.Value) + len(e.cells)*cellOverheadBytes
 		if len(w.chunk) >= maxChunkChanges || w.chunkBytes >= maxChunkBytes {
-			if err := w.flush(ctx); err != nil {
+			if err := w.send(ctx); err != nil {
 				return err
 			}
 		}
@@ -78,10 +83,11 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	return nil
 }
 
-// count updates the sums of a change's period. A snapshot's row is in none, and
-// a replayed dead letter was counted when it first came.
+func (w *writer) tableOf(key []byte) *table { return w.d.tables[w.d.set.Lookup(key).Position] }
+
+// count updates the sums of a change's period. A snapshot's row is in none.
 func (w *writer) count(c client.Change, update func(*periodSums)) {
-	if c.Row || w.d.cfg.Period == 0 || w.stored.Covers(c) {
+	if c.Row || w.d.cfg.Period == 0 {
 		return
 	}
 	start := periodStart(c.TS, w.d.cfg.Period)
@@ -94,6 +100,9 @@ func (w *writer) count(c client.Change, update func(*periodSums)) {
 }
 
 func (w *writer) refuse(c client.Change, reason error) error {
+	if w.d.cfg.History && w.stored.Resending() { // Its letter would hold back periods that are closed.
+		return sink.Fatal(fmt.Errorf("key %q cannot be sent again: %w; make the table accept it", c.Key, reason))
+	}
 	w.count(c, func(s *periodSums) { s.refused = s.refused.Plus(c.Sum()) })
 	return w.session.Refuse(c, reason)
 }
@@ -112,9 +121,9 @@ func (w *writer) begin(ctx context.Context) error {
 	return err
 }
 
-// flush sends the chunk and does not wait for it, so that the next one is read
+// send sends the chunk and does not wait for it, so that the next one is read
 // and encoded while the server works.
-func (w *writer) flush(ctx context.Context) error {
+func (w *writer) send(ctx context.Context) error {
 	if len(w.chunk) == 0 {
 		return nil
 	}
@@ -158,16 +167,37 @@ func (w *writer) applyOrSplit(ctx context.Context, entries []entry, statements *
 	return nil
 }
 
+func (w *writer) Flush(ctx context.Context) error {
+	if err := w.send(ctx); err != nil {
+		return err
+	}
+	return classify(w.begin(ctx))
+}
+
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
-	if err := w.flush(ctx); err != nil {
+	if err := w.Flush(ctx); err != nil {
 		return err
 	}
 	return classify(w.commit(ctx, p))
 }
 
-func (w *writer) commit(ctx context.Context, p sink.Progress) error {
-	if err := w.begin(ctx); err != nil {
+// join is for a partition's first commit. A migration since Open had no row of its to change.
+func (w *writer) join(ctx context.Context) error {
+	if _, err := w.conn.Exec(ctx, lockSchema); err != nil {
 		return err
+	}
+	partitions, err := w.d.readPartitions(ctx, w.conn)
+	if err == nil && !w.d.isCurrent(partitions) {
+		return errors.New("another partition has just changed the tables")
+	}
+	return err
+}
+
+func (w *writer) commit(ctx context.Context, p sink.Progress) error {
+	if w.stored.Version == 0 {
+		if err := w.join(ctx); err != nil {
+			return err
+		}
 	}
 	if err := w.checkDeferred(ctx); err != nil {
 		return err
@@ -178,7 +208,7 @@ func (w *writer) commit(ctx context.Context, p sink.Progress) error {
 			ON CONFLICT (sink, period_start, partition) DO UPDATE SET
 				count = s.count + excluded.count, digest = (s.digest + excluded.digest) % 18446744073709551616,
 				refused = s.refused + excluded.refused, refused_digest = (s.refused_digest + excluded.refused_digest) % 18446744073709551616`),
-			w.session.Name, start, w.session.Partition.Index, sums.all.Count, sums.all.Digest, sums.refused.Count, sums.refused.Digest)
+			w.session.Name, start, w.session.Partition.Index, sums.all.Count, sums.all.Digest, int64(sums.refused.Count), sums.refused.Digest)
 		if err != nil {
 			return err
 		}

@@ -71,7 +71,7 @@ func TestMistakesInAPatternAreRefused(t *testing.T) {
 			t.Errorf("with %q: got %v, want %s", c.new, err, c.want)
 		}
 	}
-	if parse(t, family).Settings() == parse(t, strings.Replace(family, "/line/", "/item/", 1)).Settings() {
+	if parse(t, family).Tables[0].Settings() == parse(t, strings.Replace(family, "/line/", "/item/", 1)).Tables[0].Settings() {
 		t.Error("the patterns are no part of the settings")
 	}
 }

@@ -20,7 +20,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 )
@@ -154,16 +153,7 @@ func (s *Set) Prefixes() [][]byte {
 }
 
 // Settings describes what cannot change without a reload: which keys go to
-// which table, and in what format. Columns can change, and are left out.
-func (s *Set) Settings() string {
-	var all []string
-	for _, t := range slices.Concat(s.families...) {
-		all = append(all, t.Name+"("+t.Settings()+")")
-	}
-	return strings.Join(all, " ")
-}
-
-// Settings is one table's part of those of its Set.
+// the table, and in what format. Columns can change, and are left out.
 func (t *Table) Settings() string {
 	keys := fmt.Sprintf("prefix=%q", t.Prefix)
 	if t.pattern != nil {
@@ -190,13 +180,6 @@ func (s *Set) Definitions() Definitions {
 	return all
 }
 
-// Unchanged returns the definitions that are the same in both.
-func (d Definitions) Unchanged(other Definitions) Definitions {
-	same := maps.Clone(d)
-	maps.DeleteFunc(same, func(column, definition string) bool { return other[column] != definition })
-	return same
-}
-
 // ChangedSince returns the indexes of the columns that are new, or are defined otherwise than before.
 func (t *Table) ChangedSince(before Definitions) []int {
 	var changed []int
@@ -206,19 +189,6 @@ func (t *Table) ChangedSince(before Definitions) []int {
 		}
 	}
 	return changed
-}
-
-// RemovedSince returns the names of the columns that the table had before, and no longer has.
-func (t *Table) RemovedSince(before Definitions) []string {
-	var removed []string
-	for full := range before {
-		name, ours := strings.CutPrefix(full, t.Name+".")
-		if ours && !slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Name == name }) {
-			removed = append(removed, name)
-		}
-	}
-	slices.Sort(removed)
-	return removed
 }
 
 // Definition returns the column as a file would give it, with nothing left to defaults.

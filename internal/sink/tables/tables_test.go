@@ -111,11 +111,11 @@ func TestEachKeyHasAtMostOneTable(t *testing.T) {
 func TestColumnsAreNoPartOfTheSettings(t *testing.T) {
 	before := parse(t, example)
 	after := parse(t, strings.NewReplacer("miles: double", "km: double", "(6, 2)", "(9,2)").Replace(example))
-	changed, removed := after.Tables[0].ChangedSince(before.Definitions()), after.Tables[0].RemovedSince(before.Definitions())
-	if before.Settings() != after.Settings() || !slices.Equal(changed, []int{3, 4}) || !slices.Equal(removed, []string{"miles"}) {
-		t.Errorf("changed %v, removed %v, and the settings are %s", changed, removed, after.Settings())
+	changed, settings := after.Tables[0].ChangedSince(before.Definitions()), after.Tables[0].Settings()
+	if before.Tables[0].Settings() != settings || !slices.Equal(changed, []int{3, 4}) {
+		t.Errorf("changed %v, and the settings are %s", changed, settings)
 	}
-	if before.Settings() == parse(t, strings.Replace(example, "note/", "memo/", 1)).Settings() {
+	if before.Lookup([]byte("note/")).Settings() == parse(t, strings.Replace(example, "note/", "memo/", 1)).Lookup([]byte("memo/")).Settings() {
 		t.Error("the prefixes are no part of the settings")
 	}
 }

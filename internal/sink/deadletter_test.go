@@ -1,0 +1,121 @@
+package sink
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// runThroughKills runs a sink to its end, and kills it again and again on the way.
+func (f *scriptedFeed) runThroughKills(t *testing.T, m *memory, cfg Config, random *rand.Rand) {
+	t.Helper()
+	for err := errDown; err != nil; {
+		life, kill := context.WithTimeout(t.Context(), time.Duration(random.IntN(20_000))*time.Millisecond)
+		err = f.run(life, m, cfg)
+		if err != nil && life.Err() == nil {
+			t.Fatal(err)
+		}
+		kill()
+	}
+}
+
+func TestDeadLetterIsKeptAndReplayedOnceWhateverFailsOrIsKilled(t *testing.T) {
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			f, cfg := &scriptedFeed{}, testConfig()
+			m := &memory{fails: func() bool { return random.IntN(12) == 0 }, refuses: []string{"b@160", "row/3@100"}[seed%2]}
+			for run := range 3 { // It is refused again at each start, and must not be lost, even without the flag.
+				cfg.DeadLetters = run == 0
+				f.runThroughKills(t, m, cfg, random)
+				if len(m.log) != len(wholeScript())-1 || len(m.progress.Letters) != 1 {
+					t.Fatalf("seed %d: stored %d, with the letters %v", seed, len(m.log), m.progress.Letters)
+				}
+			}
+			m.refuses, m.fails = "", func() bool { return random.IntN(3) == 0 }
+			f.runThroughKills(t, m, cfg, random)
+			f.runThroughKills(t, m, cfg, random)
+			got, want := slices.Sorted(slices.Values(m.log)), slices.Sorted(slices.Values(wholeScript()))
+			if !slices.Equal(got, want) || len(m.progress.Letters) > 0 {
+				t.Fatalf("seed %d: stored %v, with the letters %v", seed, m.log, m.progress.Letters)
+			}
+		})
+	}
+}
+
+func TestReplayLeavesOutWhatTheDestinationMustNotGet(t *testing.T) {
+	for name, c := range map[string]struct {
+		table  string
+		change client.Change
+		want   string
+	}{
+		"what the store has":       {"test", client.Change{TS: 110}, "x@110"},
+		"changed in the store":     {"test", client.Change{TS: 110, Value: []byte("old")}, ""},
+		"written again":            {"test", client.Change{TS: 110, Delete: true}, ""},
+		"the feed will bring it":   {"test", client.Change{TS: last + 1}, ""},
+		"another table has it now": {"parent", client.Change{TS: 110}, ""},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, m, held := &scriptedFeed{}, &memory{fails: never}, &letters{}
+			held.reset(nil)
+			c.change.Key = []byte("x")
+			err := errors.Join(f.run(t.Context(), m, testConfig()), held.add(c.table, c.change, errDown))
+			m.progress.Letters, m.log = held.list(), nil
+			err = errors.Join(err, f.run(t.Context(), m, testConfig()))
+			if got := strings.Join(m.log, " "); err != nil || got != c.want || len(m.progress.Letters) > 0 {
+				t.Errorf("%s: replayed %q and kept %v, with %v; want %q", name, got, m.progress.Letters, err, c.want)
+			}
+		})
+	}
+}
+
+func TestLaterChangeSettlesALetterUnlessEveryVersionMatters(t *testing.T) {
+	for everyVersion, want := range map[bool]int{false: 1, true: 3} {
+		held := &letters{everyVersion: everyVersion}
+		held.reset(nil)
+		for i, key := range []string{"a", "a", "b"} {
+			if err := held.add("t", client.Change{TS: client.Timestamp(i), Key: []byte(key)}, errDown); err != nil {
+				t.Fatal(err)
+			}
+		}
+		held.sift([]client.Change{{TS: 9, Key: []byte("b")}}, false)
+		if got := held.list(); len(got) != want {
+			t.Errorf("with everyVersion %t, the letters are %v", everyVersion, got)
+		}
+	}
+}
+
+func TestLettersStopAtTheirLimitWhichFitsOneRecord(t *testing.T) {
+	for _, key := range []string{"k", strings.Repeat("\x01", 4000)} {
+		held := &letters{}
+		held.reset(nil)
+		var err error
+		for i := 0; err == nil; i++ {
+			err = held.add("t", client.Change{TS: 1 << 62, Row: true, Key: fmt.Append(nil, key, i)}, errors.New(strings.Repeat(`"`, 9000)))
+		}
+		text, _ := json.Marshal(held.list())
+		if !errors.Is(err, errTooManyLetters) || held.count > maxLetters || len(text) > maxLetterBytes {
+			t.Errorf("%d letters in %d bytes, and then %v", held.count, len(text), err)
+		}
+	}
+}
+
+func FuzzAnyBytesSurviveAsALettersKey(f *testing.F) {
+	f.Add("100%\x00\xff+é\ufffd")
+	f.Fuzz(func(t *testing.T, key string) {
+		var back Escaped
+		text, err := json.Marshal(Escaped(key))
+		if err = errors.Join(err, json.Unmarshal(text, &back)); err != nil || string(back) != key {
+			t.Fatalf("%q became %s and then %q: %v", key, text, back, err)
+		}
+	})
+}

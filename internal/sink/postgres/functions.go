@@ -1,0 +1,139 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// checkClosed is the body of the function that every answer passes. It takes a
+// period's end, a table, and whether the table must have been there at the
+// period's start too. It fails unless the answer is complete, and so final.
+const checkClosed = `DECLARE
+	period record;
+	waiting record;
+BEGIN
+	SELECT * INTO period FROM {closed} WHERE period_end = $1;
+	IF NOT FOUND THEN
+		SELECT count(*), min(key) AS key INTO waiting FROM {letters} WHERE committed_at < $1;
+		IF waiting.count > 0 THEN
+			RAISE EXCEPTION 'no closed period ends at %: % dead letters up to then are outstanding, such as %', $1, waiting.count, waiting.key
+				USING HINT = {see letters};
+		END IF;
+		RAISE EXCEPTION 'no closed period ends at %', $1 USING HINT = {see closed};
+	END IF;
+	IF EXISTS (SELECT FROM {progress} WHERE ((progress->'since'->>$2)::bigint <= CASE WHEN $3 THEN period.from_ts ELSE period.until_ts - 1 END) IS NOT TRUE) THEN
+		RAISE EXCEPTION 'the table % was added to the sink too late for the period that ends at %', $2, $1;
+	END IF;
+	RETURN true;
+END`
+
+// The bounds of the period that ends at $1, as client.LastBefore gives them, in
+// a form that the planner can work out beforehand.
+const boundSQL = `(((extract(epoch FROM $1 - timestamptz '1970-01-01 00:00+00') * 1000)::bigint - %d << 18) - 1)`
+
+// planFunctions returns the statements that make TABLE_as_of and TABLE_in_period
+// current. They are plain SQL, which the planner merges into the caller's query.
+func (w *writer) planFunctions(ctx context.Context) ([]string, error) {
+	if !w.d.cfg.History || w.d.cfg.Period == 0 {
+		return nil, nil
+	}
+	progress, err := qualify(ctx, w.conn, w.d.own.plus(ownSuffixes["{progress}"]))
+	if err != nil {
+		return nil, err
+	}
+	own := func(placeholder string) string {
+		return name{progress.schema, w.d.own.table + ownSuffixes[placeholder]}.String()
+	}
+	body := strings.NewReplacer("{progress}", own("{progress}"), "{closed}", own("{closed}"), "{letters}", own("{letters}"),
+		"{see letters}", literal("They are in "+own("{letters}")+". Cure their cause and restart the sink, which replays them."),
+		"{see closed}", literal("Wait for its row in "+own("{closed}")+".")).Replace(checkClosed)
+	// It runs with the sink's rights, so that billing needs none on the sink's own tables.
+	statements, err := w.planFunction(ctx, own("{is_closed}")+"(timestamptz, text, boolean)",
+		"boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp", body)
+	if err != nil {
+		return nil, err
+	}
+	from, until := fmt.Sprintf(boundSQL, w.d.cfg.Period.Milliseconds()), fmt.Sprintf(boundSQL, 0)
+	for _, t := range w.d.tables {
+		q := *t
+		if q.rows, err = qualify(ctx, w.conn, t.rows); err != nil {
+			return nil, err
+		}
+		if q.changes, err = qualify(ctx, w.conn, t.changes); err != nil {
+			return nil, err
+		}
+		guard := func(wholePeriod bool) string {
+			return fmt.Sprintf("%s($1, %s, %t)", own("{is_closed}"), literal(t.Name), wholePeriod)
+		}
+		asOf, err := w.planAnswer(ctx, q.rows.plus("_as_of"), t.stateColumns(),
+			fmt.Sprintf(`(%s) state WHERE %s`, q.stateAt(t.stateColumns(), until), guard(false)))
+		if err != nil {
+			return nil, err
+		}
+		inPeriod, err := w.planAnswer(ctx, q.rows.plus("_in_period"), t.changeColumns(),
+			fmt.Sprintf(`%s WHERE ts > %s AND ts <= %s AND %s`, q.changes, from, until, guard(true)))
+		if err != nil {
+			return nil, err
+		}
+		statements = slices.Concat(statements, asOf, inPeriod)
+	}
+	return statements, nil
+}
+
+// planAnswer keeps a function that selects these columns from source, and the
+// type of its rows. Both are altered in place and never dropped, so that the
+// user's views and grants survive a new column. RETURNS TABLE could not do that,
+// nor give the key its collation, without which a lookup would not use the index.
+func (w *writer) planAnswer(ctx context.Context, n name, columns []column, source string) ([]string, error) {
+	found, err := readColumns(ctx, w.conn, n)
+	if err != nil {
+		return nil, err
+	}
+	var statements []string
+	if len(found) == 0 {
+		statements = append(statements, fmt.Sprintf(`CREATE TYPE %s AS ()`, n))
+	}
+	var kept, added []column
+	unused := maps.Clone(found)
+	for _, c := range columns {
+		c.sqlType, _, _ = strings.Cut(c.sqlType, "(") // A numeric without limits need not change when its column is widened.
+		have, ok := found[c.name]
+		delete(unused, c.name)
+		if !ok {
+			added, statements = append(added, c), append(statements, fmt.Sprintf(`ALTER TYPE %s ADD ATTRIBUTE %s`, n, c.declaration()))
+			continue
+		}
+		kept = append(kept, c)
+		if have.Type != c.sqlType {
+			statements = append(statements, fmt.Sprintf(`ALTER TYPE %s ALTER ATTRIBUTE %s TYPE %s`, n, quote(c.name), c.sqlType))
+		}
+	}
+	for _, attribute := range slices.Sorted(maps.Keys(unused)) {
+		statements = append(statements, fmt.Sprintf(`ALTER TYPE %s DROP ATTRIBUTE %s`, n, quote(attribute)))
+	}
+	slices.SortFunc(kept, func(a, b column) int { return found[a.name].Number - found[b.name].Number })
+	function, err := w.planFunction(ctx, n.String()+"(timestamptz)", "SETOF "+n.String()+" LANGUAGE sql",
+		fmt.Sprintf(`SELECT %s FROM %s`, names(slices.Concat(kept, added)), source))
+	return append(statements, function...), err
+}
+
+func (w *writer) planFunction(ctx context.Context, signature, returns, body string) ([]string, error) {
+	var current bool
+	err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure($1) AND prosrc = $2)`, signature, body).Scan(&current)
+	if current || err != nil {
+		return nil, err
+	}
+	return []string{fmt.Sprintf(`CREATE OR REPLACE FUNCTION %s RETURNS %s STABLE PARALLEL SAFE AS %s`, signature, returns, literal(body))}, nil
+}
+
+// qualify adds a table's schema, because a function's body is read with its caller's search path.
+func qualify(ctx context.Context, conn *pgx.Conn, n name) (name, error) {
+	err := conn.QueryRow(ctx, `SELECT nspname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = $1::text::regclass`,
+		n.String()).Scan(&n.schema)
+	return n, err
+}

@@ -1,0 +1,221 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// backfillRows are read at a time.
+const backfillRows = 5000
+
+// Backfill implements sink.Backfiller. What is filled is read from the catalog.
+func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, _ func() error) error {
+	return classify(w.migrateIfDue(ctx))
+}
+
+// migrateIfDue looks first. Most starts have nothing to change, and must neither
+// wait for the lock behind a copy that is paused nor need the privilege to alter anything.
+func (w *writer) migrateIfDue(ctx context.Context) error {
+	if w.d.isCurrent(w.partitions) {
+		statements, _, err := w.planColumns(ctx)
+		if err == nil && len(statements) == 0 {
+			statements, err = w.planFunctions(ctx)
+		}
+		if err != nil || len(statements) == 0 {
+			return err
+		}
+	}
+	return pgx.BeginTxFunc(ctx, w.conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error {
+		if _, err := w.conn.Exec(ctx, lockSchema); err != nil {
+			return err
+		}
+		return w.migrate(ctx)
+	})
+}
+
+// migrate gives the database the file's tables, columns and functions. The caller
+// holds lockSchema in a transaction, so nobody sees a column before it is filled
+// in, and a value that does not fit leaves everything as it was.
+//
+// It is done for all partitions at once, and changes the schema in the progress
+// of each. So the next commit of one that is running fails, and it connects again
+// to find that its file is out of date.
+func (w *writer) migrate(ctx context.Context) error {
+	if err := w.readProgress(ctx); err != nil {
+		return err
+	}
+	for _, r := range w.d.relations() {
+		if w.known().Tables[r.of.Name] != "" {
+			continue
+		}
+		if err := w.create(ctx, r); err != nil {
+			return err
+		}
+	}
+	if err := w.inspect(ctx); err != nil {
+		return err
+	}
+	statements, unfilled, err := w.planColumns(ctx)
+	if err = cmp.Or(err, w.alter(ctx, statements)); err != nil {
+		return err
+	}
+	for _, r := range unfilled {
+		err := w.fill(ctx, r)
+		if refusal, refused := asRefusal(err); refused {
+			return sink.Fatal(fmt.Errorf("fill the new columns of %s: %w; nothing has been changed", r.name, detailed{refusal}))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	statements, err = w.planFunctions(ctx)
+	if err = cmp.Or(err, w.alter(ctx, statements)); err != nil {
+		return err
+	}
+	schema := w.session.Schema
+	for _, p := range w.partitions {
+		schema = schema.After(p.Progress.Schema)
+	}
+	if _, err := w.conn.Exec(ctx, w.d.sql(`UPDATE {progress} SET progress = progress || $1`), schema); err != nil {
+		return err
+	}
+	return w.readProgress(ctx)
+}
+
+func (w *writer) alter(ctx context.Context, statements []string) error {
+	const notSupported = "0A000" // As for a new type under a view.
+	for _, statement := range statements {
+		_, err := w.conn.Exec(ctx, statement)
+		_, refused := asRefusal(err)
+		switch {
+		case inClass(err, dependentObjectsClass, notSupported):
+			return fmt.Errorf("%.120s: %w; nothing has been changed: save that view's definition, drop the view, start the sink, and create it again", statement, err)
+		case refused:
+			return sink.Fatal(fmt.Errorf("%.200s: %w; nothing has been changed", statement, err))
+		case err != nil:
+			return fmt.Errorf("%.200s: %w", statement, err)
+		}
+	}
+	return nil
+}
+
+// planColumns returns the statements that give the tables the file's columns, and
+// each relation with those of its columns that must then be filled in. The edit
+// has been checked against every partition's progress, so a column is dropped or
+// changes its meaning only on the user's order, or before anybody could read it.
+func (w *writer) planColumns(ctx context.Context) (statements []string, unfilled []relation, _ error) {
+	for _, r := range w.d.relations() {
+		found, err := readColumns(ctx, w.conn, r.name)
+		if err != nil {
+			return nil, nil, err
+		}
+		var empty []column
+		for _, c := range r.columns {
+			have, ok := found[c.name]
+			delete(found, c.name)
+			comment := w.comment(c)
+			retype := fmt.Sprintf(`ALTER TABLE %s ALTER COLUMN %s TYPE %s`, r.name, quote(c.name), c.sqlType)
+			switch {
+			case c.typed == nil && (comment == "" || have.Comment != ""): // An owner's comment that the user has replaced stays so.
+				continue
+			case c.typed == nil:
+			case !ok:
+				empty, statements = append(empty, c), append(statements, fmt.Sprintf(`ALTER TABLE %s ADD COLUMN %s %s`, r.name, quote(c.name), c.sqlType))
+			case have.Comment == comment && have.Type == c.sqlType:
+				continue
+			case have.Type == c.sqlType && tables.Widens(strings.TrimPrefix(have.Comment, columnComment), c.typed.Definition()):
+			case have.Type == c.sqlType:
+				empty = append(empty, c)
+			case have.Comment != comment && tables.Widens(strings.TrimPrefix(have.Comment, columnComment), c.typed.Definition()):
+				statements = append(statements, retype)
+			default:
+				empty, statements = append(empty, c), append(statements, retype+" USING NULL")
+			}
+			statements = append(statements, fmt.Sprintf(`COMMENT ON COLUMN %s.%s IS %s`, r.name, quote(c.name), literal(comment)))
+		}
+		for _, other := range slices.Sorted(maps.Keys(found)) {
+			if w.hasWritten(r.of, found[other]) {
+				statements = append(statements, fmt.Sprintf(`ALTER TABLE %s DROP COLUMN %s`, r.name, quote(other)))
+			}
+		}
+		if len(empty) > 0 {
+			unfilled = append(unfilled, relation{r.name, r.of, empty})
+		}
+	}
+	return statements, unfilled, nil
+}
+
+// fill computes r's columns for all of its rows. A misfit is never set aside:
+// it would leave a null in periods that are closed.
+func (w *writer) fill(ctx context.Context, r relation) error {
+	columns := r.columns
+	t, before := r.of, "NULL::bytea"
+	if r.isHistory() {
+		before = t.valueBytes(beforeName)
+	}
+	// Without these settings, the planner may scan the whole table for each UPDATE.
+	_, err := w.conn.Exec(ctx, fmt.Sprintf(`SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off;
+		DECLARE backfill NO SCROLL CURSOR FOR SELECT ctid::text, key, ts, %s, %s FROM %s`, t.valueBytes(ownName), before, r.name))
+	if err != nil {
+		return err
+	}
+	// The history has no index on its keys, so a row is found by its address,
+	// which travels in the cell of op. In a partitioned table that is not unique.
+	inputs := slices.Concat([]column{{name: "op", sqlType: "tid", cell: opCell}, t.key, tsColumn}, columns)
+	update := statement{fmt.Sprintf(`UPDATE %s t SET %s FROM %s WHERE t.ctid = c.op AND t.key = c.key AND t.ts = c.ts`, r.name,
+		list(columns, func(c column) string { return quote(c.name) + " = c." + quote(c.name) }), input(inputs)), inputs}
+	for {
+		var entries, previous []*entry
+		var address, storedKey, value, before []byte
+		var ts int64
+		rows, _ := w.conn.Query(ctx, fmt.Sprintf(`FETCH %d FROM backfill`, backfillRows), pgx.QueryExecModeDescribeExec)
+		fetched, err := pgx.ForEachRow(rows, []any{&address, &storedKey, &ts, &value, &before}, func() error {
+			key := t.decodeKey(storedKey)
+			change := client.Change{TS: client.Timestamp(ts), Key: key, Value: value, Delete: value == nil}
+			e, misfit := w.encoder.typedOnly(t, change)
+			e.cells[opCell], e.cells[keyCell], e.cells[tsCell] = address, storedKey, w.encoder.integer(ts)
+			p, earlierMisfit := w.encoder.typedOnly(t, client.Change{Key: key, Value: before, Delete: before == nil})
+			entries, previous = append(entries, e), append(previous, p)
+			if misfit = cmp.Or(misfit, earlierMisfit); misfit != nil {
+				return sink.Fatal(fmt.Errorf("in %s, %w; nothing has been changed: a new column must fit every row there, so give it a wider type, such as text or json", r.name, misfit))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if fetched.RowsAffected() == 0 {
+			_, err := w.conn.Exec(ctx, `CLOSE backfill`)
+			return err
+		}
+		var batch pgconn.Batch
+		update.queue(&batch, entries, previous)
+		if err := w.conn.PgConn().ExecBatch(ctx, &batch).Close(); err != nil {
+			return err
+		}
+	}
+}
+
+// typedOnly returns an entry that has only the typed cells, with null for each
+// misfit. It does not keep the value alive, so a batch of them is small.
+func (e *encoder) typedOnly(t *table, c client.Change) (*entry, error) {
+	var misfit error
+	e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
+	for i := range e.row {
+		e.row[i].Bytes = slices.Clone(e.row[i].Bytes)
+	}
+	cells := e.newCells(t)
+	e.setTyped(t, cells)
+	return &entry{cells: cells}, misfit
+}

@@ -1,0 +1,154 @@
+package sink
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// A Schema is a tables file as a destination remembers it.
+//
+// It may only grow: by a table, by a column, or by a wider type. Any other edit
+// would change answers that have already been given. That one rule also stops a
+// sink with an older file, which lacks something that the destination has.
+type Schema struct {
+	// Tables gives each table's keys, formats and place in the destination.
+	Tables  map[string]string  `json:"tables"`
+	Columns tables.Definitions `json:"columns"`
+	// Dropped lists columns that were given up. Their names are never used
+	// again, so that no query can find another meaning under an old name.
+	Dropped []string `json:"dropped"`
+}
+
+// SchemaOf describes a file, given what the destination calls each table.
+func SchemaOf(set *tables.Set, place func(*tables.Table) string) Schema {
+	s := Schema{Tables: map[string]string{}, Columns: set.Definitions()}
+	for _, t := range set.Tables {
+		s.Tables[t.Name] = fmt.Sprintf("%s into=%s", t.Settings(), place(t))
+	}
+	return s
+}
+
+// Equal reports whether two schemas have the same tables and columns.
+func (s Schema) Equal(other Schema) bool {
+	return maps.Equal(s.Tables, other.Tables) && maps.Equal(s.Columns, other.Columns)
+}
+
+// After returns s as it is stored in the place of an earlier schema.
+func (s Schema) After(stored Schema) Schema {
+	s.Dropped = slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored.Dropped, s.Dropped))))
+	return s
+}
+
+const olderFile = "nothing has been changed: if this tables file is an old one, start the sink with the newest"
+
+// checkEdit refuses a schema that does not grow out of the stored one. The
+// columns of a table for which unanswered is true may change in any way.
+func (s Schema) checkEdit(stored Schema, unanswered func(table string) bool) error {
+	for _, table := range slices.Sorted(maps.Keys(stored.Tables)) {
+		switch was, is := stored.Tables[table], s.Tables[table]; {
+		case is == "":
+			return fmt.Errorf("the destination has the table %s [%s], which this sink lacks and would leave stale; %s; "+
+				"a table cannot be renamed or taken out, so otherwise put it back", table, was, olderFile)
+		case is != was:
+			return fmt.Errorf("the table %s was loaded with [%s], not [%s]; %s; otherwise use the old settings, or load a new destination", table, was, is, olderFile)
+		}
+	}
+	for _, column := range slices.Sorted(maps.Keys(stored.Columns)) {
+		table, _, _ := strings.Cut(column, ".")
+		switch was, is := stored.Columns[column], s.Columns[column]; {
+		case unanswered(table), is == "" && slices.Contains(s.Dropped, column):
+		case is == "":
+			return fmt.Errorf("the destination has the column %s (%s), which this sink lacks and would leave stale; %s; "+
+				"otherwise put the column back, or see \"Changing the file\" in docs/sinks/tables.md", column, was, olderFile)
+		case !tables.Widens(was, is):
+			return fmt.Errorf("the column %s is %q in the destination, and making it %q could change answers that have been given; %s; "+
+				"otherwise give the new definition a new name, or only widen the column: a number must keep its digits on both sides of the point, and a bigint has 19", column, was, is, olderFile)
+		}
+	}
+	for _, column := range stored.Dropped {
+		if s.Columns[column] != "" {
+			return fmt.Errorf("the column %s was dropped from the destination; %s; otherwise give the column a new name", column, olderFile)
+		}
+	}
+	return nil
+}
+
+// checkOperations refuses a Config whose one-time orders do not fit the file.
+func (cfg Config) checkOperations(s Schema) error {
+	for _, table := range cfg.Resend {
+		if s.Tables[table] == "" {
+			return fmt.Errorf("there is no table %q to send again; the tables are %s", table, strings.Join(slices.Sorted(maps.Keys(s.Tables)), ", "))
+		}
+	}
+	for _, column := range cfg.DropColumns {
+		table, _, _ := strings.Cut(column, ".")
+		if s.Tables[table] == "" || s.Columns[column] != "" {
+			return errors.New("a column to drop is given as TABLE.COLUMN, and must have been taken out of the tables file")
+		}
+	}
+	return nil
+}
+
+// A Load is a snapshot of some tables, at the sink's checkpoint. The checkpoint
+// stands still until it is in, so its rows and the changes meet exactly.
+type Load struct {
+	Tables []string `json:"tables"`
+	// Again says that the destination has been sent these tables before.
+	Again bool `json:"again,omitempty"`
+	// Adds lists the columns that the rows lacked then, and that this load is to bring.
+	Adds []string `json:"adds,omitempty"`
+}
+
+// firstLoad returns the index in p.Loads of the table's first snapshot, or -1 if that is in.
+func (p Progress) firstLoad(table string) int {
+	return slices.IndexFunc(p.Loads, func(l Load) bool { return !l.Again && slices.Contains(l.Tables, table) })
+}
+
+// Unanswered reports whether a table has never been complete.
+func (p Progress) Unanswered(table string) bool {
+	_, begun := p.Since[table]
+	return !begun || p.firstLoad(table) >= 0
+}
+
+// hasRows reports whether any of a table's rows may have been committed.
+func (p Progress) hasRows(table string) bool {
+	return !p.Unanswered(table) || p.firstLoad(table) == 0 && p.LoadedThrough != nil
+}
+
+// adopt returns p under a schema that has passed checkEdit, with the loads that
+// this takes. A destination that cannot fill in new columns gets their tables again.
+func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
+	first, again := Load{}, Load{Again: true}
+	since := map[string]client.Timestamp{}
+	maps.Copy(since, p.Since)
+	for _, table := range slices.Sorted(maps.Keys(s.Tables)) {
+		if _, begun := since[table]; !begun {
+			since[table], first.Tables = p.Checkpoint, append(first.Tables, table)
+			continue
+		}
+		var adds []string
+		for _, column := range slices.Sorted(maps.Keys(s.Columns)) {
+			if !fills && strings.HasPrefix(column, table+".") && !tables.Widens(p.Columns[column], s.Columns[column]) {
+				adds = append(adds, column)
+			}
+		}
+		// The command line that asked for a load must also resume it, without asking for a second.
+		pending := slices.ContainsFunc(p.Loads, func(l Load) bool { return slices.Contains(l.Tables, table) })
+		if len(adds) > 0 && p.hasRows(table) || slices.Contains(resend, table) && !pending {
+			again.Tables, again.Adds = append(again.Tables, table), append(again.Adds, adds...)
+		}
+	}
+	p.Schema, p.Since = s.After(p.Schema), since
+	for _, l := range []Load{first, again} {
+		if len(l.Tables) > 0 {
+			p.Loading, p.Loads = true, append(slices.Clone(p.Loads), l)
+		}
+	}
+	return p
+}

@@ -1,0 +1,83 @@
+package sink
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+func parse(t *testing.T, text string) *tables.Set {
+	t.Helper()
+	set, err := tables.Parse([]byte("tables: {" + text + "}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return set
+}
+
+func TestFileMayOnlyGrow(t *testing.T) {
+	schema := func(columns, more string) Schema {
+		return (&memory{tables: parse(t, "t: {prefix: t/, columns: {"+columns+"}}, "+more)}).Needs().Schema
+	}
+	const amount = `amount: "decimal(12,2)"`
+	for _, c := range []struct{ before, after, refusal string }{
+		{amount, amount + ", more: text", ""},
+		{amount, `amount: "decimal(13,3)"`, ""},
+		{`amount: "decimal(12,2) not null"`, amount, ""},
+		{`amount: bigint`, `amount: "decimal(21,2)"`, ""},
+		{`at: timestamp`, `at: timestamp(ms)`, ""},
+		{`at: timestamp(s)`, `at: timestamp(ms)`, "could change answers"},
+		{`amount: bigint`, `amount: "decimal(20,2)"`, "could change answers"},
+		{amount, `amount: "decimal(12,3)"`, "could change answers"},
+		{amount, `amount: "decimal(18,1)"`, "could change answers"},
+		{amount, `amount: "decimal(12,2) not null"`, "could change answers"},
+		{amount, `amount: "decimal(12,2) from value.amuont"`, "could change answers"},
+		{amount, `amount: double`, "could change answers"},
+		{amount, ``, "would leave stale"},
+	} {
+		before, after := schema(c.before, ""), schema(c.after, "")
+		err := after.checkEdit(before, func(string) bool { return false })
+		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("from %s to %s: %v", c.before, c.after, err)
+		}
+		if err := after.checkEdit(before, func(string) bool { return true }); err != nil {
+			t.Errorf("from %s to %s in the first load: %v", c.before, c.after, err)
+		}
+	}
+
+	always := func(string) bool { return true }
+	one, two, dropped := schema(amount, ""), schema(amount, "u: {prefix: u/}"), schema("", "")
+	dropped.Dropped = []string{"t.amount"}
+	if two.checkEdit(one, always) != nil || one.checkEdit(two, always) == nil || schema(amount, "u: {prefix: v/}").checkEdit(two, always) == nil {
+		t.Error("a table may be added, but neither taken out nor given other keys")
+	}
+	if dropped.checkEdit(one, func(string) bool { return false }) != nil || one.checkEdit(schema("", "").After(dropped), always) == nil {
+		t.Error("a column may be dropped, but its name not used again")
+	}
+}
+
+func TestAddedTableIsLoadedOnceAtTheCheckpointWhateverFailsOrIsKilled(t *testing.T) {
+	const others = "a: {prefix: a, value: any}, b: {prefix: b, value: any}"
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			f, m, cfg := &scriptedFeed{}, &memory{fails: func() bool { return random.IntN(12) == 0 }, tables: parse(t, others)}, testConfig()
+			cfg.Snapshot = false
+			f.runThroughKills(t, m, cfg, random)
+			m.tables = parse(t, others+", rows: {prefix: row/, value: any}")
+			f.runThroughKills(t, m, cfg, random)
+			want := wholeScript()[10:]
+			for i := range 10 {
+				want = append(want, fmt.Sprintf("row/%d@%d", i, last))
+			}
+			if !slices.Equal(m.log, want) || m.progress.Since["rows"] != last || m.progress.Since["a"] != first {
+				t.Fatalf("seed %d: stored %v under %+v", seed, m.log, m.progress)
+			}
+		})
+	}
+}

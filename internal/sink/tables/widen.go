@@ -1,0 +1,26 @@
+package tables
+
+import "strings"
+
+// bigintDigits is the most digits that a bigint can have.
+const bigintDigits = 19
+
+// Widens reports whether a column that is defined as after holds everything
+// that it held as before, with the same value. Both are Definitions.
+func Widens(before, after string) bool {
+	oldType, oldSource, _ := strings.Cut(before, " from ")
+	newType, newSource, _ := strings.Cut(after, " from ")
+	oldType, wasNotNull := strings.CutSuffix(oldType, " not null")
+	newType, isNotNull := strings.CutSuffix(newType, " not null")
+	from, errFrom := parseType(oldType)
+	to, errTo := parseType(newType)
+	switch {
+	case errFrom != nil || errTo != nil || oldSource != newSource || isNotNull && !wasNotNull:
+		return false
+	case from.Kind == DecimalKind && to.Kind == DecimalKind:
+		return to.Scale >= from.Scale && to.Precision-to.Scale >= from.Precision-from.Scale
+	case from.Kind == BigintKind && to.Kind == DecimalKind:
+		return to.Precision-to.Scale >= bigintDigits
+	}
+	return from == to || from.Kind == to.Kind && from.Epoch == "" // A unit lets in numbers, and changes no time that fitted without it.
+}
