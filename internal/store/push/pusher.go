@@ -5,7 +5,7 @@
 // primary for a later min_commit_ts, or for the transaction's fate. It does so again and
 // again until the locks are gone. The answers come from [txn.Range.Push].
 //
-// The pusher visits old transactions in rotation, and never looks at the others twice. So
+// The pusher visits old transactions in rotation, and looks at the others once or twice. So
 // a tick costs little however many locks there are, and transactions whose primaries
 // cannot be reached do not crowd out the rest.
 //
@@ -26,7 +26,7 @@ import (
 const (
 	// A lock is first pushed at an age between these, by a clock that moves in ticks. In an
 	// overload ordinary locks live longer, and pushing them all would only add to it. So the age
-	// rises by ageStep in each tick in which more than one in oldShare reaches it, and else falls.
+	// rises in each tick in which more than one in oldShare reaches it, and else falls by ageStep.
 	minPushAge, maxPushAge = 60 * time.Millisecond, 160 * time.Millisecond
 	ageStep                = 5 * time.Millisecond
 	oldShare               = 8
@@ -193,23 +193,31 @@ func (p *Pusher) Tick(fence timestamp.TS, now time.Duration) Work {
 	return work
 }
 
-// ripen moves the holders that have grown old from young to due.
+// ripen moves the holders that have grown old from young to due. If so many have that they
+// are just the ordinary locks of an overload, it raises the age instead, and pushes none.
 func (p *Pusher) ripen(now time.Duration) {
-	all, old := 0, 0
-	for ; len(p.young) > 0 && now-p.young[0].since >= p.pushAge; all++ {
-		if h := p.young[0].holder; h.Range() != 0 {
-			p.due = append(p.due, &entry{holder: h})
-			old++
-		} else {
-			h.Tracked = false
+	ripe, locked := 0, 0
+	for ; ripe < len(p.young) && now-p.young[ripe].since >= p.pushAge; ripe++ {
+		if p.young[ripe].holder.Range() != 0 {
+			locked++
 		}
-		p.young[0], p.young = entry{}, p.young[1:]
 	}
-	if old > fewLocks+all/oldShare {
-		p.pushAge = min(p.pushAge+4*ageStep, maxPushAge)
-	} else {
+	switch {
+	case locked <= fewLocks+ripe/oldShare:
 		p.pushAge = max(p.pushAge-ageStep, minPushAge)
+	case p.pushAge < maxPushAge:
+		p.pushAge = min(p.pushAge+4*ageStep, maxPushAge)
+		return
 	}
+	for _, e := range p.young[:ripe] {
+		if e.holder.Range() != 0 {
+			p.due = append(p.due, &entry{holder: e.holder})
+		} else {
+			e.holder.Tracked = false
+		}
+	}
+	clear(p.young[:ripe])
+	p.young = p.young[ripe:]
 }
 
 // take removes up to n entries from the front of a queue.

@@ -203,8 +203,8 @@ func TestAnOverloadIsPushedLittleAndAnOrphanInItStillIs(t *testing.T) {
 				busy = busy[1:]
 			}
 		}
-		// The age at which locks are pushed hovers about their life, so some ticks push one tick's worth.
-		if pushes := r.round(); tick > 100 && (pushes > perTick+1 || r.lag(orphan) > 200*time.Millisecond) {
+		// Only the orphan outlives the others, so nothing else is worth a push.
+		if pushes := r.round(); tick > 100 && (pushes > 1 || r.lag(orphan) > 200*time.Millisecond) {
 			t.Fatalf("tick %d had %d pushes, and the orphan is %s behind", tick, pushes, r.lag(orphan))
 		}
 	}
