@@ -8,15 +8,39 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync"
 )
 
-// Ports come from below the range that kernels use for outgoing connections,
-// one of which could otherwise take a node's port while the node restarts.
 const (
-	lowestPort   = 12000
-	highestPort  = 32000
 	maxPortTries = 1000
+	// minPorts leaves room for many clusters at once.
+	minPorts = 2000
 )
+
+// A portRange includes both its ends.
+type portRange struct{ low, high int }
+
+// outgoingPorts returns the ports from which the kernel makes connections.
+var outgoingPorts = sync.OnceValue(func() portRange {
+	var r portRange
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &r.low, &r.high); err != nil {
+		return portRange{32768, 65535} // This covers the defaults of other systems.
+	}
+	return r
+})
+
+// listeningPorts keeps clear of the outgoing ones. A connection could otherwise
+// take a node's port before the node listens on it, or while it restarts.
+func listeningPorts(outgoing portRange) portRange {
+	usual := portRange{12000, 31999} // Few services have a fixed port here.
+	for _, r := range []portRange{{usual.low, min(usual.high, outgoing.low-1)}, {outgoing.high + 1, 65535}, {1024, outgoing.low - 1}} {
+		if r.high-r.low >= minPorts {
+			return r
+		}
+	}
+	return usual // Connections may take nearly any port, so no choice is safe.
+}
 
 // A portBook remembers which address each name was given.
 //
@@ -70,8 +94,9 @@ func (b *portBook) address(name string) (string, error) {
 }
 
 func (b *portBook) claimAny() (addr string, err error) {
+	ports := listeningPorts(outgoingPorts())
 	for range maxPortTries {
-		addr = fmt.Sprintf("127.0.0.1:%d", lowestPort+rand.IntN(highestPort-lowestPort))
+		addr = fmt.Sprintf("127.0.0.1:%d", ports.low+rand.IntN(ports.high-ports.low+1))
 		if err = b.claim(addr); err == nil {
 			return addr, nil
 		}
