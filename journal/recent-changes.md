@@ -46,6 +46,7 @@ paces that it kept, for three seeds each, with all catch-ups from disk.
 | Both, from memory | 0.57, 0.46, 0.53 | 0.59, 0.51, 0.46 |
 
 We had expected equal shares to be enough, and then from the first column that they were useless. Both guesses were wrong.
+The figures are of the last round only, which is why they [scatter so](bugs/the-overload-test-depended-on-its-seed.md).
 
 ## On real processes
 

@@ -105,29 +105,56 @@ func TestWatermarksGetThroughALongQueueOfEvents(t *testing.T) {
 
 // The subscriber can read only four fifths of what is written, so it must fall behind.
 // If ranges then take turns to catch up, the checkpoint can keep three fifths of the pace.
+// If they take those turns a slice at a time, it can keep nearly four.
 func TestAnOverloadedSubscribersCheckpointKeepsMoving(t *testing.T) {
-	for name, memory := range map[string]recent.Limits{"memory": {Segments: 1000, SegmentBytes: 64 << 10}, "disk": {}} {
-		t.Run("drops, from "+name, func(t *testing.T) { overload(t, memory, 100, false) })
-		t.Run("elections, from "+name, func(t *testing.T) { overload(t, memory, 20, true) })
+	const seeds = 4
+	memory := recent.Limits{Segments: 1000, SegmentBytes: 64 << 10}
+	for name, o := range map[string]overload{
+		"drops, from memory":             {memory: memory, ranges: 100, minPace: 0.5},
+		"drops, from disk, in one slice": {ranges: 100, slice: time.Hour, minPace: 0.45},
+		"elections, from memory":         {memory: memory, ranges: 20, elections: true, minPace: 0.45},
+		// An election undoes the slice in progress. A real slice lasts about as long as the buffer, as here.
+		"elections, from disk": {ranges: 20, elections: true, slice: time.Second, minPace: 0.65},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var pace float64
+			for seed := range uint64(seeds) {
+				pace += o.run(t, rand.New(rand.NewPCG(1+seed, 2))) / seeds
+			}
+			if pace < o.minPace {
+				t.Fatalf("the checkpoint has kept only %.2f of the pace, want %.2f", pace, o.minPace)
+			}
+		})
 	}
 }
 
-func overload(t *testing.T, memory recent.Limits, ranges int, elections bool) {
+type overload struct {
+	memory    recent.Limits
+	ranges    int
+	elections bool
+	slice     time.Duration
+	minPace   float64
+}
+
+// run returns the checkpoint's pace over all rounds. The checkpoint leaps when the last range
+// has had its turn and then stands, so any one round would show only how long ago that was.
+func (o overload) run(t *testing.T, rng *rand.Rand) (pace float64) {
 	const rounds, writes, readable = 1000, 50, 40
-	rng := rand.New(rand.NewPCG(1, 2))
 	// As in a real store, the buffer is 16 steps or 64 frames.
-	r := newRig(t, 1, publisher.Limits{BufferBytes: 32_000, StepBytes: 2000, FrameBytes: 500, Slice: time.Hour})
-	r.remember(memory)
-	starts := r.splitInto(ranges)
+	r := newRig(t, 1, publisher.Limits{BufferBytes: 32_000, StepBytes: 2000, FrameBytes: 500, Slice: o.slice})
+	r.remember(o.memory)
+	starts := r.splitInto(o.ranges)
 	c := r.capture(shard{}, 0)
 	r.settle()
 	s, w := r.stores[0], c.wires[0]
+	var reached, elapsed float64
 	for round := range rounds {
 		for range writes {
 			r.put(fmt.Sprint(starts[rng.IntN(len(starts))], "/", rng.IntN(20)))
 		}
 		r.watermarks()
-		if elections && round%5 == 0 {
+		if o.elections && round%5 == 0 {
 			r.elect(r.at(starts[rng.IntN(len(starts))]), s)
 		}
 		for turns := 0; turns < 20 && c.count < readable*(round+1); turns++ {
@@ -139,9 +166,8 @@ func overload(t *testing.T, memory recent.Limits, ranges int, elections bool) {
 			w.receive()
 			w.request()
 		}
-	}
-	if pace := float64(c.core.Checkpoint()) / float64(r.now); pace < 0.4 {
-		t.Fatalf("the checkpoint has come only %.2f of the way; %+v", pace, r.total())
+		reached, elapsed = reached+float64(c.core.Checkpoint()), elapsed+float64(r.now)
 	}
 	r.catchUp(c)
+	return reached / elapsed
 }
