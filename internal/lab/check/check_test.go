@@ -195,6 +195,7 @@ var badHistories = []struct {
 	}},
 	{"no-writer-holds", "the checkpoint is held for 2.2 s", withTrial(calmMachine, heldFor(2200*time.Millisecond), calmMachine)},
 	{"no-writer-holds", "a store hangs, and the control client with it", withTrial(calmMachine, pace{pulses: 30, takes: time.Second, behind: 30, fails: true}, calmMachine)},
+	{"no-writer-holds", "a stall blocks the control client for 3 s", withStall(3, 50*time.Millisecond)},
 	{"no-writer-holds", "100 MB of locks hold it for 3.2 s", func(x *h.History) {
 		withTrial(calmMachine, heldFor(3200*time.Millisecond), calmMachine)(x)
 		x.Phases[1].LockedBytes = 100e6

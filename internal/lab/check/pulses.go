@@ -9,11 +9,9 @@ import (
 )
 
 // The two checks here are about time, and must not fail because the machine is
-// busy. So they measure the checkpoint's age by the control client's progress: a
-// pulse counts for the time that it took, but for no more than maxPulseTime. Where
-// an innocent commit is quick, that is the wall clock. Where it takes a second, the
-// clock runs ten times slower. It never stops, since the control client gives up a
-// pulse after a second, so a store that hangs is caught as well.
+// busy. So they measure the checkpoint's age by the control client's progress. A busy
+// machine makes its commits slow, and each then counts for no more than maxPulseTime.
+// A stalled cluster makes them fail, and that time counts in full. See countedTime.
 const (
 	maxPulseTime = 100 * time.Millisecond
 
@@ -37,6 +35,17 @@ type sample struct {
 	age, wallAge time.Duration
 }
 
+// countedTime returns what the time between the ends of two pulses counts for. A stall
+// lasts from the first pulse that fails to the end of the first that commits again. All
+// of it counts, except what the client spent waiting for its own machine.
+func countedTime(previous, p history.Pulse) time.Duration {
+	counted := min(p.Return-previous.Return, maxPulseTime)
+	if previous.Committed && p.Committed {
+		return counted
+	}
+	return max(counted, p.Return-previous.Return-p.Starved)
+}
+
 // samplesIn returns the pulses that lie within an interval. A checkpoint is as old
 // as the first pulse whose timestamp it does not cover. That compares timestamps
 // only for their order, so the oracle's clock may be wrong or leap.
@@ -45,7 +54,7 @@ func samplesIn(h *history.History, within history.Interval) (samples []sample) {
 	clock := make([]time.Duration, len(pulses)) // At the end of each pulse.
 	for i, oldest := 0, 0; i < len(pulses) && pulses[i].Return <= within.Return; i++ {
 		if i > 0 {
-			clock[i] = clock[i-1] + min(pulses[i].Return-pulses[i-1].Return, maxPulseTime)
+			clock[i] = clock[i-1] + countedTime(pulses[i-1], pulses[i])
 		}
 		for oldest < i && pulses[oldest].TS <= pulses[i].Checkpoint {
 			oldest++

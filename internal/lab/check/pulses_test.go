@@ -44,11 +44,34 @@ func withTrial(baseline, siege, aftermath pace) func(*h.History) {
 	}
 }
 
+// withStall has the control client give up on so many pulses of a calm siege, after a second
+// each. The checkpoint stands meanwhile. Of each second, the client's machine took starved.
+func withStall(pulses int, starved time.Duration) func(*h.History) {
+	return func(x *h.History) {
+		withTrial(calmMachine, calmMachine, calmMachine)(x)
+		const first = 150
+		var late time.Duration
+		for i := first; i < len(x.Pulses); i++ {
+			p := &x.Pulses[i]
+			p.Call += late
+			if i < first+pulses {
+				late += time.Second - pulseTime
+				p.Committed, p.Starved, p.Checkpoint = false, starved, x.Pulses[first-1].Checkpoint
+			}
+			p.Return += late
+		}
+		x.Phases[1].Return += late
+		x.Phases[2].Interval = when(x.Phases[1].Return, x.Pulses[len(x.Pulses)-1].Return)
+	}
+}
+
 func TestChecksOfTimeAllowFor(t *testing.T) {
 	slow := pace{pulses: 100, takes: 600 * time.Millisecond, behind: 6}
 	for what, change := range map[string]func(*h.History){
-		"a machine that is slow throughout": withTrial(slow, slow, slow),
-		"a hold of just two seconds":        withTrial(calmMachine, heldFor(2*time.Second), calmMachine),
+		"a machine that is slow throughout":   withTrial(slow, slow, slow),
+		"a stall of a second":                 withStall(1, 0),
+		"a machine too busy to commit at all": withStall(5, 800*time.Millisecond),
+		"a hold of just two seconds":          withTrial(calmMachine, heldFor(2*time.Second), calmMachine),
 		"a machine that stands still for a minute": func(x *h.History) {
 			withTrial(calmMachine, heldFor(time.Second), calmMachine)(x)
 			const stall = 150

@@ -1,5 +1,7 @@
 package history
 
+import "time"
+
 // A Stray is a request about a secondary that the two-phase protocol does not
 // allow: a commit or rollback that its primary has not decided, or a prewrite
 // after the primary's commit.
@@ -28,6 +30,8 @@ type Pulse struct {
 	Interval
 	TS        TS   // Its start timestamp, or zero if it got none.
 	Committed bool `json:",omitzero"`
+	// Starved is how long, since the pulse before, the client was due to run and its machine did not let it.
+	Starved time.Duration `json:",omitzero"`
 	// Checkpoint is the highest that any consumer of all keys had when the pulse ended.
 	Checkpoint TS
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tikv/client-go/v2/txnkv"
@@ -22,7 +23,9 @@ const (
 	// A siege lasts twice as long as a writer may hold the checkpoint. On a slow machine
 	// it lasts for enough pulses instead, since those are the checker's clock.
 	siegeTime, siegePulses = 4 * time.Second, 40
-	calmPoll               = 250 * time.Millisecond
+	// The machine's own delays are measured by how far naps of this length overrun.
+	napTime  = 10 * time.Millisecond
+	calmPoll = 250 * time.Millisecond
 )
 
 // A Trial is a steady load of honest writers, with a control client among them
@@ -32,6 +35,8 @@ type Trial struct {
 	stop context.CancelFunc
 	db   *txnkv.Client // The control client's own, so that it queues behind nobody.
 	calm func(*history.History, history.Interval) bool
+	// awake is when the latest nap ended, and starved what naps have overrun by since the last pulse.
+	awake, starved atomic.Int64
 }
 
 // BeginTrial starts the load, records a baseline of so many pulses, and then adds
@@ -47,6 +52,12 @@ func (w *Witness) BeginTrial(baseline int, calm func(*history.History, history.I
 	t := &Trial{crowd: crowd{w: w}, db: db, calm: calm}
 	t.ctx, t.stop = context.WithCancel(w.life)
 	began, dice := w.Now(), w.dice()
+	t.awake.Store(int64(began))
+	t.Go(func() {
+		for sleep.For(t.ctx, napTime) {
+			t.noteStarvation()
+		}
+	})
 	t.Go(func() {
 		for n := 0; sleep.For(t.ctx, pulsePause); n++ {
 			t.pulse(dice, n%pulseKeySets)
@@ -82,7 +93,16 @@ func (t *Trial) pulse(dice *rand.Rand, keySet int) {
 		return ms, nil
 	})
 	pulse.Interval, pulse.Committed, pulse.Checkpoint = w.Since(call), err == nil, w.checkpoint()
+	t.noteStarvation() // After a long delay, the pulse may wake before the nap does.
+	pulse.Starved = time.Duration(t.starved.Swap(0))
 	w.Update(func(h *history.History) { h.Pulses = append(h.Pulses, pulse) })
+}
+
+// noteStarvation is due at least once a nap. Any more time than that was lost to the machine.
+func (t *Trial) noteStarvation() {
+	now := t.w.Now()
+	gap := now - time.Duration(t.awake.Swap(int64(now)))
+	t.starved.Add(int64(max(gap-napTime, 0)))
 }
 
 // checkpoint returns the highest of those standing consumers that wait for every range.
