@@ -9,3 +9,5 @@ those that it gave up after a second, so a stall that blocked the control client
 10 ms naps overrun, which the cluster cannot cause by stalling, and that much is taken off. Slow commits that succeed count as before.
 
 **Test.** `TestEveryCheckerRejectsBadHistories`, "a stall blocks the control client for 3 s", and `TestChecksOfTimeAllowFor`.
+On real processes, stores that were frozen for 3 s in the siege failed the check with 3.49 s, where the wall clock had 3.62. One run each on two cores
+that were shared with 0, 2 and 4 busy loops passed, with at most 0.95 s.
