@@ -54,6 +54,7 @@ func TestBilling(t *testing.T) {
 	run("PeriodStaysOpenWhileItsRowsAreAltered", "altered", alteredRowsKeepAPeriodOpen)
 	run("NewColumnBalancesThoughJSONBRewritesNumbers", "respelt", respeltNumbersBalance)
 	run("DeadLettersHoldPeriodsOpenAndCountWhereTheyCommitted", "late", lettersHoldPeriodsOpen)
+	run("AnyVersionMayBeALetter", "random", randomLettersAreReplayed)
 	run("NoEditChangesAClosedPeriod", "edited", noEditChangesAClosedPeriod)
 	run("PartitionWithAnOlderFileStops", "older", olderFileStops)
 	run("AddedTableIsBilledFromItsFirstWholePeriod", "added", addedTableIsBilled)

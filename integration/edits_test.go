@@ -96,6 +96,40 @@ func lettersHoldPeriodsOpen(t billingTrial) {
 	sameRows(t, pairs(t, t.conn, `SELECT 'refused', sum(refused) FROM late_closed_periods`), map[string]string{"refused": "1"})
 }
 
+// Any version of a key may be a letter, between any others, and the sinks are killed throughout.
+func randomLettersAreReplayed(t billingTrial) {
+	scribble := func() {
+		amount := fmt.Sprintf("%d.%0*d", rand.N(1000), 2+rand.N(2), rand.N(100))
+		values := []string{"", fmt.Sprintf(`{"carrier":"c%d","amount":%s}`, rand.N(3), amount)}
+		t.write(rand.N(20), values[min(rand.N(5), 1)])
+	}
+	for range 40 {
+		scribble()
+	}
+	killAgainAndAgain := func() {
+		for range 12 {
+			sinks := []*process{t.start("--dead-letter", "--partition", "0/2"), t.start("--dead-letter", "--partition", "1/2")}
+			for range rand.N(40) {
+				scribble()
+				time.Sleep(15 * time.Millisecond)
+			}
+			sinks[0].kill()
+			sinks[1].kill()
+		}
+		t.endPeriod()
+		t.sync(0, "", "--dead-letter", "--partition", "0/2")
+		t.sync(0, "", "--dead-letter", "--partition", "1/2")
+	}
+	killAgainAndAgain()
+	must(t, atLeast(len(t.deadLetters(t, t.sink, t.invoices)), 5))
+	t.declare("carrier: text", "amount: decimal(20,3)")
+	killAgainAndAgain()
+	sameLines(t.T, t.deadLetters(t, t.sink, t.invoices))
+	ends := t.closedPeriods()
+	must(t, atLeast(len(ends), 3))
+	t.expectExact(ends...)
+}
+
 func noEditChangesAClosedPeriod(t billingTrial) {
 	// Nothing has been answered while the first snapshot is not in, so any edit will do.
 	t.write(1, invoiceOf("100"))
@@ -171,6 +205,7 @@ func addedTableIsBilled(t billingTrial) {
 	t.keepBilling(100)
 	sinks := []*process{t.start("--partition", "0/2"), t.start("--partition", "1/2")}
 	closeSome := func() { t.lab.waitForAck(t, t.name+".periods", t.lab.now(t).Add(2*time.Second), sinks[0]) }
+	closeSome() // This may pass before the first whole period has ended.
 	closeSome()
 	early := t.lastClosed()
 

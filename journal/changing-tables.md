@@ -39,6 +39,18 @@ taken at once and stored, since the stores' history may be gone by the time that
 
 A correction in the store does not settle a letter there. Dropping 12.505 because it later became 12.50 would bill the period between without it, and nobody would have decided that. `--discard` is that decision.
 
+## What it costs
+
+One run each, on a busy 32-core machine, with 400,000 invoices in PostgreSQL with `--history` and periods of a second. Each figure is a whole run of the sink, with the closing of its periods.
+
+| Run | Seconds |
+|---|---|
+| The first snapshot | 4.6 |
+| `--resend`, of an intact table and of an emptied one | 5.0 and 7.5 |
+| A restart that offers 1,000 letters in vain | 0.6 |
+| Widening a column, and replaying 1,000 letters in front of later changes, in a history of 400,000 | 37 |
+| A new column | 11 |
+
 ## What we got wrong
 
 A row that is sent again is skipped if it is a dead letter, and at first so was a row of a first snapshot. A key that had fitted no table was then left out of the table that was added for it, and its letter
