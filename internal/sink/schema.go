@@ -116,6 +116,24 @@ func (p Progress) Unanswered(table string) bool {
 	return !begun || p.firstLoad(table) >= 0
 }
 
+// Without returns p as if the table had never been begun, for a destination that
+// has lost it. The table then gets a first snapshot, as one does that is added.
+func (p Progress) Without(table string) Progress {
+	loads := p.Loads
+	p.Since, p.Loads = maps.Clone(p.Since), nil
+	delete(p.Since, table)
+	for i, l := range loads {
+		l.Tables = slices.DeleteFunc(slices.Clone(l.Tables), func(name string) bool { return name == table })
+		if len(l.Tables) > 0 {
+			p.Loads = append(p.Loads, l)
+		} else if i == 0 {
+			p.LoadedThrough = nil
+		}
+	}
+	p.Loading = len(p.Loads) > 0
+	return p
+}
+
 // hasRows reports whether any of a table's rows may have been committed.
 func (p Progress) hasRows(table string) bool {
 	return !p.Unanswered(table) || p.firstLoad(table) == 0 && p.LoadedThrough != nil

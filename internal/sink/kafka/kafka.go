@@ -121,10 +121,7 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 	}
 	defer c.Close()
 	admin := kadm.NewClient(c)
-	if err := w.createTopics(ctx, admin); err != nil {
-		return stored, err
-	}
-	if err := w.describeTopics(ctx, admin); err != nil {
+	if err := createTopics(ctx, admin, []newTopic{{w.progressTopic(w.session.Partition.Index), 1, progressConfigs}}); err != nil {
 		return stored, err
 	}
 	// Taking the transactional id fences whoever has it, so a stale copy must
@@ -134,6 +131,12 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 		return stored, err
 	}
 	if _, err := w.siblingsTables(ctx, admin); err != nil {
+		return stored, err
+	}
+	if err := createTopics(ctx, admin, w.readersTopics()); err != nil {
+		return stored, err
+	}
+	if err := w.describeTopics(ctx, admin); err != nil {
 		return stored, err
 	}
 	if err := w.fence(ctx); err != nil {
@@ -171,10 +174,13 @@ func (w *writer) fence(ctx context.Context) (err error) {
 // admit reads the last progress, and asks whether this copy may follow it.
 func (w *writer) admit(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel) (sink.Progress, error) {
 	stored, err := w.readProgress(ctx, admin, isolation, w.session.Partition.Index)
-	if err != nil {
-		return stored, err
+	if err == nil {
+		err = w.session.Admit(stored.Progress)
 	}
-	return stored, w.session.Admit(stored)
+	if err != nil {
+		return sink.Progress{}, err
+	}
+	return w.checkTopics(ctx, admin, stored)
 }
 
 // classify makes fatal the errors that need a person. Being fenced is not one:

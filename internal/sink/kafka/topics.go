@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,31 +26,49 @@ import (
 // newTopicPause spaces the looks at topics that were just created.
 const newTopicPause = 50 * time.Millisecond
 
-// createTopics looks first, so that a user who made the topics needs no right to create any.
-func (w *writer) createTopics(ctx context.Context, admin *kadm.Client) error {
-	progress := w.progressTopic(w.session.Partition.Index)
-	partitions := map[string]int32{progress: 1}
+var (
+	// Only closed segments are compacted, and every start reads the whole progress topic, so its segments are small.
+	progressConfigs = map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("1048576")}
+	// A broker deletes records after a week by default. The snapshot would go first, and with it every row that has not changed since.
+	tableConfigs = map[string]*string{"retention.ms": new("-1"), "retention.bytes": new("-1")}
+)
+
+type newTopic struct {
+	name       string
+	partitions int32
+	configs    map[string]*string
+}
+
+// readersTopics returns all that the sink writes to, but for its progress.
+func (w *writer) readersTopics() (all []newTopic) {
 	for _, name := range w.sideTopics() {
-		partitions[name] = 1
+		all = append(all, newTopic{name, 1, nil})
 	}
 	for _, table := range w.tables.Tables {
-		partitions[table.Topic] = w.cfg.Partitions
+		all = append(all, newTopic{table.Topic, w.cfg.Partitions, tableConfigs})
 	}
-	names := slices.Sorted(maps.Keys(partitions))
+	return all
+}
+
+// createTopics looks first, so that a user who made the topics needs no right to create any.
+func createTopics(ctx context.Context, admin *kadm.Client, wanted []newTopic) error {
+	var names, missing []string
+	for _, t := range wanted {
+		names = append(names, t.name)
+	}
 	found, err := admin.ListTopics(ctx, names...)
 	if err != nil {
 		return err
 	}
-	missing := slices.DeleteFunc(names, func(name string) bool { return !errors.Is(found[name].Err, kerr.UnknownTopicOrPartition) })
-	for _, name := range missing {
-		var configs map[string]*string
-		if name == progress { // Small segments, because only closed ones are compacted and every start reads the whole topic.
-			configs = map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("1048576")}
+	for _, t := range wanted {
+		if !errors.Is(found[t.name].Err, kerr.UnknownTopicOrPartition) {
+			continue
 		}
-		_, err := admin.CreateTopic(ctx, partitions[name], -1, configs, name)
+		_, err := admin.CreateTopic(ctx, t.partitions, -1, t.configs, t.name)
 		if err != nil && !errors.Is(err, kerr.TopicAlreadyExists) { // The sink's partitions start together.
-			return fmt.Errorf("create topic %s: %w", name, err)
+			return fmt.Errorf("create topic %s: %w", t.name, err)
 		}
+		missing = append(missing, t.name)
 	}
 	return awaitTopics(ctx, admin, missing)
 }
@@ -73,13 +93,13 @@ func awaitTopics(ctx context.Context, admin *kadm.Client, names []string) error 
 
 // describeTopics learns the shape of the tables' topics.
 func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
-	w.byName = map[string]*topic{}
+	w.byName, w.topicIDs = map[string]*topic{}, map[string]string{}
 	for _, table := range w.tables.Tables {
 		t, err := describeTopic(ctx, admin, table)
 		if err != nil {
 			return fmt.Errorf("describe topic %s: %w", table.Topic, err)
 		}
-		w.topics, w.byName[t.name] = append(w.topics, t), t
+		w.topics, w.byName[t.name], w.topicIDs[t.name] = append(w.topics, t), t, t.id
 	}
 	return nil
 }
@@ -106,26 +126,32 @@ func describeTopic(ctx context.Context, admin *kadm.Client, table *tables.Table)
 		return nil, errors.New("it has no partitions yet")
 	}
 	t := &topic{
-		name: table.Topic, table: table, sums: make([]client.Sum, partitions), ends: make([]atomic.Int64, partitions),
+		name: table.Topic, id: found[table.Topic].ID.String(), table: table, sums: make([]client.Sum, partitions), ends: make([]atomic.Int64, partitions),
 		byKey: kgo.StickyKeyPartitioner(nil).ForTopic(table.Topic), // Murmur2, as Kafka's own producer does.
 	}
 	described, err := admin.DescribeTopicConfigs(ctx, t.name)
 	if err != nil {
 		return nil, err
 	}
+	configs := map[string]string{}
 	for _, resource := range described {
 		if resource.Err != nil {
 			return nil, resource.Err
 		}
 		for _, config := range resource.Configs {
-			if config.Key == "max.message.bytes" {
-				limit, err := strconv.Atoi(config.MaybeValue())
-				t.maxBatchBytes = min(limit, maxBatchBytes)
-				return t, err
-			}
+			configs[config.Key] = config.MaybeValue()
 		}
 	}
-	return nil, errors.New("the broker did not give its max.message.bytes")
+	if strings.Contains(configs["cleanup.policy"], "delete") && (configs["retention.ms"] != "-1" || configs["retention.bytes"] != "-1") {
+		slog.Warn("the topic deletes old records, so a reader that starts later will lack the snapshot; set its retention.ms and retention.bytes to -1, or compact it",
+			"topic", t.name, "retention.ms", configs["retention.ms"], "retention.bytes", configs["retention.bytes"])
+	}
+	limit, err := strconv.Atoi(configs["max.message.bytes"])
+	if err != nil {
+		return nil, errors.New("the broker did not give its max.message.bytes")
+	}
+	t.maxBatchBytes = min(limit, maxBatchBytes)
+	return t, nil
 }
 
 // learnEnds starts each partition's offset above all that earlier copies of the
@@ -210,7 +236,7 @@ func (w *writer) siblingsTables(ctx context.Context, admin *kadm.Client) (map[st
 		}
 		// Uncommitted, or a sibling that is paused in a transaction would hold this one up.
 		sibling, err := w.readProgress(ctx, admin, kgo.ReadUncommitted(), i)
-		if err = cmp.Or(err, w.session.CheckSibling(sibling)); err != nil {
+		if err = cmp.Or(err, w.session.CheckSibling(sibling.Progress)); err != nil {
 			return known, err
 		}
 		maps.Copy(known, sibling.Tables)
@@ -218,7 +244,7 @@ func (w *writer) siblingsTables(ctx context.Context, admin *kadm.Client) (map[st
 	return known, nil
 }
 
-func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, partition uint32) (stored sink.Progress, err error) {
+func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, partition uint32) (stored progressRecord, err error) {
 	var last []byte
 	err = w.scan(ctx, admin, isolation, []string{w.progressTopic(partition)}, func(r *kgo.Record) bool {
 		last = r.Value

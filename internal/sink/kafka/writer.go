@@ -28,7 +28,7 @@ const (
 
 // A topic is where one table's changes go.
 type topic struct {
-	name          string
+	name, id      string
 	table         *tables.Table
 	maxBatchBytes int
 	byKey         kgo.TopicPartitioner
@@ -44,6 +44,7 @@ type writer struct {
 	session  sink.Session
 	topics   []*topic // For each table.
 	byName   map[string]*topic
+	topicIDs map[string]string
 	format   format
 	producer *kgo.Client
 
@@ -177,6 +178,9 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.cfg.TransactionTimeout)
 	defer cancel()
+	if err := w.stillHasTopics(ctx); err != nil {
+		return classify(err)
+	}
 	produce := w.producing(ctx)
 	w.format.endTransaction(produce)
 	if w.cfg.Debezium { // Its checkpoints name offsets, which only the broker's answers give.
@@ -192,7 +196,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			clear(t.sums)
 		}
 	}
-	progress, _ := json.Marshal(p)
+	progress, _ := json.Marshal(progressRecord{p, w.topicIDs})
 	produce(&kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress})
 	if err := w.awaitAcks(ctx); err != nil {
 		return err

@@ -1,0 +1,75 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+// A progressRecord is what the sink keeps in its progress topic.
+type progressRecord struct {
+	sink.Progress
+	// TopicIDs tells each table's topic from a later one of the same name, which
+	// a reader may create by merely asking for it.
+	TopicIDs map[string]string `json:"topic_ids"`
+}
+
+// vanished returns the topics among ids that have been deleted, whether or not they are there again.
+func vanished(ctx context.Context, admin *kadm.Client, ids map[string]string) (gone []string, _ error) {
+	if len(ids) == 0 {
+		return nil, nil // Asking for no topic would list them all.
+	}
+	names := slices.Sorted(maps.Keys(ids))
+	found, err := admin.ListTopics(ctx, names...)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		switch t := found[name]; {
+		case t.Err != nil && !errors.Is(t.Err, kerr.UnknownTopicOrPartition):
+			return nil, fmt.Errorf("describe topic %s: %w", name, t.Err)
+		case t.Err != nil || t.ID.String() != ids[name]:
+			gone = append(gone, name)
+		}
+	}
+	return gone, nil
+}
+
+// checkTopics refuses to go on into a topic that has lost its records, where readers
+// would take the later changes for the whole table. If the table is to be sent
+// again, it returns progress in which the table is new, as it is to that topic.
+func (w *writer) checkTopics(ctx context.Context, admin *kadm.Client, stored progressRecord) (sink.Progress, error) {
+	gone, err := vanished(ctx, admin, stored.TopicIDs)
+	if err != nil {
+		return sink.Progress{}, err
+	}
+	p := stored.Progress
+	for _, t := range w.tables.Tables {
+		switch {
+		case !slices.Contains(gone, t.Topic):
+		case slices.Contains(w.session.Resend, t.Name):
+			p = p.Without(t.Name)
+		default:
+			return p, sink.Fatal(fmt.Errorf("topic %s has been deleted since this sink wrote to it, so its readers would lack the earlier rows; "+
+				"start each partition of the sink with --resend %s to load it again", t.Topic, t.Name))
+		}
+	}
+	return p, nil
+}
+
+// stillHasTopics fails if one has vanished under the running sink, whose next Open says what to do.
+// The producer alone would not notice a topic that is idle, or that is back before its next record.
+func (w *writer) stillHasTopics(ctx context.Context) error {
+	gone, err := vanished(ctx, kadm.NewClient(w.producer), w.topicIDs)
+	if len(gone) > 0 {
+		return fmt.Errorf("topic %s is gone", gone[0])
+	}
+	return err
+}
