@@ -57,6 +57,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [typed-parquet](typed-parquet.md): typed files that keep the exact bytes, and what a new column does to old ones.
 - [debezium-readers](debezium-readers.md): schemas, decimals and checkpoints that Flink and Kafka Connect can read.
 - [billing](billing.md): where previous values and past states come from, and what a closed period vouches for.
+- [describing-a-table](describing-a-table.md): patterns for keys, and why the flags that restated the tables file are gone.
 - [parquet-readers](parquet-readers.md): why files are staged until they are committed, and what DuckDB's `state()` checks.
 - [changing-tables](changing-tables.md): why a tables file may only grow, how a table is loaded in place, and where dead letters live.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
