@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -60,7 +61,7 @@ func TestKafkaKeepsItsSnapshotAndRefusesATopicThatHasVanished(test *testing.T) {
 	for range 2 {
 		sync(1, advice)
 	}
-	if found, err := admin.ListTopics(t.Context(), topic); err != nil || found[topic].Err != kerr.UnknownTopicOrPartition { //nolint:errorlint // It is not wrapped.
+	if found, err := admin.ListTopics(t.Context(), topic); err != nil || !errors.Is(found[topic].Err, kerr.UnknownTopicOrPartition) {
 		t.Fatalf("the refused sink left the topic as %+v, %v", found[topic], err)
 	}
 	sync(0, "", "--resend", "invoices")

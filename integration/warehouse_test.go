@@ -108,6 +108,10 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 		load("0/2 1/2", "--dead-letter")
 		gives(count, total)
 	}
+	// The key that fitted no table is still in the files, and must not stop their rewriting.
+	declare(`n: "decimal(21,2)", note: text`)
+	load("0/2 1/2")
+	gives(count, total)
 	readWarehouse(t, dir) // A plain glob has each change once.
 
 	// The invoices are added to a sink whose partitions stand at different checkpoints.

@@ -61,6 +61,13 @@ func (w *writer) rewrite(ctx context.Context, table int, old File) error {
 	}
 	f := w.open[table]
 	f.Path, f.rewritten = old.Path, true
+	// A key that fits no table was refused when it came, and may have a table of its own by now.
+	f.encoder.refuse = func(c client.Change, reason error) error {
+		if !w.layouts[table].table.Owns(c.Key) {
+			return nil
+		}
+		return w.session.Refuse(c, reason)
+	}
 	err := readFile(ctx, w.objects, old, func(c client.Change) error {
 		if f.sum.Count%rowsPerCall == 0 && ctx.Err() != nil {
 			return ctx.Err()

@@ -117,7 +117,6 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 	}
 	t := &Table{Name: name, SQLName: name, Topic: name, Index: name, Separator: "/", Key: Any, Value: JSON}
 	var selectors int
-	var patternText string
 	var columns *yaml.Node
 	err := eachEntry(node, func(setting string, value *yaml.Node) error {
 		if setting == "pattern" || strings.HasPrefix(setting, "prefix") {
@@ -131,7 +130,7 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 		case value.Value == "" && setting != "prefix":
 			return fmt.Errorf("%s is empty", setting)
 		case setting == "pattern":
-			patternText = value.Value
+			t.patternText = value.Value
 		default:
 			return t.set(setting, value.Value)
 		}
@@ -144,9 +143,9 @@ func parseTable(name string, node *yaml.Node) (*Table, error) {
 		return nil, fmt.Errorf("table %s needs one of pattern, prefix and prefix_base64", name)
 	}
 	// The pattern needs the separator, and the columns need the pattern, in whatever order they were given.
-	if patternText != "" {
+	if t.patternText != "" {
 		var prefix string
-		if t.pattern, prefix, err = parsePattern(patternText, t.Separator); err != nil {
+		if t.pattern, prefix, err = parsePattern(t.patternText, t.Separator); err != nil {
 			return nil, err
 		}
 		t.Prefix = []byte(prefix)

@@ -89,7 +89,7 @@ func (t *Table) checkKey(key []byte) error {
 	var reason error
 	switch {
 	case !t.Owns(key):
-		reason = fmt.Errorf("%s has only the keys %s, so add a table whose pattern it matches", t.Name, t.pattern.shape(t.Separator))
+		reason = fmt.Errorf("%s has only the keys %s, so add a table whose pattern it matches", t.Name, t.patternText)
 	case t.pattern == nil && t.keyParts > 0 && t.keyPart(key, t.keyParts+1) != nil:
 		reason = fmt.Errorf("it has more parts than the columns of %s read, so give each kind of key a table with a pattern", t.Name)
 	default:
@@ -117,7 +117,7 @@ func (c *Column) fromKeyPart(piece []byte) (Value, error) {
 	}
 	var room [48]byte
 	if plain := c.Type.AppendText(room[:0], v); !bytes.Equal(plain, piece) {
-		return Value{}, fmt.Errorf("%q is another spelling of %s, so two keys could share it; make the column text, or for padded numbers use a pattern with {%s:08}",
+		return Value{}, fmt.Errorf("%q is another spelling of %s, so two keys could share it; if such keys are meant, they need a text column, or for padded numbers a pattern with {%s:08}",
 			excerpt(piece), string(plain), c.Name)
 	}
 	return v, nil

@@ -51,9 +51,10 @@ type Table struct {
 	Value   Format
 	Columns []Column
 
-	pattern  pattern
-	keyParts int    // The highest KeyPart of any column.
-	fields   *field // The paths of all columns that read the value, or nil.
+	pattern     pattern
+	patternText string // As the file has it.
+	keyParts    int    // The highest KeyPart of any column.
+	fields      *field // The paths of all columns that read the value, or nil.
 }
 
 // A Format says what a table's whole keys or values are.
