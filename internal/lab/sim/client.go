@@ -83,7 +83,7 @@ func callRange[Reply any](a *actor, key []byte, commandFor func(*pb.Range) txn.C
 			state = a.route
 		}
 		a.route = state
-		store, command := state.Leader, commandFor(state.Range)
+		store, connection, command := state.Leader, a.connection, commandFor(state.Range)
 		if !a.loyal && a.oneIn(8) { // As a stale cache would. It may find a deposed leader.
 			store = pick(a.world, a.machines...).id
 		}
@@ -95,7 +95,7 @@ func callRange[Reply any](a *actor, key []byte, commandFor func(*pb.Range) txn.C
 			if p := a.running(store); p != nil {
 				done := func(r any, err error) { reply(answer{r, err}) }
 				p.after(delay, func() {
-					p.host.Submit(&replica.Request{Range: state.Range.Id, Version: state.Range.Version, Command: command, Done: done})
+					p.host.Submit(&replica.Request{Range: state.Range.Id, Version: state.Range.Version, Command: command, Client: connection, Done: done})
 				})
 			}
 		})

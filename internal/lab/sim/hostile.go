@@ -3,7 +3,9 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -135,6 +137,70 @@ func (t *writer) lockOnly(keys [][]byte) {
 	})
 }
 
+// hoard is a siege by one client that fills a store with locks, in transactions of the largest size
+// allowed and then in ever smaller ones. Others must still write. Then all its transactions commit at once.
+func (a *actor) hoard() {
+	a.note("plots: a client fills a store with locks")
+	a.calm = true
+	a.sleep(calmTime)
+	greedy, serial := &txn.Client{}, 0
+	// The keys lie between two that any split or other writer uses, and so in one range.
+	lock := func(client *txn.Client, keys int) (start uint64, primary []byte, refusal *kvrpcpb.KeyError) {
+		start = a.timestamp()
+		req := &kvrpcpb.PrewriteRequest{StartVersion: start, MinCommitTs: start + 1, LockTtl: 1 << 40}
+		serial++
+		for i := range keys {
+			req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Op: kvrpcpb.Op_Lock, Key: []byte{'h', byte(serial >> 8), byte(serial), byte(i >> 8), byte(i)}})
+		}
+		req.PrimaryLock = req.Mutations[0].Key
+		a.connection = client
+		defer func() { a.connection = nil }()
+		for {
+			reply, _, _ := call[kvrpcpb.PrewriteResponse](a, req.PrimaryLock, txn.Prewrite(req))
+			switch {
+			case reply == nil:
+			case len(reply.Errors) == 0:
+				return start, req.PrimaryLock, nil
+			default:
+				return start, req.PrimaryLock, reply.Errors[0]
+			}
+		}
+	}
+	limit, full := a.hostLimits.Transaction.Keys, func(refusal *kvrpcpb.KeyError) bool {
+		return strings.Contains(refusal.GetRetryable(), "too many locks")
+	}
+	held := map[uint64][]byte{}
+	if start, primary, refusal := lock(greedy, limit+1); refusal == nil {
+		object("transaction %d locked %q and more keys than the limit of %d", start, primary, limit)
+	}
+	for keys := limit; keys > 0; {
+		start, primary, refusal := lock(greedy, keys)
+		held[start] = primary
+		if refusal.GetAbort() != "" {
+			object("a transaction of %d keys was refused, though the limit is %d: %v", keys, limit, refusal)
+		}
+		if full(refusal) {
+			keys /= 4
+		}
+	}
+	start, primary, refusal := lock(&txn.Client{}, 1)
+	held[start] = primary
+	if full(refusal) {
+		object("one client's locks have shut out another: %v", refusal)
+	}
+	for _, start := range slices.Sorted(maps.Keys(held)) {
+		a.clients++
+		a.spawn(func(a *actor) {
+			for again := true; again; {
+				reply, _, _ := call[kvrpcpb.CommitResponse](a, held[start], txn.Commit(&kvrpcpb.CommitRequest{Keys: [][]byte{held[start]}, StartVersion: start, CommitVersion: a.timestamp()}))
+				again = reply == nil || reply.Error.GetCommitTsExpired() != nil
+			}
+			a.clients--
+		})
+	}
+	a.demandAge("the checkpoint is not held by the largest transactions", a.now+siegeTime, maxHeld)
+}
+
 const (
 	siegeTime = 4 * time.Second
 	// maxHeld is what promise 12 allows, and calmAge what ordinary writers lead to.
@@ -171,6 +237,20 @@ func (a *actor) besiege() {
 	})
 	repeat(4, func(a *actor) {
 		call[kvrpcpb.BatchRollbackResponse](a, flooded, txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: a.timestamp(), Keys: [][]byte{flooded}}))
+	})
+	// Another buries a key under rollbacks, leaves locks that name it as their primary, and tries to insert it.
+	buried, early := []byte("buried"), a.timestamp()
+	repeat(2, func(a *actor) {
+		start := a.timestamp()
+		prewrite := func(op kvrpcpb.Op, key []byte, start uint64) {
+			call[kvrpcpb.PrewriteResponse](a, key, txn.Prewrite(&kvrpcpb.PrewriteRequest{
+				Mutations: []*kvrpcpb.Mutation{{Op: op, Key: key}}, PrimaryLock: buried, StartVersion: start, MinCommitTs: start + 1, LockTtl: 1000,
+			}))
+		}
+		call[kvrpcpb.BatchRollbackResponse](a, buried, txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: a.timestamp(), Keys: [][]byte{buried}}))
+		prewrite(kvrpcpb.Op_Lock, fmt.Append(nil, "names buried/", start), start)
+		prewrite(kvrpcpb.Op_CheckNotExists, buried, pick(a.world, early, a.timestamp()))
+		a.sleep(a.upTo(100 * ms))
 	})
 	repeat(1, func(a *actor) {
 		commit := a.timestamp()

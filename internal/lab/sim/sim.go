@@ -176,6 +176,8 @@ func (w *world) build() {
 		w.encore = (*actor).besiege
 	} else if w.oneIn(4) {
 		w.encore, machines = (*actor).loseARackAmidAChange, 2*racks
+	} else if w.oneIn(16) {
+		w.encore = (*actor).hoard
 	}
 	w.weather = weather{
 		turn: pick(w, 0, 0, 0, 0, 15*ms), snapshot: pick(w, 0, 0, 0, 1500*ms), strayOdds: pick(w, 0, 0, 30, 300),
@@ -246,8 +248,9 @@ type actor struct {
 	resume func()
 	yield  func(struct{}) bool
 	// A loyal client keeps to the leader that it knows until that refuses it.
-	loyal bool
-	route *pb.RangeState
+	loyal      bool
+	connection *txn.Client // Nil for a new one with each request.
+	route      *pb.RangeState
 }
 
 // stopped unwinds an actor that is still waiting when the run ends.

@@ -100,7 +100,7 @@ func (t *writer) choose(primary []byte) {
 		m := &kvrpcpb.Mutation{Op: kvrpcpb.Op_Del, Key: key}
 		write := history.Write{Key: history.Key(m.Key)}
 		if !t.oneIn(4) {
-			// Some values are empty, and some too long to stay in memory.
+			// Some values are empty, and some long enough to be paced.
 			m.Op, m.Value = kvrpcpb.Op_Put, bytes.Repeat(fmt.Append(nil, t.start), pick(t.world, 0, 1, 1, 1, 5))
 			write.Value = history.ValueOf(m.Value)
 		}

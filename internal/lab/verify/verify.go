@@ -212,6 +212,7 @@ func trial(ctx context.Context, cfg Config, w *witness.Witness, rig *fault.Rig, 
 	}
 	defer t.End()
 	say("hostile writers, and no fault")
+	t.FillStores()
 	t.Besiege()
 	if !t.AwaitCalm("the hostile writers had stopped") {
 		return nil

@@ -184,13 +184,17 @@ func (t *handTxn) wait(d time.Duration) {
 // live lets time pass, with heartbeats.
 func (t *handTxn) live(d time.Duration) {
 	for until := t.w.Now() + d; t.err == nil && t.w.Now() < until && sleep.For(t.ctx, lockTTL/4); {
-		// If it is too late, the commit will say so.
-		ttl := t.ttl()
-		reply, err := t.w.call(t.ctx, t.primary(), tikvrpc.CmdTxnHeartBeat,
-			&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte(t.primary()), StartVersion: t.start(), AdviseLockTtl: ttl})
-		if err == nil && reply.(*kvrpcpb.TxnHeartBeatResponse).Error == nil {
-			t.granted(ttl)
-		}
+		t.heartbeat()
+	}
+}
+
+// heartbeat ignores a refusal. If it is too late, the commit will say so.
+func (t *handTxn) heartbeat() {
+	ttl := t.ttl()
+	reply, err := t.w.call(t.ctx, t.primary(), tikvrpc.CmdTxnHeartBeat,
+		&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte(t.primary()), StartVersion: t.start(), AdviseLockTtl: ttl})
+	if err == nil && reply.(*kvrpcpb.TxnHeartBeatResponse).Error == nil {
+		t.granted(ttl)
 	}
 }
 

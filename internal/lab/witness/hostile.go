@@ -21,6 +21,8 @@ const (
 	outOfTurnWriter = "out-of-turn"
 	futureWriter    = "future"
 	largeWriter     = "large"
+	largestWriter   = "largest"
+	pileUpWriter    = "pile-up"
 	hotKeyWriter    = "hot-key"
 	floodWriter     = "flood"
 	overtakenWriter = "overtaken"
@@ -30,7 +32,7 @@ const (
 
 // HostileWriters lists what Config.Hostile may name.
 func HostileWriters() []string {
-	return []string{outOfTurnWriter, futureWriter, largeWriter, hotKeyWriter, floodWriter, overtakenWriter, endlessWriter, distantWriter}
+	return []string{outOfTurnWriter, futureWriter, largeWriter, largestWriter, hotKeyWriter, floodWriter, pileUpWriter, overtakenWriter, endlessWriter, distantWriter}
 }
 
 const (
@@ -97,7 +99,12 @@ func (c *crowd) harass() {
 	c.breakProtocol()
 	c.heatKey()
 	if w.plays(largeWriter) {
-		c.every(1, 12*time.Second, func(ctx context.Context, dice *rand.Rand) { w.interleave(ctx, dice) })
+		c.every(1, 12*time.Second, func(ctx context.Context, dice *rand.Rand) {
+			_, _ = w.interleave(ctx, dice, manyLocks) // Faults may make it fail.
+		})
+	}
+	if w.plays(pileUpWriter) {
+		c.every(1, 12*time.Second, w.pileUp)
 	}
 	if w.plays(distantWriter) {
 		c.every(1, time.Second, func(ctx context.Context, dice *rand.Rand) { _ = w.commitFromAfar(ctx, dice) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -14,36 +15,53 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 )
 
-// What strains a store is the number of locks, so most of these writes are deletes.
-// Every consumer gets them, and no snapshot has to carry them.
 const (
-	largeTxns      = 8
-	largeKeysEach  = 5000
-	largeBatch     = 250
-	largePutEvery  = 32
-	largeValueSize = 1000
-	largeTTL       = 3 * time.Second
+	largeBatch = 250
+	largeTTL   = 3 * time.Second
+	// These are the stores' default limits for one transaction. A store takes three such.
+	maxTxnKeys, maxTxnBytes = 32 << 10, 32 << 20
 )
 
-func (k keyspace) large(i int) string { return k.key("large/%s/%05d", k.process, i) }
+// A bulkLoad is several large transactions at once.
+type bulkLoad struct {
+	kind string
+	keys []int // For each transaction.
+	// Every putEvery-th write is a put that locks rowBytes, and the rest are deletes.
+	putEvery, rowBytes int
+	// So many commit their primaries. The clients of the others die.
+	committing int
+}
 
-// interleave runs several large transactions at once, whose keys alternate in one
-// range. That splits when all have their locks. Then one commits, one commits only its
-// primary, and the clients of the others die. It returns the bytes that they locked.
-func (w *Witness) interleave(ctx context.Context, dice *rand.Rand) (locked int) {
+var (
+	// What strains a store is the number of locks, so most of these writes are deletes.
+	// Every consumer gets them, and no snapshot has to carry them.
+	manyLocks = bulkLoad{kind: largeWriter, keys: slices.Repeat([]int{5000}, 8), putEvery: 32, rowBytes: 1060, committing: 2}
+	// Two are exactly at both limits. The third fills the store but for what other writers hold.
+	largestAllowed = bulkLoad{kind: largestWriter, keys: []int{maxTxnKeys, maxTxnKeys, 30_000}, putEvery: 1, rowBytes: maxTxnBytes / maxTxnKeys, committing: 3}
+)
+
+func (k keyspace) large(kind string, i int) string { return k.key("%s/%s/%05d", kind, k.process, i) }
+
+// interleave runs a load whose transactions' keys alternate in one range. That splits when all
+// have their locks. Then one commits, and others commit only their primaries. It returns the
+// bytes that they locked, and why any of them could not take its locks.
+func (w *Witness) interleave(ctx context.Context, dice *rand.Rand, load bulkLoad) (locked int, _ error) {
+	txns, refusals := len(load.keys), make([]error, len(load.keys))
+	key := func(i int) string { return w.keys.large(load.kind, i) }
 	reshape := func(verb string, body map[string]any) {
 		if w.cfg.Reshape {
 			_ = w.ask(ctx, pick(dice, w.cfg.Control...), "/v1/ranges/"+verb, body, nil) // The transactions matter more.
 		}
 	}
-	reshape("merge", map[string]any{"key_base64": []byte(w.keys.large(0))}) // This undoes the last time's split.
+	reshape("merge", map[string]any{"key_base64": []byte(key(0))}) // This undoes the last time's split.
 	var prewrites, clients sync.WaitGroup
 	split := make(chan struct{})
-	for client, first := range dice.Perm(largeTxns) {
-		mutations := make([]mutation, largeKeysEach)
+	for client, first := range dice.Perm(txns) {
+		mutations := make([]mutation, load.keys[client])
 		for i := range mutations {
-			if mutations[i].key = w.keys.large(first + i*largeTxns); i%largePutEvery == 0 {
-				mutations[i].value = w.value(dice, largeValueSize)
+			mutations[i].key = key(first + i*txns)
+			if i%load.putEvery == 0 { // A lock's size includes its own key and its primary's.
+				mutations[i].value = w.value(dice, load.rowBytes-2*len(mutations[i].key))
 			}
 			locked += len(mutations[i].key) + len(mutations[i].value)
 		}
@@ -51,14 +69,15 @@ func (w *Witness) interleave(ctx context.Context, dice *rand.Rand) (locked int) 
 		prewritten := sync.OnceFunc(prewrites.Done)
 		clients.Go(func() {
 			defer prewritten()
-			w.byHand(ctx, largeWriter, mutations, true, func(t *handTxn) {
+			w.byHand(ctx, load.kind, mutations, true, func(t *handTxn) {
 				t.slack = largeTTL
 				t.prewriteInBatches()
+				refusals[client] = t.err
 				prewritten()
 				for t.err == nil && ctx.Err() == nil && !closed(split) {
 					t.live(lockTTL / 4)
 				}
-				if client < 2 {
+				if client < load.committing {
 					t.commitPrimary(0, callTimeout)
 				}
 				if client == 0 && t.record.Outcome == history.Committed {
@@ -68,10 +87,10 @@ func (w *Witness) interleave(ctx context.Context, dice *rand.Rand) (locked int) 
 		})
 	}
 	prewrites.Wait()
-	reshape("split", map[string]any{"keys_base64": asBytes([]string{w.keys.large(largeTxns * largeKeysEach / 2)})})
+	reshape("split", map[string]any{"keys_base64": asBytes([]string{key(txns * load.keys[0] / 2)})})
 	close(split)
 	clients.Wait()
-	return locked
+	return locked, errors.Join(refusals...)
 }
 
 func closed(c <-chan struct{}) bool {
@@ -99,7 +118,12 @@ func (t *handTxn) inBatches(build func([]mutation) *tikvrpc.Request) (*kvrpcpb.K
 }
 
 func (t *handTxn) prewriteInBatches() {
+	beatAt := t.w.Now() + lockTTL
 	refusal, err := t.inBatches(func(batch []mutation) *tikvrpc.Request {
+		if t.w.Now() > beatAt {
+			t.heartbeat()
+			beatAt = t.w.Now() + lockTTL
+		}
 		return tikvrpc.NewRequest(tikvrpc.CmdPrewrite, t.prewriteOf(batch...))
 	})
 	if t.err = err; refusal != nil {

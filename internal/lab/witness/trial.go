@@ -145,7 +145,10 @@ func (t *Trial) Besiege() {
 		hostile.Go(func() { w.hold(ctx, busy, dice, h) })
 	}
 	if dice := w.dice(); w.plays(largeWriter) {
-		hostile.Go(func() { phase.LockedBytes = w.interleave(ctx, dice) })
+		hostile.Go(func() { phase.LockedBytes, _ = w.interleave(ctx, dice, manyLocks) })
+	}
+	if dice := w.dice(); w.plays(pileUpWriter) {
+		hostile.Go(func() { w.pileUp(ctx, dice) })
 	}
 	if dice := w.dice(); w.plays(distantWriter) {
 		hostile.Go(func() {
@@ -157,6 +160,22 @@ func (t *Trial) Besiege() {
 	relent()
 	hostile.Wait()
 	w.catchUp("checkpoints pass the hostile writers")
+	t.record(phase, began)
+}
+
+// FillStores is a siege by the largest transactions that the stores allow, if the witness plays
+// those. It has a siege to itself, or the time that their size buys would cover for the others.
+func (t *Trial) FillStores() {
+	w, began, phase := t.w, t.w.Now(), history.Phase{Kind: history.Siege}
+	if !w.plays(largestWriter) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(w.life, w.cfg.Patience)
+	defer cancel()
+	var err error
+	phase.LockedBytes, err = w.interleave(ctx, w.dice(), largestAllowed)
+	w.Expect("transactions at the limit get their locks", err)
+	w.catchUp("checkpoints pass the largest transactions")
 	t.record(phase, began)
 }
 
