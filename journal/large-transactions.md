@@ -1,5 +1,7 @@
 # Transactions larger than capture's memory
 
+Such transactions now need [raised limits](lock-limits.md), and locks' values are no longer read back from the disk.
+
 **Problem.** One transaction of 640 MiB filled the stores' memtables faster than they were flushed. At the reference load
 that cost 11,672 elections, 10.8 s of lag and a commit p99 of 13 s. Large writes were then paced at 64 MB/s a store, after
 which the transaction did not commit: its heartbeats waited behind its own prewrites.

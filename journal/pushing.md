@@ -85,4 +85,4 @@ of leader. Polling keeps 100,000 live transactions within the promise, so it was
 **A mistake that the simulation caught before it landed.** To spare a read for each push of an absent primary, a push says since when the key need be looked at. We first sent
 the holder's own `min_commit_ts`, which can be above the commit timestamp of a client that took that too early. It now sends only what an earlier answer said.
 
-**Left.** A key's record is found by walking the rollback records since the transaction began. The loop gives up after 65,536, but a push, off the loop, walks them all.
+**Left.** A key's record is found by walking the rollback records since the transaction began. The loop gives up after 65,536, but a push, off the loop, walks them all. That [froze the checkpoint](bugs/pushes-walked-a-flood-of-rollbacks.md), and has since been fixed.

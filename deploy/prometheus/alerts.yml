@@ -136,7 +136,7 @@ groups:
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "Store {{ $labels.instance }} holds as many locks as it may, and refuses prewrites."
+          summary: "Store {{ $labels.instance }} refuses prewrites for its limits on locks."
           runbook: docs/runbook.md#rangefeedstoreatlocklimit
 
       # The maximum is over all stores, because a hot key moves with its range's leader.

@@ -7,5 +7,6 @@ that primary's key. Once the horizon passes the transaction's start, the lock ho
 records first, and gave up behind the flood. The flood was never collected, because the horizon cannot pass the checkpoint.
 
 **Fix.** The store writes the rollback record even if it cannot read to the end. A commit behind the flood still prevails.
+Since [nothing steps over rollback records](pushes-walked-a-flood-of-rollbacks.md), that special case is gone.
 
 **Test.** `TestAnUnlockedPrimaryBehindAFloodOfRollbacksStillExpires`.

@@ -115,7 +115,7 @@ func TestAWriteThatNoWriterRecordedVoidsTheRun(t *testing.T) {
 func TestATransactionThatMakesTheStockClientAskForSplitsArrivesWhole(t *testing.T) {
 	cfg := small(t)
 	cfg.Rate, cfg.Ranges, cfg.Consumers, cfg.Local.Captures = 10, 1, 1, 1
-	r, err := Run(t.Context(), Scenario{acts: []act{{"large", 1, stockTransaction(100_000, 320)}}}, cfg, io.Discard)
+	r, err := Run(t.Context(), Scenario{huge: true, acts: []act{{"large", 1, stockTransaction(100_000, 320)}}}, cfg, io.Discard)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,6 +21,8 @@ func small(t *testing.T, seed uint64) Config {
 	}
 	cfg := Defaults()
 	cfg.Seed, cfg.Duration, cfg.Patience, cfg.Rate, cfg.Stores = seed, 30*time.Second, 2*time.Minute, 50, 4
+	// Ten consumers cannot read a hundred megabytes each in time on two cores. The integration tests play that writer.
+	cfg.Hostile = slices.DeleteFunc(cfg.Hostile, func(name string) bool { return name == "largest" })
 	cfg.Binary, cfg.Progress = clustertest.Binary(t), t.Output()
 	return cfg
 }
@@ -46,7 +48,7 @@ func TestPromisesHoldUnderOverlappingFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	mustPass(t, v)
-	for _, honest := range []string{"hot-key", "distant", "heartbeat-flood"} {
+	for _, honest := range []string{"hot-key", "distant", "heartbeat-flood", "pile-up"} {
 		if v.Commits[honest] == 0 {
 			t.Errorf("no %s transaction committed", honest)
 		}
