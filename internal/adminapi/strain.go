@@ -15,7 +15,7 @@ type Refusals struct {
 
 var reasonsInWords = map[string]string{
 	"queue_full":       "more prewrites and reads arrive than it can begin",
-	"too_many_locks":   "it holds as many locks as it may",
+	"too_many_locks":   "a transaction, or the whole store, is at its limit of locks",
 	"connection_full":  "a connection has too many requests unanswered",
 	"store_full":       "its clients together have too many requests unanswered",
 	"too_many_calls":   "too many calls are open at once",

@@ -85,7 +85,7 @@ func TestAClientThatFillsTheStoreLocksOutNoOrdinaryWriter(t *testing.T) {
 	for refusal = nil; refusal == nil; {
 		_, refusal = c.hog(nil, 1, 4, 0)
 	}
-	if held := c.nodes[1].locks(); held > 6*limit || held <= 6*limit-4 {
+	if held := c.nodes[1].locks(); held > 4*limit || held <= 4*limit-4 {
 		t.Errorf("the store holds %d locks", held)
 	}
 }

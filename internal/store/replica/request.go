@@ -316,7 +316,7 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 	}
 	req.outcome, req.leader, req.index = out, l, l.proposed
 	h.queue.Spend(proposalWork(e))
-	req.ticket = h.queue.Proposed(req.class, bytesWritten(e))
+	req.ticket = h.queue.Proposed(req.class, pacedBytes(e, r.table))
 	h.resolver.Watch(&l.resolved)
 	l.addInFlight(e.MinCommit())
 	e.SetInFlight(true)

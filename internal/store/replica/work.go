@@ -26,9 +26,19 @@ func proposalWork(e *txn.Effects) admission.Work { return 8 + applyWork(len(e.Wr
 
 func applyWork(writes, bytes int) admission.Work { return admission.Work(2*writes + bytes/256) }
 
-func bytesWritten(e *txn.Effects) int {
+// A range with over largeLockBytes of locks is amid large transactions, which would take all of
+// the pace for bulk writes for seconds on end. At that pace they made the commits of the stores'
+// other ranges several times slower, so their bytes count largeWeight times.
+const largeLockBytes, largeWeight = 1 << 20, 3
+
+// pacedBytes is what effects on t use up of the pace for bulk writes.
+func pacedBytes(e *txn.Effects, t *txn.Table) int {
+	bytes := e.Bytes
 	if e.Locks() {
-		return lockCopies * e.Bytes
+		bytes *= lockCopies
 	}
-	return e.Bytes
+	if t.Size().Bytes > largeLockBytes {
+		bytes *= largeWeight
+	}
+	return bytes
 }

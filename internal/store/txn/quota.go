@@ -28,11 +28,11 @@ func DefaultLimit() Size { return Size{Keys: 32 << 10, Bytes: 32 << 20} }
 
 const (
 	// A store is full once it has the locks of storeLimits transactions at the limit. Its reserve
-	// is as large again.
+	// has room for one more.
 	storeLimits = 3
 	// To use the reserve, a transaction must stay within one part in smallShare of the limit,
 	// and its connection within one in clientShare.
-	smallShare, clientShare = 256, 32
+	smallShare, clientShare = 256, 64
 )
 
 // A Quota decides which new locks a store takes.
@@ -108,7 +108,7 @@ func (q *Quota) Admit(e *Effects, t *Table, c *Client, tableOf func(rangeID uint
 			"transaction %d is too large: the limit is %s; write it as several smaller ones, or raise the stores' %s", e.start, amount, flag)}}
 	case all.within(full):
 		return nil
-	case own.within(q.Limit.scaled(1, smallShare)) && all.within(full.scaled(2, 1)) && q.lend(c, loan{t.led, e.start, e.Size()}, tableOf):
+	case own.within(q.Limit.scaled(1, smallShare)) && all.within(full.Plus(q.Limit)) && q.lend(c, loan{t.led, e.start, e.Size()}, tableOf):
 		return nil
 	}
 	amount, flag := exceeded(all, full)
