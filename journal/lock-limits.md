@@ -41,6 +41,24 @@ and hand its ranges over amid the commit, and then the feed had to catch up from
 
 The last leaves smaller bulk writes their speed. A store that is full, reserve and all, ends its locks at that pace in 2.6 s, where 3.3 are allowed.
 
+Then with nine stores, `--rate 5000 --ranges 300`. Each row is one run, with a clean history. The p99 is over the window, which is longer than the 4 to 7 s for which the transactions were open.
+
+| | Load average | Window | Greatest checkpoint age, ms | Elections | Others' commit p99, ms: before, during |
+|---|---|---|---|---|---|
+| Move | 24 to 30 | 30 s | 1,712 | 0 | 27, 24 |
+| Split | 24 | 30 s | 1,059 | 0 | 18, 24 |
+| Move | 61 to 116 | 30 s | **2,905** | 0 | 48, **143** |
+| Split | 111 | 30 s | 768 | 0 | 41, 64 |
+| Move | 56 to 140 | 10 s | 2,368 | 0 | 48, **198** |
+| Move | 204 to 240 | 10 s | 2,736 | 0 | 54, **135** |
+| Move | 91 to 116 | 10 s | **3,935** | 0 | 90, **275** |
+| Split | 116 to 136 | 10 s | **3,448** | **2** | 96, **588** |
+
+So the promise held, and the others' p99 less than doubled, in the two runs that had cores to spare. With several times more work than cores, neither could be relied on.
+The reference load has not been run, nor a machine of four cores. Letting commits go at 75 MB/s gave 1,337 ms in a calmer run, and 2,515 and 2,825 in busy ones, which decided nothing.
+
+With raised limits, at a load average of about 150, `million-keys` held the checkpoint for 10.6 s and `largest-values` for 14.4. Neither had an election, and no store took over 1.1 GiB.
+
 ## Cheap requests after a build-up
 
 Three bugs had one shape: a client builds something up, and then each small request does work in proportion to it. We read every command for more.
