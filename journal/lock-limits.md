@@ -59,6 +59,17 @@ The reference load has not been run, nor a machine of four cores. Letting commit
 
 With raised limits, at a load average of about 150, `million-keys` held the checkpoint for 10.6 s and `largest-values` for 14.4. Neither had an election, and no store took over 1.1 GiB.
 
+At the reference load, on 32 cores that ran nothing else, three runs each at `a10ee41` gave:
+
+| | Greatest checkpoint age, ms | Others' commit p99, against before | Elections |
+|---|---|---|---|
+| Split | 1,230; 925; 943 | 0.4; 1.2; 1.3 | none |
+| Move | 3,835; 2,586; 2,343 | 13.5; 2.8; 2.4 | 1; 0; 0 |
+
+In the first run of each, the machine's CPUs waited 356 s for their host's, and the move tipped the cluster into an overload with hand-overs.
+The move misses the goal of twice the p99. It copies all the locks in a snapshot, and then commits them on loops that are already two thirds busy. The table
+above shows the trade: a slower pace spares other writers, but ending 80 MB at 50 MB/s already takes 1.6 of the 2.8 s that the promise allows.
+
 ## Cheap requests after a build-up
 
 Three bugs had one shape: a client builds something up, and then each small request does work in proportion to it. We read every command for more.

@@ -361,3 +361,9 @@ its roomier twin to catch up after a fault: up to 13 s against 0.5 s. Its feed w
 
 After snapshots began to keep their locks' values, seeds 8001 and 8002 passed every check, and so did 8003 and 8004 at `ef1e990`: 1.2 million commits in all, with
 `--bulk 6000 --faults kill,wiped-disk,old-disk,reshape`. A snapshot that replaces a replica leaves the old locks counted for up to 2 s, which errs toward refusing.
+
+## After joint consensus and the limit on locks
+
+An independent check at `a10ee41` ran eight fresh seeds of `verify` (171,000 commits), three of them with racks lost amid moves and merges, and 3,000 fresh seeds of the simulation.
+No answer was wrong, and the checkpoint went on within 1.6 s of each of seven lost racks. One seed broke promise 12's time: 96 MB of locks held the checkpoint
+for 5.6 s where 3 are allowed, on a machine with two to seven times more work than cores. The promise's allowance is in seconds, and a starved store cannot keep it.
