@@ -24,11 +24,19 @@ import (
 
 // documentedQueries returns the guide's queries for a period's bill and for its closing state.
 func documentedQueries(t testing.TB, sink, table string, end time.Time) (bill, state string) {
+	all := guideQueries(t, sink, table, end)
+	return all[0], all[1]
+}
+
+func guideQueries(t testing.TB, sink, table string, end time.Time) (all []string) {
 	guide, err := os.ReadFile(outside.Root("docs", "sinks", "postgres.md"))
 	must(t, err)
 	blocks := regexp.MustCompile("(?s)```sql\n(.*?)```").FindAllStringSubmatch(string(guide), -1)
 	fill := strings.NewReplacer("billing_", sink+"_", "invoices_", table+"_", ":'end'", "'"+end.Format(time.RFC3339)+"'")
-	return fill.Replace(blocks[0][1]), fill.Replace(blocks[1][1])
+	for _, block := range blocks {
+		all = append(all, fill.Replace(block[1]))
+	}
+	return all
 }
 
 // A billingTrial is a mirrorTrial on PostgreSQL, with periods of a second.
@@ -59,6 +67,8 @@ func TestBilling(t *testing.T) {
 	run("PartitionWithAnOlderFileStops", "older", olderFileStops)
 	run("AddedTableIsBilledFromItsFirstWholePeriod", "added", addedTableIsBilled)
 	run("TableForStrayKeysSettlesTheirLetters", "stray", strayKeysGetATable)
+	run("MistakenTableDoesNotHoldPeriodsOpenForEver", "mistaken", mistakenTableIsDropped)
+	run("PruningAsTheGuideSaysChangesNoBill", "pruned", pruningChangesNoBill)
 	run("TablesOfTwoSchemasMayBeReordered", "reordered", tablesMayBeReordered)
 	run("NameIsOneDatabases", "twice", nameIsOneDatabases)
 	run("ConstraintsWorkOrAreRefusedAtTheStart", "rules", constraintsWorkOrAreRefused)

@@ -166,7 +166,7 @@ func noEditChangesAClosedPeriod(t billingTrial) {
 		map[string]string{"112.505": "180"})
 	t.declare(carrier, wide)
 	t.sync(1, "would leave stale")
-	t.sync(0, "", "--drop-column", t.invoices+".net")
+	t.sync(0, "", "--drop", t.invoices+".net")
 	t.declare("net: bigint from value.amount", carrier, wide)
 	t.sync(1, "was dropped")
 	t.declare(carrier, wide)
@@ -263,6 +263,64 @@ func strayKeysGetATable(t billingTrial) {
 	t.sync(0, "")
 	sameRows(t, pairs(t, t.conn, fmt.Sprintf(`SELECT (SELECT sum(amount) FROM stray_invoices_as_of('%s')), sum(amount) FROM stray_lines_as_of('%s')`,
 		early.Format(time.RFC3339), late.Format(time.RFC3339))), map[string]string{"100.00": "4021"})
+}
+
+func mistakenTableIsDropped(t billingTrial) {
+	sync := func(code int, saying string, flags ...string) {
+		t.Helper()
+		for _, half := range []string{"0/2", "1/2"} {
+			t.sync(code, saying, append(flags, "--partition", half)...)
+		}
+	}
+	with := func(table string) {
+		t.declare("carrier: text", "amount: decimal(19,2)")
+		t.addTable(table)
+	}
+	notes := map[string]string{}
+	for id := range 40 {
+		notes[fmt.Sprint("mistaken/note/", id)] = "not JSON"
+	}
+	must(t, t.lab.commit(t.Context(), notes))
+	sync(0, "")
+	t.endPeriod()
+	t.write(1, invoiceOf("100"))
+	during := t.endPeriod()
+
+	// No edit that is allowed later would make these rows fit, so they must not become letters.
+	with("mistaken_notes: {prefix: mistaken/note/}")
+	sync(1, "--drop mistaken_notes", "--dead-letter")
+	with("mistaken_memos: {prefix: mistaken/note/, value: text}")
+	sync(1, "--drop mistaken_notes")
+	sync(0, "", "--drop", "mistaken_notes")
+	t.write(1, invoiceOf("120"))
+	after := t.endPeriod()
+	sync(0, "")
+	t.expectExact(during, after)
+	if _, err := t.conn.Exec(t.Context(), `SELECT count(*) FROM mistaken_notes_as_of($1)`, after); err == nil || !strings.Contains(err.Error(), "too late") {
+		t.Errorf("the state of the table that was dropped: %v", err)
+	}
+	sameRows(t, t.cells(t, "mistaken_memos", "value"), notes)
+
+	t.declare("carrier: text", "amount: decimal(19,2)")
+	sync(1, "nothing has been changed", "--drop", "mistaken_memos")
+}
+
+func pruningChangesNoBill(t billingTrial) {
+	t.sync(0, "")
+	t.endPeriod()
+	var ends []time.Time
+	for _, amount := range []string{"1", "20", "300"} {
+		t.write(1, invoiceOf(amount))
+		ends = append(ends, t.endPeriod())
+	}
+	t.sync(0, "")
+	t.exec(t, guideQueries(t, t.sink, t.invoices, ends[1])[2])
+	t.expectNoAnswer(t.invoices, ends[0], "no closed period")
+	sameRows(t, pairs(t, t.conn, `SELECT 'left', count(*) FROM pruned_invoices_changes`), map[string]string{"left": "2"})
+	t.write(1, invoiceOf("4000"))
+	last := t.endPeriod()
+	t.sync(0, "")
+	t.expectExact(ends[1], ends[2], last)
 }
 
 func tablesMayBeReordered(t billingTrial) {

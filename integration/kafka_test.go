@@ -108,15 +108,15 @@ func (e event) change() client.Change {
 	return client.Change{TS: e.TS, Key: either(e.Key, e.KeyBase64), Value: either(e.Value, e.ValueBase64), Delete: e.Op == "delete", Row: e.Type == "row"}
 }
 
-func (k kafkaSystem) read(t testing.TB, name string) contents { return k.readTopics(t, name, name) }
+func (k kafkaSystem) read(t testing.TB, name string) contents { return k.readTopics(t, 0, name, name) }
 
-func (k kafkaSystem) readTables(t testing.TB, name string) contents {
-	return k.readTopics(t, name, name+"-invoices", name+"-loads")
+func (k kafkaSystem) readTables(t testing.TB, name string, resends int) contents {
+	return k.readTopics(t, resends, name, name+"-invoices", name+"-loads")
 }
 
-func (k kafkaSystem) readTopics(t testing.TB, base string, topics ...string) contents {
+func (k kafkaSystem) readTopics(t testing.TB, resends int, base string, topics ...string) contents {
 	r := newReplay()
-	r.resends = len(topics) > 1
+	r.resends = resends
 	envelopes := &envelopeReader{t: t, events: map[string]int64{}, orders: map[string]int64{}, begun: map[string]bool{}, deleted: map[string]bool{}}
 	for _, topic := range topics {
 		k.readTopic(t, topic, r, envelopes)

@@ -207,7 +207,7 @@ type warehouse struct {
 
 func (w warehouse) tableFlags(name string) []string { return w.flags(name) }
 
-func (w warehouse) readTables(t testing.TB, name string) contents { return w.read(t, name) }
+func (w warehouse) readTables(t testing.TB, name string, _ int) contents { return w.read(t, name) }
 
 func (w warehouse) column(t testing.TB, name, table, column string) map[string]string {
 	values := map[string]string{}

@@ -52,17 +52,19 @@ var systems = map[string]func(testing.TB) system{
 type replay struct {
 	contents
 	latest map[string]client.Timestamp
-	// resends lets a row repeat its key's current value, as it does when a table is sent again.
-	resends bool
+	// A row may repeat its key's current value once for each time that its table was sent again.
+	resends int
+	repeats map[string]int
 }
 
 func newReplay() *replay {
-	return &replay{contents: contents{map[string]string{}, &client.Sum{}}, latest: map[string]client.Timestamp{}}
+	return &replay{contents: contents{map[string]string{}, &client.Sum{}}, latest: map[string]client.Timestamp{}, repeats: map[string]int{}}
 }
 
 func (r *replay) add(t testing.TB, c client.Change) {
 	key := string(c.Key)
-	if value, present := r.rows[key]; r.resends && c.Row && present && value == string(c.Value) {
+	if value, present := r.rows[key]; r.repeats[key] < r.resends && c.Row && present && value == string(c.Value) {
+		r.repeats[key]++
 		r.latest[key] = max(r.latest[key], c.TS) // A row in the feed's own format has no timestamp.
 		return
 	}

@@ -124,6 +124,7 @@ func TestContractOfMirrors(t *testing.T) {
 			run("OldValueThatDoesNotFitANewColumnIsNamed", "unfit", oldValueDoesNotFit)
 			run("AnotherSinksRowsAreRefused", "taken", anotherSinksRows)
 			run("ChildKeysHaveATableOfTheirOwn", "child", childKeys)
+			run("ColumnOrUnfinishedTableIsDropped", "dropped", droppedFromAMirror)
 			run("ProposedFileFitsEveryType", "proposed", proposedFileFits)
 		})
 	}
@@ -381,6 +382,27 @@ func childKeys(t *mirrorTrial) {
 	must(t, t.lab.commit(t.Context(), map[string]string{"child/invoice/017": `{"amount":5}`}))
 	t.sync(1, `"017" is another spelling of 17`)
 	t.expect("amount", 17, "100.00")
+}
+
+func droppedFromAMirror(t *mirrorTrial) {
+	must(t, t.lab.commit(t.Context(), map[string]string{"dropped/note/7": "not JSON"}))
+	t.declare("net: bigint")
+	t.write(1, `{"net":1}`, 2, `{"net":20}`)
+	t.sync(0, "")
+	t.write(2, `{"net":30}`)
+	t.declare()
+	t.sync(0, "", "--drop", t.invoices+".net")
+	if _, isSQL := t.system.(postgresSystem); !isSQL { // A search does not fail on a missing field, and would add up the rest.
+		t.expect("net")
+	}
+
+	t.addTable("dropped_notes: {prefix: dropped/note/}")
+	t.sync(1, "is not JSON")
+	t.declare()
+	t.addTable(`dropped_memos: {prefix: dropped/note/, value: text, columns: {id: "bigint from key[1]"}}`)
+	t.sync(0, "", "--drop", "dropped_notes")
+	sameRows(t, t.system.cells(t, "dropped_memos", "id"), map[string]string{"dropped/note/7": "7"})
+	t.expect("id", 1, "1", 2, "2")
 }
 
 func proposedFileFits(t *mirrorTrial) {

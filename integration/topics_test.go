@@ -94,3 +94,38 @@ func TestKafkaKeepsItsSnapshotAndRefusesATopicThatHasVanished(test *testing.T) {
 	sync(0, "")
 	reloaded()
 }
+
+func TestKafkasCheckpointsSayWhatTheTopicLacks(test *testing.T) {
+	test.Parallel()
+	k := startKafka(test, true)
+	t := &typedTrial{T: test, lab: startLab(test), system: k, name: "lacks", file: filepath.Join(test.TempDir(), "tables.yaml")}
+	t.declare(`amount: "decimal(9,2)"`)
+	t.from = t.lab.now(t)
+	var seen int
+	for _, step := range []struct {
+		amounts              []string
+		refused, outstanding int
+	}{{[]string{"1"}, 0, 0}, {[]string{"1.005"}, 1, 1}, {nil, 0, 1}, {[]string{"2.005", "2"}, 1, 0}} {
+		for _, amount := range step.amounts {
+			must(t, t.lab.commit(t.Context(), map[string]string{"lacks/invoice/1": `{"amount":` + amount + `}`}))
+		}
+		t.start("--dead-letter", "--until", t.lab.now(t).String()).expectExit(t, 0, "")
+		var refused []int
+		var outstanding int
+		k.consume(t, "lacks-invoices.checkpoints", func(r *kgo.Record) {
+			c := payload[struct {
+				Refused     int
+				DeadLetters int `json:"dead_letters"`
+			}](t, r.Value)
+			refused, outstanding = append(refused, c.Refused), c.DeadLetters
+		})
+		var total int
+		for _, n := range refused[seen:] {
+			total += n
+		}
+		if total != step.refused || outstanding != step.outstanding {
+			t.Errorf("after %v, the checkpoints say that %d were refused and %d are outstanding", step.amounts, total, outstanding)
+		}
+		seen = len(refused)
+	}
+}

@@ -50,8 +50,8 @@ type typedLog interface {
 	system
 	// tableFlags is flags, for a sink that is also given a tables file.
 	tableFlags(name string) []string
-	// readTables is read, for both tables together.
-	readTables(t testing.TB, name string) contents
+	// readTables is read, for both tables together. A row may have been sent again so many times.
+	readTables(t testing.TB, name string, resends int) contents
 	// column returns a column of the current state as text, by key, without its nulls.
 	column(t testing.TB, name, table, column string) map[string]string
 	// total sums a column of the current state, as a reader that is told nothing of keys would.
@@ -79,6 +79,7 @@ func TestContractOfTypedLogs(t *testing.T) {
 			}
 			run("TablesMoveTogetherThroughKillsAndGainAColumnAndATable", "together", tablesMoveTogether)
 			run("MisfitStopsTheSinkOrIsSetAside", "misfit", misfitInALog)
+			run("ColumnOrUnfinishedTableIsDropped", "dropped", droppedFromALog)
 			run("AnotherSinksOutputIsRefused", "taken", anotherSinksLog)
 		})
 	}
@@ -128,13 +129,13 @@ func (t *typedTrial) bill(ids ...int) error {
 }
 
 // compare holds the destination to the store at until, and returns the store's invoices.
-func (t *typedTrial) compare(until client.Timestamp) map[string]string {
+func (t *typedTrial) compare(until client.Timestamp, resends int) map[string]string {
 	t.Helper()
 	invoices, all := t.lab.scan(t, t.name+"/invoice/", until), t.lab.scan(t, t.name+"/load/", until)
 	maps.Copy(all, invoices)
 	audit, err := t.lab.feed.Audit(t.Context(), t.from, until, client.Keys{Prefixes: [][]byte{[]byte(t.name + "/invoice/"), []byte(t.name + "/load/")}})
 	must(t, err)
-	got := t.system.readTables(t, t.name)
+	got := t.system.readTables(t, t.name, resends)
 	sameRows(t, got.rows, all)
 	if *got.log != audit || audit.Count == 0 {
 		t.Fatalf("the destination's changes add up to %+v, and the stores' to %+v", *got.log, audit)
@@ -180,11 +181,11 @@ func tablesMoveTogether(t *typedTrial) {
 		return until
 	}
 	t.declare(`amount: "decimal(19,2) not null"`)
-	stored := t.compare(killAgainAndAgain())
+	stored := t.compare(killAgainAndAgain(), 0)
 	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), field(t, stored, "amount"))
 
 	t.declare(`amount: "decimal(19,2) not null", carrier: text, again: "decimal(19,2) from value.amount"`)
-	stored = t.compare(killAgainAndAgain())
+	stored = t.compare(killAgainAndAgain(), 1)
 	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), field(t, stored, "amount"))
 	sameRows(t, t.system.column(t, t.name, "invoices", "carrier"), field(t, stored, "carrier"))
 	t.expectTable("invoices", "again", field(t, stored, "amount"))
@@ -250,7 +251,7 @@ func misfitInALog(t *typedTrial) {
 
 	_, keepsMisfits := t.system.(warehouse)
 	if keepsMisfits {
-		t.compare(until)
+		t.compare(until, 0)
 		if got := t.system.column(t, t.name, "invoices", "misfit"); len(got) != 1 || !strings.Contains(got[bad], "12.505 has more than 2 digits") {
 			t.Errorf("the misfits are %v", got)
 		}
@@ -274,10 +275,43 @@ func misfitInALog(t *typedTrial) {
 	want := map[string]string{good: "1.25", bad: "12.505", later: "3.00"}
 	if keepsMisfits {
 		want[good], want[later] = "1.250", "3.000"
-		t.compare(until)
+		t.compare(until, 0)
 		sameRows(t, t.system.column(t, t.name, "invoices", "misfit"), nil)
 	}
 	sameRows(t, t.system.column(t, t.name, "invoices", "amount"), want)
+}
+
+func droppedFromALog(t *typedTrial) {
+	sync := func(code int, saying string, flags ...string) {
+		t.Helper()
+		t.start(append(flags, "--until", t.lab.now(t).String())...).expectExit(t, code, saying)
+	}
+	declareWith := func(table, settings string) {
+		t.declare(`amount: "decimal(9,2)"`)
+		file, err := os.ReadFile(t.file)
+		must(t, err, os.WriteFile(t.file, fmt.Appendf(file, "  %s: {prefix: dropped/note/, topic: dropped-%[1]s, %s}\n", table, settings), 0o600))
+	}
+	must(t, t.lab.commit(t.Context(), map[string]string{
+		"dropped/invoice/1": `{"amount":1,"net":1}`, "dropped/invoice/2": `{"amount":20,"net":20}`, "dropped/note/7": "not JSON",
+	}))
+	t.from = t.lab.now(t)
+	t.declare(`amount: "decimal(9,2)", net: bigint`)
+	sync(0, "")
+	must(t, t.lab.commit(t.Context(), map[string]string{"dropped/invoice/2": `{"amount":30,"net":30}`}))
+	t.declare(`amount: "decimal(9,2)"`)
+	sync(0, "", "--drop", "invoices.net")
+	if _, isTopic := t.system.(kafkaSystem); isTopic { // Its readers take a missing field for null, and would add up the rest.
+		sameRows(t, t.system.column(t, t.name, "invoices", "net"), nil)
+	}
+
+	declareWith("notes", "value: json")
+	sync(1, "is not JSON")
+	declareWith("memos", `value: text, columns: {id: "bigint from key[1]"}`)
+	sync(1, "--drop notes")
+	sync(0, "", "--drop", "notes")
+	sync(0, "")
+	t.expectTable("memos", "id", map[string]string{"dropped/note/7": "7"})
+	t.expectTable("invoices", "amount", map[string]string{"dropped/invoice/1": "1.00", "dropped/invoice/2": "30.00"})
 }
 
 func anotherSinksLog(t *typedTrial) {
@@ -290,5 +324,5 @@ func anotherSinksLog(t *typedTrial) {
 	t.startAs("newcomer", "--until", until.String()).expectExit(t, 1, "another sink")
 	t.start(append(flags, "1/3")...).expectExit(t, 1, "load a new")
 	t.start(append(flags, "1/2")...).expectExit(t, 0, "") // Its own other half is welcome.
-	t.compare(until)
+	t.compare(until, 0)
 }

@@ -108,6 +108,10 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 		load("0/2 1/2", "--dead-letter")
 		gives(count, total)
 	}
+	// The state is right again, but a sum over the changes would still lack an amount.
+	if out, _ := duckDBCommand(t, dir, `SELECT sum(n) FROM changes('invoices')`).CombinedOutput(); !strings.Contains(string(out), "2 changes do not fit") {
+		t.Errorf("the changes, with two misfits among them, gave %s", out)
+	}
 	// The key that fitted no table is still in the files, and must not stop their rewriting.
 	declare(`n: "decimal(21,2)", note: text`)
 	load("0/2 1/2")

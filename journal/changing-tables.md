@@ -16,7 +16,7 @@ by argument and checked by tests against the real destinations; we did not build
 | A version number in the file | People forget to raise it |
 
 So the file may only grow, which is decided from the stored definitions alone, once, for all sinks. An older file is simply one that has shrunk. Two exits keep the
-rule from being a trap: a table's columns are free until its first snapshot is in, and `--drop-column` gives one up, with its name.
+rule from being a trap: a table's columns are free until its first snapshot is in, and `--drop` gives up a column, or a table that is still that new, with its name.
 
 In PostgreSQL each partition used to fill in its own rows after an `ALTER` that had already committed. Now one transaction alters, fills and rewrites the schema in every partition's
 progress row. The compare-and-set on that row then stops the partitions with the old file, with no new check on the path of a commit. The price is that readers wait for the fill.

@@ -45,7 +45,7 @@ SET VARIABLE problem = coalesce(
     FROM unnest(getvariable('present')::TEXT[]) AS present(path) ANTI JOIN (SELECT unnest(files, recursive := true) FROM rangefeed_manifests) USING (path)),
   (SELECT min('files with new columns are being moved into place; run the sink, if it has stopped') FROM rangefeed_manifests WHERE moving AND rewritten <> []));
 
-CREATE OR REPLACE MACRO changes(name) AS TABLE
+CREATE OR REPLACE MACRO changes_with_misfits(name) AS TABLE
   FROM read_parquet(CASE
     WHEN getvariable('problem') IS NOT NULL THEN error(getvariable('problem'))
     WHEN getvariable('files')[name] IS NULL THEN error('there is no table ' || name)
@@ -56,15 +56,22 @@ CREATE OR REPLACE MACRO changes(name) AS TABLE
     ELSE getvariable('files')[name] END)
   WHERE ts <= getvariable('as_of');
 
+-- A misfit has a null in the place of its amount, which a sum would pass over.
+CREATE OR REPLACE MACRO changes(name) AS TABLE
+  FROM changes_with_misfits(name)
+  WHERE (SELECT CASE
+    WHEN count(*) > 0 THEN error(format('{} changes do not fit, such as: {}; changes_with_misfits(''{}'') has them with nulls', count(*), min(misfit), name))
+    ELSE true END FROM changes_with_misfits(name) WHERE misfit IS NOT NULL);
+
 -- The misfits that no later version has replaced, even in a table that was added for their keys.
 CREATE OR REPLACE MACRO misfits(name) AS TABLE
-  FROM (FROM changes(name) WHERE misfit IS NOT NULL) AS m
+  FROM (FROM changes_with_misfits(name) WHERE misfit IS NOT NULL) AS m
   ANTI JOIN (SELECT key, key_bytes, ts, misfit FROM read_parquet(flatten(map_values(getvariable('files')))) WHERE ts <= getvariable('as_of')) AS later
     ON later.key IS NOT DISTINCT FROM m.key AND later.key_bytes IS NOT DISTINCT FROM m.key_bytes
       AND (later.ts > m.ts OR later.ts = m.ts AND later.misfit IS NULL);
 
 CREATE OR REPLACE MACRO state(name) AS TABLE
-  FROM changes(name)
+  FROM changes_with_misfits(name)
   WHERE (SELECT CASE
     WHEN NOT coalesce(list_contains(getvariable('with_snapshot'), name), false) THEN error('the sink began without a snapshot, so it has only changes')
     WHEN count(*) > 0 THEN error(format('{} rows are in misfits(''{}''), such as: {}', count(*), name, min(misfit)))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -166,7 +167,7 @@ func (r *runner) adoptSchema(ctx context.Context, w Writer, p Progress, resend [
 		})
 	}
 	next := p.adopt(r.schema, fills, resend)
-	if err == nil && (!next.Equal(p.Schema) || len(next.Loads) > len(p.Loads)) {
+	if err == nil && (!next.Equal(p.Schema) || !maps.Equal(next.Since, p.Since) || len(next.Loads) > len(p.Loads)) {
 		p, err = r.commit(ctx, w, next)
 	}
 	r.adopted = r.adopted || err == nil

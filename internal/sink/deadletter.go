@@ -130,7 +130,7 @@ func (b *letters) add(table string, c client.Change, reason error) error {
 		l.Value = Escaped(c.Value)
 	} else {
 		limit = maxLetterBytes
-		b.dropOlder(c)
+		b.dropThrough(c.Key, c.TS) // One of the same timestamp may be another table's.
 		if len(b.byKey[string(c.Key)]) > 0 {
 			return nil
 		}
@@ -142,9 +142,10 @@ func (b *letters) add(table string, c client.Change, reason error) error {
 	return nil
 }
 
-func (b *letters) dropOlder(c client.Change) {
-	if held := b.byKey[string(c.Key)]; len(held) > 0 && held[0].TS < c.TS {
-		delete(b.byKey, string(c.Key))
+// dropThrough removes a key's only letter, if that is at or below ts.
+func (b *letters) dropThrough(key []byte, ts client.Timestamp) {
+	if held := b.byKey[string(key)]; len(held) > 0 && held[0].TS <= ts {
+		delete(b.byKey, string(key))
 		b.count, b.bytes = b.count-1, b.bytes-held[0].bytes()
 	}
 }
@@ -160,7 +161,7 @@ func (b *letters) sift(changes []client.Change, resending bool) []client.Change 
 	}
 	return slices.DeleteFunc(changes, func(c client.Change) bool {
 		if !c.Row && !b.everyVersion {
-			b.dropOlder(c)
+			b.dropThrough(c.Key, c.TS-1)
 		}
 		return resending && slices.ContainsFunc(b.byKey[string(c.Key)], func(l Letter) bool { return l.is(c.Value, false) })
 	})

@@ -94,6 +94,16 @@ func TestLaterChangeSettlesALetterUnlessEveryVersionMatters(t *testing.T) {
 	}
 }
 
+// A key that fitted no table is read again, at the same checkpoint, for the table that is added for it.
+func TestLetterOfAnAddedTableTakesThePlaceOfTheStraysOwn(t *testing.T) {
+	held, row := &letters{}, client.Change{TS: 100, Row: true, Key: []byte("invoice/1/line/1")}
+	held.reset(nil)
+	err := errors.Join(held.add("invoices", row, errDown), held.add("lines", row, errDown))
+	if got := held.list(); err != nil || len(got) != 1 || got[0].Table != "lines" {
+		t.Errorf("the letters are %v, with %v; the replay would settle one of the invoices' without writing it", got, err)
+	}
+}
+
 func TestLettersStopAtTheirLimitWhichFitsOneRecord(t *testing.T) {
 	for _, key := range []string{"k", strings.Repeat("\x01", 4000)} {
 		held := &letters{}

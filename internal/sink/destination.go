@@ -101,7 +101,7 @@ type Session struct {
 	// CheckSibling returns an error if another partition has a newer tables file than this copy.
 	CheckSibling func(theirs Progress) error
 
-	// Schema is this copy's, with the columns that it was told to drop.
+	// Schema is this copy's, with what it was told to drop.
 	Schema Schema
 	// Resend names the tables that this copy is about to send again, and so could do without.
 	Resend []string
@@ -195,3 +195,6 @@ type fatalError struct{ error }
 func (e fatalError) Unwrap() error { return e.error }
 
 func isFatal(err error) bool { return errors.As(err, new(fatalError)) }
+
+// Hex writes a digest as the feed does.
+func Hex(digest uint64) string { return fmt.Sprintf("%016x", digest) }

@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,8 +19,9 @@ type Schema struct {
 	// Tables gives each table's keys, formats and place in the destination.
 	Tables  map[string]string  `json:"tables"`
 	Columns tables.Definitions `json:"columns"`
-	// Dropped lists columns that were given up. Their names are never used
-	// again, so that no query can find another meaning under an old name.
+	// Dropped lists what was given up: columns, as TABLE.COLUMN, and tables whose
+	// first snapshot never came in. Their names are never used again, so that no
+	// query can find another meaning, or stale rows, under an old name.
 	Dropped []string `json:"dropped"`
 }
 
@@ -48,10 +48,13 @@ func (s Schema) After(stored Schema) Schema {
 const olderFile = "nothing has been changed: if this tables file is an old one, start the sink with the newest"
 
 // checkEdit refuses a schema that does not grow out of the stored one. The
-// columns of a table for which unanswered is true may change in any way.
+// columns of a table for which unanswered is true may change in any way, and it may be dropped.
 func (s Schema) checkEdit(stored Schema, unanswered func(table string) bool) error {
 	for _, table := range slices.Sorted(maps.Keys(stored.Tables)) {
 		switch was, is := stored.Tables[table], s.Tables[table]; {
+		case is == "" && unanswered(table) && slices.Contains(s.Dropped, table):
+		case is != was && unanswered(table):
+			return fmt.Errorf("the destination has the table %s [%s], which this sink lacks or describes otherwise; %s; %s", table, was, olderFile, DropRemedy(table))
 		case is == "":
 			return fmt.Errorf("the destination has the table %s [%s], which this sink lacks and would leave stale; %s; "+
 				"a table cannot be renamed or taken out, so otherwise put it back", table, was, olderFile)
@@ -71,12 +74,20 @@ func (s Schema) checkEdit(stored Schema, unanswered func(table string) bool) err
 				"otherwise give the new definition a new name, or only widen the column: a number must keep its digits on both sides of the point, and a bigint has 19", column, was, is, olderFile)
 		}
 	}
-	for _, column := range stored.Dropped {
-		if s.Columns[column] != "" {
-			return fmt.Errorf("the column %s was dropped from the destination; %s; otherwise give the column a new name", column, olderFile)
+	for _, name := range stored.Dropped {
+		if s.has(name) {
+			return fmt.Errorf("%s was dropped from the destination; %s; otherwise give it a new name", name, olderFile)
 		}
 	}
 	return nil
+}
+
+// has reports whether there is such a TABLE, or TABLE.COLUMN.
+func (s Schema) has(name string) bool { return s.Tables[name] != "" || s.Columns[name] != "" }
+
+// DropRemedy says how to be rid of a table whose first snapshot cannot be loaded.
+func DropRemedy(table string) string {
+	return fmt.Sprintf("if %s is a mistake, take it out of the file or describe it anew under another name, and start each partition once with --drop %[1]s", table)
 }
 
 // checkOperations refuses a Config whose one-time orders do not fit the file.
@@ -86,10 +97,9 @@ func (cfg Config) checkOperations(s Schema) error {
 			return fmt.Errorf("there is no table %q to send again; the tables are %s", table, strings.Join(slices.Sorted(maps.Keys(s.Tables)), ", "))
 		}
 	}
-	for _, column := range cfg.DropColumns {
-		table, _, _ := strings.Cut(column, ".")
-		if s.Tables[table] == "" || s.Columns[column] != "" {
-			return errors.New("a column to drop is given as TABLE.COLUMN, and must have been taken out of the tables file")
+	for _, name := range cfg.Drop {
+		if s.has(name) {
+			return fmt.Errorf("%s is still in the tables file; take it out before you drop it", name)
 		}
 	}
 	return nil
@@ -116,8 +126,8 @@ func (p Progress) Unanswered(table string) bool {
 	return !begun || p.firstLoad(table) >= 0
 }
 
-// Without returns p as if the table had never been begun, for a destination that
-// has lost it. The table then gets a first snapshot, as one does that is added.
+// Without returns p as if the table had never been begun, for a destination that has
+// lost it. If it is still in the file it then gets a first snapshot, as one does that is added.
 func (p Progress) Without(table string) Progress {
 	loads := p.Loads
 	p.Since, p.Loads = maps.Clone(p.Since), nil
@@ -140,8 +150,14 @@ func (p Progress) hasRows(table string) bool {
 }
 
 // adopt returns p under a schema that has passed checkEdit, with the loads that
-// this takes. A destination that cannot fill in new columns gets their tables again.
+// this takes. A destination that cannot rewrite its rows gets a table again when
+// that gains or loses a column, or a sum of the column would cover only some rows.
 func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
+	for table := range p.Since {
+		if !s.has(table) {
+			p = p.Without(table)
+		}
+	}
 	first, again := Load{}, Load{Again: true}
 	since := map[string]client.Timestamp{}
 	maps.Copy(since, p.Since)
@@ -158,7 +174,8 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 		}
 		// The command line that asked for a load must also resume it, without asking for a second.
 		pending := slices.ContainsFunc(p.Loads, func(l Load) bool { return slices.Contains(l.Tables, table) })
-		if len(adds) > 0 && p.hasRows(table) || slices.Contains(resend, table) && !pending {
+		reshaped := len(adds) > 0 || !fills && s.Columns.Lacks(p.Columns, table)
+		if reshaped && p.hasRows(table) || slices.Contains(resend, table) && !pending {
 			again.Tables, again.Adds = append(again.Tables, table), append(again.Adds, adds...)
 		}
 	}

@@ -30,6 +30,8 @@ func TestFileMayOnlyGrow(t *testing.T) {
 		{amount, `amount: "decimal(13,3)"`, ""},
 		{`amount: "decimal(12,2) not null"`, amount, ""},
 		{`amount: bigint`, `amount: "decimal(21,2)"`, ""},
+		{`id: "bigint from key[1]"`, `id: "decimal(21,0) from key[1]"`, ""},
+		{`id: "bigint from key[1]"`, `id: "decimal(21,2) from key[1]"`, "could change answers"},
 		{`at: timestamp`, `at: timestamp(ms)`, ""},
 		{`at: timestamp(s)`, `at: timestamp(ms)`, "could change answers"},
 		{`amount: bigint`, `amount: "decimal(20,2)"`, "could change answers"},
@@ -58,6 +60,11 @@ func TestFileMayOnlyGrow(t *testing.T) {
 	}
 	if dropped.checkEdit(one, func(string) bool { return false }) != nil || one.checkEdit(schema("", "").After(dropped), always) == nil {
 		t.Error("a column may be dropped, but its name not used again")
+	}
+	without := schema(amount, "")
+	without.Dropped = []string{"u"}
+	if without.checkEdit(two, always) != nil || without.checkEdit(two, func(string) bool { return false }) == nil || two.checkEdit(one.After(without), always) == nil {
+		t.Error("a table may be dropped only until its first snapshot is in, and its name not used again")
 	}
 }
 

@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -72,8 +73,8 @@ type Config struct {
 
 	// These are done once, at the start. Resend names tables to send again from a
 	// snapshot. Discard names keys whose dead letters are given up, if the store has
-	// replaced them. DropColumns names, as TABLE.COLUMN, columns that have left the file for good.
-	Resend, Discard, DropColumns []string
+	// replaced them. Drop names what has left the file for good, as Schema.Dropped does.
+	Resend, Discard, Drop []string
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer // May be nil.
@@ -176,7 +177,7 @@ func run(ctx context.Context, feed Feed, read func(context.Context, client.Optio
 		metrics: newMetrics(cfg.Metrics), owner: rand.Text(), settings: describeKeys(cfg.Keys) + " " + needs.Settings, schema: needs.Schema,
 	}
 	cfg.Keys = cfg.KeysOf(func(string) bool { return true })
-	r.cfg, r.schema.Dropped = cfg, cfg.DropColumns
+	r.cfg, r.schema.Dropped = cfg, cfg.Drop
 	r.reporter = newReporter(feed, cfg, needs, r.owner)
 	finishReports := r.reporter.start(ctx)
 	defer func() { finishReports(err) }()
@@ -295,7 +296,9 @@ func (r *runner) checkSettings(stored Progress) error {
 	}
 	// A copy that is only connecting again has no edit to make. If it took back
 	// one that another partition has just made, the two would take turns for ever.
-	err := r.schema.checkEdit(stored.Schema, func(table string) bool { return !r.adopted && stored.Unanswered(table) })
+	err := r.schema.checkEdit(stored.Schema, func(table string) bool {
+		return stored.Unanswered(table) && (!r.adopted || slices.Contains(r.cfg.Drop, table))
+	})
 	if err != nil {
 		return Fatal(err)
 	}

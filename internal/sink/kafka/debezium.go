@@ -207,7 +207,7 @@ func (f *debeziumFormat) checkpoint(t *topic, ts client.Timestamp, produce func(
 	for i, sum := range t.sums {
 		total, marks[i] = total.Plus(sum), partitionMark{i, t.ends[i].Load(), sum.Count, sink.Hex(sum.Digest)}
 	}
-	c := newCheckpoint(ts, total, f.session.Partition)
+	c := newCheckpoint(t, ts, total, f.session.Partition)
 	c.Partitions = marks
 	value, _ := json.Marshal(c)
 	produce(&kgo.Record{

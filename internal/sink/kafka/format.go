@@ -3,11 +3,13 @@ package kafka
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/ndjson"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -52,9 +54,18 @@ type checkpoint struct {
 	Count     uint64           `json:"count"`
 	Digest    string           `json:"digest"`
 	Partition string           `json:"partition"` // The sink's, as I/N.
+	lacks
 
 	// Partitions is for a checkpoint that is not in the partitions that it covers.
 	Partitions []partitionMark `json:"topic_partitions,omitempty"`
+}
+
+// lacks tells a topic's readers that it is not complete up to a checkpoint after all.
+type lacks struct {
+	// Refused counts the changes since the last checkpoint that were set aside.
+	Refused int `json:"refused,omitempty"`
+	// DeadLetters counts the keys whose latest version is missing.
+	DeadLetters int `json:"dead_letters,omitempty"`
 }
 
 // A partitionMark says that a partition has all of a checkpoint's changes below Offset.
@@ -65,8 +76,10 @@ type partitionMark struct {
 	Digest    string `json:"digest"`
 }
 
-func newCheckpoint(ts client.Timestamp, sum client.Sum, p client.Partition) checkpoint {
-	return checkpoint{Type: "checkpoint", TS: ts, Time: ts.Time(), Count: sum.Count, Digest: sink.Hex(sum.Digest), Partition: fmt.Sprintf("%d/%d", p.Index, p.Of)}
+func newCheckpoint(t *topic, ts client.Timestamp, sum client.Sum, p client.Partition) checkpoint {
+	return checkpoint{
+		Type: "checkpoint", TS: ts, Time: ts.Time(), Count: sum.Count, Digest: sink.Hex(sum.Digest), Partition: fmt.Sprintf("%d/%d", p.Index, p.Of), lacks: t.lacks,
+	}
 }
 
 // feedFormat is the lines of the HTTP feed, under the store's own keys.
@@ -75,7 +88,7 @@ type feedFormat struct{ partition client.Partition }
 func (feedFormat) appendKey(dst []byte, _ *topic, key []byte) []byte { return append(dst, key...) }
 
 func (feedFormat) appendChange(dst []byte, t *topic, c entry) []byte {
-	dst = sink.AppendChange(append(dst, '{'), c.Change)
+	dst = appendMembers(append(dst, '{'), c.Change)
 	before := `,"columns":{"`
 	for i, column := range t.table.Columns {
 		dst = append(append(append(dst, before...), column.Name...), `":`...)
@@ -95,8 +108,22 @@ func (feedFormat) endTransaction(func(*kgo.Record)) {}
 
 func (f feedFormat) checkpoint(t *topic, ts client.Timestamp, produce func(*kgo.Record)) {
 	for i, sum := range t.sums {
-		value, _ := json.Marshal(newCheckpoint(ts, sum, f.partition))
+		value, _ := json.Marshal(newCheckpoint(t, ts, sum, f.partition))
 		// No change has an empty key, and a compacted topic refuses a null one.
 		produce(&kgo.Record{Topic: t.name, Partition: int32(i), Key: []byte{}, Headers: checkpointHeaders, Value: value})
 	}
+}
+
+// appendMembers appends the members, without braces, that the HTTP feed gives a change or a row.
+func appendMembers(dst []byte, c client.Change) []byte {
+	if c.Row {
+		dst = ndjson.AppendField(append(dst, `"type":"row",`...), "key", c.Key)
+		return ndjson.AppendField(append(dst, ','), "value", c.Value)
+	}
+	dst = strconv.AppendUint(append(dst, `"type":"change","ts":"`...), uint64(c.TS), 10)
+	if c.Delete {
+		return ndjson.AppendField(append(dst, `","op":"delete",`...), "key", c.Key)
+	}
+	dst = ndjson.AppendField(append(dst, `","op":"put",`...), "key", c.Key)
+	return ndjson.AppendField(append(dst, ','), "value", c.Value)
 }

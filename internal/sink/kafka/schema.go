@@ -56,6 +56,7 @@ var (
 	checkpointKeySchema = structOf("rangefeed.CheckpointKey", field("partition", "string"))
 	checkpointSchema    = structOf("rangefeed.Checkpoint",
 		field("type", "string"), field("ts", "string"), field("time", "string"), field("count", "int64"), field("digest", "string"), field("partition", "string"),
+		schema{Type: "int64"}.optional("refused"), schema{Type: "int64"}.optional("dead_letters"),
 		schema{Type: "array", Field: "topic_partitions", Items: new(structOf("rangefeed.TopicPartition",
 			field("partition", "int32"), field("offset", "int64"), field("count", "int64"), field("digest", "string")))})
 

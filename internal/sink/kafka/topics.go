@@ -178,7 +178,7 @@ func (w *writer) learnEnds(ctx context.Context, admin *kadm.Client) error {
 // since been deleted, so readers would keep them for good. The sink's own other
 // partitions are no such writer, and one that has a table has made this check.
 func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client, stored sink.Progress) error {
-	if len(stored.Tables) == len(w.topics) {
+	if !slices.ContainsFunc(w.topics, func(t *topic) bool { return stored.Tables[t.table.Name] == "" }) {
 		return nil
 	}
 	names, err := w.newTopics(ctx, admin, stored)

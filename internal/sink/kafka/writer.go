@@ -37,6 +37,8 @@ type topic struct {
 	// above every record of this sink that the broker has acknowledged.
 	sums []client.Sum
 	ends []atomic.Int64
+
+	lacks lacks // For its next checkpoint.
 }
 
 type writer struct {
@@ -101,13 +103,18 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 		if err := w.session.Refuse(c, reason); err != nil {
 			return err
 		}
+		if !c.Row && !w.stored.Covers(c) {
+			w.topicOf(c.Key).lacks.Refused++
+		}
 	}
 	return nil
 }
 
+func (w *writer) topicOf(key []byte) *topic { return w.topics[w.tables.Lookup(key).Position] }
+
 // send produces a change's records, or returns why its topic cannot take them.
 func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error) {
-	t := w.topics[w.tables.Lookup(c.Key).Position]
+	t := w.topicOf(c.Key)
 	w.row, reason = t.table.Row(w.row, c.Key, c.Value, c.Delete)
 	if reason != nil {
 		return reason
@@ -192,8 +199,14 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	// topics. A table's first checkpoint comes at the end of its snapshot.
 	for _, t := range w.topics {
 		if w.stored.Unanswered(t.table.Name) && w.stored.Loading && !p.Unanswered(t.table.Name) || !p.Loading && p.Checkpoint > w.stored.Checkpoint {
+			for _, l := range p.Letters {
+				if l.Table == t.table.Name {
+					t.lacks.DeadLetters++
+				}
+			}
 			w.format.checkpoint(t, p.Checkpoint, produce)
 			clear(t.sums)
+			t.lacks = lacks{}
 		}
 	}
 	progress, _ := json.Marshal(progressRecord{p, w.topicIDs})

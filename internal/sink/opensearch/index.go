@@ -147,10 +147,11 @@ func (d *Destination) checkIndex(ctx context.Context, t *tables.Table, stored si
 	return err
 }
 
-// Backfill implements sink.Backfiller. It writes each document again under its own version.
+// Backfill implements sink.Backfiller. It writes each document again under its own version,
+// for a dropped column too, which would otherwise stay in only those that have not changed.
 func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, _ func() error) error {
 	for _, t := range w.d.set.Tables {
-		if len(t.ChangedSince(filled)) == 0 {
+		if len(t.ChangedSince(filled)) == 0 && !w.d.set.Definitions().Lacks(filled, t.Name) {
 			continue
 		}
 		// This stays on, because the copy before may still be writing documents without the column.

@@ -46,7 +46,6 @@ type Config struct {
 
 // A Destination is an index and its alias for each table.
 type Destination struct {
-	cfg  Config
 	set  *tables.Set
 	base string // The URL of the cluster.
 	http *http.Client
@@ -65,7 +64,7 @@ func New(cfg Config) (*Destination, error) {
 		}
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, MaxIdleConnsPerHost: maxBulksInFlight + 1}
-	return &Destination{cfg, set, strings.TrimSuffix(u.String(), "/"), &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+	return &Destination{set, strings.TrimSuffix(u.String(), "/"), &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
 }
 
 // storage returns the path of the index behind a table's alias.

@@ -101,10 +101,9 @@ func newDestination(o objects, set *tables.Set) *Destination {
 	return d
 }
 
-// Needs implements sink.Destination. Earlier builds left files among the tables'
-// own that no manifest listed, so their locations are refused.
+// Needs implements sink.Destination.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{Tables: d.tables, Schema: sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Name }), KeepsRefused: true, Settings: "files=staged"}
+	return sink.Needs{Tables: d.tables, Schema: sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Name }), KeepsRefused: true}
 }
 
 // A Manifest adds files to the destination, and moves the sink's progress.

@@ -181,6 +181,16 @@ func (s *Set) Definitions() Definitions {
 	return all
 }
 
+// Lacks reports whether a table has lost any of the columns that it had before.
+func (d Definitions) Lacks(before Definitions, table string) bool {
+	for column := range before {
+		if strings.HasPrefix(column, table+".") && d[column] == "" {
+			return true
+		}
+	}
+	return false
+}
+
 // ChangedSince returns the indexes of the columns that are new, or are defined otherwise than before.
 func (t *Table) ChangedSince(before Definitions) []int {
 	var changed []int

@@ -17,6 +17,8 @@ func Widens(before, after string) bool {
 	switch {
 	case errFrom != nil || errTo != nil || oldSource != newSource || isNotNull && !wasNotNull:
 		return false
+	case strings.HasPrefix(oldSource, "key[") && from.Scale != to.Scale:
+		return false // A number in a key has one spelling, which would become 17.00.
 	case from.Kind == DecimalKind && to.Kind == DecimalKind:
 		return to.Scale >= from.Scale && to.Precision-to.Scale >= from.Precision-from.Scale
 	case from.Kind == BigintKind && to.Kind == DecimalKind:
