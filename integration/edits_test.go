@@ -280,9 +280,9 @@ func mistakenTableIsDropped(t billingTrial) {
 	for id := range 40 {
 		notes[fmt.Sprint("mistaken/note/", id)] = "not JSON"
 	}
-	must(t, t.lab.commit(t.Context(), notes))
 	sync(0, "")
 	t.endPeriod()
+	must(t, t.lab.commit(t.Context(), notes))
 	t.write(1, invoiceOf("100"))
 	during := t.endPeriod()
 

@@ -385,7 +385,6 @@ func childKeys(t *mirrorTrial) {
 }
 
 func droppedFromAMirror(t *mirrorTrial) {
-	must(t, t.lab.commit(t.Context(), map[string]string{"dropped/note/7": "not JSON"}))
 	t.declare("net: bigint")
 	t.write(1, `{"net":1}`, 2, `{"net":20}`)
 	t.sync(0, "")
@@ -396,6 +395,8 @@ func droppedFromAMirror(t *mirrorTrial) {
 		t.expect("net")
 	}
 
+	// This comes after the checkpoint, so the table's snapshot is in, and empty.
+	must(t, t.lab.commit(t.Context(), map[string]string{"dropped/note/7": "not JSON"}))
 	t.addTable("dropped_notes: {prefix: dropped/note/}")
 	t.sync(1, "is not JSON")
 	t.declare()

@@ -66,7 +66,7 @@ func sinkVerb(cmd *cobra.Command, place string, interval time.Duration, open fun
 	f.DurationVar(&cfg.Interval, "interval", interval, "the time between commits")
 	f.BoolVar(&cfg.DeadLetters, "dead-letter", false, "keep refused changes aside in the destination rather than stop; every start offers them again")
 	f.StringArrayVar(&cfg.Resend, "resend", nil, "first send this `TABLE` again, in place; repeat it for several")
-	f.StringArrayVar(&cfg.Drop, "drop", nil, "give up this `NAME`, which has left the tables file: a TABLE.COLUMN, or a TABLE whose first snapshot is not in; repeat it for several")
+	f.StringArrayVar(&cfg.Drop, "drop", nil, "give up this `NAME`, which has left the tables file: a TABLE.COLUMN, or an added TABLE that is still empty or loading; repeat it for several")
 	metrics := f.String("metrics-listen", "", "`HOST:PORT` to serve /metrics on")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg.Name = cmp.Or(cfg.Name, notInSinkName.ReplaceAllString(*only, "_"))

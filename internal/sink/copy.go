@@ -107,7 +107,7 @@ func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, er
 	if err := w.Flush(ctx); err != nil {
 		return p, err
 	}
-	p.Letters = r.letters.list()
+	p.Letters = r.settle(ctx, p)
 	if err := w.Commit(ctx, p); err != nil {
 		return p, err
 	}
@@ -239,6 +239,9 @@ func (r *runner) pump(ctx context.Context, w Writer, p Progress) (Progress, erro
 				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)
 			})
 		}
+		cut.next.Blank = slices.DeleteFunc(slices.Clone(cut.next.Blank), func(table string) bool {
+			return slices.ContainsFunc(changes, func(c client.Change) bool { return r.needs.Tables.Lookup(c.Key).Name == table })
+		})
 		changes = r.letters.sift(changes, p.Resending())
 		if len(changes) > 0 {
 			if err := w.Write(ctx, changes); err != nil {

@@ -42,6 +42,8 @@ type Letter struct {
 	Value     Escaped `json:"value,omitempty"`
 	ValueHash string  `json:"value_hash"`
 	Reason    Escaped `json:"reason"`
+
+	unchecked bool // Whether a later change of the key may have been written before this one was refused.
 }
 
 // Escaped is any bytes, in a form that people can read and that every
@@ -129,7 +131,7 @@ func (b *letters) add(table string, c client.Change, reason error) error {
 	if b.everyVersion {
 		l.Value = Escaped(c.Value)
 	} else {
-		limit = maxLetterBytes
+		limit, l.unchecked = maxLetterBytes, !c.Row
 		b.dropThrough(c.Key, c.TS) // One of the same timestamp may be another table's.
 		if len(b.byKey[string(c.Key)]) > 0 {
 			return nil
@@ -174,6 +176,25 @@ func (b *letters) list() []Letter {
 	all := slices.Concat(slices.Collect(maps.Values(b.byKey))...)
 	slices.SortFunc(all, func(a, b Letter) int { return cmp.Or(cmp.Compare(a.TS, b.TS), cmp.Compare(a.Key, b.Key)) })
 	return all
+}
+
+// settle returns the letters to store with p. A destination may refuse a change after
+// it has been handed the key's next one, which sift has then missed. So the store is
+// asked once about each new letter. One that it cannot answer for stays.
+func (r *runner) settle(ctx context.Context, p Progress) []Letter {
+	var kept []Letter
+	for _, l := range r.letters.list() {
+		if l.unchecked && l.TS <= p.Checkpoint {
+			value, found, err := r.lookUp(ctx, []byte(l.Key), client.Options{From: &p.Checkpoint, History: p.History})
+			if err == nil && !l.is(value, !found) {
+				continue
+			}
+			l.unchecked = false
+		}
+		kept = append(kept, l)
+	}
+	r.letters.reset(kept)
+	return kept
 }
 
 // refuse is Session.Refuse. A letter that is refused again stays one, with or without Config.DeadLetters.

@@ -94,6 +94,37 @@ func TestLaterChangeSettlesALetterUnlessEveryVersionMatters(t *testing.T) {
 	}
 }
 
+// A lateRefuser refuses an old version of a key while it writes the last transaction.
+type lateRefuser struct {
+	*memory
+	*memoryWriter
+	refuse func() error
+}
+
+func (l *lateRefuser) Open(ctx context.Context, s Session) (Writer, Progress, error) {
+	w, p, err := l.memory.Open(ctx, s)
+	l.memoryWriter = w.(*memoryWriter)
+	l.refuse = func() error { return s.Refuse(client.Change{TS: 110, Key: []byte("x"), Value: []byte("old")}, errDown) }
+	return l, p, err
+}
+
+func (l *lateRefuser) Write(ctx context.Context, changes []client.Change) error {
+	if slices.ContainsFunc(changes, func(c client.Change) bool { return c.TS == last }) {
+		return errors.Join(l.memoryWriter.Write(ctx, changes), l.refuse())
+	}
+	return l.memoryWriter.Write(ctx, changes)
+}
+
+func TestLetterIsSettledByAChangeThatWasWrittenBeforeItsRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m, cfg := &scriptedFeed{}, &memory{fails: never}, testConfig()
+		cfg.DeadLetters = true
+		if err := run(t.Context(), f, f.read, &lateRefuser{memory: m}, cfg); err != nil || len(m.progress.Letters) > 0 {
+			t.Errorf("the letters are %v, with %v", m.progress.Letters, err)
+		}
+	})
+}
+
 // A key that fitted no table is read again, at the same checkpoint, for the table that is added for it.
 func TestLetterOfAnAddedTableTakesThePlaceOfTheStraysOwn(t *testing.T) {
 	held, row := &letters{}, client.Change{TS: 100, Row: true, Key: []byte("invoice/1/line/1")}

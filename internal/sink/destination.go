@@ -135,6 +135,8 @@ type Progress struct {
 	// Since says where each table's changes begin, exclusive. For a table that was
 	// added later, that is above Start.
 	Since map[string]client.Timestamp `json:"since"`
+	// Blank lists the tables that were added, and have had no row or change yet.
+	Blank []string `json:"blank,omitempty"`
 
 	// Start is where the sink's changes begin, exclusive.
 	Start client.Timestamp `json:"start"`

@@ -19,8 +19,8 @@ type Schema struct {
 	// Tables gives each table's keys, formats and place in the destination.
 	Tables  map[string]string  `json:"tables"`
 	Columns tables.Definitions `json:"columns"`
-	// Dropped lists what was given up: columns, as TABLE.COLUMN, and tables whose
-	// first snapshot never came in. Their names are never used again, so that no
+	// Dropped lists what was given up: columns, as TABLE.COLUMN, and tables that
+	// were still blank or loading. Their names are never used again, so that no
 	// query can find another meaning, or stale rows, under an old name.
 	Dropped []string `json:"dropped"`
 }
@@ -53,13 +53,12 @@ func (s Schema) checkEdit(stored Schema, unanswered func(table string) bool) err
 	for _, table := range slices.Sorted(maps.Keys(stored.Tables)) {
 		switch was, is := stored.Tables[table], s.Tables[table]; {
 		case is == "" && unanswered(table) && slices.Contains(s.Dropped, table):
-		case is != was && unanswered(table):
-			return fmt.Errorf("the destination has the table %s [%s], which this sink lacks or describes otherwise; %s; %s", table, was, olderFile, DropRemedy(table))
 		case is == "":
 			return fmt.Errorf("the destination has the table %s [%s], which this sink lacks and would leave stale; %s; "+
-				"a table cannot be renamed or taken out, so otherwise put it back", table, was, olderFile)
+				"otherwise put it back; %s", table, was, olderFile, DropRemedy(table))
 		case is != was:
-			return fmt.Errorf("the table %s was loaded with [%s], not [%s]; %s; otherwise use the old settings, or load a new destination", table, was, is, olderFile)
+			return fmt.Errorf("the table %s was loaded with [%s], not [%s]; %s; otherwise use the old settings, or load a new destination; %s",
+				table, was, is, olderFile, DropRemedy(table))
 		}
 	}
 	for _, column := range slices.Sorted(maps.Keys(stored.Columns)) {
@@ -85,9 +84,9 @@ func (s Schema) checkEdit(stored Schema, unanswered func(table string) bool) err
 // has reports whether there is such a TABLE, or TABLE.COLUMN.
 func (s Schema) has(name string) bool { return s.Tables[name] != "" || s.Columns[name] != "" }
 
-// DropRemedy says how to be rid of a table whose first snapshot cannot be loaded.
+// DropRemedy says how to be rid of a table that was added by mistake.
 func DropRemedy(table string) string {
-	return fmt.Sprintf("if %s is a mistake, take it out of the file or describe it anew under another name, and start each partition once with --drop %[1]s", table)
+	return fmt.Sprintf("only if %s was added by mistake, and is still empty or loading, take it out of the file or describe it anew under another name, and start each partition once with --drop %[1]s", table)
 }
 
 // checkOperations refuses a Config whose one-time orders do not fit the file.
@@ -129,11 +128,11 @@ func (p Progress) Unanswered(table string) bool {
 // Without returns p as if the table had never been begun, for a destination that has
 // lost it. If it is still in the file it then gets a first snapshot, as one does that is added.
 func (p Progress) Without(table string) Progress {
-	loads := p.Loads
-	p.Since, p.Loads = maps.Clone(p.Since), nil
+	loads, isTable := p.Loads, func(name string) bool { return name == table }
+	p.Since, p.Loads, p.Blank = maps.Clone(p.Since), nil, slices.DeleteFunc(slices.Clone(p.Blank), isTable)
 	delete(p.Since, table)
 	for i, l := range loads {
-		l.Tables = slices.DeleteFunc(slices.Clone(l.Tables), func(name string) bool { return name == table })
+		l.Tables = slices.DeleteFunc(slices.Clone(l.Tables), isTable)
 		if len(l.Tables) > 0 {
 			p.Loads = append(p.Loads, l)
 		} else if i == 0 {
@@ -164,6 +163,9 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 	for _, table := range slices.Sorted(maps.Keys(s.Tables)) {
 		if _, begun := since[table]; !begun {
 			since[table], first.Tables = p.Checkpoint, append(first.Tables, table)
+			if len(p.Since) > 0 {
+				p.Blank = append(slices.Clip(p.Blank), table)
+			}
 			continue
 		}
 		var adds []string

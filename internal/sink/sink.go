@@ -294,10 +294,13 @@ func (r *runner) checkSettings(stored Progress) error {
 	case stored.Settings != r.settings:
 		return Fatal(fmt.Errorf("the destination was loaded with [%s], not [%s]; use the old settings, or load a new destination", stored.Settings, r.settings))
 	}
-	// A copy that is only connecting again has no edit to make. If it took back
-	// one that another partition has just made, the two would take turns for ever.
 	err := r.schema.checkEdit(stored.Schema, func(table string) bool {
-		return stored.Unanswered(table) && (!r.adopted || slices.Contains(r.cfg.Drop, table))
+		if slices.Contains(r.cfg.Drop, table) { // No period has counted a change of such a table.
+			return stored.Unanswered(table) || slices.Contains(stored.Blank, table)
+		}
+		// A copy that is only connecting again has no edit to make. If it took back
+		// one that another partition has just made, the two would take turns for ever.
+		return !r.adopted && stored.Unanswered(table)
 	})
 	if err != nil {
 		return Fatal(err)

@@ -83,6 +83,13 @@ func (w *writer) migrate(ctx context.Context) error {
 	if err = cmp.Or(err, w.alter(ctx, statements)); err != nil {
 		return err
 	}
+	// A partition may have committed since the edit was checked, into a table that is to be dropped.
+	if _, err := w.conn.Exec(ctx, w.d.sql(`SELECT FROM {progress} FOR UPDATE`)); err != nil {
+		return err
+	}
+	if err := w.readProgress(ctx); err != nil {
+		return err
+	}
 	schema := w.session.Schema
 	for _, p := range w.partitions {
 		schema = schema.After(p.Progress.Schema)

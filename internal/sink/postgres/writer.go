@@ -104,12 +104,11 @@ func (w *writer) refuse(c client.Change, reason error) error {
 	if w.d.cfg.History && w.stored.Resending() { // Its letter would hold back periods that are closed.
 		return sink.Fatal(fmt.Errorf("key %q cannot be sent again: %w; make the table accept it", c.Key, reason))
 	}
-	// A table's keys and formats are fixed once its snapshot is in. If they are wrong,
+	// A table's keys and formats are fixed once it has had a record. If they are wrong,
 	// its letters could never be replayed, and no period of any table would close again.
 	misfit, _ := errors.AsType[*tables.MisfitError](reason)
-	adding := w.stored.Loading && len(w.stored.Loads[0].Tables) < len(w.stored.Tables)
-	if w.d.cfg.History && adding && misfit != nil && misfit.Column == "" {
-		return sink.Fatal(fmt.Errorf("%w; in a table that is being added, that is not set aside; %s", misfit, sink.DropRemedy(misfit.Table)))
+	if w.d.cfg.History && misfit != nil && misfit.Column == "" && slices.Contains(w.stored.Blank, misfit.Table) {
+		return sink.Fatal(fmt.Errorf("%w; among the first records of an added table, that is not set aside; %s", misfit, sink.DropRemedy(misfit.Table)))
 	}
 	w.count(c, func(s *periodSums) { s.refused = s.refused.Plus(c.Sum()) })
 	return w.session.Refuse(c, reason)
