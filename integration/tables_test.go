@@ -312,7 +312,7 @@ func misfitIsReplayed(t *mirrorTrial) {
 
 func oldValueDoesNotFit(t *mirrorTrial) {
 	t.declare()
-	t.write(1, `{"miles":"310"}`, 2, `{"miles":"far"}`)
+	t.write(1, `{"miles":"310"}`, 2, `{"miles": "far"}`)
 	t.sync(0, "")
 	t.declare("miles: bigint")
 	for range 2 {

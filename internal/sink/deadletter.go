@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -77,7 +78,16 @@ func (l Letter) change(value []byte) client.Change {
 
 // is reports whether the letter is for this value of its key, or for its absence.
 func (l Letter) is(value []byte, deleted bool) bool {
-	return l.Delete == deleted && l.ValueHash == Hex(xxhash.Sum64(value))
+	return l.Delete == deleted && l.ValueHash == hashValue(value)
+}
+
+// hashValue ignores the white space in JSON, which a value has lost if it was read back from OpenSearch.
+func hashValue(value []byte) string {
+	var compact bytes.Buffer
+	if json.Compact(&compact, value) == nil {
+		value = compact.Bytes()
+	}
+	return Hex(xxhash.Sum64(value))
 }
 
 // bytes is about the size of the letter's JSON, in which a byte may take six.
@@ -123,7 +133,7 @@ func (b *letters) put(l Letter) {
 func (b *letters) add(table string, c client.Change, reason error) error {
 	l := Letter{
 		Table: table, Key: Escaped(c.Key), TS: c.TS, Row: c.Row, Delete: c.Delete,
-		ValueHash: Hex(xxhash.Sum64(c.Value)), Reason: Escaped(fmt.Sprintf("%.*s", maxReasonRunes, reason.Error())),
+		ValueHash: hashValue(c.Value), Reason: Escaped(fmt.Sprintf("%.*s", maxReasonRunes, reason.Error())),
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
