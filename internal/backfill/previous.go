@@ -16,7 +16,12 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-const maxKeysPerCall = 1024
+const (
+	maxKeysPerCall = 1024
+	// A lookup asks a little of nearly every store, so asking a few at a time
+	// would make it last many round trips.
+	maxLookupStoresAtOnce = 512
+)
 
 // ErrTooLarge asks the caller of Previous to try fewer changes.
 var ErrTooLarge = errors.New("the previous values are too large to fetch at once")
@@ -43,7 +48,7 @@ func (c *Client) Previous(ctx context.Context, changes []change.Record) ([][]byt
 		l.later = shares[0]
 		delete(shares, 0)
 		g, ctx := errgroup.WithContext(ctx)
-		g.SetLimit(maxStoresAtOnce)
+		g.SetLimit(maxLookupStoresAtOnce)
 		for store, share := range shares {
 			g.Go(func() error { return l.askShare(ctx, store, share, round) })
 		}

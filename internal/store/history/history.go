@@ -52,22 +52,25 @@ type Server struct {
 	cfg    Config
 	ranges Ranges
 	do     func(func())
+	// lookups holds a token for each lookup of recent changes that is running.
+	lookups chan struct{}
 }
 
 // NewServer returns a Server that uses ranges only inside do, which must run its
 // argument on the store's loop unless the loop has ended.
 func NewServer(ranges Ranges, do func(func()), cfg Config) *Server {
-	return &Server{cfg: cfg, ranges: ranges, do: do}
+	return &Server{cfg: cfg, ranges: ranges, do: do, lookups: make(chan struct{}, maxRecentLookups)}
 }
 
-// step waits for a slot, runs plan on the loop, and then runs read with a
+// step waits for admit to give it a slot, runs plan on the loop, and then runs read with a
 // snapshot of the same moment.
-func (s *Server) step(ctx context.Context, target *pb.StreamTarget, plan func(), read func(engine.Reader, timestamp.TS) error) error {
+func (s *Server) step(ctx context.Context, target *pb.StreamTarget, admit func(context.Context, func()) error,
+	plan func(), read func(engine.Reader, timestamp.TS) error) error {
 	if err := target.Check(s.cfg.Cluster, s.cfg.Store, s.cfg.Timeline); err != nil {
 		return err
 	}
 	var err error
-	if waitErr := s.cfg.Budget.Gentle(ctx, func() {
+	if waitErr := admit(ctx, func() {
 		view, horizon := s.snapshot(ctx, plan)
 		if view == nil {
 			err = status.FromContextError(ctx.Err()).Err()
@@ -112,7 +115,7 @@ func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryR
 	if kind == pb.HistoryRequest_KIND_ROWS {
 		r.from = r.until
 	}
-	if err := s.step(ctx, req.GetTarget(), func() { r.plan(s.ranges) }, r.run); err != nil {
+	if err := s.step(ctx, req.GetTarget(), s.cfg.Budget.Gentle, func() { r.plan(s.ranges) }, r.run); err != nil {
 		return nil, err
 	}
 	return r.resp, nil

@@ -1,13 +1,15 @@
 package history
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
@@ -15,6 +17,25 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
+
+// Live feeds wait for the lookups of recent changes, whose number the rate of writes
+// bounds. So those have slots of their own, and never queue behind a scan and its
+// rest. The slots are several because a lookup may have to wait for the disk.
+const (
+	recentAge        = 10 * time.Second
+	maxRecentLookups = 4
+)
+
+func (s *Server) admitRecent(ctx context.Context, step func()) error {
+	select {
+	case s.lookups <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-s.lookups }()
+	step()
+	return nil
+}
 
 // Previous implements pb.HistoryServer.
 func (s *Server) Previous(ctx context.Context, req *pb.PreviousRequest) (*pb.PreviousResponse, error) {
@@ -37,39 +58,45 @@ func (s *Server) Previous(ctx context.Context, req *pb.PreviousRequest) (*pb.Pre
 		}
 	}
 	resp := &pb.PreviousResponse{}
-	err := s.step(ctx, req.GetTarget(), plan, func(view engine.Reader, horizon timestamp.TS) error {
+	oldest, admit := timestamp.TS(slices.Min(stamps)), s.cfg.Budget.Gentle
+	if time.Since(oldest.Time()) < recentAge {
+		admit = s.admitRecent
+	}
+	err := s.step(ctx, req.GetTarget(), admit, plan, func(view engine.Reader, horizon timestamp.TS) error {
 		// Collection keeps each key's last version at or below the horizon, so the
 		// first change above it still has its predecessor.
-		if timestamp.TS(slices.Min(stamps)) <= horizon {
+		if oldest <= horizon {
 			resp.Horizon = uint64(horizon)
 			return nil
 		}
+		first, last := slices.MinFunc(keys, bytes.Compare), slices.MaxFunc(keys, bytes.Compare)
+		versions := mvcc.NewGetter(view, span.Span{Start: first, End: span.Key(last).End})
 		for i, size := 0, 0; i < len(keys) && size < maxCallBytes; i++ {
-			outcome, value, err := previous(view, homes[i], keys[i], timestamp.TS(stamps[i]))
+			outcome, value, err := previous(versions, homes[i], keys[i], timestamp.TS(stamps[i]))
 			if err != nil {
-				return err
+				return errors.Join(err, versions.Close())
 			}
 			resp.Outcomes, resp.Values = append(resp.Outcomes, outcome), append(resp.Values, value)
 			size += len(value)
 		}
-		return nil
+		return versions.Close()
 	})
 	return resp, err
 }
 
-func previous(view engine.Reader, home *scan.Range, key []byte, ts timestamp.TS) (pb.PreviousResponse_Outcome, []byte, error) {
+func previous(versions mvcc.Getter, home *scan.Range, key []byte, ts timestamp.TS) (pb.PreviousResponse_Outcome, []byte, error) {
 	if home == nil {
 		return pb.PreviousResponse_OUTCOME_UNSPECIFIED, nil, nil
 	}
 	// A key's versions are applied in order, so the change itself shows that its
 	// predecessor is here, even while a lock keeps the range unresolved.
-	if applied := home.Resolved >= ts-1; !applied {
-		err := mvcc.Changes(view, span.Key(key), ts-1, ts, func(change.Change) bool { applied = true; return false })
+	if home.Resolved < ts-1 {
+		applied, err := versions.ChangedAt(key, ts)
 		if err != nil || !applied {
 			return pb.PreviousResponse_OUTCOME_UNSPECIFIED, nil, err
 		}
 	}
-	value, found, err := mvcc.Get(view, key, ts-1)
+	value, found, err := versions.Get(key, ts-1)
 	if !found {
 		return pb.PreviousResponse_OUTCOME_ABSENT, nil, err
 	}

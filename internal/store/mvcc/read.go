@@ -109,6 +109,30 @@ func Get(r engine.Reader, key []byte, ts timestamp.TS) (value []byte, found bool
 	return value, found, errors.Join(err, it.Close())
 }
 
+// A Getter reads many keys of a span through one iterator. That saves opening
+// every table again for each key, and is quickest if the keys ascend.
+type Getter struct{ it engine.Iterator }
+
+// NewGetter returns a Getter for the keys of sp, which must be closed.
+func NewGetter(r engine.Reader, sp span.Span) Getter {
+	return Getter{r.Iter(Bounds(engine.VersionPrefix, sp))}
+}
+
+// Get returns a copy of key's value as of ts, and whether it had one.
+func (g Getter) Get(key []byte, ts timestamp.TS) (value []byte, found bool, err error) {
+	value, found, err = latest(g.it, key, ts, []byte{})
+	return value, found, cmp.Or(err, g.it.Error())
+}
+
+// ChangedAt reports whether key has a change at exactly ts.
+func (g Getter) ChangedAt(key []byte, ts timestamp.TS) (bool, error) {
+	v, err := versionOf(key, g.it, g.it.SeekLT(above(key, ts)))
+	return v.TS == ts, err
+}
+
+// Close frees the iterator.
+func (g Getter) Close() error { return g.it.Close() }
+
 // latest appends key's value as of ts to buf, and leaves it anywhere.
 func latest(it engine.Iterator, key []byte, ts timestamp.TS, buf []byte) (value []byte, found bool, err error) {
 	v, err := versionOf(key, it, it.SeekLT(above(key, ts)))
