@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type Consumer struct {
 	KeyOrder  bool
 	// Stall is when it reads nothing. If that is from the start, it connects only afterwards.
 	Stall result.Window
+	// Previous is when it asks for previous values, by the time of the commits. It checks them all.
+	Previous result.Window
 	// Prefer is the index of the capture node to try first.
 	Prefer int
 	// Only, if set, is the one capture node that it may use.
@@ -38,6 +41,7 @@ type consuming struct {
 	mu      sync.Mutex
 	record  result.Consumer
 	reached []timestamp.TS // By shard.
+	checks  []*valueCheck  // By shard. Nil unless it ever asks for previous values.
 }
 
 // broken marks a promise that the feed broke, as opposed to a failure to read it.
@@ -114,14 +118,36 @@ func (c *consuming) read(ctx context.Context, feeds *client.Client) error {
 	if c.KeyOrder {
 		options.Order = client.KeyOrder
 	}
+	if w := c.Previous; w.To > 0 {
+		defer func() {
+			for _, check := range c.checks {
+				c.session.noteChecked(check)
+			}
+		}()
+		for _, end := range []int{w.From, w.To} {
+			options.Until = new(c.session.timestampAt(end))
+			if err := c.readStretch(ctx, feeds, options); err != nil {
+				return err
+			}
+			options.From, options.Until, options.Before = options.Until, nil, !options.Before
+		}
+	}
+	return c.readStretch(ctx, feeds, options)
+}
+
+// readStretch reads to options.Until, or else until EndFeeds.
+func (c *consuming) readStretch(ctx context.Context, feeds *client.Client, options client.Options) error {
 	readers, err := openReaders(ctx, feeds, options)
 	if err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
-	c.reached = slices.Repeat([]timestamp.TS{c.session.from}, len(readers))
+	c.reached = slices.Repeat([]timestamp.TS{*options.From}, len(readers))
+	for c.Previous.To > 0 && len(c.checks) < len(readers) {
+		c.checks = append(c.checks, &valueCheck{values: result.Values{}})
+	}
 	group, reading := errgroup.WithContext(ctx)
 	for shard, r := range readers {
-		group.Go(func() error { return c.follow(reading, shard, r) })
+		group.Go(func() error { return c.follow(reading, shard, r, options) })
 	}
 	if err = group.Wait(); ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -137,9 +163,9 @@ func openReaders(ctx context.Context, feeds *client.Client, o client.Options) ([
 	return []*client.Reader{r}, err
 }
 
-func (c *consuming) follow(ctx context.Context, shard int, r *client.Reader) error {
+func (c *consuming) follow(ctx context.Context, shard int, r *client.Reader, o client.Options) error {
 	s := c.session
-	stream := result.NewStream(s.plan, s.from, !c.KeyOrder)
+	stream := result.NewStream(s.plan, *o.From, !c.KeyOrder)
 	defer func() {
 		r.Close()
 		c.mu.Lock()
@@ -159,6 +185,12 @@ func (c *consuming) follow(ctx context.Context, shard int, r *client.Reader) err
 			if err := stream.Change(now, change.TS, change.Key, change.Value, change.Delete); err != nil {
 				return broken{err}
 			}
+			if c.checks == nil {
+				continue
+			}
+			if err := c.checks[shard].take(change, o.Before); err != nil {
+				return broken{err}
+			}
 		}
 		if beat := batch.Heartbeat; beat != nil && beat.Cause != "" {
 			s.explained.Add(1)
@@ -171,7 +203,8 @@ func (c *consuming) follow(ctx context.Context, shard int, r *client.Reader) err
 		if err := stream.Checkpoint(batch.Checkpoint.TS); err != nil {
 			return broken{err}
 		}
-		if c.reach(shard, batch.Checkpoint.TS); uint64(batch.Checkpoint.TS) >= s.until.Load() {
+		c.reach(shard, batch.Checkpoint.TS)
+		if end := cmp.Or(o.Until, new(timestamp.TS(s.until.Load()))); batch.Checkpoint.TS >= *end {
 			return nil
 		}
 	}

@@ -150,6 +150,12 @@ func Scenarios() []Scenario {
 			Name: "key-order", About: "a fourth consumer with order=key, timed from commit to change",
 			setUp: also(Consumer{Name: "key-order", KeyOrder: true}), acts: steady,
 		}, {
+			Name: "previous", About: "the consumers ask for previous values, of keys that mostly exist; then one reads it all again",
+			resize: updates(20_000, 300), setUp: askForPrevious, acts: previousInCalm, afterwards: (*stage).replayPrevious, summarize: summarizePrevious,
+		}, {
+			Name: "previous-faults", About: "the same through splits, merges, leader changes, and killed capture nodes and a store", NeedsOwnCluster: true,
+			resize: updates(20_000, 20), setUp: askForPrevious, acts: previousInFaults, afterwards: (*stage).replayPrevious, summarize: summarizePrevious,
+		}, {
 			Name: "locks", About: "a ten-minute transaction, one over 1,000 ranges, orphans and abandoned secondaries",
 			resize: lasting(600), acts: disturbed(act{"locks", mainWindow, (*stage).Locks}), summarize: summarizeLocks,
 		}, {

@@ -57,6 +57,8 @@ type Traffic struct {
 	// Hottest, if set, makes the loads follow a plain Zipf law, with the exponent at
 	// which the hottest is written so many times a second.
 	Hottest int `json:"hottest,omitempty"`
+	// Updates replaces the usual mix by writes to a fixed set of keys, which Source.Fill creates.
+	Updates bool `json:"updates,omitempty"`
 }
 
 // WritesPerCommit returns the average size of a transaction.
@@ -70,6 +72,9 @@ func (t Traffic) WritesPerCommit() int {
 func (t Traffic) String() string {
 	if t.Wide {
 		return fmt.Sprintf("%d appends of small values per transaction", WideWrites)
+	}
+	if t.Updates {
+		return fmt.Sprintf("2 writes per transaction, evenly over %d keys; one in ten is a delete", t.Rows())
 	}
 	z := t.zipf()
 	if t.Hottest > 0 {
@@ -126,6 +131,8 @@ func (s *Source) Next() (time.Duration, *lean.Txn) {
 	switch kind := s.rand.IntN(5); {
 	case s.traffic.Wide:
 		t.Writes = s.telemetry()
+	case s.traffic.Updates:
+		t.Writes = s.update()
 	case kind == 0:
 		t.Writes = []lean.Write{s.put(s.track(), "position")}
 	case kind == 1:
