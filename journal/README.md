@@ -42,6 +42,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [capture-log](capture-log.md): the log is a cache, and every trouble is a gap.
 - [replay-from-stores](replay-from-stores.md): reading a gap in slices of time.
 - [replay-speed](replay-speed.md): how fast a reader catches up, and what a stalled one costs.
+- [previous-values](previous-values.md): looking each up once for all feeds, and how that compares with having the leader send it.
 - [stalls](stalls.md): a consumer that stops for 150 million changes.
 - [key-order](key-order.md): sending a change on arrival, once, in bounded memory.
 - [sharding](sharding.md): by hash or by span; both were built.

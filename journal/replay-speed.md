@@ -39,7 +39,7 @@ and base64 1.6 (`BenchmarkWrite`). From a real node, plain text was 1.2–1.5 mi
 
 From a single range, on a busy machine: 34,000 changes a second with `before`, and 206,000 rows a second. Both
 wait for the store's budget for such reads, a batch at a time. A feed with `before` therefore has little room above
-the reference load's 40,000 unless its keys are spread over stores; we have not measured that.
+the reference load's 40,000 unless its keys are spread over stores; [previous-values](previous-values.md) has what was done about that.
 
 ## Stalled readers
 

@@ -45,7 +45,7 @@ Both OpenSearch loaders wait for the node: the sink used under a tenth of a core
 **Debezium's envelope is far below the target.** It needs each previous value, which a store looks up at random,
 one batch at a time, under a budget that rests as long as it works. Fed from memory the same sink did 195,000 a
 second. One Pebble iterator for each call, rather than for each key, gave 33,800 against 28,400, which is within
-the noise here, so we dropped it.
+the noise here, so we dropped it. It came back with [shared lookups](previous-values.md).
 
 ## With tables and schemas
 

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/capture/previous"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 )
@@ -30,11 +31,14 @@ const (
 	windowShare  = 8
 	replayShare  = 4
 	earlyShare   = 32
+	lookupShare  = 32 // Only while previous values are asked for, which have a tail of their own too.
 )
 
 const (
 	replayPatience = 500 * time.Millisecond
 	wideCursors    = 8
+	lookupInterval = 5 * time.Millisecond
+	lookupTimeout  = 5 * time.Second
 )
 
 // The bounds on what one store may send ahead of capture's reading.
@@ -62,6 +66,16 @@ func (cfg Config) cursors(s *shard.Shard, sub cursor.Subscription, history curso
 		ReplayBytes: heapBytes(cfg.Memory) / replayShare, ReplayPatience: replayPatience, EarlyBytes: heapBytes(cfg.Memory) / earlyShare,
 		WideCursors: wideCursors,
 	}
+}
+
+// previousBytes bounds the values that one lookup returns.
+func (cfg Config) previousBytes() int {
+	return int(heapBytes(cfg.Memory) / lookupShare / previous.MaxLookups)
+}
+
+func (cfg Config) previous(s *shard.Shard, history previous.History) previous.Config {
+	// This leaves room for values that were twice as large as those that replaced them.
+	return previous.Config{Shard: s, History: history, LookupBytes: cfg.previousBytes() / 2, LookupInterval: lookupInterval, LookupTimeout: lookupTimeout}
 }
 
 const (

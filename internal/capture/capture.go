@@ -7,6 +7,7 @@
 //	log         changes in the feed's order, in segments on disk
 //	shard       those two under one budget, and the sealing between them
 //	cursor      one reader's place in the log, the pending set or the stores
+//	previous    the values that changes replaced, looked up once for all readers
 //	serve       HTTP and gRPC, and the merging of shards
 //
 // The feed is a function of the stores' history alone, so capture nodes know
@@ -26,6 +27,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+	"github.com/rangefeed/rangefeed/internal/capture/previous"
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -60,11 +62,12 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	c := &capture{cfg: cfg, node: n, link: link, history: backfill.New(backfill.Config{Directory: link, Dial: n.Dial})}
+	c := &capture{cfg: cfg, node: n, link: link, history: backfill.New(backfill.Config{Directory: link, Dial: n.Dial, PreviousBytes: cfg.previousBytes()})}
 	defer c.history.Close()
 	c.started = make(chan struct{})
 	c.front, err = serve.New(n, serve.Config{
 		Control: link, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started, Timeline: c.timeline, Unanswered: c.unanswered,
+		OpenPrevious: func(follow bool) serve.KeptValues { return c.current.Load().previous.Open(follow) },
 	})
 	if err != nil {
 		return err
@@ -102,6 +105,7 @@ type pipeline struct {
 	shard    *shard.Shard
 	intake   *intake
 	cursors  *cursor.Source
+	previous *previous.Keeper
 }
 
 // Open implements cursor.Opener.
@@ -158,7 +162,9 @@ func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err err
 			return err
 		}
 		p.cursors = cursor.NewSource(c.cfg.cursors(p.shard, p.intake, c.history))
+		p.previous = previous.NewKeeper(c.cfg.previous(p.shard, c.history))
 		c.publish(p)
+		g.Go(func() error { return p.previous.Run(ctx) })
 		g.Go(func() error { return p.shard.Run(ctx) })
 		g.Go(func() error { c.report(ctx, p); return nil })
 		return p.intake.run(ctx)

@@ -38,7 +38,7 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 		c.link.Reporter().SetCapture(&pb.CaptureState{
 			Info:       &pb.CaptureInfo{Address: c.node.Addr, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
 			Checkpoint: uint64(oldest.Resolved), HeldBy: blocker.Laggard, HeldByStore: blocker.Store,
-			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
+			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Previous.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
 			Readers: readers,
 		})
 		select {
@@ -68,6 +68,7 @@ func (c *capture) registerMetrics() {
 	gauge("memory_budget_bytes", "The value of --memory.", func() float64 { return float64(c.cfg.Memory) })
 	gauge("disk_budget_bytes", "The value of --disk.", func() float64 { return float64(c.cfg.Disk) })
 	gauge("log_bytes", "Disk taken by the log.", func() float64 { return float64(shard().Log.Bytes) })
+	gauge("previous_log_bytes", "Disk taken by previous values.", func() float64 { return float64(shard().Previous.Bytes) })
 	gauge("pending_bytes", "Memory taken by changes that wait for the checkpoint.",
 		func() float64 { return float64(shard().Pending.Chunks) })
 	gauge("spill_bytes", "Disk taken by changes that wait for the checkpoint.",

@@ -47,6 +47,8 @@ type feed struct {
 	rate       rate // Guarded by readers.mu.
 	// previousAtOnce is how many previous values to ask the stores for.
 	previousAtOnce int
+	kept           KeptValues // Nil if the feed has no use for them.
+	askedStores    bool       // The last previous values were not among the kept ones.
 	// hold charges the reader's connection for memory, until release.
 	hold func(bytes int) (release func())
 
@@ -119,7 +121,14 @@ func (f *feed) sendOwn(ctx context.Context) error {
 		return err
 	}
 	c := f.cfg.Cursors.Open(rest)
+	if f.req.before {
+		c = &gatherer{Cursor: c, feed: f}
+	}
 	defer c.Close()
+	f.kept = f.openKept()
+	if f.kept != nil {
+		defer f.kept.Close()
+	}
 	for ctx.Err() == nil {
 		if _, err := f.viewFor(&f.req); err != nil {
 			return err

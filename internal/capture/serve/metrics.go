@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	changes, bytes prometheus.Counter
-	refusals       *prometheus.CounterVec
+	changes, bytes     prometheus.Counter
+	refusals, previous *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer, open *readers) metrics {
@@ -18,6 +18,8 @@ func newMetrics(registry prometheus.Registerer, open *readers) metrics {
 		bytes:   m.NewCounter(prometheus.CounterOpts{Name: "feed_bytes_total", Help: "Bytes of changes and rows sent to readers, before encoding."}),
 		refusals: m.NewCounterVec(prometheus.CounterOpts{Name: "feed_errors_total", Help: "Feeds that were refused or ended by the node, by error code."},
 			[]string{"code"}),
+		previous: m.NewCounterVec(prometheus.CounterOpts{Name: "feed_previous_values_total", Help: "Previous values sent to readers, by source: the node's log, or stores that the feed asked itself."},
+			[]string{"source"}),
 	}
 	all.refusals.WithLabelValues(codeBrokenFeed) // An alert must see it rise from zero.
 	return all

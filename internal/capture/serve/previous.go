@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
 )
 
@@ -14,17 +15,21 @@ import (
 // costs one round trip to the stores.
 const maxPreviousAtOnce = 4096
 
-// sendWithPrevious sends b with the values that its changes replaced. A tiny
-// delete may have replaced megabytes, so it asks for fewer while they are large.
+// openKept returns nil for order=key, whose changes do not come in the log's order.
+// Only a feed of all keys that is to read past the present has values kept for it. A
+// feed of some spans would wait for other keys' stores, and pay for their lookups.
+func (f *feed) openKept() KeptValues {
+	if !f.req.before || f.req.Order != cursor.ByCommit || f.cfg.OpenPrevious == nil {
+		return nil
+	}
+	return f.cfg.OpenPrevious(f.req.Keys.Whole() && f.req.Until > f.Server.checkpoint(f.req.Keys))
+}
+
+// sendWithPrevious sends b with the values that its changes replaced.
 func (f *feed) sendWithPrevious(ctx context.Context, b client.Batch) error {
 	records, rest := slices.Collect(b.Changes.Records()), b.Changes
 	for len(records) > 0 {
-		n := min(len(records), f.previousAtOnce)
-		values, err := f.previous(ctx, records[:n])
-		if errors.Is(err, backfill.ErrTooLarge) {
-			f.previousAtOnce = max(n/4, 1)
-			continue
-		}
+		values, err := f.previous(ctx, records)
 		if err != nil {
 			return err
 		}
@@ -34,10 +39,10 @@ func (f *feed) sendWithPrevious(ctx context.Context, b client.Batch) error {
 			_, rest = rest.Cut()
 		}
 		part.Changes = part.Changes[:len(part.Changes)-len(rest)]
-		if records = records[n:]; len(records) == 0 {
+		if records = records[len(values):]; len(records) == 0 {
 			part.Checkpoint = b.Checkpoint
 		}
-		if len(part.Before) < previousBytes/4 {
+		if f.askedStores && len(part.Before) < previousBytes/4 {
 			f.previousAtOnce = min(2*f.previousAtOnce, maxPreviousAtOnce)
 		}
 		if err := f.send(part); err != nil {
@@ -47,10 +52,32 @@ func (f *feed) sendWithPrevious(ctx context.Context, b client.Batch) error {
 	return nil
 }
 
-// previous counts against the caller's scans, so that a thousand feeds of one
+// previous returns the previous values of one or more of the first changes. A tiny
+// delete may have replaced megabytes, so it asks the stores for fewer while they are large.
+func (f *feed) previous(ctx context.Context, changes []change.Record) (values [][]byte, err error) {
+	if f.kept != nil {
+		values = f.kept.Take(ctx, changes)
+	}
+	f.askedStores = len(values) == 0
+	if !f.askedStores {
+		f.metrics.previous.WithLabelValues("log").Add(float64(len(values)))
+		return values, nil
+	}
+	for {
+		n := min(len(changes), f.previousAtOnce)
+		values, err = f.askStores(ctx, changes[:n])
+		if !errors.Is(err, backfill.ErrTooLarge) {
+			f.metrics.previous.WithLabelValues("stores").Add(float64(len(values)))
+			return values, err
+		}
+		f.previousAtOnce = max(n/4, 1)
+	}
+}
+
+// askStores counts against the caller's scans, so that a thousand feeds of one
 // caller weigh on the stores no more than a few. It takes turns as a snapshot
 // does, since a range without a leader would keep the slot for good.
-func (f *feed) previous(ctx context.Context, changes []change.Record) ([][]byte, error) {
+func (f *feed) askStores(ctx context.Context, changes []change.Record) ([][]byte, error) {
 	for length := f.cfg.ScanTurn; ; length *= 2 {
 		release, err := f.scans.acquire(ctx, callerOf(ctx, f.req.remote, f.req.consumer), false)
 		if err != nil {

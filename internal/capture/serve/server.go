@@ -2,9 +2,10 @@
 // and the calls on named consumers.
 //
 // A request is checked against the oracle and the horizon, and then answered
-// from up to three places: a snapshot's rows and previous values from the
-// stores, this shard's changes from a cursor, and a request that spans shards
-// from package client, which merges them exactly as it does for any consumer.
+// from up to three places: a snapshot's rows from the stores, this shard's
+// changes from a cursor, and a request that spans shards from package client,
+// which merges them exactly as it does for any consumer. Previous values come
+// from the node's log of them, and from the stores where that lacks them.
 //
 // # Invariants
 //
@@ -55,6 +56,12 @@ type History interface {
 	Sum(ctx context.Context, keys backfill.Keys, from, until timestamp.TS) (change.Sum, error)
 }
 
+// KeptValues reads the previous values that the node has kept. *previous.Reader is one.
+type KeptValues interface {
+	Take(ctx context.Context, changes []change.Record) [][]byte
+	Close()
+}
+
 // Config connects the front to the rest of a capture node.
 type Config struct {
 	Control Control
@@ -71,6 +78,9 @@ type Config struct {
 	// Unanswered names a range of some keys that has not advanced the node's
 	// checkpoint during that timeline. It returns nil if all of them have.
 	Unanswered func(span.Set) *cursor.Blocker
+	// OpenPrevious, if set, opens the previous values of the changes that Cursors
+	// yields. They are looked up and kept for as long as some reader follows.
+	OpenPrevious func(follow bool) KeptValues
 	// History defaults to a client of the stores that reads in small pieces.
 	History History
 	Limits
@@ -121,6 +131,8 @@ type Server struct {
 	listings *semaphore.Weighted
 	readers  *readers
 	metrics  metrics
+
+	wideGathers *semaphore.Weighted
 }
 
 // New registers the feed's HTTP routes and gRPC service on n.
@@ -151,6 +163,8 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		recounts: newRecounts(),
 		listings: semaphore.NewWeighted(maxListings),
 		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
+
+		wideGathers: semaphore.NewWeighted(maxWideGathers),
 	}
 	if cfg.History == nil {
 		s.cfg.History = s.stores

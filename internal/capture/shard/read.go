@@ -17,8 +17,12 @@ func (s *Shard) Partition() change.Partition { return s.cfg.Partition }
 
 // ReadLog is log.Log.Read, with damage reported only as the gap that it leaves.
 func (s *Shard) ReadLog(after timestamp.TS, at log.Offset, buf []byte) log.Read {
+	return s.read(s.log, after, at, buf)
+}
+
+func (s *Shard) read(l *log.Log, after timestamp.TS, at log.Offset, buf []byte) log.Read {
 	for {
-		r, err := s.log.Read(after, at, buf)
+		r, err := l.Read(after, at, buf)
 		if err == nil {
 			return r
 		}

@@ -50,9 +50,9 @@ type Config struct {
 	PendingBytes int64
 	// IndexBytes of memory may describe the spill. Beyond that, it counts as full.
 	IndexBytes int64
-	// TailBytes of the log's end are kept in memory.
+	// TailBytes of each log's end are kept in memory.
 	TailBytes int64
-	// DiskBytes is for the log and the spill together. The spill gets up to half.
+	// DiskBytes is for the logs and the spill together. The spill gets up to half.
 	DiskBytes int64
 	Log       *slog.Logger
 }
@@ -66,6 +66,8 @@ const (
 type Shard struct {
 	cfg Config
 	log *log.Log
+	// previous is filled by package previous. It is here to share the disk's budget.
+	previous *log.Log
 
 	sealMu sync.Mutex
 	framer log.Framer
@@ -91,20 +93,31 @@ func Open(cfg Config) (*Shard, error) {
 	if err := errors.Join(cfg.FS.RemoveAll(spillDir), cfg.FS.MkdirAll(spillDir, 0o755)); err != nil {
 		return nil, diskError(cfg.Dir, err)
 	}
-	l, err := log.Open(log.Config{
-		FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, "log"), Timelines: cfg.Timelines, Shard: cfg.Partition,
-		SegmentBytes: min(cfg.DiskBytes/minSegments, maxSegmentBytes), TailBytes: cfg.TailBytes,
-	})
+	l, err := openLog(cfg, "log")
 	if err != nil {
 		return nil, fmt.Errorf("open capture's log: %w", err)
 	}
+	previous, err := openLog(cfg, "previous")
+	if err != nil {
+		return nil, fmt.Errorf("open capture's log of previous values: %w", err)
+	}
+	previous.Skip(previous.Head())
 	s := &Shard{
-		cfg: cfg, log: l, set: pending.NewSet(cfg.FS, spillDir, cfg.BlockBytes),
+		cfg: cfg, log: l, previous: previous, set: pending.NewSet(cfg.FS, spillDir, cfg.BlockBytes),
 		sealDue: make(chan struct{}, 1), spillDue: make(chan struct{}, 1), dirty: make(chan struct{}, 1),
 	}
 	s.framer = log.Framer{MaxBytes: cfg.BlockBytes, Emit: s.publish}
 	return s, nil
 }
+
+func openLog(cfg Config, name string) (*log.Log, error) {
+	return log.Open(log.Config{
+		FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, name), Timelines: cfg.Timelines, Shard: cfg.Partition,
+		SegmentBytes: segmentBytes(cfg), TailBytes: cfg.TailBytes,
+	})
+}
+
+func segmentBytes(cfg Config) int64 { return min(cfg.DiskBytes/minSegments, maxSegmentBytes) }
 
 func diskError(dir string, err error) error {
 	return fmt.Errorf("the disk that holds %s is full or failing: %w; free some space or lower --disk, then start again "+
@@ -113,7 +126,7 @@ func diskError(dir string, err error) error {
 
 // Close writes out the log. No step may be in progress.
 func (s *Shard) Close() error {
-	if err := s.log.Close(); err != nil {
+	if err := errors.Join(s.log.Close(), s.previous.Close()); err != nil {
 		return diskError(s.cfg.Dir, err)
 	}
 	return nil
@@ -194,7 +207,7 @@ func (s *Shard) update(drop func() []*pending.Run) {
 // Stats is a shard's figures. Those of sealing and loss count from Open.
 type Stats struct {
 	Pending                    pending.Usage
-	Log                        log.Stats
+	Log, Previous              log.Stats
 	SealedChanges, SealedBytes uint64
 	// Losses counts the parts of the log or the spill that were found damaged,
 	// or given up for want of disk.
@@ -203,7 +216,7 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (s *Shard) Stats() Stats {
-	return Stats{s.usage(), s.log.Stats(), s.sealedChanges.Load(), s.sealedBytes.Load(), s.losses.Load()}
+	return Stats{s.usage(), s.log.Stats(), s.previous.Stats(), s.sealedChanges.Load(), s.sealedBytes.Load(), s.losses.Load()}
 }
 
 func (s *Shard) usage() pending.Usage {

@@ -1,0 +1,82 @@
+package serve
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
+)
+
+const (
+	// A batch is enlarged until it has gatherBytes. A few feeds at a time may go on
+	// to wideGatherBytes, which is more than every stalled reader can be given.
+	gatherBytes     = 32 << 10
+	wideGatherBytes = 512 << 10
+	maxWideGathers  = 8
+	// maxGatherTime keeps checkpoints coming to a feed that wants little of a long log.
+	maxGatherTime = 10 * time.Millisecond
+)
+
+// A gatherer joins the batches that a cursor has ready, for a feed that asks the
+// stores for previous values. If each batch had its own round trip, the feed would
+// fall behind for good as soon as batches were sealed faster than the stores answer.
+type gatherer struct {
+	cursor.Cursor
+	feed *feed
+	held *cursor.Batch // Read, but left for the next call.
+	wide bool
+}
+
+func (g *gatherer) Next(ctx context.Context) (cursor.Batch, error) {
+	g.narrow()
+	joined, err := g.first(ctx)
+	if err != nil || len(joined.Changes) == 0 || !g.feed.askedStores {
+		return joined, err
+	}
+	// With a context that has ended, a cursor returns only what it has ready.
+	ready, cancel := context.WithCancel(ctx)
+	cancel()
+	for began, own := time.Now(), false; g.hasRoom(len(joined.Changes)) && time.Since(began) < maxGatherTime; own = true {
+		if !own {
+			joined.Changes = slices.Clone(joined.Changes)
+		}
+		next, err := g.Cursor.Next(ready)
+		if err != nil {
+			break // The cursor repeats an error that is final.
+		}
+		if joined.Checkpoint != 0 && next.Checkpoint == 0 {
+			g.held = &next // Its changes must follow the checkpoint.
+			break
+		}
+		joined = cursor.Batch{Changes: append(joined.Changes, next.Changes...), Checkpoint: next.Checkpoint, Sum: joined.Sum.Plus(next.Sum)}
+	}
+	return joined, nil
+}
+
+func (g *gatherer) first(ctx context.Context) (cursor.Batch, error) {
+	if held := g.held; held != nil {
+		g.held = nil
+		return *held, nil
+	}
+	return g.Cursor.Next(ctx)
+}
+
+func (g *gatherer) hasRoom(size int) bool {
+	if size >= gatherBytes && !g.wide {
+		g.wide = g.feed.wideGathers.TryAcquire(1)
+	}
+	return size < gatherBytes || g.wide && size < wideGatherBytes
+}
+
+func (g *gatherer) narrow() {
+	if g.wide {
+		g.feed.wideGathers.Release(1)
+		g.wide = false
+	}
+}
+
+func (g *gatherer) Close() {
+	g.narrow()
+	g.Cursor.Close()
+}
