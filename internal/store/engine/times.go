@@ -15,12 +15,15 @@ import (
 //
 // One run, from least to greatest, would do for a window that ends now. But a
 // compacted block holds old versions and new, so it would match every window
-// in between, and each slice of a replay would read most of the store.
+// in between, and each slice of a replay would read most of the store. The same
+// goes for an index block: with one run, every scan would read the whole index.
 const (
 	timesProperty = "rangefeed.times.v1"
 	tickBits      = timestamp.LogicalBits + 8 // A tick is 256 ms.
 	// maxRuns is exact for a block of 250-byte values, and adds 1% to a table.
 	maxRuns = 32
+	// maxIndexRuns is for an index block, which stands for about 2 MB of versions.
+	maxIndexRuns = 256
 )
 
 var errMalformedTimes = errors.New("malformed times of a block")
@@ -51,42 +54,56 @@ func (r run) append(buf []byte, previous uint64) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buf, (r.first-previous)<<1|1), r.last-r.first)
 }
 
-// timesCollector implements sstable.BlockPropertyCollector. Index blocks and
-// tables hold too many versions to have gaps worth noting, and get one run.
+// timesCollector implements sstable.BlockPropertyCollector. A table holds too
+// many versions to have gaps worth noting, and gets one run.
 type timesCollector struct {
-	ticks               []uint64 // Of the current block.
-	gaps                []float64
-	block, index, table run
+	// The ticks of the current data block, of the last finished one, and of the current index block.
+	block, finished, index []uint64
+	gaps                   []float64
+	table                  run
 }
 
 func (*timesCollector) Name() string { return timesProperty }
 
 func (c *timesCollector) AddPointKey(key sstable.InternalKey, _ []byte) error {
 	if ts, ok := versionTS(key.UserKey); ok {
-		c.ticks = append(c.ticks, uint64(ts>>tickBits))
+		c.block = append(c.block, uint64(ts>>tickBits))
 	}
 	return nil
 }
 
 func (c *timesCollector) FinishDataBlock(buf []byte) ([]byte, error) {
-	slices.Sort(c.ticks)
-	ticks := slices.Compact(c.ticks)
-	c.ticks, c.gaps, c.block = c.ticks[:0], c.gaps[:0], run{}
-	if len(ticks) == 0 {
-		return buf, nil
+	slices.Sort(c.block)
+	c.block, c.finished = c.finished[:0], slices.Compact(c.block)
+	if n := len(c.finished); n > 0 {
+		c.table.cover(run{c.finished[0], c.finished[n-1], true})
 	}
-	c.block = run{ticks[0], ticks[len(ticks)-1], true}
-	c.table.cover(c.block)
+	return c.appendRuns(buf, c.finished, maxRuns), nil
+}
 
+func (c *timesCollector) AddPrevDataBlockToIndexBlock() { c.index = append(c.index, c.finished...) }
+
+func (c *timesCollector) FinishIndexBlock(buf []byte) ([]byte, error) {
+	slices.Sort(c.index)
+	buf, c.index = c.appendRuns(buf, slices.Compact(c.index), maxIndexRuns), c.index[:0]
+	return buf, nil
+}
+
+// appendRuns covers ticks, which rise strictly, with at most limit runs.
+func (c *timesCollector) appendRuns(buf []byte, ticks []uint64, limit int) []byte {
+	if len(ticks) == 0 {
+		return buf
+	}
 	// A gap counts for its width over its age, since scans are of recent times.
-	worth := func(from, to uint64) float64 { return float64(to-from-1) / float64(c.block.last-from) }
+	worth := func(from, to uint64) float64 { return float64(to-from-1) / float64(ticks[len(ticks)-1]-from) }
 	bridged := 0.0 // Gaps worth no more than this are closed.
-	if len(ticks) > maxRuns {
+	if len(ticks) > limit {
+		c.gaps = c.gaps[:0]
 		for i, tick := range ticks[1:] {
 			c.gaps = append(c.gaps, worth(ticks[i], tick))
 		}
 		slices.Sort(c.gaps)
-		bridged = c.gaps[len(c.gaps)-maxRuns]
+		bridged = c.gaps[len(c.gaps)-limit]
 	}
 	current, previous := run{ticks[0], ticks[0], true}, uint64(0)
 	for _, tick := range ticks[1:] {
@@ -95,14 +112,7 @@ func (c *timesCollector) FinishDataBlock(buf []byte) ([]byte, error) {
 		}
 		current.last = tick
 	}
-	return current.append(buf, previous), nil
-}
-
-func (c *timesCollector) AddPrevDataBlockToIndexBlock() { c.index.cover(c.block) }
-
-func (c *timesCollector) FinishIndexBlock(buf []byte) ([]byte, error) {
-	buf, c.index = c.index.append(buf, 0), run{}
-	return buf, nil
+	return current.append(buf, previous)
 }
 
 func (c *timesCollector) FinishTable(buf []byte) ([]byte, error) { return c.table.append(buf, 0), nil }

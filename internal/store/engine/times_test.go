@@ -65,6 +65,28 @@ func TestTimesSpendTheirRunsOnWhatIsRecent(t *testing.T) {
 	}
 }
 
+// An index block that matched every window would have each scan read the whole index.
+func TestAnIndexBlockMatchesOnlyTheTimesOfItsRecentVersions(t *testing.T) {
+	now := timestamp.At(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+	c := &timesCollector{}
+	for block := range 100 {
+		stamps := []timestamp.TS{now.Add(-time.Duration(block) * time.Minute)}
+		for row := range 30 {
+			stamps = append(stamps, now.Add(-24*time.Hour-time.Duration(30*block+row)*time.Minute))
+		}
+		timesOf(c, stamps)
+	}
+	runs, _ := c.FinishIndexBlock(nil)
+	for minute := range 100 {
+		written := now.Add(-time.Duration(minute) * time.Minute)
+		busy, _ := newTimesFilter(written-1, written).Intersects(runs)
+		quiet, _ := newTimesFilter(written.Add(-50*time.Second), written.Add(-10*time.Second)).Intersects(runs)
+		if !busy || quiet {
+			t.Fatalf("%d minutes ago, the write matches: %v, and the time before it: %v", minute, busy, quiet)
+		}
+	}
+}
+
 func FuzzTimesFilter(f *testing.F) {
 	f.Add(timesOf(&timesCollector{}, []timestamp.TS{1, 1 << tickBits, 9 << tickBits, timestamp.Max}), uint64(5<<tickBits))
 	f.Add([]byte{3, 0x80}, uint64(0))
@@ -86,5 +108,9 @@ func BenchmarkTimesOfABlock(b *testing.B) {
 			_ = c.AddPointKey(key, nil)
 		}
 		buf, _ = c.FinishDataBlock(buf[:0])
+		c.AddPrevDataBlockToIndexBlock()
+		if i%(30*256) == 0 {
+			buf, _ = c.FinishIndexBlock(buf[:0])
+		}
 	}
 }

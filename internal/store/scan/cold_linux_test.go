@@ -225,3 +225,52 @@ func BenchmarkWritesAndAFailover(b *testing.B) {
 	b.ReportMetric(reading.Seconds()*1e3/float64(b.N), "failover-ms")
 	b.ReportMetric(float64(read)/1e6/float64(b.N), "failover-MB-read")
 }
+
+// BenchmarkReplayAgainstTheDataHeld reads the same changes out of more and more old rows,
+// all compacted together. Two ranges have Harborline's ratio of changes to data. A pass is
+// one scan of every range: over the time that fills a slice there, or a window.
+// It needs 5 GB of disk.
+func BenchmarkReplayAgainstTheDataHeld(b *testing.B) {
+	const every = 150 * time.Millisecond
+	for _, ranges := range []int{1, 2, 4} {
+		b.Run(fmt.Sprint(600*ranges, "MB"), func(b *testing.B) {
+			d := newDisk(b)
+			rng, rows := rand.New(d.random), ranges*versionsPerRange
+			key := func(row int) []byte { return fmt.Appendf(nil, "%d/%08d", row/versionsPerRange, row) }
+			for row := range rows {
+				d.write(key(row), now.Add(-retention-time.Duration(rng.Int64N(int64(30*24*time.Hour)))))
+			}
+			for ago := retention; ago >= 0; ago -= every {
+				d.write(key(rng.IntN(rows)), now.Add(-ago))
+			}
+			d.compact()
+			b.Logf("%d MB on disk", d.TableBytes()/1e6)
+			for _, ago := range []time.Duration{10 * time.Minute, 2 * time.Hour} {
+				for _, width := range []time.Duration{140 * time.Millisecond, 30 * time.Second} {
+					b.Run(fmt.Sprintf("%v/%v ago", width, ago), func(b *testing.B) { d.passes(b, ranges, now.Add(-ago), width) })
+				}
+			}
+		})
+	}
+}
+
+// passes reads one stretch of time after another. The first pass finds every cache empty.
+func (d *disk) passes(b *testing.B, ranges int, from timestamp.TS, width time.Duration) {
+	pass := func() {
+		for r := range ranges {
+			d.changes(span.Prefix(fmt.Appendf(nil, "%d/", r)), from, from.Add(width))
+		}
+		from = from.Add(width)
+	}
+	d.chill()
+	d.read.Store(0)
+	began := time.Now()
+	pass()
+	cold, coldBytes, cpuBefore := time.Since(began), d.read.Load(), cpu()
+	for b.Loop() {
+		pass()
+	}
+	b.ReportMetric((cpu()-cpuBefore).Seconds()*1e3/float64(b.N), "cpu-ms/pass")
+	b.ReportMetric(cold.Seconds()*1e3, "cold-ms")
+	b.ReportMetric(float64(coldBytes)/1e6, "cold-MB-read")
+}
