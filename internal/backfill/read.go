@@ -7,6 +7,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -17,6 +20,12 @@ import (
 const (
 	// maxStoresAtOnce bounds a read's calls in flight, and so its memory.
 	maxStoresAtOnce = 16
+	// A wide read asks more stores at once, each for a part of CallBytes.
+	maxStoresWide = 512
+	wideCallShare = 8
+	// A call names twice as many parts as the last one finished, within these bounds. The
+	// store's loop looks up every one, and hands back those that there was no room for.
+	minPartsPerCall = 8
 	maxPartsPerCall = 512
 )
 
@@ -25,10 +34,20 @@ const (
 // do not overlap, and it may keep the block. While it blocks, the stores hold
 // nothing for this reader.
 func (c *Client) Scan(ctx context.Context, keys Keys, from, until timestamp.TS, emit func(change.Block) error) error {
+	return c.scan(ctx, keys, from, until, maxStoresAtOnce, emit)
+}
+
+// ScanWide is Scan for a long stretch of time. It keeps every store of a large cluster at work,
+// at the price of more memory: up to a quarter of CallBytes for each, beyond what Scan takes.
+func (c *Client) ScanWide(ctx context.Context, keys Keys, from, until timestamp.TS, emit func(change.Block) error) error {
+	return c.scan(ctx, keys, from, until, maxStoresWide, emit)
+}
+
+func (c *Client) scan(ctx context.Context, keys Keys, from, until timestamp.TS, storesAtOnce int, emit func(change.Block) error) error {
 	if until <= from {
 		return nil
 	}
-	return c.read(ctx, query{pb.HistoryRequest_KIND_CHANGES, keys.Partition, from, until}, keys.Set,
+	return c.read(ctx, query{pb.HistoryRequest_KIND_CHANGES, keys.Partition, from, until}, keys.Set, storesAtOnce,
 		func(resp *pb.HistoryResponse) error {
 			if len(resp.GetChanges()) == 0 {
 				return nil
@@ -40,7 +59,7 @@ func (c *Client) Scan(ctx context.Context, keys Keys, from, until timestamp.TS, 
 // Sum returns the count and digest of what Scan would give. The stores compute it.
 func (c *Client) Sum(ctx context.Context, keys Keys, from, until timestamp.TS) (change.Sum, error) {
 	var sum change.Sum
-	err := c.read(ctx, query{pb.HistoryRequest_KIND_SUM, keys.Partition, from, until}, keys.Set,
+	err := c.read(ctx, query{pb.HistoryRequest_KIND_SUM, keys.Partition, from, until}, keys.Set, maxStoresAtOnce,
 		func(resp *pb.HistoryResponse) error {
 			sum = sum.Plus(change.Sum{Count: resp.GetCount(), Digest: resp.GetDigest()})
 			return nil
@@ -59,6 +78,8 @@ type reading struct {
 	*Client
 	query
 	failures int // Rounds in a row in which a store failed to answer.
+	// large has a token for each call of full size, until its answer has been taken.
+	large chan struct{}
 
 	mu     sync.Mutex
 	take   func(*pb.HistoryResponse) error
@@ -68,11 +89,11 @@ type reading struct {
 
 // read works in rounds: route what is left, let each store read its share to
 // the end, and gather what they could not.
-func (c *Client) read(ctx context.Context, q query, keys span.Set, take func(*pb.HistoryResponse) error) error {
+func (c *Client) read(ctx context.Context, q query, keys span.Set, storesAtOnce int, take func(*pb.HistoryResponse) error) error {
 	if keys.Empty() {
 		return nil
 	}
-	r := &reading{Client: c, query: q, take: take}
+	r := &reading{Client: c, query: q, take: take, large: make(chan struct{}, maxStoresAtOnce)}
 	var parts []*pb.HistoryPart
 	for _, sp := range keys.Spans() {
 		parts = append(parts, &pb.HistoryPart{Start: sp.Start, End: sp.End})
@@ -85,7 +106,7 @@ func (c *Client) read(ctx context.Context, q query, keys span.Set, take func(*pb
 		r.later, r.failed = shares[0], false
 		delete(shares, 0)
 		g, ctx2 := errgroup.WithContext(ctx)
-		g.SetLimit(maxStoresAtOnce)
+		g.SetLimit(storesAtOnce)
 		for store, share := range shares {
 			g.Go(func() error { return r.readShare(ctx2, store, share) })
 		}
@@ -126,43 +147,68 @@ func (c *Client) route(ctx context.Context, parts []*pb.HistoryPart) (map[uint64
 	return shares, err
 }
 
-func (r *reading) readShare(ctx context.Context, store uint64, parts []*pb.HistoryPart) error {
-	for len(parts) > 0 {
-		n := min(len(parts), maxPartsPerCall)
-		resp, err := r.call(ctx, store, r.query, parts[:n], r.failures)
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if err != nil {
-			resp, n = &pb.HistoryResponse{Elsewhere: parts}, len(parts)
-		}
-		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
-			return &timestamp.TooOldError{TS: r.from, Horizon: horizon}
-		}
-		for _, p := range resp.GetElsewhere() {
-			r.routes.forget(p.Span())
-		}
-		r.mu.Lock()
-		r.later = append(append(r.later, resp.GetUnresolved()...), resp.GetElsewhere()...)
-		r.failed = r.failed || err != nil
-		if err = r.take(resp); err != nil {
-			r.take = func(*pb.HistoryResponse) error { return err } // The caller has heard enough.
-		}
-		r.mu.Unlock()
-		if err != nil {
-			return err
-		}
-		parts = append(resp.GetUnread(), parts[n:]...)
+func (r *reading) readShare(ctx context.Context, store uint64, parts []*pb.HistoryPart) (err error) {
+	for n := maxPartsPerCall; len(parts) > 0 && err == nil; {
+		before := len(parts)
+		parts, err = r.readSome(ctx, store, parts, min(n, len(parts)))
+		n = min(max(2*(before-len(parts)), minPartsPerCall), maxPartsPerCall)
 	}
-	return nil
+	return err
 }
 
-func (c *Client) call(ctx context.Context, store uint64, q query, parts []*pb.HistoryPart, failures int) (*pb.HistoryResponse, error) {
+// readSome asks a store for the first n parts, and returns those that it is still to read.
+//
+// If there is no token for a large call, it makes a small one. An answer can exceed what was
+// asked for by a whole value, and hundreds of those at once would not fit in memory. So gRPC
+// is told to drop one that does, and the call then waits for a token.
+func (r *reading) readSome(ctx context.Context, store uint64, parts []*pb.HistoryPart, n int) ([]*pb.HistoryPart, error) {
+	select {
+	case r.large <- struct{}{}:
+	default:
+		small := max(r.cfg.CallBytes/wideCallShare, 1)
+		resp, err := r.call(ctx, store, r.query, parts[:n], r.failures, small, grpc.MaxCallRecvMsgSize(2*small))
+		if status.Code(err) != codes.ResourceExhausted {
+			return r.settle(ctx, parts, n, resp, err)
+		}
+		r.large <- struct{}{} // Its holders end with ctx.
+	}
+	defer func() { <-r.large }()
+	resp, err := r.call(ctx, store, r.query, parts[:n], r.failures, r.cfg.CallBytes)
+	return r.settle(ctx, parts, n, resp, err)
+}
+
+// settle takes the outcome of a call for the first n parts, and returns those still to read.
+func (r *reading) settle(ctx context.Context, parts []*pb.HistoryPart, n int, resp *pb.HistoryResponse, callErr error) ([]*pb.HistoryPart, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if callErr != nil {
+		resp, n = &pb.HistoryResponse{Elsewhere: parts}, len(parts)
+	}
+	if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
+		return nil, &timestamp.TooOldError{TS: r.from, Horizon: horizon}
+	}
+	for _, p := range resp.GetElsewhere() {
+		r.routes.forget(p.Span())
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.later = append(append(r.later, resp.GetUnresolved()...), resp.GetElsewhere()...)
+	r.failed = r.failed || callErr != nil
+	if err := r.take(resp); err != nil {
+		r.take = func(*pb.HistoryResponse) error { return err } // The caller has heard enough.
+		return nil, err
+	}
+	return append(resp.GetUnread(), parts[n:]...), nil
+}
+
+func (c *Client) call(ctx context.Context, store uint64, q query, parts []*pb.HistoryPart, failures, maxBytes int,
+	opts ...grpc.CallOption) (*pb.HistoryResponse, error) {
 	resp, err := ask(ctx, c, store, failures, func(ctx context.Context, h pb.HistoryClient, t *pb.StreamTarget) (*pb.HistoryResponse, error) {
 		return h.Read(ctx, &pb.HistoryRequest{
 			Target: t, Kind: q.kind, Parts: parts, From: uint64(q.from), Until: uint64(q.until),
-			Partition: q.partition.Index, Partitions: q.partition.Of, MaxBytes: uint32(c.cfg.CallBytes),
-		})
+			Partition: q.partition.Index, Partitions: q.partition.Of, MaxBytes: uint32(maxBytes),
+		}, opts...)
 	})
 	if err != nil {
 		return nil, err

@@ -63,7 +63,7 @@ func (c *Client) rowsInOrder(ctx context.Context, q query, rest span.Span, out c
 			return err
 		}
 		first := found[0][0]
-		resp, err := c.call(ctx, first.store, q, []*pb.HistoryPart{{Start: first.span.Start, End: first.span.End}}, failures)
+		resp, err := c.call(ctx, first.store, q, []*pb.HistoryPart{{Start: first.span.Start, End: first.span.End}}, failures, c.cfg.CallBytes)
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
 			return &timestamp.TooOldError{TS: q.from, Horizon: horizon}
 		}

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -255,4 +258,53 @@ func TestAScanThatStoppedInsideAKeyLosesNothingWhenItsRangeSplits(t *testing.T) 
 		}
 	})
 	n.checkReads(n.backfill(1), shard{}, 0, until)
+}
+
+func TestAWideScanAsksEveryStoreAtOnceAndGetsValuesLargerThanItsCalls(t *testing.T) {
+	const stores, callBytes = 40, 8 << 10
+	n := newNetwork(t, stores, publisher.Limits{})
+	var until timestamp.TS
+	n.do(func() {
+		for i, s := range n.stores {
+			key := fmt.Sprintf("k%02d", i)
+			n.split(key)
+			n.elect(n.at(key), s)
+			n.write(key, []byte("small"))
+			n.write(key+"+", make([]byte, callBytes/4))
+			until = n.write(key+"+", make([]byte, 2*callBytes))
+		}
+		n.watermarks()
+		n.list()
+	})
+	// No store answers until all have been asked.
+	var mu sync.Mutex
+	asked, all := map[string]bool{}, make(chan struct{})
+	gate := func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		mu.Lock()
+		if !asked[cc.Target()] && len(asked) == stores-1 {
+			close(all)
+		}
+		asked[cc.Target()] = true
+		mu.Unlock()
+		select {
+		case <-all:
+		case <-n.ctx.Done():
+		}
+		return invoke(ctx, method, req, reply, cc, opts...)
+	}
+	c := backfill.New(backfill.Config{Directory: n, CallBytes: callBytes, Dial: func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+		return dial(address, append(opts, grpc.WithUnaryInterceptor(gate))...)
+	}})
+	defer c.Close()
+	var got change.Sum
+	err := c.ScanWide(n.ctx, backfill.Keys{}, 0, until, func(b change.Block) error {
+		for r := range b.Records() {
+			got.Add(r)
+		}
+		return nil
+	})
+	want, sumErr := c.Sum(n.ctx, backfill.Keys{}, 0, until)
+	if err != nil || sumErr != nil || got != want || got.Count != 3*stores {
+		t.Errorf("got %v (%v), want %v (%v) of %d changes", got, err, want, sumErr, 3*stores)
+	}
 }
