@@ -131,3 +131,7 @@ type noHistory struct{}
 func (noHistory) Scan(context.Context, backfill.Keys, timestamp.TS, timestamp.TS, func(change.Block) error) error {
 	return errors.New("the log has a gap, and simulated stores have no history")
 }
+
+func (h noHistory) ScanWide(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
+	return h.Scan(ctx, keys, from, until, emit)
+}

@@ -118,6 +118,7 @@ func (c *cursor) step() (batch Batch, more bool) {
 		}
 	} else {
 		c.offset = r.Next
+		c.replay.endSpools()
 		if !r.AtEnd || r.Frame.Through > c.at.Complete() {
 			return c.takeFrame(r.Frame), true
 		}
@@ -240,6 +241,7 @@ func (c *cursor) Close() {
 	}
 	c.closed, c.err = true, io.ErrClosedPipe
 	c.replay.endSlice()
+	c.replay.endSpools()
 	c.narrow()
 	if c.poll != nil {
 		c.poll.Stop()

@@ -3,6 +3,7 @@ package cursor
 import (
 	"cmp"
 	"errors"
+	"sync/atomic"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -22,7 +23,8 @@ const (
 
 // replay takes a cursor through a gap in the log, with changes from the stores.
 // They come in key order, so it asks for one slice of time after another, sorts
-// each in memory, and sizes the next by how full that was.
+// each in memory, and sizes the next by how full that was. Once the slices are
+// as large as they get, it takes them from spools.
 type replay struct {
 	standing standing
 	slice    *slice
@@ -30,6 +32,10 @@ type replay struct {
 	// ahead is fetched beside slice, in the hope that slice is not cut short.
 	ahead *slice
 	until timestamp.TS // No slice may pass it.
+
+	// The cursor is in spool, or about to be, and nextSpool follows it. Either may be nil.
+	spool, nextSpool *spool
+	slicesRead       atomic.Int64
 
 	maxBytes int
 	width    timestamp.TS
@@ -57,46 +63,85 @@ func (r *replay) endSlice() {
 	}
 }
 
+func (r *replay) endSpools() {
+	r.spool.close()
+	r.nextSpool.close()
+	r.spool, r.nextSpool = nil, nil
+}
+
+// spoolAhead starts a spool for a reader that has earned the largest slices. It begins
+// after the slice that is on its way, if there is one.
+func (c *cursor) spoolAhead() {
+	r := &c.replay
+	if r.spool != nil || c.at.Inside() || r.maxBytes < c.source.maxSliceBytes() {
+		return
+	}
+	after := c.at.TS
+	if r.slice != nil {
+		after = r.slice.query.through.TS
+	}
+	r.spool = c.startSpool(after, r.width, int64(r.maxBytes*3/4))
+}
+
+// storeKeys returns the keys to ask the stores for.
+func (c *cursor) storeKeys() backfill.Keys {
+	keys := backfill.Keys{Set: c.req.Keys, Partition: c.req.Partition}
+	if own := c.shard.Partition(); own.Of > 1 {
+		keys.Partition = own
+	}
+	return keys
+}
+
 // fetchAhead keeps the stores scanning while a slice is sorted and read. It is
 // for a reader that has earned the largest slices, and only while nobody waits.
 func (c *cursor) fetchAhead() {
 	r := &c.replay
 	q := r.slice.query
-	if q.after.Inside() || q.through.TS >= r.until || r.maxBytes < c.source.maxSliceBytes() || c.source.replayMemory.waiting() > 0 {
+	until := r.spool.clip(q.after, r.until)
+	if q.after.Inside() || q.through.TS >= until || r.maxBytes < c.source.maxSliceBytes() || c.source.replayMemory.waiting() > 0 {
 		return
 	}
 	q.reader, q.maxBytes, q.after = r.standing, r.maxBytes, q.through
-	q.through.TS += min(r.width, r.until-q.through.TS)
+	q.through.TS += min(r.width, until-q.through.TS)
 	r.ahead = c.source.fetch(q)
 }
 
 // nextSlice ends a slice that has been read, and goes on with the one ahead if it fits.
 func (c *cursor) nextSlice() {
 	r := &c.replay
+	r.slicesRead.Add(1)
 	ahead := r.ahead
 	if ahead == nil || ahead.query.after.Compare(c.at) != 0 {
 		r.endSlice()
+		c.spoolAhead()
 		return
 	}
 	r.slice.close()
 	r.slice, r.ahead, r.rest = ahead, nil, 0
+	c.spoolAhead()
 	c.fetchAhead()
 }
 
-// startSlice asks the stores for the cursor's next changes, at or below until.
+// startSlice asks a spool or the stores for the cursor's next changes, at or below until.
 func (c *cursor) startSlice(until timestamp.TS) {
 	r := &c.replay
 	r.maxBytes = max(r.maxBytes, c.source.maxSliceBytes()/firstSliceShare)
-	r.width = cmp.Or(r.width, firstWidth)
-	q := query{
-		reader: r.standing,
-		keys:   backfill.Keys{Set: c.req.Keys, Partition: c.req.Partition},
-		after:  c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants,
+	r.width, r.until = cmp.Or(r.width, firstWidth), until
+	for r.spool != nil && r.spool.through <= c.at.Complete() {
+		r.spool.close()
+		r.spool, r.nextSpool = r.nextSpool, nil
 	}
-	if own := c.shard.Partition(); own.Of > 1 {
-		q.keys.Partition = own
+	until = r.spool.clip(c.at, until)
+	q := query{
+		reader: r.standing, keys: c.storeKeys(),
+		after: c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants,
+	}
+	if r.spool.covers(c.at) {
+		q.spool = r.spool
 	}
 	switch {
+	case c.at.Inside() && q.spool != nil:
+		q.through = change.Position{TS: c.at.TS}
 	case c.at.Inside():
 		rest := span.Span{Start: c.at.Key}
 		q.through = change.Position{TS: c.at.TS}
@@ -112,7 +157,7 @@ func (c *cursor) startSlice(until timestamp.TS) {
 	case r.width < until-c.at.TS:
 		q.through.TS = c.at.TS + r.width
 	}
-	r.slice, r.until = c.source.fetch(q), until
+	r.slice = c.source.fetch(q)
 	c.fetchAhead()
 }
 
@@ -124,6 +169,16 @@ func (c *cursor) readSlice() (batch Batch, more bool) {
 	case <-s.ready:
 	default:
 		return Batch{}, false
+	}
+	sp := s.query.spool
+	if sp != nil && s.err != nil {
+		// The stores will give the slice, or say why they cannot.
+		r.endSlice()
+		r.endSpools()
+		return Batch{}, true
+	}
+	if sp != nil && r.rest == 0 && r.nextSpool == nil && sp.isReady() && sp.err == nil {
+		r.nextSpool = c.startSpool(sp.through, sp.through-sp.after, sp.bytes)
 	}
 	if s.err != nil {
 		r.endSlice()

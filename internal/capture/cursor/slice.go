@@ -26,6 +26,8 @@ const (
 	// A scan that has brought nothing for this many times ReplayPatience yields
 	// to those that wait. It is likely waiting for a range with no quorum.
 	scanPatience = 10
+	// A slice waits this many times ReplayPatience for its spool to fill.
+	fillPatience = 2
 )
 
 var (
@@ -45,6 +47,8 @@ type query struct {
 	keep           func(change.Record) bool
 	// sample asks for a key in every sampleBytes of all that the scan meets.
 	sample bool
+	// spool, if set, covers the query.
+	spool *spool
 }
 
 // A slice is changes from the stores, in the feed's order. Its goroutine fetches
@@ -86,14 +90,21 @@ func (sl *slice) close() {
 func (sl *slice) run(ctx context.Context, s *Source) {
 	defer close(sl.done)
 	reserved := 3*int64(sl.query.maxBytes) + s.cfg.ReplayBytes/scanShare
+	if sp := sl.query.spool; sp != nil {
+		select {
+		case <-sp.ready:
+			reserved = int64(sl.query.maxBytes) + sp.runs.MergeBytes()
+		case <-time.After(fillPatience * s.cfg.ReplayPatience):
+		case <-ctx.Done():
+			return
+		}
+	}
 	if !s.replayMemory.take(ctx, reserved, sl.query.reader) {
 		return
 	}
 	defer func() { s.replayMemory.giveBack(reserved) }()
 
-	scanned := make(chan change.Block, 1)
-	go func() { scanned <- sl.scan(ctx, s) }()
-	changes := sl.watchScan(s, scanned)
+	changes := sl.answer(ctx, s)
 	spare := max(reserved-int64(cap(changes)), 0)
 	s.replayMemory.giveBack(spare)
 	reserved -= spare
@@ -115,23 +126,50 @@ func (sl *slice) run(ctx context.Context, s *Source) {
 	}
 }
 
-func (sl *slice) watchScan(s *Source, scanned <-chan change.Block) change.Block {
-	patience := time.NewTicker(scanPatience * s.cfg.ReplayPatience)
-	defer patience.Stop()
-	for {
-		select {
-		case changes := <-scanned:
+// answer takes the changes from the query's spool if it has one. A spool can take many seconds
+// to fill, and the reader's checkpoint would stand still. So until then, it asks the stores.
+func (sl *slice) answer(ctx context.Context, s *Source) (changes change.Block) {
+	sp := sl.query.spool
+	if sp == nil {
+		return sl.scan(ctx, s)
+	}
+	if !sp.isReady() {
+		filling, stop := sp.untilReady(ctx)
+		defer stop()
+		changes = sl.scan(filling, s)
+		if sl.err == nil || !sp.isReady() {
 			return changes
-		case <-patience.C:
-			if !sl.heard.Swap(false) && s.replayMemory.waiting() > 0 {
-				sl.stop(errYielded)
-			}
 		}
 	}
+	changes, sl.through, sl.err = sp.cut(sl.query)
+	return changes
+}
+
+// yieldIfSilent stops a scan that brings nothing while others wait for its turn.
+// The caller must call the returned function when the scan has ended.
+func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, stop context.CancelCauseFunc) (ended func()) {
+	quit, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		patience := time.NewTicker(scanPatience * s.cfg.ReplayPatience)
+		defer patience.Stop()
+		for {
+			select {
+			case <-quit:
+				return
+			case <-patience.C:
+				if !heard.Swap(false) && t.waiting() > 0 {
+					stop(errYielded)
+				}
+			}
+		}
+	}()
+	return func() { close(quit); <-done }
 }
 
 // scan narrows the slice of time until a scan of it comes to its end.
 func (sl *slice) scan(ctx context.Context, s *Source) (changes change.Block) {
+	defer s.yieldIfSilent(&s.replayMemory, &sl.heard, sl.stop)()
 	q := sl.query
 	for through := q.through; ; {
 		picker := pending.NewPicker(q.after, through.TS, q.maxBytes, q.keep)

@@ -27,6 +27,7 @@ type Subscription interface {
 // History reads the stores. *backfill.Client is one.
 type History interface {
 	Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error
+	ScanWide(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error
 }
 
 // Config says where cursors read, and what all of them together may take.
@@ -34,7 +35,8 @@ type Config struct {
 	Shard        *shard.Shard
 	Subscription Subscription
 	History      History
-	// ReplayBytes is the memory for changes that are read from the stores.
+	// ReplayBytes is the memory for changes that are read from the stores. Filling a
+	// spool takes a quarter as much again, beside the stores' answers.
 	ReplayBytes int64
 	// ReplayPatience is how long a reader may sit on its part of that memory
 	// while others wait for it.
@@ -53,17 +55,19 @@ type Source struct {
 
 	wide            chan []byte // The idle buffers for WideCursors, nil until first used.
 	replayMemory    turns
+	spoolTurn       turns // To fill a spool.
 	replayedBytes   atomic.Uint64
 	earlyBytes      atomic.Int64
 	cursors, opened atomic.Int64
 
-	mu    sync.Mutex
-	byKey int // Open cursors.
+	mu         sync.Mutex
+	byKey      int   // Open cursors.
+	spoolBytes int64 // Of disk, taken or promised.
 }
 
 // NewSource returns a Source.
 func NewSource(cfg Config) *Source {
-	s := &Source{cfg: cfg, wide: make(chan []byte, cfg.WideCursors), replayMemory: turns{free: cfg.ReplayBytes}}
+	s := &Source{cfg: cfg, wide: make(chan []byte, cfg.WideCursors), replayMemory: turns{free: cfg.ReplayBytes}, spoolTurn: turns{free: 1}}
 	for range cfg.WideCursors {
 		s.wide <- nil
 	}
@@ -79,7 +83,7 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (s *Source) Stats() Stats {
-	return Stats{s.cursors.Load(), int64(s.replayMemory.waiting()), s.replayedBytes.Load()}
+	return Stats{s.cursors.Load(), int64(s.replayMemory.waiting() + s.spoolTurn.waiting()), s.replayedBytes.Load()}
 }
 
 // Open implements Opener.

@@ -47,7 +47,8 @@ type world struct {
 	horizon  timestamp.TS
 	silent   []byte // A scan of this key never ends.
 	resolved [4]timestamp.TS
-	scanned  int
+	scans    int
+	scanned  int // Changes.
 	eager    bool
 }
 
@@ -239,6 +240,7 @@ func (w *world) SetEager(eager bool) { w.eager = eager }
 func (w *world) Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
 	w.mu.Lock()
 	horizon, now := w.horizon, w.now
+	w.scans++
 	w.mu.Unlock()
 	if from < horizon {
 		return &timestamp.TooOldError{TS: from, Horizon: horizon}
@@ -262,6 +264,10 @@ func (w *world) Scan(ctx context.Context, keys backfill.Keys, from, until timest
 		}
 	}
 	return nil
+}
+
+func (w *world) ScanWide(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
+	return w.Scan(ctx, keys, from, until, emit)
 }
 
 // A reader checks every promise on each batch that its cursor yields.

@@ -12,13 +12,7 @@ import (
 // that overlaps the change in hand. If it fails, what it emitted has no gap.
 func (v View) Merge(after, upTo timestamp.TS, emit func(change.Record) error) error {
 	memory := sortChunks(v.chunks(), after, upTo)
-	spilled := runHeap{}
-	for _, run := range v.runs {
-		if i := run.seek(change.Position{TS: after}); i < len(run.blocks) {
-			spilled = append(spilled, &runReader{run: run, next: i, head: run.blocks[i].first})
-		}
-	}
-	heap.Init(&spilled)
+	spilled := openRuns(v.runs, change.Position{TS: after})
 
 	last := change.Position{TS: after}
 	emitNew := func(r change.Record) error {
@@ -74,6 +68,18 @@ func (r *runReader) pop() (record change.Record, err error) {
 }
 
 type runHeap []*runReader
+
+// openRuns begins each run at the first block that may hold a change after the position.
+func openRuns(runs []*Run, after change.Position) *runHeap {
+	h := &runHeap{}
+	for _, run := range runs {
+		if i := run.seek(after); i < len(run.blocks) {
+			*h = append(*h, &runReader{run: run, next: i, head: run.blocks[i].first})
+		}
+	}
+	heap.Init(h)
+	return h
+}
 
 // drain emits the runs' changes up to and including limit, in order.
 func (h *runHeap) drain(limit change.Position, emit func(change.Record) error) error {

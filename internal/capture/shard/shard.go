@@ -52,7 +52,8 @@ type Config struct {
 	IndexBytes int64
 	// TailBytes of each log's end are kept in memory.
 	TailBytes int64
-	// DiskBytes is for the logs and the spill together. The spill gets up to half.
+	// DiskBytes is for the logs, the spill and readers' spools together. The spill gets
+	// up to half, the spools up to MaxSpoolBytes, and the logs what they leave.
 	DiskBytes int64
 	Log       *slog.Logger
 }
@@ -74,6 +75,7 @@ type Shard struct {
 
 	spillMu  sync.Mutex
 	spilling atomic.Int64 // The disk promised to the run being written.
+	spooled  atomic.Int64 // The disk promised to spools.
 
 	mu         sync.Mutex // Taken last.
 	set        *pending.Set
@@ -87,10 +89,10 @@ type Shard struct {
 	sealDue, spillDue, dirty chan struct{}
 }
 
-// Open takes up the log in cfg.Dir and discards any spill. Call Restart next.
+// Open takes up the log in cfg.Dir and discards any spill and spools. Call Restart next.
 func Open(cfg Config) (*Shard, error) {
 	spillDir := cfg.FS.PathJoin(cfg.Dir, "spill")
-	if err := errors.Join(cfg.FS.RemoveAll(spillDir), cfg.FS.MkdirAll(spillDir, 0o755)); err != nil {
+	if err := errors.Join(cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, spoolDir)), cfg.FS.RemoveAll(spillDir), cfg.FS.MkdirAll(spillDir, 0o755)); err != nil {
 		return nil, diskError(cfg.Dir, err)
 	}
 	l, err := openLog(cfg, "log")

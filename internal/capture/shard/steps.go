@@ -177,7 +177,7 @@ func (s *Shard) Flush() error {
 			return diskError(s.cfg.Dir, err)
 		}
 	}
-	if err := s.flushLogs(s.cfg.DiskBytes - spill); err != nil {
+	if err := s.flushLogs(s.cfg.DiskBytes - spill - s.spooled.Load()); err != nil {
 		return diskError(s.cfg.Dir, err)
 	}
 	return nil

@@ -1,0 +1,264 @@
+package cursor
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rangefeed/rangefeed/internal/backfill"
+	"github.com/rangefeed/rangefeed/internal/capture/pending"
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// A spool aims at spoolGrowth times the bytes of the last one, and is given up
+	// at twice that. So a wrong guess wastes a bounded multiple of what was read.
+	spoolGrowth = 4
+	// A spool of fewer than minSpoolSlices would save the stores nothing.
+	minSpoolSlices = 2
+	// A spool is deleted when its reader has finished no slice in this many times
+	// ReplayPatience. It has stalled again, and the log can use the disk.
+	spoolPatience = 120
+)
+
+var (
+	errSpoolFull = errors.New("the stretch of time holds more than its spool may")
+	errSliceFull = errors.New("the slice is full")
+)
+
+// spoolBlockBytes is small, since a merge holds a block of every run.
+func (s *Source) spoolBlockBytes() int { return s.cfg.Shard.BlockBytes() / 2 }
+
+// maxSpoolBytes has so many runs, each the size of a slice, that merging them takes another.
+func (s *Source) maxSpoolBytes() int64 {
+	return int64(s.maxSliceBytes()) * int64(s.maxSliceBytes()/s.spoolBlockBytes())
+}
+
+// A spool is a long stretch of time, read from the stores in one scan and sorted on disk.
+//
+// However little it finds, a scan costs a call to every store and a look at every
+// range. At hundreds of stores, that takes longer than the time that fills a slice, and
+// a reader would never catch up. So a reader that is far behind takes its slices from
+// a spool, while the next one fills.
+//
+// A spool is only a cache. If it fails in any way, the reader asks the stores for the slice.
+type spool struct {
+	after, through timestamp.TS
+	stop           context.CancelCauseFunc
+	ready          chan struct{}
+	done           chan struct{}
+	heard          atomic.Bool
+
+	// These are set before ready closes.
+	runs  *pending.Spool
+	bytes int64
+	err   error
+}
+
+func (sp *spool) covers(at change.Position) bool {
+	return sp != nil && sp.after <= at.Complete() && at.Complete() < sp.through
+}
+
+// clip lowers until so that a slice from at lies wholly within the spool, or wholly before it.
+func (sp *spool) clip(at change.Position, until timestamp.TS) timestamp.TS {
+	switch {
+	case sp == nil:
+		return until
+	case sp.covers(at):
+		return min(until, sp.through)
+	}
+	return min(until, sp.after)
+}
+
+func (sp *spool) isReady() bool {
+	select {
+	case <-sp.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// untilReady returns a context that ends when the spool has filled or failed.
+func (sp *spool) untilReady(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		select {
+		case <-sp.ready:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
+func (sp *spool) close() {
+	if sp != nil {
+		sp.stop(nil)
+		<-sp.done
+	}
+}
+
+// startSpool spools the changes above after, going by the width and bytes of the stretch of
+// time before. It returns nil if too little is left of the disk or of the gap.
+func (c *cursor) startSpool(after, width timestamp.TS, bytes int64) *spool {
+	s, r, until := c.source, &c.replay, c.replay.until
+	if after >= until || (until-after)/minSpoolSlices < r.width {
+		return nil
+	}
+	slice := int64(s.maxSliceBytes())
+	limit := s.takeSpoolDisk(minSpoolSlices*slice, 2*spoolGrowth*max(bytes, slice))
+	if limit == 0 {
+		return nil
+	}
+	growth := min(float64(limit*3/4)/float64(bytes+1), spoolGrowth)
+	width = timestamp.TS(min(float64(width)*growth+1, float64(timestamp.Max/2)))
+
+	ctx, stop := context.WithCancelCause(context.Background())
+	sp := &spool{
+		after: after, through: after + min(width, until-after), stop: stop, ready: make(chan struct{}), done: make(chan struct{}),
+		runs: c.shard.NewSpool(s.spoolBlockBytes()),
+	}
+	keys, who := c.storeKeys(), r.standing
+	go func() {
+		defer close(sp.done)
+		sp.err = sp.fill(ctx, s, who, keys, c.wants, limit)
+		sp.bytes = min(sp.runs.Bytes(), limit)
+		s.giveBackSpoolDisk(limit - sp.bytes)
+		close(sp.ready)
+		if sp.err == nil {
+			awaitIdle(ctx, &r.slicesRead, spoolPatience*s.cfg.ReplayPatience)
+		}
+		// Whatever a failing disk keeps is deleted at the next start.
+		_ = sp.runs.Remove()
+		s.giveBackSpoolDisk(sp.bytes)
+	}()
+	return sp
+}
+
+// takeSpoolDisk returns between least and most bytes, or 0. It takes no more than half of
+// what is free, so that a reader's next spool and other readers' need not wait for any.
+func (s *Source) takeSpoolDisk(least, most int64) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// The second bound is on the memory that indexes the spools.
+	free := min(s.cfg.Shard.MaxSpoolBytes(), 2*s.maxSpoolBytes()) - s.spoolBytes
+	if free/2 < least {
+		return 0
+	}
+	taken := min(free/2, most)
+	s.spoolBytes += taken
+	s.cfg.Shard.SetSpoolBytes(s.spoolBytes)
+	return taken
+}
+
+func (s *Source) giveBackSpoolDisk(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spoolBytes -= bytes
+	s.cfg.Shard.SetSpoolBytes(s.spoolBytes)
+}
+
+// awaitIdle returns once progress has stood still for patience, or ctx has ended.
+func awaitIdle(ctx context.Context, progress *atomic.Int64, patience time.Duration) {
+	for seen := int64(-1); seen != progress.Load(); {
+		seen = progress.Load()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(patience):
+		}
+	}
+}
+
+// fill gathers one run while it sorts and writes the last. That memory is the
+// same for any number of readers, because only one spool fills at a time.
+func (sp *spool) fill(ctx context.Context, s *Source, who standing, keys backfill.Keys, keep func(change.Record) bool, limit int64) error {
+	if !s.spoolTurn.take(ctx, 1, who) {
+		return ctx.Err()
+	}
+	defer s.spoolTurn.giveBack(1)
+	defer s.yieldIfSilent(&s.spoolTurn, &sp.heard, sp.stop)()
+
+	g, ctx := errgroup.WithContext(ctx)
+	gathered := make(chan change.Block)
+	g.Go(func() error {
+		for run := range gathered {
+			if sp.runs.Bytes()+int64(len(run)) > limit {
+				return errSpoolFull
+			}
+			if err := sp.runs.Write(run); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	g.Go(func() error {
+		defer close(gathered)
+		run, spare := make(change.Block, 0, s.maxSliceBytes()), make(change.Block, 0, s.maxSliceBytes())
+		handOver := func() error {
+			select {
+			case gathered <- run: // The writer has finished with spare, or it would not be receiving.
+				run, spare = spare[:0], run
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		err := s.cfg.History.ScanWide(ctx, keys, sp.after, sp.through, func(b change.Block) error {
+			sp.heard.Store(true)
+			s.replayedBytes.Add(uint64(len(b)))
+			for r := range b.Records() {
+				if !keep(r) {
+					continue
+				}
+				if len(run) > 0 && len(run)+r.Size() > s.maxSliceBytes() {
+					if err := handOver(); err != nil {
+						return err
+					}
+				}
+				run = run.AppendRecord(r)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return handOver()
+	})
+	return g.Wait()
+}
+
+// cut answers a query that the spool covers, as a pending.Picker would: with whole
+// transactions, or else with part of a single one.
+func (sp *spool) cut(q query) (changes change.Block, through change.Position, err error) {
+	if sp.err != nil {
+		return nil, through, sp.err
+	}
+	changes, through = make(change.Block, 0, min(int64(q.maxBytes), sp.bytes)), q.through
+	var last change.Record
+	whole := 0 // The bytes before the transaction in hand.
+	err = sp.runs.Merge(q.after, q.through.TS, func(r change.Record) error {
+		if last != nil && last.TS() != r.TS() {
+			whole = len(changes)
+		}
+		switch {
+		case last == nil || len(changes)+r.Size() <= q.maxBytes:
+			changes, last = changes.AppendRecord(r), r
+			return nil
+		case whole > 0:
+			changes, through = changes[:whole], change.Position{TS: r.TS() - 1}
+		default:
+			through = last.Position()
+		}
+		return errSliceFull
+	})
+	if errors.Is(err, errSliceFull) {
+		err = nil
+	}
+	return changes, through, err
+}

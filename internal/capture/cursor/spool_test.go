@@ -1,0 +1,172 @@
+package cursor
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// backlog commits n transactions that capture never hears of, and returns where they begin.
+func (w *world) backlog(n int) (from timestamp.TS) {
+	from = w.now
+	for i := range n {
+		w.commit(100, fmt.Sprintf("%c%d", 'a'+i%4, i%500))
+	}
+	w.subscribe(w.now)
+	return from
+}
+
+func (w *world) spoolBytes() int64 {
+	w.source.mu.Lock()
+	defer w.source.mu.Unlock()
+	return w.source.spoolBytes
+}
+
+// spools returns the spools' directories, as damage wants them.
+func (w *world) spools() []string {
+	names, _ := w.fs.List("feed/spool")
+	for i := range names {
+		names[i] = "spool/" + names[i]
+	}
+	return names
+}
+
+// intoSpool reads on until the reader has a spool, and the next one has filled.
+func (r *reader) intoSpool() *reader {
+	replay := &r.Cursor.(*cursor).replay
+	for replay.nextSpool == nil {
+		if !r.next() {
+			r.fatalf("the replay never used a spool")
+		}
+	}
+	<-replay.nextSpool.ready
+	return r
+}
+
+func TestALongGapTakesFewScansAndReadsEachChangeOnce(t *testing.T) {
+	const changes = 10_000 // About 800 slices.
+	w := newWorld(t, 1<<20)
+	w.source.cfg.ReplayPatience = time.Minute // However slow the machine, the reader waits for its spools.
+	r := w.read(Request{From: w.backlog(changes)})
+	for r.next() {
+		if taken := w.spoolBytes(); taken > w.shard.MaxSpoolBytes() {
+			t.Fatalf("the spools take %d bytes", taken)
+		}
+	}
+	r.mustReach(w.now)
+	if w.scans > 150 || w.scanned > changes*11/10 {
+		t.Errorf("%d changes took %d scans, which brought %d", changes, w.scans, w.scanned)
+	}
+	if w.spoolBytes() != 0 || len(w.spools()) != 0 {
+		t.Errorf("a reader that has caught up keeps %d bytes in %v", w.spoolBytes(), w.spools())
+	}
+}
+
+func TestTheLogMakesWayForSpools(t *testing.T) {
+	const disk = 64 << 10
+	w := newWorld(t, disk)
+	from := w.backlog(2000)
+	w.traffic(2000, 0, 1, 2, 3)
+	w.read(Request{From: from}).intoSpool()
+	w.must(w.shard.Flush())
+	if log := w.shard.Stats().Log.Bytes; log+w.spoolBytes() > disk {
+		t.Errorf("the log takes %d bytes and the spools %d", log, w.spoolBytes())
+	}
+}
+
+func TestAReaderThatStallsAgainLosesItsSpoolsAndNoChange(t *testing.T) {
+	w := newWorld(t, 1<<20)
+	r := w.read(Request{From: w.backlog(2000)}).intoSpool()
+	for w.spoolBytes() > 0 {
+		runtime.Gosched()
+	}
+	if left := w.spools(); len(left) > 0 {
+		t.Errorf("%v are still on disk", left)
+	}
+	r.mustReach(w.now)
+}
+
+func TestADamagedSpoolIsReadFromTheStoresAgain(t *testing.T) {
+	w, rng := newWorld(t, 1<<20), rand.New(rand.NewPCG(1, 1))
+	w.source.cfg.ReplayPatience = time.Minute // No spool may expire while it is being damaged.
+	r := w.read(Request{From: w.backlog(2000)}).intoSpool()
+	for _, dir := range w.spools() {
+		w.damage(rng, dir, false)
+	}
+	r.mustReach(w.now)
+}
+
+func TestTheHorizonOvertakingASpoolIsAnError(t *testing.T) {
+	w := newWorld(t, 1<<20)
+	r := w.read(Request{From: w.backlog(2000)}).intoSpool()
+	w.mu.Lock()
+	w.horizon = w.now - tick
+	w.mu.Unlock()
+	if tooOld, ok := errors.AsType[*timestamp.TooOldError](r.drain().err); !ok || tooOld.TS != r.checkpoint {
+		t.Errorf("got %v at checkpoint %s", r.err, r.checkpoint)
+	}
+}
+
+// The rate jumps about, so that spools overflow, come out empty, and hold transactions larger than a slice.
+func TestReadersOfAnUnevenGapShareTheSpools(t *testing.T) {
+	for seed := range uint64(4) {
+		w, rng := newWorld(t, 256<<10), rand.New(rand.NewPCG(seed, 0))
+		from := w.now
+		for range 12 {
+			w.backlog(rng.IntN(400))
+			w.now += timestamp.TS(rng.IntN(3)*rng.IntN(2000)) * tick
+			for range rng.IntN(4) {
+				w.commit(40, wide("c", 1<<rng.IntN(11))...)
+			}
+		}
+		w.subscribe(w.now)
+		readers := []*reader{
+			w.read(Request{From: from}), w.read(Request{From: from, Order: ByKey}), w.read(Request{From: from, Keys: prefixes("a", "c")}),
+			w.read(Request{From: from, Until: from/2 + w.now/2, Partition: change.Partition{Index: 1, Of: 2}}),
+		}
+		for range 5000 {
+			readers[rng.IntN(len(readers))].next()
+		}
+		for _, r := range readers {
+			r.mustReach(min(w.now, r.req.Until))
+			r.Close()
+		}
+		if w.spoolBytes() != 0 || len(w.spools()) != 0 {
+			t.Errorf("closed readers keep %d bytes in %v", w.spoolBytes(), w.spools())
+		}
+	}
+}
+
+func TestAReaderGoesOnWithoutDiskAndSpoolsOnceThereIsSome(t *testing.T) {
+	w := newWorld(t, 1<<20)
+	r := w.read(Request{From: w.backlog(3000)})
+	w.source.spoolBytes = w.shard.MaxSpoolBytes()
+	for r.count < 500 {
+		r.next()
+	}
+	if len(w.spools()) > 0 {
+		t.Error("the reader spools with no disk to spare")
+	}
+	w.source.giveBackSpoolDisk(w.shard.MaxSpoolBytes())
+	r.intoSpool().mustReach(w.now)
+}
+
+func TestCheckpointsKeepComingWhileASpoolWaitsToFill(t *testing.T) {
+	w := newWorld(t, 1<<20)
+	r := w.read(Request{From: w.backlog(2000)})
+	w.source.spoolTurn.take(t.Context(), 1, standing{})
+	for r.count < 200 {
+		r.next()
+	}
+	if r.Cursor.(*cursor).replay.spool == nil {
+		t.Error("the reader never wanted a spool")
+	}
+	w.source.spoolTurn.giveBack(1)
+	r.intoSpool().mustReach(w.now)
+}
