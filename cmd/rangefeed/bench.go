@@ -103,6 +103,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.IntVar(&cfg.Local.Racks, "racks", cfg.Local.Racks, "racks that they are in")
 	f.IntVar(&cfg.Local.Captures, "captures", cfg.Local.Captures, "its capture nodes; 0 also means no consumers")
 	f.IntVar(&cfg.Local.Shards, "shards", 1, "shards that they divide the keys into")
+	f.Var((*byteSize)(&cfg.HeldBytes), "held", "old rows to put on each of its stores before the run")
 	f.BoolVar(&cfg.Local.TLS, "tls", false, "run the local cluster with mutual TLS")
 	f.Var((*byteSize)(&cfg.CaptureMemory), "capture-memory", "their --memory, if not the default")
 	f.Var((*byteSize)(&cfg.CaptureDisk), "capture-disk", "their --disk, if not the default")
@@ -148,6 +149,8 @@ func checkBenchConfig(cfg *bench.Config) error {
 	switch local := cfg.Local; {
 	case cfg.Peak < 1 || cfg.HotRate < 1 || cfg.HotWriters < 1 || cfg.Transactions < 1 || cfg.LargeBytes < 1 || cfg.Patience <= 0:
 		return usageErrorf("--peak, --hot-rate, --hot-writers, --transactions, --size and --give-up must be above 0")
+	case cfg.HeldBytes > 0 && len(cfg.Existing.Control) > 0:
+		return usageErrorf("--held fills a local cluster's stores; leave out --control")
 	case cfg.Generators < 0:
 		return usageErrorf("--generators cannot be negative")
 	case cfg.Hottest < 0 || cfg.Hottest > 0 && cfg.Wide:

@@ -50,6 +50,9 @@ type Config struct {
 	Transactions        int   // How many large transactions run at once.
 	LargeBytes          int64 // Their size, in all.
 
+	// HeldBytes, if set, is how much each of Local.Stores is given of old rows before the run.
+	HeldBytes int64
+
 	// Existing, if it names control nodes, is driven instead of a local cluster.
 	Existing Target
 	Local    cluster.Config
@@ -110,6 +113,12 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 	took, err := Prepare(preparing, target, stores, cfg.Ranges, progress)
 	if err != nil {
 		return nil, err
+	}
+	if cfg.HeldBytes > 0 {
+		if err := fill(ctx, target, cfg, progress); err != nil {
+			return nil, fmt.Errorf("write the old rows: %w", err)
+		}
+		where += fmt.Sprintf(", with %.1f GB of old rows on each store", float64(cfg.HeldBytes)/1e9)
 	}
 	if st.Session, err = Join(ctx, target, plan); err != nil {
 		return nil, err

@@ -44,6 +44,18 @@ func TestARunWithLocksSplitsAndAStallIsCheckedAndMeasured(t *testing.T) {
 	}
 }
 
+func TestOldRowsAreNoPartOfARunsHistory(t *testing.T) {
+	cfg := small(t)
+	cfg.HeldBytes = 5e6
+	r, err := Run(t.Context(), Scenario{acts: []act{{"steady", 1, nothing}}}, cfg, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(r.Check.Behind) > 0 || r.Check.Changes == 0 || r.Check.Changes >= rowsPerCommit {
+		t.Error(r)
+	}
+}
+
 // briefly returns a scenario with a second for each window that does not follow Config.Seconds.
 func briefly(t *testing.T, name string) (Scenario, Config) {
 	all := Scenarios()

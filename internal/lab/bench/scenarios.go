@@ -133,6 +133,12 @@ func backlogOf150Million(c *Config) {
 	c.Traffic, c.Seconds = workload.Traffic{Rate: 3000, Wide: true}, 500
 }
 
+// Three replicas of 18 ranges of 600 MB come to 8 GB on each of four stores.
+func fullStores(c *Config) {
+	c.Rate, c.Ranges, c.Local.Stores, c.Local.Racks = 2500, 18, 4, 4
+	c.Seconds, c.HeldBytes, c.CaptureDisk = 600, 8e9, 256<<20
+}
+
 // A million open transactions take over a gigabyte, and the usual setting would let the heap grow to five times that.
 func overloaded(c *Config) { c.Seconds, c.GCPercent = 60, 150 }
 
@@ -229,7 +235,14 @@ func Scenarios() []Scenario {
 			Name: "stall-small-disk", About: "the same, with a --disk too small for the backlog", NeedsOwnCluster: true,
 			resize: func(c *Config) { backlogOf150Million(c); c.CaptureDisk = 256 << 20 }, setUp: stallOne, acts: stall(nothing, nothing),
 		}, {
-			Name: "stall-new-capture", About: "the same, catching up on a capture node that has only just started", NeedsOwnCluster: true,
+			Name: "stall-ten-minutes", About: "at the reference load, one consumer stops for ten minutes, with a --disk too small for them", NeedsOwnCluster: true,
+			resize: func(c *Config) { c.Seconds, c.CaptureDisk = 600, 1<<30 }, setUp: stallOne, acts: stall(nothing, nothing),
+		}, {
+			Name: "stall-full-stores", About: "the same on four stores that hold 8 GB each in ranges of 600 MB, at 625 commits/s each", NeedsOwnCluster: true,
+			// The longer warm-up is for capture and the compactions to finish with the old rows.
+			resize: fullStores, setUp: stallOne, acts: slices.Replace(stall(nothing, nothing), 0, 1, act{result.WarmUp, 30, nothing}),
+		}, {
+			Name: "stall-new-capture", About: "as stall, catching up on a capture node that has only just started", NeedsOwnCluster: true,
 			resize: backlogOf150Million, setUp: stallForNewCapture, acts: stall((*stage).startNewCapture, nothing),
 		}, {
 			Name: "capture-paused", About: "a capture node is frozen under load, and wakes", NeedsOwnCluster: true,
