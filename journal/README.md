@@ -41,6 +41,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [capture-intake](capture-intake.md): sorting at the seal, and a goal that was missed.
 - [capture-log](capture-log.md): the log is a cache, and every trouble is a gap.
 - [replay-from-stores](replay-from-stores.md): reading a gap in slices of time.
+- [long-replays](long-replays.md): a replay whose cost follows the changes, and not the data held.
 - [replay-speed](replay-speed.md): how fast a reader catches up, and what a stalled one costs.
 - [previous-values](previous-values.md): looking each up once for all feeds, and how that compares with having the leader send it.
 - [stalls](stalls.md): a consumer that stops for 150 million changes.

@@ -81,7 +81,7 @@ are that tail, on followers too. Noticing that the old leader is dead takes far 
 
 ## What remains
 
-A slice in the past still reads the range's index blocks, about 1.5% of its bytes. And a block of small values
+A slice in the past read all the range's index blocks, about 1.5% of its bytes, until [those got runs too](long-replays.md). A block of small values
 with more than 32 recent ticks is recorded loosely. Many short slices over large, cold ranges are therefore
 slower than a few long ones.
 

@@ -6,7 +6,7 @@ stretch of time holds is unknown: a reader may start at 0, and one timestamp may
 **Decision.** A cursor scans one slice of time into a *picker*, which keeps the earliest so many bytes of what it is
 offered and says how far they are complete. A slice that holds too much is thus a shorter slice, not a failure. A scan
 that overshoots fourfold starts again, up to where the picker had got. Spilling slices to disk was ruled out, because
-this path must work when `--disk` is what ran out.
+this path must work when `--disk` is what ran out. ([Long replays](long-replays.md) now use the disk, where it has room.)
 
 Inside a transaction larger than a slice, time cannot narrow the scan, and picking alone would be quadratic. One pass
 samples its keys, and the later slices are spans between samples. A test holds that to five times the transaction.
