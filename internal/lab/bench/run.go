@@ -115,7 +115,7 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 		return nil, err
 	}
 	if cfg.HeldBytes > 0 {
-		if err := fill(ctx, target, cfg, progress); err != nil {
+		if err := writeOldRows(ctx, target, cfg, progress); err != nil {
 			return nil, fmt.Errorf("write the old rows: %w", err)
 		}
 		where += fmt.Sprintf(", with %.1f GB of old rows on each store", float64(cfg.HeldBytes)/1e9)

@@ -21,9 +21,9 @@ const (
 	replicas      = 3
 )
 
-// fill writes old rows among the traffic's keys, until each store holds about cfg.HeldBytes.
+// writeOldRows writes rows among the traffic's keys, until each store holds about cfg.HeldBytes.
 // It comes before the run, whose history does not include them.
-func fill(ctx context.Context, target Target, cfg Config, progress io.Writer) (err error) {
+func writeOldRows(ctx context.Context, target Target, cfg Config, progress io.Writer) (err error) {
 	s := &Session{target: target}
 	if s.certs, err = certs.Open(target.Certs); err != nil {
 		return err
