@@ -51,14 +51,16 @@ So 30 s of the feed used to cost 214 passes of 140 ms: **4.8, 6.6 and 11.7 s** o
 ## Capture's part
 
 `BenchmarkReplayOfTwoMinutesAtHarborline` replays 8.5 GB, at 250,000 changes for each second of the feed, from stores that cost nothing. It has
-the default memory, and ran once at a load average of 150 to 190. The machine had the memory to keep the spools in its page cache.
+the default memory, and ran once at a load average of 45 to 60. The machine had the memory to keep the spools in its page cache.
 
 | | Scans of the cluster | Times the live rate | CPU for a change | Most memory |
 |---|---|---|---|---|
-| No room for spools, which is as before | 869 | 10.5 | 0.8 µs | 399 MiB |
-| The default `--disk` | 11 | 5.4 | 1.8 µs | 399 MiB |
+| No room for spools, which is as before | 869 | 9.8 | 0.9 µs | 399 MiB |
+| The default `--disk` | 16 | 5.6 | 1.7 µs | 399 MiB |
 
-A spool halves what one reader can get from one node, where scans are free. Shards read in parallel divide that work.
+At first a reader waited for its spool however long that took, and went 2.9 s without a checkpoint here. It now goes 1.2 s.
+
+A spool nearly halves what one reader can get from one node, where scans are free. Shards read in parallel divide that work.
 
 ## An estimate for 225 GB on each of 400 stores
 
@@ -77,14 +79,24 @@ disk must also write and read 350 MB/s for five times the live rate.
 
 ## Whole clusters
 
-Old and new ran side by side on that machine, with clean histories. Neither pair shows much, and the scenarios have not been run at full size.
+Each is one run on that shared machine, with a clean history. **None shows a gain, and the scenarios have not been run at full size.**
 
-| `bench --scenario` | Load average | Times the live rate, before | Now |
+| `bench --captures 1 --scenario` | Load average | Times the live rate, before | Now |
 |---|---|---|---|
+| `stall-ten-minutes --rate 8000 --duration 120s --capture-disk 256MiB` | 45 to 80 | 49 | 31 |
 | `stall-full-stores --held 1GB --ranges 5 --duration 100s --capture-memory 128MiB --capture-disk 40MiB` | 70 to 120 | 57 | 46 |
 | `stall-new-capture --wide=false --rate 2000 --stores 24 --ranges 9000 --duration 90s --capture-memory 96MiB` | 260 to 320 | 2.1 | 2.5 |
 
-In the first, the stall's changes had not been compacted among five ranges' old rows, so scans were cheap and the spool only added work. Capture
-stayed at 113 to 124 MiB. In the 25 s around the catch-up, the other consumers' p99 lag was 35 ms against 25 before it and 36 after, and commit p99 33 ms against 24 and 34.
-In the second, the machine was so starved that live consumers lagged by 20 s, and checkpoints came up to 15 s apart.
-One try of `stall-ten-minutes`, cut to 90 s at a load average of 80, could not carry the reference load even before the stall.
+In the first two, the stores were few and the stall's changes too young to lie among old rows. So scans were cheap, and the spool only added work.
+In the third, the machine was so starved that live consumers lagged by 20 s, and checkpoints came up to 15 s apart. One try at the reference
+load, at a load average of 80, collapsed before the stall began.
+
+This is the first run as it is now. Capture's directory, sampled with `du`, reached 257 MiB.
+
+| | Before | Stalled | The 30 s in which it caught up | After |
+|---|---|---|---|---|
+| The other consumers' p99 lag, ms | 54 | 66 | 80 | 82 |
+| Commit p99, ms | 47 | 50 | 63 | 58 |
+| Capture, MiB of 512 | 244 | 251 | 437 | 233 |
+
+The goal is a rise of at most a quarter. The machine's own drift was larger than that, so this neither meets it nor shows a miss.
