@@ -40,6 +40,30 @@ at the load averages shown, which changed within a run. So the ratios are rough,
 |---|---|---|---|---|---|---|---|---|
 | 4,000 | 850e65b | | 2,765 ms | 8.3 | 9.4 | 12 | | 330 to 190 |
 | 4,000 | This, at the same time | 44 ms | 51 ms | 8.0 | 8.7 | 16 | 92 | 330 to 200 |
+| 2,000 | This | 92 and 165 ms | 169 ms | 3.8 | 3.8 | 12 | 84 | 110 to 370 |
+| 10,000 | This | 102 and 94 ms | 218 ms | 9.5 and 11.4 | 11.3 | 6 | 35 | 55 to 70 |
+| 20,000 | This, twice | 235, 276 ms | 527, 620 ms | 14.7, 10.5 | 16.1, 11.7 | 4, 3 | 29, 32 | 50 to 260 |
+
+The first three rows have 300 ranges, and the rest 3,000. The first two give only the later window without, since the load fell sharply. On a saturated machine the cores show what the stores got, and not what they wanted.
+
+**The lag of seconds is gone, and a replay from the log is far above its goal of five times the live rate. The other goals are not shown.**
+
+- *Lag within 1.5 times.* It was 1.2 to 2.2 times, up to half the reference load. A lookup waits for the slowest store's loop, which is slow on such a machine.
+- *The reference load.* In both runs the cluster was already struggling, with a commit p99 of about 200 ms. Once lookups began it refused writes, fell behind the offered rate, and did
+  not recover in the 20 s after they ended. We have not seen whether a quiet machine has the room.
+- *Stores' CPU up by at most 15%.* In a profile at the reference load, lookups were 18% of a store's CPU, which is 22% on top, or 11% for each capture node that asks. Nine tenths of that is
+  Pebble's seek through every level, which the leader would also pay, but once. Reading all feeds with `before` from one node halves it. With no such feed there are no calls.
+- *Kafka with `--debezium`, 250 ms from commit to topic.* p99 was 326 ms at 4,000 commits a second and a load of 285, and 371 ms at 10,000 and a load of 85, with the sink's
+  usual commit every 100 ms. The reference load was not tried. The topic's digest and every `before` were exact.
+
+  ```
+  go test -tags integration ./integration -run xxx -bench DebeziumLive -benchtime 1x
+  ```
+
+`previous-faults` at 4,000 commits a second checked 1,359,436 values, through splits, merges, moves, leader transfers, both capture nodes killed in turn, and a killed store. All were exact.
+
+The interval is reasoned rather than tuned. With two lookups at a time and no interval, the stores' CPU rose by a third at 2,000 commits a second, in the quietest run that we had. Intervals of
+0, 5 and 10 ms, run side by side on the busy machine, did not differ by more than the noise.
 
 ## Not done
 
