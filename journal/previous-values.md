@@ -33,36 +33,37 @@ at 400 stores, a longer interval trades them for lag, and the next step is to ha
 
 ## Measurements
 
-`rangefeed bench --scenario previous`, on nine stores and two capture nodes that both have such feeds. **The machine's 32 cores were shared with other clusters,**
-at the load averages shown, which changed within a run. So the ratios are rough, and no run lasted the scenario's five minutes. Every history was clean, and every previous value exact.
+`rangefeed bench --scenario previous --duration 20s`, on nine stores and two capture nodes that both have such feeds, all on one machine of 32 cores. Each row is one run,
+and none lasted the scenario's five minutes. The figures without previous values are of the windows before and after. Every history was clean, and every previous value exact.
 
-| Commits/s | Build | p99 lag without | With | Stores' cores without | With | Replay, times the live rate: from the stores | From the log | Load |
-|---|---|---|---|---|---|---|---|---|
-| 4,000 | 850e65b | | 2,765 ms | 8.3 | 9.4 | 12 | | 330 to 190 |
-| 4,000 | This, at the same time | 44 ms | 51 ms | 8.0 | 8.7 | 16 | 92 | 330 to 200 |
-| 2,000 | This | 92 and 165 ms | 169 ms | 3.8 | 3.8 | 12 | 84 | 110 to 370 |
-| 10,000 | This | 102 and 94 ms | 218 ms | 9.5 and 11.4 | 11.3 | 6 | 35 | 55 to 70 |
-| 20,000 | This, twice | 235, 276 ms | 527, 620 ms | 14.7, 10.5 | 16.1, 11.7 | 4, 3 | 29, 32 | 50 to 260 |
+With no other cluster on the machine:
 
-The first three rows have 300 ranges, and the rest 3,000. The first two give only the later window without, since the load fell sharply. On a saturated machine the cores show what the stores got, and not what they wanted.
+| Commits/s | p99 lag without | With | Stores' cores without | With | Replay, times the live rate: from the log | From the stores |
+|---|---|---|---|---|---|---|
+| 2,000 | 16.6 and 16.6 ms | 23.3 ms (1.4 times) | 10.3 and 10.4 | 11.1 (+7%) | 143 | 33 |
+| 20,000 | 39 and 80 ms | 125 ms (2.1 times) | 15.2 and 15.5 | 18.4 (+20%) | 24 | 3 |
 
-**The lag of seconds is gone, and a replay from the log is far above its goal of five times the live rate. The other goals are not shown.**
+**At a tenth of the reference rate the goals are met: lag within 1.5 times, and the stores' CPU up by at most 15%. At the whole rate both are missed,** and commit p99 rose from
+29 and 43 ms to 72. In a profile, nine tenths of a lookup is Pebble's seek through every level. The leader would pay that too, but once, where two capture nodes pay it twice.
+A replay of what was asked for live is far above its goal of five times the live rate. One of history that nobody asked for is below it.
 
-- *Lag within 1.5 times.* It was 1.2 to 2.2 times, up to half the reference load. A lookup waits for the slowest store's loop, which is slow on such a machine.
-- *The reference load.* In both runs the cluster was already struggling, with a commit p99 of about 200 ms. Once lookups began it refused writes, fell behind the offered rate, and did
-  not recover in the 20 s after they ended. We have not seen whether a quiet machine has the room.
-- *Stores' CPU up by at most 15%.* In a profile at the reference load, lookups were 18% of a store's CPU, which is 22% on top, or 11% for each capture node that asks. Nine tenths of that is
-  Pebble's seek through every level, which the leader would also pay, but once. Reading all feeds with `before` from one node halves it. With no such feed there are no calls.
-- *Kafka with `--debezium`, 250 ms from commit to topic.* p99 was 326 ms at 4,000 commits a second and a load of 285, and 371 ms at 10,000 and a load of 85, with the sink's
-  usual commit every 100 ms. The reference load was not tried. The topic's digest and every `before` were exact.
+**Kafka with `--debezium` keeps up with the reference load, but misses its goal** of 250 ms from commit to topic. p50 was 183 ms and p99 321 ms, with the broker on the same machine
+and the sink's usual commit every 100 ms. The topic's digest and every `before` were exact.
 
-  ```
-  go test -tags integration ./integration -run xxx -bench DebeziumLive -benchtime 1x
-  ```
+```
+go test -tags integration ./integration -run xxx -bench DebeziumLive -benchtime 1x -seconds 20
+```
+
+With other clusters on the machine, at load averages of 50 to 330:
+
+- The build of 850e65b and this one, side by side at 4,000 commits a second on 300 ranges, had p99 lags of 2,765 and 51 ms.
+- At 10,000, p99 lag was 218 ms, against 102 and 94 without.
+- At 20,000 the cluster was already struggling, with a commit p99 of about 200 ms. In both runs the lookups tipped it into refusing writes, and it did not recover
+  in the 20 s after they ended. So stores need a fifth to spare before such feeds are opened on two nodes.
 
 `previous-faults` at 4,000 commits a second checked 1,359,436 values, through splits, merges, moves, leader transfers, both capture nodes killed in turn, and a killed store. All were exact.
 
-The interval is reasoned rather than tuned. With two lookups at a time and no interval, the stores' CPU rose by a third at 2,000 commits a second, in the quietest run that we had. Intervals of
+The interval is reasoned rather than tuned. With two lookups at a time and no interval, the stores' CPU rose by a third at 2,000 commits a second, on a busy machine. Intervals of
 0, 5 and 10 ms, run side by side on the busy machine, did not differ by more than the noise.
 
 ## Not done
