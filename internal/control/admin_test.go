@@ -267,6 +267,27 @@ func TestLeadersLeaveSlowAndStoppingStoresAndReplicasADrainingOne(t *testing.T) 
 	conflict(t, f.admin.RemoveStore(ctx, f.stores[2].ID), "stop it first")
 }
 
+func TestOnlyTheStoreThatItsPeersFindSlowIsOrderedToEvacuate(t *testing.T) {
+	f := start(t, 3, 3, control.Config{})
+	check(t, f.admin.SplitAndScatter(bounded(t), keys(30)...))
+	slow := f.stores[0]
+	for _, s := range f.stores {
+		stats := &pb.StoreStats{}
+		for _, peer := range f.stores {
+			if peer != s {
+				stats.Peers = append(stats.Peers, &pb.PeerStats{StoreId: peer.ID, Slow: peer == slow || s == slow})
+			}
+		}
+		s.SetStats(stats)
+	}
+	f.awaitStore(slow.ID, func(s client.StoreStatus) bool { return s.State == "slow" && s.Leaders == 0 })
+	for _, s := range f.stores {
+		if orders := s.Evacuations(); (orders > 0) != (s == slow) {
+			t.Errorf("store %d had %d orders, and store %d is slow", s.ID, orders, slow.ID)
+		}
+	}
+}
+
 // Replicas that have not heard that joint consensus has ended still need the outgoing voter,
 // so its store must not look drained, or be retired, until that learner has been removed.
 func TestAStoreIsNotEmptyWhileItHoldsADemotedVoter(t *testing.T) {

@@ -40,7 +40,7 @@ func (s service) Attend(stream pb.Control_AttendServer) error {
 		defer reports.Close()
 		cancel(hear(stream, reports, first))
 	}()
-	return unavailable(s.inform(ctx, stream, first.Greeting))
+	return unavailable(s.inform(ctx, stream, first.Greeting, reports.Evacuations))
 }
 
 func (s service) greet(ctx context.Context, g *pb.Greeting) error {
@@ -82,9 +82,9 @@ func hear(stream pb.Control_AttendServer, reports *live.Stream, report *pb.Repor
 }
 
 // inform sends the state, and then its changes, until the stream must end.
-func (s service) inform(ctx context.Context, stream pb.Control_AttendServer, g *pb.Greeting) error {
+func (s service) inform(ctx context.Context, stream pb.Control_AttendServer, g *pb.Greeting, evacuations <-chan struct{}) error {
 	var told informed
-	for {
+	for evacuate := false; ; {
 		news := s.nextNews()
 		r := s.roster.Local()
 		notice := s.nextNotice(r, &told)
@@ -95,6 +95,7 @@ func (s service) inform(ctx context.Context, stream pb.Control_AttendServer, g *
 			return err
 		}
 		if notice != nil {
+			notice.Evacuate, evacuate = evacuate, false
 			s.live.NoteTimeline(g.StoreId, told.timeline)
 			if err := stream.Send(notice); err != nil {
 				return err
@@ -103,6 +104,8 @@ func (s service) inform(ctx context.Context, stream pb.Control_AttendServer, g *
 		sleep.For(ctx, noticeGap)
 		select {
 		case <-news:
+		case <-evacuations:
+			evacuate = true
 		case <-time.After(noticeInterval - noticeGap):
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -83,11 +83,7 @@ func (s *server) census() *adminapi.Status {
 			}
 			if store.Up {
 				line.Leaders, line.RequestsPerSecond = held.Leaders, held.Rate
-				for _, id := range s.live.CutOff(store.Id) {
-					if r := d.ByID(id); r != nil && r.Led && r.Leader == store.Id {
-						status.Leaderless++
-					}
-				}
+				status.Leaderless += min(s.cutOff(d, store.Id), held.Leaders)
 			} else {
 				status.Leaderless += held.Leaders
 				for _, r := range held.Ranges {
@@ -111,6 +107,21 @@ func (s *server) census() *adminapi.Status {
 		status.Leaderless = 0 // The keyspace is one hole, but no range is missing.
 	}
 	return status
+}
+
+// cutOff counts the ranges that a store still leads in the directory, but without a quorum.
+// Those that it has not named count as well, if any that it has named does.
+func (s *server) cutOff(d *directory.Directory, store uint64) (n int) {
+	named, more := s.live.CutOff(store)
+	for _, id := range named {
+		if r := d.ByID(id); r != nil && r.Led && r.Leader == store {
+			n++
+		}
+	}
+	if n == 0 {
+		return 0
+	}
+	return n + more
 }
 
 // addStats fills in what a store last said of itself.

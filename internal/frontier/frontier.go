@@ -101,6 +101,16 @@ func (f *Frontier) Unfollow(store uint64, sp span.Span, cause pb.Cause) {
 	}
 }
 
+// Hold is Unfollow for keys that their store has left out of its watermarks.
+func (f *Frontier) Hold(store uint64, sp span.Span, why *pb.Laggard) {
+	for _, p := range f.cut(sp) {
+		if p.claim.Store == store {
+			f.release(p, why.GetCause())
+			p.laggard = why
+		}
+	}
+}
+
 // Forget unfollows every key that follows store, as when its stream breaks.
 func (f *Frontier) Forget(store uint64) {
 	s := f.source(store)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -190,6 +191,15 @@ func (c *conn) read(p []byte) (int, error) {
 		err = c.account.upload.WaitN(c.serving, n)
 	}
 	return n, err
+}
+
+// SyscallConn lets a handler that has taken the connection over set its socket's options.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
+	socket, ok := c.raw.(syscall.Conn)
+	if !ok {
+		return nil, errors.ErrUnsupported
+	}
+	return socket.SyscallConn()
 }
 
 func (c *conn) Close() error {

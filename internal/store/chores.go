@@ -28,7 +28,7 @@ const (
 
 func (s *store) reportForever() {
 	redialAt := map[uint64]time.Time{} // For the peers that are suspected.
-	for s.pause(reportInterval) {
+	for s.awaitReport() {
 		stats := s.report()
 		for _, peer := range stats.Peers {
 			at, was := redialAt[peer.StoreId]
@@ -51,16 +51,31 @@ func (s *store) reportForever() {
 	}
 }
 
+// awaitReport returns when the next is due, or false if the store has ended.
+func (s *store) awaitReport() bool {
+	select {
+	case <-time.After(reportInterval):
+	case <-s.reportNow:
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err() == nil
+}
+
+// refreshStats runs on the loop.
+func (s *store) refreshStats() {
+	stats := s.host.Stats()
+	s.metrics.countRefusals(s.stats.Swap(&stats), &stats)
+}
+
 // report tells control how the store is doing. It does not wait for the loop,
-// because a loop that is stuck is what control most needs to hear of.
+// because a store whose loop is busy must not look down.
 func (s *store) report() *replica.Stats {
-	if s.loopDelay.begin() {
+	if s.refreshing.CompareAndSwap(false, true) {
 		s.wg.Go(func() {
 			defer s.node.Watch("its loop")()
-			get(s, func() time.Duration {
-				stats := s.host.Stats()
-				s.metrics.countRefusals(s.stats.Swap(&stats), &stats)
-				return s.loopDelay.end()
+			get(s, func() bool {
+				s.refreshStats()
+				return s.refreshing.Swap(false)
 			})
 		})
 	}
@@ -68,9 +83,9 @@ func (s *store) report() *replica.Stats {
 	used, free := s.disk.Usage()
 	refusals, hotKey := s.strain.add(strainSample{at: time.Now(), refused: s.metrics.refused(), hottest: stats.HotKey})
 	s.link.Reporter().SetStats(&pb.StoreStats{
-		Counter: stats.Synced, Peers: stats.Peers, Stopping: s.stopping.Load(), Ailing: stats.Ailing, DiskUsedBytes: used, DiskFreeBytes: free,
-		SyncDelayMicros: uint64(s.syncDelay.get().Microseconds()), LoopDelayMicros: uint64(s.loopDelay.get().Microseconds()),
-		Refusals: refusals, HotKey: hotKey,
+		Counter: stats.Synced, Peers: stats.Peers, Stopping: s.stopping.Load(), DiskUsedBytes: used, DiskFreeBytes: free,
+		SyncDelayMicros: uint64(s.syncDelay.get().Microseconds()),
+		Refusals:        refusals, HotKey: hotKey,
 	})
 	return stats
 }
@@ -81,8 +96,7 @@ type delay struct {
 	began atomic.Pointer[time.Time] // Nil unless under way.
 }
 
-// begin reports false if the last one has not ended.
-func (d *delay) begin() bool { return d.began.CompareAndSwap(nil, new(time.Now())) }
+func (d *delay) begin() { d.began.Store(new(time.Now())) }
 
 func (d *delay) end() time.Duration {
 	took := time.Since(*d.began.Swap(nil))

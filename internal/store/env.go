@@ -18,6 +18,7 @@ const (
 	snapshotBurstBytes     = 8 << 20
 	// watermarkReportInterval is how often control hears one, for the horizon.
 	watermarkReportInterval = 500 * time.Millisecond
+	maxReportedLaggards     = 16
 )
 
 // The methods in this file are replica.Env and publisher.Source. They run on the loop.
@@ -37,6 +38,14 @@ func (s *store) Unreport(rangeID uint64)     { s.link.Reporter().DropRange(range
 func (s *store) Behind(witness uint64)       { s.end(s.behind(witness)) }
 func (s *store) Fatal(err error)             { s.fatal(err) }
 func (s *store) Read(read func())            { s.wg.Go(read) }
+
+func (s *store) SlowPeer() {
+	s.refreshStats()
+	select {
+	case s.reportNow <- struct{}{}:
+	default:
+	}
+}
 
 func (s *store) View() (engine.View, timestamp.TS)     { return s.host.View() }
 func (s *store) LastWrite(rangeID uint64) timestamp.TS { return s.host.LastWrite(rangeID) }
@@ -84,6 +93,6 @@ func (o observer) Watermark(w *pb.Watermark) {
 	o.Core.Watermark(w)
 	if now := time.Now(); now.After(o.s.reportWatermarkAt) {
 		o.s.reportWatermarkAt = now.Add(watermarkReportInterval)
-		o.s.link.Reporter().SetWatermark(w)
+		o.s.link.Reporter().SetWatermark(w.Bounded(maxReportedLaggards))
 	}
 }

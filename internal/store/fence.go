@@ -21,11 +21,16 @@ const (
 	// Each fence is also a message to the oracle and to every capture node, and
 	// those hear from all stores.
 	fenceIntervalPerStore = 125 * time.Microsecond
+	// In a larger cluster a store has more peers and less traffic for each, so more of its probes
+	// need frames of their own. They also buy less, since the checkpoint follows the slowest of more stores.
+	probeIntervalPerStore = 500 * time.Microsecond
+	maxProbeInterval      = 50 * time.Millisecond
 )
 
 func fenceInterval(syncsPerSecond float64, quiet bool, peers, stores int) time.Duration {
 	interval := min(time.Duration(syncsPerFence*float64(time.Second)/max(syncsPerSecond, 1)), maxBusyInterval)
 	interval = max(interval, minFenceInterval, time.Duration(stores)*fenceIntervalPerStore)
+	interval = max(interval, min(time.Duration(stores)*probeIntervalPerStore, maxProbeInterval))
 	if quiet {
 		interval = max(interval, min(time.Duration(peers-1)*quietIntervalPerPeer, maxQuietInterval))
 	}

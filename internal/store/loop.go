@@ -55,18 +55,20 @@ type store struct {
 	snapshotSlots chan struct{}
 	snapshotPace  *rate.Limiter
 
-	stats                atomic.Pointer[replica.Stats]
-	gate                 atomic.Pointer[replica.Gate]
-	syncDelay, loopDelay delay
-	strain               strainMeter
-	stopping             atomic.Bool
-	reportWatermarkAt    time.Time
+	stats             atomic.Pointer[replica.Stats]
+	gate              atomic.Pointer[replica.Gate]
+	refreshing        atomic.Bool // The loop has been asked for new stats.
+	reportNow         chan struct{}
+	syncDelay         delay
+	strain            strainMeter
+	stopping          atomic.Bool
+	reportWatermarkAt time.Time
 }
 
 func newStore(p *process, disk *engine.Pebble, joined *pb.JoinResponse, fence timestamp.TS) (s *store, err error) {
 	s = &store{
 		process: p, id: joined.StoreId, incarnation: joined.Incarnation, disk: disk, pacer: newPacer(), intake: intake{bell: make(chan struct{}, 1)},
-		inbox: make(chan func(), maxWaitingInputs), syncs: make(chan func(), 1), loopEnded: make(chan struct{}),
+		inbox: make(chan func(), maxWaitingInputs), syncs: make(chan func(), 1), loopEnded: make(chan struct{}), reportNow: make(chan struct{}, 1),
 		snapshotSlots: make(chan struct{}, maxSnapshotsSent), snapshotPace: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes),
 	}
 	s.ctx, s.end = context.WithCancelCause(context.Background())
@@ -112,7 +114,7 @@ func (s *store) run(ctx context.Context) error {
 	defer s.node.SetReady(false)
 	s.node.Log.Info("serving", "store", s.id, "replicas", s.stats.Load().Replicas)
 
-	for _, task := range []func(){s.tickForever, s.syncForever, s.fenceForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl} {
+	for _, task := range []func(){s.tickForever, s.syncForever, s.fenceForever, s.reportForever, s.sweepForever, s.reconcileForever, s.followControl, s.evacuateOnOrder} {
 		s.wg.Go(task)
 	}
 	s.wg.Go(s.deleteRetiredOnceRepaired)
@@ -223,12 +225,25 @@ func (s *store) followControl() {
 		}
 		s.do(func() {
 			s.host.RaiseHorizon(view.Horizon)
+			s.host.SetClusterSize(len(view.StoreAddresses()))
 			s.host.SetGoneStores(func(store uint64) bool { return view.Stores[store].Gone() })
 			if view.FirstRange != nil {
 				s.host.Bootstrap(view.FirstRange)
 			}
 		})
 	})
+}
+
+func (s *store) evacuateOnOrder() {
+	for {
+		select {
+		case <-s.link.Evacuations():
+			s.node.Log.Warn("control finds this store slow, so it hands over the ranges that it leads")
+			s.do(s.host.Evacuate)
+		case <-s.ctx.Done():
+			return
+		}
+	}
 }
 
 // handOver passes on every range that the store leads, so that a planned stop

@@ -65,6 +65,9 @@ func (l *Link) keepAttending(ctx context.Context, c *control) error {
 	}
 }
 
+// Evacuations yields control's orders to this store to hand over all that it leads.
+func (l *Link) Evacuations() <-chan struct{} { return l.evacuations }
+
 func (l *Link) refusedByMost() bool {
 	refused := 0
 	for _, c := range l.controls {
@@ -131,6 +134,12 @@ func (l *Link) attend(ctx context.Context, c *control, lastHeard *time.Time) err
 			c.refused.Store(false)
 			if notice.Oracle {
 				l.preferred.Store(c)
+			}
+			if notice.Evacuate {
+				select {
+				case l.evacuations <- struct{}{}:
+				default:
+				}
 			}
 			l.absorb(c, notice)
 		}

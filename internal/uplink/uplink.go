@@ -56,14 +56,15 @@ type Config struct {
 // A Link is a connection to all control nodes. It is safe for concurrent use,
 // and works while Run does.
 type Link struct {
-	log       *slog.Logger
-	stuck     func() error
-	cache     bool
-	controls  []*control
-	preferred atomic.Pointer[control] // Asked first: the oracle, as far as is known.
-	accepted  atomic.Bool             // Some control node has accepted this process.
-	memory    *memory
-	reporter  *Reporter
+	log         *slog.Logger
+	stuck       func() error
+	cache       bool
+	controls    []*control
+	preferred   atomic.Pointer[control] // Asked first: the oracle, as far as is known.
+	accepted    atomic.Bool             // Some control node has accepted this process.
+	memory      *memory
+	reporter    *Reporter
+	evacuations chan struct{}
 
 	mu       sync.Mutex
 	view     *View
@@ -96,14 +97,15 @@ func New(cfg Config) (*Link, error) {
 		return nil, err
 	}
 	l := &Link{
-		log:      cfg.Log,
-		stuck:    cfg.Stuck,
-		cache:    cfg.Cache,
-		memory:   memory,
-		reporter: newReporter(),
-		view:     &View{},
-		changed:  make(chan struct{}),
-		captures: map[*control][]*pb.CaptureInfo{},
+		log:         cfg.Log,
+		stuck:       cfg.Stuck,
+		cache:       cfg.Cache,
+		memory:      memory,
+		reporter:    newReporter(),
+		evacuations: make(chan struct{}, 1),
+		view:        &View{},
+		changed:     make(chan struct{}),
+		captures:    map[*control][]*pb.CaptureInfo{},
 	}
 	for _, address := range cfg.Addresses {
 		conn, err := cfg.Dial(address)

@@ -809,18 +809,14 @@ type StoreStats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The count of synced writes. It must already be durable.
 	Counter uint64 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	// How long a sync takes, and how long work waits for the store's loop: each
-	// a recent typical value, or the age of the one under way if that is more.
+	// How long a sync takes: a recent typical value, or the age of the one under way if that is more.
 	SyncDelayMicros uint64 `protobuf:"varint,2,opt,name=sync_delay_micros,json=syncDelayMicros,proto3" json:"sync_delay_micros,omitempty"`
-	LoopDelayMicros uint64 `protobuf:"varint,3,opt,name=loop_delay_micros,json=loopDelayMicros,proto3" json:"loop_delay_micros,omitempty"`
 	// The store is about to stop, and wants no leaders.
 	Stopping      bool         `protobuf:"varint,4,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	Peers         []*PeerStats `protobuf:"bytes,5,rep,name=peers,proto3" json:"peers,omitempty"`
 	DiskUsedBytes uint64       `protobuf:"varint,6,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
 	// 0 if unknown.
 	DiskFreeBytes uint64 `protobuf:"varint,7,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	// It has just lost time to stalls or slow links, and much more than some peer.
-	Ailing bool `protobuf:"varint,8,opt,name=ailing,proto3" json:"ailing,omitempty"`
 	// Each is absent unless there was such a thing in the last few seconds.
 	Refusals      *Refusals `protobuf:"bytes,9,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	HotKey        *HotKey   `protobuf:"bytes,10,opt,name=hot_key,json=hotKey,proto3" json:"hot_key,omitempty"`
@@ -872,13 +868,6 @@ func (x *StoreStats) GetSyncDelayMicros() uint64 {
 	return 0
 }
 
-func (x *StoreStats) GetLoopDelayMicros() uint64 {
-	if x != nil {
-		return x.LoopDelayMicros
-	}
-	return 0
-}
-
 func (x *StoreStats) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
@@ -905,13 +894,6 @@ func (x *StoreStats) GetDiskFreeBytes() uint64 {
 		return x.DiskFreeBytes
 	}
 	return 0
-}
-
-func (x *StoreStats) GetAiling() bool {
-	if x != nil {
-		return x.Ailing
-	}
-	return false
 }
 
 func (x *StoreStats) GetRefusals() *Refusals {
@@ -1036,13 +1018,13 @@ func (x *HotKey) GetConflictsPerSecond() uint64 {
 }
 
 type PeerStats struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// 0 if unknown, or shorter than the interval between fences.
-	RoundTripMicros uint64 `protobuf:"varint,2,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
-	Suspected       bool   `protobuf:"varint,3,opt,name=suspected,proto3" json:"suspected,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StoreId   uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Suspected bool                   `protobuf:"varint,3,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	// Its echoes have lately been much slower than the other peers'.
+	Slow          bool `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerStats) Reset() {
@@ -1082,16 +1064,16 @@ func (x *PeerStats) GetStoreId() uint64 {
 	return 0
 }
 
-func (x *PeerStats) GetRoundTripMicros() uint64 {
-	if x != nil {
-		return x.RoundTripMicros
-	}
-	return 0
-}
-
 func (x *PeerStats) GetSuspected() bool {
 	if x != nil {
 		return x.Suspected
+	}
+	return false
+}
+
+func (x *PeerStats) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -1354,7 +1336,9 @@ type Notice struct {
 	Oracle bool `protobuf:"varint,7,opt,name=oracle,proto3" json:"oracle,omitempty"`
 	// The whole chain, oldest first, if the current timeline is new to this stream.
 	// Otherwise only the current one.
-	Timelines     []*Timeline `protobuf:"bytes,8,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	Timelines []*Timeline `protobuf:"bytes,8,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	// The store is slow, and is to hand over every range that it leads.
+	Evacuate      bool `protobuf:"varint,9,opt,name=evacuate,proto3" json:"evacuate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1443,6 +1427,13 @@ func (x *Notice) GetTimelines() []*Timeline {
 		return x.Timelines
 	}
 	return nil
+}
+
+func (x *Notice) GetEvacuate() bool {
+	if x != nil {
+		return x.Evacuate
+	}
+	return false
 }
 
 // A Timeline is a stretch of the cluster's life in which no restore from older disks
@@ -2267,31 +2258,29 @@ const file_control_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12,\n" +
 	"\x06memory\x18\x02 \x01(\v2\x14.rangefeed.v1.MemoryR\x06memory\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x04R\astoreId\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\x94\x03\n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\xdc\x02\n" +
 	"\n" +
 	"StoreStats\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
-	"\x11sync_delay_micros\x18\x02 \x01(\x04R\x0fsyncDelayMicros\x12*\n" +
-	"\x11loop_delay_micros\x18\x03 \x01(\x04R\x0floopDelayMicros\x12\x1a\n" +
+	"\x11sync_delay_micros\x18\x02 \x01(\x04R\x0fsyncDelayMicros\x12\x1a\n" +
 	"\bstopping\x18\x04 \x01(\bR\bstopping\x12-\n" +
 	"\x05peers\x18\x05 \x03(\v2\x17.rangefeed.v1.PeerStatsR\x05peers\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x06 \x01(\x04R\rdiskUsedBytes\x12&\n" +
-	"\x0fdisk_free_bytes\x18\a \x01(\x04R\rdiskFreeBytes\x12\x16\n" +
-	"\x06ailing\x18\b \x01(\bR\x06ailing\x122\n" +
+	"\x0fdisk_free_bytes\x18\a \x01(\x04R\rdiskFreeBytes\x122\n" +
 	"\brefusals\x18\t \x01(\v2\x16.rangefeed.v1.RefusalsR\brefusals\x12-\n" +
 	"\ahot_key\x18\n" +
-	" \x01(\v2\x14.rangefeed.v1.HotKeyR\x06hotKey\"A\n" +
+	" \x01(\v2\x14.rangefeed.v1.HotKeyR\x06hotKeyJ\x04\b\x03\x10\x04J\x04\b\b\x10\t\"A\n" +
 	"\bRefusals\x12\x1d\n" +
 	"\n" +
 	"per_second\x18\x01 \x01(\x04R\tperSecond\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"L\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x120\n" +
-	"\x14conflicts_per_second\x18\x02 \x01(\x04R\x12conflictsPerSecond\"p\n" +
+	"\x14conflicts_per_second\x18\x02 \x01(\x04R\x12conflictsPerSecond\"^\n" +
 	"\tPeerStats\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
-	"\x11round_trip_micros\x18\x02 \x01(\x04R\x0froundTripMicros\x12\x1c\n" +
-	"\tsuspected\x18\x03 \x01(\bR\tsuspected\"U\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1c\n" +
+	"\tsuspected\x18\x03 \x01(\bR\tsuspected\x12\x12\n" +
+	"\x04slow\x18\x04 \x01(\bR\x04slowJ\x04\b\x02\x10\x03\"U\n" +
 	"\vCaptureInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -2315,7 +2304,7 @@ const file_control_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\x04R\n" +
 	"checkpoint\x12#\n" +
 	"\rbacklog_bytes\x18\x04 \x01(\x04R\fbacklogBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\"\xc9\x02\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\"\xe5\x02\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1a\n" +
@@ -2326,7 +2315,8 @@ const file_control_proto_rawDesc = "" +
 	"firstRange\x125\n" +
 	"\bcaptures\x18\x06 \x01(\v2\x19.rangefeed.v1.CaptureListR\bcaptures\x12\x16\n" +
 	"\x06oracle\x18\a \x01(\bR\x06oracle\x124\n" +
-	"\ttimelines\x18\b \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\"^\n" +
+	"\ttimelines\x18\b \x03(\v2\x16.rangefeed.v1.TimelineR\ttimelines\x12\x1a\n" +
+	"\bevacuate\x18\t \x01(\bR\bevacuate\"^\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x04R\x05began\x12\x18\n" +

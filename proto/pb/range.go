@@ -2,6 +2,7 @@
 package pb
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -116,4 +117,20 @@ func (r *Range) AfterStep(step *StepRequest) *Range {
 		return nil
 	}
 	return next
+}
+
+// Bounded returns a watermark with at most n laggards, those furthest behind. It is
+// lowered to cover the others.
+func (w *Watermark) Bounded(n int) *Watermark {
+	if len(w.Laggards) <= n {
+		return w
+	}
+	all := slices.SortedFunc(slices.Values(w.Laggards), func(a, b *Laggard) int { return cmp.Compare(a.Resolved, b.Resolved) })
+	bounded := &Watermark{Ts: min(w.Ts, all[n].Resolved), Laggards: all[:n]}
+	for _, l := range all[n:] {
+		if l.Cause == Cause_CAUSE_NO_QUORUM {
+			bounded.CoveredWithoutQuorum++
+		}
+	}
+	return bounded
 }

@@ -10,7 +10,7 @@ import (
 
 // StreamProtocolVersion rises when a change to stream.proto would mislead an
 // older node.
-const StreamProtocolVersion = 1
+const StreamProtocolVersion = 2
 
 // NewStreamTarget names a store in this build's protocol.
 func NewStreamTarget(cluster, timeline, store uint64) *StreamTarget {

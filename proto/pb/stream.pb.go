@@ -39,12 +39,15 @@ const (
 	StreamEvent_KIND_MERGED StreamEvent_Kind = 4
 	// The catch-up has sent everything at or below ts.
 	StreamEvent_KIND_PROGRESS StreamEvent_Kind = 5
-	// The catch-up is over and the subscription is live. It has sent everything at or below ts.
+	// The catch-up or the lag is over, and the subscription is live. It has sent everything at or below ts.
 	StreamEvent_KIND_LIVE StreamEvent_Kind = 6
 	// The subscription has ended because the subscriber read too slowly.
 	StreamEvent_KIND_DROPPED StreamEvent_Kind = 7
 	// The subscription has ended because the horizon, ts, has passed it.
 	StreamEvent_KIND_TOO_OLD StreamEvent_Kind = 8
+	// The subscription sends every new change, but the range is a laggard: watermarks
+	// do not cover it until it is LIVE again. Repeated, now and then, as it advances.
+	StreamEvent_KIND_LAGGING StreamEvent_Kind = 9
 )
 
 // Enum value maps for StreamEvent_Kind.
@@ -59,6 +62,7 @@ var (
 		6: "KIND_LIVE",
 		7: "KIND_DROPPED",
 		8: "KIND_TOO_OLD",
+		9: "KIND_LAGGING",
 	}
 	StreamEvent_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -70,6 +74,7 @@ var (
 		"KIND_LIVE":        6,
 		"KIND_DROPPED":     7,
 		"KIND_TOO_OLD":     8,
+		"KIND_LAGGING":     9,
 	}
 )
 
@@ -498,7 +503,8 @@ type StreamFrame struct {
 	// no version skipped.
 	Changes []byte         `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	Events  []*StreamEvent `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
-	// Holds for the ranges whose subscriptions are live.
+	// Holds for the ranges whose subscriptions are live. It lists no laggards: events
+	// say when a range begins and ceases to be one.
 	Watermark     *Watermark `protobuf:"bytes,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -573,9 +579,11 @@ type StreamEvent struct {
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	Term    uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// For SPLIT the parent, and for MERGED the range that is gone.
-	OtherId       uint64 `protobuf:"varint,7,opt,name=other_id,json=otherId,proto3" json:"other_id,omitempty"`
-	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
-	Ts            uint64 `protobuf:"varint,9,opt,name=ts,proto3" json:"ts,omitempty"`
+	OtherId    uint64 `protobuf:"varint,7,opt,name=other_id,json=otherId,proto3" json:"other_id,omitempty"`
+	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
+	Ts         uint64 `protobuf:"varint,9,opt,name=ts,proto3" json:"ts,omitempty"`
+	// For LAGGING, why the range is resolved no further than ts.
+	Laggard       *Laggard `protobuf:"bytes,10,opt,name=laggard,proto3" json:"laggard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +679,13 @@ func (x *StreamEvent) GetTs() uint64 {
 		return x.Ts
 	}
 	return 0
+}
+
+func (x *StreamEvent) GetLaggard() *Laggard {
+	if x != nil {
+		return x.Laggard
+	}
+	return nil
 }
 
 // A HistoryPart is a span still to be read.
@@ -1091,7 +1106,7 @@ const file_stream_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achanges\x121\n" +
 	"\x06events\x18\x03 \x03(\v2\x19.rangefeed.v1.StreamEventR\x06events\x125\n" +
-	"\twatermark\x18\x04 \x01(\v2\x17.rangefeed.v1.WatermarkR\twatermark\"\xa3\x03\n" +
+	"\twatermark\x18\x04 \x01(\v2\x17.rangefeed.v1.WatermarkR\twatermark\"\xe6\x03\n" +
 	"\vStreamEvent\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.rangefeed.v1.StreamEvent.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x14\n" +
@@ -1103,7 +1118,9 @@ const file_stream_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12\x0e\n" +
-	"\x02ts\x18\t \x01(\x04R\x02ts\"\xa3\x01\n" +
+	"\x02ts\x18\t \x01(\x04R\x02ts\x12/\n" +
+	"\alaggard\x18\n" +
+	" \x01(\v2\x15.rangefeed.v1.LaggardR\alaggard\"\xb5\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_GAINED\x10\x01\x12\r\n" +
@@ -1114,7 +1131,8 @@ const file_stream_proto_rawDesc = "" +
 	"\rKIND_PROGRESS\x10\x05\x12\r\n" +
 	"\tKIND_LIVE\x10\x06\x12\x10\n" +
 	"\fKIND_DROPPED\x10\a\x12\x10\n" +
-	"\fKIND_TOO_OLD\x10\b\"K\n" +
+	"\fKIND_TOO_OLD\x10\b\x12\x10\n" +
+	"\fKIND_LAGGING\x10\t\"K\n" +
 	"\vHistoryPart\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -1195,6 +1213,7 @@ var file_stream_proto_goTypes = []any{
 	(*PreviousRequest)(nil),       // 12: rangefeed.v1.PreviousRequest
 	(*PreviousResponse)(nil),      // 13: rangefeed.v1.PreviousResponse
 	(*Watermark)(nil),             // 14: rangefeed.v1.Watermark
+	(*Laggard)(nil),               // 15: rangefeed.v1.Laggard
 }
 var file_stream_proto_depIdxs = []int32{
 	5,  // 0: rangefeed.v1.StreamRequest.hello:type_name -> rangefeed.v1.StreamHello
@@ -1203,25 +1222,26 @@ var file_stream_proto_depIdxs = []int32{
 	8,  // 3: rangefeed.v1.StreamFrame.events:type_name -> rangefeed.v1.StreamEvent
 	14, // 4: rangefeed.v1.StreamFrame.watermark:type_name -> rangefeed.v1.Watermark
 	0,  // 5: rangefeed.v1.StreamEvent.kind:type_name -> rangefeed.v1.StreamEvent.Kind
-	3,  // 6: rangefeed.v1.HistoryRequest.target:type_name -> rangefeed.v1.StreamTarget
-	1,  // 7: rangefeed.v1.HistoryRequest.kind:type_name -> rangefeed.v1.HistoryRequest.Kind
-	9,  // 8: rangefeed.v1.HistoryRequest.parts:type_name -> rangefeed.v1.HistoryPart
-	9,  // 9: rangefeed.v1.HistoryResponse.unread:type_name -> rangefeed.v1.HistoryPart
-	9,  // 10: rangefeed.v1.HistoryResponse.unresolved:type_name -> rangefeed.v1.HistoryPart
-	9,  // 11: rangefeed.v1.HistoryResponse.elsewhere:type_name -> rangefeed.v1.HistoryPart
-	3,  // 12: rangefeed.v1.PreviousRequest.target:type_name -> rangefeed.v1.StreamTarget
-	2,  // 13: rangefeed.v1.PreviousResponse.outcomes:type_name -> rangefeed.v1.PreviousResponse.Outcome
-	4,  // 14: rangefeed.v1.Publisher.Stream:input_type -> rangefeed.v1.StreamRequest
-	10, // 15: rangefeed.v1.History.Read:input_type -> rangefeed.v1.HistoryRequest
-	12, // 16: rangefeed.v1.History.Previous:input_type -> rangefeed.v1.PreviousRequest
-	7,  // 17: rangefeed.v1.Publisher.Stream:output_type -> rangefeed.v1.StreamFrame
-	11, // 18: rangefeed.v1.History.Read:output_type -> rangefeed.v1.HistoryResponse
-	13, // 19: rangefeed.v1.History.Previous:output_type -> rangefeed.v1.PreviousResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 6: rangefeed.v1.StreamEvent.laggard:type_name -> rangefeed.v1.Laggard
+	3,  // 7: rangefeed.v1.HistoryRequest.target:type_name -> rangefeed.v1.StreamTarget
+	1,  // 8: rangefeed.v1.HistoryRequest.kind:type_name -> rangefeed.v1.HistoryRequest.Kind
+	9,  // 9: rangefeed.v1.HistoryRequest.parts:type_name -> rangefeed.v1.HistoryPart
+	9,  // 10: rangefeed.v1.HistoryResponse.unread:type_name -> rangefeed.v1.HistoryPart
+	9,  // 11: rangefeed.v1.HistoryResponse.unresolved:type_name -> rangefeed.v1.HistoryPart
+	9,  // 12: rangefeed.v1.HistoryResponse.elsewhere:type_name -> rangefeed.v1.HistoryPart
+	3,  // 13: rangefeed.v1.PreviousRequest.target:type_name -> rangefeed.v1.StreamTarget
+	2,  // 14: rangefeed.v1.PreviousResponse.outcomes:type_name -> rangefeed.v1.PreviousResponse.Outcome
+	4,  // 15: rangefeed.v1.Publisher.Stream:input_type -> rangefeed.v1.StreamRequest
+	10, // 16: rangefeed.v1.History.Read:input_type -> rangefeed.v1.HistoryRequest
+	12, // 17: rangefeed.v1.History.Previous:input_type -> rangefeed.v1.PreviousRequest
+	7,  // 18: rangefeed.v1.Publisher.Stream:output_type -> rangefeed.v1.StreamFrame
+	11, // 19: rangefeed.v1.History.Read:output_type -> rangefeed.v1.HistoryResponse
+	13, // 20: rangefeed.v1.History.Previous:output_type -> rangefeed.v1.PreviousResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_stream_proto_init() }

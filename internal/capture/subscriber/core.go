@@ -170,6 +170,10 @@ func (c *Core) news(s *stream, own *claim, e *pb.StreamEvent) error {
 	case pb.StreamEvent_KIND_LIVE:
 		c.frontier.Forward(own.span, ts)
 		c.inherit(s, own, own.generation, true)
+	case pb.StreamEvent_KIND_LAGGING:
+		own.live = false
+		c.frontier.Hold(s.store, own.span, e.GetLaggard())
+		c.frontier.Forward(own.span, ts)
 	case pb.StreamEvent_KIND_TOO_OLD:
 		// Another store may have moved these keys on since we asked.
 		if at := c.frontier.Oldest(own.span); at.Resolved < ts {

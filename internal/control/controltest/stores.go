@@ -43,10 +43,11 @@ type Store struct {
 	Address string
 	Link    *uplink.Link
 
-	all   *Stores
-	stop  func()
-	up    bool
-	stats *pb.StoreStats
+	all         *Stores
+	stop        func()
+	up          bool
+	stats       *pb.StoreStats
+	evacuations int
 }
 
 // Stores returns an empty set of simulated stores.
@@ -121,6 +122,8 @@ func (s *Store) report(ctx context.Context) {
 		w.mu.Unlock()
 		select {
 		case <-tick:
+		case <-s.Link.Evacuations():
+			s.evacuate()
 		case <-ctx.Done():
 		}
 	}
@@ -133,8 +136,28 @@ func (s *Store) Kill() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.up = false
+	s.handOverLocked()
+}
+
+func (s *Store) evacuate() {
+	s.all.mu.Lock()
+	defer s.all.mu.Unlock()
+	s.evacuations++
+	s.handOverLocked()
+}
+
+// Evacuations counts the orders to evacuate that the store has had, and obeyed.
+func (s *Store) Evacuations() int {
+	s.all.mu.Lock()
+	defer s.all.mu.Unlock()
+	return s.evacuations
+}
+
+func (s *Store) handOverLocked() {
+	w := s.all
+	successor := func(id uint64) bool { return pb.StoreOf(id) != s.ID && w.stores[pb.StoreOf(id)].up }
 	for _, r := range w.ranges {
-		if i := slices.IndexFunc(r.Range.Voters, func(id uint64) bool { return w.stores[pb.StoreOf(id)].up }); r.Leader == s.ID && i >= 0 {
+		if i := slices.IndexFunc(r.Range.Voters, successor); r.Leader == s.ID && i >= 0 {
 			next := proto.CloneOf(r)
 			next.Leader, next.Term = pb.StoreOf(r.Range.Voters[i]), r.Term+1
 			w.putLocked(next)

@@ -33,6 +33,7 @@ type State struct {
 	mu       sync.Mutex
 	stores   map[uint64]*store
 	judge    placement.Judge
+	alarms   chan struct{}
 	captures map[string]*Capture
 	list     *pb.CaptureList // Replaced when it changes.
 }
@@ -48,8 +49,9 @@ type store struct {
 	timeline uint64
 	// noQuorum holds the ranges that its last watermark left out for want of a quorum,
 	// each with whether the one before did too.
-	noQuorum  map[uint64]bool
-	watermark Watermark
+	noQuorum          map[uint64]bool
+	moreWithoutQuorum int // Those that it did not list.
+	watermark         Watermark
 }
 
 // A Watermark is a store's latest, and when it arrived.
@@ -62,7 +64,7 @@ type Watermark struct {
 func New() *State {
 	return &State{
 		dir: directory.New(), frontier: frontier.New(span.Span{}, 0),
-		stores: map[uint64]*store{}, captures: map[string]*Capture{}, list: &pb.CaptureList{},
+		alarms: make(chan struct{}, 1), stores: map[uint64]*store{}, captures: map[string]*Capture{}, list: &pb.CaptureList{},
 	}
 }
 
@@ -137,6 +139,33 @@ func (s *State) Tick() {
 	s.tickCapturesLocked(now)
 }
 
+// statsLocked returns nil unless the store is up and has reported.
+func (s *State) statsLocked(id uint64) *pb.StoreStats {
+	if st := s.stores[id]; st != nil && st.up {
+		return st.stats
+	}
+	return nil
+}
+
+// Alarms yields when a store has just been found slow.
+func (s *State) Alarms() <-chan struct{} { return s.alarms }
+
+// Evacuate orders a store to hand over all that it leads.
+func (s *State) Evacuate(id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if stream := s.storeLocked(id).stream; stream != nil {
+		ring(stream.Evacuations)
+	}
+}
+
+func ring(bell chan<- struct{}) {
+	select {
+	case bell <- struct{}{}:
+	default:
+	}
+}
+
 // Pardon has a store judged afresh.
 func (s *State) Pardon(id uint64) {
 	s.mu.Lock()
@@ -191,16 +220,17 @@ func (s *State) Timeline(id uint64) uint64 {
 }
 
 // CutOff returns the ranges that a store says it leads, but for which it has lacked
-// a quorum in two reports running.
-func (s *State) CutOff(id uint64) (ranges []uint64) {
+// a quorum in two reports running, and how many more it did not name.
+func (s *State) CutOff(id uint64) (ranges []uint64, more int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for r, twice := range s.storeLocked(id).noQuorum {
+	st := s.storeLocked(id)
+	for r, twice := range st.noQuorum {
 		if twice {
 			ranges = append(ranges, r)
 		}
 	}
-	return ranges
+	return ranges, st.moreWithoutQuorum
 }
 
 // Stats returns a store's latest, or nil.

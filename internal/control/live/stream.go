@@ -15,6 +15,9 @@ var ErrReplaced = errors.New("this store has a later stream")
 
 // A Stream is one node's reports, in order. Its methods are for one goroutine.
 type Stream struct {
+	// Evacuations yields the orders to pass on to the store.
+	Evacuations chan struct{}
+
 	state       *State
 	store       uint64 // 0 unless the node is a store.
 	incarnation uint64
@@ -30,7 +33,7 @@ type Stream struct {
 // Open begins a stream, which replaces any other of that store unless the other
 // is from a later start.
 func (s *State) Open(storeID, incarnation uint64) (*Stream, error) {
-	stream := &Stream{state: s, store: storeID, incarnation: incarnation, led: map[uint64]*pb.RangeState{}, moved: map[uint64]*pb.RangeState{}}
+	stream := &Stream{Evacuations: make(chan struct{}, 1), state: s, store: storeID, incarnation: incarnation, led: map[uint64]*pb.RangeState{}, moved: map[uint64]*pb.RangeState{}}
 	if storeID == 0 {
 		return stream, nil
 	}
@@ -132,10 +135,15 @@ func (r *Stream) hear(report *pb.Report, now time.Time) error {
 	}
 	if report.Stats != nil {
 		st.stats, st.counter = report.Stats, max(st.counter, report.Stats.Counter)
+		for _, peer := range report.Stats.Peers {
+			if peer.Slow && s.judge.Accuse(peer.StoreId, s.statsLocked, now) {
+				ring(s.alarms)
+			}
+		}
 	}
 	if report.Watermark != nil {
 		before := st.noQuorum
-		st.noQuorum = map[uint64]bool{}
+		st.noQuorum, st.moreWithoutQuorum = map[uint64]bool{}, int(report.Watermark.CoveredWithoutQuorum)
 		for _, l := range report.Watermark.Laggards {
 			if l.Cause == pb.Cause_CAUSE_NO_QUORUM {
 				_, st.noQuorum[l.RangeId] = before[l.RangeId]

@@ -20,7 +20,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/live"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
-	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -80,12 +79,16 @@ func (m *Mover) planAfresh(f func(*placement.Planner, *directory.Directory)) {
 // Run does the planner's tasks until ctx ends. Only the oracle's node runs it.
 func (m *Mover) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for sleep.For(ctx, planInterval) {
+	for m.awaitTurn(ctx) {
 		m.planAfresh(func(p *placement.Planner, _ *directory.Directory) {
 			for t, cancel := range m.background {
 				if p.Outdated(t) {
 					cancel()
 				}
+			}
+			for _, store := range p.Evacuations() {
+				m.cfg.Log.Warn("a store is much slower than its peers, and is told to hand over its leaders", "store", store)
+				m.cfg.Live.Evacuate(store)
 			}
 			tasks := p.Upkeep()
 			if m.scatters == 0 && time.Since(m.scattered) >= balanceQuiet {
@@ -102,6 +105,16 @@ func (m *Mover) Run(ctx context.Context) {
 		})
 	}
 	wg.Wait()
+}
+
+// awaitTurn returns when it is time to plan again, or false once ctx has ended.
+func (m *Mover) awaitTurn(ctx context.Context) bool {
+	select {
+	case <-time.After(planInterval):
+	case <-m.cfg.Live.Alarms():
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 // do carries out a task that has begun. It follows key if the range splits.

@@ -40,9 +40,13 @@ func (p *Planner) Balance() []*Task {
 	slices.SortStableFunc(fit, func(a, b *store) int { return cmp.Compare(b.replicas, a.replicas) })
 	var tasks []*Task
 	begin := func(t *Task) {
-		if t != nil && p.Begin(t) {
-			tasks = append(tasks, t)
+		if t == nil || t.Goal.Leader != 0 && !p.leaderMoves.affordsBalance() || !p.Begin(t) {
+			return
 		}
+		if t.Goal.Leader != 0 {
+			p.leaderMoves.spent++
+		}
+		tasks = append(tasks, t)
 	}
 	// Repair changes the loads as it goes, and needs the budget.
 	repairing := p.now.Sub(p.repairedAt) < p.cfg.SettleTime

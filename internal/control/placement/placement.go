@@ -97,8 +97,8 @@ type store struct {
 	// Its load once all running tasks are done.
 	replicas, leaders int
 	budget
-	cursor int // Where the next sample of its ranges begins.
-	shedAt time.Time
+	cursor              int // Where the next sample of its ranges begins.
+	shedAt, evacuatedAt time.Time
 }
 
 // fit reports whether the store may be given a replica or a lead.
@@ -118,7 +118,8 @@ type Planner struct {
 	stirred map[uint64]time.Time // When a range that might be merged was last seen in use.
 	cursor  []byte               // Where the walk over all ranges goes on.
 
-	repairedAt time.Time // When a repair last began.
+	leaderMoves leaderBudget
+	repairedAt  time.Time // When a repair last began.
 }
 
 // A rest keeps a range from being chosen again too soon.
@@ -143,6 +144,7 @@ func (p *Planner) Observe(now time.Time, stores []Store) {
 	// have changed those meanwhile, or some had not been reported yet.
 	replan := now.Sub(p.now) > p.cfg.SettleTime ||
 		p.plan.partial && (p.dir.Holes() == 0 || now.Sub(p.plan.made) >= p.cfg.SettleTime/2)
+	p.leaderMoves.refill(now.Sub(p.now), p.dir.Len(), len(p.plan.ids))
 	p.now = now
 	p.stores = append(p.stores, make([]store, len(stores)+1-len(p.stores))...)
 	for i, seen := range stores {

@@ -468,29 +468,44 @@ func TestABusyStoreShedsLoadWithoutChurn(t *testing.T) {
 	}
 }
 
+// hear gives the judge every store's stats, as control does.
+func hear(j *Judge, now time.Time, stats map[uint64]*pb.StoreStats) {
+	j.Observe(now, stats)
+	for _, s := range stats {
+		for _, peer := range s.Peers {
+			if peer.Slow {
+				j.Accuse(peer.StoreId, func(id uint64) *pb.StoreStats { return stats[id] }, now)
+			}
+		}
+	}
+}
+
 func TestOnlyAStoreFarBehindItsPeersIsSlow(t *testing.T) {
 	for name, c := range map[string]struct {
-		syncMillis, tripMillis [3]uint64
-		seconds                int
-		want                   [3]bool
+		syncMillis [3]uint64
+		accuses    [3][]uint64
+		seconds    int
+		want       [3]bool
 	}{
-		"a slow disk":    {syncMillis: [3]uint64{2, 300, 2}, seconds: 3, want: [3]bool{1: true}},
-		"a slow link":    {tripMillis: [3]uint64{1, 1, 300}, seconds: 3, want: [3]bool{2: true}},
-		"a short stall":  {syncMillis: [3]uint64{2, 900, 2}, seconds: 1},
-		"a busy machine": {syncMillis: [3]uint64{200, 600, 300}, tripMillis: [3]uint64{50, 80, 40}, seconds: 60},
-		"a small delay":  {syncMillis: [3]uint64{1, 60, 1}, seconds: 60},
+		"a slow disk":                  {syncMillis: [3]uint64{2, 300, 2}, seconds: 3, want: [3]bool{1: true}},
+		"a slow link":                  {accuses: [3][]uint64{{3}, {3}}, want: [3]bool{2: true}},
+		"a slow link between two":      {accuses: [3][]uint64{{2}, {1}}, seconds: 60},
+		"a store that blames the rest": {accuses: [3][]uint64{{3}, {3}, {1, 2}}, seconds: 60, want: [3]bool{2: true}},
+		"a short stall":                {syncMillis: [3]uint64{2, 900, 2}, seconds: 1},
+		"a busy machine":               {syncMillis: [3]uint64{200, 600, 300}, seconds: 60},
+		"a small delay":                {syncMillis: [3]uint64{1, 60, 1}, seconds: 60},
 	} {
 		stats := map[uint64]*pb.StoreStats{}
-		for i := range 3 {
+		for i := range uint64(3) {
 			s := &pb.StoreStats{SyncDelayMicros: 1000 * c.syncMillis[i]}
-			for _, peer := range []int{(i + 1) % 3, (i + 2) % 3} {
-				s.Peers = append(s.Peers, &pb.PeerStats{StoreId: uint64(peer + 1), RoundTripMicros: 1000 * (c.tripMillis[i] + c.tripMillis[peer])})
+			for _, peer := range []uint64{(i+1)%3 + 1, (i+2)%3 + 1} {
+				s.Peers = append(s.Peers, &pb.PeerStats{StoreId: peer, Slow: slices.Contains(c.accuses[i], peer)})
 			}
-			stats[uint64(i+1)] = s
+			stats[i+1] = s
 		}
 		var j Judge
 		for second := range c.seconds + 1 {
-			j.Observe(time.Unix(int64(second), 0), stats)
+			hear(&j, time.Unix(int64(second), 0), stats)
 		}
 		if got := [3]bool{j.Slow(1), j.Slow(2), j.Slow(3)}; got != c.want {
 			t.Errorf("%s: slow is %v, want %v", name, got, c.want)
@@ -498,35 +513,115 @@ func TestOnlyAStoreFarBehindItsPeersIsSlow(t *testing.T) {
 	}
 }
 
-// On a quick network a round trip reads as zero.
-func TestTheWordOfAStoreThatIsCutOffDoesNotMakeItsPeersSlow(t *testing.T) {
+// accusing returns the stats of nine stores that are all peers.
+func accusing(accuses func(store, peer uint64) bool) map[uint64]*pb.StoreStats {
 	stats := map[uint64]*pb.StoreStats{}
 	for id := uint64(1); id <= 9; id++ {
 		stats[id] = &pb.StoreStats{}
-		for peer := uint64(1); peer <= 3; peer++ {
-			if id <= 3 && peer != id {
-				stats[id].Peers = append(stats[id].Peers, &pb.PeerStats{StoreId: peer, Suspected: id == 3 || peer == 3})
+		for peer := uint64(1); peer <= 9; peer++ {
+			if peer != id {
+				stats[id].Peers = append(stats[id].Peers, &pb.PeerStats{StoreId: peer, Slow: accuses(id, peer)})
 			}
 		}
 	}
+	return stats
+}
+
+func slowStores(j *Judge) []uint64 {
+	return slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6, 7, 8, 9}, func(id uint64) bool { return !j.Slow(id) })
+}
+
+func TestTheWordOfAStoreThatIsCutOffDoesNotMakeItsPeersSlow(t *testing.T) {
 	var j Judge
 	for second := range int64(5) {
-		j.Observe(time.Unix(second, 0), stats)
+		hear(&j, time.Unix(second, 0), accusing(func(store, peer uint64) bool { return store == 3 || peer == 3 }))
 	}
-	if got := [3]bool{j.Slow(1), j.Slow(2), j.Slow(3)}; got != [3]bool{2: true} {
-		t.Errorf("with store 3 cut off, slow is %v", got)
+	if got := slowStores(&j); !slices.Equal(got, []uint64{3}) {
+		t.Errorf("with store 3 cut off, slow are %v", got)
 	}
 }
 
-func TestAStoreThatKeepsAilingIsSlowThoughNeverForLong(t *testing.T) {
-	for period, want := range map[int]bool{2: true, 60: false} {
+func TestAThirdOfTheStoresAtMostAreSlow(t *testing.T) {
+	var j Judge
+	for second := range int64(100) {
+		if hear(&j, time.Unix(second, 0), accusing(func(_, _ uint64) bool { return true })); len(slowStores(&j)) > 3 {
+			t.Fatalf("slow are %v", slowStores(&j))
+		}
+	}
+}
+
+func TestAStoreThatKeepsStutteringStaysSlowAndOneThatStopsDoesNot(t *testing.T) {
+	for period, want := range map[int64]bool{10: true, 1000: false} {
 		var j Judge
-		for half := range 120 {
-			j.Observe(time.UnixMilli(int64(500*half)), map[uint64]*pb.StoreStats{1: {Ailing: half%period == 0}, 2: {}, 3: {}})
+		for second := range int64(120) {
+			hear(&j, time.Unix(second, 0), accusing(func(_, peer uint64) bool { return peer == 1 && second%period == 0 }))
+			if want && !j.Slow(1) {
+				t.Fatalf("it was forgiven after %d seconds", second)
+			}
 		}
 		if j.Slow(1) != want || j.Slow(2) {
-			t.Errorf("ailing in one report of %d, slow is %v", period, j.Slow(1))
+			t.Errorf("accused every %d seconds, slow is %v", period, j.Slow(1))
 		}
+	}
+}
+
+// evacuate obeys the planner's orders, and returns how many leaders moved.
+func (w *world) evacuate() (moved int) {
+	for _, id := range w.planner.Evacuations() {
+		for _, r := range slices.Clone(w.dir.Store(id).Ranges) {
+			if i := slices.IndexFunc(r.Voters, func(v uint64) bool { return !w.stores[pb.StoreOf(v)-1].Slow }); r.Leader == id && i >= 0 {
+				w.step(r, &pb.StepRequest{Step: &pb.StepRequest_Transfer{Transfer: pb.StoreOf(r.Voters[i])}})
+				moved++
+			}
+		}
+	}
+	return moved
+}
+
+func TestBalanceAndEvacuationsShareOneBudgetHoweverOftenStoresTurnSlow(t *testing.T) {
+	t.Parallel()
+	const ranges, stores = 12_000, 30
+	const budget = ranges / stores
+	w := newWorld(t, ranges, 10, 10, 10)
+	w.settle()
+	w.transfers = 0
+	var totals []int
+	evacuated := 0
+	for second := range 600 {
+		// For two minutes in three, other stores are slow every second.
+		for i := range w.stores {
+			w.stores[i].Slow = second%180 < 120 && (i+second)%10 == 0
+		}
+		w.tick()
+		evacuated += w.evacuate()
+		totals = append(totals, w.transfers)
+	}
+	if evacuated < 5*budget || w.transfers-evacuated < budget {
+		t.Errorf("of %d moves, %d were evacuations, so too little was tested", w.transfers, evacuated)
+	}
+	// An evacuation is never cut short, so the last one may overdraw the budget by up to a store's worth.
+	for from := range totals {
+		for to := from; to < len(totals); to++ {
+			refilled := int(budget * time.Duration(to-from) * time.Second / refillTime)
+			if moved := totals[to] - totals[from]; moved > 2*budget+refilled {
+				t.Fatalf("%d leaders moved from second %d to %d, on a budget of %d", moved, from, to, budget)
+			}
+		}
+	}
+}
+
+func TestBalanceLeavesEnoughOfTheBudgetToEvacuateAStoreAtOnce(t *testing.T) {
+	w := newWorld(t, 3000, 2, 2, 2)
+	w.settle()
+	w.set(false, 1)
+	w.set(true, 1)
+	w.transfers = 0
+	for range 20 {
+		w.tick()
+	}
+	w.stores[3].Slow = true
+	if w.tick(); w.transfers == 0 || w.evacuate() == 0 || w.dir.Store(4).Leaders > 0 {
+		t.Errorf("after %d transfers, the slow store leads %d ranges", w.transfers, w.dir.Store(4).Leaders)
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	Repair      Reason = "repair"   // A voter is lost or draining.
 	Tidy        Reason = "tidy"     // A move was left half done, or the copyset is off the plan.
 	Balance     Reason = "balance"  // A store has too many replicas or leaders, or too much load.
-	Evacuate    Reason = "evacuate" // The leader is slow, stopping or draining.
+	Evacuate    Reason = "evacuate" // The leader is stopping or draining.
 	SplitBySize Reason = "split_by_size"
 	SplitByLoad Reason = "split_by_load"
 	MergeSmall  Reason = "merge_small"

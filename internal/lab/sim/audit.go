@@ -198,7 +198,7 @@ func (p *process) Commit(rangeID uint64, c change.Change) {
 func (p *process) Watermark(w *pb.Watermark) {
 	p.audit(w)
 	p.Core.Watermark(w)
-	p.w.control.frontier.Watermark(p.store, w)
+	p.w.control.frontier.Watermark(p.store, w.Bounded(1))
 	for _, l := range w.Laggards {
 		p.w.count("laggards: "+l.Cause.String(), 1)
 	}

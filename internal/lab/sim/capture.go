@@ -149,6 +149,11 @@ func (s *stream) receive(encoded []byte) {
 	s.heardAt = w.now
 	frame := &pb.StreamFrame{}
 	must(proto.Unmarshal(encoded, frame))
+	for _, e := range frame.Events {
+		if e.Kind == pb.StreamEvent_KIND_LAGGING {
+			w.count("laggard events", 1)
+		}
+	}
 	changes, err := c.core.Check(s.p.store, frame)
 	must(err)
 	c.waiting.Add(changes)

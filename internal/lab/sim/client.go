@@ -87,7 +87,7 @@ func callRange[Reply any](a *actor, key []byte, commandFor func(*pb.Range) txn.C
 		if !a.loyal && a.oneIn(8) { // As a stale cache would. It may find a deposed leader.
 			store = pick(a.world, a.machines...).id
 		}
-		got, answered := wait(a, callTimeout, func(reply func(answer)) {
+		got, answered := wait(a, a.slowed(callTimeout), func(reply func(answer)) {
 			delay := a.latency()
 			if !a.healed && a.oneIn(100) {
 				delay = a.upTo(2 * time.Second)

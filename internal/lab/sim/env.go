@@ -153,6 +153,8 @@ func (p *process) SendSnapshot(t replica.Transfer) {
 	})
 }
 
+func (p *process) SlowPeer() { p.w.count("slow peers", 1) }
+
 func (p *process) Fatal(err error) { panic(err) }
 
 func (p *process) Behind(uint64) {

@@ -23,6 +23,7 @@ func (w *world) harmForever(a *actor) {
 	all := []func(*machine) (undo func()){
 		w.crashOne, w.crashAll, w.pause, w.isolate, w.cutOneWay, w.slowLink, w.lossyLink, w.slowDisk, w.delayInbound, w.wrongClock,
 		w.stopOracle, w.cutFromOracle, w.skewOracle, w.restartCapture, w.pauseCapture, w.cutCapture, w.collect, w.collect, w.handOver, w.loseDisk,
+		w.evacuate,
 	}
 	mix := []func(*machine) func(){pick(w, all...)}
 	for _, fault := range all {
@@ -94,6 +95,15 @@ func (w *world) handOver(m *machine) func() {
 		m.crash()
 		m.start()
 	}
+}
+
+// evacuate gives control's order to any store, as if it had been found slow.
+func (w *world) evacuate(m *machine) func() {
+	if p := m.process; p != nil {
+		w.note("evacuations", m.id)
+		p.do(p.host.Evacuate)
+	}
+	return nil
 }
 
 func (w *world) cut(from, to int) func() {

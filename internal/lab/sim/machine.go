@@ -132,7 +132,7 @@ func (m *machine) tally() {
 	for what, n := range map[string]uint64{
 		"campaigns": host.Campaigns, "splits": host.Splits, "merges": host.Merges, "merges aborted": host.MergesAborted,
 		"snapshots": host.SnapshotsInstalled, "replicas destroyed": host.Destroyed, "pushes": host.Pushes, "requests shed": host.RefusedQueued, "prewrites refused for their locks": host.RefusedLocks,
-		"garbage bytes":  host.GarbageBytes,
+		"garbage bytes": host.GarbageBytes, "hand-overs": host.Handovers,
 		"catch-up scans": feed.Scans, "catch-up slices": feed.Slices, "subscriptions dropped": feed.Drops, "catch-ups from memory": feed.Recalled,
 	} {
 		m.w.count(what, int(n))
@@ -155,7 +155,7 @@ func (p *process) do(f func()) {
 func (p *process) planFlush() {
 	if !p.flushDue {
 		p.flushDue = true
-		p.w.after(p.w.upTo(ms/2+p.w.turn), p.flush)
+		p.w.after(p.w.upTo(p.w.slowed(ms/2)+p.w.turn), p.flush)
 	}
 }
 

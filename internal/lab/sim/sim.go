@@ -74,6 +74,9 @@ type world struct {
 	books
 	weather
 
+	// slowness multiplies the latency of the network, the disks and the turns.
+	slowness int
+
 	stormEnd, slowScans time.Duration
 	lostStore           uint64 // The last whose disk was lost, or 0.
 	withheld            uint64 // A range whose snapshots all fail, or 0.
@@ -102,10 +105,13 @@ func RunOnPebble(seed uint64, logf func(format string, args ...any)) Result {
 }
 
 func newWorld(seed uint64, logf func(format string, args ...any)) *world {
-	return &world{rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, result: Result{Reached: map[string]int{}}}
+	return &world{rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, slowness: 1, result: Result{Reached: map[string]int{}}}
 }
 
-func (w *world) run() (result Result) {
+func (w *world) run() Result { return w.play(w.build, w.direct) }
+
+// play runs until the director says that it has finished, and judges the history.
+func (w *world) play(build func(), director func(*actor)) (result Result) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -119,8 +125,8 @@ func (w *world) run() (result Result) {
 		}
 		result = w.result
 	}()
-	w.build()
-	w.spawn(w.direct)
+	build()
+	w.spawn(director)
 	for !w.finished {
 		e := w.events.pop()
 		w.now = e.at
@@ -239,8 +245,10 @@ func (w *world) latency() time.Duration {
 	if !w.healed && w.oneIn(200) {
 		return w.upTo(300 * ms)
 	}
-	return w.upTo(3 * ms)
+	return w.upTo(w.slowed(3 * ms))
 }
+
+func (w *world) slowed(d time.Duration) time.Duration { return time.Duration(w.slowness) * d }
 
 // An actor is straight-line code that takes turns with the events.
 type actor struct {

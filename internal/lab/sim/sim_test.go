@@ -31,6 +31,7 @@ var mustReach = []string{
 	"plots: a leader loses its last sync", "plots: every witness restarts", "plots: a follower sleeps through a split",
 	"plots: a rack is lost amid AddLearner", "plots: a rack is lost amid EnterJoint", "plots: a rack is lost amid Transfer",
 	"plots: a rack is lost amid LeaveJoint", "plots: a rack is lost amid RemoveLearner", "plots: a rack is lost amid Merge",
+	"evacuations", "hand-overs", "slow peers", "laggard events",
 	"laggards: CAUSE_LOCK", "laggards: CAUSE_NO_QUORUM", "laggards: CAUSE_MERGING",
 }
 

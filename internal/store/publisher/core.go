@@ -10,7 +10,7 @@
 //     subscription is dropped or the range is lost straight afterwards.
 //
 // A commit costs a map lookup and a copy per subscriber, and a watermark costs
-// nothing per range unless the range lags.
+// nothing per range unless the range lags. On the stream it has a fixed size.
 //
 // Core is the logic, with no goroutine, clock or I/O. Server is its shell.
 package publisher
@@ -88,6 +88,9 @@ type Core struct {
 
 	watermark timestamp.TS
 	round     uint64 // Counts watermarks.
+	// laggards may still have ranges that are no longer led.
+	laggards    []*ledRange
+	laggardTurn int
 
 	sessions []*Session
 	// These are the sessions that were last looked at for a scan, and by Recall.
@@ -103,9 +106,16 @@ type ledRange struct {
 	// when it arrived or last lagged. In later ones the watermark says.
 	own      timestamp.TS
 	ownRound uint64
+	// laggard is nil if watermarks cover the range, and told is the last that subscribers heard.
+	laggard, told *pb.Laggard
 }
 
-const treeDegree = 16
+const (
+	treeDegree = 16
+	// A watermark takes along the progress of laggardsTold laggards, or of one in laggardTurns if
+	// that is more. One transaction can make every range lag, and the checkpoint waits for each one's turn.
+	laggardsTold, laggardTurns = 16, 8
+)
 
 // NewCore returns a Core that leads nothing.
 func NewCore(source Source, l Limits) *Core {
@@ -155,6 +165,9 @@ func (c *Core) Split(parts []*pb.Range, term uint64) {
 	for _, part := range parts[1:] {
 		r := &ledRange{id: part.GetId(), version: part.GetVersion(), term: term, span: part.Span(), own: parent.own, ownRound: parent.ownRound}
 		c.add(r)
+		if parent.laggard != nil {
+			r.laggard, r.told, c.laggards = parent.laggard, parent.told, append(c.laggards, r)
+		}
 		for _, sub := range parent.subscriptions {
 			if sub.session.span.Overlaps(r.span) {
 				sub.copyTo(r)
@@ -221,16 +234,61 @@ func (c *Core) Commit(rangeID uint64, ch change.Change) {
 
 // Watermark resolves every range that is led now. It must follow the commits
 // that it covers, and must not be modified afterwards.
+//
+// Subscribers get only its timestamp. They hear once that a range has become a laggard and once
+// that it has caught up, so their work does not grow with the number of ranges that are stuck.
 func (c *Core) Watermark(w *pb.Watermark) {
 	c.watermark = timestamp.TS(w.GetTs())
 	c.round++
 	for _, l := range w.GetLaggards() {
-		if r := c.ranges[l.GetRangeId()]; r != nil {
-			r.own, r.ownRound = timestamp.TS(l.GetResolved()), c.round
+		r := c.ranges[l.GetRangeId()]
+		if r == nil {
+			continue
+		}
+		fresh := r.laggard == nil
+		r.laggard, r.own, r.ownRound = l, timestamp.TS(l.GetResolved()), c.round
+		if fresh {
+			c.laggards = append(c.laggards, r)
+			r.tellLag()
 		}
 	}
+	c.laggards = slices.DeleteFunc(c.laggards, func(r *ledRange) bool {
+		if r.ownRound != c.round {
+			r.laggard = nil
+			r.tellLag()
+		}
+		return r.laggard == nil
+	})
+	c.tellLaggardsProgress()
+	bare := &pb.Watermark{Ts: w.GetTs()}
 	for _, s := range c.sessions {
-		s.outbox.watermark(w)
+		s.outbox.watermark(bare)
+	}
+}
+
+// tellLaggardsProgress takes the laggards that have moved in turn, a few at a time.
+func (c *Core) tellLaggardsProgress() {
+	room := max(laggardsTold, len(c.laggards)/laggardTurns)
+	for range c.laggards {
+		c.laggardTurn = (c.laggardTurn + 1) % len(c.laggards)
+		r := c.laggards[c.laggardTurn]
+		if r.laggard.Resolved == r.told.Resolved && r.laggard.Cause == r.told.Cause && r.laggard.Txn == r.told.Txn {
+			continue
+		}
+		r.tellLag()
+		if room--; room == 0 {
+			return
+		}
+	}
+}
+
+// tellLag tells the live subscriptions whether watermarks cover r.
+func (r *ledRange) tellLag() {
+	r.told = r.laggard
+	for _, sub := range r.subscriptions {
+		if sub.live {
+			sub.tellResolved()
+		}
 	}
 }
 

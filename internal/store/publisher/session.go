@@ -173,7 +173,16 @@ func (sub *subscription) tell(kind pb.StreamEvent_Kind, ts timestamp.TS) {
 // begin again from the same place, with more to send each time.
 func (sub *subscription) goLive() {
 	sub.live, sub.catchUp = true, catchUp{}
-	sub.tell(pb.StreamEvent_KIND_LIVE, sub.session.core.resolved(sub.r))
+	sub.tellResolved()
+}
+
+func (sub *subscription) tellResolved() {
+	r := sub.r
+	e := &pb.StreamEvent{Kind: pb.StreamEvent_KIND_LIVE, RangeId: r.id, Generation: sub.generation, Ts: uint64(sub.session.core.resolved(r))}
+	if r.laggard != nil {
+		e.Kind, e.Laggard = pb.StreamEvent_KIND_LAGGING, r.laggard
+	}
+	sub.session.announce(e)
 }
 
 // queue returns where sub waits while it is neither live nor in a scan.

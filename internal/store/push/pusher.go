@@ -1,13 +1,14 @@
 // Package push keeps the locks of slow and dead clients from holding the checkpoint.
 //
-// A lock holds its range's resolved timestamp at its min_commit_ts. Once it is older than
-// nearly all locks ever get, its store pushes the transaction: it asks the leader of the
+// A lock holds its range's resolved timestamp at its min_commit_ts. Once it is much older than
+// locks usually get just now, its store pushes the transaction: it asks the leader of the
 // primary for a later min_commit_ts, or for the transaction's fate. It does so again and
 // again until the locks are gone. The answers come from [txn.Range.Push].
 //
-// The pusher visits old transactions in rotation, and looks at the others once or twice. So
-// a tick costs little however many locks there are, and transactions whose primaries
-// cannot be reached do not crowd out the rest.
+// The primary may be on any store, so in a large cluster pushes cannot be batched well, and
+// it is the calls that cost. They are rationed, and the ration shrinks as locks live longer.
+// A call that has to wait gathers more pushes meanwhile, so no number of old transactions
+// makes a store wait for its turn for more than about half a second.
 //
 // The package has no goroutines, clock or I/O, and is not safe for concurrent use.
 package push
@@ -24,24 +25,18 @@ import (
 )
 
 const (
-	// A lock is first pushed at an age between these, by a clock that moves in ticks. In an
-	// overload ordinary locks live longer, and pushing them all would only add to it. So the age
-	// rises in each tick in which more than one in oldShare reaches it, and else falls by ageStep.
-	minPushAge, maxPushAge = 60 * time.Millisecond, 160 * time.Millisecond
-	ageStep                = 5 * time.Millisecond
-	oldShare               = 8
-	// fewLocks that reach that age in a tick say nothing of an overload.
-	fewLocks = 16
-	// rollbackCheckEvery is how often a push asks for more than a bound. See [txn.Push.Since].
-	rollbackCheckEvery = 8
-	// With n old transactions, a tick pushes rotation×√n of them, or minRotation if that is
+	// A store makes callsPerAge calls in the time that a lock takes to grow old. Besides those,
+	// each tick serves one in maxWaitTicks of the stores that are waiting for a call.
+	callsPerAge, maxWaitTicks = 32, 25
+	// With n old transactions, a tick pushes rotation×√n of them again, or minRotation if that is
 	// more. Both the cost of pushing and the wait between two pushes then grow only with
 	// the root: at ticks of 20 ms, 100,000 are each pushed every 800 ms.
 	rotation, minRotation = 8, 256
 	// maxPushes bounds the first pushes of one tick, and the pushes of one call.
-	maxPushes = 8192
-	// slowCall is how long a call may take before we look for its store's successor.
-	slowCall = 100 * time.Millisecond
+	// maxCallBytes bounds the primaries' keys in a call.
+	maxPushes, maxCallBytes = 8192, 1 << 20
+	// rollbackCheckEvery is how often a push asks for more than a bound. See [txn.Push.Since].
+	rollbackCheckEvery = 8
 	// maxFinishers is how many steps of finishing one holder's locks may be in flight.
 	maxFinishers = 8
 )
@@ -55,16 +50,16 @@ type Call struct {
 	// A transaction with locks in many ranges has an entry for each, but one push.
 	entries []*entry
 	pushOf  map[txn.ID]int
+	bytes   int
 }
 
 func (c *Call) add(e *entry, abandoned bool) {
 	id := e.holder.ID
 	i, shared := c.pushOf[id]
 	if !shared {
-		if c.pushOf == nil {
-			c.pushOf = map[txn.ID]int{}
-		}
-		i, c.pushOf[id], c.Pushes = len(c.Pushes), len(c.Pushes), append(c.Pushes, txn.Push{ID: id, Abandoned: true, Since: timestamp.Max})
+		i = len(c.Pushes)
+		c.pushOf[id], c.bytes = i, c.bytes+len(id.Primary)
+		c.Pushes = append(c.Pushes, txn.Push{ID: id, Abandoned: true, Since: timestamp.Max})
 	}
 	since := e.answered
 	if abandoned || e.pushes%rollbackCheckEvery == 0 {
@@ -95,9 +90,10 @@ type Work struct {
 
 // An entry is a holder in one of the pusher's queues.
 type entry struct {
-	holder *txn.Holder
-	since  time.Duration
-	pushes int
+	holder    *txn.Holder
+	since     time.Duration // When it joined its queue.
+	pushes    int
+	inherited bool
 	// answered is the highest MinCommit that a push has brought. The holder's own may be higher,
 	// and above the commit timestamp of a client that took that before it took the lock.
 	answered  timestamp.TS
@@ -106,29 +102,35 @@ type entry struct {
 	finishers int
 }
 
-// A destination is a store that has a call under way. There is at most one, so a store
-// that is slow to answer is pushed less.
+// A destination is a store with a call under way, or with pushes that wait for one. It has
+// at most one call at a time, so a store that is slow to answer is pushed less.
 type destination struct {
-	sent *Call // Nil only within Tick.
-	next *Call
+	store   uint64
+	sent    *Call
+	waiting []*entry
+	urgent  bool // An inherited holder is waiting for its first push.
 }
 
 // A Pusher follows the transactions that have locks in the ranges that one store leads.
 type Pusher struct {
 	// Each entry is in one queue, whose oldest is first.
-	young []entry
-	due   []*entry // Have not been pushed yet.
-	old   []*entry
+	young     []entry
+	inherited []*entry
+	old       []*entry
 
-	pushAge      time.Duration
-	routes       routes
+	age    age
+	now    time.Duration
+	routes routes
+	// destinations has all of them, and ready those with no call under way, in their turn.
 	destinations map[uint64]*destination
-	locating     bool
+	ready        []*destination
+	// locating has the entries whose primaries control is being asked about, and unrouted the next.
+	locating, unrouted []*entry
 }
 
 // New returns a pusher that follows nothing.
 func New() *Pusher {
-	return &Pusher{pushAge: minPushAge, routes: newRoutes(), destinations: map[uint64]*destination{}}
+	return &Pusher{age: age{Duration: minAge}, routes: newRoutes(), destinations: map[uint64]*destination{}}
 }
 
 // Track follows a holder that has just taken locks, until it has none or its range is led elsewhere.
@@ -138,90 +140,80 @@ func (p *Pusher) Track(h *txn.Holder, now time.Duration) {
 	}
 }
 
-// Inherit is Track for the holders that a new leader finds. They are pushed at the next
-// tick, since they may be old, and their clients' commits wait for the answer.
+// Inherit is Track for the holders that a new leader finds. They are pushed first,
+// since they may be old, and their clients' commits wait for the answer.
 func (p *Pusher) Inherit(holders []*txn.Holder) {
 	for _, h := range holders {
 		if !h.Tracked {
-			h.Tracked, p.due = true, append(p.due, &entry{holder: h})
+			h.Tracked, p.inherited = true, append(p.inherited, &entry{holder: h, inherited: true})
 		}
 	}
 }
+
+// Ended says that a client has ended some locks, which trailed the fence by life.
+func (p *Pusher) Ended(life time.Duration) { p.age.observe(life) }
+
+// Age returns how old a lock must now be to be pushed.
+func (p *Pusher) Age() time.Duration { return p.age.Duration }
 
 // Tick returns what is to be done now. fence is the latest timestamp from the oracle.
 func (p *Pusher) Tick(fence timestamp.TS, now time.Duration) Work {
-	p.ripen(now)
+	elapsed := now - p.now
+	p.now = now
+	p.age.tick(now)
 	var work Work
-	var idle []*destination
-	for _, e := range slices.Concat(take(&p.due, maxPushes), take(&p.old, max(minRotation, int(rotation*math.Sqrt(float64(len(p.old))))))) {
-		h := e.holder
-		if h.Range() == 0 {
-			h.Tracked = false
-			continue
-		}
-		p.old = append(p.old, e)
-		if h.Decided() {
-			work.finish(e)
-			continue
-		}
-		if e.leader == 0 {
-			e.leader = p.routes.leader([]byte(h.Primary))
-		}
-		leader := e.leader
-		d := p.destinations[leader]
-		if leader == 0 || d != nil && d.sent != nil && now-d.sent.sentAt > slowCall {
-			e.leader, work.Locate = 0, append(work.Locate, []byte(h.Primary))
-			continue
-		}
-		if d == nil {
-			d = &destination{next: &Call{Store: leader}}
-			p.destinations[leader], idle = d, append(idle, d)
-		}
-		if e.calling != d && len(d.next.entries) < maxPushes {
-			e.calling = d
-			d.next.add(e, h.Abandoned(fence, now))
-		}
+	p.visit(slices.Concat(take(&p.inherited, maxPushes), p.grownOld(), p.oldEnough(elapsed)), &work)
+	p.putUrgentFirst()
+
+	ration := 1 + int(callsPerAge*elapsed/p.Age()) + len(p.ready)/maxWaitTicks
+	for len(p.ready) > 0 && len(work.Calls) < ration {
+		p.call(take(&p.ready, 1)[0], fence, &work)
 	}
-	for _, d := range idle {
-		work.Calls = append(work.Calls, d.send(now))
+	if len(p.locating) == 0 {
+		p.locating, p.unrouted = p.unrouted, nil
+		for _, e := range p.locating {
+			work.Locate = append(work.Locate, []byte(e.holder.Primary))
+		}
+		slices.SortFunc(work.Locate, bytes.Compare)
 	}
-	if p.locating {
-		work.Locate = nil
-	}
-	slices.SortFunc(work.Locate, bytes.Compare)
-	p.locating = p.locating || len(work.Locate) > 0
 	return work
 }
 
-// ripen moves the holders that have grown old from young to due. If so many have that they
-// are just the ordinary locks of an overload, it raises the age instead, and pushes none.
-func (p *Pusher) ripen(now time.Duration) {
-	ripe, locked := 0, 0
-	for ; ripe < len(p.young) && now-p.young[ripe].since >= p.pushAge; ripe++ {
-		if p.young[ripe].holder.Range() != 0 {
-			locked++
+func (p *Pusher) putUrgentFirst() {
+	var urgent []*destination
+	others := slices.DeleteFunc(p.ready, func(d *destination) bool {
+		if d.urgent {
+			urgent = append(urgent, d)
 		}
-	}
-	switch {
-	case locked <= fewLocks+ripe/oldShare:
-		p.pushAge = max(p.pushAge-ageStep, minPushAge)
-	case p.pushAge < maxPushAge:
-		p.pushAge = min(p.pushAge+4*ageStep, maxPushAge)
-		return
-	}
-	for _, e := range p.young[:ripe] {
-		if e.holder.Range() != 0 {
-			p.due = append(p.due, &entry{holder: e.holder})
-		} else {
-			e.holder.Tracked = false
-		}
-	}
-	clear(p.young[:ripe])
-	p.young = p.young[ripe:]
+		return d.urgent
+	})
+	p.ready = slices.Insert(others, 0, urgent...)
 }
 
-// take removes up to n entries from the front of a queue.
-func take(queue *[]*entry, n int) []*entry {
+// grownOld takes the holders that have reached the age, and still have locks.
+func (p *Pusher) grownOld() (due []*entry) {
+	for len(p.young) > 0 && p.now-p.young[0].since >= p.Age() && len(due) < maxPushes {
+		if h := p.young[0].holder; h.Range() != 0 {
+			due = append(due, &entry{holder: h})
+		} else {
+			h.Tracked = false
+		}
+		p.young[0], p.young = entry{}, p.young[1:]
+	}
+	return due
+}
+
+// oldEnough takes the holders whose last push will be over half the age ago by the next tick.
+func (p *Pusher) oldEnough(tick time.Duration) []*entry {
+	limit, n := min(len(p.old), max(minRotation, int(rotation*math.Sqrt(float64(len(p.old)))))), 0
+	for n < limit && p.now+tick-p.old[n].since > p.Age()/2 {
+		n++
+	}
+	return take(&p.old, n)
+}
+
+// take removes up to n elements from the front of a queue.
+func take[T any](queue *[]T, n int) []T {
 	n = min(n, len(*queue))
 	taken := slices.Clone((*queue)[:n])
 	clear((*queue)[:n])
@@ -229,10 +221,58 @@ func take(queue *[]*entry, n int) []*entry {
 	return taken
 }
 
-func (d *destination) send(now time.Duration) *Call {
-	d.sent, d.next = d.next, &Call{Store: d.next.Store}
-	d.sent.sentAt = now
-	return d.sent
+func (p *Pusher) visit(entries []*entry, work *Work) {
+	for _, e := range entries {
+		if e.holder.Range() == 0 {
+			e.holder.Tracked = false
+			continue
+		}
+		e.since, p.old = p.now, append(p.old, e)
+		if e.holder.Decided() {
+			work.finish(e)
+		} else if !p.route(e) && len(p.unrouted) < maxPushes {
+			p.unrouted = append(p.unrouted, e)
+		}
+	}
+}
+
+// route has e wait for a call to its primary's leader. It reports false if none is known, or
+// if that one is so slow to answer that the range may have a new leader.
+func (p *Pusher) route(e *entry) bool {
+	if e.leader == 0 {
+		e.leader = p.routes.leader([]byte(e.holder.Primary))
+	}
+	d := p.destinations[e.leader]
+	if e.leader == 0 || d != nil && d.sent != nil && p.now-d.sent.sentAt > p.Age() {
+		e.leader = 0
+		return false
+	}
+	if d == nil {
+		d = &destination{store: e.leader}
+		p.destinations[d.store], p.ready = d, append(p.ready, d)
+	}
+	if e.calling != d {
+		e.calling, d.waiting = d, append(d.waiting, e)
+		d.urgent = d.urgent || e.inherited && e.pushes == 0
+	}
+	return true
+}
+
+// call takes d's waiting pushes, unless all their locks have gone meanwhile.
+func (p *Pusher) call(d *destination, fence timestamp.TS, work *Work) {
+	c := &Call{Store: d.store, sentAt: p.now, pushOf: map[txn.ID]int{}}
+	for ; len(d.waiting) > 0 && len(c.entries) < maxPushes && c.bytes < maxCallBytes; d.waiting = d.waiting[1:] {
+		if e := d.waiting[0]; e.holder.Range() != 0 {
+			c.add(e, e.holder.Abandoned(fence, p.now))
+		} else {
+			e.calling = nil
+		}
+	}
+	if len(c.Pushes) == 0 {
+		delete(p.destinations, d.store)
+		return
+	}
+	d.sent, d.urgent, work.Calls = c, false, append(work.Calls, c)
 }
 
 func (w *Work) finish(e *entry) {
@@ -243,7 +283,7 @@ func (w *Work) finish(e *entry) {
 }
 
 // Returned takes the answers to a call, which are nil if it failed.
-func (p *Pusher) Returned(call *Call, answers []txn.Status, now time.Duration) (work Work) {
+func (p *Pusher) Returned(call *Call, answers []txn.Status) (work Work) {
 	d := p.destinations[call.Store]
 	for _, e := range call.entries {
 		i := call.pushOf[e.holder.ID]
@@ -261,21 +301,25 @@ func (p *Pusher) Returned(call *Call, answers []txn.Status, now time.Duration) (
 			work.finish(e)
 		}
 	}
-	if len(d.next.Pushes) == 0 {
-		delete(p.destinations, call.Store)
+	d.sent = nil
+	if len(d.waiting) == 0 {
+		delete(p.destinations, d.store)
 	} else {
-		work.Calls = append(work.Calls, d.send(now))
+		p.ready = append(p.ready, d)
 	}
 	return work
 }
 
 // Located takes whatever was found of the ranges that [Work.Locate] asked for.
 func (p *Pusher) Located(ranges []*pb.RangeState) {
-	p.locating = false
 	for _, r := range ranges {
 		p.routes.learn(r)
 	}
+	for _, e := range p.locating {
+		p.route(e)
+	}
+	p.locating = nil
 }
 
 // Old returns about how many holders are being pushed.
-func (p *Pusher) Old() int { return len(p.due) + len(p.old) }
+func (p *Pusher) Old() int { return len(p.inherited) + len(p.old) }

@@ -84,7 +84,7 @@ func (r *rig) nextCall(t *testing.T) *Call {
 }
 
 func (r *rig) answer(call *Call, s txn.Status) Work {
-	return r.Returned(call, slices.Repeat([]txn.Status{s}, len(call.Pushes)), r.now)
+	return r.Returned(call, slices.Repeat([]txn.Status{s}, len(call.Pushes)))
 }
 
 // round is a tick in which store near answers at once, and store far never does.
@@ -103,7 +103,7 @@ func TestAnOldTransactionIsPushedOnceForManyRangesAndFinishedInEach(t *testing.T
 		r := newRig()
 		a, b := r.lock(7, "a"), r.lock(7, "a")
 		call := r.nextCall(t)
-		if r.now < minPushAge || len(call.Pushes) != 1 {
+		if r.now < minAge || len(call.Pushes) != 1 {
 			t.Fatalf("at %s it pushed %v", r.now, call.Pushes)
 		}
 		pushed := r.fence
@@ -177,7 +177,7 @@ func TestASilentLeadersSuccessorIsPushedAndALateAnswerUndoesNothing(t *testing.T
 		r := newRig()
 		h := r.lock(7, "z")
 		late := r.nextCall(t)
-		r.now += slowCall
+		r.now += r.Age()
 		if work := r.Tick(r.fence, r.now+tickInterval); len(work.Locate) != 1 {
 			t.Fatalf("a slow call led to %+v", work)
 		}
@@ -200,6 +200,7 @@ func TestAnOverloadIsPushedLittleAndAnOrphanInItStillIs(t *testing.T) {
 			busy = append(busy, r.lock(2+tick*perTick+i, "a"))
 			if tick >= life {
 				busy[0].end()
+				r.Ended(life * tickInterval)
 				busy = busy[1:]
 			}
 		}

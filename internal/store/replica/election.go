@@ -57,7 +57,7 @@ func (h *Host) headStart(r *replica) (wait time.Duration) {
 		if id == r.id {
 			break
 		}
-		if h.alive(id) && id != r.lead {
+		if h.mayLead(id) && id != r.lead {
 			wait += rankStep
 		}
 	}
@@ -92,10 +92,10 @@ func (h *Host) forgetLeader(r *replica, wait time.Duration) {
 // forgetSuspect follows a message that has outlived our faith in its sender. A store is
 // given up on only once, so r would otherwise follow it for ever.
 func (h *Host) forgetSuspect(r *replica, from uint64) {
-	if h.alive(from) {
+	if h.mayLead(from) {
 		return
 	}
-	if h.drain(r); !r.gone && r.lead == from && !h.alive(from) {
+	if h.drain(r); !r.gone && r.lead == from && !h.mayLead(from) {
 		h.forgetLeader(r, 0)
 	}
 }
@@ -132,7 +132,7 @@ func (h *Host) hearCandidate(r *replica, m *message) {
 		return
 	}
 	if m.logEnd().before(r.log.end()) {
-		if r.campaigns == 0 && !r.yielded { // It cannot have our vote, so there is nothing to wait for.
+		if r.campaigns == 0 { // It cannot have our vote, so there is nothing to wait for.
 			r.campaignAt = h.now
 		}
 	} else if m.term > r.term && r.deferrals < maxCampaignDoublings {
@@ -155,8 +155,6 @@ func (h *Host) holdElections() {
 			// It is likely we who are cut off. Once back, give the leader time to find us.
 			h.awaitLeader(r, settleTime)
 		case !h.mayElect(r, r.id, r.log.end()):
-		case h.yields(r):
-			r.yielded, r.campaignAt = true, h.now+yieldTime
 		case budget > 0 && !h.stopping && r.voter():
 			budget--
 			h.counts.Campaigns++
@@ -178,7 +176,7 @@ func (h *Host) followRole(r *replica, lead uint64) {
 		h.awaitLeader(r, settleTime)
 	}
 	if r.lead = lead; lead != 0 {
-		r.campaigns, r.deferrals, r.yielded = 0, 0, false
+		r.campaigns, r.deferrals = 0, 0
 		h.activate(lead)
 	}
 	if lead == r.id && r.leader == nil {
@@ -217,7 +215,7 @@ func (h *Host) resign(r *replica) {
 // transfer hands over to a voter. Requests are parked meanwhile.
 func (h *Host) transfer(r *replica, to uint64) {
 	r.raft.TransferLeader(to)
-	r.leader.transferUntil = h.now + transferTime + h.peerOf(to).roundTrip
+	r.leader.transferUntil = h.now + transferTime + h.peerOf(to).echoes.longest.get()
 	// Raft waits until every entry is acknowledged. Frames arrive in order, so sent is enough.
 	if p, last := r.progress(to), r.log.last(); r.leader.proposed == last && p.State == tracker.StateReplicate && p.Match < last && p.Next > last {
 		h.send(&message{rangeID: r.rangeID, to: to, from: r.id, term: r.term, raftType: raftpb.MsgTimeoutNow})
@@ -239,6 +237,12 @@ func (h *Host) CanHandOver() (can bool) {
 	return can
 }
 
+// fitToLead reports whether a replica's store is neither slow nor without the oracle.
+func (h *Host) fitToLead(replica uint64) bool {
+	p := h.peerOf(replica)
+	return !p.echoes.slow() && !h.fenceless(p.fence)
+}
+
 func (h *Host) shedLeaders() {
 	budget := maxShedPerTick
 	h.each(func(r *replica) {
@@ -248,7 +252,7 @@ func (h *Host) shedLeaders() {
 		// The choice turns with time, in case a successor is stopping too.
 		voters, turn := r.desc.Voters, r.rangeID+uint64(h.now/transferTime)
 		for i := range uint64(len(voters)) {
-			if id := voters[(turn+i)%uint64(len(voters))]; id != r.id && (h.stopping || h.betterOff(h.peerOf(id))) && h.caughtUp(r, id) {
+			if id := voters[(turn+i)%uint64(len(voters))]; id != r.id && (h.stopping || h.fitToLead(id)) && h.caughtUp(r, id) {
 				h.transfer(r, id)
 				h.counts.Handovers++
 				budget--

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,19 @@ func TestTwoCandidatesAtOnceDoNotSplitTheVote(t *testing.T) {
 		n.replica("k").campaignAt = n.host.now
 	}
 	if took := c.timeToReplace(c.nodes[1], "k"); took > 2*TickInterval {
+		t.Fatalf("the election took %s", took)
+	}
+}
+
+func TestACandidateThatWasIgnoredWinsAsSoonAsItsRivalStands(t *testing.T) {
+	c := newRig(t, 3)
+	c.run(time.Second)
+	c.nodes[1].losePower(0)
+	ranked := slices.DeleteFunc(c.nodes[2].replica("k").ranking(), func(id uint64) bool { return pb.StoreOf(id) == 1 })
+	c.nodes[pb.StoreOf(ranked[0])].host.Suspect(1)
+	c.run(TickInterval) // The other still has faith in the leader, and ignores it.
+	c.nodes[pb.StoreOf(ranked[1])].host.Suspect(1)
+	if took := c.timeToReplace(c.nodes[1], "k"); took > rankStep+2*TickInterval {
 		t.Fatalf("the election took %s", took)
 	}
 }

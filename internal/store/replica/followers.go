@@ -95,6 +95,8 @@ func (h *Host) tendFollowers(r *replica) (again bool) {
 		return false
 	}
 	l.noticeAt = h.now + noticeInterval
+	// News of a write can wait for a frame that goes anyway. Probes see to it that one does.
+	prompt := r.shared < l.shapedAt || l.transferUntil != 0
 	if l.transferUntil != 0 && h.now >= l.transferUntil {
 		r.raft.TransferLeader(r.id) // Gives up.
 		l.transferUntil = 0
@@ -132,7 +134,11 @@ func (h *Host) tendFollowers(r *replica) (again bool) {
 	h.logBytes -= r.log.forget(min(r.shared, r.applied))
 	for i := range notices {
 		notices[i].shared = r.shared
-		h.send(&notices[i])
+		if prompt {
+			h.send(&notices[i])
+		} else {
+			h.peerOf(notices[i].to).addUnhurried(&notices[i])
+		}
 	}
 	for _, id := range stalled {
 		h.poke(r, id)

@@ -124,7 +124,12 @@ func (o *outbox) addGrant(g grant) {
 }
 
 func (o *outbox) add(m *message) {
-	o.messages, o.due = m.append(o.messages), true
+	o.addUnhurried(m)
+	o.due = true
+}
+
+func (o *outbox) addUnhurried(m *message) {
+	o.messages = m.append(o.messages)
 	o.messageCount++
 }
 

@@ -23,7 +23,6 @@ package replica
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -67,6 +66,8 @@ type Env interface {
 	// Report tells control of a range that is led here, and Unreport that it is not.
 	Report(*pb.RangeState)
 	Unreport(rangeID uint64)
+	// SlowPeer says that a peer has become slow, which control should hear at once.
+	SlowPeer()
 	// Behind says that a peer has seen writes that this disk lacks. The store
 	// must stop at once, and rejoin empty.
 	Behind(witness uint64)
@@ -168,9 +169,9 @@ type Host struct {
 	now      time.Duration
 	horizon  timestamp.TS
 	stopping bool
-	health   health
-	timed    timedProbe
-	fencedAt time.Duration // When its own fence was last about as fresh as its peers'.
+	// evacuateUntil ends control's order to lead nothing.
+	evacuateUntil time.Duration
+	fencedAt      time.Duration // When its own fence was last about as fresh as its peers'.
 
 	replicas map[uint64]*replica
 	ordered  *btree.BTreeG[*replica] // Those that have data, by start key.
@@ -190,17 +191,18 @@ type Host struct {
 	unsaved     set // Needs something that is only in the journal.
 
 	queue   *admission.Queue[*Request]
+	ahead   ahead
 	latches latch.Table[*Request]
 	// hotKeys paces the prewrites that lose, and idleKeys other requests that get nowhere.
 	hotKeys, idleKeys admission.HotKeys
 	expiring          map[txn.ID]bool // Abandoned transactions whose rollback is under way.
 
-	witnessUntil time.Duration // Some peer may be waiting for our logs. See witness.go.
-
 	peers                     []*peer                 // By store.
 	gone                      func(store uint64) bool // See SetGoneStores.
 	probe                     support.Probe
+	probedAll                 uint64 // The last round that asked every peer for an echo.
 	probeAt, forgetSilencesAt time.Duration
+	usualEcho                 time.Duration // The longest that the quicker peers have lately taken.
 	// nextFence awaits the end of the turn.
 	nextFence timestamp.TS
 	fences    uint64 // How many the store has taken itself.
@@ -210,6 +212,7 @@ type Host struct {
 	roundWanted   bool
 	echoed        bool // Some peer has echoed a later probe in this turn.
 	watermarkOwed bool
+	watermarkStep time.Duration
 
 	syncing                    bool
 	syncingSince, lastSyncTime time.Duration
@@ -248,6 +251,7 @@ func Open(cfg Config) (*Host, error) {
 // Flush ends a turn. It reports whether requests are waiting for another.
 func (h *Host) Flush() (more bool) {
 	h.settle()
+	h.ahead.release(h.stamp)
 	h.runRequests()
 	h.resolve()
 	h.sync()
@@ -280,9 +284,10 @@ func (h *Host) drainAll() {
 func (h *Host) Tick(elapsed time.Duration) {
 	h.now += min(elapsed, maxTick)
 	h.drainAll()
+	h.timeEchoes(min(elapsed, maxTick))
+	h.findOutOfReach()
 	h.watchPeers()
 	h.recent.Tick(h.now)
-	h.checkHealth(elapsed)
 	h.holdElections()
 	h.queue.Tick(h.now, h.stamp, h.syncTime(), h.peerCutoffs())
 	h.latches.Expire(h.now, h.enqueue)
@@ -296,7 +301,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 		r.parked, r.unconfirmed = h.wakeOverdue(r.parked), h.wakeOverdue(r.unconfirmed)
 		return len(r.parked) > 0 || len(r.unconfirmed) > 0 || r.step != nil
 	})
-	if h.stopping || h.leaders > 0 && slices.ContainsFunc(h.peers, h.betterOff) {
+	if h.mustShed() && h.leaders > 0 {
 		h.shedLeaders()
 	}
 	if h.logBytes > h.limits.LogBytes {

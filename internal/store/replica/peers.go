@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/support"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -17,13 +18,15 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// A peer's followers campaign after a silence of minSuspectAfter plus twice the longest
 	// that it has lately come back from, but of suspectAfter at the most. So a steady peer
-	// is missed soon, and one on a slow link or a busy machine is given time.
+	// is missed soon, and one that has just stalled is given time.
 	minSuspectAfter = 200 * time.Millisecond
 	suspectAfter    = 500 * time.Millisecond
+	// When even the quicker peers are slow, an election would only add to the load. So a silence
+	// must also last patienceFactor times as long as their echoes take, up to maxPatience.
+	patienceFactor = 6
+	maxPatience    = 3 * time.Second
 	// A silence is remembered for one to two times silenceMemory.
 	silenceMemory = 5 * time.Second
-	// maxRoundTrip keeps a leap of the oracle's clock from passing for a slow link.
-	maxRoundTrip = time.Second
 	// maxFrameBytes is where a turn's messages spill into a further frame.
 	maxFrameBytes = 2 << 20
 )
@@ -36,16 +39,15 @@ type peer struct {
 	absence
 	// active says that we share a range, and so probe it.
 	active, suspected bool
-	// roundTrip is by the age of echoed fences, so it is only as fine as their interval.
-	roundTrip time.Duration
-	health    health
-	cutoff    admission.Cutoff
-	// silences holds the longest in this period of silenceMemory, and in the last.
-	silences [2]time.Duration
+	outOfReach        bool         // See findOutOfReach.
+	fence             timestamp.TS // The latest that it has taken itself.
+	echoes            echoTimer
+	silences          recentMax
+	cutoff            admission.Cutoff
 }
 
-func (p *peer) patience() time.Duration {
-	return min(minSuspectAfter+2*max(p.silences[0], p.silences[1]), suspectAfter)
+func (h *Host) patience(p *peer) time.Duration {
+	return max(min(minSuspectAfter+2*p.silences.get(), suspectAfter), min(patienceFactor*h.usualEcho, maxPatience))
 }
 
 func (h *Host) peer(store uint64) *peer {
@@ -69,7 +71,7 @@ func (h *Host) quiet(replica uint64) bool {
 		return false
 	}
 	p := h.peerOf(replica)
-	return h.now-p.HeardAt >= p.patience()/2
+	return h.now-p.HeardAt >= h.patience(p)/2
 }
 
 func (h *Host) peerCutoffs() (cutoffs []admission.Cutoff) {
@@ -93,7 +95,8 @@ func (h *Host) activate(replica uint64) {
 		return
 	}
 	if p := h.peerOf(replica); !p.active {
-		p.active, p.suspected, p.HeardAt, p.silences[0] = true, false, h.now, suspectAfter
+		p.active, p.suspected, p.HeardAt = true, false, h.now
+		p.silences.add(suspectAfter)
 	}
 }
 
@@ -108,7 +111,7 @@ func (h *Host) Receive(f *Frame) {
 	p := h.peer(f.header.From.Store)
 	heardAt := p.HeardAt
 	news := p.Receive(&f.header, h.self.Incarnation, h.now)
-	p.silences[0] = max(p.silences[0], p.HeardAt-heardAt)
+	p.silences.add(p.HeardAt - heardAt)
 	p.due = p.due || news.Reply
 	if news.Behind {
 		h.env.Behind(p.Store)
@@ -117,11 +120,7 @@ func (h *Host) Receive(f *Frame) {
 		return
 	}
 	h.stamp = max(h.stamp, f.header.Stamp)
-	p.cutoff = f.header.Cutoff
-	p.health.hear(f.header.TroubleMillis, h.now)
-	if news.Echoed && p.Echoed.Fence != 0 {
-		p.roundTrip += (min(h.probe.Fence.Sub(p.Echoed.Fence), maxRoundTrip) - p.roundTrip) / 8
-	}
+	p.fence, p.cutoff = f.header.Probe.Fence, f.header.Cutoff
 	h.echoed = h.echoed || news.Echoed
 	if news.Lost {
 		h.each(func(r *replica) {
@@ -167,9 +166,10 @@ func (h *Host) watchPeers() {
 	}
 	for _, p := range slices.Clone(h.peers) {
 		if forget {
-			p.silences = [2]time.Duration{0, p.silences[0]}
+			p.silences.nextPeriod()
+			p.echoes.longest.nextPeriod()
 		}
-		if h.now-p.HeardAt >= p.patience() {
+		if h.now-p.HeardAt >= h.patience(p) {
 			h.Suspect(p.Store)
 		}
 		h.catchUp(p)
@@ -180,7 +180,7 @@ func (h *Host) watchPeers() {
 // process to be gone can save the wait for silence. Being wrong costs only time.
 func (h *Host) Suspect(store uint64) {
 	if p := h.peer(store); p.active && !p.suspected {
-		p.suspected, p.HeardAt = true, min(p.HeardAt, h.now-suspectAfter)
+		p.suspected, p.HeardAt = true, min(p.HeardAt, h.now-maxPatience)
 		h.counts.Suspicions++
 		h.stopSending(p)
 		h.abandonLeadersOn(p)
@@ -188,7 +188,7 @@ func (h *Host) Suspect(store uint64) {
 }
 
 func (h *Host) probeAll() {
-	h.roundWanted, h.probeAt = true, h.now+probeInterval
+	h.roundWanted, h.probedAll, h.probeAt = true, h.probe.Round+1, h.now+probeInterval
 	for _, p := range h.peers {
 		p.urgent = p.urgent || p.active
 	}
@@ -225,9 +225,8 @@ func (h *Host) sendFrames() {
 }
 
 func (h *Host) sendFrame(p *peer, settled bool) {
-	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent, Cutoff: h.queue.Cutoff(), TroubleMillis: uint64(h.health.trouble.Milliseconds())}
+	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent, Cutoff: h.queue.Cutoff()}
 	if p.Stamp(&header, h.now); header.Regrant != 0 {
-		h.witnessUntil = h.now + 2*tailLife
 		h.each(func(r *replica) {
 			if r.testify(p); r.grantedTo == p.Store {
 				p.addGrant(grant{r.rangeID, r.id, r.grantedTerm})

@@ -36,7 +36,7 @@ func (h *Host) doPushWork(work push.Work) {
 
 // Pushed takes the answers to a call that was given to Env.Push, or nil if it failed.
 func (h *Host) Pushed(call *push.Call, answers []txn.Status) {
-	h.doPushWork(h.pusher.Returned(call, answers, h.now))
+	h.doPushWork(h.pusher.Returned(call, answers))
 }
 
 // Located takes what was found of the keys that were given to Env.Locate.

@@ -75,7 +75,15 @@ func (h *Host) receiveRaft(r *replica, m *message) {
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		h.renewTail(m)
-		if h.hearCandidate(r, m); !h.mayElect(r, m.from, m.logEnd()) || r.outranks(m) {
+		h.drain(r)
+		if !r.gone && r.outranks(m) {
+			// The rival may have ignored our own request, if it still had faith in the leader then.
+			_ = r.raft.Campaign()
+			h.dirty.add(r)
+			return
+		}
+		h.hearCandidate(r, m)
+		if !h.mayElect(r, m.from, m.logEnd()) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:

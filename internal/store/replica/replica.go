@@ -65,7 +65,6 @@ type replica struct {
 
 	grantedTo, grantedTerm uint64 // The store that we support, or 0.
 	campaigns, deferrals   int    // Since a leader was last known.
-	yielded                bool
 	campaignAt, doubtAt    time.Duration
 	unmeasured             bool // A split has made table.Bytes a guess.
 

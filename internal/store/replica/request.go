@@ -26,6 +26,9 @@ const (
 	// A timestamp up to maxAhead past the latest fence is taken on trust, or nearly every
 	// commit would have to wait for a fence. A false one can block its keys for that long.
 	maxAhead = 250 * time.Millisecond
+	// A commit timestamp's way from the oracle is a small part of a lock's life. So a client
+	// gets one part in leewayShare of the age at which locks are pushed.
+	leewayShare = 4
 	// maxRangesInError bounds the ranges that a StaleError describes.
 	maxRangesInError = 16
 )
@@ -87,6 +90,8 @@ type Request struct {
 	leader  *leadership
 	index   uint64
 	ticket  admission.Ticket
+	// fence is the latest as of the proposal, or if that ends locks, as of their own.
+	fence timestamp.TS
 }
 
 // Submit queues a request. It runs at the end of this turn, if the turn has room for it.
@@ -251,6 +256,7 @@ func (h *Host) viewOf(r *replica) *txn.Range {
 		Span: r.desc.Span(), Table: r.table, Applier: &h.applier,
 		Fence: h.stamp, Confirmed: l.resolved.Quorum().Confirmed(h.probe).Fence,
 		Resolved: h.resolver.Resolved(&l.resolved), InFlight: l.resolved.InFlight, Horizon: h.horizon, Now: h.now,
+		Ahead: h.ahead.by, Leeway: h.pusher.Age() / leewayShare,
 	}
 	return &h.view
 }
@@ -285,6 +291,8 @@ func (h *Host) evaluate(r *replica, req *Request) {
 func (h *Host) reply(req *Request, out *txn.Outcome) {
 	reply := out.Reply
 	switch {
+	case out.After > h.stamp:
+		h.ahead.replies = append(h.ahead.replies, earlyReply{out.After, func() { req.Done(reply, nil) }})
 	case out.Lost != nil:
 		h.hotKeys.Reply(out.Lost, func() { req.Done(reply, nil) })
 	case out.Idle != nil:
@@ -314,7 +322,10 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 		h.awaitTick(req) // The range has too much in flight.
 		return
 	}
-	req.outcome, req.leader, req.index = out, l, l.proposed
+	req.outcome, req.leader, req.index, req.fence = out, l, l.proposed, h.stamp
+	if e.Releases() {
+		req.fence = e.LockedAt()
+	}
 	h.queue.Spend(proposalWork(e))
 	req.ticket = h.queue.Proposed(req.class, pacedBytes(e, r.table))
 	h.resolver.Watch(&l.resolved)
@@ -332,6 +343,12 @@ func (req *Request) settle(h *Host, f fate) {
 	out, e := req.outcome, req.outcome.Effects
 	req.leader.removeInFlight(req.index)
 	h.queue.Settled(req.ticket)
+	switch moved := h.stamp.Sub(req.fence); {
+	case req.class == admission.Ending && e.Releases():
+		h.pusher.Ended(moved)
+	case req.class == admission.Beginning:
+		h.ahead.learn(moved)
+	}
 	req.outcome, req.leader = txn.Outcome{}, nil
 	e.SetInFlight(false)
 	h.quota.SetInFlight(e, false)

@@ -1,6 +1,16 @@
 package replica
 
-import "github.com/rangefeed/rangefeed/internal/timestamp"
+import (
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// stepPerStore keeps a capture node, which hears from all stores, to about 10,000 watermarks a second.
+const stepPerStore = 100 * time.Microsecond
+
+// SetClusterSize says how many stores there are.
+func (h *Host) SetClusterSize(stores int) { h.watermarkStep = time.Duration(stores) * stepPerStore }
 
 // Fence takes a timestamp that the oracle has just handed out. Leadership is
 // confirmed after this call, and a watermark follows. The caller must ask for each
@@ -11,13 +21,13 @@ func (h *Host) Fence(fence timestamp.TS) {
 	h.fences++
 }
 
-// resolve yields one watermark for each fence: as soon as every quorum has
-// confirmed it, or else when the next fence comes.
+// resolve yields a watermark as soon as it can rise by a step, whether it was a quorum or a
+// lock that held it. Failing that, it yields one when the next fence comes.
 func (h *Host) resolve() {
 	fresh := h.nextFence > h.probe.Fence
-	if h.watermarkOwed && (fresh || h.resolver.Confirmed(h.probe)) {
+	if fresh && h.watermarkOwed || h.resolver.CanRise(h.probe, h.watermarkStep) {
 		h.watermarkOwed = false
-		h.observer.Watermark(h.resolver.Advance(h.probe))
+		h.observer.Watermark(h.resolver.Advance(h.probe, h.pusher.Age()))
 	}
 	if fresh {
 		h.probe.Round++

@@ -237,9 +237,11 @@ func TestASecondaryLeftLockedThroughASplitIsSentByItsNewRange(t *testing.T) {
 	c := newRig(t, 3)
 	n, txn := c.nodes[1], c.client().lock("a", "z")
 	commit := txn.commit("a", c.now())
+	n.mute = true // Or a push might finish the secondary before the split.
 	c.put("y")
 	c.split("m")
 	n.staysBelow("z", commit)
+	n.mute = false
 	if n.passes("z", commit); !n.sent("z", commit) {
 		t.Fatal("the secondary was passed before it was finished")
 	}

@@ -226,6 +226,7 @@ func (n *node) Sync(wait func())        { n.sync = wait }
 func (n *node) Read(read func())        { n.rig.events = append(n.rig.events, read) }
 func (n *node) Report(s *pb.RangeState) { n.reports = append(n.reports, s.Range) }
 func (n *node) Unreport(uint64)         {}
+func (n *node) SlowPeer()               {}
 func (n *node) Behind(uint64)           { n.behind = true }
 func (n *node) Fatal(err error)         { panic(err) }
 

@@ -138,7 +138,7 @@ func (h *Host) beginStep(r *replica) (pb.StepResponse_Refusal, string) {
 		if !slices.Contains(r.desc.Voters, to) || to == r.id {
 			return invalid, "leadership can pass only to another voter"
 		}
-		if !h.caughtUp(r, to) || h.peerOf(to).health.ailsBeside(&h.health, h.now) {
+		if !h.caughtUp(r, to) || h.peerOf(to).echoes.slow() {
 			return busy, "the successor is down, slow or behind"
 		}
 		h.transfer(r, to)

@@ -117,22 +117,20 @@ type Stats struct {
 	Locks                       txn.Size
 	Cutoff                      admission.Cutoff
 	HotKey                      admission.HotKey
+	PushAge                     time.Duration
 	// Synced is the count of synced writes.
 	Synced uint64
-	// Ailing says that some peer should lead in its place.
-	Ailing bool
 	Peers  []*pb.PeerStats
 }
 
 // Stats costs nothing for each range.
 func (h *Host) Stats() Stats {
 	s := Stats{Counts: h.counts, Replicas: h.ordered.Len(), Leaders: h.leaders, LogBytes: h.logBytes, Synced: h.synced}
-	s.Cutoff = h.queue.Cutoff()
+	s.Cutoff, s.PushAge = h.queue.Cutoff(), h.pusher.Age()
 	s.Locks, s.OldTransactions, s.Queued, s.HotKey = h.quota.Held, h.pusher.Old(), h.queue.Waiting(), h.hotKeys.Hottest()
 	for _, p := range h.peers {
 		if p.active {
-			s.Ailing = s.Ailing || h.betterOff(p)
-			s.Peers = append(s.Peers, &pb.PeerStats{StoreId: p.Store, Suspected: p.suspected, RoundTripMicros: uint64(p.roundTrip.Microseconds())})
+			s.Peers = append(s.Peers, &pb.PeerStats{StoreId: p.Store, Suspected: p.suspected, Slow: p.echoes.slow()})
 		}
 	}
 	return s

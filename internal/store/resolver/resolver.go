@@ -29,8 +29,15 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// farBehind is how far a range may hold the watermark back before it is left out.
-const farBehind = 200 * time.Millisecond
+const (
+	// A range is left out of the watermark, as a laggard, once it trails the store's best ranges by
+	// farFactor times the age at which locks are pushed. One that is only as slow as the rest never is.
+	farFactor = 3
+	// If even the best trail the fence by cutOffAfter, the store itself has lost its peers.
+	cutOffAfter = 500 * time.Millisecond
+	// MaxNewLaggards may be left out by one watermark. It waits for any others.
+	MaxNewLaggards = 16
+)
 
 // A Range is a led range. Call Watch before changing it or proposing locks for it.
 type Range struct {
@@ -44,6 +51,7 @@ type Range struct {
 
 	resolved timestamp.TS // Meaningful while watched.
 	watched  bool
+	lagging  bool
 	group    *group // Nil once removed.
 	index    int    // In group.members.
 }
@@ -58,6 +66,7 @@ type group struct {
 // A Resolver follows the ranges that one store leads.
 type Resolver struct {
 	watermark timestamp.TS
+	announced timestamp.TS // The last goal that CanRise found within reach.
 	groups    []*group
 	byQuorum  map[support.Quorum]*group
 	watched   []*Range
@@ -127,54 +136,89 @@ func (rs *Resolver) Extend(r *Range, floor timestamp.TS) {
 	r.resolved = min(r.resolved, floor)
 }
 
-// Confirmed reports whether there is no more support to wait for at this fence.
-func (rs *Resolver) Confirmed(own support.Probe) bool {
-	return !slices.ContainsFunc(rs.groups, func(g *group) bool {
-		return !g.stuck && len(g.members) > 0 && g.quorum.Confirmed(own).Fence < own.Fence
-	})
+// CanRise reports whether nothing but a laggard keeps the watermark from rising by more than
+// step. It says so only once for each step.
+func (rs *Resolver) CanRise(own support.Probe, step time.Duration) bool {
+	goal := max(rs.watermark, rs.announced).Add(step) + 1
+	can := own.Fence >= goal &&
+		!slices.ContainsFunc(rs.groups, func(g *group) bool {
+			return !g.stuck && len(g.members) > 0 && g.quorum.Confirmed(own).Fence < goal
+		}) &&
+		!slices.ContainsFunc(rs.watched, func(r *Range) bool { return r.group != nil && !r.lagging && r.heldBelow(goal) })
+	if can {
+		rs.announced = goal
+	}
+	return can
 }
 
-// Advance returns the watermark.
-func (rs *Resolver) Advance(own support.Probe) *pb.Watermark {
-	far := own.Fence.Add(-farBehind)
+// heldBelow reports whether anything but its quorum's next echo keeps r from ts.
+func (r *Range) heldBelow(ts timestamp.TS) bool {
+	holders := r.Locks.Holders()
+	return r.resolved < ts && (r.Frozen || r.group.stuck || r.InFlight <= ts || len(holders) > 0 && holders[0].MinCommit() <= ts)
+}
+
+// Advance returns the watermark. pushAge is how old a lock must now be to be pushed.
+func (rs *Resolver) Advance(own support.Probe, pushAge time.Duration) *pb.Watermark {
+	far := rs.confirm(own).Add(-farFactor * pushAge)
 	next := own.Fence
+	for _, g := range rs.groups {
+		g.stuck = g.confirmed < far
+		if !g.stuck {
+			next = min(next, g.confirmed)
+			continue
+		}
+		for _, r := range g.members {
+			rs.Watch(r)
+		}
+	}
+
+	rs.watched = slices.DeleteFunc(rs.watched, func(r *Range) bool { return r.group == nil })
+	w, room := &pb.Watermark{}, MaxNewLaggards
+	for _, r := range rs.watched {
+		blocker := r.advance()
+		switch {
+		case r.resolved < rs.watermark:
+			r.lagging = true
+		case r.resolved >= far:
+			r.lagging = false
+		case !r.lagging && room > 0:
+			r.lagging, room = true, room-1
+		}
+		if r.lagging {
+			w.Laggards = append(w.Laggards, r.laggard(blocker))
+		}
+		// The watermark waits for a laggard that is no longer far behind. A busy range always has
+		// some lock, and would otherwise never draw level with a watermark that idle ones set.
+		if !r.lagging || r.resolved >= far {
+			next = min(next, r.resolved)
+		}
+	}
+	rs.watermark = max(rs.watermark, next)
+	rs.watched = slices.DeleteFunc(rs.watched, func(r *Range) bool {
+		r.watched = r.lagging || r.Frozen || r.group.stuck || len(r.Locks.Holders()) > 0 || r.InFlight != timestamp.Max
+		return !r.watched
+	})
+	w.Ts = uint64(rs.watermark)
+	return w
+}
+
+// confirm works out how far each group is confirmed, and returns how far a healthy one is.
+func (rs *Resolver) confirm(own support.Probe) timestamp.TS {
+	healthy := own.Fence.Add(-cutOffAfter)
 	rs.groups = slices.DeleteFunc(rs.groups, func(g *group) bool {
 		if len(g.members) == 0 {
 			delete(rs.byQuorum, g.quorum)
 			return true
 		}
 		g.confirmed = g.quorum.Confirmed(own).Fence
-		if g.stuck = g.confirmed < far; !g.stuck {
-			next = min(next, g.confirmed)
-			return false
-		}
-		for _, r := range g.members {
-			rs.Watch(r)
-		}
+		healthy = max(healthy, g.confirmed)
 		return false
 	})
-
-	rs.watched = slices.DeleteFunc(rs.watched, func(r *Range) bool { return r.group == nil })
-	var laggards []*pb.Laggard
-	for _, r := range rs.watched {
-		blocker := rs.advance(r)
-		if r.resolved >= max(far, rs.watermark) {
-			next = min(next, r.resolved)
-		} else {
-			laggards = append(laggards, r.laggard(blocker))
-		}
-	}
-	rs.watermark = max(rs.watermark, next)
-	rs.watched = slices.DeleteFunc(rs.watched, func(r *Range) bool {
-		r.watched = r.Frozen || r.group.stuck || len(r.Locks.Holders()) > 0 || r.InFlight != timestamp.Max || r.resolved < rs.watermark
-		return !r.watched
-	})
-	laggards = slices.DeleteFunc(laggards, func(l *pb.Laggard) bool { return l.Resolved >= uint64(rs.watermark) })
-	return &pb.Watermark{Ts: uint64(rs.watermark), Laggards: laggards}
+	return healthy
 }
 
 // advance raises r as far as it may go, and returns the locks that stop it, if any.
-func (rs *Resolver) advance(r *Range) (blocker *txn.Holder) {
+func (r *Range) advance() (blocker *txn.Holder) {
 	if r.Frozen {
 		return nil
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-const interval = 20 * time.Millisecond
+const interval, pushAge = 20 * time.Millisecond, 60 * time.Millisecond
 
 // A store has three peers, which echo each probe at once unless they are silent.
 type store struct {
@@ -27,11 +27,12 @@ type store struct {
 	silent  [3]bool
 	probe   support.Probe
 	now     time.Duration
+	pushAge time.Duration
 	ranges  uint64
 }
 
 func newStore() *store {
-	s := &store{Resolver: New(), applier: txn.Applier{Engine: engine.NewMemory()}}
+	s := &store{Resolver: New(), pushAge: pushAge, applier: txn.Applier{Engine: engine.NewMemory()}}
 	s.probe.Fence = timestamp.TS(0).Add(time.Hour)
 	return s
 }
@@ -55,7 +56,7 @@ func (s *store) round() *pb.Watermark {
 			s.links[i].Echoed = s.probe
 		}
 	}
-	return s.Advance(s.probe)
+	return s.Advance(s.probe, s.pushAge)
 }
 
 // rounds returns the last watermark.
@@ -139,7 +140,7 @@ func TestWatermarksPromiseNoMoreThanANaiveTwinAndLittleLess(t *testing.T) {
 					x.resolved = max(x.resolved, limit)
 				}
 				got := promised(w, x.Range)
-				if got > x.resolved || got < x.promise || got < x.resolved.Add(-farBehind) {
+				if got > x.resolved || got < x.promise || got < x.resolved.Add(-farFactor*pushAge) {
 					t.Fatalf("seed %d, step %d: range %d is promised to %d after %d, and resolved to %d", seed, step, x.Range.Range.Id, got, x.promise, x.resolved)
 				}
 				x.promise = got
@@ -168,7 +169,7 @@ func TestOnlyRangesInTroubleAreVisitedAndEachIsNamedWithItsCause(t *testing.T) {
 	if want := []string{"1001 CAUSE_NO_QUORUM 0", "1002 CAUSE_MERGING 0", "1003 CAUSE_LOCK 7"}; !slices.Equal(causes, want) {
 		t.Errorf("the laggards are %v, want %v", causes, want)
 	}
-	if timestamp.TS(w.Ts) != s.probe.Fence || len(s.watched) != 3 || !s.Confirmed(s.probe) {
+	if timestamp.TS(w.Ts) != s.probe.Fence || len(s.watched) != 3 || s.CanRise(s.probe, 0) {
 		t.Errorf("the watermark is %s behind, with %d ranges watched", s.probe.Fence.Sub(timestamp.TS(w.Ts)), len(s.watched))
 	}
 }
@@ -185,5 +186,62 @@ func TestAProposalInFlightHoldsItsRange(t *testing.T) {
 	r.InFlight = timestamp.Max
 	if got := promised(s.round(), r); got != s.probe.Fence {
 		t.Fatalf("once that has come to nothing, the range is still %s behind", s.probe.Fence.Sub(got))
+	}
+}
+
+func TestHundredsOfRangesWithoutAQuorumAreLeftOutAFewAtATimeAndTheOthersGoOn(t *testing.T) {
+	const stuck = 400
+	s := newStore()
+	healthy := s.add(0)
+	for range stuck {
+		s.add(1)
+	}
+	w := s.round()
+	s.silent[1] = true
+	for range farFactor*pushAge/interval + stuck/MaxNewLaggards {
+		before := len(w.Laggards)
+		if w = s.round(); len(w.Laggards) > before+MaxNewLaggards {
+			t.Fatalf("the laggards went from %d to %d", before, len(w.Laggards))
+		}
+		if len(w.Laggards) < stuck && timestamp.TS(w.Ts) > s.links[1].Echoed.Fence {
+			t.Fatal("the watermark passed ranges that it has not left out")
+		}
+	}
+	if got := promised(w, healthy); got != s.probe.Fence {
+		t.Errorf("the healthy range is %s behind", s.probe.Fence.Sub(got))
+	}
+	s.silent[1] = false
+	if w = s.round(); len(w.Laggards) > 0 || timestamp.TS(w.Ts) != s.probe.Fence {
+		t.Errorf("with the quorum back, %d ranges lag", len(w.Laggards))
+	}
+}
+
+func TestALockThatIsOnlyAsOldAsLocksUsuallyGetMakesNoLaggard(t *testing.T) {
+	s := newStore()
+	s.pushAge = 500 * time.Millisecond
+	s.lock(s.add(0), 7)
+	if w := s.rounds(2 * s.pushAge); len(w.Laggards) > 0 {
+		t.Errorf("the laggards are %v", w.Laggards)
+	}
+	if w := s.rounds(2 * s.pushAge); len(w.Laggards) != 1 {
+		t.Errorf("much later, the laggards are %v", w.Laggards)
+	}
+}
+
+func TestABusyRangeStopsLaggingOnceItsLocksAreYoungAgain(t *testing.T) {
+	const life = 3 // Rounds.
+	s := newStore()
+	r := s.add(0)
+	s.lock(r, 1)
+	w := s.rounds(time.Second)
+	for start := timestamp.TS(2); start < 20; start++ {
+		s.lock(r, start)
+		if start > life {
+			s.unlock(r, start-life)
+		}
+		w = s.round()
+	}
+	if len(w.Laggards) > 0 {
+		t.Errorf("the laggards are %v", w.Laggards)
 	}
 }

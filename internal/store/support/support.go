@@ -50,8 +50,6 @@ type Header struct {
 	Probe  Probe
 	Urgent bool // Echo at once, instead of with the next frame.
 	Deaf   bool // The sender has had no frame from the receiver lately.
-	// TroubleMillis is how much time the sender has lately lost to stalls and slow links.
-	TroubleMillis uint64
 	// Cutoff says which new transactions the sender refuses.
 	Cutoff admission.Cutoff
 	Losses uint64 // How often the sender has discarded the receiver's grants.
@@ -66,7 +64,7 @@ type Header struct {
 // Append encodes the header.
 func (h *Header) Append(b []byte) []byte {
 	return wire.AppendUints(b, h.From.Store, h.From.Incarnation, h.From.Started, h.To, h.Synced, h.Seq, uint64(h.Stamp),
-		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), wire.Flag(h.Deaf), h.TroubleMillis, uint64(h.Cutoff.Own), uint64(h.Cutoff.InForce), h.Losses,
+		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), wire.Flag(h.Deaf), uint64(h.Cutoff.Own), uint64(h.Cutoff.InForce), h.Losses,
 		h.Addressee, h.Echo.Round, uint64(h.Echo.Fence), h.Regrant, wire.Flag(h.Behind))
 }
 
@@ -74,7 +72,7 @@ func (h *Header) Append(b []byte) []byte {
 func ReadHeader(r *wire.Reader) Header {
 	return Header{
 		From: Process{r.Uint(), r.Uint(), r.Uint()}, To: r.Uint(), Synced: r.Uint(), Seq: r.Uint(), Stamp: timestamp.TS(r.Uint()),
-		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Deaf: r.Flag(), TroubleMillis: r.Uint(),
+		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Deaf: r.Flag(),
 		Cutoff: admission.Cutoff{Own: admission.Rank(r.Uint()), InForce: admission.Rank(r.Uint())}, Losses: r.Uint(),
 		Addressee: r.Uint(), Echo: Probe{r.Uint(), timestamp.TS(r.Uint())}, Regrant: r.Uint(), Behind: r.Flag(),
 	}

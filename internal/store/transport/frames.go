@@ -25,7 +25,7 @@ const (
 	FramesRoute = http.MethodPost + " " + framesPath
 	framesPath  = "/peer/frames"
 	// protocol's number rises when an older binary would misread a frame.
-	protocol = "rangefeed-frames/3"
+	protocol = "rangefeed-frames/4"
 )
 
 const (
@@ -163,7 +163,7 @@ func ReceiveFrames(w http.ResponseWriter, r *http.Request, receive func(frame []
 	defer conn.Close()
 	defer context.AfterFunc(r.Context(), func() { _ = conn.Close() })()
 	if _, err := fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocol); err == nil {
-		readFrames(bufio.NewReaderSize(conn, bufferBytes), receive)
+		readFrames(bufio.NewReaderSize(withFewerAcks(conn), bufferBytes), receive)
 	}
 	return nil // There is no longer a reply to put an error in.
 }

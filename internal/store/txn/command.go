@@ -60,6 +60,11 @@ type Range struct {
 	InFlight timestamp.TS
 	Horizon  timestamp.TS
 	Now      time.Duration
+	// Ahead is how far the fence usually moves while a prewrite is replicated. New locks get a
+	// min_commit_ts so far above it, and so hold the checkpoint for that much less.
+	Ahead time.Duration
+	// Leeway is the time that clients now usually need to bring a commit timestamp from the oracle, with a margin.
+	Leeway time.Duration
 	// Impatient says that the request has waited long enough, and would rather have
 	// a refusal than be told to wait again.
 	Impatient bool
@@ -76,6 +81,9 @@ type Outcome struct {
 	Reply any
 	// Effects must be applied before Reply is sent.
 	Effects *Effects
+	// Reply must also wait until the fence has reached After. The commit timestamp that the client
+	// takes next is then above it, and so no lower than the min_commit_ts of its locks.
+	After timestamp.TS
 	// Again asks for another evaluation after Effects, instead of the reply.
 	Again bool
 	// Wait, unless nil, asks for another evaluation later. Nothing else is then set.

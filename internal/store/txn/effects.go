@@ -96,6 +96,10 @@ func (e *Effects) MinCommit() timestamp.TS {
 // Releases reports whether the effects release any lock.
 func (e *Effects) Releases() bool { return len(e.releases) > 0 }
 
+// LockedAt returns the min_commit_ts with which the first of the locks that the effects
+// release was taken. It may be called only before they are applied.
+func (e *Effects) LockedAt() timestamp.TS { return e.releases[0].minCommit }
+
 // SetInFlight must be called when the effects are proposed, and again when their fate is known.
 func (e *Effects) SetInFlight(inFlight bool) {
 	for _, l := range e.releases {

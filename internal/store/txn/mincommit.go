@@ -21,7 +21,7 @@ import (
 // pushing would overtake every commit timestamp on its way from the oracle to the store.
 
 const (
-	// minLeeway is the time that a client has at first to bring a commit timestamp from the oracle.
+	// minLeeway is the least time that a client has to bring a commit timestamp from the oracle.
 	minLeeway = 30 * time.Millisecond
 	// A client whose commit was late gets twice as long as it took, so a slow one commits at
 	// its second try. The checkpoint trails by as much, so there is a limit, and the
@@ -64,9 +64,9 @@ func (l *lock) leastCommit() timestamp.TS {
 
 func (r *Range) leeway(h *Holder) time.Duration {
 	if r.Now < h.leewayUntil {
-		return h.leeway
+		return max(h.leeway, r.Leeway)
 	}
-	return minLeeway
+	return max(minLeeway, r.Leeway)
 }
 
 // push raises a primary as far as it may go without hurrying its client. It returns a

@@ -71,17 +71,20 @@ func refusePrewrite(refusals ...*kvrpcpb.KeyError) Outcome {
 }
 
 func (r *Range) prewrite(req *kvrpcpb.PrewriteRequest, past *records) Outcome {
-	start := timestamp.TS(req.StartVersion)
+	start, after := timestamp.TS(req.StartVersion), r.Fence.Add(r.Ahead)
 	// A min_commit_ts above the fence is what keeps a transaction that began long ago
 	// from holding the checkpoint there.
 	e := &Effects{
-		op: opLock, start: start, ts: max(start, r.Fence) + 1, ttlMillis: req.LockTtl,
+		op: opLock, start: start, ts: max(start, after) + 1, ttlMillis: req.LockTtl,
 		pushable: req.MinCommitTs > req.StartVersion, primary: req.PrimaryLock, Writes: make([]Write, 0, len(req.Mutations)),
 	}
 	var inTheWay []*lock
 	for _, m := range req.Mutations {
 		l := r.Table.locks.get(m.Key)
-		if l != nil && l.holder.Start == start {
+		if l != nil && l.holder.Start == start { // This is a copy, and may overtake the first one's reply.
+			if l.minCommit > start+1 {
+				after = max(after, l.minCommit-1)
+			}
 			continue
 		}
 		switch rec := past.of(m.Key); {
@@ -112,9 +115,11 @@ func (r *Range) prewrite(req *kvrpcpb.PrewriteRequest, past *records) Outcome {
 		return r.contend(req, inTheWay)
 	}
 	if len(e.Writes) == 0 {
-		return Outcome{Reply: &kvrpcpb.PrewriteResponse{}}
+		return Outcome{Reply: &kvrpcpb.PrewriteResponse{}, After: after}
 	}
-	return r.admitLocks(req, e)
+	out := r.admitLocks(req, e)
+	out.After = after
+	return out
 }
 
 // admitLocks returns e as the outcome, unless its transaction may take no more locks here.

@@ -1,0 +1,46 @@
+package placement
+
+import "time"
+
+// Every leader that moves parks its range's requests, misroutes its clients and restarts its
+// subscriptions. If moves grew with slowness they would feed it. So all that are made for slowness
+// or for balance come out of one budget for the whole cluster. Requests, drains and planned stops do not.
+
+const (
+	// The budget holds one store's share of the leaders, or one in budgetDivisor of all
+	// if that is more, and at least minBudget. It refills from empty in refillTime.
+	budgetDivisor, minBudget = 100, 256
+	refillTime               = 30 * time.Second
+	// Balance leaves this share of the budget for evacuations. One of those may begin once the
+	// budget has as large a share of what it needs.
+	reservedShare = 0.75
+	// evacuationTime is how long a store is given to obey before it is ordered again.
+	evacuationTime = 5 * time.Second
+)
+
+// A leaderBudget is a token bucket of leader moves. The zero value is full.
+type leaderBudget struct{ size, spent float64 }
+
+func (b *leaderBudget) refill(elapsed time.Duration, ranges, stores int) {
+	b.size = float64(max(minBudget, ranges/budgetDivisor, ranges/max(stores, 1)))
+	b.spent = max(b.spent-b.size*elapsed.Seconds()/refillTime.Seconds(), 0)
+}
+
+func (b *leaderBudget) affordsBalance() bool { return b.size-b.spent-1 >= reservedShare*b.size }
+
+func (b *leaderBudget) affordsEvacuation(leaders int) bool {
+	return b.size-b.spent >= reservedShare*min(float64(leaders), b.size)
+}
+
+// Evacuations returns the slow stores that should now be ordered to hand over all that they
+// lead. One order does for a whole store, since a slow one would take long over many.
+func (p *Planner) Evacuations() (stores []uint64) {
+	for id := range p.stores {
+		s := &p.stores[id]
+		if s.Up && s.Slow && s.leaders > 0 && p.now.Sub(s.evacuatedAt) >= evacuationTime && p.leaderMoves.affordsEvacuation(s.leaders) {
+			p.leaderMoves.spent += float64(s.leaders)
+			s.evacuatedAt, stores = p.now, append(stores, s.Id)
+		}
+	}
+	return stores
+}

@@ -1,0 +1,47 @@
+package push
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A lock is pushed once it is ageFactor times as old as locks usually get, within these
+	// bounds. The upper one leaves a push the other half of the two seconds that we promise.
+	ageFactor      = 2.5
+	minAge, maxAge = 60 * time.Millisecond, time.Second
+	// What is usual is the median of the first maxLives locks that ended in the last period.
+	// Fewer than minLives say nothing, and then pushes are few whatever their age.
+	period             = 250 * time.Millisecond
+	minLives, maxLives = 5, 1024
+)
+
+// An age follows how long locks usually live, and says how old one must be to be pushed.
+//
+// If it were a constant, a cluster that grew slower would push every lock, and those pushes
+// would slow it further. The median is not moved by the few locks that need pushing.
+type age struct {
+	time.Duration
+	lives     []time.Duration
+	periodEnd time.Duration
+}
+
+func (a *age) observe(life time.Duration) {
+	if len(a.lives) < maxLives {
+		a.lives = append(a.lives, life)
+	}
+}
+
+func (a *age) tick(now time.Duration) {
+	if now < a.periodEnd {
+		return
+	}
+	var usual time.Duration
+	if len(a.lives) >= minLives {
+		slices.Sort(a.lives)
+		usual = min(a.lives[len(a.lives)/2], maxAge)
+	}
+	// It falls by degrees, since a period in which few locks end may be a stall.
+	a.Duration = min(max(time.Duration(ageFactor*float64(usual)), a.Duration*3/4, minAge), maxAge)
+	a.lives, a.periodEnd = a.lives[:0], now+period
+}

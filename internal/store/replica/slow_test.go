@@ -1,0 +1,241 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A judged rig has control's judge, and orders each store that it finds slow to evacuate.
+type judged struct {
+	*rig
+	judge placement.Judge
+}
+
+func (c *judged) run(d time.Duration) {
+	for ; d > 0; d -= TickInterval {
+		c.rig.run(TickInterval)
+		stats := map[uint64]*pb.StoreStats{}
+		for _, n := range c.running() {
+			stats[n.id] = &pb.StoreStats{Peers: n.host.Stats().Peers}
+		}
+		c.judge.Observe(c.oracle.Time(), stats)
+		for _, n := range c.running() {
+			if c.judge.Accuse(n.id, func(id uint64) *pb.StoreStats { return stats[id] }, c.oracle.Time()) {
+				n.host.Evacuate()
+			}
+		}
+	}
+}
+
+// stall lets time pass in which some stores do nothing.
+func (c *judged) stall(d time.Duration, stores ...uint64) {
+	for _, store := range stores {
+		c.nodes[store].clockStopped = true
+		for _, n := range c.running() {
+			c.link(n.id, store).held, c.link(store, n.id).held = true, true
+		}
+	}
+	c.run(d)
+	for _, store := range stores {
+		c.nodes[store].clockStopped = false
+		c.nodes[store].host.Tick(d)
+	}
+	c.heal()
+	c.run(TickInterval)
+}
+
+// delay lets time pass while all that some stores are sent arrives only at the end.
+func (c *judged) delay(d time.Duration, stores ...uint64) {
+	for _, store := range stores {
+		for _, n := range c.running() {
+			c.link(n.id, store).held = true
+		}
+	}
+	c.run(d)
+	c.heal()
+	c.turn()
+}
+
+func TestOnlyAStoreThatKeepsLosingTimeWhileItsPeersDoNotHandsOver(t *testing.T) {
+	for name, s := range map[string]struct {
+		trouble   func(c *judged)
+		handsOver bool
+	}{
+		"one stall":                         {func(c *judged) { c.stall(200*time.Millisecond, 1) }, false},
+		"a long sleep that no peer noticed": {func(c *judged) { c.nodes[1].host.Tick(time.Minute) }, false},
+		"rare stalls": {func(c *judged) {
+			for range 5 {
+				c.stall(150*time.Millisecond, 1)
+				c.run(2 * time.Second)
+			}
+		}, false},
+		"stalls of every store": {func(c *judged) {
+			for range 10 {
+				c.stall(150*time.Millisecond, 1, 2, 3)
+			}
+		}, false},
+		"slow links of every store": {func(c *judged) {
+			for range 20 {
+				c.delay(200*time.Millisecond, 1, 2, 3)
+			}
+		}, false},
+		"the loss of the oracle by all, one after another": {func(c *judged) {
+			for _, n := range c.running() {
+				n.fenceless = true
+				c.run(200 * time.Millisecond)
+			}
+			c.run(10 * time.Second)
+		}, false},
+		"being late for a new oracle": {func(c *judged) {
+			c.nodes[1].fenceless, c.oracle = true, c.oracle.Add(time.Minute)
+			c.run(900 * time.Millisecond)
+			c.nodes[1].fenceless = false
+		}, false},
+		"the loss of the oracle by it alone": {func(c *judged) {
+			c.nodes[1].fenceless = true
+			c.run(3 * time.Second)
+		}, true},
+		"a stutter": {func(c *judged) {
+			for range 3 {
+				c.stall(150*time.Millisecond, 1)
+				c.run(500 * time.Millisecond)
+			}
+		}, true},
+		"a slow link": {func(c *judged) {
+			for range 6 {
+				c.delay(200*time.Millisecond, 1)
+			}
+		}, true},
+	} {
+		c := &judged{rig: newRig(t, 3)}
+		keys, n := c.manyRanges(10), c.nodes[1]
+		s.trouble(c)
+		c.run(5 * TickInterval)
+		if stats := n.host.Stats(); (stats.Leaders == 0) != s.handsOver || (stats.Handovers > 0) != s.handsOver {
+			t.Errorf("after %s it leads %d ranges, and has handed over %d", name, stats.Leaders, stats.Handovers)
+		}
+		if slices.ContainsFunc(keys, func(key string) bool { return c.leader(key) == nil }) {
+			t.Errorf("after %s a range has no leader", name)
+		}
+	}
+}
+
+func TestASlowStoreIsGivenNoLeadUntilItIsWell(t *testing.T) {
+	c := &judged{rig: newRig(t, 3)}
+	response := c.begin("k", transferTo(1))
+	for c.stall(400*time.Millisecond, 2); c.nodes[1].host.now < 5*time.Second; c.stall(150*time.Millisecond, 2) {
+		if *response != nil {
+			response = c.begin("k", transferTo(2))
+		}
+		if c.nodes[1].replica("k").leader == nil {
+			t.Fatal("the lead was passed to a store that stalls")
+		}
+	}
+	c.run(scoreDrain*(maxScore-slowScore) + lateAfter)
+	c.lead("k", 2)
+	if c.run(time.Second); !c.nodes[2].leads("k") {
+		t.Fatal("it did not keep the lead")
+	}
+}
+
+func TestAnEvacuationPassesOverSlowPeersAndEnds(t *testing.T) {
+	c := &judged{rig: newRig(t, 3)}
+	keys := c.manyRanges(10)
+	for range 3 {
+		c.stall(150*time.Millisecond, 2)
+	}
+	c.nodes[1].host.Evacuate()
+	if c.run(5 * TickInterval); slices.ContainsFunc(keys, func(key string) bool { return !c.nodes[3].leads(key) }) {
+		t.Fatalf("the only healthy peer leads %d ranges", c.nodes[3].host.Stats().Leaders)
+	}
+	c.run(evacuationTime)
+	c.lead(keys[0], 1)
+	if c.run(time.Second); !c.nodes[1].leads(keys[0]) {
+		t.Fatal("the order outlived its time")
+	}
+}
+
+// The delays grow until they are far longer than the silence for which a quick store is suspected.
+func TestWhenAllStoresAreSlowNoneCampaignsOrHandsOver(t *testing.T) {
+	c := &judged{rig: newRig(t, 3)}
+	c.manyRanges(10)
+	c.run(3 * silenceMemory)
+	upheavals := func() (n uint64) {
+		for _, node := range c.running() {
+			s := node.host.Stats()
+			n += s.Campaigns + s.Handovers + s.Suspicions
+		}
+		return n
+	}
+	before := upheavals()
+	for d := 60 * time.Millisecond; d < 2*suspectAfter; d += TickInterval {
+		if c.delay(d, 1, 2, 3); upheavals() != before {
+			t.Fatalf("delays of %s led to %d suspicions, campaigns and hand-overs", d, upheavals()-before)
+		}
+	}
+}
+
+func TestATransferDoesNotWaitForAcknowledgements(t *testing.T) {
+	c := newRig(t, 3)
+	c.link(2, 1).held, c.link(3, 1).held = true, true
+	c.nodes[1].submit(c.client().prewrite("k"))
+	c.settle()
+	c.begin("k", transferTo(2))
+	if c.settle(); !c.nodes[2].leads("k") || len(c.nodes[2].replica("k").table.Holders()) != 1 {
+		t.Fatal("the successor has not taken over, with the write that was in flight")
+	}
+}
+
+func TestALeapOfTheOraclesClockDoesNotProlongAFailedTransfer(t *testing.T) {
+	c := newRig(t, 3)
+	c.link(2, 1).held = true
+	c.run(TickInterval)
+	c.oracle = c.oracle.Add(time.Hour)
+	c.run(TickInterval)
+	c.heal()
+	c.settle()
+	c.link(1, 2).cut = true
+	c.begin("k", transferTo(2))
+	c.run(transferTime + time.Second)
+	c.put("k")
+}
+
+// lagBehind lets time pass while all that a store sends arrives in a steady stream, so many ticks late.
+// The delay builds up by degrees, as a queue does, so that the store is never silent for long.
+func (c *rig) lagBehind(store uint64, ticks int, d time.Duration) {
+	queues := map[uint64][][][]byte{}
+	for tick := 0; d > 0; tick, d = tick+1, d-TickInterval {
+		for _, n := range c.running() {
+			c.link(store, n.id).held = true
+		}
+		c.run(TickInterval)
+		for _, n := range c.running() {
+			l := c.link(store, n.id)
+			queues[n.id], l.frames = append(queues[n.id], l.frames), nil
+			if len(queues[n.id]) > ticks || tick%4 == 0 {
+				l.frames, queues[n.id] = queues[n.id][0], queues[n.id][1:]
+			}
+			l.held = false
+		}
+		c.turn()
+	}
+}
+
+func TestALeaderWhoseFramesComeSecondsLateIsReplacedWithoutControl(t *testing.T) {
+	c := newRig(t, 3)
+	keys := c.manyRanges(10)
+	c.nodes[1].clockStopped = true // So it hands nothing over, whatever it is told.
+	c.lagBehind(1, 250, 2*outOfReachAfter)
+	for _, key := range keys {
+		if !c.nodes[2].leads(key) && !c.nodes[3].leads(key) {
+			t.Fatalf("nobody has taken over %s", key)
+		}
+	}
+	if c.nodes[2].host.Stats().Suspicions+c.nodes[3].host.Stats().Suspicions > 0 {
+		t.Fatal("it fell silent, so nothing is tested")
+	}
+}
