@@ -172,6 +172,15 @@ func TestOnlyRangesInTroubleAreVisitedAndEachIsNamedWithItsCause(t *testing.T) {
 	if timestamp.TS(w.Ts) != s.probe.Fence || len(s.watched) != 3 || s.CanRise(s.probe, 0) {
 		t.Errorf("the watermark is %s behind, with %d ranges watched", s.probe.Fence.Sub(timestamp.TS(w.Ts)), len(s.watched))
 	}
+
+	s.probe = support.Probe{Round: s.probe.Round + 1, Fence: s.probe.Fence.Add(interval)}
+	if s.CanRise(s.probe, 0) {
+		t.Error("the watermark can rise before any peer has echoed the next fence")
+	}
+	s.links[0].Echoed = s.probe
+	if !s.CanRise(s.probe, 0) {
+		t.Error("the next watermark waits for the laggards")
+	}
 }
 
 func TestAProposalInFlightHoldsItsRange(t *testing.T) {
