@@ -10,7 +10,7 @@ const (
 	// bounds. The upper one leaves a push the other half of the two seconds that we promise.
 	ageFactor      = 2.5
 	minAge, maxAge = 60 * time.Millisecond, time.Second
-	// What is usual is the median of the first maxLives locks that ended in the last period.
+	// What is usual is the median of the first maxLives locks committed in the last period.
 	// Fewer than minLives say nothing, and then pushes are few whatever their age.
 	period             = 250 * time.Millisecond
 	minLives, maxLives = 5, 1024

@@ -150,7 +150,8 @@ func (p *Pusher) Inherit(holders []*txn.Holder) {
 	}
 }
 
-// Ended says that a client has ended some locks, which trailed the fence by life.
+// Ended says that a client has committed some locks, which trailed the fence by life. Rollbacks must
+// not count: the losers of a hot key wait long and may outnumber all others, though the cluster is quick.
 func (p *Pusher) Ended(life time.Duration) { p.age.observe(life) }
 
 // Age returns how old a lock must now be to be pushed.

@@ -90,7 +90,7 @@ type Request struct {
 	leader  *leadership
 	index   uint64
 	ticket  admission.Ticket
-	// fence is the latest as of the proposal, or if that ends locks, as of their own.
+	// fence is the latest as of the proposal, or if that commits locks, as of their own.
 	fence timestamp.TS
 }
 
@@ -323,7 +323,7 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 		return
 	}
 	req.outcome, req.leader, req.index, req.fence = out, l, l.proposed, h.stamp
-	if e.Releases() {
+	if e.Commits() {
 		req.fence = e.LockedAt()
 	}
 	h.queue.Spend(proposalWork(e))
@@ -344,7 +344,7 @@ func (req *Request) settle(h *Host, f fate) {
 	req.leader.removeInFlight(req.index)
 	h.queue.Settled(req.ticket)
 	switch moved := h.stamp.Sub(req.fence); {
-	case req.class == admission.Ending && e.Releases():
+	case req.class == admission.Ending && e.Commits():
 		h.pusher.Ended(moved)
 	case req.class == admission.Beginning:
 		h.ahead.learn(moved)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -346,5 +347,24 @@ func TestIdleRangesCostNoMessages(t *testing.T) {
 	}
 	if lag := c.oracle.Sub(c.nodes[1].resolved("c")); lag > TickInterval {
 		t.Fatalf("the idle range is %s behind", lag)
+	}
+}
+
+// Those who want a hot key keep their other locks while they wait, and nearly all of them then roll back.
+func TestTheLosersOfAHotKeyDoNotPutOffPushes(t *testing.T) {
+	const waitTicks = 40
+	c := newRig(t, 3)
+	n := c.nodes[1]
+	var losers []*client
+	for tick := range 5 * waitTicks {
+		losers = append(losers, c.client().lock(fmt.Sprint("k", tick)))
+		if tick >= waitTicks {
+			loser := losers[tick-waitTicks]
+			c.call(txn.Rollback(&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{[]byte(loser.primary)}, StartVersion: uint64(loser.start)}))
+		}
+		c.run(TickInterval)
+		if lag := c.oracle.Sub(n.resolved("k")); lag > 200*time.Millisecond {
+			t.Fatalf("at tick %d the range is %s behind, and locks are pushed at an age of %s", tick, lag, n.host.Stats().PushAge)
+		}
 	}
 }

@@ -96,6 +96,9 @@ func (e *Effects) MinCommit() timestamp.TS {
 // Releases reports whether the effects release any lock.
 func (e *Effects) Releases() bool { return len(e.releases) > 0 }
 
+// Commits reports whether the effects commit any lock.
+func (e *Effects) Commits() bool { return e.op == opCommit && e.Releases() }
+
 // LockedAt returns the min_commit_ts with which the first of the locks that the effects
 // release was taken. It may be called only before they are applied.
 func (e *Effects) LockedAt() timestamp.TS { return e.releases[0].minCommit }
