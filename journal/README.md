@@ -15,11 +15,14 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [support](support.md): confirming leadership, and resolving idle ranges, at no cost for each range.
 - [locks](locks.md): keeping long transactions and dead clients from holding the checkpoint.
 - [pushing](pushing.md): the second design for that, in which a push writes nothing.
+- [pacing-pushes](pacing-pushes.md): pushing by how long locks usually live, and a ration of calls.
+- [calm-lag](calm-lag.md): a `min_commit_ts` ahead of the fence, and watermarks sent when they can rise.
 - [lying-clients](lying-clients.md): why no client can change a closed interval, and the lag that this cost.
 - [hot-keys](hot-keys.md): latches, waiting for locks, and pacing the losers.
 - [admission](admission.md): a bound on each turn, and four designs for what an overloaded store refuses.
 - [failover](failover.md): where a lost rack's second went, and why its return was worse.
-- [sick-stores](sick-stores.md): a store that is slow or stutters steps aside by itself.
+- [sick-stores](sick-stores.md): the first design for a store that is slow or stutters, which stepped aside by itself.
+- [slow-stores](slow-stores.md): the second, with one authority and one budget for moving leaders.
 - [large-transactions](large-transactions.md): transactions larger than capture's memory, and what they cost others.
 - [lock-limits](lock-limits.md): a hard limit on locks, and requests whose cost grew with what came before.
 - [split-and-merge](split-and-merge.md): splits without elections, and merges as two-phase commit.
@@ -33,6 +36,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 ## From store to capture
 
 - [stream](stream.md): one stream for each store, and a frontier of stores instead of ranges.
+- [laggards](laggards.md): a watermark of fixed size, however far behind the store is.
 - [catch-up](catch-up.md): finding what was missed without reading the whole range.
 - [recent-changes](recent-changes.md): short catch-ups from memory, and why re-subscribing cannot feed itself.
 
@@ -82,6 +86,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [comparison](comparison.md): comparing with etcd, PostgreSQL and Kafka without tilting the result.
 - [failures](failures.md): locks, split storms and lost racks under the reference load, with the bad runs too.
 - [scale](scale.md): what broke on 24 and 64 machines, and why we stopped there.
+- [size](size.md): 36, 144 and 400 stores, why commits are slow there with idle cores, and what still breaks.
 - [simulation](simulation.md): the real cores under a seeded network, clock and disk.
 - [hostile-writers](hostile-writers.md): checking promise 12, and a limit on time that a busy machine cannot break.
 - [verify](verify.md): the runs under load and faults, and what they found.

@@ -1,6 +1,6 @@
 # Passing a live transaction without writing anything
 
-*The floor is as described here. The leeway and the asking have since been rebuilt: see [the end](#the-third-design). An ask is now called a push.*
+*The floor is as described here. The leeway and the asking have since been rebuilt: see [the end](#the-third-design). An ask is now called a push, and [its timing](pacing-pushes.md) is no longer fixed.*
 
 **Problem.** In [the first design](locks.md) a push was an entry in the primary's Raft log. It cost a round, so it was allowed every
 200 ms, and lag sat at 250 ms for as long as any old lock existed. Worse, a store that saw many of its pushes wasted doubled the age

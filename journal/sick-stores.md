@@ -1,5 +1,7 @@
 # A store that is slow or stutters, and never quite dead
 
+*Stores no longer step aside by themselves: see [slow-stores](slow-stores.md).*
+
 **Problem.** The checkpoint follows the worst leader. [On 64 VMs](scale.md), the worst p99 came from stores that stalled and went on.
 Peers replace only a silent store. Control moved leaders only off one that had been slow for two seconds *without a break*, which a stutter never is.
 

@@ -1,0 +1,23 @@
+# Getting back the lag that safety cost
+
+**Problem.** Since [no client is trusted](lying-clients.md), a lock holds its range from the moment that it is proposed. At the reference load that raised the median lag from
+about 25 ms to about 35. Any cure had to do without messages between all pairs of stores.
+
+## Options
+
+Runs of 8 to 10 s at the reference load on 32 cores, where `01b9cb4` had a median of 25 to 29 ms.
+
+| | Lag p50, ms | |
+|---|---|---|
+| One watermark for each fence, once the fence is confirmed | 37 to 38 | A lock that goes just after it is paid for until the next |
+| A watermark whenever it can rise by a step of 100 µs for each store in the cluster | 34 to 38 | Kept. The step bounds what capture gets from the whole cluster |
+| Also a `min_commit_ts` ahead of the fence, by a cautious guess | 30 to 37 | Kept |
+| The same, with a bolder guess | about 30 | In a simulated slow cluster a guess that rose as fast as it fell took the median commit from 28 to 32 ms |
+
+No honest client takes its commit timestamp before its prewrites are answered. So a lock may start ahead of the fence by the time that replicating it takes, provided that the answer
+waits until the fence is there. A guess that is too high costs only latency, and the guess stays near zero where fences are far apart.
+
+CALM
+
+What remains is that a secondary's lock holds its range until its own commit is applied, which is a round of Raft after the primary's. Its store cannot know the outcome
+sooner without hearing from the primary's, and that is a message between arbitrary pairs.

@@ -1,0 +1,34 @@
+# One authority moves leaders, from one budget
+
+**Problem.** Three mechanisms moved leaders for slowness: a store [stepped aside by itself](sick-stores.md), such a store yielded in elections, and control had a judge of its own.
+None knew of the others, and none was bounded. A leader that moves parks its requests, misroutes its clients and restarts its subscriptions, so moves fed the slowness that
+caused them. On 100 stores on a busy machine, one run had 8,318 hand-overs and 418 elections with no fault at all.
+
+## The design
+
+- **Stores only measure.** Each times its peers' echoes, and scores one that is late by 100 ms and by four times its quicker peers. When all are slow, none stands out.
+  A new verdict is reported at once, and not with the next report.
+- **Control decides.** A store is slow when most of its peers say so. It gets one order to hand over everything, since a slow store would take long over hundreds.
+- **One budget** covers those orders and balance: a store's share of the leaders in 30 s. Balance may use a quarter.
+- **Suspicion is relative too.** A silence must last six times as long as the quicker peers' echoes, up to 3 s, before followers campaign.
+
+The same load then had no election. The price is that news travels through control.
+
+| Lag p99 on one machine, single runs, ms | Stepping aside | Through control |
+|---|---|---|
+| One store behind a 300 ms delay | 585 | 634 |
+| One store frozen for 100 to 400 ms each second | 409 | 369 |
+
+## Two cases that an order cannot help
+
+A store that alone has lost control resolves nothing and cannot hear an order, so it hands over unasked.
+
+The other we learnt [on 400 stores](size.md). One VM's network queued for seconds. Its frames kept coming, so nobody suspected it. The order came 20 s late, because the budget had gone to
+mild cases, and a transfer over that link never finished. Now followers elect a new leader when its store's echoes are a second old and four times as old as the others'. That is failure
+detection, and outside the budget. On 36 stores, with all that one host sent delayed by 2 s for 40 s, the checkpoint was at most 711 ms old and all commits were carried. The stores began 75,431 campaigns in that run, for about 1,500 leaders that had to move.
+The number fits the delayed stores' 4,500 replicas asking in vain at their longest interval, but we did not confirm that.
+
+## What is left
+
+The budget goes to whoever comes first, and not to the worst. One stall of 250 ms marks a store for 30 s, so on shared VMs the budget is always spent: 747 leaders moved in a
+steady minute on 144 stores. A store that cannot hand over is charged again every 5 s.
