@@ -12,7 +12,7 @@ generators', and a host's stolen time stops it too. A commit is a chain of round
 | | Idle | 36 stores | 144 stores | 400 stores |
 |---|---|---|---|---|
 | Round trip between hosts, ms | 3 | 4 to 5 | 12 to 30 | 20 to 50 |
-| Commit p50, ms | | 71 | 121 to 198 | |
+| Commit p50, ms | | 63 to 71 | 121 to 198 | |
 
 Packets for each store do not grow with the cluster: about 70,000 to 110,000 a second each way for a host, at both 36 and 144 stores. We infer that the rest is in the hosts and the
 network that all VMs share, which we cannot see. We tried to send fewer:
@@ -22,7 +22,7 @@ network that all VMs share, which we cannot see. We tried to send fewer:
 | Notices of commits wait for a frame that goes anyway | Kept |
 | Fences are further apart in a larger cluster, up to 50 ms | Kept. Longer still gave no clear gain |
 | Peer connections delay their TCP acknowledgements | Kept. 15 to 20% fewer segments, but no gain in lag that we could measure |
-| Stores hold frames back to fill them | Dropped. On 144 stores frames for each commit fell from 7.9 to 2.75, but lag p50 / p99 rose from 305 / 493 to 446 / 684 ms |
+| A store's loop rests three times as long between turns, so that frames are fuller | Dropped. On 144 stores frames for each commit fell from 7.9 to 2.75, but lag p50 / p99 rose from 305 / 493 to 446 / 684 ms |
 | One or two threads for each store, with 100 on a machine | No clear gain |
 
 Runs of the same size differ by a factor of two from one set of VMs to the next, which is more than any of these.
@@ -36,7 +36,7 @@ Both runs had 150,000 ranges and 250,000 commits a second, and took about a minu
    30% of its time, began to queue packets for seconds. Its stores [kept their leaders](slow-stores.md#two-cases-that-an-order-cannot-help). Admission's shared cutoff and clients' retries
    then had every store refusing about 69% of new transactions. The checkpoint was 190 s old when we stopped.
 
-The first link of that chain is mended, and was tried on 36 stores. The second is not: **an overload still outlasts its cause.** One run of five with 100 stores on one machine shows the same.
+The first link of that chain has a fix, which has not yet met such a VM. The second has none: **an overload still outlasts its cause.** One run of five with 100 stores on one machine shows the same.
 Its host was contended, commits came to take 1.5 s, and it carried half its load to the end, with 641 elections and 17 pushes for each commit.
 
 ## Next

@@ -25,8 +25,11 @@ A store that alone has lost control resolves nothing and cannot hear an order, s
 
 The other we learnt [on 400 stores](size.md). One VM's network queued for seconds. Its frames kept coming, so nobody suspected it. The order came 20 s late, because the budget had gone to
 mild cases, and a transfer over that link never finished. Now followers elect a new leader when its store's echoes are a second old and four times as old as the others'. That is failure
-detection, and outside the budget. On 36 stores, with all that one host sent delayed by 2 s for 40 s, the checkpoint was at most 711 ms old and all commits were carried. The stores began 75,431 campaigns in that run, for about 1,500 leaders that had to move.
-The number fits the delayed stores' 4,500 replicas asking in vain at their longest interval, but we did not confirm that.
+detection, and outside the budget. So far only a test with a simulated network shows that it works.
+
+We tried to repeat the case on 36 stores, by delaying all that one host sent by 2 s. In two runs the checkpoint was at most 711 and 534 ms old, and the load was carried. But under that delay the
+host's peers also found it silent again and again, so plain suspicion may have done the work. Its four stores began about 1,800 campaigns a second, all in vain. The healthy stores began 1,508
+in all, one for each leader that had to move.
 
 ## What is left
 
