@@ -17,7 +17,13 @@ Runs of 8 to 10 s at the reference load on 32 cores, where `01b9cb4` had a media
 No honest client takes its commit timestamp before its prewrites are answered. So a lock may start ahead of the fence by the time that replicating it takes, provided that the answer
 waits until the fence is there. A guess that is too high costs only latency, and the guess stays near zero where fences are far apart.
 
-CALM
+**It is not all back.** In alternating runs of 60 s the median is still 5 to 8 ms above the old one, and p99 is lower in two pairs and higher in the third.
+The machine's host was contended, least so in the last pair.
+
+| Lag p50 / p99, ms | First pair | Second | Third |
+|---|---|---|---|
+| `01b9cb4` | 35 / 329 | 29 / 83 | 24 / 54 |
+| `f82614e` | 43 / 116 | 35 / 74 | 30 / 71 |
 
 What remains is that a secondary's lock holds its range until its own commit is applied, which is a round of Raft after the primary's. Its store cannot know the outcome
 sooner without hearing from the primary's, and that is a message between arbitrary pairs.
