@@ -15,7 +15,7 @@ Runs of 8 to 10 s at the reference load on 32 cores, where `01b9cb4` had a media
 | The same, with a bolder guess | about 30 | In a simulated slow cluster a guess that rose as fast as it fell took the median commit from 28 to 32 ms |
 
 No honest client takes its commit timestamp before its prewrites are answered. So a lock may start ahead of the fence by the time that replicating it takes, provided that the answer
-waits until the fence is there. A guess that is too high costs only latency, and the guess stays near zero where fences are far apart.
+waits until the fence is there. A guess that is too high costs only latency (at most 50 ms, unless the oracle stalls), and the guess stays near zero where fences are far apart.
 
 **It is not all back.** In alternating runs of 60 s the median is still 5 to 8 ms above the old one, and p99 is lower in two pairs and higher in the third.
 The machine's host was contended, least so in the last pair.

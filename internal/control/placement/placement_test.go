@@ -532,12 +532,31 @@ func slowStores(j *Judge) []uint64 {
 }
 
 func TestTheWordOfAStoreThatIsCutOffDoesNotMakeItsPeersSlow(t *testing.T) {
+	stats := map[uint64]*pb.StoreStats{}
+	for id := uint64(1); id <= 9; id++ {
+		stats[id] = &pb.StoreStats{}
+		for peer := uint64(1); peer <= 3; peer++ {
+			if id <= 3 && peer != id {
+				stats[id].Peers = append(stats[id].Peers, &pb.PeerStats{StoreId: peer, Suspected: id == 3 || peer == 3})
+			}
+		}
+	}
+	var j Judge
+	for second := range int64(5) {
+		j.Observe(time.Unix(second, 0), stats)
+	}
+	if got := [3]bool{j.Slow(1), j.Slow(2), j.Slow(3)}; got != [3]bool{2: true} {
+		t.Errorf("with store 3 cut off, slow is %v", got)
+	}
+}
+
+func TestTheWordOfASlowStoreDoesNotMakeItsPeersSlow(t *testing.T) {
 	var j Judge
 	for second := range int64(5) {
 		hear(&j, time.Unix(second, 0), accusing(func(store, peer uint64) bool { return store == 3 || peer == 3 }))
 	}
 	if got := slowStores(&j); !slices.Equal(got, []uint64{3}) {
-		t.Errorf("with store 3 cut off, slow are %v", got)
+		t.Errorf("with store 3 behind a slow link, slow are %v", got)
 	}
 }
 
@@ -555,12 +574,9 @@ func TestAStoreThatKeepsStutteringStaysSlowAndOneThatStopsDoesNot(t *testing.T) 
 		var j Judge
 		for second := range int64(120) {
 			hear(&j, time.Unix(second, 0), accusing(func(_, peer uint64) bool { return peer == 1 && second%period == 0 }))
-			if want && !j.Slow(1) {
-				t.Fatalf("it was forgiven after %d seconds", second)
+			if j.Slow(1) != (want || second < 30) || j.Slow(2) {
+				t.Fatalf("accused every %d seconds, slow are %v after %d", period, slowStores(&j), second)
 			}
-		}
-		if j.Slow(1) != want || j.Slow(2) {
-			t.Errorf("accused every %d seconds, slow is %v", period, j.Slow(1))
 		}
 	}
 }

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// A store's disk is slow once its syncs have taken over slowSync, and slowFactor times the
-	// typical store's, for slowAfter. A leader can commit on its followers' disks, so there is no hurry.
+	// A store is behind while its syncs take over slowSync, and slowFactor times the typical store's,
+	// or while most of its peers hear nothing from it. It is slow once that has lasted for slowAfter.
+	// There is no hurry: a leader can commit on its followers' disks, and they replace a silent one.
 	slowSync   = 100 * time.Millisecond
 	slowFactor = 5
 	slowAfter  = 2 * time.Second
@@ -21,9 +22,9 @@ const (
 // A Judge tells which stores are slow. It marks only one that stands out from the others,
 // so a busy machine or network, which delays all alike, marks none. The zero value is ready to use.
 type Judge struct {
-	slowDiskSince map[uint64]time.Time
-	slowUntil     map[uint64]time.Time
-	stores        int // That are up.
+	behindSince map[uint64]time.Time
+	slowUntil   map[uint64]time.Time
+	stores      int // That are up.
 }
 
 // Slow reports whether a store should lead nothing.
@@ -34,7 +35,7 @@ func (j *Judge) Slow(id uint64) bool {
 
 // Pardon forgets a store's past. If it is still behind, it is soon slow again.
 func (j *Judge) Pardon(id uint64) {
-	delete(j.slowDiskSince, id)
+	delete(j.behindSince, id)
 	delete(j.slowUntil, id)
 }
 
@@ -68,7 +69,7 @@ func (j *Judge) mark(id uint64, now time.Time) bool {
 // Observe takes the latest stats of each store that is up.
 func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats) {
 	if j.slowUntil == nil {
-		j.slowDiskSince, j.slowUntil = map[uint64]time.Time{}, map[uint64]time.Time{}
+		j.behindSince, j.slowUntil = map[uint64]time.Time{}, map[uint64]time.Time{}
 	}
 	j.stores = len(stats)
 	syncTime := func(id uint64) time.Duration {
@@ -80,17 +81,36 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats) {
 		all = append(all, syncTime(id))
 	}
 	limit := max(slowSync, slowFactor*median(all))
-	maps.DeleteFunc(j.slowDiskSince, func(id uint64, _ time.Time) bool { return syncTime(id) <= limit })
+	cutOff := suspectedByMost(stats)
+	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id]) }
+	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return !behind(id) })
 	maps.DeleteFunc(j.slowUntil, func(id uint64, until time.Time) bool { return stats[id] == nil || !now.Before(until) })
 	for _, id := range ids {
-		since, known := j.slowDiskSince[id]
-		if !known && syncTime(id) > limit {
-			j.slowDiskSince[id] = now
+		since, known := j.behindSince[id]
+		if !known && behind(id) {
+			j.behindSince[id] = now
 		}
 		if known && now.Sub(since) >= slowAfter {
 			j.mark(id, now)
 		}
 	}
+}
+
+// suspectedByMost returns the stores that over half of their peers have given up on.
+func suspectedByMost(stats map[uint64]*pb.StoreStats) map[uint64]bool {
+	witnesses, suspicions, most := map[uint64]int{}, map[uint64]int{}, map[uint64]bool{}
+	for _, s := range stats {
+		for _, peer := range s.GetPeers() {
+			witnesses[peer.StoreId]++
+			if peer.Suspected {
+				suspicions[peer.StoreId]++
+			}
+		}
+	}
+	for id, n := range suspicions {
+		most[id] = 2*n > witnesses[id]
+	}
+	return most
 }
 
 // median returns the lower one, or 0 of none. It sorts its argument.
