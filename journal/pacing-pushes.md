@@ -36,7 +36,7 @@ frames for each commit fall from 17 to 8.4 and there are no pushes once the age 
 
 **Once commits take longer than a second, every lock is still pushed.** The calls are bounded, but the pushes in them are not, and a pushed transaction may have to
 take a new commit timestamp. One run of five on 100 stores, on a contended host, fell into that state and stayed there: 17 pushes and 5.2 calls for each commit,
-at half the offered rate. See [size](size.md).
+at half the offered rate. So did two of three at a load that the machine cannot carry. See [size](size.md).
 
 A writer whose slow commits outnumber all others on a store can raise its age to the full second. In a test with no network delay it then held the checkpoint for 1.7 s of the 2 that we promise.
 

@@ -39,6 +39,11 @@ Both runs had 150,000 ranges and 250,000 commits a second, and took about a minu
 The first link of that chain has a fix, which has not yet met such a VM. The second has none: **an overload still outlasts its cause.** One run of five with 100 stores on one machine shows the same.
 Its host was contended, commits came to take 1.5 s, and it carried half its load to the end, with 641 elections and 17 pushes for each commit.
 
+At 8,000 commits a second, two runs of three fell to 543 and 1,093. **No store refused anything in them,** though commits took 8 to 14 s and over 200,000 transactions gave up on conflicts.
+So admission does not see this overload. Our guess is that it watches the store's loop, while these requests wait for a core elsewhere. In that state the ration of calls holds, at about 230 a second
+for each store, but that is still 23,000 for the machine, and every lock is past the greatest age. We have not tried a cure. An earlier run of 8 s with 4,000 ranges had carried the whole load, and misled us.
+
 ## Next
 
-Run 400 stores again, with fewer stores on a host, so that a tunnel has room for bursts. Spend the budget for leader moves on the worst store first. Then break the loop of refusals and retries.
+First make admission follow how long locks live, so that commits stay under the second beyond which every lock is pushed, and break the loop of refusals and retries.
+Spend the budget for leader moves on the worst store first. Then run 400 stores again, with fewer stores on a host, so that a tunnel has room for bursts.
