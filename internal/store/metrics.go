@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -81,7 +82,10 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge("locks", "Locks in all replicas.", func(s stats) uint64 { return uint64(s.Locks.Keys) })
 	gauge("lock_bytes", "Their keys and values, and their primaries' keys.", func(s stats) uint64 { return uint64(s.Locks.Bytes) })
 	gauge("old_transactions", "Transactions that are being pushed, once for each range that they have locks in.", func(s stats) uint64 { return uint64(s.OldTransactions) })
-	gauge("push_age_milliseconds", "How old a lock must now be to be pushed. It follows how long locks usually live.", func(s stats) uint64 { return uint64(s.PushAge.Milliseconds()) })
+	pushAge := reader(func(s stats) uint64 { return uint64(s.PushAge) })
+	m.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "push_age_seconds", Help: "How old a lock must now be to be pushed. It follows how long locks usually live.",
+	}, func() float64 { return time.Duration(pushAge()).Seconds() }))
 	gauge("refused_percent", "The share of new transactions that the store refuses.", func(s stats) uint64 { return uint64(100 * s.Cutoff.InForce / admission.Ranks) })
 	gauge("queued_requests", "Requests that wait for admission.", func(s stats) uint64 { return uint64(s.Queued) })
 	gauge("hot_key_conflicts", "Prewrites that lost on the hottest key in the last second.", func(s stats) uint64 { return uint64(s.HotKey.PerSecond) })
