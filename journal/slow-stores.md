@@ -14,10 +14,13 @@ caused them. On 100 stores on a busy machine, one run had 8,318 hand-overs and 4
 
 The same load then had no election. The price is that news travels through control.
 
-| Lag p99 on one machine, single runs, ms | Stepping aside | Through control |
+| On one machine, in alternating runs of 20 s | Stepping aside | Through control |
 |---|---|---|
-| One store behind a 300 ms delay | 585 | 634 |
-| One store frozen for 100 to 400 ms each second | 409 | 369 |
+| One store behind a 300 ms delay: lag p99, ms | 541, 527 | 462, 502 |
+| … and campaigns | 462, 352 | 577, 631 |
+| One store frozen for 100 to 400 ms each second: lag p99, ms | 480, 402 | 230 |
+
+An earlier run of the new design, with the delay, had a p99 of 634 ms.
 
 ## Two cases that an order cannot help
 
