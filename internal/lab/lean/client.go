@@ -57,6 +57,10 @@ type Client struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
+	// arrived has the stores' messages that the next step is to handle.
+	arrivedMu sync.Mutex
+	arrived   []arrival
+
 	mu       sync.Mutex
 	now      time.Time // When the mutex was taken.
 	routes   routeTable
@@ -171,6 +175,9 @@ func (c *Client) locked(f func()) {
 		return
 	}
 	c.now = time.Now()
+	for _, a := range c.takeArrived() {
+		c.received(a.link, a.message)
+	}
 	f()
 	for !c.timers[0].at.After(c.now) {
 		heap.Pop(&c.timers).(timer).run()

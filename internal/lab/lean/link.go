@@ -223,8 +223,34 @@ func (c *Client) converse(l *link) error {
 		if len(m.GetResponses()) != len(m.GetRequestIds()) {
 			return errors.New("a batch has not one id for each response")
 		}
-		c.locked(func() { c.received(l, m) })
+		c.arrive(arrival{l, m})
 	}
+}
+
+// An arrival is a message from a store.
+type arrival struct {
+	link    *link
+	message *tikvpb.BatchCommandsResponse
+}
+
+// arrive has one step handle all the messages that come while it waits for the mutex. If each
+// link waited for itself, the mutex would pass from one sleeping goroutine to the next. With a
+// hundred links on a busy machine, the client then spends its time waiting to be scheduled.
+func (c *Client) arrive(a arrival) {
+	c.arrivedMu.Lock()
+	c.arrived = append(c.arrived, a)
+	first := len(c.arrived) == 1
+	c.arrivedMu.Unlock()
+	if first {
+		c.locked(func() {})
+	}
+}
+
+func (c *Client) takeArrived() (arrived []arrival) {
+	c.arrivedMu.Lock()
+	defer c.arrivedMu.Unlock()
+	arrived, c.arrived = c.arrived, nil
+	return arrived
 }
 
 func (c *Client) received(l *link, m *tikvpb.BatchCommandsResponse) {
