@@ -84,6 +84,7 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.Var((*wholeSeconds)(&cfg.Seconds), "duration", "length of the scenario's main window")
 	f.IntVar(&cfg.Ranges, "ranges", cfg.Ranges, "ranges to split the keys into")
 	f.IntVar(&cfg.Consumers, "consumers", cfg.Consumers, "consumers that read the whole feed")
+	f.IntVar(&cfg.OwnCores, "own-cores", cfg.OwnCores, "keep so many cores for the generators and consumers, and the local nodes off them (default: all share all)")
 	writingFlags(f, &cfg.Writing)
 	f.StringVar(&cfg.Only, "only", "", "play only these `WINDOWS` of hot-key, skewed, overload or awkward-clients, with commas between them")
 	f.DurationVar(&cfg.Patience, "give-up", cfg.Patience, "how long after the end to wait for a frozen cluster, before reporting what there is")

@@ -36,6 +36,9 @@ type Config struct {
 	Consumers int
 	// Generators is the fewest that share the rate. Each is one client, with connections of its own.
 	Generators int
+	// OwnCores, if set, is how many cores the generators and consumers get for themselves. The local
+	// nodes get the others. On shared cores a busy cluster starves its clients, whose locks then live long.
+	OwnCores int
 	Writing
 	// Only, if set, names the disturbances to play, with commas between them.
 	Only string
@@ -68,7 +71,6 @@ type stage struct {
 	network       *fault.Network   // Nil unless the scenario asks for proxies.
 	consumers     []Consumer
 	windows       []result.Window // One for each act.
-	oldRows       []oldCommit
 	silenced      []*cluster.Node
 	plannedSurges []surge     // For the session, once there is one.
 	hotCommits    map[int]int // On the hot key, in each second.
@@ -86,6 +88,9 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 	target, where := cfg.Existing, fmt.Sprintf("an existing one, %d ranges", cfg.Ranges)
 	if len(target.Control) == 0 {
 		where = fmt.Sprintf("%d stores, %d ranges, %d control and %d capture nodes, all on this machine", cfg.Local.Stores, cfg.Ranges, cfg.Local.Controls, cfg.Local.Captures)
+		if cfg.OwnCores > 0 {
+			where += fmt.Sprintf(" but for %d cores that the clients have", cfg.OwnCores)
+		}
 		if cfg.Local.Binary != "" {
 			where += ", run by " + filepath.Base(cfg.Local.Binary)
 		}
@@ -116,7 +121,7 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 		return nil, err
 	}
 	if cfg.HeldBytes > 0 {
-		if st.oldRows, err = writeOldRows(ctx, target, cfg, progress); err != nil {
+		if err := writeOldRows(ctx, target, cfg, progress); err != nil {
 			return nil, fmt.Errorf("write the old rows: %w", err)
 		}
 		where += fmt.Sprintf(", with %.1f GB of old rows on each store", float64(cfg.HeldBytes)/1e9)
@@ -175,6 +180,13 @@ func (st *stage) startCluster(ctx context.Context, sc Scenario) (_ Target, err e
 	}
 	if sc.huge || st.cfg.LargeBytes > maxImportBytes || st.cfg.LargeBytes/int64(max(st.cfg.Transactions, 1)) > maxImportBytes/3 {
 		local.Args[cluster.Store] = []string{"--max-txn-keys", "100000000", "--max-txn-size", "1TB"}
+	}
+	if st.cfg.OwnCores > 0 {
+		confine, err := divideCores(st.cfg.OwnCores)
+		if err != nil {
+			return Target{}, err
+		}
+		local.Customize = func(n *cluster.Node) { n.Confine = confine }
 	}
 	if st.cluster, err = cluster.New(local); err != nil {
 		return Target{}, err
