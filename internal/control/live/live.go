@@ -250,6 +250,7 @@ func (s *State) Stores(roster *pb.RosterRecord) []placement.Store {
 		up := st.up && e.Info.Reachable()
 		stores[i] = placement.Store{
 			StoreInfo: e.Info, Up: up, Since: st.since, Slow: s.judge.Slow(e.Info.Id), Stopping: up && st.stats.GetStopping(),
+			SlowSince: s.judge.SlowSince(e.Info.Id, time.Now()),
 		}
 	}
 	return stores

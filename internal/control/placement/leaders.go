@@ -1,6 +1,9 @@
 package placement
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Every leader that moves parks its range's requests, misroutes its clients and restarts its
 // subscriptions. If moves grew with slowness they would feed it. So all that are made for slowness
@@ -11,9 +14,11 @@ const (
 	// if that is more, and at least minBudget. It refills from empty in refillTime.
 	budgetDivisor, minBudget = 100, 256
 	refillTime               = 30 * time.Second
-	// Balance leaves this share of the budget for evacuations. One of those may begin once the
-	// budget has as large a share of what it needs.
+	// This share of the budget is kept for the stores that have been slow for lastingSpell. On noisy
+	// machines brief stalls would otherwise spend it all, and the one that is really sick would keep its leaders.
+	// An evacuation may begin once the budget has as large a share of what it needs.
 	reservedShare = 0.75
+	lastingSpell  = 2 * time.Second
 	// evacuationTime is how long a store is given to obey before it is ordered again.
 	evacuationTime = 5 * time.Second
 )
@@ -26,6 +31,8 @@ func (b *leaderBudget) refill(elapsed time.Duration, ranges, stores int) {
 	b.spent = max(b.spent-b.size*elapsed.Seconds()/refillTime.Seconds(), 0)
 }
 
+func (b *leaderBudget) hasReserve() bool { return b.size-b.spent >= reservedShare*b.size }
+
 func (b *leaderBudget) affordsBalance() bool { return b.size-b.spent-1 >= reservedShare*b.size }
 
 func (b *leaderBudget) affordsEvacuation(leaders int) bool {
@@ -34,13 +41,22 @@ func (b *leaderBudget) affordsEvacuation(leaders int) bool {
 
 // Evacuations returns the slow stores that should now be ordered to hand over all that they
 // lead. One order does for a whole store, since a slow one would take long over many.
+// The store that has been slow for longest goes first.
 func (p *Planner) Evacuations() (stores []uint64) {
+	var due []*store
 	for id := range p.stores {
-		s := &p.stores[id]
-		if s.Up && s.Slow && s.leaders > 0 && p.now.Sub(s.evacuatedAt) >= evacuationTime && p.leaderMoves.affordsEvacuation(s.leaders) {
-			p.leaderMoves.spent += float64(s.leaders)
-			s.evacuatedAt, stores = p.now, append(stores, s.Id)
+		if s := &p.stores[id]; s.Up && !s.SlowSince.IsZero() && s.leaders > 0 && p.now.Sub(s.evacuatedAt) >= evacuationTime {
+			due = append(due, s)
 		}
+	}
+	slices.SortStableFunc(due, func(a, b *store) int { return a.SlowSince.Compare(b.SlowSince) })
+	for _, s := range due {
+		lasting := p.now.Sub(s.SlowSince) >= lastingSpell
+		if !p.leaderMoves.affordsEvacuation(s.leaders) || !lasting && !p.leaderMoves.hasReserve() {
+			break
+		}
+		p.leaderMoves.spent += float64(s.leaders)
+		s.evacuatedAt, stores = p.now, append(stores, s.Id)
 	}
 	return stores
 }

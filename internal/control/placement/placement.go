@@ -61,6 +61,8 @@ type Store struct {
 	// Since is when Up last changed.
 	Since          time.Time
 	Slow, Stopping bool
+	// SlowSince is zero unless it is still being found slow. See [Judge.SlowSince].
+	SlowSince time.Time
 }
 
 // Lost reports whether a store's replicas should be taken for gone.

@@ -607,6 +607,7 @@ func TestBalanceAndEvacuationsShareOneBudgetHoweverOftenStoresTurnSlow(t *testin
 		// For two minutes in three, other stores are slow every second.
 		for i := range w.stores {
 			w.stores[i].Slow = second%180 < 120 && (i+second)%10 == 0
+			w.stores[i].SlowSince = map[bool]time.Time{true: w.now.Add(-lastingSpell)}[w.stores[i].Slow]
 		}
 		w.tick()
 		evacuated += w.evacuate()
@@ -635,7 +636,7 @@ func TestBalanceLeavesEnoughOfTheBudgetToEvacuateAStoreAtOnce(t *testing.T) {
 	for range 20 {
 		w.tick()
 	}
-	w.stores[3].Slow = true
+	w.stores[3].Slow, w.stores[3].SlowSince = true, w.now
 	if w.tick(); w.transfers == 0 || w.evacuate() == 0 || w.dir.Store(4).Leaders > 0 {
 		t.Errorf("after %d transfers, the slow store leads %d ranges", w.transfers, w.dir.Store(4).Leaders)
 	}
@@ -650,6 +651,31 @@ func TestATaskThatWouldGiveALeadToASlowStoreIsOutdated(t *testing.T) {
 		w.stores[to-1].Slow = slow
 		if w.planner.Observe(w.now, w.stores); w.planner.Outdated(lead) != slow || w.planner.Outdated(split) {
 			t.Errorf("with slow=%v, outdated are the transfer: %v, and a split: %v", slow, w.planner.Outdated(lead), w.planner.Outdated(split))
+		}
+	}
+}
+
+func TestBriefStallsLeaveTheBudgetToTheMachineThatIsReallySick(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12_000, slices.Repeat([]int{8}, 38)...)
+	w.settle()
+	sick, sickSince := w.stores[len(w.stores)-2:], w.now.Add(time.Minute)
+	for second := 0; w.now.Before(sickSince.Add(2 * lastingSpell)); second++ {
+		for i := range w.stores {
+			w.stores[i].SlowSince = map[bool]time.Time{true: w.now}[(i+second)%10 == 0 && i < 100]
+			w.stores[i].Slow = !w.stores[i].SlowSince.IsZero()
+		}
+		for i := range sick {
+			if !w.now.Before(sickSince) {
+				sick[i].Slow, sick[i].SlowSince = true, sickSince
+			}
+		}
+		w.tick()
+		w.evacuate()
+	}
+	for _, s := range sick {
+		if i := slices.IndexFunc(w.dir.Store(s.Id).Ranges, func(r *directory.Range) bool { return r.Leader == s.Id }); i >= 0 {
+			t.Errorf("store %d still leads", s.Id)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,26 +18,39 @@ const (
 	slowAfter  = 2 * time.Second
 	// A store stays slow for slowFor, since one that has lost its leaders may look well for that very reason.
 	slowFor = 30 * time.Second
+	// A spell ends when a store has not been found slow for spellGap, which is three reports.
+	spellGap = 1500 * time.Millisecond
 )
+
+// A spell is a time in which a store was found slow again and again.
+type spell struct{ first, last time.Time }
 
 // A Judge tells which stores are slow. It marks only one that stands out from the others,
 // so a busy machine or network, which delays all alike, marks none. The zero value is ready to use.
 type Judge struct {
 	behindSince map[uint64]time.Time
-	slowUntil   map[uint64]time.Time
-	stores      int // That are up.
+	spells      map[uint64]spell // The latest of each store that is slow.
+	stores      int              // That are up.
 }
 
 // Slow reports whether a store should lead nothing.
 func (j *Judge) Slow(id uint64) bool {
-	_, slow := j.slowUntil[id]
+	_, slow := j.spells[id]
 	return slow
+}
+
+// SlowSince returns when the store's present spell began. It is zero if the store seems to have recovered.
+func (j *Judge) SlowSince(id uint64, now time.Time) time.Time {
+	if s := j.spells[id]; now.Sub(s.last) < spellGap {
+		return s.first
+	}
+	return time.Time{}
 }
 
 // Pardon forgets a store's past. If it is still behind, it is soon slow again.
 func (j *Judge) Pardon(id uint64) {
 	delete(j.behindSince, id)
-	delete(j.slowUntil, id)
+	delete(j.spells, id)
 }
 
 // Accuse follows a report that names a peer as slow. The peer is, if most of those that it shares
@@ -44,10 +58,10 @@ func (j *Judge) Pardon(id uint64) {
 func (j *Judge) Accuse(id uint64, stats func(store uint64) *pb.StoreStats, now time.Time) bool {
 	witnesses, accusers := 0, 0
 	for _, peer := range stats(id).GetPeers() {
+		if stats(peer.StoreId) != nil || !peer.Suspected { // One that has yet to report counts too.
+			witnesses++
+		}
 		for _, seen := range stats(peer.StoreId).GetPeers() {
-			if seen.StoreId == id {
-				witnesses++
-			}
 			if seen.StoreId == id && seen.Slow {
 				accusers++
 			}
@@ -56,20 +70,21 @@ func (j *Judge) Accuse(id uint64, stats func(store uint64) *pb.StoreStats, now t
 	return 2*accusers > witnesses && j.mark(id, now)
 }
 
-// mark reports whether the store has only now become slow. The others must be able to
-// carry the leaders, so a third at most are.
+// mark reports whether a spell has only now begun. The others must be able to
+// carry the leaders, so a third of the stores at most are slow.
 func (j *Judge) mark(id uint64, now time.Time) bool {
-	was := j.Slow(id)
-	if was || len(j.slowUntil) < j.stores/3 {
-		j.slowUntil[id] = now.Add(slowFor)
+	if !j.Slow(id) && len(j.spells) >= j.stores/3 {
+		return false
 	}
-	return !was && j.Slow(id)
+	since := j.SlowSince(id, now)
+	j.spells[id] = spell{cmp.Or(since, now), now}
+	return since.IsZero()
 }
 
 // Observe takes the latest stats of each store that is up.
 func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats) {
-	if j.slowUntil == nil {
-		j.behindSince, j.slowUntil = map[uint64]time.Time{}, map[uint64]time.Time{}
+	if j.spells == nil {
+		j.behindSince, j.spells = map[uint64]time.Time{}, map[uint64]spell{}
 	}
 	j.stores = len(stats)
 	syncTime := func(id uint64) time.Duration {
@@ -84,7 +99,7 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats) {
 	cutOff := suspectedByMost(stats)
 	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id]) }
 	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return !behind(id) })
-	maps.DeleteFunc(j.slowUntil, func(id uint64, until time.Time) bool { return stats[id] == nil || !now.Before(until) })
+	maps.DeleteFunc(j.spells, func(id uint64, s spell) bool { return stats[id] == nil || now.Sub(s.last) >= slowFor })
 	for _, id := range ids {
 		since, known := j.behindSince[id]
 		if !known && behind(id) {
