@@ -594,7 +594,7 @@ components:
                   reason:
                     type: string
                     description: >-
-                      The commonest one: queue_full, too_many_locks, connection_full, store_full, too_many_calls,
+                      The commonest one: shed, queue_full, too_many_locks, connection_full, store_full, too_many_calls,
                       cut_off_stalled or cut_off_flooding. More may be added.
               hot_key:
                 type: object

@@ -14,6 +14,7 @@ type Refusals struct {
 }
 
 var reasonsInWords = map[string]string{
+	"shed":             "the whole cluster has more new transactions than it can take",
 	"queue_full":       "more prewrites and reads arrive than it can begin",
 	"too_many_locks":   "a transaction, or the whole store, is at its limit of locks",
 	"connection_full":  "a connection has too many requests unanswered",

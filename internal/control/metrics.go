@@ -20,6 +20,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 	var (
 		oracle     = describe("oracle", "1 if this node is the oracle.")
 		quorum     = describe("has_quorum", "1 if this node is serving and knows of a leader of etcd.")
+		delay      = describe("store_delay_seconds", "How long work waits in the stores, at their upper quartile. Only the oracle knows.")
+		limit      = describe("admitted_timestamps_per_second", "The most timestamps a second that may begin transactions. It is +Inf unless the cluster is overloaded.")
 		ranges     = describe("ranges", "Ranges in the directory.")
 		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up and has a quorum.")
 		short      = describe("under_replicated_ranges", "Ranges with a replica on a store that is down.")
@@ -47,6 +49,9 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		}
 		is := map[bool]float64{true: 1}
 		gauge(oracle, is[s.oracle.Active()])
+		storeDelay, rate := s.oracle.Limit()
+		gauge(delay, storeDelay.Seconds())
+		gauge(limit, rate)
 		gauge(quorum, is[s.serving() == nil && s.quorum.HasLeader()])
 
 		census := s.census()

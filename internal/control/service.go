@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -57,6 +58,9 @@ func (s service) Timestamps(stream pb.Control_TimestampsServer) error {
 		}
 		if req.Count == 0 || req.Count > oracle.MaxCount {
 			return status.Errorf(codes.InvalidArgument, "ask for 1 to %d timestamps at a time, not %d", oracle.MaxCount, req.Count)
+		}
+		if req.StoreId != 0 {
+			s.oracle.ReportDelay(req.StoreId, time.Duration(req.DelayMicros)*time.Microsecond)
 		}
 		next := s.oracle.NextForNode
 		if req.Forwarded {

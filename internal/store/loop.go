@@ -56,7 +56,6 @@ type store struct {
 	snapshotPace  *rate.Limiter
 
 	stats             atomic.Pointer[replica.Stats]
-	gate              atomic.Pointer[replica.Gate]
 	refreshing        atomic.Bool // The loop has been asked for new stats.
 	reportNow         chan struct{}
 	syncDelay         delay
@@ -107,7 +106,6 @@ func (s *store) close() {
 // run serves until ctx ends or the store finds that it must be replaced.
 func (s *store) run(ctx context.Context) error {
 	s.stats.Store(new(s.host.Stats()))
-	s.gate.Store(new(s.host.Gate()))
 	s.current.Store(s)
 	defer s.current.Store(nil)
 	s.node.SetReady(true)
@@ -174,7 +172,7 @@ func (s *store) tickForever() {
 		last = last.Add(elapsed)
 		get(s, func() struct{} {
 			s.host.Tick(elapsed)
-			s.gate.Store(new(s.host.Gate()))
+			s.link.SetDelay(s.id, s.host.Delay())
 			return struct{}{}
 		})
 	}
@@ -269,9 +267,5 @@ func (s *store) Stopped() <-chan struct{} { return s.ctx.Done() }
 
 // Submit implements tikv.Store.
 func (s *store) Submit(requests []*replica.Request) {
-	passed := slices.DeleteFunc(requests, s.gate.Load().Refuse)
-	if refused := len(requests) - len(passed); refused > 0 {
-		s.metrics.refusals.WithLabelValues(queueFull).Add(float64(refused))
-	}
-	s.intake.add(passed)
+	s.intake.add(slices.DeleteFunc(requests, (*replica.Request).AnswerIfShed))
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
 
@@ -63,6 +62,10 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge := func(name, help string, read func(stats) uint64) {
 		m.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, reader(read)))
 	}
+	seconds := func(name, help string, read func(stats) time.Duration) {
+		nanos := reader(func(s stats) uint64 { return uint64(read(s)) })
+		m.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name + "_seconds", Help: help}, func() float64 { return time.Duration(nanos()).Seconds() }))
+	}
 	gauge("replicas", "Replicas held.", func(s stats) uint64 { return uint64(s.Replicas) })
 	gauge("leaders", "Ranges led.", func(s stats) uint64 { return uint64(s.Leaders) })
 	gauge("peers", "Stores with which a range is shared.", func(s stats) uint64 { return uint64(len(s.Peers)) })
@@ -82,11 +85,8 @@ func newMetrics(registry prometheus.Registerer, p *process) *metrics {
 	gauge("locks", "Locks in all replicas.", func(s stats) uint64 { return uint64(s.Locks.Keys) })
 	gauge("lock_bytes", "Their keys and values, and their primaries' keys.", func(s stats) uint64 { return uint64(s.Locks.Bytes) })
 	gauge("old_transactions", "Transactions that are being pushed, once for each range that they have locks in.", func(s stats) uint64 { return uint64(s.OldTransactions) })
-	pushAge := reader(func(s stats) uint64 { return uint64(s.PushAge) })
-	m.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: prefix + "push_age_seconds", Help: "How old a lock must now be to be pushed. It follows how long locks usually live.",
-	}, func() float64 { return time.Duration(pushAge()).Seconds() }))
-	gauge("refused_percent", "The share of new transactions that the store refuses.", func(s stats) uint64 { return uint64(100 * s.Cutoff.InForce / admission.Ranks) })
+	seconds("push_age", "How old a lock must now be to be pushed. It follows how long locks usually live.", func(s stats) time.Duration { return s.PushAge })
+	seconds("delay", "How long a new transaction's work waits here. The oracle sheds by this.", func(s stats) time.Duration { return s.Delay })
 	gauge("queued_requests", "Requests that wait for admission.", func(s stats) uint64 { return uint64(s.Queued) })
 	gauge("hot_key_conflicts", "Prewrites that lost on the hottest key in the last second.", func(s stats) uint64 { return uint64(s.HotKey.PerSecond) })
 	counter("pushes", "Pushes sent to the primaries of old locks.", func(s stats) uint64 { return s.Pushes })

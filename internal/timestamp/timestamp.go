@@ -19,6 +19,21 @@ const LogicalBits = 18
 // Max is above every timestamp that the oracle hands out.
 const Max TS = math.MaxUint64
 
+// Each millisecond has a zone of counters from ShedFrom up to ShedTo, which the oracle uses only
+// for the transactions that an overloaded cluster sheds. It is far from both ends of the
+// millisecond, so that a little arithmetic on a good timestamp does not lead into it.
+const (
+	ShedFrom TS = 1 << (LogicalBits - 1)
+	ShedTo      = ShedFrom + 1<<14
+)
+
+// Logical returns the counter.
+func (ts TS) Logical() TS { return ts & (1<<LogicalBits - 1) }
+
+// Shed reports whether every store refuses locks to the transaction that began at ts.
+// For a commit or a read, such a timestamp is as good as any other.
+func (ts TS) Shed() bool { return ts.Logical() >= ShedFrom && ts.Logical() < ShedTo }
+
 // At returns the first timestamp of t's millisecond.
 func At(t time.Time) TS { return TS(t.UnixMilli()) << LogicalBits }
 

@@ -87,7 +87,7 @@ func (l *Link) keepAsking(ctx context.Context, c *control) {
 			continue
 		}
 		var last timestamp.TS
-		if reply := s.ask(ctx, len(batch)); reply != nil && !c.refused.Load() &&
+		if reply := s.ask(ctx, l.timestampsRequest(len(batch))); reply != nil && !c.refused.Load() &&
 			l.memory.hear(&pb.Memory{ClusterId: reply.ClusterId, Timestamp: reply.Last}) == nil {
 			last = timestamp.TS(reply.Last)
 		}
@@ -95,6 +95,23 @@ func (l *Link) keepAsking(ctx context.Context, c *control) {
 			a.answer <- answer{c, last - min(last, timestamp.TS(len(batch)-1-i))}
 		}
 	}
+}
+
+// A storeDelay is how long work waits in a store.
+type storeDelay struct {
+	store uint64
+	delay time.Duration
+}
+
+// SetDelay has every request for a timestamp tell the oracle how long work waits in this store.
+func (l *Link) SetDelay(store uint64, delay time.Duration) { l.delay.Store(&storeDelay{store, delay}) }
+
+func (l *Link) timestampsRequest(count int) *pb.TimestampsRequest {
+	req := &pb.TimestampsRequest{Count: uint32(count)}
+	if d := l.delay.Load(); d != nil {
+		req.StoreId, req.DelayMicros = d.store, uint32(min(d.delay, time.Hour).Microseconds())
+	}
+	return req
 }
 
 func appendIfWaiting(batch []*ask, a *ask) []*ask {
@@ -114,7 +131,7 @@ type timestampStream struct {
 }
 
 // ask returns nil if the control node failed or was silent for too long.
-func (s *timestampStream) ask(ctx context.Context, count int) (reply *pb.TimestampsResponse) {
+func (s *timestampStream) ask(ctx context.Context, req *pb.TimestampsRequest) (reply *pb.TimestampsResponse) {
 	if s.stream == nil {
 		ctx, s.cancel = context.WithCancel(ctx)
 	}
@@ -124,7 +141,7 @@ func (s *timestampStream) ask(ctx context.Context, count int) (reply *pb.Timesta
 		s.stream, err = s.client.Timestamps(ctx)
 	}
 	if err == nil {
-		err = s.stream.Send(&pb.TimestampsRequest{Count: uint32(count)})
+		err = s.stream.Send(req)
 	}
 	if err == nil {
 		reply, err = s.stream.Recv()

@@ -60,8 +60,9 @@ type Link struct {
 	stuck       func() error
 	cache       bool
 	controls    []*control
-	preferred   atomic.Pointer[control] // Asked first: the oracle, as far as is known.
-	accepted    atomic.Bool             // Some control node has accepted this process.
+	delay       atomic.Pointer[storeDelay] // Nil unless the node is a store.
+	preferred   atomic.Pointer[control]    // Asked first: the oracle, as far as is known.
+	accepted    atomic.Bool                // Some control node has accepted this process.
 	memory      *memory
 	reporter    *Reporter
 	evacuations chan struct{}

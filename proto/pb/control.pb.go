@@ -83,7 +83,10 @@ type TimestampsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// Only the oracle itself may answer, so that forwarding cannot loop.
-	Forwarded     bool `protobuf:"varint,2,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Forwarded bool `protobuf:"varint,2,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	// A store says who it is, and how long work waits in it just now.
+	StoreId       uint64 `protobuf:"varint,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	DelayMicros   uint32 `protobuf:"varint,4,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +133,20 @@ func (x *TimestampsRequest) GetForwarded() bool {
 		return x.Forwarded
 	}
 	return false
+}
+
+func (x *TimestampsRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *TimestampsRequest) GetDelayMicros() uint32 {
+	if x != nil {
+		return x.DelayMicros
+	}
+	return 0
 }
 
 type TimestampsResponse struct {
@@ -2194,10 +2211,12 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\frangefeed.v1\x1a\vrange.proto\x1a\n" +
-	"sink.proto\"G\n" +
+	"sink.proto\"\x85\x01\n" +
 	"\x11TimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1c\n" +
-	"\tforwarded\x18\x02 \x01(\bR\tforwarded\"G\n" +
+	"\tforwarded\x18\x02 \x01(\bR\tforwarded\x12\x19\n" +
+	"\bstore_id\x18\x03 \x01(\x04R\astoreId\x12!\n" +
+	"\fdelay_micros\x18\x04 \x01(\rR\vdelayMicros\"G\n" +
 	"\x12TimestampsResponse\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x1d\n" +
 	"\n" +

@@ -8,7 +8,7 @@ import (
 
 const (
 	// MaxCount is the most timestamps that one request may take.
-	MaxCount = 1 << (timestamp.LogicalBits - 1)
+	MaxCount = uint32(timestamp.ShedFrom)
 	// headroom is the part of the window below the mark that time may not enter.
 	// It leaves 26 million timestamps for while a slow disk raises the mark.
 	headroom = 100 * time.Millisecond
@@ -53,9 +53,9 @@ func (c *clock) physical(wall time.Time, elapsed time.Duration) timestamp.TS {
 }
 
 // take returns the last of count consecutive timestamps, or false if that would pass
-// the mark.
-func (c *clock) take(count uint32, physical timestamp.TS) (timestamp.TS, bool) {
-	last := c.peek(count, physical)
+// the mark. About the first good of them may begin transactions, and the rest are shed.
+func (c *clock) take(count, good uint32, physical timestamp.TS) (timestamp.TS, bool) {
+	last := c.peek(count, good, physical)
 	if last > c.mark {
 		return 0, false
 	}
@@ -64,19 +64,28 @@ func (c *clock) take(count uint32, physical timestamp.TS) (timestamp.TS, bool) {
 }
 
 // hasRoom reports whether a large batch may be taken now. A millisecond has room for only
-// two of the largest, so without this a client could move timestamps ahead of real time.
+// one of the largest, so without this a client could move timestamps ahead of real time.
 // It could also use up the headroom, which the stores need while the mark is being raised.
 func (c *clock) hasRoom(count uint32, physical timestamp.TS) bool {
-	return c.peek(count, physical) < min(physical.Add(maxBatchLead), c.mark.Add(-headroom/2))
+	return c.peek(count, count, physical) < min(physical.Add(maxBatchLead), c.mark.Add(-headroom/2))
 }
 
 // peek returns the last of the next count timestamps. They share one millisecond, as
-// TiKV's clients assume.
-func (c *clock) peek(count uint32, physical timestamp.TS) timestamp.TS {
+// TiKV's clients assume. A batch that is partly shed is placed across the start of that zone.
+func (c *clock) peek(count, good uint32, physical timestamp.TS) timestamp.TS {
 	first := max(c.last+1, min(physical, c.mark.Add(-headroom)))
-	last := first + timestamp.TS(count-1)
-	if millisecond := last >> timestamp.LogicalBits << timestamp.LogicalBits; millisecond > first {
-		return millisecond + timestamp.TS(count-1)
+	millisecond, rest := first-first.Logical(), timestamp.TS(count-1)
+	switch {
+	case good < count:
+		first = max(first, millisecond+timestamp.ShedFrom-timestamp.TS(good))
+	case first.Logical() < timestamp.ShedTo && first.Logical()+rest >= timestamp.ShedFrom:
+		first = millisecond + timestamp.ShedTo
 	}
-	return last
+	if next := millisecond.Add(time.Millisecond); first+rest >= next {
+		return next + rest
+	}
+	return first + rest
 }
+
+// shedding reports whether this millisecond has no good timestamp left below the zone that is shed.
+func (c *clock) shedding(physical timestamp.TS) bool { return c.last >= physical && c.last.Shed() }

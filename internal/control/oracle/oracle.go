@@ -26,6 +26,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -108,34 +109,55 @@ func (o *Oracle) Next(ctx context.Context, count uint32) (timestamp.TS, error) {
 
 // NextHere is Next, but fails at once unless this node is the oracle.
 func (o *Oracle) NextHere(ctx context.Context, count uint32) (timestamp.TS, error) {
-	return o.nextHere(ctx, count, (*term).enqueueInTurn)
+	return o.nextHere(&waiter{count: count, caller: ctx})
 }
 
 // NextForNode is Next for a store or a capture node, whose request does not wait behind
 // clients' requests. The checkpoint is only as fresh as the stores' timestamps.
 func (o *Oracle) NextForNode(ctx context.Context, count uint32) (timestamp.TS, error) {
-	if ts, err := o.nextHere(ctx, count, (*term).enqueue); err == nil {
+	if ts, err := o.nextHere(&waiter{count: count, caller: ctx, forNode: true}); err == nil {
 		return ts, nil
 	}
 	return o.Next(ctx, count)
 }
 
-func (o *Oracle) nextHere(ctx context.Context, count uint32, enqueue func(*term, *waiter)) (timestamp.TS, error) {
-	if count == 0 || count > MaxCount {
-		panic(fmt.Sprintf("oracle: asked for %d timestamps", count))
+func (o *Oracle) nextHere(w *waiter) (timestamp.TS, error) {
+	if w.count == 0 || w.count > MaxCount {
+		panic(fmt.Sprintf("oracle: asked for %d timestamps", w.count))
 	}
 	t := o.term.Load()
 	if t == nil {
 		return 0, errDeposed
 	}
-	w := &waiter{count: count, done: make(chan error, 1), caller: ctx}
-	enqueue(t, w)
+	w.done = make(chan error, 1)
+	t.enqueue(w)
 	select {
 	case err := <-w.done:
 		return w.ts, err
-	case <-ctx.Done():
-		return 0, ctx.Err()
+	case <-w.caller.Done():
+		return 0, w.caller.Err()
 	}
+}
+
+// ReportDelay takes how long work waits in a store. Only the oracle has a use for it.
+func (o *Oracle) ReportDelay(store uint64, delay time.Duration) {
+	if t := o.term.Load(); t != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.limiter.Report(store, delay, time.Since(o.started))
+	}
+}
+
+// Limit returns the stores' delay, and how many timestamps a second may begin transactions.
+// On any node but the oracle they are zero and infinite.
+func (o *Oracle) Limit() (delay time.Duration, rate float64) {
+	t := o.term.Load()
+	if t == nil {
+		return 0, math.Inf(1)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.limiter.Delay(), t.limiter.Rate()
 }
 
 // Active reports whether this node believes that it is the oracle.

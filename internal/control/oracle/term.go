@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangefeed/rangefeed/internal/shed"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -38,10 +39,11 @@ type term struct {
 	epoch  uint64
 	depose context.CancelCauseFunc
 
-	turnstile sync.Mutex // Taken before mu. See enqueueInTurn.
+	turnstile sync.Mutex // Taken before mu. See enqueue.
 
 	mu        sync.Mutex
 	clock     clock
+	limiter   shed.Limiter
 	ended     bool
 	waiters   []*waiter // In the order of their rounds.
 	round     uint64    // The latest begun.
@@ -56,11 +58,13 @@ type term struct {
 
 // A waiter is a request, which may be answered once its round is confirmed.
 type waiter struct {
-	round  uint64
-	count  uint32
-	ts     timestamp.TS
-	done   chan error
-	caller context.Context
+	round uint64
+	count uint32
+	// forNode says that a store or a capture node asks, which begins no transaction.
+	forNode bool
+	ts      timestamp.TS
+	done    chan error
+	caller  context.Context
 }
 
 // A peer is one of the other control nodes.
@@ -77,15 +81,13 @@ func newTerm(o *Oracle, epoch uint64, c clock) *term {
 	return t
 }
 
-// enqueueInTurn lets one caller at a time contend for the term's lock. However many clients
-// ask at once, a store's request or a peer's answer then waits for only one of them.
-func (t *term) enqueueInTurn(w *waiter) {
-	t.turnstile.Lock()
-	defer t.turnstile.Unlock()
-	t.enqueue(w)
-}
-
+// enqueue lets one client at a time contend for the term's lock. However many ask
+// at once, a store's request or a peer's answer then waits for only one of them.
 func (t *term) enqueue(w *waiter) {
+	if !w.forNode {
+		t.turnstile.Lock()
+		defer t.turnstile.Unlock()
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
@@ -163,8 +165,16 @@ func (t *term) confirmLocked(round uint64) {
 }
 
 func (t *term) serveLocked(w *waiter, physical timestamp.TS) {
+	var good uint32
+	switch {
+	case t.clock.shedding(physical):
+	case w.forNode:
+		good = w.count
+	default:
+		good = uint32(t.limiter.Admit(int(w.count), time.Since(t.oracle.started)))
+	}
 	var ok bool
-	w.ts, ok = t.clock.take(w.count, physical)
+	w.ts, ok = t.clock.take(w.count, good, physical)
 	if ok {
 		w.done <- nil
 	} else {

@@ -148,7 +148,7 @@ func (s *server) Tso(stream pdpb.PD_TsoServer) error {
 			// Clients look for these words to know that they should ask who leads.
 			return status.Error(codes.Unavailable, fmt.Sprint("not leader: ", err))
 		}
-		ts := &pdpb.Timestamp{Physical: int64(last >> timestamp.LogicalBits), Logical: int64(last & (1<<timestamp.LogicalBits - 1))}
+		ts := &pdpb.Timestamp{Physical: int64(last >> timestamp.LogicalBits), Logical: int64(last.Logical())}
 		if err := stream.Send(&pdpb.TsoResponse{Header: header, Count: req.Count, Timestamp: ts}); err != nil {
 			return err
 		}

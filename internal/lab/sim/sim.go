@@ -155,7 +155,7 @@ func (w *world) build() {
 		CatchUpBytes: pick(w, 1, 1<<20), PromptRanges: pick(w, 0, 0, 16), UnsavedLocks: pick(w, 2, 1000, 1000, 1000),
 		Transaction: txn.Size{Keys: pick(w, 256, 1024, 1024), Bytes: 1 << 20},
 		Admission: admission.Limits{
-			TurnWork: pick[admission.Work](w, 10, 4000, 4000), Beginnings: pick(w, 2, 1000, 1000, 1000), BurstWait: pick(w, 20*ms, 250*ms), Window: pick(w, 2, 256, 256),
+			TurnWork: pick[admission.Work](w, 10, 4000, 4000), MaxWait: pick(w, 20*ms, 400*ms), Window: pick(w, 2, 256, 256),
 			BulkBytes: pick(w, 50, 1<<20), BytesPerTick: 2000,
 		},
 	}

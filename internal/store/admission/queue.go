@@ -3,17 +3,13 @@
 // Requests that end transactions go first. One that begins a transaction runs only while
 // the turn has work to spare and few entries are in flight. When a store has more than it
 // can do, new transactions therefore wait where they hold no lock, the locks that exist
-// stay short-lived, and the checkpoint keeps moving. If they wait for long, the store
-// refuses some of them. [Cutoff] says which.
+// stay short-lived, and the checkpoint keeps moving. How long they wait is what tells the oracle
+// to shed new transactions; see package shed. What has waited too long all the same is refused.
 //
 // The package has no goroutines, clock or randomness, and is not safe for concurrent use.
 package admission
 
-import (
-	"time"
-
-	"github.com/rangefeed/rangefeed/internal/timestamp"
-)
+import "time"
 
 // A Class says what a request is for. Earlier classes go first.
 type Class int
@@ -46,11 +42,9 @@ type Limits struct {
 	// Window is how many entries may be in flight while transactions still begin. It is
 	// what keeps a round of Raft short, whichever replica or resource is the bottleneck.
 	Window int
-	// Beginnings may wait at once. Beyond that, they are refused.
-	Beginnings int
-	// Once a beginning has waited for BurstWait, the store is overloaded. A burst or a stall
-	// that is over by then costs only time.
-	BurstWait time.Duration
+	// A beginning is refused once it has waited for MaxWait. A burst or a stall that is over
+	// by then costs only time.
+	MaxWait time.Duration
 	// A request that writes more than BulkBytes is bulk. Unpaced, one large transaction would
 	// fill the memtables faster than they are flushed. So bulk endings get BytesPerTick, and
 	// bulk beginnings get what is left of that by all else that the store writes.
@@ -60,7 +54,7 @@ type Limits struct {
 // DefaultLimits suit a real store.
 func DefaultLimits() Limits {
 	return Limits{
-		TurnWork: 4000, Window: 384, Beginnings: 8192, BurstWait: 300 * time.Millisecond,
+		TurnWork: 4000, Window: 384, MaxWait: 400 * time.Millisecond,
 		BulkBytes: 8 << 10, BytesPerTick: 3 << 20,
 	}
 }
@@ -81,7 +75,6 @@ const (
 type waiting[T any] struct {
 	request T
 	since   time.Duration
-	rank    Rank
 }
 
 // A fifo is a queue whose oldest is first.
@@ -96,10 +89,8 @@ func (q *fifo[T]) pop() T {
 // A Queue holds requests until they may run.
 type Queue[T any] struct {
 	limits Limits
-	refuse func(request T, narrowly bool)
-	cutoff cutoff
+	refuse func(request T)
 	now    time.Duration
-	fence  timestamp.TS
 	ticks  Ticket
 
 	byClass [classes]fifo[T]
@@ -117,28 +108,12 @@ type Queue[T any] struct {
 	window         int
 }
 
-// NewQueue returns an empty queue, which gives the requests that it sheds to refuse.
-//
-// A transaction that is refused narrowly may well have been let in by another store, and
-// should be told to roll back at once. Any other probably holds no locks, and should be
-// kept waiting.
-func NewQueue[T any](limits Limits, refuse func(request T, narrowly bool)) *Queue[T] {
-	return &Queue[T]{limits: limits, refuse: refuse, cutoff: newCutoff(), window: limits.Window}
+// NewQueue returns an empty queue, which gives the requests that have waited too long to refuse.
+func NewQueue[T any](limits Limits, refuse func(request T)) *Queue[T] {
+	return &Queue[T]{limits: limits, refuse: refuse, window: limits.Window}
 }
 
-// Begin queues a new request of the class Beginning, or refuses it. Its transaction began
-// at start, and locks says that it is a prewrite.
-func (q *Queue[T]) Begin(request T, start timestamp.TS, locks bool) {
-	rank, beginnings := RankOf(start), &q.byClass[Beginning]
-	if rank >= q.cutoff.inForce || len(*beginnings) >= q.limits.Beginnings || locks && q.cutoff.refusedBefore(rank, start, q.fence) {
-		q.refuse(request, q.cutoff.narrowly(rank))
-		return
-	}
-	q.cutoff.arrived++
-	*beginnings = append(*beginnings, waiting[T]{request, q.now, rank})
-}
-
-// Add queues any other request, or one that was let in and has had to wait for something.
+// Add queues a request.
 func (q *Queue[T]) Add(request T, class Class) {
 	q.byClass[class] = append(q.byClass[class], waiting[T]{request: request, since: q.now})
 }
@@ -182,9 +157,6 @@ func (q *Queue[T]) Next() (request T, ok bool) {
 			continue
 		}
 		q.starved[class], q.running = 0, class
-		if class == Beginning {
-			q.cutoff.served++
-		}
 		return q.byClass[class].pop(), true
 	}
 	q.running = Feed
@@ -223,10 +195,10 @@ func (q *Queue[T]) EndTurn() (more bool) {
 	return more
 }
 
-// Tick lets bulk writes go on, and moves the cutoff. syncTime is how long the disk takes
-// just now, and peers has the cutoffs of the stores that this one shares ranges with.
-func (q *Queue[T]) Tick(now time.Duration, fence timestamp.TS, syncTime time.Duration, peers []Cutoff) {
-	q.now, q.fence = now, fence
+// Tick lets bulk writes go on, and refuses what has waited too long. syncTime is how long
+// the disk takes just now.
+func (q *Queue[T]) Tick(now, syncTime time.Duration) {
+	q.now = now
 	q.ticks++
 	expired := &q.inFlightByTick[q.ticks%windowTicks]
 	q.inFlight, *expired = q.inFlight-*expired, 0
@@ -244,34 +216,18 @@ func (q *Queue[T]) Tick(now time.Duration, fence timestamp.TS, syncTime time.Dur
 		}
 	}
 
-	beginnings, before := q.byClass[Beginning], q.cutoff.inForce
-	overdue := len(beginnings) > 0 && now-beginnings[0].since >= q.limits.BurstWait
-	q.cutoff.tick(now, len(beginnings), overdue, peers)
-	q.cutoff.remember(fence)
-	if q.cutoff.inForce < before {
-		q.dropBeyondCutoff()
+	for q.Wait() > q.limits.MaxWait {
+		q.refuse(q.byClass[Beginning].pop())
 	}
 }
 
-func (q *Queue[T]) dropBeyondCutoff() {
-	all := q.byClass[Beginning]
-	q.byClass[Beginning] = nil
-	for _, w := range all {
-		if w.rank < q.cutoff.inForce {
-			q.byClass[Beginning] = append(q.byClass[Beginning], w)
-		} else {
-			q.refuse(w.request, true) // Others may have let it in while it waited here.
-		}
+// Wait returns for how long the oldest beginning has been waiting.
+func (q *Queue[T]) Wait() time.Duration {
+	if len(q.byClass[Beginning]) == 0 {
+		return 0
 	}
+	return q.now - q.byClass[Beginning][0].since
 }
-
-// Cutoff returns what to tell the store's peers.
-func (q *Queue[T]) Cutoff() Cutoff {
-	return Cutoff{Own: Ranks - q.cutoff.own, InForce: Ranks - q.cutoff.inForce}
-}
-
-// Beyond returns the first rank that would be refused, and not narrowly.
-func (q *Queue[T]) Beyond() Rank { return q.cutoff.admitted }
 
 // Waiting returns how many requests are in the queue.
 func (q *Queue[T]) Waiting() (n int) {

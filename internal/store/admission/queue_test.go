@@ -16,8 +16,8 @@ type rig struct {
 
 func newRig() *rig {
 	r := &rig{}
-	limits := Limits{TurnWork: 100, Window: 10, Beginnings: 1000, BurstWait: time.Hour, BytesPerTick: 1000}
-	r.Queue = NewQueue(limits, func(Class, bool) { r.refused++ })
+	limits := Limits{TurnWork: 100, Window: 10, MaxWait: time.Hour, BytesPerTick: 1000}
+	r.Queue = NewQueue(limits, func(Class) { r.refused++ })
 	return r
 }
 
@@ -27,7 +27,7 @@ func (r *rig) add(n int, class Class) {
 	}
 }
 
-func (r *rig) tick() { r.Tick(r.now+tickInterval, 0, 0, nil) }
+func (r *rig) tick() { r.Tick(r.now+tickInterval, 0) }
 
 // turn calls run for each request that is let through, and counts them by class.
 func (r *rig) turn(run func(Class)) (ran [classes]int) {
@@ -114,7 +114,7 @@ func TestAFullWindowStopsOnlyBeginningsAndNotForEver(t *testing.T) {
 	if ran := r.turn(propose); ran[Beginning] != 10 {
 		t.Fatalf("a window of old entries let in %v", ran)
 	}
-	r.Tick(r.now+tickInterval, 0, 25*time.Millisecond, nil)
+	r.Tick(r.now+tickInterval, 25*time.Millisecond)
 	if ran := r.turn(propose); ran[Beginning] == 0 {
 		t.Fatal("a slow disk did not widen the window")
 	}
@@ -146,14 +146,19 @@ func TestBulkKeepsToItsPaceAndEndingsGetItFirst(t *testing.T) {
 	}
 }
 
-func TestAFullQueueRefusesOnlyNewBeginnings(t *testing.T) {
+func TestOnlyBeginningsThatHaveWaitedTooLongAreRefused(t *testing.T) {
 	r := newRig()
-	for range 1003 {
-		r.Begin(Beginning, 1, true)
-	}
-	r.add(1, Beginning)
+	r.limits.MaxWait = 2 * tickInterval
+	r.add(3, Beginning)
 	r.add(2000, Ending)
-	if r.refused != 3 || r.Waiting() != 3001 {
+	r.tick()
+	r.add(1, Beginning)
+	r.tick()
+	if r.refused != 0 || r.Wait() != 2*tickInterval {
+		t.Fatalf("%d were refused after %s", r.refused, r.Wait())
+	}
+	r.tick()
+	if r.refused != 3 || r.Waiting() != 2001 {
 		t.Fatalf("%d were refused, and %d wait", r.refused, r.Waiting())
 	}
 }

@@ -241,7 +241,7 @@ func Open(cfg Config) (*Host, error) {
 		recent:   recent.NewLog(cfg.Limits.Recent),
 		ordered:  btree.NewG(16, func(a, b *replica) bool { return bytes.Compare(a.desc.Start, b.desc.Start) < 0 }),
 	}
-	h.applier.Engine, h.queue = h.disk, admission.NewQueue(cfg.Limits.Admission, h.shed)
+	h.applier.Engine, h.queue = h.disk, admission.NewQueue(cfg.Limits.Admission, h.refuse)
 	for i, s := range []*set{&h.dirty, &h.replicating, &h.leaderless, &h.waiting, &h.confirming, &h.merging, &h.unsaved} {
 		s.bit = 1 << i
 	}
@@ -289,7 +289,7 @@ func (h *Host) Tick(elapsed time.Duration) {
 	h.watchPeers()
 	h.recent.Tick(h.now)
 	h.holdElections()
-	h.queue.Tick(h.now, h.stamp, h.syncTime(), h.peerCutoffs())
+	h.queue.Tick(h.now, h.syncTime())
 	h.latches.Expire(h.now, h.enqueue)
 	h.hotKeys.Tick(h.now)
 	h.idleKeys.Tick(h.now)

@@ -43,7 +43,6 @@ type peer struct {
 	fence             timestamp.TS // The latest that it has taken itself.
 	echoes            echoTimer
 	silences          recentMax
-	cutoff            admission.Cutoff
 }
 
 func (h *Host) patience(p *peer) time.Duration {
@@ -72,15 +71,6 @@ func (h *Host) quiet(replica uint64) bool {
 	}
 	p := h.peerOf(replica)
 	return h.now-p.HeardAt >= h.patience(p)/2
-}
-
-func (h *Host) peerCutoffs() (cutoffs []admission.Cutoff) {
-	for _, p := range h.peers {
-		if p.active && !p.suspected {
-			cutoffs = append(cutoffs, p.cutoff)
-		}
-	}
-	return cutoffs
 }
 
 // meet starts probing the stores of a range.
@@ -120,7 +110,7 @@ func (h *Host) Receive(f *Frame) {
 		return
 	}
 	h.stamp = max(h.stamp, f.header.Stamp)
-	p.fence, p.cutoff = f.header.Probe.Fence, f.header.Cutoff
+	p.fence = f.header.Probe.Fence
 	h.echoed = h.echoed || news.Echoed
 	if news.Lost {
 		h.each(func(r *replica) {
@@ -167,7 +157,7 @@ func (h *Host) watchPeers() {
 	for _, p := range slices.Clone(h.peers) {
 		if forget {
 			p.silences.nextPeriod()
-			p.echoes.longest.nextPeriod()
+			p.echoes.nextPeriod()
 		}
 		if h.now-p.HeardAt >= h.patience(p) {
 			h.Suspect(p.Store)
@@ -225,7 +215,7 @@ func (h *Host) sendFrames() {
 }
 
 func (h *Host) sendFrame(p *peer, settled bool) {
-	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent, Cutoff: h.queue.Cutoff()}
+	header := support.Header{From: h.self, Synced: h.synced, Stamp: h.stamp, Probe: h.probe, Urgent: p.urgent}
 	if p.Stamp(&header, h.now); header.Regrant != 0 {
 		h.each(func(r *replica) {
 			if r.testify(p); r.grantedTo == p.Store {

@@ -43,6 +43,9 @@ var (
 	// ErrOverloaded asks the client to slow down, and should reach it late. An error that wraps it says why.
 	ErrOverloaded = errors.New("the store is overloaded")
 
+	// ErrShed tells a prewrite's client to begin the transaction again.
+	ErrShed = fmt.Errorf("%w: the cluster has more new transactions than it can take", ErrOverloaded)
+
 	errQueueFull = fmt.Errorf("%w: it has more prewrites and reads than it can take", ErrOverloaded)
 )
 
@@ -96,10 +99,8 @@ type Request struct {
 
 // Submit queues a request. It runs at the end of this turn, if the turn has room for it.
 func (h *Host) Submit(req *Request) {
-	req.waited, req.class = false, classOf(&req.Command, h.limits.Admission.BulkBytes)
-	if req.class == admission.Beginning {
-		h.queue.Begin(req, req.Command.Start, req.Command.Kind == txn.Locks)
-	} else {
+	if !req.AnswerIfShed() {
+		req.waited, req.class = false, classOf(&req.Command, h.limits.Admission.BulkBytes)
 		h.enqueue(req)
 	}
 }
@@ -114,35 +115,36 @@ func classOf(c *txn.Command, bulkBytes int) admission.Class {
 	return admission.Beginning
 }
 
-// A Gate refuses what Submit is sure to refuse. It may be used from any goroutine, so that
-// a flood of hopeless requests costs the loop nothing.
-type Gate struct {
-	beyond    admission.Rank
-	bulkBytes int
-}
-
-// Gate returns one that holds until about the next tick.
-func (h *Host) Gate() Gate { return Gate{h.queue.Beyond(), h.limits.Admission.BulkBytes} }
-
-// Refuse reports whether it has answered req.
-func (g Gate) Refuse(req *Request) bool {
-	if admission.RankOf(req.Command.Start) < g.beyond || classOf(&req.Command, g.bulkBytes) != admission.Beginning {
+// AnswerIfShed reports whether it has answered req, which it does if the oracle has shed its
+// transaction. That can never hold a lock on any store, so there is nothing for its rollback to
+// do. Any goroutine may call this, so that a flood of such requests costs the loop nothing.
+func (req *Request) AnswerIfShed() bool {
+	switch c := &req.Command; {
+	case c.Start.Shed() && c.Kind == txn.Locks:
+		req.Done(nil, ErrShed)
+	case c.Start.Shed() && c.Rollback:
+		req.Done(&kvrpcpb.BatchRollbackResponse{}, nil)
+	default:
 		return false
 	}
-	req.Done(nil, errQueueFull)
 	return true
 }
 
 func (h *Host) enqueue(req *Request) { h.queue.Add(req, req.class) }
 
-func (h *Host) shed(req *Request, narrowly bool) {
+// refuse answers a request that has waited too long. A prewrite's transaction
+// may have locks on other stores, so it is told to roll back at once.
+func (h *Host) refuse(req *Request) {
 	h.counts.RefusedQueued++
-	if narrowly && req.Command.Kind == txn.Locks {
+	if req.Command.Kind == txn.Locks {
 		req.Done(txn.BeginAgain(errQueueFull), nil)
 	} else {
 		req.Done(nil, errQueueFull)
 	}
 }
+
+// Delay returns how long a new transaction's work waits here just now, beyond what is unavoidable.
+func (h *Host) Delay() time.Duration { return h.queue.Wait() + h.echoDelay() }
 
 // runRequests runs as many as the turn has room for.
 func (h *Host) runRequests() {

@@ -74,6 +74,9 @@ func newRig(t testing.TB, n uint64) *rig {
 
 func (c *rig) now() timestamp.TS {
 	c.oracle++
+	if c.oracle.Shed() {
+		c.oracle += timestamp.ShedTo - timestamp.ShedFrom
+	}
 	return c.oracle
 }
 

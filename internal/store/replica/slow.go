@@ -23,6 +23,8 @@ const (
 	// A peer is out of reach once its echoes are outOfReachAfter old, and lateFactor times as
 	// old as the quicker peers'. It could not hand its ranges over in any useful time.
 	outOfReachAfter = time.Second
+	// echoJitter is how much echoes may vary in a cluster that is busy but not overloaded.
+	echoJitter = 100 * time.Millisecond
 	// evacuationTime is how long one order from control lasts.
 	evacuationTime = 2 * time.Second
 	// A store has lost the oracle once its own fence has been fencelessAfter behind its peers'
@@ -35,9 +37,20 @@ type echoTimer struct {
 	round uint64
 	// waited is for this probe so far, and scored is how much of that the slow score has.
 	waited, scored time.Duration
-	// longest is of the waits that have ended.
-	longest recentMax
-	score   time.Duration
+	// These are of the waits that have ended. shortest is since the last period of silenceMemory began.
+	longest                          recentMax
+	last, shortest, shortestInPeriod time.Duration
+	score                            time.Duration
+}
+
+func (t *echoTimer) end() {
+	t.longest.add(t.waited)
+	t.last, t.shortest, t.shortestInPeriod = t.waited, min(t.shortest, t.waited), min(t.shortestInPeriod, t.waited)
+}
+
+func (t *echoTimer) nextPeriod() {
+	t.longest.nextPeriod()
+	t.shortest, t.shortestInPeriod = t.shortestInPeriod, t.last
 }
 
 func (t *echoTimer) slow() bool { return t.score >= slowScore }
@@ -70,7 +83,7 @@ func (h *Host) timeEchoes(elapsed time.Duration) {
 	for _, p := range h.peers {
 		t := &p.echoes
 		if p.Echoed.Round >= t.round {
-			t.longest.add(t.waited)
+			t.end()
 		}
 		if p.suspected { // An outage is not slowness, and has cost the peer its leaders already.
 			t.score = max(t.score-t.scored, 0)
@@ -95,6 +108,13 @@ func (h *Host) timeEchoes(elapsed time.Duration) {
 			h.env.SlowPeer()
 		}
 	}
+}
+
+// echoDelay returns how much longer than their best the quicker peers now take to echo, beyond
+// echoJitter. It sees what a queue in the store does not: a wait for a core, or in the network.
+func (h *Host) echoDelay() time.Duration {
+	excess := h.ofQuickerPeers(func(p *peer) time.Duration { return max(p.echoes.last, p.echoes.waited) - p.echoes.shortest })
+	return max(excess-echoJitter, 0)
 }
 
 // findOutOfReach gives up on the leaders of a peer whose frames keep coming, but far too late.

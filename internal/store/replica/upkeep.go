@@ -115,9 +115,8 @@ type Stats struct {
 	Replicas, Leaders, LogBytes int
 	OldTransactions, Queued     int
 	Locks                       txn.Size
-	Cutoff                      admission.Cutoff
 	HotKey                      admission.HotKey
-	PushAge                     time.Duration
+	PushAge, Delay              time.Duration
 	// Synced is the count of synced writes.
 	Synced uint64
 	Peers  []*pb.PeerStats
@@ -126,7 +125,7 @@ type Stats struct {
 // Stats costs nothing for each range.
 func (h *Host) Stats() Stats {
 	s := Stats{Counts: h.counts, Replicas: h.ordered.Len(), Leaders: h.leaders, LogBytes: h.logBytes, Synced: h.synced}
-	s.Cutoff, s.PushAge = h.queue.Cutoff(), h.pusher.Age()
+	s.Delay, s.PushAge = h.Delay(), h.pusher.Age()
 	s.Locks, s.OldTransactions, s.Queued, s.HotKey = h.quota.Held, h.pusher.Old(), h.queue.Waiting(), h.hotKeys.Hottest()
 	for _, p := range h.peers {
 		if p.active {

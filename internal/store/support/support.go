@@ -19,7 +19,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -48,10 +47,8 @@ type Header struct {
 	Seq    uint64
 	Stamp  timestamp.TS // The highest fence that the sender has heard of.
 	Probe  Probe
-	Urgent bool // Echo at once, instead of with the next frame.
-	Deaf   bool // The sender has had no frame from the receiver lately.
-	// Cutoff says which new transactions the sender refuses.
-	Cutoff admission.Cutoff
+	Urgent bool   // Echo at once, instead of with the next frame.
+	Deaf   bool   // The sender has had no frame from the receiver lately.
 	Losses uint64 // How often the sender has discarded the receiver's grants.
 
 	// The rest speaks to one incarnation of the receiver.
@@ -64,7 +61,7 @@ type Header struct {
 // Append encodes the header.
 func (h *Header) Append(b []byte) []byte {
 	return wire.AppendUints(b, h.From.Store, h.From.Incarnation, h.From.Started, h.To, h.Synced, h.Seq, uint64(h.Stamp),
-		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), wire.Flag(h.Deaf), uint64(h.Cutoff.Own), uint64(h.Cutoff.InForce), h.Losses,
+		h.Probe.Round, uint64(h.Probe.Fence), wire.Flag(h.Urgent), wire.Flag(h.Deaf), h.Losses,
 		h.Addressee, h.Echo.Round, uint64(h.Echo.Fence), h.Regrant, wire.Flag(h.Behind))
 }
 
@@ -72,8 +69,7 @@ func (h *Header) Append(b []byte) []byte {
 func ReadHeader(r *wire.Reader) Header {
 	return Header{
 		From: Process{r.Uint(), r.Uint(), r.Uint()}, To: r.Uint(), Synced: r.Uint(), Seq: r.Uint(), Stamp: timestamp.TS(r.Uint()),
-		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Deaf: r.Flag(),
-		Cutoff: admission.Cutoff{Own: admission.Rank(r.Uint()), InForce: admission.Rank(r.Uint())}, Losses: r.Uint(),
+		Probe: Probe{r.Uint(), timestamp.TS(r.Uint())}, Urgent: r.Flag(), Deaf: r.Flag(), Losses: r.Uint(),
 		Addressee: r.Uint(), Echo: Probe{r.Uint(), timestamp.TS(r.Uint())}, Regrant: r.Uint(), Behind: r.Flag(),
 	}
 }

@@ -89,6 +89,7 @@ const (
 	tooManyStreams
 	stalled
 	flooding
+	shed
 	overloaded // The store's own, which it words and counts.
 )
 
@@ -98,6 +99,7 @@ var reasons = [overloaded]struct{ label, text string }{
 	tooManyStreams: {"too_many_calls", "too many calls are open at once, on this connection or on this store"},
 	stalled:        {"cut_off_stalled", "it has stopped reading its replies, or stopped in the middle of a request"},
 	flooding:       {"cut_off_flooding", "it has too many refusals waiting to be sent"},
+	shed:           {"shed", replica.ErrShed.Error()},
 }
 
 // A ledger records what each connection makes one store hold. Its mutex also

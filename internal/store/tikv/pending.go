@@ -60,6 +60,12 @@ func (p *pending) done(reply any, err error) {
 		p.release()
 	case errors.Is(err, txn.ErrNoRoom):
 		p.wait()
+	case errors.Is(err, replica.ErrShed):
+		p.release()
+		l.counters[shed].Inc()
+		if s.chargeRefusal() {
+			s.hold(refusal{id: p.id, kind: p.kind, why: shed})
+		}
 	case errors.Is(err, replica.ErrOverloaded):
 		p.release()
 		s.overload = err

@@ -7,6 +7,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 const (
@@ -120,6 +123,9 @@ func (s *stream) pack(answers []answer) (*parcel, []answer) {
 }
 
 func (s *stream) busy(r refusal) message {
+	if r.why == shed {
+		return txn.BeginAgain(replica.ErrShed)
+	}
 	var text string
 	if r.why == overloaded {
 		text = s.overload.Error()

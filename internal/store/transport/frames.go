@@ -25,7 +25,7 @@ const (
 	FramesRoute = http.MethodPost + " " + framesPath
 	framesPath  = "/peer/frames"
 	// protocol's number rises when an older binary would misread a frame.
-	protocol = "rangefeed-frames/4"
+	protocol = "rangefeed-frames/5"
 )
 
 const (

@@ -32,6 +32,8 @@ const (
 // A Command is one request, ready to be evaluated any number of times.
 type Command struct {
 	Kind Kind
+	// Rollback says that it does nothing but remove and forbid the locks of its transaction.
+	Rollback bool
 	// Start is the start timestamp of the transaction that it is about.
 	Start timestamp.TS
 	// Latest is the highest timestamp that it might store or act on. The caller must not evaluate

@@ -111,7 +111,7 @@ func step(locks []*lock, start, commit timestamp.TS) *Effects {
 // from locking them later.
 func Rollback(req *kvrpcpb.BatchRollbackRequest) Command {
 	start := timestamp.TS(req.StartVersion)
-	return Command{Kind: Continues, Start: start, Latest: start, Keys: req.Keys, Eval: func(r *Range) Outcome {
+	return Command{Kind: Continues, Rollback: true, Start: start, Latest: start, Keys: req.Keys, Eval: func(r *Range) Outcome {
 		past := r.records(req.Keys, start)
 		return past.close(r.rollback(req.Keys, start, &past))
 	}}

@@ -1,0 +1,124 @@
+// Package shed decides how many new transactions an overloaded cluster takes.
+//
+// A transaction locks keys on several stores at once. If each store chose what to refuse, most
+// transactions would be let in by one and refused by another. They could not commit, but their
+// locks would have to be written, pushed and rolled back. So the oracle chooses, and writes
+// its choice into the start timestamp (see [timestamp.TS.Shed]). Every store then refuses
+// the same transactions, with no message and nothing to remember.
+//
+// Stores say how long work waits in them whenever they ask for a timestamp. While that is
+// longer than [Target] in a quarter of them, a [Limiter] holds the rate of good timestamps
+// at what keeps it there. One hot or sick store, or one rack, is not enough.
+//
+// The package has no goroutines, clock or I/O, and is not safe for concurrent use.
+package shed
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Target is how long work should wait in an overloaded store. With no queue at all,
+	// the store would stand idle whenever fewer requests than usual came.
+	Target = 30 * time.Millisecond
+	// The rate is set anew in each period. A report is used for reportLife at the most.
+	period, reportLife = 20 * time.Millisecond, time.Second
+	// horizon is the time in which the limiter tries to bring the delay back to Target.
+	horizon = 300 * time.Millisecond
+	// minRate, in timestamps a second, keeps a cluster usable whatever its stores report.
+	minRate = 1000
+)
+
+type report struct{ delay, at time.Duration }
+
+// A Limiter is a token bucket of timestamps. Its rate is that of a proportional and integral
+// controller of the stores' delay. The zero value sheds nothing.
+type Limiter struct {
+	reports map[uint64]report // By store.
+	delay   time.Duration
+
+	// capacity is the rate that the stores are thought to carry. In calm it follows the demand.
+	capacity float64
+	rate     float64
+	// debt is the tokens that the bucket lacks. It is zero in calm.
+	debt     float64
+	limiting bool
+
+	periodStart, filledAt time.Duration
+	granted               int // In this period.
+}
+
+// Report takes a store's delay.
+func (l *Limiter) Report(store uint64, delay, now time.Duration) {
+	if l.reports == nil {
+		l.reports = map[uint64]report{}
+	}
+	l.reports[store] = report{delay, now}
+}
+
+// Admit returns how many of so many timestamps may begin transactions. The oracle cannot
+// tell which are wanted for commits instead, so those use up tokens too. A commit is never refused.
+func (l *Limiter) Admit(count int, now time.Duration) int {
+	l.debt, l.filledAt = max(l.debt-l.rate*(now-l.filledAt).Seconds(), 0), now
+	if now-l.periodStart >= period {
+		l.adjust(now)
+	}
+	if l.limiting {
+		count = min(count, max(int(l.depth()-l.debt), 0))
+		l.debt += float64(count)
+	}
+	l.granted += count
+	return count
+}
+
+// depth is the burst that costs only time. It lets a brief stall pass with nothing shed.
+func (l *Limiter) depth() float64 { return l.capacity * horizon.Seconds() / 2 }
+
+func (l *Limiter) adjust(now time.Duration) {
+	elapsed := now - l.periodStart
+	granted := float64(l.granted) / elapsed.Seconds()
+	l.periodStart, l.granted, l.delay = now, 0, l.upperQuartile(now)
+
+	l.limiting = l.delay > Target || l.debt > l.depth()/2
+	step, room := min(float64(elapsed)/float64(horizon), 1), float64(Target-l.delay)/float64(horizon)
+	switch {
+	case !l.limiting:
+		l.capacity, l.debt = l.capacity+step*(granted-l.capacity), 0
+	case room > 0:
+		// A delay cannot fall below zero, however much room there is. So near zero it counts for more.
+		l.capacity *= math.Exp(step * room * (1 + 3*float64(Target-l.delay)/float64(Target)) / 2)
+	case room > -1:
+		l.capacity *= math.Exp(step * room / 2)
+	}
+	// Beyond that, next to nothing is let in, so the delay says nothing of the capacity.
+	l.capacity = max(l.capacity, minRate)
+	l.rate = max(l.capacity*(1+room), minRate)
+	l.debt = min(l.debt, l.depth())
+}
+
+func (l *Limiter) upperQuartile(now time.Duration) time.Duration {
+	maps.DeleteFunc(l.reports, func(_ uint64, r report) bool { return now-r.at > reportLife })
+	delays := make([]time.Duration, 0, len(l.reports))
+	for _, r := range l.reports {
+		delays = append(delays, r.delay)
+	}
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)*3/4]
+}
+
+// Delay returns what three stores in four stay within.
+func (l *Limiter) Delay() time.Duration { return l.delay }
+
+// Rate returns how many good timestamps a second are handed out at the most. It is infinite in calm.
+func (l *Limiter) Rate() float64 {
+	if !l.limiting {
+		return math.Inf(1)
+	}
+	return l.rate
+}
