@@ -269,7 +269,7 @@ start_parts() {
 	for i in "${!consumers[@]}"; do
 		((index == first_consumer + i % consumer_hosts)) || continue
 		launch_part "${consumers[i]}" consume --name "${consumers[i]}" --grace "${grace_seconds}s" \
-			--capture "$(commas "${captures[@]}")" --prefer $((i % 2 * shards))
+			--capture "$(commas "${captures[@]}")" --prefer $(((i / 2 + i % 2 * shards) % (2 * shards)))
 	done
 	for ((i = 0; i < generators; i++)); do
 		((index == first_load + i % load_hosts)) || continue
