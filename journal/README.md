@@ -87,7 +87,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [comparison](comparison.md): comparing with etcd, PostgreSQL and Kafka without tilting the result.
 - [failures](failures.md): locks, split storms and lost racks under the reference load, with the bad runs too.
 - [scale](scale.md): what broke on 24 and 64 machines, and why we stopped there.
-- [size](size.md): 36, 144 and 400 stores, why commits are slow there with idle cores, and what still breaks.
+- [size](size.md): 36, 144 and 400 stores, why commits are slow there with idle cores, and why the tail is as long as it is.
 - [simulation](simulation.md): the real cores under a seeded network, clock and disk.
 - [hostile-writers](hostile-writers.md): checking promise 12, and a limit on time that a busy machine cannot break.
 - [verify](verify.md): the runs under load and faults, and what they found.

@@ -27,23 +27,38 @@ network that all VMs share, which we cannot see. We tried to send fewer:
 
 Runs of the same size differ by a factor of two from one set of VMs to the next, which is more than any of these.
 
+Later we measured again, with two stores on a VM. That halves what a tunnel carries, and nothing else about a store changed:
+
+| | 144 stores, four on a VM | 144 stores, two on a VM | 400 stores, four on a VM |
+|---|---|---|---|
+| A tunnel's thread is busy | 55 to 80% | 49% | 72% |
+| Round trip, ms | 12 to 30 | 2 to 19 | 14 to 59 |
+| Commit p50, ms | 198 | 100 | 312 |
+
+A commit is six round trips: two to the oracle, two to stores, and two rounds of Raft. Six times the round trip is over half of each figure, and the rest is the same waits inside the VMs.
+The second run also had [a better generator](shedding.md#first-a-wrong-diagnosis), so the gain is of both.
+
+We also tried half as many copysets, which gives a store 8 to 12 peers in place of 16 to 24. On 30 stores on one machine, in alternating runs, frames for each commit fell from 6.9 and 7.0 to 5.7, and
+lag p50 / p99 went from 120 / 241 and 142 / 380 ms to 109 / 238 and 113 / 247. CPU was level. That is too little for making a lost store's repair depend on half as many peers, so we dropped it.
+
 ## 400 stores
 
-Both runs had 150,000 ranges and 250,000 commits a second, and took about a minute to set up. Neither finished, so **no history was checked**, and neither reached its faults.
+All three runs had 150,000 ranges and 250,000 commits a second, and took about a minute to set up.
 
 1. **136 VMs.** The generators' tunnels were saturated. Capture's checkpoint was 1.7 to 2 s old, and two consumers of one capture node fell over 20 s behind. We stopped after a minute.
-2. **150 VMs,** with more for the generators, and the steadiest for control and capture. The load was carried and the checkpoint was 0.65 to 1.3 s old for a minute. Then one VM, which was losing
-   30% of its time, began to queue packets for seconds. Its stores [kept their leaders](slow-stores.md#two-cases-that-an-order-cannot-help). Admission's shared cutoff and clients' retries
-   then had every store refusing about 69% of new transactions. The checkpoint was 190 s old when we stopped.
+2. **150 VMs.** The load was carried and the checkpoint was 0.65 to 1.3 s old for a minute. Then one VM began to queue packets for seconds. Its stores
+   [kept their leaders](slow-stores.md#two-cases-that-an-order-cannot-help). Admission's shared cutoff and clients' retries then had every store refusing about 69% of new transactions.
+   The checkpoint was 190 s old when we stopped.
+3. **150 VMs again,** after [the oracle had taken over shedding](shedding.md) and the budget for leader moves had come to [favour lasting trouble](slow-stores.md#who-gets-the-budget).
+   It ran to its end, through all three faults, with a clean history. Nothing was shed, and 5,000 of 60 million transactions were refused by single stores.
 
-The first link of that chain has a fix, which has not yet met such a VM. The second has none: **an overload still outlasts its cause.** One run of five with 100 stores on one machine shows the same.
-Its host was contended, commits came to take 1.5 s, and it carried half its load to the end, with 641 elections and 17 pushes for each commit.
+## Why the third run's lag is 1.5 s and not 1
 
-At 8,000 commits a second, two runs of three fell to 543 and 1,093. **No store refused anything in them,** though commits took 8 to 14 s and over 200,000 transactions gave up on conflicts.
-So admission does not see this overload. Our guess is that it watches the store's loop, while these requests wait for a core elsewhere. In that state the ration of calls holds, at about 230 a second
-for each store, but that is still 23,000 for the machine, and every lock is past the greatest age. We have not tried a cure. An earlier run of 8 s with 4,000 ranges had carried the whole load, and misled us.
+- **The median is set by the network.** A lock lives for about 200 ms there, and the oldest is pushed at 2.5 times that. So lag is 530 to 720 ms at the median, before anything goes wrong.
+  Pushing at 1.5 times made it worse on 100 stores: lag p99 was 1,693 ms against 621, with 0.28 pushes for each commit against none.
+- **The tail is set by the worst VM of 150.** In the steady 135 s, control ordered 18 stores to hand over their leaders, which is all that its budget allows. Each of those stalls added 300 to 900 ms.
+  In the 30 s without any order, which happened to be the split storm, p99 was 771 ms.
+- **A consumer follows one capture node for each shard,** however far behind that is. One such node, on a VM that lost 31% of its time, fell 2 s behind twice. That is all of the miss when the rack was lost:
+  the consumer that used the other node had a p99 of 1,023 ms. A client that listened to both would not have seen it.
 
-## Next
-
-First make admission follow how long locks live, so that commits stay under the second beyond which every lock is pushed, and break the loop of refusals and retries.
-Spend the budget for leader moves on the worst store first. Then run 400 stores again, with fewer stores on a host, so that a tunnel has room for bursts.
+Pushes did not bind. There was one for a hundred commits, so we did not build a relay for them.

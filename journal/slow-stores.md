@@ -34,7 +34,12 @@ We tried to repeat the case on 36 stores, by delaying all that one host sent by 
 host's peers also found it silent again and again, so plain suspicion may have done the work. Its four stores began about 1,800 campaigns a second, all in vain. The healthy stores began 1,508
 in all, one for each leader that had to move.
 
+## Who gets the budget
+
+At first it went to whoever came first. One stall of 250 ms marked a store for 30 s, so on shared VMs the budget was always spent on stores that had long recovered.
+Now only a store that its peers still find slow is ordered to hand over, the one that has been slow for longest goes first, and three quarters of the budget are kept for those that have been slow for 2 s.
+[On 400 stores](size.md) the budget was still spent, but no machine held the checkpoint for more than 1.8 s.
+
 ## What is left
 
-The budget goes to whoever comes first, and not to the worst. One stall of 250 ms marks a store for 30 s, so on shared VMs the budget is always spent: 747 leaders moved in a
-steady minute on 144 stores. A store that cannot hand over is charged again every 5 s.
+A store that cannot hand over is charged again every 5 s.
