@@ -55,7 +55,7 @@ All three runs had 150,000 ranges and 250,000 commits a second, and took about a
 ## Why the third run's lag is 1.5 s and not 1
 
 - **The median is set by the network.** A lock lives for about 200 ms there, and the oldest is pushed at 2.5 times that. So lag is 530 to 720 ms at the median, before anything goes wrong.
-  Pushing at 1.5 times made it worse on 100 stores: lag p99 was 1,693 ms against 621, with 0.28 pushes for each commit against none.
+  Pushing at 1.5 times made it worse on 100 stores: in alternating runs lag p99 was 1,693 and 6,002 ms against 621 and 361, because the extra pushes starved the generator.
 - **The tail is set by the worst VM of 150.** In the steady 135 s, control ordered 18 stores to hand over their leaders, which is all that its budget allows. Each of those stalls added 300 to 900 ms.
   In the 30 s without any order, which happened to be the split storm, p99 was 771 ms.
 - **A consumer follows one capture node for each shard,** however far behind that is. One such node, on a VM that lost 31% of its time, fell 2 s behind twice. That is all of the miss when the rack was lost:
