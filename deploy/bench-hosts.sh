@@ -35,6 +35,9 @@ Phases, in seconds and in this order. Multiples of 5 fit the readings of CPU and
   --warm-up S            (10)
   --steady S             (60)
   --profile              10 s in which a store, a capture node and the oracle are profiled
+  --stall S              one consumer reads nothing, and then has half as long to catch up.
+                         To send it to the stores, give less --capture-disk than those
+                         seconds fill: 0.35 MB a second for each store of a shard
   --splits S             5,000 splits a minute
   --locks S              old and orphaned locks
   --lost-rack S          the stores of the second rack are killed, and stay down
@@ -60,7 +63,7 @@ read_arguments() {
 	list='' me='' data='' out='' binary=$(dirname "$0")/../bin/rangefeed show=0 profile=0 capture_disk=3GiB
 	stores=0 stores_per_host=4 stores_per_rack=8 ranges_per_store=375 rate_per_store=625
 	control_hosts=3 shards=0 capture_hosts=0 consumer_hosts=0 generators=0
-	warm_up=10 steady=60 splits=0 locks=0 lost_rack=0 set_up=300 give_up=30
+	warm_up=10 steady=60 stall=0 splits=0 locks=0 lost_rack=0 set_up=300 give_up=30
 	while (($#)); do
 		local flag=$1 name=${1#--}
 		shift
@@ -70,7 +73,7 @@ read_arguments() {
 		--hosts) name=list ;;
 		--me | --data | --out | --binary | --capture-disk) ;;
 		--stores | --stores-per-host | --stores-per-rack | --ranges-per-store | --rate-per-store | --control-hosts | --shards | \
-			--capture-hosts | --consumer-hosts | --generators | --warm-up | --steady | --splits | --locks | --lost-rack | --set-up | --give-up)
+			--capture-hosts | --consumer-hosts | --generators | --warm-up | --steady | --stall | --splits | --locks | --lost-rack | --set-up | --give-up)
 			[[ ${1-} =~ ^[1-9][0-9]*$ ]] || die "$flag wants a whole number above 0" ;;
 		*) die "there is no option $flag; try --help" ;;
 		esac
@@ -125,6 +128,8 @@ plan_phases() {
 	add_phase warm-up "$warm_up" 0
 	add_phase steady "$steady" 0
 	add_phase profiled $((profile * profile_seconds)) 0
+	add_phase stalled "$stall" 0
+	add_phase catching-up "$(ceil "$stall" 2)" 0
 	add_phase splits "$splits" 0
 	add_phase locks "$locks" $((splits ? pause_seconds : 0))
 	add_phase lost-rack "$lost_rack" $((splits || locks ? pause_seconds : 0))
@@ -268,7 +273,9 @@ start_parts() {
 	[[ $me != "$reporter" ]] || launch_part watch watch
 	for i in "${!consumers[@]}"; do
 		((index == first_consumer + i % consumer_hosts)) || continue
-		launch_part "${consumers[i]}" consume --name "${consumers[i]}" --grace "${grace_seconds}s" \
+		local stalling=()
+		((!stall || i != ${#consumers[@]} - 1)) || stalling=(--stall "${window[stalled]}")
+		launch_part "${consumers[i]}" consume --name "${consumers[i]}" --grace "${grace_seconds}s" "${stalling[@]}" \
 			--capture "$(commas "${captures[@]}")" --prefer $(((i / 2 + i % 2 * shards) % (2 * shards)))
 	done
 	for ((i = 0; i < generators; i++)); do
@@ -347,7 +354,7 @@ report() {
 	local results=$work/gathered/results files name windows=() status=0
 	local wanted=$((generators + ${#consumers[@]} + 1 + ${#hosts[@]}))
 	until files=("$results"/*) && ((${#files[@]} >= wanted || $(date +%s) > results_due + 20)); do sleep 0.2; done
-	for name in warm-up steady profiled lost-rack; do # The generators name the other windows.
+	for name in warm-up steady profiled stalled catching-up lost-rack; do # The generators name the other windows.
 		[[ ! ${window[$name]-} ]] || windows+=(--window "$name=${window[$name]}")
 	done
 	{

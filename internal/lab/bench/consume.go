@@ -21,6 +21,8 @@ import (
 type Consumer struct {
 	Name      string
 	Table     string           // If set, the only one to read.
+	Prefixes  [][]byte         // If set, how it asks for Table. They must cover it.
+	HTTP      bool             // It reads all keys from the first capture node, without the Go client.
 	Partition client.Partition // For a consumer spread over several processes of one Name.
 	KeyOrder  bool
 	// Stall is when it reads nothing. If that is from the start, it connects only afterwards.
@@ -112,7 +114,8 @@ func (c *consuming) read(ctx context.Context, feeds *client.Client) error {
 		c.session.sleepUntil(ctx, c.Stall.To)
 	}
 	options := client.Options{From: &c.session.from, Keys: client.Keys{Partition: c.Partition}}
-	if c.Table != "" {
+	options.Keys.Prefixes = c.Prefixes
+	if len(c.Prefixes) == 0 {
 		options.Keys.Prefix = []byte(c.Table)
 	}
 	if c.KeyOrder {
@@ -137,7 +140,7 @@ func (c *consuming) read(ctx context.Context, feeds *client.Client) error {
 
 // readStretch reads to options.Until, or else until EndFeeds.
 func (c *consuming) readStretch(ctx context.Context, feeds *client.Client, options client.Options) error {
-	readers, err := openReaders(ctx, feeds, options)
+	readers, err := c.openReaders(ctx, feeds, options)
 	if err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
@@ -155,15 +158,23 @@ func (c *consuming) readStretch(ctx context.Context, feeds *client.Client, optio
 	return err
 }
 
-func openReaders(ctx context.Context, feeds *client.Client, o client.Options) ([]*client.Reader, error) {
-	if o.Keys.Partition.Of <= 1 {
-		return feeds.ReadShards(ctx, o)
+func (c *consuming) openReaders(ctx context.Context, feeds *client.Client, o client.Options) (readers []feedReader, _ error) {
+	switch {
+	case c.HTTP:
+		r, err := c.session.openHTTPReader(ctx, *o.From)
+		return []feedReader{r}, err
+	case o.Keys.Partition.Of > 1:
+		r, err := feeds.Read(ctx, o)
+		return []feedReader{r}, err
 	}
-	r, err := feeds.Read(ctx, o)
-	return []*client.Reader{r}, err
+	shards, err := feeds.ReadShards(ctx, o)
+	for _, r := range shards {
+		readers = append(readers, r)
+	}
+	return readers, err
 }
 
-func (c *consuming) follow(ctx context.Context, shard int, r *client.Reader, o client.Options) error {
+func (c *consuming) follow(ctx context.Context, shard int, r feedReader, o client.Options) error {
 	s := c.session
 	stream := result.NewStream(s.plan, *o.From, !c.KeyOrder)
 	defer func() {

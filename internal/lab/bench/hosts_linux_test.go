@@ -29,7 +29,7 @@ func TestTheScriptRunsABenchmarkOnSeveralHostsAndCleansUp(t *testing.T) {
 	var wg sync.WaitGroup
 	for _, host := range hosts {
 		wg.Go(func() {
-			args := strings.Fields("--control-hosts 1 --stores 4 --stores-per-host 2 --stores-per-rack 1 --ranges-per-store 5 --rate-per-store 25 --warm-up 1 --steady 4 --lost-rack 5")
+			args := strings.Fields("--control-hosts 1 --stores 4 --stores-per-host 2 --stores-per-rack 1 --ranges-per-store 5 --rate-per-store 25 --warm-up 1 --steady 4 --stall 3 --lost-rack 5")
 			args = append(args, "--hosts", strings.Join(hosts, ","), "--me", host, "--binary", binary, "--data", data, "--out", filepath.Join(out, host))
 			script := exec.Command("../../../deploy/bench-hosts.sh", args...)
 			script.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
@@ -56,9 +56,9 @@ func TestTheScriptRunsABenchmarkOnSeveralHostsAndCleansUp(t *testing.T) {
 	if err := json.NewDecoder(unzipped).Decode(&r); err != nil {
 		t.Fatal(err)
 	}
-	steady, lost := r.Windows[1], r.Windows[2]
+	steady, lost := r.Windows[1], r.Windows[4]
 	if r.Check.Consumers != 3 || steady.PerCommit["proposals"] < 2 || steady.PerCommit["peer_frames"] == 0 ||
-		steady.Roles["store"].CoresPerNode == 0 || lost.Roles["store"].Nodes > 3.01 {
+		steady.Roles["store"].CoresPerNode == 0 || lost.Roles["store"].Nodes > 3.01 || len(r.CatchUps) != 1 || r.CatchUps[0].Backlog == 0 {
 		t.Error(&r)
 	}
 }

@@ -1,63 +1,176 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
+	"time"
 
+	"github.com/cespare/xxhash/v2"
+	"github.com/tikv/client-go/v2/txnkv"
+	"github.com/tikv/client-go/v2/txnkv/transaction"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const (
 	oldValueBytes = 250
 	// oldRowBytes is about what such a row takes on a store's disk.
 	oldRowBytes   = 290
-	rowsPerCommit = 2000
-	fillers       = 16
+	rowsPerCommit = 500
+	fillers       = 48
 	replicas      = 3
+
+	oldGapSeconds = 600
+
+	readingOldGap   = "reading the gap"
+	readingSnapshot = "reading rows"
+	factOldGap      = "the old gap:"
+	factSnapshot    = "the snapshot:"
 )
 
-// writeOldRows writes rows among the traffic's keys, until each store holds about cfg.HeldBytes.
+// A rowSum is the count and digest of some rows, in any order.
+type rowSum struct{ count, digest uint64 }
+
+func (s *rowSum) add(key, value []byte) {
+	s.count, s.digest = s.count+1, s.digest+xxhash.Sum64(key)*(xxhash.Sum64(value)|1)
+}
+
+// An oldCommit is one transaction of old rows.
+type oldCommit struct {
+	ts timestamp.TS
+	rowSum
+}
+
+func sumOf(commits []oldCommit) (all rowSum) {
+	for _, c := range commits {
+		all.count, all.digest = all.count+c.count, all.digest+c.digest
+	}
+	return all
+}
+
+// writeOldRows writes rows until each store holds about cfg.HeldBytes, and returns their commits in order.
 // It comes before the run, whose history does not include them.
-func writeOldRows(ctx context.Context, target Target, cfg Config, progress io.Writer) (err error) {
+//
+// The rows have random keys among the traffic's, so that any stretch of time lies scattered through all the
+// stores' blocks. If neighbours were written together, a scan of that stretch would have far less to read.
+func writeOldRows(ctx context.Context, target Target, cfg Config, progress io.Writer) (_ []oldCommit, err error) {
 	s := &Session{target: target}
 	if s.certs, err = certs.Open(target.Certs); err != nil {
-		return err
+		return nil, err
 	}
 	db, err := s.openStockClient()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer db.Close()
 
-	commits := int(cfg.HeldBytes * int64(cfg.Local.Stores) / replicas / oldRowBytes / rowsPerCommit)
-	fmt.Fprintf(progress, "writing %d old rows\n", commits*rowsPerCommit)
-	// Boundaries gives each table the share of these that it has of the ranges.
-	places := workload.Boundaries(commits + 1)
+	commits := make([]oldCommit, cfg.HeldBytes*int64(cfg.Local.Stores)/replicas/oldRowBytes/rowsPerCommit)
+	fmt.Fprintf(progress, "writing %d old rows\n", len(commits)*rowsPerCommit)
+	ranges := rand.Perm(cfg.Ranges)
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(fillers)
-	for _, i := range rand.Perm(len(places)) {
-		g.Go(func() error {
-			txn, err := db.Begin()
-			if err != nil {
-				return err
-			}
-			values := make([]byte, rowsPerCommit*oldValueBytes)
-			_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8), byte(i >> 16)}).Read(values) // It never fails.
-			for row := range rowsPerCommit {
-				if err := txn.Set(fmt.Appendf(nil, "%s/old/%04d", places[i], row), values[row*oldValueBytes:][:oldValueBytes]); err != nil {
-					return err
-				}
-			}
-			return txn.Commit(ctx)
+	for i := 0; i < len(commits) && ctx.Err() == nil; i++ {
+		g.Go(func() (err error) {
+			commits[i], err = commitOldRows(ctx, db, i, ranges[i%len(ranges)], len(ranges))
+			return err
 		})
-		if ctx.Err() != nil {
-			break
-		}
 	}
-	return g.Wait()
+	err = g.Wait()
+	slices.SortFunc(commits, func(a, b oldCommit) int { return cmp.Compare(a.ts, b.ts) })
+	return commits, err
+}
+
+func commitOldRows(ctx context.Context, db *txnkv.Client, number, inRange, ranges int) (c oldCommit, _ error) {
+	txn, err := db.Begin()
+	if err != nil {
+		return c, err
+	}
+	random := rand.NewChaCha8([32]byte{byte(number), byte(number >> 8), byte(number >> 16), byte(number >> 24)})
+	ids, values := rand.New(random), make([]byte, rowsPerCommit*oldValueBytes)
+	_, _ = random.Read(values) // It never fails.
+	for row := range rowsPerCommit {
+		key, value := fmt.Appendf(workload.KeyInRange(inRange, ranges, ids), "/%x", number*rowsPerCommit+row), values[row*oldValueBytes:][:oldValueBytes]
+		if err := txn.Set(key, value); err != nil {
+			return c, err
+		}
+		c.add(key, value)
+	}
+	if err := txn.Commit(ctx); err != nil {
+		return c, err
+	}
+	c.ts = timestamp.TS(transaction.TxnProbe{KVTxn: txn}.GetCommitter().GetCommitTS())
+	return c, nil
+}
+
+func needOldRows(st *stage) error {
+	if st.cfg.HeldBytes*int64(st.cfg.Local.Stores) < 2*replicas*oldRowBytes*rowsPerCommit || len(st.consumers) == 0 {
+		return errors.New("this scenario reads old rows from a capture node; give it consumers, and at least --held 1MB")
+	}
+	return nil
+}
+
+// readOldGap reads as many old rows as ten minutes of the load have changes, from near the oldest. On
+// the stores, they lie as ten minutes would that had since been buried under hours of the same load.
+func (st *stage) readOldGap(ctx context.Context) error {
+	live := st.plan.Rate * st.plan.WritesPerCommit()
+	before, rest := st.oldRows[len(st.oldRows)/20], st.oldRows[len(st.oldRows)/20+1:]
+	gap := rest[:min(max(oldGapSeconds*live/rowsPerCommit, 1), len(rest))]
+	perSecond, err := st.readOldRows(ctx, readingOldGap, client.Options{From: &before.ts, Until: &gap[len(gap)-1].ts}, sumOf(gap))
+	st.note(factOldGap+" changes", float64(sumOf(gap).count))
+	st.note(factOldGap+" changes/s", perSecond)
+	st.note(factOldGap+" times the live rate", perSecond/float64(live))
+	return err
+}
+
+// readSnapshot reads a snapshot from before the run, which has exactly the old rows.
+func (st *stage) readSnapshot(ctx context.Context) error {
+	at := st.oldRows[len(st.oldRows)-1].ts
+	perSecond, err := st.readOldRows(ctx, readingSnapshot, client.Options{From: &at, Until: &at, Snapshot: true}, sumOf(st.oldRows))
+	st.note(factSnapshot+" rows", float64(sumOf(st.oldRows).count))
+	st.note(factSnapshot+" rows/s", perSecond)
+	return err
+}
+
+// readOldRows reads a feed to its end and checks it. The seconds that this took become a window.
+func (st *stage) readOldRows(ctx context.Context, window string, o client.Options, want rowSum) (perSecond float64, _ error) {
+	ctx, cancel := st.untilGivingUp(ctx)
+	defer cancel()
+	feeds, err := st.feedClient(ctx, Consumer{})
+	if err != nil {
+		return 0, err
+	}
+	defer feeds.Close()
+	first, began := int(st.now()/result.Second), time.Now()
+	r, err := feeds.Read(ctx, o)
+	if err != nil {
+		return 0, err
+	}
+	defer r.Close()
+	var got rowSum
+	for batch, err := range r.Batches(ctx) {
+		if err != nil {
+			return 0, err
+		}
+		for c := range batch.All() {
+			got.add(c.Key, c.Value)
+		}
+		batch.Release()
+	}
+	if got != want {
+		return 0, &result.BrokenError{Consumer: window, Reason: fmt.Sprintf("complete: %d rows with digest %016x were written, and %d with digest %016x arrived",
+			want.count, want.digest, got.count, got.digest)}
+	}
+	w := result.Window{Name: window, From: first, To: min(int(st.now()/result.Second)+1, st.plan.Seconds)}
+	st.record(func(p *result.Part) { p.Windows = append(p.Windows, w) })
+	return float64(int(float64(got.count) / time.Since(began).Seconds())), nil
 }

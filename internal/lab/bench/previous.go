@@ -158,9 +158,6 @@ func replayChecked(ctx context.Context, feeds *client.Client, o client.Options, 
 }
 
 func summarizePrevious(_ *stage, s *summary) {
-	cores := func(role string) column {
-		return column{role + "CPU", func(w result.Figures) string { return fmt.Sprintf("%.2f", w.Roles[role].Cores) }}
-	}
 	s.table(cores("store"), cores("capture"))
 	if i := slices.IndexFunc(s.Windows, func(w result.Figures) bool { return w.Name == "previous" }); i >= 0 {
 		with, last := s.Windows[i], s.Windows[i+1]

@@ -71,6 +71,7 @@ type stage struct {
 	network       *fault.Network   // Nil unless the scenario asks for proxies.
 	consumers     []Consumer
 	windows       []result.Window // One for each act.
+	oldRows       []oldCommit
 	silenced      []*cluster.Node
 	plannedSurges []surge     // For the session, once there is one.
 	hotCommits    map[int]int // On the hot key, in each second.
@@ -121,7 +122,7 @@ func Run(ctx context.Context, sc Scenario, cfg Config, progress io.Writer) (_ *r
 		return nil, err
 	}
 	if cfg.HeldBytes > 0 {
-		if err := writeOldRows(ctx, target, cfg, progress); err != nil {
+		if st.oldRows, err = writeOldRows(ctx, target, cfg, progress); err != nil {
 			return nil, fmt.Errorf("write the old rows: %w", err)
 		}
 		where += fmt.Sprintf(", with %.1f GB of old rows on each store", float64(cfg.HeldBytes)/1e9)

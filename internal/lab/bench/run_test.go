@@ -51,8 +51,29 @@ func TestOldRowsAreNoPartOfARunsHistory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(r.Check.Behind) > 0 || r.Check.Changes == 0 || r.Check.Changes >= rowsPerCommit {
+	if len(r.Check.Behind) > 0 || r.Check.Changes == 0 || r.Check.Changes >= 2000 {
 		t.Error(r)
+	}
+}
+
+func TestEveryOptionOfTheFeedAndTheOldRowsAreReadAndChecked(t *testing.T) {
+	for name, played := range map[string]func(*summary) bool{
+		"feed-options": func(s *summary) bool {
+			return s.Check.Consumers == 6 && len(s.CatchUps) == 4 && s.fact(factSnapshot+" rows") > 10_000
+		},
+		"old-gap": func(s *summary) bool { return s.fact(factOldGap+" changes") > 10_000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sc, cfg := briefly(t, name)
+			cfg.HeldBytes, cfg.CaptureDisk = 5e6, 1<<20
+			r, err := Run(t.Context(), sc, cfg, io.Discard)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !played(&summary{Report: r}) || !strings.Contains(r.Summary, "History clean") {
+				t.Error(r)
+			}
+		})
 	}
 }
 

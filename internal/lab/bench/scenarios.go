@@ -42,6 +42,7 @@ type act struct {
 // Lengths of windows that follow Config.Seconds. A negative one divides it.
 const (
 	mainWindow    = 0
+	halfOfMain    = -2
 	quarterOfMain = -4 // Enough to catch up at five times the live rate.
 	sixthOfMain   = -6
 	twelfthOfMain = -12
@@ -116,6 +117,7 @@ func large(intent lean.Intent, disturb upset) []act {
 
 var (
 	warmUp = act{result.WarmUp, warmUpSeconds, nothing}
+	settle = act{result.WarmUp, 30, nothing} // For capture and the compactions to finish with the old rows.
 	before = act{"before", 10, nothing}
 	after  = act{"after", 5, nothing}
 	steady = []act{warmUp, {"steady", mainWindow, nothing}}
@@ -155,6 +157,9 @@ func Scenarios() []Scenario {
 		{
 			Name: "key-order", About: "a fourth consumer with order=key, timed from commit to change",
 			setUp: also(Consumer{Name: "key-order", KeyOrder: true}), acts: steady,
+		}, {
+			Name: "feed-options", About: "order=key, HTTP, 64 prefixes and 8 partitions: live, beside a snapshot, and after a stall", NeedsOwnCluster: true,
+			resize: func(c *Config) { c.Seconds, c.HeldBytes, c.CaptureDisk = 60, 200e6, 256<<20 }, setUp: addOptions, acts: feedOptions, summarize: summarizeOptions,
 		}, {
 			Name: "previous", About: "the consumers ask for previous values, of keys that mostly exist; then one reads it all again",
 			resize: updates(20_000, 300), setUp: askForPrevious, acts: previousInCalm, afterwards: (*stage).replayPrevious, summarize: summarizePrevious,
@@ -239,8 +244,11 @@ func Scenarios() []Scenario {
 			resize: func(c *Config) { c.Seconds, c.CaptureDisk = 600, 1<<30 }, setUp: stallOne, acts: stall(nothing, nothing),
 		}, {
 			Name: "stall-full-stores", About: "the same on four stores that hold 8 GB each in ranges of 600 MB, at 625 commits/s each", NeedsOwnCluster: true,
-			// The longer warm-up is for capture and the compactions to finish with the old rows.
-			resize: fullStores, setUp: stallOne, acts: slices.Replace(stall(nothing, nothing), 0, 1, act{result.WarmUp, 30, nothing}),
+			resize: fullStores, setUp: stallOne, acts: slices.Replace(stall(nothing, nothing), 0, 1, settle),
+		}, {
+			Name: "old-gap", About: "on those stores, a consumer reads ten minutes' changes that lie under two hours' worth", NeedsOwnCluster: true,
+			resize: func(c *Config) { fullStores(c); c.Seconds = oldGapSeconds / 5 }, setUp: needOldRows, summarize: summarizeOldGap,
+			acts: []act{settle, {before.window, 20, nothing}, {"old gap", mainWindow, (*stage).readOldGap}},
 		}, {
 			Name: "stall-new-capture", About: "as stall, catching up on a capture node that has only just started", NeedsOwnCluster: true,
 			resize: backlogOf150Million, setUp: stallForNewCapture, acts: stall((*stage).startNewCapture, nothing),

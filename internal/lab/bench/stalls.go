@@ -34,13 +34,17 @@ func also(consumers ...Consumer) func(*stage) error {
 	}
 }
 
+func (st *stage) window(name string) result.Window {
+	return st.windows[slices.IndexFunc(st.windows, func(w result.Window) bool { return w.Name == name })]
+}
+
 // stallOne makes the last consumer stall, on the capture node of the first.
 func stallOne(st *stage) error {
 	if len(st.consumers) == 0 {
 		return errors.New("this scenario needs a consumer to stall")
 	}
 	last := &st.consumers[len(st.consumers)-1]
-	last.Stall = st.windows[slices.IndexFunc(st.windows, func(w result.Window) bool { return w.Name == "stalled" })]
+	last.Stall = st.window("stalled")
 	last.Prefer = 0
 	return nil
 }
@@ -73,12 +77,12 @@ func (st *stage) killStalledOnesCapture(ctx context.Context) error {
 }
 
 // openFeed requests the feed over HTTP from the first capture node.
-func (st *stage) openFeed(ctx context.Context, web *http.Client, query string) (*http.Response, error) {
-	addrs, err := st.captures(ctx)
+func (s *Session) openFeed(ctx context.Context, web *http.Client, query string) (*http.Response, error) {
+	addrs, err := s.captures(ctx)
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.BaseURL(addrs[0], st.certs)+"/v1/feed?"+query, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.BaseURL(addrs[0], s.certs)+"/v1/feed?"+query, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -173,4 +177,9 @@ func (st *stage) noteMemoryPerReplica(context.Context) error {
 	}
 	st.note("KiB of the stores' resident memory per replica, fixed costs included", resident/1024/float64(3*st.cfg.Ranges))
 	return nil
+}
+
+func summarizeOldGap(_ *stage, s *summary) {
+	s.table(cores("store"), cores("capture"), storeMemory, column{"captureMiB", func(w result.Figures) string { return whole(w.Roles["capture"].LargestMiB) }})
+	s.facts(factOldGap)
 }

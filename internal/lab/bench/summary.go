@@ -26,6 +26,10 @@ type column struct {
 
 var storeMemory = column{"storeMiB", func(w result.Figures) string { return whole(w.Roles["store"].LargestMiB) }}
 
+func cores(role string) column {
+	return column{role + "CPU", func(w result.Figures) string { return fmt.Sprintf("%.2f", w.Roles[role].Cores) }}
+}
+
 func storeCounter(title, metric string) column {
 	return column{title, func(w result.Figures) string { return whole(w.Roles["store"].Counters[metric]) }}
 }

@@ -195,10 +195,28 @@ func Spread(table string, n int) [][]byte {
 
 // Boundaries returns the keys that cut the tables into so many ranges in all.
 func Boundaries(ranges int) [][]byte {
-	bids := ranges / 5
-	loads := (ranges - bids) / 2
-	keys := append(append(Spread(Bids, bids), Spread(Loads, loads)...), Spread(Tracks, ranges-bids-loads)...)
+	bids, loads, tracks := divide(ranges)
+	keys := append(append(Spread(Bids, bids), Spread(Loads, loads)...), Spread(Tracks, tracks)...)
 	return keys[1:] // The first range starts with the keyspace.
+}
+
+func divide(ranges int) (bids, loads, tracks int) {
+	bids = ranges / 5
+	loads = (ranges - bids) / 2
+	return bids, loads, ranges - bids - loads
+}
+
+// KeyInRange returns the key of a random id in range i of those that Boundaries makes.
+func KeyInRange(i, ranges int, r *rand.Rand) []byte {
+	bids, loads, tracks := divide(ranges)
+	table, parts := Bids, bids
+	switch {
+	case i >= bids+loads:
+		table, parts, i = Tracks, tracks, i-bids-loads
+	case i >= bids:
+		table, parts, i = Loads, loads, i-bids
+	}
+	return Key(table, (uint64(i)*ids+r.Uint64N(ids))/uint64(parts))
 }
 
 func appendPadded(b []byte, n uint64, digits int) []byte {

@@ -37,6 +37,7 @@ type measured struct {
 	lag, delivery samples
 	age           []Micros // The greatest in each second.
 	lastStale     []Micros // The last moment of each second with an age above staleAge, or 0.
+	woke          Micros
 	catchUp       *CatchUp
 }
 
@@ -174,7 +175,7 @@ func (r *run) measure(pieces []piece) (*measured, error) {
 		}
 	}
 	if pieces[0].Woke > 0 {
-		m.catchUp = r.catchUp(pieces)
+		m.woke, m.catchUp = pieces[0].Woke, r.catchUp(pieces)
 	}
 	return m, nil
 }
@@ -223,7 +224,8 @@ func (m *measured) sampleAge(p piece) {
 
 // catchUp measures a stalled consumer from its waking until its checkpoint is fresh.
 func (r *run) catchUp(pieces []piece) *CatchUp {
-	c := &CatchUp{}
+	c, share := &CatchUp{}, r.share(pieces)
+	live := share * float64(r.plan.Rate*r.plan.WritesPerCommit())
 	var took, gap Micros
 	for _, p := range pieces {
 		last := p.Woke
@@ -243,17 +245,30 @@ func (r *run) catchUp(pieces []piece) *CatchUp {
 				c.Changes += n
 			} else if from < last {
 				// What came after it had caught up came at the live rate.
-				c.Changes += max(n-int(r.liveRate()*float64(from+Second-last)/float64(Second))/len(pieces), 0)
+				c.Changes += max(n-int(live*float64(from+Second-last)/float64(Second))/len(pieces), 0)
 			}
 		}
 	}
 	for _, t := range r.tallies[:min(int(pieces[0].Woke/Second), len(r.tallies))] {
-		c.Backlog += t.Changes
+		c.Backlog += int(share * float64(t.Changes))
 	}
 	c.Seconds, c.LongestGap = float64(took)/float64(Second), millis(gap)
 	c.PerSecond = float64(c.Changes) / c.Seconds
-	c.TimesLive = c.PerSecond / cmp.Or(r.liveRate(), 1)
+	c.TimesLive = c.PerSecond / cmp.Or(live, 1)
 	return c
 }
 
-func (r *run) liveRate() float64 { return float64(r.plan.Rate * r.plan.WritesPerCommit()) }
+// share returns the part of all changes that a consumer reads.
+func (r *run) share(pieces []piece) float64 {
+	if pieces[0].Table == "" {
+		return 1
+	}
+	var read, written uint64
+	for _, p := range pieces {
+		read += p.Ledger.Count()
+	}
+	for _, w := range r.writers {
+		written += w.Ledger.Count()
+	}
+	return float64(read) / float64(max(written, 1))
+}

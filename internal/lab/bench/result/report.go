@@ -101,6 +101,10 @@ type CatchUp struct {
 	PerSecond  float64 `json:"changes_per_s"`
 	TimesLive  float64 `json:"times_live_rate"`
 	LongestGap Millis  `json:"longest_checkpoint_gap_ms"`
+	// During is the seconds in which it caught up, and Before those just before it woke. A
+	// scenario's window would flatter a quick catch-up, by adding the calm that followed.
+	Before Figures `json:"before"`
+	During Figures `json:"during"`
 }
 
 // A Moment is one second of the run.
@@ -217,10 +221,19 @@ func (r *run) report(verdict Verdict, windows []Window) (*Report, error) {
 	for _, m := range r.consumers {
 		if m.catchUp != nil {
 			m.catchUp.Consumer = m.name
+			m.catchUp.Before, m.catchUp.During = r.around(m, usage)
 			report.CatchUps = append(report.CatchUps, *m.catchUp)
 		}
 	}
 	return report, nil
+}
+
+// around returns the figures from just before a stalled consumer woke, and from then until it had caught up.
+func (r *run) around(m *measured, usage [][]Usage) (before, during Figures) {
+	const comparedSeconds = 30
+	woke := min(int(m.woke/Second), r.plan.Seconds-1)
+	from, to := max(woke-comparedSeconds, 0), min(woke+int(math.Ceil(m.catchUp.Seconds)), r.plan.Seconds)
+	return r.figures(Window{"before waking", from, max(woke, 1)}, usage), r.figures(Window{"catching up", woke, to}, usage)
 }
 
 func (r *run) figures(w Window, usage [][]Usage) Figures {

@@ -71,6 +71,7 @@ func (r *Report) String() string {
 	for _, c := range r.CatchUps {
 		fmt.Fprintf(&b, "%s woke to %s waiting changes and caught up in %.1f s: %s changes/s, %.1f times the live rate, at most %s ms between checkpoints\n",
 			c.Consumer, count(c.Backlog), c.Seconds, count(c.PerSecond), c.TimesLive, c.LongestGap)
+		b.WriteString(c.meanwhile())
 	}
 	for _, f := range r.Facts {
 		fmt.Fprintf(&b, "%s: %s\n", f.Name, humanize.CommafWithDigits(f.Value, 2))
@@ -92,6 +93,21 @@ func (r *Report) String() string {
 		b.WriteString("\n" + r.Summary)
 	}
 	return b.String()
+}
+
+// meanwhile says what a catch-up cost everyone else.
+func (c CatchUp) meanwhile() string {
+	a, b := c.Before, c.During
+	text := fmt.Sprintf("  before it woke / meanwhile: others' p99 lag %s / %s ms, commit p99 %s / %s ms\n", a.Lag.P99, b.Lag.P99, a.Latency.P99, b.Latency.P99)
+	for _, role := range []string{"store", "capture"} {
+		if was, is := a.Roles[role], b.Roles[role]; is.Nodes > 0 {
+			text += fmt.Sprintf("  %s: cores %.2f / %.2f, largest MiB %s / %s\n", role, was.Cores, is.Cores, count(was.LargestMiB), count(is.LargestMiB))
+		}
+	}
+	if capture := b.Roles["capture"]; capture.Nodes > 0 {
+		text += fmt.Sprintf("  capture read %s MB from the stores\n", count(capture.Counters["rangefeed_capture_replayed_bytes_total"]/1e6))
+	}
+	return text
 }
 
 // work lists some of the work that so many commits took.
