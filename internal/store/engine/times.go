@@ -17,8 +17,11 @@ import (
 // compacted block holds old versions and new, so it would match every window
 // in between, and each slice of a replay would read most of the store. The same
 // goes for an index block: with one run, every scan would read the whole index.
+//
+// The runs are listed newest first. Scans are of recent times, so most blocks are
+// ruled out by their first run, however many older ones they have.
 const (
-	timesProperty = "rangefeed.times.v1"
+	timesProperty = "rangefeed.times.v2"
 	tickBits      = timestamp.LogicalBits + 8 // A tick is 256 ms.
 	// maxRuns is exact for a block of 250-byte values, and adds 1% to a table.
 	maxRuns = 32
@@ -42,16 +45,20 @@ func (r *run) cover(o run) {
 	}
 }
 
-// append encodes r as its distance from the previous run's last tick, with a
-// low bit that says whether a length follows.
-func (r run) append(buf []byte, previous uint64) []byte {
+// append encodes r's last tick as its distance below the first tick of the newer run before it, or
+// as it is if there is none. A low bit says whether a length follows.
+func (r run) append(buf []byte, newer run) []byte {
+	head := r.last
+	if newer.some {
+		head = newer.first - r.last
+	}
 	switch {
 	case !r.some:
 		return buf
 	case r.first == r.last:
-		return binary.AppendUvarint(buf, (r.first-previous)<<1)
+		return binary.AppendUvarint(buf, head<<1)
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(buf, (r.first-previous)<<1|1), r.last-r.first)
+	return binary.AppendUvarint(binary.AppendUvarint(buf, head<<1|1), r.last-r.first)
 }
 
 // timesCollector implements sstable.BlockPropertyCollector. A table holds too
@@ -105,17 +112,20 @@ func (c *timesCollector) appendRuns(buf []byte, ticks []uint64, limit int) []byt
 		slices.Sort(c.gaps)
 		bridged = c.gaps[len(c.gaps)-limit]
 	}
-	current, previous := run{ticks[0], ticks[0], true}, uint64(0)
-	for _, tick := range ticks[1:] {
-		if worth(current.last, tick) > bridged {
-			buf, previous, current.first = current.append(buf, previous), current.last, tick
+	newest := ticks[len(ticks)-1]
+	current, newer := run{newest, newest, true}, run{}
+	for _, tick := range slices.Backward(ticks[:len(ticks)-1]) {
+		if worth(tick, current.first) > bridged {
+			buf, newer, current.last = current.append(buf, newer), current, tick
 		}
-		current.last = tick
+		current.first = tick
 	}
-	return current.append(buf, previous)
+	return current.append(buf, newer)
 }
 
-func (c *timesCollector) FinishTable(buf []byte) ([]byte, error) { return c.table.append(buf, 0), nil }
+func (c *timesCollector) FinishTable(buf []byte) ([]byte, error) {
+	return c.table.append(buf, run{}), nil
+}
 
 func (*timesCollector) AddRangeKeys(sstable.Span) error { return nil }
 func (*timesCollector) SupportsSuffixReplacement() bool { return false }
@@ -134,23 +144,28 @@ func newTimesFilter(after, until timestamp.TS) timesFilter {
 func (timesFilter) Name() string { return timesProperty }
 
 func (f timesFilter) Intersects(runs []byte) (bool, error) {
-	for last := uint64(0); len(runs) > 0; {
+	for newer := (run{}); len(runs) > 0; {
 		head, n := binary.Uvarint(runs)
 		if n <= 0 {
 			return false, errMalformedTimes
 		}
-		first := last + head>>1
-		last, runs = first, runs[n:]
+		last := head >> 1
+		if newer.some {
+			last = newer.first - last
+		}
+		first := last
+		runs = runs[n:]
 		if head&1 == 1 {
 			length, n := binary.Uvarint(runs)
 			if n <= 0 {
 				return false, errMalformedTimes
 			}
-			last, runs = first+length, runs[n:]
+			first, runs = last-length, runs[n:]
 		}
-		if last >= f.first {
-			return first <= f.last, nil
+		if first <= f.last {
+			return last >= f.first, nil
 		}
+		newer = run{first, last, true}
 	}
 	return false, nil
 }

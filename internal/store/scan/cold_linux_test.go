@@ -100,14 +100,19 @@ func (d *disk) open() {
 	d.must(err)
 }
 
-// chill empties Pebble's caches and the kernel's.
-func (d *disk) chill() {
+// reopen empties Pebble's caches.
+func (d *disk) reopen() {
 	d.must(d.DB().Flush())
 	d.must(d.Close())
 	d.open()
 	for !d.DB().Metrics().Table.InitialStatsCollectionComplete {
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// chill empties the kernel's too.
+func (d *disk) chill() {
+	d.reopen()
 	tables, _ := filepath.Glob(filepath.Join(d.dir, "*.sst"))
 	values, _ := filepath.Glob(filepath.Join(d.dir, "*.blob"))
 	for _, name := range append(tables, values...) {
@@ -228,7 +233,7 @@ func BenchmarkWritesAndAFailover(b *testing.B) {
 
 // BenchmarkReplayAgainstTheDataHeld reads the same changes out of more and more old rows,
 // all compacted together. Two ranges have Harborline's ratio of changes to data. A pass is
-// one scan of every range: over the time that fills a slice there, or a window.
+// one scan of every range: over the time that fills a slice there, a spool, or the spool of one shard in four.
 // It needs 5 GB of disk.
 func BenchmarkReplayAgainstTheDataHeld(b *testing.B) {
 	const every = 150 * time.Millisecond
@@ -246,7 +251,7 @@ func BenchmarkReplayAgainstTheDataHeld(b *testing.B) {
 			d.compact()
 			b.Logf("%d MB on disk", d.TableBytes()/1e6)
 			for _, ago := range []time.Duration{10 * time.Minute, 2 * time.Hour} {
-				for _, width := range []time.Duration{140 * time.Millisecond, 30 * time.Second} {
+				for _, width := range []time.Duration{140 * time.Millisecond, 30 * time.Second, 2 * time.Minute} {
 					b.Run(fmt.Sprintf("%v/%v ago", width, ago), func(b *testing.B) { d.passes(b, ranges, now.Add(-ago), width) })
 				}
 			}
@@ -254,23 +259,25 @@ func BenchmarkReplayAgainstTheDataHeld(b *testing.B) {
 	}
 }
 
-// passes reads one stretch of time after another. The first pass finds every cache empty.
+// passes reads one stretch of time after another from the disk, and then the same from the kernel's cache.
 func (d *disk) passes(b *testing.B, ranges int, from timestamp.TS, width time.Duration) {
-	pass := func() {
+	pass := func(i int) {
 		for r := range ranges {
-			d.changes(span.Prefix(fmt.Appendf(nil, "%d/", r)), from, from.Add(width))
+			d.changes(span.Prefix(fmt.Appendf(nil, "%d/", r)), from.Add(time.Duration(i)*width), from.Add(time.Duration(i+1)*width))
 		}
-		from = from.Add(width)
 	}
 	d.chill()
 	d.read.Store(0)
-	began := time.Now()
-	pass()
-	cold, coldBytes, cpuBefore := time.Since(began), d.read.Load(), cpu()
-	for b.Loop() {
-		pass()
+	for i := 0; b.Loop(); i++ {
+		pass(i)
 	}
-	b.ReportMetric((cpu()-cpuBefore).Seconds()*1e3/float64(b.N), "cpu-ms/pass")
-	b.ReportMetric(cold.Seconds()*1e3, "cold-ms")
-	b.ReportMetric(float64(coldBytes)/1e6, "cold-MB-read")
+	b.ReportMetric(b.Elapsed().Seconds()*1e3/float64(b.N), "disk-ms/pass")
+	b.ReportMetric(float64(d.read.Load())/1e6/float64(b.N), "MB-read/pass")
+
+	d.reopen()
+	began := time.Now()
+	for i := range b.N {
+		pass(i)
+	}
+	b.ReportMetric(time.Since(began).Seconds()*1e3/float64(b.N), "cached-ms/pass")
 }
