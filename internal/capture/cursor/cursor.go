@@ -118,7 +118,7 @@ func (c *cursor) step() (batch Batch, more bool) {
 		}
 	} else {
 		c.offset = r.Next
-		c.replay.endSpools()
+		c.leaveSpools()
 		if !r.AtEnd || r.Frame.Through > c.at.Complete() {
 			return c.takeFrame(r.Frame), true
 		}
@@ -241,7 +241,7 @@ func (c *cursor) Close() {
 	}
 	c.closed, c.err = true, io.ErrClosedPipe
 	c.replay.endSlice()
-	c.replay.endSpools()
+	c.leaveSpools()
 	c.narrow()
 	if c.poll != nil {
 		c.poll.Stop()

@@ -3,7 +3,6 @@ package cursor
 import (
 	"cmp"
 	"errors"
-	"sync/atomic"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -35,7 +34,6 @@ type replay struct {
 
 	// The cursor is in spool, or about to be, and nextSpool follows it. Either may be nil.
 	spool, nextSpool *spool
-	slicesRead       atomic.Int64
 
 	maxBytes int
 	width    timestamp.TS
@@ -63,25 +61,28 @@ func (r *replay) endSlice() {
 	}
 }
 
-func (r *replay) endSpools() {
-	r.spool.close()
-	r.nextSpool.close()
+func (c *cursor) leaveSpools() {
+	r := &c.replay
+	c.source.leaveSpool(r.spool)
+	c.source.leaveSpool(r.nextSpool)
 	r.spool, r.nextSpool = nil, nil
 }
 
-// spoolAhead starts a spool for a reader that has earned the largest slices. It begins
-// after the slice that is on its way, if there is one.
+// spoolAhead finds a spool for a reader that has earned the largest slices, or for which the stores
+// pass over that much of other partitions. It begins after the slice that is on its way, if there is one.
 func (c *cursor) spoolAhead() {
 	r := &c.replay
-	if r.spool != nil || c.at.Inside() || r.maxBytes < c.source.maxSliceBytes() {
+	if r.spool != nil || c.at.Inside() || r.maxBytes < c.source.maxSliceBytes()/c.partitions() {
 		return
 	}
 	after := c.at.TS
 	if r.slice != nil {
 		after = r.slice.query.through.TS
 	}
-	r.spool = c.startSpool(after, r.width, int64(r.maxBytes*3/4))
+	r.spool = c.joinSpool(after, c.spoolSliceWidth(), int64(r.maxBytes*3/4))
 }
+
+func (c *cursor) partitions() int { return int(max(c.req.Partition.Of, 1)) }
 
 // storeKeys returns the keys to ask the stores for.
 func (c *cursor) storeKeys() backfill.Keys {
@@ -101,6 +102,9 @@ func (c *cursor) fetchAhead() {
 	if q.after.Inside() || q.through.TS >= until || r.maxBytes < c.source.maxSliceBytes() || c.source.replayMemory.waiting() > 0 {
 		return
 	}
+	if q.spool != nil && !q.spool.isReady() {
+		return
+	}
 	q.reader, q.maxBytes, q.after = r.standing, r.maxBytes, q.through
 	q.through.TS += min(r.width, until-q.through.TS)
 	r.ahead = c.source.fetch(q)
@@ -109,7 +113,8 @@ func (c *cursor) fetchAhead() {
 // nextSlice ends a slice that has been read, and goes on with the one ahead if it fits.
 func (c *cursor) nextSlice() {
 	r := &c.replay
-	r.slicesRead.Add(1)
+	r.spool.noteSliceRead()
+	r.nextSpool.noteSliceRead()
 	ahead := r.ahead
 	if ahead == nil || ahead.query.after.Compare(c.at) != 0 {
 		r.endSlice()
@@ -128,8 +133,9 @@ func (c *cursor) startSlice(until timestamp.TS) {
 	r.maxBytes = max(r.maxBytes, c.source.maxSliceBytes()/firstSliceShare)
 	r.width, r.until = cmp.Or(r.width, firstWidth), until
 	for r.spool != nil && r.spool.through <= c.at.Complete() {
-		r.spool.close()
+		c.source.leaveSpool(r.spool)
 		r.spool, r.nextSpool = r.nextSpool, nil
+		c.spoolAhead()
 	}
 	until = r.spool.clip(c.at, until)
 	q := query{
@@ -174,11 +180,11 @@ func (c *cursor) readSlice() (batch Batch, more bool) {
 	if sp != nil && s.err != nil {
 		// The stores will give the slice, or say why they cannot.
 		r.endSlice()
-		r.endSpools()
+		c.leaveSpools()
 		return Batch{}, true
 	}
 	if sp != nil && r.rest == 0 && r.nextSpool == nil && sp.isReady() && sp.err == nil {
-		r.nextSpool = c.startSpool(sp.through, sp.through-sp.after, sp.bytes)
+		r.nextSpool = c.joinSpool(sp.through, sp.through-sp.after, sp.bytes)
 	}
 	if s.err != nil {
 		r.endSlice()
@@ -208,7 +214,7 @@ func (c *cursor) readSlice() (batch Batch, more bool) {
 		if len(changes) >= r.maxBytes/sliceGrowth {
 			r.maxBytes = min(r.maxBytes*sliceGrowth, c.source.maxSliceBytes())
 		}
-		if !s.query.after.Inside() && !s.through.Inside() {
+		if !s.stopgap && !s.query.after.Inside() && !s.through.Inside() {
 			r.width = nextWidth(s, changes, r.maxBytes)
 		}
 		c.nextSlice()

@@ -65,6 +65,7 @@ type slice struct {
 	held    atomic.Pointer[change.Block]
 	through change.Position
 	samples [][]byte
+	stopgap bool // It covers less than its query, because its spool was not ready.
 	err     error
 }
 
@@ -127,17 +128,20 @@ func (sl *slice) run(ctx context.Context, s *Source) {
 }
 
 // answer takes the changes from the query's spool if it has one. A spool can take many seconds
-// to fill, and the reader's checkpoint would stand still. So until then, it asks the stores.
+// to fill, and the reader's checkpoint would stand still. So until then, it asks the stores, but
+// for little: they will read the same again for the spool, and every waiting reader does this.
 func (sl *slice) answer(ctx context.Context, s *Source) (changes change.Block) {
-	sp := sl.query.spool
+	q, sp := sl.query, sl.query.spool
 	if sp == nil {
-		return sl.scan(ctx, s)
+		return sl.scan(ctx, s, q)
 	}
 	if !sp.isReady() {
 		filling, stop := sp.untilReady(ctx)
 		defer stop()
-		changes = sl.scan(filling, s)
-		if sl.err == nil || !sp.isReady() {
+		q.through.TS = min(q.through.TS, q.after.TS+firstWidth)
+		changes = sl.scan(filling, s, q)
+		sl.stopgap = sl.err == nil
+		if sl.stopgap || !sp.isReady() {
 			return changes
 		}
 	}
@@ -168,9 +172,8 @@ func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, stop context.Cancel
 }
 
 // scan narrows the slice of time until a scan of it comes to its end.
-func (sl *slice) scan(ctx context.Context, s *Source) (changes change.Block) {
+func (sl *slice) scan(ctx context.Context, s *Source, q query) (changes change.Block) {
 	defer s.yieldIfSilent(&s.replayMemory, &sl.heard, sl.stop)()
-	q := sl.query
 	for through := q.through; ; {
 		picker := pending.NewPicker(q.after, through.TS, q.maxBytes, q.keep)
 		picker.Lower(through)

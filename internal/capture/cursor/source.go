@@ -61,8 +61,9 @@ type Source struct {
 	cursors, opened atomic.Int64
 
 	mu         sync.Mutex
-	byKey      int   // Open cursors.
-	spoolBytes int64 // Of disk, taken or promised.
+	byKey      int      // Open cursors.
+	spools     []*spool // That have readers.
+	spoolBytes int64    // Of disk, taken or promised.
 }
 
 // NewSource returns a Source.

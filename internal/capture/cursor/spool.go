@@ -3,6 +3,7 @@ package cursor
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/pending"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -20,8 +22,8 @@ const (
 	spoolGrowth = 4
 	// A spool of fewer than minSpoolSlices would save the stores nothing.
 	minSpoolSlices = 2
-	// A spool is deleted when its reader has finished no slice in this many times
-	// ReplayPatience. It has stalled again, and the log can use the disk.
+	// A spool is deleted when its readers have finished no slice in this many times
+	// ReplayPatience. They have stalled again, and the log can use the disk.
 	spoolPatience = 120
 )
 
@@ -45,13 +47,20 @@ func (s *Source) maxSpoolBytes() int64 {
 // a reader would never catch up. So a reader that is far behind takes its slices from
 // a spool, while the next one fills.
 //
+// Readers often fall behind together, as the partitions of one consumer do. The stores read
+// the same blocks for any partition, so a spool has them all, and its readers share it.
+//
 // A spool is only a cache. If it fails in any way, the reader asks the stores for the slice.
 type spool struct {
+	keys           span.Set
 	after, through timestamp.TS
 	stop           context.CancelCauseFunc
 	ready          chan struct{}
 	done           chan struct{}
 	heard          atomic.Bool
+	slicesRead     atomic.Int64 // By its readers, from it or on their way to it.
+	spent          atomic.Bool  // It has failed or expired, and takes no more readers.
+	readers        int          // Guarded by Source.mu.
 
 	// These are set before ready closes.
 	runs  *pending.Spool
@@ -96,22 +105,52 @@ func (sp *spool) untilReady(ctx context.Context) (context.Context, context.Cance
 	return ctx, cancel
 }
 
-func (sp *spool) close() {
+func (sp *spool) noteSliceRead() {
 	if sp != nil {
+		sp.slicesRead.Add(1)
+	}
+}
+
+// leaveSpool deletes the spool if the caller was its last reader.
+func (s *Source) leaveSpool(sp *spool) {
+	if sp == nil {
+		return
+	}
+	s.mu.Lock()
+	sp.readers--
+	last := sp.readers == 0
+	s.spools = slices.DeleteFunc(s.spools, func(sp *spool) bool { return sp.readers == 0 })
+	s.mu.Unlock()
+	if last {
 		sp.stop(nil)
 		<-sp.done
 	}
 }
 
-// startSpool spools the changes above after, going by the width and bytes of the stretch of
-// time before. It returns nil if too little is left of the disk or of the gap.
-func (c *cursor) startSpool(after, width timestamp.TS, bytes int64) *spool {
-	s, r, until := c.source, &c.replay, c.replay.until
-	if after >= until || (until-after)/minSpoolSlices < r.width {
+// joinSpool returns a spool of the changes just above after. If there is none it starts one, going by the
+// width and bytes of the stretch of time before. It returns nil if too little is left of the disk or of the gap.
+func (c *cursor) joinSpool(after, width timestamp.TS, bytes int64) *spool {
+	s, until := c.source, c.replay.until
+	if after >= until {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sp := range s.spools {
+		if sp.spent.Load() || sp.through <= after || !slices.EqualFunc(sp.keys.Spans(), c.req.Keys.Spans(), span.Span.Equal) {
+			continue
+		}
+		if sp.after <= after {
+			sp.readers++
+			return sp
+		}
+		until = min(until, sp.after)
+	}
+	if (c.replay.until-after)/minSpoolSlices < c.spoolSliceWidth() {
 		return nil
 	}
 	slice := int64(s.maxSliceBytes())
-	limit := s.takeSpoolDisk(minSpoolSlices*slice, 2*spoolGrowth*max(bytes, slice))
+	limit := s.takeSpoolDiskLocked(minSpoolSlices*slice, 2*spoolGrowth*max(bytes, slice))
 	if limit == 0 {
 		return nil
 	}
@@ -120,31 +159,38 @@ func (c *cursor) startSpool(after, width timestamp.TS, bytes int64) *spool {
 
 	ctx, stop := context.WithCancelCause(context.Background())
 	sp := &spool{
-		after: after, through: after + min(width, until-after), stop: stop, ready: make(chan struct{}), done: make(chan struct{}),
-		runs: c.shard.NewSpool(s.spoolBlockBytes()),
+		keys: c.req.Keys, after: after, through: after + min(width, until-after), readers: 1,
+		stop: stop, ready: make(chan struct{}), done: make(chan struct{}), runs: c.shard.NewSpool(s.spoolBlockBytes()),
 	}
-	keys, who := c.storeKeys(), r.standing
-	go func() {
-		defer close(sp.done)
-		sp.err = sp.fill(ctx, s, who, keys, c.wants, limit)
-		sp.bytes = min(sp.runs.Bytes(), limit)
-		s.giveBackSpoolDisk(limit - sp.bytes)
-		close(sp.ready)
-		if sp.err == nil {
-			awaitIdle(ctx, &r.slicesRead, spoolPatience*s.cfg.ReplayPatience)
-		}
-		// Whatever a failing disk keeps is deleted at the next start.
-		_ = sp.runs.Remove()
-		s.giveBackSpoolDisk(sp.bytes)
-	}()
+	s.spools = append(s.spools, sp)
+	go sp.run(ctx, s, c.replay.standing, limit)
 	return sp
 }
 
-// takeSpoolDisk returns between least and most bytes, or 0. It takes no more than half of
+// spoolSliceWidth returns the time in which all partitions together fill a slice, or less.
+func (c *cursor) spoolSliceWidth() timestamp.TS {
+	return c.replay.width / timestamp.TS(c.partitions())
+}
+
+// run fills the spool within limit bytes of disk, and deletes it when it is no longer read.
+func (sp *spool) run(ctx context.Context, s *Source, who standing, limit int64) {
+	defer close(sp.done)
+	sp.err = sp.fill(ctx, s, who, limit)
+	sp.bytes = min(sp.runs.Bytes(), limit)
+	s.giveBackSpoolDisk(limit - sp.bytes)
+	close(sp.ready)
+	if sp.err == nil {
+		awaitIdle(ctx, &sp.slicesRead, spoolPatience*s.cfg.ReplayPatience)
+	}
+	sp.spent.Store(true)
+	// Whatever a failing disk keeps is deleted at the next start.
+	_ = sp.runs.Remove()
+	s.giveBackSpoolDisk(sp.bytes)
+}
+
+// takeSpoolDiskLocked returns between least and most bytes, or 0. It takes no more than half of
 // what is free, so that a reader's next spool and other readers' need not wait for any.
-func (s *Source) takeSpoolDisk(least, most int64) int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *Source) takeSpoolDiskLocked(least, most int64) int64 {
 	// The second bound is on the memory that indexes the spools.
 	free := min(s.cfg.Shard.MaxSpoolBytes(), 2*s.maxSpoolBytes()) - s.spoolBytes
 	if free/2 < least {
@@ -177,7 +223,7 @@ func awaitIdle(ctx context.Context, progress *atomic.Int64, patience time.Durati
 
 // fill gathers one run while it sorts and writes the last. That memory is the
 // same for any number of readers, because only one spool fills at a time.
-func (sp *spool) fill(ctx context.Context, s *Source, who standing, keys backfill.Keys, keep func(change.Record) bool, limit int64) error {
+func (sp *spool) fill(ctx context.Context, s *Source, who standing, limit int64) error {
 	if !s.spoolTurn.take(ctx, 1, who) {
 		return ctx.Err()
 	}
@@ -209,13 +255,11 @@ func (sp *spool) fill(ctx context.Context, s *Source, who standing, keys backfil
 				return ctx.Err()
 			}
 		}
+		keys := backfill.Keys{Set: sp.keys, Partition: s.cfg.Shard.Partition()}
 		err := s.cfg.History.ScanWide(ctx, keys, sp.after, sp.through, func(b change.Block) error {
 			sp.heard.Store(true)
 			s.replayedBytes.Add(uint64(len(b)))
 			for r := range b.Records() {
-				if !keep(r) {
-					continue
-				}
 				if len(run) > 0 && len(run)+r.Size() > s.maxSliceBytes() {
 					if err := handOver(); err != nil {
 						return err
@@ -243,6 +287,9 @@ func (sp *spool) cut(q query) (changes change.Block, through change.Position, er
 	var last change.Record
 	whole := 0 // The bytes before the transaction in hand.
 	err = sp.runs.Merge(q.after, q.through.TS, func(r change.Record) error {
+		if !q.keep(r) {
+			return nil
+		}
 		if last != nil && last.TS() != r.TS() {
 			whole = len(changes)
 		}
@@ -259,6 +306,8 @@ func (sp *spool) cut(q query) (changes change.Block, through change.Position, er
 	})
 	if errors.Is(err, errSliceFull) {
 		err = nil
+	} else if err != nil {
+		sp.spent.Store(true)
 	}
 	return changes, through, err
 }

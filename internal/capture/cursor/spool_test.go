@@ -1,10 +1,12 @@
 package cursor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +68,44 @@ func TestALongGapTakesFewScansAndReadsEachChangeOnce(t *testing.T) {
 	if w.spoolBytes() != 0 || len(w.spools()) != 0 {
 		t.Errorf("a reader that has caught up keeps %d bytes in %v", w.spoolBytes(), w.spools())
 	}
+}
+
+// newPatientWorld has readers wait for their spools however slow the machine. It has memory for all
+// their slices, since they share the test's goroutine and cannot take turns.
+func newPatientWorld(t *testing.T) *world {
+	w := newWorld(t, 1<<20)
+	w.source.cfg.ReplayPatience, w.source.replayMemory.free = time.Minute, 1<<20
+	return w
+}
+
+func TestPartitionsThatFellBehindTogetherShareOneScanOfTheGap(t *testing.T) {
+	const changes, partitions = 10_000, 8
+	w := newPatientWorld(t)
+	from := w.backlog(changes)
+	var readers []*reader
+	for i := range uint32(partitions) {
+		readers = append(readers, w.read(Request{From: from, Partition: change.Partition{Index: i, Of: partitions}}))
+	}
+	for furthestBehind := readers[0]; furthestBehind.next(); {
+		furthestBehind = slices.MinFunc(readers, func(a, b *reader) int { return cmp.Compare(a.checkpoint, b.checkpoint) })
+	}
+	for _, r := range readers {
+		r.mustReach(w.now)
+	}
+	if w.visited > changes*3/2 || w.spoolBytes() != 0 {
+		t.Errorf("the stores went over %d changes for %d, and %d bytes stay spooled", w.visited, changes, w.spoolBytes())
+	}
+}
+
+func TestASharedSpoolOutlivesTheReaderThatBeganIt(t *testing.T) {
+	w := newPatientWorld(t)
+	from := w.backlog(2000)
+	first, second := w.read(Request{From: from}).intoSpool(), w.read(Request{From: from}).intoSpool()
+	first.Close()
+	if len(w.spools()) != 2 {
+		t.Errorf("the second reader is left with %v", w.spools())
+	}
+	second.mustReach(w.now)
 }
 
 func TestTheLogMakesWayForSpools(t *testing.T) {

@@ -49,6 +49,7 @@ type world struct {
 	resolved [4]timestamp.TS
 	scans    int
 	scanned  int // Changes.
+	visited  int // Changes, those of other partitions included.
 	eager    bool
 }
 
@@ -252,7 +253,11 @@ func (w *world) Scan(ctx context.Context, keys backfill.Keys, from, until timest
 	if until > now {
 		return fmt.Errorf("a scan up to %s, which is in the future", until)
 	}
-	for _, r := range inKeyOrder(w.between(keys.Set, from, until)) {
+	found := inKeyOrder(w.between(keys.Set, from, until))
+	w.mu.Lock()
+	w.visited += len(found)
+	w.mu.Unlock()
+	for _, r := range found {
 		if !keys.Partition.Contains(r.Key()) {
 			continue
 		}
