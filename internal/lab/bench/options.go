@@ -4,10 +4,11 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -22,7 +23,7 @@ const partitions = 8
 // The consumers with options read live, then beside a snapshot, and then all catch up from the stores at once.
 var feedOptions = []act{
 	{result.WarmUp, 10, nothing}, {"live", 20, nothing}, {"snapshot", 20, (*stage).readSnapshot},
-	{"stalled", mainWindow, nothing}, {"catching up", halfOfMain, nothing},
+	{"stalled", mainWindow, nothing}, {"catching up", quarterOfMain, nothing},
 }
 
 // addOptions adds a consumer for each option of the feed, all on the first capture node.
@@ -81,10 +82,14 @@ func (r *httpReader) Next(context.Context) (client.Batch, error) {
 	r.block = r.block[:0]
 	for r.lines.Scan() {
 		var line struct {
-			Type, Op, Key, Value, Message string
-			TS                            uint64 `json:",string"`
-			KeyBytes                      []byte `json:"key_base64"`
-			ValueBytes                    []byte `json:"value_base64"`
+			Type       string `json:"type"`
+			TS         uint64 `json:"ts,string"`
+			Op         string `json:"op"`
+			Key        string `json:"key"`
+			Value      string `json:"value"`
+			KeyBytes   []byte `json:"key_base64"`
+			ValueBytes []byte `json:"value_base64"`
+			Message    string `json:"message"`
 		}
 		if err := json.Unmarshal(r.lines.Bytes(), &line); err != nil {
 			return client.Batch{}, err

@@ -42,7 +42,6 @@ type act struct {
 // Lengths of windows that follow Config.Seconds. A negative one divides it.
 const (
 	mainWindow    = 0
-	halfOfMain    = -2
 	quarterOfMain = -4 // Enough to catch up at five times the live rate.
 	sixthOfMain   = -6
 	twelfthOfMain = -12
@@ -159,7 +158,7 @@ func Scenarios() []Scenario {
 			setUp: also(Consumer{Name: "key-order", KeyOrder: true}), acts: steady,
 		}, {
 			Name: "feed-options", About: "order=key, HTTP, 64 prefixes and 8 partitions: live, beside a snapshot, and after a stall", NeedsOwnCluster: true,
-			resize: func(c *Config) { c.Seconds, c.HeldBytes, c.CaptureDisk = 60, 200e6, 256<<20 }, setUp: addOptions, acts: feedOptions, summarize: summarizeOptions,
+			resize: func(c *Config) { c.Seconds, c.HeldBytes, c.CaptureDisk = 180, 200e6, 1<<30 }, setUp: addOptions, acts: feedOptions, summarize: summarizeOptions,
 		}, {
 			Name: "previous", About: "the consumers ask for previous values, of keys that mostly exist; then one reads it all again",
 			resize: updates(20_000, 300), setUp: askForPrevious, acts: previousInCalm, afterwards: (*stage).replayPrevious, summarize: summarizePrevious,
