@@ -48,7 +48,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [replay-from-stores](replay-from-stores.md): reading a gap in slices of time.
 - [long-replays](long-replays.md): a replay whose cost follows the changes, and not the data held.
 - [replay-speed](replay-speed.md): how fast a reader catches up, and what a stalled one costs.
-- [previous-values](previous-values.md): looking each up once for all feeds, and how that compares with having the leader send it.
+- [previous-values](previous-values.md): having the leader send each once for all feeds, and how that compares with lookups from capture.
 - [stalls](stalls.md): a consumer that stops for 150 million changes.
 - [key-order](key-order.md): sending a change on arrival, once, in bounded memory.
 - [sharding](sharding.md): by hash or by span; both were built.

@@ -31,14 +31,16 @@ const (
 	windowShare  = 8
 	replayShare  = 4
 	earlyShare   = 32
-	lookupShare  = 32 // Only while previous values are asked for, which have a tail of their own too.
+	valuesShare  = 32 // Only while previous values are asked for, which have a tail of their own too.
 )
 
 const (
 	replayPatience = 500 * time.Millisecond
 	wideCursors    = 8
-	lookupInterval = 5 * time.Millisecond
-	lookupTimeout  = 5 * time.Second
+	// valuesPatience is far above a read from a busy disk, and about as long as a failover.
+	valuesPatience = time.Second
+	// A feed's own lookup of previous values may return one part in lookupShare of the heap.
+	lookupShare = 256
 )
 
 // The bounds on what one store may send ahead of capture's reading.
@@ -70,12 +72,11 @@ func (cfg Config) cursors(s *shard.Shard, sub cursor.Subscription, history curso
 
 // previousBytes bounds the values that one lookup returns.
 func (cfg Config) previousBytes() int {
-	return int(heapBytes(cfg.Memory) / lookupShare / previous.MaxLookups)
+	return int(heapBytes(cfg.Memory) / lookupShare)
 }
 
-func (cfg Config) previous(s *shard.Shard, history previous.History) previous.Config {
-	// This leaves room for values that were twice as large as those that replaced them.
-	return previous.Config{Shard: s, History: history, LookupBytes: cfg.previousBytes() / 2, LookupInterval: lookupInterval, LookupTimeout: lookupTimeout}
+func (cfg Config) previous(s *shard.Shard, want func(bool)) previous.Config {
+	return previous.Config{Shard: s, Want: want, WaitingBytes: int(heapBytes(cfg.Memory) / valuesShare), Patience: valuesPatience}
 }
 
 const (

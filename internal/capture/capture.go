@@ -7,7 +7,7 @@
 //	log         changes in the feed's order, in segments on disk
 //	shard       those two under one budget, and the sealing between them
 //	cursor      one reader's place in the log, the pending set or the stores
-//	previous    the values that changes replaced, looked up once for all readers
+//	previous    the values that changes replaced, kept once for all readers
 //	serve       HTTP and gRPC, and the merging of shards
 //
 // The feed is a function of the stores' history alone, so capture nodes know
@@ -158,11 +158,12 @@ func (c *capture) follow(ctx context.Context, timelines timeline.Chain) (err err
 	})
 	g.Go(func() error {
 		p.intake = &intake{cfg: c.cfg, node: c.node, link: c.link, timeline: p.timeline, shard: p.shard}
+		p.previous = previous.NewKeeper(c.cfg.previous(p.shard, p.intake.setPrevious))
+		p.intake.previous = p.previous
 		if err := p.intake.restart(ctx); err != nil {
 			return err
 		}
 		p.cursors = cursor.NewSource(c.cfg.cursors(p.shard, p.intake, c.history))
-		p.previous = previous.NewKeeper(c.cfg.previous(p.shard, c.history))
 		c.publish(p)
 		g.Go(func() error { return p.previous.Run(ctx) })
 		g.Go(func() error { return p.shard.Run(ctx) })

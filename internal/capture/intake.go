@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/rangefeed/rangefeed/internal/capture/previous"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/capture/subscriber"
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -31,11 +32,13 @@ type intake struct {
 	link     *uplink.Link
 	timeline uint64
 	shard    *shard.Shard
+	previous *previous.Keeper
 
 	current atomic.Pointer[subscriber.Subscriber]
 	from    atomic.Uint64 // Where current began.
-	mu      sync.Mutex    // Orders a change of eager with a change of subscriber.
-	eager   bool
+	mu      sync.Mutex    // Orders a change of these wishes with a change of subscriber.
+
+	eager, wantsPrevious bool
 }
 
 // restart readies a subscriber, which lives no longer than ctx.
@@ -57,12 +60,14 @@ func (in *intake) restart(ctx context.Context) error {
 		Partition: in.shard.Partition(), From: from, Timeline: in.timeline,
 		Deliver:   func(b change.Block) error { return in.shard.Add(ctx, b) },
 		Advanced:  in.shard.Advance,
+		Previous:  in.previous.Add,
 		Now:       in.link.Timestamp,
 		Directory: in.link, Dial: in.dial, Log: in.node.Log, Metrics: in.node.Metrics,
 	})
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	next.SetEager(in.eager)
+	next.SetPrevious(in.wantsPrevious)
 	in.from.Store(uint64(from))
 	in.current.Store(next)
 	return nil
@@ -96,4 +101,11 @@ func (in *intake) SetEager(eager bool) {
 	defer in.mu.Unlock()
 	in.eager = eager
 	in.current.Load().SetEager(eager)
+}
+
+func (in *intake) setPrevious(wanted bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.wantsPrevious = wanted
+	in.current.Load().SetPrevious(wanted)
 }

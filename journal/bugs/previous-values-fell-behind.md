@@ -6,5 +6,5 @@
 
 **Fix.** [Lookups are shared, overlap, and take all that is ready](../previous-values.md).
 
-**Test.** `TestFeedsShareLookupsThatKeepUpWithSealsFasterThanARoundTrip` in `internal/capture/previous`, and
+**Test.** `TestFeedsShareValuesThatKeepUpWithSealsFasterThanARoundTrip` in `internal/capture/previous`, and
 `TestBatchesThatAreReadyShareALookupButNoChangeOvertakesACheckpoint` in `internal/capture/serve`. `bench --scenario previous` shows it on a real cluster.

@@ -102,7 +102,7 @@ func (x StreamEvent_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamEvent_Kind.Descriptor instead.
 func (StreamEvent_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{5, 0}
+	return file_stream_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type HistoryRequest_Kind int32
@@ -157,7 +157,7 @@ func (x HistoryRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryRequest_Kind.Descriptor instead.
 func (HistoryRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{7, 0}
+	return file_stream_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type PreviousResponse_Outcome int32
@@ -207,7 +207,7 @@ func (x PreviousResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PreviousResponse_Outcome.Descriptor instead.
 func (PreviousResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{10, 0}
+	return file_stream_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // A StreamTarget names the store that the caller means to reach. Addresses
@@ -290,7 +290,9 @@ type StreamRequest struct {
 	Subscribe []*StreamSubscribe     `protobuf:"bytes,2,rep,name=subscribe,proto3" json:"subscribe,omitempty"`
 	// Send changes at once, and not with the next watermark. Every request
 	// carries the current wish.
-	Eager         bool `protobuf:"varint,3,opt,name=eager,proto3" json:"eager,omitempty"`
+	Eager bool `protobuf:"varint,3,opt,name=eager,proto3" json:"eager,omitempty"`
+	// Send the previous value of each commit. This too is in every request.
+	Previous      bool `protobuf:"varint,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *StreamRequest) GetSubscribe() []*StreamSubscribe {
 func (x *StreamRequest) GetEager() bool {
 	if x != nil {
 		return x.Eager
+	}
+	return false
+}
+
+func (x *StreamRequest) GetPrevious() bool {
+	if x != nil {
+		return x.Previous
 	}
 	return false
 }
@@ -505,7 +514,9 @@ type StreamFrame struct {
 	Events  []*StreamEvent `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
 	// Holds for the ranges whose subscriptions are live. It lists no laggards: events
 	// say when a range begins and ceases to be one.
-	Watermark     *Watermark `protobuf:"bytes,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Watermark *Watermark `protobuf:"bytes,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// Only while they are asked for. They are taken in before the events and the watermark.
+	Previous      *StreamPrevious `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +579,70 @@ func (x *StreamFrame) GetWatermark() *Watermark {
 	return nil
 }
 
+func (x *StreamFrame) GetPrevious() *StreamPrevious {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+// A StreamPrevious has the values that the store's recent commits replaced. They
+// follow their changes, in no order, and any may be left out or come twice.
+type StreamPrevious struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A block with the timestamp and key of each change, and its previous value
+	// or a delete.
+	Values []byte `protobuf:"bytes,1,opt,name=values,proto3" json:"values,omitempty"`
+	// The lowest timestamp of a commit whose value is still being read, or 0.
+	Owed          uint64 `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamPrevious) Reset() {
+	*x = StreamPrevious{}
+	mi := &file_stream_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamPrevious) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamPrevious) ProtoMessage() {}
+
+func (x *StreamPrevious) ProtoReflect() protoreflect.Message {
+	mi := &file_stream_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamPrevious.ProtoReflect.Descriptor instead.
+func (*StreamPrevious) Descriptor() ([]byte, []int) {
+	return file_stream_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StreamPrevious) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *StreamPrevious) GetOwed() uint64 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
 // A StreamEvent is news of one range.
 type StreamEvent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -590,7 +665,7 @@ type StreamEvent struct {
 
 func (x *StreamEvent) Reset() {
 	*x = StreamEvent{}
-	mi := &file_stream_proto_msgTypes[5]
+	mi := &file_stream_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +677,7 @@ func (x *StreamEvent) String() string {
 func (*StreamEvent) ProtoMessage() {}
 
 func (x *StreamEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[5]
+	mi := &file_stream_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +690,7 @@ func (x *StreamEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvent.ProtoReflect.Descriptor instead.
 func (*StreamEvent) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{5}
+	return file_stream_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamEvent) GetKind() StreamEvent_Kind {
@@ -701,7 +776,7 @@ type HistoryPart struct {
 
 func (x *HistoryPart) Reset() {
 	*x = HistoryPart{}
-	mi := &file_stream_proto_msgTypes[6]
+	mi := &file_stream_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +788,7 @@ func (x *HistoryPart) String() string {
 func (*HistoryPart) ProtoMessage() {}
 
 func (x *HistoryPart) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[6]
+	mi := &file_stream_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +801,7 @@ func (x *HistoryPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPart.ProtoReflect.Descriptor instead.
 func (*HistoryPart) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{6}
+	return file_stream_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HistoryPart) GetStart() []byte {
@@ -768,7 +843,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_stream_proto_msgTypes[7]
+	mi := &file_stream_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +855,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[7]
+	mi := &file_stream_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +868,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{7}
+	return file_stream_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryRequest) GetTarget() *StreamTarget {
@@ -873,7 +948,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_stream_proto_msgTypes[8]
+	mi := &file_stream_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +960,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[8]
+	mi := &file_stream_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +973,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{8}
+	return file_stream_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryResponse) GetChanges() []byte {
@@ -962,7 +1037,7 @@ type PreviousRequest struct {
 
 func (x *PreviousRequest) Reset() {
 	*x = PreviousRequest{}
-	mi := &file_stream_proto_msgTypes[9]
+	mi := &file_stream_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1049,7 @@ func (x *PreviousRequest) String() string {
 func (*PreviousRequest) ProtoMessage() {}
 
 func (x *PreviousRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[9]
+	mi := &file_stream_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1062,7 @@ func (x *PreviousRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousRequest.ProtoReflect.Descriptor instead.
 func (*PreviousRequest) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{9}
+	return file_stream_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PreviousRequest) GetTarget() *StreamTarget {
@@ -1024,7 +1099,7 @@ type PreviousResponse struct {
 
 func (x *PreviousResponse) Reset() {
 	*x = PreviousResponse{}
-	mi := &file_stream_proto_msgTypes[10]
+	mi := &file_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1111,7 @@ func (x *PreviousResponse) String() string {
 func (*PreviousResponse) ProtoMessage() {}
 
 func (x *PreviousResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[10]
+	mi := &file_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1124,7 @@ func (x *PreviousResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousResponse.ProtoReflect.Descriptor instead.
 func (*PreviousResponse) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{10}
+	return file_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PreviousResponse) GetOutcomes() []PreviousResponse_Outcome {
@@ -1082,11 +1157,12 @@ const file_stream_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x04R\acluster\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x1a\n" +
-	"\btimeline\x18\x04 \x01(\x06R\btimeline\"\x93\x01\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimeline\"\xaf\x01\n" +
 	"\rStreamRequest\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.rangefeed.v1.StreamHelloR\x05hello\x12;\n" +
 	"\tsubscribe\x18\x02 \x03(\v2\x1d.rangefeed.v1.StreamSubscribeR\tsubscribe\x12\x14\n" +
-	"\x05eager\x18\x03 \x01(\bR\x05eager\"\xa7\x01\n" +
+	"\x05eager\x18\x03 \x01(\bR\x05eager\x12\x1a\n" +
+	"\bprevious\x18\x04 \x01(\bR\bprevious\"\xa7\x01\n" +
 	"\vStreamHello\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1101,12 +1177,16 @@ const file_stream_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xad\x01\n" +
+	"generation\"\xe7\x01\n" +
 	"\vStreamFrame\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achanges\x121\n" +
 	"\x06events\x18\x03 \x03(\v2\x19.rangefeed.v1.StreamEventR\x06events\x125\n" +
-	"\twatermark\x18\x04 \x01(\v2\x17.rangefeed.v1.WatermarkR\twatermark\"\xe6\x03\n" +
+	"\twatermark\x18\x04 \x01(\v2\x17.rangefeed.v1.WatermarkR\twatermark\x128\n" +
+	"\bprevious\x18\x05 \x01(\v2\x1c.rangefeed.v1.StreamPreviousR\bprevious\"<\n" +
+	"\x0eStreamPrevious\x12\x16\n" +
+	"\x06values\x18\x01 \x01(\fR\x06values\x12\x12\n" +
+	"\x04owed\x18\x02 \x01(\x04R\x04owed\"\xe6\x03\n" +
 	"\vStreamEvent\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.rangefeed.v1.StreamEvent.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x14\n" +
@@ -1196,7 +1276,7 @@ func file_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_stream_proto_goTypes = []any{
 	(StreamEvent_Kind)(0),         // 0: rangefeed.v1.StreamEvent.Kind
 	(HistoryRequest_Kind)(0),      // 1: rangefeed.v1.HistoryRequest.Kind
@@ -1206,42 +1286,44 @@ var file_stream_proto_goTypes = []any{
 	(*StreamHello)(nil),           // 5: rangefeed.v1.StreamHello
 	(*StreamSubscribe)(nil),       // 6: rangefeed.v1.StreamSubscribe
 	(*StreamFrame)(nil),           // 7: rangefeed.v1.StreamFrame
-	(*StreamEvent)(nil),           // 8: rangefeed.v1.StreamEvent
-	(*HistoryPart)(nil),           // 9: rangefeed.v1.HistoryPart
-	(*HistoryRequest)(nil),        // 10: rangefeed.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 11: rangefeed.v1.HistoryResponse
-	(*PreviousRequest)(nil),       // 12: rangefeed.v1.PreviousRequest
-	(*PreviousResponse)(nil),      // 13: rangefeed.v1.PreviousResponse
-	(*Watermark)(nil),             // 14: rangefeed.v1.Watermark
-	(*Laggard)(nil),               // 15: rangefeed.v1.Laggard
+	(*StreamPrevious)(nil),        // 8: rangefeed.v1.StreamPrevious
+	(*StreamEvent)(nil),           // 9: rangefeed.v1.StreamEvent
+	(*HistoryPart)(nil),           // 10: rangefeed.v1.HistoryPart
+	(*HistoryRequest)(nil),        // 11: rangefeed.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 12: rangefeed.v1.HistoryResponse
+	(*PreviousRequest)(nil),       // 13: rangefeed.v1.PreviousRequest
+	(*PreviousResponse)(nil),      // 14: rangefeed.v1.PreviousResponse
+	(*Watermark)(nil),             // 15: rangefeed.v1.Watermark
+	(*Laggard)(nil),               // 16: rangefeed.v1.Laggard
 }
 var file_stream_proto_depIdxs = []int32{
 	5,  // 0: rangefeed.v1.StreamRequest.hello:type_name -> rangefeed.v1.StreamHello
 	6,  // 1: rangefeed.v1.StreamRequest.subscribe:type_name -> rangefeed.v1.StreamSubscribe
 	3,  // 2: rangefeed.v1.StreamHello.target:type_name -> rangefeed.v1.StreamTarget
-	8,  // 3: rangefeed.v1.StreamFrame.events:type_name -> rangefeed.v1.StreamEvent
-	14, // 4: rangefeed.v1.StreamFrame.watermark:type_name -> rangefeed.v1.Watermark
-	0,  // 5: rangefeed.v1.StreamEvent.kind:type_name -> rangefeed.v1.StreamEvent.Kind
-	15, // 6: rangefeed.v1.StreamEvent.laggard:type_name -> rangefeed.v1.Laggard
-	3,  // 7: rangefeed.v1.HistoryRequest.target:type_name -> rangefeed.v1.StreamTarget
-	1,  // 8: rangefeed.v1.HistoryRequest.kind:type_name -> rangefeed.v1.HistoryRequest.Kind
-	9,  // 9: rangefeed.v1.HistoryRequest.parts:type_name -> rangefeed.v1.HistoryPart
-	9,  // 10: rangefeed.v1.HistoryResponse.unread:type_name -> rangefeed.v1.HistoryPart
-	9,  // 11: rangefeed.v1.HistoryResponse.unresolved:type_name -> rangefeed.v1.HistoryPart
-	9,  // 12: rangefeed.v1.HistoryResponse.elsewhere:type_name -> rangefeed.v1.HistoryPart
-	3,  // 13: rangefeed.v1.PreviousRequest.target:type_name -> rangefeed.v1.StreamTarget
-	2,  // 14: rangefeed.v1.PreviousResponse.outcomes:type_name -> rangefeed.v1.PreviousResponse.Outcome
-	4,  // 15: rangefeed.v1.Publisher.Stream:input_type -> rangefeed.v1.StreamRequest
-	10, // 16: rangefeed.v1.History.Read:input_type -> rangefeed.v1.HistoryRequest
-	12, // 17: rangefeed.v1.History.Previous:input_type -> rangefeed.v1.PreviousRequest
-	7,  // 18: rangefeed.v1.Publisher.Stream:output_type -> rangefeed.v1.StreamFrame
-	11, // 19: rangefeed.v1.History.Read:output_type -> rangefeed.v1.HistoryResponse
-	13, // 20: rangefeed.v1.History.Previous:output_type -> rangefeed.v1.PreviousResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 3: rangefeed.v1.StreamFrame.events:type_name -> rangefeed.v1.StreamEvent
+	15, // 4: rangefeed.v1.StreamFrame.watermark:type_name -> rangefeed.v1.Watermark
+	8,  // 5: rangefeed.v1.StreamFrame.previous:type_name -> rangefeed.v1.StreamPrevious
+	0,  // 6: rangefeed.v1.StreamEvent.kind:type_name -> rangefeed.v1.StreamEvent.Kind
+	16, // 7: rangefeed.v1.StreamEvent.laggard:type_name -> rangefeed.v1.Laggard
+	3,  // 8: rangefeed.v1.HistoryRequest.target:type_name -> rangefeed.v1.StreamTarget
+	1,  // 9: rangefeed.v1.HistoryRequest.kind:type_name -> rangefeed.v1.HistoryRequest.Kind
+	10, // 10: rangefeed.v1.HistoryRequest.parts:type_name -> rangefeed.v1.HistoryPart
+	10, // 11: rangefeed.v1.HistoryResponse.unread:type_name -> rangefeed.v1.HistoryPart
+	10, // 12: rangefeed.v1.HistoryResponse.unresolved:type_name -> rangefeed.v1.HistoryPart
+	10, // 13: rangefeed.v1.HistoryResponse.elsewhere:type_name -> rangefeed.v1.HistoryPart
+	3,  // 14: rangefeed.v1.PreviousRequest.target:type_name -> rangefeed.v1.StreamTarget
+	2,  // 15: rangefeed.v1.PreviousResponse.outcomes:type_name -> rangefeed.v1.PreviousResponse.Outcome
+	4,  // 16: rangefeed.v1.Publisher.Stream:input_type -> rangefeed.v1.StreamRequest
+	11, // 17: rangefeed.v1.History.Read:input_type -> rangefeed.v1.HistoryRequest
+	13, // 18: rangefeed.v1.History.Previous:input_type -> rangefeed.v1.PreviousRequest
+	7,  // 19: rangefeed.v1.Publisher.Stream:output_type -> rangefeed.v1.StreamFrame
+	12, // 20: rangefeed.v1.History.Read:output_type -> rangefeed.v1.HistoryResponse
+	14, // 21: rangefeed.v1.History.Previous:output_type -> rangefeed.v1.PreviousResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_stream_proto_init() }
@@ -1256,7 +1338,7 @@ func file_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stream_proto_rawDesc), len(file_stream_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -24,7 +24,7 @@ import (
 
 const roundTrip = 10 * time.Millisecond
 
-// A rig is a real shard and a keeper, with stores that answer after a round trip.
+// A rig is a real shard and a keeper, with stores whose values come a round trip or two after their changes.
 type rig struct {
 	*testing.T
 	cfg    shard.Config
@@ -33,9 +33,10 @@ type rig struct {
 	stop   func()
 	ts     timestamp.TS
 
-	calls, asked atomic.Int64
-	failEvery    int64
-	silent       atomic.Bool
+	wanted    atomic.Bool
+	sending   sync.WaitGroup
+	loseEvery timestamp.TS
+	silent    bool
 }
 
 func newRig(t *testing.T, diskBytes int64) *rig {
@@ -58,11 +59,12 @@ func (r *rig) start() {
 	s, err := shard.Open(r.cfg)
 	r.must(err)
 	s.Restart(r.ts)
-	k := NewKeeper(Config{Shard: s, History: r, LookupBytes: 2 << 10, LookupInterval: roundTrip / 2, LookupTimeout: time.Second})
+	r.wanted.Store(false)
+	k := NewKeeper(Config{Shard: s, Want: r.wanted.Store, WaitingBytes: 1 << 20, Patience: time.Second})
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
 	running.Go(func() { r.must(k.Run(ctx)) })
-	r.shard, r.keeper, r.stop = s, k, sync.OnceFunc(func() { cancel(); running.Wait(); r.must(s.Close()) })
+	r.shard, r.keeper, r.stop = s, k, sync.OnceFunc(func() { r.sending.Wait(); cancel(); running.Wait(); r.must(s.Close()) })
 	r.Cleanup(r.stop)
 }
 
@@ -71,21 +73,24 @@ func replaced(c change.Record) []byte {
 	return [][]byte{nil, {}, fmt.Appendf(nil, "%s before %d", c.Key(), c.TS())}[min((int(c.TS())+int(c.Key()[2]))%5, 2)]
 }
 
-func (r *rig) Previous(ctx context.Context, changes []change.Record) (values [][]byte, _ error) {
-	call := r.calls.Add(1)
-	r.asked.Add(int64(len(changes)))
-	if r.silent.Load() {
-		<-ctx.Done()
-		return nil, ctx.Err()
+// send has each transaction come from a store of its own, and overtake others.
+func (r *rig) send(changes change.Block) {
+	keeper, ts := r.keeper, r.ts
+	keeper.Add(uint64(ts), nil, ts)
+	if r.silent {
+		return
 	}
-	time.Sleep(roundTrip * time.Duration(1+call%2)) // Answers overtake each other.
-	if r.failEvery > 0 && call%r.failEvery == 0 {
-		return nil, errors.New("too large")
+	var values change.Block
+	for c := range changes.Records() {
+		if r.loseEvery == 0 || ts%r.loseEvery != 0 {
+			values = values.Append(change.Change{TS: ts, Key: c.Key(), Value: replaced(c), Delete: replaced(c) == nil})
+		}
 	}
-	for _, c := range changes {
-		values = append(values, replaced(c))
-	}
-	return values, nil
+	r.sending.Go(func() {
+		time.Sleep(roundTrip * time.Duration(1+ts%2))
+		keeper.Add(uint64(ts), values, 0)
+		keeper.Add(uint64(ts), values, 0) // As an old leader and a new one may both send it.
+	})
 }
 
 // commit seals one transaction, and returns its changes.
@@ -96,6 +101,9 @@ func (r *rig) commit(keys int) []change.Record {
 		b = b.Append(change.Change{TS: r.ts, Key: fmt.Appendf(nil, "%03d", i), Value: []byte("new")})
 	}
 	r.must(r.shard.Add(r.Context(), b))
+	if r.wanted.Load() {
+		r.send(b)
+	}
 	r.shard.Advance(r.ts)
 	r.must(errors.Join(r.shard.Seal(), r.shard.Flush()))
 	return slices.Collect(b.Records())
@@ -115,7 +123,7 @@ func (r *rig) take(reader *Reader, changes []change.Record) (found int) {
 	return found
 }
 
-func TestFeedsShareLookupsThatKeepUpWithSealsFasterThanARoundTrip(t *testing.T) {
+func TestFeedsShareValuesThatKeepUpWithSealsFasterThanARoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 1<<20)
 		readers := []*Reader{r.keeper.Open(true), r.keeper.Open(true), r.keeper.Open(true)}
@@ -139,9 +147,6 @@ func TestFeedsShareLookupsThatKeepUpWithSealsFasterThanARoundTrip(t *testing.T) 
 		if found := r.take(r.keeper.Open(false), all); found != len(all) {
 			t.Errorf("after a restart, a replay found %d values of %d", found, len(all))
 		}
-		if asked, calls := r.asked.Load(), r.calls.Load(); asked != int64(len(all)) || calls > 210 {
-			t.Errorf("%d calls asked for %d values, for %d changes", calls, asked, len(all))
-		}
 	})
 }
 
@@ -161,18 +166,17 @@ func TestValuesStayWithinTheDiskAndCostNothingOnceNobodyAsks(t *testing.T) {
 			return r.shard.Stats().Previous.Bytes
 		}
 		r.keeper.Open(false)
-		if write(); r.calls.Load() > 0 {
-			t.Fatalf("%d lookups with no follower", r.calls.Load())
+		if write(); r.wanted.Load() {
+			t.Fatal("values are asked for with no follower")
 		}
 		follower := r.keeper.Open(true)
-		if kept := write(); kept < diskBytes/3 || r.asked.Load() > 5000 {
-			t.Fatalf("%d bytes kept, and %d values asked for", kept, r.asked.Load())
+		if kept := write(); kept < diskBytes/3 {
+			t.Fatalf("%d bytes kept", kept)
 		}
 		time.Sleep(time.Second)
 		follower.Close()
-		calls := r.calls.Load()
-		if kept := write(); kept > diskBytes/10 || r.calls.Load() > calls {
-			t.Fatalf("after the last follower, %d bytes are kept, and there were %d lookups", kept, r.calls.Load()-calls)
+		if kept := write(); kept > diskBytes/10 || r.wanted.Load() {
+			t.Fatalf("after the last follower, %d bytes are kept, and values are asked for: %t", kept, r.wanted.Load())
 		}
 	})
 }
@@ -180,13 +184,16 @@ func TestValuesStayWithinTheDiskAndCostNothingOnceNobodyAsks(t *testing.T) {
 func TestASilentStoreHoldsUpOnlyFollowersAndNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 1<<20)
-		r.silent.Store(true)
+		r.silent = true
 		follower := r.keeper.Open(true)
-		time.Sleep(roundTrip) // So that the next lookup starts at once.
 		changes, began := r.commit(1), time.Now()
 		if r.take(r.keeper.Open(false), changes) > 0 || time.Since(began) > 0 {
 			t.Error("a reader that does not follow waited")
 		}
+		time.AfterFunc(time.Second, func() {
+			r.ts = r.ts.Add(time.Second)
+			r.commit(0)
+		})
 		if r.take(follower, changes) > 0 || time.Since(began) != time.Second {
 			t.Errorf("a follower waited for %s", time.Since(began))
 		}
@@ -197,13 +204,26 @@ func TestASilentStoreHoldsUpOnlyFollowersAndNotForEver(t *testing.T) {
 	})
 }
 
+func TestValuesThatWaitForAStuckCheckpointTakeBoundedMemory(t *testing.T) {
+	const waitingBytes = 4 << 10
+	r := newRig(t, 1<<20)
+	k := NewKeeper(Config{Shard: r.shard, Want: func(bool) {}, WaitingBytes: waitingBytes})
+	k.Open(true)
+	for ts := range timestamp.TS(1000) {
+		k.Add(1, change.Block{}.Append(change.Change{TS: 2 + ts, Key: []byte("k"), Value: make([]byte, 100)}), 0)
+	}
+	if due, _ := k.takeDue(2000); len(due.values) == 0 || len(due.values) > waitingBytes/100 || k.waitingBytes != 0 {
+		t.Errorf("%d values waited, and %d bytes still do", len(due.values), k.waitingBytes)
+	}
+}
+
 // A reader that waited for a value that is not coming would fail this test as a deadlock.
 func TestAValueIsRightOrMissingThroughGapsFailuresAndRestarts(t *testing.T) {
 	for seed := range uint64(100) {
 		synctest.Test(t, func(t *testing.T) {
 			dice := rand.New(rand.NewPCG(seed, 0))
 			r := newRig(t, 32<<10<<dice.IntN(5))
-			r.failEvery = 7
+			r.loseEvery = 7
 			var all []change.Record
 			follower, next, found := r.keeper.Open(true), 0, 0
 			for range 300 {
@@ -220,7 +240,7 @@ func TestAValueIsRightOrMissingThroughGapsFailuresAndRestarts(t *testing.T) {
 					r.ts += timestamp.TS(dice.IntN(3))
 					r.shard.Restart(r.ts)
 				case 3:
-					all = append(all, r.commit(dice.IntN(300))...) // More than a frame, and often than a lookup.
+					all = append(all, r.commit(dice.IntN(300))...) // More than a frame.
 				case 4:
 					some := slices.DeleteFunc(slices.Clone(all[dice.IntN(len(all)+1):]), func(change.Record) bool { return dice.IntN(4) > 0 })
 					r.take(r.keeper.Open(false), some)

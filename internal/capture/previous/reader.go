@@ -20,11 +20,11 @@ type Reader struct {
 }
 
 // Open returns a reader, which must be closed. While any reader follows, the
-// previous values of all the changes that the shard seals are looked up and kept,
+// stores send the previous values of all the shard's changes, which are kept,
 // and those readers wait for them. Others take only what is there.
 func (k *Keeper) Open(follow bool) *Reader {
 	if follow {
-		k.follow(1)
+		k.follow()
 	}
 	return &Reader{keeper: k, follows: follow}
 }
@@ -32,7 +32,7 @@ func (k *Keeper) Open(follow bool) *Reader {
 // Close releases the reader.
 func (r *Reader) Close() {
 	if r.follows {
-		r.keeper.follow(-1)
+		r.keeper.unfollow()
 	}
 }
 

@@ -17,7 +17,7 @@ const maxPreviousAtOnce = 4096
 
 // openKept returns nil for order=key, whose changes do not come in the log's order.
 // Only a feed of all keys that is to read past the present has values kept for it. A
-// feed of some spans would wait for other keys' stores, and pay for their lookups.
+// feed of some spans would wait for other keys' stores, and have them read values that nobody wants.
 func (f *feed) openKept() KeptValues {
 	if !f.req.before || f.req.Order != cursor.ByCommit || f.cfg.OpenPrevious == nil {
 		return nil

@@ -16,6 +16,7 @@
 package subscriber
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -87,7 +88,7 @@ func (c *Core) Check(store uint64, f *pb.StreamFrame) (change.Block, error) {
 	if s.sequence++; f.GetSequence() != s.sequence {
 		return nil, fmt.Errorf("store %d sent frame %d where %d was due", store, f.GetSequence(), s.sequence)
 	}
-	if err := changes.Check(); err != nil {
+	if err := cmp.Or(changes.Check(), change.Block(f.GetPrevious().GetValues()).Check()); err != nil {
 		return nil, fmt.Errorf("frame %d of store %d: %w", s.sequence, store, err)
 	}
 	promised := c.frontier.Promised(store)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -89,6 +90,7 @@ func (f *follower) stream(ctx context.Context, address string) (frames int, err 
 	}
 	out := f.open()
 	defer f.close()
+	defer f.takePrevious(&pb.StreamPrevious{}) // A stream that has ended owes nothing.
 	helpers.Go(func() { f.send(ctx, rpc, out) })
 	for ; ; frames++ {
 		frame, err := rpc.Recv()
@@ -145,7 +147,7 @@ func (f *follower) send(ctx context.Context, rpc pb.Publisher_StreamClient, out 
 		}
 		f.mu.Lock()
 		n := min(len(out.subscribe), maxSubscribesPerRequest)
-		req := &pb.StreamRequest{Hello: out.hello, Subscribe: out.subscribe[:n:n], Eager: f.eager}
+		req := &pb.StreamRequest{Hello: out.hello, Subscribe: out.subscribe[:n:n], Eager: f.eager, Previous: f.previous}
 		if out.hello, out.subscribe = nil, out.subscribe[n:]; len(out.subscribe) > 0 {
 			out.wake()
 		}
@@ -153,6 +155,12 @@ func (f *follower) send(ctx context.Context, rpc pb.Publisher_StreamClient, out 
 		if rpc.Send(req) != nil {
 			return // Recv has the reason.
 		}
+	}
+}
+
+func (f *follower) takePrevious(p *pb.StreamPrevious) {
+	if p != nil && f.cfg.Previous != nil {
+		f.cfg.Previous(f.target.GetStore(), p.GetValues(), timestamp.TS(p.GetOwed()))
 	}
 }
 
@@ -171,6 +179,7 @@ func (f *follower) take(frame *pb.StreamFrame, out *outbox) error {
 			return fatalError{err}
 		}
 	}
+	f.takePrevious(frame.GetPrevious())
 
 	f.mu.Lock()
 	before := f.core.Checkpoint()

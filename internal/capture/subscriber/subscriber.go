@@ -42,6 +42,10 @@ type Config struct {
 	// goroutines and with no lock held, so calls may overtake each other.
 	Advanced func(checkpoint timestamp.TS)
 
+	// Previous is given the values that a store sends after SetPrevious, and what it still
+	// owes, as in pb.StreamPrevious. It is called like Deliver, and must not block.
+	Previous func(store uint64, values change.Block, owed timestamp.TS)
+
 	// Now, if set, asks the oracle. Run then logs when the checkpoint is behind, and why.
 	Now func(context.Context) (timestamp.TS, error)
 
@@ -63,6 +67,7 @@ type Subscriber struct {
 	mu          sync.Mutex
 	core        *Core
 	eager       bool
+	previous    bool
 	outboxes    map[uint64]*outbox // Of the open streams, by store.
 	marks       []frontier.Mark
 	marksExpire time.Time
@@ -137,11 +142,17 @@ func (s *Subscriber) nameLeaderless(ctx context.Context) {
 
 // SetEager asks the stores to send changes at once, and not with their next
 // watermark. That costs each of them up to 500 messages a second.
-func (s *Subscriber) SetEager(eager bool) {
+func (s *Subscriber) SetEager(eager bool) { s.setWish(&s.eager, eager) }
+
+// SetPrevious asks the stores to send the previous value of each commit. That costs
+// them a read for each, however many subscribers ask.
+func (s *Subscriber) SetPrevious(wanted bool) { s.setWish(&s.previous, wanted) }
+
+func (s *Subscriber) setWish(wish *bool, to bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.eager != eager {
-		s.eager = eager
+	if *wish != to {
+		*wish = to
 		for _, o := range s.outboxes {
 			o.wake()
 		}

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -18,9 +17,10 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// Live feeds wait for the lookups of recent changes, whose number the rate of writes
-// bounds. So those have slots of their own, and never queue behind a scan and its
-// rest. The slots are several because a lookup may have to wait for the disk.
+// Live feeds that the stream does not serve, such as those of a few prefixes, wait for the
+// lookups of recent changes, whose number the rate of writes bounds. So those have slots of
+// their own, and never queue behind a scan and its rest. The slots are several because a
+// lookup may have to wait for the disk.
 const (
 	recentAge        = 10 * time.Second
 	maxRecentLookups = 4
@@ -69,8 +69,7 @@ func (s *Server) Previous(ctx context.Context, req *pb.PreviousRequest) (*pb.Pre
 			resp.Horizon = uint64(horizon)
 			return nil
 		}
-		first, last := slices.MinFunc(keys, bytes.Compare), slices.MaxFunc(keys, bytes.Compare)
-		versions := mvcc.NewGetter(view, span.Span{Start: first, End: span.Key(last).End})
+		versions := mvcc.NewGetter(view)
 		for i, size := 0, 0; i < len(keys) && size < maxCallBytes; i++ {
 			outcome, value, err := previous(versions, homes[i], keys[i], timestamp.TS(stamps[i]))
 			if err != nil {
@@ -88,17 +87,13 @@ func previous(versions mvcc.Getter, home *scan.Range, key []byte, ts timestamp.T
 	if home == nil {
 		return pb.PreviousResponse_OUTCOME_UNSPECIFIED, nil, nil
 	}
-	// A key's versions are applied in order, so the change itself shows that its
-	// predecessor is here, even while a lock keeps the range unresolved.
-	if home.Resolved < ts-1 {
-		applied, err := versions.ChangedAt(key, ts)
-		if err != nil || !applied {
-			return pb.PreviousResponse_OUTCOME_UNSPECIFIED, nil, err
-		}
+	// The change may be here already, while a lock keeps the range unresolved.
+	value, applied, err := versions.Replaced(key, ts)
+	switch {
+	case err != nil || !applied && home.Resolved < ts-1:
+		return pb.PreviousResponse_OUTCOME_UNSPECIFIED, nil, err
+	case value == nil:
+		return pb.PreviousResponse_OUTCOME_ABSENT, nil, nil
 	}
-	value, found, err := versions.Get(key, ts-1)
-	if !found {
-		return pb.PreviousResponse_OUTCOME_ABSENT, nil, err
-	}
-	return pb.PreviousResponse_OUTCOME_FOUND, value, err
+	return pb.PreviousResponse_OUTCOME_FOUND, value, nil
 }

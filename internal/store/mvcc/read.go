@@ -109,25 +109,26 @@ func Get(r engine.Reader, key []byte, ts timestamp.TS) (value []byte, found bool
 	return value, found, errors.Join(err, it.Close())
 }
 
-// A Getter reads many keys of a span through one iterator. That saves opening
+// A Getter reads many keys through one iterator. That saves opening
 // every table again for each key, and is quickest if the keys ascend.
 type Getter struct{ it engine.Iterator }
 
-// NewGetter returns a Getter for the keys of sp, which must be closed.
-func NewGetter(r engine.Reader, sp span.Span) Getter {
-	return Getter{r.Iter(Bounds(engine.VersionPrefix, sp))}
-}
+// NewGetter returns a Getter, which must be closed.
+func NewGetter(r engine.Reader) Getter { return Getter{r.Iter(engine.Prefixed(engine.VersionPrefix))} }
 
-// Get returns a copy of key's value as of ts, and whether it had one.
-func (g Getter) Get(key []byte, ts timestamp.TS) (value []byte, found bool, err error) {
-	value, found, err = latest(g.it, key, ts, []byte{})
-	return value, found, cmp.Or(err, g.it.Error())
-}
-
-// ChangedAt reports whether key has a change at exactly ts.
-func (g Getter) ChangedAt(key []byte, ts timestamp.TS) (bool, error) {
+// Replaced returns a copy of key's value just before ts, or nil if it had none. It also
+// reports whether key has a change at ts. A key's versions are applied in order, so that
+// shows that no earlier one is still to come.
+func (g Getter) Replaced(key []byte, ts timestamp.TS) (value []byte, changed bool, err error) {
 	v, err := versionOf(key, g.it, g.it.SeekLT(above(key, ts)))
-	return v.TS == ts, err
+	changed = v.TS == ts
+	if changed {
+		v, err = versionOf(key, g.it, g.it.Prev())
+	}
+	if v.Kind == Put {
+		value = append([]byte{}, g.it.Value()...)
+	}
+	return value, changed, cmp.Or(err, g.it.Error())
 }
 
 // Close frees the iterator.

@@ -96,6 +96,10 @@ type Core struct {
 	// These are the sessions that were last looked at for a scan, and by Recall.
 	turn, recallTurn int
 	scanning         int
+
+	unread        change.Block // Commits, without their values, that wait for a Lookup.
+	lookups       []*Lookup    // Those under way.
+	lookedUpRound uint64       // When unread was last emptied.
 }
 
 type ledRange struct {
@@ -225,6 +229,7 @@ func (c *Core) Commit(rangeID uint64, ch change.Change) {
 	if len(c.sessions) == 0 {
 		return
 	}
+	c.queueLookup(ch)
 	r := c.ranges[rangeID]
 	// Backwards, because a subscription that is dropped leaves the list.
 	for i := len(r.subscriptions) - 1; i >= 0; i-- {
@@ -260,8 +265,11 @@ func (c *Core) Watermark(w *pb.Watermark) {
 		return r.laggard == nil
 	})
 	c.tellLaggardsProgress()
-	bare := &pb.Watermark{Ts: w.GetTs()}
+	bare, owed := &pb.Watermark{Ts: w.GetTs()}, c.owed()
 	for _, s := range c.sessions {
+		if s.wantsPrevious && owed != 0 {
+			s.outbox.previous(nil, owed)
+		}
 		s.outbox.watermark(bare)
 	}
 }

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -21,6 +22,7 @@ const (
 	live origin = iota
 	recalled
 	scanned
+	replaced // These are previous values.
 	origins
 )
 
@@ -96,6 +98,19 @@ func (o *outbox) caughtUp(b change.Block, from origin) {
 	o.charge(f, from, len(b))
 }
 
+// previous takes over values, and says which are still to come.
+func (o *outbox) previous(values change.Block, owed timestamp.TS) {
+	f := o.open()
+	if len(values) > 0 && f.bytes[replaced] >= o.frameBytes {
+		f = o.begin()
+	}
+	o.charge(f, replaced, len(values))
+	if earlier := f.Previous.GetValues(); len(earlier) > 0 {
+		values = append(earlier, values...)
+	}
+	f.Previous = &pb.StreamPrevious{Values: values, Owed: uint64(owed)}
+}
+
 // event must not let a watermark be read after an event that it came before. So it
 // ends the watermark's frame or, in a long queue, discards the watermark. But it
 // leaves one in each frame's worth of the queue. Otherwise a steady flow of events,
@@ -125,7 +140,7 @@ func (o *outbox) due() bool {
 		return len(o.frames) > 1
 	}
 	f := o.frames[0]
-	return f.Watermark != nil || len(f.Events) > 0 || len(f.Changes) > f.bytes[live] || len(f.Changes) >= o.frameBytes
+	return f.Watermark != nil || f.Previous != nil || len(f.Events) > 0 || len(f.Changes) > f.bytes[live] || len(f.Changes) >= o.frameBytes
 }
 
 func (o *outbox) next() *pb.StreamFrame {

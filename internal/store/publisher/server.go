@@ -146,6 +146,12 @@ func (s *Server) Flush() {
 			s.post(func() { s.core.Finish(sc) })
 		}()
 	}
+	for l := s.core.NextLookup(); l != nil; l = s.core.NextLookup() {
+		s.scans.Go(func() {
+			l.Run()
+			s.post(func() { s.core.FinishLookup(l) })
+		})
+	}
 	s.metrics.update(s.core.Counts())
 }
 
@@ -207,9 +213,10 @@ func (s *Server) onLoop(st *stream, f func()) {
 func (s *Server) receive(ctx context.Context, rpc pb.Publisher_StreamServer, st *stream, req *pb.StreamRequest) (err error) {
 	taken := make(chan struct{}, 1)
 	for ; err == nil; req, err = rpc.Recv() {
-		eager, subscribe := req.GetEager(), req.GetSubscribe()
+		eager, previous, subscribe := req.GetEager(), req.GetPrevious(), req.GetSubscribe()
 		s.onLoop(st, func() {
 			st.eager = eager
+			st.session.WantPrevious(previous)
 			st.session.Subscribe(subscribe)
 			taken <- struct{}{}
 		})

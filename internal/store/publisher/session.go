@@ -24,6 +24,8 @@ type Session struct {
 	outbox    outbox
 	err       error
 
+	wantsPrevious bool
+
 	fresh     *btree.BTreeG[*subscription] // Catch-ups that Recall has yet to try, furthest behind first.
 	waiting   *btree.BTreeG[*subscription] // Those that need a scan, in the same order.
 	longest   bool                         // Which end of waiting the last scan took.
