@@ -4,7 +4,7 @@
 
 **Cause.** Batches were sealed faster than the stores could answer, and each waited for a round trip of its own.
 
-**Fix.** [Lookups are shared, overlap, and take all that is ready](../previous-values.md).
+**Fix.** [Leaders send the values, and a feed's own lookups take all that is ready](../previous-values.md).
 
 **Test.** `TestFeedsShareValuesThatKeepUpWithSealsFasterThanARoundTrip` in `internal/capture/previous`, and
 `TestBatchesThatAreReadyShareALookupButNoChangeOvertakesACheckpoint` in `internal/capture/serve`. `bench --scenario previous` shows it on a real cluster.
