@@ -19,6 +19,8 @@ const (
 
 	factChecked  = "previous values checked:"
 	factReplayed = "replay with previous values, in times the live rate:"
+
+	sentValues = "rangefeed_store_previous_values_total"
 )
 
 var fill = act{result.WarmUp, fillSeconds, (*stage).FillRows}
@@ -158,7 +160,7 @@ func replayChecked(ctx context.Context, feeds *client.Client, o client.Options, 
 }
 
 func summarizePrevious(_ *stage, s *summary) {
-	s.table(cores("store"), cores("capture"))
+	s.table(cores("store"), cores("capture"), storeCounter("sent", sentValues))
 	if i := slices.IndexFunc(s.Windows, func(w result.Figures) bool { return w.Name == "previous" }); i >= 0 {
 		with, last := s.Windows[i], s.Windows[i+1]
 		s.line("With previous values, against the mean of the windows without: p99 lag %s, stores' CPU %s.",

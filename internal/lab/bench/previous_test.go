@@ -16,4 +16,9 @@ func TestEveryPreviousValueIsExactThroughSplitsLeaderChangesAndKilledNodes(t *te
 	if s := (summary{Report: r}); s.fact(factChecked+" of keys that existed") < 1000 || !strings.Contains(r.Summary, "History clean") {
 		t.Error(r)
 	}
+	// The feeds would be as exact if they looked up every value themselves.
+	sent := func(window int) float64 { return r.Windows[window].Roles["store"].Counters[sentValues] }
+	if sent(0) > 0 || sent(2) == 0 {
+		t.Errorf("the leaders sent %.0f values before anyone asked, and %.0f afterwards", sent(0), sent(2))
+	}
 }

@@ -74,6 +74,8 @@ type Counts struct {
 	Subscriptions, Unscanned, Recalled uint64
 	Scans, ScannedBytes                uint64
 	Slices, Drops, TooOld              uint64
+	// PreviousValues were read for the sessions that want them.
+	PreviousValues uint64
 }
 
 // Core is told what the store leads and commits, and turns that into frames. It

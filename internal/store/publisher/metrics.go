@@ -32,6 +32,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	add("catchup_scans", "Steps of catch-up scans.", func(c Counts) uint64 { return c.Scans })
 	add("catchup_slices", "Slices of time finished by long catch-ups.", func(c Counts) uint64 { return c.Slices })
 	add("catchup_bytes", "Bytes of changes found by catch-up scans.", func(c Counts) uint64 { return c.ScannedBytes })
+	add("previous_values", "Commits whose previous value was read for the streams.", func(c Counts) uint64 { return c.PreviousValues })
 	return m
 }
 

@@ -45,6 +45,7 @@ func (c *Core) queueLookup(ch change.Change) {
 	wanted := slices.ContainsFunc(c.sessions, func(s *Session) bool { return s.wantsPreviousOf(ch.Key) })
 	if wanted && len(c.unread) < maxUnreadBytes {
 		c.unread = c.unread.Append(change.Change{TS: ch.TS, Key: ch.Key})
+		c.counts.PreviousValues++
 	}
 }
 
