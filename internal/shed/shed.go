@@ -6,9 +6,9 @@
 // its choice into the start timestamp (see [timestamp.TS.Shed]). Every store then refuses
 // the same transactions, with no message and nothing to remember.
 //
-// Stores say how long work waits in them whenever they ask for a timestamp. While that is
-// longer than [Target] in a quarter of them, a [Limiter] holds the rate of good timestamps
-// at what keeps it there. One hot or sick store, or one rack, is not enough.
+// Stores say how long work waits in them whenever they ask for a timestamp. Once that is
+// longer than [Onset] in a quarter of them, a [Limiter] holds the rate of good timestamps
+// at what keeps it near [Target]. One hot or sick store, or one rack, is not enough.
 //
 // The package has no goroutines, clock or I/O, and is not safe for concurrent use.
 package shed
@@ -21,13 +21,19 @@ import (
 )
 
 const (
+	// Shedding begins when work waits for longer than Onset. A store near its peak has short queues all the time.
+	Onset = 70 * time.Millisecond
 	// Target is how long work should wait in an overloaded store. With no queue at all,
 	// the store would stand idle whenever fewer requests than usual came.
-	Target = 30 * time.Millisecond
+	Target = 10 * time.Millisecond
 	// The rate is set anew in each period. A report is used for reportLife at the most.
 	period, reportLife = 20 * time.Millisecond, time.Second
 	// horizon is the time in which the limiter tries to bring the delay back to Target.
 	horizon = 300 * time.Millisecond
+	// A time without a queue counts as so many times less room.
+	probeDivisor = 5
+	// memory is how long the limiter takes to forget what the stores have carried.
+	memory = time.Minute
 	// minRate, in timestamps a second, keeps a cluster usable whatever its stores report.
 	minRate = 1000
 )
@@ -40,15 +46,15 @@ type Limiter struct {
 	reports map[uint64]report // By store.
 	delay   time.Duration
 
-	// capacity is the rate that the stores are thought to carry. In calm it follows the demand.
+	// capacity is the rate that the stores are thought to carry. In calm it follows the peaks of the demand.
 	capacity float64
 	rate     float64
 	// debt is the tokens that the bucket lacks. It is zero in calm.
 	debt     float64
 	limiting bool
 
-	periodStart, filledAt time.Duration
-	granted               int // In this period.
+	periodStart, filledAt, delayedAt time.Duration
+	granted                          int // In this period.
 }
 
 // Report takes a store's delay.
@@ -82,18 +88,22 @@ func (l *Limiter) adjust(now time.Duration) {
 	granted := float64(l.granted) / elapsed.Seconds()
 	l.periodStart, l.granted, l.delay = now, 0, l.upperQuartile(now)
 
-	l.limiting = l.delay > Target || l.debt > l.depth()/2
-	step, room := min(float64(elapsed)/float64(horizon), 1), float64(Target-l.delay)/float64(horizon)
+	if l.delay > Target {
+		l.delayedAt = now
+	}
+	l.limiting = l.delay > Onset || l.limiting && (l.delay > Target || l.debt > l.depth()/2)
+	// A delay cannot fall below zero, however much room the stores have. So the longer
+	// they have had no queue, the more room they are taken to have.
+	room := min(float64(Target-l.delay+(now-l.delayedAt)/probeDivisor)/float64(horizon), 1)
+	step := min(float64(elapsed)/float64(horizon), 1)
 	switch {
-	case !l.limiting:
-		l.capacity, l.debt = l.capacity+step*(granted-l.capacity), 0
-	case room > 0:
-		// A delay cannot fall below zero, however much room there is. So near zero it counts for more.
-		l.capacity *= math.Exp(step * room * (1 + 3*float64(Target-l.delay)/float64(Target)) / 2)
-	case room > -1:
+	case !l.limiting && granted > l.capacity:
+		l.capacity, l.debt = l.capacity+min(3*step, 1)*(granted-l.capacity), 0
+	case !l.limiting: // A lull, such as a stall makes, does not mean that the stores can do less.
+		l.capacity, l.debt = l.capacity*math.Exp(-float64(elapsed)/float64(memory)), 0
+	case room > -1: // Below that next to nothing is let in, and the delay says nothing of the capacity.
 		l.capacity *= math.Exp(step * room / 2)
 	}
-	// Beyond that, next to nothing is let in, so the delay says nothing of the capacity.
 	l.capacity = max(l.capacity, minRate)
 	l.rate = max(l.capacity*(1+room), minRate)
 	l.debt = min(l.debt, l.depth())
