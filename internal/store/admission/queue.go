@@ -1,10 +1,11 @@
 // Package admission decides which of a store's requests run, when, and which are refused.
 //
-// Requests that end transactions go first. One that begins a transaction runs only while
-// the turn has work to spare and few entries are in flight. When a store has more than it
-// can do, new transactions therefore wait where they hold no lock, the locks that exist
-// stay short-lived, and the checkpoint keeps moving. How long they wait is what tells the oracle
-// to shed new transactions; see package shed. What has waited too long all the same is refused.
+// Requests that end transactions go first. One that begins a transaction runs only while few
+// entries are in flight. When a store has more than it can do, new transactions therefore wait
+// where they hold no lock, the locks that exist stay short-lived, and the checkpoint keeps moving.
+//
+// That wait is the sign of overload. The store reports it to the oracle, which sheds new
+// transactions if many stores wait (see package shed). What waits too long all the same is refused.
 //
 // The package has no goroutines, clock or randomness, and is not safe for concurrent use.
 package admission
@@ -21,28 +22,29 @@ const (
 	Ending
 	// BulkEnding is a commit that moves many bytes.
 	BulkEnding
-	// Cleanup is the store's own removal of dead locks that the checkpoint has passed. It
-	// gets a fixed share of each turn, since there may be a great many.
+	// Cleanup is the store's own removal of dead locks that the checkpoint has passed.
 	Cleanup
-	// Beginning is a prewrite or a read. It is the only class that may be refused.
+	// Beginning is a prewrite or a read. It may be refused.
 	Beginning
 	// BulkBeginning is a prewrite of many bytes.
 	BulkBeginning
+	// Needless is a rollback that frees no lock. It may be refused too. Clients send one for each
+	// prewrite that was refused, so if it counted as an ending, refusing would relieve a store of nothing.
+	Needless
 	classes
 )
 
-// Work is a rough measure of the loop's time, in microseconds.
+// Work is a rough measure of the loop's time, in microseconds. It bounds a turn, and decides nothing else.
 type Work int
 
 // Limits are all the limits of admission. Tests shrink them to reach rare paths.
 type Limits struct {
-	// TurnWork is the budget of one turn. What is under way, such as peers' messages and
-	// committed entries, spends it first. The request that overdraws it is the turn's last.
+	// TurnWork is what one class may do in a turn. The request that overdraws it is the class's last.
 	TurnWork Work
 	// Window is how many entries may be in flight while transactions still begin. It is
 	// what keeps a round of Raft short, whichever replica or resource is the bottleneck.
 	Window int
-	// A beginning is refused once it has waited for MaxWait. A burst or a stall that is over
+	// What may be refused is, once it has waited for MaxWait. A burst or a stall that is over
 	// by then costs only time.
 	MaxWait time.Duration
 	// A request that writes more than BulkBytes is bulk. Unpaced, one large transaction would
@@ -54,15 +56,15 @@ type Limits struct {
 // DefaultLimits suit a real store.
 func DefaultLimits() Limits {
 	return Limits{
-		TurnWork: 4000, Window: 384, MaxWait: 400 * time.Millisecond,
+		TurnWork: 4000, Window: 384, MaxWait: 300 * time.Millisecond,
 		BulkBytes: 8 << 10, BytesPerTick: 3 << 20,
 	}
 }
 
 const (
-	// Cleanup and bulk beginnings get one part in so many of a turn, and of the window.
-	cleanupShare, importTurnShare, importWindowShare = 4, 4, 8
-	beginningShare                                   = 8
+	// Cleanup and bulk beginnings get one part in so many of a turn's work, and yield once
+	// one part in so many of the window is in use. An import holds up nothing while it waits.
+	backgroundShare, cleanupWindowShare, importWindowShare = 4, 2, 8
 	// maxDebtTicks bounds how long other stores' writes can keep our own bulk waiting.
 	maxDebtTicks = 10
 	// A class that has waited for starveTicks without a turn gets one request in.
@@ -97,9 +99,7 @@ type Queue[T any] struct {
 	starved [classes]int // Ticks for which the class has waited without running.
 	running Class        // Of the last request.
 
-	// These are of this turn. What no request has spent counts as the feed's.
-	spent   Work
-	spentOn [classes]Work
+	spent [classes]Work // In this turn.
 	// These are bytes, less what past ticks have allowed: all, and those of bulk endings.
 	written, ended int
 
@@ -118,11 +118,8 @@ func (q *Queue[T]) Add(request T, class Class) {
 	q.byClass[class] = append(q.byClass[class], waiting[T]{request: request, since: q.now})
 }
 
-// Spend charges work to this turn.
-func (q *Queue[T]) Spend(w Work) {
-	q.spent += w
-	q.spentOn[q.running] += w
-}
+// Spend charges work to the request that Next has returned last.
+func (q *Queue[T]) Spend(w Work) { q.spent[q.running] += w }
 
 // Wrote counts bytes that the store writes as a follower.
 func (q *Queue[T]) Wrote(bytes int) { q.written += bytes }
@@ -159,36 +156,34 @@ func (q *Queue[T]) Next() (request T, ok bool) {
 		q.starved[class], q.running = 0, class
 		return q.byClass[class].pop(), true
 	}
-	q.running = Feed
 	return request, false
 }
 
 func (q *Queue[T]) mayRun(class Class) bool {
-	starved, budget := q.starved[class] >= starveTicks, q.limits.TurnWork
-	switch class {
-	case Feed, Ending:
-		// These have a budget of their own, so that peers' messages do not hold them up.
-		return q.spent < 2*budget || starved
-	case BulkEnding:
-		return q.ended < q.limits.BytesPerTick && (q.spent < 2*budget || starved)
-	case Cleanup:
-		return q.spentOn[class] < max(budget/cleanupShare, 1) && q.inFlight < q.window/2 || starved
-	case BulkBeginning:
-		if q.written >= q.limits.BytesPerTick {
-			return q.starved[class] > maxDebtTicks
-		}
-		// An import holds up nothing while it waits, so it yields as soon as rounds of Raft grow longer.
-		return q.spent < max(budget/importTurnShare, 1) && q.inFlight <= q.window/importWindowShare || starved
+	budget, starved := q.limits.TurnWork, q.starved[class] >= starveTicks
+	if class == Cleanup || class == BulkBeginning {
+		budget = max(budget/backgroundShare, 1)
 	}
-	// Beginnings are sure of a small share. A large commit can fill every turn for seconds, and
-	// would otherwise make an idle store think itself overloaded.
-	hasRoom := q.spent < budget || q.spentOn[class] < budget/beginningShare
-	return hasRoom && q.inFlight < q.window || starved
+	switch {
+	case q.spent[class] >= budget:
+		return false
+	case class == BulkEnding:
+		return q.ended < q.limits.BytesPerTick
+	case class == Cleanup || class == Needless:
+		return q.inFlight < q.window/cleanupWindowShare || starved
+	case class == Beginning:
+		return q.inFlight < q.window || starved
+	case class == BulkBeginning && q.written >= q.limits.BytesPerTick:
+		return q.starved[class] > maxDebtTicks
+	case class == BulkBeginning:
+		return q.inFlight <= q.window/importWindowShare || starved
+	}
+	return true
 }
 
 // EndTurn renews the budget, and reports whether another turn has something to run.
 func (q *Queue[T]) EndTurn() (more bool) {
-	q.spent, q.spentOn = 0, [classes]Work{}
+	q.spent = [classes]Work{}
 	for class := range classes {
 		more = more || len(q.byClass[class]) > 0 && q.mayRun(class)
 	}
@@ -216,17 +211,19 @@ func (q *Queue[T]) Tick(now, syncTime time.Duration) {
 		}
 	}
 
-	for q.Wait() > q.limits.MaxWait {
-		q.refuse(q.byClass[Beginning].pop())
+	for _, class := range [...]Class{Beginning, Needless} {
+		for q.Wait(class) > q.limits.MaxWait {
+			q.refuse(q.byClass[class].pop())
+		}
 	}
 }
 
-// Wait returns for how long the oldest beginning has been waiting.
-func (q *Queue[T]) Wait() time.Duration {
-	if len(q.byClass[Beginning]) == 0 {
+// Wait returns for how long the oldest request of a class has been waiting.
+func (q *Queue[T]) Wait(class Class) time.Duration {
+	if len(q.byClass[class]) == 0 {
 		return 0
 	}
-	return q.now - q.byClass[Beginning][0].since
+	return q.now - q.byClass[class][0].since
 }
 
 // Waiting returns how many requests are in the queue.

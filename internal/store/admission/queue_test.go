@@ -52,7 +52,7 @@ func TestEarlierClassesGoFirst(t *testing.T) {
 }
 
 func TestEachClassHasItsShareOfATurn(t *testing.T) {
-	for class, want := range map[Class]int{Feed: 200, Ending: 200, BulkEnding: 200, Cleanup: 100 / cleanupShare, Beginning: 100, BulkBeginning: 100 / importTurnShare} {
+	for class, want := range map[Class]int{Feed: 100, Ending: 100, BulkEnding: 100, Cleanup: 100 / backgroundShare, Beginning: 100, BulkBeginning: 100 / backgroundShare} {
 		r := newRig()
 		r.add(500, class)
 		if ran := r.turn(func(Class) { r.Spend(1) }); ran[class] != want || !r.EndTurn() {
@@ -65,7 +65,7 @@ func TestALargeCommitLeavesBeginningsAShareOfEachTurn(t *testing.T) {
 	r := newRig()
 	r.add(500, BulkEnding)
 	r.add(500, Beginning)
-	if ran := r.turn(func(Class) { r.Spend(1) }); ran[Beginning] != 100/beginningShare {
+	if ran := r.turn(func(Class) { r.Spend(1) }); ran[Beginning] != 100 {
 		t.Errorf("a turn ran %v", ran)
 	}
 }
@@ -154,11 +154,26 @@ func TestOnlyBeginningsThatHaveWaitedTooLongAreRefused(t *testing.T) {
 	r.tick()
 	r.add(1, Beginning)
 	r.tick()
-	if r.refused != 0 || r.Wait() != 2*tickInterval {
-		t.Fatalf("%d were refused after %s", r.refused, r.Wait())
+	if r.refused != 0 || r.Wait(Beginning) != 2*tickInterval {
+		t.Fatalf("%d were refused after %s", r.refused, r.Wait(Beginning))
 	}
 	r.tick()
 	if r.refused != 3 || r.Waiting() != 2001 {
 		t.Fatalf("%d were refused, and %d wait", r.refused, r.Waiting())
+	}
+}
+
+func TestNeedlessRollbacksYieldToBeginningsAndDoNotPileUp(t *testing.T) {
+	r := newRig()
+	r.limits.MaxWait = tickInterval
+	r.add(100, Needless)
+	r.add(100, Beginning)
+	if ran := r.turn(func(class Class) { r.Proposed(class, 0) }); ran != [classes]int{Beginning: 10} {
+		t.Fatalf("a turn ran %v", ran)
+	}
+	r.tick()
+	r.tick()
+	if r.Waiting() > 0 {
+		t.Fatalf("%d still wait", r.Waiting())
 	}
 }

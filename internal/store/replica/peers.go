@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/support"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -135,7 +134,6 @@ func (h *Host) Receive(f *Frame) {
 		p.suspected = p.suspected && !revived
 		h.welcomeBack(p)
 	}
-	h.queue.Spend(messageWork * admission.Work(len(f.messages)))
 	for i := range f.messages {
 		// A notice trusts what we have acknowledged. Until its sender has checked
 		// this process, our disk may be an old one that lacks it.

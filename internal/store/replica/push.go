@@ -52,7 +52,6 @@ func (h *Host) Push(pushes []txn.Push, done func([]txn.Status)) {
 	var reads []read
 	answers := make([]txn.Status, len(pushes))
 	h.counts.PushesAnswered += uint64(len(pushes))
-	h.queue.Spend(admission.Work(len(pushes)))
 	for i, p := range pushes {
 		// A frozen range's keys may already be led elsewhere, though its quorum still confirms it.
 		r := h.holding([]byte(p.Primary))

@@ -179,7 +179,6 @@ func (h *Host) applyEffects(r *replica, e *txn.Effects) bool {
 	if r.table.Unsaved() > h.limits.UnsavedLocks {
 		h.save(r)
 	}
-	h.queue.Spend(applyWork(len(e.Writes), written))
 	switch {
 	case !serving:
 		h.queue.Wrote(written)

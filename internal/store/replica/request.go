@@ -144,7 +144,7 @@ func (h *Host) refuse(req *Request) {
 }
 
 // Delay returns how long a new transaction's work waits here just now, beyond what is unavoidable.
-func (h *Host) Delay() time.Duration { return h.queue.Wait() + h.echoDelay() }
+func (h *Host) Delay() time.Duration { return h.queue.Wait(admission.Beginning) + h.echoDelay() }
 
 // runRequests runs as many as the turn has room for.
 func (h *Host) runRequests() {
@@ -310,6 +310,11 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 	// or it would be pushed past its timestamp meanwhile. Its prewrite was paced.
 	if req.class < admission.BulkEnding && e.Bytes > h.limits.Admission.BulkBytes && !e.Decides {
 		req.class = admission.BulkEnding
+		h.enqueue(req)
+		return
+	}
+	if req.class == admission.Ending && req.Command.Rollback && out.Idle != nil {
+		req.class = admission.Needless
 		h.enqueue(req)
 		return
 	}

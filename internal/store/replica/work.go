@@ -8,9 +8,6 @@ import (
 // These say about how many microseconds of the loop each thing takes. They need only be
 // right within a factor of two or so: they bound a turn, and decide nothing else.
 
-// messageWork is for a message from a peer, and what Raft makes of it.
-const messageWork admission.Work = 5
-
 // lockCopies is how often a large transaction's prewrite is written: in the Raft log, and
 // as saved locks. Its commit is written once.
 const lockCopies = 2
