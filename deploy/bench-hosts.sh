@@ -29,6 +29,8 @@ Sizes:
   --capture-hosts N      (one for each shard)
   --capture-disk SIZE    for each capture node (3GiB)
   --consumer-hosts N     that the three consumers share (one for each shard, and at most 3)
+  --stock                write through TiKV's Go client
+  --busy-retry-ms N      begin again so soon after a refusal
   --generators N         (one for each 8,000 commits a second, and as many on every load host)
 
 Phases, in seconds and in this order. Multiples of 5 fit the readings of CPU and counters.
@@ -38,6 +40,9 @@ Phases, in seconds and in this order. Multiples of 5 fit the readings of CPU and
   --stall S              one consumer reads nothing, and then has half as long to catch up.
                          To send it to the stores, give less --capture-disk than those
                          seconds fill: 0.35 MB a second for each store of a shard
+  --peak N               the most commits a second that the cluster carries. The load is raised to twice and
+                         then three times that for --surge S (60). Then one store stands still for 3 s,
+                         and then all do. There are 15 s to recover from each. Offer 70% of N otherwise
   --splits S             5,000 splits a minute
   --locks S              old and orphaned locks
   --lost-rack S          the stores of the second rack are killed, and stay down
@@ -51,6 +56,7 @@ END
 readonly control_port=7400 peer_port=7401 capture_port=7500 store_port=7600 gather_port=7700
 readonly consumers=(billing search warehouse)
 # The pause keeps what one disturbance leaves behind out of the next one's figures.
+readonly overloads=(2x-peak 3x-peak freeze-one freeze-all) freeze_seconds=3 recovery_seconds=15
 readonly pause_seconds=5 profile_seconds=10 grace_seconds=15 merge_seconds=60
 readonly max_log_bytes=100000 max_out_bytes=400000
 
@@ -63,17 +69,18 @@ read_arguments() {
 	list='' me='' data='' out='' binary=$(dirname "$0")/../bin/rangefeed show=0 profile=0 capture_disk=3GiB
 	stores=0 stores_per_host=4 stores_per_rack=8 ranges_per_store=375 rate_per_store=625
 	control_hosts=3 shards=0 capture_hosts=0 consumer_hosts=0 generators=0
-	warm_up=10 steady=60 stall=0 splits=0 locks=0 lost_rack=0 set_up=300 give_up=30
+	warm_up=10 steady=60 stall=0 peak=0 surge=60 stock=0 busy_retry_ms=0 splits=0 locks=0 lost_rack=0 set_up=300 give_up=30
 	while (($#)); do
 		local flag=$1 name=${1#--}
 		shift
 		case $flag in
 		-h | --help) usage; exit ;;
-		--show | --profile) printf -v "$name" 1; continue ;;
+		--show | --profile | --stock) printf -v "$name" 1; continue ;;
 		--hosts) name=list ;;
 		--me | --data | --out | --binary | --capture-disk) ;;
 		--stores | --stores-per-host | --stores-per-rack | --ranges-per-store | --rate-per-store | --control-hosts | --shards | \
-			--capture-hosts | --consumer-hosts | --generators | --warm-up | --steady | --stall | --splits | --locks | --lost-rack | --set-up | --give-up)
+			--capture-hosts | --consumer-hosts | --generators | --warm-up | --steady | --stall | --peak | --surge | --busy-retry-ms | \
+			--splits | --locks | --lost-rack | --set-up | --give-up)
 			[[ ${1-} =~ ^[1-9][0-9]*$ ]] || die "$flag wants a whole number above 0" ;;
 		*) die "there is no option $flag; try --help" ;;
 		esac
@@ -130,6 +137,12 @@ plan_phases() {
 	add_phase profiled $((profile * profile_seconds)) 0
 	add_phase stalled "$stall" 0
 	add_phase catching-up "$(ceil "$stall" 2)" 0
+	local name
+	for name in "${overloads[@]}"; do
+		((peak)) || break
+		if [[ $name == freeze* ]]; then add_phase "$name" "$freeze_seconds" 0; else add_phase "$name" "$surge" 0; fi
+		add_phase "after-$name" "$recovery_seconds" 0
+	done
 	add_phase splits "$splits" 0
 	add_phase locks "$locks" $((splits ? pause_seconds : 0))
 	add_phase lost-rack "$lost_rack" $((splits || locks ? pause_seconds : 0))
@@ -280,7 +293,9 @@ start_parts() {
 	done
 	for ((i = 0; i < generators; i++)); do
 		((index == first_load + i % load_hosts)) || continue
-		local mischief=()
+		local mischief=(--busy-retry "${busy_retry_ms}ms")
+		((!stock)) || mischief+=(--stock)
+		((!peak)) || mischief+=(--surge "${window[2x-peak]}=$((2 * peak))" --surge "${window[3x-peak]}=$((3 * peak))")
 		((!splits || i != 0)) || mischief+=(--splits "${window[splits]}")
 		((!locks || i != generators - 1)) || mischief+=(--locks "${window[locks]}")
 		launch_part "load$i" load --index "$i" "${mischief[@]}"
@@ -300,6 +315,19 @@ take_profile() {
 	web --output "$work/keep/$role-cpu.pprof" "http://$me:$port/debug/pprof/profile?seconds=$profile_seconds" || say "got no profile"
 }
 
+# freeze PHASE PATTERN stops this host's matching processes for the length of a phase.
+freeze() {
+	local name pids=()
+	for name in "${!running[@]}"; do
+		[[ ! $name =~ $2 ]] || pids+=("${running[$name]}")
+	done
+	((${#pids[@]})) || return 0
+	sleep_until "${from[$1]}"
+	kill -STOP "${pids[@]}"
+	sleep_until $((from[$1] + freeze_seconds))
+	kill -CONT "${pids[@]}"
+}
+
 play_phases() {
 	local name before
 	sleep_until "${from[steady]}"
@@ -307,6 +335,10 @@ play_phases() {
 	sleep_until $((from[steady] + steady))
 	steady_ticks="$before $(cpu_ticks)"
 	((!profile)) || take_profile
+	if ((peak)); then
+		freeze freeze-one '^store0$'
+		freeze freeze-all '^store'
+	fi
 	if ((lost_rack)); then
 		sleep_until "${from[lost-rack]}"
 		for name in "${doomed[@]}"; do
@@ -354,7 +386,7 @@ report() {
 	local results=$work/gathered/results files name windows=() status=0
 	local wanted=$((generators + ${#consumers[@]} + 1 + ${#hosts[@]}))
 	until files=("$results"/*) && ((${#files[@]} >= wanted || $(date +%s) > results_due + 20)); do sleep 0.2; done
-	for name in warm-up steady profiled stalled catching-up lost-rack; do # The generators name the other windows.
+	for name in warm-up steady profiled stalled catching-up "${overloads[@]}" "${overloads[@]/#/after-}" lost-rack; do # The generators name the other windows.
 		[[ ! ${window[$name]-} ]] || windows+=(--window "$name=${window[$name]}")
 	done
 	{

@@ -55,6 +55,7 @@ type partFlags struct {
 	plan   result.Plan
 	out    string
 	giveUp time.Duration
+	setUp  []func(*bench.Session) // Before the jobs.
 }
 
 func newPartFlags(cmd *cobra.Command) *partFlags {
@@ -97,6 +98,9 @@ func (p *partFlags) play(cmd *cobra.Command, jobs ...partJob) error {
 		return errors.Join(err, out.Close())
 	}
 	s.GiveUpAfter(p.giveUp)
+	for _, do := range p.setUp {
+		do(s)
+	}
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.Go(func() error { s.WatchSelf(ctx, "bench "+cmd.Name()); return nil })
 	group.Go(func() error { s.ShowProgress(ctx, cmd.ErrOrStderr()); return nil })
@@ -140,6 +144,17 @@ func newBenchLoad() *cobra.Command {
 	}
 	mischief("locks", "also make long and orphaned locks during `FROM-TO`; give it to one generator, and repeat it for more windows", (*bench.Session).Locks)
 	mischief("splits", "also make 5,000 splits a minute during `FROM-TO`; give it to one generator, and repeat it for more windows", (*bench.Session).Storm)
+	cmd.Flags().Func("surge", "raise the whole load to a rate for a time, as `FROM-TO=RATE`; give it to every generator, and repeat it for later windows", func(text string) error {
+		times, rateText, _ := strings.Cut(text, "=")
+		w, err := parseWindow("surge", times)
+		rate, rateErr := strconv.Atoi(rateText)
+		if p.setUp == nil {
+			jobs = append(jobs, func(s *bench.Session, ctx context.Context) error { return s.GenerateSurges(ctx, *index, how) })
+		}
+		last, p.setUp = max(last, w.To), append(p.setUp, func(s *bench.Session) { s.PlanSurge(w, rate, how.BusyPause) })
+		return errors.Join(err, rateErr)
+	})
+	repeatable(cmd, "surge")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkWriting(how); err != nil {
 			return err

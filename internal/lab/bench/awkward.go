@@ -135,7 +135,7 @@ func (st *stage) keepManyAlive(ctx context.Context) error {
 		for i := 0; i < total && sleep.For(ctx, time.Until(began.Add(third*time.Duration(i)/time.Duration(total)))); i++ {
 			locked := false
 			m.start(&lean.Txn{
-				Writes: m.beside(randomKey(workload.Loads), randomKey(workload.Tracks)), Hold: 2 * third, TTL: stockTTL, Once: true,
+				Writes: m.beside(randomKey(workload.Loads), randomKey(workload.Tracks)), Hold: 2 * third, TTL: stockTTL,
 				Locked: func(timestamp.TS) { locked, live, mostLive = true, live+1, max(mostLive, live+1) },
 			}, func(r lean.Result) {
 				if locked {

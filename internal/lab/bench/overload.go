@@ -16,13 +16,15 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
 )
 
 const (
-	overloadRecoverySeconds = 15
-	transfersPerSecond      = 200
+	overloadRecoverySeconds            = 15
+	transfersPerSecond                 = 200
+	stallSeconds, stallRecoverySeconds = 3, 17
 
 	factRefusalSaid = "generators that were refused with"
 	factNoReason    = "transactions that were refused without a reason"
@@ -34,15 +36,15 @@ const (
 // A surge is a window in which the whole load is a multiple of the peak rate.
 type surge struct {
 	result.Window
-	times     int
-	busyPause time.Duration // Zero is the stock client's back-off.
+	times, rate int
+	busyPause   time.Duration // Zero is the stock client's back-off.
 }
 
 var surgeKinds = []surge{
-	{result.Window{Name: "2x-backoff"}, 2, 0},
-	{result.Window{Name: "3x-backoff"}, 3, 0},
-	{result.Window{Name: "2x-2ms"}, 2, 2 * time.Millisecond},
-	{result.Window{Name: "3x-2ms"}, 3, 2 * time.Millisecond},
+	{Window: result.Window{Name: "2x-backoff"}, times: 2},
+	{Window: result.Window{Name: "3x-backoff"}, times: 3},
+	{Window: result.Window{Name: "2x-2ms"}, times: 2, busyPause: 2 * time.Millisecond},
+	{Window: result.Window{Name: "3x-2ms"}, times: 3, busyPause: 2 * time.Millisecond},
 }
 
 func overloads(during deed) []act {
@@ -51,6 +53,22 @@ func overloads(during deed) []act {
 		acts = append(acts, act{kind.Name, mainWindow, during})
 	}
 	return inTurn(overloadRecoverySeconds, acts...)
+}
+
+// stallsUnderLoad freeze one store, and then all, for long enough that a backlog of seconds forms.
+var stallsUnderLoad = inTurn(stallRecoverySeconds, act{"stall-one", stallSeconds, freeze(firstStore)}, act{"stall-all", stallSeconds, freeze(allStores)})
+
+func allStores(c *cluster.Cluster, _ *client.ClusterStatus) []*cluster.Node { return c.Stores }
+
+// freeze silences some nodes for the length of its window.
+func freeze(v victim) deed {
+	return func(st *stage, ctx context.Context) error {
+		if err := silence(v)(st, ctx); err != nil {
+			return err
+		}
+		<-ctx.Done()
+		return st.wake(ctx)
+	}
 }
 
 func planSurges(st *stage) error {
@@ -65,7 +83,7 @@ func planSurges(st *stage) error {
 			if st.cfg.Stock && kind.busyPause > 0 {
 				return errors.New("the stock client always backs off; add --only 2x-backoff,3x-backoff, or leave out --stock")
 			}
-			kind.Window = w
+			kind.Window, kind.rate = w, kind.times*st.cfg.Peak
 			st.plannedSurges = append(st.plannedSurges, kind)
 		}
 	}
@@ -84,14 +102,10 @@ func (s *Session) joinSurge(t *lean.Txn, due time.Duration) {
 }
 
 // generatorsOf returns how many generators it takes, beside the plan's, to offer a surge.
-// Clients that back off send each transaction several times, and need more of them.
-// Clients that retry at once keep any number busy, and more would take the stores' cores.
+// A refused transaction is sent several times, so each generator can offer fewer than usual.
 func (st *stage) generatorsOf(g surge) int {
-	each := ratePerGenerator
-	if g.busyPause == 0 {
-		each /= 2
-	}
-	return (g.times*st.cfg.Peak - st.cfg.Rate + each - 1) / each
+	const each = ratePerGenerator / 6
+	return (g.rate - st.cfg.Rate + each - 1) / each
 }
 
 func (st *stage) surgeGenerators() (n int) {
@@ -103,20 +117,36 @@ func (st *stage) surgeGenerators() (n int) {
 
 // generateSurges offers one generator's share of what the surges add to the plan's traffic.
 func (st *stage) generateSurges(ctx context.Context, i int) error {
-	index := st.plan.Generators + i
-	w, err := st.newWriter(ctx, index, st.cfg.Writing)
+	return st.offerSurges(ctx, st.plan.Generators+i, st.cfg.Writing, func(g surge) float64 {
+		if i >= st.generatorsOf(g) {
+			return 0
+		}
+		return 1 / float64(st.generatorsOf(g))
+	})
+}
+
+// PlanSurge has the whole load rise to rate in a window. It must be called before any generator starts.
+func (s *Session) PlanSurge(w result.Window, rate int, busyPause time.Duration) {
+	s.surges = append(s.surges, surge{Window: w, rate: rate, busyPause: busyPause})
+}
+
+// GenerateSurges offers the share of the planned surges that falls to one of the plan's generators.
+func (s *Session) GenerateSurges(ctx context.Context, index int, how Writing) error {
+	return s.offerSurges(ctx, s.plan.Generators+index, how, func(surge) float64 { return 1 / float64(s.plan.Generators) })
+}
+
+func (s *Session) offerSurges(ctx context.Context, index int, how Writing, share func(surge) float64) error {
+	w, err := s.newWriter(ctx, index, how)
 	if err != nil {
 		return err
 	}
 	defer w.finish(ctx)
-	for _, g := range st.surges {
-		if i >= st.generatorsOf(g) {
-			continue
+	for _, g := range s.surges {
+		traffic := s.plan.Traffic
+		traffic.Rate = g.rate
+		if own := share(g) * float64(g.rate-s.plan.Rate); own > 0 {
+			w.generate(ctx, workload.NewPartialSource(traffic, s.seed()+uint64(g.From), index, own), g.Window)
 		}
-		traffic := st.cfg.Traffic
-		traffic.Rate = g.times * st.cfg.Peak
-		share := float64(traffic.Rate-st.cfg.Rate) / float64(st.generatorsOf(g))
-		w.generate(ctx, workload.NewPartialSource(traffic, st.seed()+uint64(g.From), index, share), g.Window)
 	}
 	return ctx.Err()
 }

@@ -101,6 +101,7 @@ func TestTheHarshScenariosPlayAndAreChecked(t *testing.T) {
 			return s.fact(factDeadClients+" begun") >= 10 && s.before.Cool < s.before.Offered
 		},
 		"overload-transfers": func(s *summary) bool { return s.Windows[4].OfferedRate > 750 && s.fact(factTransfers+" made") > 0 },
+		"overload-stalls":    func(s *summary) bool { return s.Windows[4].Age > 500 && s.Windows[5].CalmAfter != nil },
 		"large-split":        func(s *summary) bool { return s.fact(factImported) == 2 && strings.Contains(s.Summary, "was made") },
 		"large-dead":         func(s *summary) bool { return s.fact(factPrewritten) == 2 && s.fact(factImported) == 0 },
 		"awkward-clients":    func(s *summary) bool { return s.fact("overtaken: times") > 0 && s.fact("old-live: most at once") > 0 },

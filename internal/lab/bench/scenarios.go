@@ -184,6 +184,9 @@ func Scenarios() []Scenario {
 			Name: "overload-transfers", About: "the same, while 200 leaders a second change stores",
 			resize: overloaded, setUp: planSurges, acts: overloads((*stage).transferLeaders), afterwards: (*stage).noteCaptureLogs, separable: true, summarize: summarizeOverload, symptom: showsRefusals,
 		}, {
+			Name: "overload-stalls", About: "one store stands still for 3 s, and then all do; the time to calm after each", NeedsOwnCluster: true,
+			acts: stallsUnderLoad, separable: true, summarize: func(_ *stage, s *summary) { s.table(storeMemory) },
+		}, {
 			Name: "awkward-clients", About: "floods on one lock, an overtaken commit, 100,000 old transactions, a slow client, endless locks",
 			acts: awkwardClients, separable: true, summarize: summarizeAwkward,
 		}, {

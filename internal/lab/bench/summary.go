@@ -43,17 +43,11 @@ func ratio[N ~float64](a, b N) string {
 	return fmt.Sprintf("%.2fx", float64(a/b))
 }
 
-func isRecovery(w result.Figures) bool {
-	return w.Name == after.window || strings.HasPrefix(w.Name, afterPrefix)
-}
-
 func (st *stage) summarize(sc Scenario, r *result.Report) {
 	s := &summary{Report: r}
-	for i, w := range r.Windows {
+	for _, w := range r.Windows {
 		if w.Name == before.window {
 			s.before = w
-		} else if isRecovery(w) {
-			r.Windows[i].CalmAfter = new(r.MeasureCalm(s.before, w))
 		}
 	}
 	history := "clean"

@@ -3,6 +3,7 @@ package result
 import (
 	"math"
 	"slices"
+	"strings"
 )
 
 const (
@@ -59,6 +60,17 @@ func p99OfSorted(seconds samples) Millis {
 	}
 	slices.Sort(top)
 	return millis(top[len(top)-fromTop])
+}
+
+// measureRecoveries sets CalmAfter in each window whose name begins with "after". The calm
+// that it is compared with is the window named "before" or "steady".
+func (r *Report) measureRecoveries() {
+	i := slices.IndexFunc(r.Windows, func(w Figures) bool { return w.Name == "before" || w.Name == "steady" })
+	for j, w := range r.Windows {
+		if i >= 0 && strings.HasPrefix(w.Name, "after") {
+			r.Windows[j].CalmAfter = new(r.MeasureCalm(r.Windows[i], w))
+		}
+	}
 }
 
 // MeasureCalm returns the time from the start of after until the first of three

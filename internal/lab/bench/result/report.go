@@ -225,6 +225,7 @@ func (r *run) report(verdict Verdict, windows []Window) (*Report, error) {
 			report.CatchUps = append(report.CatchUps, *m.catchUp)
 		}
 	}
+	report.measureRecoveries()
 	return report, nil
 }
 

@@ -73,6 +73,11 @@ func (r *Report) String() string {
 			c.Consumer, count(c.Backlog), c.Seconds, count(c.PerSecond), c.TimesLive, c.LongestGap)
 		b.WriteString(c.meanwhile())
 	}
+	for _, w := range r.Windows {
+		if w.CalmAfter != nil && r.Summary == "" {
+			fmt.Fprintf(&b, "%s: calm within %s ms\n", w.Name, w.CalmAfter)
+		}
+	}
 	for _, f := range r.Facts {
 		fmt.Fprintf(&b, "%s: %s\n", f.Name, humanize.CommafWithDigits(f.Value, 2))
 	}
