@@ -78,6 +78,38 @@ func TestARestartedNodeDoesNotConfirmAnEpochThatHasASuccessorOnRecord(t *testing
 	}
 }
 
+func TestStoresThatReportALongDelayMakeTheOracleShed(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	o := New(Config{Quorum: startQuorum(t), Address: "127.0.0.1:1", Log: slog.New(slog.DiscardHandler)})
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel()
+	wg.Go(func() { o.Run(ctx, func(context.Context) {}) })
+
+	// sheds asks for about a second, and reports whether any batch ended among those that are shed.
+	sheds := func(delay time.Duration) bool {
+		for range 200 {
+			o.ReportDelay(1, delay)
+			last, err := o.Next(ctx, 1000)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if last.Shed() {
+				return true
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+		return false
+	}
+	if sheds(0) {
+		t.Error("it shed though no work waited")
+	}
+	if !sheds(time.Minute) {
+		t.Error("it shed nothing though work waited for a minute")
+	}
+}
+
 func TestTheLargestBatchesNeitherRunTheClockAheadNorKeepOthersWaiting(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -239,3 +239,44 @@ func TestALeaderWhoseFramesComeSecondsLateIsReplacedWithoutControl(t *testing.T)
 		t.Fatal("it fell silent, so nothing is tested")
 	}
 }
+
+func TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) {
+	const late = 4 * echoJitter
+	// worstDelay returns the most that store 1 reports while all that some peers send it comes late, but steadily.
+	worstDelay := func(c *rig, d time.Duration, queues map[uint64][][][]byte) (worst time.Duration) {
+		for tick := 0; d > 0; tick, d = tick+1, d-TickInterval {
+			for from := range queues {
+				c.link(from, 1).held = true
+			}
+			c.run(TickInterval)
+			for from := range queues {
+				l := c.link(from, 1)
+				queues[from], l.frames = append(queues[from], l.frames), nil
+				// The queue grows by degrees, so that the peer is never silent for long.
+				if len(queues[from]) > int(late/TickInterval) || tick%2 == 0 {
+					l.frames, queues[from] = queues[from][0], queues[from][1:]
+				}
+				l.held = false
+			}
+			c.turn()
+			worst = max(worst, c.nodes[1].host.Delay())
+		}
+		return worst
+	}
+
+	c := newRig(t, 3)
+	c.run(time.Second)
+	if d := worstDelay(c, 2*time.Second, map[uint64][][][]byte{2: nil}); d > 0 {
+		t.Errorf("one late peer made a delay of %s", d)
+	}
+
+	c, both := newRig(t, 3), map[uint64][][][]byte{2: nil, 3: nil}
+	c.run(time.Second)
+	if d := worstDelay(c, 2*time.Second, both); d < late/2 || d > late {
+		t.Errorf("echoes that all came %s late made a delay of %s", late, d)
+	}
+	worstDelay(c, 3*silenceMemory, both)
+	if d := worstDelay(c, silenceMemory, both); d > 0 {
+		t.Errorf("a round trip that has long been the same made a delay of %s", d)
+	}
+}

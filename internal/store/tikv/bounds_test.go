@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
@@ -255,6 +256,32 @@ func TestTheStoresOwnRefusalIsFreedAtOnceAndSentLate(t *testing.T) {
 		t.Fatalf("one refusal too many ended in %v", err)
 	}
 	s.awaitNothingHeld(t)
+}
+
+func TestAShedPrewriteIsToldLateToBeginAgainAndItsRollbackIsAnsweredAtOnce(t *testing.T) {
+	const start = uint64(timestamp.ShedFrom)
+	put, rollback := putOf(k, k), &kvrpcpb.BatchRollbackRequest{StartVersion: start, Keys: [][]byte{k}}
+	put.StartVersion = start
+
+	s, began := newStore(), time.Now()
+	replies, err := s.batch(t, times(1, put))
+	check(t, err)
+	refusals := replies[0].GetPrewrite().GetErrors()
+	if len(refusals) != 1 || !strings.Contains(refusals[0].Retryable, replica.ErrShed.Error()) || time.Since(began) < s.limits.RefusalDelay-time.Millisecond {
+		t.Fatalf("the prewrite got %v after %v", replies[0], time.Since(began))
+	}
+	s.awaitNothingHeld(t)
+
+	s = newStore()
+	s.limits.RefusalDelay = time.Hour
+	first, err := send(t, s.client(t), batchOf(wrap(put), wrap(rollback))).Recv()
+	check(t, err)
+	if r := first.Responses[0].GetBatchRollback(); len(first.Responses) != 1 || r == nil || r.Size() > 0 {
+		t.Fatalf("the first replies are %v", first)
+	}
+	if s.submitted.Load() > 0 || s.refused(shed) != 1 {
+		t.Fatalf("%d reached a range, and %d were counted as shed", s.submitted.Load(), s.refused(shed))
+	}
 }
 
 func TestLargeRequestsOnManyConnectionsShareOneBudgetAndSpareSmallOnes(t *testing.T) {

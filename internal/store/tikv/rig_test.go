@@ -66,6 +66,9 @@ func (s *store) Read(read func()) { go read() }
 
 func (s *store) Submit(requests []*replica.Request) {
 	for _, req := range requests {
+		if req.AnswerIfShed() {
+			continue
+		}
 		s.submitted.up()
 		if s.silent || s.keep != nil && s.keep(req) {
 			continue
