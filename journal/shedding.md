@@ -29,3 +29,33 @@ see it. But then clients that are merely far away would make the cluster refuse 
 The controller sets a rate and not a share. Refused clients come again, so the demand swings tenfold within a second, and a share would pass each swing on to the stores.
 
 A store that is overloaded alone refuses what has waited 400 ms. The cutoffs, their gossip and their memory of past cutoffs are gone.
+
+## In the simulation
+
+The old controller's test passed because its model had a fixed capacity and clients that never came back. [`TestAnOverloadEndsWithItsCause`](../internal/lab/sim/overload_test.go) runs the real replicas,
+admission and limiter on six stores with one core each, where requests, refusals, frames, syncs and pushes take time. The costs are estimates, made twelve times dearer so that a run takes seconds, and the limits that count
+work shrink by as much. Clients come at random on skewed keys, roll back every key after a failure, and try again for 10 s. They have all the CPU that they want. The history is checked.
+
+We ported the test to the old design (`e46f428`), with its limits shrunk likewise. Each figure is one deterministic run. Surges last 4 s, and the load before and after is 70% of the peak.
+
+| | Gossiped cutoffs | The oracle sheds |
+|---|---|---|
+| The peak, commits a second | 1,886 | 1,921 |
+| Twice the peak, from stock clients and from ones that retry after 2 ms: share of the peak that commits | 29%, 30% | 95%, 95% |
+| Three times | 16%, 12% | 89%, 88% |
+| Greatest checkpoint age in those surges | 1.3 s | 0.41 s |
+| Calm after them | Not in 20 s | 1 to 2 s |
+| Calm after a 3 s stall of one store, and of all | Not in 20 s | 9 s, 12 s |
+
+So the old design gets stuck without any help from a slow generator. In the last six of those 20 s it committed 570 to 1,090 a second, of 1,320 offered.
+
+**The model faulted our first version of the new design too.** It bore the surges, but was not calm 12 s after either stall. The limiter held the upper quartile at its target, so the worst two stores of six stayed at their
+longest wait and refused what the others had let in. Each such refusal came back as a rollback, which went ahead of new work. It passes now that the target is lower and those rollbacks wait.
+Two other trials on that version: counting a third of the worst store's delay while limiting gave 9 and 12 s as well, and refusing after 60 ms once a queue stands made it worse.
+
+**What still falls short in the model.**
+
+- **A long surge.** With `-surge-seconds 20` at three times the peak, 56 to 59% commits, and only 28% in the last second. The checkpoint gets 3 s old, and calm takes more than 5 s. The clients then
+  begin 35,000 transactions a second, and refusing those takes over half of each store's one core. The limiter's least rate is not shrunk with the rest, and is all that the stores can still do.
+- **One hot store** makes nobody else's transactions be shed, but the checkpoint's age grows by over half a second each second while that lasts. The test does not bound it.
+- **A stall of every store** has no margin. Its backlog alone takes 7 s at the full peak.

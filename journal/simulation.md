@@ -21,7 +21,10 @@ of the engine, and after a power cut the real one must equal the model as it was
 Such a seed costs about ten times as much, and may not replay exactly, since Pebble's goroutines decide what a cut leaves.
 So it stands beside the model and not in its place.
 
-Not in it: the shells (sockets, pacing), control but for its horizon and frontier, capture's log on disk,
+The oracle asks the real limiter, and in one seed of four it also sheds at random, so the checker sees shed prewrites and their
+rollbacks that write nothing. Work takes no time in the seeds. It does in [the model of an overload](shedding.md#in-the-simulation).
+
+Not in it: the shells (sockets, pacing), control but for its horizon, frontier and limiter, capture's log on disk,
 its cursors and its API. `rangefeed verify` covers those. A seed's story changes with any change to the store, so
 each bug that a seed finds is pinned by a directed test and not by its number.
 

@@ -69,6 +69,9 @@ func (p *process) lead(r *pb.Range) {
 }
 
 func (p *process) saw(c change.Change) bool {
+	if len(p.w.allKeys) == 0 { // The run has too many keys to audit.
+		return true
+	}
 	i := slices.IndexFunc(p.w.allKeys, func(key []byte) bool { return string(key) == string(c.Key) })
 	if l := &p.w.ledgers[i]; !slices.Contains(l.versions, c.TS) {
 		l.versions = append(l.versions, c.TS)

@@ -62,7 +62,7 @@ func (a *actor) timestamp() uint64 {
 	for a.sleep(a.latency()); a.control.down; {
 		a.sleep(50 * ms)
 	}
-	return uint64(a.control.timestamp())
+	return uint64(a.control.clientTimestamp())
 }
 
 // call sends a command to the range of key until it gets a reply. doubt says that
@@ -95,7 +95,7 @@ func callRange[Reply any](a *actor, key []byte, commandFor func(*pb.Range) txn.C
 			if p := a.running(store); p != nil {
 				done := func(r any, err error) { reply(answer{r, err}) }
 				p.after(delay, func() {
-					p.host.Submit(&replica.Request{Range: state.Range.Id, Version: state.Range.Version, Command: command, Client: connection, Done: done})
+					p.submit(&replica.Request{Range: state.Range.Id, Version: state.Range.Version, Command: command, Client: connection, Done: done})
 				})
 			}
 		})
@@ -151,7 +151,7 @@ func (a *actor) read(key []byte) (ok bool) {
 		key = nil
 	}
 	for from, tries := key, 0; ; {
-		req := &kvrpcpb.ScanRequest{Context: known, StartKey: from, Limit: 100, Version: ts}
+		req := &kvrpcpb.ScanRequest{Context: known, StartKey: from, Limit: uint32(max(100, len(a.keys))), Version: ts}
 		if key != nil {
 			req.EndKey = append(bytes.Clone(key), 0)
 		}

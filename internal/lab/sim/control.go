@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/shed"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -23,6 +24,8 @@ type control struct {
 	down bool
 	skew time.Duration
 	last timestamp.TS
+
+	limiter shed.Limiter
 
 	stores, rangeIDs uint64
 	synced           map[uint64]uint64

@@ -41,6 +41,7 @@ func (p *process) call(store uint64, f func(*process)) {
 }
 
 func (p *process) Send(store uint64, encoded []byte) {
+	p.spendOnFrame(encoded)
 	// Sometimes a connection is refused, and sometimes even by a store that lives.
 	if p.w.running(store) == nil && p.w.oneIn(10) || !p.w.healed && p.w.oneIn(5000) {
 		p.after(p.w.latency(), func() { p.host.Suspect(store) })
@@ -63,6 +64,7 @@ func (p *process) Send(store uint64, encoded []byte) {
 
 func (p *process) receive(encoded []byte) {
 	p.do(func() {
+		p.spendOnFrame(encoded)
 		frame, err := replica.DecodeFrame(encoded)
 		must(err)
 		p.host.Receive(&frame)
@@ -70,6 +72,7 @@ func (p *process) receive(encoded []byte) {
 }
 
 func (p *process) Sync(wait func()) {
+	p.spend(p.w.costs.sync)
 	p.after(p.w.latency()+p.slowDisk, func() {
 		if p.beforeSync != nil {
 			p.beforeSync()
@@ -83,6 +86,8 @@ func (p *process) Read(read func()) { p.after(p.w.latency(), read) }
 
 // Push sometimes goes astray, as with a stale route, so a deposed leader gets its chance to lie.
 func (p *process) Push(call *push.Call) {
+	cost := p.w.costs.frame + time.Duration(len(call.Pushes))*p.w.costs.push
+	p.spend(cost)
 	returned := false
 	end := func(answers []txn.Status) {
 		if !returned {
@@ -97,6 +102,7 @@ func (p *process) Push(call *push.Call) {
 	}
 	for _, store := range stores {
 		p.call(store, func(to *process) {
+			to.spend(cost)
 			to.host.Push(call.Pushes, func(answers []txn.Status) {
 				for i, a := range answers {
 					start := call.Pushes[i].Start

@@ -37,6 +37,9 @@ type process struct {
 	began    time.Duration
 	fencing  bool // It is waiting for the oracle.
 
+	busyUntil time.Duration // When its core will have done all that it has been given.
+	refusals  int           // That it is holding back.
+
 	beforeSync, afterCommit func() // A plot's cues, or nil.
 }
 
@@ -78,6 +81,7 @@ func (m *machine) start() {
 	})
 	p.every(fenceInterval, func() {
 		if !w.control.down && m.blind == 0 && !p.fencing {
+			w.control.limiter.Report(p.store, p.host.Delay(), w.now)
 			fence := w.control.timestamp()
 			p.fencing = true
 			p.after(w.latency(), func() {
@@ -145,6 +149,9 @@ func (p *process) do(f func()) {
 	case p.machine.process != p:
 	case p.paused:
 		p.backlog = append(p.backlog, f)
+	case p.w.costs != costs{}:
+		p.backlog = append(p.backlog, f)
+		p.planFlush()
 	default:
 		f()
 		p.planFlush()
@@ -153,17 +160,21 @@ func (p *process) do(f func()) {
 
 // planFlush ends the turn a little later, so that other inputs may join it.
 func (p *process) planFlush() {
-	if !p.flushDue {
-		p.flushDue = true
+	switch {
+	case p.flushDue:
+	case p.w.costs != costs{}:
+		p.w.after(max(p.busyUntil-p.w.now, 0), p.beginTurn)
+	default:
 		p.w.after(p.w.upTo(p.w.slowed(ms/2)+p.w.turn), p.flush)
 	}
+	p.flushDue = true
 }
 
 func (p *process) flush() {
 	if p.flushDue = false; p.machine.process != p || p.paused {
 		return
 	}
-	if more := p.host.Flush(); more {
+	if more := p.host.Flush(); more || len(p.backlog) > 0 {
 		p.planFlush()
 	}
 	if more := p.Recall(); more {

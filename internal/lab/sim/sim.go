@@ -7,9 +7,8 @@
 // moment, and must recover again. The history is judged by the same checker as a
 // run of real processes.
 //
-// Real: replica, txn, mvcc, support, resolver, push, admission, latch, publisher,
-// subscriber, frontier,
-// horizon, pending and the log's framer. Modelled: control, the clients, and the shells.
+// Real: replica, txn, mvcc, support, resolver, push, admission, shed, latch, publisher,
+// subscriber, frontier, horizon, pending and the log's framer. Modelled: control, the clients, and the shells.
 // The engine is modelled in [Run], and real in [RunOnPebble].
 package sim
 
@@ -71,8 +70,10 @@ type world struct {
 	allKeys         [][]byte
 	ambushOdds      int          // 0 for none.
 	encore          func(*actor) // Or nil.
+	costs           costs
 	books
 	weather
+	shedding
 
 	// slowness multiplies the latency of the network, the disks and the turns.
 	slowness int
@@ -105,7 +106,11 @@ func RunOnPebble(seed uint64, logf func(format string, args ...any)) Result {
 }
 
 func newWorld(seed uint64, logf func(format string, args ...any)) *world {
-	return &world{rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, slowness: 1, result: Result{Reached: map[string]int{}}}
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), logf: logf, slowness: 1, result: Result{Reached: map[string]int{}}}
+	if seed%4 == 0 {
+		w.shedding = shedAtRandom(seed)
+	}
+	return w
 }
 
 func (w *world) run() Result { return w.play(w.build, w.direct) }

@@ -33,7 +33,7 @@ type steadyRun struct {
 func runSteady(t *testing.T, seed uint64, slowness int) *steadyRun {
 	r := &steadyRun{world: newWorld(seed, nil)}
 	result := r.play(r.build, func(a *actor) {
-		r.scatter(a)
+		a.scatter(steadyRanges)
 		r.slowness = slowness
 		order := r.rand.Perm(steadyKeys)
 		r.onset = r.offer(a, order, onsetTime)
@@ -53,12 +53,16 @@ func runSteady(t *testing.T, seed uint64, slowness int) *steadyRun {
 }
 
 func (r *steadyRun) build() {
-	w := r.world
-	w.history.Process, w.healed, w.hostLimits = "sim", true, replica.DefaultLimits()
 	for i := range steadyKeys {
-		w.keys = append(w.keys, fmt.Appendf(nil, "k%03d", i))
+		r.keys = append(r.keys, fmt.Appendf(nil, "k%03d", i))
 	}
-	w.allKeys = w.keys
+	r.allKeys = r.keys
+	r.startHealthy(replica.DefaultLimits())
+}
+
+// startHealthy starts a cluster that will have no faults.
+func (w *world) startHealthy(limits replica.Limits) {
+	w.history.Process, w.healed, w.hostLimits = "sim", true, limits
 	w.books = books{ledgers: make([]ledger, len(w.allKeys)), bounds: map[timestamp.TS]timestamp.TS{}}
 	w.control.init(w)
 	for i := range steadyStores {
@@ -70,18 +74,18 @@ func (r *steadyRun) build() {
 }
 
 // scatter makes the ranges, and gives every store as many to lead.
-func (r *steadyRun) scatter(a *actor) {
+func (a *actor) scatter(ranges int) {
 	split := &pb.Split{}
-	for i := 1; i < steadyRanges; i++ {
-		split.Keys, split.RangeIds = append(split.Keys, r.keys[i*steadyKeys/steadyRanges]), append(split.RangeIds, uint64(i+1))
+	for i := 1; i < ranges; i++ {
+		split.Keys, split.RangeIds = append(split.Keys, a.keys[i*len(a.keys)/ranges]), append(split.RangeIds, uint64(i+1))
 	}
-	for ; len(r.control.ranges()) < steadyRanges; a.sleep(100 * ms) {
-		a.order(r.control.locate(nil), &pb.StepRequest{Step: &pb.StepRequest_Split{Split: split}})
+	for ; len(a.control.ranges()) < ranges; a.sleep(100 * ms) {
+		a.order(a.control.locate(nil), &pb.StepRequest{Step: &pb.StepRequest_Split{Split: split}})
 	}
 	for settled := false; !settled; a.sleep(100 * ms) {
 		settled = true
-		for i, state := range r.control.ranges() {
-			leader, step := uint64(1+i%steadyStores), r.repair(state)
+		for i, state := range a.control.ranges() {
+			leader, step := uint64(1+i%steadyStores), a.repair(state)
 			switch {
 			case step != nil:
 			case state.Range.ReplicaOn(leader) == 0:
