@@ -34,6 +34,9 @@ const (
 	probeDivisor = 5
 	// memory is how long the limiter takes to forget what the stores have carried.
 	memory = time.Minute
+	// The checkpoint follows the worst store. So while the cluster sheds anyway, that store's delay counts
+	// too, at one part in worstDivisor. It may be sick, so it cannot take the rate below worstShare of what the rest carry.
+	worstDivisor, worstShare = 4, 0.8
 	// minRate, in timestamps a second, keeps a cluster usable whatever its stores report.
 	minRate = 1000
 )
@@ -49,6 +52,8 @@ type Limiter struct {
 	// capacity is the rate that the stores are thought to carry. In calm it follows the peaks of the demand.
 	capacity float64
 	rate     float64
+	// saturatedAt is the capacity when a quarter of the stores last had a queue.
+	saturatedAt float64
 	// debt is the tokens that the bucket lacks. It is zero in calm.
 	debt     float64
 	limiting bool
@@ -86,15 +91,24 @@ func (l *Limiter) depth() float64 { return l.capacity * horizon.Seconds() / 2 }
 func (l *Limiter) adjust(now time.Duration) {
 	elapsed := now - l.periodStart
 	granted := float64(l.granted) / elapsed.Seconds()
-	l.periodStart, l.granted, l.delay = now, 0, l.upperQuartile(now)
+	var worst time.Duration
+	l.periodStart, l.granted = now, 0
+	l.delay, worst = l.delays(now)
 
-	if l.delay > Target {
+	l.limiting = l.delay > Onset || l.limiting && (l.delay > Target || l.debt > l.depth()/2)
+	delay := l.delay
+	if delay > Target {
+		l.saturatedAt = l.capacity
+	}
+	if l.capacity > worstShare*l.saturatedAt {
+		delay = max(delay, min(worst/worstDivisor, Onset))
+	}
+	if delay > Target {
 		l.delayedAt = now
 	}
-	l.limiting = l.delay > Onset || l.limiting && (l.delay > Target || l.debt > l.depth()/2)
 	// A delay cannot fall below zero, however much room the stores have. So the longer
 	// they have had no queue, the more room they are taken to have.
-	room := min(float64(Target-l.delay+(now-l.delayedAt)/probeDivisor)/float64(horizon), 1)
+	room := min(float64(Target-delay+(now-l.delayedAt)/probeDivisor)/float64(horizon), 1)
 	step := min(float64(elapsed)/float64(horizon), 1)
 	switch {
 	case !l.limiting && granted > l.capacity:
@@ -109,17 +123,17 @@ func (l *Limiter) adjust(now time.Duration) {
 	l.debt = min(l.debt, l.depth())
 }
 
-func (l *Limiter) upperQuartile(now time.Duration) time.Duration {
+func (l *Limiter) delays(now time.Duration) (upperQuartile, worst time.Duration) {
 	maps.DeleteFunc(l.reports, func(_ uint64, r report) bool { return now-r.at > reportLife })
 	delays := make([]time.Duration, 0, len(l.reports))
 	for _, r := range l.reports {
 		delays = append(delays, r.delay)
 	}
 	if len(delays) == 0 {
-		return 0
+		return 0, 0
 	}
 	slices.Sort(delays)
-	return delays[(len(delays)-1)*3/4]
+	return delays[(len(delays)-1)*3/4], delays[len(delays)-1]
 }
 
 // Delay returns what three stores in four stay within.
