@@ -10,8 +10,8 @@ reads from the stores. At 144 stores it read at 0.6 times the live rate, and wou
 
 ## Decision
 
-**Index blocks have runs of time too,** up to 256. The encoding and the filter are those of data blocks, so tables from before
-are read as they were, and gain when they are next compacted. Noting a block of 30 versions now takes 5.3 µs instead of 1.0, if no two
+**Index blocks have runs of time too,** up to 256. The encoding and the filter are those of data blocks.
+Noting a block of 30 versions now takes 5.3 µs instead of 1.0, if no two
 versions share a tick. That is paid in flushes and compactions, and not on the store's loop.
 
 **A reader that is far behind reads a long stretch once, into a *spool*:** sorted runs on capture's disk, which its slices are
@@ -22,31 +22,39 @@ takes over a second to fill, the slice comes from the stores as before.
 
 **A spool's scan asks up to 512 stores at once.** Sixteen calls are of the usual size, and the rest of 64 KiB.
 
+**Readers of the same keys share their spools.** The stores read the same blocks for any partition, so the eight partitions of one stalled
+consumer cost eight scans of the gap. A spool now holds every partition of the node's shard, and a reader joins one that covers its position.
+The price is that a lone partition is sent the whole shard. Readers of different prefixes do not share, because a range without a quorum must hold only those
+who want its keys. While its spool fills, a reader asks the stores for only 50 ms each second: whole slices for every waiting reader would compete with that very spool.
+
+**A block's runs are listed newest first.** Decoding them from the oldest was 43% of a cold scan's CPU. Side by side, a pass over 30 s of 1,200 MB from the kernel's
+cache went from 18 to 20 ms to 8 to 9. Tables from before this are read correctly, but unfiltered until they are compacted. Index blocks of 8 or
+4 KiB instead of 32 made no difference beyond the noise.
+
 Not built:
 
 - *Larger slices.* Thirty seconds are 2 GB of memory.
 - *Writing the gap back into the log,* where readers could share it. The log only appends, and would need a second order of
-  segments. As it is, two readers of the same gap each scan it, in turns.
+  segments. Shared spools do the same for readers that are close together.
 - *An index by time on the stores.* [It lost before](catch-up.md), as a second copy of the truth.
 
 ## The cost against the data held
 
 `BenchmarkReplayAgainstTheDataHeld` reads the same 6.7 changes a second out of one, two and four ranges of 600 MB, all compacted into
-one level, which is the worst case. These are milliseconds of CPU for one pass over the ranges, the mean of ten, and in
-brackets the MB that a first pass read with every cache empty. One run each, side by side, on a shared 32-core machine at a load average of 7 to 25.
+one level, which is the worst case. A pass is one scan of every range. These are the means of five passes, from the kernel's cache and from the disk,
+with Pebble's caches empty at first. The three sizes ran at once, on a shared 32-core machine at a load average of about 20, so the disk's times are noisy.
 
 | A pass over | | 600 MB | 1,200 MB | 2,400 MB |
 |---|---|---|---|---|
-| 140 ms, ten minutes ago | before | 23 (8.9) | 31 (17) | 55 (33) |
-| | now | 1.0 (0.4) | 1.5 (0.6) | 2.6 (1.0) |
-| 140 ms, two hours ago | before | 21 (8.9) | 34 (17) | 56 (34) |
-| | now | 8.5 (3.2) | 5.2 (2.0) | 5.3 (1.8) |
-| 30 s, ten minutes ago | before | 42 (11) | 45 (19) | 70 (35) |
-| | now | 33 (6.6) | 35 (7.4) | 29 (8.4) |
-| 30 s, two hours ago | before | 37 (11) | 51 (19) | 71 (36) |
-| | now | 37 (6.7) | 31 (7.7) | 37 (8.7) |
+| 30 s, ten minutes ago | ms, cached / from disk | 10 / 49 | 9 / 95 | 8 / 43 |
+| 30 s, two hours ago | | 8 / 52 | 7 / 78 | 13 / 51 |
+| | MB read | 3.2 | 4.7 | 6.1 |
+| 2 min, ten minutes ago | ms, cached / from disk | 19 / 115 | 27 / 240 | 38 / 130 |
+| 2 min, two hours ago | | 17 / 120 | 29 / 171 | 34 / 136 |
+| | MB read | 7.7 | 10 | 13 |
 
-So 30 s of the feed used to cost 214 passes of 140 ms: **4.8, 6.6 and 11.7 s** of CPU at the three sizes. It now costs one pass: **33, 35 and 29 ms**.
+Four times the data costs at most twice as much: a change takes one data block, and at worst an index block of its own. Another run of the middle column took
+47 to 54 and 130 to 133 ms from the disk. Before spools, 30 s of the feed were 214 passes of 140 ms, and cost **4.8, 6.6 and 11.7 s** of CPU at the three sizes.
 
 ## Capture's part
 
@@ -65,38 +73,62 @@ A spool nearly halves what one reader can get from one node, where scans are fre
 ## An estimate for 225 GB on each of 400 stores
 
 This is arithmetic, and was not measured. Such a store leads 375 ranges of 600 MB, with 3.3 changes a second each. That is
-188 times the middle column above, and a store gives such reads one core.
+188 times the middle column above, and a store gives such reads one core, or one read of its disk at a time. Each shard of capture scans the gap
+for itself, and a spool of one shard in four covers two minutes. Before spools the estimate was 0.002 times the live rate.
 
-| | A store's time for 30 s of the feed | Times the live rate |
+| Where the blocks are | One shard, times the live rate | Four shards |
 |---|---|---|
-| Before | 1,200 s, and only 16 or 32 stores worked at once | 0.002 |
-| Now, from memory | 6 to 7 s | about 4.5 |
-| Now, with every block read from this machine's disk | 17 to 19 s | about 1.7 |
+| In the kernel's cache | about 20 | about 6 |
+| On this machine's disk, and the first shard leaves them in the cache for the others | | 2 to 3 |
+| On this machine's disk, for every shard | 1.7 to 3.4 | **0.7 to 1.2** |
 
-So the consumer catches up, but **in the worst case not at five times the live rate**. A change among cold rows costs one index block and
-one data block, read one after the other. The changes of the last minutes mostly lie together in the upper levels, and cost less. Capture's
-disk must also write and read 350 MB/s for five times the live rate.
+The changes of the last ten minutes are 630 MB on each store, and should mostly lie together in the upper levels and in the cache. **A gap that
+lies hours back would not be read at five times the live rate, and at worst no faster than it grows.** The cause is that a store reads one block after
+another, and rests for the time that it waited for its disk. Several reads at once should cure that, and are not built. Capture's
+disks must also write and read 350 MB/s between them for five times the live rate.
 
 ## Whole clusters
 
-Each is one run on that shared machine, with a clean history. **None shows a gain, and the scenarios have not been run at full size.**
+Each is one run on 32 cores that ran nothing else, with a clean history. **Neither ten-minute stall has been run at its full length.**
+The first two rows are from before spools were shared and runs were listed newest first.
 
-| `bench --captures 1 --scenario` | Load average | Times the live rate, before | Now |
-|---|---|---|---|
-| `stall-ten-minutes --rate 8000 --duration 120s --capture-disk 256MiB` | 45 to 80 | 49 | 31 |
-| `stall-full-stores --held 1GB --ranges 5 --duration 100s --capture-memory 128MiB --capture-disk 40MiB` | 70 to 120 | 57 | 46 |
-| `stall-new-capture --wide=false --rate 2000 --stores 24 --ranges 9000 --duration 90s --capture-memory 96MiB` | 260 to 320 | 2.1 | 2.5 |
+| | Times the live rate | Others' p99 lag, ms: before, meanwhile | Commit p99, ms | Stores' cores | Largest store, MiB | Capture, MiB of 512 |
+|---|---|---|---|---|---|---|
+| `stall-ten-minutes --duration 150s --capture-disk 256MiB` | 13 | 67, 66 | 54, 52 | 15.2, 17.6 | 325, 516 | 234, 439 |
+| `old-gap --duration 45s`: four stores of 8.3 GB | 18 | 223, 238 | 313, 258 | 6.5, 12.6 | 999, 991 | 315, 450 |
 
-In the first two, the stores were few and the stall's changes too young to lie among old rows. So scans were cheap, and the spool only added work.
-In the third, the machine was so starved that live consumers lagged by 20 s, and checkpoints came up to 15 s apart. One try at the reference
-load, at a load average of 80, collapsed before the stall began.
+`old-gap` does not wait for hours. It writes two hours' worth of rows at random keys in four minutes, and then reads three million of the oldest.
+The stores were still compacting those rows, at 500 to 670 MB/s, which is why commits were slow before the reading too.
 
-This is the first run as it is now. Capture's directory, sampled with `du`, reached 257 MiB.
+A longer stall will be slower than the first row, if `--disk` is small. Nearly every block of recent data has some change of any ten seconds, so each
+spool costs a pass over much of it, and a small disk makes for many spools.
 
-| | Before | Stalled | The 30 s in which it caught up | After |
-|---|---|---|---|---|
-| The other consumers' p99 lag, ms | 54 | 66 | 80 | 82 |
-| Commit p99, ms | 47 | 50 | 63 | 58 |
-| Capture, MiB of 512 | 244 | 251 | 437 | 233 |
+On a busy machine and with few stores, where scans are cheap, spools had made short replays slower: 49 times the live rate became 31, and 57 became 46.
 
-The goal is a rise of at most a quarter. The machine's own drift was larger than that, so this neither meets it nor shows a miss.
+## The feed's other options
+
+`feed-options` has eleven more readers on one capture node: `order=key`, HTTP, 64 prefixes and 8 partitions. They read live, then beside a snapshot, and
+then all stall and catch up at once. Single runs as above, with clean histories.
+
+| | 9 stores, 20,000 commits/s | 100 stores, 37,500 ranges, 3,000 commits/s¹ |
+|---|---|---|
+| Live p99 lag, ms: plain consumers; those with options | 84; 84 to 86 | 85; 83 to 86 |
+| Plain consumers beside the snapshot | 77 | 114 |
+| The snapshot | 161,000 rows/s | 1,750 nearly empty ranges a second |
+| Seconds to catch up: partitions, `order=key`, HTTP, prefixes | 66, 66, 72, 27² | 10, 13, 23, 9 |
+| … before spools were shared | 103, 122, 129, 81² | |
+| Longest wait for a checkpoint, s | 1.7, and 11.3 before | 3.8 |
+| Others' p99 lag, ms: before, meanwhile | **72, 186** (58, 97 before sharing) | **78, 269** |
+
+¹ `--stores 100 --racks 13 --ranges 37500 --rate 3000 --held 2MB --capture-disk 192MiB --duration 150s`, on a machine that this nearly fills.
+² After a stall of 180 s. The load ends 45 s after they wake, which flatters the longer times.
+
+So no option costs anything live. What remains:
+
+- **Eleven readers at once catch up at 3.1 to 3.4 times the live rate, and more than double the others' lag.** The stores' scans took 4.3 more cores, on a machine that the
+  cluster shares. A smaller budget for scans would trade the one figure for the other, and was not measured. A first run with sharing was void: the machine's host was so
+  contended that the load collapsed during the stall. With `--disk 256MiB`, which holds two or three spools, sharing gained nothing, in a run that was also overloaded.
+- **A snapshot reads one large range at a time,** because it is in key order. At that rate, 30 TB take about a week. Read parts of the keys in parallel.
+- **A feed that starts without a history first counts the few seconds before its start.** On 60 stores, fourteen of them began just after a bulk load that a `--disk` of
+  32 MiB could not hold, and lagged by 15 to 19 s. We believe that each read those seconds from the stores, with no room for a spool, but have not confirmed it.
+- **Capture needs its default memory at 37,500 ranges.** With `--memory 160MiB` it took 238, and readers waited up to 19 s for a checkpoint.
