@@ -37,6 +37,9 @@ const (
 	// The checkpoint follows the worst store. So while the cluster sheds anyway, that store's delay counts
 	// too, at one part in worstDivisor. It may be sick, so it cannot take the rate below worstShare of what the rest carry.
 	worstDivisor, worstShare = 4, 0.8
+	// Those who were refused together come back together, within returnTime. The limit stays for
+	// that long, or it would be lifted between two such waves.
+	returnTime = 2 * time.Second
 	// minRate, in timestamps a second, keeps a cluster usable whatever its stores report.
 	minRate = 1000
 )
@@ -58,8 +61,8 @@ type Limiter struct {
 	debt     float64
 	limiting bool
 
-	periodStart, filledAt, delayedAt time.Duration
-	granted                          int // In this period.
+	periodStart, filledAt, delayedAt, shedAt time.Duration
+	granted                                  int // In this period.
 }
 
 // Report takes a store's delay.
@@ -78,7 +81,11 @@ func (l *Limiter) Admit(count int, now time.Duration) int {
 		l.adjust(now)
 	}
 	if l.limiting {
+		asked := count
 		count = min(count, max(int(l.depth()-l.debt), 0))
+		if count < asked {
+			l.shedAt = now
+		}
 		l.debt += float64(count)
 	}
 	l.granted += count
@@ -95,7 +102,7 @@ func (l *Limiter) adjust(now time.Duration) {
 	l.periodStart, l.granted = now, 0
 	l.delay, worst = l.delays(now)
 
-	l.limiting = l.delay > Onset || l.limiting && (l.delay > Target || l.debt > l.depth()/2)
+	l.limiting = l.delay > Onset || l.limiting && (l.delay > Target || now-l.shedAt < returnTime)
 	delay := l.delay
 	if delay > Target {
 		l.saturatedAt = l.capacity
@@ -103,7 +110,8 @@ func (l *Limiter) adjust(now time.Duration) {
 	if l.capacity > worstShare*l.saturatedAt {
 		delay = max(delay, min(worst/worstDivisor, Onset))
 	}
-	if delay > Target {
+	// With tokens to spare, the lack of a queue says nothing of how much more the stores could take.
+	if delay > Target || l.debt < l.depth()/2 {
 		l.delayedAt = now
 	}
 	// A delay cannot fall below zero, however much room the stores have. So the longer

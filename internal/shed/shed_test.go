@@ -89,7 +89,7 @@ func TestAStoreThatHasStoppedReportingIsForgotten(t *testing.T) {
 	if good := l.Admit(10_000, period); good > minRate {
 		t.Errorf("%d were let in", good)
 	}
-	if good := l.Admit(10_000, 2*reportLife); good != 10_000 {
+	if good := l.Admit(10_000, 2*returnTime); good != 10_000 {
 		t.Errorf("only %d were let in", good)
 	}
 }

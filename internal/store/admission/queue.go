@@ -161,7 +161,8 @@ func (q *Queue[T]) Next() (request T, ok bool) {
 
 func (q *Queue[T]) mayRun(class Class) bool {
 	budget, starved := q.limits.TurnWork, q.starved[class] >= starveTicks
-	if class == Cleanup || class == BulkBeginning {
+	// Each beginning leads to an ending, so with an equal share a backlog of endings would never shrink.
+	if class == Cleanup || class == BulkBeginning || class == Beginning && len(q.byClass[Ending]) > 0 {
 		budget = max(budget/backgroundShare, 1)
 	}
 	switch {
@@ -169,9 +170,9 @@ func (q *Queue[T]) mayRun(class Class) bool {
 		return false
 	case class == BulkEnding:
 		return q.ended < q.limits.BytesPerTick
-	case class == Cleanup || class == Needless:
+	case class == Cleanup:
 		return q.inFlight < q.window/cleanupWindowShare || starved
-	case class == Beginning:
+	case class == Beginning || class == Needless:
 		return q.inFlight < q.window || starved
 	case class == BulkBeginning && q.written >= q.limits.BytesPerTick:
 		return q.starved[class] > maxDebtTicks

@@ -52,7 +52,7 @@ func TestEarlierClassesGoFirst(t *testing.T) {
 }
 
 func TestEachClassHasItsShareOfATurn(t *testing.T) {
-	for class, want := range map[Class]int{Feed: 100, Ending: 100, BulkEnding: 100, Cleanup: 100 / backgroundShare, Beginning: 100, BulkBeginning: 100 / backgroundShare} {
+	for class, want := range map[Class]int{Feed: 100, Ending: 100, BulkEnding: 100, Cleanup: 100 / backgroundShare, Beginning: 100, BulkBeginning: 100 / backgroundShare, Needless: 100} {
 		r := newRig()
 		r.add(500, class)
 		if ran := r.turn(func(Class) { r.Spend(1) }); ran[class] != want || !r.EndTurn() {
@@ -175,5 +175,14 @@ func TestNeedlessRollbacksYieldToBeginningsAndDoNotPileUp(t *testing.T) {
 	r.tick()
 	if r.Waiting() > 0 {
 		t.Fatalf("%d still wait", r.Waiting())
+	}
+}
+
+func TestABacklogOfEndingsGetsMoreOfATurnThanBeginningsDo(t *testing.T) {
+	r := newRig()
+	r.add(500, Ending)
+	r.add(500, Beginning)
+	if ran := r.turn(func(Class) { r.Spend(1) }); ran[Ending] != 100 || ran[Beginning] != 100/backgroundShare {
+		t.Errorf("a turn ran %v", ran)
 	}
 }

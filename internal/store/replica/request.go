@@ -100,16 +100,22 @@ type Request struct {
 // Submit queues a request. It runs at the end of this turn, if the turn has room for it.
 func (h *Host) Submit(req *Request) {
 	if !req.AnswerIfShed() {
-		req.waited, req.class = false, classOf(&req.Command, h.limits.Admission.BulkBytes)
+		req.waited, req.class = false, h.classOf(req)
 		h.enqueue(req)
 	}
 }
 
-func classOf(c *txn.Command, bulkBytes int) admission.Class {
+func (h *Host) classOf(req *Request) admission.Class {
+	c := &req.Command
+	if c.Rollback {
+		if r := h.route(req); r != nil && !r.table.Holds(c.Start) {
+			return admission.Needless
+		}
+	}
 	switch {
 	case c.Kind == txn.Continues:
 		return admission.Ending
-	case c.Bytes > bulkBytes:
+	case c.Bytes > h.limits.Admission.BulkBytes:
 		return admission.BulkBeginning
 	}
 	return admission.Beginning
@@ -310,11 +316,6 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 	// or it would be pushed past its timestamp meanwhile. Its prewrite was paced.
 	if req.class < admission.BulkEnding && e.Bytes > h.limits.Admission.BulkBytes && !e.Decides {
 		req.class = admission.BulkEnding
-		h.enqueue(req)
-		return
-	}
-	if req.class == admission.Ending && req.Command.Rollback && out.Idle != nil {
-		req.class = admission.Needless
 		h.enqueue(req)
 		return
 	}

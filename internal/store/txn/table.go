@@ -86,6 +86,9 @@ func (t *Table) heldBy(key []byte, start timestamp.TS) *lock {
 	return l
 }
 
+// Holds reports whether the transaction that began at start has any lock in the table.
+func (t *Table) Holds(start timestamp.TS) bool { return t.byStart[start] != nil }
+
 // holderLike returns the table's holder for the same transaction as like, which it
 // makes as a copy of like if there is none.
 func (t *Table) holderLike(like *Holder) *Holder {
