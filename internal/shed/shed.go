@@ -52,7 +52,7 @@ type Limiter struct {
 	reports map[uint64]report // By store.
 	delay   time.Duration
 
-	// capacity is the rate that the stores are thought to carry. In calm it follows the peaks of the demand.
+	// capacity is the rate that the stores are thought to carry. In calm it follows the peaks that they took without a queue.
 	capacity float64
 	rate     float64
 	// saturatedAt is the capacity when a quarter of the stores last had a queue.
@@ -119,7 +119,7 @@ func (l *Limiter) adjust(now time.Duration) {
 	room := min(float64(Target-delay+(now-l.delayedAt)/probeDivisor)/float64(horizon), 1)
 	step := min(float64(elapsed)/float64(horizon), 1)
 	switch {
-	case !l.limiting && granted > l.capacity:
+	case !l.limiting && granted > l.capacity && l.delay <= Target:
 		l.capacity, l.debt = l.capacity+min(3*step, 1)*(granted-l.capacity), 0
 	case !l.limiting: // A lull, such as a stall makes, does not mean that the stores can do less.
 		l.capacity, l.debt = l.capacity*math.Exp(-float64(elapsed)/float64(memory)), 0
