@@ -1,74 +1,81 @@
-# Previous values: looked up once for each capture node, and kept
+# Previous values: read once by the leader, and kept by capture
 
 **The problem.** With `before=true`, which Kafka's Debezium format always uses, three consumers on nine stores had a p99 lag of 2.7 s at 4,400 commits
 a second, against 22 ms without. Every seal made a small batch, each batch waited for its own round trip, and each consumer asked again. So a feed fell
 behind until it read from the log's files, whose batches are larger. No scenario of `bench` asked for previous values, so nothing showed it.
 
-## What we built
+## Two designs, both built
 
-- **One lookup serves all feeds.** `capture/previous` follows the log's end while some feed wants it to, and writes the values to a second log.
-  That is the same code as the first, so it has the same checksums, gaps and timelines. Values in the changes' own frames would have made
-  the seal wait for the stores, and every other reader strip them out.
-- **Lookups overlap, and are spaced.** One starts every 5 ms and eight may be under way. Each takes all that was sealed since the last.
-- **A miss is not an error.** A feed asks the stores for what that log lacks, in one lookup for all the batches that it has ready. This is what a
-  replay of history that nobody asked for does, and a feed of some prefixes or in key order.
-- **A store answers recent lookups in slots of their own,** through one iterator for each call. They used to share the scans' budget, where one stalled
-  consumer's catch-up could make them wait for a rest of 200 ms.
+Both write the values to a second log in capture, which all feeds share. That is the same code as the first, so it has the same checksums, gaps and timelines.
+In both a miss is not an error: a feed asks the stores for what that log lacks, in one lookup for all the batches that it has ready.
 
-## Against having the leader send the value
+**Lookups from capture** came first, and are last in `0fee9bd`. Each node followed its log's end and asked the stores for what it had sealed, every 5 ms and with
+up to eight lookups under way. Each node paid for its own reads, and each lookup was a call to nearly every store: 80,000 calls a second at 400 stores.
 
-TiKV and CockroachDB read the old value in the store, and send it with the change while a subscriber wants it. We did not build that, so its column is reasoning and not measurement.
+**The leader sends them** since `ff3a7c3`, as in TiKV and CockroachDB. We had argued against that: the loop must not wait for the disk, so the watermark would have to,
+and catch-ups would have to carry the values too. Neither is so.
 
-| | Lookups from capture | The leader sends it |
-|---|---|---|
-| Lag | A round trip to the slowest store, after the checkpoint, and up to 5 ms | The read comes before the watermark, and overlaps the commit if it starts at the prewrite |
-| Reads for each change | One for each capture node of its shard that has such a feed | One |
-| Calls | Up to 200 a second from each such node to each store. At 400 stores, a node makes 80,000 a second | None |
-| Data that is not in memory | Four lookups at a time wait for the disk, beside the loop. Only feeds with `before` wait for them | The loop must not wait for the disk, so the watermark has to, and with it every consumer. A prewrite's check for conflicts does not warm the cache, since it skips old blocks and reads no value |
-| Splits, merges, new leaders | Nothing new: a lookup is routed again | Catch-up scans and the recent changes must carry the value too, and the stream must say from when it is wanted |
-| History that nobody asked for | Lookups | Lookups, so both paths would exist |
+- **The values follow their changes, and hold back no watermark.** A frame says from which timestamp some are still owed, and only the second log waits for that.
+- **Any value may be left out,** since feeds can still look it up. So catch-ups, splits and elections did not change, and every limit simply drops values.
+- **A value is sent only if the snapshot has the change itself.** That one check covers a replica that was removed between the commit and the read.
+- **Reads start at the watermark,** so that some tens of keys share an iterator. Starting at the prewrite would hide the read behind the commit, but would keep a value with every lock.
 
-The leader's sending is cheaper, above all in calls, and has less lag. Its price is a second mode in the store's loop, stream and catch-up. If the calls prove too many
-at 400 stores, a longer interval trades them for lag, and the next step is to have the leader send the value into this same log. Feeds would not change.
+The store grew by about 150 lines. Capture lost its pipeline of lookups and their interval.
 
 ## Measurements
 
-`rangefeed bench --scenario previous --duration 20s`, on nine stores and two capture nodes that both have such feeds, all on one machine of 32 cores. Each row is one run,
-and none lasted the scenario's five minutes. The figures without previous values are of the windows before and after. Every history was clean, and every previous value exact.
+`rangefeed bench --scenario previous`, with three consumers on two capture nodes, all on one machine of 32 cores that ran nothing else. **Each row is one run.** The figures
+without previous values are of the 20 s before and after. Every history was clean, and every previous value exact. The leader's rows are of `d2a7862`.
 
-With no other cluster on the machine:
+| Stores, commits/s, time | Design | p99 lag without, ms | With | Stores' cores without | With |
+|---|---|---|---|---|---|
+| 9, 2,000, 20 s | Lookups, an older build | 16.6 and 16.6 | 23.3 | 10.3 and 10.4 | 11.1 (+7%) |
+| | The leader | 13.4 and 13.6 | 15.0 | 8.2 and 8.4 | 8.7 (+5%) |
+| 9, 2,000, 300 s | The leader | 14.0 and 13.8 | 13.9 | 10.1 and 10.7 | 11.3 (+9%) |
+| 9, 20,000, 60 s | Lookups¹ | 78 and 161 | 179 | 14.7 and 16.0 | 18.0 (+17%) |
+| | The leader | 75 and 66 | 77 | 14.8 and 15.8 | 16.8 (+10%) |
+| 9, 20,000, 300 s | The leader | 62 and 176 | **270** | 13.7 and 17.3 | 17.8 (+15%) |
+| | Nobody asks | 74 and 72 | 67 | 13.3 and 16.9 | 14.2 |
+| 100, 5,000, 40 s² | Lookups | 414 and 429 | **7,726** | 21.1 and 24.6 | 22.3 |
+| | The leader | 246 and 130 | **2,689** | 21.4 and 24.4 | 22.4 |
 
-| Commits/s | p99 lag without | With | Stores' cores without | With | Replay, times the live rate: from the log | From the stores |
-|---|---|---|---|---|---|---|
-| 2,000 | 16.6 and 16.6 ms | 23.3 ms (1.4 times) | 10.3 and 10.4 | 11.1 (+7%) | 143 | 33 |
-| 20,000 | 39 and 80 ms | 125 ms (2.1 times) | 15.2 and 15.5 | 18.4 (+20%) | 24 | 3 |
+¹ Another run, while the host took an eighth of the CPU, had a lag of 369. ² With 37,500 ranges. The machine was saturated, and the host took an eighth of the CPU.
 
-**At a tenth of the reference rate the goals are met: lag within 1.5 times, and the stores' CPU up by at most 15%. At the whole rate both are missed,** and commit p99 rose from
-29 and 43 ms to 72. In a profile, nine tenths of a lookup is Pebble's seek through every level. The leader would pay that too, but once, where two capture nodes pay it twice.
-A replay of what was asked for live is far above its goal of five times the live rate. One of history that nobody asked for is below it.
+**The leader's sending is better or level in every comparison, so we kept it.** In `previous-faults` at 20,000 commits a second the two are alike: p99 lags of 102, 226, 104 and 159 ms
+with lookups, and 94, 180, 108 and 173 with the leader, through the storm of splits and merges, the transfers, the killed capture nodes and the killed store. Each checked 13.2 million values.
 
-**Kafka with `--debezium` keeps up with the reference load, but misses its goal** of 250 ms from commit to topic. p50 was 183 ms and p99 321 ms, with the broker on the same machine
-and the sink's usual commit every 100 ms. The topic's digest and every `before` were exact.
+**Over five minutes at the reference load, both goals are missed.** The windows around the run flatter it, since the stores are compacting by the end whether or not anyone asks.
+Against the same five minutes with nobody asking, lag is 4.0 times as high (goal: 1.5) and the stores' CPU is up by 26% (goal: 15%). That is 92 µs for each value, against
+37 in the first minute. Commit p99 rose as much as lag did, from 49 to 280 ms, so it is the whole machine that is slower, and not only the values that are late. The worst ten seconds were near the end.
+An earlier profile put nine tenths of a read in Pebble's seek through every level, and we let level 0 grow to 24 layers to save compactions. We infer that the seeks get dearer as it
+deepens and outgrows the block cache, but took no profile of this run. Filters by key would skip most layers. They need a new format on disk, and would cost something when nobody asks.
+
+**On 100 stores the worst lag is in the first ten seconds after the consumers ask.** A feed looks up what was committed before the stores heard of its wish, for which capture must first connect to each
+store and route the keys. The leader's run also had 321 elections in that window. We have not told those causes apart, nor measured the steady state by itself.
+
+**A replay** of what was asked for live runs at 27 times the reference rate, against a goal of five. One of history that nobody asked for runs at 2.6 to 3.0 times: it makes a seek for each change, and
+a store gives such reads one core. Sending each store several small calls at once gave 3.8 in one run on less data, and we did not keep it.
+
+**Kafka with `--debezium` keeps up with the reference load, but misses its goal** of 250 ms from commit to topic. The topic's digest and every `before` were exact.
+
+| | p50, ms | p99 |
+|---|---|---|
+| Lookups, 20 s, an older build | 183 | 321 |
+| The leader, 300 s | 239 | **684** |
+| The leader, 40 s, with `--interval 25ms` in place of 100 ms³ | 164 | 400 |
+
+³ Other work overlapped its start.
+
+The feed's own p99 over five minutes is already above the goal. The sink adds its interval and a Kafka transaction of three round trips, and the broker, the sink and the reader shared the
+cluster's 32 cores, at a load average of 56.
 
 ```
-go test -tags integration ./integration -run xxx -bench DebeziumLive -benchtime 1x -seconds 20
+go test -tags integration ./integration -run xxx -bench DebeziumLive -benchtime 1x -seconds 300
 ```
-
-With other clusters on the machine, at load averages of 50 to 330:
-
-- The build of 850e65b and this one, side by side at 4,000 commits a second on 300 ranges, had p99 lags of 2,765 and 51 ms.
-- At 10,000, p99 lag was 218 ms, against 102 and 94 without.
-- At 20,000 the cluster was already struggling, with a commit p99 of about 200 ms. In both runs the lookups tipped it into refusing writes, and it did not recover
-  in the 20 s after they ended. So stores need a fifth to spare before such feeds are opened on two nodes.
-
-`previous-faults` at 4,000 commits a second checked 1,359,436 values, through splits, merges, moves, leader transfers, both capture nodes killed in turn, and a killed store. All were exact.
-
-The interval is reasoned rather than tuned. With two lookups at a time and no interval, the stores' CPU rose by a third at 2,000 commits a second, on a busy machine. Intervals of
-0, 5 and 10 ms, run side by side on the busy machine, did not differ by more than the noise.
 
 ## Not done
 
-- Nothing was measured beyond nine stores, or with data that did not fit in the page cache.
-- Values are looked up after the seal. Asking as each store's changes arrive would hide the round trip behind the wait for the checkpoint.
+- Nothing was measured with data that did not fit in the page cache, or on separate machines.
+- Feeds of some prefixes, and those in key order, still look up their own values.
 - A node could remember hot keys' latest values from the feed itself. That would not help with evenly spread or new keys, so the stores must carry the full rate anyway.
-- A lookup that is sent to a store just as it falls silent waits 2 s before it is routed again, which is longer than the failover takes.
+- A feed's own lookup that is sent to a store just as it falls silent waits 2 s before it is routed again, which is longer than the failover takes.
