@@ -1,5 +1,7 @@
 # Admission: what runs in a turn, and what an overloaded store refuses
 
+What it says about refusing is history: [the oracle now decides that](shedding.md).
+
 **Problem.** A turn's work had no bound, and the only brake against overload was in our load generator. Without that, twice the peak rate took commits to 700 a second, with thousands of
 elections and a checkpoint that never moved again.
 

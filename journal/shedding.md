@@ -22,13 +22,46 @@ see it. But then clients that are merely far away would make the cluster refuse 
 
 - **One signal.** Each store adds its delay to the request for a timestamp that it sends anyway. That is the age of the oldest prewrite in its queue, plus whatever its peers' echoes take beyond their
   best and 100 ms of jitter. The second part sees waits for a core or in the network.
-- **One decision.** The oracle takes the upper quartile over the stores, so neither two hot stores of nine nor a rack can make the others refuse. While that is over 30 ms, a token bucket limits
-  the timestamps that may begin transactions. The rest come from a zone of each millisecond that means "shed".
+- **One decision.** The oracle takes the upper quartile over the stores, so neither two hot stores of nine nor a rack can make the others refuse. Once that is over 70 ms, a token bucket limits
+  the timestamps that may begin transactions, so as to hold it at 10 ms. The rest come from a zone of each millisecond that means "shed".
 - **Nothing to agree on.** Whether a transaction is shed is a function of its start timestamp. So it takes no lock anywhere, and its rollback needs no entry in Raft.
 
 The controller sets a rate and not a share. Refused clients come again, so the demand swings tenfold within a second, and a share would pass each swing on to the stores.
 
-A store that is overloaded alone refuses what has waited 400 ms. The cutoffs, their gossip and their memory of past cutoffs are gone.
+A store that is overloaded alone refuses what has waited 300 ms. The cutoffs, their gossip and their memory of past cutoffs are gone. So is the charging of peers' messages and applied entries to a turn's budget:
+each class of request now has a share of its own.
+
+## What we tried on the way
+
+Nine stores on 20 cores, with 50,000 transactions a second offered for 7 s. These are single runs.
+
+| Target delay, and entries in flight | Commits a second | Lag p50 / p99, ms |
+|---|---|---|
+| 30 ms, 384 | 22,747 | 312 / 482 |
+| **10 ms, 384** | 23,830 | 160 / 352 |
+| 30 ms, 128 | 16,516 | 220 / 411 |
+| 10 ms, 128 | 16,744 | 114 / 186 |
+| 10 ms, 64 | 12,601 | 110 / 501 |
+
+A window of 128 gave the lag that we want, at 70% of the rate. But a store [among 400](size.md) has about 250 entries in flight by our estimate, so a fixed 128 would shed a load that it can carry.
+A window that follows the round trip is the next thing to try.
+
+| What went wrong | The change |
+|---|---|
+| With one threshold of 10 ms, 27,000 a second were shed, which the old design had carried at a p99 lag of 103 ms | Shedding begins at 70 ms |
+| A stall looks like a lull, so the limiter came out of one thinking that the stores could do half as much. Calm took 12 s | It remembers what they have carried. Calm took 8 s |
+| On twelve VMs the worst stores fell seconds behind while the quartile was on target: lag p99 was 1.7 and 2.9 s at twice and three times the peak | While it sheds anyway, the worst store counts too, down to four fifths of the rate. Lag was 0.8 and 1.0 s, at the same rate of commits |
+| Refused clients come back in waves. Between two the limit was lifted, and the next flooded the stores | The limit stays for 2 s after the last refusal |
+| Each refused prewrite came back as a rollback, which went ahead of everything | Rollbacks that free no lock wait behind new work, and can be refused |
+
+That is more rules than we wanted in one controller.
+
+**Old transactions.** With 100,000 of them, pushing takes 35% of a store's loop, which is already 70% busy at the reference load. Pushing each every 800 ms, in place of every 370, left 30%: it is
+cache misses that cost. The reference load then got 12,900 a second in place of 10,600, and the checkpoint was 1.6 s old in place of 1.3. Looking primaries up by start timestamp gained nothing. We kept neither.
+The cure would be for a primary's store to say which transactions have *ended*, so that those that merely live on cost nothing.
+
+**TiKV's Go client** [collapses by itself](../docs/performance.md#overload). Its own counters show the order: deadlines pass during calls, it drops its stores' ranges, and then 25,000 to 37,000 look-ups a second fail
+while the stores stand idle. Holding refusals makes it likelier that a deadline passes during a call. We have not tried a cure.
 
 ## In the simulation
 
@@ -58,4 +91,6 @@ Two other trials on that version: counting a third of the worst store's delay wh
 - **A long surge.** With `-surge-seconds 20` at three times the peak, 56 to 59% commits, and only 28% in the last second. The checkpoint gets 3 s old, and calm takes more than 5 s. The clients then
   begin 35,000 transactions a second, and refusing those takes over half of each store's one core. The limiter's least rate is not shrunk with the rest, and is all that the stores can still do.
 - **One hot store** makes nobody else's transactions be shed, but the checkpoint's age grows by over half a second each second while that lasts. The test does not bound it.
+  The retries' mere arrival fills the model's one core, and its ticks wait behind them. With real processes and one range at three times its capacity, the checkpoint was at most 0.7 s old, as with the old design.
+  At eight times it was 2.4 and 5.3 s old, against 1.7.
 - **A stall of every store** has no margin. Its backlog alone takes 7 s at the full peak.
