@@ -314,7 +314,9 @@ func (h *Host) proposeEffects(r *replica, req *Request, out txn.Outcome) {
 	l, e := r.leader, out.Effects
 	// What a commit moves is known only now. One that decides its transaction must not wait,
 	// or it would be pushed past its timestamp meanwhile. Its prewrite was paced.
-	if req.class < admission.BulkEnding && e.Bytes > h.limits.Admission.BulkBytes && !e.Decides {
+	// A rollback writes a record for each key, even if it frees no lock.
+	ending := req.class < admission.BulkEnding || req.class == admission.Needless
+	if ending && e.Bytes > h.limits.Admission.BulkBytes && !e.Decides {
 		req.class = admission.BulkEnding
 		h.enqueue(req)
 		return
