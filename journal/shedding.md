@@ -22,7 +22,7 @@ see it. But then clients that are merely far away would make the cluster refuse 
 
 - **One signal.** Each store adds its delay to the request for a timestamp that it sends anyway. That is the age of the oldest prewrite in its queue, plus whatever its peers' echoes take beyond their
   best and 100 ms of jitter. The second part sees waits for a core or in the network.
-- **One decision.** The oracle takes the upper quartile over the stores, so neither two hot stores of nine nor a rack can make the others refuse. Once that is over 70 ms, a token bucket limits
+- **One decision.** The oracle takes the upper quartile over the stores, so neither two hot stores of nine nor one rack of four or more can make the others refuse. One of only three racks can. Once that is over 70 ms, a token bucket limits
   the timestamps that may begin transactions, so as to hold it at 10 ms. The rest come from a zone of each millisecond that means "shed".
 - **Nothing to agree on.** Whether a transaction is shed is a function of its start timestamp. So it takes no lock anywhere, and its rollback needs no entry in Raft.
 

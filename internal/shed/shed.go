@@ -8,7 +8,7 @@
 //
 // Stores say how long work waits in them whenever they ask for a timestamp. Once that is
 // longer than [Onset] in a quarter of them, a [Limiter] holds the rate of good timestamps
-// at what keeps it near [Target]. One hot or sick store, or one rack, is not enough.
+// at what keeps it near [Target]. One hot or sick store is not enough, nor one rack of four or more.
 //
 // The package has no goroutines, clock or I/O, and is not safe for concurrent use.
 package shed
