@@ -95,3 +95,9 @@ Two other trials on that version: counting a third of the worst store's delay wh
   The retries' mere arrival fills the model's one core, and its ticks wait behind them. With real processes and one range at three times its capacity, the checkpoint was at most 0.7 s old, as with the old design.
   At eight times it was 2.4 and 5.3 s old, against 1.7.
 - **A stall of every store** has no margin. Its backlog alone takes 7 s at the full peak.
+
+## Left open by review
+
+- A new oracle knows nothing of the old one's limit, and lets the whole backlog in.
+- Reads wait in the same queue and use timestamps, but are never shed. So a flood of reads on many stores could hold writers at the least rate. We have not run that.
+- No test bounds the share of transactions that one store lets in and another refuses, as the old controller's did.
