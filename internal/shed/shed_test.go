@@ -89,7 +89,12 @@ func TestAStoreThatHasStoppedReportingIsForgotten(t *testing.T) {
 	if good := l.Admit(10_000, period); good > minRate {
 		t.Errorf("%d were let in", good)
 	}
-	if good := l.Admit(10_000, 2*returnTime); good != 10_000 {
+	// The report is forgotten at once. The limit stays only for those who were refused to come back.
+	l.Admit(0, reportLife+period)
+	if l.Delay() != 0 {
+		t.Errorf("the delay is still %s", l.Delay())
+	}
+	if good := l.Admit(10_000, period+returnTime); good != 10_000 {
 		t.Errorf("only %d were let in", good)
 	}
 }

@@ -46,6 +46,7 @@ type load struct {
 // A second is what happened in one.
 type second struct {
 	offered, shed, refused int
+	torn                   int             // Tries that one store let in and another refused.
 	latencies              []time.Duration // Of the transactions that committed.
 	age                    time.Duration   // The greatest of the checkpoint.
 }
@@ -246,7 +247,16 @@ func TestAnOverloadEndsWithItsCause(t *testing.T) {
 	for _, clients := range []string{"stock", "eager"} {
 		for _, times := range []float64{2, 3} {
 			run(fmt.Sprintf("%gx from %s clients", times, clients), func(r *loadRun) {
-				rate, age := summarize(r.offer(*surgeSeconds, load{rate: times * peak, eager: clients == "eager", surge: true}))
+				surge := r.offer(*surgeSeconds, load{rate: times * peak, eager: clients == "eager", surge: true})
+				rate, age := summarize(surge)
+				torn := 0
+				for _, s := range surge {
+					torn += s.torn
+				}
+				if float64(torn) > rate*float64(len(surge))/20 {
+					r.t.Errorf("%d tries were let in by one store and refused by another", torn)
+				}
+				r.t.Logf("%d tries were torn", torn)
 				r.t.Logf("%.0f%% of the peak commits, and the checkpoint is at most %s old", 100*rate/peak, age.Round(ms))
 				if rate < 0.75*peak || age > 500*ms {
 					r.t.Error("that is too little, or too old")

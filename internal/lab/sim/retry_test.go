@@ -78,6 +78,7 @@ func (t *retrier) begin() {
 			t.thisSecond().shed++
 		}
 		value, waiting, failed, overloaded := fmt.Append(nil, start), len(t.keys), false, false
+		locked := false
 		for _, key := range t.keys {
 			record.Writes = append(record.Writes, history.Write{Key: history.Key(key), Value: history.ValueOf(value)})
 			req := &kvrpcpb.PrewriteRequest{
@@ -87,7 +88,11 @@ func (t *retrier) begin() {
 				reply, _ := answer.(*kvrpcpb.PrewriteResponse)
 				failed = failed || reply == nil || len(reply.Errors) > 0
 				overloaded = overloaded || refused(reply, nil)
+				locked = locked || reply != nil && len(reply.Errors) == 0
 				waiting--
+				if waiting == 0 && overloaded && locked {
+					t.thisSecond().torn++
+				}
 				switch {
 				case waiting > 0:
 				case failed:
