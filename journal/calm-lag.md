@@ -27,3 +27,15 @@ The machine's host was contended, least so in the last pair.
 
 What remains is that a secondary's lock holds its range until its own commit is applied, which is a round of Raft after the primary's. Its store cannot know the outcome
 sooner without hearing from the primary's, and that is a message between arbitrary pairs.
+
+
+## On a quiet machine
+
+Those pairs ran on a contended host. We ran three more of 60 s when the host took at most 20 core-seconds from any, and **the rise was not there.**
+
+| Lag p50 / p99, ms | First pair | Second | Third |
+|---|---|---|---|
+| `01b9cb4` | 19.8 / 43.6 | 19.6 / 43.8 | 20.3 / 54.9 |
+| `b2fbd57` | 17.2 / 36.6 | 19.6 / 40.3 | 18.9 / 36.0 |
+
+Admission and the generator have changed between the two sets too, and each build ran with its own generator. We have not told those apart from the host.

@@ -87,6 +87,8 @@ So the old design gets stuck without any help from a slow generator. In the last
 longest wait and refused what the others had let in. Each such refusal came back as a rollback, which went ahead of new work. It passes now that the target is lower and those rollbacks wait.
 Two other trials on that version: counting a third of the worst store's delay while limiting gave 9 and 12 s as well, and refusing after 60 ms once a queue stands made it worse.
 
+The test also bounds the tries that one store lets in and another refuses, at 5% of the commits. There are about 1% at twice the peak, and close to 5% at three times.
+
 **What still falls short in the model.**
 
 - **A long surge.** With `-surge-seconds 20` at three times the peak, 56 to 59% commits, and only 28% in the last second. The checkpoint gets 3 s old, and calm takes more than 5 s. The clients then
@@ -100,4 +102,3 @@ Two other trials on that version: counting a third of the worst store's delay wh
 
 - A new oracle knows nothing of the old one's limit, and lets the whole backlog in.
 - Reads wait in the same queue and use timestamps, but are never shed. So a flood of reads on many stores could hold writers at the least rate. We have not run that.
-- No test bounds the share of transactions that one store lets in and another refuses, as the old controller's did.
