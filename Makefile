@@ -17,6 +17,7 @@ test-integration:
 	integration/fetch.sh
 	go test -tags integration -timeout 45m ./integration/...
 	go test -tags integration -run Tutorial ./docs
+	integration/heavy.sh
 
 # Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.
 FUZZTIME ?= 1m

@@ -1,0 +1,71 @@
+// Package knownbug marks a test that shows a bug which is still open.
+//
+// A marked test is never skipped. It runs in full, in a process of its own, so
+// that neither its failure nor its panic fails the suite. The README lists each
+// such bug under "Known issues", and the mark goes with the fix.
+//
+// With RANGEFEED_KNOWN_BUGS=fail, the marks have no effect, and the tests fail.
+package knownbug
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	unmarked = "RANGEFEED_KNOWN_BUGS"
+
+	// maxRun ends a marked test that hangs, well before the suite's own limit.
+	maxRun = 15 * time.Minute
+
+	maxShownBytes = 2 << 10
+)
+
+// Expected runs the calling test as an expected failure, and reports whether it
+// has done so. The caller then returns:
+//
+//	if knownbug.Expected(t, "The title of its entry in the README") {
+//		return
+//	}
+//
+// A marked test that passes does not fail the suite either, because many of
+// these bugs are races, or depend on the machine. Its log says which happened.
+func Expected(t *testing.T, issue string) (ran bool) {
+	t.Helper()
+	if os.Getenv(unmarked) == "fail" {
+		return false
+	}
+	limit := maxRun
+	if deadline, ok := t.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)/2)
+	}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+only(t.Name()), "-test.timeout="+limit.String())
+	cmd.Env = append(os.Environ(), unmarked+"=fail")
+	cmd.WaitDelay = time.Second
+	out, err := cmd.CombinedOutput()
+	var failed *exec.ExitError
+	switch {
+	case !bytes.Contains(out, []byte("=== RUN   "+t.Name()+"\n")):
+		t.Errorf("the test of the known issue %q did not run: %v\n%s", issue, err, out)
+	case errors.As(err, &failed):
+		t.Logf("failed as expected, by the known issue %q:\n%s", issue, out[:min(len(out), maxShownBytes)])
+	default:
+		t.Logf("the known issue %q did not show in this run", issue)
+	}
+	return true
+}
+
+// only returns the pattern that selects the named test and nothing beside it.
+func only(name string) string {
+	levels := strings.Split(name, "/")
+	for i, level := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
+	}
+	return strings.Join(levels, "/")
+}
