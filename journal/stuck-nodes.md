@@ -49,5 +49,4 @@ An error, unlike a panic, was already safe everywhere: each role's goroutines ar
 
 - A request already inside a stuck store waits out the 10 s, and so does a reader on a stuck capture node.
 - Capture is watched only at its disk, and control at its disk and records. A deadlock elsewhere in them would go unnoticed.
-- A stuck node may not finish stopping at SIGTERM. A second signal ends it.
 - A panic in an HTTP handler is logged by `net/http`, and does not end the node.

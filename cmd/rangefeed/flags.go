@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -58,6 +60,16 @@ func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *n
 	}
 	defer n.Close()
 	n.Log.Info("starting", "role", cfg.Role, "address", n.Addr, "data", n.Dir, "version", version)
+	stopped := make(chan struct{})
+	defer close(stopped)
+	go func() {
+		if err := n.AwaitHungStop(cmd.Context(), stopped); err != nil {
+			// The directory stays locked until the process is gone. Stderr may be on the disk that hangs.
+			time.AfterFunc(time.Second, func() { os.Exit(exitFailure) })
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s: %v\n", cmd.CommandPath(), err)
+			os.Exit(exitFailure)
+		}
+	}()
 	err = role(cmd.Context(), n)
 	if cmd.Context().Err() != nil && errors.Is(err, cmd.Context().Err()) {
 		return nil

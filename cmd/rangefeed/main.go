@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -27,6 +28,9 @@ const (
 )
 
 func main() {
+	// Go would exit with 2 on a panic or a fatal error, which a supervisor takes for bad
+	// usage and never restarts. This way the process ends by SIGABRT.
+	debug.SetTraceback("crash")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	os.Exit(Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))

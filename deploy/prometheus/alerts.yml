@@ -14,7 +14,7 @@ groups:
       - alert: RangefeedCaptureBehind
         expr: |
           timestamp(rangefeed_capture_checkpoint_timestamp_seconds) - rangefeed_capture_checkpoint_timestamp_seconds > 30
-          unless on () min(rangefeed_control_resolved_age_seconds) > 10
+          unless on () (min(rangefeed_control_resolved_age_seconds) > 10 or absent(rangefeed_control_oracle))
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -35,6 +35,14 @@ groups:
         annotations:
           summary: "Capture node {{ $labels.instance }} ended a feed that broke a promise."
           runbook: docs/runbook.md#rangefeedfeedbroken
+
+      # The node exits and is restarted, so it keeps the finding in a file until a person removes that.
+      - alert: RangefeedPromiseBroken
+        expr: max_over_time(rangefeed_capture_broken_promise[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Capture node {{ $labels.instance }} got a change that a checkpoint had ruled out, so closed intervals may be incomplete."
+          runbook: docs/runbook.md#rangefeedpromisebroken
 
       # An hourly sink is up to an hour behind by design. Overdue is the lag beyond that.
       - alert: RangefeedConsumerBehind
@@ -72,6 +80,15 @@ groups:
         annotations:
           summary: "Consumer {{ $labels.consumer }} has used over half of its hold; after the rest it must reload from a snapshot."
           runbook: docs/runbook.md#rangefeedholdlapsing
+
+      # Most other alerts need a control node's series, and are silent without one.
+      - alert: RangefeedNoControl
+        expr: absent(rangefeed_control_oracle)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No control node answers Prometheus, so most likely nothing commits and no checkpoint advances."
+          runbook: docs/runbook.md#rangefeednocontrol
 
       - alert: RangefeedNoOracle
         expr: max(rangefeed_control_oracle) == 0

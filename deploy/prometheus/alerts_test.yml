@@ -5,6 +5,7 @@ tests:
   - name: a lost quorum of a range blames the stores, not capture
     interval: 1m
     input_series:
+      - &oracle {series: 'rangefeed_control_oracle{instance="c1"}', values: 1+0x40}
       - {series: 'rangefeed_control_resolved_age_seconds{instance="c1"}', values: 0+60x40}
       - {series: 'rangefeed_control_leaderless_ranges{instance="c1"}', values: 3+0x40}
       - {series: 'rangefeed_control_under_replicated_ranges{instance="c1"}', values: 9+0x40}
@@ -47,9 +48,40 @@ tests:
           - {labels: '{alertname="RangefeedNoOracle"}', value: 1}
           - {labels: '{alertname="RangefeedNoCapture"}', value: 1}
 
+  - name: all of control is down, which is critical and no fault of capture
+    interval: 1m
+    input_series:
+      - {series: 'up{job="rangefeed",instance="c1"}', values: 1 1 0+0x55}
+      - {series: 'rangefeed_control_oracle{instance="c1"}', values: 1 1 stale}
+      - {series: 'rangefeed_control_resolved_age_seconds{instance="c1"}', values: 0 0 stale}
+      - {series: 'rangefeed_capture_checkpoint_timestamp_seconds{instance="f1"}', values: 0 60+0x55}
+    promql_expr_test:
+      - expr: &severities count by (alertname, severity, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="RangefeedNoControl",severity="critical"}', value: 1}
+      - expr: *severities
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{alertname="RangefeedNoControl",severity="critical"}', value: 1}
+          - {labels: '{alertname="RangefeedNodeDown",severity="warning",instance="c1"}', value: 1}
+
+  - name: a broken promise alerts also while its node is being restarted
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_capture_broken_promise{instance="f1"}', values: 0 0 1 stale}
+      - {series: 'rangefeed_capture_broken_promise{instance="f2"}', values: 0+0x5}
+    promql_expr_test:
+      - expr: *severities
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="RangefeedPromiseBroken",severity="critical",instance="f1"}', value: 1}
+
   - name: of each pair, only the unwell one alerts
     interval: 1m
     input_series:
+      - *oracle
       - {series: 'rangefeed_capture_checkpoint_timestamp_seconds{instance="f1"}', values: 0+0x20}
       - {series: 'rangefeed_capture_checkpoint_timestamp_seconds{instance="f2"}', values: 0+60x20}
       - {series: 'rangefeed_capture_feed_errors_total{instance="f1",code="broken_feed"}', values: 0+0x15 1+0x4}
@@ -89,6 +121,7 @@ tests:
   - name: lasting refusals and conflicts alert, and a burst does not
     interval: 1m
     input_series:
+      - *oracle
       - {series: 'rangefeed_store_refusals_total{instance="busy",reason="queue_full"}', values: 0+6000x20}
       - {series: 'rangefeed_store_refusals_total{instance="busy",reason="too_many_locks"}', values: 0+0x20}
       - {series: 'rangefeed_store_refusals_total{instance="locked",reason="too_many_locks"}', values: 0+6000x20}
@@ -107,6 +140,7 @@ tests:
   - name: a sink alerts if it is dead or keeps failing, and not for an outage that passed
     interval: 1m
     input_series:
+      - *oracle
       - {series: 'rangefeed_control_sink_state{instance="c1",sink="failed",state="failed"}', values: 1+0x10}
       - {series: 'rangefeed_control_sink_state{instance="c1",sink="killed",state="silent"}', values: 1+0x10}
       - {series: 'rangefeed_control_sink_state{instance="c1",sink="looping",state="failed"}', values: 1 1 stale 1 1 stale 1 1 stale 1 1}

@@ -74,10 +74,11 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}
 	defer c.front.Close()
 
+	alarm := newAlarm(n.Dir, n.Metrics)
 	g, gctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return link.Run(gctx) })
 	g.Go(func() error { return n.Serve(gctx) })
-	g.Go(func() error { return c.run(gctx) })
+	g.Go(func() error { return alarm.record(c.run(gctx)) })
 	if err := g.Wait(); ctx.Err() == nil || !errors.Is(err, ctx.Err()) {
 		return err
 	}

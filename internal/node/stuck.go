@@ -91,3 +91,28 @@ func (n *Node) keepWatch(ctx context.Context) {
 		}
 	}
 }
+
+// AwaitHungStop returns an error if the node is to stop, because ctx has ended or Serve
+// is ending, and cannot: it is stuck, or it takes twice Config.StuckAfter. The caller must
+// then end the process, which is as safe as a crash. It returns nil once stopped is closed.
+func (n *Node) AwaitHungStop(ctx context.Context, stopped <-chan struct{}) error {
+	select {
+	case <-ctx.Done():
+	case <-n.stopping:
+	case <-stopped:
+		return nil
+	}
+	ticker := time.NewTicker(watchdogInterval)
+	defer ticker.Stop()
+	for range 2 * n.watchdog.limit / watchdogInterval {
+		select {
+		case <-ticker.C:
+		case <-stopped:
+			return nil
+		}
+		if err := n.Stuck(); err != nil {
+			return fmt.Errorf("gave up on an orderly stop: %w", err)
+		}
+	}
+	return fmt.Errorf("gave up on an orderly stop after %s", 2*n.watchdog.limit)
+}

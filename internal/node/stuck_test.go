@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -72,4 +73,34 @@ func TestAStuckNodeHangsUpAndRefusesAllButItsDiagnosticsUntilTheWorkEnds(t *test
 	if err := checkHealth(t.Context(), dial(t, n, nil)); err != nil {
 		t.Errorf("afterwards, a call got %v", err)
 	}
+}
+
+func TestAStopIsGivenUpOnlyIfItHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for name, c := range map[string]struct {
+			signalled, failed bool
+			takes             time.Duration
+			hung              bool
+		}{
+			"a node that serves":         {takes: time.Hour},
+			"a slow stop":                {signalled: true, takes: DefaultStuckAfter},
+			"a hang after a signal":      {signalled: true, takes: 3 * DefaultStuckAfter, hung: true},
+			"a hang after another error": {failed: true, takes: 3 * DefaultStuckAfter, hung: true},
+		} {
+			n := &Node{watchdog: watchdog{limit: DefaultStuckAfter}, stopping: make(chan struct{})}
+			ctx, signal := context.WithCancel(t.Context())
+			if c.signalled {
+				signal()
+			}
+			if c.failed {
+				close(n.stopping)
+			}
+			stopped := make(chan struct{})
+			time.AfterFunc(c.takes, func() { close(stopped) })
+			if err := n.AwaitHungStop(ctx, stopped); (err != nil) != c.hung {
+				t.Errorf("%s: %v", name, err)
+			}
+			signal()
+		}
+	})
 }

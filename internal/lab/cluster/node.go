@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -200,7 +201,17 @@ func (n *Node) Crashed() error {
 	if p == nil || p.running() || p.told.Load() {
 		return nil
 	}
-	return fmt.Errorf("%s ended by itself (%s); %s ends with:\n%s", n.Name, p.cmd.ProcessState, n.Log, n.LogTail())
+	return fmt.Errorf("%s ended by itself (%s); %s ends with:\n%s", n.Name, p.cmd.ProcessState, n.Log, n.lastWords())
+}
+
+// lastWords is LogTail, but shows the beginning of a crash, which the stacks of all goroutines follow.
+func (n *Node) lastWords() string {
+	log, _ := os.ReadFile(n.Log) // LogTail reports a failure.
+	crash := max(bytes.LastIndex(log, []byte("\npanic: ")), bytes.LastIndex(log, []byte("\nfatal error: ")))
+	if crash < 0 || bytes.Contains(log[crash:], []byte("starting")) {
+		return n.LogTail()
+	}
+	return strings.TrimSpace(string(log[crash:min(crash+logTailBytes, len(log))]))
 }
 
 // LogTail returns the last few kilobytes of the node's log.

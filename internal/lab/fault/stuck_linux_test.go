@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -157,6 +158,25 @@ func TestAStoreWhoseDiskHangsIsReplacedAndReturnsWhenItsDiskDoes(t *testing.T) {
 			s.release(n, reopen)
 			s.under(100, "it is up", func(c *client.ClusterStatus) bool { return c.Stores[i].Up })
 		})
+	}
+}
+
+func TestAStuckNodeEndsAtSIGTERM(t *testing.T) {
+	s := start(t, cluster.Config{Controls: 3, Captures: 1})
+	nodes := []*cluster.Node{s.Stores[0], s.Controls[0]}
+	s.roundTrip(100)
+	for _, n := range nodes {
+		defer s.gates[n].Shut("")()
+	}
+	for _, n := range nodes {
+		s.under(100, n.Name+" is stuck", func(*client.ClusterStatus) bool {
+			log, err := os.ReadFile(n.Log)
+			return err == nil && strings.Contains(string(log), "this node is stuck")
+		})
+		began := time.Now()
+		if n.Stop(); time.Since(began) >= 10*time.Second { // Stop then sends SIGKILL.
+			t.Errorf("%s had to be killed", n.Name)
+		}
 	}
 }
 
