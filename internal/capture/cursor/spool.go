@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
-	"github.com/rangefeed/rangefeed/internal/capture/pending"
+	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -63,7 +63,7 @@ type spool struct {
 	readers        int          // Guarded by Source.mu.
 
 	// These are set before ready closes.
-	runs  *pending.Spool
+	runs  *shard.Spool
 	bytes int64
 	err   error
 }

@@ -28,7 +28,7 @@ type Frame struct {
 	Through timestamp.TS
 }
 
-// encode returns the frame's bytes, for the given place in the log.
+// encode returns the frame's bytes, for the given place: its offset plus its segment's salt.
 func (f Frame) encode(at Offset) []byte {
 	var header [FrameHeaderBytes]byte
 	binary.BigEndian.PutUint32(header[4:], uint32(len(f.Changes)))
@@ -40,7 +40,7 @@ func (f Frame) encode(at Offset) []byte {
 	return b
 }
 
-// checksum depends on the offset, so a sound frame in the wrong place fails it.
+// checksum depends on the place, so a sound frame in the wrong one fails it.
 func checksum(frame []byte, at Offset) uint32 {
 	return crc32.Update(uint32(at^at>>32), castagnoli, frame[4:])
 }

@@ -57,7 +57,8 @@ type Config struct {
 
 // A Log is frames in a row, kept in segment files.
 type Log struct {
-	cfg Config
+	cfg  Config
+	salt Offset // Of new segments.
 
 	// oversized is held to read a frame that does not fit its reader's buffer. A reader is
 	// charged for that memory only once it sends the frame, so hundreds must not take it at once.
@@ -152,7 +153,7 @@ func (l *Log) appendLocked(f Frame) {
 	} else {
 		l.reach = f.Changes.First().TS()
 	}
-	s, t := l.last(), tailFrame{l.last(), l.end, l.reach, f.encode(l.end)}
+	s, t := l.last(), tailFrame{l.last(), l.end, l.reach, f.encode(l.last().salt + l.end)}
 	l.tail = append(l.tail, t)
 	l.end, s.end = t.end(), t.end()
 	size := int64(len(t.bytes))
@@ -179,7 +180,7 @@ func (l *Log) startSegmentLocked() {
 		l.segments = l.segments[:len(l.segments)-1]
 		l.stats.Bytes -= segmentHeaderBytes
 	}
-	l.segments = append(l.segments, &segment{timeline: l.cfg.Timelines.Current(), base: l.end, end: l.end, from: l.reach, bytes: segmentHeaderBytes})
+	l.segments = append(l.segments, &segment{timeline: l.cfg.Timelines.Current(), base: l.end, end: l.end, from: l.reach, bytes: segmentHeaderBytes, salt: l.salt})
 	l.stats.Bytes += segmentHeaderBytes
 }
 

@@ -120,6 +120,7 @@ func TestRestartWithEveryKindOfDisk(t *testing.T) {
 		"corrupt in a segment": {1, flip, 140, "113-120"},
 		"frames out of place":  {1, swap, 140, "113-120"},
 		"corrupt header":       {1, func(b []byte) []byte { b[40]++; return b }, 140, "111-120"},
+		"corrupt salt":         {1, func(b []byte) []byte { b[checkedHeaderBytes]++; return b }, 140, "111-120"},
 		"garbage at the end":   {1, func(b []byte) []byte { return append(b, "junk"...) }, 140, "121-130"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -133,6 +134,47 @@ func TestRestartWithEveryKindOfDisk(t *testing.T) {
 				t.Errorf("gaps %q, want %q", got, tc.gaps)
 			}
 		})
+	}
+}
+
+// Both logs begin at the same offset, and have frames of the same size.
+func TestPartsOfAnotherLogAreNeverJoinedToThisOne(t *testing.T) {
+	for name, from := range map[string]int{"a segment": 0, "the frames of a segment": segmentHeaderBytes} {
+		t.Run(name, func(t *testing.T) {
+			old, cfg := config(t), config(t)
+			must(t, resume(t, old, 110).Close())
+			l, err := Open(cfg)
+			must(t, err)
+			l.Skip(120)
+			for ts := range timestamp.TS(30) {
+				l.Append(frame(121 + ts))
+			}
+			must(t, l.Close())
+			other, err := os.ReadFile(files(t, old)[0])
+			must(t, err)
+			edit(t, files(t, cfg)[0], func(b []byte) []byte { return append(b[:from], other[from:]...) })
+			gaps(t, resume(t, cfg, 160), 100)
+		})
+	}
+}
+
+func TestAnotherLogsSegmentIsTrustedNoFurtherThanItsTimelineWasSettled(t *testing.T) {
+	other, cfg := config(t), config(t)
+	must(t, resume(t, other, 108).Close())
+	l := resume(t, cfg, 0)
+	for range 9 { // One transaction fills the first segment, so that the second begins above 101.
+		l.Append(Frame{Changes: frame(101).Changes})
+	}
+	l.Append(frame(101))
+	l.Append(frame(102))
+	must(t, l.Close())
+	must(t, os.Rename(files(t, other)[0], files(t, cfg)[0]))
+	cfg.Timelines = cfg.Timelines.Raise(104, 150).Begin(8, 150)
+	l, err := Open(cfg)
+	must(t, err)
+	l.Skip(150)
+	if got := gaps(t, l, 100); got != "105-150" {
+		t.Errorf("gaps %q", got)
 	}
 }
 
@@ -175,10 +217,10 @@ func TestAnotherFormatVersionIsAClearError(t *testing.T) {
 	must(t, resume(t, cfg, 105).Close())
 	edit(t, files(t, cfg)[0], func(b []byte) []byte {
 		binary.BigEndian.PutUint32(b[8:], formatVersion+1)
-		binary.BigEndian.PutUint32(b[4:], crc32.Checksum(b[8:segmentHeaderBytes], castagnoli))
+		binary.BigEndian.PutUint32(b[4:], crc32.Checksum(b[8:checkedHeaderBytes], castagnoli))
 		return b
 	})
-	if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", formatVersion+1)) {
 		t.Errorf("got %v", err)
 	}
 }

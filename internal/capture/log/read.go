@@ -39,7 +39,7 @@ func (l *Log) Read(after timestamp.TS, at Offset, buf []byte) (Read, error) {
 		if s == nil {
 			return r, nil
 		}
-		f, next, err := l.readFrames(s.base, r.Next, end, buf)
+		f, next, err := l.readFrames(s, r.Next, end, buf)
 		if err == nil {
 			return Read{Frame: f, Next: next}, nil
 		}
@@ -129,13 +129,13 @@ func (l *Log) BytesAbove(ts timestamp.TS) uint64 {
 
 // readFrames reads the frames at an offset that fit in buf, or a single larger
 // one, and joins them. It fails only if the first is damaged.
-func (l *Log) readFrames(base, at, end Offset, buf []byte) (joined Frame, next Offset, err error) {
-	path, offset := l.path(base), int64(at-base)+segmentHeaderBytes
+func (l *Log) readFrames(s *segment, at, end Offset, buf []byte) (joined Frame, next Offset, err error) {
+	path, offset := l.path(s.base), int64(at-s.base)+segmentHeaderBytes
 	buf = buf[:min(Offset(cap(buf)), end-at)]
 	if err := l.readFile(path, buf, offset); err != nil {
 		return Frame{}, 0, err
 	}
-	joined, err = decodeFrame(buf, at)
+	joined, err = decodeFrame(buf, s.salt+at)
 	if errors.Is(err, errShortFrame) && len(buf) >= FrameHeaderBytes && frameSize(buf) <= int(min(end-at, maxFrameBytes)) {
 		l.oversized.Lock()
 		defer l.oversized.Unlock()
@@ -143,14 +143,14 @@ func (l *Log) readFrames(base, at, end Offset, buf []byte) (joined Frame, next O
 		if err := l.readFile(path, buf, offset); err != nil {
 			return Frame{}, 0, err
 		}
-		joined, err = decodeFrame(buf, at)
+		joined, err = decodeFrame(buf, s.salt+at)
 	}
 	if err != nil {
 		return Frame{}, 0, err
 	}
 	used := frameSize(buf)
 	for {
-		f, err := decodeFrame(buf[used:], at+Offset(used))
+		f, err := decodeFrame(buf[used:], s.salt+at+Offset(used))
 		if err != nil || f.Through == 0 {
 			return joined, at + Offset(used), nil
 		}

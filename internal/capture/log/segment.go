@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/change"
@@ -14,11 +15,13 @@ import (
 )
 
 // A segment's file begins with the magic, a checksum of the rest of the header,
-// the version, the timeline, the shard, base and from. Frames follow.
+// the version, the timeline, the shard, base and from. Then comes the salt, which
+// the checksum of every frame covers. Frames follow.
 const (
 	magic              = "RFLG"
-	formatVersion      = 1
-	segmentHeaderBytes = 4 + 4 + 4 + 8 + 8 + 8 + 8
+	formatVersion      = 2
+	checkedHeaderBytes = 4 + 4 + 4 + 8 + 8 + 8 + 8
+	segmentHeaderBytes = checkedHeaderBytes + 8
 )
 
 // errForeign marks a file that is of no use to this log.
@@ -30,6 +33,9 @@ type segment struct {
 	from     timestamp.TS
 	end      Offset // Of the frames that are believed sound.
 	bytes    int64  // Of the file.
+	// salt is drawn at each Open. Offsets and timestamps cannot tell the files of
+	// two logs apart, or those of two copies of one log that have both gone on.
+	salt Offset
 }
 
 func (l *Log) path(base Offset) string {
@@ -52,12 +58,12 @@ func (l *Log) encodeHeader(s *segment) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(s.base))
 	b = binary.BigEndian.AppendUint64(b, uint64(s.from))
 	binary.BigEndian.PutUint32(b[4:], crc32.Checksum(b[8:], castagnoli))
-	return b
+	return binary.BigEndian.AppendUint64(b, uint64(s.salt))
 }
 
 func (l *Log) decodeHeader(b []byte) (*segment, error) {
 	if len(b) != segmentHeaderBytes || !bytes.HasPrefix(b, []byte(magic)) ||
-		binary.BigEndian.Uint32(b[4:]) != crc32.Checksum(b[8:], castagnoli) {
+		binary.BigEndian.Uint32(b[4:]) != crc32.Checksum(b[8:checkedHeaderBytes], castagnoli) {
 		return nil, errForeign
 	}
 	if v := binary.BigEndian.Uint32(b[8:]); v != formatVersion {
@@ -66,6 +72,7 @@ func (l *Log) decodeHeader(b []byte) (*segment, error) {
 	}
 	shard := change.Partition{Index: binary.BigEndian.Uint32(b[20:]), Of: binary.BigEndian.Uint32(b[24:])}
 	s := &segment{timeline: binary.BigEndian.Uint64(b[12:]), base: Offset(binary.BigEndian.Uint64(b[28:])), from: timestamp.TS(binary.BigEndian.Uint64(b[36:]))}
+	s.salt = Offset(binary.BigEndian.Uint64(b[checkedHeaderBytes:]))
 	if s.from >= l.cfg.Timelines.Trusted(s.timeline) || shard != l.cfg.Shard {
 		return nil, errForeign
 	}
@@ -73,10 +80,10 @@ func (l *Log) decodeHeader(b []byte) (*segment, error) {
 }
 
 // Open takes up what is sound of the log in cfg.Dir, and deletes every other
-// file there. It reads the newest segment of each timeline, to find its last
-// checkpoint. Damage to other ones is found by whoever reads them.
+// file there. It reads the newest segment of each timeline, and in a past one of each
+// salt, to find its last checkpoint. Damage to other ones is found by whoever reads them.
 func Open(cfg Config) (*Log, error) {
-	l := &Log{cfg: cfg}
+	l := &Log{cfg: cfg, salt: Offset(rand.Uint64())}
 	if err := cfg.FS.MkdirAll(cfg.Dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -117,13 +124,19 @@ func (l *Log) openSegment(path string) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A directory restored over a newer one can hold two histories of the log.
-	if path != l.path(s.base) || s.base < l.end || len(l.segments) > 0 && s.from < l.last().from {
+	if path != l.path(s.base) || len(l.segments) > 0 && !s.mayFollow(l.last()) {
 		return nil, errForeign
 	}
 	s.bytes = info.Size()
 	s.end = s.base + Offset(s.bytes-segmentHeaderBytes)
 	return s, nil
+}
+
+// mayFollow is needed because a directory that is restored over a newer one can hold
+// two histories of the log. Each Open leaves a gap in the offsets, so segments that
+// meet must have the same salt. Otherwise they would hide what lies between them.
+func (s *segment) mayFollow(last *segment) bool {
+	return s.from >= last.from && (s.base > last.end || s.base == last.end && s.salt == last.salt)
 }
 
 // recoverEnds ends each timeline's part of the log at its last checkpoint that is
@@ -132,8 +145,8 @@ func (l *Log) recoverEnds() error {
 	buf := make([]byte, 1<<20)
 	for i := len(l.segments) - 1; i >= 0; i-- {
 		s := l.segments[i]
-		if i+1 < len(l.segments) && l.segments[i+1].timeline == s.timeline {
-			continue // It holds nothing above the next one's start, which is trusted.
+		if i+1 < len(l.segments) && l.trustedBefore(s, l.segments[i+1]) {
+			continue
 		}
 		checkpoint, end := l.lastCheckpoint(s, buf)
 		if checkpoint != 0 {
@@ -150,12 +163,18 @@ func (l *Log) recoverEnds() error {
 	return nil
 }
 
+// trustedBefore reports whether all of s is trusted, given that the start of next is.
+// Only a segment of the same salt is sure to hold nothing above that start.
+func (l *Log) trustedBefore(s, next *segment) bool {
+	return s.timeline == next.timeline && (s.salt == next.salt || s.timeline == l.cfg.Timelines.Current())
+}
+
 // lastCheckpoint returns the last of a segment that is sound and trusted, or 0,
 // and the offset at which its frame ends.
 func (l *Log) lastCheckpoint(s *segment, buf []byte) (checkpoint timestamp.TS, end Offset) {
 	trusted := l.cfg.Timelines.Trusted(s.timeline)
 	for at := s.base; at < s.end; {
-		f, next, err := l.readFrames(s.base, at, s.end, buf)
+		f, next, err := l.readFrames(s, at, s.end, buf)
 		switch {
 		case err == nil && f.Through > trusted && cap(buf) > FrameHeaderBytes:
 			buf = make([]byte, FrameHeaderBytes) // It may be several joined. With no room, they come singly.

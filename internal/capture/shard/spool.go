@@ -2,16 +2,43 @@ package shard
 
 import (
 	"crypto/rand"
+	"errors"
 
 	"github.com/rangefeed/rangefeed/internal/capture/pending"
+	"github.com/rangefeed/rangefeed/internal/change"
 )
 
 const spoolDir = "spool"
 
+var errClosed = errors.New("the shard is closed")
+
+// A Spool is one that stops filling when its shard is closed. Its reader may be blocked
+// for any time, and by then the directory and the disk's budget are the next shard's.
+type Spool struct {
+	*pending.Spool
+	shard *Shard
+}
+
+// Write is pending.Spool.Write, but fails once the shard is closed.
+func (s *Spool) Write(changes change.Block) error {
+	s.shard.spoolMu.RLock()
+	defer s.shard.spoolMu.RUnlock()
+	if s.shard.closed {
+		return errClosed
+	}
+	return s.Spool.Write(changes)
+}
+
+func (s *Shard) stopSpools() {
+	s.spoolMu.Lock()
+	defer s.spoolMu.Unlock()
+	s.closed = true
+}
+
 // NewSpool returns an empty spool, for a reader to sort the stores' history in. Its name
 // is random, because the readers of a shard that was closed may still be removing theirs.
-func (s *Shard) NewSpool(blockBytes int) *pending.Spool {
-	return pending.NewSpool(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, spoolDir, rand.Text()), blockBytes)
+func (s *Shard) NewSpool(blockBytes int) *Spool {
+	return &Spool{pending.NewSpool(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, spoolDir, rand.Text()), blockBytes), s}
 }
 
 // MaxSpoolBytes is the disk that all spools together may take. Beside a full spill,
