@@ -28,6 +28,14 @@ type Cluster struct {
 	Horizon, Now timestamp.TS
 }
 
+// CheckCluster returns a *DivergedError unless p is from the cluster with that id.
+func (p Position) CheckCluster(id uint64) error {
+	if p.Cluster == id {
+		return nil
+	}
+	return &DivergedError{fmt.Sprintf("the position is from cluster %d, and this is cluster %d", p.Cluster, id)}
+}
+
 // Judge returns a *DivergedError if the cluster does not hold everything up to p.
 // If only the stores can tell, it returns the window that they must count again,
 // for [Position.Confirm]. If it returns neither, p is accepted.
@@ -36,11 +44,12 @@ type Cluster struct {
 // end of its timeline is no proof: a capture node that cannot reach control goes on
 // naming the last timeline that it heard of.
 func (c Cluster) Judge(p Position) (*Window, error) {
+	if err := p.CheckCluster(c.ID); err != nil {
+		return nil, err
+	}
 	chain := c.Timelines
 	var settled, ended timestamp.TS
 	switch i := chain.index(p.Timeline); {
-	case p.Cluster != c.ID:
-		return nil, &DivergedError{fmt.Sprintf("the position is from cluster %d, and this is cluster %d", p.Cluster, c.ID)}
 	case i < 0 && len(chain) == MaxTimelines && uint64(p.TS) <= chain[0].Began:
 		// The timeline has been dropped from the chain, so only the evidence is left to check.
 		settled, ended = p.Settled, timestamp.TS(chain[0].Began)

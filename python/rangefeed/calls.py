@@ -49,8 +49,10 @@ def audit(from_ts: Timestamp, until: Timestamp, keys: Query) -> Call[Sum]:
     return Call("GET", with_query("/v1/audit", query), lambda reply: Sum(reply["count"], int(reply["digest"], 16)), lengthy=True)
 
 
-def ack(name: str, ts: Timestamp) -> Call[Consumer]:
-    return Call("POST", _consumer_path(name) + "/ack", decode_consumer, json.dumps({"ts": timestamp(ts)}).encode())
+def ack(name: str, ts: Timestamp, history: str = "") -> Call[Consumer]:
+    """With a history, any other cluster than the one that it is from refuses the call."""
+    body = {"ts": timestamp(ts)} | ({"history": history} if history else {})
+    return Call("POST", _consumer_path(name) + "/ack", decode_consumer, json.dumps(body).encode())
 
 
 def consumer(name: str) -> Call[Consumer]:

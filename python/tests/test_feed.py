@@ -45,7 +45,8 @@ class FeedTest(unittest.TestCase):
         script, done = list(connections), threading.Event()
         queries: list[dict[str, str]] = []
         paths: list[str] = []
-        self.queries, self.paths = queries, paths
+        bodies: list[Any] = []
+        self.queries, self.paths, self.bodies = queries, paths, bodies
 
         class Node(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
@@ -74,7 +75,7 @@ class FeedTest(unittest.TestCase):
                         self.wfile.write(encode(event))
 
             def do_POST(self) -> None:
-                self.rfile.read(int(self.headers["Content-Length"]))
+                bodies.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
                 self.do_GET()
 
             def log_message(self, *_: Any) -> None:
@@ -150,6 +151,13 @@ class FeedTest(unittest.TestCase):
             feed.ack()
             requests.append(len(self.paths))
         self.assertEqual((requests, self.paths[1]), ([1, 2, 2], "/v1/consumers/c/ack"))
+
+    def test_an_acknowledgement_names_the_history_that_it_is_from(self) -> None:
+        consumer = {"name": "c", "ts": "13", "lag_seconds": 0, "hold_left_seconds": 0}
+        feed = self.serve([B, checkpoint(13, B), END], [consumer]).read(consumer="c")
+        for _ in feed.checkpoints():
+            feed.ack()
+        self.assertEqual(self.bodies, [{"ts": "13", "history": "h13"}])
 
     def test_transactions_are_whole_and_ahead_of_the_checkpoint(self) -> None:
         feed = self.serve([A, B], [A, B, C, checkpoint(14, A, B, C), END]).read()

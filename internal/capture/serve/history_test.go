@@ -3,6 +3,7 @@ package serve_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -103,6 +104,20 @@ func TestAReaderEndsOnceEveryListedAddressIsAnotherClusters(t *testing.T) {
 	for _, err := range r.Batches(testContext(t)) {
 		if err != nil && !isDiverged(err) {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestAnAcknowledgementOfAnotherClustersCheckpointIsRefused(t *testing.T) {
+	w, other := newWorld(t), newWorld(t)
+	f := w.start(unsharded)
+	for _, from := range []*world{other, w} {
+		p := from.timelines.At(from.id, w.tick())
+		resp := f.do("POST", "/v1/consumers/billing/ack", fmt.Sprintf(`{"ts":"%d","history":%q}`, p.TS, p))
+		resp.Body.Close()
+		_, err := w.Consumer(testContext(t), "billing")
+		if own := from == w; (err == nil) != own || (resp.StatusCode == http.StatusConflict) == own {
+			t.Errorf("own=%t: status %d, and looking for the hold gave %v", own, resp.StatusCode, err)
 		}
 	}
 }

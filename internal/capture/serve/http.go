@@ -160,8 +160,17 @@ func (s *Server) postAck(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.Body(w, r, maxAckBytes)
 	p.Require("ts")
 	ts, _ := p.Timestamp("ts")
+	history, given := p.String("history")
+	if given && history == "" {
+		p.Fail("history must not be empty")
+	}
 	if err := p.Err(); err != nil {
 		return err
+	}
+	if given {
+		if err := s.checkClusterOf(history); err != nil {
+			return err
+		}
 	}
 	c, err := s.ack(r.Context(), r.PathValue("name"), ts)
 	if err == nil {
