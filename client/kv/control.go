@@ -21,10 +21,11 @@ const oraclePatience = 15 * time.Second
 // control is the stock PD client with its traffic sent through a pdconn.Conn.
 type control struct {
 	pd.Client
-	conn *pdconn.Conn
+	conn   *pdconn.Conn
+	closed func() // The stock client's Close has no other hook.
 }
 
-func newControl(conn *pdconn.Conn, cfg Config) (control, error) {
+func newControl(conn *pdconn.Conn, cfg Config, closed func()) (control, error) {
 	hedge := func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 		if r, ok := reply.(pdconn.Reply); ok {
 			return conn.Invoke(ctx, method, req, r)
@@ -33,7 +34,7 @@ func newControl(conn *pdconn.Conn, cfg Config) (control, error) {
 	}
 	stock, err := pd.NewClient(cfg.Control, pd.SecurityOption{CAPath: cfg.CA, CertPath: cfg.Cert, KeyPath: cfg.Key},
 		opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hedge)), opt.WithMaxErrorRetry(10))
-	return control{stock, conn}, err
+	return control{stock, conn, closed}, err
 }
 
 // GetTS implements pd.Client.
@@ -58,6 +59,7 @@ func (c control) GetTSAsync(ctx context.Context) tso.TSFuture {
 func (c control) Close() {
 	c.conn.Close()
 	c.Client.Close()
+	c.closed()
 }
 
 // horizon tells the client below which timestamp it cannot read. The stock way

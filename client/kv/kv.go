@@ -14,8 +14,11 @@
 //
 // The client keeps its backoffs and its logger in global variables, so the
 // first Open changes them for the whole process. Its health checks read their
-// certificates from one too, so all clients in a process must use the same ones,
-// or none: a client with others never trusts a store again once it has doubted it.
+// certificates from one too, so the clients that are open in a process at one time
+// must all trust the same authority, or all use plaintext. Open refuses any other.
+//
+// The protocol allows empty values, and the client cannot write them. Its Get and
+// BatchGet take one for a missing key, so read such keys with Iter.
 package kv
 
 import (
@@ -52,17 +55,19 @@ func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load certificates: %w", err)
 	}
-	if tlsConfig != nil {
-		// The client's health checks read their certificates from here.
-		config.UpdateGlobal(func(c *config.Config) { c.Security = security })
-	}
-	conn, err := pdconn.Open(ctx, cfg.Control, tlsConfig)
+	release, err := healthChecks.claim(security)
 	if err != nil {
 		return nil, err
 	}
-	control, err := newControl(conn, cfg)
+	conn, err := pdconn.Open(ctx, cfg.Control, tlsConfig)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	control, err := newControl(conn, cfg, release)
 	if err != nil {
 		conn.Close()
+		release()
 		return nil, fmt.Errorf("connect to control: %w", err)
 	}
 	encoded := tikv.NewCodecPDClient(tikv.ModeTxn, control)
@@ -72,6 +77,7 @@ func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
 		control.Close()
 		return nil, errors.Join(fmt.Errorf("reach the oracle: %w", err), stores.Close())
 	}
+	stores.db.Store(store)
 	return &txnkv.Client{KVStore: store}, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
@@ -65,4 +66,55 @@ func TestCommitsGetPastASilentStoreAndASilentOracle(t *testing.T) {
 	writeAndRead("with the leader silent")
 	c.NodeAt(status.Oracle).Pause()
 	writeAndRead("with the oracle silent too")
+}
+
+// The stock client's health checks use one set of certificates for the whole process.
+func TestAClientThatTheHealthChecksCouldNotServeIsRefused(t *testing.T) {
+	secure, plain := clustertest.Start(t, cluster.Config{TLS: true}), clustertest.Start(t, cluster.Config{})
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	with := func(path string) kv.Config {
+		dir, err := certs.Open(path)
+		must(err)
+		cfg := kv.Config{Control: secure.ControlAddrs()}
+		cfg.CA, cfg.Cert, cfg.Key = dir.Files()
+		return cfg
+	}
+	writerCerts, err := secure.Issue(certs.Identity{Role: certs.Writer, Name: "app"})
+	must(err)
+	admin, err := kv.Open(t.Context(), with(secure.AdminCerts))
+	must(err)
+	writer, err := kv.Open(t.Context(), with(writerCerts))
+	must(err)
+	must(admin.Close())
+	if db, err := kv.Open(t.Context(), kv.Config{Control: plain.ControlAddrs()}); err == nil {
+		t.Error("a client in plaintext was opened beside one with TLS")
+		must(db.Close())
+	}
+	must(writer.Close())
+
+	db, err := kv.Open(t.Context(), kv.Config{Control: plain.ControlAddrs()})
+	must(err)
+	defer db.Close()
+	commit := func(limit time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		txn, err := db.Begin()
+		must(err)
+		must(txn.Set(fmt.Append(nil, txn.StartTS()), []byte("v")))
+		return txn.Commit(ctx)
+	}
+	must(commit(limit))
+	for _, store := range plain.Stores {
+		store.Pause()
+	}
+	_ = commit(4 * time.Second) // This makes the client doubt every store.
+	for _, store := range plain.Stores {
+		store.Resume()
+	}
+	must(commit(3 * limit))
 }
