@@ -2,8 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -31,4 +33,15 @@ func TestLargeRollbacksThatFreeNoLockKeepToThePaceOfBulkWrites(t *testing.T) {
 		t.Errorf("%d were written within one tick, which has room for %d", written, perTick)
 	}
 	c.until("all are answered", func() bool { return !slices.ContainsFunc(answers, func(a *answer) bool { return !a.done }) })
+}
+
+func TestNoEntryIsProposedThatAFrameCouldNotCarry(t *testing.T) {
+	c := newRig(t, 3)
+	n := c.nodes[1]
+	before := n.host.Stats().Proposals
+	rollback := n.submit(rollbackOf(strings.Repeat("k", maxEntryBytes), c.now()))
+	c.until("it is answered", func() bool { return rollback.done })
+	if !errors.Is(rollback.err, ErrTooLarge) || n.host.Stats().Proposals != before {
+		t.Fatalf("it got %v", rollback.err)
+	}
 }

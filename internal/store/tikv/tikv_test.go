@@ -60,6 +60,21 @@ func putOf(key, value []byte) *kvrpcpb.PrewriteRequest {
 	return &kvrpcpb.PrewriteRequest{StartVersion: 5, PrimaryLock: k, Mutations: []*kvrpcpb.Mutation{{Key: key, Value: value}}}
 }
 
+// rollbackOf returns a rollback of so many bytes of the longest keys.
+func rollbackOf(size int) *kvrpcpb.BatchRollbackRequest {
+	req := &kvrpcpb.BatchRollbackRequest{StartVersion: 5}
+	for i := range size / change.MaxKeyBytes {
+		req.Keys = append(req.Keys, fmt.Appendf(nil, "%0*d", change.MaxKeyBytes, i))
+	}
+	return req
+}
+
+func TestTheLargestTransactionCanBeRolledBackInOneRequest(t *testing.T) {
+	if refusal := rollback(rollbackOf(txn.DefaultLimit().Bytes)).invalid; refusal != nil {
+		t.Fatal(refusal)
+	}
+}
+
 func oneOfEach(c *kvrpcpb.Context) (all []*request) {
 	put := putOf(k, k)
 	put.Context = c
@@ -105,6 +120,10 @@ func TestBadInputIsRefusedWithAdviceAndNeverReachesARange(t *testing.T) {
 		{&kvrpcpb.CommitRequest{Keys: [][]byte{k}, StartVersion: 5, CommitVersion: 5}, "after its prewrites"},
 		{&kvrpcpb.CommitRequest{Keys: [][]byte{k}, StartVersion: 5, CommitVersion: uint64(timestamp.Max)}, "after its prewrites"},
 		{&kvrpcpb.ResolveLockRequest{TxnInfos: []*kvrpcpb.TxnInfo{{Txn: 5, Status: 4}}}, "after its prewrites"},
+		{&kvrpcpb.ResolveLockRequest{StartVersion: 5, Keys: [][]byte{largest}}, "keys must have"},
+		{&kvrpcpb.ScanRequest{EndKey: largest}, "the bounds of a scan"},
+		{&kvrpcpb.ScanLockRequest{StartKey: largest}, "the bounds of a scan"},
+		{rollbackOf(maxRollbackBytes + change.MaxKeyBytes), "send it in batches"},
 		{&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{k}}, "take one from the oracle"},
 		{&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: k, LockTs: uint64(timestamp.Max)}, "take one from the oracle"},
 		{&kvrpcpb.PessimisticLockRequest{}, "only optimistic transactions"},

@@ -1,0 +1,11 @@
+# Requests decoded to more than they were charged
+
+**Symptom.** One prewrite of 120 KB on the wire took a store past 6 GiB. Another, with a packed list, took it to 5.4 GiB. Keys of 32 MiB in `ResolveLock` stayed in memory after their requests were answered.
+
+**Cause.** The count of a request's fields stopped at the first that `protowire` refused, but the generated decoder accepts more: a group whose end has another number, and a packed
+list whose last number runs on into the next field. A packed list counted as one field, and a context's list of traces was undercharged. `ResolveLock` did not check the length of its keys, of which a leader keeps samples.
+
+**Fix.** A request that the two parsers might divide differently is malformed. A byte of a packed list or of a large context is charged 48. Every key has a limit, and so have the bounds of scans (8 KiB).
+
+**Tests.** `TestAPrewriteIsRefusedOrChargedForWhatItDecodesTo`, `TestBadInputIsRefusedWithAdviceAndNeverReachesARange`, and on real processes `TestAFieldThatOnlyTheDecoderAcceptsDoesNotHideTheRestOfARequest`,
+`TestAPrewriteWithAPackedListIsChargedForWhatItDecodesTo` and `TestAStoreKeepsNoHugeKeysOfRequestsThatItHasAnswered`.
