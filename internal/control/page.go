@@ -42,6 +42,9 @@ func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
 	if !hasOracle {
 		r.Oracle = ""
 	}
+	if !p.quorum.HasLeader() {
+		r.Waiting = p.quorum.Waiting()
+	}
 	return r
 }
 

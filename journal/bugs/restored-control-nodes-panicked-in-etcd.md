@@ -15,4 +15,6 @@ between two copies looks the same. Now each start has a random id, and each node
 At first it saved them only once it had caught up, so a node that crashed within half a second of that gave up an intact disk. Now it also saves,
 before etcd starts, those that lack nothing (`TestAControlNodeThatCrashesJustAfterARestartOfAllKeepsItsData`).
 
-**Tests.** `TestControlComesUpFromCopiesTakenOneAfterAnother`, with real processes, and `TestNodesWithLogsFromDifferentMomentsNeverAllEnterAnElection`.
+All of this has since given way to [a stricter and simpler rule](one-old-control-disk-ended-the-cluster.md).
+
+**Tests.** `TestControlComesUpFromCopiesTakenOneAfterAnother`, with real processes.

@@ -17,17 +17,11 @@ import (
 
 // etcd's database holds what was written since the last compaction, so both must be bounded.
 func TestRewritingALargeRecordIsPacedAndLeavesNoHistory(t *testing.T) {
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	q, err := Open(Config{
 		Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Clock: time.Now,
 		WatchDisk: func() func() { return func() {} }, Stuck: func() error { return nil },
 	})
-	check(err)
+	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -41,7 +35,7 @@ func TestRewritingALargeRecordIsPacedAndLeavesNoHistory(t *testing.T) {
 	const size, writes = 512 << 10, 8
 	record := NewRecord[*wrapperspb.BytesValue](q, "large")
 	write := func(i int) {
-		check(record.Update(ctx, func(v *wrapperspb.BytesValue) error {
+		check(t, record.Update(ctx, func(v *wrapperspb.BytesValue) error {
 			v.Value = make([]byte, size+i)
 			return nil
 		}))

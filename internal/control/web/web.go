@@ -33,6 +33,8 @@ var assets embed.FS
 type Reading struct {
 	// Status has no Oracle if there is none, and then its Now is an estimate.
 	*adminapi.Status
+	// Waiting is what this control node waits for, if it has no quorum.
+	Waiting string
 	// Oldest is the keys that are least resolved.
 	Oldest frontier.Status
 	// Keyspace tiles the keys, if that was asked for.
