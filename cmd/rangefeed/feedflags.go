@@ -110,3 +110,15 @@ func checkInterval(from, until *client.Timestamp) error {
 	}
 	return nil
 }
+
+// feedExit returns the result of a verb that follows the feed. A signal is the only way to end
+// one that has no --until. With --until, scripts take exit code 0 to mean that all has arrived.
+func feedExit(ctx context.Context, until *client.Timestamp, err error) error {
+	switch {
+	case err == nil || ctx.Err() == nil:
+		return err
+	case until != nil:
+		return fmt.Errorf("stopped before it had finished with --until %s", until)
+	}
+	return nil
+}

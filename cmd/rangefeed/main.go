@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -41,9 +42,13 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	var began bool
 	root := newRoot(func() { began = true })
 	root.SetIn(stdin)
-	root.SetOut(stdout)
+	out := &output{Writer: stdout}
+	root.SetOut(out)
 	root.SetErr(stderr)
 	cmd, err := execute(ctx, root, args)
+	if lost := out.lost.Load(); err == nil && lost != nil {
+		err, began = fmt.Errorf("its output is incomplete: %w", *lost), true
+	}
 	if err == nil {
 		return exitOK
 	}
@@ -56,6 +61,20 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())
 	}
 	return code
+}
+
+// An output remembers a write that failed, as on a full disk, so that no verb succeeds without its data.
+type output struct {
+	io.Writer
+	lost atomic.Pointer[error]
+}
+
+func (o *output) Write(data []byte) (int, error) {
+	n, err := o.Writer.Write(data)
+	if err != nil {
+		o.lost.Store(&err)
+	}
+	return n, err
 }
 
 func exitCode(err error) int {
