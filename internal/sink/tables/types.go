@@ -108,8 +108,11 @@ func (t Type) fromJSON(raw []byte) (Value, error) {
 		return Value{}, fmt.Errorf("%s is not a single %s", excerpt(raw), t)
 	case raw[0] == '"':
 		text = unquote(raw)
-	case t.Kind == TextKind:
-		text = plainNumber(raw)
+	case t.Kind == TextKind && raw[0] != 't' && raw[0] != 'f':
+		var ok bool
+		if text, ok = plainNumber(raw); !ok {
+			return Value{}, fmt.Errorf("%s has too large an exponent to be written out", excerpt(raw))
+		}
 	}
 	v, err := t.fromText(text)
 	if err != nil {
