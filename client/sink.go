@@ -53,7 +53,7 @@ type SinkReport struct {
 }
 
 // SinkNameTaken is the Code of the [*RefusedError] for a report whose Name is
-// another destination's, until that one's sink has stopped or finished.
+// another destination's, until [Client.DeleteConsumer] releases it.
 const SinkNameTaken = pb.SinkNameTaken
 
 // ReportSink shows a sink's state in the cluster's status, web page and

@@ -260,6 +260,10 @@ func TestPostgresClosesAnHourAtItsLastTimestampAndNoSooner(t *testing.T) {
 	step(before(5), before(5), "4h:0/2", put(before(5), "a", `2`))
 	step(before(7)+1, before(7), "4h:0/2 5h:1/2 6h:0/0", put(before(5)+1, "a", `{`), del(before(6), "b"), put(before(7)+1, "a", `3`))
 	stores.horizon = before(7) + 5 // Seven o'clock can no longer be audited.
+	must(t, h.apply(before(9)))
+	if err := d.Follow(t.Context(), stores, cfg, before(9)); !errors.As(err, new(*sink.SkippedError)) || !strings.Contains(err.Error(), "T07:00:00Z to 2027-01-01T08:00:00Z") {
+		t.Fatalf("an hour is skipped, with %v", err)
+	}
 	step(before(9), before(9), "4h:0/2 5h:1/2 6h:0/0 8h:0/0")
 }
 

@@ -35,9 +35,13 @@ partition has passed its end, and its changes match the stores' own audit.`,
 	f.StringVar(&cfg.URL, "url", "", "the database's `URL`; PGPASSWORD and the like work too (required)")
 	f.BoolVar(&cfg.History, "history", false, "also keep every change, with its previous value, in TABLE_changes")
 	f.DurationVar(&cfg.Period, "period", time.Hour, "the length of closed periods, or 0 for none")
-	f.StringArray("discard", nil, "with --history, give up the dead letters of this `KEY`, which the store has since corrected; repeat it for several")
 	require(cmd, "url")
 	return sinkVerb(cmd, "table", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
+		if !cfg.History {
+			if err := refuseUnused(cmd, "without --history, since a correction then settles a letter by itself", "discard", "discard-until"); err != nil {
+				return nil, err
+			}
+		}
 		cfg.Name, cfg.Tables = name, set
 		return postgres.New(cfg)
 	})

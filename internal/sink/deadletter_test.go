@@ -160,3 +160,86 @@ func FuzzAnyBytesSurviveAsALettersKey(f *testing.F) {
 		}
 	})
 }
+
+// A flooder refuses more rows than there may be letters, as it writes the change at first+1.
+type flooder struct {
+	*memory
+	*memoryWriter
+	// corrected says which of the keys the store has replaced.
+	corrected func(i int) bool
+	passed    func() // Called once they are committed.
+	stored    []Progress
+}
+
+func (f *flooder) Open(ctx context.Context, s Session) (Writer, Progress, error) {
+	w, p, err := f.memory.Open(ctx, s)
+	f.memoryWriter = w.(*memoryWriter)
+	return f, p, err
+}
+
+func (f *flooder) Write(ctx context.Context, changes []client.Change) error {
+	for i := 0; i < maxLetters+10 && changes[0].TS == first+1 && string(changes[0].Key) == "a"; i++ {
+		c := client.Change{TS: first + 1, Row: true, Key: fmt.Append(nil, "x", i)}
+		if f.corrected(i) {
+			c.Value = []byte("old")
+		}
+		if err := f.session.Refuse(c, errDown); err != nil {
+			return err
+		}
+	}
+	return f.memoryWriter.Write(ctx, changes)
+}
+
+func (f *flooder) Commit(ctx context.Context, p Progress) error {
+	if f.stored = append(f.stored, p); p.Checkpoint > first {
+		defer f.passed()
+	}
+	return f.memoryWriter.Commit(ctx, p)
+}
+
+type feedAt struct {
+	*scriptedFeed
+	now client.Timestamp
+}
+
+func (f feedAt) Now(context.Context) (client.Timestamp, error) { return f.now, nil }
+
+func TestSinkPassesTheLimitOnLettersOnlyForWhatTheStoreHasCorrected(t *testing.T) {
+	const correctedBy = first + 30
+	for name, c := range map[string]struct {
+		corrected func(i int) bool
+		stops     bool
+	}{
+		"none":      {func(int) bool { return false }, true},
+		"too few":   {func(i int) bool { return i < 5 }, true},
+		"the first": {func(i int) bool { return i < 20 }, false},
+		"the last":  {func(i int) bool { return i >= maxLetters }, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, d, cfg := feedAt{&scriptedFeed{}, correctedBy}, &flooder{memory: &memory{fails: never}, corrected: c.corrected}, testConfig()
+			cfg.From, cfg.DeadLetters = new(first), true
+			ctx, kill := context.WithCancel(t.Context())
+			d.passed = kill // The second start replays the letters.
+			_ = run(ctx, f, f.read, d, cfg)
+			err := run(t.Context(), f, f.read, d, cfg)
+			kill()
+			if refused, _ := errors.AsType[*RefusedError](err); (refused != nil) != c.stops || !c.stops && d.progress.Checkpoint != last {
+				t.Fatalf("%s: it ended at %d with %v", name, d.progress.Checkpoint, err)
+			}
+			for _, p := range d.stored {
+				vouches := !slices.ContainsFunc(p.Letters, func(l Letter) bool { return l.ReplacedBy != 0 && l.TS == first+1 })
+				if lacks := p.Checkpoint > first && p.Checkpoint < correctedBy; lacks == vouches {
+					t.Fatalf("%s: at %d, the destination lacks corrections: %t, and no letter says so: %t", name, p.Checkpoint, lacks, vouches)
+				}
+			}
+		})
+	}
+}
+
+func TestKeyIsNamedAsTheLettersShowIt(t *testing.T) {
+	for text, want := range map[string]Escaped{"a/1": "a/1", "a%00": "a\x00", "a%2500": "a%00", "100%": "100%", "a%20b": "a%20b"} {
+		if got := keyNamed(text); got != want {
+			t.Errorf("%q names %q, want %q", text, got, want)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -21,11 +22,12 @@ const (
 )
 
 // A reporter tells the cluster how the sink is doing. It is safe for concurrent
-// use. A report that fails never holds up or ends the sink, unless its name is taken.
+// use. A report that fails never ends the sink, unless its name is taken.
 type reporter struct {
 	feed    Feed
 	cfg     Config
 	changed chan struct{}
+	named   atomic.Bool // Whether the cluster has let this destination have the name, and not refused it since.
 
 	mu     sync.Mutex
 	report client.SinkReport
@@ -80,22 +82,41 @@ func (r *reporter) noteProgress(p Progress) {
 	r.report.Destination, r.report.DeadLetters = p.Destination, new(uint64(len(p.Letters)))
 }
 
-// askForName fails if the cluster knows the sink's name as another destination's.
-// That of a new destination is empty. A cluster that does not answer is taken to agree.
+// askForName fails if the cluster knows the sink's name as another destination's. That of a new destination is empty.
 func (r *reporter) askForName(ctx context.Context, destination string) error {
-	ctx, cancel := context.WithTimeout(ctx, lastReportTimeout)
-	defer cancel()
 	question := client.SinkReport{Name: r.cfg.Consumer(), State: client.SinkStarting, Destination: cmp.Or(destination, "new")}
-	refused, _ := errors.AsType[*client.RefusedError](r.feed.ReportSink(ctx, question))
-	if refused == nil || refused.Code != client.SinkNameTaken {
-		return nil
+	if !isNameTaken(r.feed.ReportSink(ctx, question)) {
+		return ctx.Err()
 	}
 	// With this, the cluster turns away the report of this failure too, which is not the other sink's.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Destination = question.Destination
+	return r.nameTakenError()
+}
+
+// holdName comes before whatever moves a hold, once there is progress. Two new sinks may both have been
+// told that the name is free, and the name of a running one may be released and taken.
+func (r *reporter) holdName(ctx context.Context) error {
+	if r.named.Load() {
+		return nil
+	}
+	if isNameTaken(r.send(ctx)) {
+		return r.nameTakenError()
+	}
+	r.named.Store(true)
+	return ctx.Err()
+}
+
+func isNameTaken(err error) bool {
+	refused, _ := errors.AsType[*client.RefusedError](err)
+	return refused != nil && refused.Code == client.SinkNameTaken
+}
+
+func (r *reporter) nameTakenError() error {
 	return fmt.Errorf("the cluster knows %q as the sink of another destination, and the two would share one hold and one line in status; "+
-		"give this one another --name, or if that one is retired, release the name with `rangefeed consumer delete %[1]s`", question.Name)
+		"give this one another --name, or if that one is retired, release the name with `rangefeed consumer delete %[1]s`, "+
+		"or with partitions each name that status shows for it", r.cfg.Name)
 }
 
 // start reports from now on. The function that it returns takes the sink's
@@ -152,5 +173,9 @@ func (r *reporter) send(ctx context.Context) error {
 	r.report.Sequence++
 	report := r.report
 	r.mu.Unlock()
-	return r.feed.ReportSink(ctx, report)
+	err := r.feed.ReportSink(ctx, report)
+	if isNameTaken(err) {
+		r.named.Store(false)
+	}
+	return err
 }

@@ -38,7 +38,8 @@ const (
 )
 
 // ErrNameTaken refuses a second destination under one name. The two would share
-// a hold and a line in status, so that a living sink would hide a dead one.
+// a hold and a line in status, so that a living sink would hide a dead one, and let
+// go of the history that a stopped one needs. Only Delete releases a name.
 var ErrNameTaken = errors.New("the sink of another destination has this name")
 
 // Record stores a report that has passed its Check.
@@ -52,7 +53,7 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		return fmt.Errorf("control shows at most %d sinks, and %d partitions of one; forget one with `rangefeed consumer delete`", maxSinks, maxFamilySinks)
 	}
 	last := old.GetReport()
-	if last.GetDestination() != "" && report.Destination != "" && last.Destination != report.Destination {
+	if report.Destination != "" && slices.ContainsFunc(r.Sinks, func(e *pb.SinkEntry) bool { return collide(e.Report, report) }) {
 		return ErrNameTaken
 	}
 	onlyAsks := report.Process == "" && report.Destination != ""
@@ -64,9 +65,6 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	entry := &pb.SinkEntry{Report: proto.CloneOf(report), Heard: uint64(now), ErrorAt: old.GetErrorAt(), DeadLetterAt: old.GetDeadLetterAt()}
 	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), last.GetError()
 	entry.Report.Destination = cmp.Or(report.Destination, last.GetDestination())
-	if report.State == pb.SinkStopped || report.State == pb.SinkFinished {
-		entry.Report.Destination = ""
-	}
 	if report.DeadLetters == nil {
 		entry.Report.DeadLetters = new(last.GetDeadLetters())
 	}
@@ -87,6 +85,15 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		r.Sinks = slices.Insert(r.Sinks, i, entry)
 	}
 	return nil
+}
+
+// collide reports whether two reports are of different destinations under one name. A sink and
+// another's partitions collide too, since they would share the consumer that closes periods.
+func collide(a, b *pb.SinkReport) bool {
+	if a.Destination == "" || a.Destination == b.Destination {
+		return false
+	}
+	return a.Name == b.Name || strings.HasPrefix(a.Name, b.Name+".") || strings.HasPrefix(b.Name, a.Name+".")
 }
 
 // stale reports whether a report would hide a more important one. A call that

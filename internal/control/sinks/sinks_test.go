@@ -1,6 +1,7 @@
 package sinks
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -57,8 +58,10 @@ func TestNameIsOneDestinationsAndItsLettersOutlastARestart(t *testing.T) {
 		{"it starts again, and has read nothing yet", "c", "", "starting", nil, "starting 2 <nil>"},
 		{"the name is still taken", "", "new", "starting", nil, "starting 2 " + ErrNameTaken.Error()},
 		{"it replays its letters, and is stopped", "c", "here", "stopped", new(uint64(0)), "stopped 0 <nil>"},
-		{"asking for the name changes nothing", "", "new", "starting", nil, "stopped 0 <nil>"},
-		{"another destination takes it", "d", "there", "running", nil, "running 0 <nil>"},
+		{"the name is taken while it is stopped", "", "new", "starting", nil, "stopped 0 " + ErrNameTaken.Error()},
+		{"asking for one's own name changes nothing", "", "here", "starting", nil, "stopped 0 <nil>"},
+		{"it runs to its end", "d", "here", "finished", nil, "finished 0 <nil>"},
+		{"another destination cannot take it between two runs", "e", "there", "running", nil, "finished 0 " + ErrNameTaken.Error()},
 	} {
 		err := Record(r, &pb.SinkReport{Name: "n", Process: step.process, Sequence: uint64(i), State: step.state, Destination: step.destination, DeadLetters: step.letters}, noon)
 		lines, _ := Describe(r, nil, noon)
@@ -66,6 +69,23 @@ func TestNameIsOneDestinationsAndItsLettersOutlastARestart(t *testing.T) {
 			t.Errorf("%s: got %q, want %q", step.why, got, step.want)
 		}
 	}
+}
+
+func TestSinkAndAnothersPartitionsDoNotShareANameUntilItIsReleased(t *testing.T) {
+	r := &pb.SinksRecord{}
+	report := func(name string, want error) {
+		t.Helper()
+		if err := Record(r, &pb.SinkReport{Name: name, Process: "p", State: "running", Destination: "of " + name}, noon); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", name, err, want)
+		}
+	}
+	report("billing", nil)
+	report("billing.0", ErrNameTaken)
+	report("billing2", nil)
+	Delete(r, "billing")
+	report("billing.0", nil)
+	report("billing.1", nil)
+	report("billing", ErrNameTaken)
 }
 
 func TestOnlyLagBeyondASinksIntervalIsOverdue(t *testing.T) {

@@ -1,0 +1,9 @@
+# A paused sink held up its successor's closes
+
+**Symptom.** After a copy froze while it closed a period, its successor showed `running` and closed nothing.
+
+**Cause.** Periods are closed on a second connection. That had no advisory lock, so the successor did not end it, and waited behind its row locks.
+
+**Fix.** It has a lock of its own. The owner of the progress ends whichever session has that, each time that it closes, so a copy that wakes and freezes again does no harm either.
+
+**Test.** `TestWrongBills/CopyThatIsPausedWhileItClosesAPeriodDoesNotHoldUpItsSuccessor`.
