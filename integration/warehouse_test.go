@@ -51,6 +51,10 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 		do()
 		must(t, os.Rename(aside, path))
 	}
+	startAnew := func() {
+		dir = t.TempDir()
+		must(t, l.feed.DeleteConsumer(t.Context(), "w.0"), l.feed.DeleteConsumer(t.Context(), "w.1"))
+	}
 	total := invoices * (invoices - 1) / 2
 	for first := 0; first < invoices; first += 5000 {
 		must(t, l.commit(t.Context(), numbered("invoice/", first, 5000, 300)))
@@ -119,7 +123,7 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 	readWarehouse(t, dir) // A plain glob has each change once.
 
 	// The invoices are added to a sink whose partitions stand at different checkpoints.
-	dir = t.TempDir()
+	startAnew()
 	const loads = `loads: {prefix: load/}`
 	must(t, os.WriteFile(file, []byte(`tables: {`+loads+`}`), 0o600))
 	load("0/2 1/2", "--snapshot=false")
@@ -135,7 +139,7 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 		t.Errorf("a table that has had no snapshot gave %s", out)
 	}
 
-	dir = t.TempDir()
+	startAnew()
 	load("0/1", "--snapshot=false")
 	fails("without a snapshot")
 }

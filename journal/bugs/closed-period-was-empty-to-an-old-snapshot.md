@@ -8,4 +8,4 @@
 
 **Cost.** Such a reader gets SQLSTATE 40001, and must try again. So does one that overlaps a `VACUUM FULL` or a `CLUSTER`.
 
-**Test.** `TestWrongBills/ClosedPeriodKeepsItsBillWhileAColumnIsWidened` and `/OldSnapshotSeesNoUnfilledColumnOrRewrittenTable`.
+**Test.** `TestWrongBills/ClosedPeriodKeepsItsBillWhileAColumnIsWidened` and `/OldSnapshotSeesNoUnfilledColumnOrRewrittenTable`, and `TestBillsAreRightOrAnErrorInAStorm`.
