@@ -2,7 +2,7 @@ export CGO_ENABLED = 0
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo test test-integration fuzz mutants compare lint proto
+.PHONY: build demo test test-integration test-asleep test-awake fuzz mutants compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
@@ -13,11 +13,20 @@ demo: build
 test:
 	go test ./...
 
+# This test sleeps for eleven minutes, so it runs beside the others.
+SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
+
 test-integration:
+	$(MAKE) -j2 test-asleep test-awake
+
+test-asleep:
+	go test -tags integration -timeout 45m -run '$(SLEEPER)' ./internal/lab/hostile
+
+test-awake:
 	integration/fetch.sh
 	go test -tags integration -timeout 45m ./integration/...
 	go test -tags integration -run Tutorial ./docs
-	integration/heavy.sh
+	integration/heavy.sh '$(SLEEPER)'
 
 # Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.
 FUZZTIME ?= 1m

@@ -49,6 +49,9 @@ then run a tenth slow for days. So it is a tenth for leads under 5 s, and a thou
 One node with a clock five hours ahead would, on becoming the oracle, take the horizon past all retained history
 for good. So the time is the median of the three clocks.
 
+That [was not enough](bugs/a-clock-leap-destroyed-history.md). The median is now checked against the monotonic clock, and
+since that bounds a lead at about an hour, the tenth applies up to two hours.
+
 ## At scale, with simulated stores
 
 `BenchmarkSimulatedStores`: each store has real connections and takes a fence every 50 ms, and clients ask for two

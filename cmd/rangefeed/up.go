@@ -8,10 +8,12 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
@@ -43,7 +45,8 @@ process of its own, and stops them all on Ctrl-C. The first control node listens
 on ` + defaultControl + ` and the first capture node on ` + defaultCapture + `, where the other
 verbs look by default. Each node's log is beside its directory.
 
-If a node exits, the others carry on, and up says how to start it again.`,
+If a node exits, the others carry on, and up says how to start it again.
+Up trusts this machine's clock, however long ago a kept cluster last ran.`,
 		Example: `  rangefeed up
   rangefeed up --data ./cluster --stores 6
   rangefeed up --control-listen 127.0.0.1:8400 --capture-listen 127.0.0.1:8500`,
@@ -90,8 +93,12 @@ func up(cmd *cobra.Command, cfg cluster.Config) (err error) {
 		return err
 	}
 	starting, cancel := context.WithTimeout(ctx, upTimeout)
-	defer cancel()
-	if err := c.WaitReady(starting); err == nil {
+	var confirming sync.WaitGroup
+	confirming.Go(func() { confirmClock(starting, c) })
+	err = c.WaitReady(starting)
+	cancel()
+	confirming.Wait()
+	if err == nil {
 		describeCluster(cmd.OutOrStdout(), c)
 		if err := reportExits(ctx, log, c); err != nil {
 			return err
@@ -102,6 +109,21 @@ func up(cmd *cobra.Command, cfg cluster.Config) (err error) {
 	fmt.Fprintln(log, "Stopping")
 	c.Stop()
 	return nil
+}
+
+// confirmClock vouches for this machine's clock, so that a kept cluster starts after any time.
+// If it cannot, the wait for the cluster says why.
+func confirmClock(ctx context.Context, c *cluster.Cluster) {
+	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()})
+	if err != nil {
+		return
+	}
+	defer admin.Close()
+	for sleep.For(ctx, upWatchInterval) {
+		if admin.ConfirmClock(ctx, time.Now()) == nil {
+			return
+		}
+	}
 }
 
 func describeCluster(out io.Writer, c *cluster.Cluster) {

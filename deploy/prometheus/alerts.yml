@@ -98,6 +98,14 @@ groups:
           summary: "No control node is the oracle, so nothing commits."
           runbook: docs/runbook.md#rangefeednooracle
 
+      - alert: RangefeedClocksDisagree
+        expr: max(abs(rangefeed_control_clock_offset_seconds)) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Control's clocks and the timestamps are {{ $value | humanizeDuration }} apart, so commits may fall in the wrong hours."
+          runbook: docs/runbook.md#rangefeedclocksdisagree
+
       - alert: RangefeedRangesLeaderless
         expr: min(rangefeed_control_leaderless_ranges) > 0
         for: 1m

@@ -78,6 +78,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="RangefeedPromiseBroken",severity="critical",instance="f1"}', value: 1}
 
+  - name: the oracle does not believe the clocks
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_control_clock_offset_seconds{instance="c1"}', values: 0+0x10}
+      - {series: 'rangefeed_control_clock_offset_seconds{instance="c2"}', values: 600+0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="RangefeedClocksDisagree"}', value: 1}
+
   - name: of each pair, only the unwell one alerts
     interval: 1m
     input_series:

@@ -22,6 +22,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		quorum     = describe("has_quorum", "1 if this node is serving and knows of a leader of etcd.")
 		delay      = describe("store_delay_seconds", "How long work waits in the stores, at their upper quartile. Only the oracle knows.")
 		limit      = describe("admitted_timestamps_per_second", "The most timestamps a second that may begin transactions. It is +Inf unless the cluster is overloaded.")
+		offset     = describe("clock_offset_seconds", "How far control's clocks are ahead of the timestamps, or behind them. Only the oracle knows.")
 		ranges     = describe("ranges", "Ranges in the directory.")
 		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up and has a quorum.")
 		short      = describe("under_replicated_ranges", "Ranges with a replica on a store that is down.")
@@ -73,11 +74,12 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 
 		// A scrape must work without an oracle, so ages are by the clock.
 		now, record := s.quorum.Now(), s.horizon.Local()
-		founded, _ := s.oracle.Bounds()
+		founded, mark := s.oracle.Bounds()
+		gauge(offset, is[s.oracle.Active()]*s.clockOffset(mark).Seconds())
 		age := func(ts timestamp.TS) float64 { return now.Sub(ts.Time()).Seconds() }
 		gauge(resolved, max(0, age(max(census.Resolved, founded))))
 		gauge(horizon, timestamp.TS(record.Horizon).Time().Sub(time.Unix(0, 0)).Seconds())
-		reported, consumers := sinks.Describe(s.sinks.Local(), s.policy.List(record, ""), timestamp.At(now))
+		reported, consumers := sinks.Describe(s.sinks.Local(), s.policy().List(record, ""), timestamp.At(now))
 		for _, c := range consumers {
 			gauge(lag, max(0, age(c.Checkpoint)), c.Name)
 			gauge(left, -age(c.Expires), c.Name)

@@ -4,7 +4,7 @@
 //
 //   - The horizon never falls, and never passes the resolved timestamp.
 //   - Unless forced, it never passes now minus the retention, or a hold that has
-//     not lapsed.
+//     not lapsed. Leaps of the timestamps count towards neither.
 //   - No hold is placed below the horizon.
 //
 // The functions change a record in place and do no I/O. Each may be run again on
@@ -38,6 +38,8 @@ type Policy struct {
 	Retention time.Duration
 	// MaxHold is the age of its timestamp at which a hold lapses.
 	MaxHold time.Duration
+	// Leaps must be complete up to any timestamp that is given as now.
+	Leaps Leaps
 }
 
 // A Moment is the cluster's progress. Resolved may be stale, but never ahead.
@@ -47,7 +49,7 @@ type Moment struct {
 }
 
 // Expires returns when a hold at ts lapses.
-func (p Policy) Expires(ts timestamp.TS) timestamp.TS { return ts.Add(p.MaxHold) }
+func (p Policy) Expires(ts timestamp.TS) timestamp.TS { return p.Leaps.after(ts, p.MaxHold) }
 
 // lowestHold returns the lowest hold that has not lapsed, or nil.
 func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Hold) {
@@ -62,7 +64,7 @@ func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Ho
 // Advance raises the horizon as far as the policy allows. It stays at 0 while all
 // history is within the retention, so that a young cluster serves any resume point.
 func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
-	target := min(m.Now.Add(-p.Retention), m.Resolved)
+	target := min(p.Leaps.before(m.Now, p.Retention), m.Resolved)
 	if h := p.lowestHold(r, m.Now); h != nil {
 		target = min(target, timestamp.TS(h.Ts))
 	}
@@ -80,7 +82,7 @@ func (p Policy) Permit(r *pb.HorizonRecord, to, now timestamp.TS) error {
 	if h := p.lowestHold(r, now); h != nil && uint64(to) > h.Ts {
 		return fmt.Errorf("horizon %s is past the hold of consumer %q at %d; use force to leave that consumer behind", to, h.Name, h.Ts)
 	}
-	if limit := now.Add(-p.Retention); to > limit {
+	if limit := p.Leaps.before(now, p.Retention); to > limit {
 		return fmt.Errorf("horizon %s is within the retention of %s, which allows %s at most; use force to collect it all the same", to, p.Retention, limit)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestBatchesAscendWithinOneMillisecondAndBelowTheMark(t *testing.T) {
@@ -16,6 +17,7 @@ func TestBatchesAscendWithinOneMillisecondAndBelowTheMark(t *testing.T) {
 		elapsed := time.Duration(i) * 100 * time.Microsecond
 		if random.IntN(20_000) == 0 {
 			wall = wall.Add(time.Duration(random.IntN(11)-5) * time.Hour)
+			c.believe(timestamp.At(wall.Add(elapsed + MaxStep)))
 		}
 		physical, count := c.physical(wall.Add(elapsed), elapsed), 1+random.Uint32N(MaxCount)
 		if random.IntN(2000) == 0 {
@@ -49,6 +51,94 @@ func TestTimeKeepsPassingWhileTheWallClockIsBehind(t *testing.T) {
 		}
 		if lead < c.atLeast || lead > c.atMost {
 			t.Errorf("a lead of %s is %s after a minute", c.lead, lead)
+		}
+	}
+}
+
+// run reads a clock four times a second, with the wall clock off by offset, and returns how far
+// timestamps are ahead of real time at the end. Real time began at epoch.
+func run(c *clock, length time.Duration, offset func(elapsed time.Duration) time.Duration) (lead time.Duration) {
+	for elapsed, end := c.baseAt, c.baseAt+length; elapsed <= end; elapsed += raiseInterval {
+		lead = c.physical(epoch.Add(elapsed+offset(elapsed)), elapsed).Time().Sub(epoch.Add(elapsed))
+	}
+	return lead
+}
+
+func by(offset time.Duration) func(time.Duration) time.Duration {
+	return func(time.Duration) time.Duration { return offset }
+}
+
+var epoch = time.Unix(1e9, 0)
+
+func TestNoWallClockTakesTimestampsFarAheadOrKeepsThemThere(t *testing.T) {
+	const length = 2 * time.Hour
+	for name, offset := range map[string]func(time.Duration) time.Duration{
+		"a leap of a year":         by(365 * 24 * time.Hour),
+		"a leap of five minutes":   by(5 * time.Minute),
+		"a leap that is believed":  by(MaxStep - time.Second),
+		"a clock that runs double": func(elapsed time.Duration) time.Duration { return elapsed },
+		"a step every minute":      func(elapsed time.Duration) time.Duration { return elapsed.Truncate(time.Minute) / 6 },
+		"a clock that swings":      func(elapsed time.Duration) time.Duration { return elapsed%time.Minute - 10*time.Second },
+		"a clock that is behind":   by(-24 * time.Hour),
+	} {
+		c := newClock(timestamp.At(epoch), timestamp.Max, 0)
+		lead := run(&c, length, offset)
+		if lead.Abs() > MaxStep+length/1000 {
+			t.Errorf("after %s, timestamps are %s ahead", name, lead)
+		}
+		if leap := c.takeLeap(); leap < lead-minLeap {
+			t.Errorf("after %s, timestamps have gained %s, and only %s is to be recorded", name, lead, leap)
+		}
+		if lead := run(&c, 10*time.Minute, by(0)); lead != 0 {
+			t.Errorf("ten minutes after %s was corrected, timestamps are %s ahead", name, lead)
+		}
+	}
+}
+
+func TestASuccessorBelievesOnlyWhatSomeMonotonicClockBearsOut(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, c := range []struct {
+		name             string
+		witness, refused bool
+		gap, offset      time.Duration // How long there was no oracle, and how wrong the wall clock then is.
+		lead             time.Duration
+	}{
+		{name: "a failover", witness: true, gap: 2 * time.Second},
+		{name: "a day without a quorum", witness: true, gap: 24 * time.Hour},
+		{name: "a failover with a wrong clock", witness: true, gap: 2 * time.Second, offset: 5 * time.Minute},
+		{name: "a day without a quorum, and a wrong clock", witness: true, gap: 24 * time.Hour, offset: year},
+		{name: "a short outage", gap: MaxOutage},
+		{name: "a long outage", gap: 7 * 24 * time.Hour, refused: true},
+		{name: "a restart with a wrong clock", gap: time.Minute, offset: 2 * MaxOutage, refused: true},
+		{name: "a restart with a clock that is a little wrong", gap: time.Minute, offset: MaxOutage / 2, lead: MaxOutage / 2},
+		{name: "a restart with a clock that is behind", gap: 10 * time.Minute, offset: -year, lead: window - 10*time.Minute},
+	} {
+		record := func(at time.Duration) *pb.OracleRecord {
+			return &pb.OracleRecord{Mark: uint64(timestamp.At(epoch.Add(at + window))), Ceiling: uint64(timestamp.At(epoch.Add(at + MaxStep)))}
+		}
+		var k reckoning
+		var elapsed time.Duration
+		if c.witness {
+			k.observe(record(-raiseInterval), epoch.Add(-raiseInterval), -raiseInterval)
+			elapsed = c.gap
+		}
+		wall := epoch.Add(c.gap + c.offset)
+		k.observe(record(0), wall, elapsed) // The last mark is applied only once there is a quorum again.
+		next, err := k.succeed(record(0), c.witness, wall, elapsed)
+		if (err != nil) != c.refused {
+			t.Errorf("%s: %v", c.name, err)
+		}
+		if err != nil {
+			continue
+		}
+		if lead := next.base.Sub(epoch.Add(c.gap)); lead != c.lead {
+			t.Errorf("%s: timestamps are %s ahead, want %s", c.name, lead, c.lead)
+		}
+		if leap := next.takeLeap(); leap != c.gap+c.lead {
+			t.Errorf("%s: a leap of %s is recorded, want %s", c.name, leap, c.gap+c.lead)
+		}
+		if lead := run(&next, 11*MaxOutage, func(time.Duration) time.Duration { return c.gap - elapsed }); lead != c.gap-elapsed {
+			t.Errorf("%s: timestamps do not come back to a clock that is right", c.name)
 		}
 	}
 }

@@ -1,0 +1,166 @@
+package control_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/control"
+	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+const week = 7 * 24 * time.Hour
+
+// A wallClock is that of every control node.
+type wallClock struct{ offset atomic.Int64 }
+
+func (w *wallClock) set(offset time.Duration) { w.offset.Store(int64(offset)) }
+func (w *wallClock) now() time.Time           { return time.Now().Add(time.Duration(w.offset.Load())) }
+
+func (f *fixture) restartControl(meanwhile func()) {
+	for _, n := range f.Nodes {
+		check(f.t, n.Stop())
+	}
+	meanwhile()
+	for _, n := range f.Nodes {
+		n.Start()
+	}
+}
+
+// checkLead fails unless timestamps are that far ahead of real time, to within a minute.
+func (f *fixture) checkLead(want time.Duration) {
+	f.t.Helper()
+	if lead := time.Until(must(f.stores[0].Link.Timestamp(bounded(f.t)))(f.t).Time()); (lead - want).Abs() > time.Minute {
+		f.t.Fatalf("timestamps are %s ahead, want %s", lead, want)
+	}
+}
+
+// checkNothingIsCollected gives the oracle time to raise the horizon, and fails if it has.
+func (f *fixture) checkNothingIsCollected() {
+	f.t.Helper()
+	until := must(f.stores[0].Link.Timestamp(bounded(f.t)))(f.t).Add(2500 * time.Millisecond)
+	f.await(func(s *client.ClusterStatus) error {
+		if s.Horizon != 0 || slices.ContainsFunc(s.Consumers, func(c adminapi.Consumer) bool { return c.Expires < s.Now }) {
+			f.t.Fatalf("the horizon is %s, and the consumers are %+v", s.Horizon, s.Consumers)
+		}
+		if s.Resolved < until {
+			return fmt.Errorf("the ranges are resolved to %s", s.Resolved)
+		}
+		return nil
+	})
+}
+
+func TestALeapOfEveryClockIsNotFollowedUntilItIsConfirmedAndAgesNothing(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			var wall wallClock
+			f := start(t, nodes, 3, control.Config{Clock: wall.now})
+			ctx, link := bounded(t), f.stores[0].Link
+			held := must(link.Timestamp(ctx))(t)
+			must(link.Ack(ctx, "billing", held))(t)
+			wall.set(week)
+			f.await(func(s *client.ClusterStatus) error {
+				if offset := time.Duration(s.ClockOffsetSeconds) * time.Second; (offset - week).Abs() > time.Minute {
+					return fmt.Errorf("status says that the clocks are %s ahead", offset)
+				}
+				return nil
+			})
+			f.checkNothingIsCollected()
+			f.checkLead(0)
+			if nodes > 1 {
+				oracle := f.Nodes[slices.Index(f.Addresses(), must(f.admin.Status(ctx))(t).Oracle)]
+				check(t, oracle.Stop())
+				f.checkLead(0)
+				oracle.Start()
+				oracle.Status()
+			}
+
+			conflict(t, f.admin.ConfirmClock(ctx, time.Now()), "correct whichever is wrong")
+			f.checkLead(0)
+			check(t, f.admin.ConfirmClock(ctx, wall.now()))
+			f.checkLead(week)
+			f.checkNothingIsCollected()
+			conflict(t, second(f.admin.GC(ctx, held)), "within the retention")
+			conflict(t, second(f.admin.GC(ctx, held+1)), `consumer "billing"`)
+		})
+	}
+}
+
+func TestAfterALongOutageControlWaitsUntilItsClocksAreCorrectedOrConfirmed(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			var wall wallClock
+			f := start(t, nodes, 3, control.Config{Clock: wall.now, GCTTL: 10 * time.Minute, MaxHold: 20 * time.Minute})
+			ctx, link := bounded(t), f.stores[0].Link
+			must(link.Ack(ctx, "billing", must(link.Timestamp(ctx))(t)))(t)
+
+			f.restartControl(func() { wall.set(52 * week) })
+			refuses(t, f.Nodes[0], "rangefeed clock confirm")
+			wall.set(0)
+			f.checkLead(0)
+
+			f.restartControl(func() { wall.set(50 * time.Minute) })
+			f.checkLead(50 * time.Minute)
+			f.checkNothingIsCollected()
+
+			f.restartControl(func() { wall.set(week) })
+			for _, n := range f.Nodes {
+				refuses(t, n, "rangefeed clock confirm")
+			}
+			if nodes > 1 { // The client must not pass over the nodes that are up, because they are not ready.
+				check(t, f.Nodes[nodes-1].Stop())
+			}
+			controltest.Eventually(t, func() error { return f.admin.ConfirmClock(ctx, wall.now()) })
+			f.checkLead(week)
+			f.checkNothingIsCollected()
+		})
+	}
+}
+
+func TestHistoryAgesAgainAfterALeap(t *testing.T) {
+	var wall wallClock
+	f := start(t, 1, 3, control.Config{Clock: wall.now, GCTTL: 2 * time.Second, MaxHold: 3 * time.Second})
+	ctx, link := bounded(t), f.stores[0].Link
+	must(link.Ack(ctx, "gone", must(link.Timestamp(ctx))(t)))(t)
+	wall.set(week)
+	check(t, f.admin.ConfirmClock(ctx, wall.now()))
+	leapt := timestamp.At(wall.now())
+	f.await(func(s *client.ClusterStatus) error {
+		if s.Horizon < leapt {
+			return fmt.Errorf("the horizon is %s, and the leap ended at %s", s.Horizon, leapt)
+		}
+		return nil
+	})
+}
+
+func TestNoStoreJoinsAClusterThatWasFoundedFarInTheFuture(t *testing.T) {
+	t.Parallel()
+	var wall wallClock
+	wall.set(week)
+	c := controltest.Start(t, controltest.Options{Config: control.Config{Clock: wall.now}})
+	wall.set(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := c.Link().Join(ctx, &pb.JoinRequest{Address: "127.0.0.1:1"}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a store's attempt to join ended with %v", err)
+	}
+	conflict(t, c.Admin().ConfirmClock(bounded(t), wall.now()), "cannot go back")
+}
+
+func TestAClusterThatWasFoundedInThePastCatchesUpWhenItsClockIsConfirmed(t *testing.T) {
+	var wall wallClock
+	wall.set(-52 * week)
+	f := start(t, 1, 3, control.Config{Clock: wall.now})
+	wall.set(0)
+	check(t, f.admin.ConfirmClock(bounded(t), wall.now()))
+	f.checkLead(0)
+	f.checkNothingIsCollected()
+}

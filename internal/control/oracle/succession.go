@@ -1,0 +1,57 @@
+package oracle
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A reckoning carries the oracle's ceiling forward by one node's monotonic clock, so that
+// a successor believes no more of the wall clock than its predecessor would. It is a pure core.
+type reckoning struct {
+	seen uint64 // The ceiling of the last record that was observed.
+	// The ceiling was at least this when the monotonic clock read at.
+	ceiling timestamp.TS
+	at      time.Duration
+}
+
+// observe takes in the record as this node has it. That may be long out of date, as after
+// a pause. So it lowers the reckoning only if the wall clock shows that it is recent.
+func (k *reckoning) observe(r *pb.OracleRecord, wall time.Time, elapsed time.Duration) {
+	if r.Ceiling == k.seen {
+		return
+	}
+	recent := timestamp.TS(r.Mark).Time().Sub(wall).Abs() <= 2*window
+	if k.seen = r.Ceiling; recent || timestamp.TS(r.Ceiling) > k.ceiling.Add(elapsed-k.at) {
+		k.ceiling, k.at = timestamp.TS(r.Ceiling), elapsed
+	}
+}
+
+// succeed returns the clock that follows the record's, without its mark. A node that is no
+// witness has not heard an oracle since it started. It cannot tell a long outage from a wrong
+// clock, and either mistake would put commits in the wrong hours, so then it returns an error.
+func (k reckoning) succeed(r *pb.OracleRecord, witness bool, wall time.Time, elapsed time.Duration) (clock, error) {
+	floor, ceiling := timestamp.TS(r.Mark), timestamp.TS(r.Ceiling)
+	c := newClock(floor, floor, elapsed)
+	var passed time.Duration
+	if witness {
+		passed = max(k.ceiling.Add(elapsed-k.at).Sub(ceiling), 0)
+		ceiling = ceiling.Add(passed)
+	} else {
+		ceiling = max(ceiling, floor).Add(elapsed + MaxOutage)
+	}
+	c.ceiling = max(ceiling, floor, timestamp.TS(r.Confirmed)).Time()
+	if wall.After(c.ceiling) {
+		if !witness {
+			return clock{}, fmt.Errorf("the cluster last ran at %s, and control's clocks say that it is now %s: if they are wrong, correct them; "+
+				"if they are right, run `rangefeed clock confirm TIME` with the present time", floor.Time().Format(time.RFC3339), wall.UTC().Format(time.RFC3339))
+		}
+		c.base = c.base.Add(max(passed-window, 0))
+	}
+	c.physical(wall, elapsed)
+	// No oracle has seen the time pass since the mark was written, a window below it.
+	c.gained = c.base.Sub(floor.Time()) + window
+	return c, nil
+}

@@ -1,0 +1,27 @@
+# A clock that leapt for a second destroyed held history
+
+**Symptom.** Two of three control clocks were a year ahead for one second. A consumer that had acknowledged 27 s before got 410, and timestamps
+stayed a year ahead, so no later commit fell in a real hour. After a pause of over ten minutes, the oracle's own wrong clock was enough.
+
+**Cause.** The oracle took any forward step of the median for good, and the retention and holds were measured in timestamps. It also forgot its
+peers' clocks after ten minutes, and on waking read its own before it heard theirs.
+
+**Fix.** Four rules, which [control.md](../../docs/control.md#clocks) has in full.
+
+- A peer's clock is never forgotten.
+- The oracle keeps a *ceiling*, the latest time that it would believe. It runs by the monotonic clock, 30 s ahead, and is written with the mark.
+  Every node carries it forward, so a failover grants nothing new. If no node stayed up, an hour is added, and beyond that control waits for an operator.
+- Whatever timestamps gain on the monotonic clock is written with the mark as a leap, and counts towards no age.
+- Until the first range exists, a store does not join if timestamps are over an hour ahead of its clock.
+
+Believing a leap once it had lasted for some minutes was rejected: a bad time server can last for longer. Going on from the mark after a long outage
+was too: a week's commits would be billed to the week before.
+
+**Cost.** After all control nodes were down for over an hour, or were restored from disks that old, nothing commits until `rangefeed clock confirm`.
+After a suspension that stops the monotonic clocks, or a correction of clocks that were behind, timestamps are late until that command. Clocks that are
+up to an hour ahead at a restart of all control nodes are believed, and that takes up to ten hours to wear off. Each failover keeps history a second or two longer.
+A founding at which every node's clock is wrong cannot be noticed, since nothing in the cluster knows better.
+
+**Tests.** `TestAClockLeapDoesNotTakeANamedConsumersHistory` and `TestOneWrongClockChangesNothingAfterALongPause` in `internal/lab/hostile`, and those of
+`internal/control/clock_test.go`, `oracle/clock_test.go` and `horizon/leaps_test.go`. `TestTimestampsSurviveWrongClocks` used to expect that timestamps
+follow three clocks five hours ahead. It now expects that they do not, confirms the clocks, and goes on as before.
