@@ -49,6 +49,7 @@ type Mover struct {
 
 	mu         sync.Mutex // Comes before the directory's lock.
 	planner    *placement.Planner
+	observed   time.Time // When the planner was last told of the stores.
 	background map[*placement.Task]context.CancelFunc
 	scatters   int // Under way.
 	scattered  time.Time
@@ -61,17 +62,28 @@ func New(cfg Config) *Mover {
 	return m
 }
 
-// plan calls f with the planner, while the directory stands still.
+// plan calls f with the planner, while the directory stands still. Outside Run, and before its
+// first turn, what the planner knows of the stores may be from an earlier term, and is renewed.
 func (m *Mover) plan(f func(*placement.Planner, *directory.Directory)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.cfg.Live.Directory(func(d *directory.Directory) { f(m.planner, d) })
+	m.cfg.Live.Directory(func(d *directory.Directory) {
+		if time.Since(m.observed) > 2*planInterval {
+			m.observeLocked()
+		}
+		f(m.planner, d)
+	})
+}
+
+func (m *Mover) observeLocked() {
+	m.observed = time.Now()
+	m.planner.Observe(m.observed, m.cfg.Live.Stores(m.cfg.Roster()))
 }
 
 // planAfresh is plan, with the planner told of the stores as they are now.
 func (m *Mover) planAfresh(f func(*placement.Planner, *directory.Directory)) {
 	m.plan(func(p *placement.Planner, d *directory.Directory) {
-		p.Observe(time.Now(), m.cfg.Live.Stores(m.cfg.Roster()))
+		m.observeLocked()
 		f(p, d)
 	})
 }

@@ -679,3 +679,22 @@ func TestBriefStallsLeaveTheBudgetToTheMachineThatIsReallySick(t *testing.T) {
 		}
 	}
 }
+
+// A store's report can name a store that has only just joined, before the planner has been told of it.
+func TestNoRequestPanicsOverAVoterOnAStoreThatThePlannerDoesNotKnow(t *testing.T) {
+	w := newWorld(t, 2, 2, 2, 2)
+	r := w.dir.ByID(1)
+	w.change(r, func(s *pb.RangeState) {
+		s.Range.ConfVersion++
+		s.Range.Voters[slices.IndexFunc(s.Range.Voters, func(id uint64) bool { return pb.StoreOf(id) != s.Leader })] = pb.ReplicaID(2, 7)
+	})
+	w.planner.Observe(w.now.Add(time.Minute), w.stores)
+	for to := range uint64(8) {
+		_, _ = w.planner.Move(r, 0, to)
+		_, _ = w.planner.Transfer(r, to)
+	}
+	_, _ = w.planner.Merge(r, w.dir.ByID(2))
+	w.planner.Scatter([]Cut{{Range: r, Starts: [][]byte{nil}}})
+	w.planner.Upkeep()
+	w.planner.Balance()
+}
