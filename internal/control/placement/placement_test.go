@@ -698,3 +698,15 @@ func TestNoRequestPanicsOverAVoterOnAStoreThatThePlannerDoesNotKnow(t *testing.T
 	w.planner.Upkeep()
 	w.planner.Balance()
 }
+
+func TestAMoveForBalanceIsOutdatedOnceAVoterThatWouldStayIsLost(t *testing.T) {
+	w := newWorld(t, 1, 1, 1, 1)
+	w.add(1, "2")
+	move := NewTask(Balance, Goal{Voters: directory.NewCopyset(1, 2, 4)}, w.dir.ByID(1))
+	w.set(false, 2)
+	for _, down := range []time.Duration{0, DefaultRepairAfter} {
+		if w.planner.Observe(w.now.Add(down), w.stores); w.planner.Outdated(move) != (down > 0) {
+			t.Errorf("with a voter down for %s, the move is outdated: %v", down, w.planner.Outdated(move))
+		}
+	}
+}

@@ -104,8 +104,12 @@ func NewTask(reason Reason, goal Goal, ranges ...*directory.Range) *Task {
 // Running returns the task under way on a range, or nil.
 func (p *Planner) Running(rangeID uint64) *Task { return p.running[rangeID] }
 
-// Outdated reports whether a task would give a lead to a store that should no longer get one.
-func (p *Planner) Outdated(t *Task) bool { return t.Goal.Leader != 0 && !p.at(t.Goal.Leader).fit() }
+// Outdated reports whether a task would give a lead to a store that should no longer get one, or
+// is a move, which may take long, that keeps a repair of its range waiting.
+func (p *Planner) Outdated(t *Task) bool {
+	moves := t.Reason != Repair && slices.ContainsFunc(t.charges, func(c charge) bool { return c.move })
+	return t.Goal.Leader != 0 && !p.at(t.Goal.Leader).fit() || moves && slices.ContainsFunc(t.Goal.Voters[:], p.plan.unplanned)
+}
 
 // Begin reserves a task's ranges and budget, or reports that it must wait.
 func (p *Planner) Begin(t *Task) bool {

@@ -92,20 +92,21 @@ func Size(r engine.Reader, sp span.Span) (bytes uint64, err error) {
 }
 
 // Middle returns a key that about halves the changes of sp, or its markers if those take
-// more bytes. It is nil if they are of fewer than two keys. It reads all of sp.
-func Middle(r engine.Reader, sp span.Span) ([]byte, error) {
-	key, changeBytes, err := middleOf(r, engine.VersionPrefix, sp)
+// more bytes. It is nil if they are of fewer than two keys. It reads all of sp, unless enough
+// says to stop. Then it halves what it has read, and the rest can be halved in its turn.
+func Middle(r engine.Reader, sp span.Span, enough func() bool) ([]byte, error) {
+	key, changeBytes, err := middleOf(r, engine.VersionPrefix, sp, enough)
 	if err != nil {
 		return nil, err
 	}
-	markerKey, markerBytes, err := middleOf(r, engine.MarkerPrefix, sp)
+	markerKey, markerBytes, err := middleOf(r, engine.MarkerPrefix, sp, enough)
 	if markerBytes > changeBytes {
 		key = markerKey
 	}
 	return key, err
 }
 
-func middleOf(r engine.Reader, prefix byte, sp span.Span) (key []byte, seen int, err error) {
+func middleOf(r engine.Reader, prefix byte, sp span.Span, enough func() bool) (key []byte, seen int, err error) {
 	const maxSamples = 128
 	var samples [][]byte // A key for each stride of bytes.
 	var first, last []byte
@@ -123,8 +124,18 @@ func middleOf(r engine.Reader, prefix byte, sp span.Span) (key []byte, seen int,
 				samples, stride = samples[:maxSamples/2], 2*stride
 			}
 		}
-		return true
+		return !enough()
 	})
+	if first != nil && bytes.Equal(first, last) && err == nil { // Perhaps one key's versions took all the time.
+		rest := span.Span{Start: span.Key(first).End, End: sp.End}
+		if rest.Empty() {
+			return nil, seen, nil
+		}
+		err = visitAll(r, prefix, rest, func(v Version, _ int) bool {
+			last = bytes.Clone(v.Key)
+			return false
+		})
+	}
 	for _, key := range append(samples[len(samples)/2:], last) {
 		if !bytes.Equal(key, first) {
 			return key, seen, err

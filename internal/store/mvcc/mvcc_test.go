@@ -237,8 +237,27 @@ func TestMiddleHalvesTheBytesAndLeavesKeysOnBothSides(t *testing.T) {
 			w.Write(e, Version{Key: []byte{byte(i)}, TS: 1, Kind: Put, Value: make([]byte, size)})
 		}
 		e.Commit()
-		if got, err := Middle(e, span.Span{}); err != nil || !bytes.Equal(got, c.want) {
+		if got, err := Middle(e, span.Span{}, func() bool { return false }); err != nil || !bytes.Equal(got, c.want) {
 			t.Errorf("values of %v bytes: got %v, %v, want %v", c.sizes, got, err, c.want)
+		}
+	}
+}
+
+func TestMiddleFindsAKeyThoughItMayReadOnlyPartOfTheSpan(t *testing.T) {
+	const versions = 10
+	e, w := engine.NewMemory(), Writer{}
+	for i := range 100 * versions {
+		w.Write(e, Version{Key: []byte{byte(i / versions)}, TS: timestamp.TS(i + 1), Kind: Put, Value: make([]byte, 100)})
+	}
+	e.Commit()
+	for limit, want := range map[int]byte{1: 1, versions: 1, 21 * versions: 10} {
+		read := 0
+		got, err := Middle(e, span.Span{}, func() bool {
+			read++
+			return read >= limit
+		})
+		if err != nil || !bytes.Equal(got, []byte{want}) || read > limit {
+			t.Errorf("after %d of at most %d versions: got %v, %v, want %d", read, limit, got, err, want)
 		}
 	}
 }

@@ -29,10 +29,7 @@ func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_
 	}
 	for _, id := range next.Incoming {
 		if !h.caughtUp(r, id) {
-			if !h.alive(id) && r.progress(id).State != tracker.StateSnapshot {
-				r.step.deadline = h.now
-			}
-			return busy, "a learner has not caught up"
+			return h.awaitLearner(r, id), "a learner has not caught up"
 		}
 	}
 	if !next.HasQuorum(h.alive) {
@@ -44,6 +41,23 @@ func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_
 		}
 		finish(f)
 	}))
+}
+
+// awaitLearner tells, at the step's deadline, a learner that is getting there from one that is stuck.
+// A snapshot that stands still is ended by its sender.
+func (h *Host) awaitLearner(r *replica, id uint64) pb.StepResponse_Refusal {
+	s, p := r.step, r.progress(id)
+	if s.awaited != id {
+		s.awaited, s.match, s.copying = id, p.Match, true
+	}
+	s.copying = s.copying && p.State == tracker.StateSnapshot
+	if !h.alive(id) && p.State != tracker.StateSnapshot {
+		s.deadline = h.now
+	}
+	if h.now >= s.deadline && (s.copying || p.Match > s.match) {
+		return catchingUp
+	}
+	return busy
 }
 
 // confChange returns the entry that takes a range one step, from before to next.

@@ -12,16 +12,17 @@ import (
 const (
 	// stepTime is how long a step waits to begin before it is refused as busy.
 	stepTime = time.Second
-	// catchUpTime is how long learners are waited for. It leaves room for a large snapshot.
+	// catchUpTime is how long one step waits for learners. Control asks again if they are getting there.
 	catchUpTime = 20 * time.Second
 )
 
 const (
-	stepDone  = pb.StepResponse_REFUSAL_NONE
-	notLeader = pb.StepResponse_REFUSAL_NOT_LEADER
-	stale     = pb.StepResponse_REFUSAL_STALE
-	busy      = pb.StepResponse_REFUSAL_BUSY
-	invalid   = pb.StepResponse_REFUSAL_INVALID
+	stepDone   = pb.StepResponse_REFUSAL_NONE
+	notLeader  = pb.StepResponse_REFUSAL_NOT_LEADER
+	stale      = pb.StepResponse_REFUSAL_STALE
+	busy       = pb.StepResponse_REFUSAL_BUSY
+	invalid    = pb.StepResponse_REFUSAL_INVALID
+	catchingUp = pb.StepResponse_REFUSAL_CATCHING_UP
 )
 
 // A step is one of control's orders, under way.
@@ -31,6 +32,10 @@ type step struct {
 	deadline time.Duration
 	// begun says that the step has been proposed, or the transfer begun.
 	begun bool
+	// awaited is the learner that the step waits for, and match what it had when that began.
+	// copying says that a snapshot has been on its way to it ever since.
+	awaited, match uint64
+	copying        bool
 }
 
 // Step carries out one of control's orders, and calls done in some later turn or this one.
@@ -106,7 +111,7 @@ func (h *Host) awaitStep(r *replica) {
 	}
 }
 
-// beginStep returns stepDone if the step has begun, and busy if it may yet.
+// beginStep returns stepDone if the step has begun, and busy if it may yet do so before its deadline.
 func (h *Host) beginStep(r *replica) (pb.StepResponse_Refusal, string) {
 	s := r.step
 	finish := func(f fate) {
