@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,9 @@ func (s *server) postAbort(w http.ResponseWriter, r *http.Request) error {
 	if err := p.Err(); err != nil {
 		return err
 	}
+	if err := s.serving(); err != nil {
+		return answer(w, nil, err)
+	}
 	// The primary is read from a lock, never taken on trust: rolling back any other
 	// key of a committed transaction would tear it.
 	primary, err := s.findPrimary(r.Context(), txn, keys)
@@ -75,9 +79,9 @@ func (s *server) postAbort(w http.ResponseWriter, r *http.Request) error {
 func (s *server) findPrimary(ctx context.Context, txn timestamp.TS, keys span.Span) ([]byte, error) {
 	states, _ := s.live.List(keys, math.MaxInt)
 	var primary atomic.Pointer[[]byte]
-	g, ctx := errgroup.WithContext(ctx)
+	g, searching := errgroup.WithContext(ctx)
 	g.SetLimit(maxLockSearches)
-	for i := 0; i < len(states) && ctx.Err() == nil; i++ {
+	for i := 0; i < max(len(states), 1) && searching.Err() == nil; i++ {
 		part := span.Span{Start: keys.Start, End: keys.End} // The parts tile keys, also where the directory has holes.
 		if i > 0 {
 			part.Start = states[i].Range.Start
@@ -86,7 +90,7 @@ func (s *server) findPrimary(ctx context.Context, txn timestamp.TS, keys span.Sp
 			part.End = states[i+1].Range.Start
 		}
 		g.Go(func() error {
-			key, err := s.searchLocks(ctx, txn, part)
+			key, err := s.searchLocks(searching, txn, part)
 			if key != nil {
 				primary.Store(&key)
 				return errFound
@@ -95,7 +99,7 @@ func (s *server) findPrimary(ctx context.Context, txn timestamp.TS, keys span.Sp
 		})
 	}
 	if err := g.Wait(); !errors.Is(err, errFound) {
-		return nil, err
+		return nil, cmp.Or(err, ctx.Err())
 	}
 	return *primary.Load(), nil
 }
@@ -107,6 +111,9 @@ func (s *server) searchLocks(ctx context.Context, txn timestamp.TS, keys span.Sp
 			resp, err := c.KvScanLock(ctx, &kvrpcpb.ScanLockRequest{Context: at, MaxVersion: uint64(txn), StartKey: part.Start, EndKey: part.End, Limit: locksPerPage})
 			if err != nil || resp.RegionError != nil {
 				return resp.GetRegionError(), err
+			}
+			if resp.Error != nil {
+				return nil, fmt.Errorf("a store would not list its locks: %s", resp.Error)
 			}
 			for _, lock := range resp.Locks {
 				if lock.LockVersion == uint64(txn) {

@@ -27,6 +27,8 @@ func (r Reading) judge() verdict {
 	case r.Oracle == "":
 		return verdict{"bad", "This control node cannot reach the oracle.",
 			"Without one, nothing commits and no checkpoint advances. A majority of the control nodes must be up and in touch."}
+	case r.Ranges == 0 && r.Leaderless > 0:
+		return verdict{"bad", "This control node has not heard of any range yet.", "It learns of each from the store that leads it."}
 	case r.Ranges == 0:
 		return verdict{"slow", "Waiting for stores.", fmt.Sprintf("The first range is created once three have joined; %d have.", len(r.Stores))}
 	case slowest == nil:

@@ -1,0 +1,81 @@
+package control_test
+
+import (
+	"errors"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/control"
+	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func tryAgain(t *testing.T, call string, err error) {
+	t.Helper()
+	if refusal, ok := errors.AsType[*client.AdminError](err); !ok || refusal.Status != http.StatusServiceUnavailable {
+		t.Errorf("%s: got %v, want a 503", call, err)
+	}
+}
+
+func TestAControlNodeThatHasHeardNoStoreSaysToTryAgain(t *testing.T) {
+	f := start(t, 1, 4, control.Config{})
+	ctx := bounded(t)
+	before := f.Nodes[0].Status().Now
+	f.restartControl(func() {
+		for _, s := range f.stores {
+			s.Kill()
+		}
+	})
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	if status := f.Nodes[0].Status(); status.Ready || status.Leaderless == 0 {
+		t.Errorf("the status is %+v", status)
+	}
+	for name, call := range map[string]func() error{
+		"range list":     func() error { return second(f.admin.Ranges(ctx, nil, nil)) },
+		"abort":          func() error { return f.admin.AbortTransaction(ctx, before, nil) },
+		"abort with key": func() error { return f.admin.AbortTransaction(ctx, before, []byte("k")) },
+		"gc":             func() error { return second(f.admin.ForceGC(ctx, before)) },
+		"store drain":    func() error { return f.admin.DrainStore(ctx, 1) },
+		"store remove":   func() error { return f.admin.RemoveStore(ctx, 1) },
+	} {
+		wg.Go(func() { tryAgain(t, name, call()) })
+	}
+}
+
+func TestAListOfRangesHasNoGaps(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{})
+	ctx, admin := bounded(t), c.Admin()
+	if ranges := must(admin.Ranges(ctx, nil, nil))(t); len(ranges) > 0 {
+		t.Fatalf("a cluster without stores has the ranges %v", ranges)
+	}
+	stores := c.Stores().Add(3, 3)
+	must(admin.WaitReady(ctx, 3, 0))(t)
+	// Of a range's three parts, the one in the middle is never reported.
+	voters := []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(1, 3)}
+	for id, part := range map[uint64]span.Span{8: {End: []byte("h")}, 9: {Start: []byte("p")}} {
+		stores[0].Link.Reporter().SetRange(&pb.RangeState{Range: &pb.Range{Id: id, Start: part.Start, End: part.End, Version: 9, Voters: voters}, Term: 9})
+	}
+	controltest.Eventually(t, func() error {
+		if c.Nodes[0].Status().Ranges != 2 {
+			return errors.New("control has not heard of the parts")
+		}
+		return nil
+	})
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for _, keys := range [][2]string{{"", ""}, {"a", "i"}, {"i", "j"}, {"o", ""}} {
+		wg.Go(func() {
+			tryAgain(t, keys[0]+" to "+keys[1], second(admin.Ranges(ctx, []byte(keys[0]), []byte(keys[1]))))
+		})
+	}
+	for _, keys := range [][2]string{{"", "h"}, {"p", ""}} {
+		if ranges := must(admin.Ranges(ctx, []byte(keys[0]), []byte(keys[1])))(t); len(ranges) != 1 {
+			t.Errorf("the keys %q are in the ranges %v", keys, ranges)
+		}
+	}
+}
