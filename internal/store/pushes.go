@@ -43,7 +43,9 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 	}
 	req := &pb.PushRequest{Pushes: make([]*pb.PushRequest_Push, len(call.Pushes))}
 	for i, p := range call.Pushes {
-		req.Pushes[i] = &pb.PushRequest_Push{Start: uint64(p.Start), Primary: []byte(p.Primary), Since: uint64(p.Since), Abandoned: p.Abandoned}
+		req.Pushes[i] = &pb.PushRequest_Push{
+			Start: uint64(p.Start), Primary: []byte(p.Primary), Since: uint64(p.Since), MinCommit: uint64(p.MinCommit), Abandoned: p.Abandoned,
+		}
 	}
 	response, err := peer.Push(ctx, req)
 	answers := make([]txn.Status, len(response.GetStatuses()))
@@ -56,7 +58,10 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 func (s *store) answerPushes(ctx context.Context, req *pb.PushRequest) (*pb.PushResponse, error) {
 	pushes := make([]txn.Push, len(req.Pushes))
 	for i, p := range req.Pushes {
-		pushes[i] = txn.Push{ID: txn.ID{Start: timestamp.TS(p.Start), Primary: string(p.Primary)}, Since: timestamp.TS(p.Since), Abandoned: p.Abandoned}
+		pushes[i] = txn.Push{
+			ID:    txn.ID{Start: timestamp.TS(p.Start), Primary: string(p.Primary)},
+			Since: timestamp.TS(p.Since), MinCommit: timestamp.TS(p.MinCommit), Abandoned: p.Abandoned,
+		}
 	}
 	answers, err := s.push(ctx, pushes)
 	response := &pb.PushResponse{Statuses: make([]*pb.PushResponse_Status, len(answers))}

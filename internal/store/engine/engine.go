@@ -52,6 +52,9 @@ type Iterator interface {
 	Prev() bool
 	SeekGE(key []byte) bool
 	SeekLT(key []byte) bool
+	// SetBounds narrows the iterator to some keys within the bounds that it was opened with. A move
+	// steps over every deleted key in its way that is not yet compacted, and only a bound stops it.
+	SetBounds(lower, upper []byte)
 	Key() []byte
 	Value() []byte
 	Error() error

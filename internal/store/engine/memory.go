@@ -113,6 +113,8 @@ func (it *memoryIter) Value() []byte { return it.at.Value }
 func (*memoryIter) Error() error     { return nil }
 func (it *memoryIter) Close() error  { return nil }
 
+func (it *memoryIter) SetBounds(lower, upper []byte) { it.bounds.Lower, it.bounds.Upper = lower, upper }
+
 func (it *memoryIter) SeekGE(key []byte) bool {
 	if bytes.Compare(key, it.bounds.Lower) < 0 {
 		key = it.bounds.Lower

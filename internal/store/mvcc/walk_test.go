@@ -57,7 +57,7 @@ func TestOnlyTheValuesThatAreWantedAreFetched(t *testing.T) {
 		t.Fatalf("a window with one version took %d values: %v", counter.values, err)
 	}
 	keys := [][]byte{[]byte("3"), []byte("7a")}
-	cursor := NewCursor(counter, keys, 4)
+	cursor := NewCursor(counter, keys, 4, 0)
 	if first, _ := cursor.Since(keys[0]); first.TS != 4 || counter.values != 1 {
 		t.Fatalf("a cursor found %v, and took its value", first)
 	}

@@ -19,7 +19,6 @@ const maxLockAhead = 50 * time.Millisecond
 type ahead struct {
 	by      time.Duration
 	replies []earlyReply
-	checked timestamp.TS // The fence at the last release.
 }
 
 type earlyReply struct {
@@ -41,10 +40,6 @@ func (a *ahead) learn(moved time.Duration) {
 
 // release sends the answers that the fence has reached.
 func (a *ahead) release(fence timestamp.TS) {
-	if fence == a.checked {
-		return
-	}
-	a.checked = fence
 	a.replies = slices.DeleteFunc(a.replies, func(r earlyReply) bool {
 		if r.after <= fence {
 			r.send()

@@ -89,7 +89,7 @@ func (h *Host) expire(id txn.ID) {
 		return
 	}
 	class := admission.Cleanup
-	if id.Start <= h.horizon { // Pushes can give it no bound meanwhile, so it holds the checkpoint.
+	if id.Start <= h.horizon { // Pushes may give it no bound meanwhile, and then it holds the checkpoint.
 		class = admission.Feed
 	}
 	h.expiring[id] = true

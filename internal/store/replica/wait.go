@@ -5,12 +5,25 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/store/latch"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 // A request that cannot run yet waits for one particular thing: a latch, a lock, a fence, a
 // leader, or the confirmation of this one. When that comes, or its time is up, it goes
 // back into the queue. Nothing tries a waiting request again just in case, so the number
 // that wait adds nothing to a turn.
+
+// nextStamp is a latch that nobody takes, and that is released whenever a higher fence is heard of.
+var nextStamp = latch.ID{}.For(timestamp.Max)
+
+// wakeForStamp follows any rise of the highest fence.
+func (h *Host) wakeForStamp() {
+	if h.stamp != h.wokenAt {
+		h.wokenAt = h.stamp
+		h.ahead.release(h.stamp)
+		h.latches.Release(nextStamp, h.enqueue)
+	}
+}
 
 // overdue notes that req has to wait, and reports whether it has waited long enough.
 func (h *Host) overdue(req *Request) bool {

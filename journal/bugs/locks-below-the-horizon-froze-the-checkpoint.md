@@ -1,0 +1,13 @@
+# Locks below the horizon froze the checkpoint
+
+**Symptom.** A client left 95,000 small locks whose primary it never took. Once the horizon had passed their starts, they held the checkpoint for minutes.
+
+**Cause.** Below the horizon, a push gave no bound until it found a rollback record. One push had that written and the next looked for it, but it was garbage at once, and stores sweep every second.
+
+**Fix.** The rollback's entry carries the leader's horizon, which every replica takes as its own. No later leader can then lock a primary that old, so from then on the lack of a commit is a rollback, for all such
+transactions of the range. A push also says how low its locks can commit. If that is above the horizon, their commit cannot have been collected, and the first push already gets its usual bound.
+Reading the primary for each push still held the checkpoint for 3.8 s, so these pushes are spared the read as others are, and the reads that remain are spread over the rotations.
+
+**Cost.** A push has a new field. A new leader that inherits such locks, taken before the horizon, holds the checkpoint until it has removed them.
+
+**Tests.** `TestLocksBelowTheHorizonAreEndedThoughTheirRollbackRecordsAreSwept`, `TestAPrimaryThatWasGivenUpBelowTheHorizonIsNotLockedByALaterLeader`, and on real processes `TestLocksThatTheHorizonOvertakesDoNotStopTheCheckpoint`.
