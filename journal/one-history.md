@@ -73,27 +73,23 @@ control what it remembers. If it did, a capture directory that was not restored 
 - *Settled changes are always on the stores.* They are on any disks that control admits, but it may admit none. So after a new timeline, capture
   waits for a range to answer before it serves that range's keys from its log.
 - *A position above the horizon can be checked.* A sink that is down holds the horizon exactly at its position, and the evidence lies
-  below. The horizon now steps over the end of a past timeline. An operator's `gc` can still land there, and
-  [the guarantees](../docs/guarantees.md#one-history) say what happens then.
+  below. We first had the horizon step over the end of a past timeline, but an operator's `gc` could still land there.
+  Now the stores keep the evidence, wherever the horizon is.
 - *A position names the current timeline.* A consumer that replayed last week would then be refused after a restore to yesterday. It names the
   timeline in which its timestamp fell.
 
 ## What cannot be detected
 
-In each of these, a cluster that was restored and one that was not look the same to the node that has to answer. It accepts, because
-a false refusal makes a consumer reload everything after an ordinary restart. [The guarantees](../docs/guarantees.md#one-history) list the same four.
+In each of these, a cluster that was restored and one that was not look the same to the node that has to answer. [The guarantees](../docs/guarantees.md#one-history) list the same.
+A position whose evidence is gone used to be the first, and was accepted. [It is now checked or refused](bugs/a-position-that-could-not-be-checked-was-served.md).
 
-1. **The evidence is gone or unusable, and the position claims nothing that control lacks.** Take a capture node that is cut off from control. In one
-   world control restarts, and the node goes on receiving changes. In the other the disks are copied, the node goes on receiving changes, and the copies are put back.
-   Control's record and the positions are the same in both. Only the stores differ, and they have collected the versions that would show it. The
-   same holds for any position from the second after a copy, which a power cut would also have left. For that one the horizon spares the evidence
-   unless an operator raises it. For a node that is cut off there is no bound on what it would have to spare.
-2. **A capture node has not heard yet.** To it, stores that are being restored are stores that are down, and it must go on serving its log through
-   an outage. New requests ask control first, so this concerns only open feeds, and their next position is checked like any other.
-3. **A witness is alive but out of reach.** Control hears a peer of the returning store and begins no timeline, but the two cannot talk. If the disks of a quorum
+1. **A capture node has not heard yet.** To it, stores that are being restored are stores that are down, and it must go on serving its log through
+   an outage. New requests ask control first, so this concerns only open feeds, and their next position is checked like any other. A node that
+   does not hear from control [stops after four seconds](bugs/a-capture-node-that-was-cut-off-served-its-log-for-ever.md).
+2. **A witness is alive but out of reach.** Control hears a peer of the returning store and begins no timeline, but the two cannot talk. If the disks of a quorum
    have lost the same last writes, nothing that they can reach remembers those. A new timeline would not help, since the range may elect
    its leader at any later time.
-4. **Memory was restored too.** No process has started, and none remembers anything later.
+3. **Memory was restored too.** No process has started, and none remembers anything later.
 
 ## What the tests showed
 

@@ -54,6 +54,9 @@ type Client struct {
 type Keys struct {
 	Set       span.Set
 	Partition change.Partition
+	// Kept has Sum count what the stores still have below the horizon, and not refuse.
+	// That is every change only above timeline.Chain.Spare, so it must not be given out as an audit.
+	Kept bool
 }
 
 // New returns a Client, which dials stores as it needs them.

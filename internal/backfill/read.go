@@ -59,7 +59,11 @@ func (c *Client) scan(ctx context.Context, keys Keys, from, until timestamp.TS, 
 // Sum returns the count and digest of what Scan would give. The stores compute it.
 func (c *Client) Sum(ctx context.Context, keys Keys, from, until timestamp.TS) (change.Sum, error) {
 	var sum change.Sum
-	err := c.read(ctx, query{pb.HistoryRequest_KIND_SUM, keys.Partition, from, until}, keys.Set, maxStoresAtOnce,
+	kind := pb.HistoryRequest_KIND_SUM
+	if keys.Kept {
+		kind = pb.HistoryRequest_KIND_KEPT_SUM
+	}
+	err := c.read(ctx, query{kind, keys.Partition, from, until}, keys.Set, maxStoresAtOnce,
 		func(resp *pb.HistoryResponse) error {
 			sum = sum.Plus(change.Sum{Count: resp.GetCount(), Digest: resp.GetDigest()})
 			return nil

@@ -36,58 +36,66 @@ func (p Position) CheckCluster(id uint64) error {
 	return &DivergedError{fmt.Sprintf("the position is from cluster %d, and this is cluster %d", p.Cluster, id)}
 }
 
-// Judge returns a *DivergedError if the cluster does not hold everything up to p.
+// An UncheckedError refuses a position that the cluster may or may not hold.
+type UncheckedError struct {
+	Reason  string
+	Horizon timestamp.TS
+}
+
+func (e *UncheckedError) Error() string { return e.Reason }
+
+// Judge returns a *DivergedError if the cluster does not hold everything up to p, and a
+// *timestamp.TooOldError or an *UncheckedError if it is too late to tell.
 // If only the stores can tell, it returns the window that they must count again,
-// for [Position.Confirm]. If it returns neither, p is accepted.
+// for [Cluster.Confirm]. If it returns neither, p is accepted.
 //
-// It refuses a position only on proof that something was lost. That p lies beyond the
-// end of its timeline is no proof: a capture node that cannot reach control goes on
-// naming the last timeline that it heard of.
+// It calls a position diverged only on proof that something was lost. That p lies beyond the
+// end of its timeline is no proof: a capture node goes on naming the last timeline that it
+// heard of, up to [Chain.Ceiling].
 func (c Cluster) Judge(p Position) (*Window, error) {
 	if err := p.CheckCluster(c.ID); err != nil {
 		return nil, err
 	}
 	chain := c.Timelines
-	var settled, ended timestamp.TS
-	switch i := chain.index(p.Timeline); {
-	case i < 0 && len(chain) == MaxTimelines && uint64(p.TS) <= chain[0].Began:
-		// The timeline has been dropped from the chain, so only the evidence is left to check.
-		settled, ended = p.Settled, timestamp.TS(chain[0].Began)
+	i := chain.index(p.Timeline)
+	forgotten := i < 0 && len(chain) >= minTimelines && p.TS <= timestamp.TS(chain[0].Began).Add(markLag)
+	switch {
+	case forgotten && p.TS < c.Horizon:
+		return nil, &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
+	case forgotten:
+		return nil, &UncheckedError{fmt.Sprintf("the cluster has restarted more than %d times since", len(chain)-1), c.Horizon}
 	case i < 0:
 		return nil, setBack("the position is from a timeline that its disks have no record of")
 	case i == len(chain)-1:
 		return nil, nil
-	default:
-		settled, ended = timestamp.TS(chain[i].Settled), timestamp.TS(chain[i+1].Began)
 	}
-	if p.TS <= settled {
+	switch settled, ended := timestamp.TS(chain[i].Settled), timestamp.TS(chain[i+1].Began); {
+	case p.TS <= settled:
 		return nil, nil
-	}
-	if p.Settled > settled || p.Mark > ended || p.TS > c.Now {
+	case p.Settled > settled || p.Mark > ended || p.TS > c.Now:
 		// Control once recorded more than it has now.
 		return nil, setBack("its disks are from about %s, and the position is from %s", clock(ended.Add(-time.Second)), clock(p.TS))
+	case p.Keys == "":
+		// It is the start of a feed that was given no history, and has had no row or checkpoint yet.
+		return nil, nil
+	case p.TS < c.Horizon:
+		return nil, &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
+	case p.Newer.From <= settled:
+		return &p.Newer, nil // The shorter one covers every change above settled.
 	}
-	return p.windowToCheck(settled, c.Horizon), nil
+	return &p.Older, nil
 }
 
-// windowToCheck returns the shorter of p's windows if that covers every change above
-// settled, and otherwise the longer. The stores cannot count a window that begins below
-// the horizon. If both do, or if p has no evidence, it returns nil.
-func (p Position) windowToCheck(settled, horizon timestamp.TS) *Window {
+// Confirm compares a window that Judge returned with what the stores hold in it, below the
+// horizon too. The cluster's fields must be read after the stores have counted.
+func (c Cluster) Confirm(p Position, w Window, held change.Sum) error {
 	switch {
-	case p.Keys == "" || p.Newer.From < horizon:
+	case held == w.Sum:
 		return nil
-	case p.Newer.From <= settled || p.Older.From < horizon:
-		return &p.Newer
-	default:
-		return &p.Older
-	}
-}
-
-// Confirm compares a window that Judge returned with what the stores hold in it.
-func (p Position) Confirm(w Window, held change.Sum) error {
-	if held == w.Sum {
-		return nil
+	case p.TS < c.Horizon:
+		return &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
+	case w.From < c.Timelines.Spare(c.Horizon):
+		return &UncheckedError{fmt.Sprintf("the changes since %s would show it, and some may have been collected", clock(w.From)), c.Horizon}
 	}
 	return setBack("from %s to %s the feed had %d changes with digest %016x, and the stores now hold %d with digest %016x",
 		clock(w.From), clock(p.TS), w.Sum.Count, w.Sum.Digest, held.Count, held.Digest)

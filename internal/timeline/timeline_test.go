@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -31,12 +32,10 @@ func (d disks) copy() disks {
 	return d
 }
 
+// sum counts what the stores have kept, if every version that they may collect is garbage.
 func (d disks) sum(from, until timestamp.TS) (sum change.Sum, _ error) {
-	if from < d.horizon {
-		return sum, &timestamp.TooOldError{TS: from, Horizon: d.horizon}
-	}
 	for _, ts := range d.changes {
-		if from < ts && ts <= until {
+		if max(from, d.chain.Spare(d.horizon)) < ts && ts <= until {
 			sum = sum.Plus(change.Sum{Count: 1, Digest: uint64(ts) * 0x9e3779b97f4a7c15})
 		}
 	}
@@ -55,7 +54,8 @@ func (d disks) judge(t *testing.T, p Position, now timestamp.TS) error {
 	if err != nil || parsed != p {
 		t.Fatalf("%+v came back as %+v: %v", p, parsed, err)
 	}
-	doubt, err := Cluster{ID: clusterID, Timelines: d.chain, Horizon: d.horizon, Now: now}.Judge(p)
+	c := Cluster{ID: clusterID, Timelines: d.chain, Horizon: d.horizon, Now: now}
+	doubt, err := c.Judge(p)
 	if doubt == nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (d disks) judge(t *testing.T, p Position, now timestamp.TS) error {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return p.Confirm(*doubt, held)
+	return c.Confirm(p, *doubt, held)
 }
 
 // A run is a cluster with one consumer, in steps of a tenth of a second.
@@ -144,7 +144,7 @@ func TestAPositionIsAcceptedOnlyIfHeldAndAlwaysIfNothingWasSetBackBeforeIt(t *te
 		for i, p := range positions {
 			d := r.disks
 			if seed%2 == 0 { // The position's consumer holds the horizon.
-				d.horizon = d.chain.Spare(p.TS)
+				d.horizon = p.TS
 			}
 			err := d.judge(t, p.Position, r.now)
 			if err == nil && !slices.Equal(p.changes, d.upTo(p.TS)) {
@@ -184,13 +184,14 @@ func TestPositionsThatTheEvidenceCannotDecide(t *testing.T) {
 		"no evidence, within the oracle's bound":    {p: position(at(204), "")},
 		"no evidence, beyond the bound":             {p: position(at(205), ""), refused: true},
 		"named by a node that had not heard yet":    {p: stale(position(at(205), allKeys))},
-		"the same, and all collected":               {p: stale(position(at(260), allKeys)), horizon: at(260)},
+		"the same, at the horizon":                  {p: stale(position(at(206), allKeys)), horizon: at(206)},
+		"the same, and the stores differ below it":  {p: stale(position(at(206), allKeys)), horizon: at(206), changes: []timestamp.TS{at(202)}, refused: true},
 		"the same, and the stores differ":           {p: stale(position(at(205), allKeys)), changes: []timestamp.TS{at(202)}, refused: true},
 		"begun long after the backup, in an outage": {p: inOutage, refused: true},
 		"ahead of the oracle":                       {p: stale(position(at(301), allKeys)), refused: true},
-		"all collected, within the bound":           {p: position(at(204), allKeys), horizon: at(204)},
-		"partly collected, and the rest differs":    {p: position(at(204), allKeys), horizon: at(200), changes: []timestamp.TS{at(202)}, refused: true},
-		"partly collected, and beyond the bound":    {p: position(at(205), allKeys), horizon: at(200), refused: true},
+		"at the horizon, within the bound":          {p: position(at(204), allKeys), horizon: at(204)},
+		"just above it, and the stores differ":      {p: position(at(204), allKeys), horizon: at(200), changes: []timestamp.TS{at(202)}, refused: true},
+		"just above it, and beyond the bound":       {p: position(at(205), allKeys), horizon: at(200), refused: true},
 		"another cluster with the same timeline id": {p: Position{Cluster: clusterID + 1, Timeline: 2, TS: at(150)}, refused: true},
 	} {
 		err := disks{chain: chain, horizon: tc.horizon, changes: tc.changes}.judge(t, tc.p, at(300))
@@ -200,21 +201,69 @@ func TestPositionsThatTheEvidenceCannotDecide(t *testing.T) {
 	}
 }
 
-func TestAChainIsBoundedAndStillJudgesWhatItHasDropped(t *testing.T) {
-	d := disks{chain: Chain{}.Begin(1, at(100)), changes: []timestamp.TS{at(101)}}
+func TestAChainIsBoundedAndForgetsNoPositionThatItCouldServe(t *testing.T) {
+	d := disks{chain: Chain{}.Begin(1, at(100)), changes: []timestamp.TS{at(101)}, horizon: at(102)}
 	tracker := Track(d.chain.At(clusterID, at(102)), allKeys)
 	if err := tracker.LookBack(d.sum); err != nil {
 		t.Fatal(err)
 	}
-	for i := range int64(3 * MaxTimelines) {
-		d.chain = d.chain.Begin(uint64(2+i), at(200+i))
+	own, foreign := tracker.Position(), tracker.Position()
+	foreign.Timeline = 9999 // Of a history that a restore has left behind, with the same last seconds.
+	restart := func(times int) {
+		for range times {
+			id := d.chain.Current() + 1
+			d.chain = d.chain.Trim(d.horizon).Begin(id, at(200+int64(id)))
+		}
 	}
-	if err := d.judge(t, tracker.Position(), at(1000)); err != nil || len(d.chain) != MaxTimelines {
+	restart(MaxTimelines - 1)
+	if err := d.judge(t, own, at(9000)); err != nil {
 		t.Errorf("with %d timelines: %v", len(d.chain), err)
 	}
-	d.changes = nil
-	if d.judge(t, tracker.Position(), at(1000)) == nil {
-		t.Error("a position whose change is gone is accepted")
+	if d.judge(t, foreign, at(9000)) == nil {
+		t.Error("a position from another timeline is accepted")
+	}
+	lacking := d
+	if lacking.changes = nil; !errors.As(lacking.judge(t, own, at(9000)), new(*DivergedError)) {
+		t.Error("a position whose change is gone has not diverged")
+	}
+	restart(1)
+	if err := d.judge(t, own, at(9000)); !errors.As(err, new(*UncheckedError)) || len(d.chain) != MaxTimelines {
+		t.Errorf("once its timeline is forgotten, with %d left: %v", len(d.chain), err)
+	}
+	d.horizon = at(8000)
+	if restart(1); !errors.As(d.judge(t, own, at(9000)), new(*timestamp.TooOldError)) || len(d.chain) != minTimelines+1 {
+		t.Errorf("%d timelines are kept below the horizon, or its position is not too old", len(d.chain))
+	}
+}
+
+// longInterval returns a cluster that restarted just after a checkpoint which covered a whole
+// minute, and that position. Its consumer has stayed away, and so holds the horizon there.
+func longInterval(t *testing.T) (disks, Position) {
+	d := disks{chain: Chain{}.Begin(1, at(100)).Raise(at(197), at(201)), changes: []timestamp.TS{at(150), at(199)}}
+	tracker := Track(d.chain.At(clusterID, at(140)), allKeys)
+	sum, err := d.sum(at(140), at(200))
+	if err = errors.Join(err, tracker.LookBack(d.sum)); err != nil {
+		t.Fatal(err)
+	}
+	p := tracker.Advance(d.chain.At(clusterID, at(200)), sum)
+	d.chain, d.horizon = d.chain.Begin(2, at(201)), p.TS
+	return d, p
+}
+
+func TestAPositionWhoseEvidenceWasCollectedIsNeitherServedNorCalledDiverged(t *testing.T) {
+	d, p := longInterval(t)
+	d.changes = d.changes[:1]
+	if err := d.judge(t, p, at(300)); !errors.As(err, new(*UncheckedError)) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAClusterThatWasNeverSetBackAcceptsAPositionWithLongEvidence(t *testing.T) {
+	if knownbug.Expected(t, "A position from just before a restart can be refused as too old") {
+		return
+	}
+	if d, p := longInterval(t); d.judge(t, p, at(300)) != nil {
+		t.Error(d.judge(t, p, at(300)))
 	}
 }
 

@@ -38,6 +38,7 @@ func refusal(err error) error {
 		control  *uplink.RefusedError
 		promises *client.BrokenFeedError
 		lost     *timeline.DivergedError
+		unsure   *timeline.UncheckedError
 		relayed  *client.HistoryDivergedError
 	)
 	switch {
@@ -49,6 +50,8 @@ func refusal(err error) error {
 		return tooOld(old.TS, old.Horizon)
 	case errors.As(err, &lost):
 		return diverged(lost.Reason)
+	case errors.As(err, &unsure):
+		return unchecked(unsure)
 	case errors.As(err, &relayed):
 		return httpapi.Errorf(http.StatusConflict, httpapi.CodeHistoryDiverged, "%s", relayed.Message)
 	case errors.As(err, &control) && control.Code == codes.InvalidArgument:

@@ -230,7 +230,7 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 	if r.shard.Of != 0 {
 		return s.sumFromCursor(ctx, r, r.From, r.Until)
 	}
-	return s.sumFromStores(ctx, r, r.From, r.Until)
+	return s.sumFromStores(ctx, r, r.keys(), r.From, r.Until)
 }
 
 func (s service) Ack(ctx context.Context, m *pb.FeedAckRequest) (*pb.FeedConsumer, error) {

@@ -2,11 +2,13 @@ package serve_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -125,14 +127,101 @@ func TestAnAcknowledgementOfAnotherClustersCheckpointIsRefused(t *testing.T) {
 func TestAMadeUpHistoryCannotTestGuessesAboutForbiddenKeys(t *testing.T) {
 	w := newWorld(t)
 	as := w.startSecure()
-	p := w.timelines.At(w.id, w.commit(put("pay/1", "secret")))
-	p.Keys, p.Older.From, p.Newer.From = timeline.KeysOf(span.Prefixes([]byte("pay/")), unsharded), p.Settled, p.TS // It guesses at no change.
+	wrong := w.timelines.At(w.id, w.commit(put("pay/1", "secret")))
+	wrong.Keys, wrong.Older.From, wrong.Newer.From = timeline.KeysOf(span.Prefixes([]byte("pay/")), unsharded), wrong.Settled, wrong.TS // It guesses at no change.
+	right := wrong
+	right.Older.Sum.Add(w.history[0])
 	w.restart(0)
 	for role, told := range map[certs.Role]bool{certs.Admin: true, certs.Consumer: false} {
-		req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
-		if _, err := must(as(role, "x").Read(testContext(t), req)).Recv(); (err != nil) != told {
-			t.Errorf("the %s got %v", role, err)
+		answer := func(p timeline.Position) string {
+			req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
+			_, err := must(as(role, "x").Read(testContext(t), req)).Recv()
+			return fmt.Sprint(err)
 		}
+		if a, b := answer(right), answer(wrong); (a != b) != told {
+			t.Errorf("the %s got %s for a right guess, and %s for a wrong one", role, a, b)
+		}
+	}
+}
+
+// position returns the last of a feed that ends at the present.
+func (f *front) position(query string) (p struct{ Type, TS, History string }) {
+	feed := f.feed("%s&until=%d", query, f.tick())
+	defer feed.Body.Close()
+	for last := p; last.Type != "end"; {
+		p = last
+		if err := json.Unmarshal(must(feed.r.ReadBytes('\n')), &last); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	return p
+}
+
+func (f *front) resume(ts, history, query string) (status int, header string) {
+	resp := f.do("GET", fmt.Sprintf("/v1/feed?from=%s&until=%[1]s&history=%s&%s", ts, history, query), "")
+	defer resp.Body.Close()
+	return resp.StatusCode, resp.Header.Get("Rangefeed-History")
+}
+
+func TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged(t *testing.T) {
+	w := newWorld(t)
+	f, from, long := w.start(unsharded), w.tick(), strings.Repeat("k", 100)
+	lost := w.commit(put(long, "1"))
+	hashed, spelled := f.position(fmt.Sprintf("from=%d&prefix=%s", from, long)), f.position(fmt.Sprintf("from=%d&prefix=k", from))
+	status, header := f.resume(spelled.TS, spelled.History, "")
+	if other, _ := f.resume(hashed.TS, hashed.History, ""); status != http.StatusOK || other != http.StatusOK {
+		t.Fatalf("within their timeline, the positions got %d and %d", status, other)
+	}
+	w.restart(lost)
+	if status, _ := f.resume(hashed.TS, hashed.History, ""); status != http.StatusBadRequest {
+		t.Errorf("a position whose keys are too long to spell out got %d", status)
+	}
+	if status, _ := f.resume(spelled.TS, header, ""); status != http.StatusConflict {
+		t.Errorf("the header of a feed that was resumed with other keys got %d", status)
+	}
+}
+
+func TestASnapshotAtTheHorizonVouchesForTheChangesBelowIt(t *testing.T) {
+	w := newWorld(t)
+	f := w.start(unsharded)
+	lost, at := w.commit(put("invoice/1", "1450")), w.tick()
+	w.locked(func() { w.horizon = at })
+	p := f.position(fmt.Sprintf("snapshot=true&from=%d", at))
+	for _, lost := range []timestamp.TS{0, lost} {
+		w.restart(lost)
+		if status, _ := f.resume(p.TS, p.History, ""); (status == http.StatusConflict) != (lost != 0) || lost == 0 && status != http.StatusOK {
+			t.Errorf("without the commit at %d, the position got %d", lost, status)
+		}
+	}
+}
+
+func TestAFeedWaitsWhileItsNodeMayHaveMissedARestore(t *testing.T) {
+	w := newWorld(t)
+	feed := w.start(unsharded).feed("")
+	defer feed.Body.Close()
+	next := func() string {
+		var line struct{ Type string }
+		if err := json.Unmarshal(must(feed.r.ReadBytes('\n')), &line); err != nil {
+			t.Fatal(err)
+		}
+		return line.Type
+	}
+	for next() != "checkpoint" {
+		continue
+	}
+	w.locked(func() { w.unheard = true })
+	w.commit(put("invoice/1", "1450"))
+	for heartbeats := 0; heartbeats < 3; {
+		switch next() {
+		case "change":
+			t.Fatal("the node went on, though it heard nothing of control")
+		case "heartbeat":
+			heartbeats++
+		}
+	}
+	w.locked(func() { w.unheard = false })
+	for next() != "change" {
+		continue
 	}
 }
 

@@ -94,10 +94,12 @@ type httpWire struct {
 	w       http.ResponseWriter
 	control *http.ResponseController
 	begun   bool
+	history string // The last that the reader was told.
+	after   []byte // Where a snapshot begins.
 }
 
 func (h *httpWire) begin(r *request, history string) error {
-	h.begun = true
+	h.begun, h.history, h.after = true, history, r.snapshotAfter
 	h.w.Header().Set("Content-Type", ndjson.ContentType)
 	h.w.Header().Set("Rangefeed-From", r.From.String())
 	h.w.Header().Set("Rangefeed-History", history)
@@ -112,6 +114,13 @@ func (h *httpWire) begin(r *request, history string) error {
 }
 
 func (h *httpWire) send(b client.Batch) error {
+	if len(b.Rows) > 0 && b.History != h.history {
+		// The header went out before the stores had counted, so it does not vouch for any row.
+		h.history = b.History
+		if err := ndjson.Write(h.w, client.Batch{Progress: &client.Progress{After: h.after}, History: b.History}); err != nil {
+			return err
+		}
+	}
 	if err := ndjson.Write(h.w, b); err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@
 //   - A feed that stops for a reason that resuming can cure just closes. Only
 //     a final refusal is reported in the stream.
 //   - A feed sends nothing that it has read after the end of the timeline in
-//     which its position was last checked.
+//     which its position was last checked. It waits while the node might have missed that end.
 package serve
 
 import (
@@ -39,6 +39,7 @@ import (
 // Control is what the front asks of control. *uplink.Link is one.
 type Control interface {
 	backfill.Directory
+	HeardWithin(time.Duration) bool
 	Timestamp(context.Context) (timestamp.TS, error)
 	Horizon(context.Context) (timestamp.TS, error)
 	Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error)
@@ -100,7 +101,8 @@ type Limits struct {
 	// it spent waiting for the reader also ends the turn. Default: 5s.
 	ScanTurn time.Duration
 	// ControlTimeout is how long a request waits for control before it is told
-	// to try again. It outlasts a failover of the oracle. Default: 4s.
+	// to try again, and how long a feed goes on without word from control. It
+	// outlasts a failover of the oracle. Default: 4s.
 	ControlTimeout time.Duration
 	// Heartbeat is how long a feed goes without a checkpoint or a heartbeat.
 	// Default: 1s.
@@ -182,11 +184,12 @@ func (s *Server) Close() {
 	_ = s.shards.Close() // Nothing is in flight on them.
 }
 
-// checkpoint is 0 until the node has started.
+// checkpoint is the highest that the node may hand out, and 0 until it has started.
 func (s *Server) checkpoint(keys span.Set) timestamp.TS {
 	select {
 	case <-s.cfg.Started:
-		return s.cfg.Checkpoint(keys)
+		view, _ := s.cfg.Control.View()
+		return min(s.cfg.Checkpoint(keys), view.Timelines.Ceiling())
 	default:
 		return 0
 	}

@@ -46,6 +46,7 @@ type world struct {
 	horizon     timestamp.TS
 	timelines   timeline.Chain
 	controlDown bool
+	unheard     bool // Control sends no notices, so the nodes keep the timelines that they have.
 	holds       map[string]timestamp.TS
 	fronts      []*front
 
@@ -173,11 +174,19 @@ func (w *world) DeleteConsumer(ctx context.Context, name string) error {
 func (w *world) View() (*uplink.View, <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if !w.unheard {
+		w.timelines = w.timelines.Raise(0, w.tickLocked())
+	}
 	view := &uplink.View{ClusterID: w.id, Timelines: w.timelines}
 	for _, f := range w.fronts {
 		view.Captures = append(view.Captures, &pb.CaptureInfo{Address: f.addr})
 	}
 	return view, nil
+}
+
+func (w *world) HeardWithin(time.Duration) (heard bool) {
+	w.locked(func() { heard = !w.unheard })
+	return heard
 }
 
 func (w *world) timeline() uint64 {
@@ -239,6 +248,9 @@ func (w *world) Previous(ctx context.Context, changes []change.Record) ([][]byte
 }
 
 func (w *world) Sum(_ context.Context, keys backfill.Keys, from, until timestamp.TS) (sum change.Sum, _ error) {
+	if err := w.tooOld(from); err != nil && !keys.Kept {
+		return sum, err
+	}
 	for _, r := range w.changes(keys, from, until) {
 		sum.Add(r)
 	}

@@ -18,7 +18,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -45,7 +44,6 @@ type Policy struct {
 // A Moment is the cluster's progress. Resolved may be stale, but never ahead.
 type Moment struct {
 	Founded, Resolved, Now timestamp.TS
-	Timelines              timeline.Chain
 }
 
 // Expires returns when a hold at ts lapses.
@@ -68,7 +66,6 @@ func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
 	if h := p.lowestHold(r, m.Now); h != nil {
 		target = min(target, timestamp.TS(h.Ts))
 	}
-	target = m.Timelines.Spare(target)
 	if target >= m.Founded {
 		r.Horizon = max(r.Horizon, uint64(target))
 	}

@@ -205,6 +205,27 @@ func TestAPositionThatHoldsTheHorizonCanStillBeChecked(t *testing.T) {
 	s.refuses(lost, "")
 }
 
+// The key is written again and again, so that all but its last version below the horizon are garbage.
+func TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	feed := s.feed("")
+	force := func(at event) {
+		s.eventually("the horizon is forced", func() bool {
+			return s.request(s.control, "POST /v1/gc", fmt.Sprintf(`{"horizon":"%d","force":true}`, at.TS)).StatusCode == http.StatusOK
+		})
+	}
+	s.commit("invoice/1", "a")
+	held := feed.position(s.commit("invoice/1", "b"))
+	force(held)
+	backup := s.backUpFrozen()
+	lost := feed.position(s.commit("invoice/1", "c"))
+	s.restart(s.Nodes(), from(backup))
+	s.eventually("the stores have had time to collect", s.after(s.now(), 5*time.Second))
+	s.accepts(held, "")
+	force(lost)
+	s.refuses(lost, "")
+}
+
 func TestHistoryIsCheckedAsInput(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	at := s.feed("").await("checkpoint")

@@ -163,7 +163,8 @@ func (r *read) plan(ranges Ranges) {
 }
 
 func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
-	if r.from < horizon {
+	kept := r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM
+	if r.from < horizon && !kept {
 		r.resp = &pb.HistoryResponse{Horizon: uint64(horizon)}
 		return nil
 	}
@@ -174,7 +175,7 @@ func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
 	var block change.Block
 	var sum change.Sum
 	visit := func(c change.Change) { block = block.Append(c) }
-	if r.req.GetKind() == pb.HistoryRequest_KIND_SUM {
+	if r.req.GetKind() == pb.HistoryRequest_KIND_SUM || kept {
 		step.Allowance *= sumCallFactor
 		var scratch change.Block
 		visit = func(c change.Change) {

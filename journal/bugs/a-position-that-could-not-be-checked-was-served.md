@@ -1,0 +1,32 @@
+# A position that could not be checked was served
+
+**Symptom.** After a restore, a position that the cluster did not hold got 200 in five cases:
+
+1. It was a snapshot's header, and the stores had taken over 200 ms to count.
+2. The horizon had come within ten seconds below it, by `gc`, a short `--gc-ttl`, or because its capture node had been cut off from control.
+3. It was resumed with other keys, and its own were too long to spell out or were forbidden to the caller.
+4. It was the header of a feed that had been resumed with other keys.
+5. Its timeline was not among the last 64, and its last seconds happened to match.
+
+**Cause.** Where there was no evidence, or none that could be counted, we accepted, for fear of refusing after an ordinary restart.
+
+**Fix.** Mostly the evidence is now there, and otherwise the position is refused.
+
+1. Over HTTP, a `progress` line with the evidence precedes the first row.
+2. The stores collect no further than ten seconds below what was settled, in the current timeline and in any past one that the horizon has not left. A recount may read below the horizon.
+   A sum that matches is proof wherever it begins. A capture node hands out no checkpoint over two seconds beyond the mark that it has heard, which bounds what must be kept.
+3. It gets 400, which says to read the old keys up to a later checkpoint first.
+4. The header keeps the evidence that it was given.
+5. Control keeps every timeline that reaches above the horizon, up to 1,024. A position in a forgotten one gets 410.
+
+**What we rejected.** Refusing a `gc` that lands on evidence does not help if the timeline ends after it. Refusing every position whose evidence is below the horizon would
+refuse good ones after each restart that follows a forced `gc`.
+
+**Cost.** A forced `gc` frees the latest versions about 14 s later. A cluster that was never set back can refuse a position of its own in cases 3 and 5, though never as diverged.
+
+**Still open.** Evidence is longer than ten seconds just after an outage, or if one checkpoint of a replay covered that long. If the timeline ends within seconds of such a position, and
+the horizon later comes up to it, and a version in it is collected, it gets 410 though nothing was restored. Keeping all that might be evidence would stop collection for a whole retention after every restart.
+`TestAClusterThatWasNeverSetBackAcceptsAPositionWithLongEvidence` shows it.
+
+**Tests.** `TestASnapshotsHeaderVouchesForItsRowsThoughTheStoresWereSlowToCount`, `TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt`, `TestASnapshotAtTheHorizonVouchesForTheChangesBelowIt`,
+`TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged`, `TestAChainIsBoundedAndForgetsNoPositionThatItCouldServe` and `TestAPositionWhoseEvidenceWasCollectedIsNeitherServedNorCalledDiverged`.
