@@ -119,6 +119,8 @@ func (b Batch) All() iter.Seq[Change] {
 	}
 }
 
+func (b Batch) bytes() int { return len(b.Rows) + len(b.Changes) + len(b.Before) }
+
 func (b Batch) empty() bool {
 	return len(b.Rows)+len(b.Changes) == 0 && b.Progress == nil && b.Checkpoint == nil && b.Heartbeat == nil
 }

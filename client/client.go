@@ -71,7 +71,7 @@ type Config struct {
 	GiveUpAfter time.Duration
 	// MaxEarlyChanges bounds the changes above the checkpoint that a Reader in
 	// KeyOrder remembers, at 16 bytes each. Beyond it, the Reader waits for the
-	// checkpoint as in CommitOrder. Default 16 million.
+	// checkpoint as in CommitOrder, unless it is an Options.Relay. Default 16 million.
 	MaxEarlyChanges int
 	// Log hears of reconnects and of new consumers. Nil is silent.
 	Log *slog.Logger

@@ -25,14 +25,15 @@ type connection struct {
 	client   *Client
 	keys     *pb.FeedKeys
 	snapshot bool
+	relay    *relay
 	silence  time.Duration
 	ctx      context.Context
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
 }
 
-func (c *Client) connect(ctx context.Context, req *pb.FeedRequest, silence time.Duration) (*connection, error) {
-	conn := &connection{client: c, keys: req.GetKeys(), snapshot: req.GetSnapshot(), silence: silence}
+func (c *Client) connect(ctx context.Context, req *pb.FeedRequest, relay *relay, silence time.Duration) (*connection, error) {
+	conn := &connection{client: c, relay: relay, keys: req.GetKeys(), snapshot: req.GetSnapshot(), silence: silence}
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
 	if err := conn.open(req); err != nil {
 		conn.close()
@@ -71,12 +72,12 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 	}
 	only := streams[0]
 	if len(streams) > 1 {
-		only = startMerge(conn.ctx, &conn.tasks, streams, conn.from, req.GetKeyOrder())
-		if only, err = conn.withEvidence(only, nodes); err != nil {
+		only = startMerge(conn.ctx, &conn.tasks, streams, tally{keyOrder: req.GetKeyOrder(), checkpoint: conn.from, maxEarly: conn.relay.earlyChanges()})
+		if only, err = conn.withEvidence(only, nodes, req.GetKeyOrder()); err != nil {
 			return err
 		}
 	}
-	conn.batches = make(chan Batch, readAheadBatches)
+	conn.batches = make(chan Batch, conn.relay.readAhead())
 	conn.tasks.Go(func() { conn.err = conn.receive(only); close(conn.batches) })
 	return nil
 }
@@ -107,4 +108,5 @@ func (conn *connection) next() (Batch, error) {
 func (conn *connection) close() {
 	conn.cancel()
 	conn.tasks.Wait()
+	conn.relay.clear()
 }

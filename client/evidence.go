@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"io"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,9 +18,14 @@ type evidenceSource struct {
 	conn    *connection
 	nodes   []captureNode
 	tracker *timeline.Tracker
+
+	keyOrder bool
+	withheld *Checkpoint   // Those that came before counted was closed, as one.
+	counted  chan struct{} // Closed once the tracker has looked back.
+	countErr error
 }
 
-func (conn *connection) withEvidence(merged source, nodes []captureNode) (source, error) {
+func (conn *connection) withEvidence(merged source, nodes []captureNode, keyOrder bool) (source, error) {
 	if conn.history == "" {
 		return merged, nil // The nodes are too old to know of histories.
 	}
@@ -32,25 +38,71 @@ func (conn *connection) withEvidence(merged source, nodes []captureNode) (source
 		return nil, err
 	}
 	tracker := timeline.Track(start, timeline.KeysOf(keys, conn.keys.GetPartition().Decode()))
-	return &evidenceSource{merged, conn, nodes, tracker}, nil
+	return &evidenceSource{merged: merged, conn: conn, nodes: nodes, tracker: tracker, keyOrder: keyOrder}, nil
 }
 
 var errUnknownHistory = &RefusedError{Message: "the capture nodes write histories in a form that this client cannot merge; run the same release on all of them"}
 
 func (s *evidenceSource) next() (Batch, error) {
-	b, err := s.merged.next()
-	if err != nil || b.Checkpoint == nil {
-		return b, err
+	for {
+		b, err := s.merged.next()
+		ended := errors.Is(err, io.EOF) && s.withheld != nil
+		if err != nil && !ended {
+			return b, err
+		}
+		if c := b.Checkpoint; c != nil {
+			if s.withheld != nil {
+				c.Sum = c.Plus(s.withheld.Sum)
+			}
+			s.withheld, b.Checkpoint = c, nil
+		}
+		if s.withheld == nil {
+			return b, nil
+		}
+		// In key order, changes must not wait for the count, which may need a range that is down.
+		if s.lookBack(); !s.keyOrder || ended {
+			<-s.counted
+		}
+		select {
+		case <-s.counted:
+			b.Checkpoint, s.withheld = s.withheld, nil
+			return b, s.complete(b.Checkpoint)
+		default:
+		}
+		if !b.empty() {
+			return b, nil
+		}
 	}
-	at, err := timeline.Parse(b.Checkpoint.History)
+}
+
+// lookBack begins to count the changes below the feed's start, unless it has done so.
+func (s *evidenceSource) lookBack() {
+	if s.counted != nil {
+		return
+	}
+	s.counted = make(chan struct{})
+	if s.tracker.Position().Keys != "" {
+		close(s.counted)
+		return
+	}
+	s.conn.tasks.Go(func() {
+		defer close(s.counted)
+		s.countErr = s.tracker.LookBack(s.count)
+	})
+}
+
+func (s *evidenceSource) complete(c *Checkpoint) error {
+	if s.countErr != nil {
+		return s.countErr
+	}
+	at, err := timeline.Parse(c.History)
 	if err != nil {
-		return Batch{}, errUnknownHistory
+		return errUnknownHistory
 	}
-	if err := s.tracker.LookBack(s.count); err != nil {
-		return Batch{}, err
-	}
-	b.Checkpoint.History = s.tracker.Advance(at, b.Checkpoint.Sum).String()
-	return b, nil
+	// A relay may have cut its checkpoint below the shard's.
+	at.TS, at.Settled, at.Mark = c.TS, min(at.Settled, c.TS), min(at.Mark, c.TS)
+	c.History = s.tracker.Advance(at, c.Sum).String()
+	return nil
 }
 
 // count adds up what the shards have in their logs.

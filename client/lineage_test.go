@@ -163,12 +163,12 @@ func (s *scripted) next() (b Batch, err error) {
 	return b, nil
 }
 
-func mergeAll(shards []source, order Order) (feed []Batch, err error) {
+func mergeAll(shards []source, start tally) (feed []Batch, err error) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	for m := startMerge(ctx, &tasks, shards, 0, order == KeyOrder); ; {
+	for m := startMerge(ctx, &tasks, shards, start); ; {
 		b, err := m.next()
 		if err != nil {
 			return feed, err
@@ -177,7 +177,25 @@ func mergeAll(shards []source, order Order) (feed []Batch, err error) {
 	}
 }
 
-func TestMergedShardsEqualOneFeed(t *testing.T) {
+func TestMergedShardsEqualOneFeed(t *testing.T) { testMerge(t, 0) }
+
+func TestShardsThatAreMergedWithFewChangesRememberedEqualOneFeed(t *testing.T) { testMerge(t, 3) }
+
+func TestATallyOfLumpsStillCatchesALostChange(t *testing.T) {
+	changes := []Record{record(2, "a", ""), record(6, "b", ""), record(4, "c", ""), record(9, "d", "")}
+	for lost := range len(changes) + 1 {
+		tally := tally{keyOrder: true, maxEarly: 2}
+		err := tally.addAll(blockOf(slices.Concat(changes[:lost], changes[min(lost+1, len(changes)):])...))
+		for ts := Timestamp(1); ts < 10 && err == nil; ts += 2 {
+			err = tally.check(Checkpoint{TS: ts, Sum: sumOf(changes, tally.checkpoint, ts)})
+		}
+		if (err == nil) != (lost == len(changes)) {
+			t.Errorf("without change %d: %v", lost, err)
+		}
+	}
+}
+
+func testMerge(t *testing.T, maxEarly int) {
 	eachSeedAndOrder(t, func(t *testing.T, rng *rand.Rand, order Order) {
 		history := randomHistory(rng)
 		shards := make([]source, 2+rng.IntN(20))
@@ -186,7 +204,7 @@ func TestMergedShardsEqualOneFeed(t *testing.T) {
 			own := slices.DeleteFunc(slices.Clone(history), func(r Record) bool { return !p.Contains(r.Key()) })
 			shards[i] = &scripted{randomFeed(rng, own, 0, order), io.EOF}
 		}
-		feed, err := mergeAll(shards, order)
+		feed, err := mergeAll(shards, tally{keyOrder: order == KeyOrder, maxEarly: maxEarly})
 		if !errors.Is(err, io.EOF) {
 			t.Fatal(err)
 		}
@@ -197,7 +215,7 @@ func TestMergedShardsEqualOneFeed(t *testing.T) {
 func TestMergeChecksEachShardsDigest(t *testing.T) {
 	lost := &scripted{[]Batch{{Checkpoint: &Checkpoint{TS: 5, Sum: Sum{Count: 1, Digest: 7}}}}, io.EOF}
 	fine := &scripted{[]Batch{{Checkpoint: &Checkpoint{TS: 5}}}, io.EOF}
-	feed, err := mergeAll([]source{fine, lost}, CommitOrder)
+	feed, err := mergeAll([]source{fine, lost}, tally{})
 	if _, ok := errors.AsType[*BrokenFeedError](err); !ok || len(feed) > 0 {
 		t.Fatalf("got %v, %v", feed, err)
 	}

@@ -52,10 +52,10 @@ func (s *shardFeed) head() Record {
 	return r
 }
 
-func newMerger(shards int, from Timestamp, keyOrder bool) *merger {
-	m := &merger{shards: make([]shardFeed, shards), tally: tally{keyOrder: keyOrder, checkpoint: from}}
+func newMerger(shards int, start tally) *merger {
+	m := &merger{shards: make([]shardFeed, shards), tally: start}
 	for i := range m.shards {
-		m.shards[i].passed = from
+		m.shards[i].passed = start.checkpoint
 	}
 	return m
 }
@@ -66,8 +66,8 @@ func (m *merger) passOn(shard int, b Batch) (Batch, error) {
 	if b.Checkpoint != nil {
 		m.shards[shard].passed, m.shards[shard].history, b.Checkpoint = b.Checkpoint.TS, b.Checkpoint.History, nil
 		lowest := slices.MinFunc(m.shards, func(a, b shardFeed) int { return cmp.Compare(a.passed, b.passed) })
-		if lowest.passed > m.tally.checkpoint {
-			b.Checkpoint = new(m.tally.take(lowest.passed))
+		if ts := m.tally.exactAt(lowest.passed); ts > m.tally.checkpoint {
+			b.Checkpoint = new(m.tally.take(ts))
 			b.Checkpoint.History = lowest.history
 		}
 	}
@@ -139,18 +139,19 @@ type arrival struct {
 	ended bool
 }
 
-func startMerge(ctx context.Context, tasks *sync.WaitGroup, shards []source, from Timestamp, keyOrder bool) *merge {
-	m := &merge{merger: newMerger(len(shards), from, keyOrder), ctx: ctx, failures: make(chan error, len(shards))}
+// startMerge begins each of its tallies as start, which must be empty.
+func startMerge(ctx context.Context, tasks *sync.WaitGroup, shards []source, start tally) *merge {
+	m := &merge{merger: newMerger(len(shards), start), ctx: ctx, failures: make(chan error, len(shards))}
 	inbox := make(chan arrival)
 	for range shards {
-		if !keyOrder {
+		if !start.keyOrder {
 			inbox = make(chan arrival)
 		}
 		m.inboxes = append(m.inboxes, inbox)
 	}
 	for i, shard := range shards {
 		tasks.Go(func() {
-			if err := m.pump(i, shard, tally{keyOrder: keyOrder, checkpoint: from}); err != nil {
+			if err := m.pump(i, shard, start); err != nil {
 				m.failures <- err
 			}
 		})
@@ -197,6 +198,9 @@ func (m *merge) next() (b Batch, err error) {
 }
 
 func (m *merge) step() (Batch, error) {
+	if m.ended == len(m.shards) {
+		return Batch{}, io.EOF
+	}
 	shard := m.starved()
 	if shard < 0 {
 		return m.sort()
@@ -211,8 +215,8 @@ func (m *merge) step() (Batch, error) {
 		case a.ended:
 			// All shards end at one checkpoint. In commit order it has been
 			// merged by the time that the first of them is asked for more.
-			if m.ended++; !m.tally.keyOrder || m.ended == len(m.shards) {
-				return Batch{}, io.EOF
+			if m.ended++; !m.tally.keyOrder {
+				m.ended = len(m.shards)
 			}
 			return Batch{}, nil
 		case m.tally.keyOrder:

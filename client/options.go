@@ -102,6 +102,11 @@ type Options struct {
 	// feed's starting point, and resumes from there until its first [Client.Ack].
 	// See [Reader.NewConsumer].
 	Consumer string
+	// Relay is for a server that passes many feeds on, as a capture node does. The Reader then
+	// reads no further ahead than it must, and calls Relay to be charged for the bytes that it holds.
+	// In KeyOrder it goes on beyond Config.MaxEarlyChanges with sums alone, and
+	// ends with ErrUnavailable if it would then have to reconnect.
+	Relay func(bytes int) (release func())
 }
 
 func (o Options) encode() (*pb.FeedRequest, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -42,8 +43,12 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	r := &Reader{order: o.Order, batches: make(chan Batch, readAheadBatches), cancel: cancel, done: make(chan struct{})}
-	f := &follower{reader: r, client: c, req: req, retry: retrier{client: c}, silence: c.cfg.Silence}
+	var relayed *relay
+	if o.Relay != nil {
+		relayed = &relay{hold: o.Relay, maxEarly: c.cfg.MaxEarlyChanges}
+	}
+	r := &Reader{order: o.Order, batches: make(chan Batch, relayed.readAhead()), cancel: cancel, done: make(chan struct{})}
+	f := &follower{reader: r, client: c, req: req, relay: relayed, retry: retrier{client: c}, silence: c.cfg.Silence}
 	conn, err := f.connect(ctx)
 	if err != nil {
 		cancel(nil)
@@ -51,7 +56,7 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	}
 	o.History = conn.history
 	r.from, r.checkpoint, r.history, f.lineage = conn.from, conn.from, conn.history, newLineage(conn.from, o)
-	r.newConsumer = conn.newConsumer
+	r.newConsumer, f.lineage.tally.maxEarly = conn.newConsumer, relayed.earlyChanges()
 	if r.newConsumer {
 		c.cfg.Log.Warn("this consumer is new, and has acknowledged nothing yet; if its name is misspelt, remove it with `rangefeed consumer delete`",
 			"consumer", o.Consumer, "from", r.from)
@@ -147,6 +152,7 @@ type follower struct {
 	reader  *Reader
 	client  *Client
 	req     *pb.FeedRequest // The current connection's.
+	relay   *relay
 	lineage *lineage
 	retry   retrier
 	silence time.Duration
@@ -166,6 +172,9 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 			f.reader.reconnects.Add(1)
 		}
 		l := f.lineage
+		if len(l.tally.lumps) > 0 {
+			return fmt.Errorf("%w without repeating changes: %s", ErrUnavailable, err.Error())
+		}
 		f.req.From, f.req.History = new(uint64(l.resume)), l.history
 		f.req.KeyOrder = f.wantKeyOrder()
 		f.req.Snapshot, f.req.SnapshotOnly, f.req.SnapshotAfter = l.inSnapshot, l.inSnapshot, nil
@@ -181,7 +190,7 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 
 func (f *follower) connect(ctx context.Context) (*connection, error) {
 	for {
-		conn, err := f.client.connect(ctx, f.req, f.silence)
+		conn, err := f.client.connect(ctx, f.req, f.relay, f.silence)
 		if err == nil {
 			f.reader.nodes.Store(&conn.addresses)
 			return conn, nil
@@ -233,6 +242,7 @@ func (f *follower) drain(ctx context.Context, conn *connection) error {
 			// Later connections need no more patience than the first had.
 			f.silence = f.client.cfg.Silence
 		}
+		received := b.bytes()
 		if b, err = l.accept(b); err != nil {
 			return err
 		}
@@ -243,5 +253,6 @@ func (f *follower) drain(ctx context.Context, conn *connection) error {
 				return context.Cause(ctx)
 			}
 		}
+		f.relay.charge(-received)
 	}
 }

@@ -103,6 +103,7 @@ func (s *stream) next() (Batch, error) {
 			s.hadRows = false
 		}
 		if b, err := decodeBatch(m); err != nil || !b.empty() {
+			s.conn.relay.charge(b.bytes())
 			return b, err
 		}
 	}

@@ -95,8 +95,25 @@ func ask[R any](ctx context.Context, c *Client, store uint64, failures int,
 	return call(ctx, pb.NewHistoryClient(conn), pb.NewStreamTarget(view.ClusterID, view.Timelines.Current(), store))
 }
 
-// pause waits before a retry, for longer after more of them in a row.
+type idleKey struct{}
+
+// WithIdle returns a context whose reads call idle in place of each wait for a range that has
+// no leader or is not resolved, so that the caller can let others work meanwhile. It should
+// call wait, and its error ends the read. Only Rows calls it from several goroutines.
+func WithIdle(ctx context.Context, idle func(wait func() error) error) context.Context {
+	return context.WithValue(ctx, idleKey{}, idle)
+}
+
+// pause is backOff, for a read that has no store at work.
 func pause(ctx context.Context, retries int) error {
+	if idle, ok := ctx.Value(idleKey{}).(func(func() error) error); ok {
+		return idle(func() error { return backOff(ctx, retries) })
+	}
+	return backOff(ctx, retries)
+}
+
+// backOff waits before a retry, for longer after more of them in a row.
+func backOff(ctx context.Context, retries int) error {
 	const first, maxDoublings = 5 * time.Millisecond, 6
 	select {
 	case <-ctx.Done():

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -75,7 +78,11 @@ func (c *Client) rowsInOrder(ctx context.Context, q query, rest span.Span, out c
 			if err != nil {
 				failures++
 			}
-			if err := pause(ctx, retries); err != nil {
+			wait := pause
+			if status.Code(err) == codes.DeadlineExceeded {
+				wait = backOff // The store may only need longer, which the next call is given.
+			}
+			if err := wait(ctx, retries); err != nil {
 				return err
 			}
 			retries++

@@ -26,6 +26,8 @@ type gatherer struct {
 	feed *feed
 	held *cursor.Batch // Read, but left for the next call.
 	wide bool
+	// release ends the charge for held.
+	release func()
 }
 
 func (g *gatherer) Next(ctx context.Context) (cursor.Batch, error) {
@@ -46,7 +48,7 @@ func (g *gatherer) Next(ctx context.Context) (cursor.Batch, error) {
 			break // The cursor repeats an error that is final.
 		}
 		if joined.Checkpoint != 0 && next.Checkpoint == 0 {
-			g.held = &next // Its changes must follow the checkpoint.
+			g.held, g.release = &next, g.feed.hold(len(next.Changes)) // Its changes must follow the checkpoint.
 			break
 		}
 		joined = cursor.Batch{Changes: append(joined.Changes, next.Changes...), Checkpoint: next.Checkpoint, Sum: joined.Sum.Plus(next.Sum)}
@@ -57,6 +59,7 @@ func (g *gatherer) Next(ctx context.Context) (cursor.Batch, error) {
 func (g *gatherer) first(ctx context.Context) (cursor.Batch, error) {
 	if held := g.held; held != nil {
 		g.held = nil
+		g.release()
 		return *held, nil
 	}
 	return g.Cursor.Next(ctx)
@@ -77,6 +80,9 @@ func (g *gatherer) narrow() {
 }
 
 func (g *gatherer) Close() {
+	if g.held != nil {
+		g.release()
+	}
 	g.narrow()
 	g.Cursor.Close()
 }

@@ -46,7 +46,7 @@ func testGather(t *testing.T) {
 		}
 		return b
 	}
-	f := &feed{Server: &Server{wideGathers: semaphore.NewWeighted(1)}, askedStores: true}
+	f := &feed{Server: &Server{wideGathers: semaphore.NewWeighted(1)}, askedStores: true, hold: func(int) func() { return func() {} }}
 	g := &gatherer{feed: f, Cursor: &readyCursor{batches: []cursor.Batch{batch(1, 1, 1), batch(2, 0), batch(3, 1, 3), batch(0, 0, 4), batch(0, 0, 4), batch(5, 3, 4)}}}
 	for _, want := range []cursor.Batch{batch(3, 2, 1, 3), batch(5, 3, 4, 4, 4)} {
 		if got, err := g.Next(t.Context()); err != nil || !reflect.DeepEqual(got, want) {

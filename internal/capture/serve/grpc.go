@@ -228,7 +228,7 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 		return change.Sum{}, err
 	}
 	if r.shard.Of != 0 {
-		return s.sumFromCursor(ctx, r, r.From, r.Until)
+		return s.auditShard(ctx, r)
 	}
 	return s.sumFromStores(ctx, r, r.keys(), r.From, r.Until)
 }

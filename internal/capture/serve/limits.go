@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
@@ -93,6 +94,28 @@ func (s *scanSlots) acquire(ctx context.Context, who caller, shared bool) (relea
 		}
 	}
 	return release, nil
+}
+
+// during runs a read of the stores in one of the caller's slots. The read gives that up
+// whenever it waits for a range, or it would stop the caller's reads of other ranges.
+func (s *scanSlots) during(ctx context.Context, who caller, read func(context.Context) error) error {
+	release, err := s.acquire(ctx, who, false)
+	if err != nil {
+		return err
+	}
+	defer func() { release() }()
+	return read(backfill.WithIdle(ctx, func(wait func() error) error {
+		release()
+		release = func() {}
+		if err := wait(); err != nil {
+			return err
+		}
+		again, err := s.acquire(ctx, who, false)
+		if err == nil {
+			release = again
+		}
+		return err
+	}))
 }
 
 // readers are the open feeds.

@@ -10,8 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -34,6 +36,50 @@ func TestStalledReadersOfTheLargestValuesAreDroppedOnceTheyHoldTooMuch(t *testin
 			t.Fatalf("%d readers are left", len(f.server.Readers(readers)))
 		}
 	}
+}
+
+// stuckCursors yield nothing, and count those that are open.
+type stuckCursors struct {
+	cursor.Cursor
+	open atomic.Int64
+}
+
+func (c *stuckCursors) Open(cursor.Request) cursor.Cursor { c.open.Add(1); return c }
+func (c *stuckCursors) Close()                            { c.open.Add(-1) }
+
+func (c *stuckCursors) Next(ctx context.Context) (cursor.Batch, error) {
+	<-ctx.Done()
+	return cursor.Batch{}, ctx.Err()
+}
+
+func TestAuditsOfAShardTakeTheirCallersSlotsButNotWhileARangeIsStuck(t *testing.T) {
+	const slots, audits = 2, 12
+	w, cursors := newWorld(t), &stuckCursors{}
+	f := w.start(unsharded, func(c *serve.Config) { c.Cursors, c.MaxScansPerCaller = cursors, slots })
+	conn := must(rpc.Dial(f.addr, nil))
+	defer conn.Close()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(testContext(t))
+	defer cancel()
+	req := &pb.FeedAuditRequest{Until: uint64(w.tick()), Shard: pb.NewFeedPartition(change.Partition{Of: 1})}
+	for range audits {
+		calls.Go(func() { _, _ = pb.NewFeedClient(conn).Audit(ctx, req) })
+	}
+	await := func(what string, done func(open int64) bool) {
+		for ; !done(cursors.open.Load()); time.Sleep(time.Millisecond) {
+			if ctx.Err() != nil {
+				t.Fatal(what)
+			}
+		}
+	}
+	await("the audits did not begin", func(open int64) bool { return open >= slots })
+	time.Sleep(300 * time.Millisecond)
+	if open := cursors.open.Load(); open > slots {
+		t.Fatalf("%d audits of one caller are under way", open)
+	}
+	w.locked(func() { w.stuckAt = w.now })
+	await("the audits keep their slots while the checkpoint is stuck", func(open int64) bool { return open == 0 })
 }
 
 // slowListings counts the lists of consumers that are being fetched.

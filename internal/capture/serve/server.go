@@ -119,7 +119,7 @@ const (
 	maxListings = 4
 	// What a merged feed may hold for each shard, and remember in key order.
 	mergeWindowBytes  = 256 << 10
-	mergeEarlyChanges = 1 << 21
+	mergeEarlyChanges = 1 << 14
 )
 
 // A Server answers for one node.
