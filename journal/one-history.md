@@ -82,14 +82,12 @@ control what it remembers. If it did, a capture directory that was not restored 
 
 In each of these, a cluster that was restored and one that was not look the same to the node that has to answer. [The guarantees](../docs/guarantees.md#one-history) list the same.
 A position whose evidence is gone used to be the first, and was accepted. [It is now checked or refused](bugs/a-position-that-could-not-be-checked-was-served.md).
+So is one that [two stores lost out of reach of the third](bugs/two-old-disks-began-no-timeline.md).
 
 1. **A capture node has not heard yet.** To it, stores that are being restored are stores that are down, and it must go on serving its log through
    an outage. New requests ask control first, so this concerns only open feeds, and their next position is checked like any other. A node that
    does not hear from control [stops after four seconds](bugs/a-capture-node-that-was-cut-off-served-its-log-for-ever.md).
-2. **A witness is alive but out of reach.** Control hears a peer of the returning store and begins no timeline, but the two cannot talk. If the disks of a quorum
-   have lost the same last writes, nothing that they can reach remembers those. A new timeline would not help, since the range may elect
-   its leader at any later time.
-3. **Memory was restored too.** No process has started, and none remembers anything later.
+2. **Memory was restored too.** No process has started, and none remembers anything later.
 
 ## What the tests showed
 

@@ -138,8 +138,7 @@ With plots, on 12 threads of a shared machine:
 
 In seed 285704 of `1915379`, a leader's disk was set back by its last sync, and the one follower that had the entry was cut off before it
 could win an election. A commit was lost. We first took that for the limit that [the guarantees](../docs/guarantees.md#the-fault-model) state.
-It was wider, since the witness had been within reach, and [is now closed](bugs/old-disk-lost-a-sync-that-nobody-saw.md). What remains is a
-witness that is unreachable when the store starts, or falls silent for 3 s before it is elected. The storm is still free to reach that.
+It was wider, since the witness had been within reach, and [is now closed](bugs/old-disk-lost-a-sync-that-nobody-saw.md). So is the rest: [a store now waits for every witness](bugs/an-old-disk-voted.md), and the simulation sets disks back by any amount with all of them away.
 
 Any change to the code shifts what a seed does, so a passing run is a sample and no proof. Each new kind of fault or audit has found
 something within 50,000 seeds, so the next bug more likely hides behind what is not simulated than behind a rarer seed.

@@ -114,6 +114,14 @@ groups:
           summary: "{{ $value }} ranges have no leader."
           runbook: docs/runbook.md#rangefeedrangesleaderless
 
+      - alert: RangefeedStoreAwaited
+        expr: min by (store) (rangefeed_control_waiting_replicas) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas of restarted stores wait to hear from store {{ $labels.store }}."
+          runbook: docs/runbook.md#rangefeedstoreawaited
+
       - alert: RangefeedRangesUnderReplicated
         expr: min(rangefeed_control_under_replicated_ranges) > 0
         for: 30m

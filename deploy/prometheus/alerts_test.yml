@@ -18,6 +18,17 @@ tests:
           - {labels: '{alertname="RangefeedRangesLeaderless"}', value: 1}
           - {labels: '{alertname="RangefeedRangesUnderReplicated"}', value: 1}
 
+  - name: a wait for a witness is critical, unless it is that of an ordinary restart
+    interval: 30s
+    input_series:
+      - {series: 'rangefeed_control_waiting_replicas{instance="c1", store="3"}', values: 12+0x10}
+      - {series: 'rangefeed_control_waiting_replicas{instance="c1", store="4"}', values: _x9 900 900}
+    promql_expr_test:
+      - expr: count by (store) (ALERTS{alertname="RangefeedStoreAwaited", alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{store="3"}', value: 1}
+
   - name: a control node that is cut off speaks only for itself
     interval: 1m
     input_series:

@@ -26,6 +26,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		ranges     = describe("ranges", "Ranges in the directory.")
 		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up and has a quorum.")
 		short      = describe("under_replicated_ranges", "Ranges with a replica on a store that is down.")
+		waiting    = describe("waiting_replicas", "Replicas of restarted stores that wait to hear from this store.", "store")
 		stores     = describe("stores", "Stores, by state.", "state")
 		used       = describe("store_disk_used_bytes", "Disk that a store takes.", "store")
 		free       = describe("store_disk_free_bytes", "Disk that is left to a store.", "store")
@@ -60,12 +61,19 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		gauge(leaderless, float64(census.Leaderless))
 		gauge(short, float64(census.UnderReplicated))
 		states := map[string]int{"active": 0, "slow": 0, "stopping": 0, "draining": 0, "down": 0, "lost": 0}
+		awaited := map[uint64]uint64{}
 		for _, store := range census.Stores {
 			states[store.State]++
+			for _, wait := range store.WaitsFor {
+				awaited[wait.Store] += wait.Replicas
+			}
 			if id := fmt.Sprint(store.ID); store.Up && store.DiskFreeBytes > 0 {
 				gauge(used, float64(store.DiskUsedBytes), id)
 				gauge(free, float64(store.DiskFreeBytes), id)
 			}
+		}
+		for store, replicas := range awaited {
+			gauge(waiting, float64(replicas), fmt.Sprint(store))
 		}
 		for state, n := range states {
 			gauge(stores, float64(n), state)

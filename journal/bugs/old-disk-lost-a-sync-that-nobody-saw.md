@@ -23,5 +23,7 @@ An ordinary restart waits for one exchange of frames, and no longer sits out the
 We rejected counting the leader's own sync only once a peer has seen it: every commit would wait for the slower follower. We rejected
 waiting for a silent witness without end: a power cut looks the same as an old disk, and the witness may be gone for good.
 
+That second choice was wrong, and [has been undone](an-old-disk-voted.md).
+
 **Tests.** `replica/witness_test.go`, five of which lost a commit before. The simulation sets a leader's disk back by its last sync
 on purpose.

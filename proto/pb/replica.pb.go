@@ -87,7 +87,7 @@ func (x RangeCommand_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeCommand_Kind.Descriptor instead.
 func (RangeCommand_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13, 0}
+	return file_replica_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type PeerDone struct {
@@ -132,7 +132,9 @@ type PeerProcess struct {
 	Store       uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Its count of synced writes: at its start, or on disk the highest seen.
-	Synced        uint64 `protobuf:"varint,3,opt,name=synced,proto3" json:"synced,omitempty"`
+	Synced uint64 `protobuf:"varint,3,opt,name=synced,proto3" json:"synced,omitempty"`
+	// As in StoreRecord. It is not kept on disk for peers.
+	WholeSince    uint64 `protobuf:"varint,4,opt,name=whole_since,json=wholeSince,proto3" json:"whole_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,48 +190,11 @@ func (x *PeerProcess) GetSynced() uint64 {
 	return 0
 }
 
-type WitnessResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Behind        bool                   `protobuf:"varint,1,opt,name=behind,proto3" json:"behind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WitnessResponse) Reset() {
-	*x = WitnessResponse{}
-	mi := &file_replica_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WitnessResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WitnessResponse) ProtoMessage() {}
-
-func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[2]
+func (x *PeerProcess) GetWholeSince() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.WholeSince
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
-func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *WitnessResponse) GetBehind() bool {
-	if x != nil {
-		return x.Behind
-	}
-	return false
+	return 0
 }
 
 type SnapshotHeader struct {
@@ -250,7 +215,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +227,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +240,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SnapshotHeader) GetSender() *PeerProcess {
@@ -340,7 +305,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +317,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +330,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -399,7 +364,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +376,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +389,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PushRequest) GetPushes() []*PushRequest_Push {
@@ -443,7 +408,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +420,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +433,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PushResponse) GetStatuses() []*PushResponse_Status {
@@ -498,7 +463,7 @@ type RangeImage struct {
 
 func (x *RangeImage) Reset() {
 	*x = RangeImage{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +475,7 @@ func (x *RangeImage) String() string {
 func (*RangeImage) ProtoMessage() {}
 
 func (x *RangeImage) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +488,7 @@ func (x *RangeImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeImage.ProtoReflect.Descriptor instead.
 func (*RangeImage) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangeImage) GetRange() *Range {
@@ -593,7 +558,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +570,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +583,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -645,7 +610,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +622,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +635,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MergeIntent) GetRight() *Range {
@@ -706,7 +671,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +683,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +696,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaRecord) GetReplica() uint64 {
@@ -778,16 +743,18 @@ func (x *ReplicaRecord) GetLogFrom() uint64 {
 
 // StoreRecord is what a store keeps besides its replicas.
 type StoreRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Horizon       uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Peers         []*PeerProcess         `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Horizon uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Peers   []*PeerProcess         `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The last incarnation in which all of its replicas had caught up.
+	WholeSince    uint64 `protobuf:"varint,3,opt,name=whole_since,json=wholeSince,proto3" json:"whole_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +766,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +779,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreRecord) GetHorizon() uint64 {
@@ -829,6 +796,13 @@ func (x *StoreRecord) GetPeers() []*PeerProcess {
 	return nil
 }
 
+func (x *StoreRecord) GetWholeSince() uint64 {
+	if x != nil {
+		return x.WholeSince
+	}
+	return 0
+}
+
 // StoreIdentity is written once, when a store joins.
 type StoreIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -841,7 +815,7 @@ type StoreIdentity struct {
 
 func (x *StoreIdentity) Reset() {
 	*x = StoreIdentity{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +827,7 @@ func (x *StoreIdentity) String() string {
 func (*StoreIdentity) ProtoMessage() {}
 
 func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +840,7 @@ func (x *StoreIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreIdentity.ProtoReflect.Descriptor instead.
 func (*StoreIdentity) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreIdentity) GetFormat() uint32 {
@@ -905,7 +879,7 @@ type RangeCommand struct {
 
 func (x *RangeCommand) Reset() {
 	*x = RangeCommand{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +891,7 @@ func (x *RangeCommand) String() string {
 func (*RangeCommand) ProtoMessage() {}
 
 func (x *RangeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +904,7 @@ func (x *RangeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCommand.ProtoReflect.Descriptor instead.
 func (*RangeCommand) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeCommand) GetKind() RangeCommand_Kind {
@@ -977,7 +951,7 @@ type PushRequest_Push struct {
 
 func (x *PushRequest_Push) Reset() {
 	*x = PushRequest_Push{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +963,7 @@ func (x *PushRequest_Push) String() string {
 func (*PushRequest_Push) ProtoMessage() {}
 
 func (x *PushRequest_Push) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +976,7 @@ func (x *PushRequest_Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest_Push.ProtoReflect.Descriptor instead.
 func (*PushRequest_Push) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5, 0}
+	return file_replica_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *PushRequest_Push) GetStart() uint64 {
@@ -1053,7 +1027,7 @@ type PushResponse_Status struct {
 
 func (x *PushResponse_Status) Reset() {
 	*x = PushResponse_Status{}
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1039,7 @@ func (x *PushResponse_Status) String() string {
 func (*PushResponse_Status) ProtoMessage() {}
 
 func (x *PushResponse_Status) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1052,7 @@ func (x *PushResponse_Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse_Status.ProtoReflect.Descriptor instead.
 func (*PushResponse_Status) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6, 0}
+	return file_replica_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *PushResponse_Status) GetMinCommit() uint64 {
@@ -1108,13 +1082,13 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"\rreplica.proto\x12\frangefeed.v1\x1a\x0fplacement.proto\x1a\vrange.proto\"\n" +
 	"\n" +
-	"\bPeerDone\"]\n" +
+	"\bPeerDone\"~\n" +
 	"\vPeerProcess\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
-	"\x06synced\x18\x03 \x01(\x04R\x06synced\")\n" +
-	"\x0fWitnessResponse\x12\x16\n" +
-	"\x06behind\x18\x01 \x01(\bR\x06behind\"\xe2\x01\n" +
+	"\x06synced\x18\x03 \x01(\x04R\x06synced\x12\x1f\n" +
+	"\vwhole_since\x18\x04 \x01(\x04R\n" +
+	"wholeSince\"\xe2\x01\n" +
 	"\x0eSnapshotHeader\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.rangefeed.v1.PeerProcessR\x06sender\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1167,10 +1141,12 @@ const file_replica_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12.\n" +
 	"\x05image\x18\x05 \x01(\v2\x18.rangefeed.v1.RangeImageR\x05image\x12\x19\n" +
-	"\blog_from\x18\x06 \x01(\x04R\alogFrom\"X\n" +
+	"\blog_from\x18\x06 \x01(\x04R\alogFrom\"y\n" +
 	"\vStoreRecord\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12/\n" +
-	"\x05peers\x18\x02 \x03(\v2\x19.rangefeed.v1.PeerProcessR\x05peers\"a\n" +
+	"\x05peers\x18\x02 \x03(\v2\x19.rangefeed.v1.PeerProcessR\x05peers\x12\x1f\n" +
+	"\vwhole_since\x18\x03 \x01(\x04R\n" +
+	"wholeSince\"a\n" +
 	"\rStoreIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
@@ -1191,10 +1167,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x11KIND_COMMIT_MERGE\x10\x05\x12\x14\n" +
 	"\x10KIND_ABORT_MERGE\x10\x06\x12\r\n" +
 	"\tKIND_THAW\x10\a\x12\x12\n" +
-	"\x0eKIND_END_MERGE\x10\b2\xcd\x01\n" +
+	"\x0eKIND_END_MERGE\x10\b2\x88\x01\n" +
 	"\x04Peer\x12A\n" +
-	"\bSnapshot\x12\x1b.rangefeed.v1.SnapshotChunk\x1a\x16.rangefeed.v1.PeerDone(\x01\x12C\n" +
-	"\aWitness\x12\x19.rangefeed.v1.PeerProcess\x1a\x1d.rangefeed.v1.WitnessResponse\x12=\n" +
+	"\bSnapshot\x12\x1b.rangefeed.v1.SnapshotChunk\x1a\x16.rangefeed.v1.PeerDone(\x01\x12=\n" +
 	"\x04Push\x12\x19.rangefeed.v1.PushRequest\x1a\x1a.rangefeed.v1.PushResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
@@ -1210,52 +1185,49 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_replica_proto_goTypes = []any{
 	(RangeCommand_Kind)(0),      // 0: rangefeed.v1.RangeCommand.Kind
 	(*PeerDone)(nil),            // 1: rangefeed.v1.PeerDone
 	(*PeerProcess)(nil),         // 2: rangefeed.v1.PeerProcess
-	(*WitnessResponse)(nil),     // 3: rangefeed.v1.WitnessResponse
-	(*SnapshotHeader)(nil),      // 4: rangefeed.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),       // 5: rangefeed.v1.SnapshotChunk
-	(*PushRequest)(nil),         // 6: rangefeed.v1.PushRequest
-	(*PushResponse)(nil),        // 7: rangefeed.v1.PushResponse
-	(*RangeImage)(nil),          // 8: rangefeed.v1.RangeImage
-	(*EntryID)(nil),             // 9: rangefeed.v1.EntryID
-	(*MergeIntent)(nil),         // 10: rangefeed.v1.MergeIntent
-	(*ReplicaRecord)(nil),       // 11: rangefeed.v1.ReplicaRecord
-	(*StoreRecord)(nil),         // 12: rangefeed.v1.StoreRecord
-	(*StoreIdentity)(nil),       // 13: rangefeed.v1.StoreIdentity
-	(*RangeCommand)(nil),        // 14: rangefeed.v1.RangeCommand
-	(*PushRequest_Push)(nil),    // 15: rangefeed.v1.PushRequest.Push
-	(*PushResponse_Status)(nil), // 16: rangefeed.v1.PushResponse.Status
-	(*Range)(nil),               // 17: rangefeed.v1.Range
-	(*Split)(nil),               // 18: rangefeed.v1.Split
+	(*SnapshotHeader)(nil),      // 3: rangefeed.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),       // 4: rangefeed.v1.SnapshotChunk
+	(*PushRequest)(nil),         // 5: rangefeed.v1.PushRequest
+	(*PushResponse)(nil),        // 6: rangefeed.v1.PushResponse
+	(*RangeImage)(nil),          // 7: rangefeed.v1.RangeImage
+	(*EntryID)(nil),             // 8: rangefeed.v1.EntryID
+	(*MergeIntent)(nil),         // 9: rangefeed.v1.MergeIntent
+	(*ReplicaRecord)(nil),       // 10: rangefeed.v1.ReplicaRecord
+	(*StoreRecord)(nil),         // 11: rangefeed.v1.StoreRecord
+	(*StoreIdentity)(nil),       // 12: rangefeed.v1.StoreIdentity
+	(*RangeCommand)(nil),        // 13: rangefeed.v1.RangeCommand
+	(*PushRequest_Push)(nil),    // 14: rangefeed.v1.PushRequest.Push
+	(*PushResponse_Status)(nil), // 15: rangefeed.v1.PushResponse.Status
+	(*Range)(nil),               // 16: rangefeed.v1.Range
+	(*Split)(nil),               // 17: rangefeed.v1.Split
 }
 var file_replica_proto_depIdxs = []int32{
 	2,  // 0: rangefeed.v1.SnapshotHeader.sender:type_name -> rangefeed.v1.PeerProcess
-	8,  // 1: rangefeed.v1.SnapshotHeader.image:type_name -> rangefeed.v1.RangeImage
-	4,  // 2: rangefeed.v1.SnapshotChunk.header:type_name -> rangefeed.v1.SnapshotHeader
-	15, // 3: rangefeed.v1.PushRequest.pushes:type_name -> rangefeed.v1.PushRequest.Push
-	16, // 4: rangefeed.v1.PushResponse.statuses:type_name -> rangefeed.v1.PushResponse.Status
-	17, // 5: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
-	10, // 6: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
-	9,  // 7: rangefeed.v1.RangeImage.splits:type_name -> rangefeed.v1.EntryID
-	17, // 8: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
-	8,  // 9: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
+	7,  // 1: rangefeed.v1.SnapshotHeader.image:type_name -> rangefeed.v1.RangeImage
+	3,  // 2: rangefeed.v1.SnapshotChunk.header:type_name -> rangefeed.v1.SnapshotHeader
+	14, // 3: rangefeed.v1.PushRequest.pushes:type_name -> rangefeed.v1.PushRequest.Push
+	15, // 4: rangefeed.v1.PushResponse.statuses:type_name -> rangefeed.v1.PushResponse.Status
+	16, // 5: rangefeed.v1.RangeImage.range:type_name -> rangefeed.v1.Range
+	9,  // 6: rangefeed.v1.RangeImage.merge:type_name -> rangefeed.v1.MergeIntent
+	8,  // 7: rangefeed.v1.RangeImage.splits:type_name -> rangefeed.v1.EntryID
+	16, // 8: rangefeed.v1.MergeIntent.right:type_name -> rangefeed.v1.Range
+	7,  // 9: rangefeed.v1.ReplicaRecord.image:type_name -> rangefeed.v1.RangeImage
 	2,  // 10: rangefeed.v1.StoreRecord.peers:type_name -> rangefeed.v1.PeerProcess
 	0,  // 11: rangefeed.v1.RangeCommand.kind:type_name -> rangefeed.v1.RangeCommand.Kind
-	17, // 12: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
-	18, // 13: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
-	17, // 14: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
-	5,  // 15: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
-	2,  // 16: rangefeed.v1.Peer.Witness:input_type -> rangefeed.v1.PeerProcess
-	6,  // 17: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
-	1,  // 18: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
-	3,  // 19: rangefeed.v1.Peer.Witness:output_type -> rangefeed.v1.WitnessResponse
-	7,  // 20: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
+	16, // 12: rangefeed.v1.RangeCommand.expect:type_name -> rangefeed.v1.Range
+	17, // 13: rangefeed.v1.RangeCommand.split:type_name -> rangefeed.v1.Split
+	16, // 14: rangefeed.v1.RangeCommand.other:type_name -> rangefeed.v1.Range
+	4,  // 15: rangefeed.v1.Peer.Snapshot:input_type -> rangefeed.v1.SnapshotChunk
+	5,  // 16: rangefeed.v1.Peer.Push:input_type -> rangefeed.v1.PushRequest
+	1,  // 17: rangefeed.v1.Peer.Snapshot:output_type -> rangefeed.v1.PeerDone
+	6,  // 18: rangefeed.v1.Peer.Push:output_type -> rangefeed.v1.PushResponse
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1274,7 +1246,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,7 +22,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Peer_Snapshot_FullMethodName = "/rangefeed.v1.Peer/Snapshot"
-	Peer_Witness_FullMethodName  = "/rangefeed.v1.Peer/Witness"
 	Peer_Push_FullMethodName     = "/rangefeed.v1.Peer/Push"
 )
 
@@ -35,8 +34,6 @@ const (
 type PeerClient interface {
 	// Snapshot carries one range's state: a header, then its keys in order.
 	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotChunk, PeerDone], error)
-	// Witness asks whether a starting store's disk has been seen further on.
-	Witness(ctx context.Context, in *PeerProcess, opts ...grpc.CallOption) (*WitnessResponse, error)
 	// Push asks about transactions whose primaries the store is thought to lead.
 	Push(ctx context.Context, in *PushRequest, opts ...grpc.CallOption) (*PushResponse, error)
 }
@@ -62,16 +59,6 @@ func (c *peerClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_SnapshotClient = grpc.ClientStreamingClient[SnapshotChunk, PeerDone]
 
-func (c *peerClient) Witness(ctx context.Context, in *PeerProcess, opts ...grpc.CallOption) (*WitnessResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(WitnessResponse)
-	err := c.cc.Invoke(ctx, Peer_Witness_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *peerClient) Push(ctx context.Context, in *PushRequest, opts ...grpc.CallOption) (*PushResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PushResponse)
@@ -91,8 +78,6 @@ func (c *peerClient) Push(ctx context.Context, in *PushRequest, opts ...grpc.Cal
 type PeerServer interface {
 	// Snapshot carries one range's state: a header, then its keys in order.
 	Snapshot(grpc.ClientStreamingServer[SnapshotChunk, PeerDone]) error
-	// Witness asks whether a starting store's disk has been seen further on.
-	Witness(context.Context, *PeerProcess) (*WitnessResponse, error)
 	// Push asks about transactions whose primaries the store is thought to lead.
 	Push(context.Context, *PushRequest) (*PushResponse, error)
 	mustEmbedUnimplementedPeerServer()
@@ -107,9 +92,6 @@ type UnimplementedPeerServer struct{}
 
 func (UnimplementedPeerServer) Snapshot(grpc.ClientStreamingServer[SnapshotChunk, PeerDone]) error {
 	return status.Errorf(codes.Unimplemented, "method Snapshot not implemented")
-}
-func (UnimplementedPeerServer) Witness(context.Context, *PeerProcess) (*WitnessResponse, error) {
-	return nil, status.Errorf(codes.Unimplemented, "method Witness not implemented")
 }
 func (UnimplementedPeerServer) Push(context.Context, *PushRequest) (*PushResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Push not implemented")
@@ -142,24 +124,6 @@ func _Peer_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_SnapshotServer = grpc.ClientStreamingServer[SnapshotChunk, PeerDone]
 
-func _Peer_Witness_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PeerProcess)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(PeerServer).Witness(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Peer_Witness_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).Witness(ctx, req.(*PeerProcess))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Peer_Push_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PushRequest)
 	if err := dec(in); err != nil {
@@ -185,10 +149,6 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "rangefeed.v1.Peer",
 	HandlerType: (*PeerServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Witness",
-			Handler:    _Peer_Witness_Handler,
-		},
 		{
 			MethodName: "Push",
 			Handler:    _Peer_Push_Handler,

@@ -19,7 +19,7 @@ func join(t *testing.T, r *pb.RosterRecord, req *pb.JoinRequest, known Known) *p
 	return resp
 }
 
-func TestAnOldDiskRejoinsUnderANewIDAndTheOldOneNeverReturns(t *testing.T) {
+func TestAnOldDiskRejoinsUnderANewIDAndTheOldOneNeverReturnsOnceItIsGone(t *testing.T) {
 	r := &pb.RosterRecord{}
 	join(t, r, &pb.JoinRequest{Address: "a", Token: 1}, Known{})
 	if got := join(t, r, &pb.JoinRequest{StoreId: 1, Address: "a", Counter: 10, Token: 2}, Known{}); got.Incarnation != 2 {
@@ -30,8 +30,11 @@ func TestAnOldDiskRejoinsUnderANewIDAndTheOldOneNeverReturns(t *testing.T) {
 			t.Fatalf("an old disk got %v, and its entry is %v", got, Find(r, 1))
 		}
 	}
-	if got := join(t, r, &pb.JoinRequest{PreviousId: 1, Address: "a", Token: 4}, Known{}); got.StoreId != 2 || !Find(r, 1).Gone() {
-		t.Fatalf("after the wipe it got %v", got)
+	if got := join(t, r, &pb.JoinRequest{PreviousId: 1, Address: "a", Token: 4}, Known{}); got.StoreId != 2 || Find(r, 1).Reachable() || !Find(r, 1).Lost {
+		t.Fatalf("after the wipe it got %v, and the old entry is %v", got, Find(r, 1))
+	}
+	if SetState(r, 1, pb.StoreInfo_STATE_GONE); Find(r, 1).Lost {
+		t.Fatal("a replica that is out of date would not wait for it")
 	}
 	if got := join(t, r, &pb.JoinRequest{StoreId: 1, Address: "b", Counter: 99, Token: 5}, Known{}); got.Wipe == "" {
 		t.Errorf("a gone id got %v", got)
@@ -44,13 +47,13 @@ func TestAnOldDiskRejoinsUnderANewIDAndTheOldOneNeverReturns(t *testing.T) {
 func TestTheLatestDiskMayReturnAfterAnOldOneWasRefused(t *testing.T) {
 	r := &pb.RosterRecord{}
 	join(t, r, &pb.JoinRequest{Address: "a", Counter: 10, Token: 1}, Known{})
-	if join(t, r, &pb.JoinRequest{PreviousId: 1, PreviousRefused: true, Address: "b", Token: 2}, Known{}); Find(r, 1).Reachable() {
+	if join(t, r, &pb.JoinRequest{PreviousId: 1, Address: "b", Token: 2}, Known{}); Find(r, 1).Reachable() {
 		t.Errorf("the replicas of %v will not be replaced", Find(r, 1))
 	}
 	if got := join(t, r, &pb.JoinRequest{StoreId: 1, Address: "a", Counter: 9, Token: 3}, Known{}); got.Wipe == "" {
 		t.Errorf("the old disk got %v", got)
 	}
-	if got := join(t, r, &pb.JoinRequest{StoreId: 1, Address: "a", Counter: 10, Token: 4}, Known{}); got.Wipe != "" || !Find(r, 1).Reachable() {
+	if got := join(t, r, &pb.JoinRequest{StoreId: 1, Address: "a", Counter: 10, Token: 4}, Known{}); got.Wipe != "" || !Find(r, 1).Reachable() || Find(r, 1).Lost {
 		t.Errorf("the latest disk got %v", got)
 	}
 }
@@ -65,6 +68,18 @@ func TestAStoreWhoseAddressWasTakenKeepsItsData(t *testing.T) {
 	}
 	if got := join(t, r, &pb.JoinRequest{StoreId: 1, Address: "b", Token: 3}, Known{}); got.Wipe != "" || !Find(r, 1).Reachable() {
 		t.Errorf("on another address it got %v", got)
+	}
+}
+
+func TestOnlyAnEmptyDiskMakesTheStoreAtItsAddressLost(t *testing.T) {
+	r := &pb.RosterRecord{}
+	join(t, r, &pb.JoinRequest{Address: "a", Token: 1}, Known{})
+	join(t, r, &pb.JoinRequest{Address: "b", Token: 2}, Known{})
+	if join(t, r, &pb.JoinRequest{StoreId: 1, Address: "b", Token: 3}, Known{}); Find(r, 2).Reachable() || Find(r, 2).Lost {
+		t.Fatalf("after two stores have begun to swap addresses, the second is %v", Find(r, 2))
+	}
+	if join(t, r, &pb.JoinRequest{Address: "b", Token: 4}, Known{}); !Find(r, 1).Lost {
+		t.Errorf("after its directory was wiped, the first is %v", Find(r, 1))
 	}
 }
 

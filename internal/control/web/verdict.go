@@ -51,7 +51,7 @@ func (r Reading) judge() verdict {
 	// The stores' own word comes first: capture sees a dead leader only as silence.
 	if o := r.Oldest; o.Resolved != 0 && r.rangeLag(o) > lag/2 {
 		v.Detail = r.explain(adminapi.HeldBy{Range: o.Range, Store: o.Store, Cause: o.Cause.Name(), Txn: o.Txn},
-			fmt.Sprintf("Range %d, which begins at %s,", o.Range, showKey(o.Span.Start)))
+			fmt.Sprintf("Range %d, which begins at %s,", o.Range, showKey(o.Span.Start))) + r.explainWaits()
 		return v
 	}
 	v.Headline = fmt.Sprintf("Capture node %s is %s behind the stores.", slowest.Address, words(lag))
@@ -89,6 +89,16 @@ func (r Reading) explain(h adminapi.HeldBy, subject string) string {
 		why = "is led by " + where + ", where every range is late. That store is overloaded, or cannot reach the oracle."
 	}
 	return subject + " " + why
+}
+
+// explainWaits names a restarted store that waits for others, if there is one.
+func (r Reading) explainWaits() string {
+	i := slices.IndexFunc(r.Stores, func(s adminapi.Store) bool { return len(s.WaitsFor) > 0 })
+	if i < 0 {
+		return ""
+	}
+	return fmt.Sprintf(" Store %d has restarted, and waits to hear from %s. Start the stores that are waited for. "+
+		"If one's disk is gone for good, see “rangefeed store lost --help”.", r.Stores[i].ID, r.Stores[i].DescribeWaits())
 }
 
 func words(d time.Duration) string {

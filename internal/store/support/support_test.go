@@ -19,7 +19,7 @@ type end struct {
 }
 
 func start(store, peer, incarnation, synced uint64) *end {
-	return &end{Link: Link{Store: peer}, self: Process{store, incarnation, synced}, synced: synced}
+	return &end{Link: Link{Store: peer}, self: Process{Store: store, Incarnation: incarnation, Started: synced}, synced: synced}
 }
 
 func (e *end) frame() *Header {
@@ -29,7 +29,7 @@ func (e *end) frame() *Header {
 	return h
 }
 
-func (e *end) hear(h *Header) News { return e.Receive(h, e.self.Incarnation, e.now) }
+func (e *end) hear(h *Header) News { return e.Receive(h, e.self, e.probe, e.now) }
 
 func introduced() (a, b *end) {
 	a, b = start(1, 2, 1, 0), start(2, 1, 1, 0)
@@ -138,6 +138,35 @@ func TestAPeerThatReturnsWithFewerSyncedWritesIsToldAndIgnored(t *testing.T) {
 	}
 	if news := a.hear(b.frame()); !news.Ignore {
 		t.Fatalf("a late frame of an earlier process got %+v", news)
+	}
+}
+
+func TestAnOldCountNoLongerMattersOnceEveryReplicaHasCaughtUp(t *testing.T) {
+	a, b := introduced()
+	b.synced = 10
+	a.hear(b.frame())
+	old := start(2, 1, 2, 9)
+	a.hear(old.frame())
+	refusal := a.frame()
+	if old.self.WholeSince = 2; old.hear(refusal).Behind {
+		t.Fatal("a refusal that was long on its way retires a store that has caught up")
+	}
+	if news := a.hear(old.frame()); news.Ignore || old.hear(a.frame()).Behind {
+		t.Fatalf("a store that has caught up got %+v", news)
+	}
+	again := start(2, 1, 3, 8)
+	again.self.WholeSince = 2
+	if news := a.hear(again.frame()); !news.Ignore || !again.hear(a.frame()).Behind {
+		t.Fatalf("a disk that was set back once more got %+v", news)
+	}
+}
+
+func TestAProcessThatIsSetBackWithItsMemoryNoticesTheFirstEcho(t *testing.T) {
+	a, b := introduced()
+	snapshot := *b
+	a.hear(b.frame())
+	if !snapshot.hear(a.frame()).Behind {
+		t.Fatal("it takes the echo of a probe that it has yet to make")
 	}
 }
 
