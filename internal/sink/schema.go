@@ -143,6 +143,16 @@ func (p Progress) Without(table string) Progress {
 	return p
 }
 
+// Anew returns p for a destination that has lost a table's rows, with a load of all of them.
+// One that is under way cannot serve, since it would go on from its middle.
+func (p Progress) Anew(table string) Progress {
+	next := p.Without(table)
+	if !p.Unanswered(table) {
+		next.Since, next.Loading, next.Loads = p.Since, true, append(next.Loads, Load{Tables: []string{table}, Again: true})
+	}
+	return next
+}
+
 // hasRows reports whether any of a table's rows may have been committed.
 func (p Progress) hasRows(table string) bool {
 	return !p.Unanswered(table) || p.firstLoad(table) == 0 && p.LoadedThrough != nil

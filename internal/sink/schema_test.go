@@ -68,6 +68,24 @@ func TestFileMayOnlyGrow(t *testing.T) {
 	}
 }
 
+func TestCorrectionOutlivesASiblingThatAwaitsItsRestart(t *testing.T) {
+	loading := func(source string) Progress {
+		s := (&memory{tables: parse(t, `t: {prefix: t/, columns: {amount: "bigint from value.`+source+`"}}`)}).Needs().Schema
+		return Progress{Version: ProgressVersion}.adopt(s, true, nil)
+	}
+	r := &runner{schema: loading("amount").Schema}
+	sibling := loading("net")
+	for _, r.adopted = range []bool{false, true} {
+		if err := r.checkSibling(sibling); err != nil {
+			t.Errorf("the sibling has made no edit: %v", err)
+		}
+	}
+	sibling.Loading, sibling.Loads = false, nil
+	if r.checkSibling(sibling) == nil || r.checkSibling(loading("gross")) == nil {
+		t.Error("a sibling that has finished its snapshot, or has made a later correction, must stop this copy")
+	}
+}
+
 func TestAddedTableIsLoadedOnceAtTheCheckpointWhateverFailsOrIsKilled(t *testing.T) {
 	const others = "a: {prefix: a, value: any}, b: {prefix: b, value: any}"
 	for seed := range uint64(50) {
