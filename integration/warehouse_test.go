@@ -93,7 +93,9 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 		must(t, os.Remove(later)) // They list nothing.
 	}
 	without(manifests[number-1], func() { fails("the manifest that lists") })
-	// As if the sink had died between its commit and the move.
+	// As if the sink had died before it put its manifest in place, and then as if before it moved the file.
+	must(t, os.Rename(manifests[number-1], filepath.Join(dir, "_staged", "w.1", fmt.Sprint(number, "-manifest"))))
+	gives(invoices, before)
 	staged := strings.TrimSuffix(strings.TrimPrefix(filepath.Base(changes[0]), "w.1-"), ".parquet")
 	must(t, os.Rename(changes[0], filepath.Join(dir, "_staged", "w.1", staged)))
 	gives(invoices, before)

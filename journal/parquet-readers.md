@@ -11,8 +11,8 @@ committed, and files that a new column had replaced, lay among the others. Spark
 | Keep the files, and link or copy the committed ones into a second tree | It doubles the storage on S3 |
 | **Stage, commit, then move** | Chosen. A stale copy can only add to `_staged/`. A rewritten file takes its original's path, so readers need no list of replacements |
 
-The move costs a rename, or on S3 a copy within the service and a delete. It is not atomic over files, so a glob may see a part of a commit.
-On S3, a stale copy's request that is already under way could in principle land after its successor has rewritten that file.
+The move costs a rename, or on S3 a download, [a conditional upload](bugs/a-late-move-replaced-a-rewritten-file.md) and a delete. It is not atomic over files, so a glob may see a part of a commit.
+[The manifest comes last](bugs/a-complete-hour-lacked-files.md), so what it promises is there.
 
 Since only committed files are in `tables/`, a file that no manifest lists shows that a manifest is missing, even the last. The macros check that,
 and cut the answer at the lowest checkpoint of all partitions: without the cut, half of a transaction showed.

@@ -1,38 +1,37 @@
 -- Defines changes(TABLE) and state(TABLE). Run it in the Parquet sink's directory,
 -- and again to see later commits. An answer that might be incomplete is an error.
 
--- The sink creates a manifest, and then moves its files from _staged/ to tables/.
+-- The sink stages a manifest, moves its files from _staged/ to tables/, and then puts the manifest in place.
 -- Looking in this order keeps a commit that is under way from seeming to be damage.
 SET VARIABLE present = (SELECT list(replace(file, '\', '/')) FROM glob('tables/**/*.parquet'));
+SET VARIABLE under_way = (SELECT list(parse_filename(parse_dirpath(file)) || '-' || parse_filename(file).split_part('-', 1)) FROM glob('_staged/*/*-manifest'));
 CREATE OR REPLACE TEMP TABLE rangefeed_manifests AS
-  SELECT parse_filename(parse_dirpath(filename)).split_part('.', 2)::INT AS part, parse_filename(filename, true)::BIGINT AS number,
-    files, coalesce(rewritten, []) AS rewritten, "tables", progress.*, false AS moving
-  FROM read_json('manifests/*/*.json', filename = true, columns = {
-    files: 'STRUCT("table" TEXT, path TEXT, staged TEXT)[]', rewritten: 'STRUCT("table" TEXT, path TEXT, staged TEXT)[]',
-    "tables": 'MAP(TEXT, TEXT)', progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT))'});
-UPDATE rangefeed_manifests SET moving = list_has_any([f.staged FOR f IN files || rewritten],
-  (SELECT coalesce(list(replace(file, '\', '/')), []) FROM glob('_staged/*/*')));
+  SELECT parse_filename(parse_dirpath(filename)).split_part('.', 2)::INT AS part, parse_filename(filename, true)::BIGINT AS number, files, "tables", progress.*
+  FROM read_json('manifests/*/*.json', filename = true, columns = {files: 'STRUCT("table" TEXT, path TEXT)[]', "tables": 'MAP(TEXT, TEXT)',
+    progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT))'});
 
 CREATE OR REPLACE TEMP VIEW rangefeed_partitions AS
   SELECT part, count(*) = max(number) AS unbroken,
     arg_max({start: start, ts: "checkpoint", loading: coalesce(loading, false), "tables": "tables", since: since}, number) AS last
   FROM (SELECT unnest(range(partitions)) AS part FROM read_json('sink.json'))
-  LEFT JOIN (FROM rangefeed_manifests WHERE NOT moving) USING (part) GROUP BY part;
+  LEFT JOIN rangefeed_manifests USING (part) GROUP BY part;
 
 -- Partitions commit at their own pace. Only up to the slowest is every transaction whole.
 SET VARIABLE as_of = (SELECT min(last.ts) FROM rangefeed_partitions);
 SET VARIABLE files = (
   SELECT map(list("table"), list(paths)) FROM (
-    SELECT "table", list(path) AS paths FROM (SELECT unnest(files, recursive := true) FROM rangefeed_manifests WHERE NOT moving) GROUP BY ALL));
+    SELECT "table", list(path) AS paths FROM (SELECT unnest(files, recursive := true) FROM rangefeed_manifests) GROUP BY ALL));
+-- A snapshot's rows have the timestamp at which their partition stood. A table's state needs one from each, at or below as_of.
 SET VARIABLE with_snapshot = (
-  SELECT list(name) FROM (SELECT name FROM (SELECT part, unnest(flatten([l."tables" FOR l IN loads])) AS name FROM rangefeed_manifests)
+  SELECT list(name) FROM (SELECT name FROM (SELECT part, unnest(flatten([l."tables" FOR l IN loads])) AS name FROM rangefeed_manifests
+      WHERE "checkpoint" <= getvariable('as_of'))
     GROUP BY name HAVING count(DISTINCT part) = (SELECT count(*) FROM rangefeed_partitions)));
 -- Each partition takes on an added table at a checkpoint of its own.
 SET VARIABLE begun = (
   SELECT list(key) FROM (SELECT key FROM (SELECT unnest(map_entries(last.since), recursive := true) FROM rangefeed_partitions)
     WHERE value <= getvariable('as_of') GROUP BY key HAVING count(*) = (SELECT count(*) FROM rangefeed_partitions)));
 SET VARIABLE alike = (
-  SELECT list(key) FROM (SELECT key FROM (SELECT unnest(map_entries(last."tables"), recursive := true) FROM rangefeed_partitions)
+  SELECT map(list(key), list(value)) FROM (SELECT key, value FROM (SELECT unnest(map_entries(last."tables"), recursive := true) FROM rangefeed_partitions)
     GROUP BY key, value HAVING count(*) = (SELECT count(*) FROM rangefeed_partitions)));
 SET VARIABLE problem = coalesce(
   (SELECT min(CASE
@@ -42,39 +41,49 @@ SET VARIABLE problem = coalesce(
     WHEN last.start > getvariable('as_of') THEN format('partition {} began after the checkpoint of another; run them all to the same --until', part)
     END) FROM rangefeed_partitions),
   (SELECT 'the manifest that lists ' || min(path) || ' is missing; put it back'
-    FROM unnest(getvariable('present')::TEXT[]) AS present(path) ANTI JOIN (SELECT unnest(files, recursive := true) FROM rangefeed_manifests) USING (path)),
-  (SELECT min('files with new columns are being moved into place; run the sink, if it has stopped') FROM rangefeed_manifests WHERE moving AND rewritten <> []));
+    FROM unnest(getvariable('present')::TEXT[]) AS present(path) ANTI JOIN (SELECT unnest(files, recursive := true) FROM rangefeed_manifests) USING (path)
+    WHERE NOT coalesce(list_contains(getvariable('under_way'), regexp_extract(path, '([^/]*)-[^-]*$', 1)), false)));
 
-CREATE OR REPLACE MACRO changes_with_misfits(name) AS TABLE
-  FROM read_parquet(CASE
-    WHEN getvariable('problem') IS NOT NULL THEN error(getvariable('problem'))
-    WHEN getvariable('files')[name] IS NULL THEN error('there is no table ' || name)
-    WHEN NOT coalesce(list_contains(getvariable('alike'), name), false)
-      THEN error('only some files of ' || name || ' have its new columns; run the sink of every partition with the same tables file')
-    WHEN NOT coalesce(list_contains(getvariable('begun'), name), false)
-      THEN error(name || ' was added after the checkpoint of some partition; run them all to the same --until')
-    ELSE getvariable('files')[name] END)
-  WHERE ts <= getvariable('as_of');
+CREATE OR REPLACE MACRO rangefeed_files(name) AS CASE
+  WHEN getvariable('problem') IS NOT NULL THEN error(getvariable('problem'))
+  WHEN getvariable('files')[name] IS NULL THEN error('there is no table ' || name)
+  WHEN getvariable('alike')[name] IS NULL
+    THEN error('only some files of ' || name || ' have its new columns; run the sink of every partition with the same tables file')
+  WHEN NOT coalesce(list_contains(getvariable('begun'), name), false)
+    THEN error(name || ' was added after the checkpoint of some partition; run them all to the same --until')
+  ELSE getvariable('files')[name] END;
+
+CREATE OR REPLACE MACRO rangefeed_rows(name) AS TABLE FROM read_parquet(rangefeed_files(name)) WHERE ts <= getvariable('as_of');
+
+-- An edit replaces files in place, and DuckDB would round their columns to the types of the first. Only a value that
+-- was a misfit can be rounded, so the files' footers are looked at after the misfits, of which fits is the verdict.
+CREATE OR REPLACE MACRO rangefeed_unchanged(name, fits) AS (
+  SELECT CASE WHEN bool_or(CASE WHEN fits THEN key = 'rangefeed.columns' AND decode(value) <> getvariable('alike')[name] END)
+    THEN error('the columns of ' || name || ' have changed; run the sink of every partition, and read the macros again') ELSE true END
+  FROM parquet_kv_metadata(rangefeed_files(name)));
+
+CREATE OR REPLACE MACRO changes_with_misfits(name) AS TABLE FROM rangefeed_rows(name) WHERE rangefeed_unchanged(name, true);
 
 -- A misfit has a null in the place of its amount, which a sum would pass over.
 CREATE OR REPLACE MACRO changes(name) AS TABLE
-  FROM changes_with_misfits(name)
-  WHERE (SELECT CASE
+  FROM rangefeed_rows(name)
+  WHERE rangefeed_unchanged(name, (SELECT CASE
     WHEN count(*) > 0 THEN error(format('{} changes do not fit, such as: {}; changes_with_misfits(''{}'') has them with nulls', count(*), min(misfit), name))
-    ELSE true END FROM changes_with_misfits(name) WHERE misfit IS NOT NULL);
+    ELSE true END FROM rangefeed_rows(name) WHERE misfit IS NOT NULL));
 
 -- The misfits that no later version has replaced, even in a table that was added for their keys.
 CREATE OR REPLACE MACRO misfits(name) AS TABLE
-  FROM (FROM changes_with_misfits(name) WHERE misfit IS NOT NULL) AS m
+  FROM (FROM rangefeed_rows(name) WHERE misfit IS NOT NULL) AS m
   ANTI JOIN (SELECT key, key_bytes, ts, misfit FROM read_parquet(flatten(map_values(getvariable('files')))) WHERE ts <= getvariable('as_of')) AS later
     ON later.key IS NOT DISTINCT FROM m.key AND later.key_bytes IS NOT DISTINCT FROM m.key_bytes
       AND (later.ts > m.ts OR later.ts = m.ts AND later.misfit IS NULL);
 
 CREATE OR REPLACE MACRO state(name) AS TABLE
-  FROM changes_with_misfits(name)
-  WHERE (SELECT CASE
-    WHEN NOT coalesce(list_contains(getvariable('with_snapshot'), name), false) THEN error('the sink began without a snapshot, so it has only changes')
+  FROM rangefeed_rows(name)
+  WHERE rangefeed_unchanged(name, (SELECT CASE
+    WHEN NOT coalesce(list_contains(getvariable('with_snapshot'), name), false)
+      THEN error('the sink began without a snapshot, so it has only changes; start each partition once with --resend, and then run them all to the same --until')
     WHEN count(*) > 0 THEN error(format('{} rows are in misfits(''{}''), such as: {}', count(*), name, min(misfit)))
-    ELSE true END FROM misfits(name))
+    ELSE true END FROM misfits(name)))
   -- A table that was sent again may have two rows of one key and timestamp.
   QUALIFY row_number() OVER (PARTITION BY key, key_bytes ORDER BY ts DESC) = 1 AND op <> 'delete' AND misfit IS NULL;

@@ -24,7 +24,7 @@ const (
 	transferTimeout  = 10 * time.Minute
 )
 
-// A bucket keeps objects in S3, or in a service like it that honours If-None-Match.
+// A bucket keeps objects in S3, or in a service like it that honours If-None-Match and If-Match.
 type bucket struct {
 	client       *minio.Client
 	name, prefix string
@@ -95,7 +95,8 @@ func (b *bucket) list(ctx context.Context, name string) (names []string, err err
 func (b *bucket) spool(slot string) (*os.File, error) {
 	file, err := os.CreateTemp("", "rangefeed-"+slot+"-")
 	if err != nil {
-		return nil, err
+		// Only the reason is kept, since a missing directory must not pass for a missing object.
+		return nil, errors.New("make a file under $TMPDIR, which must be a directory that the sink can write to: " + err.Error())
 	}
 	return file, os.Remove(file.Name())
 }
@@ -103,6 +104,11 @@ func (b *bucket) spool(slot string) (*os.File, error) {
 func (b *bucket) sweep(string) error { return nil }
 
 func (b *bucket) create(ctx context.Context, name string, spooled *os.File) error {
+	return b.put(ctx, name, spooled, "")
+}
+
+// put replaces only the object with this tag, or with no tag only creates one.
+func (b *bucket) put(ctx context.Context, name string, spooled *os.File, tag string) error {
 	info, err := spooled.Stat()
 	if err != nil {
 		return err
@@ -111,24 +117,42 @@ func (b *bucket) create(ctx context.Context, name string, spooled *os.File) erro
 	defer cancel()
 	// In one part: files are small enough, and a crash leaves no upload to abort.
 	options := minio.PutObjectOptions{DisableMultipart: true}
-	options.SetMatchETagExcept("*")
+	if tag == "" {
+		options.SetMatchETagExcept("*")
+	} else {
+		options.SetMatchETag(tag)
+	}
 	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), io.NewSectionReader(spooled, 0, info.Size()), info.Size(), options)
 	return classify(err)
 }
 
-// move copies within the service, since S3 cannot rename.
+// move uploads the file again, since S3 cannot rename, and not every service can make a copy
+// conditional. The condition is what was in its place while it was still staged. No later
+// version can have been there then, so a request that lands late replaces nothing.
 func (b *bucket) move(ctx context.Context, from, to string) error {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	_, err := b.client.CopyObject(ctx, minio.CopyDestOptions{Bucket: b.name, Object: path.Join(b.prefix, to)},
-		minio.CopySrcOptions{Bucket: b.name, Object: path.Join(b.prefix, from)})
-	switch err = classify(err); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
+	tag, err := b.tag(ctx, to)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	staged, err := b.open(ctx, from)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = b.tag(ctx, to)
+		return err
+	} else if err != nil {
+		return err
+	}
+	defer staged.Close()
+	if err := b.put(ctx, to, staged, tag); err != nil {
 		return err
 	}
 	return b.remove(ctx, from)
+}
+
+func (b *bucket) tag(ctx context.Context, name string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
+	return info.ETag, classify(err)
 }
 
 func (b *bucket) remove(ctx context.Context, name string) error {
@@ -141,6 +165,8 @@ func classify(err error) error {
 	switch minio.ToErrorResponse(err).Code {
 	case minio.NoSuchKey:
 		return fs.ErrNotExist
+	case minio.PreconditionFailed:
+		return fs.ErrExist
 	case minio.NoSuchBucket, minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch:
 		return sink.Fatal(err)
 	}

@@ -63,7 +63,11 @@ func (d directory) move(_ context.Context, from, to string) error {
 	if err := makeDir(filepath.Dir(to)); err != nil {
 		return err
 	}
-	if err := os.Rename(from, to); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err := os.Rename(from, to)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(to)
+	}
+	if err != nil {
 		return err
 	}
 	return syncDir(filepath.Dir(to)) // Even if another copy moved it, since that may have died before its sync.

@@ -71,8 +71,14 @@ type group struct {
 
 // newEncoder returns an encoder that tells refuse of each misfit, from any
 // goroutine. If that returns nil, the row is written with the reason in it.
-func newEncoder(out io.Writer, l *layout, s share, refuse func(client.Change, error) error) *encoder {
-	options := []parquet.WriterOption{l.schema, parquet.Compression(codec), parquet.WriteBufferSize(s.groupBytes / 8)}
+func newEncoder(out io.Writer, name string, l *layout, s share, refuse func(client.Change, error) error) *encoder {
+	options := []parquet.WriterOption{
+		l.schema, parquet.Compression(codec), parquet.WriteBufferSize(s.groupBytes / 8),
+		// By this a reader can tell that the file has been replaced since it read the manifests.
+		parquet.KeyValueMetadata("rangefeed.columns", l.fingerprint),
+		// With this no two versions of a file have the same bytes, and so the same tag in S3.
+		parquet.KeyValueMetadata("rangefeed.staged", name),
+	}
 	for _, c := range l.columns {
 		if c.unbounded {
 			options = append(options, parquet.SkipPageBounds(c.name), parquet.SkipPageStatistics(c.name))

@@ -1,16 +1,18 @@
 // Package parquet loads the feed into typed Parquet files, by table and hour, exactly once.
 //
 // Each partition's manifests are numbered without gaps and created only if
-// absent, and each holds the sink's progress. So creating one is the commit, and
-// of two copies that try the same number only one goes on.
+// absent, and each holds the sink's progress. So of two copies that try the same
+// number only one goes on.
 //
-// A file is staged until a manifest lists it, and is then moved into its table's
-// directory. So a reader that knows nothing of manifests finds each change there
-// once. A copy finishes the moves of the last manifest before it creates the next.
+// A commit stages its files, and then its manifest, which decides it. The files
+// are then moved into their tables' directories, and the manifest comes last. So a
+// reader that knows nothing of staging finds each change once, and finds all that
+// a manifest promises. A copy finishes the last commit before it begins the next.
 //
 //	sink.json
 //	manifests/NAME.PARTITION/00000000000000000001.json
 //	_staged/NAME.PARTITION/MANIFEST-RANDOM
+//	_staged/NAME.PARTITION/MANIFEST-manifest
 //	tables/TABLE/snapshot/NAME.PARTITION-MANIFEST-RANDOM.parquet
 //	tables/TABLE/changes/2027-01-01/04/NAME.PARTITION-MANIFEST-RANDOM.parquet
 //
@@ -28,7 +30,6 @@ import (
 	"maps"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -67,10 +68,11 @@ type objects interface {
 	// behind, until sweep is called with the same slot.
 	spool(slot string) (*os.File, error)
 	sweep(slot string) error
-	// create makes a spooled file durable at path, all at once. It fails if one is there.
+	// create makes a spooled file durable at path, all at once. If one is there, the error is fs.ErrExist.
 	create(ctx context.Context, path string, spooled *os.File) error
-	// move durably puts a file in the place of any that is there. It does nothing
-	// if there is none to move, since another copy of the sink may have done it.
+	// move durably puts a file in the place of any that is there. It does nothing if
+	// another copy of the sink has done so, however late it takes effect. If there is
+	// a file at neither path, the error is fs.ErrNotExist.
 	move(ctx context.Context, from, to string) error
 	// remove does nothing if there is no such file.
 	remove(ctx context.Context, path string) error
@@ -132,7 +134,7 @@ type File struct {
 	Bytes   int64            `json:"bytes"`
 	Table   string           `json:"table"`
 	Columns string           `json:"columns"` // A hash of the typed columns' definitions.
-	Staged  string           `json:"staged"`  // Where it is until its manifest has been created.
+	Staged  string           `json:"staged"`  // Where it is until it is committed.
 }
 
 func manifestPath(slot string, number uint64) string {
@@ -141,15 +143,8 @@ func manifestPath(slot string, number uint64) string {
 
 func stagingDirectory(slot string) string { return "_staged/" + slot + "/" }
 
-// publish moves a manifest's files into place. A stale copy that gets here late
-// cannot put an old file over a rewritten one: its successor has moved the staged one away.
-func publish(ctx context.Context, o objects, m Manifest) error {
-	for _, f := range slices.Concat(m.Files, m.Rewritten) {
-		if err := o.move(ctx, f.Staged, f.Path); err != nil {
-			return fmt.Errorf("move %s into place: %w", f.Path, err)
-		}
-	}
-	return nil
+func stagedManifestPath(slot string, number uint64) string {
+	return fmt.Sprintf("%s%d-manifest", stagingDirectory(slot), number)
 }
 
 func parseManifest(data []byte, path string) (m Manifest, err error) {
@@ -166,11 +161,8 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		err = checkLocation(ctx, d.objects, s.Name)
 	}
 	err = cmp.Or(err, s.Admit(last.Progress))
-	for i := uint32(0); i < s.Partition.Of && err == nil; i++ {
-		sibling := s
-		sibling.Partition.Index = i
-		_, theirs, readErr := d.readLast(ctx, sibling.Slot())
-		err = cmp.Or(readErr, s.CheckSibling(theirs.Progress))
+	if err == nil {
+		err = d.checkSiblings(ctx, s)
 	}
 	if err != nil {
 		return nil, sink.Progress{}, err
@@ -178,21 +170,57 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err := d.objects.sweep(s.Slot()); err != nil {
 		return nil, sink.Progress{}, err
 	}
-	if err := publish(ctx, d.objects, last); err != nil {
-		return nil, sink.Progress{}, err
-	}
 	w := &writer{Destination: d, session: s, number: number + 1, stored: last.Progress, uniform: map[string]string{}, open: make([]*openFile, len(d.layouts))}
 	maps.Copy(w.uniform, last.Tables)
+	if number > 0 {
+		if err := w.publish(ctx, number, last); err != nil {
+			return nil, sink.Progress{}, err
+		}
+	}
 	return w, last.Progress, nil
 }
 
-// readLast returns a partition's last manifest and its number, which is zero if there is none.
+func (d *Destination) checkSiblings(ctx context.Context, s sink.Session) error {
+	for i := range s.Partition.Of {
+		if i == s.Partition.Index {
+			continue
+		}
+		sibling := s
+		sibling.Partition.Index = i
+		_, theirs, err := d.readLast(ctx, sibling.Slot())
+		if err = cmp.Or(err, s.CheckSibling(theirs.Progress)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLast returns a partition's last manifest, which may still be staged, and its number, which is zero if there is none.
 func (d *Destination) readLast(ctx context.Context, slot string) (uint64, Manifest, error) {
-	number, data, err := lastManifest(func(n uint64) ([]byte, error) { return d.objects.read(ctx, manifestPath(slot, n)) })
-	if err != nil || number == 0 {
+	read := func(n uint64) ([]byte, error) { return d.objects.read(ctx, manifestPath(slot, n)) }
+	number, data, err := lastManifest(read)
+	if err != nil {
 		return 0, Manifest{}, err
 	}
-	last, err := parseManifest(data, manifestPath(slot, number))
+	path := manifestPath(slot, number)
+	switch staged, err := d.objects.read(ctx, stagedManifestPath(slot, number+1)); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return 0, Manifest{}, err
+	default:
+		// A stale copy can stage a number again once that has been published, so this is looked for afterwards.
+		number++
+		path = manifestPath(slot, number)
+		if data, err = read(number); errors.Is(err, fs.ErrNotExist) {
+			data, path = staged, stagedManifestPath(slot, number)
+		} else if err != nil {
+			return 0, Manifest{}, err
+		}
+	}
+	if number == 0 {
+		return 0, Manifest{}, nil
+	}
+	last, err := parseManifest(data, path)
 	return number, last, err
 }
 

@@ -119,6 +119,45 @@ func TestCopyThatIsPausedAfterItsCommitSparesItsSuccessorsFiles(t *testing.T) {
 	}
 }
 
+func TestManifestAppearsOnlyOnceItsFilesAreInPlace(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir).(*writer)
+	must(t, apply(t, w, 1, "first"))
+	w.objects = mover{w.objects, func() error { return errors.New("killed") }}
+	if apply(t, w, 2, "second") == nil || !slices.Equal(visible(t, dir), []string{"first"}) {
+		t.Errorf("visible after the kill: %v", visible(t, dir))
+	}
+	// Nor may the next copy publish it, if a staged file has been lost meanwhile.
+	staged, _ := filepath.Glob(filepath.Join(dir, "_staged", "*", "2-[^m]*"))
+	must(t, os.Remove(staged[0]))
+	if _, _, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), session); err == nil || !slices.Equal(visible(t, dir), []string{"first"}) {
+		t.Errorf("without the file, Open gave %v", err)
+	}
+}
+
+func TestNumberThatAStaleCopyHasStagedAgainIsNotTakenForACommit(t *testing.T) {
+	dir := t.TempDir()
+	stale := open(t, dir)
+	must(t, apply(t, stale, 1, "first"), apply(t, open(t, dir), 2, "successor"))
+	if apply(t, stale, 9, "stale") == nil {
+		t.Error("the stale copy could commit")
+	}
+	must(t, apply(t, open(t, dir), 3, "third"))
+	staged, _ := filepath.Glob(filepath.Join(dir, "_staged", "*", "*"))
+	if got := visible(t, dir); !slices.Equal(got, []string{"first", "successor", "third"}) || len(staged) > 0 {
+		t.Errorf("the keys are %v, and %v are staged", got, staged)
+	}
+}
+
+func TestLocationThatIsDeletedUnderTheSinkGetsNoManifest(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir)
+	must(t, apply(t, w, 1, "first"), os.RemoveAll(dir))
+	if apply(t, w, 2, "second") == nil || len(visible(t, dir)) > 0 {
+		t.Errorf("the location has only %v, under a later checkpoint", visible(t, dir))
+	}
+}
+
 func TestLargeTransactionLeavesMemoryBeforeItsCommit(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir).(*writer)

@@ -1,12 +1,15 @@
 package parquet
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -94,7 +97,7 @@ func (w *writer) beginFile(table int, hour time.Time) error {
 	// The name owes nothing to the checkpoint, and no two attempts share one.
 	name := fmt.Sprintf("%d-%s", w.number, rand.Text())
 	f.Path, f.Staged = l.directory+directory+w.session.Slot()+"-"+name+".parquet", stagingDirectory(w.session.Slot())+name
-	f.encoder = newEncoder(spooled, l, shareOf(len(w.layouts)), w.session.Refuse)
+	f.encoder = newEncoder(spooled, name, l, shareOf(len(w.layouts)), w.session.Refuse)
 	w.open[table] = f
 	return nil
 }
@@ -135,6 +138,9 @@ func (w *writer) Flush(ctx context.Context) error {
 	return nil
 }
 
+// CheckSiblings implements sink.SiblingChecker.
+func (w *writer) CheckSiblings(ctx context.Context) error { return w.checkSiblings(ctx, w.session) }
+
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.moveIn(ctx, p); err != nil {
 		return err
@@ -146,15 +152,56 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		From: max(w.stored.Checkpoint, p.Start), Count: w.sum.Count, Digest: sink.Hex(w.sum.Digest),
 		Files: append([]File{}, w.files...), Rewritten: w.rewritten, Tables: w.uniform, Progress: p,
 	}
-	if err := w.createJSON(ctx, manifestPath(w.session.Slot(), w.number), m); err != nil {
+	if err := w.decide(ctx, m); err != nil {
 		return fmt.Errorf("create manifest %d: %w", w.number, err)
 	}
 	w.number, w.stored, w.files, w.rewritten, w.sum = w.number+1, p, nil, nil, client.Sum{}
-	if err := publish(ctx, w.objects, m); err != nil || w.swept {
+	if err := w.publish(ctx, w.number-1, m); err != nil || w.swept {
 		return err
 	}
 	w.swept = true
 	return w.sweepStaged(ctx)
+}
+
+// decide commits the next manifest by staging it. That fails if another copy has
+// taken its number, whether that one's manifest is still staged or is in place.
+func (w *writer) decide(ctx context.Context, m Manifest) error {
+	slot := w.session.Slot()
+	if w.number > 1 {
+		// Writing on into a location that was deleted or set back would leave a gap.
+		if _, err := w.objects.read(ctx, manifestPath(slot, w.number-1)); err != nil {
+			return fmt.Errorf("read the one before: %w", err)
+		}
+	}
+	if err := w.createJSON(ctx, stagedManifestPath(slot, w.number), m); err != nil {
+		return err
+	}
+	_, err := w.objects.read(ctx, manifestPath(slot, w.number))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, fs.ErrExist)
+}
+
+// publish puts a committed manifest's files in place, and then the manifest. Several copies
+// may do so at once. One that gets here late finds that the staged files have gone.
+func (w *writer) publish(ctx context.Context, number uint64, m Manifest) error {
+	for _, f := range slices.Concat(m.Files, m.Rewritten) {
+		err := w.objects.move(ctx, f.Staged, f.Path)
+		if errors.Is(err, fs.ErrNotExist) { // If the manifest is in place then so was the file, and it is readers who will miss it.
+			_, err = w.objects.read(ctx, manifestPath(w.session.Slot(), number))
+		}
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return sink.Fatal(fmt.Errorf("%s was committed, and is neither there nor at %s; put it back, or load a new location", f.Path, f.Staged))
+		case err != nil:
+			return fmt.Errorf("move %s into place: %w", f.Path, err)
+		}
+	}
+	if err := w.createJSON(ctx, manifestPath(w.session.Slot(), number), m); err != nil && !errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("publish manifest %d: %w", number, err)
+	}
+	return w.objects.remove(ctx, stagedManifestPath(w.session.Slot(), number))
 }
 
 // sweepStaged removes what earlier copies staged and never committed. It spares

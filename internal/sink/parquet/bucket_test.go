@@ -1,0 +1,77 @@
+package parquet
+
+import (
+	"io"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"sync/atomic"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+)
+
+// A slowService has read what it is to store, and calls during before it stores it.
+type slowService struct {
+	gofakes3.Backend
+	during atomic.Pointer[func()]
+}
+
+func (s *slowService) PutObject(bucket, key string, meta map[string]string, input io.Reader, size int64, conditions *gofakes3.PutConditions) (gofakes3.PutObjectResult, error) {
+	if during := s.during.Swap(nil); during != nil {
+		(*during)()
+	}
+	return s.Backend.PutObject(bucket, key, meta, input, size, conditions)
+}
+
+func (s *slowService) CopyObject(fromBucket, from, toBucket, to string, meta map[string]string) (gofakes3.CopyObjectResult, error) {
+	return gofakes3.CopyObject(s, fromBucket, from, toBucket, to, meta)
+}
+
+func TestTheImageHasADirectoryToSpoolIn(t *testing.T) {
+	recipe, err := os.ReadFile("../../../deploy/Dockerfile")
+	must(t, err)
+	found := regexp.MustCompile(`(?s)FROM scratch\n.*--chown=(\S+) \S+ /tmp\n.*USER (\S+)`).FindSubmatch(recipe)
+	if found == nil || string(found[1]) != string(found[2]) {
+		t.Error("the image has no /tmp that belongs to its user")
+	}
+}
+
+func TestMoveThatLandsLateInS3ReplacesNothing(t *testing.T) {
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_REGION": "us-east-1"} {
+		t.Setenv(name, value)
+	}
+	service := &slowService{Backend: s3mem.New()}
+	server := httptest.NewServer(gofakes3.New(service).Server())
+	defer server.Close()
+	b, err := newBucket("lake/kv", server.URL)
+	must(t, err, service.CreateBucket("lake"))
+	stage := func(name string) {
+		spooled, err := b.spool("test")
+		must(t, err)
+		defer spooled.Close()
+		_, err = spooled.WriteString(name)
+		must(t, err, b.create(t.Context(), name, spooled))
+	}
+	// The first round's stale move is of a new file, and the second's of a rewritten one.
+	for _, round := range []string{"1", "2"} {
+		stale, later := "stale"+round, "later"+round
+		stage(stale)
+		stage(later)
+		successor := make(chan error, 2)
+		service.during.Store(new(func() {
+			successor <- b.move(t.Context(), stale, "file")
+			successor <- b.move(t.Context(), later, "file")
+		}))
+		// It may fail, since that copy has been replaced.
+		if err := b.move(t.Context(), stale, "file"); len(successor) < 2 {
+			t.Fatalf("the move stored nothing: %v", err)
+		}
+		got, err := b.read(t.Context(), "file")
+		must(t, <-successor, <-successor, err)
+		if string(got) != later {
+			t.Errorf("the file is %s, want %s", got, later)
+		}
+	}
+}
