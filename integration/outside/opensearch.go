@@ -21,7 +21,7 @@ func StartOpenSearch(t testing.TB) *OpenSearch {
 	addr, port := address(t)
 	o := &OpenSearch{server: newServer(t), URL: "http://" + addr}
 	o.command = func() *exec.Cmd {
-		return Java("opensearch", "Launcher", "path.home="+o.dir, "node.name=test", "network.host=127.0.0.1",
+		return Java("opensearch", "Launcher", "path.home="+o.dir, "path.repo="+o.dir, "node.name=test", "network.host=127.0.0.1",
 			"http.port="+port, "transport.port=0", "discovery.type=single-node",
 			"http.type=netty4", "transport.type=netty4", "cluster.routing.allocation.disk.threshold_enabled=false")
 	}

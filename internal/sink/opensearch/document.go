@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"strconv"
 	"unicode/utf8"
 
@@ -16,6 +17,8 @@ import (
 
 const (
 	maxIDBytes = 512
+	// maxDepth is far below what overflows OpenSearch's stack, after which it never answers. Its own limit on a mapping is 20.
+	maxDepth = 100
 	// reservedPrefix begins every id that is not simply a key.
 	reservedPrefix = "~"
 	progressPrefix = reservedPrefix + "progress:"
@@ -31,13 +34,24 @@ func DocumentID(key []byte) []byte {
 	return hex.AppendEncode([]byte(reservedPrefix), hash[:])
 }
 
+// A write replaces only an older version of its document, or the same one too,
+// which may have been written under a tables file with other columns.
+const (
+	onlyOlder   = `"version_type":"external"`
+	sameOrOlder = `"version_type":"external_gte"`
+)
+
+// overwriting returns a change's lines as they replace the same version too, unless they do already.
+func overwriting(lines []byte) (_ []byte, ok bool) {
+	action, _, _ := bytes.Cut(lines, []byte("\n"))
+	return bytes.Replace(lines, []byte(onlyOlder), []byte(sameOrOlder), 1), bytes.Contains(action, []byte(onlyOlder))
+}
+
 // An encoder turns changes into the lines of a bulk request.
 type encoder struct {
-	set *tables.Set
-	// overwrite lets a write replace a document of the same version, which may
-	// have been written before the tables file had a column.
-	overwrite bool
-	row       []tables.Value
+	set     *tables.Set
+	aliases []string // To write through, for each table.
+	row     []tables.Value
 }
 
 // appendAction appends a change's two lines. If the change does not fit its
@@ -51,20 +65,59 @@ func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
 	if misfit != nil {
 		return dst, misfit
 	}
-	return e.appendRow(dst, t, c), nil
+	if (t.Value == tables.JSON || t.Value == tables.Any) && isTooDeep(c.Value) {
+		return dst, errTooDeep
+	}
+	return e.appendRow(dst, t, c, onlyOlder), nil
+}
+
+var errTooDeep = fmt.Errorf("its value is over %d levels deep, where each dot in a field's name is one", maxDepth)
+
+// isTooDeep reports whether a value is JSON with a path of over maxDepth levels.
+func isTooDeep(value []byte) bool {
+	var most int
+	for _, level := range []string{"{", "[", ".", `\u`} {
+		most += bytes.Count(value, []byte(level))
+	}
+	if most <= maxDepth || !tables.IsJSON(value) {
+		return false
+	}
+	var open []int // The depth of each object or array that has not ended.
+	var depth, dots int
+	for i := 0; i < len(value); i++ {
+		switch value[i] {
+		case '"':
+			for dots, i = 0, i+1; value[i] != '"'; i++ {
+				if value[i] == '.' || bytes.HasPrefix(value[i:], []byte(`\u002e`)) || bytes.HasPrefix(value[i:], []byte(`\u002E`)) {
+					dots++
+				}
+				if value[i] == '\\' {
+					i++
+				}
+			}
+		case ':': // The last string was a name.
+			depth = open[len(open)-1] + dots
+		case '{', '[':
+			depth++
+			open = append(open, depth)
+		case '}', ']':
+			depth, open = open[len(open)-1]-1, open[:len(open)-1]
+		}
+		if depth > maxDepth {
+			return true
+		}
+	}
+	return false
 }
 
 // appendRow appends the lines of a change whose columns are in e.row.
-func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change) []byte {
+func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change, replaces string) []byte {
 	dst = append(dst, `{"index":{`...)
 	if len(e.set.Tables) > 1 {
-		dst = append(ndjson.AppendField(dst, "_index", []byte(t.Index+StorageSuffix)), ',')
+		dst = append(ndjson.AppendField(dst, "_index", []byte(e.aliases[t.Position])), ',')
 	}
-	dst = append(ndjson.AppendField(dst, "_id", DocumentID(c.Key)), `,"version_type":"external`...)
-	if e.overwrite {
-		dst = append(dst, "_gte"...)
-	}
-	dst = append(strconv.AppendUint(append(dst, `","version":`...), uint64(c.TS), 10), "}}\n{"...)
+	dst = append(ndjson.AppendField(dst, "_id", DocumentID(c.Key)), ',')
+	dst = append(strconv.AppendUint(append(append(dst, replaces...), `,"version":`...), uint64(c.TS), 10), "}}\n{"...)
 	if t.Key == tables.Bytes {
 		dst = appendBase64(dst, "key_base64", c.Key)
 	} else {

@@ -3,11 +3,31 @@ package opensearch
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
+
+func TestDepthCountsNestingAndTheDotsInNames(t *testing.T) {
+	times := strings.Repeat
+	for value, want := range map[string]bool{
+		`{"` + times("a.", maxDepth-1) + `b":1}`:                        false,
+		`{"` + times("a.", maxDepth) + `b":1}`:                          true,
+		`{"` + times(`a\u002E`, maxDepth) + `b":1}`:                     true,
+		times(`{"a.b":`, maxDepth/2+1) + "1" + times("}", maxDepth/2+1): true,
+		times("[", maxDepth+1) + times("]", maxDepth+1):                 true,
+		`{"text":"\":` + times("{[.", maxDepth) + `"}`:                  false,
+		`{"all":[` + times(`{"a.b":[1.5]},`, maxDepth) + `{}]}`:         false,
+		times("{", maxDepth+1):                                          false, // It is not JSON, and so is stored as text.
+	} {
+		if got := isTooDeep([]byte(value)); got != want {
+			t.Errorf("%.60s is too deep: %t", value, got)
+		}
+	}
+}
 
 func FuzzNoChangeBreaksOutOfItsTwoLines(f *testing.F) {
 	f.Add([]byte("load/17"), []byte("{\n\"price\": 1\n}"), false)
@@ -21,6 +41,9 @@ func FuzzNoChangeBreaksOutOfItsTwoLines(f *testing.F) {
 			set.Tables[0].Value = tables.JSON
 		}
 		body, err := (&encoder{set: set}).appendAction([]byte(earlier), client.Change{TS: 7, Key: key, Value: value})
+		if errors.Is(err, errTooDeep) && len(value) > maxDepth && string(body) == earlier {
+			return
+		}
 		if (err == nil) != (anyValue || tables.IsJSON(value)) || err == nil && !anyValue && !json.Valid(value) || err != nil && string(body) != earlier {
 			t.Fatalf("%v, with %q", err, body)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -42,24 +43,65 @@ func (d *Destination) findAlias(ctx context.Context, t *tables.Table) error {
 	return d.call(ctx, http.MethodGet, storage(t)+"/_alias/"+url.PathEscape(t.Index), nil, nil)
 }
 
-// setUp prepares a table's index for a partition whose progress, if it has any, does not know the table.
-func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table, before sink.Progress) error {
-	if err := d.createIndex(ctx, s, t); err != nil {
-		return err
+// identify returns what tells a table's index from an earlier or later one of its name, and from
+// itself before it was restored. It also reports whether the index has a single shard.
+func (d *Destination) identify(ctx context.Context, t *tables.Table) (identity string, single bool, err error) {
+	var indexes map[string]struct{ Settings map[string]string }
+	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.number_of_shards?flat_settings=true", nil, &indexes)
+	settings := indexes[t.Index+StorageSuffix].Settings
+	return settings["index.uuid"] + "/" + settings["index.history.uuid"], settings["index.number_of_shards"] == "1", err
+}
+
+// openIndex returns the identity of a table's index, and whether that takes the place of one that was lost.
+// It refuses to go on into an index that may lack what the stored progress says that it has.
+func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.Table, stored progressRecord, home bool) (identity string, lost bool, err error) {
+	if stored.Tables[t.Name] == "" {
+		identity, err = d.setUp(ctx, s, t, stored)
+		return identity, false, err
 	}
-	err := d.checkUnused(ctx, s, t)
+	identity, single, err := d.identify(ctx, t)
 	if err == nil {
-		return d.checkIndex(ctx, t, before) // Another partition may have made it from an older file.
+		err = d.findAlias(ctx, t)
+	}
+	gone, was := status(err) == http.StatusNotFound, stored.Indexes[t.Name]
+	switch {
+	case err != nil && !gone:
+		return "", false, err
+	case !gone && (was == identity || was == "" || home && single): // One shard is restored as it was at one moment, with the progress in it.
+		return identity, false, d.mapColumns(ctx, t, stored.Columns)
+	case home && !gone:
+		return "", false, sink.Fatal(fmt.Errorf("the index %s%s has been restored, and some of its shards may be older than the progress in it; "+
+			"delete all of this sink's indexes and start it as a new one", t.Index, StorageSuffix))
+	case !slices.Contains(s.Resend, t.Name):
+		return "", false, sink.Fatal(fmt.Errorf("the index %s%s that this partition loaded is gone, has lost its alias, or has been replaced or restored; "+
+			"delete it unless the sink has made it anew, and start each partition once with --resend %s to load it again", t.Index, StorageSuffix, t.Name))
+	}
+	identity, err = d.setUp(ctx, s, t, stored)
+	return identity, true, err
+}
+
+// setUp prepares a table's index for a partition that has nothing in it, and returns its identity.
+func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table, before progressRecord) (string, error) {
+	if err := d.createIndex(ctx, s, t); err != nil {
+		return "", err
+	}
+	identity, _, err := d.identify(ctx, t)
+	if err != nil {
+		return "", err
+	}
+	err = d.checkUnused(ctx, s, t)
+	if err == nil {
+		return identity, d.mapColumns(ctx, t, nil) // Another partition may have made it from an older file.
 	}
 	// Another copy of this partition may have begun since we looked.
 	stored, _, again := d.readProgress(ctx, s)
 	if again != nil {
-		return again
+		return "", again
 	}
-	if stored.Owner != before.Owner || stored.Tables[t.Name] != "" {
-		return errors.New("another copy of this sink has just started")
+	if stored.Owner != before.Owner || stored.Tables[t.Name] != before.Tables[t.Name] {
+		return "", errors.New("another copy of this sink has just started")
 	}
-	return err
+	return "", err
 }
 
 // createIndex leaves the mapping of whole values to OpenSearch, or to the user's index template.
@@ -124,23 +166,18 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 	})
 }
 
-// checkIndex makes sure that a table's index is still there, and maps its new columns.
-func (d *Destination) checkIndex(ctx context.Context, t *tables.Table, stored sink.Progress) error {
-	err := d.findAlias(ctx, t)
-	if status(err) == http.StatusNotFound {
-		return sink.Fatal(fmt.Errorf("the index %s%s, or its alias %[1]s, is gone, though the sink's progress says that it is loaded; "+
-			"start the sink with --resend %[3]s to load it again", t.Index, StorageSuffix, t.Name))
-	}
-	changed := t.ChangedSince(stored.Columns)
-	if err != nil || len(changed) == 0 {
-		return err
+// mapColumns maps those of a table's columns that are not among mapped.
+func (d *Destination) mapColumns(ctx context.Context, t *tables.Table, mapped tables.Definitions) error {
+	changed := t.ChangedSince(mapped)
+	if len(changed) == 0 {
+		return nil
 	}
 	fields := object{}
 	for _, i := range changed {
 		fields[t.Columns[i].Name] = fieldMapping(t.Columns[i].Type)
 	}
 	body, _ := json.Marshal(object{"properties": fields})
-	err = d.call(ctx, http.MethodPut, storage(t)+"/_mapping", body, nil)
+	err := d.call(ctx, http.MethodPut, storage(t)+"/_mapping", body, nil)
 	if status(err) == http.StatusBadRequest {
 		return sink.Fatal(fmt.Errorf("map the new columns of %s; a field cannot change its type, so give the column a new name: %w", t.Index, err))
 	}
@@ -149,19 +186,29 @@ func (d *Destination) checkIndex(ctx context.Context, t *tables.Table, stored si
 
 // Backfill implements sink.Backfiller. It writes each document again under its own version,
 // for a dropped column too, which would otherwise stay in only those that have not changed.
-func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, _ func() error) error {
+func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit func() error) error {
+	interrupted := w.rewriting
+	w.rewriting = nil
 	for _, t := range w.d.set.Tables {
-		if len(t.ChangedSince(filled)) == 0 && !w.d.set.Definitions().Lacks(filled, t.Name) {
+		if len(t.ChangedSince(filled)) > 0 || w.d.set.Definitions().Lacks(filled, t.Name) || slices.Contains(interrupted, t.Name) {
+			w.rewriting = append(w.rewriting, t.Name)
+		}
+	}
+	// The list is stored first, so that the next start goes through these tables again, whichever file it has.
+	// And only a commit gives a connection the aliases to write through.
+	if len(w.rewriting) > 0 || !w.sole {
+		if err := commit(); err != nil {
+			return err
+		}
+	}
+	for _, t := range w.d.set.Tables {
+		if !slices.Contains(w.rewriting, t.Name) {
 			continue
 		}
-		// This stays on, because the copy before may still be writing documents without the column.
-		w.mu.Lock()
-		w.encoder.overwrite = true
-		w.mu.Unlock()
 		// A document with a misfit is reported, and gets the columns that do fit.
 		encode := func(e *encoder, dst []byte, c client.Change) (_ []byte, misfit error) {
 			e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
-			return e.appendRow(dst, t, c), misfit
+			return e.appendRow(dst, t, c, sameOrOlder), misfit
 		}
 		err := w.d.scroll(ctx, t, true, func(_ string, doc document) error {
 			c := doc.change(t.Value)
@@ -174,7 +221,8 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, _ func
 			return err
 		}
 	}
-	return nil
+	w.rewriting = nil // The next commit has the file that the documents now follow.
+	return w.Flush(ctx)
 }
 
 // scroll visits every document that a table's index has by now, with the fields that source selects.

@@ -6,6 +6,9 @@
 // of a document that was really deleted, and a late write would bring it back.
 // Readers search an alias that hides tombstones and the sink's progress.
 //
+// Each copy of the sink writes through aliases of its own, which its successor
+// removes. They go with a deleted index too, so no write can make that again.
+//
 // Transactions are not atomic here. A checkpoint says that every document is
 // at least that new.
 package opensearch
@@ -14,11 +17,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -49,6 +54,8 @@ type Destination struct {
 	set  *tables.Set
 	base string // The URL of the cluster.
 	http *http.Client
+	// token tells this copy's aliases from another's.
+	token string
 }
 
 // New checks cfg. It does not connect.
@@ -64,7 +71,7 @@ func New(cfg Config) (*Destination, error) {
 		}
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, MaxIdleConnsPerHost: maxBulksInFlight + 1}
-	return &Destination{set, strings.TrimSuffix(u.String(), "/"), &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+	return &Destination{set, strings.TrimSuffix(u.String(), "/"), &http.Client{Transport: transport, Timeout: requestTimeout}, strings.ToLower(rand.Text()[:12])}, nil
 }
 
 // storage returns the path of the index behind a table's alias.
@@ -85,7 +92,15 @@ type revision struct {
 // progressDocument lives in an index that it describes, so that deleting or
 // restoring the index takes the progress along.
 type progressDocument struct {
-	Progress sink.Progress `json:"rangefeed"`
+	Record progressRecord `json:"rangefeed"`
+}
+
+type progressRecord struct {
+	sink.Progress
+	// Indexes gives the identity of each table's index, which is another once that has been deleted or restored.
+	Indexes map[string]string `json:"indexes,omitempty"`
+	// Rewriting lists the tables whose documents may have the columns of some other file than the stored one.
+	Rewriting []string `json:"rewriting,omitempty"`
 }
 
 // Open implements sink.Destination.
@@ -94,9 +109,29 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err != nil {
 		return nil, sink.Progress{}, err
 	}
-	if err := s.Admit(stored); err != nil {
+	if err := s.Admit(stored.Progress); err != nil {
 		return nil, sink.Progress{}, err
 	}
+	if err := d.checkSiblings(ctx, s); err != nil {
+		return nil, sink.Progress{}, err
+	}
+	p, identities := stored.Progress, map[string]string{}
+	for _, t := range d.set.Tables {
+		identity, lost, err := d.openIndex(ctx, s, t, stored, t == at.home)
+		if err != nil {
+			return nil, sink.Progress{}, err
+		}
+		if identities[t.Name] = identity; lost {
+			p = p.Anew(t.Name)
+		}
+	}
+	if was := stored.Indexes[at.home.Name]; was != "" && was != identities[at.home.Name] {
+		stored.Rewriting = slices.Sorted(maps.Keys(identities)) // The progress was restored, and the other indexes may have had a later file.
+	}
+	return newWriter(ctx, d, s, at, identities, stored.Rewriting), p, nil
+}
+
+func (d *Destination) checkSiblings(ctx context.Context, s sink.Session) error {
 	for i := range s.Partition.Of {
 		if i == s.Partition.Index {
 			continue
@@ -104,24 +139,11 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		sibling := s
 		sibling.Partition.Index = i
 		theirs, _, err := d.readProgress(ctx, sibling)
-		if err = cmp.Or(err, s.CheckSibling(theirs)); err != nil {
-			return nil, sink.Progress{}, err
+		if err = cmp.Or(err, s.CheckSibling(theirs.Progress)); err != nil {
+			return err
 		}
 	}
-	for _, t := range d.set.Tables {
-		switch {
-		case stored.Tables[t.Name] == "":
-			err = d.setUp(ctx, s, t, stored)
-		case slices.Contains(s.Resend, t.Name):
-			err = cmp.Or(d.createIndex(ctx, s, t), d.checkIndex(ctx, t, stored))
-		default:
-			err = d.checkIndex(ctx, t, stored)
-		}
-		if err != nil {
-			return nil, sink.Progress{}, err
-		}
-	}
-	return newWriter(ctx, d, s, at), stored, nil
+	return nil
 }
 
 // A place is where a partition's progress is, or is to go.
@@ -130,13 +152,11 @@ type place struct {
 	revision
 }
 
-func (p place) path(s sink.Session) string {
-	return storage(p.home) + "/_doc/" + url.PathEscape(progressPrefix+s.Slot())
-}
+func progressPath(s sink.Session) string { return "/_doc/" + url.PathEscape(progressPrefix+s.Slot()) }
 
 // readProgress looks in every index. The progress goes to that of the lowest
 // prefix, and stays there though a table with a lower one is added.
-func (d *Destination) readProgress(ctx context.Context, s sink.Session) (sink.Progress, place, error) {
+func (d *Destination) readProgress(ctx context.Context, s sink.Session) (progressRecord, place, error) {
 	sorted := slices.SortedFunc(slices.Values(d.set.Tables), tables.Compare)
 	for _, t := range sorted {
 		var found struct {
@@ -144,12 +164,12 @@ func (d *Destination) readProgress(ctx context.Context, s sink.Session) (sink.Pr
 			Source progressDocument `json:"_source"`
 		}
 		// A replica may be behind, and would fail the compare-and-set.
-		err := d.call(ctx, http.MethodGet, place{home: t}.path(s)+"?preference=_primary", nil, &found)
+		err := d.call(ctx, http.MethodGet, storage(t)+progressPath(s)+"?preference=_primary", nil, &found)
 		if status(err) != http.StatusNotFound {
-			return found.Source.Progress, place{t, found.revision}, err
+			return found.Source.Record, place{t, found.revision}, err
 		}
 	}
-	return sink.Progress{}, place{home: sorted[0]}, nil
+	return progressRecord{}, place{home: sorted[0]}, nil
 }
 
 var errAnswerTooLarge = fmt.Errorf("OpenSearch's answer has over %d bytes", maxResponseBytes)

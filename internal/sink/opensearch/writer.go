@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -51,6 +52,10 @@ type writer struct {
 	stop     context.CancelFunc
 	senders  sync.WaitGroup
 
+	identities map[string]string // Of the indexes, as Open found them.
+	rewriting  []string          // For the next commit to store.
+	sole       bool              // Whether this connection has its aliases, and has removed all others.
+
 	mu       sync.Mutex
 	changed  *sync.Cond // Of any field below.
 	encoder  encoder
@@ -59,8 +64,11 @@ type writer struct {
 	err      error
 }
 
-func newWriter(ctx context.Context, d *Destination, s sink.Session, progress place) *writer {
-	w := &writer{d: d, session: s, progress: progress, encoder: encoder{set: d.set}}
+func newWriter(ctx context.Context, d *Destination, s sink.Session, progress place, identities map[string]string, rewriting []string) *writer {
+	w := &writer{d: d, session: s, progress: progress, identities: identities, rewriting: rewriting, encoder: encoder{set: d.set}}
+	for _, t := range d.set.Tables {
+		w.encoder.aliases = append(w.encoder.aliases, w.aliasPrefix(t)+d.token)
+	}
 	w.changed = sync.NewCond(&w.mu)
 	ctx, w.stop = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { w.finish(0, ctx.Err()) })
@@ -132,11 +140,13 @@ func (w *writer) finish(bulks int, err error) {
 // send returns once each change is in the index, superseded there, or refused.
 func (w *writer) send(ctx context.Context, b bulk) error {
 	for try := range maxBulkTries {
-		busy, err := w.sendOnce(ctx, b)
-		if err != nil || len(busy.changes) == 0 {
+		again, busy, err := w.sendOnce(ctx, b)
+		if err != nil || len(again.changes) == 0 {
 			return err
 		}
-		b = busy
+		if b = again; !busy {
+			continue
+		}
 		select {
 		case <-time.After(firstPause << try):
 		case <-ctx.Done():
@@ -146,7 +156,8 @@ func (w *writer) send(ctx context.Context, b bulk) error {
 	return errors.New("OpenSearch keeps answering that it is too busy or out of disk")
 }
 
-func (w *writer) sendOnce(ctx context.Context, b bulk) (busy bulk, err error) {
+// sendOnce returns what must be sent again, and whether that is because OpenSearch is busy.
+func (w *writer) sendOnce(ctx context.Context, b bulk) (again bulk, busy bool, err error) {
 	var answer struct {
 		Items []struct {
 			Index struct {
@@ -155,33 +166,39 @@ func (w *writer) sendOnce(ctx context.Context, b bulk) (busy bulk, err error) {
 			}
 		}
 	}
-	err = w.d.call(ctx, http.MethodPost, storage(w.progress.home)+"/_bulk?filter_path=items.*.status,items.*.error", b.body, &answer)
+	err = w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true&filter_path=items.*.status,items.*.error", b.body, &answer)
 	switch {
 	case status(err) == http.StatusTooManyRequests:
-		return b, nil
+		return b, true, nil
 	case err != nil:
-		return bulk{}, err
+		return bulk{}, false, err
 	case len(answer.Items) != len(b.changes):
-		return bulk{}, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Items), len(b.changes))
+		return bulk{}, false, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Items), len(b.changes))
 	}
 	for i, item := range answer.Items {
 		switch item.Index.Status {
 		case http.StatusOK, http.StatusCreated:
-		case http.StatusConflict: // The index has this version, or a later one.
+		case http.StatusConflict:
+			// The index has a later version, or this one, perhaps from a copy with fewer columns. Only a second
+			// try may replace that, so that the first tries of a copy that is being evicted can do no harm.
+			if lines, ok := overwriting(b.lines(i)); ok {
+				again.add(b.changes[i], append(again.body, lines...))
+			}
 		case http.StatusTooManyRequests:
-			busy.add(b.changes[i], append(busy.body, b.lines(i)...))
+			again.add(b.changes[i], append(again.body, b.lines(i)...))
+			busy = true
 		case http.StatusBadRequest:
 			if isAboutIndex(item.Index.Error) {
-				return bulk{}, &statusError{item.Index.Status, item.Index.Error}
+				return bulk{}, false, &statusError{item.Index.Status, item.Index.Error}
 			}
 			if err := w.session.Refuse(b.changes[i], &statusError{item.Index.Status, item.Index.Error}); err != nil {
-				return bulk{}, err
+				return bulk{}, false, err
 			}
 		default:
-			return bulk{}, &statusError{item.Index.Status, item.Index.Error}
+			return bulk{}, false, &statusError{item.Index.Status, item.Index.Error}
 		}
 	}
-	return busy, nil
+	return again, busy, nil
 }
 
 // isAboutIndex recognises the one 400 that is no fault of the document.
@@ -199,25 +216,39 @@ func (w *writer) Flush(context.Context) error {
 	return w.err
 }
 
-func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
+// CheckSiblings implements sink.SiblingChecker.
+func (w *writer) CheckSiblings(ctx context.Context) error { return w.d.checkSiblings(ctx, w.session) }
+
+func (w *writer) Commit(ctx context.Context, p sink.Progress) (err error) {
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
-	// A write to a deleted index makes a new one, without the alias and the older
-	// documents. Only the index that has the progress would be missed by itself.
 	for _, t := range w.d.set.Tables {
-		if t != w.progress.home {
-			if err := w.d.findAlias(ctx, t); err != nil {
-				return err
-			}
+		identity, _, err := w.d.identify(ctx, t)
+		if err != nil {
+			return err
+		}
+		if identity != w.identities[t.Name] {
+			return fmt.Errorf("the index %s%s has been replaced or restored", t.Index, StorageSuffix) // The next Open says what to do.
 		}
 	}
-	condition := "?op_type=create"
-	if w.progress.revision.Term != 0 {
-		condition = fmt.Sprintf("?if_seq_no=%d&if_primary_term=%d", w.progress.revision.SeqNo, w.progress.revision.Term)
+	var evictions []object
+	if !w.sole {
+		if evictions, err = w.addAliases(ctx); err != nil {
+			return err
+		}
 	}
-	body, _ := json.Marshal(progressDocument{p})
-	return w.d.call(ctx, http.MethodPut, w.progress.path(w.session)+condition, body, &w.progress.revision)
+	condition := "op_type=create"
+	if w.progress.revision.Term != 0 {
+		condition = fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", w.progress.revision.SeqNo, w.progress.revision.Term)
+	}
+	body, _ := json.Marshal(progressDocument{progressRecord{p, w.identities, w.rewriting}})
+	path := "/" + url.PathEscape(w.encoder.aliases[w.progress.home.Position]) + progressPath(w.session)
+	if err := w.d.call(ctx, http.MethodPut, path+"?require_alias=true&"+condition, body, &w.progress.revision); err != nil {
+		return err
+	}
+	w.sole = true
+	return w.d.changeAliases(ctx, evictions)
 }
 
 func (w *writer) Close() {

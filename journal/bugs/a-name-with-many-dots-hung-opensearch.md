@@ -1,0 +1,8 @@
+# A field's name with many dots hung the OpenSearch sink
+
+OpenSearch makes an object of each part of a dotted name. With 5,000 dots its stack overflowed and it never answered, so the sink could neither go on nor name the key.
+
+The sink now refuses JSON that is over 100 levels deep, and counts each dot in a name as a level. OpenSearch's own limit on a mapping is 20, so this takes something away only from
+an index that has raised that, or does not map its values.
+
+Tests: `TestWrongDocumentsInOpenSearch/FieldNameWithManyDotsIsSetAside`, `TestDepthCountsNestingAndTheDotsInNames`.
