@@ -48,10 +48,55 @@ func sameLines(t *testing.T, got []string, want ...string) {
 	}
 }
 
-// flinkGuide returns the guide's setting, and then its table and its query, which end with the topic.
+// flinkGuide returns the guide's setting, and then its other statements, from the table of invoices to the query. They end with the topics.
 func flinkGuide(t testing.TB, broker string) (setting string, statements []string) {
-	all := strings.Split(strings.Replace(block(t, "kafka.md", "sql"), "'localhost:9092'", "'"+broker+"', 'scan.bounded.mode' = 'latest-offset'", 1), ";\n")
-	return strings.NewReplacer("'", "", " = ", "=").Replace(all[0]), all[1:]
+	all := strings.Split(strings.ReplaceAll(block(t, "kafka.md", "sql"), "'localhost:9092'", "'"+broker+"', 'scan.bounded.mode' = 'latest-offset'"), ";\n")
+	return strings.NewReplacer("'", "", " = ", "=").Replace(all[0]), all[1 : len(all)-1]
+}
+
+// plainSums has a changelog that shows what each record does, whatever the pace of the checkpoints.
+const plainSums = "SELECT carrier, sum(amount) FROM invoices GROUP BY carrier"
+
+// flinkTotals runs the guide's whole job on the topics of the sink "connect", and returns the rows that it ends with.
+func flinkTotals(t *testing.T, broker string) (rows []string) {
+	setting, guide := flinkGuide(t, broker)
+	for _, line := range linesBy(t, reader(append([]string{"Flink", setting}, guide...)...))[fmt.Sprint(len(guide))] {
+		if row := line[len("+I"):]; line[0] == '+' {
+			rows = append(rows, row)
+		} else {
+			i := slices.Index(rows, row)
+			rows = slices.Delete(rows, i, i+1)
+		}
+	}
+	return rows
+}
+
+func TestTheGuidesFlinkJobHasNoTotalWhileTheTopicLacksAnInvoice(t *testing.T) {
+	t.Parallel()
+	k, l := outside.StartKafka(t), startLab(t)
+	file := filepath.Join(t.TempDir(), "tables.yaml")
+	must(t, os.WriteFile(file, []byte(block(t, "tables.md", "yaml")), 0o600))
+	step := func(partitions string, writes map[string]string) {
+		for key, amount := range writes {
+			writes[key] = `{"carrier":"east","total":{"amount":` + amount + `}}`
+		}
+		must(t, l.commit(t.Context(), writes))
+		for partition := range strings.FieldsSeq(partitions) {
+			l.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "connect", "--tables", file, "--dead-letter",
+				"--partition", partition, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, 0, "")
+		}
+	}
+	step("0/2", map[string]string{"invoice/1": "100", "invoice/2": "20", "invoice/3": "3", "invoice/4": "0.4"})
+	sameLines(t, flinkTotals(t, k.Addr), "[east, null]")
+	step("0/2 1/2", map[string]string{"invoice/5": "5000.005"})
+	sameLines(t, flinkTotals(t, k.Addr), "[east, null]")
+	step("0/2 1/2", map[string]string{"invoice/5": "5000"})
+	sameLines(t, flinkTotals(t, k.Addr), "[east, 5123.40]")
+
+	// Flink would round this to the type that the job declares.
+	must(t, os.WriteFile(file, []byte(strings.Replace(block(t, "tables.md", "yaml"), "decimal(12,2)", "decimal(13,3)", 1)), 0o600))
+	step("0/2 1/2", map[string]string{"invoice/5": "5000.005"})
+	sameLines(t, flinkTotals(t, k.Addr), "[east, null]")
 }
 
 func TestTheGuidesFlinkJobSurvivesADeadLetterAndTheLastDayOfTime(t *testing.T) {
@@ -73,7 +118,7 @@ func TestTheGuidesFlinkJobSurvivesADeadLetterAndTheLastDayOfTime(t *testing.T) {
 			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, 0, "")
 	}
 	setting, guide := flinkGuide(t, k.Addr)
-	got := linesBy(t, reader("Flink", setting, guide[0], guide[1], "SELECT issued FROM invoices WHERE id = 2"))
+	got := linesBy(t, reader("Flink", setting, guide[0], plainSums, "SELECT issued FROM invoices WHERE id = 2"))
 	sameLines(t, got["2"][len(got["2"])-1:], "+U[east, 250.00]")
 	sameLines(t, got["3"], "+I[+10000-01-01T04:59:59Z]")
 }
@@ -95,7 +140,7 @@ func TestFlinkSumsANewColumnExactlyWithOrWithoutAKey(t *testing.T) {
 
 	setting, guide := flinkGuide(t, k.Addr)
 	keyless := strings.Replace(guide[0], "`key` STRING PRIMARY KEY NOT ENFORCED,", "", 1)
-	for _, statements := range [][]string{{setting, guide[0], guide[1]}, {keyless, guide[1]}} {
+	for _, statements := range [][]string{{setting, guide[0], plainSums}, {keyless, plainSums}} {
 		got := linesBy(t, reader(append([]string{"Flink"}, statements...)...))[fmt.Sprint(len(statements)-1)]
 		if last := got[len(got)-1]; !strings.HasSuffix(last, "[east, 4051.00]") {
 			t.Errorf("%s ends with %s", statements[0], last)
@@ -149,7 +194,7 @@ func TestStandardReadersOfDebezium(t *testing.T) {
 			return fmt.Sprintf("CREATE TABLE `%s` (%s) WITH (%s", topic, columns, with)
 		}
 		const opaque = "`key` STRING, key_base64 BYTES, `value` STRING, value_base64 BYTES"
-		got := linesBy(t, reader("Flink", guide[0], guide[1],
+		got := linesBy(t, reader("Flink", guide[0], plainSums,
 			like("t", "id BIGINT, name STRING, n BIGINT, ratio DOUBLE, small DECIMAL(4,2), money DECIMAL(18,2), wide DECIMAL(38,10), "+
 				"paid BOOLEAN, due TIMESTAMP_LTZ(6), `day` INT, extra STRING", "'true'"), "SELECT * FROM t",
 			like("raw-keys", opaque, "'true'"), "SELECT * FROM `raw-keys`",

@@ -13,6 +13,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/kafka"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 func TestKafkaKeepsItsSnapshotAndRefusesATopicThatHasVanished(test *testing.T) {
@@ -93,6 +98,71 @@ func TestKafkaKeepsItsSnapshotAndRefusesATopicThatHasVanished(test *testing.T) {
 	killed.kill()
 	sync(0, "")
 	reloaded()
+}
+
+func TestKafkaRefusesATopicThatHasLostRecords(test *testing.T) {
+	test.Parallel()
+	k := startKafka(test, false)
+	t := &typedTrial{T: test, lab: startLab(test), system: k, name: "lost", file: filepath.Join(test.TempDir(), "tables.yaml")}
+	t.declare("n: bigint")
+	t.from = t.lab.now(t)
+	must(t, t.lab.commit(t.Context(), numbered("lost/invoice/1", 0, 100, 30)))
+	until := t.lab.now(t).String()
+	t.start("--until", until).expectExit(t, 0, "")
+	for _, topic := range []string{"lost-invoices", "lost-loads", "lost.progress.lost.0"} {
+		k.consume(t, topic, func(*kgo.Record) {}) // This waits for the commit's markers, which the crash might leave unwritten.
+	}
+	k.Crash()
+	k.LoseRecords("lost-invoices", 1)
+	k.Start()
+	t.start("--until", until).expectExit(t, 1, "has lost records")
+	t.start("--until", until, "--resend", "invoices").expectExit(t, 1, "has lost records")
+
+	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+	must(t, err)
+	defer c.Close()
+	_, err = kadm.NewClient(c).DeleteTopic(t.Context(), "lost-invoices")
+	must(t, err)
+	eventually(t, "the topic is loaded again", func() error {
+		s := t.start("--until", until, "--resend", "invoices")
+		if <-s.exited; !s.cmd.ProcessState.Success() { // The broker may not have heard of the deletion yet.
+			return errors.New(s.output())
+		}
+		return nil
+	})
+	must(t, atLeast(len(k.column(t, t.name, "invoices", "n")), 100))
+}
+
+func TestOfTwoKafkaSinksThatFindATopicEmptyOnlyOneTakesIt(t *testing.T) {
+	t.Parallel()
+	k := startKafka(t, false)
+	open := func(name string) (err error) {
+		d, err := kafka.New(kafka.Config{Brokers: []string{k.Addr}, Name: name, Tables: tables.Default("shared"), Partitions: 1, TransactionTimeout: patience})
+		must(t, err)
+		session := sink.Session{Name: name, Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil }}
+		eventually(t, name+" is admitted or refused", func() error {
+			var w sink.Writer
+			if w, _, err = d.Open(t.Context(), session); err == nil {
+				t.Cleanup(w.Close)
+			} else if !strings.Contains(err.Error(), "another sink") {
+				return err
+			}
+			return nil
+		})
+		return err
+	}
+	must(t, open("first")) // It has written nothing yet.
+	if open("second") == nil {
+		t.Error("both sinks may write to the topic")
+	}
+	must(t, open("first"))
+
+	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+	must(t, err)
+	defer c.Close()
+	_, err = kadm.NewClient(c).DeleteTopic(t.Context(), "shared")
+	must(t, err)
+	eventually(t, "the claim has gone with the topic", func() error { return open("second") })
 }
 
 func TestKafkasCheckpointsSayWhatTheTopicLacks(test *testing.T) {

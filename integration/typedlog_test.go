@@ -80,6 +80,7 @@ func TestContractOfTypedLogs(t *testing.T) {
 			run("TablesMoveTogetherThroughKillsAndGainAColumnAndATable", "together", tablesMoveTogether)
 			run("MisfitStopsTheSinkOrIsSetAside", "misfit", misfitInALog)
 			run("ColumnOrUnfinishedTableIsDropped", "dropped", droppedFromALog)
+			run("RunningPartitionWithAnOlderFileStops", "older", olderPartitionOfALog)
 			run("AnotherSinksOutputIsRefused", "taken", anotherSinksLog)
 		})
 	}
@@ -312,6 +313,17 @@ func droppedFromALog(t *typedTrial) {
 	sync(0, "")
 	t.expectTable("memos", "id", map[string]string{"dropped/note/7": "7"})
 	t.expectTable("invoices", "amount", map[string]string{"dropped/invoice/1": "1.00", "dropped/invoice/2": "30.00"})
+}
+
+func olderPartitionOfALog(t *typedTrial) {
+	t.declare(`amount: "decimal(19,2)"`)
+	must(t, t.bill(1, 2, 3, 4, 5, 6, 7, 8))
+	t.from = t.lab.now(t)
+	running := t.start("--partition", "1/2")
+	t.lab.waitForAck(t, t.name+".1", t.lab.now(t), running)
+	t.declare(`amount: "decimal(19,2)", carrier: text`)
+	t.start("--partition", "0/2", "--until", t.lab.now(t).String()).expectExit(t, 0, "")
+	running.expectExit(t, 1, "invoices.carrier")
 }
 
 func anotherSinksLog(t *typedTrial) {

@@ -58,6 +58,15 @@ type Kafka struct {
 // StartKafka starts a broker for the length of the test.
 func StartKafka(t testing.TB) *Kafka { return startKafka(t, kafkaExtras{}) }
 
+// LoseRecords empties one partition of a topic while the broker is down, and leaves the topic's id as it is.
+func (k *Kafka) LoseRecords(topic string, partition int) {
+	files, err := filepath.Glob(filepath.Join(k.dir, "data", fmt.Sprint(topic, "-", partition), "0*"))
+	must(k.t, err)
+	for _, file := range files {
+		must(k.t, os.Remove(file))
+	}
+}
+
 // A SecuredKafka has two listeners with TLS beside its open one.
 type SecuredKafka struct {
 	*Kafka

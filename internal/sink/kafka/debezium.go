@@ -100,7 +100,7 @@ func (f *debeziumFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 		op, dst = "u", table.appendRow(dst, c.Key, c.Value, c.sentRow)
 	case c.Row:
 		op, dst = "r", append(dst, "null"...)
-	case c.Before != nil:
+	case c.Before != nil && !c.keyOnly:
 		f.before, _ = table.Row(f.before, c.Key, c.Before, false) // A misfit must not stop the change that corrects it.
 		op, dst = "u", table.appendRow(dst, c.Key, c.Before, f.before)
 	case c.Delete: // Readers look for its key here.

@@ -24,6 +24,8 @@ type entry struct {
 	// resent marks a row that the topic has had before, when its columns were sentRow.
 	resent  bool
 	sentRow []tables.Value
+	// keyOnly marks a delete whose previous value is too large to send.
+	keyOnly bool
 }
 
 // A format turns the feed into records.

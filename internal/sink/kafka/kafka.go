@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -142,14 +143,23 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 	if err := w.fence(ctx); err != nil {
 		return stored, err
 	}
-	stored, err = w.admit(ctx, admin, kgo.ReadCommitted())
-	if err == nil {
+	if err := w.checkEnded(ctx, admin); err != nil {
+		return stored, err
+	}
+	last, err := w.admit(ctx, admin, kgo.ReadCommitted())
+	if stored = last.Progress; err == nil {
 		err = w.checkUnused(ctx, admin, stored)
+	}
+	if err == nil {
+		err = w.claimTopics(ctx, admin, stored)
+	}
+	if err == nil {
+		err = w.learnEnds(ctx, admin)
 	}
 	if err != nil {
 		return stored, err
 	}
-	return stored, w.learnEnds(ctx, admin)
+	return stored, w.checkLengths(last)
 }
 
 // fence returns only once the last transaction under the sink's id has ended, one way or the other.
@@ -171,16 +181,53 @@ func (w *writer) fence(ctx context.Context) (err error) {
 	return err
 }
 
+// checkEnded refuses to go on after a transaction that the brokers count as ended, and that some
+// partition still has open. A broker that restarts amid a commit can skip its markers so. Reading
+// the progress would wait for ever, and this copy's first transaction would decide that one's fate.
+func (w *writer) checkEnded(ctx context.Context, admin *kadm.Client) error {
+	id, epoch, err := w.producer.ProducerID(ctx)
+	if err != nil {
+		return err
+	}
+	written := kadm.TopicsSet{}
+	for _, name := range append(w.sideTopics(), w.progressTopic(w.session.Partition.Index)) {
+		written.Add(name, 0)
+	}
+	for _, t := range w.topics {
+		for i := range t.ends {
+			written.Add(t.name, int32(i))
+		}
+	}
+	described, err := admin.DescribeProducers(ctx, written)
+	if err != nil {
+		return err
+	}
+	var open []string
+	for _, partition := range described.SortedPartitions() {
+		if partition.Err != nil {
+			return fmt.Errorf("describe the producers of topic %s: %w", partition.Topic, partition.Err)
+		}
+		if p, ours := partition.ActiveProducers[id]; ours && p.ProducerEpoch < epoch && p.CurrentTxnStartOffset >= 0 {
+			open = append(open, fmt.Sprintf("%s-%d at offset %d", p.Topic, p.Partition, p.CurrentTxnStartOffset))
+		}
+	}
+	if len(open) == 0 {
+		return nil
+	}
+	return sink.Fatal(fmt.Errorf("the brokers have left a transaction of this sink hanging, in %s, and readers cannot pass it; "+
+		"other partitions may have committed it, so aborting it could repeat or lose changes: load new topics under a new name", strings.Join(open, ", ")))
+}
+
 // admit reads the last progress, and asks whether this copy may follow it.
-func (w *writer) admit(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel) (sink.Progress, error) {
+func (w *writer) admit(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel) (progressRecord, error) {
 	stored, err := w.readProgress(ctx, admin, isolation, w.session.Partition.Index)
 	if err == nil {
 		err = w.session.Admit(stored.Progress)
 	}
-	if err != nil {
-		return sink.Progress{}, err
+	if err == nil {
+		stored.Progress, err = w.checkTopics(ctx, admin, stored)
 	}
-	return w.checkTopics(ctx, admin, stored)
+	return stored, err
 }
 
 // classify makes fatal the errors that need a person. Being fenced is not one:

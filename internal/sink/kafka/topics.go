@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,11 +24,15 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// newTopicPause spaces the looks at topics that were just created.
-const newTopicPause = 50 * time.Millisecond
+const (
+	// newTopicPause spaces the looks at topics that were just created.
+	newTopicPause = 50 * time.Millisecond
+	// progressTailOffsets nearly always include the last progress, which only markers and aborted records follow.
+	progressTailOffsets = 4
+)
 
 var (
-	// Only closed segments are compacted, and every start reads the whole progress topic, so its segments are small.
+	// Only closed segments are compacted, and a start may read the whole progress topic, so its segments are small.
 	progressConfigs = map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("1048576")}
 	// A broker deletes records after a week by default. The snapshot would go first, and with it every row that has not changed since.
 	tableConfigs = map[string]*string{"retention.ms": new("-1"), "retention.bytes": new("-1")}
@@ -186,7 +191,7 @@ func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client, stored sin
 		return err
 	}
 	var used string
-	err = w.scan(ctx, admin, kgo.ReadCommitted(), names, func(r *kgo.Record) bool {
+	err = w.scan(ctx, admin, kgo.ReadCommitted(), names, math.MaxInt64, func(r *kgo.Record) bool {
 		used = r.Topic
 		return false
 	})
@@ -244,12 +249,26 @@ func (w *writer) siblingsTables(ctx context.Context, admin *kadm.Client) (map[st
 	return known, nil
 }
 
+// CheckSiblings implements sink.SiblingChecker.
+func (w *writer) CheckSiblings(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	_, err := w.siblingsTables(ctx, kadm.NewClient(w.producer))
+	return classify(err)
+}
+
+// readProgress tries the end of the topic first, since running partitions keep reading each other's.
 func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, partition uint32) (stored progressRecord, err error) {
 	var last []byte
-	err = w.scan(ctx, admin, isolation, []string{w.progressTopic(partition)}, func(r *kgo.Record) bool {
-		last = r.Value
-		return true
-	})
+	for _, tail := range []int64{progressTailOffsets, math.MaxInt64} {
+		err = w.scan(ctx, admin, isolation, []string{w.progressTopic(partition)}, tail, func(r *kgo.Record) bool {
+			last = r.Value
+			return true
+		})
+		if err != nil || last != nil {
+			break
+		}
+	}
 	if err != nil || last == nil {
 		return stored, err
 	}
@@ -259,8 +278,8 @@ func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation
 	return stored, nil
 }
 
-// scan yields the records that some topics have now, until yield returns false.
-func (w *writer) scan(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, topics []string, yield func(*kgo.Record) bool) error {
+// scan yields the records that some topics have now, in the last tail offsets of each partition, until yield returns false.
+func (w *writer) scan(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, topics []string, tail int64, yield func(*kgo.Record) bool) error {
 	starts, startsErr := admin.ListStartOffsets(ctx, topics...)
 	ends, err := admin.ListEndOffsets(ctx, topics...)
 	if err := errors.Join(startsErr, err, starts.Error(), ends.Error()); err != nil {
@@ -279,6 +298,9 @@ func (w *writer) scan(ctx context.Context, admin *kadm.Client, isolation kgo.Iso
 		for index, end := range ends[name] {
 			if starts[name][index].Offset < end.Offset {
 				from[name][index], unread[partition{name, index}] = kgo.NewOffset().AtStart(), end.Offset
+			}
+			if starts[name][index].Offset < end.Offset-tail {
+				from[name][index] = kgo.NewOffset().At(end.Offset - tail)
 			}
 		}
 	}

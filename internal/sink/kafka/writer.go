@@ -131,6 +131,11 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 		e.resent, e.sentRow = true, w.sentRow
 	}
 	record, reason := w.encode(t, e)
+	if reason != nil && e.Delete {
+		// A delete is never set aside. A second one would settle its letter with a tombstone alone, which Flink ignores.
+		e.keyOnly = true
+		record, reason = w.encode(t, e)
+	}
 	if reason != nil {
 		return reason
 	}
@@ -190,10 +195,13 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	produce := w.producing(ctx)
 	w.format.endTransaction(produce)
-	if w.cfg.Debezium { // Its checkpoints name offsets, which only the broker's answers give.
-		if err := w.awaitAcks(ctx); err != nil {
-			return err
-		}
+	// The progress and Debezium's checkpoints name offsets, which only the broker's answers give.
+	if err := w.awaitAcks(ctx); err != nil {
+		return err
+	}
+	lengths := map[string][]int64{}
+	for _, t := range w.topics {
+		lengths[t.name] = t.lengths()
 	}
 	// A restart stores the same checkpoint again, and must not repeat it in the
 	// topics. A table's first checkpoint comes at the end of its snapshot.
@@ -209,7 +217,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			t.lacks = lacks{}
 		}
 	}
-	progress, _ := json.Marshal(progressRecord{p, w.topicIDs})
+	progress, _ := json.Marshal(progressRecord{p, w.topicIDs, lengths})
 	produce(&kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress})
 	if err := w.awaitAcks(ctx); err != nil {
 		return err
