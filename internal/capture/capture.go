@@ -62,6 +62,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	n.SetCluster(link.ClusterID)
 	c := &capture{cfg: cfg, node: n, link: link, history: backfill.New(backfill.Config{Directory: link, Dial: n.Dial, PreviousBytes: cfg.previousBytes()})}
 	defer c.history.Close()
 	c.started = make(chan struct{})

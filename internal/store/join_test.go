@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -53,15 +54,17 @@ func TestAStoreTakesATimestampBeforeItServesAndShowsItOnItsFirstFrame(t *testing
 	stamps := make(chan timestamp.TS, 2)
 	for range cap(stamps) { // With two peers the store gets the first range, and probes them.
 		var first sync.Once
+		var self atomic.Pointer[transport.Addressee]
 		peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_ = transport.ReceiveFrames(w, r, func(frame []byte) error {
+			_ = transport.ReceiveFrames(w, r, *self.Load(), func(frame []byte) error {
 				first.Do(func() { stamps <- support.ReadHeader(new(wire.NewReader(frame))).Stamp })
 				return nil
 			})
 		}))
 		t.Cleanup(peer.Close)
-		_, err := control.Link().Join(t.Context(), &pb.JoinRequest{Address: peer.Listener.Addr().String()})
+		joined, err := control.Link().Join(t.Context(), &pb.JoinRequest{Address: peer.Listener.Addr().String()})
 		check(err)
+		self.Store(&transport.Addressee{Cluster: joined.ClusterId, Store: joined.StoreId})
 	}
 	beforeStart := control.Nodes[0].Status().Now
 

@@ -81,8 +81,8 @@ func (s *server) admit(req *pdpb.RequestHeader) (*pdpb.ResponseHeader, error) {
 	return &pdpb.ResponseHeader{ClusterId: own}, nil
 }
 
-func (s *server) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
-	header, err := s.admit(nil)
+func (s *server) GetMembers(ctx context.Context, req *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
+	header, err := s.admit(req.GetHeader())
 	if err != nil {
 		return nil, err
 	}

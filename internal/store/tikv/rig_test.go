@@ -59,6 +59,7 @@ func newStore() *store {
 	}
 }
 
+func (s *store) Cluster() uint64          { return 1 }
 func (s *store) ID() uint64               { return 1 }
 func (s *store) Stopped() <-chan struct{} { return s.stopped }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -29,7 +30,7 @@ func TestFramesKeepTheirOrderAndComeAgainAfterABrokenConnection(t *testing.T) {
 	arrivals := make(chan arrival)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		taken := 0
-		_ = ReceiveFrames(w, r, func(frame []byte) error {
+		_ = ReceiveFrames(w, r, Addressee{Store: 1}, func(frame []byte) error {
 			if taken++; taken > 5 {
 				return io.EOF
 			}
@@ -67,7 +68,9 @@ func TestFramesKeepTheirOrderAndComeAgainAfterABrokenConnection(t *testing.T) {
 func TestAPeerThatIsNoLongerUsedCostsNoGoroutine(t *testing.T) {
 	arrivals := make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_ = ReceiveFrames(w, r, func([]byte) error {
+		var self Addressee // This server stands for every store.
+		_, _ = fmt.Sscanf(r.Header.Get(addresseeHeader), "store %d", &self.Store)
+		_ = ReceiveFrames(w, r, self, func([]byte) error {
 			arrivals <- struct{}{}
 			return nil
 		})
@@ -108,8 +111,18 @@ func TestAPeerThatIsNoLongerUsedCostsNoGoroutine(t *testing.T) {
 func TestAPeerOfAnotherReleaseIsToldSo(t *testing.T) {
 	req := httptest.NewRequest(http.MethodPost, framesPath, nil)
 	req.Header.Set("Upgrade", "rangefeed-frames/0")
-	if err := ReceiveFrames(httptest.NewRecorder(), req, nil); err == nil || !strings.Contains(err.Error(), "run the same release") {
+	if err := ReceiveFrames(httptest.NewRecorder(), req, Addressee{}, nil); err == nil || !strings.Contains(err.Error(), "run the same release") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestFramesForAnotherStoreOrClusterAreRefused(t *testing.T) {
+	for _, meant := range []string{"", Addressee{Cluster: 7, Store: 2}.String(), Addressee{Cluster: 8, Store: 1}.String()} {
+		req := httptest.NewRequest(http.MethodPost, framesPath, nil)
+		req.Header = http.Header{"Upgrade": {protocol}, addresseeHeader: {meant}}
+		if err := ReceiveFrames(httptest.NewRecorder(), req, Addressee{Cluster: 7, Store: 1}, nil); err == nil || !strings.Contains(err.Error(), "this is store 1 of cluster 7") {
+			t.Errorf("frames for %q got %v", meant, err)
+		}
 	}
 }
 
