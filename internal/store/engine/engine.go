@@ -45,7 +45,7 @@ func (b Bounds) Contains(key []byte) bool {
 }
 
 // An Iterator's moves report whether it stands on a key. Key and Value last
-// until the next move. A failed read ends the iteration, and Error and Close return why.
+// until the next move. A failed read is fatal and does not return.
 type Iterator interface {
 	First() bool
 	Next() bool
