@@ -80,4 +80,4 @@ undo the rules above. Two survived at first, both about ingestion: no test had i
 
 Two sequences of faults need a word. A process may be killed before Pebble has synced its manifest, and the next start drops files of the log on that manifest's word.
 A power cut after that is harmless only because Pebble writes a new manifest as it opens, so a test holds it to that. And after a failed sync, the kernel may keep
-a frame in its cache that never reaches the disk. A start would read that frame and go on after it, so a later start may find a gap and set the data aside. No test covers this.
+a frame in its cache that never reaches the disk. So [a start writes that frame again](bugs/a-start-trusted-a-frame-whose-sync-had-failed.md) before it builds on it.

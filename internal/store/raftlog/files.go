@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -46,10 +47,11 @@ func (l *Log) list() (files []*file, err error) {
 	return files, err
 }
 
-// load reads a file into buf. It syncs it too: a process that was killed may have left a
-// frame with the kernel, and what is built on that frame must not outlast it in a power cut.
+// load reads a file into buf, and makes its last frame durable. The last process may have left
+// that with the kernel, and what is built on it must not outlast it in a power cut. A sync alone
+// will not do: after one has failed, the kernel may keep the frame and never write it.
 func (l *Log) load(f *file, buf []byte) (data []byte, err error) {
-	handle, err := l.cfg.FS.Open(l.path(f))
+	handle, err := l.cfg.FS.OpenReadWrite(l.path(f), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +64,17 @@ func (l *Log) load(f *file, buf []byte) (data []byte, err error) {
 	l.bytes.Add(f.size)
 	data = slices.Grow(buf[:0], int(f.size))[:f.size]
 	if _, err := handle.ReadAt(data, 0); err != nil {
+		return nil, err
+	}
+	var at int
+	var last []byte
+	for offset, frame := range frames(data, f.salt) {
+		at, last = offset, frame
+	}
+	if last == nil {
+		return data, nil
+	}
+	if _, err := handle.WriteAt(bytes.Clone(last), int64(at)); err != nil { // A write may change what it is given.
 		return nil, err
 	}
 	return data, handle.SyncData()

@@ -50,18 +50,30 @@ func intact(data []byte) []byte {
 	return frame
 }
 
-// records yields the numbered records of every intact frame in a file. It goes on past a
-// damaged frame, so that the caller sees a gap in the numbers and not an early end.
-func records(file []byte, salt uint64) iter.Seq2[uint64, []byte] {
+// frames yields every intact frame in a file, with its offset. It goes on past a damaged
+// one, so that the caller sees a gap in the records' numbers and not an early end.
+func frames(file []byte, salt uint64) iter.Seq2[int, []byte] {
 	mark := binary.BigEndian.AppendUint64(nil, salt)
-	return func(yield func(uint64, []byte) bool) {
-		for at := bytes.Index(file, mark); at >= 0; at = bytes.Index(file, mark) {
-			frame := intact(file[at:])
-			if frame == nil {
-				file = file[at+1:]
-				continue
+	return func(yield func(int, []byte) bool) {
+		for at := 0; ; {
+			skipped := bytes.Index(file[at:], mark)
+			if skipped < 0 {
+				return
 			}
-			file = file[at+len(frame):]
+			at += skipped
+			frame := intact(file[at:])
+			if frame != nil && !yield(at, frame) {
+				return
+			}
+			at += max(len(frame), 1)
+		}
+	}
+}
+
+// records yields the numbered records of those frames.
+func records(file []byte, salt uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		for _, frame := range frames(file, salt) {
 			for n, rest := binary.BigEndian.Uint64(frame[firstAt:]), frame[headerBytes:]; len(rest) > 0; n++ {
 				length, width := binary.Uvarint(rest)
 				if width <= 0 || length > uint64(len(rest)-width) {
