@@ -2,9 +2,11 @@ package engine
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -87,13 +89,56 @@ func TestAFailureOfAnyReadIsFatalAndIsNotTakenForDamage(t *testing.T) {
 			}
 			return nil
 		})))
-		if IsDamage(err) {
+		if marked, _ := Marked(disk, "data"); marked || IsDamage(err) {
 			t.Fatalf("the failure of call %d was taken for damage: %v", n, err)
 		}
 		check(t, openAndRead(t, disk.CrashClone(vfs.CrashCloneCfg{})))
 		if calls.Load() < n {
 			t.Logf("failed each of %d calls", n-1)
 			return
+		}
+	}
+}
+
+func TestADamagedTableOrFileOfValuesMarksItsDirectory(t *testing.T) {
+	saved := savedDisk(t)
+	names, err := saved.List("data")
+	check(t, err)
+	slices.Sort(names)
+	for _, suffix := range []string{".sst", ".blob"} {
+		path := "data/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })]
+		for name, damage := range map[string]func([]byte) []byte{
+			"a bit of a block":    func(b []byte) []byte { b[100] ^= 1; return b },
+			"a bit of the footer": func(b []byte) []byte { b[len(b)-20] ^= 1; return b },
+			"cut short":           func(b []byte) []byte { return b[:len(b)/2] },
+			"missing":             func([]byte) []byte { return nil },
+		} {
+			t.Run(path+" "+name, func(t *testing.T) {
+				disk := saved.CrashClone(vfs.CrashCloneCfg{})
+				data, err := readFile(disk, path)
+				check(t, errors.Join(err, disk.Remove(path)))
+				if data = damage(data); data != nil {
+					f, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+					check(t, err)
+					_, err = f.Write(data)
+					check(t, errors.Join(err, f.Close()))
+				}
+				if err := openAndRead(t, disk); !errors.Is(err, ErrDamagedTable) {
+					t.Fatalf("it ended with %v", err)
+				}
+				if marked, _ := Marked(disk, "data"); !marked {
+					t.Fatal("it left no mark")
+				} else if suffix == ".sst" {
+					return // A start has to read so small a table.
+				}
+				restarted := vfs.NewMem()
+				_, err = vfs.Clone(disk, restarted, "data", "data")
+				check(t, err)
+				value, err := Get(open(t, restarted), savedKey(savedKeys-1))
+				if err != nil || !bytes.Equal(value, savedValue(savedKeys-1)) {
+					t.Fatalf("a key in another file has %d bytes: %v", len(value), err)
+				}
+			})
 		}
 	}
 }

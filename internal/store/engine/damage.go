@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangefeed/rangefeed/internal/store/raftlog"
+)
+
+// Damage to the manifest or the log leaves nothing to serve. Damage to a table or a file of
+// values leaves all the other keys, and some range may have no better copy of those. So the
+// engine only marks its directory. A marked one opens, and reads nothing that it is not asked for.
+const damageMark = "DAMAGED"
+
+// ErrDamagedTable says that the directory has just been marked. OpenPebble may return it, or Fatal be told.
+var ErrDamagedTable = errors.New("a table or a file of values is damaged")
+
+// IsDamage reports whether OpenPebble failed because files are damaged or missing, without which it cannot open.
+func IsDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, fs.ErrNotExist)
+}
+
+// Marked reports whether an engine in dir has found a damaged table.
+func Marked(files vfs.FS, dir string) (bool, error) {
+	_, err := files.Stat(files.PathJoin(dir, damageMark))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// mark returns ErrDamagedTable, unless it fails. The mark needs no sync: if it is lost, the damage is found again.
+func (e *Pebble) mark(damage string) error {
+	f, err := e.unwatched.Create(e.cfg.FS.PathJoin(e.cfg.Dir, damageMark), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = f.Close()
+	}
+	if err != nil {
+		return fmt.Errorf("%s, and the directory cannot be marked as damaged: %w", damage, err)
+	}
+	return fmt.Errorf("%w: %s", ErrDamagedTable, damage)
+}
+
+// must makes a failure fatal. Only bytes that were read and are wrong count as damage. A read that fails may work again.
+func (e *Pebble) must(err error) {
+	if pebble.IsCorruptionError(err) {
+		err = e.mark(err.Error())
+	}
+	if err != nil {
+		e.cfg.Fatal(err)
+	}
+}
+
+// checkSizes stands in for Pebble's own check, which leaves out the files of values, and whose error
+// cannot be told from a failure of the disk. It opens Pebble by itself, so that nothing changes meanwhile.
+func (e *Pebble) checkSizes() error {
+	opts := e.options()
+	opts.ReadOnly, opts.DisableTableStats = true, true
+	db, err := pebble.Open(e.cfg.Dir, opts)
+	if err != nil {
+		return err
+	}
+	sizes, version := map[string]uint64{}, db.DebugCurrentVersion()
+	for _, level := range version.Levels {
+		for table := range level.All() {
+			sizes[table.TableBacking.DiskFileNum.String()+".sst"] = table.TableBacking.Size
+		}
+	}
+	for values := range version.BlobFiles.All() {
+		sizes[values.Physical.FileNum.String()+".blob"] = values.Physical.Size
+	}
+	if err := db.Close(); err != nil {
+		return err
+	}
+	for name, size := range sizes {
+		switch info, err := e.cfg.FS.Stat(e.cfg.FS.PathJoin(e.cfg.Dir, name)); {
+		case errors.Is(err, fs.ErrNotExist):
+			return e.mark(name + " is missing")
+		case err != nil:
+			return err
+		case uint64(info.Size()) != size:
+			return e.mark(fmt.Sprintf("%s has %d bytes, and once had %d", name, info.Size(), size))
+		}
+	}
+	return nil
+}
+
+// Open looks at the footer of a file of values first, since Pebble panics if that is damaged.
+func (fs tableFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(name, ".blob") {
+		fs.e.must(readFooter(fs.FS, name))
+	}
+	return fs.FS.Open(name, opts...)
+}
+
+func readFooter(files vfs.FS, name string) error {
+	f, err := files.Open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	readable, err := sstable.NewSimpleReadable(f)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return err
+}
