@@ -38,6 +38,11 @@ func (p *Planner) usable(id uint64) error {
 	return nil
 }
 
+// lacksRoom reports whether a store would need a replica of r, and may be given none.
+func (p *Planner) lacksRoom(id uint64, r *directory.Range) bool {
+	return p.at(id).ShortOfRoom && r.ReplicaOn(id) == 0
+}
+
 // Move returns the task that moves one of a led range's replicas. A from of 0 is
 // the leader's, and a to of 0 the best store.
 func (p *Planner) Move(r *directory.Range, from, to uint64) (*Task, error) {
@@ -72,11 +77,14 @@ func (p *Planner) Move(r *directory.Range, from, to uint64) (*Task, error) {
 		if err := p.usable(to); err != nil {
 			return nil, err
 		}
+		if p.lacksRoom(to, r) {
+			return nil, refuse("store %d is short of room on its disk", to)
+		}
 		if !apart(to) {
 			return nil, refuse("range %d would have two replicas on rack %q", r.Id, p.at(to).Rack)
 		}
 	} else if to = p.destination(r, stay, apart); to == 0 {
-		return nil, refuseForNow("no store is eligible for a replica of range %d: each holds one already, shares a rack with one, or is down", r.Id)
+		return nil, refuseForNow("no store is eligible for a replica of range %d: each holds one already, shares a rack with one, is short of room, or is down", r.Id)
 	}
 	return NewTask(Requested, p.goal(r, directory.NewCopyset(stay[0], stay[1], to)), r), nil
 }
@@ -97,7 +105,7 @@ func (p *Planner) rank(id uint64) int {
 func (p *Planner) destination(r *directory.Range, stay []uint64, apart func(uint64) bool) (best uint64) {
 	var bestCost [3]int
 	for _, id := range p.plan.ids {
-		if p.usable(id) != nil || r.VoterOn(id) || !apart(id) {
+		if p.usable(id) != nil || r.VoterOn(id) || !apart(id) || p.lacksRoom(id, r) {
 			continue
 		}
 		cost := [3]int{p.rank(id), 1, p.at(id).replicas}
@@ -140,14 +148,15 @@ func (p *Planner) Merge(left, right *directory.Range) (*Task, error) {
 	if right.Bytes > left.Bytes {
 		slices.Reverse(order)
 	}
+	unusable := func(id uint64) bool { return p.usable(id) != nil || p.lacksRoom(id, left) || p.lacksRoom(id, right) }
 	for _, r := range order {
-		if c, three := r.Copyset(); three && p.plan.valid(c) && !slices.ContainsFunc(c[:], func(id uint64) bool { return p.usable(id) != nil }) {
+		if c, three := r.Copyset(); three && p.plan.valid(c) && !slices.ContainsFunc(c[:], unusable) {
 			return NewTask(Requested, Goal{Voters: c, Leader: r.Leader}, left, right), nil
 		}
 	}
 	c, ok := p.nearest(order[0], Requested, p.fit)
 	if !ok {
-		return nil, refuseForNow("ranges %d and %d can merge only on three stores that are all up", left.Id, right.Id)
+		return nil, refuseForNow("ranges %d and %d can merge only on three stores that are all up, and have room", left.Id, right.Id)
 	}
 	g := p.goal(order[0], c)
 	if g.Leader == 0 {

@@ -49,7 +49,7 @@ func (p *Planner) Scatter(cuts []Cut) [][]Chunk {
 		s.leaders[p.at(cut.Range.Leader).GetId()]--
 	}
 	for id := range p.stores {
-		if p.stores[id].fit() {
+		if p.stores[id].roomy() {
 			fit, total = fit+1, total+s.replicas[id]
 		}
 	}

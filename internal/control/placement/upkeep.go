@@ -39,7 +39,7 @@ func (p *Planner) Upkeep() []*Task {
 		}
 	}
 	for id := range p.stores {
-		if s := &p.stores[id]; s.Up && (s.Stopping || !s.planned) && s.leaders > 0 {
+		if s := &p.stores[id]; s.Up && (s.Stopping || s.Full || !s.planned) && s.leaders > 0 {
 			for _, r := range p.dir.Store(s.Id).Ranges {
 				if r.Leader == s.Id && p.affords(Evacuate, charge{store: s.Id}) {
 					begin(p.evacuate(r))
@@ -169,6 +169,8 @@ func (p *Planner) nearest(r *directory.Range, reason Reason, allowed func(direct
 					usable = false
 				case r.ReplicaOn(id) != 0:
 					cost[0] += 2
+				case !s.roomy():
+					usable = false
 				case p.affords(reason, charge{id, true, r.Bytes}):
 					cost[0] += 3
 				default:
@@ -191,7 +193,7 @@ func (p *Planner) nearest(r *directory.Range, reason Reason, allowed func(direct
 	return best, found
 }
 
-// lightest returns up to n planned copysets of fit stores, the least loaded first.
+// lightest returns up to n planned copysets of fit stores that have room, the least loaded first.
 func (p *Planner) lightest(n int) []directory.Copyset {
 	load := func(c directory.Copyset) int { return p.at(c[0]).replicas + p.at(c[1]).replicas + p.at(c[2]).replicas }
 	all := slices.DeleteFunc(slices.Clone(p.plan.copysets), func(c directory.Copyset) bool { return !p.fit(c) })
@@ -200,7 +202,7 @@ func (p *Planner) lightest(n int) []directory.Copyset {
 }
 
 func (p *Planner) fit(c directory.Copyset) bool {
-	return p.at(c[0]).fit() && p.at(c[1]).fit() && p.at(c[2]).fit()
+	return p.at(c[0]).roomy() && p.at(c[1]).roomy() && p.at(c[2]).roomy()
 }
 
 // goal returns the move of a range to a copyset, with a new leader only if needed.

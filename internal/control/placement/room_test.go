@@ -1,0 +1,47 @@
+package placement
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAStoreThatIsShortOfRoomIsGivenNoReplica(t *testing.T) {
+	w := newWorld(t, 200, 1, 1, 1, 1, 1)
+	w.add(1, "new")
+	const short = 6
+	w.stores[short-1].ShortOfRoom = true
+	w.settle() // Balance would fill it.
+	w.set(false, 1)
+	w.settle() // So would repair.
+	if lost, given := len(w.dir.Store(1).Ranges), len(w.dir.Store(short).Ranges); lost > 0 || given > 0 {
+		t.Fatalf("%d replicas were not repaired, and %d were given to the store", lost, given)
+	}
+	r := w.dir.ByID(1)
+	if _, err := w.planner.Move(r, 0, short); err == nil || !strings.Contains(err.Error(), "short of room") {
+		t.Errorf("a move to it gives %v", err)
+	}
+	if task, err := w.planner.Move(r, 0, 0); err != nil || task.Goal.Voters.Has(short) {
+		t.Errorf("a move to any store gives %+v, %v", task, err)
+	}
+	for _, chunk := range w.planner.Scatter([]Cut{{Range: r, Starts: [][]byte{nil, []byte("0"), []byte("00")}}})[0] {
+		if chunk.Voters.Has(short) {
+			t.Error("ranges are scattered to it")
+		}
+	}
+}
+
+func TestLeadersLeaveAFullStoreUnlessAllAreFull(t *testing.T) {
+	w := newWorld(t, 30, 1, 1, 1)
+	fill := func(id int) {
+		w.stores[id-1].ShortOfRoom, w.stores[id-1].Full = true, true
+	}
+	fill(1)
+	if w.settle(); w.dir.Store(1).Leaders > 0 {
+		t.Errorf("it still leads %d ranges", w.dir.Store(1).Leaders)
+	}
+	fill(2)
+	fill(3)
+	if w.settle(); w.moves+w.transfers > 0 {
+		t.Errorf("with all full, there were %d moves and %d transfers", w.moves, w.transfers)
+	}
+}

@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// A smallDisk has 160 MiB or more, of which others leave size for the engine. It refuses all writes while that is used up.
+type smallDisk struct {
+	vfs.FS
+	files *vfs.MemFS
+	size  atomic.Uint64
+}
+
+func newSmallDisk(files *vfs.MemFS, size uint64) *smallDisk {
+	d := &smallDisk{files: files}
+	d.size.Store(size)
+	d.FS = errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && d.used("data") >= d.size.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	return d
+}
+
+func (d *smallDisk) used(path string) (bytes uint64) {
+	if info, err := d.files.Stat(path); err == nil && !info.IsDir() {
+		return uint64(info.Size())
+	}
+	names, _ := d.files.List(path) // A file that has just gone takes nothing.
+	for _, name := range names {
+		bytes += d.used(d.PathJoin(path, name))
+	}
+	return bytes
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	size := d.size.Load()
+	return vfs.DiskUsage{TotalBytes: max(size, 160<<20), AvailBytes: size - min(size, d.used("data"))}, nil
+}
+
+const rowsPerWrite = 250
+
+func rowKey(row int) []byte {
+	return binary.BigEndian.AppendUint32([]byte{MetaPrefix}, uint32(row)*2654435761) // Spread, so that all tables overlap.
+}
+
+// writeRows syncs 100 kB that do not compress.
+func writeRows(e *Pebble, first int) {
+	random, value := rand.NewChaCha8([32]byte{byte(first), byte(first >> 8), byte(first >> 16)}), make([]byte, 400)
+	for row := first; row < first+rowsPerWrite; row++ {
+		_, _ = random.Read(value)
+		e.Set(rowKey(row), value)
+	}
+	e.Sync()()
+	e.DB() // The writer does not run ahead of Pebble.
+}
+
+func countRows(t *testing.T, e *Pebble) (rows int) {
+	it := e.Iter(Prefixed(MetaPrefix))
+	for ok := it.First(); ok; ok = it.Next() {
+		rows++
+	}
+	check(t, it.Close())
+	return rows
+}
+
+func TestAnEngineWhoseDiskHasFilledOpensAgainOnThatDisk(t *testing.T) {
+	t.Parallel()
+	files := vfs.NewCrashableMem()
+	disk, fatal := newSmallDisk(files, 40<<20), make(chan error)
+	e, err := OpenPebble(PebbleConfig{Dir: "data", FS: disk, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) {
+		fatal <- err
+		select {} // As near as a test can come to ending the process.
+	}})
+	check(t, err)
+	var synced atomic.Int64
+	go func() {
+		for {
+			if _, err := files.Stat(e.ballastPath()); errors.Is(err, fs.ErrNotExist) && e.Room() != Ample {
+				time.Sleep(roomCheckInterval / 10) // A real disk does not go from short to full within a second.
+				continue
+			}
+			writeRows(e, int(synced.Load()))
+			synced.Add(rowsPerWrite)
+		}
+	}()
+	if err := <-fatal; !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	want, left := int(synced.Load()), newSmallDisk(files.CrashClone(vfs.CrashCloneCfg{}), 0)
+	left.size.Store(left.used("data")) // Whatever the power cut has freed, others have taken.
+	if rows := countRows(t, open(t, left)); rows < want {
+		t.Fatalf("%d rows were synced, and %d are left", want, rows)
+	}
+}
+
+func TestACompactionThatWouldFillTheDiskIsPutOff(t *testing.T) {
+	t.Parallel()
+	const rows = 200 * rowsPerWrite
+	disk := newSmallDisk(vfs.NewMem(), 1<<40) // Its tables are sized for a large disk.
+	e := open(t, disk)
+	for first := 0; first < rows; first += rowsPerWrite {
+		writeRows(e, first)
+	}
+	check(t, e.DB().Flush())
+	disk.size.Store(disk.used("data") + 15<<20)
+	if e.Compact(t.Context()) {
+		t.Fatal("20 MB were compacted in 15")
+	}
+	writeRows(e, rows)
+	disk.size.Store(1 << 40)
+	if !e.Compact(t.Context()) || countRows(t, e) != rows+rowsPerWrite {
+		t.Fatalf("with room, the compaction failed, or left %d rows", countRows(t, e))
+	}
+}

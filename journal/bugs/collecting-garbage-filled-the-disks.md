@@ -1,0 +1,21 @@
+# Collecting garbage filled the disks, and no store could start again
+
+**Symptom.** Three stores whose disks were a third empty all ended with "no space left on device" within seconds. Every restart failed in the same way.
+
+**Cause.** After a collection the store compacted all its keys at once, which writes a second copy before it deletes the first. And Pebble must write a manifest
+before it deletes what a dead compaction has left. Placement never looked at free space.
+
+**Fix.** A store has a *reserve* of a tenth of its disk, up to 1 GiB.
+
+- A collection is compacted in eight pieces or more. Tables have at most 32 MiB, and on a disk under 10 GiB all files and levels shrink, so that a compaction fits the reserve.
+- A compaction that would leave under an eighth of the reserve is given up, and tried again 5 s later.
+- With under two reserves left, the store is given no replica, compacts smaller amounts of garbage, and writes a ballast file. A start deletes that first.
+- With under one, control moves its leaders. For those that it keeps, it refuses prewrites of values, and takes deletes. So stores that fill together go on running.
+
+A follower still takes what its leaders send. One that has far less room than they have ends, starts again, and may soon end again. Each such start sets aside
+only half of what is free, so in the end it needs room made for it. It loses nothing. Control replaces the store once it stays down.
+
+**Cost.** The last tenth of a small disk, or the last GiB, holds no data. A large store has more tables. In the case above, the disks now go from 80% full to 85%, and then to 55%.
+
+**Tests.** `TestGivingBackSpaceDoesNotNeedAsMuchAgain`, `TestACompactionThatWouldFillTheDiskIsPutOff` and `TestAnEngineWhoseDiskHasFilledOpensAgainOnThatDisk` in `internal/store/engine`,
+`TestAFullStoreRefusesValuesAndTakesDeletes` in `internal/store`, and `TestAStoreThatIsShortOfRoomIsGivenNoReplica` and `TestLeadersLeaveAFullStoreUnlessAllAreFull` in `internal/control/placement`.
