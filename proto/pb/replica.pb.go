@@ -296,7 +296,7 @@ type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first chunk only.
 	Header *SnapshotHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	// Keys and values of the engine, each after its length.
+	// Keys and values of the engine, each after its length. One may go on in the next chunk.
 	Pairs         []byte `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	Last          bool   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1167,9 +1167,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x11KIND_COMMIT_MERGE\x10\x05\x12\x14\n" +
 	"\x10KIND_ABORT_MERGE\x10\x06\x12\r\n" +
 	"\tKIND_THAW\x10\a\x12\x12\n" +
-	"\x0eKIND_END_MERGE\x10\b2\x88\x01\n" +
-	"\x04Peer\x12A\n" +
-	"\bSnapshot\x12\x1b.rangefeed.v1.SnapshotChunk\x1a\x16.rangefeed.v1.PeerDone(\x01\x12=\n" +
+	"\x0eKIND_END_MERGE\x10\b2\x8a\x01\n" +
+	"\x04Peer\x12C\n" +
+	"\bSnapshot\x12\x1b.rangefeed.v1.SnapshotChunk\x1a\x16.rangefeed.v1.PeerDone(\x010\x01\x12=\n" +
 	"\x04Push\x12\x19.rangefeed.v1.PushRequest\x1a\x1a.rangefeed.v1.PushResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (

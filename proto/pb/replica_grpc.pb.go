@@ -32,8 +32,9 @@ const (
 // Peer is served by every store, for the other stores. Raft's own messages
 // travel apart from it, in frames.
 type PeerClient interface {
-	// Snapshot carries one range's state: a header, then its keys in order.
-	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotChunk, PeerDone], error)
+	// Snapshot carries one range's state: a header, then its keys in order. Each
+	// chunk is answered, and the call ends without an error once all is installed.
+	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, PeerDone], error)
 	// Push asks about transactions whose primaries the store is thought to lead.
 	Push(ctx context.Context, in *PushRequest, opts ...grpc.CallOption) (*PushResponse, error)
 }
@@ -46,7 +47,7 @@ func NewPeerClient(cc grpc.ClientConnInterface) PeerClient {
 	return &peerClient{cc}
 }
 
-func (c *peerClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[SnapshotChunk, PeerDone], error) {
+func (c *peerClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, PeerDone], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[0], Peer_Snapshot_FullMethodName, cOpts...)
 	if err != nil {
@@ -57,7 +58,7 @@ func (c *peerClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grp
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_SnapshotClient = grpc.ClientStreamingClient[SnapshotChunk, PeerDone]
+type Peer_SnapshotClient = grpc.BidiStreamingClient[SnapshotChunk, PeerDone]
 
 func (c *peerClient) Push(ctx context.Context, in *PushRequest, opts ...grpc.CallOption) (*PushResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -76,8 +77,9 @@ func (c *peerClient) Push(ctx context.Context, in *PushRequest, opts ...grpc.Cal
 // Peer is served by every store, for the other stores. Raft's own messages
 // travel apart from it, in frames.
 type PeerServer interface {
-	// Snapshot carries one range's state: a header, then its keys in order.
-	Snapshot(grpc.ClientStreamingServer[SnapshotChunk, PeerDone]) error
+	// Snapshot carries one range's state: a header, then its keys in order. Each
+	// chunk is answered, and the call ends without an error once all is installed.
+	Snapshot(grpc.BidiStreamingServer[SnapshotChunk, PeerDone]) error
 	// Push asks about transactions whose primaries the store is thought to lead.
 	Push(context.Context, *PushRequest) (*PushResponse, error)
 	mustEmbedUnimplementedPeerServer()
@@ -90,7 +92,7 @@ type PeerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedPeerServer struct{}
 
-func (UnimplementedPeerServer) Snapshot(grpc.ClientStreamingServer[SnapshotChunk, PeerDone]) error {
+func (UnimplementedPeerServer) Snapshot(grpc.BidiStreamingServer[SnapshotChunk, PeerDone]) error {
 	return status.Errorf(codes.Unimplemented, "method Snapshot not implemented")
 }
 func (UnimplementedPeerServer) Push(context.Context, *PushRequest) (*PushResponse, error) {
@@ -122,7 +124,7 @@ func _Peer_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_SnapshotServer = grpc.ClientStreamingServer[SnapshotChunk, PeerDone]
+type Peer_SnapshotServer = grpc.BidiStreamingServer[SnapshotChunk, PeerDone]
 
 func _Peer_Push_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PushRequest)
@@ -158,6 +160,7 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Snapshot",
 			Handler:       _Peer_Snapshot_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -14,8 +15,9 @@ import (
 )
 
 const (
-	chunkBytes = 256 << 10
-	// chunkTimeout frees the slot of a snapshot whose receiver has gone quiet.
+	// chunkBytes is small, whatever the size of a value, so that even a slow link shows progress.
+	chunkBytes = 64 << 10
+	// chunkTimeout frees the slot of a snapshot whose receiver has taken no chunk for so long.
 	chunkTimeout = 15 * time.Second
 )
 
@@ -32,50 +34,75 @@ func (t *Transport) SendSnapshot(ctx context.Context, header *pb.SnapshotHeader,
 	if err == nil {
 		stream, err = peer.Snapshot(ctx)
 	}
-	chunk := &pb.SnapshotChunk{Header: header}
-	send := func() error {
-		defer watchdog.Reset(chunkTimeout)
-		full := chunk
-		chunk = &pb.SnapshotChunk{}
-		if err := pace.WaitN(ctx, min(len(full.Pairs), pace.Burst())); err != nil {
-			return err
-		}
-		return stream.Send(full)
+	if err != nil {
+		return cmp.Or(read(func(_, _ []byte) error { return err }), err)
 	}
-	err = errors.Join(err, read(func(key, value []byte) error {
-		if err != nil {
+	ended := make(chan error, 1)
+	go func() {
+		_, err := stream.Recv()
+		for ; err == nil; _, err = stream.Recv() {
+			watchdog.Reset(chunkTimeout)
+		}
+		ended <- err
+	}()
+	send := func(pairs []byte, last bool) error {
+		chunk := &pb.SnapshotChunk{Header: header, Pairs: pairs, Last: last}
+		header = nil
+		if err := pace.WaitN(ctx, min(len(pairs), pace.Burst())); err != nil {
 			return err
 		}
-		if chunk.Pairs = wire.AppendBytes(wire.AppendBytes(chunk.Pairs, key), value); len(chunk.Pairs) < chunkBytes {
-			return nil
+		return stream.Send(chunk)
+	}
+	var unsent []byte
+	err = read(func(key, value []byte) error {
+		for unsent = wire.AppendBytes(wire.AppendBytes(unsent, key), value); len(unsent) >= chunkBytes; unsent = unsent[chunkBytes:] {
+			if err := send(unsent[:chunkBytes], false); err != nil {
+				return err
+			}
 		}
-		return send()
-	}))
+		return nil
+	})
 	if err == nil {
-		chunk.Last = true
-		err = send()
+		err = send(unsent, true)
 	}
-	if err == nil || errors.Is(err, io.EOF) { // The latter hides the receiver's reason.
-		_, err = stream.CloseAndRecv()
+	if err != nil && !errors.Is(err, io.EOF) { // The latter hides the receiver's reason.
+		cancel()
+		<-ended
+		return err
+	}
+	if reason := <-ended; !errors.Is(reason, io.EOF) {
+		return reason
 	}
 	return err
 }
 
 // ReceiveSnapshot fills and finishes stage, from the first chunk and the rest of its stream.
 func ReceiveSnapshot(chunk *pb.SnapshotChunk, stream pb.Peer_SnapshotServer, stage engine.Stage) (err error) {
+	var unread []byte // The beginning of a pair.
 	for ; err == nil; chunk, err = stream.Recv() {
-		for pairs := wire.NewReader(chunk.Pairs); pairs.More(); {
-			key, value := pairs.Bytes(), pairs.Bytes()
-			if err := pairs.Err(); err != nil {
-				return err
-			}
-			if err := stage.Set(key, value); err != nil {
-				return err
-			}
+		if unread, err = setWholePairs(stage, append(unread, chunk.Pairs...)); err != nil {
+			return err
+		}
+		if len(unread) > maxFrameBytes || chunk.Last && len(unread) > 0 {
+			return wire.ErrMalformed
+		}
+		if err := stream.Send(&pb.PeerDone{}); err != nil {
+			return err
 		}
 		if chunk.Last {
 			return stage.Finish()
 		}
 	}
 	return err
+}
+
+func setWholePairs(stage engine.Stage, encoded []byte) (rest []byte, err error) {
+	for pairs := wire.NewReader(encoded); err == nil; encoded = pairs.Rest() {
+		key, value := pairs.Bytes(), pairs.Bytes()
+		if pairs.Err() != nil {
+			break
+		}
+		err = stage.Set(key, value)
+	}
+	return encoded, err
 }

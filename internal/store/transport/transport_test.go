@@ -154,6 +154,8 @@ func (c *chunks) Recv() (chunk *pb.SnapshotChunk, err error) {
 	return chunk, nil
 }
 
+func (*chunks) Send(*pb.PeerDone) error { return nil }
+
 func pairsOf(keys ...string) (b []byte) {
 	for _, key := range keys {
 		b = wire.AppendBytes(wire.AppendBytes(b, []byte(key)), []byte("value"))
