@@ -67,8 +67,7 @@ func (t *Transport) SendSnapshot(ctx context.Context, header *pb.SnapshotHeader,
 	}
 	if err != nil && !errors.Is(err, io.EOF) { // The latter hides the receiver's reason.
 		cancel()
-		<-ended
-		return err
+		return cmp.Or(err, <-ended)
 	}
 	if reason := <-ended; !errors.Is(reason, io.EOF) {
 		return reason
