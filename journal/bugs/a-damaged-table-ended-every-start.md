@@ -10,9 +10,9 @@ Retiring at once would be simple, but one bad block on each of three stores woul
 retires only if every range is resolved past a timestamp from that time, which shows a quorum without it. Otherwise it serves, with no compactions or sweeps, ends if it is asked
 for what is damaged, and tries again when every range has three replicas. Damaged stores are thus replaced one after the other.
 
-If a start itself needs the damaged bytes, it ends each time, until the cluster works without that store. Damage that nobody has met yet cannot be allowed for. If the two other copies of a range then prove unreadable, its repair never ends, and so the retired data is never deleted.
+If a start itself needs the damaged bytes, the store can serve nothing, and retires its data as for a damaged log. Damage that nobody has met yet cannot be allowed for. If the two other copies of a range then prove unreadable, its repair never ends, and so the retired data is never deleted.
 
 **Cost.** A start reads the manifest twice. A damaged store that is needed takes 5 s longer to start, and two that stop together cost their ranges those 5 s.
 
-**Tests.** `TestAStoreWithADamagedTableSetsItsDataAsideAndRejoins`, `TestADamagedStoreServesItsOtherKeysWhileARangeNeedsIt` and
+**Tests.** `TestAStoreWithADamagedTableSetsItsDataAsideAndRejoins`, `TestADamagedStoreServesItsOtherKeysWhileARangeNeedsIt`, `TestAStoreTooDamagedToStartAfterAPowerCutRejoins` and
 `TestStoresThatAreAllDamagedRejoinOneAfterTheOtherAndLoseNothing` in `internal/store`, and `TestADamagedTableOrFileOfValuesMarksItsDirectory` in `internal/store/engine`.
