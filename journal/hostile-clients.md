@@ -56,6 +56,6 @@ The first version still let 500 stalled readers take 1,218 MiB. They all read th
 ## What is not bounded here
 
 - The charges are estimates. A node at its limit of 256 MiB for clients was resident at up to 820 MiB, with 30,000 open streams.
-- CPU is not shared out. A flood of small calls slows other clients, though little of that reaches the checkpoint.
-- A crowd of small connections can get a larger honest one closed, or take all of `--max-connections`.
+- CPU is not shared out among clients, so a flood of small calls slows the others. At control it [takes turns](bugs/a-flood-of-lookups-stopped-the-oracle.md) with the oracle.
+- A crowd of small connections can get a larger honest one closed.
 - An audit or a snapshot of all keys holds a route for every range. Only the limits on their number bound that, and it was not measured at 150,000 ranges.

@@ -26,6 +26,19 @@ const (
 
 const maxErrorBytes = 64 << 10
 
+// MaxMessageBytes bounds the words of a refusal, which may quote a request several times over.
+const MaxMessageBytes = 2 << 10
+
+// Abridge leaves out the middle of a message that is over MaxMessageBytes.
+func Abridge(message string) string {
+	const gap = " [...] "
+	const kept = (MaxMessageBytes - len(gap)) / 2
+	if len(message) <= MaxMessageBytes {
+		return message
+	}
+	return strings.ToValidUTF8(message[:kept]+gap+message[len(message)-kept:], "")
+}
+
 // An Error is a refusal: a code for programs and a message for people.
 type Error struct {
 	Status  int           `json:"-"`
@@ -42,7 +55,7 @@ func (e *Error) Error() string { return e.Message }
 
 // Errorf returns an error with any status and code.
 func Errorf(status int, code, format string, args ...any) *Error {
-	return &Error{Status: status, Code: code, Message: fmt.Sprintf(format, args...)}
+	return &Error{Status: status, Code: code, Message: Abridge(fmt.Sprintf(format, args...))}
 }
 
 // BadRequest refuses input that can never succeed.

@@ -10,14 +10,10 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"time"
 	"unicode/utf8"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
-
-// bodyTimeout is how long a caller may take to send a request's body.
-const bodyTimeout = 30 * time.Second
 
 // Params are the named inputs of a request. Ask for each one that the endpoint
 // knows, then check Err before using any:
@@ -54,8 +50,6 @@ func Query(r *http.Request) *Params {
 // request may have no query. A field that is null counts as left out.
 func Body(w http.ResponseWriter, r *http.Request, maxBytes int64) *Params {
 	p := &Params{values: map[string][][]byte{}, asked: map[string]bool{}, isJSON: true}
-	rc := http.NewResponseController(w)
-	_ = rc.SetReadDeadline(time.Now().Add(bodyTimeout)) // Not every writer has a connection.
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBytes))
 	switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case tooLarge:
@@ -63,7 +57,6 @@ func Body(w http.ResponseWriter, r *http.Request, maxBytes int64) *Params {
 	case err != nil:
 		p.Fail("cannot read the body: %v", err)
 	default:
-		_ = rc.SetReadDeadline(time.Time{})
 		p.err = Query(r).Err()
 		p.addFields(body)
 	}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/certs/certstest"
 )
 
 // hold returns a connection that has been admitted and is now idle.
@@ -70,6 +71,39 @@ func TestFullNodeStillAdmitsNodesAndAdmins(t *testing.T) {
 	})
 }
 
+func TestNoRoleAndNoCertificateCanTakeEveryConnection(t *testing.T) {
+	const files = 8000
+	fill := func(d *door, role certs.Role, names int) (admitted int) {
+		for i := range files {
+			if d.admit(&conn{door: d, caller: certs.Identity{Role: role, Name: fmt.Sprint(i % names)}}) == nil {
+				admitted++
+			}
+		}
+		return admitted
+	}
+	fresh := func() *door {
+		d := newDoor(Limits{})
+		d.files = func() int { return files }
+		return d
+	}
+	for _, last := range clientRoles {
+		d := fresh()
+		for _, role := range clientRoles {
+			if role != last {
+				fill(d, role, files)
+			}
+		}
+		if got := fill(d, last, files); got != files/2/8 || d.open() != files/2 {
+			t.Errorf("beside the other roles, %s got %d of %d connections", last, got, d.open())
+		}
+	}
+	for role, want := range map[certs.Role]int{certs.Writer: files / 4, certs.Consumer: files / 4, certs.Monitor: 256, "": files / 2} {
+		if got := fill(fresh(), role, 1); got != want {
+			t.Errorf("one caller with the role %q got %d connections, want %d", role, got, want)
+		}
+	}
+}
+
 func TestSilentStrangersCannotHoldTheDoor(t *testing.T) {
 	n := start(t, Config{Limits: Limits{MaxGreetings: 2, MaxConns: 1}})
 	var strangers []net.Conn
@@ -108,7 +142,11 @@ func TestConsumerCallsAreCountedUntilTheyEnd(t *testing.T) {
 }
 
 func TestConsumerCannotSendAHugeRequestButMayListenForLong(t *testing.T) {
-	n, ca := startTLS(t, Limits{ConsumerBytesPerSecond: 64 << 10, ConsumerRequestTimeout: time.Second})
+	ca := certstest.New(t)
+	n := start(t, Config{
+		Role: "capture", Security: Security{Certs: ca.Path(certs.Node, "n")},
+		Limits: Limits{ConsumerBytesPerSecond: 64 << 10, RequestTimeout: time.Second},
+	})
 	client := func(role certs.Role, prefixes ...string) grpc_health_v1.HealthClient {
 		return grpc_health_v1.NewHealthClient(dial(t, n, ca.Dir(role, "x", prefixes...)))
 	}
@@ -120,7 +158,7 @@ func TestConsumerCannotSendAHugeRequestButMayListenForLong(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	huge := &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", 8<<20)}
+	huge := &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", maxUploadBytes/2)}
 	if _, err := client(certs.Writer).Check(t.Context(), huge); status.Code(err) != codes.NotFound {
 		t.Errorf("a writer's request did not reach its handler: %v", err)
 	}

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/protoadapt"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/stats"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
 )
@@ -16,10 +16,11 @@ import (
 // part of the way through a large request, and a reply stays queued for as long as its
 // client does not read it, even after its handler has returned.
 //
-// So control and capture nodes charge each client's connection for its calls, its requests
+// So a node charges each client's connection for its calls, its requests
 // and its unsent replies. When all clients together pass Limits.ClientBytes, the connection
 // that holds the most is closed. Making calls wait instead would let one client that never
-// reads stop all the others. A store bounds its writers in its own request path.
+// reads stop all the others. A store bounds its writers' messages in its own request
+// path, and leaves only the rest to the door.
 
 const (
 	// callBytes is about what a call takes besides its messages: a goroutine and a stream.
@@ -32,8 +33,14 @@ const (
 	// freeBytes of unsent data are not charged to a feed or to an HTTP reply. Those have
 	// limits on their number, and a reader that stalls is not at fault.
 	freeBytes = 256 << 10
-	// clientWindowBytes is how far a caller may send ahead of a handler's reading.
-	clientWindowBytes = 64 << 10
+	// windowBytes is how far a caller may send ahead of a handler's reading. It is not charged, so
+	// the number of calls is what bounds it. Writers send stores far more than anybody sends the others.
+	windowBytes, storeWindowBytes = 64 << 10, 128 << 10
+	// refusedCallBytes is what a call that guardCall refuses takes until its connection closes.
+	refusedCallBytes = 512
+	// parsedFactor is how much larger HTTP headers may be once parsed, if they are many and short,
+	// and acceptedFactor is the same for those that guardHTTP accepts.
+	parsedFactor, acceptedFactor = 16, 2
 )
 
 // A tab is what one client's connection is charged with.
@@ -43,6 +50,8 @@ type tab struct {
 	mu    sync.Mutex
 	bytes int64
 }
+
+func (c *conn) isClient() bool { return c.tab.open.Load() }
 
 // charge adds bytes, which may be negative, to c's tab.
 func (c *conn) charge(bytes int64) {
@@ -92,10 +101,41 @@ func (d *door) evict() {
 		if largest == nil {
 			return
 		}
-		largest.closeTab()
-		largest.raw.Close()
-		d.dropped(largest, "clients hold too much of this node's memory in calls and unread replies, and it held the most")
+		d.drop(largest, "clients hold too much of this node's memory in calls and unread replies, and it held the most")
 	}
+}
+
+func (d *door) drop(c *conn, why string) {
+	c.dropped.Store(true)
+	c.closeTab()
+	c.raw.Close()
+	d.dropped(c, why)
+}
+
+// An httpRequest is the one that a client is sending, or that is being answered.
+type httpRequest struct {
+	parsed atomic.Bool
+	bytes  atomic.Int64 // Charged for its headers.
+}
+
+// chargeHeaders takes the number of bytes that were just read.
+func (c *conn) chargeHeaders(n int) {
+	if !c.request.parsed.Load() {
+		c.request.bytes.Add(parsedFactor * int64(n))
+		c.charge(parsedFactor * int64(n))
+	}
+}
+
+func (c *conn) headersAccepted() {
+	c.request.parsed.Store(true)
+	refund := c.request.bytes.Load() / parsedFactor * (parsedFactor - acceptedFactor)
+	c.request.bytes.Add(-refund)
+	c.charge(-refund)
+}
+
+func (c *conn) requestEnded() {
+	c.charge(-c.request.bytes.Swap(0))
+	c.request.parsed.Store(false)
 }
 
 // Holder returns a function that charges the caller in ctx for data that is kept while
@@ -142,22 +182,8 @@ func (b *backlog) track(reply any) any {
 	}}
 }
 
-func decodedBytes(request any) int64 {
-	switch m := request.(type) {
-	case interface{ Size() int }: // TiKV's messages.
-		return decodedFactor * int64(m.Size())
-	case protoadapt.MessageV1:
-		return decodedFactor * int64(proto.Size(protoadapt.MessageV2Of(m)))
-	}
-	return 0
-}
-
 // chargeCall charges for a call from the arrival of its headers until its end.
-func chargeCall(ctx context.Context, headers map[string][]string) {
-	c := connOf(ctx)
-	if !c.tab.open.Load() {
-		return
-	}
+func (c *conn) chargeCall(headers map[string][]string) (end func()) {
 	const headerOverheadBytes = 64
 	bytes := int64(callBytes)
 	for name, values := range headers {
@@ -166,17 +192,74 @@ func chargeCall(ctx context.Context, headers map[string][]string) {
 		}
 	}
 	c.charge(bytes)
-	context.AfterFunc(ctx, func() { c.charge(-bytes) })
+	return func() {
+		c.charge(-bytes)
+		c.chargeTrailer()
+	}
 }
 
-func chargeUnary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+// A bookkeeper hears of what no interceptor does.
+type bookkeeper struct{}
+
+type hangUpKey struct{}
+
+// TagConn has the calls of a client end with its connection. gRPC never cancels a call that
+// guardCall refuses, whose timer would otherwise stay until a deadline of the client's choosing.
+func (bookkeeper) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	if !connOf(ctx).isClient() {
+		return ctx
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	return context.WithValue(ctx, hangUpKey{}, cancel)
+}
+
+func (bookkeeper) HandleConn(ctx context.Context, event stats.ConnStats) {
+	if _, ended := event.(*stats.ConnEnd); ended {
+		if cancel, ok := ctx.Value(hangUpKey{}).(context.CancelFunc); ok {
+			cancel()
+		}
+	}
+}
+
+func (bookkeeper) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+
+// HandleRPC charges a call for its latest request as soon as that is decoded. gRPC then
+// waits for the client to say that it is the last, before it calls any interceptor.
+func (bookkeeper) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	switch e := event.(type) {
+	case *stats.InPayload:
+		callOf(ctx).chargeRequest(decodedFactor * int64(e.Length))
+	case *stats.End:
+		callOf(ctx).chargeRequest(handlerReturned)
+	}
+}
+
+const handlerReturned = -1
+
+// chargeRequest replaces the charge for the previous request. A handler may leave
+// a goroutine behind that receives one more, which is then not charged.
+func (c *call) chargeRequest(bytes int64) {
+	if c == nil || !c.conn.door.chargesMessages {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.requestBytes != handlerReturned {
+		c.conn.charge(max(bytes, 0) - c.requestBytes)
+		c.requestBytes = bytes
+	}
+}
+
+// trackUnary and trackStream charge for replies. A client may ask for them to be compressed,
+// but gRPC would then copy them into buffers that cannot be followed.
+func trackUnary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
 	c := connOf(ctx)
-	if !c.tab.open.Load() {
+	if !c.isClient() {
 		return next(ctx, req)
 	}
-	bytes := decodedBytes(req)
-	c.charge(bytes)
-	defer c.charge(-bytes)
+	if err := grpc.SetSendCompressor(ctx, encoding.Identity); err != nil {
+		return nil, err
+	}
 	reply, err := next(ctx, req)
 	if err != nil {
 		return nil, err
@@ -184,35 +267,26 @@ func chargeUnary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grp
 	return (&backlog{conn: c}).track(reply), nil
 }
 
-func chargeStream(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+func trackStream(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 	c := connOf(s.Context())
-	if !c.tab.open.Load() {
+	if !c.isClient() {
 		return next(srv, s)
 	}
-	charged := &chargedStream{ServerStream: s, backlog: backlog{conn: c}}
-	defer func() { c.charge(-charged.requestBytes) }()
-	if !info.IsClientStream { // A feed.
-		charged.adjust(0, freeBytes)
-		defer charged.adjust(0, -freeBytes)
-	}
-	return next(srv, charged)
-}
-
-// A chargedStream is charged for its latest request, and for its backlog.
-type chargedStream struct {
-	grpc.ServerStream
-	backlog
-	requestBytes int64
-}
-
-func (s *chargedStream) RecvMsg(m any) error {
-	if err := s.ServerStream.RecvMsg(m); err != nil {
+	if err := grpc.SetSendCompressor(s.Context(), encoding.Identity); err != nil {
 		return err
 	}
-	before := s.requestBytes
-	s.requestBytes = decodedBytes(m)
-	s.conn.charge(s.requestBytes - before)
-	return nil
+	tracked := &trackedStream{ServerStream: s, backlog: backlog{conn: c}}
+	if info.FullMethod == feedMethod {
+		defer c.mayStall()()
+		tracked.adjust(0, freeBytes)
+		defer tracked.adjust(0, -freeBytes)
+	}
+	return next(srv, tracked)
 }
 
-func (s *chargedStream) SendMsg(m any) error { return s.ServerStream.SendMsg(s.track(m)) }
+type trackedStream struct {
+	grpc.ServerStream
+	backlog
+}
+
+func (s *trackedStream) SendMsg(m any) error { return s.ServerStream.SendMsg(s.track(m)) }

@@ -31,6 +31,12 @@ const (
 // for all callers, which must admit a store's report on thousands of ranges. The meter does
 // not check the stream: on malformed frames, gRPC closes the connection.
 type uploadMeter struct {
+	// framesOnly has it pass over the requests, and count only queued.
+	framesOnly bool
+	// queued is the most that gRPC can have queued for its writer because of the frames so far,
+	// apart from the answers of handlers.
+	queued int64
+
 	bytes   int64
 	streams map[uint32]*partialRequest
 
@@ -91,7 +97,16 @@ func (m *uploadMeter) beginFrame() {
 	m.header = m.header[:0]
 	length, kind, flags := int(h[0])<<16|int(h[1])<<8|int(h[2]), http2.FrameType(h[3]), http2.Flags(h[4])
 	m.stream = binary.BigEndian.Uint32(h[5:]) &^ (1 << 31)
-	if kind == http2.FrameData {
+	switch kind {
+	case http2.FrameData:
+	case http2.FrameHeaders:
+		m.queued += refusalBytes
+	case http2.FrameSettings:
+		m.queued += queuedMessageBytes + 2*int64(length)
+	default:
+		m.queued += queuedMessageBytes
+	}
+	if kind == http2.FrameData && !m.framesOnly {
 		m.left, m.padding = length, 0
 		m.padded, m.last = flags.Has(http2.FlagDataPadded), flags.Has(http2.FlagDataEndStream)
 		m.consume(0)

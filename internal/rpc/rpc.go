@@ -24,6 +24,10 @@ import (
 // MaxMessageBytes is the largest gRPC message that either end accepts.
 const MaxMessageBytes = 256 << 20
 
+// WriteBufferBytes go to the kernel at a time, which is what limits a replay. A server
+// writes fewer only when it has nothing more that it may send, and then gives up the buffer.
+const WriteBufferBytes = 128 << 10
+
 // wireVersion rises when an older binary would misread a message. It travels
 // in the user agent, which HTTP/2 sends in full only once per connection.
 const (
@@ -48,10 +52,6 @@ const (
 	streamWindowBytes = 2 << 20
 	connWindowBytes   = 16 << 20
 
-	// writeBufferBytes go to the kernel at a time, which is what limits a replay.
-	// A connection holds the buffer only while it has something to write.
-	writeBufferBytes = 128 << 10
-
 	// A silent peer is pinged, and dropped if that goes unanswered. Ten seconds
 	// is the least that gRPC allows a client, and what TiKV's clients use.
 	pingAfter   = 10 * time.Second
@@ -66,7 +66,7 @@ func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
-		grpc.WriteBufferSize(writeBufferBytes),
+		grpc.WriteBufferSize(WriteBufferBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
 		grpc.InitialConnWindowSize(connWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: 2 * pingTimeout}),

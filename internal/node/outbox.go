@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+)
+
+// Beside replies, gRPC queues refusals, the ends of calls and notes of its own for each
+// connection's writer, and tells nobody when they have gone. The queue grows for as long as
+// a client sends and does not read, and many of its entries never reach an interceptor.
+//
+// So each frame that arrives, and each call that ends, is charged until the queue is known
+// to have been empty: the writer has begun to write a buffer that is not full, or is idle.
+
+const (
+	// refusalBytes is about the most that gRPC queues when it refuses a call's headers, which it may quote.
+	refusalBytes = 2 * maxCallHeaderBytes
+	// trailerBytes is about what the end of a call takes, with an error.
+	trailerBytes = 2 << 10
+	// progressBytes is how much a client must read within Limits.Stall.
+	progressBytes = 256 << 10
+	// stallChecks is how many times the connections are looked at in Limits.Stall.
+	stallChecks = 30
+)
+
+// An outbox is what is known of a client's reading.
+type outbox struct {
+	// Both of these have been charged. gRPC may have yet to act on the frames of the latest Read,
+	// so they are kept apart, and only the goroutine that reads touches their sum.
+	latest int64
+	queued atomic.Int64
+
+	stall atomic.Int32 // Zero between writes, and otherwise one more than the checks that this one has lasted.
+	wrote atomic.Bool  // A write has ended since the last check.
+	feeds atomic.Int32 // While one is open, the client may stall for as long as it likes.
+}
+
+// chargeFrames adds bytes, which may be negative, to the charge for the latest Read.
+func (c *conn) chargeFrames(bytes int64) {
+	c.outbox.latest += bytes
+	c.charge(bytes)
+}
+
+func (c *conn) framesHandled() {
+	if c.outbox.latest != 0 {
+		c.outbox.queued.Add(c.outbox.latest)
+		c.outbox.latest = 0
+	}
+}
+
+func (c *conn) chargeTrailer() {
+	c.charge(trailerBytes)
+	c.outbox.queued.Add(trailerBytes)
+}
+
+func (c *conn) queueEmptied() { c.charge(-c.outbox.queued.Swap(0)) }
+
+// mayStall marks an open feed.
+func (c *conn) mayStall() (end func()) {
+	c.outbox.feeds.Add(1)
+	return func() { c.outbox.feeds.Add(-1) }
+}
+
+func (c *conn) writeWatched(p []byte) (written int, err error) {
+	if len(p) < rpc.WriteBufferBytes {
+		c.queueEmptied()
+	}
+	defer c.outbox.stall.Store(0)
+	defer c.outbox.wrote.Store(true)
+	for piece := range slices.Chunk(p, progressBytes) {
+		c.outbox.stall.Store(1)
+		n, err := c.Conn.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// watchOutboxes counts its own checks and not the time, so that a pause of this process blames nobody.
+func (d *door) watchOutboxes(ctx context.Context) {
+	for sleep.For(ctx, d.Stall/stallChecks) {
+		for _, c := range d.clients() {
+			switch o, stall := &c.outbox, c.outbox.stall.Load(); {
+			case stall == 0:
+				if !o.wrote.Swap(false) {
+					c.queueEmptied()
+				}
+			case o.feeds.Load() > 0:
+			case stall > stallChecks:
+				d.drop(c, fmt.Sprintf("it has left its replies unread for %s", d.Stall))
+			default:
+				o.stall.CompareAndSwap(stall, stall+1)
+			}
+		}
+	}
+}
+
+func (d *door) clients() (clients []*conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for c := range d.conns {
+		if c.isClient() {
+			clients = append(clients, c)
+		}
+	}
+	return clients
+}

@@ -1,0 +1,18 @@
+# Any client could take a node to gigabytes, by whatever the door did not count
+
+**Symptom.** Gzipped health calls took a store past 6 GiB in 10 s. Errors that were never read, or short HTTP headers before a body that never came, took
+control past 3 GiB. So, nearly, did one `BatchScanRegions` that named the keyspace 100,000 times. A store's open calls could each send 2 MiB ahead: 32 GiB.
+
+**Cause.** The door charged only the requests and replies that reached an interceptor, and only on control and capture nodes.
+Reading gRPC's source showed five more ways. It decodes a request and then waits, before any interceptor, to hear that it is the last. Many unfinished requests
+could be finished, and so decoded, at once. A reply that the client had asked to have compressed was copied out of our sight. A call that we refuse by its
+headers keeps its timer until the client's deadline, which may be years away. And the health server keeps every name that was ever watched.
+
+**Fix.** Every node, a store too, now charges at the socket: each frame and each ended call until gRPC's queue has been seen empty, HTTP headers as they arrive,
+and an unfinished request as if it were decoded. The rest is [hard limits](../../docs/security.md#limits): on headers, on the words of an error, on a store's health requests,
+on its window, and on the time to finish a request or to read, from which feeds are exempt. The spans of a scan must ascend, as TiKV's clients send them.
+
+**Cost.** A call to a store carries 128 KiB for each round trip, and a snapshot between stores about one chunk. Windows are still not charged, and may hold 2 GiB, or
+up to half as much again in frames of awkward sizes. Charging them would mean following gRPC's frames in both directions. TiKV's service still takes gzip, which it unpacks within its own limits.
+
+**Tests.** `door_test.go` in `internal/node` has one for each way. `uncharged_linux_test.go` in `internal/lab/hostile` has the first attacks, on real processes.
