@@ -11,7 +11,7 @@ demo: build
 	bin/rangefeed demo
 
 test:
-	go test ./...
+	go test -timeout 30m ./...
 
 # This test sleeps for eleven minutes, so it runs beside the others.
 SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$

@@ -22,7 +22,7 @@ see it. But then clients that are merely far away would make the cluster refuse 
 
 - **One signal.** Each store adds its delay to the request for a timestamp that it sends anyway. That is the age of the oldest prewrite in its queue, plus whatever its peers' echoes take beyond their
   best and 100 ms of jitter. The second part sees waits for a core or in the network.
-- **One decision.** The oracle takes the upper quartile over the stores, so neither two hot stores of nine nor one rack of four or more can make the others refuse. One of only three racks can. Once that is over 70 ms, a token bucket limits
+- **One decision.** The oracle takes the upper quartile over the stores, so neither two hot stores of nine nor one rack of four or more can make the others refuse. One of only three racks could, [until it took two thirds](bugs/one-slow-rack-shed-for-everybody.md). Once that is over 70 ms, a token bucket limits
   the timestamps that may begin transactions, so as to hold it at 10 ms. The rest come from a zone of each millisecond that means "shed".
 - **Nothing to agree on.** Whether a transaction is shed is a function of its start timestamp. So it takes no lock anywhere, and its rollback needs no entry in Raft.
 
@@ -96,7 +96,7 @@ The test also bounds the tries that one store lets in and another refuses, at 5%
 - **One hot store** makes nobody else's transactions be shed, but the checkpoint's age grows by over half a second each second while that lasts. The test does not bound it.
   The retries' mere arrival fills the model's one core, and its ticks wait behind them. With real processes and one range at three times its capacity, the checkpoint was at most 0.7 s old, as with the old design.
   At eight times it was 2.4 and 5.3 s old, against 1.7.
-- **A stall of every store** has no margin. Its backlog alone takes 7 s at the full peak.
+- **A stall of every store** had no margin, [and now has](bugs/the-overload-test-passed-by-its-seed.md). Its backlog alone takes 7 s at the full peak.
 
 ## Left open by review
 

@@ -20,7 +20,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 	var (
 		oracle     = describe("oracle", "1 if this node is the oracle.")
 		quorum     = describe("has_quorum", "1 if this node is serving and knows of a leader of etcd.")
-		delay      = describe("store_delay_seconds", "How long work waits in the stores, at their upper quartile. Only the oracle knows.")
+		delay      = describe("store_delay_seconds", "How long work waits in two stores of three, at the most. Only the oracle knows.")
 		limit      = describe("admitted_timestamps_per_second", "The most timestamps a second that may begin transactions. It is +Inf unless the cluster is overloaded.")
 		offset     = describe("clock_offset_seconds", "How far control's clocks are ahead of the timestamps, or behind them. Only the oracle knows.")
 		ranges     = describe("ranges", "Ranges in the directory.")

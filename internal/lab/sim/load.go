@@ -8,18 +8,15 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/replica"
+	"github.com/rangefeed/rangefeed/internal/store/tikv"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 // This file is what a load costs a store, and how the cluster refuses it.
 
-const (
-	// maxIntakeTime is how long a turn takes inputs for, as in the real loop.
-	maxIntakeTime = 10 * ms
-	// A refusal is held for up to maxRefusalDelays times as long while many are, as in package tikv.
-	maxRefusalDelays = 3
-)
+// maxIntakeTime is how long a turn takes inputs for, as in the real loop.
+const maxIntakeTime = 10 * ms
 
 // Costs say for how long each thing keeps a store's one core busy. With the zero value, nothing takes time.
 type costs struct {
@@ -106,7 +103,8 @@ func (p *process) submit(req *replica.Request) {
 // refused reports whether an answer says that the store is overloaded.
 func refused(reply any, err error) bool {
 	prewrite, _ := reply.(*kvrpcpb.PrewriteResponse)
-	return errors.Is(err, replica.ErrOverloaded) || len(prewrite.GetErrors()) > 0 && prewrite.Errors[0].Retryable != ""
+	rollback, _ := reply.(*kvrpcpb.BatchRollbackResponse)
+	return errors.Is(err, replica.ErrOverloaded) || len(prewrite.GetErrors()) > 0 && prewrite.Errors[0].Retryable != "" || rollback.GetError().GetRetryable() != ""
 }
 
 func (p *process) hold(refuse func()) {
@@ -116,8 +114,7 @@ func (p *process) hold(refuse func()) {
 		return
 	}
 	p.refusals++
-	delay := w.refusalDelay + w.refusalDelay*time.Duration(p.refusals)/time.Duration(w.refusalsPerDelay)
-	w.after(min(delay, maxRefusalDelays*w.refusalDelay), func() {
+	w.after(tikv.RefusalHold(w.refusalDelay, float64(p.refusals)/float64(w.refusalsPerDelay), w.rand.Float64()), func() {
 		p.refusals--
 		refuse()
 	})

@@ -71,8 +71,8 @@ type loadRun struct {
 	seconds []*second
 }
 
-func runLoads(t *testing.T, script func(*loadRun)) {
-	w := newWorld(1, nil)
+func runLoads(t *testing.T, seed uint64, script func(*loadRun)) {
+	w := newWorld(seed, nil)
 	build := func() {
 		for i := range loadKeys {
 			w.keys = append(w.keys, fmt.Appendf(nil, "k%05d", i))
@@ -215,8 +215,8 @@ func summarize(seconds []*second) (rate float64, age time.Duration) {
 }
 
 // findPeak raises the rate until the cluster falls behind, and returns the most that committed in a second.
-func findPeak(t *testing.T) (peak float64) {
-	runLoads(t, func(r *loadRun) {
+func findPeak(t *testing.T, seed uint64) (peak float64) {
+	runLoads(t, seed, func(r *loadRun) {
 		for rate := 1500.0; ; rate *= 1.1 {
 			committed, _ := summarize(r.offer(1, load{rate: rate}))
 			if peak = max(peak, committed); committed < 0.85*rate {
@@ -231,12 +231,16 @@ func findPeak(t *testing.T) (peak float64) {
 func TestAnOverloadEndsWithItsCause(t *testing.T) {
 	before := debug.SetGCPercent(800)
 	t.Cleanup(func() { debug.SetGCPercent(before) })
-	peak := findPeak(t)
+	testOverloads(t, *firstSeed, *surgeSeconds)
+}
+
+func testOverloads(t *testing.T, seed uint64, surgeSeconds int) {
+	peak := findPeak(t, seed)
 	usual := load{rate: 0.7 * peak}
 	run := func(name string, script func(*loadRun)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runLoads(t, func(r *loadRun) {
+			runLoads(t, seed, func(r *loadRun) {
 				if !r.offer(1, usual)[0].calm() {
 					t.Error("it is not calm to begin with")
 				}
@@ -247,7 +251,7 @@ func TestAnOverloadEndsWithItsCause(t *testing.T) {
 	for _, clients := range []string{"stock", "eager"} {
 		for _, times := range []float64{2, 3} {
 			run(fmt.Sprintf("%gx from %s clients", times, clients), func(r *loadRun) {
-				surge := r.offer(*surgeSeconds, load{rate: times * peak, eager: clients == "eager", surge: true})
+				surge := r.offer(surgeSeconds, load{rate: times * peak, eager: clients == "eager", surge: true})
 				rate, age := summarize(surge)
 				torn := 0
 				for _, s := range surge {

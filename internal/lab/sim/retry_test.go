@@ -108,7 +108,11 @@ func (t *retrier) begin() {
 // retry does not wait for its rollbacks, since client-go sends them in the background.
 func (t *retrier) retry(start uint64, overloaded bool) {
 	for _, key := range t.keys {
-		t.send(txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: start, Keys: [][]byte{key}}), 0, func(any) {})
+		t.send(txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: start, Keys: [][]byte{key}}), 0, func(reply any) {
+			if refused(reply, nil) {
+				t.thisSecond().refused++
+			}
+		})
 	}
 	pause := t.backOff(2*ms, 500*ms, t.tries)
 	if overloaded && t.eager {
