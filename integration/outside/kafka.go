@@ -67,6 +67,15 @@ func (k *Kafka) LoseRecords(topic string, partition int) {
 	}
 }
 
+// LoseMarker cuts the marker of a transaction off the end of a partition, while the broker is down.
+func (k *Kafka) LoseMarker(topic string, partition int) {
+	const markerBytes = 78
+	path := filepath.Join(k.dir, "data", fmt.Sprint(topic, "-", partition), "00000000000000000000.log")
+	info, err := os.Stat(path)
+	must(k.t, err)
+	must(k.t, os.Truncate(path, info.Size()-markerBytes))
+}
+
 // A SecuredKafka has two listeners with TLS beside its open one.
 type SecuredKafka struct {
 	*Kafka

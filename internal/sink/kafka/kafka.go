@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -57,6 +56,8 @@ type Config struct {
 type Destination struct {
 	cfg    Config
 	tables *tables.Set
+	// committed outlasts a connection, since the coordinator forgets an outcome once the sink has taken its id again.
+	committed []piece
 }
 
 // New checks cfg. It does not connect.
@@ -67,7 +68,7 @@ func New(cfg Config) (*Destination, error) {
 	if cfg.Partitions < 1 && cfg.Partitions != -1 || cfg.TransactionTimeout < time.Second {
 		return nil, errors.New("a topic needs at least one partition, and a transaction at least a second")
 	}
-	d := &Destination{cfg, cfg.Tables}
+	d := &Destination{cfg: cfg, tables: cfg.Tables}
 	for _, t := range d.tables.Tables {
 		if !validTopic.MatchString(t.Topic) {
 			return nil, fmt.Errorf("the topic %q must be 1 to 180 letters, digits, dots, dashes or underscores", t.Topic)
@@ -140,10 +141,13 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 	if err := w.describeTopics(ctx, admin); err != nil {
 		return stored, err
 	}
+	if err := w.noteCommitted(ctx, admin); err != nil {
+		return stored, err
+	}
 	if err := w.fence(ctx); err != nil {
 		return stored, err
 	}
-	if err := w.checkEnded(ctx, admin); err != nil {
+	if err := w.endHanging(ctx, admin); err != nil {
 		return stored, err
 	}
 	last, err := w.admit(ctx, admin, kgo.ReadCommitted())
@@ -162,10 +166,12 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 	return stored, w.checkLengths(last)
 }
 
+func (w *writer) transactionalID() string { return "rangefeed." + w.cfg.Name + "." + w.session.Slot() }
+
 // fence returns only once the last transaction under the sink's id has ended, one way or the other.
 func (w *writer) fence(ctx context.Context) (err error) {
 	w.producer, err = w.connect(
-		kgo.TransactionalID("rangefeed."+w.cfg.Name+"."+w.session.Slot()), kgo.TransactionTimeout(w.cfg.TransactionTimeout),
+		kgo.TransactionalID(w.transactionalID()), kgo.TransactionTimeout(w.cfg.TransactionTimeout),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		kgo.ProducerBatchMaxBytesFn(func(name string) int32 {
 			if t := w.byName[name]; t != nil {
@@ -179,43 +185,6 @@ func (w *writer) fence(ctx context.Context) (err error) {
 	}
 	_, _, err = w.producer.ProducerID(ctx)
 	return err
-}
-
-// checkEnded refuses to go on after a transaction that the brokers count as ended, and that some
-// partition still has open. A broker that restarts amid a commit can skip its markers so. Reading
-// the progress would wait for ever, and this copy's first transaction would decide that one's fate.
-func (w *writer) checkEnded(ctx context.Context, admin *kadm.Client) error {
-	id, epoch, err := w.producer.ProducerID(ctx)
-	if err != nil {
-		return err
-	}
-	written := kadm.TopicsSet{}
-	for _, name := range append(w.sideTopics(), w.progressTopic(w.session.Partition.Index)) {
-		written.Add(name, 0)
-	}
-	for _, t := range w.topics {
-		for i := range t.ends {
-			written.Add(t.name, int32(i))
-		}
-	}
-	described, err := admin.DescribeProducers(ctx, written)
-	if err != nil {
-		return err
-	}
-	var open []string
-	for _, partition := range described.SortedPartitions() {
-		if partition.Err != nil {
-			return fmt.Errorf("describe the producers of topic %s: %w", partition.Topic, partition.Err)
-		}
-		if p, ours := partition.ActiveProducers[id]; ours && p.ProducerEpoch < epoch && p.CurrentTxnStartOffset >= 0 {
-			open = append(open, fmt.Sprintf("%s-%d at offset %d", p.Topic, p.Partition, p.CurrentTxnStartOffset))
-		}
-	}
-	if len(open) == 0 {
-		return nil
-	}
-	return sink.Fatal(fmt.Errorf("the brokers have left a transaction of this sink hanging, in %s, and readers cannot pass it; "+
-		"other partitions may have committed it, so aborting it could repeat or lose changes: load new topics under a new name", strings.Join(open, ", ")))
 }
 
 // admit reads the last progress, and asks whether this copy may follow it.
