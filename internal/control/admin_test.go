@@ -247,7 +247,7 @@ func TestALostStoreIsReplacedThroughAnOracleFailover(t *testing.T) {
 	f.checkRacks()
 	check(t, f.admin.RemoveStore(ctx, lost.ID))
 	controltest.Eventually(t, func() error {
-		if view, _ := f.stores[1].Link.View(); !view.Stores[lost.ID].Gone() {
+		if view, _ := f.stores[1].Link.View(); !view.Gone.Has(lost.ID) {
 			return errors.New("the stores were not told that the id is gone")
 		}
 		return nil

@@ -78,7 +78,7 @@ func (s *server) postConfirmClock(w http.ResponseWriter, r *http.Request) error 
 // checkFoundingClock keeps data out of a cluster that was founded far in the future, which nothing could
 // undo. Control had no earlier timestamp to judge its clocks by, so until the first range the stores' clocks judge them.
 func (s *server) checkFoundingClock(ctx context.Context, store timestamp.TS) error {
-	if s.roster.Local().FirstRange != nil {
+	if store == 0 || s.roster.Local().FirstRange != nil {
 		return nil
 	}
 	now, err := s.now(ctx)

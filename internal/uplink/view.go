@@ -19,9 +19,10 @@ type View struct {
 	ClusterID uint64
 	// Horizon is durably published, but may be behind; Link.Horizon is not.
 	Horizon timestamp.TS
-	// Stores holds every store that ever joined, by id. Dial only those that
-	// are Reachable. Those that are Gone never return.
+	// Stores holds the stores that are not gone, by id. Dial only those that are Reachable.
 	Stores map[uint64]*pb.StoreInfo
+	// Gone are the stores that never return.
+	Gone *pb.GoneStores
 	// Captures are the live capture nodes, by address.
 	Captures []*pb.CaptureInfo
 	// FirstRange is nil until three stores have joined, and then never changes.
@@ -31,7 +32,7 @@ type View struct {
 }
 
 // StoreAddresses lists the addresses of the stores that may be dialled, in no order. Its
-// length is the size of the cluster, while that of Stores rises with each replaced disk.
+// length is the size of the cluster, while Stores also has disks that are being replaced.
 func (v *View) StoreAddresses() []string {
 	var addresses []string
 	for _, s := range v.Stores {
@@ -90,14 +91,20 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 	next.FirstRange = cmp.Or(old.FirstRange, n.FirstRange)
 	changed := news || next.ClusterID != old.ClusterID || next.Horizon != old.Horizon || next.FirstRange != old.FirstRange
 
-	later := slices.DeleteFunc(n.Stores, func(s *pb.StoreInfo) bool { return s.Version <= old.Stores[s.Id].GetVersion() })
-	if len(later) > 0 {
+	if n.Gone.Count() > old.Gone.Count() {
+		next.Gone = n.Gone
+	}
+	later := slices.DeleteFunc(n.Stores, func(s *pb.StoreInfo) bool {
+		return s.Version <= old.Stores[s.Id].GetVersion() || next.Gone.Has(s.Id)
+	})
+	if len(later) > 0 || next.Gone != old.Gone {
 		changed = true
 		next.Stores = make(map[uint64]*pb.StoreInfo, len(old.Stores)+len(later))
 		maps.Copy(next.Stores, old.Stores)
 		for _, s := range later {
 			next.Stores[s.Id] = s
 		}
+		maps.DeleteFunc(next.Stores, func(id uint64, _ *pb.StoreInfo) bool { return next.Gone.Has(id) })
 	}
 	if n.Captures != nil {
 		l.captures[from] = n.Captures.Captures

@@ -1,6 +1,9 @@
 package roster
 
 import (
+	"fmt"
+	"math"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -93,9 +96,63 @@ func TestACopyOfALiveStoreDoesNotRetireIt(t *testing.T) {
 
 func TestCountersNeverFall(t *testing.T) {
 	r := &pb.CountersRecord{}
-	RaiseCounters(r, map[uint64]uint64{3: 9})
-	RaiseCounters(r, map[uint64]uint64{1: 2, 3: 4})
-	if got := [4]uint64{Counter(r, 1), Counter(r, 2), Counter(r, 3), Counter(r, 4)}; got != [4]uint64{2, 0, 9, 0} {
+	RaiseCounters(r, map[uint64]uint64{3: 9}, nil)
+	RaiseCounters(r, map[uint64]uint64{1: 2, 3: 4}, nil)
+	if got := [4]uint64{r.Counters[1], r.Counters[2], r.Counters[3], r.Counters[4]}; got != [4]uint64{2, 0, 9, 0} {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestAStoreThatIsGoneTakesNoRoomAndStaysGone(t *testing.T) {
+	r, counters := &pb.RosterRecord{}, &pb.CountersRecord{}
+	join(t, r, &pb.JoinRequest{Address: "stays", Token: 1}, Known{})
+	const last = 40_000
+	for id := uint64(2); id <= last; id++ {
+		if got, err := Join(r, &pb.JoinRequest{Address: "replaced", Token: id}, Known{}); got.GetStoreId() != id {
+			t.Fatalf("disk %d got %v, %v", id, got, err)
+		}
+		RaiseCounters(counters, map[uint64]uint64{1: id, id: 1}, Gone(r))
+		SetState(r, id, pb.StoreInfo_STATE_GONE)
+	}
+	if size := proto.Size(r) + proto.Size(counters); size > 40<<10 {
+		t.Errorf("the records take %d bytes", size)
+	}
+	for id, gone := range map[uint64]bool{0: false, 1: false, 2: true, last: true, last + 1: false} {
+		if Find(r, id).Gone() != gone || Gone(r).Has(id) != gone {
+			t.Errorf("store %d is %v, and the gone ones are %v", id, Find(r, id), Gone(r))
+		}
+	}
+	if got := join(t, r, &pb.JoinRequest{StoreId: 2, Address: "replaced", Token: last + 1}, Known{}); got.Wipe == "" {
+		t.Errorf("a gone id got %v", got)
+	}
+	join(t, r, &pb.JoinRequest{Address: "replaced", Token: last + 2}, Known{})
+	late := &pb.JoinRequest{Address: "replaced", Token: last}
+	if _, err := Join(r, late, Known{}); err == nil || Predecessor(r, late) != 0 || !Find(r, last+1).Reachable() {
+		t.Errorf("after a late copy of a gone store's request (%v), its successor is %v", err, Find(r, last+1))
+	}
+}
+
+func TestAFullRosterFitsOneWriteAndLetsItsStoresRestart(t *testing.T) {
+	const etcdLimit = 1536 << 10
+	r := &pb.RosterRecord{Version: math.MaxUint64 / 2, Gone: math.MaxUint32 / 2, GoneTokens: make([]uint64, maxGoneTokens)}
+	request := func(i int) *pb.JoinRequest {
+		return &pb.JoinRequest{Address: fmt.Sprintf("%0256d", i), Rack: strings.Repeat("r", 256), Token: math.MaxUint64 - uint64(i)}
+	}
+	var err error
+	for err == nil {
+		_, err = Join(r, request(len(r.Stores)), Known{})
+	}
+	if len(r.Stores) < 2000 {
+		t.Errorf("only %d stores fit: %v", len(r.Stores), err)
+	}
+	for i, e := range r.Stores {
+		req := request(i)
+		req.StoreId, req.Counter, req.Token, e.Info.Incarnation = e.Info.Id, math.MaxUint64, req.Token-1<<32, math.MaxUint64/2
+		if got, err := Join(r, req, Known{}); err != nil || got.Wipe != "" {
+			t.Fatalf("a restart got %v, %v", got, err)
+		}
+	}
+	if size := proto.Size(r); size > etcdLimit-64<<10 {
+		t.Errorf("the record takes %d bytes", size)
 	}
 }
