@@ -17,8 +17,8 @@ import (
 const (
 	// confirmTolerance is how far the time that an operator gives may be from control's clocks.
 	confirmTolerance = 5 * time.Minute
-	// clockLogInterval is how often the log says that the clocks and the timestamps disagree.
-	clockLogInterval = 10 * time.Second
+	// clockInterval is how often the clocks are compared with the timestamps.
+	clockInterval = 10 * time.Second
 )
 
 // clockOffset returns how far control's clocks are ahead of a recent timestamp, or zero if they are close.
@@ -29,9 +29,10 @@ func (s *server) clockOffset(recent timestamp.TS) time.Duration {
 	return 0
 }
 
-// watchClock logs why there is no oracle, or that its timestamps are not at the clocks' time.
+// watchClock vouches for the clocks if it can. It logs why there is no oracle, or that its timestamps are not at the clocks' time.
 func (s *server) watchClock(ctx context.Context) {
-	every(ctx, clockLogInterval, func() {
+	every(ctx, clockInterval, func() {
+		_ = s.oracle.Vouch(ctx) // If it fails, the doubt is logged.
 		_, mark := s.oracle.Bounds()
 		if err := s.oracle.Doubt(); err != nil {
 			s.node.Log.Error("there is no oracle: " + err.Error())

@@ -10,7 +10,7 @@ peers' clocks after ten minutes, and on waking read its own before it heard thei
 
 - A peer's clock is never forgotten.
 - The oracle keeps a *ceiling*, the latest time that it would believe. It runs by the monotonic clock, 30 s ahead, and is written with the mark.
-  Every node carries it forward, so a failover grants nothing new. If no node stayed up, an hour is added, and beyond that control waits for an operator.
+  Every node carries it forward, so a failover grants nothing new, and one that has stayed up vouches for the time to those that have not. If none did, an hour is allowed, and beyond that control waits for an operator.
 - Whatever timestamps gain on the monotonic clock is written with the mark as a leap, and counts towards no age.
 - Until the first range exists, a store does not join if timestamps are over an hour ahead of its clock.
 

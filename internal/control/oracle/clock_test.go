@@ -107,7 +107,7 @@ func TestASuccessorBelievesOnlyWhatSomeMonotonicClockBearsOut(t *testing.T) {
 		{name: "a day without a quorum", witness: true, gap: 24 * time.Hour},
 		{name: "a failover with a wrong clock", witness: true, gap: 2 * time.Second, offset: 5 * time.Minute},
 		{name: "a day without a quorum, and a wrong clock", witness: true, gap: 24 * time.Hour, offset: year},
-		{name: "a short outage", gap: MaxOutage},
+		{name: "a short outage", gap: MaxOutage + window},
 		{name: "a long outage", gap: 7 * 24 * time.Hour, refused: true},
 		{name: "a restart with a wrong clock", gap: time.Minute, offset: 2 * MaxOutage, refused: true},
 		{name: "a restart with a clock that is a little wrong", gap: time.Minute, offset: MaxOutage / 2, lead: MaxOutage / 2},

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -75,6 +77,32 @@ func TestARestartedNodeDoesNotConfirmAnEpochThatHasASuccessorOnRecord(t *testing
 	err = restarted.Confirm(deposed)
 	if deposed.reply.GetEpoch() != 2 {
 		t.Errorf("the holder of epoch 1 was told %v (%v)", deposed.reply, err)
+	}
+}
+
+// Two nodes come back after five hours, and one of them leads etcd. Only the third has seen the time pass.
+func TestANodeThatHasStayedUpVouchesForAsMuchTimeAsItHasSeenPass(t *testing.T) {
+	const outage = 5 * time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cfg := Config{Quorum: startQuorum(t), Address: "127.0.0.1:1"}
+	leader, last := New(cfg), timestamp.At(time.Now().Add(-outage))
+	err := leader.record.Update(ctx, func(r *pb.OracleRecord) error {
+		r.Epoch, r.Holder, r.Mark, r.Ceiling = 1, "127.0.0.1:2", uint64(last.Add(window)), uint64(last.Add(MaxStep))
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, seen := range []time.Duration{outage - time.Minute, outage} {
+		third := New(cfg)
+		third.epoch, third.reckoning = 1, reckoning{ceiling: last.Add(MaxStep), at: -seen}
+		if err := errors.Join(leader.Vouch(ctx), third.Vouch(ctx)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := leader.claim(ctx, 1); (err == nil) != (seen == outage) {
+			t.Errorf("after a node has seen %s pass, the claim ends with %v", seen, err)
+		}
 	}
 }
 

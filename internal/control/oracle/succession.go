@@ -40,7 +40,7 @@ func (k reckoning) succeed(r *pb.OracleRecord, witness bool, wall time.Time, ela
 		passed = max(k.ceiling.Add(elapsed-k.at).Sub(ceiling), 0)
 		ceiling = ceiling.Add(passed)
 	} else {
-		ceiling = max(ceiling, floor).Add(elapsed + MaxOutage)
+		ceiling = max(ceiling, floor.Add(MaxOutage))
 	}
 	c.ceiling = max(ceiling, floor, timestamp.TS(r.Confirmed)).Time()
 	if wall.After(c.ceiling) {
