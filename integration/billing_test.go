@@ -334,6 +334,11 @@ func withoutAFile(t billingTrial) {
 	if !strings.Contains(plan, `Index Cond: "(key = `) {
 		t.Errorf("one key's past state cannot use the index:\n%s", plan)
 	}
+	_, err = t.conn.Exec(t.Context(), `RESET enable_seqscan; SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0`)
+	must(t, err, t.conn.QueryRow(t.Context(), `EXPLAIN (FORMAT YAML) SELECT count(*) FROM plain_as_of('`+end.Format(time.RFC3339)+`')`).Scan(&plan))
+	if !strings.Contains(plan, "Parallel Aware: true") {
+		t.Errorf("a past state cannot be read in parallel:\n%s", plan)
+	}
 	sameRows(t, pairs(t, t.conn, `SELECT before->>'carrier', value->>'carrier' FROM plain_changes WHERE key = 'plain/old'`), map[string]string{"acme": "bolt"})
 }
 
