@@ -175,7 +175,7 @@ func alteredRowsKeepAPeriodOpen(t billingTrial) {
 	t.write(1, `{"carrier":"acme","amount":10}`, 2, `{"carrier":"acme","amount":20}`)
 	t.sync(0, "")
 	for i, c := range []struct{ table, alteration, saying string }{
-		{"_changes", `DELETE FROM %s WHERE ts = (SELECT max(ts) FROM %[1]s)`, "lacks the last change"},
+		{"_changes", `DELETE FROM %s WHERE ts = (SELECT max(ts) FROM %[1]s)`, "undo whatever has altered"}, // By its mark, or else at the first close.
 		{"_changes", `INSERT INTO %s SELECT * FROM %[1]s ORDER BY ts DESC LIMIT 1`, "the stores count"},
 		{"_changes", `UPDATE %s SET value = '{}' WHERE ts = (SELECT max(ts) FROM %[1]s)`, "the stores count"},
 		{"_changes", `UPDATE %s SET committed_at = now()`, "another commit time"},
