@@ -6,8 +6,9 @@
 Snapshots had two such limits: that hang-up, and 15 s for a chunk that could hold a whole value, or for all that was still in the buffers at the end.
 
 **Fix.** The receiver says that it is making progress. It sends a byte back each second while frames' bytes arrive, and a sender does not hang up while those come.
+Nor does a leader send over 1 MiB of entries again before a later probe has been echoed: each campaign of the silent follower used to queue another copy.
 A snapshot goes in chunks of 64 KiB whatever its values, each is answered, and it is given up only after 15 s without an answer.
 
-**Cost.** One packet a second for each pair of peers, and a small answer for each chunk. A peer that was suspected meanwhile may be sent the entry more than once.
+**Cost.** One packet a second for each pair of peers, and a small answer for each chunk. A peer that was suspected meanwhile may be sent the entry twice.
 
 **Tests.** `TestAnEntryThatTakesSecondsToCrossALinkArrivesInTheEnd` and `TestASnapshotWithALargeValueCrossesASlowLink` in `internal/store`.
