@@ -26,6 +26,16 @@ const (
 // ErrTooLarge asks the caller of Previous to try fewer changes.
 var ErrTooLarge = errors.New("the previous values are too large to fetch at once")
 
+// An UnansweredError says how far Previous had come, when it was stopped while it waited for a range.
+type UnansweredError struct {
+	Values  [][]byte
+	Missing []int // The indexes of Values that are not known, ascending.
+	Err     error
+}
+
+func (e *UnansweredError) Error() string { return e.Err.Error() }
+func (e *UnansweredError) Unwrap() error { return e.Err }
+
 // Previous returns the value that each of some committed changes replaced. It
 // is nil where there was none, and empty but not nil for an empty value. The
 // changes must be above the horizon. If there are several and their values
@@ -38,7 +48,8 @@ func (c *Client) Previous(ctx context.Context, changes []change.Record) ([][]byt
 	for round := 0; len(l.later) > 0; round++ {
 		if round > 0 {
 			if err := pause(ctx, round-1); err != nil {
-				return nil, err
+				slices.Sort(l.later)
+				return nil, &UnansweredError{l.values, l.later, err}
 			}
 		}
 		shares, err := l.route(ctx)

@@ -4,10 +4,15 @@
 
 1. Eight snapshots that waited for it stopped the same caller's snapshots and `before=true` feeds of healthy ranges.
 2. A feed with `order=key` and no history delivered nothing, if it began just after capture's log did.
+3. One with `order=key` and `before=true` stopped at the first change of that range which it had yet to send.
 
 **Cause.** Sums kept one of the caller's eight slots for as long as they waited, and the turns of rows and lookups doubled without limit. The second feed counted the changes below its start
-before its first checkpoint, and the log's gap sent that count to the stores.
+before its first checkpoint, and the log's gap sent that count to the stores. The third waited for its lookup.
 
 **Fix.** A read gives up its slot whenever it waits for a range. A snapshot that has only waited for a second ends its turn, and rests. In key order the count runs beside the feed, and only checkpoints wait for it.
+A change whose previous value cannot be had is postponed, with its key's later changes and the checkpoints, and is asked for again five times a second.
 
-**Tests.** `TestRequestsThatWaitForARangeDoNotStopTheSameCallersFeedsOfOtherKeys` and `TestKeyOrderFromJustAfterTheLogBeginsGoesOnWhileARangeHasNoQuorum`.
+**Limit.** A feed that has postponed 1 MiB, which is some thousands of small changes of that range, waits for it.
+
+**Tests.** `TestRequestsThatWaitForARangeDoNotStopTheSameCallersFeedsOfOtherKeys`, `TestKeyOrderWithPreviousValuesGoesOnWhileARangeHasNoQuorum`,
+`TestPostponedChangesComeInOrderBeforeTheirCheckpointOnceTheirRangeReturns` and `TestKeyOrderFromJustAfterTheLogBeginsGoesOnWhileARangeHasNoQuorum`.
