@@ -101,8 +101,10 @@ func (s *evidenceSource) complete(c *Checkpoint) error {
 	}
 	// A relay may have cut its checkpoint below the shard's.
 	at.TS, at.Settled, at.Mark = c.TS, min(at.Settled, c.TS), min(at.Mark, c.TS)
-	c.History = s.tracker.Advance(at, c.Sum).String()
-	return nil
+	s.tracker.Advance(at, c.Sum)
+	at, err = s.tracker.Shorten(s.count)
+	c.History = at.String()
+	return err
 }
 
 // count adds up what the shards have in their logs.

@@ -94,7 +94,7 @@ func (c Cluster) Confirm(p Position, w Window, held change.Sum) error {
 		return nil
 	case p.TS < c.Horizon:
 		return &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
-	case w.From < c.Timelines.Spare(c.Horizon):
+	case w.From < c.Timelines.collectable(c.Horizon):
 		return &UncheckedError{fmt.Sprintf("the changes since %s would show it, and some may have been collected", clock(w.From)), c.Horizon}
 	}
 	return setBack("from %s to %s the feed had %d changes with digest %016x, and the stores now hold %d with digest %016x",

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -236,10 +235,9 @@ func TestAChainIsBoundedAndForgetsNoPositionThatItCouldServe(t *testing.T) {
 	}
 }
 
-// longInterval returns a cluster that restarted just after a checkpoint which covered a whole
-// minute, and that position. Its consumer has stayed away, and so holds the horizon there.
-func longInterval(t *testing.T) (disks, Position) {
-	d := disks{chain: Chain{}.Begin(1, at(100)).Raise(at(197), at(201)), changes: []timestamp.TS{at(150), at(199)}}
+// A checkpoint covers a whole minute, and its evidence is not shortened.
+func TestAPositionWhoseEvidenceWasCollectedIsNeitherServedNorCalledDiverged(t *testing.T) {
+	d := disks{chain: Chain{}.Begin(1, at(100)).Raise(at(190), at(194)).Raise(at(197), at(201)), changes: []timestamp.TS{at(150), at(199)}}
 	tracker := Track(d.chain.At(clusterID, at(140)), allKeys)
 	sum, err := d.sum(at(140), at(200))
 	if err = errors.Join(err, tracker.LookBack(d.sum)); err != nil {
@@ -247,23 +245,46 @@ func longInterval(t *testing.T) (disks, Position) {
 	}
 	p := tracker.Advance(d.chain.At(clusterID, at(200)), sum)
 	d.chain, d.horizon = d.chain.Begin(2, at(201)), p.TS
-	return d, p
-}
-
-func TestAPositionWhoseEvidenceWasCollectedIsNeitherServedNorCalledDiverged(t *testing.T) {
-	d, p := longInterval(t)
-	d.changes = d.changes[:1]
 	if err := d.judge(t, p, at(300)); !errors.As(err, new(*UncheckedError)) {
 		t.Errorf("got %v", err)
 	}
 }
 
-func TestAClusterThatWasNeverSetBackAcceptsAPositionWithLongEvidence(t *testing.T) {
-	if knownbug.Expected(t, "A position from just before a restart can be refused as too old") {
-		return
-	}
-	if d, p := longInterval(t); d.judge(t, p, at(300)) != nil {
-		t.Error(d.judge(t, p, at(300)))
+// Nothing settles during outages, the node hears of control late, and the consumer stalls. At any
+// moment the cluster may restart, with the horizon at the consumer's last position.
+func TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseEvidenceWouldBeLong(t *testing.T) {
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		now := at(1000)
+		d := disks{chain: Chain{}.Begin(1, now)}
+		heard, tracker := d.chain, Track(d.chain.At(clusterID, now), allKeys)
+		if err := tracker.LookBack(d.sum); err != nil {
+			t.Fatal(err)
+		}
+		var outage, stalled bool
+		for range 600 {
+			now = now.Add(500 * time.Millisecond)
+			outage, stalled = outage != (rng.IntN(40) == 0), stalled != (rng.IntN(20) == 0)
+			d.changes, d.chain = append(d.changes, now), d.chain.Raise(0, now.Add(time.Second))
+			if !outage {
+				d.chain = d.chain.Raise(now.Add(-3*time.Second), 0)
+			}
+			if rng.IntN(4) == 0 || now > heard.Ceiling() {
+				heard = d.chain
+			}
+			if !stalled {
+				sum, _ := d.sum(tracker.Position().TS, now)
+				tracker.Advance(heard.At(clusterID, now), sum)
+				if _, err := tracker.Shorten(d.sum); err != nil {
+					t.Fatal(err)
+				}
+			}
+			p, restarted := tracker.Position(), d
+			restarted.chain, restarted.horizon = d.chain.Begin(2, now.Add(time.Second)), p.TS
+			if err := restarted.judge(t, p, now.Add(time.Hour)); err != nil {
+				t.Fatalf("seed %d: %+v is refused: %v", seed, p, err)
+			}
+		}
 	}
 }
 

@@ -21,12 +21,20 @@ const (
 	maxLookBack = 10 * time.Second
 )
 
+// evidenceFloor returns how far down the evidence of a position at ts may reach, if that is above
+// the settled timestamp that its node has heard. The stores keep no more than that below the horizon.
+// It allows for two windows of minEvidenceAge with some slack, and for a look back.
+func evidenceFloor(ts, settled timestamp.TS) timestamp.TS {
+	return min(settled, ts.Add(-minEvidenceAge)).Add(minEvidenceAge - maxLookBack)
+}
+
 // A Tracker gives each checkpoint of one feed its evidence, from the sums that
 // the checkpoints have anyway. All its state is in the latest position, so a feed
 // that is resumed from there goes on as if it had not been broken.
 type Tracker struct {
-	at   Position
-	keys Keys
+	at      Position
+	keys    Keys
+	settled timestamp.TS // As heard at the last Advance.
 }
 
 // Track begins at start. Unless start has evidence about the same keys, the caller
@@ -78,9 +86,34 @@ func (t *Tracker) Advance(next Position, sum change.Sum) Position {
 	if newer.From <= min(next.Settled, next.TS.Add(-minEvidenceAge)) {
 		older, newer = newer, Window{From: next.TS}
 	}
+	t.settled = next.Settled
 	// Claiming more than the evidence needs would make older backups refuse the position.
 	next.Settled = min(next.Settled, older.From)
 	next.Keys, next.Older, next.Newer = t.keys, older, newer
 	t.at = next
 	return next
+}
+
+// Overlong reports whether the position from Advance must be shortened before it is handed out. That
+// is so when one checkpoint has covered a long time, or when much has been settled at once after an outage.
+func (t *Tracker) Overlong() bool {
+	return t.at.TS > t.settled && t.at.Older.From < evidenceFloor(t.at.TS, t.settled)
+}
+
+// Shorten replaces overlong evidence by what a feed that began at the position would have. It calls count as
+// LookBack does. If the horizon is in the way of that, the long evidence is better than none, and stays.
+func (t *Tracker) Shorten(count func(from, until timestamp.TS) (change.Sum, error)) (Position, error) {
+	if !t.Overlong() {
+		return t.at, nil
+	}
+	from := max(t.settled, t.at.TS.Add(-maxLookBack))
+	sum, err := count(from, t.at.TS)
+	if _, tooOld := errors.AsType[*timestamp.TooOldError](err); tooOld {
+		return t.at, nil
+	}
+	if err == nil {
+		t.at.Settled = t.settled
+		t.supply(Window{from, sum})
+	}
+	return t.at, err
 }

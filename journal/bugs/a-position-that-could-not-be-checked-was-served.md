@@ -13,7 +13,7 @@
 **Fix.** Mostly the evidence is now there, and otherwise the position is refused.
 
 1. Over HTTP, a `progress` line with the evidence precedes the first row.
-2. The stores collect no further than ten seconds below what was settled, in the current timeline and in any past one that the horizon has not left. A recount may read below the horizon.
+2. The stores collect no further than the evidence of an unsettled position can reach, in the current timeline and in any past one that the horizon has not left. A recount may read below the horizon.
    A sum that matches is proof wherever it begins. A capture node hands out no checkpoint over two seconds beyond the mark that it has heard, which bounds what must be kept.
 3. It gets 400, which says to read the old keys up to a later checkpoint first.
 4. The header keeps the evidence that it was given.
@@ -22,11 +22,12 @@
 **What we rejected.** Refusing a `gc` that lands on evidence does not help if the timeline ends after it. Refusing every position whose evidence is below the horizon would
 refuse good ones after each restart that follows a forced `gc`.
 
-**Cost.** A forced `gc` frees the latest versions about 14 s later. A cluster that was never set back can refuse a position of its own in cases 3 and 5, though never as diverged.
+**Cost.** A forced `gc` frees the latest versions about 17 s later. A cluster that was never set back can refuse a position of its own in cases 3 and 5, though never as diverged.
 
-**Still open.** Evidence is longer than ten seconds just after an outage, or if one checkpoint of a replay covered that long. If the timeline ends within seconds of such a position, and
-the horizon later comes up to it, and a version in it is collected, it gets 410 though nothing was restored. Keeping all that might be evidence would stop collection for a whole retention after every restart.
-`TestAClusterThatWasNeverSetBackAcceptsAPositionWithLongEvidence` shows it.
+**What we got wrong at first.** We took evidence to be at most ten seconds long. It is longer when one checkpoint covers a stall, and just after an outage. Under faults, with a short retention, a
+stalled consumer was refused though nothing had been restored. Now a feed counts its last seconds again whenever its evidence reaches too far below what it has heard to be settled. Each timeline records the
+least that any node with an unsettled position can have heard, and the stores go by that. If a forced horizon is in the way of that count too, the long evidence stays, and the position may get 410.
 
-**Tests.** `TestASnapshotsHeaderVouchesForItsRowsThoughTheStoresWereSlowToCount`, `TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt`, `TestASnapshotAtTheHorizonVouchesForTheChangesBelowIt`,
+**Tests.** `TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseEvidenceWouldBeLong`, `TestTheEvidenceOfACheckpointThatCoversALongTimeIsShort`,
+`TestASnapshotsHeaderVouchesForItsRowsThoughTheStoresWereSlowToCount`, `TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt`, `TestASnapshotAtTheHorizonVouchesForTheChangesBelowIt`,
 `TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged`, `TestAChainIsBoundedAndForgetsNoPositionThatItCouldServe` and `TestAPositionWhoseEvidenceWasCollectedIsNeitherServedNorCalledDiverged`.

@@ -195,6 +195,30 @@ func TestASnapshotAtTheHorizonVouchesForTheChangesBelowIt(t *testing.T) {
 	}
 }
 
+func TestTheEvidenceOfACheckpointThatCoversALongTimeIsShort(t *testing.T) {
+	for _, shards := range []uint32{1, 2} {
+		w := newWorld(t)
+		from := w.commit(put("a", "1"))
+		w.locked(func() { w.now = w.now.Add(time.Minute) })
+		settled := w.commit(put("a", "2"))
+		w.commit(put("a", "3"))
+		w.locked(func() { w.timelines = w.timelines.Raise(settled, w.now) })
+		var f *front
+		for i := range shards {
+			f = w.start(change.Partition{Index: i, Of: shards})
+		}
+		last := f.position(fmt.Sprint("from=", uint64(from)))
+		p := must(timeline.Parse(last.History))
+		if reach := p.TS.Sub(p.Older.From); reach > 10*time.Second {
+			t.Errorf("with %d shards, the evidence reaches back %s", shards, reach)
+		}
+		w.restart(0)
+		if status, _ := f.resume(last.TS, last.History, ""); status != http.StatusOK {
+			t.Errorf("with %d shards, the position got %d", shards, status)
+		}
+	}
+}
+
 func TestAFeedWaitsWhileItsNodeMayHaveMissedARestore(t *testing.T) {
 	w := newWorld(t)
 	feed := w.start(unsharded).feed("")
