@@ -18,7 +18,7 @@ So one rule holds on every leader: a range is resolved past a lock's `min_commit
 primary's commit timestamp is no part of that commit, and the feed rolls it back.
 
 A client can still tear its own transaction, by committing a secondary ahead of the feed and never its primary. Checking every secondary with its primary would
-add a round trip between stores to every commit, to protect nobody but the liar.
+add a round trip between stores to every commit, to protect nobody but the liar. That holds only for the lock's own writer, so [all others' requests are checked](bugs/a-writer-tore-anothers-commit.md).
 
 ## What it cost
 

@@ -44,7 +44,8 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 	req := &pb.PushRequest{Pushes: make([]*pb.PushRequest_Push, len(call.Pushes))}
 	for i, p := range call.Pushes {
 		req.Pushes[i] = &pb.PushRequest_Push{
-			Start: uint64(p.Start), Primary: []byte(p.Primary), Since: uint64(p.Since), MinCommit: uint64(p.MinCommit), Abandoned: p.Abandoned,
+			Start: uint64(p.Start), Primary: []byte(p.Primary), Since: uint64(p.Since), MinCommit: uint64(p.MinCommit),
+			Abandoned: p.Abandoned, Evict: uint32(p.Evict),
 		}
 	}
 	response, err := peer.Push(ctx, req)
@@ -60,7 +61,7 @@ func (s *store) answerPushes(ctx context.Context, req *pb.PushRequest) (*pb.Push
 	for i, p := range req.Pushes {
 		pushes[i] = txn.Push{
 			ID:    txn.ID{Start: timestamp.TS(p.Start), Primary: string(p.Primary)},
-			Since: timestamp.TS(p.Since), MinCommit: timestamp.TS(p.MinCommit), Abandoned: p.Abandoned,
+			Since: timestamp.TS(p.Since), MinCommit: timestamp.TS(p.MinCommit), Abandoned: p.Abandoned, Evict: txn.Eviction(p.Evict),
 		}
 	}
 	answers, err := s.push(ctx, pushes)

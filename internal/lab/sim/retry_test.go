@@ -46,6 +46,7 @@ func (t *retrier) timestamp(then func(uint64)) {
 // send tries until the command has a reply. That is nil if a prewrite's deadline has come first.
 func (t *retrier) send(command txn.Command, failures int, then func(reply any)) {
 	state := t.control.locate(command.Keys[0])
+	command.Writer = txn.Writer(1<<63 + uint64(t.due)) // It keeps to its connection.
 	done := func(reply any, err error) {
 		if err == nil {
 			t.after(t.latency(), func() { then(reply) })

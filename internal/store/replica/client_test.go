@@ -155,6 +155,14 @@ type client struct {
 
 func (c *rig) client() *client { return &client{rig: c, start: c.now(), ttl: time.Hour} }
 
+func from(w txn.Writer, command txn.Command) txn.Command {
+	command.Writer = w
+	return command
+}
+
+// own marks a command as sent by the transaction's own writer.
+func (t *client) own(command txn.Command) txn.Command { return from(txn.Writer(t.start), command) }
+
 func (t *client) prewrite(key string) txn.Command {
 	t.primary = cmp.Or(t.primary, key)
 	m := &kvrpcpb.Mutation{Key: []byte(key), Value: []byte(key)}
@@ -167,7 +175,7 @@ func (t *client) prewrite(key string) txn.Command {
 	if !t.old {
 		req.MinCommitTs = uint64(t.start + 1)
 	}
-	return txn.Prewrite(req)
+	return t.own(txn.Prewrite(req))
 }
 
 func (t *client) lock(keys ...string) *client {
@@ -183,7 +191,7 @@ func (t *client) lock(keys ...string) *client {
 func (t *client) tryCommit(key string, ts timestamp.TS) *kvrpcpb.KeyError {
 	t.Helper()
 	req := &kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(key)}, StartVersion: uint64(t.start), CommitVersion: uint64(ts)}
-	return t.call(txn.Commit(req)).(*kvrpcpb.CommitResponse).Error
+	return t.call(t.own(txn.Commit(req))).(*kvrpcpb.CommitResponse).Error
 }
 
 func (t *client) commit(key string, ts timestamp.TS) timestamp.TS {

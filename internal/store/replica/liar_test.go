@@ -13,7 +13,7 @@ import (
 )
 
 func (t *client) commitOf(key string, ts timestamp.TS) txn.Command {
-	return txn.Commit(&kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(key)}, StartVersion: uint64(t.start), CommitVersion: uint64(ts)})
+	return t.own(txn.Commit(&kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(key)}, StartVersion: uint64(t.start), CommitVersion: uint64(ts)}))
 }
 
 func rollbackOf(key string, start timestamp.TS) txn.Command {

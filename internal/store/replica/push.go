@@ -15,6 +15,24 @@ func (h *Host) takeOverLocks(r *replica) {
 	h.pusher.Inherit(r.table.Holders())
 }
 
+// makeRoom has old transactions rolled back, if the store has refused others for lack of room for locks.
+func (h *Host) makeRoom() {
+	how := h.quota.Review(h.tableOf)
+	if how == 0 {
+		return
+	}
+	var holders []*txn.Holder
+	h.each(func(r *replica) { holders = append(holders, r.table.Holders()...) })
+	h.pusher.Evict(h.quota.Victims(how, holders, h.stamp, h.now), how)
+}
+
+func (h *Host) tableOf(rangeID uint64) *txn.Table {
+	if r := h.replicas[rangeID]; r != nil {
+		return r.table
+	}
+	return nil
+}
+
 func (h *Host) doPushWork(work push.Work) {
 	for _, call := range work.Calls {
 		h.counts.Pushes += uint64(len(call.Pushes))
@@ -64,7 +82,7 @@ func (h *Host) Push(pushes []txn.Push, done func([]txn.Status)) {
 			reads = append(reads, read{&answers[i], pushed.Read})
 		}
 		if pushed.Abandoned {
-			h.expire(p.ID)
+			h.expire(p)
 		}
 	}
 	if len(reads) == 0 {
@@ -84,7 +102,8 @@ func (h *Host) Push(pushes []txn.Push, done func([]txn.Status)) {
 }
 
 // expire rolls back an abandoned transaction's primary. The next push finds it so.
-func (h *Host) expire(id txn.ID) {
+func (h *Host) expire(p txn.Push) {
+	id := p.ID
 	if h.expiring[id] {
 		return
 	}
@@ -93,5 +112,5 @@ func (h *Host) expire(id txn.ID) {
 		class = admission.Feed
 	}
 	h.expiring[id] = true
-	h.enqueue(&Request{Command: txn.Expire(id), Done: func(any, error) { delete(h.expiring, id) }, class: class})
+	h.enqueue(&Request{Command: txn.Expire(p), Done: func(any, error) { delete(h.expiring, id) }, class: class})
 }

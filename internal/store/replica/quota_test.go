@@ -4,15 +4,17 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 // hog sends, all at once and on one connection, the prewrites of a transaction that never ends.
 // It returns the keys that were locked, and the last refusal.
-func (c *rig) hog(connection *txn.Client, batches, batchKeys, valueBytes int) (locked int, refusal *kvrpcpb.KeyError) {
+func (c *rig) hog(connection txn.Writer, batches, batchKeys, valueBytes int) (locked int, refusal *kvrpcpb.KeyError) {
 	start, waiting := uint64(c.now()), batches
 	name := func(i int) []byte { return fmt.Appendf(nil, "%d/%05d", start, i) }
 	for b := range batches {
@@ -20,7 +22,7 @@ func (c *rig) hog(connection *txn.Client, batches, batchKeys, valueBytes int) (l
 		for i := range batchKeys {
 			req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Key: name(b*batchKeys + i), Value: make([]byte, valueBytes)})
 		}
-		c.nodes[1].host.Submit(&Request{Command: txn.Prewrite(req), Client: connection, Done: func(reply any, err error) {
+		c.nodes[1].host.Submit(&Request{Command: from(connection, txn.Prewrite(req)), Done: func(reply any, err error) {
 			c.must(err)
 			waiting--
 			if errs := reply.(*kvrpcpb.PrewriteResponse).Errors; len(errs) > 0 {
@@ -37,10 +39,10 @@ func (c *rig) hog(connection *txn.Client, batches, batchKeys, valueBytes int) (l
 func TestATransactionIsRefusedAtItsLimitAndToldWhichThatIs(t *testing.T) {
 	c := newRig(t, 3)
 	c.nodes[1].host.quota.Limit = txn.Size{Keys: 1000, Bytes: 1 << 20}
-	if locked, refusal := c.hog(nil, 101, 10, 0); locked != 1000 || !strings.Contains(refusal.GetAbort(), "1000 keys") || !strings.Contains(refusal.GetAbort(), "--max-txn-keys") {
+	if locked, refusal := c.hog(0, 101, 10, 0); locked != 1000 || !strings.Contains(refusal.GetAbort(), "1000 keys") || !strings.Contains(refusal.GetAbort(), "--max-txn-keys") {
 		t.Errorf("it locked %d keys, and was told: %v", locked, refusal)
 	}
-	if locked, refusal := c.hog(nil, 11, 1, 100_000); locked != 10 || !strings.Contains(refusal.GetAbort(), "1048576 bytes") || !strings.Contains(refusal.GetAbort(), "--max-txn-size") {
+	if locked, refusal := c.hog(0, 11, 1, 100_000); locked != 10 || !strings.Contains(refusal.GetAbort(), "1048576 bytes") || !strings.Contains(refusal.GetAbort(), "--max-txn-size") {
 		t.Errorf("it locked %d values, and was told: %v", locked, refusal)
 	}
 }
@@ -48,7 +50,7 @@ func TestATransactionIsRefusedAtItsLimitAndToldWhichThatIs(t *testing.T) {
 func TestTheDefaultsTakeEightTransactionsOfTenThousandKilobyteRows(t *testing.T) {
 	c := newRig(t, 3)
 	for range 8 {
-		if _, refusal := c.hog(nil, 40, 250, 1024); refusal != nil {
+		if _, refusal := c.hog(0, 40, 250, 1024); refusal != nil {
 			t.Fatal(refusal)
 		}
 	}
@@ -57,7 +59,7 @@ func TestTheDefaultsTakeEightTransactionsOfTenThousandKilobyteRows(t *testing.T)
 func TestAClientThatFillsTheStoreLocksOutNoOrdinaryWriter(t *testing.T) {
 	const limit = 1024
 	c := newRig(t, 3)
-	host, greedy, ordinary := c.nodes[1].host, &txn.Client{}, &txn.Client{}
+	host, greedy, ordinary := c.nodes[1].host, txn.Writer(1), txn.Writer(2)
 	host.quota.Limit = txn.Size{Keys: limit, Bytes: 1 << 20}
 	var refusal *kvrpcpb.KeyError
 	for _, keys := range []int{limit, 100, 4, 1} { // Ever smaller transactions find every gap.
@@ -74,7 +76,7 @@ func TestAClientThatFillsTheStoreLocksOutNoOrdinaryWriter(t *testing.T) {
 		tx.primary = "k"
 		var reply *kvrpcpb.PrewriteResponse
 		req := &kvrpcpb.PrewriteRequest{PrimaryLock: []byte("k"), StartVersion: uint64(tx.start), LockTtl: 3000, Mutations: []*kvrpcpb.Mutation{{Key: []byte("k")}}}
-		host.Submit(&Request{Command: txn.Prewrite(req), Client: ordinary, Done: func(r any, _ error) { reply, _ = r.(*kvrpcpb.PrewriteResponse) }})
+		host.Submit(&Request{Command: from(ordinary, txn.Prewrite(req)), Done: func(r any, _ error) { reply, _ = r.(*kvrpcpb.PrewriteResponse) }})
 		c.until("the prewrite is answered", func() bool { return reply != nil })
 		if len(reply.Errors) > 0 {
 			t.Fatal(reply)
@@ -83,9 +85,88 @@ func TestAClientThatFillsTheStoreLocksOutNoOrdinaryWriter(t *testing.T) {
 	}
 	// Even on a new connection each time, nobody takes more than the reserve.
 	for refusal = nil; refusal == nil; {
-		_, refusal = c.hog(nil, 1, 4, 0)
+		_, refusal = c.hog(0, 1, 4, 0)
 	}
 	if held := c.nodes[1].locks(); held > 4*limit || held <= 4*limit-4 {
 		t.Errorf("the store holds %d locks", held)
 	}
+}
+
+// tryPut reports whether a new writer's small transaction gets its lock, and then commits it.
+func (c *rig) tryPut(key string) bool {
+	tx := c.client()
+	if len(c.call(tx.prewrite(key)).(*kvrpcpb.PrewriteResponse).Errors) > 0 {
+		return false
+	}
+	tx.commit(key, c.now())
+	return true
+}
+
+func TestAWriterThatPassesForManyDoesNotKeepTheReserve(t *testing.T) {
+	const limit = 1024
+	// The store that refuses the others may lead the greedy writer's locks, or only follow them.
+	for _, store := range []uint64{1, 2} {
+		c := newRig(t, 3)
+		c.split("m")
+		c.lead("z", store)
+		for _, n := range c.running() {
+			n.host.quota.Limit = txn.Size{Keys: limit, Bytes: 1 << 20}
+		}
+		for _, keys := range []int{limit, 4, 1} {
+			for locked := keys; locked > 0; {
+				locked, _ = c.hog(0, 1, keys, 0)
+			}
+		}
+		c.run(4 * time.Second)
+		if c.tryPut("z") || c.nodes[1].locks() != 4*limit {
+			t.Fatalf("the reserve is not used up, or young locks were evicted: %d are left", c.nodes[1].locks())
+		}
+		for began := c.oracle; !c.tryPut("z"); c.run(100 * time.Millisecond) {
+			if c.oracle.Sub(began) > 4*time.Second {
+				t.Fatalf("store %d still refuses other writers", store)
+			}
+		}
+		if c.run(5 * time.Second); c.nodes[1].locks() != 3*limit {
+			t.Errorf("%d locks are left, though freeing the reserve takes only one transaction", c.nodes[1].locks())
+		}
+	}
+}
+
+func TestAWriterThatHasGoneDoesNotKeepAStoreFullButALiveOneIsSpared(t *testing.T) {
+	const limit = 1024
+	c := newRig(t, 3)
+	c.nodes[1].host.quota.Limit = txn.Size{Keys: limit, Bytes: 1 << 20}
+	live := c.client().lock("k")
+	for _, keys := range []int{limit, limit, limit - 1} {
+		c.hog(0, 1, keys, 0)
+	}
+	for began, locked := c.oracle, 0; locked == 0; c.run(time.Second) {
+		c.call(txn.Heartbeat(&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte("k"), StartVersion: uint64(live.start)}))
+		locked, _ = c.hog(0, 1, limit, 0)
+		if waited := c.oracle.Sub(began); locked > 0 && waited < time.Minute || waited > 70*time.Second {
+			t.Fatalf("after %s, a large transaction locked %d keys", waited, locked)
+		}
+	}
+	live.commit("k", c.now())
+}
+
+func TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers(t *testing.T) {
+	if knownbug.Expected(t, "A writer that stays, and passes for many, can keep a store full of young locks") {
+		return
+	}
+	const limit = 1024
+	c := newRig(t, 3)
+	c.nodes[1].host.quota.Limit = txn.Size{Keys: limit, Bytes: 1 << 20}
+	for range 10 {
+		for _, keys := range []int{limit, 4, 1} {
+			for locked := keys; locked > 0; {
+				locked, _ = c.hog(0, 1, keys, 0)
+			}
+		}
+		if c.tryPut("z") {
+			return
+		}
+		c.run(time.Second)
+	}
+	t.Fatal("another writer has been refused for ten seconds")
 }

@@ -57,6 +57,9 @@ func (h *Host) awaitLock(req *Request, w *txn.Wait, impatient bool) {
 		req.Done(nil, ErrBusy)
 		return
 	}
+	if w.Push != nil {
+		h.pusher.Hurry(w.Push)
+	}
 	h.overdue(req)
 	h.latches.Wait(req, latch.On(w.Key, w.Owner), min(h.now+max(w.AtMost, 1), req.waitingSince+maxLockedTime))
 }

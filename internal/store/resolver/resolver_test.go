@@ -81,7 +81,7 @@ func (s *store) lock(r *Range, start timestamp.TS) {
 }
 
 func (s *store) unlock(r *Range, start timestamp.TS) {
-	s.apply(r, txn.Resolve(&kvrpcpb.ResolveLockRequest{StartVersion: uint64(start)}))
+	s.apply(r, txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: uint64(start), Keys: [][]byte{[]byte("p"), fmt.Append(nil, start)}}))
 }
 
 func promised(w *pb.Watermark, r *Range) timestamp.TS {

@@ -137,6 +137,7 @@ func serve(t testing.TB, limits Limits, current func() *store) *port {
 			c, _ := p.conns.Load(from.Addr.String())
 			return c.(net.Conn)
 		},
+		Caller: func(context.Context) string { return "" },
 		Limits: limits, Log: slog.New(slog.DiscardHandler),
 		Refusals: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "refusals"}, []string{"reason"}),
 	}}

@@ -25,7 +25,7 @@ type leader struct {
 }
 
 func newLeader(t *testing.T) *leader {
-	return &leader{Range{Table: &Table{}, Applier: &Applier{Engine: engine.NewMemory()}, InFlight: timestamp.Max}, t}
+	return &leader{Range{Table: &Table{}, Applier: &Applier{Engine: engine.NewMemory()}, InFlight: timestamp.Max, Writer: 1}, t}
 }
 
 func (l *leader) check(err error) {
@@ -42,6 +42,9 @@ func (l *leader) run(c Command) (out Outcome, changes []change.Change) {
 			var e Effects
 			l.check(e.Decode(out.Effects.Append(nil)))
 			l.Applier.Apply(l.Table, &e, l.Now, func(c change.Change) { changes = append(changes, c) })
+			if e.Locks() {
+				l.Table.Credit(&e, l.Writer)
+			}
 			l.Applier.Engine.Commit()
 		}
 	}
@@ -211,7 +214,7 @@ func (l *leader) line(a args) string {
 // push returns the status once any rollback that the push calls for has been made.
 func (l *leader) push(p Push) Status {
 	if l.Push(p).Abandoned {
-		l.run(Expire(p.ID))
+		l.run(Expire(p))
 	}
 	pushed := l.Push(p)
 	if pushed.Read == nil {

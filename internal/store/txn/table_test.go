@@ -57,7 +57,7 @@ func TestTheHoldersThatTheResolverSeesAreTheLocksThatARestartFinds(t *testing.T)
 				if h := l.Table.byStart[timestamp.TS(start)]; h != nil {
 					h.Learn(l.push(Push{ID: h.ID}))
 				}
-				c = Expire(ID{timestamp.TS(start), string(primary)})
+				c = Expire(Push{ID: ID{timestamp.TS(start), string(primary)}})
 			case 6:
 				c = Heartbeat(&kvrpcpb.TxnHeartBeatRequest{StartVersion: start, PrimaryLock: primary, AdviseLockTtl: step})
 			default:
@@ -163,6 +163,7 @@ func FuzzSavedLocksAreRefusedOrCanBeCommitted(f *testing.F) {
 			return
 		}
 		for _, k := range slices.Collect(l.Table.locks.ascend(span.Span{})) {
+			k.writer = l.Writer
 			l.run(Commit(&kvrpcpb.CommitRequest{Keys: [][]byte{k.Key}, StartVersion: uint64(k.holder.Start), CommitVersion: uint64(timestamp.Max)}))
 		}
 		if left := l.locksIn(l.saved()); left != nil {

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// These tests are of a writer that sends requests in the name of another's transaction.
+
+const impostor txn.Writer = 1
+
+// mustHave demands that the feed has these keys at commit, and nothing else of the transaction.
+func (t *client) mustHave(commit timestamp.TS, keys ...string) {
+	t.Helper()
+	t.run(2 * time.Second)
+	var want []string
+	for _, key := range keys {
+		want = append(want, describe(key, commit))
+	}
+	if got := t.nodes[1].feed(t.start); !slices.Equal(slices.Sorted(slices.Values(got)), want) || t.nodes[1].locks() > 0 {
+		t.Fatalf("the feed has %v, and should have %v; %d locks are left", got, want, t.nodes[1].locks())
+	}
+}
+
+func TestAnothersSecondaryEndsOnlyAsItsPrimaryDoes(t *testing.T) {
+	z := [][]byte{[]byte("z")}
+	for name, attack := range map[string]func(start, now uint64) txn.Command{
+		"a rollback": func(start, _ uint64) txn.Command { return rollbackOf("z", timestamp.TS(start)) },
+		"a commit": func(start, now uint64) txn.Command {
+			return txn.Commit(&kvrpcpb.CommitRequest{Keys: z, StartVersion: start, CommitVersion: now})
+		},
+		"a resolution as rolled back": func(start, _ uint64) txn.Command {
+			return txn.Resolve(&kvrpcpb.ResolveLockRequest{Keys: z, StartVersion: start})
+		},
+		"a resolution as committed": func(start, now uint64) txn.Command {
+			return txn.Resolve(&kvrpcpb.ResolveLockRequest{Keys: z, TxnInfos: []*kvrpcpb.TxnInfo{{Txn: start, Status: now}}})
+		},
+		"a check of its status": func(start, _ uint64) txn.Command {
+			return txn.CheckStatus(&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: z[0], LockTs: start, CurrentTs: uint64(timestamp.Max), RollbackIfNotExist: true})
+		},
+	} {
+		for _, when := range []string{"before the commit", "after the commit", "before the rollback"} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				c := newRig(t, 3)
+				c.split("m")
+				victim := c.client().lock("a", "z")
+				var commit timestamp.TS
+				if when == "after the commit" {
+					commit = victim.commit("a", c.now())
+				}
+				c.nodes[1].submit(from(impostor, attack(uint64(victim.start), uint64(c.now()))))
+				c.run(2 * TickInterval)
+				switch when {
+				case "before the rollback":
+					c.call(victim.own(rollbackOf("a", victim.start)))
+					victim.mustHave(0)
+					return
+				case "before the commit":
+					commit = victim.commit("a", c.now())
+				}
+				victim.mustHave(commit, "a", "z")
+			})
+		}
+	}
+}
+
+// The impostor takes the lock first, so that it would pass for the lock's own writer.
+func TestALockThatAnImpostorTookFirstIsNotItsToEnd(t *testing.T) {
+	for _, leaderMoves := range []bool{false, true} {
+		c := newRig(t, 3)
+		c.split("m")
+		victim := c.client().lock("a")
+		c.call(from(impostor, victim.prewrite("z")))
+		if leaderMoves {
+			c.lead("z", 2)
+		}
+		victim.lock("z")
+		c.lead("z", 1)
+		c.nodes[1].submit(from(impostor, rollbackOf("z", victim.start)))
+		c.run(2 * TickInterval)
+		victim.mustHave(victim.commit("a", c.now()), "a", "z")
+	}
+}
+
+func TestAPrewriteIsNotTakenForACopyOfAnImpostors(t *testing.T) {
+	for name, forge := range map[string]func(forged *client){
+		"another value":   func(forged *client) { forged.deletes = true; forged.lock("z") },
+		"another primary": func(forged *client) { forged.lockUnder("z", "z") },
+		"a commit":        func(forged *client) { forged.lockUnder("z", "z"); forged.commit("z", forged.now()) },
+	} {
+		c := newRig(t, 3)
+		victim := c.client().lock("a")
+		forge(new(*victim))
+		if reply := c.call(victim.prewrite("z")).(*kvrpcpb.PrewriteResponse); len(reply.Errors) == 0 {
+			t.Errorf("after %s, the prewrite was acknowledged", name)
+		}
+	}
+}
+
+// TiKV's Go client does so without certificates, and so does any client after a change of leader.
+func TestASecondaryThatIsEndedOnAnotherConnectionWaitsForOnePush(t *testing.T) {
+	for _, commits := range []bool{false, true} {
+		c := newRig(t, 3)
+		c.split("m")
+		tx := c.client().lock("a", "z")
+		end := rollbackOf("z", tx.start)
+		if commits {
+			end = tx.commitOf("z", tx.commit("a", c.now()))
+		} else {
+			c.call(rollbackOf("a", tx.start))
+		}
+		a := c.nodes[1].submit(from(impostor, end))
+		c.run(TickInterval * 2)
+		if !a.done || a.err != nil || a.reply.(interface{ GetError() *kvrpcpb.KeyError }).GetError() != nil {
+			t.Errorf("with a commit: %v, it got %+v", commits, a)
+		}
+	}
+}
+
+// Nothing in the protocol tells a store how many keys a transaction has, or who may commit it.
+func TestAWriterCannotCommitAnothersPrimaryBeforeItsLastPrewrite(t *testing.T) {
+	if knownbug.Expected(t, "A writer can commit part of another's transaction before that one has locked all its keys") {
+		return
+	}
+	c := newRig(t, 3)
+	c.split("m")
+	victim := c.client().lock("a")
+	early := c.now()
+	c.call(from(impostor, victim.commitOf("a", early)))
+	c.run(TickInterval)
+	c.call(victim.prewrite("z"))
+	c.run(2 * time.Second)
+	if sent := c.nodes[1].feed(victim.start); len(sent) == 1 {
+		t.Fatalf("the transaction writes a and z, and the feed has %v", sent)
+	}
+}

@@ -1,0 +1,25 @@
+package tikv
+
+import (
+	"hash/maphash"
+	"net"
+
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
+
+// writerSeed keeps clients from choosing names whose hashes collide.
+var writerSeed = maphash.MakeSeed()
+
+// writerOf tells writers apart by their certificate's name and their host, since TiKV's
+// Go client spreads a transaction over several connections. Without certificates,
+// nothing but the connection shows that two requests have one sender.
+func writerOf(conn net.Conn, caller string) txn.Writer {
+	who := struct {
+		caller, address string
+		conn            net.Conn
+	}{caller, conn.RemoteAddr().String(), conn}
+	if host, _, err := net.SplitHostPort(who.address); err == nil && caller != "" {
+		who.address, who.conn = host, nil
+	}
+	return txn.Writer(max(maphash.Comparable(writerSeed, who), 1))
+}

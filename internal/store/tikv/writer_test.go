@@ -1,0 +1,29 @@
+package tikv
+
+import (
+	"net"
+	"testing"
+)
+
+type connFrom struct {
+	net.Conn
+	address net.TCPAddr
+}
+
+func (c *connFrom) RemoteAddr() net.Addr { return &c.address }
+
+func TestWritersAreToldApartByCertificateAndHostOrElseByConnection(t *testing.T) {
+	from := func(host byte, port int) net.Conn {
+		return &connFrom{address: net.TCPAddr{IP: net.IPv4(10, 0, 0, host), Port: port}}
+	}
+	first, second, reopened, elsewhere := from(1, 1), from(1, 2), from(1, 1), from(2, 1)
+	if writerOf(first, "billing") != writerOf(second, "billing") {
+		t.Error("two connections of one process are two writers")
+	}
+	if billing := writerOf(first, "billing"); billing == writerOf(second, "loads") || billing == writerOf(elsewhere, "billing") {
+		t.Error("another certificate or host is the same writer")
+	}
+	if plain := writerOf(first, ""); plain != writerOf(first, "") || plain == writerOf(second, "") || plain == writerOf(reopened, "") {
+		t.Error("without certificates, a writer is not a connection")
+	}
+}
