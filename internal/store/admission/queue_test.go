@@ -52,7 +52,7 @@ func TestEarlierClassesGoFirst(t *testing.T) {
 }
 
 func TestEachClassHasItsShareOfATurn(t *testing.T) {
-	for class, want := range map[Class]int{Feed: 100, Ending: 100, BulkEnding: 100, Cleanup: 100 / backgroundShare, Beginning: 100, BulkBeginning: 100 / backgroundShare, Needless: 100} {
+	for class, want := range map[Class]int{Feed: 100, Ending: 100, BulkFeed: 100, BulkEnding: 100, Cleanup: 100 / backgroundShare, Beginning: 100, BulkBeginning: 100 / backgroundShare, Needless: 100} {
 		r := newRig()
 		r.add(500, class)
 		if ran := r.turn(func(Class) { r.Spend(1) }); ran[class] != want || !r.EndTurn() {

@@ -28,11 +28,18 @@ func applyWork(writes, bytes int) admission.Work { return admission.Work(2*write
 // other ranges several times slower, so their bytes count largeWeight times.
 const largeLockBytes, largeWeight = 1 << 20, 3
 
+// needlessKeyBytes is what a key of a needless rollback counts for beside its length. Short keys cost
+// far more in time than in bytes, and here no prewrite has paid for them.
+const needlessKeyBytes = 512
+
 // pacedBytes is what effects on t use up of the pace for bulk writes.
-func pacedBytes(e *txn.Effects, t *txn.Table) int {
+func pacedBytes(class admission.Class, e *txn.Effects, t *txn.Table) int {
 	bytes := e.Bytes
 	if e.Locks() {
 		bytes *= lockCopies
+	}
+	if class == admission.BulkNeedless {
+		bytes += needlessKeyBytes * len(e.Writes)
 	}
 	if t.Size().Bytes > largeLockBytes {
 		bytes *= largeWeight
