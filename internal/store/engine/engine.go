@@ -55,6 +55,8 @@ type Iterator interface {
 	// SetBounds narrows the iterator to some keys within the bounds that it was opened with. A move
 	// steps over every deleted key in its way that is not yet compacted, and only a bound stops it.
 	SetBounds(lower, upper []byte)
+	// Stepped returns about how many keys, deleted ones included, all its moves have stepped over.
+	Stepped() int
 	Key() []byte
 	Value() []byte
 	Error() error

@@ -1,0 +1,59 @@
+package mvcc
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+func TestNoLookupStepsOverTheGarbageOfOtherKeysOrOfALiveOne(t *testing.T) {
+	const pile, horizon, maxSteps = 1000, 2000, 8
+	e, w := openPebble(t), Writer{}
+	for i := range timestamp.TS(pile) {
+		for _, v := range []Version{
+			{Key: fmt.Append(nil, "deleted", i), Kind: Delete}, {Key: []byte("emptied"), Kind: Delete},
+			{Key: []byte("hot"), Kind: Put}, {Key: []byte("hot"), Kind: Rollback}, {Key: []byte("hot"), Kind: Touch},
+		} {
+			v.TS, v.Start = 10+i, 10+i
+			w.Write(e, v)
+		}
+	}
+	e.Commit()
+	changes, err := FindGarbage(e, span.Span{}, horizon, 10*pile)
+	check(t, err)
+	markers, err := FindOldMarkers(e, span.Span{}, horizon, 10*pile)
+	check(t, err)
+	for _, key := range append(changes.Garbage, markers.Garbage...) {
+		e.Delete(key)
+	}
+	e.Commit()
+
+	keys := [][]byte{[]byte("z"), []byte("hot"), []byte("f"), []byte("a")}
+	for _, key := range keys {
+		for _, start := range []timestamp.TS{1, horizon + 1} {
+			cursor := NewCursor(e, keys, start, horizon)
+			cursor.Since(key)
+			cursor.Exists(key)
+			if steps := cursor.Stepped(); steps > maxSteps {
+				t.Errorf("a cursor at %d took %d steps for %s", start, steps, key)
+			}
+			check(t, cursor.Close())
+		}
+		getter := NewGetter(e)
+		_, _, err := getter.Replaced(key, horizon+1)
+		if check(t, err); getter.it.Stepped() > maxSteps {
+			t.Errorf("the previous value of %s took %d steps", key, getter.it.Stepped())
+		}
+		check(t, getter.Close())
+	}
+
+	// This is the garbage that no bound keeps a seek from, and the turn must be charged for it.
+	emptied := []byte("emptied")
+	cursor := NewCursor(e, [][]byte{emptied}, horizon+1, horizon)
+	if cursor.Exists(emptied) || cursor.Stepped() < pile {
+		t.Errorf("a key whose versions have all been collected took %d steps", cursor.Stepped())
+	}
+	check(t, cursor.Close())
+}
