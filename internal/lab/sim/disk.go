@@ -66,7 +66,7 @@ func (d *disk) recovered() *engine.Memory {
 	for kept, state := range slices.Backward(d.allowed) {
 		if digest(state) == found {
 			d.w.count("pebble: unsynced groups lost", len(d.allowed)-1-kept)
-			return state
+			return state.Crash(0) // A copy of this disk may have the same allowed states, so none may be written to.
 		}
 	}
 	object("after a power cut, the engine holds neither its last sync nor any of the %d groups after that", len(d.allowed)-1)
