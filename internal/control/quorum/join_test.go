@@ -55,8 +55,8 @@ func TestANodeOfAnotherClusterGetsNoLeave(t *testing.T) {
 	nodes := startThree(t)
 	asker, asked := nodes[0], nodes[1]
 	asker.stop()
-	for _, path := range []string{readmitPath, passOnPath, termPath} {
-		if _, err := asker.post(bounded(t), asked.self, path, []uint64{7, 8, 9}); err == nil || !strings.Contains(err.Error(), "belongs to cluster") {
+	for _, path := range []string{readmitPath, passOnPath, termPath, digestPath} {
+		if err := asker.call(bounded(t), asked.self, path, []uint64{7, 8, 9}, &leave{}); err == nil || !strings.Contains(err.Error(), "belongs to cluster") {
 			t.Errorf("%s, for another cluster, ended with %v", path, err)
 		}
 	}
@@ -88,7 +88,8 @@ func TestANewMemberThatHasNotCaughtUpNamesNoLeader(t *testing.T) {
 	check(t, others[0].Sync(bounded(t)))
 	for range 20 {
 		check(t, others[0].retry(bounded(t), func(ctx context.Context, s *etcdserver.EtcdServer) error {
-			_, err := s.Put(ctx, &etcdserverpb.PutRequest{Key: []byte("large"), Value: make([]byte, 1<<20)})
+			key := []byte("large")
+			_, err := s.Put(ctx, &etcdserverpb.PutRequest{Key: key, Value: seal(key, make([]byte, 1<<20))})
 			return err
 		}))
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -20,11 +21,27 @@ const (
 	lengthMask  = 1<<56 - 1
 )
 
-// dropTornRecord cuts off a last record of etcd's log that a failed write left
-// unfinished, and that was therefore never acknowledged. etcd does so itself only
-// if the write stopped between sectors, and otherwise never starts again. Any
-// other damage is left for etcd to find.
-func dropTornRecord(etcdDir string) error {
+// settleFiles makes what etcd is about to read the same as what is on the disk. After a crash
+// or a failed sync, the last writes may be only in the kernel's cache. etcd would take them for
+// durable, and acknowledge them. A sync alone is no cure, as the kernel does not retry a failed write.
+func settleFiles(etcdDir string) error {
+	return errors.Join(settleLog(etcdDir), settleDatabase(etcdDir))
+}
+
+// settleDatabase writes the first two pages again. They name the others, once those are synced.
+func settleDatabase(etcdDir string) error {
+	f, err := os.OpenFile(datadir.ToBackendFileName(etcdDir), os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	return errors.Join(writeAgain(f, 2*int64(os.Getpagesize())), syncDir(datadir.ToSnapDir(etcdDir)))
+}
+
+// settleLog writes the log's last file again. etcd begins a file only once the one before is synced.
+func settleLog(etcdDir string) error {
 	files, err := filepath.Glob(filepath.Join(datadir.ToWALDir(etcdDir), "*.wal"))
 	if err != nil || len(files) == 0 {
 		return err
@@ -34,10 +51,30 @@ func dropTornRecord(etcdDir string) error {
 		return err
 	}
 	defer f.Close()
-	bad, found := firstBadRecord(f)
-	if !found {
-		return nil
+	end, err := endOfRecords(f)
+	if isDiskFailure(err) {
+		return err
 	}
+	if !errors.Is(err, io.EOF) {
+		if err := dropTornRecord(f, end); err != nil {
+			return err
+		}
+	}
+	return errors.Join(writeAgain(f, end), syncDir(datadir.ToWALDir(etcdDir)))
+}
+
+// writeAgain writes the first bytes of a file over themselves, and syncs it.
+func writeAgain(f *os.File, length int64) error {
+	if _, err := io.CopyBuffer(io.NewOffsetWriter(f, 0), io.NewSectionReader(f, 0, length), make([]byte, 1<<20)); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// dropTornRecord cuts off the bad record at an offset of etcd's log, if a failed write left it
+// unfinished, so that it was never acknowledged. etcd does so itself only if the write stopped
+// between sectors, and otherwise never starts again. Any other damage is left for etcd to find.
+func dropTornRecord(f *os.File, bad int64) error {
 	rest, err := io.ReadAll(io.NewSectionReader(f, bad, wal.SegmentSizeBytes))
 	if err != nil || len(rest) < lengthBytes {
 		return err
@@ -48,16 +85,16 @@ func dropTornRecord(etcdDir string) error {
 		return nil
 	}
 	_, err = f.WriteAt(make([]byte, len(written)), bad)
-	return errors.Join(err, f.Sync())
+	return err
 }
 
-// firstBadRecord returns the offset of the first record that does not decode.
-func firstBadRecord(f *os.File) (offset int64, found bool) {
+// endOfRecords returns the offset at which decoding stops, and why. That is io.EOF if all is well.
+func endOfRecords(f *os.File) (offset int64, err error) {
 	decoder := wal.NewDecoder(fileutil.NewFileReader(f))
 	for {
 		var record walpb.Record
 		if err := decoder.Decode(&record); err != nil {
-			return decoder.LastOffset(), !errors.Is(err, io.EOF)
+			return decoder.LastOffset(), err
 		}
 		if record.GetType() == wal.CrcType { // The checksum runs on from the file before.
 			decoder.UpdateCRC(record.GetCrc())

@@ -19,7 +19,7 @@ func FuzzOnlyAnUnfinishedLastRecordIsDropped(f *testing.F) {
 	f.Fuzz(func(t *testing.T, written []byte) {
 		dir := t.TempDir()
 		path, log := filepath.Join(datadir.ToWALDir(dir), "0.wal"), append(bytes.Clone(written), make([]byte, 1024)...)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, log, 0o600), dropTornRecord(dir)); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, log, 0o600), settleLog(dir)); err != nil {
 			t.Fatal(err)
 		}
 		after, err := os.ReadFile(path)

@@ -1,0 +1,165 @@
+package quorum
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+)
+
+var errDamaged = errors.New("damaged")
+
+// isDiskFailure reports whether the system refused a call on a file. That says nothing of the
+// data, which may be the best that there is, so the node must end rather than give it up.
+func isDiskFailure(err error) bool {
+	_, isSystem := errors.AsType[syscall.Errno](err)
+	_, isNetwork := errors.AsType[*net.OpError](err)
+	return isSystem && !isNetwork && !errors.Is(err, fs.ErrNotExist)
+}
+
+const checksumBytes = 8
+
+// seal appends a checksum to a key's value, since etcd's database has none.
+func seal(key, value []byte) []byte {
+	return binary.BigEndian.AppendUint64(value, xxhash.Sum64(key)^xxhash.Sum64(value))
+}
+
+// unseal returns the value that was sealed.
+func unseal(key, sealed []byte) ([]byte, error) {
+	value := sealed[:max(len(sealed)-checksumBytes, 0)]
+	if !bytes.Equal(sealed[len(value):], binary.BigEndian.AppendUint64(nil, xxhash.Sum64(key)^xxhash.Sum64(value))) {
+		return nil, fmt.Errorf("the record %.40q is %w", key, errDamaged)
+	}
+	return value, nil
+}
+
+// checkDatabase reads all of etcd's database, and returns errDamaged if it cannot. etcd would
+// panic on a goroutine of its own, or hand out a record that was never written.
+// It also returns the index of the last entry that the database has applied.
+func (q *Quorum) checkDatabase() (applied uint64, err error) {
+	f, err := os.Open(datadir.ToBackendFileName(q.etcdDir()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil // etcd makes a new one, if its log is long enough to fill it.
+	} else if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil || info.Size() == 0 {
+		return 0, err
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The file is mapped, and may have been cut short.
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("%v", p)
+		}
+		if err != nil && !isDiskFailure(err) {
+			err = fmt.Errorf("etcd's database is %w: %w", errDamaged, err)
+		}
+	}()
+	db, err := bbolt.Open(f.Name(), 0, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		return 0, err
+	}
+	defer db.Close()
+	err = db.View(func(tx *bbolt.Tx) error {
+		if info.Size() < tx.Size() { // Even if only free pages are gone, it could never be sent to a peer.
+			return errors.New("it has been cut short")
+		}
+		pageBytes := int64(db.Info().PageSize)
+		walk := pageWalk{file: f, pageBytes: uint64(pageBytes), visited: make([]bool, tx.Size()/pageBytes)}
+		if err := walk.visit(uint64(tx.Cursor().Bucket().Root())); err != nil {
+			return err
+		}
+		if meta := tx.Bucket(schema.Meta.Name()); meta != nil && meta.Get(schema.MetaConsistentIndexKeyName) != nil {
+			applied = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
+		}
+		return tx.ForEach(q.checkBucket)
+	})
+	return applied, err
+}
+
+func (q *Quorum) checkBucket(name []byte, b *bbolt.Bucket) error {
+	var previous []byte
+	return b.ForEach(func(key, value []byte) error {
+		if bytes.Compare(previous, key) >= 0 {
+			return errors.New("its keys are out of order")
+		}
+		switch previous = key; string(name) {
+		case schema.Key.String():
+			return checkRecord(key, value)
+		case schema.Members.String():
+			return q.checkMember(key, value)
+		}
+		return nil
+	})
+}
+
+func checkRecord(revision, value []byte) error {
+	var record mvccpb.KeyValue
+	if err := proto.Unmarshal(value, &record); err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(revision, binary.BigEndian.AppendUint64(nil, uint64(record.ModRevision))) {
+		return errors.New("a record is filed under another revision than its own")
+	}
+	_, err := unseal(record.Key, record.Value)
+	return err
+}
+
+// checkMember cannot be left to the comparison with peers, which needs a quorum that works.
+func (q *Quorum) checkMember(id, value []byte) error {
+	var m membership.Member
+	if err := json.Unmarshal(value, &m); err != nil {
+		return err
+	}
+	isPeer := func(peer string) bool {
+		return slices.Equal(m.PeerURLs, []string{"http://" + peer}) || slices.Equal(m.PeerURLs, []string{"https://" + peer})
+	}
+	if m.ID.String() != string(id) || !slices.ContainsFunc(q.cfg.Peers, isPeer) {
+		return fmt.Errorf("its member %.20q is none of the control nodes", id)
+	}
+	return nil
+}
+
+// watchCrashes has the runtime copy its report of a crash into dir, and says whether the last two
+// runs both crashed inside etcd. Such a node would go on crashing, from damage that no check
+// has found, and its peers might be waiting for it. A node that is killed leaves no report.
+func watchCrashes(dir string) (inLoop bool, err error) {
+	last, earlier := filepath.Join(dir, "crash.txt"), filepath.Join(dir, "crash-before.txt")
+	inLoop = crashedInEtcd(last) && crashedInEtcd(earlier)
+	if err := os.Rename(last, earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	f, err := os.Create(last)
+	if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	return inLoop, debug.SetCrashOutput(f, debug.CrashOptions{})
+}
+
+func crashedInEtcd(reportPath string) bool {
+	report, _ := os.ReadFile(reportPath) // Without a report, the data is given another try.
+	_, culprit, _ := strings.Cut(string(report), "\ngoroutine ")
+	culprit, _, _ = strings.Cut(culprit, "\n\n")
+	askedFor := bytes.HasPrefix(report, []byte("SIGQUIT")) || bytes.HasPrefix(report, []byte("SIGABRT"))
+	return !askedFor && strings.Contains(culprit, "\ngo.etcd.io/")
+}
