@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rangefeed/rangefeed/internal/timeline"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -107,7 +106,7 @@ func (s *evidenceSource) complete(c *Checkpoint) error {
 	return err
 }
 
-// count adds up what the shards have in their logs.
+// count adds up what the shards have in their logs, or else asks the stores, which keep it below the horizon.
 func (s *evidenceSource) count(from, until Timestamp) (Sum, error) {
 	sums := make([]*pb.FeedSum, len(s.nodes))
 	g, ctx := errgroup.WithContext(s.conn.ctx)
@@ -119,8 +118,10 @@ func (s *evidenceSource) count(from, until Timestamp) (Sum, error) {
 		})
 	}
 	err := g.Wait()
-	if old, ok := errors.AsType[*ResumeTooOldError](err); ok {
-		return Sum{}, &timestamp.TooOldError{TS: from, Horizon: old.Horizon}
+	if _, tooOld := errors.AsType[*ResumeTooOldError](err); tooOld {
+		req := &pb.FeedAuditRequest{From: uint64(from), Until: uint64(until), Keys: s.conn.keys, Kept: true}
+		sum, err := callNode(s.conn.ctx, s.conn.client, s.nodes[0].address, pb.FeedClient.Audit, req)
+		return sum.Decode(), err
 	}
 	var total Sum
 	for _, sum := range sums {

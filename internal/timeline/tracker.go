@@ -100,17 +100,14 @@ func (t *Tracker) Overlong() bool {
 	return t.at.TS > t.settled && t.at.Older.From < evidenceFloor(t.at.TS, t.settled)
 }
 
-// Shorten replaces overlong evidence by what a feed that began at the position would have. It calls count as
-// LookBack does. If the horizon is in the way of that, the long evidence is better than none, and stays.
+// Shorten replaces overlong evidence by what a feed that began at the position would have.
+// It calls count for the sum of the feed's changes above from and at or below until.
 func (t *Tracker) Shorten(count func(from, until timestamp.TS) (change.Sum, error)) (Position, error) {
 	if !t.Overlong() {
 		return t.at, nil
 	}
 	from := max(t.settled, t.at.TS.Add(-maxLookBack))
 	sum, err := count(from, t.at.TS)
-	if _, tooOld := errors.AsType[*timestamp.TooOldError](err); tooOld {
-		return t.at, nil
-	}
 	if err == nil {
 		t.at.Settled = t.settled
 		t.supply(Window{from, sum})

@@ -26,8 +26,8 @@ refuse good ones after each restart that follows a forced `gc`.
 
 **What we got wrong at first.** We took evidence to be at most ten seconds long. It is longer when one checkpoint covers a stall, and just after an outage. Under faults, with a short retention, a
 stalled consumer was refused though nothing had been restored. Now a feed counts its last seconds again whenever its evidence reaches too far below what it has heard to be settled. Each timeline records the
-least that any node with an unsettled position can have heard, and the stores go by that. If a forced horizon is in the way of that count too, the long evidence stays, and the position may get 410.
+least that any node with an unsettled position can have heard, and the stores go by that. These counts may read below the horizon too.
 
 **Tests.** `TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseEvidenceWouldBeLong`, `TestTheEvidenceOfACheckpointThatCoversALongTimeIsShort`,
-`TestASnapshotsHeaderVouchesForItsRowsThoughTheStoresWereSlowToCount`, `TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt`, `TestASnapshotAtTheHorizonVouchesForTheChangesBelowIt`,
+`TestASnapshotsHeaderVouchesForItsRowsThoughTheStoresWereSlowToCount`, `TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt`, `TestAFeedFromTheHorizonVouchesForTheChangesBelowIt`,
 `TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged`, `TestAChainIsBoundedAndForgetsNoPositionThatItCouldServe` and `TestAPositionWhoseEvidenceWasCollectedIsNeitherServedNorCalledDiverged`.

@@ -15,7 +15,7 @@ batches ahead, and kept 16 bytes three times over for each change above the chec
 2. That client is now a *relay*. It has no queues, and charges the reader's connection for all that it has received and not handed on.
 3. A relay remembers 16,384 changes, and then folds them into one sum for their stretch of time. It cuts its checkpoints between such sums.
 
-The three now take 0.4 to 0.6 GiB.
+The three now take 0.4 to 0.75 GiB.
 
 **Cost.** A merged feed in key order that has folded changes can no longer drop repeats. So it closes when it loses a shard's node, and its reader resumes from its checkpoint. Its checkpoints
 may trail by up to 16,384 changes, and each shard's digests are compared only once a checkpoint has passed all that was folded. A feed without a history gets its first change in commit order only after its count.

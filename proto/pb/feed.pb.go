@@ -1009,7 +1009,10 @@ type FeedAuditRequest struct {
 	Keys  *FeedKeys              `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	// Only the changes of this shard, which must be the node's own. The node then
 	// counts them as it would serve them, from its log if it can.
-	Shard         *FeedPartition `protobuf:"bytes,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard *FeedPartition `protobuf:"bytes,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Count what the stores have kept, even below the horizon. That is no audit, but
+	// it is exact for the last few seconds, which a merged feed's history covers.
+	Kept          bool `protobuf:"varint,5,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1073,13 @@ func (x *FeedAuditRequest) GetShard() *FeedPartition {
 		return x.Shard
 	}
 	return nil
+}
+
+func (x *FeedAuditRequest) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
 }
 
 type FeedAckRequest struct {
@@ -1441,12 +1451,13 @@ const file_feed_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\x04R\tclusterId\"\x10\n" +
 	"\x0eFeedNowRequest\"!\n" +
 	"\x0fFeedNowResponse\x12\x0e\n" +
-	"\x02ts\x18\x01 \x01(\x04R\x02ts\"\x9b\x01\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\"\xaf\x01\n" +
 	"\x10FeedAuditRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12*\n" +
 	"\x04keys\x18\x03 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\x121\n" +
-	"\x05shard\x18\x04 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\"4\n" +
+	"\x05shard\x18\x04 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x12\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"4\n" +
 	"\x0eFeedAckRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\"&\n" +

@@ -203,7 +203,7 @@ func (s service) Audit(ctx context.Context, m *pb.FeedAuditRequest) (*pb.FeedSum
 	if err != nil {
 		return nil, grpcError(httpapi.BadRequest("%v", err))
 	}
-	r := request{hasFrom: true, shard: m.GetShard().Decode(), remote: remoteOf(ctx), Request: cursor.Request{
+	r := request{hasFrom: true, kept: m.GetKept(), shard: m.GetShard().Decode(), remote: remoteOf(ctx), Request: cursor.Request{
 		From:      timestamp.TS(m.GetFrom()),
 		Until:     timestamp.TS(m.GetUntil()),
 		Keys:      keys,
@@ -226,6 +226,9 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 	})
 	if err != nil {
 		return change.Sum{}, err
+	}
+	if r.kept {
+		return s.evidenceFromStores(ctx, r, r.From, r.Until)
 	}
 	if r.shard.Of != 0 {
 		return s.auditShard(ctx, r)

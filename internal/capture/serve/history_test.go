@@ -181,12 +181,23 @@ func TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged(t *testing.T) 
 	}
 }
 
-func TestASnapshotAtTheHorizonVouchesForTheChangesBelowIt(t *testing.T) {
+func TestAFeedFromTheHorizonVouchesForTheChangesBelowIt(t *testing.T) {
+	for _, shards := range []uint32{1, 2} {
+		for _, snapshot := range []bool{false, true} {
+			t.Run(fmt.Sprintf("shards=%d,snapshot=%t", shards, snapshot), func(t *testing.T) { testFeedFromTheHorizon(t, shards, snapshot) })
+		}
+	}
+}
+
+func testFeedFromTheHorizon(t *testing.T, shards uint32, snapshot bool) {
 	w := newWorld(t)
-	f := w.start(unsharded)
+	var f *front
+	for i := range shards {
+		f = w.start(change.Partition{Index: i, Of: shards})
+	}
 	lost, at := w.commit(put("invoice/1", "1450")), w.tick()
 	w.locked(func() { w.horizon = at })
-	p := f.position(fmt.Sprintf("snapshot=true&from=%d", at))
+	p := f.position(fmt.Sprintf("snapshot=%t&from=%d", snapshot, at))
 	for _, lost := range []timestamp.TS{0, lost} {
 		w.restart(lost)
 		if status, _ := f.resume(p.TS, p.History, ""); (status == http.StatusConflict) != (lost != 0) || lost == 0 && status != http.StatusOK {

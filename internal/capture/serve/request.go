@@ -37,6 +37,8 @@ type request struct {
 	newConsumer bool
 	// headOnly asks how a feed would begin, and so must create no consumer.
 	headOnly bool
+	// kept is for an audit that may begin below the horizon.
+	kept bool
 	// shard, unless it is zero, limits the feed to the node's own changes.
 	shard  change.Partition
 	remote string
@@ -73,6 +75,8 @@ func (r *request) check() error {
 		return httpapi.BadRequest("history belongs to a checkpoint, so it needs that checkpoint's ts as from")
 	case len(r.snapshotAfter) > 0 && (!r.snapshot || !r.hasFrom):
 		return httpapi.BadRequest("snapshot_after resumes a snapshot, so it needs snapshot=true and that snapshot's from")
+	case r.kept && r.shard.Of != 0:
+		return httpapi.BadRequest("kept counts the stores' changes, so it excludes shard")
 	case r.snapshotOnly && !r.snapshot, r.snapshot && r.shard.Of != 0:
 		return httpapi.BadRequest("snapshot_only needs snapshot, and shard excludes it")
 	}
@@ -166,7 +170,7 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 		return httpapi.BadRequest("from (%s) is ahead of the oracle (%s)", r.From, now)
 	case r.Until < r.From:
 		return httpapi.BadRequest("until (%s) is below from, which defaults to %s; give a from to read the past", r.Until, r.From)
-	case r.From < horizon:
+	case r.From < horizon && !r.kept:
 		return tooOld(r.From, horizon)
 	}
 	return s.startConsumer(ctx, r, hold)

@@ -13,14 +13,17 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-// sumFromCursor counts changes of the node's own shard, which costs the stores
+// evidenceFromCursor counts changes of the node's own shard, which costs the stores
 // nothing if the log has them.
-func (s *Server) sumFromCursor(ctx context.Context, r *request, from, until timestamp.TS) (change.Sum, error) {
+func (s *Server) evidenceFromCursor(ctx context.Context, r *request, from, until timestamp.TS) (change.Sum, error) {
 	sum, _, err := s.sumWhile(ctx, r, from, until, func() bool { return true })
+	if _, tooOld := errors.AsType[*timestamp.TooOldError](err); tooOld {
+		return s.evidenceFromStores(ctx, r, from, until)
+	}
 	return sum, err
 }
 
-// sumWhile is sumFromCursor, but stops short if it has to wait and patient says no.
+// sumWhile counts from a cursor. It stops short if it has to wait and patient says no.
 func (s *Server) sumWhile(ctx context.Context, r *request, from, until timestamp.TS, patient func() bool) (sum change.Sum, reached timestamp.TS, _ error) {
 	c := s.cfg.Cursors.Open(cursor.Request{From: from, Until: until, Keys: r.Keys, Partition: r.Partition})
 	defer c.Close()
@@ -73,7 +76,7 @@ func (s *Server) auditShard(ctx context.Context, r *request) (total change.Sum, 
 	}
 }
 
-// evidenceFromStores counts below the horizon too, which may have been forced up to a snapshot's timestamp.
+// evidenceFromStores counts below the horizon too, which may have been forced up to the present.
 func (s *Server) evidenceFromStores(ctx context.Context, r *request, from, until timestamp.TS) (change.Sum, error) {
 	keys := r.keys()
 	keys.Kept = true
@@ -106,7 +109,7 @@ func (f *feed) afterLookingBack(ctx context.Context, c cursor.Cursor) cursor.Cur
 	l := &lookingBack{Cursor: c, byKey: f.req.Order == cursor.ByKey, stop: stop, counted: make(chan struct{})}
 	go func() {
 		defer close(l.counted)
-		l.err = f.lookBack(ctx, f.sumFromCursor)
+		l.err = f.lookBack(ctx, f.evidenceFromCursor)
 	}()
 	return l
 }
