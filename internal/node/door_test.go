@@ -215,6 +215,24 @@ func TestARequestIsChargedBeforeItIsFinishedAndMustBeFinishedSoon(t *testing.T) 
 	}
 }
 
+func TestAStreamOfRequestsMayBeIdleButNotStopInTheMiddleOfOne(t *testing.T) {
+	n := start(t, Config{Role: "control", Limits: Limits{Stall: 100 * time.Millisecond, RequestTimeout: time.Hour}})
+	idle, stopped := dialRaw(t, n), dialRaw(t, n)
+	idle.open("/tikvpb.Tikv/BatchCommands")
+	_ = stopped.WriteData(stopped.open("/tikvpb.Tikv/BatchCommands"), false, []byte{0, 0, 0, 1, 0, 'x'})
+	alive := func(p *rawPeer) bool { return p.WritePing(true, [8]byte{}) == nil && p.flush() == nil }
+	eventually(t, "the one that stopped is dropped", func() bool { return alive(idle) && !alive(stopped) })
+}
+
+// BatchCommands reads, and answers nothing.
+func (echo) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
+	for {
+		if _, err := stream.Recv(); err != nil {
+			return err
+		}
+	}
+}
+
 func TestAReplyIsChargedThoughItsClientAsksForCompression(t *testing.T) {
 	n := start(t, Config{Role: "control"})
 	p := dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize})

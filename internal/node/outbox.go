@@ -85,6 +85,7 @@ func (c *conn) writeWatched(p []byte) (written int, err error) {
 // watchOutboxes counts its own checks and not the time, so that a pause of this process blames nobody.
 func (d *door) watchOutboxes(ctx context.Context) {
 	for sleep.For(ctx, d.Stall/stallChecks) {
+		d.checks.Add(1)
 		for _, c := range d.clients() {
 			switch o, stall := &c.outbox, c.outbox.stall.Load(); {
 			case stall == 0:

@@ -14,6 +14,7 @@ const maxUploadBytes = 1 << 20
 
 var (
 	errUploadTooLarge = fmt.Errorf("its unfinished requests passed %d bytes", maxUploadBytes)
+	errUploadStalled  = errors.New("it has left a request unfinished for too long")
 	errCompressed     = errors.New("it sent a compressed request, whose size cannot be known in advance")
 )
 
@@ -39,6 +40,7 @@ type uploadMeter struct {
 
 	bytes   int64
 	streams map[uint32]*partialRequest
+	checks  int64 // See checkAge.
 
 	skip   int // Bytes to pass over before the next frame.
 	header []byte
@@ -53,10 +55,26 @@ type partialRequest struct {
 	prefix []byte
 	left   int64 // Of the message, once the prefix is complete.
 	bytes  int64
+	began  int64 // In checks.
 }
 
 func newUploadMeter() *uploadMeter {
 	return &uploadMeter{skip: len(http2.ClientPreface), streams: map[uint32]*partialRequest{}}
+}
+
+// checkAge takes how many of the door's checks there have been, and fails if a request is older than
+// stallChecks. To call it for each read is enough, since gRPC drops a client that answers no pings.
+func (m *uploadMeter) checkAge(checks int64) error {
+	if checks == m.checks {
+		return nil
+	}
+	m.checks = checks
+	for _, r := range m.streams {
+		if checks-r.began > stallChecks {
+			return errUploadStalled
+		}
+	}
+	return nil
 }
 
 // read takes the connection's next bytes.
@@ -137,7 +155,7 @@ func (m *uploadMeter) readData(p []byte) error {
 			if p[0] != 0 {
 				return errCompressed
 			}
-			r = &partialRequest{}
+			r = &partialRequest{began: m.checks}
 			m.streams[m.stream] = r
 		}
 		var n int
