@@ -125,6 +125,17 @@ func TestAfterALongOutageControlWaitsUntilItsClocksAreCorrectedOrConfirmed(t *te
 	}
 }
 
+func TestASecondRestartOnClocksThatHaveLeaptFurtherIsNotBelieved(t *testing.T) {
+	var wall wallClock
+	f := start(t, 1, 3, control.Config{Clock: wall.now})
+	f.restartControl(func() { wall.set(50 * time.Minute) })
+	f.checkLead(50 * time.Minute)
+	f.restartControl(func() { wall.set(100 * time.Minute) })
+	refuses(t, f.Nodes[0], "rangefeed clock confirm")
+	wall.set(0)
+	f.checkLead(50 * time.Minute)
+}
+
 func TestHistoryAgesAgainAfterALeap(t *testing.T) {
 	var wall wallClock
 	f := start(t, 1, 3, control.Config{Clock: wall.now, GCTTL: 2 * time.Second, MaxHold: 3 * time.Second})

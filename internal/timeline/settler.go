@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -25,6 +26,11 @@ type Settler struct{ waiting []sighting }
 
 // A sighting is the resolved timestamp of all keys, and the time at which control saw it.
 type sighting struct{ resolved, now timestamp.TS }
+
+// Leap says that timestamps have skipped some time, up to ts. The waits that began before would be cut short.
+func (s *Settler) Leap(ts timestamp.TS) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(seen sighting) bool { return seen.now < ts })
+}
 
 // Observe takes the resolved timestamp of all keys, and a timestamp from the oracle
 // that was taken after it. The caller must just have recorded the stores' counts.

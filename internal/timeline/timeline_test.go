@@ -302,6 +302,17 @@ func TestNothingSettlesUntilEveryRangeHasBeenHeardFromSince(t *testing.T) {
 	}
 }
 
+func TestALeapOfTheTimestampsDoesNotEndTheWaitForTheCounts(t *testing.T) {
+	var s Settler
+	s.Observe(at(10), at(10))
+	for _, step := range []struct{ now, want int64 }{{40, 0}, {41, 0}, {42, 40}} {
+		s.Leap(at(40))
+		if got := s.Observe(at(step.now), at(step.now)); got != at(step.want) {
+			t.Errorf("%+v: settled %s", step, got.Time())
+		}
+	}
+}
+
 func TestKeysAreSpelledOutIfShort(t *testing.T) {
 	odd := change.Partition{Index: 1, Of: 2}
 	for _, set := range []span.Set{{}, span.Prefixes([]byte("load/")), span.Prefixes([]byte("load/"), []byte("invoice/")), span.Only(span.Span{Start: []byte("m")})} {

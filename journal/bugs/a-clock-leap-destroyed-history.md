@@ -22,6 +22,13 @@ After a suspension that stops the monotonic clocks, or a correction of clocks th
 up to an hour ahead at a restart of all control nodes are believed, and that takes up to ten hours to wear off. Each failover keeps history a second or two longer.
 A founding at which every node's clock is wrong cannot be noticed, since nothing in the cluster knows better.
 
+**Found in review.** Every restart of all control nodes was allowed an hour of its own. Three restarts, on clocks that had leapt 50 minutes further each time, left
+timestamps so far ahead that it took months to wear off. Now what they gain without a monotonic clock's proof is recorded with the mark, and comes off the hour.
+It is earned back at a tenth of real time, which is as fast as a lead wears off. The cost is that a second long outage soon after the first also needs the command.
+Clocks that stay wrong, and leap again at each of several restarts that are hours apart, can still add up. Nothing can tell that from real outages.
+
+A leap that was believed also cut short the wait before a timeline is called settled, which was measured in timestamps. That wait now begins again after each leap.
+
 **Tests.** `TestAClockLeapDoesNotTakeANamedConsumersHistory` and `TestOneWrongClockChangesNothingAfterALongPause` in `internal/lab/hostile`, and those of
-`internal/control/clock_test.go`, `oracle/clock_test.go` and `horizon/leaps_test.go`. `TestTimestampsSurviveWrongClocks` used to expect that timestamps
+`internal/control/clock_test.go`, `oracle/clock_test.go` and `horizon/leaps_test.go`, and `TestALeapOfTheTimestampsDoesNotEndTheWaitForTheCounts`. `TestTimestampsSurviveWrongClocks` used to expect that timestamps
 follow three clocks five hours ahead. It now expects that they do not, confirms the clocks, and goes on as before.

@@ -143,6 +143,70 @@ func TestASuccessorBelievesOnlyWhatSomeMonotonicClockBearsOut(t *testing.T) {
 	}
 }
 
+func TestRestartsOnClocksThatLeapAgainAndAgainDoNotAddUp(t *testing.T) {
+	const leap = 50 * time.Minute
+	// Only a clock that is right at the restart, and so behind the mark, leaves room for a later leap.
+	for name, atRestart := range map[string]bool{"before each restart": true, "after each restart": false} {
+		c := newClock(timestamp.At(epoch), timestamp.Max, 0)
+		for offset := leap; offset <= 10*leap; offset += leap {
+			wall := epoch.Add(c.baseAt)
+			if atRestart {
+				wall = wall.Add(offset)
+			}
+			if next, err := restart(c, wall, 0); err == nil {
+				c = next
+			}
+			if lead := run(&c, time.Minute, by(offset)); lead > MaxOutage+2*time.Minute {
+				t.Fatalf("after leaps %s, of %s in all, timestamps are %s ahead", name, offset, lead)
+			}
+		}
+		if lead := run(&c, 11*MaxOutage, by(0)); lead != 0 {
+			t.Errorf("long after leaps %s, timestamps are %s ahead", name, lead)
+		}
+	}
+}
+
+// restart returns the clock of a node that has just started, after c has written its last mark.
+func restart(c clock, wall time.Time, confirmed timestamp.TS) (clock, error) {
+	r := &pb.OracleRecord{Mark: uint64(timestamp.At(c.base).Add(window)), Confirmed: uint64(confirmed)}
+	c.save(r)
+	return reckoning{}.succeed(r, false, wall, c.baseAt)
+}
+
+func TestTheHourForOutagesIsEarnedBackByTimeOrAConfirmation(t *testing.T) {
+	const outage = 50 * time.Minute
+	c := newClock(timestamp.At(epoch), timestamp.Max, 0)
+	var down time.Duration
+	for i, step := range []struct {
+		uptime             time.Duration
+		confirmed, refused bool
+	}{
+		{}, {uptime: 6 * time.Hour, refused: true}, {uptime: time.Hour}, {refused: true}, {confirmed: true}, {},
+	} {
+		run(&c, step.uptime, by(down))
+		wall := epoch.Add(c.baseAt + down + outage)
+		var confirmed timestamp.TS
+		if step.confirmed {
+			confirmed = timestamp.At(wall.Add(MaxStep))
+		}
+		next, err := restart(c, wall, confirmed)
+		if (err != nil) != step.refused {
+			t.Fatalf("restart %d: %v", i, err)
+		} else if err == nil {
+			c, down = next, down+outage
+		}
+	}
+}
+
+func TestAnOutageThatANodeHasSeenPassUsesNoneOfTheHour(t *testing.T) {
+	r := &pb.OracleRecord{Mark: uint64(timestamp.At(epoch.Add(window))), Ceiling: uint64(timestamp.At(epoch.Add(MaxStep)))}
+	var k reckoning
+	k.observe(r, epoch, 0)
+	if c, err := k.succeed(r, true, epoch.Add(MaxOutage), MaxOutage); err != nil || c.unproven != 0 {
+		t.Errorf("it has used %s: %v", c.unproven, err)
+	}
+}
+
 func TestLargeBatchesLeaveTheStoresHalfOfTheHeadroomWhileTheMarkIsStuck(t *testing.T) {
 	floor := timestamp.At(time.Unix(1e9, 0))
 	c, late := newClock(floor, floor.Add(window), 0), floor.Add(2*window)

@@ -29,26 +29,35 @@ func (k *reckoning) observe(r *pb.OracleRecord, wall time.Time, elapsed time.Dur
 	}
 }
 
+// save records, beside the mark, how far a successor may believe the wall clock.
+func (c *clock) save(r *pb.OracleRecord) {
+	r.Ceiling, r.UnprovenMillis = uint64(timestamp.At(c.ceiling)), c.unproven.Milliseconds()
+}
+
 // succeed returns the clock that follows the record's, without its mark. A node that is no
 // witness has not heard an oracle since it started. It cannot tell a long outage from a wrong
 // clock, and either mistake would put commits in the wrong hours, so then it returns an error.
 func (k reckoning) succeed(r *pb.OracleRecord, witness bool, wall time.Time, elapsed time.Duration) (clock, error) {
 	floor, ceiling := timestamp.TS(r.Mark), timestamp.TS(r.Ceiling)
 	c := newClock(floor, floor, elapsed)
+	c.unproven = time.Duration(r.UnprovenMillis) * time.Millisecond
 	var passed time.Duration
 	if witness {
 		passed = max(k.ceiling.Add(elapsed-k.at).Sub(ceiling), 0)
 		ceiling = ceiling.Add(passed)
 	} else {
-		ceiling = max(ceiling, floor.Add(MaxOutage))
+		ceiling = max(ceiling, floor.Add(MaxOutage-c.unproven))
 	}
-	c.ceiling = max(ceiling, floor, timestamp.TS(r.Confirmed)).Time()
+	c.ceiling = max(ceiling, floor).Time()
+	c.believe(timestamp.TS(r.Confirmed))
 	if wall.After(c.ceiling) {
 		if !witness {
 			return clock{}, fmt.Errorf("the cluster last ran at %s, and control's clocks say that it is now %s: if they are wrong, correct them; "+
 				"if they are right, run `rangefeed clock confirm TIME` with the present time", floor.Time().Format(time.RFC3339), wall.UTC().Format(time.RFC3339))
 		}
 		c.base = c.base.Add(max(passed-window, 0))
+	} else if wall.After(c.base) {
+		c.base = c.base.Add(min(passed, wall.Sub(c.base))) // This much is proven.
 	}
 	c.physical(wall, elapsed)
 	// No oracle has seen the time pass since the mark was written, a window below it.
