@@ -72,8 +72,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 				gauge(free, float64(store.DiskFreeBytes), id)
 			}
 		}
-		for store, replicas := range awaited {
-			gauge(waiting, float64(replicas), fmt.Sprint(store))
+		for _, store := range census.Stores {
+			gauge(waiting, float64(awaited[store.ID]), fmt.Sprint(store.ID))
 		}
 		for state, n := range states {
 			gauge(stores, float64(n), state)
