@@ -23,7 +23,7 @@ func (r Reading) judge() verdict {
 	slowest := r.slowestCapture()
 	switch {
 	case r.Oracle == "" && r.Waiting != "":
-		return verdict{"bad", "This control node has no quorum.", "It is not serving: " + r.Waiting + "."}
+		return verdict{"bad", "This control node has no quorum, and so cannot reach the oracle.", "It is not serving: " + r.Waiting + "."}
 	case r.Oracle == "":
 		return verdict{"bad", "This control node cannot reach the oracle.",
 			"Without one, nothing commits and no checkpoint advances. A majority of the control nodes must be up and in touch."}
