@@ -7,4 +7,6 @@ And etcd takes its cluster's id from its log, or from whichever peer answers fir
 
 **Fix.** Each call on the peer port names its cluster, and each hello its `--peers`. A node checks that etcd's id is the one that follows from the founders, and otherwise counts as damaged.
 
-**Tests.** `TestANodeOfAnotherClusterGetsNoLeave`, and a case each in `TestWhatANodeDoesAtStart` and `TestADamagedNodeRejoinsAndKeepsItsData`.
+**Found in review.** That id also depends on whether the founders had certificates, so a lone node that was later given `--certs` took its own data for another cluster's, and would not start. Both ids are now accepted.
+
+**Tests.** `TestANodeOfAnotherClusterGetsNoLeave`, `TestALoneNodeKeepsItsDataWhenItIsGivenCertificatesOrLosesThem`, and a case each in `TestWhatANodeDoesAtStart` and `TestADamagedNodeRejoinsAndKeepsItsData`.
