@@ -43,6 +43,15 @@ and if no log has an entry of that term yet, the term could get a second leader 
 - One node is down, paused, stuck, cut off from both others or in a crash loop, and another restarts.
 - All three stop, and only two return.
 
+It costs little time. These are from 21 rounds of `kill -9` on real processes, with both versions running together on a crowded machine of 32 cores:
+
+| From the start until `/healthz` answers | Before: median, worst | Now |
+|---|---|---|
+| One node | 0.27 s, 0.37 s | 0.21 s, 0.33 s |
+| All three | 0.64 s, 0.80 s | 0.83 s, 1.25 s |
+
+After 190 MB of writes to etcd's log, which a start reads, one node took 0.5 s and all three 1.7 to 3.6 s. A running node does no more work than before, but for a checksum of each record that it reads.
+
 **What no rule can see.** A machine that is put back together with its memory never starts, so it asks nobody. A leader that remembers more of its log
 makes it panic, and it then starts like any other. Without such a leader it is indistinguishable from a node that was paused.
 Two old disks are outside the model. The counters notice most, and stores act

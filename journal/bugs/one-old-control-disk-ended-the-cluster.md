@@ -12,8 +12,9 @@ It begins in a term that none of them has seen. Control never deletes retired da
 asks a node that waits rather than report that the last address is down.
 
 **Tried, and not enough.** Having a running peer show its commit index. Waiting for all three, without keeping the worst log out: the two worse ones can still elect first.
+The rule at first also counted founders that had yet to start as lost disks, so a crash in the middle of the founding stopped it for good (`TestAFoundingThatWasInterruptedGoesOn`).
 
-**Cost.** While one node is down, a restart of another stops control until the first is back, or an empty one takes its address. Retired data is the operator's to delete.
+**Cost.** While one node is down, a restart of another stops control until the first is back, or an empty one takes its address. A restart of all three takes 0.2 s longer. Retired data is the operator's to delete.
 
 **Tests.** `TestOneOldControlDiskAndAPeerThatWasDownLoseNothing`, `TestOneOldControlDiskDoesNotEndTheCluster`, `TestOneOldControlDiskAmidRandomRestartsLosesNothing`,
 `TestNoTwoNodesThatLackACommitEverRunTogether`, `TestATermThatOnlyTheWorstLogHasSeenGetsNoSecondLeader` and `TestAnEmptyNodeStandsInForOneThatIsGone`.
