@@ -8,6 +8,9 @@
 until their followers have caught up. Commits and rollbacks go on, so the checkpoint does. If those alone take as much again, the copy is given up. So is one whose follower
 has its snapshot and then takes no entry for 15 s. Keeping the entries on disk would refuse nobody, but would never end on a link that is slower than the writes.
 
+At first, a follower had caught up only when it had the last entry. But each refused prewrite is followed by a rollback, which is an entry. So while clients kept trying, a follower
+on a longer link never had the last one, and the range refused writes for good. Now it is enough that it lags by under half a second.
+
 **Cost.** Such a range takes no new writes for the rest of its snapshot, whether that is for a repair, a move or a follower that fell behind. A store may hold 128 MiB more, or under a flood of rollbacks 256.
 
-**Tests.** `TestALearnerCatchesUpThoughTheLogsFillDuringEachSnapshot`, `TestWritersWaitForACopyThatHasUsedUpItsRoom` and `TestRollbacksDuringACopyTakeBoundedMemory` in `internal/store/replica`.
+**Tests.** `TestALearnerCatchesUpThoughTheLogsFillDuringEachSnapshot`, `TestWritersWaitForACopyThatHasUsedUpItsRoom`, `TestTheRollbacksOfRefusedWritersDoNotKeepThemWaiting` and `TestRollbacksDuringACopyTakeBoundedMemory` in `internal/store/replica`.

@@ -11,8 +11,13 @@ import (
 // on logs, within Limits.CopyBytes. At that limit the range takes no new locks until its follower has
 // caught up, which it then must, however slow its link and however busy the range.
 
-// copyPatience is how long a follower that has its snapshot may take no entry, and still be waited for.
-const copyPatience = 15 * time.Second
+const (
+	// copyPatience is how long a follower that has its snapshot may take no entry, and still be waited for.
+	copyPatience = 15 * time.Second
+	// A follower that writers wait for has caught up once it lags by under maxCopyLag. It may never
+	// have the very last entry, since each prewrite that is refused is followed by a rollback.
+	maxCopyLag = 500 * time.Millisecond
+)
 
 var errCopying = fmt.Errorf("%w: the range is written faster than a new replica of it can be filled", ErrOverloaded)
 
@@ -25,6 +30,9 @@ type rangeCopy struct {
 	installed bool
 	movedAt   time.Duration
 	holding   bool // It keeps the range from taking locks.
+	// goal is what the leader had applied, maxCopyLag before dueAt.
+	goal  uint64
+	dueAt time.Duration
 }
 
 func (h *Host) beginCopy(r *replica, t Transfer) {
@@ -53,6 +61,12 @@ func (h *Host) copyIsOver(c *rangeCopy) bool {
 	match := r.progress(c.To).Match
 	if match > c.has {
 		c.has, c.movedAt = match, h.now
+	}
+	if c.holding && h.now >= c.dueAt {
+		if c.dueAt != 0 && match >= c.goal {
+			return true
+		}
+		c.goal, c.dueAt = r.applied, h.now+maxCopyLag
 	}
 	return match >= r.applied || c.installed && h.now-c.movedAt > copyPatience
 }
