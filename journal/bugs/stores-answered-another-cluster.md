@@ -9,6 +9,7 @@ control's steps, for a capture node's first call to another shard, and for most 
 **Fix.** One rule at the door. Every call that a node makes names its cluster, and every node refuses one that names another, as `Unavailable`, so that the caller
 looks elsewhere. A connection for frames names both the cluster and the store. A store checks the cluster's id that TiKV's clients put in each request, and answers
 `StoreNotMatch`. A client that names no cluster cannot be checked, and a restored copy of a cluster has the same id as the original.
+`TestARequestThatNamesNoClusterIsNotAcknowledgedByAStoreOfAnother` and `TestAWriteIsNotAcknowledgedByAStoreOfARestoredCopy` are expected failures.
 
 **Cost.** One header on each call between nodes. Stores of this version cannot be mixed with earlier ones.
 
