@@ -10,22 +10,43 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
-// Each store has found damage that no read will meet again, as in a block of garbage. If all gave up their data at once, the range would be lost.
-func TestStoresThatAreAllDamagedRejoinOneAfterTheOtherAndLoseNothing(t *testing.T) {
-	s := startWithTables(t)
-	s.ctx = t.Context()
+func damageMark(n *cluster.Node) string { return filepath.Join(n.Dir, "data", "DAMAGED") }
+
+// stopAndMark stops all stores. Some have found damage that no read will meet again, as in a block of garbage.
+func (s *site) stopAndMark(marked ...*cluster.Node) {
 	for _, n := range s.Stores {
 		n.Kill()
 	}
-	mark := func(n *cluster.Node) string { return filepath.Join(n.Dir, "data", "DAMAGED") }
+	for _, n := range marked {
+		s.check(os.WriteFile(damageMark(n), nil, 0o600))
+	}
+}
+
+// spoilValue flips a bit of one value on each store.
+func (s *site) spoilValue(stores ...*cluster.Node) {
+	for _, n := range stores {
+		path := s.firstFile(n, "*.blob")
+		b, err := os.ReadFile(path)
+		s.check(err)
+		b[len(b)/2] ^= 1
+		s.check(os.WriteFile(path, b, 0o600))
+	}
+}
+
+// If both gave up their data at once, the range would be lost.
+func TestDamagedStoresRejoinOneAfterTheOtherAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	s := startWithTables(t)
+	s.ctx = t.Context()
+	s.stopAndMark(s.Stores[1:]...)
 	for _, n := range s.Stores {
-		s.check(os.WriteFile(mark(n), nil, 0o600))
 		s.check(n.Start())
 	}
 	damaged := func(n *cluster.Node) bool {
-		_, err := os.Stat(mark(n))
+		_, err := os.Stat(damageMark(n))
 		return err == nil
 	}
 	for deadline := time.Now().Add(5 * time.Minute); slices.ContainsFunc(s.Stores, damaged); time.Sleep(100 * time.Millisecond) {
@@ -35,4 +56,39 @@ func TestStoresThatAreAllDamagedRejoinOneAfterTheOtherAndLoseNothing(t *testing.
 	}
 	s.check(s.put("after", 10))
 	s.readBack()
+}
+
+// restartTheLastGoodCopy has store 1 find damage elsewhere, while the others cannot read one of the range's values.
+func restartTheLastGoodCopy(t *testing.T, othersKnow bool) {
+	s := startWithTables(t)
+	good, others := s.Stores[0], s.Stores[1:]
+	if othersKnow {
+		s.stopAndMark(s.Stores...)
+	} else {
+		s.stopAndMark()
+	}
+	s.spoilValue(others...)
+	s.startNodes(s.Stores...)
+	s.lead("a", 1)
+	good.Kill()
+	s.check(os.WriteFile(damageMark(good), nil, 0o600))
+	s.startNodes(good)
+	if id := s.storeAt(good).ID; id != 1 {
+		t.Fatalf("the store has given up the range's last good copy, and is now store %d", id)
+	}
+	s.lead("a", 1)
+	s.readBack()
+}
+
+func TestADamagedStoreKeepsARangeWhoseOtherStoresAreDamagedToo(t *testing.T) {
+	t.Parallel()
+	restartTheLastGoodCopy(t, true)
+}
+
+func TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A damaged store can retire a range's last good copy") {
+		return
+	}
+	restartTheLastGoodCopy(t, false)
 }

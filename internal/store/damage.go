@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
-	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 // A store with a damaged table still has good copies of most of its ranges, and other stores may be
@@ -17,7 +15,8 @@ import (
 // serves, and ends if it is asked for what it cannot read.
 //
 // It looks while it is stopped. Of two damaged stores that share a range, only the one that stopped first can
-// then see that range with a quorum, so they are replaced one after the other.
+// then see that range with a quorum, so they are replaced one after the other. If all three of a range's stores
+// are damaged, any of them may have its last good copy, and none gives that up.
 const (
 	// absenceTime is how long it stays stopped for that.
 	absenceTime = 5 * time.Second
@@ -36,17 +35,17 @@ func (p *process) checkDamage(ctx context.Context) (damaged bool, err error) {
 		return false, &lostDiskError{reason: "it has a damaged table, and every range has a quorum without it"}
 	}
 	p.node.Log.Warn("this store has a damaged table, but keeps its data and serves, since some range may need it; " +
-		"it rejoins as a new store once every range has three replicas on stores that are up")
+		"it rejoins as a new store once every range has three replicas on stores that are up, and one on an undamaged store")
 	return true, nil
 }
 
-// clusterWorksWithoutStore reports whether every range has had a quorum since the call began.
+// clusterWorksWithoutStore reports whether every range has had a quorum since the call began, and has an undamaged store.
 func (p *process) clusterWorksWithoutStore(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, absenceTime)
 	defer cancel()
 	since, err := p.link.Timestamp(ctx)
 	for err == nil && sleep.For(ctx, absencePoll) {
-		if health, err := p.link.CheckReplicas(ctx, span.Span{}); err == nil && timestamp.TS(health.Resolved) > since {
+		if p.replicationSince(ctx, since).GetHasSoundCopy() {
 			return true
 		}
 	}
@@ -61,7 +60,7 @@ func (s *store) leaveOnceSpared() {
 		if err != nil || !s.pause(absenceTime/2+rand.N(2*absenceTime)) {
 			return
 		}
-		if s.repairedSince(since) {
+		if health := s.replicationSince(s.ctx, since); health.GetFullyReplicated() && health.HasSoundCopy {
 			s.handOver()
 			s.end(errLeaving)
 		}

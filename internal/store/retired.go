@@ -7,6 +7,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // retiredCheckInterval is how often a store that has retired data asks whether it is still needed.
@@ -39,7 +40,7 @@ func (s *store) deleteRetiredOnceRepaired() {
 		return // The store has ended.
 	}
 	s.node.Log.Info("keeping retired data until every range has all of its replicas", "directories", paths)
-	for !s.repairedSince(since) {
+	for !s.replicationSince(s.ctx, since).GetFullyReplicated() {
 		if !s.pause(retiredCheckInterval) {
 			return
 		}
@@ -51,16 +52,19 @@ func (s *store) deleteRetiredOnceRepaired() {
 	s.node.Log.Info("deleted retired data, since every range has all of its replicas", "directories", paths)
 }
 
-// repairedSince reports whether every range has all of its replicas, and has had a quorum
-// after since. Control takes seconds to miss a silent store, so its count alone could be
+// replicationSince returns how well all keys are replicated, or nil unless every range has had
+// a quorum after since. Control takes seconds to miss a silent store, so its count alone could be
 // of replicas that were lost together with ours.
-func (s *store) repairedSince(since timestamp.TS) bool {
-	health, err := s.link.CheckReplicas(s.ctx, span.Span{})
-	return err == nil && health.FullyReplicated && timestamp.TS(health.Resolved) > since
+func (p *process) replicationSince(ctx context.Context, since timestamp.TS) *pb.CheckReplicasResponse {
+	health, err := p.link.CheckReplicas(ctx, span.Span{}, p.node.Addr)
+	if err != nil || timestamp.TS(health.Resolved) <= since {
+		return nil
+	}
+	return health
 }
 
 // hasQuorum reports whether control sees a quorum of the range that holds key.
 func (s *store) hasQuorum(ctx context.Context, key []byte) bool {
-	health, err := s.link.CheckReplicas(ctx, span.Key(key))
+	health, err := s.link.CheckReplicas(ctx, span.Key(key), s.node.Addr)
 	return err == nil && health.HasQuorum
 }

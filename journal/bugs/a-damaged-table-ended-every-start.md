@@ -10,9 +10,13 @@ Retiring at once would be simple, but one bad block on each of three stores woul
 retires only if every range is resolved past a timestamp from that time, which shows a quorum without it. Otherwise it serves, with no compactions or sweeps, ends if it is asked
 for what is damaged, and tries again when every range has three replicas. Damaged stores are thus replaced one after the other.
 
+At first a quorum was all that it asked for, so it gave up a range's last good copy to two stores that were known to be damaged. Now stores tell control of their marks, and each range must also
+have a voter on another store that has none. If all three of a range's stores are marked, they keep their data until an operator has moved one of the replicas to a sound store.
+
 If a start itself needs the damaged bytes, the store can serve nothing, and retires its data as for a damaged log. Damage that nobody has met yet cannot be allowed for. If the two other copies of a range then prove unreadable, its repair never ends, and so the retired data is never deleted.
+Only a read of every other copy could show that in time. `TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet` is an expected failure.
 
 **Cost.** A start reads the manifest twice. A damaged store that is needed takes 5 s longer to start, and two that stop together cost their ranges those 5 s.
 
-**Tests.** `TestAStoreWithADamagedTableSetsItsDataAsideAndRejoins`, `TestADamagedStoreServesItsOtherKeysWhileARangeNeedsIt`, `TestAStoreTooDamagedToStartAfterAPowerCutRejoins` and
-`TestStoresThatAreAllDamagedRejoinOneAfterTheOtherAndLoseNothing` in `internal/store`, and `TestADamagedTableOrFileOfValuesMarksItsDirectory` in `internal/store/engine`.
+**Tests.** `TestAStoreWithADamagedTableSetsItsDataAsideAndRejoins`, `TestADamagedStoreServesItsOtherKeysWhileARangeNeedsIt`, `TestAStoreTooDamagedToStartAfterAPowerCutRejoins`,
+`TestDamagedStoresRejoinOneAfterTheOtherAndLoseNothing` and `TestADamagedStoreKeepsARangeWhoseOtherStoresAreDamagedToo` in `internal/store`, and `TestADamagedTableOrFileOfValuesMarksItsDirectory` in `internal/store/engine`.

@@ -12,10 +12,16 @@ before it deletes what a dead compaction has left. Placement never looked at fre
 - With under two reserves left, the store is given no replica, compacts smaller amounts of garbage, and writes a ballast file. A start deletes that first.
 - With under one, control moves its leaders. For those that it keeps, it refuses prewrites of values, and takes deletes. So stores that fill together go on running.
 
-A follower still takes what its leaders send. One that has far less room than they have ends, starts again, and may soon end again. Each such start sets aside
-only half of what is free, so in the end it needs room made for it. It loses nothing. Control replaces the store once it stays down.
+Review found two more faults.
+
+- A follower still takes what its leaders send. One with far less room than they have ended again and again, halved its ballast each time, and was never down for long enough to be replaced.
+  Now a store that has filled its disk twice stays stopped until it has room, some range needs it, or control has replaced it. Having it refuse entries instead would leave a stale copy that control counts as good.
+- A full store compacted only once a thirtieth of its tables was garbage, and counted neither replicas that were moved away nor what it had deleted before its start. With values refused, nothing else made Pebble
+  compact, so it could stay full for good. Now it compacts after any of those.
+
+A disk that goes from ample to full within a second, or while its store is stopped, has no ballast, and needs room made on it. `TestAnEngineWhoseDiskHasFilledWhileItWasClosedOpensAgain` is an expected failure.
 
 **Cost.** The last tenth of a small disk, or the last GiB, holds no data. A large store has more tables. In the case above, the disks now go from 80% full to 85%, and then to 55%.
 
 **Tests.** `TestGivingBackSpaceDoesNotNeedAsMuchAgain`, `TestACompactionThatWouldFillTheDiskIsPutOff` and `TestAnEngineWhoseDiskHasFilledOpensAgainOnThatDisk` in `internal/store/engine`,
-`TestAFullStoreRefusesValuesAndTakesDeletes` in `internal/store`, and `TestAStoreThatIsShortOfRoomIsGivenNoReplica` and `TestLeadersLeaveAFullStoreUnlessAllAreFull` in `internal/control/placement`.
+`TestAFullStoreRefusesValuesAndTakesDeletes`, `TestAFullStoreGivesBackTheSpaceOfAllThatItHasDeleted` and `TestAStoreThatHasFilledItsDiskAgainStaysStoppedUntilThatIsOfNoUse` in `internal/store`, and `TestAStoreThatIsShortOfRoomIsGivenNoReplica` and `TestLeadersLeaveAFullStoreUnlessAllAreFull` in `internal/control/placement`.

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // A smallDisk has 160 MiB or more, of which others leave size for the engine. It refuses all writes while that is used up.
@@ -103,6 +105,35 @@ func TestAnEngineWhoseDiskHasFilledOpensAgainOnThatDisk(t *testing.T) {
 	left.size.Store(left.used("data")) // Whatever the power cut has freed, others have taken.
 	if rows := countRows(t, open(t, left)); rows < want {
 		t.Fatalf("%d rows were synced, and %d are left", want, rows)
+	}
+}
+
+func TestAnEngineWhoseDiskHasFilledWhileItWasClosedOpensAgain(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A store whose disk fills all at once needs room made for it") {
+		return
+	}
+	disk := newSmallDisk(vfs.NewMem(), 1<<40)
+	e, err := OpenPebble(PebbleConfig{Dir: "data", FS: disk, Log: slog.Default(), Fatal: func(err error) { panic(err) }})
+	check(t, err)
+	writeRows(e, 0)
+	check(t, e.Close())
+	disk.size.Store(disk.used("data"))
+	if rows := countRows(t, open(t, disk)); rows != rowsPerWrite {
+		t.Fatalf("%d rows are left", rows)
+	}
+}
+
+func TestOnlyADiskThatHasFilledTwiceIsExhausted(t *testing.T) {
+	t.Parallel()
+	disk := newSmallDisk(vfs.NewMem(), 30<<20)
+	for _, want := range []bool{false, true} {
+		e, err := OpenPebble(PebbleConfig{Dir: "data", FS: disk, Log: slog.Default(), Fatal: func(err error) { panic(err) }})
+		check(t, err)
+		check(t, e.Close()) // It waits for the ballast.
+		if disk.size.Store(disk.used("data")); Exhausted(disk, "data") != want {
+			t.Fatalf("with a ballast of %d bytes, want exhausted: %t", disk.used(e.ballastPath()), want)
+		}
 	}
 }
 

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
+)
+
+// A gaugedDisk of 100 GiB has as much left as the test says.
+type gaugedDisk struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (d *gaugedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: d.free.Load()}, nil
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A full store takes no values, so no write would ever make Pebble compact.
+func TestAFullStoreGivesBackTheSpaceOfAllThatItHasDeleted(t *testing.T) {
+	t.Parallel()
+	const rows, rowBytes, deleted = 150_000, 400, 3000 // Under a thirtieth.
+	files := &gaugedDisk{FS: vfs.NewMem()}
+	files.free.Store(50 << 30)
+	disk, err := engine.OpenPebble(engine.PebbleConfig{Dir: "data", FS: files, Log: slog.Default(), Fatal: func(err error) { panic(err) }})
+	must(t, err)
+	defer disk.Close()
+	key := func(row int) []byte { return binary.BigEndian.AppendUint32([]byte{engine.MetaPrefix}, uint32(row)) }
+	value := make([]byte, rowBytes)
+	for row := range rows {
+		_, _ = rand.Read(value) // It never fails.
+		if disk.Set(key(row), value); row%1000 == 999 {
+			disk.Sync()()
+		}
+	}
+	disk.Compact(t.Context())
+
+	s := &store{disk: disk, ctx: t.Context()}
+	var compacted *replica.Counts
+	for i, c := range []struct {
+		name   string
+		counts replica.Counts
+	}{
+		{"what was deleted before the start", replica.Counts{}},
+		{"a replica that has been moved away", replica.Counts{Destroyed: 1}},
+		{"a little garbage", replica.Counts{Destroyed: 1, GarbageBytes: deleted * rowBytes}},
+	} {
+		files.free.Store(512 << 20)
+		before := disk.TableBytes()
+		for row := range deleted {
+			disk.Delete(key(i*deleted + row))
+		}
+		disk.Sync()()
+		s.stats.Store(&replica.Stats{Counts: c.counts})
+		if compacted = s.giveBackSpace(compacted); disk.TableBytes() > before-deleted*rowBytes/2 {
+			t.Errorf("%s still takes its space", c.name)
+		}
+	}
+}
+
+// A gaugedStore runs in the test's process.
+type gaugedStore struct {
+	*process
+	t            *testing.T
+	control      *controltest.Cluster
+	dir, address string
+	disk         gaugedDisk
+	stop         func()
+}
+
+func (s *gaugedStore) start(freeBytes uint64) {
+	s.disk.free.Store(freeBytes)
+	n, err := node.Open(node.Config{Role: "store", Data: s.dir, Listen: s.address, Log: slog.New(slog.DiscardHandler)})
+	must(s.t, err)
+	p, err := newProcess(n, Config{Control: s.control.Addresses(), Fatal: func(err error) { panic(err) }})
+	must(s.t, err)
+	p.files, s.process = &s.disk, p
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- p.run(ctx) }()
+	s.stop = sync.OnceFunc(func() {
+		cancel()
+		must(s.t, <-ended)
+		n.Close()
+	})
+	s.t.Cleanup(s.stop)
+}
+
+func (s *gaugedStore) servesWithin(d time.Duration) bool {
+	for deadline := time.Now().Add(d); s.current.Load() == nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestAStoreThatHasFilledItsDiskAgainStaysStoppedUntilThatIsOfNoUse(t *testing.T) {
+	t.Parallel()
+	const ample = 50 << 30
+	for name, then := range map[string]func(full, other *gaugedStore){
+		"it has room":      func(full, _ *gaugedStore) { full.disk.free.Store(ample) },
+		"a range needs it": func(_, other *gaugedStore) { other.stop() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			control, dir := controltest.Start(t, controltest.Options{}), t.TempDir()
+			var stores []*gaugedStore
+			for _, address := range controltest.FreeAddresses(t, 3) {
+				s := &gaugedStore{t: t, control: control, dir: filepath.Join(dir, rand.Text()), address: address, disk: gaugedDisk{FS: vfs.Default}}
+				s.start(ample)
+				stores = append(stores, s)
+			}
+			_, err := control.Admin().WaitReady(t.Context(), len(stores), 0)
+			must(t, err)
+			full := stores[2]
+			full.stop()
+			if full.start(1 << 20); full.servesWithin(absenceTime + time.Second) {
+				t.Fatal("it has started with no room, though every range has a quorum without it")
+			}
+			if then(full, stores[1]); !full.servesWithin(time.Minute) {
+				t.Fatal("it is still stopped")
+			}
+		})
+	}
+}
