@@ -9,3 +9,5 @@
 **Cost.** Such a reader gets SQLSTATE 40001, and must try again. So does one that overlaps a `VACUUM FULL` or a `CLUSTER`.
 
 **Test.** `TestWrongBills/ClosedPeriodKeepsItsBillWhileAColumnIsWidened` and `/OldSnapshotSeesNoUnfilledColumnOrRewrittenTable`, and `TestBillsAreRightOrAnErrorInAStorm`.
+
+**Still open.** Such a transaction finds the plain table empty too, and nothing of the sink's runs in that query. Widening without a rewrite, by a second column, would show it nulls instead. Waiting for old snapshots misses those that are taken while the edit runs. `TestOldSnapshotReadsAWidenedTableRightlyOrNotAtAll` shows it.

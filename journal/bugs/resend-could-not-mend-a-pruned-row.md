@@ -9,3 +9,5 @@
 **Cost.** A pruned history keeps up to one change for each row of its table.
 
 **Test.** `TestWrongBills/ResendMendsARowAfterPruning`.
+
+**Still open.** A row whose last change is gone, as after the earlier query, comes back with another timestamp. No period then closes until the row is restored from a backup, and states are errors. `TestResendMendsARowWhoseLastChangeIsGone` shows it.

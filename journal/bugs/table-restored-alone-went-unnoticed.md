@@ -6,6 +6,6 @@
 
 **Fix.** The progress names each table's last row, last deleted key and last change. The functions look for those in every call, and the sink on each connection and whenever a table's file has changed. Object ids would not do, since a sound dump changes them.
 
-**Cost.** One more round trip for each commit, and a few lookups for each answer: with a million changes, about 15 ms, and more while their index has not been summarized. A table's states are errors while it is sent again. If a partition's last act was to delete the very row that it last wrote, it has no row to look for until it writes another.
+**Cost.** One more round trip for each commit, and a few lookups for each answer: with a million changes, about 15 ms, and more while their index has not been summarized. A table's states are errors while it is sent again.
 
 **Test.** In `TestWrongBills`: `TableThatIsSetBackAloneIsNoticed`, `TableThatIsEmptiedUnderASinkWithoutHistoryStopsIt`, `ResendLoadsAllOfATableThatWasEmptiedDuringItsLoad` and `DatabaseThatIsBeingRestoredGivesNoBill`.

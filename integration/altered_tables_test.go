@@ -1,0 +1,220 @@
+//go:build integration
+
+package integration
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+)
+
+// TestAlteredTables has the ways in which somebody may take from PostgreSQL what the sink has written.
+func TestAlteredTables(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLab(t)
+	run := func(title, name string, story func(billingTrial)) {
+		t.Run(title, func(t *testing.T) {
+			t.Parallel()
+			story(newLedger(t, l, p, name))
+		})
+	}
+	run("EmptiedTableIsNoticedThoughItsLastRowWasCancelled", "cancelled", emptiedAfterACancellation)
+	run("DeleteUnderARunningSinkStopsIt", "deleted", deletedUnderARunningSink)
+	run("SinkThatWasStartedWithResendStillNoticesAnEmptiedTable", "resent", emptiedAfterAResend)
+	run("ResendThatLeavesALetterOutGivesNoShortState", "lettered", resendAroundALetter)
+	run("StatesAreErrorsWhileTheBooksDoNotBalance", "unbalanced", statesOfUnbalancedBooks)
+	run("HistoryThatLacksOrRepeatsChangesGivesNoAnswer", "overpruned", historyAlteredAfterItsClose)
+}
+
+func newLedger(t *testing.T, l *lab, p postgresSystem, name string) billingTrial {
+	trial := billingTrial{newMirrorTrial(t, l, p, name), p, p.connect(t)}
+	trial.declare("carrier: text", "amount: decimal(12,2)")
+	return trial
+}
+
+// closeOne returns the end of a period that has begun after the sink did, and is closed.
+func (t billingTrial) closeOne() time.Time {
+	t.sync(0, "")
+	t.endPeriod()
+	end := t.endPeriod()
+	t.sync(0, "")
+	return end
+}
+
+func (t billingTrial) expectNoState(end time.Time, saying string) {
+	t.Helper()
+	_, state := documentedQueries(t, t.sink, t.invoices, end)
+	if _, err := t.conn.Exec(t.Context(), state); err == nil {
+		t.Fatalf("the state is %v, and no error", pairs(t, t.conn, state))
+	} else if !strings.Contains(err.Error(), saying) {
+		t.Fatalf("the state gave %v, want %q", err, saying)
+	}
+}
+
+func (t billingTrial) startWithoutHistory(flags ...string) *process {
+	return t.lab.rangefeed(t, append([]string{"sink", "postgres", "--url", t.URL, "--name", t.sink, "--tables", t.file, "--capture", t.lab.CaptureAddrs()[0]}, flags...)...)
+}
+
+// expectStop is expectExit, but does not wait long for a sink that goes on committing.
+func (t billingTrial) expectStop(s *process, saying string) {
+	t.Helper()
+	past := t.lab.now(t).Add(3 * time.Second)
+	for s.running() {
+		var passed bool
+		must(t, t.conn.QueryRow(t.Context(), `SELECT min(checkpoint) > `+past.String()+` FROM `+t.sink+`_progress`).Scan(&passed))
+		if passed {
+			t.Fatal("the sink goes on")
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	s.expectExit(t, 1, saying)
+}
+
+func emptiedAfterACancellation(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	t.sync(0, "")
+	t.write(3, invoiceOf("300"))
+	t.write(1, "", 3, "")
+	end := t.closeOne()
+	t.exec(t, `TRUNCATE cancelled_invoices`)
+	t.expectNoState(end, lacksMarks)
+	t.sync(1, "--resend TABLE mends")
+	t.sync(0, "", "--resend", t.invoices)
+	t.expectExact(end)
+}
+
+// A large DELETE takes long, and spares the rows that the sink writes meanwhile.
+func deletedUnderARunningSink(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 0, "")
+	s := t.startWithoutHistory()
+	slow := t.connect(t)
+	_, err := slow.Exec(t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM deleted_invoices`)
+	must(t, err)
+	t.write(3, invoiceOf("300"))
+	t.lab.waitForAck(t, t.sink, t.lab.now(t), s)
+	_, err = slow.Exec(t.Context(), `DELETE FROM deleted_invoices; COMMIT`)
+	must(t, err)
+	t.write(4, invoiceOf("4000"))
+	t.expectStop(s, "--resend TABLE mends")
+	t.startWithoutHistory("--resend", t.invoices, "--until", t.lab.now(t).String()).expectExit(t, 0, "")
+	t.expect("amount", 1, "1.00", 2, "20.00", 3, "300.00", 4, "4000.00")
+}
+
+func emptiedAfterAResend(t billingTrial) {
+	t.write(1, invoiceOf("1"))
+	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 0, "")
+	s := t.startWithoutHistory("--resend", t.invoices)
+	t.lab.waitForAck(t, t.sink, t.lab.now(t), s)
+	t.exec(t, `TRUNCATE resent_invoices`)
+	t.write(2, invoiceOf("20"))
+	t.expectStop(s, "--resend TABLE mends")
+}
+
+// The store has only the letter's version of the key, and the closed periods had the one before.
+func resendAroundALetter(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	end := t.closeOne()
+	t.write(2, invoiceOf("20.005"))
+	t.sync(0, "", "--dead-letter")
+	t.exec(t, `CREATE TABLE lettered_saved AS TABLE lettered_invoices; TRUNCATE lettered_invoices`)
+	t.sync(0, "", "--resend", t.invoices)
+	t.expectNoState(end, unbalanced)
+
+	t.exec(t, `INSERT INTO lettered_invoices TABLE lettered_saved ON CONFLICT DO NOTHING`)
+	t.declare("carrier: text", "amount: decimal(13,3)")
+	t.expectExact(end, t.closeOne())
+}
+
+const unbalanced = "until a close has found"
+
+func statesOfUnbalancedBooks(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"), 3, invoiceOf("300"))
+	end := t.closeOne()
+	t.exec(t, `DELETE FROM unbalanced_invoices WHERE id = 2`)
+	t.endPeriod()
+	t.sync(1, "do not add up")
+	t.expectNoState(end, unbalanced)
+	t.sync(0, "", "--resend", t.invoices)
+	t.expectExact(end)
+}
+
+func historyAlteredAfterItsClose(t billingTrial) {
+	t.write(1, invoiceOf("1"))
+	before := t.closeOne()
+	t.write(1, invoiceOf("20"))
+	end := t.lastChangesPeriodEnd()
+	t.write(2, invoiceOf("300"))
+	t.closeOne()
+	t.exec(t, `CREATE TABLE overpruned_saved AS SELECT * FROM overpruned_invoices_changes WHERE id = 1`)
+	bill, _ := documentedQueries(t, t.sink, t.invoices, end)
+	for _, alteration := range []string{`DELETE FROM %s WHERE id = 1`, `INSERT INTO %s TABLE overpruned_saved`} {
+		t.exec(t, fmt.Sprintf(alteration, "overpruned_invoices_changes"))
+		const saying = "the changes that its periods were closed with"
+		if _, err := t.conn.Exec(t.Context(), bill); err == nil || !strings.Contains(err.Error(), saying) {
+			t.Fatalf("after %s, the bill gave %v", alteration, err)
+		}
+		t.expectNoState(before, saying)
+		t.exec(t, `DELETE FROM overpruned_invoices_changes WHERE id = 1; INSERT INTO overpruned_invoices_changes TABLE overpruned_saved`)
+		t.expectExact(before, end)
+	}
+}
+
+// lastChangesPeriodEnd waits for the end of the period of the last change of an invoice, and returns it.
+func (t billingTrial) lastChangesPeriodEnd() (end time.Time) {
+	t.endPeriod()
+	t.sync(0, "")
+	must(t, t.conn.QueryRow(t.Context(), `SELECT date_trunc('second', max(committed_at)) + '1s' FROM `+t.invoices+`_changes`).Scan(&end))
+	return end
+}
+
+func TestOldSnapshotReadsAWidenedTableRightlyOrNotAtAll(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A plain PostgreSQL table is empty to a transaction that began before it was widened") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "plain")
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	_, err := t.conn.Exec(t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
+	must(t, err)
+	t.declare("carrier: text", "amount: decimal(13,3)")
+	t.sync(0, "")
+	var total int
+	if err := t.conn.QueryRow(t.Context(), `SELECT coalesce(sum(amount), 0)::int FROM plain_invoices`).Scan(&total); err == nil && total != 100 {
+		t.Errorf("the table sums to %d, and the store to 100", total)
+	}
+}
+
+func TestRowThatIsAlteredByHandChangesNoState(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A row that is altered by hand in PostgreSQL changes past states until the next close") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "hand")
+	t.write(1, invoiceOf("100"))
+	end := t.closeOne()
+	t.exec(t, `UPDATE hand_invoices SET amount = 1`)
+	if _, err := t.conn.Exec(t.Context(), `SELECT FROM hand_invoices_as_of($1)`, end); err == nil {
+		t.expectExact(end)
+	}
+}
+
+// An earlier guide pruned every change of the periods that it gave up.
+func TestResendMendsARowWhoseLastChangeIsGone(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A deleted PostgreSQL row cannot be mended once its last change is gone") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "gone")
+	t.sync(0, "")
+	t.write(1, invoiceOf("100"))
+	kept := t.closeOne()
+	t.exec(t, guideQueries(t, t.sink, t.invoices, kept)[2]+`DELETE FROM gone_invoices_changes; DELETE FROM gone_invoices`)
+	end := t.endPeriod()
+	t.sync(0, "", "--resend", t.invoices)
+	t.expectExact(end)
+}
