@@ -26,6 +26,7 @@ func TestAlteredTables(t *testing.T) {
 	run("SinkThatWasStartedWithResendStillNoticesAnEmptiedTable", "resent", emptiedAfterAResend)
 	run("ResendThatLeavesALetterOutGivesNoShortState", "lettered", resendAroundALetter)
 	run("StatesAreErrorsWhileTheBooksDoNotBalance", "unbalanced", statesOfUnbalancedBooks)
+	run("ResendThatIsSlowToBeginIsNotEndedByAClose", "slow", slowResend)
 	run("HistoryThatLacksOrRepeatsChangesGivesNoAnswer", "overpruned", historyAlteredAfterItsClose)
 }
 
@@ -139,6 +140,23 @@ func statesOfUnbalancedBooks(t billingTrial) {
 	t.sync(1, "do not add up")
 	t.expectNoState(end, unbalanced)
 	t.sync(0, "", "--resend", t.invoices)
+	t.expectExact(end)
+}
+
+func slowResend(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"), 3, invoiceOf("300"))
+	end := t.closeOne()
+	t.exec(t, `DELETE FROM slow_invoices WHERE id = 2`)
+	t.endPeriod()
+	t.sync(1, "do not add up")
+	delay := t.connect(t)
+	_, err := delay.Exec(t.Context(), `BEGIN; SELECT FROM slow_invoices FOR UPDATE`)
+	must(t, err)
+	s := t.start("--resend", t.invoices, "--until", t.lab.now(t).String())
+	t.waitsForALock(`FROM "slow_invoices" r`)
+	time.Sleep(2 * time.Second) // A close is tried every second.
+	must(t, delay.Close(t.Context()))
+	s.expectExit(t, 0, "")
 	t.expectExact(end)
 }
 

@@ -7,3 +7,5 @@
 **Fix.** It has a lock of its own. The owner of the progress ends whichever session has that, each time that it closes, so a copy that wakes and freezes again does no harm either.
 
 **Test.** `TestWrongBills/CopyThatIsPausedWhileItClosesAPeriodDoesNotHoldUpItsSuccessor`.
+
+**A sibling.** A copy that was paused while it created the tables held up its successor for good, since it had no lock to be found by yet. PostgreSQL now ends that one transaction once it has been idle for three seconds. `TestCopyThatIsPausedWhileItCreatesTheTablesDoesNotHoldUpItsSuccessor` shows it.
