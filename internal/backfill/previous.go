@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -47,7 +49,11 @@ func (c *Client) Previous(ctx context.Context, changes []change.Record) ([][]byt
 	}
 	for round := 0; len(l.later) > 0; round++ {
 		if round > 0 {
-			if err := pause(ctx, round-1); err != nil {
+			wait := pause
+			if l.timedOut.Swap(false) {
+				wait = backOff // The store may only need longer, which the next call is given.
+			}
+			if err := wait(ctx, round-1); err != nil {
 				slices.Sort(l.later)
 				return nil, &UnansweredError{l.values, l.later, err}
 			}
@@ -76,6 +82,8 @@ type lookup struct {
 	changes []change.Record
 	values  [][]byte
 	bytes   atomic.Int64 // Of values.
+	// timedOut says that a store was silent in the last round.
+	timedOut atomic.Bool
 
 	mu    sync.Mutex
 	later []int
@@ -108,6 +116,9 @@ func (l *lookup) askShare(ctx context.Context, store uint64, share []int, round 
 		})
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
 			return &timestamp.TooOldError{TS: oldest - 1, Horizon: horizon}
+		}
+		if status.Code(err) == codes.DeadlineExceeded {
+			l.timedOut.Store(true)
 		}
 		outcomes := resp.GetOutcomes()
 		if n := len(outcomes); err != nil || n == 0 || n > len(req.GetKeys()) || n != len(resp.GetValues()) {

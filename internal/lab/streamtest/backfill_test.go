@@ -151,6 +151,28 @@ func TestReadsOfHistoryLeaveALeaderThatWasDeposedUnawares(t *testing.T) {
 	n.checkReads(scanner, shard{}, 0, until)
 }
 
+// A feed in key order does not wait for a range, and asks again later. If it took a slow
+// store for such a range, each of its lookups would begin with the time that was too short.
+func TestALookupThatWillNotWaitForARangeGivesASlowStoreLonger(t *testing.T) {
+	const firstTimeout = 250 * time.Millisecond
+	n := newNetwork(t, 1, publisher.Limits{})
+	c := backfill.New(backfill.Config{Directory: n, Dial: dial, CallTimeout: firstTimeout})
+	defer c.Close()
+	var want answers
+	n.do(func() {
+		from := n.put("a")
+		until := n.put("a")
+		n.watermarks()
+		want = n.answers(shard{}, from, until)
+		n.onAnswer = func() error { time.Sleep(firstTimeout + firstTimeout/4); return nil }
+	})
+	impatient := backfill.WithIdle(n.ctx, func(func() error) error { return errors.New("the caller will not wait") })
+	got, err := c.Previous(impatient, slices.Collect(want.changes.Records()))
+	if err != nil || len(got) != 1 || !bytes.Equal(got[0], want.previous[0]) {
+		t.Errorf("got %q and %v, want %q", got, err, want.previous)
+	}
+}
+
 func TestReadsOfHistoryWaitForALockAndRefuseBelowTheHorizon(t *testing.T) {
 	n := newNetwork(t, 1, publisher.Limits{})
 	c := n.backfill(0)
