@@ -33,6 +33,7 @@ type scriptedFeed struct {
 	acked    client.Timestamp
 	rowsRead int
 	restored bool // It refuses every history.
+	unsure   bool // It can check no history.
 	reports  []client.SinkReport
 }
 
@@ -59,7 +60,7 @@ func (f *scriptedFeed) read(_ context.Context, o client.Options) (reader, error)
 	if o.History != "" && (f.restored || o.History != historyAt(*o.From)) {
 		return nil, &client.HistoryDivergedError{Message: o.History}
 	}
-	if *o.From < first {
+	if *o.From < first || o.History != "" && f.unsure {
 		return nil, &client.ResumeTooOldError{Horizon: first}
 	}
 	s := &script{feed: f, from: *o.From, ends: o.Until != nil}
@@ -245,6 +246,20 @@ func TestSinkTouchesNothingOnceTheClusterHasBeenSetBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSinkTouchesNothingIfTheClusterCannotCheckItsPosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &memory{fails: never}
+		if err := new(scriptedFeed).run(t.Context(), m, testConfig()); err != nil {
+			t.Fatal(err)
+		}
+		unsure, commits := &scriptedFeed{unsure: true}, m.commits
+		err := unsure.run(t.Context(), m, testConfig())
+		if _, ok := errors.AsType[*client.ResumeTooOldError](err); !ok || m.commits != commits || unsure.acked != 0 {
+			t.Fatalf("it made %d commits, acknowledged %d and ended with %v", m.commits-commits, unsure.acked, err)
+		}
+	})
 }
 
 func TestBoundsThatStoredProgressOverridesAreNamed(t *testing.T) {
