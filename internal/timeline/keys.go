@@ -9,12 +9,13 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
-// Keys names the keys that a position's evidence is about. It spells them out if
-// that is short, so that the evidence can be checked for a consumer that resumes
+// Keys names the keys that a position's evidence is about. It spells them out unless
+// that is very long, so that the evidence can be checked for a consumer that resumes
 // with other keys. Otherwise it is their hash.
 type Keys string
 
-const maxKeysBytes = 64
+// maxKeysBytes is enough for the most prefixes that a feed may have, at 30 bytes each.
+const maxKeysBytes = 2 << 10
 
 // The first byte of a Keys says what follows it.
 const (
@@ -55,6 +56,9 @@ func (k Keys) Decode() (span.Set, change.Partition, bool) {
 	var bounds [][]byte
 	for len(d.rest) > 0 && !d.failed {
 		bounds = append(bounds, d.counted())
+	}
+	if len(bounds) > span.MaxPrefixes {
+		return span.Set{}, change.Partition{}, false
 	}
 	set := span.Prefixes(bounds...)
 	if k[0] == keysBetween && len(bounds) == 2 {

@@ -325,6 +325,13 @@ func TestKeysAreSpelledOutIfShort(t *testing.T) {
 	if _, _, ok := long("a").Decode(); ok || len(long("a")) > maxKeysBytes || long("a") == long("b") {
 		t.Errorf("long keys became %q and %q", long("a"), long("b"))
 	}
+	var tooMany [][]byte
+	for i := range byte(span.MaxPrefixes + 1) {
+		tooMany = append(tooMany, []byte{2 * i})
+	}
+	if _, _, ok := KeysOf(span.Prefixes(tooMany...), odd).Decode(); ok {
+		t.Error("a made-up history may have more prefixes counted than a feed may have")
+	}
 }
 
 func FuzzParse(f *testing.F) {

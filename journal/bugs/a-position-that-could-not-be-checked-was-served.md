@@ -28,6 +28,16 @@ refuse good ones after each restart that follows a forced `gc`.
 stalled consumer was refused though nothing had been restored. Now a feed counts its last seconds again whenever its evidence reaches too far below what it has heard to be settled. Each timeline records the
 least that any node with an unsettled position can have heard, and the stores go by that. These counts may read below the horizon too.
 
+**What is left.** A position now spells out keys of up to 2 KiB, where it was 64 bytes. A sink of a few tables was over that, and a new table or a dead letter's look-up got 400 after a power cut.
+The cost is a longer `history` for such feeds, of up to 3,000 characters. Three refusals remain, each of which would otherwise be a guess:
+
+- Keys of over 2 KiB. A feed's may come to 256 KiB, which no URL can carry.
+- Keys that the caller may no longer read. To count them would let a made-up history test guesses about them.
+- A timeline that has been forgotten. A restored cluster must draw another id than the lost one did, so no bounded record can recognize every id.
+
+`TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged` shows the fix. `TestAClusterThatWasNeverSetBackAcceptsAPositionOfVeryLongOrForbiddenKeysWithOtherKeys` and
+`TestAClusterThatWasNeverSetBackAcceptsAPositionAfterAnyNumberOfRestarts` are expected to fail.
+
 **Tests.** `TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseEvidenceWouldBeLong`, `TestTheEvidenceOfACheckpointThatCoversALongTimeIsShort`,
 `TestASnapshotsHeaderVouchesForItsRowsThoughTheStoresWereSlowToCount`, `TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt`, `TestAFeedFromTheHorizonVouchesForTheChangesBelowIt`,
 `TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged`, `TestAChainIsBoundedAndForgetsNoPositionThatItCouldServe` and `TestAPositionWhoseEvidenceWasCollectedIsNeitherServedNorCalledDiverged`.

@@ -18,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -165,7 +166,7 @@ func (f *front) resume(ts, history, query string) (status int, header string) {
 
 func TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged(t *testing.T) {
 	w := newWorld(t)
-	f, from, long := w.start(unsharded), w.tick(), strings.Repeat("k", 100)
+	f, from, long := w.start(unsharded), w.tick(), strings.Repeat("k", 3000)
 	lost := w.commit(put(long, "1"))
 	hashed, spelled := f.position(fmt.Sprintf("from=%d&prefix=%s", from, long)), f.position(fmt.Sprintf("from=%d&prefix=k", from))
 	status, header := f.resume(spelled.TS, spelled.History, "")
@@ -178,6 +179,99 @@ func TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged(t *testing.T) 
 	}
 	if status, _ := f.resume(spelled.TS, header, ""); status != http.StatusConflict {
 		t.Errorf("the header of a feed that was resumed with other keys got %d", status)
+	}
+}
+
+// The reader is a sink with the most tables that it can have, and one of them is replaced.
+func TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged(t *testing.T) {
+	w := newWorld(t)
+	f, query := w.start(unsharded), fmt.Sprint("from=", uint64(w.tick()))
+	for i := range span.MaxPrefixes {
+		query += fmt.Sprintf("&prefix=harborline/billing/table-%02d/", i)
+	}
+	lost := w.commit(put("harborline/billing/table-63/1", "1450"))
+	p := f.position(query)
+	ack := f.do("POST", "/v1/consumers/billing/ack", fmt.Sprintf(`{"ts":%q,"history":%q}`, p.TS, p.History))
+	if ack.Body.Close(); ack.StatusCode != http.StatusOK {
+		t.Errorf("its acknowledgement got %d", ack.StatusCode)
+	}
+	for _, step := range []struct {
+		lost timestamp.TS
+		want int
+	}{{0, http.StatusOK}, {lost, http.StatusConflict}} {
+		w.restart(step.lost)
+		if status, _ := f.resume(p.TS, p.History, strings.Replace(query[strings.Index(query, "&")+1:], "table-63", "refunds", 1)); status != step.want {
+			t.Errorf("without the commit at %d, the position got %d", step.lost, status)
+		}
+	}
+}
+
+func TestAClusterThatWasNeverSetBackAcceptsAPositionOfVeryLongOrForbiddenKeysWithOtherKeys(t *testing.T) {
+	if knownbug.Expected(t, "A position from just before a restart of the whole cluster can be refused if it is resumed with other keys") {
+		return
+	}
+	w := newWorld(t)
+	as := w.startSecure()
+	for role, prefix := range map[certs.Role]string{certs.Admin: strings.Repeat("k", 3000), certs.Consumer: "pay/"} {
+		p := w.timelines.At(w.id, w.tick())
+		p.Keys, p.Older.From, p.Newer.From = timeline.KeysOf(span.Prefixes([]byte(prefix)), unsharded), p.Settled, p.TS
+		w.restart(0)
+		req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
+		if _, err := must(as(role, "x").Read(testContext(t), req)).Recv(); err != nil {
+			t.Errorf("the %s got %v", role, err)
+		}
+	}
+}
+
+func TestAClusterThatWasNeverSetBackAcceptsAPositionAfterAnyNumberOfRestarts(t *testing.T) {
+	if knownbug.Expected(t, "A position is refused after 1,024 restarts of the whole cluster") {
+		return
+	}
+	w := newWorld(t)
+	f := w.start(unsharded)
+	p := f.position(fmt.Sprint("from=", uint64(w.commit(put("invoice/1", "1450")))))
+	for range timeline.MaxTimelines {
+		w.restart(0)
+	}
+	if status, _ := f.resume(p.TS, p.History, ""); status != http.StatusOK {
+		t.Errorf("the position got %d", status)
+	}
+}
+
+// After a pause or a cut, control answers a node's calls a moment before its notices come again. A snapshot that began
+// then would claim only the mark from before, and its evidence covers only the last ten seconds.
+func TestASnapshotDoesNotBeginFromWhatItsNodeHeardLongAgo(t *testing.T) {
+	w := newWorld(t)
+	f := w.start(unsharded, func(c *serve.Config) { c.ControlTimeout = time.Second })
+	var copied timestamp.TS
+	w.locked(func() {
+		w.unheard, w.now = true, w.now.Add(time.Minute)
+		copied = w.now
+		w.now = w.now.Add(time.Minute)
+	})
+	lost := w.commit(put("invoice/1", "1450"))
+	w.locked(func() { w.now = w.now.Add(time.Minute) })
+	at := fmt.Sprint(uint64(w.tick()))
+	snapshot := func() (status int, history string) {
+		resp := f.do("GET", fmt.Sprintf("/v1/feed?snapshot=true&from=%s&until=%[1]s", at), "")
+		defer resp.Body.Close()
+		return resp.StatusCode, resp.Header.Get("Rangefeed-History")
+	}
+	chain := w.timelines
+	status, history := snapshot()
+	if status == http.StatusServiceUnavailable {
+		w.locked(func() { w.unheard = false })
+		status, history = snapshot()
+	}
+	if status != http.StatusOK {
+		t.Fatalf("the snapshot got %d", status)
+	}
+	w.locked(func() {
+		w.history = slices.DeleteFunc(w.history, func(r change.Record) bool { return r.TS() == lost })
+		w.unheard, w.timelines = false, chain.Raise(0, copied).Begin(rand.Uint64()|1, copied)
+	})
+	if status, _ := f.resume(at, history, ""); status != http.StatusConflict {
+		t.Errorf("after a restore that lost the snapshot's row, its position got %d", status)
 	}
 }
 

@@ -1,0 +1,72 @@
+//go:build integration
+
+package conformance
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+)
+
+// A control node that has lost the other two may have been left behind when they and the stores were restored.
+func TestAReplayWaitsWhileItsNodeHearsOnlyAControlNodeWithoutAQuorum(t *testing.T) {
+	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
+	feed, last := s.stalledReplay()
+	each(s.Controls[1:], (*cluster.Node).Kill)
+	time.Sleep(8 * time.Second) // Twice as long as a feed goes on without word from control.
+	heartbeats := 0
+	feed.upTo(func(e event) bool {
+		if e.Type == "change" && e.TS == last {
+			s.Fatal("the feed went on to its end")
+		}
+		if heartbeats++; e.Type != "heartbeat" {
+			heartbeats = 0
+		}
+		return heartbeats == 3
+	})
+	for _, n := range s.Controls[1:] {
+		s.must(n.Start())
+	}
+	feed.upTo(func(e event) bool { return e.Type == "change" && e.TS == last })
+}
+
+func TestAFeedThatIsOpenDuringARestoreSendsNothingMoreOfWhatWasLost(t *testing.T) {
+	if knownbug.Expected(t, "A feed that is open during a restore can go on for four seconds") {
+		return
+	}
+	s := startSite(t, cluster.Config{Captures: 1})
+	backup := s.backUpFrozen()
+	feed, lost := s.stalledReplay()
+	restored := slices.Concat(s.Controls, s.Stores)
+	each(restored, (*cluster.Node).Kill)
+	for _, n := range restored {
+		s.must(n.Restore(backup))
+	}
+	heartbeats := 0
+	feed.upTo(func(e event) bool {
+		if e.Type == "change" && e.TS == lost {
+			s.Fatal("the feed sent a change that the restored disks do not have")
+		}
+		if e.Type == "heartbeat" {
+			heartbeats++
+		}
+		return heartbeats == 5
+	})
+}
+
+// stalledReplay returns a feed that has not been read, and the timestamp of its last change.
+// That is in capture's log, behind more than the feed's socket holds.
+func (s site) stalledReplay() (feed *stream, last ts) {
+	from := s.now()
+	for i := range 64 {
+		s.commit(fmt.Sprint("load/", i), strings.Repeat("v", 512<<10))
+	}
+	last = s.commit("invoice/1", "1450")[0].TS
+	s.feed("prefix=invoice/&from=%d", from).past(last)
+	return s.feed("from=%d", from), last
+}
