@@ -13,6 +13,7 @@ real processes. A seed costs about 75 ms of one core on a busy machine, so the 2
 go test ./internal/lab/sim -run TestSeeds -seeds 100000 -timeout 0 -v   # and how often each rare path ran
 go test ./internal/lab/sim -run TestSeeds -seeds 1 -seed 7 -v           # one seed, with its story
 go test ./internal/lab/sim -run TestOnPebble -pebble-seeds 5000 -v      # on the real engine
+go test ./internal/lab/sim -run TestWithChurn -churn-seeds 5000 -v      # with churn
 ```
 
 `make test` also runs 200 seeds **on the real engine**: Pebble and the Raft log's files, on a file system in memory that
@@ -20,6 +21,10 @@ tears unsynced writes. Their sizes are shrunk until a run flushes, compacts and 
 of the engine, and after a power cut the real one must equal the model as it was at the last sync or at some later group.
 Such a seed costs about ten times as much, and may not replay exactly, since Pebble's goroutines decide what a cut leaves.
 So it stands beside the model and not in its place.
+
+Another 200 run **with [churn](../internal/lab/sim/churn.go)**, at about twice the cost of a plain seed. Up to nine ranges on three to seven stores are reshaped up to twelve times as often, and stores settle their doubts
+from the real directory, which a restart of control empties. The storm ends with a lost or old disk, often after a power cut and while a store that was cut off amid a step returns. Encores follow one another: more
+old disks, one failure some seconds after every store has restarted, and restarts after a dead store's repair. In the last two the feed must go on without that store.
 
 The oracle asks the real limiter, and in one seed of four it also sheds at random, so the checker sees shed prewrites and their
 rollbacks that write nothing. Work takes no time in the seeds. It does in [the model of an overload](shedding.md#in-the-simulation).
