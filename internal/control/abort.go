@@ -66,7 +66,9 @@ func (s *server) postAbort(w http.ResponseWriter, r *http.Request) error {
 	var refusal *kvrpcpb.KeyError
 	err = s.atLeader(r.Context(), primary, func(ctx context.Context, c tikvpb.TikvClient, at *kvrpcpb.Context, _ span.Span) (*errorpb.Error, error) {
 		resp, err := c.KvBatchRollback(ctx, &kvrpcpb.BatchRollbackRequest{Context: at, StartVersion: uint64(txn), Keys: [][]byte{primary}})
-		refusal = resp.GetError()
+		if refusal = resp.GetError(); refusal.GetRetryable() != "" { // The store is overloaded.
+			return nil, errors.New(refusal.Retryable)
+		}
 		return resp.GetRegionError(), err
 	})
 	if err == nil && refusal != nil {

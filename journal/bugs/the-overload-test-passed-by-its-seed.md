@@ -14,6 +14,9 @@ Ten seeds now pass, with at most two thirds of the torn tries that are allowed, 
 
 **What failed.** Starting the bucket with the whole delay as its debt shed a short burst that should cost only time. Spreading the holds below their cap shortened them in a deep overload, where 49% then committed in place of 56%.
 
+That error made `rangefeed abort` say that the transaction had most likely committed, if its primary was not locked. Control now asks again
+(`TestAbortDoesNotTakeABusyStoreToMeanThatTheTransactionHasCommitted`).
+
 **Cost.** A prewrite that arrives after its refused rollback leaves a lock, which expires like a dead client's. At twice the peak, about 93% of it commits, where 95% did.
 
 **Still open.** A surge of 20 s at three times the peak commits under two thirds of it, and the checkpoint gets up to 2.6 s old. `TestALongOverloadEndsWithItsCause` shows that.

@@ -1,0 +1,48 @@
+package control_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control"
+	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Nothing else would end the wait of a restarted store: no range gives the store up without a quorum, and
+// an empty directory at that address would stand for the store that has taken it.
+func TestAStoreWhoseAddressWasTakenCanBeGivenUp(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	ctx, dead, moved, link := bounded(t), f.stores[0], f.stores[1], f.Link()
+	dead.Kill()
+	moved.Kill()
+	must(link.Join(ctx, &pb.JoinRequest{StoreId: moved.ID, Address: dead.Address}))(t)
+	controltest.Eventually(t, func() error { return f.admin.LoseStore(ctx, dead.ID) })
+	controltest.Eventually(t, func() error {
+		if view, _ := link.View(); !view.Stores[dead.ID].GetLost() {
+			return fmt.Errorf("the stores are told %v", view.Stores[dead.ID])
+		}
+		return nil
+	})
+}
+
+// A store is up from its first greeting, but only its first report says whether it waits for witnesses.
+func TestAPeerThatHasYetToSayWhomItWaitsForKeepsNoTimelineGoing(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	ctx, restarted, peer, link := bounded(t), f.stores[0], f.stores[1], f.Link()
+	peer.SetStats(nil)
+	must(peer.Link.Join(ctx, &pb.JoinRequest{StoreId: peer.ID, Address: peer.Address}))(t)
+	time.Sleep(time.Second) // It is heard again.
+	must(restarted.Link.Horizon(ctx))(t)
+	before := restarted.Link.Timeline()
+	restarted.Kill()
+	defer time.AfterFunc(time.Second, func() {
+		peer.SetStats(&pb.StoreStats{Peers: []*pb.PeerStats{{StoreId: restarted.ID, WaitingReplicas: 1}}})
+	}).Stop()
+	must(link.Join(ctx, &pb.JoinRequest{StoreId: restarted.ID, Address: restarted.Address}))(t)
+	must(link.Horizon(ctx))(t)
+	if link.Timeline() <= before {
+		t.Error("two of three disks may have been set back, and no timeline has begun")
+	}
+}
