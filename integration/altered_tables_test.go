@@ -25,6 +25,7 @@ func TestAlteredTables(t *testing.T) {
 	run("DeleteUnderARunningSinkStopsIt", "deleted", deletedUnderARunningSink)
 	run("SinkThatWasStartedWithResendStillNoticesAnEmptiedTable", "resent", emptiedAfterAResend)
 	run("ResendThatLeavesALetterOutGivesNoShortState", "lettered", resendAroundALetter)
+	run("ResendIntoATableThatWasSetBackGivesNoWrongState", "setback", resendIntoAnOldTable)
 	run("StatesAreErrorsWhileTheBooksDoNotBalance", "unbalanced", statesOfUnbalancedBooks)
 	run("ResendThatIsSlowToBeginIsNotEndedByAClose", "slow", slowResend)
 	run("HistoryThatLacksOrRepeatsChangesGivesNoAnswer", "overpruned", historyAlteredAfterItsClose)
@@ -128,6 +129,25 @@ func resendAroundALetter(t billingTrial) {
 	t.exec(t, `INSERT INTO lettered_invoices TABLE lettered_saved ON CONFLICT DO NOTHING`)
 	t.declare("carrier: text", "amount: decimal(13,3)")
 	t.expectExact(end, t.closeOne())
+}
+
+// To its marks such a table only lacks a row, but it also has one that has been deleted since.
+func resendIntoAnOldTable(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	t.sync(0, "")
+	t.exec(t, `CREATE TABLE setback_saved AS TABLE setback_invoices`)
+	t.write(2, "", 3, invoiceOf("300"))
+	t.write(3, "", 4, invoiceOf("4000"))
+	end := t.closeOne()
+	t.exec(t, `TRUNCATE setback_invoices; INSERT INTO setback_invoices TABLE setback_saved`)
+	t.expectNoState(end, lacksMarks)
+	t.start("--resend", t.invoices, "--until", "0").expectMended(t)
+	t.expectNoState(end, unbalanced)
+
+	t.exec(t, `TRUNCATE setback_invoices`)
+	t.endPeriod()
+	t.sync(0, "", "--resend", t.invoices)
+	t.expectExact(end)
 }
 
 const unbalanced = "until a close has found"
