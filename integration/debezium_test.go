@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func block(t testing.TB, guide, language string) string {
@@ -58,8 +59,12 @@ func flinkGuide(t testing.TB, broker string) (setting string, statements []strin
 const plainSums = "SELECT carrier, sum(amount) FROM invoices GROUP BY carrier"
 
 // flinkTotals runs the guide's whole job on the topics of the sink "connect", and returns the rows that it ends with.
-func flinkTotals(t *testing.T, broker string) (rows []string) {
+func flinkTotals(t *testing.T, broker string) []string {
 	setting, guide := flinkGuide(t, broker)
+	return flinkRows(t, setting, guide)
+}
+
+func flinkRows(t *testing.T, setting string, guide []string) (rows []string) {
 	for _, line := range linesBy(t, reader(append([]string{"Flink", setting}, guide...)...))[fmt.Sprint(len(guide))] {
 		if row := line[len("+I"):]; line[0] == '+' {
 			rows = append(rows, row)
@@ -97,6 +102,44 @@ func TestTheGuidesFlinkJobHasNoTotalWhileTheTopicLacksAnInvoice(t *testing.T) {
 	must(t, os.WriteFile(file, []byte(strings.Replace(block(t, "tables.md", "yaml"), "decimal(12,2)", "decimal(13,3)", 1)), 0o600))
 	step("0/2 1/2", map[string]string{"invoice/5": "5000.005"})
 	sameLines(t, flinkTotals(t, k.Addr), "[east, null]")
+}
+
+// guideSink returns a function that commits some amounts, and then runs the guide's sink up to them.
+func guideSink(t *testing.T, broker string) func(amounts map[string]string, flags ...string) {
+	l, file := startLab(t), filepath.Join(t.TempDir(), "tables.yaml")
+	must(t, os.WriteFile(file, []byte(block(t, "tables.md", "yaml")), 0o600))
+	return func(amounts map[string]string, flags ...string) {
+		for key, amount := range amounts {
+			amounts[key] = `{"carrier":"east","total":{"amount":` + amount + `}}`
+		}
+		must(t, l.commit(t.Context(), amounts))
+		l.rangefeed(t, append([]string{"sink", "kafka", "--brokers", broker, "--debezium", "--name", "connect", "--tables", file, "--topic-partitions=1",
+			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()}, flags...)...).expectExit(t, 0, "")
+	}
+}
+
+func TestTheGuidesFlinkJobHasNoTotalWithoutASnapshot(t *testing.T) {
+	t.Parallel()
+	k := outside.StartKafka(t)
+	step := guideSink(t, k.Addr)
+	step(map[string]string{"invoice/1": "5000"}, "--snapshot=false")
+	step(map[string]string{"invoice/2": "20"})
+	sameLines(t, flinkTotals(t, k.Addr), "[east, null]")
+	step(map[string]string{"invoice/3": "3"}, "--resend", "invoices")
+	sameLines(t, flinkTotals(t, k.Addr), "[east, 5023.00]")
+}
+
+// The job is stopped where a running one passes: it has read all of the progress, and half of the snapshot.
+func TestTheGuidesFlinkJobHasNoTotalUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A Flink job that has not caught up can show a short total") {
+		return
+	}
+	k := outside.StartKafka(t)
+	guideSink(t, k.Addr)(map[string]string{"invoice/1": "100", "invoice/2": "5000"})
+	setting, guide := flinkGuide(t, k.Addr)
+	guide[0] = strings.Replace(guide[0], "'latest-offset'", "'specific-offsets', 'scan.bounded.specific-offsets' = 'partition:0,offset:1'", 1)
+	sameLines(t, flinkRows(t, setting, guide), "[east, null]")
 }
 
 func TestTheGuidesFlinkJobSurvivesADeadLetterAndTheLastDayOfTime(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/kafka"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -131,6 +132,73 @@ func TestKafkaRefusesATopicThatHasLostRecords(test *testing.T) {
 		return nil
 	})
 	must(t, atLeast(len(k.column(t, t.name, "invoices", "n")), 100))
+}
+
+// Later records make the topic as long as it was: a sibling's, or those of the sink itself, which has run on.
+func TestKafkaRefusesATopicWhoseLostRecordsHaveBeenMadeUpFor(t *testing.T) {
+	t.Parallel()
+	k := startKafka(t, false)
+	hands := map[string]*hand{}
+	for _, name := range []string{"stopped", "running", "sound"} {
+		hands[name] = takeOver(t, k.destination(t, name), "first")
+		must(t, hands[name].apply(1, put(1, "a", "1"), put(1, "b", "1")))
+		k.consume(t, name, func(*kgo.Record) {}) // These wait for the markers.
+		k.consume(t, name+".progress.byhand.0", func(*kgo.Record) {})
+	}
+	k.Crash()
+	for partition := range topicPartitions {
+		k.LoseRecords("stopped", partition)
+		k.LoseRecords("running", partition)
+	}
+	k.Start()
+	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr), kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	must(t, err)
+	defer c.Close()
+	for i := range int32(10 * topicPartitions) {
+		must(t, c.ProduceSync(t.Context(), &kgo.Record{Topic: "stopped", Partition: i % topicPartitions}).FirstErr())
+	}
+	if hands["running"].apply(2, put(2, "a", "2"), put(2, "b", "2")) == nil {
+		t.Error("the running sink has committed a checkpoint on top of the loss")
+	}
+	for name := range hands {
+		if _, refused := openUnlessLost(t, k.destination(t, name)); refused == (name == "sound") {
+			t.Errorf("the topic %s is refused: %t", name, refused)
+		}
+	}
+}
+
+// openUnlessLost returns the progress that takeOver has stored, or that the destination refuses to go on for records that were lost.
+func openUnlessLost(t *testing.T, d sink.Destination) (p sink.Progress, refused bool) {
+	session := sink.Session{Name: "byhand", Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil }}
+	eventually(t, "the destination opens or refuses", func() (err error) {
+		var w sink.Writer
+		if w, p, err = d.Open(t.Context(), session); err == nil {
+			w.Close()
+		} else if refused = strings.Contains(err.Error(), "has lost records"); !refused {
+			return err
+		}
+		return nil
+	})
+	return p, refused
+}
+
+func TestKafkaNoticesThatItsProgressAloneWasSetBack(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A Kafka sink repeats changes if its progress topic alone is set back") {
+		return
+	}
+	const progress = "back.progress.byhand.0"
+	k := startKafka(t, false)
+	h := takeOver(t, k.destination(t, "back"), "first")
+	must(t, h.apply(1, put(1, "a", "1")))
+	size := k.Size(progress, 0)
+	must(t, h.apply(2, put(2, "a", "2")))
+	k.Crash()
+	k.SetBack(progress, 0, size)
+	k.Start()
+	if p, refused := openUnlessLost(t, k.destination(t, "back")); !refused && p.Checkpoint != 2 {
+		t.Errorf("the sink goes on from %d, though the topic has the changes up to 2", p.Checkpoint)
+	}
 }
 
 func TestOfTwoKafkaSinksThatFindATopicEmptyOnlyOneTakesIt(t *testing.T) {

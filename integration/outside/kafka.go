@@ -67,13 +67,26 @@ func (k *Kafka) LoseRecords(topic string, partition int) {
 	}
 }
 
+func (k *Kafka) segment(topic string, partition int) string {
+	return filepath.Join(k.dir, "data", fmt.Sprint(topic, "-", partition), "00000000000000000000.log")
+}
+
+// Size returns the bytes that a small partition has.
+func (k *Kafka) Size(topic string, partition int) int64 {
+	info, err := os.Stat(k.segment(topic, partition))
+	must(k.t, err)
+	return info.Size()
+}
+
+// SetBack cuts a partition to an earlier Size, while the broker is down.
+func (k *Kafka) SetBack(topic string, partition int, size int64) {
+	must(k.t, os.Truncate(k.segment(topic, partition), size))
+}
+
 // LoseMarker cuts the marker of a transaction off the end of a partition, while the broker is down.
 func (k *Kafka) LoseMarker(topic string, partition int) {
 	const markerBytes = 78
-	path := filepath.Join(k.dir, "data", fmt.Sprint(topic, "-", partition), "00000000000000000000.log")
-	info, err := os.Stat(path)
-	must(k.t, err)
-	must(k.t, os.Truncate(path, info.Size()-markerBytes))
+	k.SetBack(topic, partition, k.Size(topic, partition)-markerBytes)
 }
 
 // A SecuredKafka has two listeners with TLS beside its open one.

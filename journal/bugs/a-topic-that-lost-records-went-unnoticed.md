@@ -2,9 +2,13 @@
 
 The sink knew a topic by its id, which an unclean election or a restored disk leaves as it was. So it went on, and readers lacked changes for good.
 
-The progress now has the end of each partition, and the sink refuses a topic that is shorter as it connects. The remedy is that of a deleted topic. Beyond 32 partitions
-the ends are added up in 32 groups, to bound the progress. Commits in the feed's own format now wait once more for the broker, as those of Debezium's did.
+The progress now has the end of each partition, and the sink refuses a topic that is shorter as it connects. The remedy is that of a deleted topic.
+A length alone was not enough: a sibling's later records, or those of a sink that ran on through the outage, made up for the lost ones. So the progress has each partition's leader epoch too,
+and the sink asks the brokers where that epoch ended. A running sink that finds a new leader connects again before it commits.
 
-It cannot see a loss that other writers have made up for in length before this partition looks.
+Each commit waits for two more answers, a change of leader makes the sink send its open transaction again, and a sink's topics may have 4,096 partitions in all, to bound the progress.
 
-Test: `TestKafkaRefusesATopicThatHasLostRecords`.
+A progress topic that alone is set back is still not noticed, and the sink then repeats changes. To tell, it would have to read every partition from its stored length, past
+aborted transactions of any size, at each start. That was not built.
+
+Tests: `TestKafkaRefusesATopicThatHasLostRecords`, `TestKafkaRefusesATopicWhoseLostRecordsHaveBeenMadeUpFor` and, expected to fail, `TestKafkaNoticesThatItsProgressAloneWasSetBack`.

@@ -8,4 +8,8 @@ One table's letter withholds the totals of all.
 Refusing `--dead-letter` with `--debezium` would have let one bad value stop a sink for good. A record that makes Flink fail would fail it at every replay too.
 The checkpoints' topic was tried first, but says nothing while a table is loaded again.
 
-Test: `TestTheGuidesFlinkJobHasNoTotalWhileTheTopicLacksAnInvoice`, in a real Flink.
+A sink that began without a snapshot still gave short totals. Its progress now lists such tables in `no_snapshot` until they are sent again, and the job looks at that too.
+
+A job that has read the progress but not yet all invoices still shows a short total. Flink's SQL cannot tell how far a source has been read: it drops tombstones, and a second source on the topic has its own pace.
+
+Tests, in a real Flink: `TestTheGuidesFlinkJobHasNoTotalWhileTheTopicLacksAnInvoice`, `TestTheGuidesFlinkJobHasNoTotalWithoutASnapshot` and, expected to fail, `TestTheGuidesFlinkJobHasNoTotalUntilItHasCaughtUp`.

@@ -2,12 +2,15 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
@@ -15,6 +18,10 @@ import (
 // A broker that restarts amid the end of a transaction can skip its markers. The coordinator
 // then counts it as ended, while some partitions have it open. It hangs there, holds up
 // their readers, and shares the fate of the producer's next transaction that includes them.
+// So the sink begins no transaction until it has seen the last one end everywhere.
+
+// markerPause spaces the looks at a transaction whose markers are being written.
+const markerPause = 2 * time.Millisecond
 
 // A piece is what one partition has of a transaction that is open there.
 type piece struct {
@@ -23,14 +30,16 @@ type piece struct {
 	offset    int64
 	producer  int64
 	epoch     int16
+
+	coordinatorEpoch int32
 }
 
 func (p piece) String() string {
 	return fmt.Sprintf("%s-%d at offset %d", p.topic, p.partition, p.offset)
 }
 
-// openPieces returns those of any producer, in all the partitions that the sink writes to.
-func (w *writer) openPieces(ctx context.Context, admin *kadm.Client) (open []piece, _ error) {
+// openPieces returns those of one producer, in all the partitions that the sink writes to.
+func (w *writer) openPieces(ctx context.Context, admin *kadm.Client, producer int64) (open []piece, _ error) {
 	written := kadm.TopicsSet{}
 	for _, name := range append(w.sideTopics(), w.progressTopic(w.session.Partition.Index)) {
 		written.Add(name, 0)
@@ -49,71 +58,80 @@ func (w *writer) openPieces(ctx context.Context, admin *kadm.Client) (open []pie
 			return nil, fmt.Errorf("describe the producers of topic %s: %w", partition.Topic, partition.Err)
 		}
 		for _, p := range partition.ActiveProducers.Sorted() {
-			if p.CurrentTxnStartOffset >= 0 {
-				open = append(open, piece{p.Topic, p.Partition, p.CurrentTxnStartOffset, p.ProducerID, p.ProducerEpoch})
+			if p.ProducerID == producer && p.CurrentTxnStartOffset >= 0 {
+				open = append(open, piece{p.Topic, p.Partition, p.CurrentTxnStartOffset, p.ProducerID, p.ProducerEpoch, p.CoordinatorEpoch})
 			}
 		}
 	}
 	return open, nil
 }
 
-// noteCommitted comes before the fence. If the sink's latest transaction is a commit, then every piece that was
-// open before is part of one: an abort ends its connection, and no later one begins while anything hangs.
-func (w *writer) noteCommitted(ctx context.Context, admin *kadm.Client) error {
-	open, err := w.openPieces(ctx, admin)
-	if len(open) == 0 || err != nil {
-		return err
+// awaitMarkers returns nil once nothing of the sink's last transaction is open, or if
+// another copy is in a transaction, which it has begun only after the same wait.
+func (w *writer) awaitMarkers(ctx context.Context, admin *kadm.Client) error {
+	var before []piece
+	for pause := markerPause; ; pause = min(2*pause, newTopicPause) {
+		described, err := admin.DescribeTransactions(ctx, w.transactionalID())
+		switch latest := described[w.transactionalID()]; {
+		case err != nil:
+			return err
+		case errors.Is(latest.Err, kerr.TransactionalIDNotFound) || latest.State == "Ongoing":
+			return nil
+		case latest.Err != nil:
+			return latest.Err
+		case !strings.HasPrefix(latest.State, "Prepare"):
+			open, err := w.openPieces(ctx, admin, latest.ProducerID)
+			if len(open) == 0 || err != nil {
+				return err
+			}
+			// Only what was open before the coordinator's answer too is known to hang.
+			if slices.Equal(open, before) {
+				return w.endHanging(ctx, admin, open, latest.State == "CompleteCommit")
+			}
+			before = open
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	described, err := admin.DescribeTransactions(ctx, w.transactionalID())
-	if err != nil {
-		return err
-	}
-	switch latest := described[w.transactionalID()]; {
-	case kerr.IsRetriable(latest.Err):
-		return latest.Err
-	case latest.State == "PrepareCommit" || latest.State == "CompleteCommit":
-		w.committed = slices.DeleteFunc(open, func(p piece) bool { return p.producer != latest.ProducerID })
-	}
-	return nil
 }
 
-// endHanging comes after the fence, when whatever is open from an earlier epoch hangs. It finishes a
-// commit, by committing an empty transaction in those partitions. If the outcome is not known, it refuses to go on.
-func (w *writer) endHanging(ctx context.Context, admin *kadm.Client) error {
-	id, epoch, err := w.producer.ProducerID(ctx)
-	if err != nil {
-		return err
-	}
-	hanging, err := w.openPieces(ctx, admin)
-	hanging = slices.DeleteFunc(hanging, func(p piece) bool { return p.producer != id || p.epoch >= epoch })
-	if len(hanging) == 0 || err != nil {
-		return err
-	}
-	if slices.ContainsFunc(hanging, func(p piece) bool { return !slices.Contains(w.committed, p) }) {
-		return sink.Fatal(fmt.Errorf("the brokers have left a transaction of this sink hanging, in %v, and readers cannot pass it; "+
-			"other partitions may have committed it, so aborting it could repeat or lose changes: load new topics under a new name", hanging))
-	}
-	add := kmsg.NewPtrAddPartitionsToTxnRequest()
-	add.TransactionalID, add.ProducerID, add.ProducerEpoch = w.transactionalID(), id, epoch
-	for _, p := range hanging {
-		if len(add.Topics) == 0 || add.Topics[len(add.Topics)-1].Topic != p.topic {
-			add.Topics = append(add.Topics, kmsg.AddPartitionsToTxnRequestTopic{Topic: p.topic})
+// endHanging writes the missing markers itself, or refuses to go on if the outcome is not known. An empty transaction
+// would write them too, but the wrong ones if it were interrupted. It never returns nil, so that
+// the next transaction has a new epoch, which a marker that arrives late cannot end.
+func (w *writer) endHanging(ctx context.Context, admin *kadm.Client, hanging []piece, committed bool) error {
+	outcome := "a commit"
+	if !committed {
+		aborted, err := w.wasAborted(ctx, admin, hanging)
+		if err != nil {
+			return err
 		}
-		last := &add.Topics[len(add.Topics)-1]
-		last.Partitions = append(last.Partitions, p.partition)
+		if !aborted {
+			return sink.Fatal(fmt.Errorf("the brokers have left a transaction of this sink hanging, in %v, and readers cannot pass it; "+
+				"other partitions may have committed it, so aborting it could repeat or lose changes: load new topics under a new name", hanging))
+		}
+		outcome = "an abort"
 	}
-	// If that is refused then so is the commit, or else the next Open finds what still hangs.
-	if _, err := add.RequestWith(ctx, w.producer); err != nil {
-		return err
+	for _, p := range hanging {
+		marker := kadm.TxnMarkers{ProducerID: p.producer, ProducerEpoch: p.epoch, CoordinatorEpoch: p.coordinatorEpoch, Commit: committed}
+		marker.Topics.Add(p.topic, p.partition)
+		answers, err := admin.WriteTxnMarkers(ctx, marker)
+		answers.EachPartition(func(a kadm.TxnMarkersPartitionResponse) { err = errors.Join(err, a.Err) })
+		if err != nil {
+			return fmt.Errorf("finish %s that hangs in %v, for which the sink needs the right to alter the cluster: %w", outcome, p, err)
+		}
 	}
-	end := kmsg.NewPtrEndTxnRequest()
-	end.TransactionalID, end.ProducerID, end.ProducerEpoch, end.Commit = w.transactionalID(), id, epoch, true
-	ended, err := end.RequestWith(ctx, w.producer)
-	if err == nil {
-		err = kerr.ErrorForCode(ended.ErrorCode)
+	return fmt.Errorf("the brokers had left %s hanging in %v, which the sink has finished", outcome, hanging)
+}
+
+// wasAborted reports whether the pieces are sure to be later than the last commit. Each commit has a record of progress.
+func (w *writer) wasAborted(ctx context.Context, admin *kadm.Client, hanging []piece) (bool, error) {
+	own := w.session.Partition.Index
+	if slices.ContainsFunc(hanging, func(p piece) bool { return p.topic == w.progressTopic(own) }) {
+		return false, nil
 	}
-	if err != nil {
-		return fmt.Errorf("finish the commit that hangs in %v: %w", hanging, err)
-	}
-	return fmt.Errorf("the brokers had left a commit hanging in %v, which has been made again", hanging) // The producer's epoch has been used up.
+	last, err := w.readProgress(ctx, admin, kgo.ReadCommitted(), own)
+	return last.Version != 0 && !slices.ContainsFunc(hanging, func(p piece) bool { return p.producer != last.producer || p.epoch <= last.epoch }), err
 }

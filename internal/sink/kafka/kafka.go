@@ -56,8 +56,6 @@ type Config struct {
 type Destination struct {
 	cfg    Config
 	tables *tables.Set
-	// committed outlasts a connection, since the coordinator forgets an outcome once the sink has taken its id again.
-	committed []piece
 }
 
 // New checks cfg. It does not connect.
@@ -141,17 +139,18 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 	if err := w.describeTopics(ctx, admin); err != nil {
 		return stored, err
 	}
-	if err := w.noteCommitted(ctx, admin); err != nil {
+	// The coordinator forgets an outcome once the id is taken, and taking it may abort a transaction.
+	if err := w.awaitMarkers(ctx, admin); err != nil {
 		return stored, err
 	}
 	if err := w.fence(ctx); err != nil {
 		return stored, err
 	}
-	if err := w.endHanging(ctx, admin); err != nil {
+	if err := w.awaitMarkers(ctx, admin); err != nil {
 		return stored, err
 	}
 	last, err := w.admit(ctx, admin, kgo.ReadCommitted())
-	if stored = last.Progress; err == nil {
+	if stored, w.noSnapshot = last.Progress, last.NoSnapshot; err == nil {
 		err = w.checkUnused(ctx, admin, stored)
 	}
 	if err == nil {
@@ -163,7 +162,7 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 	if err != nil {
 		return stored, err
 	}
-	return stored, w.checkLengths(last)
+	return stored, w.checkLengths(ctx, admin, last)
 }
 
 func (w *writer) transactionalID() string { return "rangefeed." + w.cfg.Name + "." + w.session.Slot() }

@@ -99,12 +99,18 @@ func awaitTopics(ctx context.Context, admin *kadm.Client, names []string) error 
 // describeTopics learns the shape of the tables' topics.
 func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
 	w.byName, w.topicIDs = map[string]*topic{}, map[string]string{}
+	var partitions int
 	for _, table := range w.tables.Tables {
 		t, err := describeTopic(ctx, admin, table)
 		if err != nil {
 			return fmt.Errorf("describe topic %s: %w", table.Topic, err)
 		}
 		w.topics, w.byName[t.name], w.topicIDs[t.name] = append(w.topics, t), t, t.id
+		partitions += len(t.ends)
+	}
+	if partitions > maxPartitions {
+		return sink.Fatal(fmt.Errorf("the tables' topics have %d partitions, and a sink can watch only %d for lost records; "+
+			"load new topics with fewer, or share the tables among several sinks", partitions, maxPartitions))
 	}
 	return nil
 }
@@ -173,6 +179,7 @@ func (w *writer) learnEnds(ctx context.Context, admin *kadm.Client) error {
 				return fmt.Errorf("topic %s is not ready", t.name)
 			}
 			t.ends[i].Store(end.Offset)
+			t.leaderEpochs = append(t.leaderEpochs, end.LeaderEpoch)
 		}
 	}
 	return nil
@@ -262,7 +269,7 @@ func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation
 	var last []byte
 	for _, tail := range []int64{progressTailOffsets, math.MaxInt64} {
 		err = w.scan(ctx, admin, isolation, []string{w.progressTopic(partition)}, tail, func(r *kgo.Record) bool {
-			last = r.Value
+			last, stored.producer, stored.epoch = r.Value, r.ProducerID, r.ProducerEpoch
 			return true
 		})
 		if err != nil || last != nil {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -37,6 +39,8 @@ type topic struct {
 	// above every record of this sink that the broker has acknowledged.
 	sums []client.Sum
 	ends []atomic.Int64
+	// leaderEpochs are the partitions' as this connection found them.
+	leaderEpochs []int32
 
 	lacks lacks // For its next checkpoint.
 }
@@ -51,6 +55,7 @@ type writer struct {
 	producer *kgo.Client
 
 	stored        sink.Progress
+	noSnapshot    []string // As in the stored record.
 	inTransaction bool
 	failed        atomic.Pointer[error]
 
@@ -199,9 +204,18 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.awaitAcks(ctx); err != nil {
 		return err
 	}
-	lengths := map[string][]int64{}
+	if err := w.stillHasLeaders(ctx); err != nil {
+		return classify(err)
+	}
+	if w.stored.Version == 0 {
+		w.noSnapshot = slices.Sorted(maps.Keys(p.Tables))
+	}
+	for _, load := range p.Loads {
+		w.noSnapshot = slices.DeleteFunc(w.noSnapshot, func(table string) bool { return slices.Contains(load.Tables, table) })
+	}
+	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, NoSnapshot: w.noSnapshot, Lengths: map[string][]int64{}, LeaderEpochs: map[string][]int32{}}
 	for _, t := range w.topics {
-		lengths[t.name] = t.lengths()
+		record.Lengths[t.name], record.LeaderEpochs[t.name] = t.lengths(), t.leaderEpochs
 	}
 	// A restart stores the same checkpoint again, and must not repeat it in the
 	// topics. A table's first checkpoint comes at the end of its snapshot.
@@ -217,13 +231,16 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			t.lacks = lacks{}
 		}
 	}
-	progress, _ := json.Marshal(progressRecord{p, w.topicIDs, lengths})
+	progress, _ := json.Marshal(record)
 	produce(&kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress})
 	if err := w.awaitAcks(ctx); err != nil {
 		return err
 	}
 	w.inTransaction, w.stored = false, p
-	return classify(w.producer.EndTransaction(ctx, kgo.TryCommit))
+	if err := w.producer.EndTransaction(ctx, kgo.TryCommit); err != nil {
+		return classify(err)
+	}
+	return classify(w.awaitMarkers(ctx, kadm.NewClient(w.producer)))
 }
 
 func (w *writer) awaitAcks(ctx context.Context) error {
