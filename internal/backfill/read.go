@@ -56,14 +56,14 @@ func (c *Client) scan(ctx context.Context, keys Keys, from, until timestamp.TS, 
 		})
 }
 
-// Sum returns the count and digest of what Scan would give. The stores compute it.
+// Sum returns the count and digest of what Scan would give. The stores compute it, all at once.
 func (c *Client) Sum(ctx context.Context, keys Keys, from, until timestamp.TS) (change.Sum, error) {
 	var sum change.Sum
 	kind := pb.HistoryRequest_KIND_SUM
 	if keys.Kept {
 		kind = pb.HistoryRequest_KIND_KEPT_SUM
 	}
-	err := c.read(ctx, query{kind, keys.Partition, from, until}, keys.Set, maxStoresAtOnce,
+	err := c.read(ctx, query{kind, keys.Partition, from, until}, keys.Set, maxStoresWide,
 		func(resp *pb.HistoryResponse) error {
 			sum = sum.Plus(change.Sum{Count: resp.GetCount(), Digest: resp.GetDigest()})
 			return nil
@@ -97,7 +97,11 @@ func (c *Client) read(ctx context.Context, q query, keys span.Set, storesAtOnce 
 	if keys.Empty() {
 		return nil
 	}
-	r := &reading{Client: c, query: q, take: take, large: make(chan struct{}, maxStoresAtOnce)}
+	largeCalls := maxStoresAtOnce
+	if q.kind != pb.HistoryRequest_KIND_CHANGES { // The answer is a sum, however much was read.
+		largeCalls = storesAtOnce
+	}
+	r := &reading{Client: c, query: q, take: take, large: make(chan struct{}, largeCalls)}
 	var parts []*pb.HistoryPart
 	for _, sp := range keys.Spans() {
 		parts = append(parts, &pb.HistoryPart{Start: sp.Start, End: sp.End})

@@ -7,4 +7,4 @@ Each transfer deposed a good leader. The slow store's campaign then lost to a qu
 
 **Fix.** A leader refuses to transfer to a peer that says it is ailing. Control cancels a task of its own whose store should no longer lead.
 
-**Tests.** `TestAnAilingStoreIsGivenNoLeadUntilItIsWell`, `TestATaskThatWouldGiveALeadToASlowStoreIsOutdated`.
+**Tests.** `TestATaskThatWouldGiveALeadToASlowStoreIsOutdated`.

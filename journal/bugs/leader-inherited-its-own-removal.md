@@ -9,4 +9,4 @@ campaign.
 
 **Fix.** Raft's `StepDownOnRemoval`.
 
-**Test.** `TestALeaderThatInheritsItsOwnRemovalStepsDown` in `internal/store/replica`.
+**Test.** `TestALeaderThatInheritsItsOwnDemotionStepsDown` in `internal/store/replica`.

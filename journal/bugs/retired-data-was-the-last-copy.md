@@ -24,5 +24,5 @@ after a quorum has the removal. Garbage collection stays below the published hor
 
 **Tests.** `TestRetiredDataIsKeptUntilEveryRangeHasAllOfItsReplicas` and `TestAReplicaThatMissedItsRemovalStaysWhileItsRangeHasNoQuorum`
 in `internal/store`, `TestADirectoryThatHasLostItsMarkersIsReportedAsDamagedAndLeftAlone` in `internal/store/engine`,
-`TestDataThatANodeGivesUpIsKeptUnlessItsOwnClusterReplacesIt` in `internal/control`, and
+`TestDataThatANodeGivesUpIsKept` in `internal/control`, and
 `TestTheLatestDiskMayReturnAfterAnOldOneWasRefused` in `internal/control/roster`.

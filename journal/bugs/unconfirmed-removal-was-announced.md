@@ -11,6 +11,6 @@ A leader that stalls now hands over at any moment, which made this likely. A pla
 
 **Fix.** If the entry is refused, the leader goes on saying nothing, and proposes it again at a later tick.
 
-**Test.** `TestARemovalIsNotTakenAsConfirmedWhenItsConfirmationCannotBeProposed`.
+**Test.** It went with the mechanism, when [joint consensus](a-move-made-one-rack-indispensable.md) replaced that.
 
 *That entry has since given way to [demotion by joint consensus](a-move-made-one-rack-indispensable.md).*

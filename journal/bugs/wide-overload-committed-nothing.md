@@ -9,7 +9,7 @@ every transaction was prewritten twice, saved to disk and then rolled back as ab
 
 **Fix.** A call weighs one, and one more for every four keys, as it does in the store.
 
-**Test.** `TestWideTransactionsCountForMoreInAnOverload`.
+**Test.** It went with the mechanism, when [the oracle began to shed](../shedding.md).
 
 **Since then.** That fix protected the stores from inside the generator, which no real client does. `9da8a3d` removed it and its test, and
 [the stores now refuse](../admission.md) what they cannot take.

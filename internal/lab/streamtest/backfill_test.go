@@ -325,6 +325,7 @@ func TestAWideScanAsksEveryStoreAtOnceAndGetsValuesLargerThanItsCalls(t *testing
 		}
 		return nil
 	})
+	asked, all = map[string]bool{}, make(chan struct{}) // So must a sum, or an hour's audit would take hours.
 	want, sumErr := c.Sum(n.ctx, backfill.Keys{}, 0, until)
 	if err != nil || sumErr != nil || got != want || got.Count != 3*stores {
 		t.Errorf("got %v (%v), want %v (%v) of %d changes", got, err, want, sumErr, 3*stores)

@@ -1,0 +1,49 @@
+//go:build integration
+
+package verify
+
+import (
+	"os"
+	"runtime"
+	"strconv"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+)
+
+func TestPromisesHoldUnderOverlappingFaultsOnTwoCores(t *testing.T) {
+	if knownbug.Expected(t, "`make test` can fail on two cores") {
+		return
+	}
+	clustertest.Binary(t)
+	var all, two unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err != nil {
+		t.Fatal(err)
+	}
+	for core := 0; two.Count() < min(2, all.Count()); core++ {
+		if all.IsSet(core) {
+			two.Set(core)
+		}
+	}
+	confine(t, &two)
+	defer confine(t, &all)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	TestPromisesHoldUnderOverlappingFaults(t)
+}
+
+// confine keeps this process, and those that it starts, to some cores.
+func confine(t *testing.T, cores *unix.CPUSet) {
+	for range 2 { // A thread may begin during the first pass.
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			_ = unix.SchedSetaffinity(id, cores) // It may have ended.
+		}
+	}
+}
