@@ -41,6 +41,9 @@ func (s *store) giveBackSpace(compacted *replica.Counts) *replica.Counts {
 //
 // It goes ahead if some range needs it. It also does once it has been replaced, to delete what it holds.
 func (p *process) awaitRoom(ctx context.Context) error {
+	if err := engine.DropBallast(p.files, p.dataDir()); err != nil { // The link to control writes meanwhile.
+		return err
+	}
 	exhausted := func() bool { return engine.Exhausted(p.files, p.dataDir()) }
 	if exhausted() {
 		p.node.Log.Warn("the disk is full, so this store stays stopped until it has room, is needed or has been replaced: free some space")

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -135,8 +136,13 @@ func TestAStoreThatHasFilledItsDiskAgainStaysStoppedUntilThatIsOfNoUse(t *testin
 			must(t, err)
 			full := stores[2]
 			full.stop()
+			ballast := filepath.Join(full.dir, dataDirName, "ballast")
+			must(t, os.WriteFile(ballast, nil, 0o600))
 			if full.start(1 << 20); full.servesWithin(absenceTime + time.Second) {
 				t.Fatal("it has started with no room, though every range has a quorum without it")
+			}
+			if _, err := os.Stat(ballast); err == nil {
+				t.Fatal("it keeps its ballast, and so has no room for what it hears from control")
 			}
 			if then(full, stores[1]); !full.servesWithin(time.Minute) {
 				t.Fatal("it is still stopped")

@@ -131,8 +131,9 @@ func TestOnlyADiskThatHasFilledTwiceIsExhausted(t *testing.T) {
 		e, err := OpenPebble(PebbleConfig{Dir: "data", FS: disk, Log: slog.Default(), Fatal: func(err error) { panic(err) }})
 		check(t, err)
 		check(t, e.Close()) // It waits for the ballast.
-		if disk.size.Store(disk.used("data")); Exhausted(disk, "data") != want {
-			t.Fatalf("with a ballast of %d bytes, want exhausted: %t", disk.used(e.ballastPath()), want)
+		disk.size.Store(disk.used("data"))
+		if check(t, DropBallast(disk, "data")); Exhausted(disk, "data") != want {
+			t.Fatalf("with %d bytes free, want exhausted: %t", disk.size.Load()-disk.used("data"), want)
 		}
 	}
 }
