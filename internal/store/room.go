@@ -39,7 +39,7 @@ func (s *store) giveBackSpace(compacted *replica.Counts) *replica.Counts {
 // awaitRoom keeps a store stopped that has filled its disk twice. It would take what its leaders send and end
 // again, each time with less room for its next start. And control replaces only a store that stays down.
 //
-// It goes ahead if some range needs it. It also does once it has been replaced, to delete what it holds.
+// It goes ahead if some range needs it. Once it has been replaced, that is a lostDiskError, since even a start takes room.
 func (p *process) awaitRoom(ctx context.Context) error {
 	if err := engine.DropBallast(p.files, p.dataDir()); err != nil { // The link to control writes meanwhile.
 		return err
@@ -53,8 +53,10 @@ func (p *process) awaitRoom(ctx context.Context) error {
 		if err != nil || !sleep.For(ctx, absenceTime) { // By then control has missed this store.
 			return cmp.Or(err, ctx.Err())
 		}
-		if health := p.replicationSince(ctx, since); health == nil || health.FullyReplicated {
+		if health := p.replicationSince(ctx, since); health == nil {
 			break
+		} else if health.FullyReplicated {
+			return &lostDiskError{reason: "its disk is full, and every range has all of its replicas without it"}
 		}
 	}
 	return nil

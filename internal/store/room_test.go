@@ -89,6 +89,14 @@ type gaugedStore struct {
 	stop         func()
 }
 
+func addGaugedStore(t *testing.T, control *controltest.Cluster, freeBytes uint64) *gaugedStore {
+	s := &gaugedStore{t: t, control: control, dir: t.TempDir(), address: controltest.FreeAddresses(t, 1)[0], disk: gaugedDisk{FS: vfs.Default}}
+	if s.start(freeBytes); !s.servesWithin(time.Minute) {
+		t.Fatal("a new store does not serve")
+	}
+	return s
+}
+
 func (s *gaugedStore) start(freeBytes uint64) {
 	s.disk.free.Store(freeBytes)
 	n, err := node.Open(node.Config{Role: "store", Data: s.dir, Listen: s.address, Log: slog.New(slog.DiscardHandler)})
@@ -122,16 +130,19 @@ func TestAStoreThatHasFilledItsDiskAgainStaysStoppedUntilThatIsOfNoUse(t *testin
 	for name, then := range map[string]func(full, other *gaugedStore){
 		"it has room":      func(full, _ *gaugedStore) { full.disk.free.Store(ample) },
 		"a range needs it": func(_, other *gaugedStore) { other.stop() },
+		"it is replaced": func(full, _ *gaugedStore) {
+			addGaugedStore(full.t, full.control, ample)
+			if full.servesWithin(time.Minute) && full.current.Load().id == 3 {
+				full.t.Error("it has opened its old data, which takes room")
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			control, dir := controltest.Start(t, controltest.Options{}), t.TempDir()
-			var stores []*gaugedStore
-			for _, address := range controltest.FreeAddresses(t, 3) {
-				s := &gaugedStore{t: t, control: control, dir: filepath.Join(dir, rand.Text()), address: address, disk: gaugedDisk{FS: vfs.Default}}
-				s.start(ample)
-				stores = append(stores, s)
-			}
+			var opts controltest.Options
+			opts.Config.Placement.RepairAfter = 2 * absenceTime
+			control := controltest.Start(t, opts)
+			stores := []*gaugedStore{addGaugedStore(t, control, ample), addGaugedStore(t, control, ample), addGaugedStore(t, control, ample)}
 			_, err := control.Admin().WaitReady(t.Context(), len(stores), 0)
 			must(t, err)
 			full := stores[2]

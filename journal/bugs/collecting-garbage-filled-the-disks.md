@@ -15,7 +15,7 @@ before it deletes what a dead compaction has left. Placement never looked at fre
 Review found two more faults.
 
 - A follower still takes what its leaders send. One with far less room than they have ended again and again, halved its ballast each time, and was never down for long enough to be replaced.
-  Now a store that has filled its disk twice stays stopped until it has room, some range needs it, or control has replaced it. It deletes its ballast before it waits, since it saves what control tells it. Having it refuse entries instead would leave a stale copy that control counts as good.
+  Now a store that has filled its disk twice stays stopped until it has room, some range needs it, or control has replaced it. In that case it retires its data unopened. It deletes its ballast before it waits, since it saves what control tells it. Having it refuse entries instead would leave a stale copy that control counts as good.
 - A full store compacted only once a thirtieth of its tables was garbage, and counted neither replicas that were moved away nor what it had deleted before its start. With values refused, nothing else made Pebble
   compact, so it could stay full for good. Now it compacts after any of those.
 
