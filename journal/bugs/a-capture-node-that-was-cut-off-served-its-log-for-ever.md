@@ -14,5 +14,5 @@ close that, since control does not know yet either, and bytes that are in the so
 
 **Cost.** Replays stop while control has no quorum or no oracle, and live feeds on a node that is cut off from it. After control has been away for over two seconds, the first checkpoint waits for its next notice.
 
-**Tests.** `TestAFeedWaitsWhileItsNodeMayHaveMissedARestore`, `TestAPositionFromANodeThatMissedARestartOfControlIsNotRefused` and
+**Tests.** `TestNoCheckpointIsFarBeyondTheMarkThatItsNodeHasHeard`, `TestAFeedWaitsWhileItsNodeMayHaveMissedARestore`, `TestAPositionFromANodeThatMissedARestartOfControlIsNotRefused` and
 `TestAReplayWaitsWhileItsNodeHearsOnlyAControlNodeWithoutAQuorum`. `TestAFeedThatIsOpenDuringARestoreSendsNothingMoreOfWhatWasLost` is expected to fail.

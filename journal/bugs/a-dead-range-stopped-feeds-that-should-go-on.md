@@ -15,4 +15,4 @@ A change whose previous value cannot be had is postponed, with its key's later c
 **Limit.** A feed that has postponed 1 MiB, which is some thousands of small changes of that range, waits for it.
 
 **Tests.** `TestRequestsThatWaitForARangeDoNotStopTheSameCallersFeedsOfOtherKeys`, `TestKeyOrderWithPreviousValuesGoesOnWhileARangeHasNoQuorum`,
-`TestPostponedChangesComeInOrderBeforeTheirCheckpointOnceTheirRangeReturns` and `TestKeyOrderFromJustAfterTheLogBeginsGoesOnWhileARangeHasNoQuorum`.
+`TestPostponedChangesKeepTheirKeysOrderAndTheirPreviousValues`, `TestPostponedChangesComeInOrderBeforeTheirCheckpointOnceTheirRangeReturns` and `TestKeyOrderFromJustAfterTheLogBeginsGoesOnWhileARangeHasNoQuorum`.

@@ -21,4 +21,4 @@ The three now take 0.4 to 0.75 GiB.
 may trail by up to 16,384 changes, and each shard's digests are compared only once a checkpoint has passed all that was folded. A feed without a history gets its first change in commit order only after its count.
 
 **Tests.** `TestReadersThatQueueWithALargeBatchAreChargedForIt`, `TestStalledReadersOfMergedShardsHoldOneBatchEach`, `TestKeyOrderOverShardsGoesOnInBoundedMemoryWhileARangeHasNoQuorum`,
-`TestShardsThatAreMergedWithFewChangesRememberedEqualOneFeed` and `TestATallyOfLumpsStillCatchesALostChange`.
+`TestAStalledReaderOfMergedShardsIsChargedForEveryBatchThatItHolds`, `TestShardsThatAreMergedWithFewChangesRememberedEqualOneFeed` and `TestATallyOfLumpsStillCatchesALostChange`.

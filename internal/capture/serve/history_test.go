@@ -354,6 +354,32 @@ func TestAFeedWaitsWhileItsNodeMayHaveMissedARestore(t *testing.T) {
 	}
 }
 
+// A credulous control is always thought to have been heard, as it is if the node's clock stands still.
+type credulous struct{ *world }
+
+func (credulous) HeardWithin(time.Duration) bool { return true }
+
+func TestNoCheckpointIsFarBeyondTheMarkThatItsNodeHasHeard(t *testing.T) {
+	w := newWorld(t)
+	feed := w.start(unsharded, func(c *serve.Config) { c.Control = credulous{w} }).feed("")
+	defer feed.Body.Close()
+	feed.await("checkpoint")
+	var ceiling timestamp.TS
+	w.locked(func() { w.unheard, ceiling, w.now = true, w.timelines.Ceiling(), w.now.Add(time.Minute) })
+	for heartbeats := 0; heartbeats < 3; {
+		switch e := feed.next(); {
+		case e.Type == "" || e.Type == "checkpoint" && e.TS > ceiling:
+			t.Fatalf("with its ceiling at %d, the node sent %+v", ceiling, e)
+		case e.Type == "heartbeat":
+			heartbeats++
+		}
+	}
+	w.locked(func() { w.unheard = false })
+	for feed.await("checkpoint").TS <= ceiling {
+		continue
+	}
+}
+
 // slowSums are stores that answer no sum until they are released.
 type slowSums struct {
 	*world

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,29 @@ func TestStalledReadersOfTheLargestValuesAreDroppedOnceTheyHoldTooMuch(t *testin
 	for deadline := time.Now().Add(30 * time.Second); len(f.server.Readers(readers)) > room; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("%d readers are left", len(f.server.Readers(readers)))
+		}
+	}
+}
+
+// The changes are the other shard's, so that all that this node holds is what its merge has read ahead.
+func TestAStalledReaderOfMergedShardsIsChargedForEveryBatchThatItHolds(t *testing.T) {
+	w := newWorld(t)
+	for range 16 {
+		w.commit(put("k", strings.Repeat("v", change.MaxValueBytes)))
+	}
+	shards := []change.Partition{{Index: 0, Of: 2}, {Index: 1, Of: 2}}
+	if shards[0].Contains([]byte("k")) {
+		slices.Reverse(shards)
+	}
+	w.start(shards[1])
+	w.limits.ClientBytes = 2 * change.MaxValueBytes
+	f := w.start(shards[0])
+	if resp := f.do("GET", "/v1/feed?from=0", ""); resp.StatusCode != http.StatusOK {
+		t.Fatalf("got %d", resp.StatusCode)
+	}
+	for deadline := time.Now().Add(30 * time.Second); len(f.server.Readers(1)) > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the reader has not been dropped")
 		}
 	}
 }

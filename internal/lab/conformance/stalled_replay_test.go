@@ -17,8 +17,8 @@ import (
 func TestAReplayWaitsWhileItsNodeHearsOnlyAControlNodeWithoutAQuorum(t *testing.T) {
 	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
 	feed, last := s.stalledReplay()
-	each(s.Controls[1:], (*cluster.Node).Kill)
-	time.Sleep(8 * time.Second) // Twice as long as a feed goes on without word from control.
+	each(s.Controls[1:], (*cluster.Node).Pause) // After a kill they might begin a timeline, which may close the feed.
+	time.Sleep(8 * time.Second)                 // Twice as long as a feed goes on without word from control.
 	heartbeats := 0
 	feed.upTo(func(e event) bool {
 		if e.Type == "change" && e.TS == last {
@@ -29,9 +29,7 @@ func TestAReplayWaitsWhileItsNodeHearsOnlyAControlNodeWithoutAQuorum(t *testing.
 		}
 		return heartbeats == 3
 	})
-	for _, n := range s.Controls[1:] {
-		s.must(n.Start())
-	}
+	each(s.Controls[1:], (*cluster.Node).Resume)
 	feed.upTo(func(e event) bool { return e.Type == "change" && e.TS == last })
 }
 
