@@ -106,6 +106,7 @@ All but the last are failures to recover, which only the healed phase shows. The
 | [An old disk forgot a freeze](bugs/old-disk-forgot-a-freeze.md) | 3 in some 45,000, by an encore |
 | [A late leader vouched for an inherited floor](bugs/late-leader-vouched-for-an-inherited-floor.md) | 1 in some 20,000, by the audit of answers |
 | [An unconfirmed removal was announced](bugs/unconfirmed-removal-was-announced.md) | 1 in 8,000 |
+| [A merge remembered a writer](bugs/a-merge-remembered-a-writer.md) | 1 in some 23,000, with churn |
 
 Reading found what 10,000 seeds had not: [a term that could be won twice](bugs/candidate-led-a-term-it-could-forget.md),
 [a vote destroyed too soon](bugs/removed-replica-left-while-its-vote-was-needed.md) and
