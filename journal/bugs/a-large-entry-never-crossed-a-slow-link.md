@@ -11,4 +11,5 @@ A snapshot goes in chunks of 64 KiB whatever its values, each is answered, and i
 
 **Cost.** One packet a second for each pair of peers, and a small answer for each chunk. A peer that was suspected meanwhile may be sent the entry twice.
 
-**Tests.** `TestAnEntryThatTakesSecondsToCrossALinkArrivesInTheEnd` and `TestASnapshotWithALargeValueCrossesASlowLink` in `internal/store`.
+**Tests.** `TestAnEntryThatTakesSecondsToCrossALinkArrivesInTheEnd` and `TestASnapshotWithALargeValueCrossesASlowLink` in `internal/store`,
+and `TestABulkyEntryIsNotSentAgainWhileItIsOnItsWayAndIsOnceItIsLost` in `internal/store/replica`.
