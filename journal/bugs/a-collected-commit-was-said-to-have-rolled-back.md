@@ -5,7 +5,8 @@
 **Cause.** It took another transaction's later commit, or a rollback record, for proof. Below the horizon neither is.
 
 **Fix.** For a transaction that began at or below the horizon, it reports a lock or a commit that it finds, and otherwise an error which says that the outcome is no longer known.
+`BatchRollback` said the same by succeeding, and now gives that error unless it removes a lock. It still writes its records, which bind a later leader that has not heard of the horizon.
 
 **Cost.** A reader that meets a dead lock of that age gets the error too, in the moment before the feed has ended the lock. Calling the transaction alive would have spared it, and been as false.
 
-**Test.** `TestACommittedTransactionIsNeverSaidToHaveRolledBack`.
+**Tests.** `TestACommittedTransactionIsNeverSaidToHaveRolledBack` and `TestTheRollbackOfACollectedCommitDoesNotSucceed`.

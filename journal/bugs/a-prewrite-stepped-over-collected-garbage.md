@@ -9,5 +9,6 @@ seek could cross all of that garbage again, on the loop. The lookup of previous 
 Opening an iterator for each seek was too slow for 32,768 keys, so the iterators are narrowed instead. A scan crosses the garbage in its span at most a few times, and not on the loop.
 
 **Left.** A key that was deleted, and all of whose versions have been collected, costs a step for each of its own until they are compacted. The request is charged for those steps, so a turn has one such request in each class, and not hundreds.
+`TestNoLookupStepsOverTheGarbageOfItsOwnDeletedKey` shows that, as an expected failure.
 
 **Tests.** `TestNoLookupStepsOverTheGarbageOfOtherKeysOrOfALiveOne`, and on real processes `TestAPrewriteBesideCollectedRollbacksDoesNotHangTheStores` and `TestAnHonestInsertIntoAnEmptiedTableDoesNotHangTheStores`, where the insert now takes about 40 ms.

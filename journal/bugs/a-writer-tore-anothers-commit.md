@@ -12,5 +12,7 @@ certificates three in four of the Go client's secondaries wait. We did not ask t
 
 **Left.** An impostor can commit a victim's primary before the victim has locked its other keys, which are then rolled back. The protocol does not say how many keys a transaction has. Allowing only the lock's writer to commit a primary
 would refuse honest clients after each change of leader or of connection. Refusing the victim's own commit for its other timestamp would tell a client that retries with a new one that its transaction had failed, when it had not.
+Keeping a certificate's name in each lock would not do either: an impostor that meets a secondary can lock and commit the primary first, so each version would need the name too, and in plaintext there is none.
+The commit need not come between the prewrites. It is enough that its timestamp does, and a primary accepts one that is some tens of milliseconds old.
 
 **Tests.** `TestAWriterCannotTearAnothersAcknowledgedCommit` and `replica/impostor_test.go`, where `TestAWriterCannotCommitAnothersPrimaryBeforeItsLastPrewrite` is an expected failure.

@@ -9,5 +9,6 @@ transactions of the range. A push also says how low its locks can commit. If tha
 Reading the primary for each push still held the checkpoint for 3.8 s, so these pushes are spared the read as others are, and the reads that remain are spread over the rotations.
 
 **Cost.** A push has a new field. A new leader that inherits such locks, taken before the horizon, holds the checkpoint until it has removed them.
+`TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon` shows that, as an expected failure.
 
 **Tests.** `TestLocksBelowTheHorizonAreEndedThoughTheirRollbackRecordsAreSwept`, `TestAPrimaryThatWasGivenUpBelowTheHorizonIsNotLockedByALaterLeader`, and on real processes `TestLocksThatTheHorizonOvertakesDoNotStopTheCheckpoint`.

@@ -8,8 +8,13 @@
 It has the primaries of silent transactions rolled back after a minute. If the reserve is used up, it does that to the oldest, of any that have had locks for five seconds. That goes by a push, so it works for locks that the store
 only follows, and for secondaries of a primary elsewhere. A cap on the time to live of the reserve's locks would have reached neither.
 
-**Cost.** A store that is full of locks may roll a transaction back within its time to live.
+At first that took the oldest transaction whatever its time to live, so a busy store rolled back honest ones amid their heartbeats. It now spares all whose time to live ends within half a minute.
+A store that has only secondaries leaves them alone within such a time, and afterwards asks the primary but does not count on the room.
 
-**Left.** A writer that stays, passes for many and renews all its locks every five seconds can still keep a store full.
+**Cost.** A store that is full of locks may roll back a transaction that has over half a minute left to live. A prewrite's reply cannot grant less than was asked for. So to honour every time to live, and yet
+outlast a writer that has gone, all stores would have to refuse every long one at all times, which would stop writers that do no harm.
 
-**Tests.** `TestAWriterThatPassesForManyDoesNotKeepTheReserve`, `TestAWriterThatHasGoneDoesNotKeepAStoreFullButALiveOneIsSpared`, and on real processes `TestOneConnectionCannotUseUpAFullStoresReserve`.
+**Left.** A writer that stays, passes for many and keeps its locks alive can still keep a store full, and for up to half a minute after it has gone.
+
+**Tests.** `TestAWriterThatPassesForManyDoesNotKeepTheReserve`, `TestAWriterThatHasGoneDoesNotKeepAStoreFullButALiveOneIsSpared`, `TestAStoreThatMakesRoomHonoursAnOrdinaryTimeToLive`, and on real processes `TestOneConnectionCannotUseUpAFullStoresReserve`.
+`TestAStoreThatMakesRoomHonoursALongTimeToLive` and `TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers` are expected failures.

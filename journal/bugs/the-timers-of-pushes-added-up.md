@@ -7,5 +7,6 @@
 **Fix.** A holder that a push leaves over 750 ms behind is pushed again at the next tick. A store does that for at most 64 at a time, so that an overload gets little more work from it.
 
 **Left.** A writer that keeps more than 64 transactions that slow, among tens of thousands, can still make one of them wait for its turn.
+`TestASlowCommitAmongManyOthersAndManyOldTransactionsIsPassedWithinTwoSeconds` shows that, as an expected failure.
 
 **Test.** `TestASlowCommitAmongManyOldTransactionsIsPassedWithinTwoSeconds`.

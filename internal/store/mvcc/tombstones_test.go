@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -54,6 +55,29 @@ func TestNoLookupStepsOverTheGarbageOfOtherKeysOrOfALiveOne(t *testing.T) {
 	cursor := NewCursor(e, [][]byte{emptied}, horizon+1, horizon)
 	if cursor.Exists(emptied) || cursor.Stepped() < pile {
 		t.Errorf("a key whose versions have all been collected took %d steps", cursor.Stepped())
+	}
+	check(t, cursor.Close())
+}
+
+func TestNoLookupStepsOverTheGarbageOfItsOwnDeletedKey(t *testing.T) {
+	if knownbug.Expected(t, "A request for a deleted key takes a step for each of its collected versions, until they are compacted") {
+		return
+	}
+	const pile, horizon, maxSteps = 1000, 2000, 8
+	e, w, key := openPebble(t), Writer{}, []byte("emptied")
+	for i := range timestamp.TS(pile) {
+		w.Write(e, Version{Key: key, Kind: Delete, TS: 10 + i, Start: 10 + i})
+	}
+	e.Commit()
+	found, err := FindGarbage(e, span.Span{}, horizon, 10*pile)
+	check(t, err)
+	for _, version := range found.Garbage {
+		e.Delete(version)
+	}
+	e.Commit()
+	cursor := NewCursor(e, [][]byte{key}, horizon+1, horizon)
+	if cursor.Exists(key) || cursor.Stepped() > maxSteps {
+		t.Errorf("it took %d steps", cursor.Stepped())
 	}
 	check(t, cursor.Close())
 }

@@ -141,3 +141,45 @@ func TestAWriterCannotCommitAnothersPrimaryBeforeItsLastPrewrite(t *testing.T) {
 		t.Fatalf("the transaction writes a and z, and the feed has %v", sent)
 	}
 }
+
+// TiKV's clients remember fates by the start alone. One that has met an impostor's lock takes that
+// lock's fate for the victim's, and names it in its reads.
+func (t *client) readKnowing(key string, ts timestamp.TS, committed bool) *kvrpcpb.GetResponse {
+	known := &kvrpcpb.Context{ResolvedLocks: []uint64{uint64(t.start)}}
+	if committed {
+		known = &kvrpcpb.Context{CommittedLocks: known.ResolvedLocks}
+	}
+	return t.call(txn.Get(&kvrpcpb.GetRequest{Context: known, Key: []byte(key), Version: uint64(ts)})).(*kvrpcpb.GetResponse)
+}
+
+func TestAReaderThatWasMisledAboutAFateReadsNothingWrong(t *testing.T) {
+	c := newRig(t, 3)
+	c.split("m")
+	committed := c.client().lock("a", "z")
+	committed.commit("a", c.now())
+	if reply := committed.readKnowing("z", c.now(), false); string(reply.Value) != "z" {
+		t.Errorf("a read past a committed lock got %v", reply)
+	}
+	live := c.client().lock("b", "y")
+	for _, key := range []string{"b", "y"} {
+		for _, committed := range []bool{true, false} {
+			if reply := live.readKnowing(key, c.now(), committed); !reply.NotFound {
+				t.Errorf("a read of %s, which is not committed, got %v", key, reply)
+			}
+		}
+	}
+}
+
+// No answer to a push can show that a transaction has not committed by now.
+func TestAReaderOfTheLatestValueThatWasMisledAboutAFateReadsNothingWrong(t *testing.T) {
+	if knownbug.Expected(t, "A writer can make a read of the latest value miss another's commit") {
+		return
+	}
+	c := newRig(t, 3)
+	c.split("m")
+	committed := c.client().lock("a", "z")
+	committed.commit("a", c.now())
+	if reply := committed.readKnowing("z", timestamp.Max, false); reply.NotFound {
+		t.Errorf("a read past a committed lock got %v", reply)
+	}
+}

@@ -170,3 +170,76 @@ func TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers(t *testing.T) {
 	}
 	t.Fatal("another writer has been refused for ten seconds")
 }
+
+func TestASmallTransactionDoesNotCostOneOfTheLargestItsLastPrewrite(t *testing.T) {
+	c := newRig(t, 3)
+	c.nodes[1].host.quota.Limit = txn.Size{Keys: 1024, Bytes: 1 << 20}
+	c.client().lock("k")
+	for range 3 {
+		if _, refusal := c.hog(0, 4, 256, 0); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	if locked, _ := c.hog(0, 4, 256, 0); locked > 0 {
+		t.Errorf("a fourth locked %d keys", locked)
+	}
+}
+
+// crowd uses up the reserve of a store whose limit is 1,024 keys, and has the store make room for ten seconds.
+func (c *rig) crowd(eachSecond func()) {
+	for _, keys := range []int{1024, 4, 1} {
+		for locked := keys; locked > 0; {
+			locked, _ = c.hog(0, 1, keys, 0)
+		}
+	}
+	room := false
+	for range 10 {
+		eachSecond()
+		c.run(time.Second)
+		room = c.tryPut("y") || room
+	}
+	if !room {
+		c.Fatal("the store has made no room")
+	}
+}
+
+// The victim is the oldest and, unless its primary is still to be locked, large enough to free the reserve by itself.
+func TestAStoreThatMakesRoomHonoursAnOrdinaryTimeToLive(t *testing.T) {
+	for _, how := range []string{"by its prewrite", "by heartbeats", "before its primary is locked"} {
+		t.Run(how, func(t *testing.T) {
+			c := newRig(t, 3)
+			c.split("m")
+			c.nodes[1].host.quota.Limit = txn.Size{Keys: 1024, Bytes: 1 << 20}
+			tx, beat := c.client(), func() {}
+			tx.ttl, tx.primary = 20*time.Second, "z"
+			if how == "by heartbeats" {
+				tx.ttl, beat = 2*time.Second, func() {
+					ttl := c.now().Sub(tx.start) + 20*time.Second
+					c.call(txn.Heartbeat(&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte("z"), StartVersion: uint64(tx.start), AdviseLockTtl: uint64(ttl.Milliseconds())}))
+				}
+			}
+			if how != "before its primary is locked" {
+				tx.lock("z")
+			}
+			req := &kvrpcpb.PrewriteRequest{PrimaryLock: []byte("z"), StartVersion: uint64(tx.start), MinCommitTs: uint64(tx.start + 1), LockTtl: uint64(tx.ttl.Milliseconds())}
+			for i := range 1024 {
+				req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Key: fmt.Append(nil, "k", i)})
+			}
+			c.call(txn.Prewrite(req))
+			c.crowd(beat)
+			tx.lock("z").commit("z", c.now())
+		})
+	}
+}
+
+// A prewrite's reply cannot grant less than was asked for.
+func TestAStoreThatMakesRoomHonoursALongTimeToLive(t *testing.T) {
+	if knownbug.Expected(t, "A store that is full of locks may not honour a time to live of over half a minute") {
+		return
+	}
+	c := newRig(t, 3)
+	c.nodes[1].host.quota.Limit = txn.Size{Keys: 1024, Bytes: 1 << 20}
+	tx := c.client().lock("z")
+	c.crowd(func() {})
+	tx.commit("z", c.now())
+}

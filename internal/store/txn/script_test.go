@@ -193,6 +193,10 @@ func (l *leader) line(a args) string {
 	}
 	l.Impatient = a.HasArg("impatient")
 	out, changes := l.run(c)
+	if w := out.Wait; w != nil && w.Push != nil && c.Kind == Reads {
+		w.Push.Learn(l.push(Push{ID: w.Push.ID}))
+		out, changes = l.run(c)
+	}
 	if w := out.Wait; w != nil {
 		return fmt.Sprintf("waits up to %s for %s on %s", w.AtMost, show(w.Owner), w.Key)
 	}
