@@ -236,3 +236,17 @@ func TestInheritedLocksArePushedAtOnce(t *testing.T) {
 		t.Fatal("the first tick pushed nothing")
 	}
 }
+
+// Without certificates, the secondaries of honest clients wait for hundreds of pushes in each tick.
+func TestRequestsThatWaitForPushesDoNotTakeThePlacesOfHoldersFarBehind(t *testing.T) {
+	r := newRig()
+	slow := r.lock(7, "a")
+	r.fence = r.fence.Add(2 * farBehind)
+	call := r.nextCall(t)
+	for i := range timestamp.TS(maxFarBehind) {
+		r.Hurry(r.lock(8+i, "b").Holder)
+	}
+	if r.answer(call, txn.Status{MinCommit: slow.MinCommit()}); !r.hurried[slow.Holder] {
+		t.Fatalf("a holder that is %s behind waits for its turn", r.lag(slow))
+	}
+}
