@@ -15,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/kafka"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -184,9 +183,6 @@ func openUnlessLost(t *testing.T, d sink.Destination) (p sink.Progress, refused 
 
 func TestKafkaNoticesThatItsProgressAloneWasSetBack(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A Kafka sink repeats changes if its progress topic alone is set back") {
-		return
-	}
 	const progress = "back.progress.byhand.0"
 	k := startKafka(t, false)
 	h := takeOver(t, k.destination(t, "back"), "first")
@@ -198,6 +194,101 @@ func TestKafkaNoticesThatItsProgressAloneWasSetBack(t *testing.T) {
 	k.Start()
 	if p, refused := openUnlessLost(t, k.destination(t, "back")); !refused && p.Checkpoint != 2 {
 		t.Errorf("the sink goes on from %d, though the topic has the changes up to 2", p.Checkpoint)
+	}
+}
+
+// Each sink has two partitions, and only what the first one has committed may count against it.
+func TestKafkaTellsLostProgressFromAbortsAndSiblings(t *testing.T) {
+	t.Parallel()
+	k, l := startKafka(t, true), startLab(t)
+	trials := map[string]*typedTrial{}
+	sync := func(name, partition string, code int, saying string, flags ...string) {
+		t.Helper()
+		trials[name].start(append(flags, "--partition", partition, "--until", l.now(t).String())...).expectExit(t, code, saying)
+	}
+	var size int64
+	for _, name := range []string{"sound", "back", "emptied"} {
+		trial := &typedTrial{T: t, lab: l, system: k, name: name, file: filepath.Join(t.TempDir(), "tables.yaml"), from: l.now(t)}
+		trials[name] = trial
+		trial.declare(`amount: "decimal(19,2)"`)
+		sync(name, "0/2", 0, "")
+		must(t, trial.bill(1, 2, 3, 4, 5, 6, 7, 8))
+		if name == "back" {
+			size = k.Size("back.progress.back.0", 0)
+		}
+		if name != "sound" {
+			sync(name, "0/2", 0, "")
+		}
+		sync(name, "1/2", 0, "")
+	}
+	// The first partition is killed amid a transaction, and the second stays in one.
+	for _, id := range []string{"rangefeed.sound.sound.0", "rangefeed.sound.sound.1"} {
+		c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr), kgo.TransactionalID(id), kgo.TransactionTimeout(10*time.Minute))
+		must(t, err)
+		defer c.Close()
+		must(t, c.BeginTransaction())
+		for i := range 8 {
+			key := fmt.Appendf(nil, `{"payload":{"key":"sound/invoice/%d"}}`, i)
+			must(t, c.ProduceSync(t.Context(), &kgo.Record{Topic: "sound-invoices", Key: key}).FirstErr())
+		}
+	}
+	k.Crash()
+	k.SetBack("back.progress.back.0", 0, size)
+	k.LoseRecords("emptied.progress.emptied.0", 0)
+	k.Start()
+	sync("sound", "0/2", 0, "")
+	sync("emptied", "0/2", 1, "would repeat changes")
+	sync("back", "1/2", 0, "")
+	sync("back", "0/2", 1, "would repeat changes")
+
+	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+	must(t, err)
+	defer c.Close()
+	for _, topic := range []string{"back-invoices", "back-loads"} {
+		_, err = kadm.NewClient(c).DeleteTopic(t.Context(), topic)
+		must(t, err)
+	}
+	for _, partition := range []string{"0/2", "1/2"} {
+		eventually(t, "the topics are loaded again", func() error {
+			s := trials["back"].start("--partition", partition, "--until", l.now(t).String(), "--resend", "invoices", "--resend", "loads")
+			if <-s.exited; !s.cmd.ProcessState.Success() { // The broker may not have heard of the deletion yet.
+				return errors.New(s.output())
+			}
+			return nil
+		})
+	}
+	must(t, atLeast(len(k.column(t, "back", "invoices", "amount")), len(l.scan(t, "back/invoice/", l.now(t)))))
+}
+
+// The sink had seen the commit's marker before it was lost. Its next transaction is aborted for the change of leader.
+func TestKafkaNoticesThatALostMarkerHasUndoneACommit(t *testing.T) {
+	t.Parallel()
+	k := startKafka(t, true)
+	hands := map[string]*hand{}
+	for _, name := range []string{"last", "earlier"} {
+		hands[name] = takeOver(t, k.destination(t, name), "first")
+		must(t, hands[name].apply(1, put(1, "a", "1")))
+	}
+	must(t, hands["earlier"].apply(2))
+	written := map[string]int{}
+	for name := range hands {
+		k.consume(t, name, func(r *kgo.Record) { written[name] = int(r.Partition) })
+	}
+	k.Crash()
+	for name := range hands {
+		k.LoseMarker(name, written[name])
+	}
+	k.Start()
+	for name, h := range hands {
+		size := k.Size(name, written[name])
+		must(t, h.Write(t.Context(), []client.Change{put(3, "a", "3")}))
+		eventually(t, "the broker has the record", func() error { return atLeast(int(k.Size(name, written[name])-size), 1) })
+		p, refused := openUnlessLost(t, k.destination(t, name))
+		var got int
+		k.consume(t, name, func(*kgo.Record) { got++ })
+		if !refused && got != 1 {
+			t.Errorf("the sink %s goes on from %d, though readers find %d changes", name, p.Checkpoint, got)
+		}
 	}
 }
 

@@ -73,6 +73,18 @@ func (f *debeziumFormat) appendKey(dst []byte, t *topic, key []byte) []byte {
 	return append(append(dst, '}'), table.key.after...)
 }
 
+func (f *debeziumFormat) storeKey(recordKey []byte) []byte {
+	var key struct {
+		Payload json.RawMessage
+		Text    string `json:"key"`
+		Bytes   []byte `json:"key_base64"`
+	}
+	if json.Unmarshal(recordKey, &key) == nil && key.Payload != nil {
+		return f.storeKey(key.Payload)
+	}
+	return append(key.Bytes, key.Text...)
+}
+
 // appendBytes appends NAME if that can be text, and NAME_base64 otherwise.
 func appendBytes(dst []byte, name string, b []byte, format tables.Format) []byte {
 	if format != tables.Bytes {

@@ -31,6 +31,8 @@ type entry struct {
 // A format turns the feed into records.
 type format interface {
 	appendKey(dst []byte, t *topic, key []byte) []byte
+	// storeKey undoes appendKey. It returns nothing for a record that is no change.
+	storeKey(recordKey []byte) []byte
 	// appendChange changes nothing, because its result may yet be refused.
 	appendChange(dst []byte, t *topic, c entry) []byte
 	// send produces a change's record, and any that go with it.
@@ -88,6 +90,8 @@ func newCheckpoint(t *topic, ts client.Timestamp, sum client.Sum, p client.Parti
 type feedFormat struct{ partition client.Partition }
 
 func (feedFormat) appendKey(dst []byte, _ *topic, key []byte) []byte { return append(dst, key...) }
+
+func (feedFormat) storeKey(recordKey []byte) []byte { return recordKey }
 
 func (feedFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 	dst = appendMembers(append(dst, '{'), c.Change)

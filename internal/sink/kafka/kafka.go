@@ -99,22 +99,25 @@ func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 
 // Open implements sink.Destination.
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
-	defer cancel()
 	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}}
 	if d.cfg.Debezium {
 		w.format = newDebeziumFormat(d.tables, w.cfg.Name, d.cfg.Schemas, s)
 	}
-	stored, err := w.open(ctx)
+	last, err := w.open(ctx)
+	if err == nil {
+		err = w.checkTails(ctx, last)
+	}
 	if err != nil {
 		w.Close()
 		return nil, sink.Progress{}, classify(err)
 	}
-	w.stored = stored
-	return w, stored, nil
+	w.stored, w.noSnapshot = last.Progress, last.NoSnapshot
+	return w, w.stored, nil
 }
 
-func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
+func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
 	c, err := w.connect()
 	if err != nil {
 		return stored, err
@@ -149,12 +152,12 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 	if err := w.awaitMarkers(ctx, admin); err != nil {
 		return stored, err
 	}
-	last, err := w.admit(ctx, admin, kgo.ReadCommitted())
-	if stored, w.noSnapshot = last.Progress, last.NoSnapshot; err == nil {
-		err = w.checkUnused(ctx, admin, stored)
+	stored, err = w.admit(ctx, admin, kgo.ReadCommitted())
+	if err == nil {
+		err = w.checkUnused(ctx, admin, stored.Progress)
 	}
 	if err == nil {
-		err = w.claimTopics(ctx, admin, stored)
+		err = w.claimTopics(ctx, admin, stored.Progress)
 	}
 	if err == nil {
 		err = w.learnEnds(ctx, admin)
@@ -162,7 +165,7 @@ func (w *writer) open(ctx context.Context) (stored sink.Progress, err error) {
 	if err != nil {
 		return stored, err
 	}
-	return stored, w.checkLengths(ctx, admin, last)
+	return stored, w.checkLengths(ctx, admin, stored)
 }
 
 func (w *writer) transactionalID() string { return "rangefeed." + w.cfg.Name + "." + w.session.Slot() }

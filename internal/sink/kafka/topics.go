@@ -181,6 +181,7 @@ func (w *writer) learnEnds(ctx context.Context, admin *kadm.Client) error {
 			t.ends[i].Store(end.Offset)
 			t.leaderEpochs = append(t.leaderEpochs, end.LeaderEpoch)
 		}
+		t.settled = t.lengths()
 	}
 	return nil
 }
@@ -270,6 +271,7 @@ func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation
 	for _, tail := range []int64{progressTailOffsets, math.MaxInt64} {
 		err = w.scan(ctx, admin, isolation, []string{w.progressTopic(partition)}, tail, func(r *kgo.Record) bool {
 			last, stored.producer, stored.epoch = r.Value, r.ProducerID, r.ProducerEpoch
+			stored.offset, stored.leaderEpoch = r.Offset, r.LeaderEpoch
 			return true
 		})
 		if err != nil || last != nil {
@@ -287,6 +289,14 @@ func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation
 
 // scan yields the records that some topics have now, in the last tail offsets of each partition, until yield returns false.
 func (w *writer) scan(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, topics []string, tail int64, yield func(*kgo.Record) bool) error {
+	first := func(end kadm.ListedOffset) int64 { return end.Offset - tail }
+	return w.scanWithMarkers(ctx, admin, isolation, topics, first, func(r *kgo.Record) bool { return r.Attrs.IsControl() || yield(r) })
+}
+
+// scanWithMarkers is scan from any first offset of each partition. It yields the ends of transactions too.
+func (w *writer) scanWithMarkers(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, topics []string,
+	first func(end kadm.ListedOffset) int64, yield func(*kgo.Record) bool,
+) error {
 	starts, startsErr := admin.ListStartOffsets(ctx, topics...)
 	ends, err := admin.ListEndOffsets(ctx, topics...)
 	if err := errors.Join(startsErr, err, starts.Error(), ends.Error()); err != nil {
@@ -303,11 +313,12 @@ func (w *writer) scan(ctx context.Context, admin *kadm.Client, isolation kgo.Iso
 		}
 		from[name] = map[int32]kgo.Offset{}
 		for index, end := range ends[name] {
-			if starts[name][index].Offset < end.Offset {
-				from[name][index], unread[partition{name, index}] = kgo.NewOffset().AtStart(), end.Offset
+			if max(starts[name][index].Offset, first(end)) >= end.Offset {
+				continue
 			}
-			if starts[name][index].Offset < end.Offset-tail {
-				from[name][index] = kgo.NewOffset().At(end.Offset - tail)
+			from[name][index], unread[partition{name, index}] = kgo.NewOffset().AtStart(), end.Offset
+			if starts[name][index].Offset < first(end) {
+				from[name][index] = kgo.NewOffset().At(first(end))
 			}
 		}
 	}
@@ -326,7 +337,7 @@ func (w *writer) scan(ctx context.Context, admin *kadm.Client, isolation kgo.Iso
 			return err
 		}
 		for r := range fetches.RecordsAll() {
-			if !r.Attrs.IsControl() && !yield(r) {
+			if !yield(r) {
 				return nil
 			}
 			if p := (partition{r.Topic, r.Partition}); r.Offset+1 >= unread[p] {

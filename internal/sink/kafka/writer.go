@@ -39,6 +39,8 @@ type topic struct {
 	// above every record of this sink that the broker has acknowledged.
 	sums []client.Sum
 	ends []atomic.Int64
+	// settled are those offsets as the open transaction found them.
+	settled []int64
 	// leaderEpochs are the partitions' as this connection found them.
 	leaderEpochs []int32
 
@@ -204,7 +206,8 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.awaitAcks(ctx); err != nil {
 		return err
 	}
-	if err := w.stillHasLeaders(ctx); err != nil {
+	lengths, err := w.measureTopics(ctx)
+	if err != nil {
 		return classify(err)
 	}
 	if w.stored.Version == 0 {
@@ -213,9 +216,9 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	for _, load := range p.Loads {
 		w.noSnapshot = slices.DeleteFunc(w.noSnapshot, func(table string) bool { return slices.Contains(load.Tables, table) })
 	}
-	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, NoSnapshot: w.noSnapshot, Lengths: map[string][]int64{}, LeaderEpochs: map[string][]int32{}}
+	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, NoSnapshot: w.noSnapshot, Lengths: lengths, LeaderEpochs: map[string][]int32{}}
 	for _, t := range w.topics {
-		record.Lengths[t.name], record.LeaderEpochs[t.name] = t.lengths(), t.leaderEpochs
+		record.LeaderEpochs[t.name] = t.leaderEpochs
 	}
 	// A restart stores the same checkpoint again, and must not repeat it in the
 	// topics. A table's first checkpoint comes at the end of its snapshot.
@@ -237,6 +240,9 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		return err
 	}
 	w.inTransaction, w.stored = false, p
+	for _, t := range w.topics {
+		t.settled = t.lengths()
+	}
 	if err := w.producer.EndTransaction(ctx, kgo.TryCommit); err != nil {
 		return classify(err)
 	}

@@ -1,0 +1,102 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+// commitMarkerKey is the key of a marker that commits: the version 0, and the type 1.
+const commitMarkerKey = "\x00\x00\x00\x01"
+
+// checkTails refuses a topic in which the sink's last committed change is not the one that the progress names.
+// Records are lost only under a new leader or with their whole topic, so most starts need not read anything.
+func (w *writer) checkTails(ctx context.Context, stored progressRecord) error {
+	// There is no bound on what siblings have written since, so only a wait for the next record is timed.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(openTimeout, cancel)
+	defer stalled.Stop()
+
+	admin, progress := kadm.NewClient(w.producer), w.progressTopic(w.session.Partition.Index)
+	ends, err := admin.ListEndOffsets(ctx, progress)
+	if err := errors.Join(err, ends.Error()); err != nil {
+		return err
+	}
+	end, ok := ends.Lookup(progress, 0)
+	intact := ok && stored.Version != 0 && end.LeaderEpoch == stored.leaderEpoch
+	for _, t := range w.topics {
+		var lengths []int64
+		if stored.TopicIDs[t.name] == t.id {
+			lengths = stored.Lengths[t.name]
+			// Progress from an earlier release has no lengths.
+			if lengths == nil || intact && slices.Equal(stored.LeaderEpochs[t.name], t.leaderEpochs) {
+				continue
+			}
+		} else if intact {
+			continue
+		}
+		if err := w.checkTail(ctx, admin, t, stored, lengths, func() { stalled.Reset(openTimeout) }); err != nil {
+			return fmt.Errorf("compare the end of topic %s with the sink's progress: %w", t.name, err)
+		}
+	}
+	return nil
+}
+
+// checkTail reads from the last record within lengths. If that is the sink's it must be committed, and no later change of the
+// sink's keys may be. It reads the markers itself, since a sibling's open transaction would hold up a reader of what is committed.
+func (w *writer) checkTail(ctx context.Context, admin *kadm.Client, t *topic, stored progressRecord, lengths []int64, advanced func()) error {
+	length := func(partition int32) int64 {
+		if int(partition) < len(lengths) {
+			return lengths[partition]
+		}
+		return 0
+	}
+	type lane struct {
+		partition int32
+		producer  int64
+	}
+	// The open transactions that hold a record which the progress covers, or a change which it does not.
+	covered, later := map[lane]bool{}, map[lane]bool{}
+	var lost, ahead bool
+	first := func(end kadm.ListedOffset) int64 { return length(end.Partition) - 1 }
+	err := w.scanWithMarkers(ctx, admin, kgo.ReadUncommitted(), []string{t.name}, first, func(r *kgo.Record) bool {
+		advanced()
+		switch l := (lane{r.Partition, r.ProducerID}); {
+		case r.Attrs.IsControl():
+			committed := string(r.Key) == commitMarkerKey
+			lost, ahead = covered[l] && !committed, later[l] && committed
+			delete(covered, l)
+			delete(later, l)
+		case r.Offset < length(r.Partition):
+			covered[l] = r.ProducerID == stored.producer
+		case !later[l]:
+			key := w.format.storeKey(r.Key)
+			later[l] = len(key) > 0 && w.session.Partition.Contains(key)
+		}
+		return !lost && !ahead
+	})
+	switch {
+	case lost:
+		return t.lostRecords()
+	case err != nil || !ahead:
+		return err
+	}
+	own := w.session.Partition.Index
+	now, err := w.readProgress(ctx, admin, kgo.ReadCommitted(), own)
+	if err != nil {
+		return err
+	}
+	if now.Version != stored.Version || now.offset != stored.offset {
+		return errors.New("another copy has committed meanwhile")
+	}
+	return sink.Fatal(fmt.Errorf("topic %s has lost records, so the sink would repeat changes; "+
+		"delete topic %s, and start each partition of the sink with --resend %s to load it again", w.progressTopic(own), t.name, t.table.Name))
+}
