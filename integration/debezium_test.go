@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/integration/outside"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func block(t testing.TB, guide, language string) string {
@@ -132,14 +131,23 @@ func TestTheGuidesFlinkJobHasNoTotalWithoutASnapshot(t *testing.T) {
 // The job is stopped where a running one passes: it has read all of the progress, and half of the snapshot.
 func TestTheGuidesFlinkJobHasNoTotalUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A Flink job that has not caught up can show a short total") {
-		return
-	}
 	k := outside.StartKafka(t)
 	guideSink(t, k.Addr)(map[string]string{"invoice/1": "100", "invoice/2": "5000"})
 	setting, guide := flinkGuide(t, k.Addr)
 	guide[0] = strings.Replace(guide[0], "'latest-offset'", "'specific-offsets', 'scan.bounded.specific-offsets' = 'partition:0,offset:1'", 1)
 	sameLines(t, flinkRows(t, setting, guide), "[east, null]")
+}
+
+// The row that is a letter is left out of the second snapshot, and its correction replaces a version that no reader has.
+func TestTheGuidesFlinkJobHasItsTotalAfterALetterAndAResend(t *testing.T) {
+	t.Parallel()
+	k := outside.StartKafka(t)
+	step := guideSink(t, k.Addr)
+	step(map[string]string{"invoice/1": "100", "invoice/2": "20", "invoice/3": "0.001"}, "--dead-letter")
+	step(map[string]string{"invoice/1": "100.005", "invoice/2": "30"}, "--dead-letter")
+	step(map[string]string{"invoice/1": "100.006"}, "--dead-letter", "--resend", "invoices")
+	step(map[string]string{"invoice/1": "200", "invoice/3": "4"}, "--dead-letter")
+	sameLines(t, flinkTotals(t, k.Addr), "[east, 234.00]")
 }
 
 func TestTheGuidesFlinkJobSurvivesADeadLetterAndTheLastDayOfTime(t *testing.T) {

@@ -8,7 +8,6 @@ and the sink asks the brokers where that epoch ended. A running sink that finds 
 
 Each commit waits for two more answers, a change of leader makes the sink send its open transaction again, and a sink's topics may have 4,096 partitions in all, to bound the progress.
 
-A progress topic that alone is set back is still not noticed, and the sink then repeats changes. To tell, it would have to read every partition from its stored length, past
-aborted transactions of any size, at each start. That was not built.
+[Lost progress and lost markers](lost-progress-made-a-kafka-sink-repeat-changes.md) needed more.
 
-Tests: `TestKafkaRefusesATopicThatHasLostRecords`, `TestKafkaRefusesATopicWhoseLostRecordsHaveBeenMadeUpFor` and, expected to fail, `TestKafkaNoticesThatItsProgressAloneWasSetBack`.
+Tests: `TestKafkaRefusesATopicThatHasLostRecords` and `TestKafkaRefusesATopicWhoseLostRecordsHaveBeenMadeUpFor`.

@@ -8,8 +8,6 @@ One table's letter withholds the totals of all.
 Refusing `--dead-letter` with `--debezium` would have let one bad value stop a sink for good. A record that makes Flink fail would fail it at every replay too.
 The checkpoints' topic was tried first, but says nothing while a table is loaded again.
 
-A sink that began without a snapshot still gave short totals. Its progress now lists such tables in `no_snapshot` until they are sent again, and the job looks at that too.
+A sink that began without a snapshot, and a job that had not caught up, still gave short totals. [A sum of the rows' hashes](a-flink-job-that-lagged-showed-a-short-total.md) ended both.
 
-A job that has read the progress but not yet all invoices still shows a short total. Flink's SQL cannot tell how far a source has been read: it drops tombstones, and a second source on the topic has its own pace.
-
-Tests, in a real Flink: `TestTheGuidesFlinkJobHasNoTotalWhileTheTopicLacksAnInvoice`, `TestTheGuidesFlinkJobHasNoTotalWithoutASnapshot` and, expected to fail, `TestTheGuidesFlinkJobHasNoTotalUntilItHasCaughtUp`.
+Tests, in a real Flink: `TestTheGuidesFlinkJobHasNoTotalWhileTheTopicLacksAnInvoice` and `TestTheGuidesFlinkJobHasNoTotalWithoutASnapshot`.

@@ -111,7 +111,8 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		w.Close()
 		return nil, sink.Progress{}, classify(err)
 	}
-	w.stored, w.noSnapshot = last.Progress, last.NoSnapshot
+	w.stored = last.Progress
+	w.resumeDigests(last)
 	return w, w.stored, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -45,6 +44,7 @@ type topic struct {
 	leaderEpochs []int32
 
 	lacks lacks // For its next checkpoint.
+	rows  rowsDigest
 }
 
 type writer struct {
@@ -57,7 +57,6 @@ type writer struct {
 	producer *kgo.Client
 
 	stored        sink.Progress
-	noSnapshot    []string // As in the stored record.
 	inTransaction bool
 	failed        atomic.Pointer[error]
 
@@ -110,8 +109,10 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 		if err := w.session.Refuse(c, reason); err != nil {
 			return err
 		}
+		t := w.topicOf(c.Key)
+		t.rows.replace(c, nil)
 		if !c.Row && !w.stored.Covers(c) {
-			w.topicOf(c.Key).lacks.Refused++
+			t.lacks.Refused++
 		}
 	}
 	return nil
@@ -152,6 +153,7 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	} else if !c.Row {
 		t.sums[record.Partition] = t.sums[record.Partition].Plus(c.Sum())
 	}
+	t.rows.replace(c, record)
 	w.format.send(t, record, e, produce)
 	return nil
 }
@@ -210,15 +212,13 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err != nil {
 		return classify(err)
 	}
-	if w.stored.Version == 0 {
-		w.noSnapshot = slices.Sorted(maps.Keys(p.Tables))
-	}
-	for _, load := range p.Loads {
-		w.noSnapshot = slices.DeleteFunc(w.noSnapshot, func(table string) bool { return slices.Contains(load.Tables, table) })
-	}
-	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, NoSnapshot: w.noSnapshot, Lengths: lengths, LeaderEpochs: map[string][]int32{}}
+	w.followLoads(p)
+	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
 	for _, t := range w.topics {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
+		if t.rows.known {
+			record.RowHashes[t.table.Name] = t.rows.sum
+		}
 	}
 	// A restart stores the same checkpoint again, and must not repeat it in the
 	// topics. A table's first checkpoint comes at the end of its snapshot.
