@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -54,6 +55,9 @@ func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *n
 	case cfg.Insecure:
 		warnOfUnused(cmd, "with --certs: this node serves only TLS", "insecure")
 	}
+	// To end by SIGABRT, Go first prints every goroutine. With thousands of connections that
+	// takes seconds, in which the node answers nobody and yet has not hung up on them.
+	debug.SetTraceback("single")
 	n, err := node.Open(*cfg)
 	if err != nil {
 		return err

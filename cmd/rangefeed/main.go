@@ -29,8 +29,8 @@ const (
 )
 
 func main() {
-	// Go would exit with 2 on a panic or a fatal error, which a supervisor takes for bad
-	// usage and never restarts. This way the process ends by SIGABRT.
+	// Go would exit with 2 on a panic or a fatal error, which a sink's supervisor takes for bad
+	// usage and never restarts. This way the process ends by SIGABRT. A node undoes it.
 	debug.SetTraceback("crash")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.

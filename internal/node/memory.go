@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -42,6 +43,13 @@ const (
 	// and acceptedFactor is the same for those that guardHTTP accepts.
 	parsedFactor, acceptedFactor = 16, 2
 )
+
+func (d *door) window() int64 {
+	if d.chargesMessages {
+		return windowBytes
+	}
+	return storeWindowBytes
+}
 
 // A tab is what one client's connection is charged with.
 type tab struct {
@@ -156,6 +164,7 @@ type backlog struct {
 
 	mu          sync.Mutex
 	bytes, free int64
+	window      int64 // What the client can still send to the call, which nobody will read.
 }
 
 // adjust changes the backlog, and what it may have free of charge.
@@ -168,11 +177,21 @@ func (b *backlog) adjust(bytes, free int64) {
 	b.conn.charge(change)
 }
 
+// abandon is for a stream of requests whose handler has returned.
+func (b *backlog) abandon() {
+	b.mu.Lock()
+	before := b.costLocked()
+	b.window = b.conn.door.window()
+	change := b.costLocked() - before
+	b.mu.Unlock()
+	b.conn.charge(change)
+}
+
 func (b *backlog) costLocked() int64 {
 	if b.bytes <= b.free {
 		return 0
 	}
-	return b.bytes - b.free + callBytes // The stream lives on until its replies are written.
+	return b.bytes - b.free + b.window + callBytes // The stream lives on until its replies are written.
 }
 
 func (b *backlog) track(reply any) any {
@@ -281,7 +300,18 @@ func trackStream(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next
 		tracked.adjust(0, freeBytes)
 		defer tracked.adjust(0, -freeBytes)
 	}
+	if info.IsClientStream {
+		defer tracked.abandon()
+	}
 	return next(srv, tracked)
+}
+
+// trackHealth is for a store, whose request path accounts for all other replies.
+func trackHealth(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+	if !strings.HasPrefix(info.FullMethod, "/grpc.health.v1.Health/") {
+		return next(srv, s)
+	}
+	return trackStream(srv, s, info, next)
 }
 
 type trackedStream struct {

@@ -16,6 +16,7 @@ import (
 //
 // So each frame that arrives, and each call that ends, is charged until the queue is known
 // to have been empty: the writer has begun to write a buffer that is not full, or is idle.
+// Until its end is written, gRPC also keeps a window of whatever is still sent to a call.
 
 const (
 	// refusalBytes is about the most that gRPC queues when it refuses a call's headers, which it may quote.
@@ -34,6 +35,9 @@ type outbox struct {
 	// so they are kept apart, and only the goroutine that reads touches their sum.
 	latest int64
 	queued atomic.Int64
+	// Since the queue was last empty, calls have ended that have this much room in their windows, and
+	// so many bytes have arrived while the writer waited. Neither includes what has been charged.
+	room, arrived atomic.Int64
 
 	stall atomic.Int32 // Zero between writes, and otherwise one more than the checks that this one has lasted.
 	wrote atomic.Bool  // A write has ended since the last check.
@@ -56,9 +60,25 @@ func (c *conn) framesHandled() {
 func (c *conn) chargeTrailer() {
 	c.charge(trailerBytes)
 	c.outbox.queued.Add(trailerBytes)
+	c.outbox.room.Add(c.door.window())
 }
 
-func (c *conn) queueEmptied() { c.charge(-c.outbox.queued.Swap(0)) }
+// stranded takes the size of a Read, and returns how many more bytes may lie in calls that have ended.
+func (o *outbox) stranded(read int) int64 {
+	if o.stall.Load() == 0 {
+		return 0
+	}
+	bytes := max(min(o.arrived.Add(int64(read)), o.room.Load()), 0)
+	o.arrived.Add(-bytes)
+	o.room.Add(-bytes)
+	return bytes
+}
+
+func (c *conn) queueEmptied() {
+	c.outbox.room.Store(0)
+	c.outbox.arrived.Store(0)
+	c.charge(-c.outbox.queued.Swap(0))
+}
 
 // mayStall marks an open feed.
 func (c *conn) mayStall() (end func()) {

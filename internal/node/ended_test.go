@@ -1,0 +1,75 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/net/http2"
+)
+
+const frameBytes = 16 << 10
+
+// fillWindow sends whole requests, which nobody is going to read.
+func (p *rawPeer) fillWindow(stream uint32) {
+	for range windowBytes/frameBytes - 1 {
+		p.send(stream, make([]byte, frameBytes-prefixBytes), false)
+	}
+}
+
+// Raft answers once, and ends without reading. Any reply will do.
+func (echo) Raft(stream tikvpb.Tikv_RaftServer) error {
+	return stream.SendMsg(new(tikvpb.BatchCommandsEmptyResponse))
+}
+
+// gRPC keeps a call, with all that is still sent to it, until it has written the call's end.
+func TestCallsThatHaveEndedCannotBeMadeToHoldMemory(t *testing.T) {
+	const mostBytes = 3 * testClientBytes
+	shut := func(t *testing.T, n *Node) *rawPeer { return dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize}) }
+	clogged := func(t *testing.T, n *Node) *rawPeer {
+		p := dialClogged(t, n)
+		eventually(t, "the node's write waits", func() bool {
+			return slices.ContainsFunc(n.door.clients(), func(c *conn) bool { return c.outbox.stall.Load() > 0 })
+		})
+		return p
+	}
+	unknown := func(p *rawPeer) error {
+		p.fillWindow(p.open("/x/y"))
+		return p.flush()
+	}
+	for _, c := range []struct {
+		name, role string
+		dial       func(*testing.T, *Node) *rawPeer
+		call       func(*rawPeer) error
+		calls      int
+	}{
+		{"errors behind an unread socket of a store", "store", clogged, unknown, mostBytes / (32 << 10)},
+		{"errors behind an unread socket of control", "control", clogged, unknown, mostBytes / (32 << 10)},
+		{"health replies behind a shut window", "store", shut, func(p *rawPeer) error {
+			p.send(p.open(healthCheck), nil, true)
+			_ = p.flush() // The read fails too.
+			_, err := p.awaitHeaders()
+			return err
+		}, mostBytes / (1 << 10)},
+		{"a stream's replies behind a shut window", "control", shut, func(p *rawPeer) error {
+			stream := p.open("/tikvpb.Tikv/Raft")
+			_ = p.flush() // The read fails too.
+			_, err := p.awaitHeaders()
+			p.fillWindow(stream)
+			return err
+		}, mostBytes / (32 << 10)},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			n := start(t, Config{Role: c.role, Limits: Limits{ClientBytes: testClientBytes}})
+			before, p := liveHeap(), c.dial(t, n)
+			for range c.calls {
+				if c.call(p) != nil {
+					break
+				}
+			}
+			if held := liveHeap() - before; held > mostBytes {
+				t.Errorf("the node holds %d MiB, and has charged %d", held>>20, n.door.clientBytes.Load()>>20)
+			}
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# Calls that had ended held memory, without limit
+
+**Symptom.** With a limit of 16 MiB on clients' memory, one connection made a node hold 76 to 114 MiB within seconds, and that was only where the test stopped. Any role could do it to a store.
+
+**Cause.** gRPC keeps a call until its end is written, and with it a window of whatever the client still sends. The door took a call for gone once its handler had returned.
+
+- A client that left its socket unread could put 128 KiB into each failed call, which was charged 2 KiB.
+- A client that shut its own windows kept each health reply of a store, with its call, for ever. That was charged nothing.
+- The same client could put 64 KiB into each stream of timestamps that had ended with a reply unsent, which was charged 8 KiB.
+
+**Fix.** What arrives while a connection's writer waits is charged, up to a window for each call that has ended since its queue was last empty. A store charges for its health replies.
+A stream of requests that has ended is charged its window until its replies are written.
+
+**Cost.** A client whose replies fill its link without a pause is charged for the requests of its unary calls until they do pause.
+
+**Test.** `TestCallsThatHaveEndedCannotBeMadeToHoldMemory` in `internal/node`.
