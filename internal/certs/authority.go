@@ -23,6 +23,9 @@ const (
 
 	// backdate lets a machine whose clock is behind accept a new certificate.
 	backdate = 24 * time.Hour
+
+	// MaxHandshakeBytes is the most that a node reads of a caller's handshake, and maxCertBytes leaves room for the rest of that.
+	MaxHandshakeBytes, maxCertBytes = 32 << 10, 24 << 10
 )
 
 // An Authority signs a cluster's certificates. Its directory holds ca.crt and
@@ -110,6 +113,9 @@ func sign(a *Authority, validFor time.Duration, template *x509.Certificate) (cer
 	cert, err := x509.CreateCertificate(rand.Reader, template, a.cert, key.Public(), a.key)
 	if err != nil {
 		return nil, nil, err
+	}
+	if len(cert) > maxCertBytes {
+		return nil, nil, fmt.Errorf("the certificate would have %d bytes, and may have %d: give it fewer prefixes or hosts", len(cert), maxCertBytes)
 	}
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err

@@ -25,7 +25,9 @@ func (echo) Raft(stream tikvpb.Tikv_RaftServer) error {
 // gRPC keeps a call, with all that is still sent to it, until it has written the call's end.
 func TestCallsThatHaveEndedCannotBeMadeToHoldMemory(t *testing.T) {
 	const mostBytes = 3 * testClientBytes
-	shut := func(t *testing.T, n *Node) *rawPeer { return dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize}) }
+	shut := func(t *testing.T, n *Node) *rawPeer {
+		return dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize})
+	}
 	clogged := func(t *testing.T, n *Node) *rawPeer {
 		p := dialClogged(t, n)
 		eventually(t, "the node's write waits", func() bool {

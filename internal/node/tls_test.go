@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -132,5 +133,39 @@ func BenchmarkEcho(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// A withholding connection never sends more than its first bytes.
+type withholding struct {
+	net.Conn
+	left int
+}
+
+func (w *withholding) Write(p []byte) (int, error) {
+	n, err := w.Conn.Write(p[:min(len(p), w.left)])
+	if w.left -= n; n < len(p) {
+		err = io.ErrShortWrite
+	}
+	return n, err
+}
+
+func TestAStrangerCannotMakeANodeKeepAHugeCertificate(t *testing.T) {
+	const strangers, mostBytesEach = 100, 128 << 10
+	n, ca := startTLS(t, Limits{})
+	config := ca.Dir(certs.Admin, "ada").ClientConfig()
+	config.ServerName, config.GetClientCertificate = "127.0.0.1", func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &tls.Certificate{Certificate: [][]byte{make([]byte, 255<<10)}, PrivateKey: config.Certificates[0].PrivateKey}, nil
+	}
+	before := liveHeap()
+	for range strangers {
+		_ = tls.Client(&withholding{connect(t, n), 250 << 10}, config).Handshake()
+	}
+	if each := (liveHeap() - before) / strangers; each > mostBytesEach {
+		t.Errorf("each stranger has made the node hold %d KiB", each>>10)
+	}
+
+	if code, body := get(n, ca.Dir(certs.Consumer, "wide", strings.Repeat("p", 23<<10)), "/healthz"); code != http.StatusOK {
+		t.Errorf("one of the largest certificates that can be issued got %d %s", code, body)
 	}
 }
