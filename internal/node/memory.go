@@ -18,8 +18,8 @@ import (
 // client does not read it, even after its handler has returned.
 //
 // So a node charges each client's connection for its calls, its requests
-// and its unsent replies. When all clients together pass Limits.ClientBytes, the connection
-// that holds the most is closed. Making calls wait instead would let one client that never
+// and its unsent replies. When all clients together pass Limits.ClientBytes, the one that
+// holds the most loses a connection. Making calls wait instead would let one client that never
 // reads stop all the others. A store bounds its writers' messages in its own request
 // path, and leaves only the rest to the door.
 
@@ -94,22 +94,32 @@ func (c *conn) charged() int64 {
 	return c.tab.bytes
 }
 
-// evict closes the connections that hold the most, until the rest are within the limit.
+// evict closes connections until the rest are within the limit. It takes the largest of the certificate
+// that holds the most, or a client that spread its calls thinly could have the others dropped in its place.
 func (d *door) evict() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for d.clientBytes.Load() > d.ClientBytes {
-		var largest *conn
-		var most int64
+		type share struct {
+			total, most int64
+			largest     *conn
+		}
+		shares := map[holder]share{}
+		var worst share
 		for c := range d.conns {
-			if bytes := c.charged(); bytes > most {
-				largest, most = c, bytes
+			who, bytes := holder{c.caller.Role, c.caller.Name}, c.charged()
+			s := shares[who]
+			if s.total += bytes; bytes > s.most {
+				s.largest, s.most = c, bytes
+			}
+			if shares[who] = s; s.total > worst.total {
+				worst = s
 			}
 		}
-		if largest == nil {
+		if worst.largest == nil {
 			return
 		}
-		d.drop(largest, "clients hold too much of this node's memory in calls and unread replies, and it held the most")
+		d.drop(worst.largest, "clients hold too much of this node's memory in calls and unread replies, and it held the most")
 	}
 }
 
