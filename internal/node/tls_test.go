@@ -168,4 +168,8 @@ func TestAStrangerCannotMakeANodeKeepAHugeCertificate(t *testing.T) {
 	if code, body := get(n, ca.Dir(certs.Consumer, "wide", strings.Repeat("p", 23<<10)), "/healthz"); code != http.StatusOK {
 		t.Errorf("one of the largest certificates that can be issued got %d %s", code, body)
 	}
+	writer := tikvpb.NewTikvClient(dial(t, n, ca.Dir(certs.Writer, "w")))
+	if _, err := writer.KvGet(t.Context(), &kvrpcpb.GetRequest{Key: make([]byte, 8<<20)}); err != nil {
+		t.Errorf("a large request after the handshake got %v", err)
+	}
 }
