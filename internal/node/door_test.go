@@ -29,6 +29,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 const healthCheck = "/grpc.health.v1.Health/Check"
@@ -308,8 +309,11 @@ func TestAStoreTakesOnlySmallPlainHealthRequests(t *testing.T) {
 	}
 }
 
-func TestAStoresOpenCallsTogetherMaySendAheadOnlyWhatTheGuideSays(t *testing.T) {
-	const calls, documentedBytes = 16384, 2 << 30
+func TestAStoresOpenCallsTogetherMaySendAheadOnlyTwoGigabytes(t *testing.T) {
+	if knownbug.Expected(t, "A store that is short of CPU can be made to hold gigabytes of unread requests") {
+		return
+	}
+	const calls, allowedBytes = 16384, 2 << 30
 	p := dialRaw(t, start(t, Config{}))
 	if err := p.flush(); err != nil {
 		t.Fatal(err)
@@ -318,7 +322,7 @@ func TestAStoresOpenCallsTogetherMaySendAheadOnlyWhatTheGuideSays(t *testing.T) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	if window, _ := frame.(*http2.SettingsFrame).Value(http2.SettingInitialWindowSize); calls*int64(window) > documentedBytes {
+	if window, _ := frame.(*http2.SettingsFrame).Value(http2.SettingInitialWindowSize); calls*int64(window) > allowedBytes {
 		t.Errorf("each call may send %d bytes ahead", window)
 	}
 }

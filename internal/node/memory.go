@@ -35,8 +35,9 @@ const (
 	// limits on their number, and a reader that stalls is not at fault.
 	freeBytes = 256 << 10
 	// windowBytes is how far a caller may send ahead of a handler's reading. It is not charged, so
-	// the number of calls is what bounds it. Writers send stores far more than anybody sends the others.
-	windowBytes, storeWindowBytes = 64 << 10, 128 << 10
+	// the number of calls is what bounds it. With less at a store, an overload queues in the clients, where
+	// commits wait behind prewrites that the store would refuse at once, and it never ends.
+	windowBytes, storeWindowBytes = 64 << 10, 2 << 20
 	// refusedCallBytes is what a call that guardCall refuses takes until its connection closes.
 	refusedCallBytes = 512
 	// parsedFactor is how much larger HTTP headers may be once parsed, if they are many and short,

@@ -9,6 +9,7 @@ A leader forgets the writers when it takes over, and forgets a lock's when a sec
 
 **Cost.** Such a request takes a tick and a push longer, and the rollback of a secondary whose primary lives on gets no answer but "busy". A writer is a certificate's name on one host, or else one connection, so without
 certificates three in four of the Go client's secondaries wait. We did not ask the primary for every secondary: at 400 stores that would be a call between two stores, and mostly a look-up at control, for each commit.
+With that client in plaintext, at 5,000 commits a second on a quiet machine, lag rose from 12 to 42 ms at the median and from 21 to 56 ms at p99. Those are medians of three runs, against `3b47792`, and include the other fixes of that day.
 
 **Left.** An impostor can commit a victim's primary before the victim has locked its other keys, which are then rolled back. The protocol does not say how many keys a transaction has. Allowing only the lock's writer to commit a primary
 would refuse honest clients after each change of leader or of connection. Refusing the victim's own commit for its other timestamp would tell a client that retries with a new one that its transaction had failed, when it had not.

@@ -35,6 +35,8 @@ of `TestOrdinaryRestartsWaitForNobodyWhoIsAway` on a quiet machine of 32 cores, 
 | From starting all stores to a commit's checkpoint | 13.9 and 13.6 s | 1.5 and 1.7 s |
 | From one store's death to a commit's checkpoint | 2.6 and 2.6 s | 0.29 and 0.29 s |
 
+Calm lag did not change. At the reference load on such a machine, its p99 was 81 ms before and 74 ms after.
+
 **Tests.** `old_disk_test.go` in `store` and in `store/replica`, `replica/proof_test.go`, `conformance/one_old_disk_test.go` and `conformance/witnesses_test.go`. The simulation sets disks back by any
 amount with every witness away, and five bugs are [planted](../../docs/planted-bugs.md) in the rule.
 

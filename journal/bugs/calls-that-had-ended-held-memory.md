@@ -4,7 +4,7 @@
 
 **Cause.** gRPC keeps a call until its end is written, and with it a window of whatever the client still sends. The door took a call for gone once its handler had returned.
 
-- A client that left its socket unread could put 128 KiB into each failed call, which was charged 2 KiB.
+- A client that left its socket unread could put a whole window into each failed call, which was charged 2 KiB.
 - A client that shut its own windows kept each health reply of a store, with its call, for ever. That was charged nothing.
 - The same client could put 64 KiB into each stream of timestamps that had ended with a reply unsent, which was charged 8 KiB.
 

@@ -10,9 +10,13 @@ headers keeps its timer until the client's deadline, which may be years away. An
 
 **Fix.** Every node, a store too, now charges at the socket: each frame and each ended call until gRPC's queue has been seen empty, HTTP headers as they arrive,
 and an unfinished request as if it were decoded. The rest is [hard limits](../../docs/security.md#limits): on headers, on the words of an error, on a store's health requests,
-on its window, and on the time to finish a request or to read, from which feeds are exempt. The spans of a scan must ascend, as TiKV's clients send them.
+and on the time to finish a request or to read, from which feeds are exempt. The spans of a scan must ascend, as TiKV's clients send them.
 
-**Cost.** A call to a store carries 128 KiB for each round trip, and a snapshot between stores about one chunk. Windows are still not charged, and may hold 2 GiB, or
-up to half as much again in frames of awkward sizes. Charging them would mean following gRPC's frames in both directions. TiKV's service still takes gzip, which it unpacks within its own limits.
+**What failed.** A store's windows are not charged, and 16,384 calls with 2 MiB each may hold 32 GiB while it is short of CPU. We cut the window to 128 KiB, and undid that. After a surge on one range
+at eight times its capacity, the cluster then committed next to nothing for as long as we watched, in 12 runs of 12 on a quiet machine. With 2 MiB all 12 were calm within 10 s. We infer that the queue moves into the client, where
+commits wait behind prewrites. With 512 KiB and 1 MiB it took 11 s or more. Fewer calls would bound it too, but 2 GiB allow only 256 processes of TiKV's Go client. What is left to try is to charge
+what has been read from a socket and not yet by a handler. `TestAStoresOpenCallsTogetherMaySendAheadOnlyTwoGigabytes` is expected to fail until then.
+
+**Cost.** TiKV's service still takes gzip, which it unpacks within its own limits.
 
 **Tests.** `door_test.go` in `internal/node` has one for each way. `uncharged_linux_test.go` in `internal/lab/hostile` has the first attacks, on real processes.
