@@ -91,5 +91,6 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [simulation](simulation.md): the real cores under a seeded network, clock and disk.
 - [hostile-writers](hostile-writers.md): checking promise 12, and a limit on time that a busy machine cannot break.
 - [verify](verify.md): the runs under load and faults, and what they found.
+- [checking-the-promises](checking-the-promises.md): every promise held to a record of what clients saw, and which ones broke.
 - [fuzzing](fuzzing.md): every decoder, its fuzz test, and what was found.
 - [bugs/](bugs): each real bug, named for its symptom, with its cause, its fix and its test.
