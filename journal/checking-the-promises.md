@@ -45,7 +45,8 @@ With four stores on one core, and no fault but in the fourth row:
 | The same, with the oracle paused now and then | 4.7 s | 4 s | **Nothing commits** |
 | Eight times what one range takes, with up to 120,000 transactions open | 3.1 s | 2 s | **Almost nothing commits** |
 
-The last shows that an overload can outlast its cause without TiKV's client. That had not been seen before, but `3b47792` did the same when both were run side by side on the crowded machine.
+The last shows that an overload can outlast its cause without TiKV's client. That had not been seen before. `3b47792` did the same on the crowded machine, but on a quiet one it always recovered.
+The cause was [a smaller window for the stores' calls](bugs/clients-took-gigabytes-past-the-door.md), which has been undone.
 And 100 MB of locks held the checkpoint for 7.9 s, where 3 are allowed, on two cores shared with six busy loops. In that run a bystander's lock seems to have taken the last of the store's room, and one large prewrite was told to begin again. `fdf6d47` has since left room for that.
 
 Two of the three runs of `verify` failed on starved cores, with no wrong answer. With 24 stores on four of them (seed 361836736), control kept losing its quorum for 100 s before any fault, which breaks 10; on ten cores that seed passed.

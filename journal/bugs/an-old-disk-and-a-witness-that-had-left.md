@@ -15,5 +15,6 @@ count as lost, which it does only while some other range has it. An old disk on 
 - Before it excuses a lost witness, a replica asks every other store in the cluster. Any store that is down, even one that was emptied long ago, would then stop the range. It leaves the case of two old disks open.
 - A range leaves joint consensus only once control has durably recorded counts of two old voters, taken after they had saved the joint state. Control would then refuse the old disk. This closes both
   cases, but control must tell each store what it has recorded, and each move of a repair would stay joint for a second or two more.
+  That wait could be kept for the rare move that a staying voter has missed, if a witness also named the members of a change that is in its log and not yet applied.
 
 **Test.** `TestAnOldDiskLosesNoCommitThoughAStoreThatTheRangeHasLeftIsLost`, which is expected to fail.
