@@ -21,7 +21,7 @@ func (s service) CheckReplicas(_ context.Context, req *pb.CheckReplicasRequest) 
 	s.live.Frontier(func(f *frontier.Frontier) { resp.Resolved = uint64(f.Oldest(sp).Resolved) })
 	stores := s.live.Stores(s.roster.Local())
 	up := func(id uint64) bool { return id > 0 && id <= uint64(len(stores)) && stores[id-1].Up }
-	sound := func(id uint64) bool { return up(id) && !stores[id-1].Damaged && stores[id-1].Address != req.Address }
+	sound := func(id uint64) bool { return up(id) && stores[id-1].Sound && stores[id-1].Address != req.Address }
 	s.live.Directory(func(d *directory.Directory) {
 		resp.HasQuorum, resp.FullyReplicated = d.Replication(sp, up)
 		resp.HasSoundCopy = resp.HasQuorum

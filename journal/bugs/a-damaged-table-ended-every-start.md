@@ -11,7 +11,8 @@ retires only if every range is resolved past a timestamp from that time, which s
 for what is damaged, and tries again when every range has three replicas. Damaged stores are thus replaced one after the other.
 
 At first a quorum was all that it asked for, so it gave up a range's last good copy to two stores that were known to be damaged. Now stores tell control of their marks, and each range must also
-have a voter on another store that has none. If all three of a range's stores are marked, they keep their data until an operator has moved one of the replicas to a sound store.
+have a voter on another store that has reported having none. A store is up from its greeting, and at first passed for sound until its first report
+(`TestAStoreIsNotTakenForSoundUntilItHasSaidSo`). If all three of a range's stores are marked, they keep their data until an operator has moved one of the replicas to a sound store.
 
 If a start itself needs the damaged bytes, the store can serve nothing, and retires its data as for a damaged log. Damage that nobody has met yet cannot be allowed for. If the two other copies of a range then prove unreadable, its repair never ends, and so the retired data is never deleted.
 Only a read of every other copy could show that in time. `TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet` is an expected failure.
