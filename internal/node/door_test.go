@@ -309,11 +309,8 @@ func TestAStoreTakesOnlySmallPlainHealthRequests(t *testing.T) {
 	}
 }
 
-func TestAStoresOpenCallsTogetherMaySendAheadOnlyTwoGigabytes(t *testing.T) {
-	if knownbug.Expected(t, "A store that is short of CPU can be made to hold gigabytes of unread requests") {
-		return
-	}
-	const calls, allowedBytes = 16384, 2 << 30
+// offeredWindow returns how far a store lets each call send ahead.
+func offeredWindow(t *testing.T) int64 {
 	p := dialRaw(t, start(t, Config{}))
 	if err := p.flush(); err != nil {
 		t.Fatal(err)
@@ -322,7 +319,23 @@ func TestAStoresOpenCallsTogetherMaySendAheadOnlyTwoGigabytes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if window, _ := frame.(*http2.SettingsFrame).Value(http2.SettingInitialWindowSize); calls*int64(window) > allowedBytes {
+	window, _ := frame.(*http2.SettingsFrame).Value(http2.SettingInitialWindowSize)
+	return int64(window)
+}
+
+// With much less, an overload of one range does not end. With more, a store may hold more than the guide says.
+func TestACallToAStoreMaySendAheadWhatTheGuideSays(t *testing.T) {
+	if window := offeredWindow(t); window != 2<<20 {
+		t.Errorf("each call may send %d bytes ahead", window)
+	}
+}
+
+func TestAStoresOpenCallsTogetherMaySendAheadOnlyTwoGigabytes(t *testing.T) {
+	if knownbug.Expected(t, "A store that is short of CPU can be made to hold gigabytes of unread requests") {
+		return
+	}
+	const calls, allowedBytes = 16384, 2 << 30
+	if window := offeredWindow(t); calls*window > allowedBytes {
 		t.Errorf("each call may send %d bytes ahead", window)
 	}
 }
