@@ -172,8 +172,8 @@ func (w *Witness) hold(ctx, busy context.Context, dice *rand.Rand, h holder) {
 		}
 		cmd, request := t.endingOf(t.primary(), 0, false)
 		w.pursue(func() bool {
-			_, err := w.call(w.life, t.primary(), cmd, request)
-			return err == nil
+			reply, err := w.call(w.life, t.primary(), cmd, request)
+			return err == nil && refusalIn(reply).GetRetryable() == ""
 		}, func() {})
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 // recentCommits is how many commit timestamps are kept to resume from.
@@ -116,13 +117,20 @@ func (w *Witness) learnFates(record *history.Txn) bool {
 		reply, err := w.call(ctx, string(write.Key), tikvrpc.CmdCheckTxnStatus, &kvrpcpb.CheckTxnStatusRequest{
 			PrimaryKey: []byte(write.Key), LockTs: uint64(record.StartTS), CurrentTs: uint64(record.StartTS), RollbackIfNotExist: true})
 		status, _ := reply.(*kvrpcpb.CheckTxnStatusResponse)
-		if err != nil || status.Error != nil || status.LockTtl != 0 {
+		if err != nil || status.Error != nil && !w.forgotten(status.Error, record.StartTS) || status.LockTtl != 0 {
 			return false
 		}
 		fates = append(fates, history.TS(status.CommitVersion))
 	}
 	record.Fates = fates
 	return true
+}
+
+// forgotten reports whether a store has found neither a lock nor a commit of a transaction, and will
+// not call it rolled back, because the horizon has passed its start. The store cannot know that
+// no commit was collected. The witness does, since its pin has kept the horizon below any.
+func (w *Witness) forgotten(refusal *kvrpcpb.KeyError, start history.TS) bool {
+	return refusal.GetAbort() == txn.ErrForgotten.Error() && start <= w.collectable()
 }
 
 // settle reports whether the transaction's fate is known, after asking its primary if need be.
@@ -144,7 +152,7 @@ func (w *Witness) settle(record *history.Txn, primary string) bool {
 	switch status := reply.(*kvrpcpb.CheckTxnStatusResponse); {
 	case status.CommitVersion != 0:
 		record.Settled, record.SettledTS = history.Committed, history.TS(status.CommitVersion)
-	case status.Error.GetTxnNotFound() != nil, status.Error == nil && status.LockTtl == 0:
+	case status.Error.GetTxnNotFound() != nil, w.forgotten(status.Error, record.StartTS), status.Error == nil && status.LockTtl == 0:
 		// The primary was locked once, and the pin would have kept a commit record.
 		record.Settled = history.Aborted
 	case status.Error != nil:
