@@ -4,7 +4,9 @@
 package faults_test
 
 import (
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,7 +16,13 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/witness"
 )
 
+// coresEach is what a run must have to itself before another goes beside it.
+const coresEach = 16
+
 func TestPromisesHold(t *testing.T) {
+	var runs sync.WaitGroup
+	slots := make(chan struct{}, max(runtime.NumCPU()/coresEach, 1))
+	var trials []func() // These judge time, and so go last and alone.
 	only := func(faults ...string) func(*verify.Config) {
 		return func(c *verify.Config) { c.Faults = append(faults, "reshape", "collect") }
 	}
@@ -37,25 +45,41 @@ func TestPromisesHold(t *testing.T) {
 			c.Stores, c.Racks, c.Duration, c.Faults = 6, 3, 40*time.Second, []string{fault.RackLoss, "reshape"}
 		}},
 	} {
-		t.Run(run.name, func(t *testing.T) {
-			cfg := verify.Defaults()
-			cfg.Seed, cfg.Patience, cfg.Binary, cfg.Progress = uint64(100+i), 2*time.Minute, clustertest.Binary(t), t.Output()
-			cfg.Trial = false // One is enough, since it is much the same whatever came before.
-			cfg.Faults = slices.DeleteFunc(cfg.Faults, func(name string) bool { return name == verify.SetBack })
-			run.adjust(&cfg)
-			v, err := verify.Run(t.Context(), cfg)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if t.Log("\n" + v.String()); v.Err() != nil {
-				t.Fail()
-			}
-			if cfg.Bulk > 0 && v.Commits[witness.BulkKind] == 0 {
-				t.Error("none of the bulk load was committed")
-			}
-			if cfg.Racks > 0 && v.Faults[fault.RackLoss] == 0 {
-				t.Error("no rack was lost")
-			}
+		cfg := verify.Defaults()
+		cfg.Seed, cfg.Patience, cfg.Binary = uint64(100+i), 2*time.Minute, clustertest.Binary(t)
+		cfg.Trial = false // One is enough, since it is much the same whatever came before.
+		cfg.Faults = slices.DeleteFunc(cfg.Faults, func(name string) bool { return name == verify.SetBack })
+		run.adjust(&cfg)
+		test := func() { t.Run(run.name, func(t *testing.T) { mustHold(t, cfg) }) }
+		if cfg.Trial {
+			trials = append(trials, test)
+			continue
+		}
+		slots <- struct{}{}
+		runs.Go(func() {
+			defer func() { <-slots }()
+			test()
 		})
+	}
+	runs.Wait()
+	for _, test := range trials {
+		test()
+	}
+}
+
+func mustHold(t *testing.T, cfg verify.Config) {
+	cfg.Progress = t.Output()
+	v, err := verify.Run(t.Context(), cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Log("\n" + v.String()); v.Err() != nil {
+		t.Fail()
+	}
+	if cfg.Bulk > 0 && v.Commits[witness.BulkKind] == 0 {
+		t.Error("none of the bulk load was committed")
+	}
+	if cfg.Racks > 0 && v.Faults[fault.RackLoss] == 0 {
+		t.Error("no rack was lost")
 	}
 }
