@@ -1,9 +1,12 @@
 package node
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/net/http2"
 )
@@ -22,18 +25,20 @@ func (echo) Raft(stream tikvpb.Tikv_RaftServer) error {
 	return stream.SendMsg(new(tikvpb.BatchCommandsEmptyResponse))
 }
 
+// clogged returns a peer for which the node's write is waiting.
+func clogged(t *testing.T, n *Node) *rawPeer {
+	p := dialClogged(t, n)
+	eventually(t, "the node's write waits", func() bool {
+		return slices.ContainsFunc(n.door.clients(), func(c *conn) bool { return c.outbox.stall.Load() > 0 })
+	})
+	return p
+}
+
 // gRPC keeps a call, with all that is still sent to it, until it has written the call's end.
 func TestCallsThatHaveEndedCannotBeMadeToHoldMemory(t *testing.T) {
 	const mostBytes = 3 * testClientBytes
 	shut := func(t *testing.T, n *Node) *rawPeer {
 		return dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize})
-	}
-	clogged := func(t *testing.T, n *Node) *rawPeer {
-		p := dialClogged(t, n)
-		eventually(t, "the node's write waits", func() bool {
-			return slices.ContainsFunc(n.door.clients(), func(c *conn) bool { return c.outbox.stall.Load() > 0 })
-		})
-		return p
 	}
 	unknown := func(p *rawPeer) error {
 		p.fillWindow(p.open("/x/y"))
@@ -47,6 +52,16 @@ func TestCallsThatHaveEndedCannotBeMadeToHoldMemory(t *testing.T) {
 	}{
 		{"errors behind an unread socket of a store", "store", clogged, unknown, mostBytes / (32 << 10)},
 		{"errors behind an unread socket of control", "control", clogged, unknown, mostBytes / (32 << 10)},
+		{"requests after the last, behind an unread socket", "store", clogged, func(p *rawPeer) error {
+			stream := p.open(healthCheck)
+			p.send(stream, nil, true)
+			_ = p.flush()                    // The next fails too.
+			time.Sleep(5 * time.Millisecond) // gRPC resets a call whose handler is still running.
+			for range storeWindowBytes/windowBytes - 1 {
+				p.fillWindow(stream)
+			}
+			return p.flush()
+		}, mostBytes / (1 << 20)},
 		{"health replies behind a shut window", "store", shut, func(p *rawPeer) error {
 			p.send(p.open(healthCheck), nil, true)
 			_ = p.flush() // The read fails too.
@@ -73,5 +88,26 @@ func TestCallsThatHaveEndedCannotBeMadeToHoldMemory(t *testing.T) {
 				t.Errorf("the node holds %d MiB, and has charged %d", held>>20, n.door.clientBytes.Load()>>20)
 			}
 		})
+	}
+}
+
+// A client that reads as fast as its link allows, but always has more to read, keeps the writer waiting just as this one does.
+func TestAClientWhoseRepliesFillItsLinkIsNotChargedForRequestsThatWereRead(t *testing.T) {
+	const requestBytes = 1 << 20
+	encoded, _ := (&kvrpcpb.ScanRequest{StartKey: make([]byte, requestBytes)}).Marshal()
+	request := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded...)
+	n := start(t, Config{Role: "store", Limits: Limits{ClientBytes: testClientBytes}})
+	p := clogged(t, n)
+	c := n.door.clients()[0]
+	for range 4 * testClientBytes / requestBytes {
+		p.send(p.open(healthCheck), nil, true) // As a store's real calls are, it is served as a stream.
+		stream := p.open("/tikvpb.Tikv/KvScan")
+		for frame := range slices.Chunk(request, frameBytes) {
+			_ = p.WriteData(stream, false, frame)
+		}
+		_ = p.WriteData(stream, true, nil)
+		if err := p.flush(); err != nil || c.dropped.Load() {
+			t.Fatalf("the client was dropped: %v", err)
+		}
 	}
 }

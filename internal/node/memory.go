@@ -213,7 +213,7 @@ func (b *backlog) track(reply any) any {
 }
 
 // chargeCall charges for a call from the arrival of its headers until its end.
-func (c *conn) chargeCall(headers map[string][]string) (end func()) {
+func (c *conn) chargeCall(headers map[string][]string) (end func(drained bool)) {
 	const headerOverheadBytes = 64
 	bytes := int64(callBytes)
 	for name, values := range headers {
@@ -222,9 +222,9 @@ func (c *conn) chargeCall(headers map[string][]string) (end func()) {
 		}
 	}
 	c.charge(bytes)
-	return func() {
+	return func(drained bool) {
 		c.charge(-bytes)
-		c.chargeTrailer()
+		c.chargeTrailer(drained)
 	}
 }
 

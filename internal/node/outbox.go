@@ -57,10 +57,13 @@ func (c *conn) framesHandled() {
 	}
 }
 
-func (c *conn) chargeTrailer() {
+// chargeTrailer is told whether the call was read to its end, after which gRPC keeps nothing that is sent to it.
+func (c *conn) chargeTrailer(drained bool) {
 	c.charge(trailerBytes)
 	c.outbox.queued.Add(trailerBytes)
-	c.outbox.room.Add(c.door.window())
+	if !drained {
+		c.outbox.room.Add(c.door.window())
+	}
 }
 
 // stranded takes the size of a Read, and returns how many more bytes may lie in calls that have ended.

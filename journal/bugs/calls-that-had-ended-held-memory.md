@@ -11,6 +11,9 @@
 **Fix.** What arrives while a connection's writer waits is charged, up to a window for each call that has ended since its queue was last empty. A store charges for its health replies.
 A stream of requests that has ended is charged its window until its replies are written.
 
-**Cost.** A client whose replies fill its link without a pause is charged for the requests of its unary calls until they do pause.
+**Found in review.** Calls that had been read to their end counted too, though gRPC keeps nothing more for those. An honest client with wide windows, whose replies
+filled its link while it sent requests of 1 MiB, was charged 212 MiB in 16 s, and at 256 it would have been dropped. Such calls no longer count.
 
-**Test.** `TestCallsThatHaveEndedCannotBeMadeToHoldMemory` in `internal/node`.
+**Cost.** A client whose replies fill its link without a pause is charged up to a window for each call that fails or is cancelled, until they do pause.
+
+**Tests.** `TestCallsThatHaveEndedCannotBeMadeToHoldMemory` and `TestAClientWhoseRepliesFillItsLinkIsNotChargedForRequestsThatWereRead` in `internal/node`.
