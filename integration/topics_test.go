@@ -100,6 +100,31 @@ func TestKafkaKeepsItsSnapshotAndRefusesATopicThatHasVanished(test *testing.T) {
 	reloaded()
 }
 
+func TestKafkaSendsADeadLetterOnceToATopicThatIsLoadedAnew(test *testing.T) {
+	test.Parallel()
+	k := startKafka(test, true)
+	t := &typedTrial{T: test, lab: startLab(test), system: k, name: "anew", file: filepath.Join(test.TempDir(), "tables.yaml")}
+	t.declare(`amount: "decimal(12,2)"`)
+	t.from = t.lab.now(t)
+	must(t, t.lab.commit(t.Context(), map[string]string{"anew/invoice/1": `{"amount":0.001}`, "anew/invoice/2": `{"amount":0.0002}`}))
+	until := t.lab.now(t).String()
+	t.start("--dead-letter", "--until", until).expectExit(t, 0, "a dead letter")
+
+	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+	must(t, err)
+	defer c.Close()
+	_, err = kadm.NewClient(c).DeleteTopic(t.Context(), "anew-invoices")
+	must(t, err)
+	t.declare(`amount: "decimal(13,3)"`)
+	t.start("--dead-letter", "--until", until, "--resend", "invoices").expectExit(t, 0, "")
+	var records []string
+	k.consume(t, "anew-invoices", func(r *kgo.Record) { records = append(records, string(r.Value)) })
+	if len(records) != 1 {
+		t.Errorf("for the one invoice that now fits, the topic has %q", records)
+	}
+	sameLines(test, k.deadLetters(t, t.name, ""), "anew/invoice/2")
+}
+
 func TestKafkaRefusesATopicThatHasLostRecords(test *testing.T) {
 	test.Parallel()
 	k := startKafka(test, false)
