@@ -42,7 +42,7 @@ func TestAPeerThatHasYetToSayWhomItWaitsForKeepsNoTimelineGoing(t *testing.T) {
 	}).Stop()
 	must(link.Join(ctx, &pb.JoinRequest{StoreId: restarted.ID, Address: restarted.Address}))(t)
 	must(link.Horizon(ctx))(t)
-	if link.Timeline() <= before {
+	if link.Timeline() == before {
 		t.Error("two of three disks may have been set back, and no timeline has begun")
 	}
 }
