@@ -46,3 +46,29 @@ func TestAPeerThatHasYetToSayWhomItWaitsForKeepsNoTimelineGoing(t *testing.T) {
 		t.Error("two of three disks may have been set back, and no timeline has begun")
 	}
 }
+
+// The peer is up, and waits for nobody. But if its disk is an old copy, what it lacks is on the other store alone.
+func TestATimelineBeginsIfAStoreRestartsOrIsGivenUpBeforeAPeerHasCaughtUpFromIt(t *testing.T) {
+	for name, independent := range map[string]bool{"caught up": true, "behind": false} {
+		for event, givenUp := range map[string]bool{"restarts": false, "is given up": true} {
+			t.Run(name+", "+event, func(t *testing.T) {
+				f := start(t, 1, 3, control.Config{})
+				ctx, away, link := bounded(t), f.stores[0], f.Link()
+				f.stores[1].SetStats(&pb.StoreStats{Peers: []*pb.PeerStats{{StoreId: away.ID, Independent: true}}})
+				f.stores[2].SetStats(&pb.StoreStats{Peers: []*pb.PeerStats{{StoreId: away.ID, Independent: independent}}})
+				must(away.Link.Horizon(ctx))(t)
+				before := away.Link.Timeline()
+				away.Kill()
+				if givenUp {
+					controltest.Eventually(t, func() error { return f.admin.LoseStore(ctx, away.ID) })
+				} else {
+					must(link.Join(ctx, &pb.JoinRequest{StoreId: away.ID, Address: away.Address}))(t)
+				}
+				must(link.Horizon(ctx))(t)
+				if same := link.Timeline() == before; same != independent {
+					t.Errorf("the timeline has stayed the same: %t", same)
+				}
+			})
+		}
+	}
+}

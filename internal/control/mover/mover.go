@@ -38,6 +38,8 @@ type Config struct {
 	Dial func(address string) (*grpc.ClientConn, error)
 	// RangeIDs reserves n ids that were never used, and returns the first.
 	RangeIDs func(ctx context.Context, n int) (uint64, error)
+	// Record durably does roster.Record.
+	Record func(ctx context.Context, counts []*pb.Count) error
 	// Tasks counts finished tasks by reason and outcome.
 	Tasks *prometheus.CounterVec
 	Log   *slog.Logger

@@ -156,3 +156,27 @@ func TestAFullRosterFitsOneWriteAndLetsItsStoresRestart(t *testing.T) {
 		t.Errorf("the record takes %d bytes", size)
 	}
 }
+
+func TestARecordedCountBindsLaterJoinsAndNoneThatCameFirst(t *testing.T) {
+	r := &pb.RosterRecord{}
+	join := func(req *pb.JoinRequest) *pb.JoinResponse {
+		resp, err := Join(r, req, Known{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return resp
+	}
+	join(&pb.JoinRequest{Address: "a:1", Token: 1})
+	if err := Record(r, []*pb.Count{{Store: 1, Incarnation: 1, Synced: 10}}); err != nil {
+		t.Fatal(err)
+	}
+	if join(&pb.JoinRequest{StoreId: 1, Address: "a:1", Token: 2, Counter: 9}).Wipe == "" {
+		t.Error("a disk from before the record was admitted")
+	}
+	if wipe := join(&pb.JoinRequest{StoreId: 1, Address: "a:1", Token: 3, Counter: 10}).Wipe; wipe != "" {
+		t.Error(wipe)
+	}
+	if Record(r, []*pb.Count{{Store: 1, Incarnation: 1, Synced: 20}}) == nil {
+		t.Error("a count was recorded for a disk that has been admitted with less")
+	}
+}

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -247,4 +248,53 @@ func TestOrdinaryRestartsWaitForNobodyWhoIsAway(t *testing.T) {
 	}
 	goesOn("to kill and start four stores in turn once it had been replaced, and for a commit's checkpoint", began)
 	s.same(s.feed("from=0").past(all[len(all)-1].TS), all)
+}
+
+// The store with the old disk is cut off from control, which hears none of its counts. Another misses the move. The
+// two would elect a leader as if there had been no move, once the store that the range has left is given up.
+func TestAnOldDiskFromBeforeAMoveIsRefusedThoughItWasCutOffFromControl(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Stores: 4, Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--repair-after=1h"}}})
+	before := s.commit("invoice/1", "a")
+	r := s.place(`move {"key":"a"}`) // By hand, so that it stays.
+	var left, joined *cluster.Node
+	var staying []*cluster.Node
+	for _, n := range s.Stores {
+		switch id := s.storeID(n); {
+		case id == r.Leader:
+			left = n
+		case slices.Contains(r.Voters, id):
+			staying = append(staying, n)
+		default:
+			joined = n
+		}
+	}
+	old, ignorant, leftID, backup := staying[0], staying[1], s.storeID(left), s.TempDir()
+	lift := rig.Apply(fault.Rule{From: []string{old.Name}, To: []string{s.Controls[0].Name}, Cut: true, Reset: true})
+	old.Pause()
+	s.must(old.BackUp(backup))
+	old.Resume()
+	ignorant.Kill()
+	s.eventually("control would give neither the lead", func() bool {
+		up := 0
+		for _, store := range s.status().Stores {
+			if store.Up {
+				up++
+			}
+		}
+		return up == 2
+	})
+	s.place(`move {"key":"a","from":%d,"to":%d}`, leftID, s.storeID(joined))
+	after := s.commit("invoice/2", "b")
+
+	each([]*cluster.Node{left, joined, old}, (*cluster.Node).Kill)
+	s.must(old.Restore(backup))
+	lift()
+	s.must(errors.Join(old.Start(), ignorant.Start()))
+	s.eventually("it may be given up", func() bool { return s.command("store", "lost", fmt.Sprint(leftID)).Run() == nil })
+	if read, err := s.command("kv", "scan", "--timeout=8s").CombinedOutput(); err == nil {
+		t.Fatalf("no disk that has the last commit is up, and a scan gives %q", read)
+	}
+	s.must(joined.Start())
+	last := s.commit("invoice/3", "c")
+	s.same(s.feed("from=0").past(last[0].TS), before, after, last)
 }

@@ -121,7 +121,7 @@ func (a *actor) banishAmidAStep() (recall func()) {
 	if req.Range = state.Range; a.oneIn(2) {
 		a.confide(leader.machine, exile)
 	}
-	leader.do(func() { leader.host.Step(req, func(*pb.StepResponse) {}) })
+	leader.do(func() { leader.step(req, func(*pb.StepResponse) {}) })
 	a.sleep(a.upTo(pick(a.world, ms/10, 4*ms, 30*ms)))
 	rejoin := a.isolate(exile)
 	if a.sleep(20 * ms); a.oneIn(2) {

@@ -90,8 +90,9 @@ func enterJoint(stores ...uint64) *pb.StepRequest {
 	return &pb.StepRequest{Step: &pb.StepRequest_EnterJoint{EnterJoint: &pb.Stores{Ids: stores}}}
 }
 
+// leaveJoint skips control's record of counts, so the rig starts older disks than control would.
 func leaveJoint() *pb.StepRequest {
-	return &pb.StepRequest{Step: &pb.StepRequest_LeaveJoint{LeaveJoint: true}}
+	return &pb.StepRequest{Step: &pb.StepRequest_LeaveJoint{LeaveJoint: true}, Recorded: true}
 }
 
 // beginMove leaves the range in joint consensus, with its voter on from outgoing.

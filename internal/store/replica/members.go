@@ -17,6 +17,10 @@ import (
 // A voter that leaves becomes a learner, and is removed by a later entry. Replicas that have
 // yet to hear that the joint state has ended may still need its vote. The removal's own entry
 // tells them, so once that is committed the replica may be destroyed.
+//
+// Once the joint state has ended, the old voters' disks are no longer the range's concern, and
+// several of them may be lost or set back. No quorum of them must then be able to go on as if there had
+// been no move. So control first records the counts of a majority, and admits no older disk of theirs.
 
 // beginMembersStep proposes a step that changes r's replicas, and returns as beginStep does.
 func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_Refusal, string) {
@@ -35,12 +39,36 @@ func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_
 	if !next.HasQuorum(h.alive) {
 		return busy, "the range would be left without a quorum"
 	}
+	if before.Joint() && !r.step.Recorded {
+		counts := h.countsOfOldVoters(r)
+		if len(counts) <= len(before.OldVoters())/2 {
+			return busy, "too few of the old voters have saved the joint state"
+		}
+		r.step.counts = counts
+		return unrecorded, "control must first record the old voters' counts"
+	}
 	return proposed(h.reshape(r, r.raft.ProposeConfChange(confChange(before, next)), func(f fate) {
 		for _, id := range before.Learners {
 			h.dismissIfRemoved(r, id)
 		}
 		finish(f)
 	}))
+}
+
+// countsOfOldVoters returns those of the old voters that have saved all that r has applied. A peer's support
+// shows that it is still the process that said so, or has been checked since. A new range's first entry says nothing.
+func (h *Host) countsOfOldVoters(r *replica) (counts []*pb.Count) {
+	for _, id := range r.desc.OldVoters() {
+		switch {
+		case r.progress(id).Match < max(r.applied, firstIndex+1):
+		case id == r.id:
+			counts = append(counts, &pb.Count{Store: h.self.Store, Incarnation: h.self.Incarnation, Synced: h.synced})
+		case h.alive(id) && slices.Contains(r.leader.supporters, id):
+			p := h.peerOf(id)
+			counts = append(counts, &pb.Count{Store: p.Store, Incarnation: p.Incarnation, Synced: p.Synced})
+		}
+	}
+	return counts
 }
 
 // awaitLearner tells, at the step's deadline, a learner that is getting there from one that is stuck.
@@ -83,16 +111,32 @@ func confChange(before, next *pb.Range) *raftpb.ConfChangeV2 {
 	return change
 }
 
+func (h *Host) decodeMembers(data []byte) (*raftpb.ConfChangeV2, *pb.RangeCommand) {
+	change, c := &raftpb.ConfChangeV2{}, &pb.RangeCommand{}
+	h.must(proto.Unmarshal(data, change))
+	h.must(proto.Unmarshal(change.Context, c))
+	return change, c
+}
+
+// proposedJoint returns the joint state that r has in its log and has yet to apply, or nil.
+func (h *Host) proposedJoint(r *replica) *pb.Range {
+	for _, e := range slices.Backward(r.log.after(r.applied)) {
+		if e.GetType() == raftpb.EntryConfChangeV2 {
+			if _, c := h.decodeMembers(e.Data); c.Other.Joint() {
+				return c.Other
+			}
+		}
+	}
+	return nil
+}
+
 // applyMembers reports whether the change took effect.
 func (h *Host) applyMembers(r *replica, data []byte) bool {
-	var change raftpb.ConfChangeV2
-	var c pb.RangeCommand
-	h.must(proto.Unmarshal(data, &change))
-	h.must(proto.Unmarshal(change.Context, &c))
+	change, c := h.decodeMembers(data)
 	if !r.desc.SameEpoch(c.Expect) || r.frozen || r.merge != nil {
 		return false
 	}
-	r.raft.ApplyConfChange(&change)
+	r.raft.ApplyConfChange(change)
 	h.meet(c.Other)
 	h.redescribe(r, c.Other)
 	for _, id := range c.Other.Learners {

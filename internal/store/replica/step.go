@@ -23,6 +23,7 @@ const (
 	busy       = pb.StepResponse_REFUSAL_BUSY
 	invalid    = pb.StepResponse_REFUSAL_INVALID
 	catchingUp = pb.StepResponse_REFUSAL_CATCHING_UP
+	unrecorded = pb.StepResponse_REFUSAL_UNRECORDED
 )
 
 // A step is one of control's orders, under way.
@@ -36,6 +37,8 @@ type step struct {
 	// copying says that a snapshot has been on its way to it ever since.
 	awaited, match uint64
 	copying        bool
+	// counts are what control must record first.
+	counts []*pb.Count
 }
 
 // Step carries out one of control's orders, and calls done in some later turn or this one.
@@ -60,7 +63,7 @@ func (h *Host) Step(req *pb.StepRequest, done func(*pb.StepResponse)) {
 func (h *Host) finishStep(r *replica, refusal pb.StepResponse_Refusal, reason string) {
 	s := r.step
 	r.step = nil
-	response := &pb.StepResponse{Refusal: refusal, Reason: reason, Leader: pb.StoreOf(r.lead)}
+	response := &pb.StepResponse{Refusal: refusal, Reason: reason, Leader: pb.StoreOf(r.lead), Counts: s.counts}
 	if !r.gone {
 		response.Ranges = []*pb.RangeState{r.state()}
 	}
