@@ -1,20 +1,21 @@
-# An old disk can undo commits if a store that its range has just left is lost too
+# An old disk undid commits if a store that its range had just left was lost too
 
-**This is open.** It was found by reading, and no seed or run has shown it.
+**Symptom.** A range on stores 1, 2 and 3 moved from 1 to 4 while 3 was away, and committed. Then store 1 was given up, store 4 was away, and store 2 started from a copy
+that was older than the move. Stores 2 and 3 elected a leader without those commits, although only one of the range's present disks was bad. It also took that
+control had no count of store 2's synced writes since the copy: the move fell within a second of it, or store 2 was cut off from control.
 
-**Symptom.** A range on stores 1, 2 and 3 moves from 1 to 4 while 3 is cut off, and commits. Then store 1's disk is lost, store 4 is away, and store 2 starts from a copy
-that is older than the move. Stores 2 and 3 elect a leader without those commits, although only one of the range's present disks is bad.
+**Cause.** Stores 2 and 3 saw just what they would have seen if nothing had happened but the loss of store 1, and then they must go on. Only store 4 or control could have told them.
 
-It also takes that control has recorded no count of store 2's synced writes since the copy, so the move fell within about a second of it or store 2 was cut off from control. And store 1 must still
-count as lost, which it does only while some other range has it. An old disk on store 1 that nobody notices would do as well.
+**Fix.** Two rules, which together leave no quorum of the old voters ignorant of the move.
 
-**Cause.** Stores 2 and 3 see just what they would see if nothing had happened but the loss of store 1, and then they must go on. Only store 4 or control could tell them.
+- A range leaves joint consensus only once control has durably recorded the counts of a majority of the old voters, from after they had saved the joint state. The leader names the counts, so a store that is
+  cut off from control is covered. They go into the roster, where a join comes wholly before or after them, and control admits no older disk.
+- A disk that is admitted may have the move in its log without knowing that it was committed. So a replica that has restarted also asks the members of such a move, whether the log is its own or a witness's.
 
-**What would close it.** Neither has been built.
+**What would not do.** To wait until both staying voters have the move stops the repair of one that has died meanwhile, and a second move defeats it. To ask every store in the cluster lets any that is down stop the range.
 
-- Before it excuses a lost witness, a replica asks every other store in the cluster. Any store that is down, even one that was emptied long ago, would then stop the range. It leaves the case of two old disks open.
-- A range leaves joint consensus only once control has durably recorded counts of two old voters, taken after they had saved the joint state. Control would then refuse the old disk. This closes both
-  cases, but control must tell each store what it has recorded, and each move of a repair would stay joint for a second or two more.
-  That wait could be kept for the rare move that a staying voter has missed, if a witness also named the members of a change that is in its log and not yet applied.
+**Cost.** A move takes one more call to its leader and one write of the roster, which moves that run together share. No move ends while control has no quorum. A restart in the moment
+before a range becomes joint waits for the incoming store, as one in the joint state always did. The protocols between nodes have changed.
 
-**Test.** `TestAnOldDiskLosesNoCommitThoughAStoreThatTheRangeHasLeftIsLost`, which is expected to fail.
+**Tests.** `TestAnOldDiskFromBeforeAMoveIsRefusedThoughItWasCutOffFromControl` lost the commit on real processes without the first rule. `TestAnOldDiskLosesNoCommitThoughAStoreThatTheRangeHasLeftIsLost` now starts
+from the oldest disk that control would admit, and fails without either rule. See also `TestAWitnessNamesTheMembersOfAMoveThatItHasYetToApply` and `TestARecordedCountBindsLaterJoinsAndNoneThatCameFirst`.

@@ -710,3 +710,15 @@ func TestAMoveForBalanceIsOutdatedOnceAVoterThatWouldStayIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveIsDoneThoughTheStoreThatWasToLeadHasGoneDown(t *testing.T) {
+	voters := []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(1, 3)}
+	r := &directory.Range{Range: &pb.Range{Id: 1, Voters: voters}, Leader: 1}
+	up := func(store uint64) bool { return store != 2 }
+	if step := NextStep(r, Goal{Voters: directory.NewCopyset(1, 2, 3), Leader: 2}, up); step != nil {
+		t.Errorf("the move goes on with %v", step)
+	}
+	if step := NextStep(r, Goal{Leader: 2}, up); step.GetTransfer() != 2 {
+		t.Errorf("a transfer that was asked for counts as done: %v", step)
+	}
+}

@@ -202,7 +202,8 @@ func NextStep(r *directory.Range, g Goal, up func(store uint64) bool) *pb.StepRe
 			step.Step = &pb.StepRequest_EnterJoint{EnterJoint: &pb.Stores{Ids: g.Voters[:]}}
 		}
 	}
-	if step.Step == nil && g.Leader != 0 && g.Leader != r.Leader {
+	// A move is done although the store that would best have led has gone down.
+	if step.Step == nil && g.Leader != 0 && g.Leader != r.Leader && (g.Voters == directory.Copyset{} || up(g.Leader)) {
 		step.Step = &pb.StepRequest_Transfer{Transfer: g.Leader}
 	}
 	if step.Step == nil {
