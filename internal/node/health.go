@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -59,31 +58,26 @@ func strictUnary[Request, Reply any](answer func(context.Context, *Request) (Rep
 	}
 }
 
-// readHealthRequest sees the size of a request before its bytes, which RecvMsg would buffer
-// and unpack first. gRPC does not promise these methods, but every health check of a store uses them.
+// readHealthRequest sees the size of a request before its bytes.
 func readHealthRequest(ctx context.Context, req proto.Message) error {
 	defer requestArrived(ctx)
-	wire := grpc.ServerTransportStreamFromContext(ctx).(interface {
-		ReadMessageHeader(header []byte) error
-		Read(n int) (mem.BufferSlice, error)
-	})
+	readFull := Requests(ctx)
 	var prefix [prefixBytes]byte
-	if err := wire.ReadMessageHeader(prefix[:]); err != nil {
+	if err := readFull(prefix[:]); err != nil {
 		return err
 	}
 	size := binary.BigEndian.Uint32(prefix[1:])
 	if prefix[0] != 0 || size > maxHealthRequestBytes {
 		return errHealthRequest
 	}
-	data, err := wire.Read(int(size))
-	if err != nil {
+	data := make([]byte, size)
+	if err := readFull(data); err != nil {
 		return err
 	}
-	defer data.Free()
 	// Whatever followed the request would lie in gRPC's buffers.
-	if err := wire.ReadMessageHeader(prefix[:]); err != nil && err != io.EOF {
+	if err := readFull(prefix[:]); err != nil && err != io.EOF {
 		return err
-	} else if err == nil || proto.Unmarshal(data.Materialize(), req) != nil {
+	} else if err == nil || proto.Unmarshal(data, req) != nil {
 		return errHealthRequest
 	}
 	return nil

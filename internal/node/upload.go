@@ -111,10 +111,9 @@ func (m *uploadMeter) read(p []byte) error {
 }
 
 func (m *uploadMeter) beginFrame() {
-	h := m.header
-	m.header = m.header[:0]
-	length, kind, flags := int(h[0])<<16|int(h[1])<<8|int(h[2]), http2.FrameType(h[3]), http2.Flags(h[4])
-	m.stream = binary.BigEndian.Uint32(h[5:]) &^ (1 << 31)
+	h := parseFrameHeader(m.header)
+	m.header, m.stream = m.header[:0], h.StreamID
+	length, kind, flags := int(h.Length), h.Type, h.Flags
 	switch kind {
 	case http2.FrameData:
 	case http2.FrameHeaders:

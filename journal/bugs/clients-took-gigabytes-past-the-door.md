@@ -12,11 +12,14 @@ headers keeps its timer until the client's deadline, which may be years away. An
 and an unfinished request as if it were decoded. The rest is [hard limits](../../docs/security.md#limits): on headers, on the words of an error, on a store's health requests,
 and on the time to finish a request or to read, from which feeds are exempt. The spans of a scan must ascend, as TiKV's clients send them.
 
-**What failed.** A store's windows are not charged, and 16,384 calls with 2 MiB each may hold 32 GiB while it is short of CPU. We cut the window to 128 KiB, and undid that. After a surge on one range
+A store keeps its wide windows, and counts for each call what has arrived and its handler has not yet asked for. Of 256 MiB in all, a connection may have less than is left, and then waits in its
+socket for its own handlers. What a handler is waiting for does not count, so half-received requests cannot block each other. Handlers also copy each frame as it comes: kept apart,
+frames of one byte took 45 times their size, which was 3 MiB for each call.
+
+**What failed.** We first cut a store's window to 128 KiB, and undid that. After a surge on one range
 at eight times its capacity, the cluster then committed next to nothing for as long as we watched, in 12 runs of 12 on a quiet machine. With 2 MiB all 12 were calm within 10 s. We infer that the queue moves into the client, where
-commits wait behind prewrites. With 512 KiB and 1 MiB it took 11 s or more. Fewer calls would bound it too, but 2 GiB allow only 256 processes of TiKV's Go client. What is left to try is to charge
-what has been read from a socket and not yet by a handler. `TestAStoresOpenCallsTogetherMaySendAheadOnlyTwoGigabytes` is expected to fail until then.
+commits wait behind prewrites. With 512 KiB and 1 MiB it took 11 s or more. Fewer calls would bound it too, but 2 GiB allow only 256 processes of TiKV's Go client.
 
-**Cost.** TiKV's service still takes gzip, which it unpacks within its own limits.
+**Cost.** TiKV's service still takes gzip, which it unpacks within its own limits. A connection that waits for its handlers holds up all its calls, and is cut off as stalled if that lasts for seconds.
 
-**Tests.** `door_test.go` in `internal/node` has one for each way. `uncharged_linux_test.go` in `internal/lab/hostile` has the first attacks, on real processes.
+**Tests.** `door_test.go` in `internal/node` has one for each way, `intake_test.go` those of the windows, and `frames_test.go` in `internal/store/tikv` that of tiny frames. `uncharged_linux_test.go` in `internal/lab/hostile` has the first attacks, on real processes.

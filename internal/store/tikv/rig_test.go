@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
@@ -137,8 +138,9 @@ func serve(t testing.TB, limits Limits, current func() *store) *port {
 			c, _ := p.conns.Load(from.Addr.String())
 			return c.(net.Conn)
 		},
-		Caller: func(context.Context) string { return "" },
-		Limits: limits, Log: slog.New(slog.DiscardHandler),
+		Caller:   func(context.Context) string { return "" },
+		Requests: node.Requests,
+		Limits:   limits, Log: slog.New(slog.DiscardHandler),
 		Refusals: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "refusals"}, []string{"reason"}),
 	}}
 	g := grpc.NewServer(rpc.ServerOptions()...)

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"net"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+)
+
+// gRPC reads a socket as fast as it can, and keeps a window of requests for each call until the
+// handler takes them. A store's windows must be wide, and it has thousands of calls.
+//
+// So a store counts what its clients' handlers have yet to ask for. A connection that has as much of
+// that as is left of Limits.UnreadBytes is not read until its own handlers have caught up. They
+// always do: a store's handlers read or return, and what one is waiting for does not count.
+
+// intakeBufferBytes takes the place of gRPC's own buffer, which is of the same size.
+const intakeBufferBytes = 32 << 10
+
+// An intake hands gRPC a connection's frames one at a time, and so knows which stream each new call has.
+// It does not check them: on malformed frames, gRPC closes the connection.
+type intake struct {
+	net.Conn
+	door *door
+
+	// Only the goroutine that reads touches these.
+	buffered *bufio.Reader
+	stream   uint32 // Of the present frame,
+	left     int    // and how much of it gRPC has yet to read.
+
+	mu      sync.Mutex
+	fell    sync.Cond // Signalled when unread does.
+	unread  int64
+	inboxes map[uint32]*inbox
+}
+
+// An inbox is one call's part of an intake. A nil one counts nothing.
+type inbox struct {
+	intake *intake
+	stream uint32
+	// ahead is what has arrived, less what the handler has asked for. gRPC keeps
+	// it while the call has users, which are its context and its handler.
+	ahead int64
+	users int
+}
+
+func newIntake(c *conn) *intake {
+	in := &intake{
+		Conn: c, door: c.door, buffered: bufio.NewReaderSize(c, intakeBufferBytes),
+		left: len(http2.ClientPreface), inboxes: map[uint32]*inbox{},
+	}
+	in.fell.L = &in.mu
+	return in
+}
+
+func (in *intake) Read(p []byte) (int, error) {
+	if in.left == 0 {
+		if err := in.beginFrame(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := in.buffered.Read(p[:min(len(p), in.left)])
+	in.left -= n
+	return n, err
+}
+
+func (in *intake) beginFrame() error {
+	h, err := in.buffered.Peek(frameHeaderBytes)
+	if err != nil {
+		return err
+	}
+	frame := parseFrameHeader(h)
+	data := int(frame.Length)
+	in.stream, in.left = frame.StreamID, frameHeaderBytes+data
+	if frame.Type != http2.FrameData || data == 0 {
+		return nil
+	}
+	if frame.Flags.Has(http2.FlagDataPadded) {
+		if h, err = in.buffered.Peek(frameHeaderBytes + 1); err != nil {
+			return err
+		}
+		data = max(data-1-int(h[frameHeaderBytes]), 0)
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for in.unread > 0 && in.unread >= in.door.UnreadBytes-in.door.unreadBytes.Load() {
+		in.fell.Wait()
+	}
+	if b := in.inboxes[in.stream]; b != nil {
+		b.addLocked(int64(data))
+	}
+	return nil
+}
+
+func parseFrameHeader(h []byte) http2.FrameHeader {
+	return http2.FrameHeader{
+		Length: binary.BigEndian.Uint32(h) >> 8, Type: http2.FrameType(h[3]), Flags: http2.Flags(h[4]),
+		StreamID: binary.BigEndian.Uint32(h[5:]) &^ (1 << 31),
+	}
+}
+
+// open is for the call whose headers gRPC has just read. The call's context is the first user.
+func (in *intake) open() *inbox {
+	if in == nil {
+		return nil
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	b := &inbox{intake: in, stream: in.stream, users: 1}
+	in.inboxes[b.stream] = b
+	return b
+}
+
+func (b *inbox) addLocked(bytes int64) {
+	change := max(b.ahead+bytes, 0) - max(b.ahead, 0)
+	b.ahead += bytes
+	b.intake.unread += change
+	b.intake.door.unreadBytes.Add(change)
+	if change < 0 {
+		b.intake.fell.Signal()
+	}
+}
+
+// use adds a user, or with -1 removes one. It reports whether there was any.
+func (b *inbox) use(users int) bool {
+	if b == nil {
+		return true
+	}
+	b.intake.mu.Lock()
+	defer b.intake.mu.Unlock()
+	if b.users == 0 {
+		return false
+	}
+	if b.users += users; b.users == 0 {
+		b.addLocked(-b.ahead)
+		delete(b.intake.inboxes, b.stream)
+	}
+	return true
+}
+
+func (b *inbox) ask(bytes int) {
+	if b != nil {
+		b.intake.mu.Lock()
+		defer b.intake.mu.Unlock()
+		b.addLocked(-int64(bytes))
+	}
+}
+
+// Requests returns a function that reads the call in ctx as io.ReadFull would, with gRPC's prefix before
+// each message. All of a store's handlers that serve clients must read with it, and without delay.
+//
+// RecvMsg would buffer and unpack a whole message before any of it could be refused. It would also keep each frame
+// apart, which takes fifty times the size of the smallest. gRPC does not promise the method
+// that is used here, but every call to a store depends on it.
+func Requests(ctx context.Context) (readFull func([]byte) error) {
+	wire := grpc.ServerTransportStreamFromContext(ctx).(interface{ ReadMessageHeader([]byte) error })
+	var box *inbox
+	if c := callOf(ctx); c != nil {
+		box = c.inbox
+	}
+	return func(p []byte) error {
+		box.ask(len(p))
+		return wire.ReadMessageHeader(p)
+	}
+}

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/net/http2"
+)
+
+const laggingMethod = "/tikvpb.Tikv/BatchRaft"
+
+// While lagging is locked, BatchRaft is as a handler that gets no CPU.
+var lagging sync.RWMutex
+
+// BatchRaft reads to the end, in pieces that span frames.
+func (echo) BatchRaft(stream tikvpb.Tikv_BatchRaftServer) error {
+	lagging.RLock()
+	readFull := Requests(stream.Context())
+	lagging.RUnlock()
+	for piece := make([]byte, 50_000); ; {
+		if err := readFull(piece); err == io.EOF || err == io.ErrUnexpectedEOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// sendAhead opens calls, and sends each a frame in turn until their windows are full.
+func (p *rawPeer) sendAhead(calls int, sent *atomic.Int64) error {
+	streams, frame := make([]uint32, calls), make([]byte, frameBytes)
+	for i := range streams {
+		streams[i] = p.open(laggingMethod)
+	}
+	for left := storeWindowBytes / frameBytes; left > 0; left-- {
+		for _, stream := range streams {
+			_ = p.WriteData(stream, left == 1, frame)
+			if err := p.flush(); err != nil {
+				return err
+			}
+			sent.Add(1)
+		}
+	}
+	return nil
+}
+
+func TestAStoreLeavesInTheSocketsWhatItsHandlersAreNotReadyFor(t *testing.T) {
+	const connections, calls, mostBytes = 3, 100, 300 << 20
+	n := start(t, Config{})
+	before := liveHeap()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	lagging.Lock()
+	defer lagging.Unlock()
+	var sent atomic.Int64
+	for range connections {
+		p := dialRaw(t, n)
+		wg.Go(func() {
+			err := p.sendAhead(calls, &sent)
+			for i := 0; i < calls && err == nil; i++ {
+				var code string
+				if code, err = p.awaitEnd(); code != "0" {
+					t.Errorf("a call ended with the code %q", code)
+				}
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for last := int64(-1); sent.Load() > last; time.Sleep(300 * time.Millisecond) {
+		last = sent.Load()
+	}
+	if held := liveHeap() - before; held > mostBytes {
+		t.Errorf("the store holds %d MiB", held>>20)
+	}
+	if err := checkHealth(t.Context(), dial(t, n, nil)); err != nil {
+		t.Errorf("another client got %v", err)
+	}
+}
+
+// With a limit of one byte, anything that stayed on the count would stop the connection for good.
+func TestOnlyWhatAHandlerWillReadMakesAConnectionWait(t *testing.T) {
+	data := make([]byte, 100)
+	for name, send := range map[string]func(*rawPeer){
+		"half a request": func(p *rawPeer) { _ = p.WriteData(p.open(laggingMethod), false, data) },
+		"padding": func(p *rawPeer) {
+			for stream, i := p.open(laggingMethod), 0; i < 1000; i++ {
+				_ = p.WriteDataPadded(stream, false, data, make([]byte, 255))
+			}
+		},
+		"a call that is reset": func(p *rawPeer) {
+			stream := p.open(laggingMethod)
+			p.fillWindow(stream)
+			_ = p.WriteRSTStream(stream, http2.ErrCodeCancel)
+			p.fillWindow(stream)
+		},
+		"a handler that returns": func(p *rawPeer) { p.fillWindow(p.open("/tikvpb.Tikv/Raft")) },
+		"an unknown method":      func(p *rawPeer) { p.fillWindow(p.open("/x/y")) },
+		"a malformed method":     func(p *rawPeer) { p.fillWindow(p.open("x")) },
+		"an unknown encoding":    func(p *rawPeer) { p.fillWindow(p.open(healthCheck, "grpc-encoding", "x")) },
+		"a refused call":         func(p *rawPeer) { p.fillWindow(p.open(healthCheck, "user-agent", "rangefeed-wire/0")) },
+		"a passed deadline":      func(p *rawPeer) { p.fillWindow(p.open(laggingMethod, "grpc-timeout", "0n")) },
+		"a stream with no call":  func(p *rawPeer) { p.fillWindow(1 << 20) },
+		"a watch":                func(p *rawPeer) { p.send(p.open("/grpc.health.v1.Health/Watch"), nil, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, Config{Limits: Limits{UnreadBytes: 1, RequestTimeout: time.Hour}})
+			p := dialRaw(t, n)
+			for range 10 {
+				send(p)
+			}
+			last := p.open(healthCheck)
+			p.send(last, nil, true)
+			for err := p.flush(); ; {
+				var h *http2.MetaHeadersFrame
+				if err == nil {
+					h, err = p.awaitHeaders()
+				}
+				if err != nil {
+					t.Fatal(err)
+				} else if h.StreamID == last {
+					break
+				}
+			}
+			eventually(t, "nothing is counted", func() bool { return n.door.unreadBytes.Load() == 0 })
+		})
+	}
+}
