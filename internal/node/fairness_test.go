@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -8,10 +9,13 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/stats"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestAClientCannotHaveOthersDroppedBySpreadingItsCallsOverConnections(t *testing.T) {
@@ -66,9 +70,6 @@ func TestAMonitorsRequestsRunOnlyAFewAtATime(t *testing.T) {
 }
 
 func TestAReplyMayNotWaitForEverBehindAShutWindow(t *testing.T) {
-	if knownbug.Expected(t, "A client can leave a gRPC reply unread for ever") {
-		return
-	}
 	const stall = 100 * time.Millisecond
 	n := start(t, Config{Role: "control", Limits: Limits{Stall: stall}})
 	p := dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize})
@@ -81,5 +82,74 @@ func TestAReplyMayNotWaitForEverBehindAShutWindow(t *testing.T) {
 	eventually(t, "the limit has passed twice", func() bool { return n.door.checks.Load() > since+2*stallChecks })
 	if charged := n.door.clientBytes.Load(); charged > 0 {
 		t.Errorf("the node still holds %d bytes", charged)
+	}
+}
+
+// awaitChecks waits until the door has looked at its connections so many more times.
+func awaitChecks(t *testing.T, n *Node, checks int64) {
+	since := n.door.checks.Load()
+	eventually(t, "the checks have passed", func() bool { return n.door.checks.Load() > since+checks })
+}
+
+func TestALargeReplyMayBeReadSlowly(t *testing.T) {
+	const steps, stepBytes = 20, 2 * rpc.ProgressBytes
+	n := start(t, Config{Role: "control", Limits: Limits{Stall: time.Second}})
+	p := dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize})
+	stream := p.open("/tikvpb.Tikv/KvScan")
+	p.send(stream, scanOf(steps*stepBytes-100), true)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() {
+		if code, err := p.awaitEnd(); code != "0" {
+			t.Errorf("the call ended with the code %q, %v", code, err)
+		}
+	})
+	for range steps {
+		_, _ = p.WriteWindowUpdate(0, stepBytes), p.WriteWindowUpdate(stream, stepBytes)
+		_ = p.flush() // The read fails too.
+		awaitChecks(t, n, 2*stallChecks/steps)
+	}
+}
+
+func TestAFeedMayWaitBehindAShutWindow(t *testing.T) {
+	for name, open := range map[string]bool{"beside another reply": true, "with its last message": false} {
+		t.Run(name, func(t *testing.T) {
+			read := func(_ any, s grpc.ServerStream) error {
+				if err := s.SendMsg(&pb.GetHorizonRequest{}); err != nil || !open {
+					return err
+				}
+				<-s.Context().Done()
+				return nil
+			}
+			feed := &grpc.ServiceDesc{ServiceName: "rangefeed.v1.Feed", Streams: []grpc.StreamDesc{{StreamName: "Read", ServerStreams: true, Handler: read}}}
+			n := start(t, Config{Role: "capture", Limits: Limits{Stall: 100 * time.Millisecond}}, feed)
+			p := dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize})
+			p.send(p.open(feedMethod), nil, true)
+			_ = p.flush() // The read fails too.
+			if _, err := p.awaitHeaders(); err != nil {
+				t.Fatal(err)
+			}
+			c := n.door.clients()[0]
+			if open {
+				p.send(p.open(healthCheck), nil, true)
+				_ = p.flush() // It fails only if the client has been dropped.
+			}
+			if awaitChecks(t, n, 2*stallChecks); c.dropped.Load() {
+				t.Error("the reader was dropped")
+			}
+		})
+	}
+}
+
+// gRPC loses a reply that is queued just after its call's reset. Only this event shows that.
+func TestAReplyToACallThatWasResetIsNotWaitedFor(t *testing.T) {
+	c := &conn{door: newDoor(Limits{})}
+	reset := &call{conn: c, replies: backlog{conn: c}}
+	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), callKey{}, reset))
+	reset.replies.adjust(1, 0)
+	cancel()
+	bookkeeper{}.HandleRPC(ctx, &stats.OutPayload{})
+	if checks := c.outbox.longestWait(2 * stallChecks); checks > 0 {
+		t.Errorf("it has waited for %d checks", checks)
 	}
 }

@@ -176,16 +176,34 @@ type backlog struct {
 	mu          sync.Mutex
 	bytes, free int64
 	window      int64 // What the client can still send to the call, which nobody will read.
+	untimed     bool
 }
 
 // adjust changes the backlog, and what it may have free of charge.
 func (b *backlog) adjust(bytes, free int64) {
 	b.mu.Lock()
 	before := b.costLocked()
+	if progress := bytes < 0 || b.bytes == 0; progress && !b.untimed {
+		b.conn.noteProgress(b, b.bytes+bytes > 0)
+	}
 	b.bytes, b.free = b.bytes+bytes, b.free+free
 	change := b.costLocked() - before
 	b.mu.Unlock()
 	b.conn.charge(change)
+}
+
+func (b *backlog) progress() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.conn.noteProgress(b, b.bytes > 0 && !b.untimed)
+}
+
+// untime lets the replies wait for as long as they do.
+func (b *backlog) untime() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.untimed = true
+	b.conn.noteProgress(b, false)
 }
 
 // abandon is for a stream of requests whose handler has returned.
@@ -206,7 +224,7 @@ func (b *backlog) costLocked() int64 {
 }
 
 func (b *backlog) track(reply any) any {
-	return rpc.Tracked{Message: reply, Queued: func(bytes int) (written func()) {
+	return rpc.Tracked{Message: reply, Progress: b.progress, Queued: func(bytes int) (written func()) {
 		b.adjust(int64(bytes+queuedMessageBytes), 0)
 		return func() { b.adjust(-int64(bytes+queuedMessageBytes), 0) }
 	}}
@@ -259,6 +277,11 @@ func (bookkeeper) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	switch e := event.(type) {
 	case *stats.InPayload:
 		callOf(ctx).chargeRequest(decodedFactor * int64(e.Length))
+	case *stats.OutPayload:
+		// The call was reset. gRPC never gives back a reply that was queued just after that.
+		if c := callOf(ctx); c != nil && ctx.Err() != nil && context.Cause(ctx) != errRequestLate {
+			c.replies.untime()
+		}
 	case *stats.End:
 		callOf(ctx).chargeRequest(handlerReturned)
 	}
@@ -283,8 +306,7 @@ func (c *call) chargeRequest(bytes int64) {
 // trackUnary and trackStream charge for replies. A client may ask for them to be compressed,
 // but gRPC would then copy them into buffers that cannot be followed.
 func trackUnary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-	c := connOf(ctx)
-	if !c.isClient() {
+	if !connOf(ctx).isClient() {
 		return next(ctx, req)
 	}
 	if err := grpc.SetSendCompressor(ctx, encoding.Identity); err != nil {
@@ -294,7 +316,7 @@ func trackUnary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc
 	if err != nil {
 		return nil, err
 	}
-	return (&backlog{conn: c}).track(reply), nil
+	return callOf(ctx).replies.track(reply), nil
 }
 
 func trackStream(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
@@ -305,9 +327,10 @@ func trackStream(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next
 	if err := grpc.SetSendCompressor(s.Context(), encoding.Identity); err != nil {
 		return err
 	}
-	tracked := &trackedStream{ServerStream: s, backlog: backlog{conn: c}}
+	tracked := &trackedStream{ServerStream: s, backlog: &callOf(s.Context()).replies}
 	if info.FullMethod == feedMethod {
 		defer c.mayStall()()
+		tracked.untime() // Its reader may stall before the last of them too, when the handler has returned.
 		tracked.adjust(0, freeBytes)
 		defer tracked.adjust(0, -freeBytes)
 	}
@@ -327,7 +350,7 @@ func trackHealth(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next
 
 type trackedStream struct {
 	grpc.ServerStream
-	backlog
+	*backlog
 }
 
 func (s *trackedStream) SendMsg(m any) error { return s.ServerStream.SendMsg(s.track(m)) }

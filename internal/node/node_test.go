@@ -32,7 +32,7 @@ func (echo) KvGet(_ context.Context, req *kvrpcpb.GetRequest) (*kvrpcpb.GetRespo
 	return &kvrpcpb.GetResponse{Value: req.Key}, nil
 }
 
-func start(t testing.TB, cfg Config) *Node {
+func start(t testing.TB, cfg Config, services ...*grpc.ServiceDesc) *Node {
 	t.Helper()
 	cfg.Role, cfg.Data, cfg.Listen = cmp.Or(cfg.Role, "store"), t.TempDir(), "127.0.0.1:0"
 	n, err := Open(cfg)
@@ -40,6 +40,9 @@ func start(t testing.TB, cfg Config) *Node {
 		t.Fatal(err)
 	}
 	tikvpb.RegisterTikvServer(n.GRPC, echo{})
+	for _, service := range services {
+		n.GRPC.RegisterService(service, nil)
+	}
 	n.SetReady(true)
 	done := make(chan error)
 	go func() { done <- n.Serve(t.Context()) }()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
@@ -23,8 +24,6 @@ const (
 	refusalBytes = 2 * maxCallHeaderBytes
 	// trailerBytes is about what the end of a call takes, with an error.
 	trailerBytes = 2 << 10
-	// progressBytes is how much a client must read within Limits.Stall.
-	progressBytes = 256 << 10
 	// stallChecks is how many times the connections are looked at in Limits.Stall.
 	stallChecks = 30
 )
@@ -42,6 +41,39 @@ type outbox struct {
 	stall atomic.Int32 // Zero between writes, and otherwise one more than the checks that this one has lasted.
 	wrote atomic.Bool  // A write has ended since the last check.
 	feeds atomic.Int32 // While one is open, the client may stall for as long as it likes.
+
+	// A client can also read its socket, and keep a call's window shut. These are the calls that
+	// have replies waiting, each with the door's count of checks at its latest progress.
+	mu      sync.Mutex
+	waiting map[*backlog]int64
+}
+
+// noteProgress begins b's time anew, or ends it.
+func (c *conn) noteProgress(b *backlog, waits bool) {
+	o := &c.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !waits {
+		delete(o.waiting, b)
+		return
+	}
+	if o.waiting == nil {
+		o.waiting = map[*backlog]int64{}
+	}
+	o.waiting[b] = c.door.checks.Load()
+}
+
+// longestWait returns for how many checks some call's replies have made no progress.
+func (o *outbox) longestWait(checks int64) (longest int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for b, since := range o.waiting {
+		if o.feeds.Load() > 0 { // A feed that has stalled may have used up the connection's window.
+			o.waiting[b], since = checks, checks
+		}
+		longest = max(longest, checks-since)
+	}
+	return longest
 }
 
 // chargeFrames adds bytes, which may be negative, to the charge for the latest Read.
@@ -95,7 +127,7 @@ func (c *conn) writeWatched(p []byte) (written int, err error) {
 	}
 	defer c.outbox.stall.Store(0)
 	defer c.outbox.wrote.Store(true)
-	for piece := range slices.Chunk(p, progressBytes) {
+	for piece := range slices.Chunk(p, rpc.ProgressBytes) {
 		c.outbox.stall.Store(1)
 		n, err := c.Conn.Write(piece)
 		if written += n; err != nil {
@@ -108,17 +140,16 @@ func (c *conn) writeWatched(p []byte) (written int, err error) {
 // watchOutboxes counts its own checks and not the time, so that a pause of this process blames nobody.
 func (d *door) watchOutboxes(ctx context.Context) {
 	for sleep.For(ctx, d.Stall/stallChecks) {
-		d.checks.Add(1)
+		checks := d.checks.Add(1)
 		for _, c := range d.clients() {
 			switch o, stall := &c.outbox, c.outbox.stall.Load(); {
+			case o.longestWait(checks) > stallChecks, stall > stallChecks && o.feeds.Load() == 0:
+				d.drop(c, fmt.Sprintf("it has left its replies unread for %s", d.Stall))
 			case stall == 0:
 				if !o.wrote.Swap(false) {
 					c.queueEmptied()
 				}
-			case o.feeds.Load() > 0:
-			case stall > stallChecks:
-				d.drop(c, fmt.Sprintf("it has left its replies unread for %s", d.Stall))
-			default:
+			case o.feeds.Load() == 0:
 				o.stall.CompareAndSwap(stall, stall+1)
 			}
 		}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"slices"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
@@ -25,10 +26,15 @@ type Tracked struct {
 	// Queued is told the encoded size. Its result is called once the message has been
 	// written or its stream has been reset, but perhaps never if the connection closes.
 	Queued func(bytes int) (written func())
+	// Progress is called about once for each ProgressBytes that are written before then.
+	Progress func()
 }
 
-// A tracker is the pool of one empty buffer at the end of a tracked message. gRPC gives
-// that buffer back when it is done with the message.
+// ProgressBytes is how much of a tracked message counts as progress.
+const ProgressBytes = 256 << 10
+
+// A tracker is the pool of a piece of a tracked message, or of one empty buffer at its end.
+// gRPC gives each buffer back when it is done with it.
 type tracker func()
 
 func (tracker) Get(int) *[]byte { panic("rpc: gRPC took a buffer from a tracker") }
@@ -37,13 +43,29 @@ func (t tracker) Put(*[]byte)   { t() }
 // noBytes has a capacity, since gRPC does not give small buffers back to their pools.
 var noBytes = make([]byte, 0, 4<<10)
 
+func (t Tracked) track(data mem.BufferSlice) (pieces mem.BufferSlice) {
+	written := t.Queued(data.Len())
+	if data.Len() <= ProgressBytes {
+		return append(data, mem.NewBuffer(&noBytes, tracker(written)))
+	}
+	for _, b := range data {
+		for piece := range slices.Chunk(b.ReadOnlyData(), ProgressBytes) {
+			pieces = append(pieces, mem.NewBuffer(&piece, tracker(t.Progress)))
+		}
+	}
+	return append(pieces, mem.NewBuffer(&noBytes, tracker(func() {
+		data.Free()
+		written()
+	})))
+}
+
 func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	if t, ok := v.(Tracked); ok {
 		data, err := c.Marshal(t.Message)
 		if err != nil {
 			return nil, err
 		}
-		return append(data, mem.NewBuffer(&noBytes, tracker(t.Queued(data.Len())))), nil
+		return t.track(data), nil
 	}
 	if frames, ok := v.(mem.BufferSlice); ok {
 		return frames, nil
