@@ -20,7 +20,7 @@ A mark that is left before each start was rejected unbuilt: a few kills would ma
 
 **Cost.** Control's format on disk is 2. A start reads the database once more, and makes one more call.
 
-**What remains.** Damage that only the comparison can see could be copied to a lagging node before the comparison is made. The sound node would then be outvoted, and its data kept aside.
+**Found later.** Damage that only the comparison could see [was copied to a lagging node](a-lagging-control-node-copied-damage.md).
 
 **Tests.** `TestADamagedNodeRejoinsAndKeepsItsData`, `TestARecordThatIsDamagedWhileTheNodeRunsIsNeverHandedOut`, `TestWithTwoNodesDamagedNoDataIsMoved` and `TestEveryBitOfTheIdentityIsChecked`.
 On real processes: `TestAControlNodeWithADamagedDatabaseRejoins`, `TestAControlNodeRejoinsAfterDamageTo`, `TestAControlNodeThatHasLostAPeersNameRejoins` and `TestAControlNodeWhoseEtcdCrashesAtEveryStartRejoins`.

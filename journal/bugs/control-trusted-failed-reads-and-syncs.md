@@ -10,5 +10,7 @@ had no log. A failed call that etcd reported by a panic counted as damage. And a
 
 **Cost.** A start writes up to 64 MB.
 
-**Tests.** `TestALogThatCannotBeReadIsNotShownAsShort`, `TestOnlyTheSystemsRefusalOfAFileIsADiskFailure` and `TestAStartWritesAgainWhatAFailedSyncMayHaveLost`. The last shows the
-write, but no test makes the kernel lose one.
+**Tests.** `TestALogThatCannotBeReadIsNotShownAsShort`, `TestOnlyTheSystemsRefusalOfAFileIsADiskFailure` and `TestAStartWritesAgainWhatAFailedSyncMayHaveLost`.
+`TestEntriesWhoseSyncFailedAreDurableOnceAStartHasReadThem` cuts the power under a model of the kernel's cache.
+
+**Found later.** The log's last file was looked for by a pattern, which found nothing if the directory's path had a `[` or could not be listed. Nothing was then written again. It is now listed as for any other read.

@@ -51,19 +51,27 @@ func unseal(key, sealed []byte) ([]byte, error) {
 }
 
 // checkDatabase reads all of etcd's database, and returns errDamaged if it cannot. etcd would
-// panic on a goroutine of its own, or hand out a record that was never written.
-// It also returns the index of the last entry that the database has applied.
-func (q *Quorum) checkDatabase() (applied uint64, err error) {
-	f, err := os.Open(datadir.ToBackendFileName(q.etcdDir()))
+// panic on a goroutine of its own, hand out a record that was never written, or lack one that was.
+func (q *Quorum) checkDatabase() (contents, error) {
+	c, err := q.checkFile(datadir.ToBackendFileName(q.etcdDir()))
+	if err != nil {
+		return contents{}, err
+	}
+	return c, q.checkLastWrites(c)
+}
+
+// checkFile makes those checks that need nothing but the database.
+func (q *Quorum) checkFile(path string) (c contents, err error) {
+	f, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil // etcd makes a new one, if its log is long enough to fill it.
+		return c, nil // etcd makes a new one, if its log is long enough to fill it.
 	} else if err != nil {
-		return 0, err
+		return c, err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil || info.Size() == 0 {
-		return 0, err
+		return c, err
 	}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The file is mapped, and may have been cut short.
 	defer func() {
@@ -76,7 +84,7 @@ func (q *Quorum) checkDatabase() (applied uint64, err error) {
 	}()
 	db, err := bbolt.Open(f.Name(), 0, &bbolt.Options{ReadOnly: true})
 	if err != nil {
-		return 0, err
+		return c, err
 	}
 	defer db.Close()
 	err = db.View(func(tx *bbolt.Tx) error {
@@ -88,15 +96,23 @@ func (q *Quorum) checkDatabase() (applied uint64, err error) {
 		if err := walk.visit(uint64(tx.Cursor().Bucket().Root())); err != nil {
 			return err
 		}
-		if meta := tx.Bucket(schema.Meta.Name()); meta != nil && meta.Get(schema.MetaConsistentIndexKeyName) != nil {
-			applied = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
+		number := func(name []byte) uint64 {
+			if meta := tx.Bucket(schema.Meta.Name()); meta != nil && meta.Get(name) != nil {
+				return binary.BigEndian.Uint64(meta.Get(name))
+			}
+			return 0
 		}
-		return tx.ForEach(q.checkBucket)
+		c.applied = logEnd{Term: number(schema.MetaTermKeyName), Index: number(schema.MetaConsistentIndexKeyName)}
+		c.compacted = int64(max(number(schema.ScheduledCompactKeyName), number(schema.FinishedCompactKeyName)))
+		if err := tx.ForEach(func(name []byte, b *bbolt.Bucket) error { return q.checkBucket(&c, name, b) }); err != nil {
+			return err
+		}
+		return c.checkCounts()
 	})
-	return applied, err
+	return c, err
 }
 
-func (q *Quorum) checkBucket(name []byte, b *bbolt.Bucket) error {
+func (q *Quorum) checkBucket(c *contents, name []byte, b *bbolt.Bucket) error {
 	var previous []byte
 	return b.ForEach(func(key, value []byte) error {
 		if bytes.Compare(previous, key) >= 0 {
@@ -104,7 +120,7 @@ func (q *Quorum) checkBucket(name []byte, b *bbolt.Bucket) error {
 		}
 		switch previous = key; string(name) {
 		case schema.Key.String():
-			return checkRecord(key, value)
+			return checkRecord(c, key, value)
 		case schema.Members.String():
 			return q.checkMember(key, value)
 		}
@@ -112,7 +128,7 @@ func (q *Quorum) checkBucket(name []byte, b *bbolt.Bucket) error {
 	})
 }
 
-func checkRecord(revision, value []byte) error {
+func checkRecord(c *contents, revision, value []byte) error {
 	var record mvccpb.KeyValue
 	if err := proto.Unmarshal(value, &record); err != nil {
 		return err
@@ -120,6 +136,7 @@ func checkRecord(revision, value []byte) error {
 	if !bytes.HasPrefix(revision, binary.BigEndian.AppendUint64(nil, uint64(record.ModRevision))) {
 		return errors.New("a record is filed under another revision than its own")
 	}
+	c.add(&record)
 	_, err := unseal(record.Key, record.Value)
 	return err
 }

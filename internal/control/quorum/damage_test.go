@@ -235,7 +235,7 @@ func TestOnlyTheSystemsRefusalOfAFileIsADiskFailure(t *testing.T) {
 	}
 }
 
-// No test can make the kernel lose a write, but the time of a file shows that it was written.
+// The time of a file shows that it was written.
 func TestAStartWritesAgainWhatAFailedSyncMayHaveLost(t *testing.T) {
 	t.Parallel()
 	nodes := startThree(t)

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -25,6 +26,8 @@ type testNode struct {
 	t    *testing.T
 	cfg  Config
 	stop func()
+	// silent keeps the node's hellos from its peers.
+	silent atomic.Bool
 }
 
 var portsTaken atomic.Int32
@@ -44,16 +47,27 @@ func freeAddress() string {
 	}
 }
 
+func newNode(t *testing.T, peer string, peers []string) *testNode {
+	n := &testNode{t: t, cfg: Config{
+		Dir: t.TempDir(), Address: peer, Peers: peers, PeerListen: peer, Clock: time.Now,
+		Log:       slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", peer),
+		WatchDisk: func() func() { return func() {} },
+	}}
+	n.cfg.Stuck = func() error {
+		if n.silent.Load() {
+			return errors.New("it is silent")
+		}
+		return nil
+	}
+	return n
+}
+
 // startThree returns three nodes that serve.
 func startThree(t *testing.T) []*testNode {
 	peers := []string{freeAddress(), freeAddress(), freeAddress()}
 	var nodes []*testNode
 	for _, peer := range peers {
-		nodes = append(nodes, &testNode{t: t, cfg: Config{
-			Dir: t.TempDir(), Address: peer, Peers: peers, PeerListen: peer, Clock: time.Now,
-			Log:       slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", peer),
-			WatchDisk: func() func() { return func() {} }, Stuck: func() error { return nil },
-		}})
+		nodes = append(nodes, newNode(t, peer, peers))
 	}
 	startAll(nodes...)
 	return nodes

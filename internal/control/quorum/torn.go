@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -25,7 +24,13 @@ const (
 // or a failed sync, the last writes may be only in the kernel's cache. etcd would take them for
 // durable, and acknowledge them. A sync alone is no cure, as the kernel does not retry a failed write.
 func settleFiles(etcdDir string) error {
-	return errors.Join(settleLog(etcdDir), settleDatabase(etcdDir))
+	return errors.Join(settleLog(etcdDir, func(f *os.File) syncer { return f }), settleDatabase(etcdDir))
+}
+
+// A syncer is the way to a file's disk, through the kernel's cache.
+type syncer interface {
+	io.WriterAt
+	Sync() error
 }
 
 // settleDatabase writes the first two pages again. They name the others, once those are synced.
@@ -37,12 +42,12 @@ func settleDatabase(etcdDir string) error {
 		return err
 	}
 	defer f.Close()
-	return errors.Join(writeAgain(f, 2*int64(os.Getpagesize())), syncDir(datadir.ToSnapDir(etcdDir)))
+	return errors.Join(writeAgain(f, f, 2*int64(os.Getpagesize())), syncDir(datadir.ToSnapDir(etcdDir)))
 }
 
 // settleLog writes the log's last file again. etcd begins a file only once the one before is synced.
-func settleLog(etcdDir string) error {
-	files, err := filepath.Glob(filepath.Join(datadir.ToWALDir(etcdDir), "*.wal"))
+func settleLog(etcdDir string, diskOf func(*os.File) syncer) error {
+	files, err := logFiles(etcdDir)
 	if err != nil || len(files) == 0 {
 		return err
 	}
@@ -60,15 +65,15 @@ func settleLog(etcdDir string) error {
 			return err
 		}
 	}
-	return errors.Join(writeAgain(f, end), syncDir(datadir.ToWALDir(etcdDir)))
+	return errors.Join(writeAgain(f, diskOf(f), end), syncDir(datadir.ToWALDir(etcdDir)))
 }
 
 // writeAgain writes the first bytes of a file over themselves, and syncs it.
-func writeAgain(f *os.File, length int64) error {
-	if _, err := io.CopyBuffer(io.NewOffsetWriter(f, 0), io.NewSectionReader(f, 0, length), make([]byte, 1<<20)); err != nil {
+func writeAgain(f *os.File, to syncer, length int64) error {
+	if _, err := io.CopyBuffer(io.NewOffsetWriter(to, 0), io.NewSectionReader(f, 0, length), make([]byte, 1<<20)); err != nil {
 		return err
 	}
-	return f.Sync()
+	return to.Sync()
 }
 
 // dropTornRecord cuts off the bad record at an offset of etcd's log, if a failed write left it

@@ -1,0 +1,195 @@
+package quorum
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcdversion "go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/rangefeed/rangefeed/internal/sleep"
+)
+
+// writeMany makes more writes than etcd's log keeps, so that a node which is away will need a copy of the database.
+func (n *testNode) writeMany() {
+	mark := NewRecord[*wrapperspb.StringValue](n.Quorum, "mark")
+	for i := range 3 * logEntries {
+		check(n.t, mark.Update(bounded(n.t), func(v *wrapperspb.StringValue) error {
+			v.Value = fmt.Sprint(i)
+			return nil
+		}))
+	}
+}
+
+// loseHold takes the record out of a stopped node's database, and leaves every checksum right.
+func (n *testNode) loseHold() {
+	n.edit(schema.Key, func(b *bbolt.Bucket) error {
+		c := b.Cursor()
+		for revision, value := c.First(); revision != nil; revision, value = c.Next() {
+			if bytes.Contains(value, []byte(hold)) {
+				return c.Delete()
+			}
+		}
+		return errors.New("the database has no hold")
+	})
+}
+
+func TestANodeThatLagsDoesNotCopyDamageAndOutvoteTheSoundOne(t *testing.T) {
+	t.Parallel()
+	for name, write := range map[string]func(*testNode){
+		"an old record is lost":  func(n *testNode) { n.writeHold(); n.writeMany() },
+		"the last write is lost": func(n *testNode) { n.writeMany(); n.writeHold() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := startThree(t)
+			spoilt, sound, lagging := nodes[0], nodes[1], nodes[2]
+			lagging.stop()
+			write(spoilt)
+			sound.checkHold()
+			// An entry that only the sound node has makes it the first leader. The lead then passes to the damaged one, as the third starts.
+			s := sound.member.Load().Server
+			if !sound.Leads() {
+				check(t, passLead(bounded(t), s, sound.self, postTimeout))
+			}
+			spoilt.stop()
+			check(t, s.Process(bounded(t), &raftpb.Message{
+				Type: raftpb.MsgProp.Enum(), From: new(uint64(s.MemberID())), To: new(uint64(s.MemberID())), Entries: []*raftpb.Entry{{}},
+			}))
+			sound.stop()
+			spoilt.loseHold()
+			startAll(nodes...)
+			for _, n := range nodes {
+				n.checkHold()
+			}
+			if kept := sound.retired("*"); len(kept) > 0 {
+				t.Errorf("the sound node gave up its data: %v", kept)
+			}
+		})
+	}
+}
+
+func TestALoneNodeNoticesDamageThatPassesEveryChecksum(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*testNode){
+		"a lost write": (*testNode).loseHold,
+		"a compaction from the future": func(n *testNode) {
+			revision := append(binary.BigEndian.AppendUint64(nil, 1<<20), "_\x00\x00\x00\x00\x00\x00\x00\x00"...)
+			n.edit(schema.Meta, func(b *bbolt.Bucket) error { return b.Put(schema.FinishedCompactKeyName, revision) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNode(t, "", nil)
+			startAll(n)
+			n.writeHold()
+			n.stop()
+			damage(n)
+			q, err := Open(n.cfg)
+			check(t, err)
+			if err := q.Run(bounded(t)); !errors.Is(err, errDamaged) {
+				t.Errorf("the node ended with %v", err)
+			}
+		})
+	}
+}
+
+// The third node answers no hello, so no comparison can settle it. The damaged one might become the leader, and be copied.
+func TestANodeThatSkipsWritesAsItCatchesUpNoticesWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	nodes := startThree(t)
+	n := nodes[2]
+	n.stop()
+	nodes[0].writeHold()
+	applied := nodes[0].member.Load().Server.AppliedIndex()
+	n.edit(schema.Meta, func(b *bbolt.Bucket) error {
+		return b.Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, applied))
+	})
+	nodes[1].silent.Store(true)
+	n.start()
+	for ctx := bounded(t); len(n.retired(identityName)) == 0; {
+		if !sleep.For(ctx, retryPause) {
+			t.Fatalf("the node says that %s", n.Waiting())
+		}
+	}
+	n.checkHold()
+}
+
+// The sender may have been damaged since it started, and so since it checked itself.
+func TestADamagedCopyOfTheDatabaseIsRefused(t *testing.T) {
+	t.Parallel()
+	nodes := startThree(t)
+	sender, receiver := nodes[0], nodes[1]
+	sender.writeHold()
+	key := []byte("later")
+	_, err := sender.member.Load().Server.Put(bounded(t), &etcdserverpb.PutRequest{Key: key, Value: seal(key, nil)})
+	check(t, err)
+	sender.stop()
+	whole, err := sender.checkDatabase()
+	check(t, err)
+	sender.loseHold()
+	database, err := os.ReadFile(sender.database())
+	check(t, err)
+	s := receiver.member.Load().Server
+	message, err := proto.Marshal(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(memberAt(s, sender.self)), To: new(uint64(s.MemberID())), Term: new(uint64(1)),
+		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &whole.applied.Index}},
+	})
+	check(t, err)
+	body := bytes.Join([][]byte{binary.BigEndian.AppendUint64(nil, uint64(len(message))), message, database}, nil)
+	req, err := http.NewRequestWithContext(bounded(t), http.MethodPost, "http://"+receiver.self+rafthttp.RaftSnapshotPrefix, bytes.NewReader(body))
+	check(t, err)
+	req.Header.Set("X-Etcd-Cluster-ID", s.Cluster().ID().String())
+	req.Header.Set("X-Server-Version", etcdversion.Version)
+	req.Header.Set("X-Min-Cluster-Version", etcdversion.MinClusterVersion)
+	resp, err := http.DefaultClient.Do(req)
+	check(t, err)
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the copy got %s", resp.Status)
+	}
+}
+
+// Such a node's log has none of the writes, so it cannot show that the last is missing.
+func TestANodeThatHasJustCopiedTheDatabaseNoticesTheLossOfItsLastWrite(t *testing.T) {
+	t.Parallel()
+	nodes := startThree(t)
+	n := nodes[2]
+	n.stop()
+	nodes[0].writeMany()
+	nodes[0].writeHold()
+	startAll(n)
+	n.checkHold()
+	n.stop()
+	check(t, second(n.checkDatabase()))
+	n.loseHold()
+	n.edit(schema.Meta, func(b *bbolt.Bucket) error {
+		return errors.Join(b.Delete(schema.ScheduledCompactKeyName), b.Delete(schema.FinishedCompactKeyName))
+	})
+	if _, err := n.checkDatabase(); !errors.Is(err, errDamaged) {
+		t.Errorf("its check gave %v", err)
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func FuzzEnvelope(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x00\x00\x00\x00\x02\x08\x07database"))
+	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\xff"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if envelope, _, err := readEnvelope(bytes.NewReader(body)); err == nil && !bytes.HasPrefix(body, envelope) {
+			t.Errorf("%q begins with %q", body, envelope)
+		}
+	})
+}
