@@ -24,8 +24,11 @@ A founding at which every node's clock is wrong cannot be noticed, since nothing
 
 **Found in review.** Every restart of all control nodes was allowed an hour of its own. Three restarts, on clocks that had leapt 50 minutes further each time, left
 timestamps so far ahead that it took months to wear off. Now what they gain without a monotonic clock's proof is recorded with the mark, and comes off the hour.
-It is earned back at a tenth of real time, which is as fast as a lead wears off. The cost is that a second long outage soon after the first also needs the command.
-Clocks that stay wrong, and leap again at each of several restarts that are hours apart, can still add up. Nothing can tell that from real outages.
+
+The hour was then earned back at a tenth of real time, as fast as a lead wears off. But a lead does not wear off while the clocks stay wrong, so restarts that were hours apart still added up.
+Nothing can tell those from real outages, so now there is a hard limit. The hour is earned back only as a lead is really given up, by an operator's confirmation, or at the thousandth that a clock
+may drift anyway. A node that vouches for an outage used to confirm the clocks, and so renew the hour. It now only brings the mark forward. The cost is that outages of all control nodes
+which come to over an hour within six weeks need the command.
 
 A leap that was believed also cut short the wait before a timeline is called settled, which was measured in timestamps. That wait now begins again after each leap.
 

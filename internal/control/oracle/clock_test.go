@@ -166,6 +166,27 @@ func TestRestartsOnClocksThatLeapAgainAndAgainDoNotAddUp(t *testing.T) {
 	}
 }
 
+// The clocks stay wrong, so no lead wears off, and each leap looks like an outage.
+func TestRestartsThatAreHoursApartOnClocksThatStayWrongDoNotAddUp(t *testing.T) {
+	const leap, uptime = 50 * time.Minute, 10 * time.Hour
+	c := newClock(timestamp.At(epoch), timestamp.Max, 0)
+	for offset := leap; offset <= 10*leap; offset += leap {
+		if next, err := restart(c, epoch.Add(c.baseAt+offset), 0); err == nil {
+			c = next
+		}
+		if lead := run(&c, uptime, by(offset)); lead > MaxOutage+MaxStep+2*c.baseAt/1000 {
+			t.Fatalf("after %s, and leaps of %s in all, timestamps are %s ahead", c.baseAt, offset, lead)
+		}
+	}
+}
+
+func TestALeadThatHasWornOffLeavesTheWholeHourForOutages(t *testing.T) {
+	c, err := restart(newClock(timestamp.At(epoch), timestamp.Max, 0), epoch.Add(50*time.Minute), 0)
+	if run(&c, 10*MaxOutage, by(0)); err != nil || c.unproven != 0 {
+		t.Errorf("%s are still used: %v", c.unproven, err)
+	}
+}
+
 // restart returns the clock of a node that has just started, after c has written its last mark.
 func restart(c clock, wall time.Time, confirmed timestamp.TS) (clock, error) {
 	r := &pb.OracleRecord{Mark: uint64(timestamp.At(c.base).Add(window)), Confirmed: uint64(confirmed)}
@@ -181,7 +202,7 @@ func TestTheHourForOutagesIsEarnedBackByTimeOrAConfirmation(t *testing.T) {
 		uptime             time.Duration
 		confirmed, refused bool
 	}{
-		{}, {uptime: 6 * time.Hour, refused: true}, {uptime: time.Hour}, {refused: true}, {confirmed: true}, {},
+		{}, {uptime: 600 * time.Hour, refused: true}, {uptime: 100 * time.Hour}, {refused: true}, {confirmed: true}, {},
 	} {
 		run(&c, step.uptime, by(down))
 		wall := epoch.Add(c.baseAt + down + outage)

@@ -82,13 +82,14 @@ func TestARestartedNodeDoesNotConfirmAnEpochThatHasASuccessorOnRecord(t *testing
 
 // Two nodes come back after five hours, and one of them leads etcd. Only the third has seen the time pass.
 func TestANodeThatHasStayedUpVouchesForAsMuchTimeAsItHasSeenPass(t *testing.T) {
-	const outage = 5 * time.Hour
+	const outage, used = 5 * time.Hour, 50 * time.Minute
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	cfg := Config{Quorum: startQuorum(t), Address: "127.0.0.1:1"}
 	leader, last := New(cfg), timestamp.At(time.Now().Add(-outage))
 	err := leader.record.Update(ctx, func(r *pb.OracleRecord) error {
 		r.Epoch, r.Holder, r.Mark, r.Ceiling = 1, "127.0.0.1:2", uint64(last.Add(window)), uint64(last.Add(MaxStep))
+		r.UnprovenMillis = used.Milliseconds()
 		return nil
 	})
 	if err != nil {
@@ -103,6 +104,18 @@ func TestANodeThatHasStayedUpVouchesForAsMuchTimeAsItHasSeenPass(t *testing.T) {
 		if _, err := leader.claim(ctx, 1); (err == nil) != (seen == outage) {
 			t.Errorf("after a node has seen %s pass, the claim ends with %v", seen, err)
 		}
+	}
+	// It cannot vouch for what the clocks gained in earlier outages.
+	r := leader.record.Local()
+	if now := time.Duration(r.UnprovenMillis) * time.Millisecond; (now - used).Abs() > time.Minute {
+		t.Errorf("%s of the hour for outages were used, and now %s are", used, now)
+	}
+	var leapt time.Duration
+	for _, leap := range r.Leaps {
+		leapt += time.Duration(leap.Millis) * time.Millisecond
+	}
+	if (leapt - outage).Abs() > time.Minute {
+		t.Errorf("leaps of %s are recorded", leapt)
 	}
 }
 

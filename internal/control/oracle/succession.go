@@ -60,6 +60,7 @@ func (k reckoning) succeed(r *pb.OracleRecord, witness bool, wall time.Time, ela
 		c.base = c.base.Add(min(passed, wall.Sub(c.base))) // This much is proven.
 	}
 	c.physical(wall, elapsed)
+	c.unproven += min(max(floor.Time().Sub(wall), 0), window) // The jump to the mark is a gain too.
 	// No oracle has seen the time pass since the mark was written, a window below it.
 	c.gained = c.base.Sub(floor.Time()) + window
 	return c, nil
