@@ -84,9 +84,8 @@ In each of these, a cluster that was restored and one that was not look the same
 A position whose evidence is gone used to be the first, and was accepted. [It is now checked or refused](bugs/a-position-that-could-not-be-checked-was-served.md).
 So is one that [two stores lost out of reach of the third](bugs/two-old-disks-began-no-timeline.md).
 
-1. **A capture node has not heard yet.** To it, stores that are being restored are stores that are down, and it must go on serving its log through
-   an outage. New requests ask control first, so this concerns only open feeds, and their next position is checked like any other. A node that
-   does not hear from control [stops after four seconds](bugs/a-capture-node-that-was-cut-off-served-its-log-for-ever.md).
+1. **A batch is already on its way.** Nothing can call it back, and its position is checked like any other. A node
+   [begins no batch once a restored store serves](bugs/a-capture-node-that-was-cut-off-served-its-log-for-ever.md).
 2. **Memory was restored too.** No process has started, and none remembers anything later.
 
 ## What the tests showed

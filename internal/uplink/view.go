@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -116,9 +115,6 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 		l.view = &next
 		close(l.changed)
 		l.changed = make(chan struct{})
-	}
-	if news {
-		l.heardAt.Store(new(time.Now()))
 	}
 }
 

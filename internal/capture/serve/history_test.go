@@ -338,7 +338,8 @@ func TestAFeedWaitsWhileItsNodeMayHaveMissedARestore(t *testing.T) {
 	for next() != "checkpoint" {
 		continue
 	}
-	w.locked(func() { w.unheard = true })
+	w.locked(func() { w.controlDown = true })
+	time.Sleep(timeline.Lease)
 	w.commit(put("invoice/1", "1450"))
 	for heartbeats := 0; heartbeats < 3; {
 		switch next() {
@@ -348,20 +349,43 @@ func TestAFeedWaitsWhileItsNodeMayHaveMissedARestore(t *testing.T) {
 			heartbeats++
 		}
 	}
-	w.locked(func() { w.unheard = false })
+	w.locked(func() { w.controlDown = false })
 	for next() != "change" {
 		continue
 	}
 }
 
-// A credulous control is always thought to have been heard, as it is if the node's clock stands still.
-type credulous struct{ *world }
-
-func (credulous) HeardWithin(time.Duration) bool { return true }
+// The reader has stalled, so the lost change is still in the node: in its log, or among what it has merged.
+func TestAStalledFeedSendsNothingOfWhatARestoreHasLost(t *testing.T) {
+	for _, shards := range []uint32{1, 2} {
+		w := newWorld(t)
+		var f *front
+		for i := range shards {
+			f = w.start(change.Partition{Index: i, Of: shards})
+		}
+		from := w.tick()
+		for i := range 64 {
+			w.commit(put(fmt.Sprint("load/", i), strings.Repeat("v", 512<<10)))
+		}
+		lost := w.commit(put("invoice/1", "1450"))
+		feed := f.feed("from=%d", from)
+		defer feed.Body.Close()
+		feed.await("change")
+		w.locked(func() { w.controlDown = true })
+		for heartbeats := 0; heartbeats < 3; {
+			switch e := feed.next(); {
+			case e.Type == "" || e.Type == "change" && e.TS == lost:
+				t.Fatalf("with %d shards and no word from control, the node sent %q at %d", shards, e.Type, e.TS)
+			case e.Type == "heartbeat":
+				heartbeats++
+			}
+		}
+	}
+}
 
 func TestNoCheckpointIsFarBeyondTheMarkThatItsNodeHasHeard(t *testing.T) {
 	w := newWorld(t)
-	feed := w.start(unsharded, func(c *serve.Config) { c.Control = credulous{w} }).feed("")
+	feed := w.start(unsharded).feed("")
 	defer feed.Body.Close()
 	feed.await("checkpoint")
 	var ceiling timestamp.TS

@@ -134,7 +134,7 @@ func (f *feed) sendAnswered(ctx context.Context, changes change.Block, patience 
 			part.Checkpoint, p.checkpoint = p.checkpoint, nil
 		}
 		release := f.hold(p.bytes())
-		err := f.send(part)
+		err := f.send(ctx, part)
 		release()
 		if err != nil {
 			return err

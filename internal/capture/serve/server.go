@@ -13,8 +13,8 @@
 //     which then holds one batch and nothing that another reader needs.
 //   - A feed that stops for a reason that resuming can cure just closes. Only
 //     a final refusal is reported in the stream.
-//   - A feed sends nothing that it has read after the end of the timeline in
-//     which its position was last checked. It waits while the node might have missed that end.
+//   - A feed sends only under a lease from a quorum of control, of the timeline in which
+//     its position was last checked. The lease ends before any restored store serves.
 package serve
 
 import (
@@ -39,7 +39,6 @@ import (
 // Control is what the front asks of control. *uplink.Link is one.
 type Control interface {
 	backfill.Directory
-	HeardWithin(time.Duration) bool
 	Timestamp(context.Context) (timestamp.TS, error)
 	Horizon(context.Context) (timestamp.TS, error)
 	Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error)
@@ -101,8 +100,7 @@ type Limits struct {
 	// it spent waiting for the reader also ends the turn. Default: 5s.
 	ScanTurn time.Duration
 	// ControlTimeout is how long a request waits for control before it is told
-	// to try again, and how long a feed goes on without word from control. It
-	// outlasts a failover of the oracle. Default: 4s.
+	// to try again. It outlasts a failover of the oracle. Default: 4s.
 	ControlTimeout time.Duration
 	// Heartbeat is how long a feed goes without a checkpoint or a heartbeat.
 	// Default: 1s.
@@ -130,6 +128,7 @@ type Server struct {
 	shards   *client.Client
 	scans    *scanSlots
 	recounts *recounts
+	lease    *lease
 	listings *semaphore.Weighted
 	readers  *readers
 	metrics  metrics
@@ -163,6 +162,7 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		stores:   backfill.New(backfill.Config{Directory: cfg.Control, Dial: n.Dial, CallBytes: rowBytes, PreviousBytes: previousBytes}),
 		scans:    newScanSlots(cfg.Limits),
 		recounts: newRecounts(),
+		lease:    newLease(cfg.Control, cfg.ControlTimeout),
 		listings: semaphore.NewWeighted(maxListings),
 		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
 
@@ -180,6 +180,7 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 // Close releases the connections to other nodes, after the node has stopped serving.
 func (s *Server) Close() {
 	s.recounts.close()
+	s.lease.close()
 	s.stores.Close()
 	_ = s.shards.Close() // Nothing is in flight on them.
 }

@@ -65,8 +65,11 @@ func (s *Server) auditShard(ctx context.Context, r *request) (total change.Sum, 
 		}
 		sum, reached, err := s.sumWhile(ctx, r, from, r.Until, advancing)
 		release()
-		if total, from = total.Plus(sum), reached; err != nil || from == r.Until {
-			return total, err
+		if err != nil {
+			return change.Sum{}, err
+		}
+		if total, from = total.Plus(sum), reached; from == r.Until {
+			return total, s.confirm(ctx, r, time.Time{})
 		}
 		for !advancing() {
 			if !sleep.For(ctx, s.cfg.Heartbeat/pulsesPerHeartbeat) {

@@ -184,11 +184,6 @@ func (w *world) View() (*uplink.View, <-chan struct{}) {
 	return view, nil
 }
 
-func (w *world) HeardWithin(time.Duration) (heard bool) {
-	w.locked(func() { heard = !w.unheard })
-	return heard
-}
-
 func (w *world) timeline() uint64 {
 	view, _ := w.View()
 	return view.Timelines.Current()

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // A control node that has lost the other two may have been left behind when they and the stores were restored.
@@ -18,7 +17,7 @@ func TestAReplayWaitsWhileItsNodeHearsOnlyAControlNodeWithoutAQuorum(t *testing.
 	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
 	feed, last := s.stalledReplay()
 	each(s.Controls[1:], (*cluster.Node).Pause) // After a kill they might begin a timeline, which may close the feed.
-	time.Sleep(8 * time.Second)                 // Twice as long as a feed goes on without word from control.
+	time.Sleep(8 * time.Second)                 // Far longer than a feed goes on without word from control.
 	heartbeats := 0
 	feed.upTo(func(e event) bool {
 		if e.Type == "change" && e.TS == last {
@@ -34,9 +33,6 @@ func TestAReplayWaitsWhileItsNodeHearsOnlyAControlNodeWithoutAQuorum(t *testing.
 }
 
 func TestAFeedThatIsOpenDuringARestoreSendsNothingMoreOfWhatWasLost(t *testing.T) {
-	if knownbug.Expected(t, "A feed that is open during a restore can go on for four seconds") {
-		return
-	}
 	s := startSite(t, cluster.Config{Captures: 1})
 	backup := s.backUpFrozen()
 	feed, lost := s.stalledReplay()
