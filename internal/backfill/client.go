@@ -54,7 +54,7 @@ type Client struct {
 type Keys struct {
 	Set       span.Set
 	Partition change.Partition
-	// Kept has Sum count what the stores still have below the horizon, and not refuse.
+	// Kept has Sum and Scan read what the stores still have below the horizon, and not refuse.
 	// That is every change only above timeline.Chain.Spare, so it must not be given out as an audit.
 	Kept bool
 }

@@ -47,7 +47,11 @@ func (c *Client) scan(ctx context.Context, keys Keys, from, until timestamp.TS, 
 	if until <= from {
 		return nil
 	}
-	return c.read(ctx, query{pb.HistoryRequest_KIND_CHANGES, keys.Partition, from, until}, keys.Set, storesAtOnce,
+	kind := pb.HistoryRequest_KIND_CHANGES
+	if keys.Kept {
+		kind = pb.HistoryRequest_KIND_KEPT_CHANGES
+	}
+	return c.read(ctx, query{kind, keys.Partition, from, until}, keys.Set, storesAtOnce,
 		func(resp *pb.HistoryResponse) error {
 			if len(resp.GetChanges()) == 0 {
 				return nil
@@ -98,7 +102,7 @@ func (c *Client) read(ctx context.Context, q query, keys span.Set, storesAtOnce 
 		return nil
 	}
 	largeCalls := maxStoresAtOnce
-	if q.kind != pb.HistoryRequest_KIND_CHANGES { // The answer is a sum, however much was read.
+	if q.kind == pb.HistoryRequest_KIND_SUM || q.kind == pb.HistoryRequest_KIND_KEPT_SUM { // The answer is a sum, however much was read.
 		largeCalls = storesAtOnce
 	}
 	r := &reading{Client: c, query: q, take: take, large: make(chan struct{}, largeCalls)}

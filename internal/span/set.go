@@ -77,3 +77,12 @@ func (s Set) Intersect(sp Span) Set {
 	}
 	return out
 }
+
+// Within returns the keys that are in both sets.
+func (s Set) Within(other Set) Set {
+	out := Set{listed: true}
+	for _, sp := range other.Spans() {
+		out.spans = append(out.spans, s.Intersect(sp).spans...)
+	}
+	return out
+}

@@ -58,12 +58,12 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 	}
 	chain := c.Timelines
 	i := chain.index(p.Timeline)
-	forgotten := i < 0 && len(chain) >= minTimelines && p.TS <= timestamp.TS(chain[0].Began).Add(markLag)
+	forgotten := i < 0 && chain.mayHaveForgotten(p.TS)
 	switch {
 	case forgotten && p.TS < c.Horizon:
 		return nil, &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
 	case forgotten:
-		return nil, &UncheckedError{fmt.Sprintf("the cluster has restarted more than %d times since", len(chain)-1), c.Horizon}
+		return nil, &UncheckedError{fmt.Sprintf("the cluster has restarted more than %d times, and has forgotten the shortest runs between", MaxTimelines-1), c.Horizon}
 	case i < 0:
 		return nil, setBack("the position is from a timeline that its disks have no record of")
 	case i == len(chain)-1:

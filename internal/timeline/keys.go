@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -11,16 +12,20 @@ import (
 
 // Keys names the keys that a position's evidence is about. It spells them out unless
 // that is very long, so that the evidence can be checked for a consumer that resumes
-// with other keys. Otherwise it is their hash.
+// with other keys. Otherwise it abridges each prefix, or is the hash of a start and an end.
 type Keys string
 
 // maxKeysBytes is enough for the most prefixes that a feed may have, at 30 bytes each.
 const maxKeysBytes = 2 << 10
 
+// headBytes of each abridged prefix are spelled out, which lets the most prefixes fit.
+const headBytes = 19
+
 // The first byte of a Keys says what follows it.
 const (
 	keysBetween  = 'b' // The partition, a start and an end.
 	keysPrefixed = 'p' // The partition, and prefixes.
+	keysAbridged = 'a' // The partition, and each prefix's first bytes, length and hash.
 	keysHashed   = 'h'
 )
 
@@ -32,7 +37,7 @@ func KeysOf(set span.Set, partition change.Partition) Keys {
 	}
 	b := binary.AppendUvarint([]byte{keysPrefixed}, uint64(partition.Index))
 	b = binary.AppendUvarint(b, uint64(partition.Of))
-	spans := set.Spans()
+	spans, partitionEnd := set.Spans(), len(b)
 	for _, sp := range spans {
 		b = appendCounted(b, sp.Start)
 	}
@@ -40,15 +45,23 @@ func KeysOf(set span.Set, partition change.Partition) Keys {
 		b[0] = keysBetween
 		b = appendCounted(b, spans[0].End)
 	}
-	if len(b) > maxKeysBytes {
-		b = binary.BigEndian.AppendUint64([]byte{keysHashed}, xxhash.Sum64(b))
+	if len(b) <= maxKeysBytes {
+		return Keys(b)
+	}
+	if !spans[0].Equal(span.Prefix(spans[0].Start)) {
+		return Keys(binary.BigEndian.AppendUint64([]byte{keysHashed}, xxhash.Sum64(b)))
+	}
+	b[0], b = keysAbridged, b[:partitionEnd]
+	for _, sp := range spans {
+		b = appendCounted(b, sp.Start[:min(len(sp.Start), headBytes)])
+		b = binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(len(sp.Start))), xxhash.Sum64(sp.Start))
 	}
 	return Keys(b)
 }
 
 // Decode returns the keys, or false if they are not spelled out.
 func (k Keys) Decode() (span.Set, change.Partition, bool) {
-	if k == "" || k[0] == keysHashed {
+	if k == "" || k[0] != keysBetween && k[0] != keysPrefixed {
 		return span.Set{}, change.Partition{}, false
 	}
 	d := decoder{rest: []byte(k[1:])}
@@ -66,4 +79,36 @@ func (k Keys) Decode() (span.Set, change.Partition, bool) {
 	}
 	// Anyone can make up a history, so only what KeysOf would write is taken.
 	return set, partition, !set.Empty() && partition.Index < max(partition.Of, 1) && KeysOf(set, partition) == k
+}
+
+// An Abridgement is enough of some long prefixes to tell which keys begin with one.
+type Abridgement struct {
+	// Cover has all of those keys, and may have others.
+	Cover     span.Set
+	Partition change.Partition
+	prefixes  []hashedPrefix
+}
+
+type hashedPrefix struct{ length, hash uint64 }
+
+// Abridgement returns false unless the keys are abridged.
+func (k Keys) Abridgement() (a Abridgement, ok bool) {
+	if k == "" || k[0] != keysAbridged {
+		return a, false
+	}
+	d := decoder{rest: []byte(k[1:])}
+	a.Partition = change.Partition{Index: uint32(d.varying()), Of: uint32(d.varying())}
+	var heads [][]byte
+	for len(d.rest) > 0 && !d.failed {
+		heads, a.prefixes = append(heads, d.counted()), append(a.prefixes, hashedPrefix{d.varying(), d.fixed()})
+	}
+	a.Cover = span.Prefixes(heads...)
+	return a, !d.failed && len(heads) <= span.MaxPrefixes && a.Partition.Index < max(a.Partition.Of, 1)
+}
+
+// Has reports whether a key begins with one of the prefixes.
+func (a Abridgement) Has(key []byte) bool {
+	return slices.ContainsFunc(a.prefixes, func(p hashedPrefix) bool {
+		return p.length <= uint64(len(key)) && xxhash.Sum64(key[:p.length]) == p.hash
+	})
 }

@@ -225,13 +225,53 @@ func TestAChainIsBoundedAndForgetsNoPositionThatItCouldServe(t *testing.T) {
 	if lacking.changes = nil; !errors.As(lacking.judge(t, own, at(9000)), new(*DivergedError)) {
 		t.Error("a position whose change is gone has not diverged")
 	}
+	brief := d.chain.At(clusterID, timestamp.TS(d.chain[MaxTimelines-minTimelines].Began)+1)
 	restart(1)
-	if err := d.judge(t, own, at(9000)); !errors.As(err, new(*UncheckedError)) || len(d.chain) != MaxTimelines {
+	if err := d.judge(t, brief, at(9000)); !errors.As(err, new(*UncheckedError)) || len(d.chain) != MaxTimelines {
 		t.Errorf("once its timeline is forgotten, with %d left: %v", len(d.chain), err)
 	}
 	d.horizon = at(8000)
 	if restart(1); !errors.As(d.judge(t, own, at(9000)), new(*timestamp.TooOldError)) || len(d.chain) != minTimelines+1 {
 		t.Errorf("%d timelines are kept below the horizon, or its position is not too old", len(d.chain))
+	}
+}
+
+func TestALoopOfRestartsForgetsOnlyItsOwnTimelines(t *testing.T) {
+	d, now := disks{chain: Chain{}.Begin(1, at(100))}, int64(100)
+	var positions []Position
+	run := func(seconds int64) Position {
+		now += seconds
+		d.chain = d.chain.Raise(at(now), at(now))
+		p := d.chain.At(clusterID, at(now))
+		d.chain = d.chain.Begin(d.chain.Current()+1, at(now))
+		return p
+	}
+	var backups []disks
+	for range 3 {
+		positions = append(positions, run(600))
+		for i := range MaxTimelines {
+			if run(5); i%100 == 0 {
+				backups = append(backups, disks{chain: d.chain.Begin(1<<40, at(now))})
+			}
+		}
+	}
+	for _, p := range append(positions, run(5)) {
+		if err := d.judge(t, p, at(now)); err != nil || len(d.chain) != MaxTimelines {
+			t.Errorf("with %d timelines, the position at %s got %v", len(d.chain), clock(p.TS), err)
+		}
+	}
+	// A replay passes through the times of forgotten timelines.
+	for second := int64(101); second <= now; second += 23 {
+		p := d.chain.At(clusterID, at(second))
+		if err := d.judge(t, p, at(now)); err != nil {
+			t.Fatalf("a new position at %s got %v", clock(p.TS), err)
+		}
+		for _, restored := range backups {
+			copied := timestamp.TS(restored.chain[len(restored.chain)-1].Began)
+			if p.TS > copied && restored.judge(t, p, at(now)) == nil {
+				t.Fatalf("disks from %s accept a position at %s", clock(copied), clock(p.TS))
+			}
+		}
 	}
 }
 
@@ -337,9 +377,13 @@ func TestKeysAreSpelledOutIfShort(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(Position{TS: 9, Settled: 3}.String(), "b\x00\x00\x01a\x01b")
 	f.Add(Position{TS: 9, Keys: allKeys, Newer: Window{From: 5}}.String(), "p\x01\x02\x01a\x01b")
+	f.Add("k", string(KeysOf(span.Prefixes(make([]byte, 3000)), change.Partition{})))
 	f.Fuzz(func(t *testing.T, history, keys string) {
 		if set, partition, ok := Keys(keys).Decode(); ok && KeysOf(set, partition) != Keys(keys) {
 			t.Fatalf("%q was taken for %v", keys, set)
+		}
+		if abridged, ok := Keys(keys).Abridgement(); ok {
+			abridged.Has([]byte(history)) // It must only return.
 		}
 		p, err := Parse(history)
 		if err != nil {

@@ -28,15 +28,22 @@ refuse good ones after each restart that follows a forced `gc`.
 stalled consumer was refused though nothing had been restored. Now a feed counts its last seconds again whenever its evidence reaches too far below what it has heard to be settled. Each timeline records the
 least that any node with an unsettled position can have heard, and the stores go by that. These counts may read below the horizon too.
 
-**What is left.** A position now spells out keys of up to 2 KiB, where it was 64 bytes. A sink of a few tables was over that, and a new table or a dead letter's look-up got 400 after a power cut.
-The cost is a longer `history` for such feeds, of up to 3,000 characters. Three refusals remain, each of which would otherwise be a guess:
+**Fewer refusals.** A position spells out keys of up to 2 KiB, where it was 64 bytes. A sink of a few tables was over that, and a new table or a dead letter's look-up got 400 after a power cut.
+The cost is a longer `history` for such feeds, of up to 3,000 characters. Later, three more cases were narrowed:
 
-- Keys of over 2 KiB. A feed's may come to 256 KiB, which no URL can carry.
-- Keys that the caller may no longer read. To count them would let a made-up history test guesses about them.
+- Longer prefixes are abridged to their first bytes, their length and their hash. Capture scans what the first bytes cover, and counts the keys that match.
+- Where not all of the keys can be counted, those that can are: the ones that the caller may read, or for a very long start and end, the request's. A sum that matches is still proof.
+- A full chain forgets its shortest timeline, and never its oldest or its last 64. So a loop of restarts no longer costs the position of a consumer that stopped before it.
+
+**What is left.** Each of these refusals would otherwise be a guess.
+
+- Changes to keys that the caller may no longer read. The answer would have to depend on them, which lets a made-up history test guesses. Signing histories would stop that, but
+  a reader that merges shards writes its own.
+- A start and an end of over 2 KiB. A hash cannot say which keys lie between them.
 - A timeline that has been forgotten. A restored cluster must draw another id than the lost one did, so no bounded record can recognize every id.
 
-`TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged` shows the fix. `TestAClusterThatWasNeverSetBackAcceptsAPositionOfVeryLongOrForbiddenKeysWithOtherKeys` and
-`TestAClusterThatWasNeverSetBackAcceptsAPositionAfterAnyNumberOfRestarts` are expected to fail.
+`TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged`, `TestAPositionOfVeryLongPrefixesIsCheckedWithAnyOtherKeys` and `TestALoopOfRestartsForgetsOnlyItsOwnTimelines` show the fixes.
+`TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseLastChangesItMayNotCount` and `TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts` are expected to fail.
 
 **Tests.** `TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseEvidenceWouldBeLong`, `TestTheEvidenceOfACheckpointThatCoversALongTimeIsShort`,
 `TestASnapshotsHeaderVouchesForItsRowsThoughTheStoresWereSlowToCount`, `TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt`, `TestAFeedFromTheHorizonVouchesForTheChangesBelowIt`,

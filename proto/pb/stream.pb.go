@@ -117,6 +117,8 @@ const (
 	HistoryRequest_KIND_ROWS HistoryRequest_Kind = 3
 	// KIND_SUM of the changes that the store still has, even below the horizon.
 	HistoryRequest_KIND_KEPT_SUM HistoryRequest_Kind = 4
+	// KIND_CHANGES of the same.
+	HistoryRequest_KIND_KEPT_CHANGES HistoryRequest_Kind = 5
 )
 
 // Enum value maps for HistoryRequest_Kind.
@@ -127,13 +129,15 @@ var (
 		2: "KIND_SUM",
 		3: "KIND_ROWS",
 		4: "KIND_KEPT_SUM",
+		5: "KIND_KEPT_CHANGES",
 	}
 	HistoryRequest_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED": 0,
-		"KIND_CHANGES":     1,
-		"KIND_SUM":         2,
-		"KIND_ROWS":        3,
-		"KIND_KEPT_SUM":    4,
+		"KIND_UNSPECIFIED":  0,
+		"KIND_CHANGES":      1,
+		"KIND_SUM":          2,
+		"KIND_ROWS":         3,
+		"KIND_KEPT_SUM":     4,
+		"KIND_KEPT_CHANGES": 5,
 	}
 )
 
@@ -1220,7 +1224,7 @@ const file_stream_proto_rawDesc = "" +
 	"\vHistoryPart\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"\x91\x03\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"\xa8\x03\n" +
 	"\x0eHistoryRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.rangefeed.v1.HistoryRequest.KindR\x04kind\x12/\n" +
@@ -1231,13 +1235,14 @@ const file_stream_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\a \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
-	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\"^\n" +
+	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\"u\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_CHANGES\x10\x01\x12\f\n" +
 	"\bKIND_SUM\x10\x02\x12\r\n" +
 	"\tKIND_ROWS\x10\x03\x12\x11\n" +
-	"\rKIND_KEPT_SUM\x10\x04\"\x9a\x02\n" +
+	"\rKIND_KEPT_SUM\x10\x04\x12\x15\n" +
+	"\x11KIND_KEPT_CHANGES\x10\x05\"\x9a\x02\n" +
 	"\x0fHistoryResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x16\n" +

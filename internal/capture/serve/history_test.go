@@ -128,19 +128,27 @@ func TestAnAcknowledgementOfAnotherClustersCheckpointIsRefused(t *testing.T) {
 func TestAMadeUpHistoryCannotTestGuessesAboutForbiddenKeys(t *testing.T) {
 	w := newWorld(t)
 	as := w.startSecure()
-	wrong := w.timelines.At(w.id, w.commit(put("pay/1", "secret")))
-	wrong.Keys, wrong.Older.From, wrong.Newer.From = timeline.KeysOf(span.Prefixes([]byte("pay/")), unsharded), wrong.Settled, wrong.TS // It guesses at no change.
-	right := wrong
-	right.Older.Sum.Add(w.history[0])
-	w.restart(0)
-	for role, told := range map[certs.Role]bool{certs.Admin: true, certs.Consumer: false} {
-		answer := func(p timeline.Position) string {
-			req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
-			_, err := must(as(role, "x").Read(testContext(t), req)).Recv()
-			return fmt.Sprint(err)
+	long := "pay/" + strings.Repeat("k", 3000)
+	for _, prefix := range []string{"pay/", long} {
+		none := w.timelines.At(w.id, w.commit(put(long, "secret")))
+		none.Keys, none.Older.From, none.Newer.From = timeline.KeysOf(span.Prefixes([]byte(prefix)), unsharded), none.TS-1, none.TS
+		secret := none
+		secret.Older.Sum.Add(w.history[len(w.history)-1])
+		answers := map[certs.Role][]string{}
+		for _, lost := range []timestamp.TS{0, none.TS} { // Each guess is right once, and wrong once.
+			w.restart(lost)
+			for _, role := range []certs.Role{certs.Admin, certs.Consumer} {
+				for _, guess := range []timeline.Position{none, secret} {
+					req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(guess.TS)), History: guess.String()}
+					_, err := must(as(role, "x").Read(testContext(t), req)).Recv()
+					answers[role] = append(answers[role], fmt.Sprint(err))
+				}
+			}
 		}
-		if a, b := answer(right), answer(wrong); (a != b) != told {
-			t.Errorf("the %s got %s for a right guess, and %s for a wrong one", role, a, b)
+		for role, got := range answers {
+			if told := role == certs.Admin; (got[0] != got[2]) != told || (got[1] != got[3]) != told {
+				t.Errorf("the %s got %q with the secret there, and %q without", role, got[:2], got[2:])
+			}
 		}
 	}
 }
@@ -168,14 +176,18 @@ func TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged(t *testing.T) 
 	w := newWorld(t)
 	f, from, long := w.start(unsharded), w.tick(), strings.Repeat("k", 3000)
 	lost := w.commit(put(long, "1"))
-	hashed, spelled := f.position(fmt.Sprintf("from=%d&prefix=%s", from, long)), f.position(fmt.Sprintf("from=%d&prefix=k", from))
+	hashed, spelled := f.position(fmt.Sprintf("from=%d&start=%s&end=l", from, long)), f.position(fmt.Sprintf("from=%d&prefix=k", from))
+	abridged := f.position(fmt.Sprintf("from=%d&prefix=%s", from, long))
 	status, header := f.resume(spelled.TS, spelled.History, "")
 	if other, _ := f.resume(hashed.TS, hashed.History, ""); status != http.StatusOK || other != http.StatusOK {
 		t.Fatalf("within their timeline, the positions got %d and %d", status, other)
 	}
 	w.restart(lost)
+	if status, _ := f.resume(abridged.TS, abridged.History, ""); status != http.StatusConflict {
+		t.Errorf("a position whose prefix is too long to spell out got %d", status)
+	}
 	if status, _ := f.resume(hashed.TS, hashed.History, ""); status != http.StatusBadRequest {
-		t.Errorf("a position whose keys are too long to spell out got %d", status)
+		t.Errorf("a position whose bounds are too long to spell out got %d", status)
 	}
 	if status, _ := f.resume(spelled.TS, header, ""); status != http.StatusConflict {
 		t.Errorf("the header of a feed that was resumed with other keys got %d", status)
@@ -207,9 +219,6 @@ func TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged(t *testing.T) 
 }
 
 func TestAClusterThatWasNeverSetBackAcceptsAPositionOfVeryLongOrForbiddenKeysWithOtherKeys(t *testing.T) {
-	if knownbug.Expected(t, "A position from just before a restart of the whole cluster can be refused if it is resumed with other keys") {
-		return
-	}
 	w := newWorld(t)
 	as := w.startSecure()
 	for role, prefix := range map[certs.Role]string{certs.Admin: strings.Repeat("k", 3000), certs.Consumer: "pay/"} {
@@ -223,10 +232,66 @@ func TestAClusterThatWasNeverSetBackAcceptsAPositionOfVeryLongOrForbiddenKeysWit
 	}
 }
 
-func TestAClusterThatWasNeverSetBackAcceptsAPositionAfterAnyNumberOfRestarts(t *testing.T) {
-	if knownbug.Expected(t, "A position is refused after 1,024 restarts of the whole cluster") {
+func TestAPositionOfVeryLongPrefixesIsCheckedWithAnyOtherKeys(t *testing.T) {
+	w := newWorld(t)
+	table := func(i int) string { return fmt.Sprintf("%s/%02d/", strings.Repeat("k", 100), i) }
+	f, query := w.start(unsharded), fmt.Sprint("from=", uint64(w.tick()))
+	for i := range span.MaxPrefixes {
+		query += "&prefix=" + table(i)
+	}
+	lost, another := w.commit(put(table(7)+"1", "1450")), w.commit(put(table(99)+"1", "not in the feed"))
+	p := f.position(query)
+	w.locked(func() { w.horizon = must(timeline.Parse(p.History)).TS })
+	for _, step := range []struct {
+		lost timestamp.TS
+		want int
+	}{{0, http.StatusOK}, {another, http.StatusOK}, {lost, http.StatusConflict}} {
+		w.restart(step.lost)
+		if status, _ := f.resume(p.TS, p.History, "prefix=refund/"); status != step.want {
+			t.Errorf("without the commit at %d, the position got %d", step.lost, status)
+		}
+	}
+}
+
+func TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseLastChangesItMayNotCount(t *testing.T) {
+	if knownbug.Expected(t, "A position from just before a restart of the whole cluster can be refused if its keys are no longer yours to read") {
 		return
 	}
+	w := newWorld(t)
+	as := w.startSecure()
+	long := strings.Repeat("k", 3000)
+	for role, keys := range map[certs.Role]span.Span{certs.Admin: {Start: []byte(long), End: []byte("l")}, certs.Consumer: span.Prefix([]byte("k"))} {
+		p := w.timelines.At(w.id, w.commit(put(long, "1450")))
+		p.Keys, p.Older.From, p.Newer.From = timeline.KeysOf(span.Only(keys), unsharded), p.TS-1, p.TS
+		p.Older.Sum.Add(w.history[len(w.history)-1])
+		w.restart(0)
+		req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
+		if _, err := must(as(role, "x").Read(testContext(t), req)).Recv(); err != nil {
+			t.Errorf("the %s got %v", role, err)
+		}
+	}
+}
+
+func TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts(t *testing.T) {
+	if knownbug.Expected(t, "A position from the middle of a loop of over 1,024 restarts can be refused") {
+		return
+	}
+	w := newWorld(t)
+	f := w.start(unsharded)
+	var positions []timeline.Position
+	for range timeline.MaxTimelines + 1 {
+		view, _ := w.View()
+		positions = append(positions, view.Timelines.At(w.id, w.tick()))
+		w.restart(0)
+	}
+	for _, p := range positions {
+		if status, _ := f.resume(fmt.Sprint(uint64(p.TS)), p.String(), ""); status != http.StatusOK {
+			t.Fatalf("a position got %d", status)
+		}
+	}
+}
+
+func TestAClusterThatWasNeverSetBackAcceptsAPositionAfterAnyNumberOfRestarts(t *testing.T) {
 	w := newWorld(t)
 	f := w.start(unsharded)
 	p := f.position(fmt.Sprint("from=", uint64(w.commit(put("invoice/1", "1450")))))

@@ -2,9 +2,12 @@ package serve
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/timeline"
@@ -37,7 +40,16 @@ type recounts struct {
 type recountID struct {
 	timeline    uint64
 	keys        timeline.Keys
+	counted     [sha256.Size]byte // The hash of the keys that are counted for those, which depend on the caller.
 	from, until timestamp.TS
+}
+
+func hashOf(keys backfill.Keys) [sha256.Size]byte {
+	b := fmt.Append(nil, keys.Partition.Index, keys.Partition.Of)
+	for _, sp := range keys.Set.Spans() {
+		b = fmt.Appendf(b, " %q %q", sp.Start, sp.End)
+	}
+	return sha256.Sum256(b)
 }
 
 type recount struct {

@@ -52,6 +52,7 @@ type Control interface {
 // History is what the front asks of the stores. *backfill.Client is one.
 type History interface {
 	Rows(ctx context.Context, keys backfill.Keys, at timestamp.TS, emit func(change.Block) error) error
+	Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error
 	Previous(ctx context.Context, changes []change.Record) ([][]byte, error)
 	Sum(ctx context.Context, keys backfill.Keys, from, until timestamp.TS) (change.Sum, error)
 }
@@ -115,6 +116,8 @@ const (
 	// maxListings bounds the lists of consumers that are fetched at once. Each is of all
 	// consumers, up to a megabyte here and on control, however few its caller may see.
 	maxListings = 4
+	// maxAbridgedScans bounds the positions that are checked by a scan at once. Each holds up to 2 MiB.
+	maxAbridgedScans = 4
 	// What a merged feed may hold for each shard, and remember in key order.
 	mergeWindowBytes  = 256 << 10
 	mergeEarlyChanges = 1 << 14
@@ -133,7 +136,7 @@ type Server struct {
 	readers  *readers
 	metrics  metrics
 
-	wideGathers *semaphore.Weighted
+	wideGathers, abridgedScans *semaphore.Weighted
 }
 
 // New registers the feed's HTTP routes and gRPC service on n.
@@ -166,7 +169,8 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		listings: semaphore.NewWeighted(maxListings),
 		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
 
-		wideGathers: semaphore.NewWeighted(maxWideGathers),
+		wideGathers:   semaphore.NewWeighted(maxWideGathers),
+		abridgedScans: semaphore.NewWeighted(maxAbridgedScans),
 	}
 	if cfg.History == nil {
 		s.cfg.History = s.stores

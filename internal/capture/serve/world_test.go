@@ -242,6 +242,17 @@ func (w *world) Previous(ctx context.Context, changes []change.Record) ([][]byte
 	return values, w.tooOld(changes[0].TS() - 1)
 }
 
+func (w *world) Scan(_ context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
+	if err := w.tooOld(from); err != nil && !keys.Kept {
+		return err
+	}
+	var changes change.Block
+	for _, r := range w.changes(keys, from, until) {
+		changes = changes.AppendRecord(r)
+	}
+	return emit(changes)
+}
+
 func (w *world) Sum(_ context.Context, keys backfill.Keys, from, until timestamp.TS) (sum change.Sum, _ error) {
 	if err := w.tooOld(from); err != nil && !keys.Kept {
 		return sum, err

@@ -197,6 +197,17 @@ func TestReadsOfHistoryWaitForALockAndRefuseBelowTheHorizon(t *testing.T) {
 			t.Errorf("below the horizon: got %v", err)
 		}
 	}
+	var scanned change.Sum
+	kept, err := c.Sum(n.ctx, backfill.Keys{Kept: true}, first-1, first)
+	err = errors.Join(err, c.Scan(n.ctx, backfill.Keys{Kept: true}, first-1, first, func(b change.Block) error {
+		for r := range b.Records() {
+			scanned.Add(r)
+		}
+		return nil
+	}))
+	if err != nil || kept.Count != 1 || scanned != kept {
+		t.Errorf("what is kept below the horizon adds up to %v, and a scan of it to %v: %v", kept, scanned, err)
+	}
 	// The range is not resolved this far, but the change is there.
 	if got, err := c.Previous(n.ctx, record(second)); err != nil || !bytes.Equal(got[0], n.history["a"][0].Value) {
 		t.Errorf("the previous value at the horizon is %q, %v", got, err)

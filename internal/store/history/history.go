@@ -163,7 +163,7 @@ func (r *read) plan(ranges Ranges) {
 }
 
 func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
-	kept := r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM
+	kept := r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM || r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_CHANGES
 	if r.from < horizon && !kept {
 		r.resp = &pb.HistoryResponse{Horizon: uint64(horizon)}
 		return nil
@@ -175,7 +175,7 @@ func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
 	var block change.Block
 	var sum change.Sum
 	visit := func(c change.Change) { block = block.Append(c) }
-	if r.req.GetKind() == pb.HistoryRequest_KIND_SUM || kept {
+	if r.req.GetKind() == pb.HistoryRequest_KIND_SUM || r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM {
 		step.Allowance *= sumCallFactor
 		var scratch change.Block
 		visit = func(c change.Change) {
