@@ -82,9 +82,9 @@ for itself, and a spool of one shard in four covers two minutes. Before spools t
 | On this machine's disk, and the first shard leaves them in the cache for the others | | 2 to 3 |
 | On this machine's disk, for every shard | 1.7 to 3.4 | **0.7 to 1.2** |
 
-The changes of the last ten minutes are 630 MB on each store, and should mostly lie together in the upper levels and in the cache. **A gap that
-lies hours back would not be read at five times the live rate, and at worst no faster than it grows.** The cause is that a store reads one block after
-another, and rests for the time that it waited for its disk. Several reads at once should cure that, and are not built. Capture's
+The changes of the last ten minutes are 630 MB on each store, and should mostly lie together in the upper levels and in the cache. A gap that
+lies hours back would at worst have been read no faster than it grows, because a store read one block after another.
+[It now reads eight ranges at once](bugs/an-old-gap-was-read-no-faster-than-it-grew.md), which should bring the last two rows close to the first. Capture's
 disks must also write and read 350 MB/s between them for five times the live rate.
 
 ## Whole clusters

@@ -11,6 +11,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -29,6 +30,9 @@ const (
 	sumCallFactor = 8
 	// maxRangesPerCall bounds a call's time on the loop.
 	maxRangesPerCall = 1024
+	// maxLanes is how many ranges a call reads at once. An old change takes a read of the disk
+	// to itself, and one read after another is no faster than a large store is written.
+	maxLanes = 8
 )
 
 // Ranges is the store as its loop sees it. *publisher.Core is one.
@@ -111,7 +115,7 @@ func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryR
 	if _, known := pb.HistoryRequest_Kind_name[int32(kind)]; !known || kind == pb.HistoryRequest_KIND_UNSPECIFIED {
 		return nil, status.Errorf(codes.InvalidArgument, "unknown kind of read %d", kind)
 	}
-	r := &read{req: req, resp: &pb.HistoryResponse{}, from: timestamp.TS(req.GetFrom()), until: timestamp.TS(req.GetUntil())}
+	r := &read{budget: s.cfg.Budget, req: req, resp: &pb.HistoryResponse{}, from: timestamp.TS(req.GetFrom()), until: timestamp.TS(req.GetUntil())}
 	if kind == pb.HistoryRequest_KIND_ROWS {
 		r.from = r.until
 	}
@@ -123,6 +127,7 @@ func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryR
 
 // A read is one call of Read.
 type read struct {
+	budget      *scan.Budget
 	req         *pb.HistoryRequest
 	resp        *pb.HistoryResponse
 	from, until timestamp.TS
@@ -168,40 +173,82 @@ func (r *read) run(view engine.Reader, horizon timestamp.TS) error {
 		r.resp = &pb.HistoryResponse{Horizon: uint64(horizon)}
 		return nil
 	}
-	step := scan.Step{Reader: view, Partition: change.Partition{Index: r.req.GetPartition(), Of: r.req.GetPartitions()}, Allowance: maxCallBytes}
+	allowance := maxCallBytes
 	if asked := int(r.req.GetMaxBytes()); asked > 0 {
-		step.Allowance = min(asked, maxCallBytes)
+		allowance = min(asked, maxCallBytes)
 	}
-	var block change.Block
+	if r.sums() {
+		allowance *= sumCallFactor
+	}
+	lanes := min(len(r.ready), maxLanes)
+	if r.req.GetKind() == pb.HistoryRequest_KIND_ROWS {
+		lanes = 1 // Rows are wanted in order, with no gap.
+	}
+	outcomes := make([]outcome, len(r.ready))
+	for i, part := range r.ready {
+		outcomes[i].rest = part
+	}
+	var taken atomic.Int64
+	r.budget.Together(lanes, func() {
+		step := scan.Step{Reader: view, Partition: change.Partition{Index: r.req.GetPartition(), Of: r.req.GetPartitions()}, Allowance: max(allowance/lanes, 1)}
+		for step.Allowance > 0 {
+			i := int(taken.Add(1)) - 1
+			if i >= len(r.ready) {
+				return
+			}
+			outcomes[i] = r.readPart(&step, r.ready[i])
+		}
+	})
 	var sum change.Sum
-	visit := func(c change.Change) { block = block.Append(c) }
-	if r.req.GetKind() == pb.HistoryRequest_KIND_SUM || r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM {
-		step.Allowance *= sumCallFactor
+	for i, o := range outcomes {
+		switch {
+		case o.err != nil:
+			return o.err
+		case len(r.resp.Changes) == 0:
+			r.resp.Changes = o.changes
+		case lanes > 1 && len(o.changes) > 0 && len(r.resp.Changes) >= allowance:
+			o = outcome{rest: r.ready[i]} // Each lane may have gone over by a whole value.
+		default:
+			r.resp.Changes = append(r.resp.Changes, o.changes...)
+		}
+		if sum = sum.Plus(o.sum); !o.done {
+			r.resp.Unread = append(r.resp.Unread, encode(o.rest))
+		}
+	}
+	r.resp.Unread = append(r.resp.Unread, r.beyond...)
+	r.resp.Count, r.resp.Digest = sum.Count, sum.Digest
+	return nil
+}
+
+func (r *read) sums() bool {
+	return r.req.GetKind() == pb.HistoryRequest_KIND_SUM || r.req.GetKind() == pb.HistoryRequest_KIND_KEPT_SUM
+}
+
+// An outcome is what has been read of one part.
+type outcome struct {
+	changes change.Block
+	sum     change.Sum
+	rest    scan.Part
+	done    bool
+	err     error
+}
+
+func (r *read) readPart(step *scan.Step, part scan.Part) (o outcome) {
+	visit := func(c change.Change) { o.changes = o.changes.Append(c) }
+	if r.sums() {
 		var scratch change.Block
 		visit = func(c change.Change) {
 			scratch = scratch[:0].Append(c)
 			record, _ := scratch.Cut()
-			sum.Add(record)
+			o.sum.Add(record)
 		}
 	}
-	for _, part := range r.ready {
-		var done bool
-		var err error
-		if r.req.GetKind() == pb.HistoryRequest_KIND_ROWS {
-			part, done, err = step.Rows(part.Span, r.until, visit)
-		} else {
-			part, done, err = step.Changes(part, r.from, r.until, visit)
-		}
-		if err != nil {
-			return err
-		}
-		if !done {
-			r.resp.Unread = append(r.resp.Unread, encode(part))
-		}
+	if r.req.GetKind() == pb.HistoryRequest_KIND_ROWS {
+		o.rest, o.done, o.err = step.Rows(part.Span, r.until, visit)
+	} else {
+		o.rest, o.done, o.err = step.Changes(part, r.from, r.until, visit)
 	}
-	r.resp.Unread = append(r.resp.Unread, r.beyond...)
-	r.resp.Changes, r.resp.Count, r.resp.Digest = block, sum.Count, sum.Digest
-	return nil
+	return o
 }
 
 func encode(p scan.Part) *pb.HistoryPart {

@@ -3,6 +3,8 @@ package scan
 import (
 	"context"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +17,8 @@ type Budget struct {
 	// gentle holds a token for each slot that other reads may use. Its value is
 	// the rest still owed, which is too short for a timer.
 	gentle chan time.Duration
+	// extra is the rest, in nanoseconds, that is owed for steps which used several cores.
+	extra atomic.Int64
 }
 
 // NewBudget returns a budget that suits this machine: at most half of one core
@@ -49,7 +53,7 @@ func (b *Budget) Gentle(ctx context.Context, step func()) error {
 	b.Urgent(func() {
 		began := time.Now()
 		step()
-		owed += time.Since(began)
+		owed += time.Since(began) + time.Duration(b.extra.Swap(0))
 	})
 	const minRest, maxRest = 2 * time.Millisecond, 200 * time.Millisecond
 	if owed < minRest {
@@ -58,4 +62,21 @@ func (b *Budget) Gentle(ctx context.Context, step func()) error {
 		time.AfterFunc(min(owed, maxRest), func() { b.gentle <- 0 })
 	}
 	return nil
+}
+
+// Together runs part of a gentle step on several goroutines, so that they wait for the disk at the same time.
+// If they work at the same time too, the rest is that much longer, and the step gets no more of the cores.
+func (b *Budget) Together(lanes int, lane func()) {
+	if lanes == 1 {
+		lane()
+		return
+	}
+	var wg sync.WaitGroup
+	var worked atomic.Int64
+	began := time.Now()
+	for range lanes {
+		wg.Go(func() { worked.Add(int64(work(lane))) })
+	}
+	wg.Wait()
+	b.extra.Add(2 * max(worked.Load()-int64(time.Since(began)), 0))
 }

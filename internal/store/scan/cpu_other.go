@@ -1,0 +1,12 @@
+//go:build !linux
+
+package scan
+
+import "time"
+
+// work runs f, and takes all of its time for time on a core.
+func work(f func()) time.Duration {
+	began := time.Now()
+	f()
+	return time.Since(began)
+}
