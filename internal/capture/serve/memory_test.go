@@ -42,6 +42,7 @@ func TestStalledReadersOfTheLargestValuesAreDroppedOnceTheyHoldTooMuch(t *testin
 // The changes are the other shard's, so that all that this node holds is what its merge has read ahead.
 func TestAStalledReaderOfMergedShardsIsChargedForEveryBatchThatItHolds(t *testing.T) {
 	w := newWorld(t)
+	w.minBatch = 3 // If the first batch has fewer, the merge may read only a heartbeat ahead, and rightly stay within the limit.
 	for range 16 {
 		w.commit(put("k", strings.Repeat("v", change.MaxValueBytes)))
 	}
