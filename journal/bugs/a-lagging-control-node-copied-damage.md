@@ -10,7 +10,7 @@ then agreed, the sound node set its data aside, and a consumer's hold was gone.
 - Each revision writes one record, and etcd counts each record's writes. The counts must add up to the last revision.
 - That leaves the last writes. Each names the revision that it replaces, so none that the log has as applied may name a record's present one. A node that was sent a copy, and has no log of it, notes the copy's revision.
 - A node that began ahead of its log looks again once it has caught up, unless a peer agrees with it.
-- A copy from the leader must pass the checks of a start before etcd sees it, since the leader may have been damaged while it ran.
+- A copy from the leader must pass the checks of a start before etcd sees it, since the leader may have been damaged while it ran. Every node also checks its records every two seconds, so such a leader gives way.
 
 **Rejected.** To refuse copies from a node that no peer has agreed with would leave two nodes that differ, and a third that can never catch up. To call a database damaged
 because it is ahead of its log is wrong: a follower may apply an entry before it has saved it.

@@ -118,11 +118,25 @@ func TestANodeThatSkipsWritesAsItCatchesUpNoticesWithoutAMajority(t *testing.T) 
 	})
 	nodes[1].silent.Store(true)
 	n.start()
-	for ctx := bounded(t); len(n.retired(identityName)) == 0; {
+	n.awaitRejoin()
+	n.checkHold()
+}
+
+func (n *testNode) awaitRejoin() {
+	for ctx := bounded(n.t); len(n.retired(identityName)) == 0; {
 		if !sleep.For(ctx, retryPause) {
-			t.Fatalf("the node says that %s", n.Waiting())
+			n.t.Fatalf("the node says that %s", n.Waiting())
 		}
 	}
+}
+
+func TestARunningNodeFindsDamageToARecordThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	n := startThree(t)[0]
+	n.writeHold()
+	n.member.Load().Server.Backend().ForceCommit()
+	n.replace(n.database(), hold, "billing is at 9000")
+	n.awaitRejoin()
 	n.checkHold()
 }
 

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 const (
@@ -25,6 +28,8 @@ const (
 	copiedName = "copied"
 	// maxEnvelopeBytes bounds the message that precedes a copy, which lists only the members.
 	maxEnvelopeBytes = 1 << 20
+	// checkInterval is how often a member that serves reads all of its records.
+	checkInterval = 2 * time.Second
 )
 
 // contents is what a database holds, apart from the values. A checksum cannot show that a write
@@ -99,16 +104,41 @@ func (q *Quorum) checkLastWrites(c contents) error {
 	return nil
 }
 
-// checkSkipped is for a member whose database began ahead of its log, as a crash can leave it.
-// It has passed over entries as they came, and that was right only if it had their writes.
-func (q *Quorum) checkSkipped(m *member) error {
+// checkRunning checks the records of a running member, and their counts.
+func (m *member) checkRunning() (contents, error) {
 	all, err := m.get(&etcdserverpb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
 	if err != nil {
-		return nil //nolint:nilerr // etcd is stopping.
+		return contents{}, errors.Join(errStopping, err)
 	}
 	c := contents{applied: m.appliedAtStart}
 	for _, record := range all.Kvs {
+		if _, err := unseal(record.Key, record.Value); err != nil {
+			return contents{}, err
+		}
 		c.add(record)
+	}
+	return c, c.checkCounts()
+}
+
+// keepChecking returns the first damage that it finds before ctx ends. A leader
+// must find its own, or it would go on sending copies that are refused.
+func (m *member) keepChecking(ctx context.Context) error {
+	for sleep.For(ctx, checkInterval) {
+		if _, err := m.checkRunning(); err != nil && !errors.Is(err, errStopping) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSkipped is for a member whose database began ahead of its log, as a crash can leave it.
+// It has passed over entries as they came, and that was right only if it had their writes.
+func (q *Quorum) checkSkipped(m *member) error {
+	c, err := m.checkRunning()
+	if errors.Is(err, errStopping) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	if err := q.checkLastWrites(c); !errors.Is(err, fs.ErrNotExist) { // etcd may have dropped an old file meanwhile.
 		return err
