@@ -3,6 +3,10 @@
 // The client is unmodified, and txnkv.NewClient works as well. What Open adds
 // is speed in failures: with its defaults the client needs 14 to 31 seconds to
 // get past a store that has fallen silent, and from here about a second.
+// It also recovers from an overload, where the client alone may commit nothing
+// for as long as its callers go on trying. For that, a Commit that an overloaded
+// cluster refuses takes from half a second to ten, the longer the more others wait.
+// Test for a deadline with errors.Is, since errors.Cause may give a cancellation.
 //
 //	db, err := kv.Open(ctx, kv.Config{Control: []string{"127.0.0.1:7400"}})
 //	...

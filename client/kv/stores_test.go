@@ -1,0 +1,96 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc"
+
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+// A slowStore answers each request after the time that its kind takes. It refuses every prewrite.
+type slowStore struct {
+	tikv.Client
+	takes     map[tikvrpc.CmdType]time.Duration
+	prewrites atomic.Int64
+}
+
+func (s *slowStore) SendRequest(ctx context.Context, _ string, req *tikvrpc.Request, _ time.Duration) (*tikvrpc.Response, error) {
+	if req.Type == tikvrpc.CmdPrewrite {
+		s.prewrites.Add(1)
+	}
+	if !sleep.For(ctx, s.takes[req.Type]) {
+		return nil, ctx.Err()
+	}
+	return &tikvrpc.Response{Resp: &kvrpcpb.PrewriteResponse{Errors: []*kvrpcpb.KeyError{{Retryable: shedText}}}}, nil
+}
+
+func TestAStoreThatRepliesIsNotSilentThoughItsChecksTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const repliesFor = 3 * time.Second
+		store := &slowStore{takes: map[tikvrpc.CmdType]time.Duration{tikvrpc.CmdGet: 300 * time.Millisecond, tikvrpc.CmdBatchGet: time.Hour}}
+		s := &stores{Client: store, check: func(string) error {
+			time.Sleep(probeTimeout)
+			return context.DeadlineExceeded
+		}}
+		began := time.Now()
+		go func() {
+			for time.Since(began) < repliesFor {
+				_, _ = s.SendRequest(t.Context(), "store", tikvrpc.NewRequest(tikvrpc.CmdGet, &kvrpcpb.GetRequest{}), time.Hour)
+			}
+		}()
+		_, err := s.SendRequest(t.Context(), "store", tikvrpc.NewRequest(tikvrpc.CmdBatchGet, &kvrpcpb.BatchGetRequest{}), time.Hour)
+		if took := time.Since(began); !errors.Is(err, errSilent) || took < repliesFor || took > repliesFor+1200*time.Millisecond {
+			t.Errorf("the store replied for %v, and was given up after %v: %v", repliesFor, took, err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestManyTransactionsThatAreShedComeAgainSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const open, settling, seconds, mostEachSecond = 6000, 5 * time.Second, 10, 2000
+		store := &slowStore{takes: map[tikvrpc.CmdType]time.Duration{tikvrpc.CmdPrewrite: 500 * time.Millisecond, tikvrpc.CmdBatchRollback: time.Hour}}
+		s := &stores{Client: store, check: func(string) error { return nil }}
+		var starts atomic.Uint64
+		try := func(ctx context.Context) {
+			start := starts.Add(1)<<timestamp.LogicalBits + uint64(timestamp.ShedFrom)
+			resp, err := s.SendRequest(ctx, "store", tikvrpc.NewRequest(tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{StartVersion: start}), time.Hour)
+			if ctx.Err() == nil && (err != nil || resp.Resp.(*kvrpcpb.PrewriteResponse).Errors[0].Retryable == "") {
+				t.Errorf("a prewrite that was shed got %v, %v", resp, err)
+			}
+			_, _ = s.SendRequest(ctx, "store", tikvrpc.NewRequest(tikvrpc.CmdBatchRollback, &kvrpcpb.BatchRollbackRequest{StartVersion: start}), time.Hour)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var writers sync.WaitGroup
+		for range open {
+			writers.Go(func() {
+				for ctx.Err() == nil {
+					try(ctx)
+				}
+			})
+		}
+		time.Sleep(settling)
+		before := store.prewrites.Load()
+		time.Sleep(seconds * time.Second)
+		if rate := (store.prewrites.Load() - before) / seconds; rate > mostEachSecond || rate < mostEachSecond/2 {
+			t.Errorf("of %d open transactions, %d came again each second", open, rate)
+		}
+		cancel()
+		writers.Wait()
+
+		began := time.Now()
+		if try(t.Context()); time.Since(began) != leastHold {
+			t.Errorf("a transaction that was shed alone took %v", time.Since(began))
+		}
+	})
+}
