@@ -16,6 +16,7 @@ control had no count of store 2's synced writes since the copy: the move fell wi
 
 **Cost.** A move takes one more call to its leader and one write of the roster, which moves that run together share. No move ends while control has no quorum. A restart in the moment
 before a range becomes joint waits for the incoming store, as one in the joint state always did. The protocols between nodes have changed.
+Draining 2,988 replicas from one of nine stores took 14.3 s both at `3b47792` and with this fix, in medians of three runs on 32 cores. The whole run took 13% more CPU, with all fixes since then.
 
 **Tests.** `TestAnOldDiskFromBeforeAMoveIsRefusedThoughItWasCutOffFromControl` lost the commit on real processes without the first rule. `TestAnOldDiskLosesNoCommitThoughAStoreThatTheRangeHasLeftIsLost` now starts
 from the oldest disk that control would admit, and fails without either rule. See also `TestAWitnessNamesTheMembersOfAMoveThatItHasYetToApply` and `TestARecordedCountBindsLaterJoinsAndNoneThatCameFirst`.
