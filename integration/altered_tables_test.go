@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/jackc/pgx/v5"
 )
 
 // TestAlteredTables has the ways in which somebody may take from PostgreSQL what the sink has written.
@@ -29,6 +29,11 @@ func TestAlteredTables(t *testing.T) {
 	run("StatesAreErrorsWhileTheBooksDoNotBalance", "unbalanced", statesOfUnbalancedBooks)
 	run("ResendThatIsSlowToBeginIsNotEndedByAClose", "slow", slowResend)
 	run("HistoryThatLacksOrRepeatsChangesGivesNoAnswer", "overpruned", historyAlteredAfterItsClose)
+	run("OldSnapshotReadsAWidenedTable", "plain", oldSnapshotOfAWidenedTable)
+	run("OldSnapshotIsRefusedANewColumn", "unfilled", oldSnapshotOfANewColumn)
+	run("RowThatIsAlteredByHandChangesNoAnswer", "hand", alteredByHand)
+	run("ResendMendsARowWhoseLastChangeIsGone", "gone", lastChangeIsGone)
+	run("ResendExcusesOnlyTimestampsAndOnlyOnce", "excused", resendExcusesLittle)
 }
 
 func newLedger(t *testing.T, l *lab, p postgresSystem, name string) billingTrial {
@@ -94,7 +99,7 @@ func deletedUnderARunningSink(t billingTrial) {
 	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 0, "")
 	s := t.startWithoutHistory()
 	slow := t.connect(t)
-	_, err := slow.Exec(t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM deleted_invoices`)
+	_, err := slow.Exec(t.Context(), `SET rangefeed.writing = on; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM deleted_invoices`)
 	must(t, err)
 	t.write(3, invoiceOf("300"))
 	t.lab.waitForAck(t, t.sink, t.lab.now(t), s)
@@ -126,7 +131,7 @@ func resendAroundALetter(t billingTrial) {
 	t.sync(0, "", "--resend", t.invoices)
 	t.expectNoState(end, unbalanced)
 
-	t.exec(t, `INSERT INTO lettered_invoices TABLE lettered_saved ON CONFLICT DO NOTHING`)
+	t.tamper(t, `INSERT INTO lettered_invoices TABLE lettered_saved ON CONFLICT DO NOTHING`)
 	t.declare("carrier: text", "amount: decimal(13,3)")
 	t.expectExact(end, t.closeOne())
 }
@@ -139,7 +144,7 @@ func resendIntoAnOldTable(t billingTrial) {
 	t.write(2, "", 3, invoiceOf("300"))
 	t.write(3, "", 4, invoiceOf("4000"))
 	end := t.closeOne()
-	t.exec(t, `TRUNCATE setback_invoices; INSERT INTO setback_invoices TABLE setback_saved`)
+	t.tamper(t, `TRUNCATE setback_invoices; INSERT INTO setback_invoices TABLE setback_saved`)
 	t.expectNoState(end, lacksMarks)
 	t.start("--resend", t.invoices, "--until", "0").expectMended(t)
 	t.expectNoState(end, unbalanced)
@@ -155,7 +160,7 @@ const unbalanced = "until a close has found"
 func statesOfUnbalancedBooks(t billingTrial) {
 	t.write(1, invoiceOf("1"), 2, invoiceOf("20"), 3, invoiceOf("300"))
 	end := t.closeOne()
-	t.exec(t, `DELETE FROM unbalanced_invoices WHERE id = 2`)
+	t.tamper(t, `DELETE FROM unbalanced_invoices WHERE id = 2`)
 	t.endPeriod()
 	t.sync(1, "do not add up")
 	t.expectNoState(end, unbalanced)
@@ -166,7 +171,7 @@ func statesOfUnbalancedBooks(t billingTrial) {
 func slowResend(t billingTrial) {
 	t.write(1, invoiceOf("1"), 2, invoiceOf("20"), 3, invoiceOf("300"))
 	end := t.closeOne()
-	t.exec(t, `DELETE FROM slow_invoices WHERE id = 2`)
+	t.tamper(t, `DELETE FROM slow_invoices WHERE id = 2`)
 	t.endPeriod()
 	t.sync(1, "do not add up")
 	delay := t.connect(t)
@@ -190,13 +195,13 @@ func historyAlteredAfterItsClose(t billingTrial) {
 	t.exec(t, `CREATE TABLE overpruned_saved AS SELECT * FROM overpruned_invoices_changes WHERE id = 1`)
 	bill, _ := documentedQueries(t, t.sink, t.invoices, end)
 	for _, alteration := range []string{`DELETE FROM %s WHERE id = 1`, `INSERT INTO %s TABLE overpruned_saved`} {
-		t.exec(t, fmt.Sprintf(alteration, "overpruned_invoices_changes"))
+		t.tamper(t, fmt.Sprintf(alteration, "overpruned_invoices_changes"))
 		const saying = "the changes that its periods were closed with"
 		if _, err := t.conn.Exec(t.Context(), bill); err == nil || !strings.Contains(err.Error(), saying) {
 			t.Fatalf("after %s, the bill gave %v", alteration, err)
 		}
 		t.expectNoState(before, saying)
-		t.exec(t, `DELETE FROM overpruned_invoices_changes WHERE id = 1; INSERT INTO overpruned_invoices_changes TABLE overpruned_saved`)
+		t.tamper(t, `DELETE FROM overpruned_invoices_changes WHERE id = 1; INSERT INTO overpruned_invoices_changes TABLE overpruned_saved`)
 		t.expectExact(before, end)
 	}
 }
@@ -209,50 +214,117 @@ func (t billingTrial) lastChangesPeriodEnd() (end time.Time) {
 	return end
 }
 
-func TestOldSnapshotReadsAWidenedTableRightlyOrNotAtAll(test *testing.T) {
-	test.Parallel()
-	if knownbug.Expected(test, "A plain PostgreSQL table is empty to a transaction that began before it was widened") {
-		return
+func (t billingTrial) oldSnapshot(setUp string) *pgx.Conn {
+	conn := t.connect(t)
+	_, err := conn.Exec(t.Context(), setUp)
+	must(t, err)
+	_, err = conn.Exec(t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
+	must(t, err)
+	return conn
+}
+
+// COPY, which is how pg_dump reads, runs no plan. So only a table that is not rewritten is right for it.
+func oldSnapshotOfAWidenedTable(t billingTrial) {
+	t.declare("carrier: text", "amount: decimal(12,2)", "n: bigint")
+	t.sync(0, "")
+	t.write(1, invoiceOf("100"))
+	end := t.closeOne()
+	for _, step := range []struct{ wider, was, is string }{{"decimal(13,2)", "100.00", "100.00"}, {"decimal(14,3)", "100.00", "100.000"}, {"decimal(15,4)", "100.000", "100.0000"}} {
+		old := t.oldSnapshot("")
+		t.declare("carrier: text", "amount: "+step.wider, "n: bigint")
+		t.sync(0, "")
+		for _, table := range []string{"plain_invoices", "plain_invoices_changes"} {
+			sameRows(t, pairs(t, old, `SELECT count(*), sum(amount) FROM `+table), map[string]string{"1": step.was})
+			sameRows(t, pairs(t, t.conn, `SELECT count(*), sum(amount) FROM `+table), map[string]string{"1": step.is})
+			var dump strings.Builder
+			if _, err := old.PgConn().CopyTo(t.Context(), &dump, `COPY `+table+` (amount) TO STDOUT`); err != nil || dump.String() != step.was+"\n" {
+				t.Fatalf("a dump of %s has %q, with %v", table, dump.String(), err)
+			}
+		}
+		must(t, old.Close(t.Context()))
 	}
-	t := newLedger(test, startLab(test), startPostgres(test), "plain")
+	t.declare("carrier: text", "amount: decimal(15,4)", "n: decimal(21,2)")
+	t.sync(1, "--drop plain_invoices.n")
+	t.declare("carrier: text", "amount: decimal(15,4)", "exact: decimal(21,2) from value.n")
+	t.sync(0, "", "--drop", "plain_invoices.n")
+	t.expectExact(end, t.closeOne())
+}
+
+func oldSnapshotOfANewColumn(t billingTrial) {
+	t.sync(0, "")
 	t.write(1, invoiceOf("100"))
 	t.sync(0, "")
-	_, err := t.conn.Exec(t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
-	must(t, err)
-	t.declare("carrier: text", "amount: decimal(13,3)")
+	t.exec(t, `CREATE ROLE unfilled_reader; GRANT SELECT ON unfilled_invoices TO unfilled_reader; ANALYZE unfilled_invoices`)
+	readers := map[*pgx.Conn]string{
+		t.oldSnapshot(""): `SELECT sum(net) FROM unfilled_invoices_changes`,
+		t.oldSnapshot(`SET ROLE unfilled_reader; SELECT FROM unfilled_invoices`):                    `SELECT sum(net) FROM unfilled_invoices`,
+		t.oldSnapshot(`PREPARE whole AS SELECT to_json(i) FROM unfilled_invoices i; EXECUTE whole`): `EXECUTE whole`,
+	}
+	t.declare("carrier: text", "amount: decimal(12,2)", "net: decimal(12,2) from value.amount")
 	t.sync(0, "")
-	var total int
-	if err := t.conn.QueryRow(t.Context(), `SELECT coalesce(sum(amount), 0)::int FROM plain_invoices`).Scan(&total); err == nil && total != 100 {
-		t.Errorf("the table sums to %d, and the store to 100", total)
+	for conn, query := range readers {
+		if _, err := conn.Exec(t.Context(), query); err == nil || !strings.Contains(err.Error(), "40001") {
+			t.Errorf("%s under an old snapshot gave %v, and no serialization failure", query, err)
+		}
+		_, err := conn.Exec(t.Context(), `ROLLBACK; `+query)
+		must(t, err)
 	}
 }
 
-func TestRowThatIsAlteredByHandChangesNoState(test *testing.T) {
-	test.Parallel()
-	if knownbug.Expected(test, "A row that is altered by hand in PostgreSQL changes past states until the next close") {
-		return
+func alteredByHand(t billingTrial) {
+	t.write(1, invoiceOf("100"), 2, invoiceOf("20"))
+	before := t.closeOne()
+	t.write(1, invoiceOf("300"))
+	end := t.lastChangesPeriodEnd()
+	t.write(2, invoiceOf("4000"))
+	t.exec(t, `ALTER TABLE hand_invoices ADD note text, DISABLE TRIGGER ALL`) // The next start puts the trigger back.
+	t.sync(0, "")
+	for _, alteration := range []string{
+		`UPDATE hand_invoices SET amount = 1`,
+		`UPDATE hand_invoices SET ts = 1`,
+		`DELETE FROM hand_invoices WHERE id = 1`,
+		`INSERT INTO hand_invoices (key, value, ts, committed_at, id, amount) VALUES ('mine', '{}', 1, now(), 9, 9)`,
+		`UPDATE hand_invoices_changes SET amount = 1`,
+		`UPDATE hand_invoices_changes SET before_amount = 1`,
+		`DELETE FROM hand_invoices_changes WHERE id = 2`,
+		`INSERT INTO hand_invoices_changes TABLE hand_invoices_changes`,
+		`UPDATE hand_closed_periods SET period_end = period_end + '1 day'`,
+		`INSERT INTO hand_closed_periods VALUES ('hand', now(), now(), 0, 0, 0, '', 0)`,
+	} {
+		if _, err := t.conn.Exec(t.Context(), alteration); err == nil || !strings.Contains(err.Error(), "only its Rangefeed sink") {
+			t.Errorf("%s gave %v", alteration, err)
+		}
 	}
-	t := newLedger(test, startLab(test), startPostgres(test), "hand")
-	t.write(1, invoiceOf("100"))
-	end := t.closeOne()
-	t.exec(t, `UPDATE hand_invoices SET amount = 1`)
-	if _, err := t.conn.Exec(t.Context(), `SELECT FROM hand_invoices_as_of($1)`, end); err == nil {
-		t.expectExact(end)
-	}
+	t.exec(t, `UPDATE hand_invoices SET note = 'paid'`)
+	t.expectExact(before, end, t.closeOne())
 }
 
 // An earlier guide pruned every change of the periods that it gave up.
-func TestResendMendsARowWhoseLastChangeIsGone(test *testing.T) {
-	test.Parallel()
-	if knownbug.Expected(test, "A deleted PostgreSQL row cannot be mended once its last change is gone") {
-		return
-	}
-	t := newLedger(test, startLab(test), startPostgres(test), "gone")
+func lastChangeIsGone(t billingTrial) {
 	t.sync(0, "")
 	t.write(1, invoiceOf("100"))
 	kept := t.closeOne()
-	t.exec(t, guideQueries(t, t.sink, t.invoices, kept)[2]+`DELETE FROM gone_invoices_changes; DELETE FROM gone_invoices`)
+	t.exec(t, guideQueries(t, t.sink, t.invoices, kept)[2]+`DELETE FROM gone_invoices_changes; TRUNCATE gone_invoices`)
+	end := t.endPeriod()
+	t.sync(0, "", "--resend", t.invoices)
+	t.expectExact(kept, end)
+	t.write(1, invoiceOf("20"))
+	t.expectExact(t.lastChangesPeriodEnd(), t.closeOne())
+}
+
+func resendExcusesLittle(t billingTrial) {
+	t.sync(0, "")
+	t.write(1, invoiceOf("100"), 2, invoiceOf("20"))
+	t.exec(t, guideQueries(t, t.sink, t.invoices, t.closeOne())[2]+`DELETE FROM excused_invoices_changes; TRUNCATE excused_invoices`)
+	t.exec(t, `CREATE FUNCTION excused_rounding() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.amount = 0; RETURN NEW; END';
+		CREATE TRIGGER mine BEFORE INSERT ON excused_invoices FOR EACH ROW EXECUTE FUNCTION excused_rounding()`)
+	t.endPeriod()
+	t.sync(1, "do not add up", "--resend", t.invoices)
+	t.exec(t, `DROP TRIGGER mine ON excused_invoices`)
 	end := t.endPeriod()
 	t.sync(0, "", "--resend", t.invoices)
 	t.expectExact(end)
+	t.tamper(t, `UPDATE excused_invoices SET ts = ts + 1`)
+	t.endPeriod()
+	t.sync(1, "a timestamp")
 }

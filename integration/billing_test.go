@@ -196,13 +196,13 @@ func alteredRowsKeepAPeriodOpen(t billingTrial) {
 			t.start("--until", change.TS.String()).expectExit(t, 0, "")
 		}
 		table, closed := t.invoices+c.table, t.lastClosed()
-		t.exec(t, fmt.Sprintf(`CREATE TABLE saved AS TABLE %s; `, table)+fmt.Sprintf(c.alteration, table))
+		t.tamper(t, fmt.Sprintf(`CREATE TABLE saved AS TABLE %s; `, table)+fmt.Sprintf(c.alteration, table))
 		end := t.endPeriod()
 		t.sync(1, c.saying)
 		if got := t.lastClosed(); !got.Equal(closed) {
 			t.Fatalf("after %s, periods are closed up to %s, not %s", c.alteration, got, closed)
 		}
-		t.exec(t, fmt.Sprintf(`TRUNCATE %s; INSERT INTO %[1]s TABLE saved; DROP TABLE saved`, table))
+		t.tamper(t, fmt.Sprintf(`TRUNCATE %s; INSERT INTO %[1]s TABLE saved; DROP TABLE saved`, table))
 		t.sync(0, "")
 		if got := t.lastClosed(); got.Before(end) {
 			t.Fatalf("with the rows put back, periods are closed up to %s, not %s", got, end)

@@ -62,10 +62,16 @@ func (p postgresSystem) exec(t testing.TB, statements string) {
 	must(t, err, conn.Close(t.Context()))
 }
 
+// tamper goes past the sink's triggers, as the restore of a backup does.
+func (p postgresSystem) tamper(t testing.TB, statements string) {
+	t.Helper()
+	p.exec(t, `SET rangefeed.writing = on; `+statements)
+}
+
 func (p postgresSystem) drop(t testing.TB, table string) { p.exec(t, `DROP TABLE `+table) }
 
 func (p postgresSystem) spoil(t testing.TB, table string) {
-	p.exec(t, fmt.Sprintf(`DELETE FROM %s WHERE n %% 2 = 0; UPDATE %[1]s SET n = 0, value = '{}' WHERE n %% 3 = 0`, table))
+	p.tamper(t, fmt.Sprintf(`DELETE FROM %s WHERE n %% 2 = 0; UPDATE %[1]s SET n = 0, value = '{}' WHERE n %% 3 = 0`, table))
 }
 
 func (o openSearchSystem) spoil(t testing.TB, table string) { o.drop(t, table) }

@@ -10,4 +10,8 @@
 
 **Test.** `TestWrongBills/ClosedPeriodKeepsItsBillWhileAColumnIsWidened` and `/OldSnapshotSeesNoUnfilledColumnOrRewrittenTable`, and `TestBillsAreRightOrAnErrorInAStorm`.
 
-**Still open.** Such a transaction finds the plain table empty too, and nothing of the sink's runs in that query. Widening without a rewrite, by a second column, would show it nulls instead. Waiting for old snapshots misses those that are taken while the edit runs. `TestOldSnapshotReadsAWidenedTableRightlyOrNotAtAll` shows it.
+**The plain tables** were empty to such a transaction too, and to `pg_dump`. Now no widening rewrites a table. A wider scale takes the limits off the `numeric`, which changes only the catalog, and the rows are then updated as for a new column. A `bigint` cannot become a `decimal` in that way, so that edit is refused.
+For a new column, each table has a statistics object whose expression the planner evaluates for every plan, and which fails if the snapshot lacks one of the table's columns. `COPY` makes no plan, and gives that column as its snapshot has it: null.
+
+That costs one small query for each plan, and a wider scale takes as long as a new column. Row security would not do, since it spares superusers. Waiting for old snapshots misses those that are taken while the edit runs, and those of a standby.
+The tests are `TestAlteredTables/OldSnapshotReadsAWidenedTable` and `/OldSnapshotIsRefusedANewColumn`.

@@ -10,4 +10,5 @@
 
 **Test.** `TestWrongBills/ResendMendsARowAfterPruning`.
 
-**Still open.** A row whose last change is gone, as after the earlier query, comes back with another timestamp. No period then closes until the row is restored from a backup, and states are errors. `TestResendMendsARowWhoseLastChangeIsGone` shows it.
+**A row whose last change is gone,** as after the earlier query, comes back with an earlier timestamp, and no period closed again. That timestamp changes no state's rows, so the books are now also kept without timestamps, and only those need balance at the first close after a row was put back.
+That doubles the hashing of a snapshot and of each close. A database of an earlier version has the second balance from its next close. The tests are `TestAlteredTables/ResendMendsARowWhoseLastChangeIsGone` and `/ResendExcusesOnlyTimestampsAndOnlyOnce`.

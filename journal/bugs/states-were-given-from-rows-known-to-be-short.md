@@ -10,4 +10,4 @@
 
 **Test.** In `TestAlteredTables`: `ResendThatLeavesALetterOutGivesNoShortState`, `ResendIntoATableThatWasSetBackGivesNoWrongState` and `StatesAreErrorsWhileTheBooksDoNotBalance`.
 
-**Still open.** A row that somebody alters by hand changes past states until the next close finds it, and an amount that is altered in a closed period's history changes its bill. To see that, each answer, even for one key, would have to hash the whole table. `TestRowThatIsAlteredByHandChangesNoState` shows it.
+A row that somebody alters by hand is [another matter](a-row-altered-by-hand-changed-closed-periods.md).

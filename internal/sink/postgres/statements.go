@@ -218,7 +218,7 @@ func (d *Destination) statementsFor(t *table, partition client.Partition) statem
 		recordLater: statement{fmt.Sprintf(`INSERT INTO %s (%s) SELECT * FROM %s`, t.changes, names(changes), input(changes)), changes},
 	}
 	s.recordAndPut = statement{recordAndPut(t, own), own}
-	s.load, s.restore = s.put, statement{d.restore(t), rows}
+	s.load, s.restore = s.put, statement{d.restore(t, partition), rows}
 	if d.cfg.History && d.cfg.Period != 0 {
 		s.load.sql = d.summingSnapshot(t, partition, s.put.sql+" RETURNING "+names(t.stateColumns()))
 	}
@@ -228,7 +228,7 @@ func (d *Destination) statementsFor(t *table, partition client.Partition) statem
 // restore mends rows that somebody has altered or deleted, and leaves the rest
 // alone. Past states depend on a row's ts, so that is kept. A missing row gets
 // that of its last change in the history, or else the one that it comes with.
-func (d *Destination) restore(t *table) string {
+func (d *Destination) restore(t *table, partition client.Partition) string {
 	rows, contents := t.rowColumns(), slices.Concat(t.values, t.typed)
 	of := func(alias string) string {
 		return list(contents, func(c column) string { return alias + quote(c.name) })
@@ -238,12 +238,16 @@ func (d *Destination) restore(t *table) string {
 		last = fmt.Sprintf(`SELECT DISTINCT ON (key) key, ts, committed_at FROM %s
 			WHERE EXISTS (TABLE missing) AND key IN (TABLE missing) ORDER BY key, ts DESC`, t.changes)
 	}
+	var noted string
+	if d.cfg.History && d.cfg.Period != 0 {
+		noted = ", noted AS (" + d.notingRestored(t, partition, "EXISTS (TABLE missing)") + ")"
+	}
 	return fmt.Sprintf(`
-		WITH c AS (SELECT * FROM %[1]s), missing AS (SELECT key FROM c WHERE (SELECT true FROM %[2]s WHERE key = c.key) IS NULL)
+		WITH c AS (SELECT * FROM %[1]s), missing AS (SELECT key FROM c WHERE (SELECT true FROM %[2]s WHERE key = c.key) IS NULL)%[8]s
 		INSERT INTO %[2]s AS r (key, ts, committed_at, %[3]s)
 		SELECT c.key, coalesce(l.ts, c.ts), coalesce(l.committed_at, c.committed_at), %[4]s FROM c LEFT JOIN (%[5]s) l ON l.key = c.key
 		ON CONFLICT (key) DO UPDATE SET (%[3]s) = ROW(%[6]s) WHERE ROW(%[7]s)::text <> ROW(%[6]s)::text`,
-		input(rows), t.rows, of(""), of("c."), last, of("excluded."), of("r."))
+		input(rows), t.rows, of(""), of("c."), last, of("excluded."), of("r."), noted)
 }
 
 // recordAndPut uses the search for the previous value to tell updates from

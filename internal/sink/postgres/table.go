@@ -49,6 +49,7 @@ const (
 	byteaType     = "bytea"
 	jsonType      = "json"
 	jsonbType     = "jsonb"
+	numericType   = "numeric" // Without limits.
 	textType      = "text"
 	timestampType = "timestamp with time zone"
 )
@@ -194,6 +195,11 @@ func list(columns []column, each func(column) string) string {
 
 func names(columns []column) string {
 	return list(columns, func(c column) string { return quote(c.name) })
+}
+
+// sortedByName is for SQL that must not depend on the file's order.
+func sortedByName(columns []column) []column {
+	return slices.SortedFunc(slices.Values(columns), func(a, b column) int { return strings.Compare(a.name, b.name) })
 }
 
 // stateAt returns the query for the rows as they were at a timestamp: those

@@ -1,0 +1,124 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+// writingSetting is on in the sessions that may change the sink's tables: its own, and one that restores a backup.
+const writingSetting = "rangefeed.writing"
+
+// refuseChange is the body of the trigger on each table. An answer cannot hash all that it reads, so nobody else may
+// alter that. Its arguments are a query that compares the sink's columns of two rows, and the kind of the table.
+// TRUNCATE needs no trigger, since the marks show it.
+const refuseChange = `DECLARE
+	allowed boolean := false;
+BEGIN
+	IF TG_OP = 'UPDATE' THEN
+		EXECUTE TG_ARGV[0] INTO allowed USING OLD, NEW;
+	ELSIF TG_OP = 'DELETE' AND TG_ARGV[1] = 'billed' THEN
+		allowed := OLD.ts <= (SELECT min(from_ts) FROM {closed});
+	ELSIF TG_OP = 'DELETE' THEN
+		allowed := TG_ARGV[1] = 'log';
+	END IF;
+	IF allowed THEN
+		RETURN NULL;
+	END IF;
+	RAISE EXCEPTION 'only its Rangefeed sink may change this row of %', TG_TABLE_NAME USING ERRCODE = 'insufficient_privilege',
+		HINT = 'Change the key in the store. To prune the history or restore a backup, see docs/sinks/postgres.md.';
+END`
+
+// The kinds of table, by what may be deleted from them.
+const (
+	rowsKind   = "rows"   // Nothing.
+	billedKind = "billed" // The changes from before the first period that is kept.
+	logKind    = "log"    // Anything.
+)
+
+// checkSnapshot is the body of a function that fails if its table has a column which the snapshot does not show.
+// That column would be null in every row. A query on a plain table runs nothing of the sink's, but the planner
+// evaluates the immutable parts of the table's statistics for each plan, and a new column discards all earlier plans.
+// An ALTER TABLE makes plans too, before its snapshot shows its own column.
+const checkSnapshot = `DECLARE
+	alterer xid := (SELECT xmax FROM pg_class WHERE oid = $1 AND pg_describe_object(tableoid, oid, relnatts + 1) IS NOT NULL);
+BEGIN
+	IF alterer IS NULL THEN
+		RETURN 0;
+	ELSIF EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND transactionid = alterer) THEN
+		RETURN 0;
+	END IF;
+	RAISE EXCEPTION 'the table % has been altered since this query or its transaction began', $1 USING ERRCODE = 'serialization_failure', HINT = 'Run it again.';
+END`
+
+// planGuards returns the statements that give each table its trigger and its statistics, or put them back.
+func (w *writer) planGuards(ctx context.Context) ([]string, error) {
+	closed, err := qualify(ctx, w.conn, w.d.own.plus(ownSuffixes["{closed}"]))
+	if err != nil {
+		return nil, err
+	}
+	refuse, check := name{closed.schema, w.d.own.table + ownSuffixes["{refuse}"]}, name{closed.schema, w.d.own.table + ownSuffixes["{is_current}"]}
+	statements, err := w.planFunction(ctx, refuse.String()+"()", "trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp",
+		strings.ReplaceAll(refuseChange, "{closed}", closed.String()))
+	if err != nil {
+		return nil, err
+	}
+	more, err := w.planFunction(ctx, check.String()+"(regclass)", "bigint LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp", checkSnapshot)
+	if err != nil {
+		return nil, err
+	}
+	if len(more) > 0 { // Every reader calls it, whatever the database's default privileges are.
+		statements = append(statements, more[0], fmt.Sprintf(`GRANT EXECUTE ON FUNCTION %s(regclass) TO PUBLIC`, check))
+	}
+	if more, err = w.planTrigger(ctx, closed, refuse, `SELECT false`, logKind); err != nil {
+		return nil, err
+	}
+	statements = append(statements, more...)
+	for _, r := range w.d.relations() {
+		kind := rowsKind
+		if r.isHistory() {
+			if kind = billedKind; w.d.cfg.Period == 0 {
+				kind = logKind
+			}
+		}
+		row := func(parameter string) string {
+			return "ROW(" + list(sortedByName(r.columns), func(c column) string { return "(" + parameter + ")." + quote(c.name) }) + ")::text"
+		}
+		trigger, err := w.planTrigger(ctx, r.name, refuse, "SELECT "+row("$1")+" = "+row("$2"), kind)
+		if err != nil {
+			return nil, err
+		}
+		statistics, err := w.planStatistics(ctx, r.name, check)
+		if err != nil {
+			return nil, err
+		}
+		statements = append(append(statements, trigger...), statistics...)
+	}
+	return statements, nil
+}
+
+func (w *writer) planTrigger(ctx context.Context, table, function name, unchanged, kind string) ([]string, error) {
+	var current bool
+	err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1::text::regclass AND tgname = 'rangefeed' AND tgenabled IN ('O', 'A') AND tgargs = $2)`,
+		table.String(), []byte(unchanged+"\x00"+kind+"\x00")).Scan(&current)
+	if current || err != nil {
+		return nil, err
+	}
+	return []string{fmt.Sprintf(`CREATE OR REPLACE TRIGGER rangefeed AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %s(%s, '%s')`, table, writingSetting, function, literal(unchanged), kind)}, nil
+}
+
+func (w *writer) planStatistics(ctx context.Context, table, function name) ([]string, error) {
+	table, err := qualify(ctx, w.conn, table)
+	if err != nil {
+		return nil, err
+	}
+	statistics := table.plus("_guard")
+	var found bool
+	err = w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = $1::text::regclass AND stxname = $2)`, table.String(), statistics.table).Scan(&found)
+	if found || err != nil {
+		return nil, err
+	}
+	// A table that was renamed aside still has statistics of this name.
+	return []string{fmt.Sprintf(`DROP STATISTICS IF EXISTS %s; CREATE STATISTICS %[1]s ON (ts + %s(%s::regclass)) FROM %s`, statistics, function, literal(table.String()), table)}, nil
+}
