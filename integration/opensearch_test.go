@@ -9,6 +9,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -101,6 +106,53 @@ func TestOpenSearch(t *testing.T) {
 
 		must(t, h.apply(30, put(10, "gone", `{}`)))
 		sameRows(t, o.read(t, "revive").rows, nil)
+	})
+
+	// A request has passed its alias by the time that it waits for a shard. Here that is a replica, which one node cannot have.
+	t.Run("RequestOfAnEarlierCopyThatIsAlreadyInsideOverwritesNothing", func(t *testing.T) {
+		var bulks atomic.Int32
+		answered := make(chan struct{})
+		target, err := url.Parse(o.URL)
+		must(t, err)
+		direct := httputil.NewSingleHostReverseProxy(target)
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/_bulk") && bulks.Add(1) == 3 { // The second try of the replay.
+				r.URL.RawQuery += "&wait_for_active_shards=all"
+				defer close(answered)
+			}
+			direct.ServeHTTP(w, r)
+		}))
+		defer proxy.Close()
+		copyWith := func(url, columns string) *hand {
+			set, err := tables.Parse([]byte(`tables: {inside: {prefix: "", columns: {` + columns + `}}}`))
+			must(t, err)
+			d, err := opensearch.New(opensearch.Config{URL: url, Tables: set})
+			must(t, err)
+			return takeOver(t, d, columns)
+		}
+		change := put(10, "a", `{"old":1,"new":2}`)
+		earlier := copyWith(proxy.URL, "old: bigint")
+		must(t, earlier.apply(5, change), earlier.Write(t.Context(), []client.Change{change}))
+		eventually(t, "the request waits for its shard", func() error {
+			var found struct{ Tasks []any }
+			must(t, o.call("GET", "/_tasks?group_by=none&actions=indices:data/write/bulk%5Bs%5D", nil, &found))
+			return errors.Join(atLeast(int(bulks.Load()), 3), atLeast(len(found.Tasks), 1))
+		})
+		must(t, copyWith(o.URL, "old: bigint, new: bigint").apply(10, change))
+		must(t, o.call("PUT", "/inside-storage/_settings", []byte(`{"index.number_of_replicas":0}`), nil))
+		<-answered
+		_ = earlier.Flush(t.Context()) // Whatever it tries next has ended too.
+		sameRows(t, o.cells(t, "inside", "new"), map[string]string{"a": "2"})
+	})
+
+	t.Run("DocumentThatWasWrittenAgainStillTakesOnlyLaterVersions", func(t *testing.T) {
+		h := takeOver(t, o.destination(t, "again"), "only")
+		for range 4 {
+			must(t, h.apply(5, put(10, "a", `{"n":10}`), put(10, "b", `{"n":10}`)))
+		}
+		must(t, h.apply(5, put(12, "a", `{"n":12}`), put(11, "a", `{"n":11}`), put(11, "b", `{"n":11}`), del(12, "b")))
+		must(t, h.apply(5, put(11, "a", `{"n":11}`), put(11, "b", `{"n":11}`)))
+		sameRows(t, o.read(t, "again").rows, map[string]string{"a": `{"n":12}`})
 	})
 
 	t.Run("ChangesAreSearchableWithoutACheckpoint", func(t *testing.T) {

@@ -62,7 +62,13 @@ CREATE OR REPLACE MACRO rangefeed_unchanged(name, fits) AS (
     THEN error('the columns of ' || name || ' have changed; run the sink of every partition, and read the macros again') ELSE true END
   FROM parquet_kv_metadata(rangefeed_files(name)));
 
-CREATE OR REPLACE MACRO changes_with_misfits(name) AS TABLE FROM rangefeed_rows(name) WHERE rangefeed_unchanged(name, true);
+-- The misfits are given as they were before the footers were looked at, even if their file is replaced while the rest is read.
+CREATE OR REPLACE MACRO changes_with_misfits(name) AS TABLE
+  WITH unfit AS MATERIALIZED (FROM rangefeed_rows(name) WHERE misfit IS NOT NULL)
+  FROM (FROM rangefeed_rows(name) AS r
+      ANTI JOIN unfit AS u ON u.ts = r.ts AND u.key IS NOT DISTINCT FROM r.key AND u.key_bytes IS NOT DISTINCT FROM r.key_bytes
+    UNION ALL FROM unfit)
+  WHERE rangefeed_unchanged(name, (SELECT count(*) >= 0 FROM unfit));
 
 -- A misfit has a null in the place of its amount, which a sum would pass over.
 CREATE OR REPLACE MACRO changes(name) AS TABLE

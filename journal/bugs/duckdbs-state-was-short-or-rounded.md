@@ -7,4 +7,7 @@ A DuckDB that had read the macros before a widening summed 12.505 to 12.51. File
 Each file's footer now has the hash of its columns, and each query compares those with the manifests that it read. `union_by_name` would have cured the rounding,
 but reads a new column as null in the files that lack it. The check costs one more read of each footer.
 
-Tests: `TestWrongSumsInParquet/StateWaitsForEveryPartitionsResend` and `/OpenDuckDBDoesNotRoundAWidenedColumn`.
+`changes_with_misfits` still rounded if a file was replaced after that look, during the query. Only a misfit can be rounded, so it now reads the misfits before the footers, and gives them as they were then.
+That costs one more pass over the column `misfit`, and a join with those rows.
+
+Tests: `TestWrongSumsInParquet/StateWaitsForEveryPartitionsResend`, `/OpenDuckDBDoesNotRoundAWidenedColumn` and `/FileThatIsReplacedDuringAQueryIsNotRounded`.

@@ -34,19 +34,6 @@ func DocumentID(key []byte) []byte {
 	return hex.AppendEncode([]byte(reservedPrefix), hash[:])
 }
 
-// A write replaces only an older version of its document, or the same one too,
-// which may have been written under a tables file with other columns.
-const (
-	onlyOlder   = `"version_type":"external"`
-	sameOrOlder = `"version_type":"external_gte"`
-)
-
-// overwriting returns a change's lines as they replace the same version too, unless they do already.
-func overwriting(lines []byte) (_ []byte, ok bool) {
-	action, _, _ := bytes.Cut(lines, []byte("\n"))
-	return bytes.Replace(lines, []byte(onlyOlder), []byte(sameOrOlder), 1), bytes.Contains(action, []byte(onlyOlder))
-}
-
 // An encoder turns changes into the lines of a bulk request.
 type encoder struct {
 	set     *tables.Set
@@ -68,7 +55,7 @@ func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
 	if (t.Value == tables.JSON || t.Value == tables.Any) && isTooDeep(c.Value) {
 		return dst, errTooDeep
 	}
-	return e.appendRow(dst, t, c, onlyOlder), nil
+	return e.appendRow(dst, t, c), nil
 }
 
 var errTooDeep = fmt.Errorf("its value is over %d levels deep, where each dot in a field's name is one", maxDepth)
@@ -110,14 +97,18 @@ func isTooDeep(value []byte) bool {
 	return false
 }
 
-// appendRow appends the lines of a change whose columns are in e.row.
-func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change, replaces string) []byte {
-	dst = append(dst, `{"index":{`...)
+// appendAddress appends the members that name a key's document. It may be called concurrently.
+func (e *encoder) appendAddress(dst []byte, t *tables.Table, key []byte) []byte {
 	if len(e.set.Tables) > 1 {
 		dst = append(ndjson.AppendField(dst, "_index", []byte(e.aliases[t.Position])), ',')
 	}
-	dst = append(ndjson.AppendField(dst, "_id", DocumentID(c.Key)), ',')
-	dst = append(strconv.AppendUint(append(append(dst, replaces...), `,"version":`...), uint64(c.TS), 10), "}}\n{"...)
+	return ndjson.AppendField(dst, "_id", DocumentID(key))
+}
+
+// appendRow appends the lines of a change whose columns are in e.row. They replace only an older version.
+func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change) []byte {
+	dst = e.appendAddress(append(dst, `{"index":{`...), t, c.Key)
+	dst = append(strconv.AppendUint(append(dst, `,"version_type":"external","version":`...), uint64(c.TS), 10), "}}\n{"...)
 	if t.Key == tables.Bytes {
 		dst = appendBase64(dst, "key_base64", c.Key)
 	} else {

@@ -184,7 +184,7 @@ func (d *Destination) mapColumns(ctx context.Context, t *tables.Table, mapped ta
 	return err
 }
 
-// Backfill implements sink.Backfiller. It writes each document again under its own version,
+// Backfill implements sink.Backfiller. It writes each document again under its own timestamp,
 // for a dropped column too, which would otherwise stay in only those that have not changed.
 func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit func() error) error {
 	interrupted := w.rewriting
@@ -208,7 +208,7 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 		// A document with a misfit is reported, and gets the columns that do fit.
 		encode := func(e *encoder, dst []byte, c client.Change) (_ []byte, misfit error) {
 			e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
-			return e.appendRow(dst, t, c, sameOrOlder), misfit
+			return e.appendRow(dst, t, c), misfit
 		}
 		err := w.d.scroll(ctx, t, true, func(_ string, doc document) error {
 			c := doc.change(t.Value)

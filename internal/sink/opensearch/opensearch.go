@@ -1,6 +1,6 @@
 // Package opensearch keeps OpenSearch indexes equal to the store.
 //
-// Each key is a document whose external version is its commit timestamp, so
+// Each key is a document whose version is at least its commit timestamp, so
 // writes may be repeated and reordered freely: an older one is turned away. A
 // delete leaves a tombstone document, because OpenSearch forgets the version
 // of a document that was really deleted, and a late write would bring it back.

@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -175,15 +176,12 @@ func (w *writer) sendOnce(ctx context.Context, b bulk) (again bulk, busy bool, e
 	case len(answer.Items) != len(b.changes):
 		return bulk{}, false, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Items), len(b.changes))
 	}
+	var conflicts bulk
 	for i, item := range answer.Items {
 		switch item.Index.Status {
 		case http.StatusOK, http.StatusCreated:
 		case http.StatusConflict:
-			// The index has a later version, or this one, perhaps from a copy with fewer columns. Only a second
-			// try may replace that, so that the first tries of a copy that is being evicted can do no harm.
-			if lines, ok := overwriting(b.lines(i)); ok {
-				again.add(b.changes[i], append(again.body, lines...))
-			}
+			conflicts.add(b.changes[i], append(conflicts.body, b.lines(i)...))
 		case http.StatusTooManyRequests:
 			again.add(b.changes[i], append(again.body, b.lines(i)...))
 			busy = true
@@ -198,7 +196,47 @@ func (w *writer) sendOnce(ctx context.Context, b bulk) (again bulk, busy bool, e
 			return bulk{}, false, &statusError{item.Index.Status, item.Index.Error}
 		}
 	}
-	return again, busy, nil
+	return again, busy, w.overwrite(ctx, conflicts, &again)
+}
+
+// overwrite adds to again those conflicts whose documents are no later than they are, and may be from a copy with other columns.
+// Each is to replace exactly the document that was read here. So a write of an earlier copy, however long it is held up inside
+// OpenSearch, cannot replace its successor's. Such a write raises the version by one, which is why ts is compared instead.
+func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) error {
+	if len(conflicts.changes) == 0 {
+		return nil
+	}
+	address := func(dst, key []byte) []byte { return w.encoder.appendAddress(dst, w.d.set.Lookup(key), key) }
+	request := []byte(`{"docs":[`)
+	for _, c := range conflicts.changes {
+		request = append(address(append(request, '{'), c.Key), "},"...)
+	}
+	request = append(request[:len(request)-1], "]}"...)
+	var answer struct {
+		Docs []struct {
+			revision
+			Found  bool
+			Source document `json:"_source"`
+			Error  json.RawMessage
+		}
+	}
+	if err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_mget?preference=_primary&_source_includes=ts", request, &answer); err != nil {
+		return err
+	}
+	if len(answer.Docs) != len(conflicts.changes) {
+		return fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Docs), len(conflicts.changes))
+	}
+	for i, doc := range answer.Docs {
+		switch c := conflicts.changes[i]; {
+		case doc.Error != nil:
+			return fmt.Errorf("read the document of key %q: %.500s", c.Key, doc.Error)
+		case doc.Found && doc.Source.TS <= c.TS: // One that is not found was a later tombstone, and has been removed.
+			_, source, _ := bytes.Cut(conflicts.lines(i), []byte("\n"))
+			action := address(append(again.body, `{"index":{`...), c.Key)
+			again.add(c, fmt.Appendf(action, `,"if_seq_no":%d,"if_primary_term":%d}}`+"\n%s", doc.SeqNo, doc.Term, source))
+		}
+	}
+	return nil
 }
 
 // isAboutIndex recognises the one 400 that is no fault of the document.
