@@ -45,7 +45,7 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 	for i, p := range call.Pushes {
 		req.Pushes[i] = &pb.PushRequest_Push{
 			Start: uint64(p.Start), Primary: []byte(p.Primary), Since: uint64(p.Since), MinCommit: uint64(p.MinCommit),
-			Abandoned: p.Abandoned, Evict: uint32(p.Evict),
+			Abandoned: p.Abandoned, Evict: uint32(p.Evict), Owner: uint64(p.Owner),
 		}
 	}
 	response, err := peer.Push(ctx, req)
@@ -60,7 +60,7 @@ func (s *store) answerPushes(ctx context.Context, req *pb.PushRequest) (*pb.Push
 	pushes := make([]txn.Push, len(req.Pushes))
 	for i, p := range req.Pushes {
 		pushes[i] = txn.Push{
-			ID:    txn.ID{Start: timestamp.TS(p.Start), Primary: string(p.Primary)},
+			ID:    txn.ID{Start: timestamp.TS(p.Start), Primary: string(p.Primary), Owner: txn.Owner(p.Owner)},
 			Since: timestamp.TS(p.Since), MinCommit: timestamp.TS(p.MinCommit), Abandoned: p.Abandoned, Evict: txn.Eviction(p.Evict),
 		}
 	}

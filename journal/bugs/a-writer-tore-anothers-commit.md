@@ -11,9 +11,23 @@ A leader forgets the writers when it takes over, and forgets a lock's when a sec
 certificates three in four of the Go client's secondaries wait. We did not ask the primary for every secondary: at 400 stores that would be a call between two stores, and mostly a look-up at control, for each commit.
 With that client in plaintext, at 5,000 commits a second on a quiet machine, lag rose from 12 to 42 ms at the median and from 21 to 56 ms at p99. Those are medians of three runs, against `3b47792`, and include the other fixes of that day.
 
-**Left.** An impostor can commit a victim's primary before the victim has locked its other keys, which are then rolled back. The protocol does not say how many keys a transaction has. Allowing only the lock's writer to commit a primary
-would refuse honest clients after each change of leader or of connection. Refusing the victim's own commit for its other timestamp would tell a client that retries with a new one that its transaction had failed, when it had not.
-Keeping a certificate's name in each lock would not do either: an impostor that meets a secondary can lock and commit the primary first, so each version would need the name too, and in plaintext there is none.
-The commit need not come between the prewrites. It is enough that its timestamp does, and a primary accepts one that is some tens of milliseconds old.
+**Tests.** `TestAWriterCannotTearAnothersAcknowledgedCommit` and `replica/impostor_test.go`.
 
-**Tests.** `TestAWriterCannotTearAnothersAcknowledgedCommit` and `replica/impostor_test.go`, where `TestAWriterCannotCommitAnothersPrimaryBeforeItsLastPrewrite` is an expected failure.
+## An impostor committed the primary
+
+**Symptom.** An impostor committed a victim's primary at a timestamp from before its last prewrite. The later keys were rolled back, and the victim's own commit was acknowledged. Or it met a secondary, and locked and committed the primary itself.
+
+**Fix.** Each lock has an owner, which is a hash of its certificate's name, and goes through Raft and to disk with it. Only the owner commits a primary or repeats a prewrite. The commit of a primary writes a marker with its owner,
+and a push from another owner's locks is told that they are rolled back. Without certificates, the marker is written if the commit came on another connection than the lock. A commit that finds a marked primary at another timestamp than its own has an unknown outcome. An honest client never waits for that answer:
+it takes a new timestamp only after a refusal, which binds every later leader. A refusal would be wrong too, since the primary has committed.
+
+**Cost.** With certificates, ten bytes for each lock, a marker for each transaction until the horizon passes it, and one more seek for a push that finds a commit. Without them, a marker for three in four of the Go client's transactions.
+An unknown outcome ends the batched stream that it is on, so we did not give it for every commit at another timestamp.
+
+**Left, and why no store can mend it.** Without certificates, the impostor can still commit a part, though the victim no longer hears of a success. Take two runs. In one, a client writes only `a`, loses its connection after the prewrite,
+and commits on a new one. In the other, it writes `a` and `z`, its prewrite of `z` is delayed, and an impostor sends those same bytes on a new connection. No prewrite says how many keys the transaction has in other ranges
+(`txn_size` counts one range's, and `secondaries` is only for asynchronous commit), and no client echoes a secret from a reply. So all nodes have seen the same in both runs, for as long as the delay lasts. They must commit in the first, and so they do in the second.
+TiKV's Go client even commits on another of its four connections while the first is open. The sender's address does not help: one client may have several, an impostor may have the victim's, and in plaintext it could as well send Raft's own messages.
+
+**Tests.** `TestOnlyTheCertificateThatLockedAPrimaryCanCommitIt`, `TestALockDoesNotFollowAPrimaryThatAnotherCertificateTook`, `TestACommitThatAnImpostorForestalledIsNotAcknowledged`, and on real processes
+`TestAnotherCertificateCannotCommitPartOfATransaction`. `TestAWriterCannotCommitAnothersPrimaryBeforeItsLastPrewrite` has no certificates, and is an expected failure.

@@ -946,7 +946,9 @@ type PushRequest_Push struct {
 	// None of the sender's locks can commit below this.
 	MinCommit uint64 `protobuf:"varint,5,opt,name=min_commit,json=minCommit,proto3" json:"min_commit,omitempty"`
 	// The sender lacks room for locks. At 1 the transaction is to be rolled back if it has long been silent, and at 2 in any case.
-	Evict         uint32 `protobuf:"varint,6,opt,name=evict,proto3" json:"evict,omitempty"`
+	Evict uint32 `protobuf:"varint,6,opt,name=evict,proto3" json:"evict,omitempty"`
+	// Names the certificate that took the sender's locks, or is zero if there was none.
+	Owner         uint64 `protobuf:"fixed64,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1021,13 @@ func (x *PushRequest_Push) GetMinCommit() uint64 {
 func (x *PushRequest_Push) GetEvict() uint32 {
 	if x != nil {
 		return x.Evict
+	}
+	return 0
+}
+
+func (x *PushRequest_Push) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
 	}
 	return 0
 }
@@ -1109,9 +1118,9 @@ const file_replica_proto_rawDesc = "" +
 	"\rSnapshotChunk\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.rangefeed.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xed\x01\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\x83\x02\n" +
 	"\vPushRequest\x126\n" +
-	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x1a\x9f\x01\n" +
+	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x1a\xb5\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1c\n" +
@@ -1119,7 +1128,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1d\n" +
 	"\n" +
 	"min_commit\x18\x05 \x01(\x04R\tminCommit\x12\x14\n" +
-	"\x05evict\x18\x06 \x01(\rR\x05evictJ\x04\b\x01\x10\x02\"\xae\x01\n" +
+	"\x05evict\x18\x06 \x01(\rR\x05evict\x12\x14\n" +
+	"\x05owner\x18\a \x01(\x06R\x05ownerJ\x04\b\x01\x10\x02\"\xae\x01\n" +
 	"\fPushResponse\x12=\n" +
 	"\bstatuses\x18\x02 \x03(\v2!.rangefeed.v1.PushResponse.StatusR\bstatuses\x1aY\n" +
 	"\x06Status\x12\x1d\n" +

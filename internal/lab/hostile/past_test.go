@@ -93,19 +93,19 @@ func TestLockTakenAfterItsPrimaryCommittedNeitherChangesThePastNorStays(t *testi
 	}
 }
 
-// A commit that finds one of its keys committed takes that key's timestamp for the
+// A commit that finds one of its secondaries committed takes that key's timestamp for the
 // others, since it may be a late copy of an earlier try.
 func TestCommitCannotBorrowATimestampFromThePast(t *testing.T) {
 	tg := startTarget(t)
 	txn := tg.begin(primary)
-	txn.mustLock(primary)
+	txn.mustLock(primary, "b")
 	ts := txn.mustCommit()
 	closed := tg.agreed(txn.start, ts)
 	txn.primary = "A" // It sorts first, and so is judged by the timestamp that the request gives.
 	txn.mustLock(txn.primary)
 	tg.insist("commit both keys", func(context.Context) error {
 		refusal := call[kvrpcpb.CommitResponse](tg, primary, tikvrpc.CmdCommit,
-			&kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(primary), []byte(txn.primary)}, StartVersion: txn.start, CommitVersion: tg.now()}).Error
+			&kvrpcpb.CommitRequest{Keys: [][]byte{[]byte("b"), []byte(txn.primary)}, StartVersion: txn.start, CommitVersion: tg.now()}).Error
 		if expired := refusal.GetCommitTsExpired(); expired != nil && expired.AttemptedCommitTs != ts {
 			return errors.New(refusal.String())
 		}

@@ -57,7 +57,7 @@ func FindOldMarkers(r engine.Reader, sp span.Span, horizon timestamp.TS, limit i
 		case len(s.Garbage) >= limit:
 			s.Resume = bytes.Clone(v.Key)
 		case v.TS <= horizon:
-			s.discard(v, 0)
+			s.discard(v, len(v.Value))
 		}
 		return s.Resume == nil
 	})
@@ -74,7 +74,8 @@ func visitAll(r engine.Reader, prefix byte, sp span.Span, visit func(v Version, 
 	it := r.Iter(Bounds(prefix, sp))
 	for ok := it.First(); ok; ok = it.Next() {
 		v, err := decodeKey(it.Key())
-		if err != nil || !visit(v, len(it.Key())+len(it.Value())) {
+		v.Value = it.Value()
+		if err != nil || !visit(v, len(it.Key())+len(v.Value)) {
 			return errors.Join(err, it.Close())
 		}
 	}

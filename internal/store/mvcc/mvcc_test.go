@@ -281,7 +281,7 @@ func FuzzVersionsSortByKeyThenTimeAndComeBackExactly(f *testing.F) {
 }
 
 func FuzzAnyStoredPairIsAVersionOrAnError(f *testing.F) {
-	for kind := Put; kind <= Touch; kind++ {
+	for kind := Put; kind <= Signature; kind++ {
 		key := Version{Key: []byte("k\x00"), TS: 9, Start: 7, Kind: kind}.appendKey(nil)
 		f.Add(key[1:], kind.IsChange())
 		f.Add(key[1:], !kind.IsChange())
@@ -295,7 +295,7 @@ func FuzzAnyStoredPairIsAVersionOrAnError(f *testing.F) {
 		}
 		v, err := decodeKey(key)
 		// Or a scan that seeks past this version could land on it again, for ever.
-		if err == nil && (!bytes.Equal(v.appendKey(nil), key) || v.Kind > Touch) {
+		if err == nil && (!bytes.Equal(v.appendKey(nil), key) || v.Kind > Signature) {
 			t.Fatalf("%q passed for %v", key, v)
 		}
 	})

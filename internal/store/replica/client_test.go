@@ -152,6 +152,8 @@ type client struct {
 	deletes bool
 	// An old client sends no min_commit_ts, and so is not pushed for a second.
 	old bool
+	// owner is its certificate, if it has one.
+	owner txn.Owner
 }
 
 func (c *rig) client() *client { return &client{rig: c, start: c.now(), ttl: time.Hour} }
@@ -162,7 +164,10 @@ func from(w txn.Writer, command txn.Command) txn.Command {
 }
 
 // own marks a command as sent by the transaction's own writer.
-func (t *client) own(command txn.Command) txn.Command { return from(txn.Writer(t.start), command) }
+func (t *client) own(command txn.Command) txn.Command {
+	command.Owner = t.owner
+	return from(txn.Writer(t.start)+txn.Writer(t.owner), command)
+}
 
 func (t *client) prewrite(key string) txn.Command {
 	t.primary = cmp.Or(t.primary, key)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -124,9 +126,113 @@ func TestASecondaryThatIsEndedOnAnotherConnectionWaitsForOnePush(t *testing.T) {
 	}
 }
 
-// Nothing in the protocol tells a store how many keys a transaction has, or who may commit it.
+// certified returns a transaction, and an impostor with another certificate that passes for it.
+func (c *rig) certified(primary string) (victim, forger *client) {
+	victim = c.client()
+	victim.primary, victim.owner = primary, 1
+	forger = new(*victim)
+	forger.owner = 2
+	return victim, forger
+}
+
+// These are the ways in which a leader comes by a lock or a commit that it did not propose.
+var upheavals = map[string]func(c *rig){
+	"at one leader":      func(*rig) {},
+	"at a new leader":    func(c *rig) { c.lead("a", 2) },
+	"after a split":      func(c *rig) { c.split("B") },
+	"at a moved replica": func(c *rig) { c.move("a", 3, 4); c.lead("a", 4); c.lead("a", 1); c.lead("a", 4) },
+	"after a restart": func(c *rig) {
+		c.nodes[2].losePower(0)
+		c.nodes[2].start()
+		c.run(time.Second)
+		c.lead("a", 2)
+	},
+}
+
+func TestOnlyTheCertificateThatLockedAPrimaryCanCommitIt(t *testing.T) {
+	for name, upheaval := range upheavals {
+		t.Run(name, func(t *testing.T) {
+			c := newRig(t, 4)
+			c.split("m")
+			victim, forger := c.certified("a")
+			victim.lock("a")
+			upheaval(c)
+			c.call(forger.prewrite("a"))
+			if forger.tryCommit("a", c.now()).GetAbort() == "" {
+				t.Fatal("the impostor's commit was not refused")
+			}
+			resolve := &kvrpcpb.ResolveLockRequest{Keys: [][]byte{[]byte("a")}, StartVersion: uint64(victim.start), CommitVersion: uint64(c.now())}
+			if c.call(forger.own(txn.Resolve(resolve))).(*kvrpcpb.ResolveLockResponse).Error == nil {
+				t.Fatal("the impostor's resolution was not refused")
+			}
+			commit := victim.lock("z").commit("a", c.now())
+			c.run(time.Second)
+			c.lead("a", 1)
+			victim.mustHave(commit, "a", "z")
+		})
+	}
+}
+
+// The impostor has met a secondary, and takes the primary before the victim does.
+func TestALockDoesNotFollowAPrimaryThatAnotherCertificateTook(t *testing.T) {
+	for name, upheaval := range upheavals {
+		for _, pushed := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " with a push before the commit: ", pushed), func(t *testing.T) {
+				c := newRig(t, 4)
+				c.split("m")
+				victim, forger := c.certified("a")
+				victim.lock("b", "z")
+				forger.lock("a")
+				if reply := c.call(victim.prewrite("a")).(*kvrpcpb.PrewriteResponse); len(reply.Errors) == 0 {
+					t.Fatal("the impostor's lock was taken for the victim's")
+				}
+				if pushed {
+					c.run(time.Second)
+				}
+				commit := c.now()
+				both := &kvrpcpb.CommitRequest{Keys: [][]byte{[]byte("a"), []byte("b")}, StartVersion: uint64(victim.start), CommitVersion: uint64(commit)}
+				c.nodes[1].submit(forger.own(txn.Commit(both)))
+				forger.commit("a", commit)
+				upheaval(c)
+				c.run(time.Second)
+				c.lead("a", 1)
+				victim.mustHave(commit, "a")
+			})
+		}
+	}
+}
+
+func TestAnotherCertificateCannotAddAKeyToACommit(t *testing.T) {
+	c := newRig(t, 3)
+	c.split("m")
+	victim, forger := c.certified("a")
+	victim.lock("a", "z")
+	forger.lock("y")
+	victim.mustHave(victim.commit("a", c.now()), "a", "z")
+}
+
+func TestACommitThatAnImpostorForestalledIsNotAcknowledged(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		c := newRig(t, 3)
+		c.split("m")
+		victim := c.client().lock("a")
+		forged := c.now()
+		own := victim.lock("z").now()
+		if !early {
+			forged = c.now()
+		}
+		c.call(from(impostor, victim.commitOf("a", forged)))
+		a := c.nodes[1].submit(victim.own(victim.commitOf("a", own)))
+		c.until("the commit is answered", func() bool { return a.done })
+		if !errors.Is(a.err, txn.ErrCommittedApart) {
+			t.Errorf("with an earlier timestamp: %v, the victim got %+v", early, a)
+		}
+	}
+}
+
+// Without certificates, a store cannot tell this from a client that has one key, and has connected again.
 func TestAWriterCannotCommitAnothersPrimaryBeforeItsLastPrewrite(t *testing.T) {
-	if knownbug.Expected(t, "A writer can commit part of another's transaction before that one has locked all its keys") {
+	if knownbug.Expected(t, "Without certificates, a writer can commit part of another's transaction before that one has locked all its keys") {
 		return
 	}
 	c := newRig(t, 3)

@@ -1,6 +1,8 @@
 package tikv
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"hash/maphash"
 	"net"
 
@@ -22,4 +24,13 @@ func writerOf(conn net.Conn, caller string) txn.Writer {
 		who.address, who.conn = host, nil
 	}
 	return txn.Writer(max(maphash.Comparable(writerSeed, who), 1))
+}
+
+// ownerOf leaves the host out, since a client may reach two stores from different addresses.
+func ownerOf(caller string) txn.Owner {
+	if caller == "" {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(caller))
+	return txn.Owner(max(binary.BigEndian.Uint64(sum[:]), 1))
 }

@@ -76,7 +76,7 @@ func TestNoSmallRequestCostsMoreForWhatWasBuiltUpBefore(t *testing.T) {
 			}
 		}
 		for _, start := range []uint64{before, 100, after} {
-			measure(fmt.Sprint("a push of ", start), func() { l.push(Push{ID: ID{timestamp.TS(start), "k"}}) })
+			measure(fmt.Sprint("a push of ", start), func() { l.push(Push{ID: ID{Start: timestamp.TS(start), Primary: "k"}}) })
 			for request, c := range map[string]Command{
 				"a check that it is absent": prewrite(start, kvrpcpb.Op_CheckNotExists, nil),
 				"a check of status":         CheckStatus(&kvrpcpb.CheckTxnStatusRequest{LockTs: start, PrimaryKey: key}),
@@ -98,8 +98,8 @@ func TestARefusedPrewriteDoesNotRepeatALongPrimaryForEachOfItsKeys(t *testing.T)
 	for i := range keys {
 		keys[i] = fmt.Sprint(i)
 	}
-	l.run(lockFor(ID{20, strings.Repeat("p", 4096)}, keys...))
-	out, _ := l.run(lockFor(ID{10, "p"}, keys...))
+	l.run(lockFor(ID{Start: 20, Primary: strings.Repeat("p", 4096)}, keys...))
+	out, _ := l.run(lockFor(ID{Start: 10, Primary: "p"}, keys...))
 	if reply := out.Reply.(*kvrpcpb.PrewriteResponse); len(reply.Errors) == 0 || reply.Size() > 256<<10 {
 		t.Errorf("the reply has %d locks in %d bytes", len(reply.Errors), reply.Size())
 	}

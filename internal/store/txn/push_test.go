@@ -23,7 +23,7 @@ func rollbackOf(start timestamp.TS, key string) Command {
 }
 
 func TestAPushWithSinceSparesTheReadButMissesNoCommit(t *testing.T) {
-	l, id := newLeader(t), ID{10, "p"}
+	l, id := newLeader(t), ID{Start: 10, Primary: "p"}
 	l.run(rollbackOf(15, "p")) // So the key has been written since the transaction began.
 	l.Fence, l.Confirmed = 20, 20
 	since := l.push(Push{ID: id}).MinCommit
@@ -41,7 +41,7 @@ func TestAPushWithSinceSparesTheReadButMissesNoCommit(t *testing.T) {
 func TestASecondaryCommitsOnlyWhereItsPrimaryIsKnownToHave(t *testing.T) {
 	for _, fate := range []Status{{MinCommit: 20, Decided: true, Commit: 20}, {MinCommit: noBound, Decided: true}} {
 		l := newLeader(t)
-		l.run(lockFor(ID{10, "p"}, "s"))
+		l.run(lockFor(ID{Start: 10, Primary: "p"}, "s"))
 		l.Table.Holders()[0].Learn(fate)
 		out, changes := l.run(Commit(&kvrpcpb.CommitRequest{StartVersion: 10, CommitVersion: 25, Keys: [][]byte{[]byte("s")}}))
 		if out.Reply.(*kvrpcpb.CommitResponse).Error.GetAbort() == "" || changes != nil {
@@ -51,7 +51,7 @@ func TestASecondaryCommitsOnlyWhereItsPrimaryIsKnownToHave(t *testing.T) {
 }
 
 func TestALockThatWasInFlightDoesNotMakeARolledBackTransactionHoldTheFeedAgain(t *testing.T) {
-	l, id := newLeader(t), ID{10, "p"}
+	l, id := newLeader(t), ID{Start: 10, Primary: "p"}
 	l.run(lockFor(id, "a"))
 	inFlight := lockFor(id, "b").Eval(&l.Range).Effects
 	l.run(rollbackOf(10, "p"))
@@ -63,7 +63,7 @@ func TestALockThatWasInFlightDoesNotMakeARolledBackTransactionHoldTheFeedAgain(t
 
 // Below the horizon a push gives no bound, so such locks hold the feed until they are gone.
 func TestAnUnlockedPrimaryBehindAFloodOfRollbacksStillExpires(t *testing.T) {
-	l, id := newLeader(t), ID{10, "p"}
+	l, id := newLeader(t), ID{Start: 10, Primary: "p"}
 	for i := range timestamp.TS(1 << 16) {
 		l.Applier.Apply(l.Table, rollBack(100+i, []byte("p"), nil), 0, nil)
 	}
@@ -80,7 +80,7 @@ func TestResolvingLooksAtEachLockOnceHoweverOftenItsTransactionIsNamed(t *testin
 	for i := range keys {
 		keys[i] = fmt.Sprint(i)
 	}
-	l.run(lockFor(ID{10, "p"}, keys...))
+	l.run(lockFor(ID{Start: 10, Primary: "p"}, keys...))
 	resolve := Resolve(&kvrpcpb.ResolveLockRequest{TxnInfos: slices.Repeat([]*kvrpcpb.TxnInfo{{Txn: 10}}, n)})
 	resolve.Eval(&l.Range).Effects.SetInFlight(true)
 	l.Examined = 0

@@ -177,7 +177,7 @@ func (l *leader) line(a args) string {
 	case "heartbeat":
 		c = Heartbeat(&kvrpcpb.TxnHeartBeatRequest{StartVersion: start, PrimaryLock: primary, AdviseLockTtl: a.number("ttl")})
 	case "push":
-		return describeStatus(l.push(Push{ID: ID{timestamp.TS(start), string(primary)}, Abandoned: a.HasArg("abandoned")}))
+		return describeStatus(l.push(Push{ID: ID{Start: timestamp.TS(start), Primary: string(primary)}, Abandoned: a.HasArg("abandoned")}))
 	case "finish": // As the pusher does.
 		h := l.Table.byStart[timestamp.TS(start)]
 		h.Learn(l.push(Push{ID: h.ID}))

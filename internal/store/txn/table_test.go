@@ -57,7 +57,7 @@ func TestTheHoldersThatTheResolverSeesAreTheLocksThatARestartFinds(t *testing.T)
 				if h := l.Table.byStart[timestamp.TS(start)]; h != nil {
 					h.Learn(l.push(Push{ID: h.ID}))
 				}
-				c = Expire(Push{ID: ID{timestamp.TS(start), string(primary)}})
+				c = Expire(Push{ID: ID{Start: timestamp.TS(start), Primary: string(primary)}})
 			case 6:
 				c = Heartbeat(&kvrpcpb.TxnHeartBeatRequest{StartVersion: start, PrimaryLock: primary, AdviseLockTtl: step})
 			default:

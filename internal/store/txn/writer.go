@@ -2,7 +2,12 @@ package txn
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 // Anyone who meets a lock learns its transaction's start, and the protocol lets anyone end it. If a store
@@ -13,6 +18,33 @@ import (
 // A Writer names the sender of a request, as far as a store can tell senders apart.
 // Zero is a sender that is like no other, and not even like itself.
 type Writer uint64
+
+// An Owner names the certificate that took a lock, alike on every store and at all times. Without
+// certificates it is zero.
+//
+// Only the client knows when all of a transaction's keys are locked, so nobody else may commit its primary.
+// An impostor can still lock that key first, and commit its own lock. So the commit of a primary is
+// signed, and a lock whose primary has another owner is rolled back.
+type Owner uint64
+
+// stranger signs the commit of a primary that has no owner, if the writer that locked it did not send that commit.
+const stranger Owner = math.MaxUint64
+
+// signer returns who is to sign the request's commit of a primary, or zero.
+func (r *Range) signer(l *lock) Owner {
+	if l.holder.Owner == 0 && (r.Writer == 0 || l.writer != r.Writer) {
+		return stranger
+	}
+	return l.holder.Owner
+}
+
+func (o Owner) signature() []byte { return binary.BigEndian.AppendUint64(nil, uint64(o)) }
+
+// forged reports whether it was not id's owner that committed its primary at commit. At or below the horizon the
+// signature may have been collected, but no lock is left there that the commit could take along.
+func forged(c *mvcc.Cursor, id ID, commit, horizon timestamp.TS) bool {
+	return id.Owner != 0 && commit > horizon && !bytes.Equal(c.Signature([]byte(id.Primary), commit), id.Owner.signature())
+}
 
 // Credit records that w sent the prewrite whose effects have just been applied.
 func (t *Table) Credit(e *Effects, w Writer) {
@@ -34,14 +66,14 @@ func (t *Table) forgetWriters() {
 }
 
 // unvouched returns the first of some locks that the request may not end until a push has
-// brought its primary's word, or nil. The request ends the keys of along in the same entry.
-func (r *Range) unvouched(locks []*lock, along [][]byte) *lock {
+// brought its primary's word, or nil. along says whether it ends a transaction's primary in the same entry.
+func (r *Range) unvouched(locks []*lock, along func(ID) bool) *lock {
 	var vouched []*Holder
 	for _, l := range locks {
 		h := l.holder
 		switch {
 		case l.primary || h.decided || r.Writer != 0 && l.writer == r.Writer || slices.Contains(vouched, h):
-		case slices.ContainsFunc(along, func(key []byte) bool { return string(key) == h.Primary }):
+		case along(h.ID):
 			vouched = append(vouched, h)
 		default:
 			return l
@@ -50,13 +82,16 @@ func (r *Range) unvouched(locks []*lock, along [][]byte) *lock {
 	return nil
 }
 
-func primariesAmong(locks []*lock) (keys [][]byte) {
-	for _, l := range locks {
-		if l.primary {
-			keys = append(keys, l.Key)
-		}
+func primariesAmong(locks []*lock) func(ID) bool {
+	return func(id ID) bool {
+		return slices.ContainsFunc(locks, func(l *lock) bool { return l.primary && l.holder.ID == id })
 	}
-	return keys
+}
+
+func namedIn(keys [][]byte) func(ID) bool {
+	return func(id ID) bool {
+		return slices.ContainsFunc(keys, func(key []byte) bool { return string(key) == id.Primary })
+	}
 }
 
 // askPrimary waits for the word of l's primary.
