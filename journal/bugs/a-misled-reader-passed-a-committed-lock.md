@@ -9,7 +9,7 @@ of its own, and so teach a reader the wrong fate.
 
 **Cost.** Such a read takes a tick and a push longer, unless the store has the answer already.
 
-**Left.** A reader at the highest timestamp of all is still believed when it passes a lock whose fate the store does not know. A push's answer is only a bound in the past, and cannot show that nothing has committed by now.
-To wait for the lock instead would stop such reads for the length of any long transaction.
+**At the highest timestamp of all** a reader was at first still believed, since no bound is above that. But it need only see what had committed when it came. So the store takes a fence that was asked for after the read came,
+and the read passes the lock once a push has brought a bound above that fence. It waits for two fences and the writer's leeway, about 100 ms, and not for the whole transaction. If the primary is locked in the same range, it does not wait.
 
-**Tests.** `TestAReaderThatWasMisledAboutAFateReadsNothingWrong`. `TestAReaderOfTheLatestValueThatWasMisledAboutAFateReadsNothingWrong` is an expected failure.
+**Tests.** `TestAReaderThatWasMisledAboutAFateReadsNothingWrong`, `TestAReaderOfTheLatestValueThatWasMisledAboutAFateReadsNothingWrong` and `TestAReaderOfTheLatestValuePassesALockOnlyOnANewerWordOfItsPrimary`.

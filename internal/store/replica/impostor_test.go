@@ -276,16 +276,31 @@ func TestAReaderThatWasMisledAboutAFateReadsNothingWrong(t *testing.T) {
 	}
 }
 
-// No answer to a push can show that a transaction has not committed by now.
 func TestAReaderOfTheLatestValueThatWasMisledAboutAFateReadsNothingWrong(t *testing.T) {
-	if knownbug.Expected(t, "A writer can make a read of the latest value miss another's commit") {
-		return
-	}
 	c := newRig(t, 3)
 	c.split("m")
 	committed := c.client().lock("a", "z")
 	committed.commit("a", c.now())
-	if reply := committed.readKnowing("z", timestamp.Max, false); reply.NotFound {
+	if reply := committed.readKnowing("z", timestamp.Max, false); string(reply.Value) != "z" {
+		t.Errorf("a read past a committed lock got %v", reply)
+	}
+}
+
+// The answer to a push may be from before a commit that was acknowledged before the read came.
+func TestAReaderOfTheLatestValuePassesALockOnlyOnANewerWordOfItsPrimary(t *testing.T) {
+	c := newRig(t, 3)
+	c.split("m")
+	c.lead("z", 2)
+	tx := c.client().lock("a", "z")
+	c.run(time.Second)
+	for _, key := range []string{"a", "z"} {
+		began := c.oracle
+		if reply := tx.readKnowing(key, timestamp.Max, false); !reply.NotFound || c.oracle.Sub(began) > 200*time.Millisecond {
+			t.Errorf("a read past the live lock on %s got %v after %s", key, reply, c.oracle.Sub(began))
+		}
+	}
+	tx.commit("a", c.now())
+	if reply := tx.readKnowing("z", timestamp.Max, false); string(reply.Value) != "z" {
 		t.Errorf("a read past a committed lock got %v", reply)
 	}
 }

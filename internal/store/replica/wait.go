@@ -64,14 +64,19 @@ func (h *Host) awaitLock(req *Request, w *txn.Wait, impatient bool) {
 	h.latches.Wait(req, latch.On(w.Key, w.Owner), min(h.now+max(w.AtMost, 1), req.waitingSince+maxLockedTime))
 }
 
-// awaitFence holds a request whose timestamp lies well ahead of the latest fence. Perhaps
-// it is the fence that is old. The next one may have been asked for before the request came,
-// but the one after that was not, so an honest timestamp is below it.
-func (h *Host) awaitFence(req *Request) {
+// fencedSince reports whether the latest fence is above all that the oracle had handed out when this was
+// first asked for req. The next one may have been asked for before then, but the one after that was not.
+func (h *Host) fencedSince(req *Request) bool {
 	if req.judgeAt == 0 {
 		req.judgeAt = h.fences + 2
 	}
-	if h.fences >= req.judgeAt {
+	return h.fences >= req.judgeAt
+}
+
+// awaitFence holds a request whose timestamp lies well ahead of the latest fence. Perhaps
+// it is the fence that is old.
+func (h *Host) awaitFence(req *Request) {
+	if h.fencedSince(req) {
 		req.Done(nil, &FutureError{TS: req.Command.Latest, Now: h.stamp})
 		return
 	}
