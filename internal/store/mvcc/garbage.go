@@ -19,18 +19,27 @@ type Sweep struct {
 	Resume []byte
 }
 
+// maxBuried is how many versions, collected or not, may lie beneath a delete that is collected.
+// The engine steps over collected ones until it has compacted them, and a lookup of a key that has
+// no version left would cross them all, on the loop. The delete stops it, so it is left for a later sweep.
+const maxBuried = 16
+
 // FindGarbage lists up to about limit changes in sp that no reader at or above
 // horizon can see: all at or below it but each key's last change, and that too
-// if it is a delete.
+// if it is a delete. See maxBuried for an exception.
 func FindGarbage(r engine.Reader, sp span.Span, horizon timestamp.TS, limit int) (Sweep, error) {
 	var s Sweep
 	var last Version // The key's last change so far, without its value.
 	var lastBytes int
+	beneath := r.Iter(Bounds(engine.VersionPrefix, sp))
+	finishKey := func() {
+		if last.Kind == Delete && !buriesMany(beneath, last) {
+			s.discard(last, 0)
+		}
+	}
 	err := Versions(r, sp, 0, horizon, func(v Version) bool {
 		if !bytes.Equal(v.Key, last.Key) {
-			if last.Kind == Delete {
-				s.discard(last, 0)
-			}
+			finishKey()
 			last = Version{Key: append(last.Key[:0], v.Key...)}
 		}
 		if len(s.Garbage) >= limit {
@@ -43,10 +52,19 @@ func FindGarbage(r engine.Reader, sp span.Span, horizon timestamp.TS, limit int)
 		last.TS, last.Kind, last.Start, lastBytes = v.TS, v.Kind, v.Start, len(v.Value)
 		return true
 	})
-	if s.Resume == nil && last.Kind == Delete {
-		s.discard(last, 0)
+	if s.Resume == nil {
+		finishKey()
 	}
-	return s, err
+	return s, errors.Join(err, beneath.Close())
+}
+
+func buriesMany(it engine.Iterator, v Version) bool {
+	it.SetBounds(below(v.Key), appendAt(below(v.Key), v.TS))
+	limit := it.Stepped() + maxBuried
+	for ok := it.First(); ok && it.Stepped() <= limit; {
+		ok = it.Next()
+	}
+	return it.Stepped() > limit
 }
 
 // FindOldMarkers is FindGarbage for markers, which all go once they are at or below horizon.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -31,7 +30,7 @@ func TestNoLookupStepsOverTheGarbageOfOtherKeysOrOfALiveOne(t *testing.T) {
 	}
 	e.Commit()
 
-	keys := [][]byte{[]byte("z"), []byte("hot"), []byte("f"), []byte("a")}
+	keys := [][]byte{[]byte("z"), []byte("hot"), []byte("emptied"), []byte("f"), []byte("a")}
 	for _, key := range keys {
 		for _, start := range []timestamp.TS{1, horizon + 1} {
 			cursor := NewCursor(e, keys, start, horizon)
@@ -49,20 +48,9 @@ func TestNoLookupStepsOverTheGarbageOfOtherKeysOrOfALiveOne(t *testing.T) {
 		}
 		check(t, getter.Close())
 	}
-
-	// This is the garbage that no bound keeps a seek from, and the turn must be charged for it.
-	emptied := []byte("emptied")
-	cursor := NewCursor(e, [][]byte{emptied}, horizon+1, horizon)
-	if cursor.Exists(emptied) || cursor.Stepped() < pile {
-		t.Errorf("a key whose versions have all been collected took %d steps", cursor.Stepped())
-	}
-	check(t, cursor.Close())
 }
 
 func TestNoLookupStepsOverTheGarbageOfItsOwnDeletedKey(t *testing.T) {
-	if knownbug.Expected(t, "A request for a deleted key takes a step for each of its collected versions, until they are compacted") {
-		return
-	}
 	const pile, horizon, maxSteps = 1000, 2000, 8
 	e, w, key := openPebble(t), Writer{}, []byte("emptied")
 	for i := range timestamp.TS(pile) {
@@ -80,4 +68,30 @@ func TestNoLookupStepsOverTheGarbageOfItsOwnDeletedKey(t *testing.T) {
 		t.Errorf("it took %d steps", cursor.Stepped())
 	}
 	check(t, cursor.Close())
+}
+
+// The garbage may come a little at a time.
+func TestSweepAfterSweepLeavesALookupFewSteps(t *testing.T) {
+	for _, each := range []timestamp.TS{1, 5, 100} {
+		e, w, key := openPebble(t), Writer{}, []byte("emptied")
+		for horizon := each; horizon <= 500; horizon += each {
+			for i := range each {
+				w.Write(e, Version{Key: key, Kind: Delete, TS: horizon - i, Start: horizon - i})
+			}
+			e.Commit()
+			for range 2 {
+				found, err := FindGarbage(e, span.Span{}, horizon, 1000)
+				check(t, err)
+				for _, version := range found.Garbage {
+					e.Delete(version)
+				}
+				e.Commit()
+			}
+			cursor := NewCursor(e, [][]byte{key}, horizon+1, horizon)
+			if cursor.Exists(key) || cursor.Stepped() > 3*maxBuried {
+				t.Fatalf("with %d versions for each sweep, a lookup at %d took %d steps", each, horizon, cursor.Stepped())
+			}
+			check(t, cursor.Close())
+		}
+	}
 }
