@@ -8,7 +8,10 @@
 transactions of the range. A push also says how low its locks can commit. If that is above the horizon, their commit cannot have been collected, and the first push already gets its usual bound.
 Reading the primary for each push still held the checkpoint for 3.8 s, so these pushes are spared the read as others are, and the reads that remain are spread over the rotations.
 
-**Cost.** A push has a new field. A new leader that inherits such locks, taken before the horizon, holds the checkpoint until it has removed them.
-`TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon` shows that, as an expected failure.
+**A new leader** knew only the bounds with which its locks were taken, so it got no better ones, and held the checkpoint for 3.8 s while it removed 95,000. Only a deposed leader can have a lock whose commit was collected,
+since the horizon never passes a commit that is still to come. So a leader's pushes now say that its locks commit above any horizon that it knew before a quorum last confirmed it.
 
-**Tests.** `TestLocksBelowTheHorizonAreEndedThoughTheirRollbackRecordsAreSwept`, `TestAPrimaryThatWasGivenUpBelowTheHorizonIsNotLockedByALaterLeader`, and on real processes `TestLocksThatTheHorizonOvertakesDoNotStopTheCheckpoint`.
+**Cost.** A push has a new field.
+
+**Tests.** `TestLocksBelowTheHorizonAreEndedThoughTheirRollbackRecordsAreSwept`, `TestAPrimaryThatWasGivenUpBelowTheHorizonIsNotLockedByALaterLeader`, `TestOnlyALeaderThatIsConfirmedAfterAHorizonTakesItsLocksToCommitAboveIt`,
+and on real processes `TestLocksThatTheHorizonOvertakesDoNotStopTheCheckpoint` and `TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon`.

@@ -35,7 +35,7 @@ type held struct {
 }
 
 func newRig() *rig {
-	r := &rig{Pusher: New(), applier: txn.Applier{Engine: engine.NewMemory()}, fence: timestamp.TS(0).Add(time.Hour)}
+	r := &rig{Pusher: New(func(uint64) timestamp.TS { return 0 }), applier: txn.Applier{Engine: engine.NewMemory()}, fence: timestamp.TS(0).Add(time.Hour)}
 	r.locate()
 	return r
 }

@@ -15,6 +15,34 @@ func (h *Host) takeOverLocks(r *replica) {
 	h.pusher.Inherit(r.table.Holders())
 }
 
+// A notedHorizon was known before a round of probes began.
+type notedHorizon struct {
+	horizon timestamp.TS
+	round   uint64
+}
+
+func (h *Host) noteHorizon() {
+	if h.horizon > h.noted.horizon {
+		h.noted = notedHorizon{h.horizon, h.probe.Round + 1}
+	}
+}
+
+// settled returns a timestamp at or below which none of the locks of a range that this store leads can commit.
+//
+// A new leader does not know how far its locks had been pushed. But the horizon never passes a commit that
+// is still to come, so any horizon will do, unless a later leader has committed the locks meanwhile.
+func (h *Host) settled(rangeID uint64) timestamp.TS {
+	r := h.replicas[rangeID]
+	if r == nil || !r.serving() || r.frozen {
+		return 0
+	}
+	l := r.leader
+	if l.settled < h.noted.horizon && l.resolved.Quorum().Confirmed(h.probe).Round >= max(h.noted.round, l.firstRound) {
+		l.settled = h.noted.horizon
+	}
+	return l.settled
+}
+
 // makeRoom has old transactions rolled back, if the store has refused others for lack of room for locks.
 func (h *Host) makeRoom() {
 	how := h.quota.Review(h.tableOf)
