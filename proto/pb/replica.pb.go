@@ -948,7 +948,9 @@ type PushRequest_Push struct {
 	// The sender lacks room for locks. At 1 the transaction is to be rolled back if it has long been silent, and at 2 in any case.
 	Evict uint32 `protobuf:"varint,6,opt,name=evict,proto3" json:"evict,omitempty"`
 	// Names the certificate that took the sender's locks, or is zero if there was none.
-	Owner         uint64 `protobuf:"fixed64,7,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner uint64 `protobuf:"fixed64,7,opt,name=owner,proto3" json:"owner,omitempty"`
+	// For how many more milliseconds the sender's latest lock shows that the transaction is alive.
+	AliveMillis   uint32 `protobuf:"varint,8,opt,name=alive_millis,json=aliveMillis,proto3" json:"alive_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1030,13 @@ func (x *PushRequest_Push) GetEvict() uint32 {
 func (x *PushRequest_Push) GetOwner() uint64 {
 	if x != nil {
 		return x.Owner
+	}
+	return 0
+}
+
+func (x *PushRequest_Push) GetAliveMillis() uint32 {
+	if x != nil {
+		return x.AliveMillis
 	}
 	return 0
 }
@@ -1118,9 +1127,9 @@ const file_replica_proto_rawDesc = "" +
 	"\rSnapshotChunk\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.rangefeed.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\x83\x02\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xa6\x02\n" +
 	"\vPushRequest\x126\n" +
-	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x1a\xb5\x01\n" +
+	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x1a\xd8\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1c\n" +
@@ -1129,7 +1138,8 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"min_commit\x18\x05 \x01(\x04R\tminCommit\x12\x14\n" +
 	"\x05evict\x18\x06 \x01(\rR\x05evict\x12\x14\n" +
-	"\x05owner\x18\a \x01(\x06R\x05ownerJ\x04\b\x01\x10\x02\"\xae\x01\n" +
+	"\x05owner\x18\a \x01(\x06R\x05owner\x12!\n" +
+	"\falive_millis\x18\b \x01(\rR\valiveMillisJ\x04\b\x01\x10\x02\"\xae\x01\n" +
 	"\fPushResponse\x12=\n" +
 	"\bstatuses\x18\x02 \x03(\v2!.rangefeed.v1.PushResponse.StatusR\bstatuses\x1aY\n" +
 	"\x06Status\x12\x1d\n" +
