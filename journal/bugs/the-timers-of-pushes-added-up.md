@@ -4,10 +4,11 @@
 
 **Cause.** Its primary trailed the fence by 1.2 s, its turn to be pushed came every 0.8 s, and a push that met its commit in flight gained nothing.
 
-**Fix.** A holder that a push leaves over 750 ms behind is pushed again at the next tick. A store does that for at most 64 at a time, so that an overload gets little more work from it.
-At first the pushes for which requests wait counted towards those, so a busy store without certificates had none to spare.
+**Fix.** A holder that a push leaves over 750 ms behind is pushed again out of its turn. At first a store did that for at most 64 at a time, so 200 slow clients still made one wait for 2.8 s.
+Now all such holders are in a queue of their own, the furthest behind first. With m of them a tick takes 16×√m, or 512 if that is more. So even if a whole store's transactions are that slow, each is pushed every 0.4 s,
+and one whose commit is in flight at every tick. The pushes for which requests wait do not count towards that.
 
-**Left.** A writer that keeps more than 64 transactions that slow, among tens of thousands, can still make one of them wait for its turn.
-`TestASlowCommitAmongManyOthersAndManyOldTransactionsIsPassedWithinTwoSeconds` shows that, as an expected failure.
+**Cost.** A store all of whose old transactions are that far behind makes up to three times as many pushes.
 
-**Tests.** `TestASlowCommitAmongManyOldTransactionsIsPassedWithinTwoSeconds` and `TestRequestsThatWaitForPushesDoNotTakeThePlacesOfHoldersFarBehind`.
+**Tests.** `TestASlowCommitAmongManyOldTransactionsIsPassedWithinTwoSeconds`, `TestASlowCommitAmongManyOthersAndManyOldTransactionsIsPassedWithinTwoSeconds`,
+`TestAStoreFullOfSlowTransactionsHasNoneTwoSecondsBehind` and `TestRequestsThatWaitForPushesDoNotTakeThePlacesOfHoldersFarBehind`.

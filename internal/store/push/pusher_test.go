@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -243,10 +244,60 @@ func TestRequestsThatWaitForPushesDoNotTakeThePlacesOfHoldersFarBehind(t *testin
 	slow := r.lock(7, "a")
 	r.fence = r.fence.Add(2 * farBehind)
 	call := r.nextCall(t)
-	for i := range timestamp.TS(maxFarBehind) {
+	for i := range timestamp.TS(maxPushes) {
 		r.Hurry(r.lock(8+i, "b").Holder)
 	}
-	if r.answer(call, txn.Status{MinCommit: slow.MinCommit()}); !r.hurried[slow.Holder] {
+	if r.answer(call, txn.Status{MinCommit: slow.MinCommit()}); !r.behind.holders[slow.Holder] {
 		t.Fatalf("a holder that is %s behind waits for its turn", r.lag(slow))
+	}
+}
+
+// Every primary trails the fence as far as one may, and once in a while the furthest behind has its commit in flight.
+func TestAStoreFullOfSlowTransactionsHasNoneTwoSecondsBehind(t *testing.T) {
+	const holders, trail, inFlight = 98_000, 1200 * time.Millisecond, 100 * time.Millisecond
+	r := newRig()
+	var all []held
+	for i := range timestamp.TS(holders) {
+		all = append(all, r.lock(i+1, "a"))
+	}
+	var committing held
+	for r.now < 6*time.Second {
+		worst := slices.MinFunc(all, func(a, b held) int { return cmp.Compare(a.MinCommit(), b.MinCommit()) })
+		if r.lag(worst) > 1900*time.Millisecond {
+			t.Fatalf("at %s a lock is %s behind", r.now, r.lag(worst))
+		}
+		if r.now%time.Second == 0 {
+			committing = worst
+		}
+		for _, call := range r.tick().Calls {
+			answers := slices.Repeat([]txn.Status{{MinCommit: r.fence.Add(-trail)}}, len(call.Pushes))
+			if i, pushed := call.pushOf[committing.ID]; pushed && r.now%time.Second <= inFlight {
+				answers[i].MinCommit = committing.MinCommit()
+			}
+			r.Returned(call, answers)
+		}
+	}
+}
+
+// A call with thousands of pushes takes longer than a lock takes to grow old.
+func TestInheritedLocksDoNotWaitForARotationBecauseTheirCallsAreSlow(t *testing.T) {
+	const calls, ticksEach = 8, 5
+	old, r := newRig(), newRig()
+	var all []*txn.Holder
+	for i := range timestamp.TS(calls * maxPushes) {
+		h := old.lock(i+1, "a")
+		h.Tracked, all = false, append(all, h.Holder)
+	}
+	r.Inherit(all)
+	began := r.fence
+	for range calls + 1 { // The rotation adds a few pushes.
+		call := r.nextCall(t)
+		for range ticksEach {
+			r.tick()
+		}
+		r.answer(call, txn.Status{MinCommit: r.fence})
+	}
+	if waiting := slices.DeleteFunc(all, func(h *txn.Holder) bool { return h.MinCommit() > began+1 }); len(waiting) > 0 {
+		t.Fatalf("%d locks have not been pushed", len(waiting))
 	}
 }
