@@ -11,6 +11,7 @@ Reading the primary for each push still held the checkpoint for 3.8 s, so these 
 **A new leader** knew only the bounds with which its locks were taken, so it got no better ones, and held the checkpoint for 3.8 s while it removed 95,000. Only a deposed leader can have a lock whose commit was collected,
 since the horizon never passes a commit that is still to come. So a leader's pushes now say that its locks commit above any horizon that it knew before a quorum last confirmed it.
 Its first pushes also wait for a call that is slow. They used to be dropped until the next rotation, though it was their own number that made the call slow.
+And an entry that carries the horizon no longer writes a record, which made every later push for that primary read it.
 
 **Cost.** A push has a new field.
 
