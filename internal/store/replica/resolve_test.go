@@ -283,8 +283,8 @@ func TestADeposedLeaderDoesNotPassALockThatReadsAsRolledBack(t *testing.T) {
 	c.nodes[2].collect(horizon)
 	old.clockStopped = false
 	c.run(time.Second)
-	if versions := c.nodes[2].versions("a"); !slices.Equal(versions, []timestamp.TS{txn.start}) {
-		t.Fatalf("the primary has %v and not just a rollback, so nothing is tested", versions)
+	if versions := c.nodes[2].versions("a"); len(versions) > 0 || !old.replica("z").table.Holders()[0].Decided() {
+		t.Fatalf("the primary has %v, or does not read as rolled back, so nothing is tested", versions)
 	}
 	old.staysBelow("z", commit)
 }
