@@ -13,6 +13,8 @@ control had no count of store 2's synced writes since the copy: the move fell wi
 - A disk that is admitted may have the move in its log without knowing that it was committed. So a replica that has restarted also asks the members of such a move, whether the log is its own or a witness's.
 
 **What would not do.** To wait until both staying voters have the move stops the repair of one that has died meanwhile, and a second move defeats it. To ask every store in the cluster lets any that is down stop the range.
+The first form of the second rule also made a voter wait for those members' logs. Five seeds in 9,000 then left a range without a leader, since the longest log was a learner's. Their answers are enough:
+`TestAMoveThatWasNeverCommittedKeepsNoRestartedVoterFromElecting`.
 
 **Cost.** A move takes one more call to its leader and one write of the roster, which moves that run together share. No move ends while control has no quorum. A restart in the moment
 before a range becomes joint waits for the incoming store, as one in the joint state always did. The protocols between nodes have changed.
