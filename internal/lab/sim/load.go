@@ -32,6 +32,8 @@ type shedding struct {
 	// A store holds a refusal for refusalDelay, and as long again for each refusalsPerDelay that it holds.
 	refusalDelay     time.Duration
 	refusalsPerDelay int
+	// callPatience is how long clients' prewrites say that they may take.
+	callPatience time.Duration
 	// whims, if not nil, makes the oracle shed now and then for no reason.
 	whims *rand.Rand
 }
@@ -78,9 +80,9 @@ func (p *process) submit(req *replica.Request) {
 		}
 		if errors.Is(err, replica.ErrShed) {
 			w.count("prewrites shed by the oracle", 1)
-			p.hold(func() { done(txn.BeginAgain(err), nil) })
+			p.hold(w.callPatience, func() { done(txn.BeginAgain(err), nil) })
 		} else if errors.Is(err, replica.ErrOverloaded) {
-			p.hold(func() { done(nil, err) })
+			p.hold(0, func() { done(nil, err) })
 		} else {
 			done(reply, err)
 		}
@@ -107,14 +109,14 @@ func refused(reply any, err error) bool {
 	return errors.Is(err, replica.ErrOverloaded) || len(prewrite.GetErrors()) > 0 && prewrite.Errors[0].Retryable != "" || rollback.GetError().GetRetryable() != ""
 }
 
-func (p *process) hold(refuse func()) {
+func (p *process) hold(patience time.Duration, refuse func()) {
 	w := p.w
 	if w.refusalDelay == 0 {
 		refuse()
 		return
 	}
 	p.refusals++
-	w.after(tikv.RefusalHold(w.refusalDelay, float64(p.refusals)/float64(w.refusalsPerDelay), w.rand.Float64()), func() {
+	w.after(tikv.RefusalHold(w.refusalDelay, patience, float64(p.refusals)/float64(w.refusalsPerDelay), w.rand.Float64()), func() {
 		p.refusals--
 		refuse()
 	})

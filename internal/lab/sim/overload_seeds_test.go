@@ -5,8 +5,6 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAnOverloadEndsWithItsCauseOnOtherSeeds(t *testing.T) {
@@ -16,8 +14,5 @@ func TestAnOverloadEndsWithItsCauseOnOtherSeeds(t *testing.T) {
 }
 
 func TestALongOverloadEndsWithItsCause(t *testing.T) {
-	if knownbug.Expected(t, "An overload can hold the checkpoint for over two seconds") {
-		return
-	}
 	testOverloads(t, 1, 20)
 }

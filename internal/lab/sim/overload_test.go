@@ -22,6 +22,8 @@ const (
 	us                   = time.Microsecond
 	// calmSeconds in a row show that the calm is no mere gap in the trouble.
 	calmSeconds = 2
+	// stockPatience is what TiKV's Go client says in each prewrite.
+	stockPatience = 20 * time.Second
 )
 
 var surgeSeconds = flag.Int("surge-seconds", 4, "how long each overload lasts")
@@ -77,7 +79,7 @@ func runLoads(t *testing.T, seed uint64, script func(*loadRun)) {
 		for i := range loadKeys {
 			w.keys = append(w.keys, fmt.Appendf(nil, "k%05d", i))
 		}
-		w.costs, w.shedding = storeCosts, shedding{refusalDelay: tikv.DefaultLimits().RefusalDelay, refusalsPerDelay: 4096 / slowdown}
+		w.costs, w.shedding = storeCosts, shedding{refusalDelay: tikv.DefaultLimits().RefusalDelay, refusalsPerDelay: 512 / slowdown, callPatience: stockPatience}
 		limits := replica.DefaultLimits()
 		limits.Admission.TurnWork /= slowdown
 		limits.Admission.Window /= slowdown

@@ -186,3 +186,45 @@ func TestABacklogOfEndingsGetsMoreOfATurnThanBeginningsDo(t *testing.T) {
 		t.Errorf("a turn ran %v", ran)
 	}
 }
+
+// Otherwise each round of Raft would take as long as the store needs for a whole window, and the checkpoint needs several.
+func TestNoMoreEntriesAreInFlightThanSettleInAShortTime(t *testing.T) {
+	for _, class := range []Class{Ending, Beginning, Needless} {
+		const perTick = 8
+		r := newRig()
+		r.Queue = NewQueue(DefaultLimits(), func(Class) {})
+		var tickets []Ticket
+		for range 200 {
+			r.add(100, class)
+			r.turn(func(class Class) { tickets = append(tickets, r.Proposed(class, 0)) })
+			for _, ticket := range tickets[:perTick] {
+				r.Settled(ticket)
+			}
+			tickets = tickets[perTick:]
+			r.Elapse(tickInterval)
+			r.Tick(r.now+tickInterval, 100*time.Millisecond) // A store that waits for a core finds its disk slow.
+		}
+		if round := time.Duration(len(tickets)/perTick) * tickInterval; round > 400*time.Millisecond {
+			t.Errorf("class %d: %d entries are in flight, and will take %s", class, len(tickets), round)
+		}
+	}
+}
+
+func TestTheWindowOpensAgainWithinAFewRounds(t *testing.T) {
+	r := newRig()
+	r.Queue = NewQueue(DefaultLimits(), func(Class) {})
+	r.Elapse(time.Minute)
+	r.add(10_000, Beginning)
+	var tickets []Ticket
+	for range 6 {
+		for _, ticket := range tickets {
+			r.Settled(ticket)
+		}
+		r.Elapse(tickInterval)
+		tickets = nil
+		r.turn(func(class Class) { tickets = append(tickets, r.Proposed(class, 0)) })
+	}
+	if len(tickets) != r.limits.Window {
+		t.Errorf("%d entries are in flight", len(tickets))
+	}
+}

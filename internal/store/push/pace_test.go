@@ -132,3 +132,20 @@ func TestInheritedLocksGoAheadOfTheStoresThatWaitForACall(t *testing.T) {
 		}
 	}
 }
+
+// The lock's own round of Raft may have been slow, and a starved store's ticks understate the time.
+func TestALockThatIsFarBehindIsPushedHoweverLongLocksUsuallyLive(t *testing.T) {
+	r := newWideRig(1)
+	for r.Age() < maxAge {
+		r.Ended(maxAge)
+		r.tick()
+	}
+	h := r.lock(1, primaryOn(1))
+	r.fence = r.fence.Add(farBehind)
+	for range 2 * minAge / tickInterval {
+		r.answerAll()
+	}
+	if r.lag(h) > farBehind {
+		t.Fatalf("it is %s behind", r.lag(h))
+	}
+}

@@ -350,3 +350,24 @@ func TestClientsThatVanishAtAnyMomentLeaveNothingBehind(t *testing.T) {
 	}
 	s.awaitNothingHeld(t)
 }
+
+func TestACrowdThatIsShedWaitsLongerOnlyIfItsRequestsAllowThat(t *testing.T) {
+	const least = 500 * time.Millisecond
+	for _, c := range []struct {
+		patience time.Duration
+		crowds   float64
+		want     time.Duration
+	}{
+		{20 * time.Second, 0, least},
+		{20 * time.Second, 4, 2500 * time.Millisecond},
+		{20 * time.Second, 100, 5 * time.Second},
+		{time.Hour, 100, 5 * time.Second},
+		{8 * time.Second, 100, 2 * time.Second},
+		{0, 100, 1500 * time.Millisecond},
+	} {
+		stated := call{context: &kvrpcpb.Context{MaxExecutionDurationMs: uint64(c.patience.Milliseconds())}}
+		if got := RefusalHold(least, stated.patience(), c.crowds, 1); got != c.want {
+			t.Errorf("%+v: it is held for %s", c, got)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/shed"
+	"github.com/rangefeed/rangefeed/internal/store/txn"
+)
+
+// open has a writer begin so many transactions at once, each on a new key. It returns those that got their locks.
+func (c *rig) open(w txn.Writer, count int) (opened []*client) {
+	waiting := count
+	for range count {
+		tx := c.client()
+		c.nodes[1].host.Submit(&Request{Command: from(w, tx.prewrite(fmt.Sprint("k", tx.start))), Done: func(reply any, err error) {
+			c.must(err)
+			waiting--
+			switch refusals := reply.(*kvrpcpb.PrewriteResponse).Errors; {
+			case len(refusals) == 0:
+				opened = append(opened, tx)
+			case refusals[0].Retryable == "":
+				c.Fatal(refusals)
+			}
+		}})
+	}
+	c.until("the prewrites are answered", func() bool { return waiting == 0 })
+	return opened
+}
+
+const greedy, modest txn.Writer = 1, 2
+
+func TestAWriterThatEndsNothingCanOpenOnlySoManyTransactionsAndStopsNoOther(t *testing.T) {
+	c := newRig(t, 3)
+	opened := c.open(greedy, 5000)
+	if len(opened) != 4096+64 {
+		t.Fatalf("it opened %d", len(opened))
+	}
+	// In time the other writer opens many times its share. Nor is it shed for the first one's refusals.
+	for range 50 {
+		if more := len(c.open(greedy, 100)); more > 0 {
+			t.Fatalf("it opened %d more", more)
+		}
+		others := c.open(modest, 4)
+		if len(others) != 4 {
+			t.Fatalf("the other writer opened %d of 4", len(others))
+		}
+		for _, tx := range others {
+			tx.commit(tx.primary, c.now())
+		}
+		c.run(TickInterval)
+		if delay := c.nodes[1].host.Delay(); delay > shed.Target {
+			t.Fatalf("the store tells the oracle of a delay of %s", delay)
+		}
+	}
+	// What is open may go on, and what ends makes room.
+	last := opened[len(opened)-1]
+	if reply := c.call(from(greedy, last.prewrite("another"))).(*kvrpcpb.PrewriteResponse); len(reply.Errors) > 0 {
+		t.Fatal(reply)
+	}
+	for _, tx := range opened[len(opened)-11 : len(opened)-1] {
+		tx.commit(tx.primary, c.now())
+	}
+	c.run(TickInterval)
+	if more := len(c.open(greedy, 100)); more != 10 {
+		t.Fatalf("it ended 10, and opened %d", more)
+	}
+}
+
+// Stores that each refused by themselves would refuse different transactions, and few would get all their locks.
+func TestAStoreThatRefusesMostWritersForItsCrowdHasTheOracleShed(t *testing.T) {
+	c := newRig(t, 3)
+	c.open(greedy, 4096)
+	for range 3 {
+		c.open(greedy, 100)
+		c.open(modest, 100)
+	}
+	c.run(TickInterval)
+	if delay := c.nodes[1].host.Delay(); delay <= shed.Onset {
+		t.Fatalf("the store tells the oracle of a delay of %s", delay)
+	}
+	c.run(time.Second)
+	if delay := c.nodes[1].host.Delay(); delay > shed.Target {
+		t.Fatalf("a second after the last refusal, the delay is %s", delay)
+	}
+}
+
+func TestRequestsThatEndNoLockDoNotComeBeforeTheCommitsOfOthers(t *testing.T) {
+	floods := map[string]func(tx *client, key []byte) txn.Command{
+		"checks that write a rollback": func(tx *client, key []byte) txn.Command {
+			return txn.CheckStatus(&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: key, LockTs: uint64(tx.start), RollbackIfNotExist: true})
+		},
+		"checks": func(tx *client, key []byte) txn.Command {
+			return txn.CheckStatus(&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: key, LockTs: uint64(tx.start)})
+		},
+		"rollbacks": func(tx *client, key []byte) txn.Command { return rollbackOf(string(key), tx.start) },
+		"commits":   func(tx *client, key []byte) txn.Command { return tx.commitOf(string(key), tx.start+1) },
+		"heartbeats": func(tx *client, key []byte) txn.Command {
+			return txn.Heartbeat(&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: key, StartVersion: uint64(tx.start)})
+		},
+	}
+	for name, request := range floods {
+		t.Run(name, func(t *testing.T) {
+			c := newRig(t, 3)
+			// One lock of its own must not win the flood a better place.
+			n, honest, hostile, before := c.nodes[1], c.client().lock("a"), c.client().lock("b"), 0
+			var commit *answer
+			for i := range 10_000 {
+				n.host.Submit(&Request{Command: request(hostile, fmt.Append(nil, "k", i)), Done: func(any, error) {
+					if !commit.done {
+						before++
+					}
+				}})
+			}
+			commit = n.submit(honest.commitOf("a", c.now()))
+			c.until("the commit is answered", func() bool { return commit.done })
+			if c.must(commit.err); before > 1000 {
+				t.Fatalf("%d were answered before the commit", before)
+			}
+		})
+	}
+}

@@ -1,0 +1,108 @@
+package txn
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// A store is crowded with crowdedTxns, or with one for every keysPerTxn of the limit on a
+	// transaction if that is more. Each writer may then open writerTxns.
+	crowdedTxns, keysPerTxn, writerTxns = 4096, 8, 64
+	// A writer's share of refusals is over about so many of its prewrites, and fades in about fadeTime.
+	shareMemory, fadeTime = 32, 200 * time.Millisecond
+	// A writer that has nothing open is forgotten after writerMemory.
+	writerMemory = 2 * time.Second
+)
+
+var errCrowded = errors.New("the store has too many open transactions, and this writer has its share of them")
+
+// A Crowd bounds the transactions that are open on a store.
+//
+// Each that grows old must be pushed again and again. Clients that are too busy to end their transactions
+// begin more all the same, and their prewrites wait in no queue, so nothing else would refuse them
+// before pushing had taken all of the store's time. In a crowded store each writer may therefore open only
+// a few more. There is no bound on all together but the [Quota], so no writer can use up another's share.
+type Crowd struct {
+	// Open counts the holders in all the store's tables. The caller keeps it up to date.
+	Open int
+
+	writers map[Writer]*share
+	now     time.Duration
+}
+
+// A share is what one writer has opened in a crowd. Some of it may have ended since.
+type share struct {
+	opened  []opening
+	refused float64 // The part of its latest prewrites.
+	// These are when it last sent a prewrite, and when opened was last gone through.
+	askedAt, countedAt time.Duration
+}
+
+type opening struct {
+	rangeID uint64
+	start   timestamp.TS
+}
+
+// Admit is like [Quota.Admit].
+func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(rangeID uint64) *Table) *kvrpcpb.PrewriteResponse {
+	if w == 0 || t.Holds(e.start) || c.Open+len(q.inFlightOf) < max(crowdedTxns, q.Limit.Keys/keysPerTxn) {
+		return nil
+	}
+	s := c.writers[w]
+	if s == nil {
+		if c.writers == nil {
+			c.writers = map[Writer]*share{}
+		}
+		s = &share{}
+		c.writers[w] = s
+	}
+	s.askedAt, s.refused = c.now, s.refused-s.refused/shareMemory
+	next := opening{t.led, e.start}
+	if slices.Contains(s.opened, next) {
+		return nil
+	}
+	if len(s.opened) >= writerTxns && s.countedAt != c.now {
+		s.countedAt = c.now
+		s.dropEnded(q, tableOf)
+	}
+	if len(s.opened) >= writerTxns {
+		s.refused += 1.0 / shareMemory
+		return BeginAgain(errCrowded)
+	}
+	s.opened = append(s.opened, next)
+	return nil
+}
+
+func (s *share) dropEnded(q *Quota, tableOf func(rangeID uint64) *Table) {
+	s.opened = slices.DeleteFunc(s.opened, func(o opening) bool {
+		t := tableOf(o.rangeID)
+		return (t == nil || !t.Holds(o.start)) && q.inFlightOf[o.start].Keys == 0
+	})
+}
+
+// Tick returns the part of their prewrites that most writers are being refused.
+func (c *Crowd) Tick(q *Quota, now time.Duration, tableOf func(rangeID uint64) *Table) (refused float64) {
+	fade := float64(fadeTime) / float64(fadeTime+now-c.now)
+	c.now = now
+	var shares []float64
+	maps.DeleteFunc(c.writers, func(_ Writer, s *share) bool {
+		if s.refused *= fade; now-s.askedAt < writerMemory {
+			shares = append(shares, s.refused)
+			return false
+		}
+		s.dropEnded(q, tableOf)
+		return len(s.opened) == 0
+	})
+	if len(shares) == 0 {
+		return 0
+	}
+	slices.Sort(shares)
+	return shares[(len(shares)-1)/2]
+}
