@@ -45,7 +45,7 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 	for i, p := range call.Pushes {
 		req.Pushes[i] = &pb.PushRequest_Push{
 			Start: uint64(p.Start), Primary: []byte(p.Primary), Since: uint64(p.Since), MinCommit: uint64(p.MinCommit),
-			Abandoned: p.Abandoned, Evict: uint32(p.Evict), Owner: uint64(p.Owner), AliveMillis: uint32(p.Alive.Milliseconds()),
+			Abandoned: p.Abandoned, Evict: p.Evict, Owner: uint64(p.Owner), AliveMillis: uint32(p.Alive.Milliseconds()),
 		}
 	}
 	response, err := peer.Push(ctx, req)
@@ -61,7 +61,7 @@ func (s *store) answerPushes(ctx context.Context, req *pb.PushRequest) (*pb.Push
 	for i, p := range req.Pushes {
 		pushes[i] = txn.Push{
 			ID:    txn.ID{Start: timestamp.TS(p.Start), Primary: string(p.Primary), Owner: txn.Owner(p.Owner)},
-			Since: timestamp.TS(p.Since), MinCommit: timestamp.TS(p.MinCommit), Abandoned: p.Abandoned, Evict: txn.Eviction(p.Evict),
+			Since: timestamp.TS(p.Since), MinCommit: timestamp.TS(p.MinCommit), Abandoned: p.Abandoned, Evict: p.Evict,
 			Alive: time.Duration(p.AliveMillis) * time.Millisecond,
 		}
 	}

@@ -945,8 +945,8 @@ type PushRequest_Push struct {
 	Since uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	// None of the sender's locks can commit below this.
 	MinCommit uint64 `protobuf:"varint,5,opt,name=min_commit,json=minCommit,proto3" json:"min_commit,omitempty"`
-	// The sender lacks room for locks. At 1 the transaction is to be rolled back if it has long been silent, and at 2 in any case.
-	Evict uint32 `protobuf:"varint,6,opt,name=evict,proto3" json:"evict,omitempty"`
+	// The sender lacks room for locks. The transaction is to be rolled back if it has over a minute left to live.
+	Evict bool `protobuf:"varint,6,opt,name=evict,proto3" json:"evict,omitempty"`
 	// Names the certificate that took the sender's locks, or is zero if there was none.
 	Owner uint64 `protobuf:"fixed64,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	// For how many more milliseconds the sender's latest lock shows that the transaction is alive.
@@ -1020,11 +1020,11 @@ func (x *PushRequest_Push) GetMinCommit() uint64 {
 	return 0
 }
 
-func (x *PushRequest_Push) GetEvict() uint32 {
+func (x *PushRequest_Push) GetEvict() bool {
 	if x != nil {
 		return x.Evict
 	}
-	return 0
+	return false
 }
 
 func (x *PushRequest_Push) GetOwner() uint64 {
@@ -1137,7 +1137,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1d\n" +
 	"\n" +
 	"min_commit\x18\x05 \x01(\x04R\tminCommit\x12\x14\n" +
-	"\x05evict\x18\x06 \x01(\rR\x05evict\x12\x14\n" +
+	"\x05evict\x18\x06 \x01(\bR\x05evict\x12\x14\n" +
 	"\x05owner\x18\a \x01(\x06R\x05owner\x12!\n" +
 	"\falive_millis\x18\b \x01(\rR\valiveMillisJ\x04\b\x01\x10\x02\"\xae\x01\n" +
 	"\fPushResponse\x12=\n" +

@@ -43,15 +43,13 @@ func (h *Host) settled(rangeID uint64) timestamp.TS {
 	return l.settled
 }
 
-// makeRoom has old transactions rolled back, if the store has refused others for lack of room for locks.
+// makeRoom has transactions rolled back that overstay in the reserve of locks, if others have been refused for it.
 func (h *Host) makeRoom() {
-	how := h.quota.Review(h.tableOf)
-	if how == 0 {
-		return
+	holders := func() (all []*txn.Holder) {
+		h.each(func(r *replica) { all = append(all, r.table.Holders()...) })
+		return all
 	}
-	var holders []*txn.Holder
-	h.each(func(r *replica) { holders = append(holders, r.table.Holders()...) })
-	h.pusher.Evict(h.quota.Victims(how, holders, h.stamp, h.now), how)
+	h.pusher.Evict(h.quota.Review(h.tableOf, holders, h.stamp, h.now))
 }
 
 func (h *Host) tableOf(rangeID uint64) *txn.Table {

@@ -12,13 +12,20 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
+// ordinaryTTL is the longest that TiKV's Go client asks for.
+const ordinaryTTL, endlessTTL = 20 * time.Second, (1 << 40) * time.Millisecond
+
 // hog sends, all at once and on one connection, the prewrites of a transaction that never ends.
 // It returns the keys that were locked, and the last refusal.
 func (c *rig) hog(connection txn.Writer, batches, batchKeys, valueBytes int) (locked int, refusal *kvrpcpb.KeyError) {
+	return c.hogFor(endlessTTL, connection, batches, batchKeys, valueBytes)
+}
+
+func (c *rig) hogFor(ttl time.Duration, connection txn.Writer, batches, batchKeys, valueBytes int) (locked int, refusal *kvrpcpb.KeyError) {
 	start, waiting := uint64(c.now()), batches
 	name := func(i int) []byte { return fmt.Appendf(nil, "%d/%05d", start, i) }
 	for b := range batches {
-		req := &kvrpcpb.PrewriteRequest{PrimaryLock: name(0), StartVersion: start, MinCommitTs: start + 1, LockTtl: 1 << 40}
+		req := &kvrpcpb.PrewriteRequest{PrimaryLock: name(0), StartVersion: start, MinCommitTs: start + 1, LockTtl: uint64(ttl.Milliseconds())}
 		for i := range batchKeys {
 			req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Key: name(b*batchKeys + i), Value: make([]byte, valueBytes)})
 		}
@@ -84,17 +91,26 @@ func TestAClientThatFillsTheStoreLocksOutNoOrdinaryWriter(t *testing.T) {
 		tx.commit("k", c.now())
 	}
 	// Even on a new connection each time, nobody takes more than the reserve.
-	for refusal = nil; refusal == nil; {
-		_, refusal = c.hog(0, 1, 4, 0)
-	}
+	c.fill(endlessTTL)
+	c.fill(ordinaryTTL)
 	if held := c.nodes[1].locks(); held > 4*limit || held <= 4*limit-4 {
 		t.Errorf("the store holds %d locks", held)
+	}
+}
+
+// fill has a writer that passes for any number take all that it can of a store whose limit is 1,024 keys.
+func (c *rig) fill(ttl time.Duration) {
+	for _, keys := range []int{1024, 4, 1} {
+		for locked := keys; locked > 0; {
+			locked, _ = c.hogFor(ttl, 0, 1, keys, 0)
+		}
 	}
 }
 
 // tryPut reports whether a new writer's small transaction gets its lock, and then commits it.
 func (c *rig) tryPut(key string) bool {
 	tx := c.client()
+	tx.ttl = ordinaryTTL
 	if len(c.call(tx.prewrite(key)).(*kvrpcpb.PrewriteResponse).Errors) > 0 {
 		return false
 	}
@@ -102,68 +118,115 @@ func (c *rig) tryPut(key string) bool {
 	return true
 }
 
-func TestAWriterThatPassesForManyDoesNotKeepTheReserve(t *testing.T) {
-	const limit = 1024
-	// The store that refuses the others may lead the greedy writer's locks, or only follow them.
-	for _, store := range []uint64{1, 2} {
-		c := newRig(t, 3)
-		c.split("m")
-		c.lead("z", store)
-		for _, n := range c.running() {
-			n.host.quota.Limit = txn.Size{Keys: limit, Bytes: 1 << 20}
-		}
-		for _, keys := range []int{limit, 4, 1} {
-			for locked := keys; locked > 0; {
-				locked, _ = c.hog(0, 1, keys, 0)
-			}
-		}
-		c.run(4 * time.Second)
-		if c.tryPut("z") || c.nodes[1].locks() != 4*limit {
-			t.Fatalf("the reserve is not used up, or young locks were evicted: %d are left", c.nodes[1].locks())
-		}
-		for began := c.oracle; !c.tryPut("z"); c.run(100 * time.Millisecond) {
-			if c.oracle.Sub(began) > 4*time.Second {
-				t.Fatalf("store %d still refuses other writers", store)
-			}
-		}
-		if c.run(5 * time.Second); c.nodes[1].locks() != 3*limit {
-			t.Errorf("%d locks are left, though freeing the reserve takes only one transaction", c.nodes[1].locks())
+// limitLocks gives every store a limit of so many keys.
+func (c *rig) limitLocks(keys int) {
+	for _, n := range c.running() {
+		n.host.quota.Limit = txn.Size{Keys: keys, Bytes: 1 << 20}
+	}
+}
+
+// awaitRoom fails unless a new writer's small transaction commits in time.
+func (c *rig) awaitRoom(key string, patience time.Duration) {
+	c.Helper()
+	for began := c.oracle; !c.tryPut(key); c.run(100 * time.Millisecond) {
+		if c.oracle.Sub(began) > patience {
+			c.Fatalf("another writer has been refused for %s", patience)
 		}
 	}
 }
 
-func TestAWriterThatHasGoneDoesNotKeepAStoreFullButALiveOneIsSpared(t *testing.T) {
+func TestAWriterThatPassesForManyDoesNotKeepTheReserve(t *testing.T) {
+	// The store that serves the others may lead the greedy writer's locks, or only follow them.
+	for _, store := range []uint64{1, 2} {
+		c := newRig(t, 3)
+		c.split("m")
+		c.lead("z", store)
+		c.limitLocks(1024)
+		lasting := c.client().lock("a")
+		c.fill(endlessTTL)
+		c.awaitRoom("z", 0)
+		lasting.ttl = time.Second
+		if reply := c.call(lasting.prewrite("b")).(*kvrpcpb.PrewriteResponse); len(reply.Errors) == 0 {
+			t.Error("a lasting transaction got into the reserve by asking for less")
+		}
+		if _, refusal := c.hog(0, 1, 1, 0); !strings.Contains(refusal.GetRetryable(), "within 30s") {
+			t.Errorf("one more endless lock got: %v", refusal)
+		}
+		c.run(time.Second) // The followers learn that the other writer's lock has gone.
+		c.fill(ordinaryTTL)
+		if c.run(time.Second); c.tryPut("z") {
+			t.Fatalf("store %d has room beside %d locks", store, c.nodes[store].locks())
+		}
+		c.awaitRoom("z", ordinaryTTL+4*time.Second)
+	}
+}
+
+// Several leaders can together give a follower more than its limit, as one with a higher limit does here.
+func TestLastingLocksThatAStoreOnlyFollowsLeaveItSomeReserve(t *testing.T) {
 	const limit = 1024
 	c := newRig(t, 3)
-	c.nodes[1].host.quota.Limit = txn.Size{Keys: limit, Bytes: 1 << 20}
-	live := c.client().lock("k")
-	for _, keys := range []int{limit, limit, limit - 1} {
-		c.hog(0, 1, keys, 0)
-	}
-	for began, locked := c.oracle, 0; locked == 0; c.run(time.Second) {
-		c.call(txn.Heartbeat(&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte("k"), StartVersion: uint64(live.start)}))
-		locked, _ = c.hog(0, 1, limit, 0)
-		if waited := c.oracle.Sub(began); locked > 0 && waited < time.Minute || waited > 70*time.Second {
-			t.Fatalf("after %s, a large transaction locked %d keys", waited, locked)
+	c.split("m")
+	c.lead("z", 2)
+	c.limitLocks(limit)
+	c.nodes[1].host.quota.Limit.Keys *= 2
+	c.fill(endlessTTL)
+	held := c.nodes[1].locks()
+	c.awaitRoom("z", 4*time.Second)
+	// Locks that are kept alive never count as lasting, or each would make room for another.
+	var live []*client
+	for second := range 10 {
+		for i := 0; ; i++ {
+			tx := c.client()
+			if tx.ttl = ordinaryTTL; len(c.call(tx.prewrite(fmt.Sprint("z", second, "/", i))).(*kvrpcpb.PrewriteResponse).Errors) > 0 {
+				break
+			}
+			live = append(live, tx)
 		}
+		for _, tx := range live {
+			tx.beat(endlessTTL)
+		}
+		c.run(time.Second)
 	}
-	live.commit("k", c.now())
+	if len(live) != limit/2 || c.nodes[1].locks() != held+limit/2 {
+		t.Errorf("the store has lent %d locks, and %d are left of the %d before", len(live), c.nodes[1].locks()-len(live), held)
+	}
+}
+
+// beat asks for so much more life, and returns how much was granted.
+func (t *client) beat(life time.Duration) time.Duration {
+	age := t.now().Sub(t.start)
+	req := &kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte(t.primary), StartVersion: uint64(t.start), AdviseLockTtl: uint64((age + life).Milliseconds())}
+	millis := t.call(txn.Heartbeat(req)).(*kvrpcpb.TxnHeartBeatResponse).LockTtl
+	return time.Duration(millis)*time.Millisecond - age
+}
+
+func TestAHeartbeatInACrowdedStoreIsToldThatItGetsOnlyHalfAMinute(t *testing.T) {
+	c := newRig(t, 3)
+	c.limitLocks(1024)
+	early, late := c.client(), c.client()
+	early.ttl, late.ttl = time.Second, time.Second
+	if granted := early.lock("y").beat(time.Hour); granted != time.Hour {
+		t.Errorf("a store with room granted %s", granted)
+	}
+	c.fill(endlessTTL)
+	late.start = c.now()
+	if granted := late.lock("z").beat(time.Hour); granted < 29*time.Second || granted > 30*time.Second {
+		t.Errorf("a crowded store granted %s", granted)
+	}
+	if granted := early.beat(time.Hour); granted < 59*time.Minute {
+		t.Errorf("it took back all but %s", granted)
+	}
 }
 
 func TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers(t *testing.T) {
 	if knownbug.Expected(t, "A writer that stays, and passes for many, can keep a store full of young locks") {
 		return
 	}
-	const limit = 1024
 	c := newRig(t, 3)
-	c.nodes[1].host.quota.Limit = txn.Size{Keys: limit, Bytes: 1 << 20}
+	c.limitLocks(1024)
 	for range 10 {
-		for _, keys := range []int{limit, 4, 1} {
-			for locked := keys; locked > 0; {
-				locked, _ = c.hog(0, 1, keys, 0)
-			}
-		}
-		if c.tryPut("z") {
+		c.fill(endlessTTL)
+		if c.fill(ordinaryTTL); c.tryPut("z") {
 			return
 		}
 		c.run(time.Second)
@@ -185,12 +248,20 @@ func TestASmallTransactionDoesNotCostOneOfTheLargestItsLastPrewrite(t *testing.T
 	}
 }
 
-// crowd uses up the reserve of a store whose limit is 1,024 keys, and has the store make room for ten seconds.
+// crowd uses up the reserve of a store whose limit is 1,024 keys, with brief secondaries of endless
+// primaries, and has the store make room for ten seconds.
 func (c *rig) crowd(eachSecond func()) {
-	for _, keys := range []int{1024, 4, 1} {
-		for locked := keys; locked > 0; {
-			locked, _ = c.hog(0, 1, keys, 0)
-		}
+	var hogs []*client
+	for i := range 512 {
+		hogs = append(hogs, c.client().lock(fmt.Sprint("primary", i)))
+	}
+	c.fill(endlessTTL)
+	for i, tx := range hogs {
+		tx.ttl = time.Second
+		c.call(tx.prewrite(fmt.Sprint("brief", i)))
+	}
+	if c.tryPut("y") {
+		c.Fatal("the reserve is not used up")
 	}
 	room := false
 	for range 10 {
@@ -203,7 +274,6 @@ func (c *rig) crowd(eachSecond func()) {
 	}
 }
 
-// The victim is the oldest and, unless its primary is still to be locked, large enough to free the reserve by itself.
 func TestAStoreThatMakesRoomHonoursAnOrdinaryTimeToLive(t *testing.T) {
 	for _, how := range []string{"by its prewrite", "by heartbeats", "before its primary is locked"} {
 		t.Run(how, func(t *testing.T) {
@@ -232,14 +302,38 @@ func TestAStoreThatMakesRoomHonoursAnOrdinaryTimeToLive(t *testing.T) {
 	}
 }
 
-// A prewrite's reply cannot grant less than was asked for.
 func TestAStoreThatMakesRoomHonoursALongTimeToLive(t *testing.T) {
-	if knownbug.Expected(t, "A store that is full of locks may not honour a time to live of over half a minute") {
+	c := newRig(t, 3)
+	c.split("m")
+	c.limitLocks(1024)
+	silent, extended := c.client().lock("x"), c.client()
+	extended.ttl = time.Second
+	extended.lock("z").lock("k").beat(time.Hour)
+	c.crowd(func() {})
+	for range 70 { // Being refused for a large transaction costs the others nothing either.
+		c.hog(0, 1, 1024, 0)
+		c.run(time.Second)
+	}
+	silent.commit("x", c.now())
+	extended.commit("z", c.now())
+}
+
+// The primary's store acknowledges a time to live of which the secondary's knows nothing.
+func TestAStoreThatMakesRoomHonoursThePrimaryOfABriefLockInItsReserve(t *testing.T) {
+	if knownbug.Expected(t, "A store whose reserve of locks is used up may not honour a primary's long time to live") {
 		return
 	}
 	c := newRig(t, 3)
-	c.nodes[1].host.quota.Limit = txn.Size{Keys: 1024, Bytes: 1 << 20}
+	c.split("m")
+	c.limitLocks(1024)
 	tx := c.client().lock("z")
-	c.crowd(func() {})
+	c.fill(endlessTTL)
+	tx.ttl = time.Second
+	tx.lock("k")
+	c.fill(ordinaryTTL)
+	for range 10 {
+		c.tryPut("y")
+		c.run(time.Second)
+	}
 	tx.commit("z", c.now())
 }
