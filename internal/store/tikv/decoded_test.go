@@ -20,11 +20,12 @@ func TestAPrewriteIsRefusedOrChargedForWhatItDecodesTo(t *testing.T) {
 	swallowed := field(3, append([]byte{0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x00}, empties(mutations)...))
 	prewrites := &kinds[kindOf(3)]
 	for name, encoded := range map[string][]byte{
-		"a packed list of actions": field(actions, make([]byte, n)),
-		"a packed list that grows": slices.Concat(field(chunks, []byte{0}), field(chunks, make([]byte, n))),
-		"a number that runs on":    slices.Concat(field(chunks, []byte{0x80}), swallowed),
-		"a group with another end": slices.Concat(protowire.AppendTag(protowire.AppendTag(nil, 1000, protowire.StartGroupType), 1001, protowire.EndGroupType), empties(mutations)),
-		"a trace of empty spans":   field(contextField, field(trace, empties(parents))),
+		"a packed list of actions":  field(actions, make([]byte, n)),
+		"a packed list that grows":  slices.Concat(field(chunks, []byte{0}), field(chunks, make([]byte, n))),
+		"a number that runs on":     slices.Concat(field(chunks, []byte{0x80}), swallowed),
+		"a group with another end":  slices.Concat(protowire.AppendTag(protowire.AppendTag(nil, 1000, protowire.StartGroupType), 1001, protowire.EndGroupType), empties(mutations)),
+		"a trace of empty spans":    field(contextField, field(trace, empties(parents))),
+		"small contexts that merge": bytes.Repeat(field(contextField, field(trace, bytes.Repeat(field(parents, nil), 28))), n/28),
 	} {
 		charged, ok := prewrites.decodedBytes(encoded)
 		if !ok {
