@@ -111,3 +111,34 @@ func TestAClientWhoseRepliesFillItsLinkIsNotChargedForRequestsThatWereRead(t *te
 		}
 	}
 }
+
+// The runtime drops timers that were stopped once they are many, so the client keeps others running.
+func TestADeadlineDoesNotKeepTheRepliesOfAClosedConnection(t *testing.T) {
+	const running, connections, replyBytes = 4000, 20, 8 << 20
+	n := start(t, Config{Role: "control", Limits: Limits{Stall: time.Hour, RequestTimeout: time.Hour}})
+	call := func(p *rawPeer, method, timeout string, request []byte) {
+		p.send(p.open(method, "grpc-timeout", timeout), request, true)
+		_ = p.flush() // The read fails too.
+		if _, err := p.awaitHeaders(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	stays := dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize})
+	for range running {
+		call(stays, "/grpc.health.v1.Health/Watch", "1H", nil)
+	}
+	before := liveHeap()
+	for range connections {
+		p := dialRaw(t, n, http2.Setting{ID: http2.SettingInitialWindowSize})
+		call(p, "/tikvpb.Tikv/KvScan", "2H", scanOf(replyBytes))
+		call(p, "/grpc.health.v1.Health/Watch", "2H", nil)
+		call(stays, "/grpc.health.v1.Health/Watch", "3H", nil)
+		p.conn.Close()
+	}
+	eventually(t, "they are closed", func() bool { return n.door.open() == 1 })
+	began := time.Now()
+	eventually(t, "their replies are free", func() bool { return liveHeap() < before+2*replyBytes })
+	if took := time.Since(began); took > 5*time.Second { // Other timers bring a sweep about in the end.
+		t.Errorf("that took %s", took)
+	}
+}

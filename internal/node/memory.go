@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -30,7 +32,7 @@ const (
 	queuedMessageBytes = 256
 	// decodedFactor is how much larger a request may be once decoded. Two bytes on the
 	// wire can stand for one more empty element of a list.
-	decodedFactor = 32
+	decodedFactor = 48
 	// freeBytes of unsent data are not charged to a feed or to an HTTP reply. Those have
 	// limits on their number, and a reader that stalls is not at fault.
 	freeBytes = 256 << 10
@@ -243,6 +245,23 @@ func (c *conn) chargeCall(headers map[string][]string) (end func(drained bool)) 
 	return func(drained bool) {
 		c.charge(-bytes)
 		c.chargeTrailer(drained)
+	}
+}
+
+// timerSweep must be called just before gRPC sets the timer of a call's deadline, and its result when the call has ended.
+//
+// That timer refers to the call and its whole connection, with every unread request and unsent reply. The runtime
+// keeps a timer that was stopped until it is due, unless it has cause to tidy that processor's timers. To
+// bring one of them forward is such a cause.
+func timerSweep(ctx context.Context) (sweep func()) {
+	const delay = 50 * time.Millisecond // All the calls that end meanwhile share one sweep.
+	if _, ok := ctx.Deadline(); !ok {
+		return func() {}
+	}
+	neighbour := time.AfterFunc(math.MaxInt64, func() {})
+	return func() {
+		neighbour.Reset(delay)
+		neighbour.Stop()
 	}
 }
 

@@ -7,5 +7,8 @@ list whose last number runs on into the next field. A packed list counted as one
 
 **Fix.** A request that the two parsers might divide differently is malformed. A byte of a packed list or of a large context is charged 48. Every key has a limit, and so have the bounds of scans (8 KiB).
 
-**Tests.** `TestAPrewriteIsRefusedOrChargedForWhatItDecodesTo`, `TestBadInputIsRefusedWithAdviceAndNeverReachesARange`, and on real processes `TestAFieldThatOnlyTheDecoderAcceptsDoesNotHideTheRestOfARequest`,
+Two more were found later. Each of a request's contexts had 64 bytes free of that charge, and the decoder merges them, so a request kept 8.5 times what it was charged. Now only the first has.
+And control decoded the requests of methods that it does not serve: a nested one of etcd's took it to 1.2 GiB, in stacks. It now declares only what it serves, and charges 48 for a byte in place of 32.
+
+**Tests.** `TestANestedRequestOfAMethodThatIsNotServedTakesNoMemory`, `TestAPrewriteIsRefusedOrChargedForWhatItDecodesTo`, `TestBadInputIsRefusedWithAdviceAndNeverReachesARange`, and on real processes `TestAFieldThatOnlyTheDecoderAcceptsDoesNotHideTheRestOfARequest`,
 `TestAPrewriteWithAPackedListIsChargedForWhatItDecodesTo` and `TestAStoreKeepsNoHugeKeysOfRequestsThatItHasAnswered`.

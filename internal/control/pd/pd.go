@@ -10,13 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -49,22 +48,51 @@ type Config struct {
 }
 
 type server struct {
-	pdpb.UnimplementedPDServer
 	Config
-	largeScan chan struct{} // Held by the one that is under way.
+	largeScan  *semaphore.Weighted // Held by the one that is under way.
+	smallScans *semaphore.Weighted // Each holds its limit.
 	// turnstile makes clients queue among themselves, and not on the locks that the
 	// stores' requests for timestamps need too.
 	turnstile sync.Mutex
 }
 
+func newServer(cfg Config) *server {
+	return &server{Config: cfg, largeScan: semaphore.NewWeighted(1), smallScans: semaphore.NewWeighted(smallScansRanges)}
+}
+
 // Register adds the service, and the little of etcd's protocol that client-go uses.
+//
+// It declares only the methods that are served. gRPC answers the others as unimplemented, and does not
+// decode their requests, some of which would take hundreds of times their size.
 func Register(g *grpc.Server, cfg Config) {
-	s := &server{Config: cfg, largeScan: make(chan struct{}, 1)}
-	pdpb.RegisterPDServer(g, s)
-	listOnly := etcdserverpb.Cluster_ServiceDesc
-	listOnly.Methods = slices.DeleteFunc(slices.Clone(listOnly.Methods), func(m grpc.MethodDesc) bool { return m.MethodName != "MemberList" })
-	g.RegisterService(&listOnly, &endpoints{pd: s})
-	etcdserverpb.RegisterKVServer(g, &safePoint{horizon: cfg.Horizon})
+	s := newServer(cfg)
+	g.RegisterService(&grpc.ServiceDesc{
+		ServiceName: "pdpb.PD",
+		Methods: []grpc.MethodDesc{
+			unary("GetMembers", s.GetMembers), unary("GetClusterInfo", s.GetClusterInfo), unary("GetGCSafePoint", s.GetGCSafePoint),
+			unary("GetRegion", s.GetRegion), unary("GetPrevRegion", s.GetPrevRegion), unary("GetRegionByID", s.GetRegionByID),
+			unary("ScanRegions", s.ScanRegions), unary("BatchScanRegions", s.BatchScanRegions),
+			unary("GetStore", s.GetStore), unary("GetAllStores", s.GetAllStores),
+		},
+		Streams: []grpc.StreamDesc{{StreamName: "Tso", ClientStreams: true, ServerStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
+			return s.Tso(&grpc.GenericServerStream[pdpb.TsoRequest, pdpb.TsoResponse]{ServerStream: stream})
+		}}},
+	}, nil)
+	g.RegisterService(&grpc.ServiceDesc{ServiceName: "etcdserverpb.Cluster", Methods: []grpc.MethodDesc{unary("MemberList", s.MemberList)}}, nil)
+	g.RegisterService(&grpc.ServiceDesc{ServiceName: "etcdserverpb.KV", Methods: []grpc.MethodDesc{unary("Range", s.Range)}}, nil)
+}
+
+// unary needs a server that has an interceptor, as every node's does.
+func unary[Request, Reply any](name string, answer func(context.Context, *Request) (*Reply, error)) grpc.MethodDesc {
+	handle := func(ctx context.Context, req any) (any, error) { return answer(ctx, req.(*Request)) }
+	return grpc.MethodDesc{MethodName: name, Handler: func(_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) { //nolint:revive // The order is gRPC's.
+		req := new(Request)
+		if err := decode(req); err != nil {
+			return nil, err
+		}
+		method, _ := grpc.Method(ctx)
+		return intercept(ctx, req, &grpc.UnaryServerInfo{FullMethod: method}, handle)
+	}}
 }
 
 // admit returns the header of a reply, unless the request must be refused.

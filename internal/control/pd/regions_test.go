@@ -7,7 +7,7 @@ import (
 )
 
 func TestLargeScansTakeTurnsAndSmallOnesDoNotWaitForThem(t *testing.T) {
-	s := &server{largeScan: make(chan struct{}, 1)}
+	s := newServer(Config{})
 	begins := func(limit int32, patience time.Duration) (done func(), ok bool) {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
