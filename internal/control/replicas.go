@@ -6,6 +6,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/frontier"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -21,12 +22,17 @@ func (s service) CheckReplicas(_ context.Context, req *pb.CheckReplicasRequest) 
 	s.live.Frontier(func(f *frontier.Frontier) { resp.Resolved = uint64(f.Oldest(sp).Resolved) })
 	stores := s.live.Stores(s.roster.Local())
 	up := func(id uint64) bool { return id > 0 && id <= uint64(len(stores)) && stores[id-1].Up }
-	sound := func(id uint64) bool { return up(id) && stores[id-1].Sound && stores[id-1].Address != req.Address }
+	sound := map[uint64]bool{}
+	for _, store := range stores {
+		if req.DamagedAt != 0 && store.Up && store.Address != req.Address {
+			sound[store.Id] = s.live.Check(store.Id, timestamp.TS(req.DamagedAt))
+		}
+	}
 	s.live.Directory(func(d *directory.Directory) {
 		resp.HasQuorum, resp.FullyReplicated = d.Replication(sp, up)
 		resp.HasSoundCopy = resp.HasQuorum
 		for r := range d.Overlapping(sp) {
-			resp.HasSoundCopy = resp.HasSoundCopy && r.VotersThat(sound) > 0
+			resp.HasSoundCopy = resp.HasSoundCopy && r.Led && sound[r.Leader]
 		}
 	})
 	return resp, nil

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func damageMark(n *cluster.Node) string { return filepath.Join(n.Dir, "data", "DAMAGED") }
@@ -87,8 +86,5 @@ func TestADamagedStoreKeepsARangeWhoseOtherStoresAreDamagedToo(t *testing.T) {
 
 func TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A damaged store can retire a range's last good copy") {
-		return
-	}
 	restartTheLastGoodCopy(t, false)
 }

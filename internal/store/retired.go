@@ -40,7 +40,7 @@ func (s *store) deleteRetiredOnceRepaired() {
 		return // The store has ended.
 	}
 	s.node.Log.Info("keeping retired data until every range has all of its replicas", "directories", paths)
-	for !s.replicationSince(s.ctx, since).GetFullyReplicated() {
+	for !s.replicationSince(s.ctx, since, 0).GetFullyReplicated() {
 		if !s.pause(retiredCheckInterval) {
 			return
 		}
@@ -55,8 +55,8 @@ func (s *store) deleteRetiredOnceRepaired() {
 // replicationSince returns how well all keys are replicated, or nil unless every range has had
 // a quorum after since. Control takes seconds to miss a silent store, so its count alone could be
 // of replicas that were lost together with ours.
-func (p *process) replicationSince(ctx context.Context, since timestamp.TS) *pb.CheckReplicasResponse {
-	health, err := p.link.CheckReplicas(ctx, span.Span{}, p.node.Addr)
+func (p *process) replicationSince(ctx context.Context, since, damagedAt timestamp.TS) *pb.CheckReplicasResponse {
+	health, err := p.link.CheckReplicas(ctx, span.Span{}, p.node.Addr, damagedAt)
 	if err != nil || timestamp.TS(health.Resolved) <= since {
 		return nil
 	}
@@ -65,6 +65,6 @@ func (p *process) replicationSince(ctx context.Context, since timestamp.TS) *pb.
 
 // hasQuorum reports whether control sees a quorum of the range that holds key.
 func (s *store) hasQuorum(ctx context.Context, key []byte) bool {
-	health, err := s.link.CheckReplicas(ctx, span.Key(key), s.node.Addr)
+	health, err := s.link.CheckReplicas(ctx, span.Key(key), s.node.Addr, 0)
 	return err == nil && health.HasQuorum
 }

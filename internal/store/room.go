@@ -53,7 +53,7 @@ func (p *process) awaitRoom(ctx context.Context) error {
 		if err != nil || !sleep.For(ctx, absenceTime) { // By then control has missed this store.
 			return cmp.Or(err, ctx.Err())
 		}
-		if health := p.replicationSince(ctx, since); health == nil {
+		if health := p.replicationSince(ctx, since, 0); health == nil {
 			break
 		} else if health.FullyReplicated {
 			return &lostDiskError{reason: "its disk is full, and every range has all of its replicas without it"}

@@ -14,10 +14,16 @@ At first a quorum was all that it asked for, so it gave up a range's last good c
 have a voter on another store that has reported having none. A store is up from its greeting, and at first passed for sound until its first report
 (`TestAStoreIsNotTakenForSoundUntilItHasSaidSo`). If all three of a range's stores are marked, they keep their data until an operator has moved one of the replicas to a sound store.
 
-If a start itself needs the damaged bytes, the store can serve nothing, and retires its data as for a damaged log. Damage that nobody has met yet cannot be allowed for. If the two other copies of a range then prove unreadable, its repair never ends, and so the retired data is never deleted.
-Only a read of every other copy could show that in time. `TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet` is an expected failure.
+If a start itself needs the damaged bytes, the store can serve nothing, and retires its data as for a damaged log.
+
+That still gave up the last good copy if the other two had damage that no read had met. Now control has every other store read all blocks of its tables and files of values, past both caches,
+and each range must be *led* by one that has done so since the damage was found. A sound follower would not do, since it may lack commits that only a damaged leader could send it.
+So control moves leaders off damaged stores. The mark holds the date of the damage, so that a store that keeps ending does not make the others begin again.
+A store that finds damage in this way marks itself and goes on serving. Damage that arises after the check is a second fault, as is damage to a Raft log, which only a start reads.
 
 **Cost.** A start reads the manifest twice. A damaged store that is needed takes 5 s longer to start, and two that stop together cost their ranges those 5 s.
+For each damaged store, all others read their disks once. The damaged one is replaced only after that, which on large disks takes hours instead of seconds. Draining it is quicker.
 
 **Tests.** `TestAStoreWithADamagedTableSetsItsDataAsideAndRejoins`, `TestADamagedStoreServesItsOtherKeysWhileARangeNeedsIt`, `TestAStoreTooDamagedToStartAfterAPowerCutRejoins`,
-`TestDamagedStoresRejoinOneAfterTheOtherAndLoseNothing` and `TestADamagedStoreKeepsARangeWhoseOtherStoresAreDamagedToo` in `internal/store`, and `TestADamagedTableOrFileOfValuesMarksItsDirectory` in `internal/store/engine`.
+`TestDamagedStoresRejoinOneAfterTheOtherAndLoseNothing`, `TestADamagedStoreKeepsARangeWhoseOtherStoresAreDamagedToo` and `TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet` in `internal/store`,
+`TestLeadersLeaveDamagedStoresUnlessAllAreDamaged` in `internal/control/placement`, and `TestADamagedTableOrFileOfValuesMarksItsDirectory` and `TestACheckFindsDamageAnywhereInATableOrAFileOfValues` in `internal/store/engine`.

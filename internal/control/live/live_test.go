@@ -15,12 +15,12 @@ func TestAStoreIsNotTakenForSoundUntilItHasSaidSo(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, stats := range []*pb.StoreStats{nil, {Damaged: damaged}} {
+		for _, stats := range []*pb.StoreStats{nil, {Damaged: damaged}, {Damaged: damaged, CheckedSince: 6}, {Damaged: damaged, CheckedSince: 7}} {
 			if err := stream.Apply(&pb.Report{Stats: stats}); err != nil {
 				t.Fatal(err)
 			}
-			if store := s.Stores(roster)[0]; !store.Up || store.Sound != (stats != nil && !damaged) {
-				t.Errorf("with the stats %v, it is up: %t, and sound: %t", stats, store.Up, store.Sound)
+			if store, sound := s.Stores(roster)[0], s.Check(1, 7); !store.Up || sound != (stats.GetCheckedSince() == 7 && !damaged) {
+				t.Errorf("with the stats %v, it is up: %t, and sound: %t", stats, store.Up, sound)
 			}
 		}
 	}

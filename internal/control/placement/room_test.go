@@ -45,3 +45,16 @@ func TestLeadersLeaveAFullStoreUnlessAllAreFull(t *testing.T) {
 		t.Errorf("with all full, there were %d moves and %d transfers", w.moves, w.transfers)
 	}
 }
+
+// A damaged store gives up its data only once its ranges have undamaged leaders.
+func TestLeadersLeaveDamagedStoresUnlessAllAreDamaged(t *testing.T) {
+	w := newWorld(t, 30, 1, 1, 1)
+	w.stores[0].Damaged, w.stores[1].Damaged = true, true
+	if w.settle(); w.dir.Store(3).Leaders != 30 {
+		t.Errorf("the undamaged store leads %d ranges of 30", w.dir.Store(3).Leaders)
+	}
+	w.stores[2].Damaged = true
+	if w.settle(); w.moves+w.transfers > 0 {
+		t.Errorf("with all damaged, there were %d moves and %d transfers", w.moves, w.transfers)
+	}
+}

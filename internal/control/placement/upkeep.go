@@ -39,7 +39,7 @@ func (p *Planner) Upkeep() []*Task {
 		}
 	}
 	for id := range p.stores {
-		if s := &p.stores[id]; s.Up && (s.Stopping || s.Full || !s.planned) && s.leaders > 0 {
+		if s := &p.stores[id]; s.Up && (s.Stopping || s.Full || s.Damaged || !s.planned) && s.leaders > 0 {
 			for _, r := range p.dir.Store(s.Id).Ranges {
 				if r.Leader == s.Id && p.affords(Evacuate, charge{store: s.Id}) {
 					begin(p.evacuate(r))
@@ -111,10 +111,10 @@ func (p *Planner) evacuate(r *directory.Range) *Task {
 	return nil
 }
 
-// successor returns the fit follower with the fewest leaders, or 0.
+// successor returns the fit and undamaged follower with the fewest leaders, or 0.
 func (p *Planner) successor(r *directory.Range) (best uint64) {
 	for _, voter := range r.Voters {
-		if id := pb.StoreOf(voter); id != r.Leader && p.at(id).fit() && (best == 0 || p.at(id).leaders < p.at(best).leaders) {
+		if id := pb.StoreOf(voter); id != r.Leader && p.at(id).fit() && !p.at(id).Damaged && (best == 0 || p.at(id).leaders < p.at(best).leaders) {
 			best = id
 		}
 	}

@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"strings"
 
@@ -37,9 +40,36 @@ func Marked(files vfs.FS, dir string) (bool, error) {
 	return err == nil, err
 }
 
+// openMark creates the mark if there is none, and otherwise keeps its date.
+func openMark(files vfs.FS, dir string) (vfs.File, error) {
+	return files.OpenReadWrite(files.PathJoin(dir, damageMark), vfs.WriteCategoryUnspecified)
+}
+
+// DateMark gives a marked directory the date now, unless it has an earlier one, and returns its date.
+// A later date only asks more of the other stores, so a failure is not an error.
+func DateMark(files vfs.FS, dir string, now uint64) uint64 {
+	f, err := openMark(files, dir)
+	if err != nil {
+		return now
+	}
+	defer f.Close()
+	var saved [12]byte
+	_, _ = f.ReadAt(saved[:], 0)
+	if date := binary.BigEndian.Uint64(saved[:]); date <= now && bytes.Equal(saved[:], encodeDate(date)) {
+		return date
+	}
+	_, _ = f.WriteAt(encodeDate(now), 0)
+	return now
+}
+
+func encodeDate(date uint64) []byte {
+	b := binary.BigEndian.AppendUint64(nil, date)
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
 // mark returns ErrDamagedTable, unless it fails. The mark needs no sync: if it is lost, the damage is found again.
 func (e *Pebble) mark(damage string) error {
-	f, err := e.unwatched.Create(e.cfg.FS.PathJoin(e.cfg.Dir, damageMark), vfs.WriteCategoryUnspecified)
+	f, err := openMark(e.unwatched, e.cfg.Dir)
 	if err == nil {
 		err = f.Close()
 	}
@@ -68,16 +98,8 @@ func (e *Pebble) checkSizes() error {
 	if err != nil {
 		return err
 	}
-	sizes, version := map[string]uint64{}, db.DebugCurrentVersion()
-	for _, level := range version.Levels {
-		for table := range level.All() {
-			sizes[table.TableBacking.DiskFileNum.String()+".sst"] = table.TableBacking.Size
-		}
-	}
-	for values := range version.BlobFiles.All() {
-		sizes[values.Physical.FileNum.String()+".blob"] = values.Physical.Size
-	}
-	if err := db.Close(); err != nil {
+	sizes, err := liveFiles(db)
+	if err = errors.Join(err, db.Close()); err != nil {
 		return err
 	}
 	for name, size := range sizes {
@@ -91,6 +113,33 @@ func (e *Pebble) checkSizes() error {
 		}
 	}
 	return nil
+}
+
+// liveFiles returns the sizes of the tables and the files of values, by name.
+func liveFiles(db *pebble.DB) (map[string]uint64, error) {
+	for {
+		version := db.DebugCurrentVersion()
+		holder, err := db.NewIter(nil) // It keeps the current version from being taken apart.
+		if err != nil {
+			return nil, err
+		}
+		if version != db.DebugCurrentVersion() {
+			if err := holder.Close(); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		sizes := map[string]uint64{}
+		for _, level := range version.Levels {
+			for table := range level.All() {
+				sizes[table.TableBacking.DiskFileNum.String()+".sst"] = table.TableBacking.Size
+			}
+		}
+		for values := range version.BlobFiles.All() {
+			sizes[values.Physical.FileNum.String()+".blob"] = values.Physical.Size
+		}
+		return sizes, holder.Close()
+	}
 }
 
 // Open looks at the footer of a file of values first, since Pebble panics if that is damaged.
