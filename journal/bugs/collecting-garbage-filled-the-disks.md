@@ -9,7 +9,7 @@ before it deletes what a dead compaction has left. Placement never looked at fre
 
 - A collection is compacted in eight pieces or more. Tables have at most 32 MiB, and on a disk under 10 GiB all files and levels shrink, so that a compaction fits the reserve.
 - A compaction that would leave under an eighth of the reserve is given up, and tried again 5 s later.
-- With under two reserves left, the store is given no replica, compacts smaller amounts of garbage, and writes a ballast file. A start deletes that first.
+- With under two reserves left, the store is given no replica, compacts smaller amounts of garbage, and grows its ballast file to a quarter of the reserve. A start deletes that first.
 - With under one, control moves its leaders. For those that it keeps, it refuses prewrites of values, and takes deletes. So stores that fill together go on running.
 
 Review found two more faults.
@@ -19,9 +19,11 @@ Review found two more faults.
 - A full store compacted only once a thirtieth of its tables was garbage, and counted neither replicas that were moved away nor what it had deleted before its start. With values refused, nothing else made Pebble
   compact, so it could stay full for good. Now it compacts after any of those.
 
-A disk that goes from ample to full within a second, or while its store is stopped, has no ballast, and needs room made on it. `TestAnEngineWhoseDiskHasFilledWhileItWasClosedOpensAgain` is an expected failure.
+At first an ample disk had no ballast, so one that filled within a second, or while its store was stopped, needed room made on it. Now there always is one, of about twice what a start may write:
+34 MiB for a new store, and more as its log grows. Only its first MiB is written, and the rest allocated. Such a store starts at once if a range needs it, and otherwise waits for room like one that has filled its disk twice.
+Nothing can help if whatever filled the disk also takes the room that the ballast gives back.
 
 **Cost.** The last tenth of a small disk, or the last GiB, holds no data. A large store has more tables. In the case above, the disks now go from 80% full to 85%, and then to 55%.
 
-**Tests.** `TestGivingBackSpaceDoesNotNeedAsMuchAgain`, `TestACompactionThatWouldFillTheDiskIsPutOff` and `TestAnEngineWhoseDiskHasFilledOpensAgainOnThatDisk` in `internal/store/engine`,
+**Tests.** `TestGivingBackSpaceDoesNotNeedAsMuchAgain`, `TestACompactionThatWouldFillTheDiskIsPutOff`, `TestAnEngineWhoseDiskHasFilledWhileItWasClosedOpensAgain` and `TestAnEngineWhoseDiskHasFilledOpensAgainOnThatDisk` in `internal/store/engine`,
 `TestAFullStoreRefusesValuesAndTakesDeletes`, `TestAFullStoreGivesBackTheSpaceOfAllThatItHasDeleted` and `TestAStoreThatHasFilledItsDiskAgainStaysStoppedUntilThatIsOfNoUse` in `internal/store`, and `TestAStoreThatIsShortOfRoomIsGivenNoReplica` and `TestLeadersLeaveAFullStoreUnlessAllAreFull` in `internal/control/placement`.

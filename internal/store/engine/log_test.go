@@ -274,7 +274,7 @@ func TestAnIngestionBehindASlowFlushIsDurableWhenItsStagedTablesGo(t *testing.T)
 	e.Set([]byte("w-overlapped"), nil)
 	installTables(t, e, Prefixed('w'), []byte("staged"))
 	want := state(t, e)
-	check(t, e.syncDir(e.stageDir()))
+	check(t, syncDir(e.cfg.FS, e.stageDir()))
 	if got := state(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}))); got != want {
 		t.Fatalf("after a power cut the engine has %s, want %s", got, want)
 	}

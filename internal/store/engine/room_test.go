@@ -13,8 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // A smallDisk has 160 MiB or more, of which others leave size for the engine. It refuses all writes while that is used up.
@@ -110,9 +108,6 @@ func TestAnEngineWhoseDiskHasFilledOpensAgainOnThatDisk(t *testing.T) {
 
 func TestAnEngineWhoseDiskHasFilledWhileItWasClosedOpensAgain(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A store whose disk fills all at once needs room made for it") {
-		return
-	}
 	disk := newSmallDisk(vfs.NewMem(), 1<<40)
 	e, err := OpenPebble(PebbleConfig{Dir: "data", FS: disk, Log: slog.Default(), Fatal: func(err error) { panic(err) }})
 	check(t, err)
