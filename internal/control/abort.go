@@ -163,7 +163,7 @@ func (s *server) callLeader(ctx context.Context, r *directory.Range, call leader
 	refused, err := call(ctx, tikvpb.NewTikvClient(conn), &kvrpcpb.Context{
 		RegionId:    r.Id,
 		RegionEpoch: &metapb.RegionEpoch{Version: r.Version, ConfVer: r.ConfVersion},
-		Peer:        region.Peer(r.ReplicaOn(r.Leader)),
+		Peer:        region.Peer(r.Leader, s.timeline()),
 	}, r.Span())
 	if refused != nil {
 		return fmt.Errorf("range %d: %s", r.Id, refused)

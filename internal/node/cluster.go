@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 
 	"google.golang.org/grpc/codes"
@@ -20,6 +21,21 @@ const callerClusterKey = "rangefeed-caller-cluster"
 // A role calls it before it makes or serves any call.
 func (n *Node) SetCluster(id func() uint64) { n.cluster = id }
 
+// A restored copy of a cluster has the same id, but begins a timeline of its own. So the calls of stores
+// and of control nodes also carry a Stamp, under this key.
+const callerStampKey = "rangefeed-caller-timeline"
+
+// A Stamp is the latest timeline that a node has heard of, and that timeline's mark.
+type Stamp struct{ Timeline, Mark uint64 }
+
+const stampFormat = "%x-%x"
+
+// SetTimeline says how the node learns its own stamp, and which callers' stamps it admits.
+// A role that calls it does so before it makes or serves any call.
+func (n *Node) SetTimeline(own func() Stamp, admits func(Stamp) bool) {
+	n.stamp, n.admits = own, admits
+}
+
 // checkCluster refuses as if nothing listened here, so that the caller looks elsewhere.
 func (n *Node) checkCluster(call *tap.Info) error {
 	theirs := call.Header[callerClusterKey]
@@ -32,6 +48,12 @@ func (n *Node) checkCluster(call *tap.Info) error {
 	} else if theirs[0] != strconv.FormatUint(own, 10) {
 		return status.Errorf(codes.Unavailable, "this node belongs to cluster %d, and the caller to another cluster (%.20s)", own, theirs[0])
 	}
+	if stamps := call.Header[callerStampKey]; len(stamps) > 0 && n.admits != nil {
+		var stamp Stamp
+		if _, err := fmt.Sscanf(stamps[0], stampFormat, &stamp.Timeline, &stamp.Mark); err != nil || !n.admits(stamp) {
+			return status.Error(codes.Unavailable, "this node and the caller are in different timelines: one has yet to hear from control, or belongs to a restored copy of the cluster")
+		}
+	}
 	return nil
 }
 
@@ -42,6 +64,10 @@ func (s clusterStamp) GetRequestMetadata(context.Context, ...string) (map[string
 	stamp := map[string]string{}
 	if id := s.node.cluster(); id != 0 {
 		stamp[callerClusterKey] = strconv.FormatUint(id, 10)
+	}
+	if s.node.stamp != nil {
+		own := s.node.stamp()
+		stamp[callerStampKey] = fmt.Sprintf(stampFormat, own.Timeline, own.Mark)
 	}
 	return stamp, nil
 }

@@ -1,8 +1,13 @@
 // Package region describes ranges as TiKV's clients know them.
+//
+// A store's address may pass to a store of another cluster, or of a restored copy of this one. Not all
+// clients name their cluster, and a copy has the same id. But all repeat the id of the peer that they mean.
+// So that id names the cluster's current timeline, and a store refuses any other.
 package region
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/util/codec"
@@ -11,26 +16,33 @@ import (
 )
 
 // Of describes a range. Its bounds are memcomparable-encoded, as clients expect.
-func Of(r *pb.Range) *metapb.Region {
+// Clients keep the peers that they know unless the epoch has risen, so it rises with the timeline.
+func Of(r *pb.Range, timeline uint64) *metapb.Region {
 	out := &metapb.Region{
 		Id: r.Id, StartKey: bound(r.Start), EndKey: bound(r.End),
-		RegionEpoch: &metapb.RegionEpoch{Version: r.Version, ConfVer: r.ConfVersion},
+		RegionEpoch: &metapb.RegionEpoch{Version: r.Version, ConfVer: timeline>>32<<30 + r.ConfVersion},
 	}
 	for _, id := range r.Voters {
-		out.Peers = append(out.Peers, Peer(id))
+		out.Peers = append(out.Peers, Peer(pb.StoreOf(id), timeline))
 	}
 	for _, id := range r.Learners {
-		learner := Peer(id)
+		learner := Peer(pb.StoreOf(id), timeline)
 		learner.Role = metapb.PeerRole_Learner
 		out.Peers = append(out.Peers, learner)
 	}
 	return out
 }
 
-// Peer describes a replica that votes.
-func Peer(replica uint64) *metapb.Peer {
-	return &metapb.Peer{Id: replica, StoreId: pb.StoreOf(replica)}
+// Peer describes a replica that votes, on a store.
+func Peer(store, timeline uint64) *metapb.Peer {
+	return &metapb.Peer{Id: PeerID(store, timeline), StoreId: store}
 }
+
+// PeerID returns the id of all of a store's replicas during a timeline. It is positive in Java too.
+func PeerID(store, timeline uint64) uint64 { return (timeline + store*peerStride) & math.MaxInt64 }
+
+// peerStride is odd and far from any small number, so that stores' ids do not make up for a difference in timelines.
+const peerStride = 0x9e3779b97f4a7c15
 
 func bound(key []byte) []byte {
 	if len(key) == 0 {

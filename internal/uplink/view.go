@@ -111,6 +111,9 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 		next.Captures = l.capturesLocked()
 		changed = changed || !slices.EqualFunc(next.Captures, old.Captures, func(a, b *pb.CaptureInfo) bool { return proto.Equal(a, b) })
 	}
+	if news {
+		l.memory.hearTimelines(timelines)
+	}
 	if changed {
 		l.view = &next
 		close(l.changed)

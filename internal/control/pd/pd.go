@@ -43,6 +43,8 @@ type Config struct {
 	Live    *live.State
 	Roster  func() *pb.RosterRecord
 	Horizon func() timestamp.TS
+	// Timeline returns the current one, as far as the node knows.
+	Timeline func() uint64
 	// Serving returns why the node must not answer, or nil.
 	Serving func() error
 }

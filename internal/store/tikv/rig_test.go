@@ -21,6 +21,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 )
 
 // A store is one range with no Raft, unless it is told to fail. It is served on loopback.
@@ -63,6 +64,8 @@ func newStore() *store {
 func (s *store) Cluster() uint64          { return 1 }
 func (s *store) ID() uint64               { return 1 }
 func (s *store) Stopped() <-chan struct{} { return s.stopped }
+
+func (s *store) Timelines() timeline.Chain { return timeline.Chain{{Id: 5}, {Id: 6}} }
 
 func (s *store) Read(read func()) { go read() }
 

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/region"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -236,4 +237,20 @@ func FuzzNoRequestCrashesARange(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOnlyAPeerOfTheCurrentTimelineIsServed(t *testing.T) {
+	for timeline, fits := range map[uint64]func(*errorpb.Error) bool{
+		5: func(e *errorpb.Error) bool { return e.GetRegionNotFound() != nil },
+		6: func(e *errorpb.Error) bool { return e == nil },
+		7: func(e *errorpb.Error) bool { return e.GetStoreNotMatch() != nil },
+	} {
+		requests := oneOfEach(&kvrpcpb.Context{RegionId: 7, Peer: region.Peer(1, timeline)})
+		replies, err := newStore().batch(t, batchOf(requests...))
+		for i := range requests {
+			if err != nil || !fits(regionErrorIn(replies[uint64(i)])) {
+				t.Errorf("a request of timeline %d got %v, %v", timeline, replies[uint64(i)], err)
+			}
+		}
+	}
 }

@@ -117,7 +117,7 @@ func TestAPeerOfAnotherReleaseIsToldSo(t *testing.T) {
 }
 
 func TestFramesForAnotherStoreOrClusterAreRefused(t *testing.T) {
-	for _, meant := range []string{"", Addressee{Cluster: 7, Store: 2}.String(), Addressee{Cluster: 8, Store: 1}.String()} {
+	for _, meant := range []string{"", Addressee{Cluster: 7, Store: 2}.String(), Addressee{Cluster: 8, Store: 1}.String(), Addressee{Cluster: 7, Timeline: 9, Store: 1}.String()} {
 		req := httptest.NewRequest(http.MethodPost, framesPath, nil)
 		req.Header = http.Header{"Upgrade": {protocol}, addresseeHeader: {meant}}
 		if err := ReceiveFrames(httptest.NewRecorder(), req, Addressee{Cluster: 7, Store: 1}, nil); err == nil || !strings.Contains(err.Error(), "this is store 1 of cluster 7") {

@@ -1,0 +1,55 @@
+package timeline
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+func TestAChainContinuesItsOwnPastAndNoOther(t *testing.T) {
+	at := func(minutes time.Duration) timestamp.TS { return timestamp.TS(0).Add(minutes * time.Minute) }
+	c := Chain{}.Begin(2, at(10)).Raise(0, at(20)).Begin(3, at(20)).Raise(0, at(30))
+	for _, heard := range []struct {
+		what string
+		id   uint64
+		mark timestamp.TS
+		want bool
+	}{
+		{"nothing", 0, 0, true},
+		{"a timeline that has been dropped", 1, at(10), true},
+		{"the end of a past timeline", 2, at(20), true},
+		{"a later mark than this node has applied", 3, at(31), true},
+		{"an original that went on after it was copied", 2, at(21), false},
+		{"a timeline that began in a copy", 4, at(25), false},
+	} {
+		if c.Continues(heard.id, heard.mark) != heard.want {
+			t.Errorf("for a node that has heard of %s, want %t", heard.what, heard.want)
+		}
+	}
+}
+
+// A store may have been away for a whole loop of restarts.
+func TestAChainContinuesTheTimelinesThatItHasForgotten(t *testing.T) {
+	var c Chain
+	began := func(id uint64) timestamp.TS { return timestamp.TS(0).Add(time.Duration(id) * time.Minute) }
+	for id := uint64(1); id < 2*MaxTimelines; id++ {
+		c = c.Begin(id, began(id)).Raise(0, began(id+1))
+	}
+	for id := uint64(1); id < 2*MaxTimelines; id++ {
+		if !c.Continues(id, began(id)) || !c.Continues(id, began(id+1)) {
+			t.Fatalf("a node that last heard of timeline %d is refused", id)
+		}
+	}
+}
+
+func TestIdsOfTimelinesRiseWhateverTheClockSays(t *testing.T) {
+	var c Chain
+	for i, seconds := range []time.Duration{0, 100, 100, 50, 200} {
+		id := c.NextID(timestamp.TS(0).Add(seconds*time.Second), uint32(10-i))
+		if id>>32 <= c.Current()>>32 || id>>32 < uint64(seconds) {
+			t.Fatalf("at %d s, %x follows %x", seconds, id, c.Current())
+		}
+		c = c.Begin(id, 0)
+	}
+}
