@@ -2,9 +2,11 @@ package engine
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,38 +65,71 @@ func (e *Pebble) checkFile(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	list := blocksOfTable
 	if strings.HasSuffix(name, ".blob") {
-		return checkValues(ctx, readable)
+		list = blocksOfValues
 	}
-	table, err := sstable.NewReader(ctx, readable, e.opts.MakeReaderOptions())
+	blocks, err := list(ctx, readable, e.opts)
 	if err != nil {
 		return err
 	}
-	return table.ValidateBlockChecksums()
+	// Pebble would search a bad block for a flipped bit, which takes half a minute for each MiB.
+	var data []byte
+	summer := block.Checksummer{Type: block.ChecksumTypeCRC32c}
+	for _, b := range blocks {
+		if b.Length == 0 {
+			continue
+		}
+		size := int(b.Length) + block.TrailerLen
+		data = slices.Grow(data[:0], size)[:size]
+		if err := readable.ReadAt(ctx, data, int64(b.Offset)); err != nil {
+			return err
+		}
+		if summer.Checksum(data[:b.Length], data[b.Length]) != binary.LittleEndian.Uint32(data[b.Length+1:]) {
+			return fmt.Errorf("%w: the block at byte %d fails its checksum", pebble.ErrCorruption, b.Offset)
+		}
+	}
+	return nil
 }
 
-// checkValues decodes the file's index itself, since Pebble has no check for these files.
-func checkValues(ctx context.Context, readable objstorage.Readable) error {
+// blocksOfTable returns the blocks that it did not have to read to find them.
+func blocksOfTable(ctx context.Context, readable objstorage.Readable, opts *pebble.Options) ([]block.Handle, error) {
+	table, err := sstable.NewReader(ctx, readable, opts.MakeReaderOptions())
+	if err != nil {
+		return nil, err
+	}
+	layout, err := table.Layout()
+	if err != nil {
+		return nil, err
+	}
+	var blocks []block.Handle
+	for _, b := range layout.Data {
+		blocks = append(blocks, b.Handle)
+	}
+	for _, b := range layout.Filter {
+		blocks = append(blocks, b.Handle)
+	}
+	return slices.Concat(blocks, layout.ValueBlock, []block.Handle{layout.RangeDel, layout.RangeKey, layout.BlobReferenceIndex}), nil
+}
+
+// blocksOfValues decodes the file's index itself, since Pebble does not show it.
+func blocksOfValues(ctx context.Context, readable objstorage.Readable, _ *pebble.Options) ([]block.Handle, error) {
 	const headerBytes, offsetsColumn = 4, 1
 	values, err := blob.NewFileReader(ctx, readable, blob.FileReaderOptions{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	index, err := values.ReadIndexBlock(ctx, block.NoReadEnv, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer index.Release()
 	var columns colblk.BlockDecoder
 	columns.Init(index.BlockData(), headerBytes)
 	offsets := colblk.DecodeColumn(&columns, offsetsColumn, columns.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
-	for i := range columns.Rows() {
-		start, end := offsets.At(i), offsets.At(i+1)
-		read, err := values.ReadValueBlock(ctx, block.NoReadEnv, nil, block.Handle{Offset: start, Length: end - start - block.TrailerLen})
-		if err != nil {
-			return err
-		}
-		read.Release()
+	blocks := make([]block.Handle, columns.Rows())
+	for i := range blocks {
+		blocks[i] = block.Handle{Offset: offsets.At(i), Length: offsets.At(i+1) - offsets.At(i) - block.TrailerLen}
 	}
-	return nil
+	return blocks, nil
 }

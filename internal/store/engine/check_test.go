@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -31,7 +32,9 @@ func TestACheckFindsDamageAnywhereInATableOrAFileOfValues(t *testing.T) {
 	writeValues(e, 200)
 	check(t, e.DB().Flush())
 	countRows(t, e) // The cache now has good copies of the blocks.
-	e.DB().TestOnlyWaitForCleaning()
+	for e.DB().Metrics().Table.PendingStatsCollectionCount > 0 || !e.DB().Metrics().Table.InitialStatsCollectionComplete {
+		time.Sleep(time.Millisecond) // Pebble's own read of a damaged table would be fatal.
+	}
 	for _, pattern := range []string{"*.sst", "*.blob"} {
 		check(t, e.Check(t.Context()))
 		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
