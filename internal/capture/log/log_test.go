@@ -10,9 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/timeline"
@@ -134,6 +136,21 @@ func TestRestartWithEveryKindOfDisk(t *testing.T) {
 				t.Errorf("gaps %q, want %q", got, tc.gaps)
 			}
 		})
+	}
+}
+
+func TestASegmentThatCannotBeReadBecomesAGapAtAStart(t *testing.T) {
+	cfg := config(t)
+	must(t, resume(t, cfg, 140).Close())
+	bad := files(t, cfg)[1]
+	cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == bad {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	if got := gaps(t, resume(t, cfg, 160), 100); got != "111-120" {
+		t.Errorf("gaps %q", got)
 	}
 }
 

@@ -117,8 +117,8 @@ func (l *Log) openSegment(path string) (*segment, error) {
 		return nil, errForeign
 	}
 	header := make([]byte, segmentHeaderBytes)
-	if err := l.readFile(path, header, 0); err != nil {
-		return nil, err
+	if l.readFile(path, header, 0) != nil {
+		return nil, errForeign // As for any other part that cannot be read, the stores make up for it.
 	}
 	s, err := l.decodeHeader(header)
 	if err != nil {
