@@ -62,9 +62,12 @@ func TestAStoreTakesATimestampBeforeItServesAndShowsItOnItsFirstFrame(t *testing
 			})
 		}))
 		t.Cleanup(peer.Close)
-		joined, err := control.Link().Join(t.Context(), &pb.JoinRequest{Address: peer.Listener.Addr().String()})
+		link := control.Link()
+		joined, err := link.Join(t.Context(), &pb.JoinRequest{Address: peer.Listener.Addr().String()})
 		check(err)
-		self.Store(&transport.Addressee{Cluster: joined.ClusterId, Store: joined.StoreId})
+		_, err = link.Horizon(t.Context())
+		check(err)
+		self.Store(&transport.Addressee{Cluster: joined.ClusterId, Timeline: link.Timeline(), Store: joined.StoreId})
 	}
 	beforeStart := control.Nodes[0].Status().Now
 

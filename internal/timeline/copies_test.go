@@ -8,7 +8,7 @@ import (
 )
 
 func TestAChainContinuesItsOwnPastAndNoOther(t *testing.T) {
-	at := func(minutes time.Duration) timestamp.TS { return timestamp.TS(0).Add(minutes * time.Minute) }
+	at := func(minutes int) timestamp.TS { return timestamp.TS(0).Add(time.Duration(minutes) * time.Minute) }
 	c := Chain{}.Begin(2, at(10)).Raise(0, at(20)).Begin(3, at(20)).Raise(0, at(30))
 	for _, heard := range []struct {
 		what string
@@ -45,8 +45,8 @@ func TestAChainContinuesTheTimelinesThatItHasForgotten(t *testing.T) {
 
 func TestIdsOfTimelinesRiseWhateverTheClockSays(t *testing.T) {
 	var c Chain
-	for i, seconds := range []time.Duration{0, 100, 100, 50, 200} {
-		id := c.NextID(timestamp.TS(0).Add(seconds*time.Second), uint32(10-i))
+	for i, seconds := range []int{0, 100, 100, 50, 200} {
+		id := c.NextID(timestamp.TS(0).Add(time.Duration(seconds)*time.Second), uint32(10-i))
 		if id>>32 <= c.Current()>>32 || id>>32 < uint64(seconds) {
 			t.Fatalf("at %d s, %x follows %x", seconds, id, c.Current())
 		}
