@@ -117,6 +117,31 @@ func guideSink(t *testing.T, broker string) func(amounts map[string]string, flag
 	}
 }
 
+// The second run ends between the bad amounts and their corrections, with one letter that stands for the keys which it could not list.
+func TestTheGuidesFlinkJobHasItsTotalAfterTooManyLetters(t *testing.T) {
+	t.Parallel()
+	k, l := outside.StartKafka(t), startLab(t)
+	file := filepath.Join(t.TempDir(), "tables.yaml")
+	must(t, os.WriteFile(file, []byte(block(t, "tables.md", "yaml")), 0o600))
+	var times []string
+	for _, amount := range []string{"1", "0.001", "2"} {
+		writes := map[string]string{}
+		for id := range 1100 {
+			writes[fmt.Sprint("invoice/", id)] = `{"carrier":"east","total":{"amount":` + amount + `}}`
+		}
+		must(t, l.commit(t.Context(), writes))
+		times = append(times, l.now(t).String())
+	}
+	for i, until := range times {
+		if i == 2 { // That letter stays until the time at which the sink saw the corrections.
+			until = l.now(t).String()
+		}
+		l.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "connect", "--tables", file, "--dead-letter",
+			"--capture", l.CaptureAddrs()[0], "--until", until).expectExit(t, 0, "")
+	}
+	sameLines(t, flinkTotals(t, k.Addr), "[east, 2200.00]")
+}
+
 func TestTheGuidesFlinkJobHasNoTotalWithoutASnapshot(t *testing.T) {
 	t.Parallel()
 	k := outside.StartKafka(t)

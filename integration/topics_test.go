@@ -222,6 +222,43 @@ func TestKafkaNoticesThatItsProgressAloneWasSetBack(t *testing.T) {
 	}
 }
 
+// The later checkpoints name offsets that the table's topic would now give to other records.
+func TestKafkaNoticesThatAllButItsSideTopicsWereSetBack(t *testing.T) {
+	t.Parallel()
+	k := startKafka(t, true)
+	type partition struct {
+		topic string
+		index int
+	}
+	ahead, sizes := map[string]string{"checkpoints": ".checkpoints", "boundaries": ".transaction", "whole": "nothing"}, map[partition]int64{}
+	for name := range ahead {
+		h := takeOver(t, k.destination(t, name), "first")
+		must(t, h.apply(1, put(1, "a", "1")))
+		for suffix, partitions := range map[string]int{"": topicPartitions, ".progress.byhand.0": 1, ".checkpoints": 1, ".transaction": 1} {
+			for i := 0; i < partitions && suffix != ahead[name]; i++ {
+				sizes[partition{name + suffix, i}] = k.Size(name+suffix, i)
+			}
+		}
+		must(t, h.apply(2, put(2, "a", "2")))
+	}
+	k.Crash()
+	for p, size := range sizes {
+		k.SetBack(p.topic, p.index, size)
+	}
+	k.Start()
+	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+	must(t, err)
+	defer c.Close()
+	for name, suffix := range ahead {
+		if _, refused := openUnlessLost(t, k.destination(t, name)); refused == (name == "whole") {
+			t.Errorf("with %s ahead of the progress, the sink is refused: %t", suffix, refused)
+		} else if refused {
+			_, err := kadm.NewClient(c).DeleteTopic(t.Context(), name+suffix)
+			must(t, err, takeOver(t, k.destination(t, name), "second").apply(2, put(2, "a", "2")))
+		}
+	}
+}
+
 // Each sink has two partitions, and only what the first one has committed may count against it.
 func TestKafkaTellsLostProgressFromAbortsAndSiblings(t *testing.T) {
 	t.Parallel()
@@ -269,7 +306,7 @@ func TestKafkaTellsLostProgressFromAbortsAndSiblings(t *testing.T) {
 	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
 	must(t, err)
 	defer c.Close()
-	for _, topic := range []string{"back-invoices", "back-loads"} {
+	for _, topic := range []string{"back-invoices", "back-loads", "back-invoices.checkpoints", "back-loads.checkpoints", "back.transaction"} {
 		_, err = kadm.NewClient(c).DeleteTopic(t.Context(), topic)
 		must(t, err)
 	}

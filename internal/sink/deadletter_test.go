@@ -87,7 +87,7 @@ func TestLaterChangeSettlesALetterUnlessEveryVersionMatters(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		held.sift([]client.Change{{TS: 9, Key: []byte("b")}}, false)
+		held.sift([]client.Change{{TS: 9, Key: []byte("b")}}, false, nil)
 		if got := held.list(); len(got) != want {
 			t.Errorf("with everyVersion %t, the letters are %v", everyVersion, got)
 		}

@@ -4,9 +4,15 @@ Kafka 4.4, killed amid a commit, can skip that commit's markers as it restarts. 
 every start with only "context deadline exceeded".
 
 The sink now looks for a transaction that is open in its partitions though the coordinator has ended it, and writes the missing markers itself. They are a commit's if the coordinator says so.
-They are an abort's if the transaction is later than the last one that committed progress, and has left nothing open in that topic.
 [The first cure could lose records](a-skipped-marker-lost-committed-records.md).
 
-Otherwise the sink stops, names the partitions, and says to load new topics. Kafka's own tool can only abort, while other partitions may have committed, so changes could be lost or repeated.
+The coordinator forgets the outcome once the id is taken again, and the sink then stopped and needed new topics. But no later transaction has begun, so the topics tell. The progress is now sent last, and has the exact end of every partition.
+If it does not hang, a piece within those ends was committed, and one beyond them was aborted. If it hangs too, the transaction is whole: it ends as it has in any other partition, and commits if it has ended in none.
+The sink still stops if those records were lost or compacted away, where no guess is safe, or if the progress is an earlier release's.
 
-Tests: `TestKafkaSinkFinishesAHangingCommitOrRefusesToGuess`, and with real crashes `TestKafkaSinkGoesOnOrSaysWhyAfterItsBrokerIsKilled`.
+A piece was also overlooked if the producer's id had changed, as it does every 32,767 epochs or after a week without use, and readers stalled for good. A piece of a producer that no coordinator knows is now told by its first record.
+
+With Debezium each commit takes one more round trip. Each connection asks the brokers once about each other producer that it meets.
+
+Tests: `TestKafkaSinkFinishesAHangingCommitThoughItsOutcomeIsForgotten`, `TestKafkaSinkFinishesAHangingAbortThatHasItsProgress` and `TestKafkaSinkRefusesToGuessAMarkerThatWasLost`.
+With real crashes, `TestKafkaSinkGoesOnAfterItsBrokerIsKilled`.

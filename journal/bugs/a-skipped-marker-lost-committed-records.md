@@ -11,4 +11,4 @@ A hanging abort no longer calls for new topics when the progress shows that it w
 
 Each commit costs at least two more requests. The cure needs the right to alter the cluster; a sink without that stops, and can be started again once it has it.
 
-Test: `TestKafkaSinkEndsAHangingTransactionAsItWasDecided`. `TestKafkaSinkGoesOnOrSaysWhyAfterItsBrokerIsKilled` now also holds the topics to the store after its crashes.
+Test: `TestKafkaSinkEndsAHangingTransactionAsItWasDecided`. `TestKafkaSinkGoesOnAfterItsBrokerIsKilled` now also holds the topics to the store after its crashes.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -73,16 +74,24 @@ func (f *debeziumFormat) appendKey(dst []byte, t *topic, key []byte) []byte {
 	return append(append(dst, '}'), table.key.after...)
 }
 
-func (f *debeziumFormat) storeKey(recordKey []byte) []byte {
+func (f *debeziumFormat) owns(r *kgo.Record) bool {
+	type payload struct {
+		Text      string `json:"key"`
+		Bytes     []byte `json:"key_base64"`
+		ID        string // Of a transaction.
+		Partition string // Of a checkpoint.
+	}
 	var key struct {
-		Payload json.RawMessage
-		Text    string `json:"key"`
-		Bytes   []byte `json:"key_base64"`
+		payload
+		Payload *payload
 	}
-	if json.Unmarshal(recordKey, &key) == nil && key.Payload != nil {
-		return f.storeKey(key.Payload)
+	if json.Unmarshal(r.Key, &key) == nil && key.Payload != nil {
+		key.payload = *key.Payload
 	}
-	return append(key.Bytes, key.Text...)
+	if stored := append(key.Bytes, key.Text...); len(stored) > 0 {
+		return f.session.Partition.Contains(stored)
+	}
+	return key.ID != "" && strings.HasSuffix(key.ID, f.idSuffix) || key.Partition == partitionText(f.session.Partition)
 }
 
 // appendBytes appends NAME if that can be text, and NAME_base64 otherwise.

@@ -18,12 +18,12 @@ import (
 // rowHashHeader holds the hash as a signed decimal number. Sums wrap around, as those of Flink's BIGINT do.
 const rowHashHeader = "rangefeed.row_hash"
 
-// A rowsDigest sums the hashes of a table's rows in the store, but for keys that are dead letters.
+// A rowsDigest sums the hashes of a table's rows in the store, whether or not they were refused.
+// So the topic's rows have that sum once no letter is outstanding, and the sink need not know which keys had one.
 type rowsDigest struct {
 	known bool // False until a snapshot begins, and while another is still to come.
 	sum   int64
-	salt  uint64          // Of the columns' names, so that a row which lacks a new column does not count.
-	aside map[string]bool // The keys that are dead letters.
+	salt  uint64 // Of the columns' names, so that a row which lacks a new column does not count.
 }
 
 // resumeDigests takes them up from the stored progress.
@@ -34,13 +34,8 @@ func (w *writer) resumeDigests(stored progressRecord) {
 			names = append(names, column.Name)
 		}
 		slices.Sort(names)
-		t.rows = rowsDigest{salt: xxhash.Sum64String(strings.Join(names, " ")), aside: map[string]bool{}}
+		t.rows = rowsDigest{salt: xxhash.Sum64String(strings.Join(names, " "))}
 		t.rows.sum, t.rows.known = stored.RowHashes[t.table.Name]
-		for _, l := range stored.Letters {
-			if l.Table == t.table.Name {
-				t.rows.aside[string(l.Key)] = true
-			}
-		}
 	}
 	w.followLoads(stored.Progress)
 }
@@ -60,22 +55,23 @@ func (d *rowsDigest) hash(key, value []byte) int64 {
 	return int64(client.Change{TS: client.Timestamp(d.salt), Key: key, Value: value}.Sum().Digest)
 }
 
-// replace counts a change, and gives its record the hash. The record is nil if the change was refused.
-func (d *rowsDigest) replace(c client.Change, record *kgo.Record) {
-	if !d.known {
+// Witness implements sink.Witness. Write calls it too. A key that fits no table can never be a row of this one.
+func (w *writer) Witness(c client.Change) {
+	t := w.topicOf(c.Key)
+	if !t.rows.known || !t.table.Owns(c.Key) {
 		return
 	}
-	if c.Before != nil && !d.aside[string(c.Key)] {
-		d.sum -= d.hash(c.Key, c.Before)
+	if c.Before != nil {
+		t.rows.sum -= t.rows.hash(c.Key, c.Before)
 	}
-	if record == nil {
-		d.aside[string(c.Key)] = true
-		return
-	}
-	delete(d.aside, string(c.Key))
 	if !c.Delete {
-		hash := d.hash(c.Key, c.Value)
-		d.sum += hash
-		record.Headers = append(slices.Clip(record.Headers), kgo.RecordHeader{Key: rowHashHeader, Value: strconv.AppendInt(nil, hash, 10)})
+		t.rows.sum += t.rows.hash(c.Key, c.Value)
+	}
+}
+
+// label gives a change's record its hash.
+func (d *rowsDigest) label(c client.Change, record *kgo.Record) {
+	if d.known && !c.Delete {
+		record.Headers = append(slices.Clip(record.Headers), kgo.RecordHeader{Key: rowHashHeader, Value: strconv.AppendInt(nil, d.hash(c.Key, c.Value), 10)})
 	}
 }

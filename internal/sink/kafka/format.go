@@ -31,8 +31,8 @@ type entry struct {
 // A format turns the feed into records.
 type format interface {
 	appendKey(dst []byte, t *topic, key []byte) []byte
-	// storeKey undoes appendKey. It returns nothing for a record that is no change.
-	storeKey(recordKey []byte) []byte
+	// owns reports whether a record of any of the sink's topics, but for its progress, is from this partition of the sink.
+	owns(r *kgo.Record) bool
 	// appendChange changes nothing, because its result may yet be refused.
 	appendChange(dst []byte, t *topic, c entry) []byte
 	// send produces a change's record, and any that go with it.
@@ -80,9 +80,11 @@ type partitionMark struct {
 	Digest    string `json:"digest"`
 }
 
+func partitionText(p client.Partition) string { return fmt.Sprintf("%d/%d", p.Index, p.Of) }
+
 func newCheckpoint(t *topic, ts client.Timestamp, sum client.Sum, p client.Partition) checkpoint {
 	return checkpoint{
-		Type: "checkpoint", TS: ts, Time: ts.Time(), Count: sum.Count, Digest: sink.Hex(sum.Digest), Partition: fmt.Sprintf("%d/%d", p.Index, p.Of), lacks: t.lacks,
+		Type: "checkpoint", TS: ts, Time: ts.Time(), Count: sum.Count, Digest: sink.Hex(sum.Digest), Partition: partitionText(p), lacks: t.lacks,
 	}
 }
 
@@ -91,7 +93,13 @@ type feedFormat struct{ partition client.Partition }
 
 func (feedFormat) appendKey(dst []byte, _ *topic, key []byte) []byte { return append(dst, key...) }
 
-func (feedFormat) storeKey(recordKey []byte) []byte { return recordKey }
+func (f feedFormat) owns(r *kgo.Record) bool {
+	if len(r.Key) > 0 {
+		return f.partition.Contains(r.Key)
+	}
+	var c checkpoint
+	return json.Unmarshal(r.Value, &c) == nil && c.Partition == partitionText(f.partition)
+}
 
 func (feedFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 	dst = appendMembers(append(dst, '{'), c.Change)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -38,13 +40,11 @@ func (p piece) String() string {
 	return fmt.Sprintf("%s-%d at offset %d", p.topic, p.partition, p.offset)
 }
 
-// openPieces returns those of one producer, in all the partitions that the sink writes to.
-func (w *writer) openPieces(ctx context.Context, admin *kadm.Client, producer int64) (open []piece, _ error) {
+// openPieces returns those of this partition of the sink, in all the partitions that it writes to.
+func (w *writer) openPieces(ctx context.Context, admin *kadm.Client) (open []piece, _ error) {
 	written := kadm.TopicsSet{}
-	for _, name := range append(w.sideTopics(), w.progressTopic(w.session.Partition.Index)) {
-		written.Add(name, 0)
-	}
-	for _, t := range w.topics {
+	written.Add(w.progressTopic(w.session.Partition.Index), 0)
+	for _, t := range w.written() {
 		for i := range t.ends {
 			written.Add(t.name, int32(i))
 		}
@@ -58,12 +58,45 @@ func (w *writer) openPieces(ctx context.Context, admin *kadm.Client, producer in
 			return nil, fmt.Errorf("describe the producers of topic %s: %w", partition.Topic, partition.Err)
 		}
 		for _, p := range partition.ActiveProducers.Sorted() {
-			if p.ProducerID == producer && p.CurrentTxnStartOffset >= 0 {
-				open = append(open, piece{p.Topic, p.Partition, p.CurrentTxnStartOffset, p.ProducerID, p.ProducerEpoch, p.CoordinatorEpoch})
+			if p.CurrentTxnStartOffset < 0 {
+				continue
+			}
+			found := piece{p.Topic, p.Partition, p.CurrentTxnStartOffset, p.ProducerID, p.ProducerEpoch, p.CoordinatorEpoch}
+			own, err := w.isOwn(ctx, admin, found)
+			if err != nil {
+				return nil, err
+			}
+			if own {
+				open = append(open, found)
 			}
 		}
 	}
 	return open, nil
+}
+
+// isOwn reports whether a piece is from this partition of the sink. A transactional id gets another producer when
+// its epochs run out, or after a week without use. The coordinator then forgets the earlier one, and only its records tell.
+func (w *writer) isOwn(ctx context.Context, admin *kadm.Client, p piece) (own bool, err error) {
+	if own, known := w.ownProducers[p.producer]; known || p.topic == w.progressTopic(w.session.Partition.Index) {
+		return own || !known, nil
+	}
+	current, err := admin.ListTransactions(ctx, []int64{p.producer}, nil)
+	if _, own = current[w.transactionalID()]; err == nil && len(current) == 0 {
+		first := func(end kadm.ListedOffset) int64 {
+			if end.Partition != p.partition {
+				return math.MaxInt64
+			}
+			return p.offset
+		}
+		err = w.scanWithMarkers(ctx, admin, kgo.ReadUncommitted(), []string{p.topic}, first, func(r *kgo.Record) bool {
+			own = r.ProducerID == p.producer && w.format.owns(r)
+			return r.ProducerID != p.producer
+		})
+	}
+	if err == nil {
+		w.ownProducers[p.producer] = own
+	}
+	return own, err
 }
 
 // awaitMarkers returns nil once nothing of the sink's last transaction is open, or if
@@ -75,18 +108,22 @@ func (w *writer) awaitMarkers(ctx context.Context, admin *kadm.Client) error {
 		switch latest := described[w.transactionalID()]; {
 		case err != nil:
 			return err
-		case errors.Is(latest.Err, kerr.TransactionalIDNotFound) || latest.State == "Ongoing":
+		case latest.State == "Ongoing":
 			return nil
-		case latest.Err != nil:
+		case latest.Err != nil && !errors.Is(latest.Err, kerr.TransactionalIDNotFound):
 			return latest.Err
 		case !strings.HasPrefix(latest.State, "Prepare"):
-			open, err := w.openPieces(ctx, admin, latest.ProducerID)
+			if latest.Err == nil {
+				w.ownProducers[latest.ProducerID] = true
+			}
+			open, err := w.openPieces(ctx, admin)
 			if len(open) == 0 || err != nil {
 				return err
 			}
 			// Only what was open before the coordinator's answer too is known to hang.
 			if slices.Equal(open, before) {
-				return w.endHanging(ctx, admin, open, latest.State == "CompleteCommit")
+				earlier := slices.ContainsFunc(open, func(p piece) bool { return p.producer != latest.ProducerID })
+				return w.endHanging(ctx, admin, open, latest.State == "CompleteCommit" && !earlier)
 			}
 			before = open
 		}
@@ -101,18 +138,19 @@ func (w *writer) awaitMarkers(ctx context.Context, admin *kadm.Client) error {
 // endHanging writes the missing markers itself, or refuses to go on if the outcome is not known. An empty transaction
 // would write them too, but the wrong ones if it were interrupted. It never returns nil, so that
 // the next transaction has a new epoch, which a marker that arrives late cannot end.
-func (w *writer) endHanging(ctx context.Context, admin *kadm.Client, hanging []piece, committed bool) error {
-	outcome := "a commit"
+func (w *writer) endHanging(ctx context.Context, admin *kadm.Client, hanging []piece, committed bool) (err error) {
 	if !committed {
-		aborted, err := w.wasAborted(ctx, admin, hanging)
+		if committed, err = w.findOutcome(ctx, admin, hanging); errors.Is(err, errNoOutcome) {
+			return sink.Fatal(fmt.Errorf("the brokers have left a transaction of this sink hanging, in %v, and readers cannot pass it; %w, "+
+				"so ending it could repeat or lose changes: load new topics under a new name", hanging, err))
+		}
 		if err != nil {
 			return err
 		}
-		if !aborted {
-			return sink.Fatal(fmt.Errorf("the brokers have left a transaction of this sink hanging, in %v, and readers cannot pass it; "+
-				"other partitions may have committed it, so aborting it could repeat or lose changes: load new topics under a new name", hanging))
-		}
-		outcome = "an abort"
+	}
+	outcome := "an abort"
+	if committed {
+		outcome = "a commit"
 	}
 	for _, p := range hanging {
 		marker := kadm.TxnMarkers{ProducerID: p.producer, ProducerEpoch: p.epoch, CoordinatorEpoch: p.coordinatorEpoch, Commit: committed}
@@ -126,12 +164,85 @@ func (w *writer) endHanging(ctx context.Context, admin *kadm.Client, hanging []p
 	return fmt.Errorf("the brokers had left %s hanging in %v, which the sink has finished", outcome, hanging)
 }
 
-// wasAborted reports whether the pieces are sure to be later than the last commit. Each commit has a record of progress.
-func (w *writer) wasAborted(ctx context.Context, admin *kadm.Client, hanging []piece) (bool, error) {
+// errNoOutcome takes more than a skipped marker: records that were lost or compacted away, or progress from an earlier release.
+var errNoOutcome = errors.New("the topics no longer show how it ended")
+
+// findOutcome reports whether to commit a transaction whose coordinator has forgotten it. No later one has begun. So unless it
+// hangs in the progress too, it is either the one that committed the last progress, or one that was aborted since.
+func (w *writer) findOutcome(ctx context.Context, admin *kadm.Client, hanging []piece) (commit bool, _ error) {
 	own := w.session.Partition.Index
-	if slices.ContainsFunc(hanging, func(p piece) bool { return p.topic == w.progressTopic(own) }) {
-		return false, nil
+	if i := slices.IndexFunc(hanging, func(p piece) bool { return p.topic == w.progressTopic(own) }); i >= 0 {
+		last, err := w.readProgress(ctx, admin, kgo.ReadUncommitted(), own)
+		if err != nil {
+			return false, err
+		}
+		if last.SideIDs == nil || last.offset != hanging[i].offset || slices.ContainsFunc(hanging, func(p piece) bool { return !last.sentWith(p) }) {
+			return false, errNoOutcome
+		}
+		return w.findMarker(ctx, admin, hanging, last)
 	}
 	last, err := w.readProgress(ctx, admin, kgo.ReadCommitted(), own)
-	return last.Version != 0 && !slices.ContainsFunc(hanging, func(p piece) bool { return p.producer != last.producer || p.epoch <= last.epoch }), err
+	var within, later int
+	for _, p := range hanging {
+		switch counted := p.offset < last.lengthOf(w.byName[p.topic], p.partition); {
+		case last.Version == 0:
+		case counted && last.sentWith(p):
+			within++
+		case p.producer == last.producer && p.epoch > last.epoch, !counted && last.SideIDs != nil:
+			later++
+		}
+	}
+	if err == nil && max(within, later) < len(hanging) {
+		err = errNoOutcome
+	}
+	return within > 0, err
+}
+
+func (r progressRecord) sentWith(p piece) bool { return r.producer == p.producer && r.epoch == p.epoch }
+
+// findMarker is for a transaction that hangs with its progress, and so is whole. It must end as it has in any other
+// partition that it wrote to. If it has ended in none, no reader has passed any of it, and it may as well commit.
+func (w *writer) findMarker(ctx context.Context, admin *kadm.Client, hanging []piece, progress progressRecord) (commit bool, _ error) {
+	type place struct {
+		*topic
+		partition int32
+	}
+	lasts := map[place]int64{} // Where its last record is, in each partition that may have its marker.
+	for _, t := range w.written() {
+		for i := range int32(len(t.ends)) {
+			if length := progress.lengthOf(t, i); length > 0 {
+				lasts[place{t, i}] = length - 1
+			}
+		}
+	}
+	for _, p := range hanging {
+		delete(lasts, place{w.byName[p.topic], p.partition})
+	}
+	first := func(end kadm.ListedOffset) int64 {
+		if last, ok := lasts[place{w.byName[end.Topic], end.Partition}]; ok {
+			return last
+		}
+		return math.MaxInt64
+	}
+	var found bool
+	err := w.scanWithMarkers(ctx, admin, kgo.ReadUncommitted(), slices.Collect(maps.Keys(w.byName)), first, func(r *kgo.Record) bool {
+		at, own := place{w.byName[r.Topic], r.Partition}, r.ProducerID == progress.producer
+		switch last, ok := lasts[at]; {
+		case !ok:
+		case r.Offset == last && (!own || r.Attrs.IsControl()): // It wrote nothing here.
+			delete(lasts, at)
+		case own && r.Attrs.IsControl():
+			found, commit = true, string(r.Key) == commitMarkerKey
+		}
+		return !found && len(lasts) > 0
+	})
+	if found || err != nil {
+		return commit, err
+	}
+	for at := range lasts {
+		if at.table != nil { // A side topic's records expire.
+			return false, errNoOutcome
+		}
+	}
+	return true, nil
 }

@@ -99,7 +99,7 @@ func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 
 // Open implements sink.Destination.
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
-	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}}
+	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}, ownProducers: map[int64]bool{}}
 	if d.cfg.Debezium {
 		w.format = newDebeziumFormat(d.tables, w.cfg.Name, d.cfg.Schemas, s)
 	}

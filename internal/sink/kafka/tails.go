@@ -16,7 +16,7 @@ import (
 // commitMarkerKey is the key of a marker that commits: the version 0, and the type 1.
 const commitMarkerKey = "\x00\x00\x00\x01"
 
-// checkTails refuses a topic in which the sink's last committed change is not the one that the progress names.
+// checkTails refuses a topic in which the sink's last committed record is not the one that the progress names.
 // Records are lost only under a new leader or with their whole topic, so most starts need not read anything.
 func (w *writer) checkTails(ctx context.Context, stored progressRecord) error {
 	// There is no bound on what siblings have written since, so only a wait for the next record is timed.
@@ -32,33 +32,31 @@ func (w *writer) checkTails(ctx context.Context, stored progressRecord) error {
 	}
 	end, ok := ends.Lookup(progress, 0)
 	intact := ok && stored.Version != 0 && end.LeaderEpoch == stored.leaderEpoch
-	for _, t := range w.topics {
-		var lengths []int64
-		if stored.TopicIDs[t.name] == t.id {
-			lengths = stored.Lengths[t.name]
-			// Progress from an earlier release has no lengths.
-			if lengths == nil || intact && slices.Equal(stored.LeaderEpochs[t.name], t.leaderEpochs) {
+	for _, t := range w.written() {
+		// Progress from an earlier release has no lengths, or none for the side topics.
+		switch {
+		case t.table == nil:
+			if intact || stored.Version != 0 && stored.SideIDs == nil {
 				continue
 			}
-		} else if intact {
+		case stored.TopicIDs[t.name] == t.id:
+			if stored.Lengths[t.name] == nil || intact && slices.Equal(stored.LeaderEpochs[t.name], t.leaderEpochs) {
+				continue
+			}
+		case intact:
 			continue
 		}
-		if err := w.checkTail(ctx, admin, t, stored, lengths, func() { stalled.Reset(openTimeout) }); err != nil {
+		if err := w.checkTail(ctx, admin, t, stored, func() { stalled.Reset(openTimeout) }); err != nil {
 			return fmt.Errorf("compare the end of topic %s with the sink's progress: %w", t.name, err)
 		}
 	}
 	return nil
 }
 
-// checkTail reads from the last record within lengths. If that is the sink's it must be committed, and no later change of the
+// checkTail reads from the last record that the progress counts. If that is the sink's it must be committed, and no later change of the
 // sink's keys may be. It reads the markers itself, since a sibling's open transaction would hold up a reader of what is committed.
-func (w *writer) checkTail(ctx context.Context, admin *kadm.Client, t *topic, stored progressRecord, lengths []int64, advanced func()) error {
-	length := func(partition int32) int64 {
-		if int(partition) < len(lengths) {
-			return lengths[partition]
-		}
-		return 0
-	}
+func (w *writer) checkTail(ctx context.Context, admin *kadm.Client, t *topic, stored progressRecord, advanced func()) error {
+	length := func(partition int32) int64 { return stored.lengthOf(t, partition) }
 	type lane struct {
 		partition int32
 		producer  int64
@@ -76,10 +74,9 @@ func (w *writer) checkTail(ctx context.Context, admin *kadm.Client, t *topic, st
 			delete(covered, l)
 			delete(later, l)
 		case r.Offset < length(r.Partition):
-			covered[l] = r.ProducerID == stored.producer
+			covered[l] = r.ProducerID == stored.producer && t.table != nil // A side topic may lack records, as when they expire.
 		case !later[l]:
-			key := w.format.storeKey(r.Key)
-			later[l] = len(key) > 0 && w.session.Partition.Contains(key)
+			later[l] = w.format.owns(r) && (len(r.Key) > 0 || stored.SideIDs != nil)
 		}
 		return !lost && !ahead
 	})
@@ -97,6 +94,10 @@ func (w *writer) checkTail(ctx context.Context, admin *kadm.Client, t *topic, st
 	if now.Version != stored.Version || now.offset != stored.offset {
 		return errors.New("another copy has committed meanwhile")
 	}
-	return sink.Fatal(fmt.Errorf("topic %s has lost records, so the sink would repeat changes; "+
-		"delete topic %s, and start each partition of the sink with --resend %s to load it again", w.progressTopic(own), t.name, t.table.Name))
+	if t.table == nil {
+		return sink.Fatal(fmt.Errorf("topic %s has lost records, so the sink would repeat those of topic %s, which describe changes that the tables' topics no longer have; "+
+			"delete topic %[2]s, which the sink makes again, and start all readers afresh", w.progressTopic(own), t.name))
+	}
+	return sink.Fatal(fmt.Errorf("topic %s has lost records, so the sink would repeat changes; delete topic %s and any side topics of Debezium's, "+
+		"and start each partition of the sink with --resend %s to load it again", w.progressTopic(own), t.name, t.table.Name))
 }

@@ -96,9 +96,9 @@ func awaitTopics(ctx context.Context, admin *kadm.Client, names []string) error 
 	return nil
 }
 
-// describeTopics learns the shape of the tables' topics.
+// describeTopics learns the shape of the tables' topics, and the ids of the others.
 func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
-	w.byName, w.topicIDs = map[string]*topic{}, map[string]string{}
+	w.byName, w.topicIDs, w.sideIDs = map[string]*topic{}, map[string]string{}, map[string]string{}
 	var partitions int
 	for _, table := range w.tables.Tables {
 		t, err := describeTopic(ctx, admin, table)
@@ -111,6 +111,14 @@ func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
 	if partitions > maxPartitions {
 		return sink.Fatal(fmt.Errorf("the tables' topics have %d partitions, and a sink can watch only %d for lost records; "+
 			"load new topics with fewer, or share the tables among several sinks", partitions, maxPartitions))
+	}
+	for _, name := range w.sideTopics() {
+		found, err := admin.ListTopics(ctx, name)
+		if err := errors.Join(err, found.Error()); err != nil {
+			return fmt.Errorf("describe topic %s: %w", name, err)
+		}
+		t := &topic{name: name, id: found[name].ID.String(), maxBatchBytes: smallBatchBytes, ends: make([]atomic.Int64, 1)}
+		w.sides, w.byName[name], w.sideIDs[name] = append(w.sides, t), t, t.id
 	}
 	return nil
 }
@@ -168,7 +176,7 @@ func describeTopic(ctx context.Context, admin *kadm.Client, table *tables.Table)
 // learnEnds starts each partition's offset above all that earlier copies of the
 // sink wrote. They must have been fenced, or they could write above it yet.
 func (w *writer) learnEnds(ctx context.Context, admin *kadm.Client) error {
-	for _, t := range w.topics {
+	for _, t := range w.written() {
 		ends, err := admin.ListEndOffsets(ctx, t.name)
 		if err := errors.Join(err, ends.Error()); err != nil {
 			return err

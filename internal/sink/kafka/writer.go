@@ -27,7 +27,7 @@ const (
 	abortTimeout = 2 * time.Second
 )
 
-// A topic is where one table's changes go.
+// A topic is where one table's changes go. One of Debezium's side topics has no table.
 type topic struct {
 	name, id      string
 	table         *tables.Table
@@ -51,10 +51,15 @@ type writer struct {
 	*Destination
 	session  sink.Session
 	topics   []*topic // For each table.
+	sides    []*topic
 	byName   map[string]*topic
 	topicIDs map[string]string
+	sideIDs  map[string]string
 	format   format
 	producer *kgo.Client
+
+	// ownProducers says of each producer that has been met whether it is, or was, this partition's.
+	ownProducers map[int64]bool
 
 	stored        sink.Progress
 	inTransaction bool
@@ -65,6 +70,9 @@ type writer struct {
 	bytes        []byte
 	records      []kgo.Record
 }
+
+// written returns all the topics that the sink writes to, but for its progress.
+func (w *writer) written() []*topic { return slices.Concat(w.topics, w.sides) }
 
 func (w *writer) progressTopic(partition uint32) string {
 	s := w.session
@@ -102,6 +110,9 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	}
 	produce := w.producing(ctx)
 	for _, c := range changes {
+		if !w.stored.Covers(c) { // A letter was counted when it first came.
+			w.Witness(c)
+		}
 		reason := w.send(c, produce)
 		if reason == nil {
 			continue
@@ -109,10 +120,8 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 		if err := w.session.Refuse(c, reason); err != nil {
 			return err
 		}
-		t := w.topicOf(c.Key)
-		t.rows.replace(c, nil)
 		if !c.Row && !w.stored.Covers(c) {
-			t.lacks.Refused++
+			w.topicOf(c.Key).lacks.Refused++
 		}
 	}
 	return nil
@@ -153,7 +162,7 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	} else if !c.Row {
 		t.sums[record.Partition] = t.sums[record.Partition].Plus(c.Sum())
 	}
-	t.rows.replace(c, record)
+	t.rows.label(c, record)
 	w.format.send(t, record, e, produce)
 	return nil
 }
@@ -204,20 +213,9 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	produce := w.producing(ctx)
 	w.format.endTransaction(produce)
-	// The progress and Debezium's checkpoints name offsets, which only the broker's answers give.
-	if err := w.awaitAcks(ctx); err != nil {
-		return err
-	}
-	lengths, err := w.measureTopics(ctx)
-	if err != nil {
-		return classify(err)
-	}
-	w.followLoads(p)
-	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
-	for _, t := range w.topics {
-		record.LeaderEpochs[t.name] = t.leaderEpochs
-		if t.rows.known {
-			record.RowHashes[t.table.Name] = t.rows.sum
+	if w.cfg.Debezium { // Its checkpoints name offsets, which only the broker's answers give.
+		if err := w.awaitAcks(ctx); err != nil {
+			return err
 		}
 	}
 	// A restart stores the same checkpoint again, and must not repeat it in the
@@ -234,13 +232,29 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			t.lacks = lacks{}
 		}
 	}
+	// The progress names offsets too. And since it comes last, a transaction that has it is whole.
+	if err := w.awaitAcks(ctx); err != nil {
+		return err
+	}
+	lengths, err := w.measureTopics(ctx)
+	if err != nil {
+		return classify(err)
+	}
+	w.followLoads(p)
+	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
+	for _, t := range w.topics {
+		record.LeaderEpochs[t.name] = t.leaderEpochs
+		if t.rows.known {
+			record.RowHashes[t.table.Name] = t.rows.sum
+		}
+	}
 	progress, _ := json.Marshal(record)
 	produce(&kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress})
 	if err := w.awaitAcks(ctx); err != nil {
 		return err
 	}
 	w.inTransaction, w.stored = false, p
-	for _, t := range w.topics {
+	for _, t := range w.written() {
 		t.settled = t.lengths()
 	}
 	if err := w.producer.EndTransaction(ctx, kgo.TryCommit); err != nil {
