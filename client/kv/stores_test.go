@@ -24,7 +24,9 @@ type slowStore struct {
 	prewrites atomic.Int64
 }
 
-func (s *slowStore) SendRequest(ctx context.Context, _ string, req *tikvrpc.Request, _ time.Duration) (*tikvrpc.Response, error) {
+func (s *slowStore) SendRequest(ctx context.Context, _ string, req *tikvrpc.Request, timeout time.Duration) (*tikvrpc.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	if req.Type == tikvrpc.CmdPrewrite {
 		s.prewrites.Add(1)
 	}
@@ -92,5 +94,27 @@ func TestManyTransactionsThatAreShedComeAgainSeldom(t *testing.T) {
 		if try(t.Context()); time.Since(began) != leastHold {
 			t.Errorf("a transaction that was shed alone took %v", time.Since(began))
 		}
+	})
+}
+
+func TestAWriteWaitsLongerForAStoreThatRefusesAndSaysHowLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &stores{Client: &slowStore{takes: map[tikvrpc.CmdType]time.Duration{tikvrpc.CmdCommit: time.Hour}}, check: func(string) error { return nil }}
+		commitWaits := func(addr string, want time.Duration) {
+			t.Helper()
+			req, began := tikvrpc.NewRequest(tikvrpc.CmdCommit, &kvrpcpb.CommitRequest{}, kvrpcpb.Context{MaxExecutionDurationMs: 20_000}), time.Now()
+			_, err := s.SendRequest(t.Context(), addr, req, time.Hour)
+			if took := time.Since(began); err == nil || took != want || req.MaxExecutionDurationMs != uint64(want.Milliseconds()) {
+				t.Errorf("a commit said that it would wait for %d ms, and gave %v after %v, not %v", req.MaxExecutionDurationMs, err, took, want)
+			}
+		}
+		refuse := func() {
+			_, _ = s.SendRequest(t.Context(), "busy", tikvrpc.NewRequest(tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{}), time.Hour)
+		}
+		refuse()
+		commitWaits("another", writeTimeout)
+		refuse()
+		commitWaits("busy", overloadedWriteTimeout)
+		commitWaits("busy", writeTimeout)
 	})
 }
