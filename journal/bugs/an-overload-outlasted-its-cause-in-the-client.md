@@ -9,8 +9,27 @@
 - TiKV's client does the same whenever a caller's deadline passes during a request, since it checks the store with the context that has just expired.
 
 **Fix, in `client/kv`.** It holds the refusal of a transaction that was shed for longer the more others wait, so that at most about 2,000 prewrites come again each second, and does not send its rollback.
-Any reply counts as a sign of life. A caller's deadline reaches the stock client as a cancellation.
+Any reply counts as a sign of life. A caller's deadline reaches the stock client as a cancellation. A store that has just refused a prewrite gets 10 s for a write in place of 2, since writes that timed out on a hot range stopped its commits for seconds.
 
-**Cost.** A refused `Commit` takes up to 10 s, unless its context ends first. `errors.Cause` of a deadline can be `context.Canceled`, though `errors.Is` still finds the deadline.
+These are single runs on seven cores of a busy machine, with five writers on five of them. All but the first have the stores' bound on open transactions.
 
-**Tests.** `stores_test.go` and `deadline_test.go` in `client/kv`. `internal/lab/surge` repeats the whole case with `-carry -kv`.
+| Writers | Commits a second in the surge | 23 to 28 s later, of 3,000 |
+|---|---|---|
+| `client/kv` as it was, 17 to 22 s later | 603 | 1,175 |
+| `client/kv`, 17 to 22 s later | 3,786 | 2,923 |
+| … with deadlines, and the oracle paused for 2 s | 1,816 | 3,002 |
+| TiKV's client, with deadlines | 1,762 | **121** |
+| … with at most 500 open in each process | 3,794 | 2,953 |
+| … cancelled in place of deadlines | 3,175 | 3,763, with a backlog left |
+
+**Still open: TiKV's client with deadlines.** No server has a part in its cause. On a calm cluster, up to 1,000 reads a second whose deadlines had passed *before they were sent* cut the other callers' commits from 3,692 a second to 1,152.
+The same reads with cancelled contexts left 3,910, and through `client/kv` the deadlines left 3,772. After an overload thousands of deadlines pass each second, and the collapse went on with fewer than 30 a second in each process's requests.
+We tried these in the servers, and with each under 70 a second committed afterwards:
+
+- Holding the refusals of shed transactions for up to 5 s, which does help writers that cancel.
+- Answering them at once with `ServerIsBusy` for their first 3 s, so that deadlines pass in the client's own backoff and not in a request.
+- Allowing 64 calls at once on a connection to control, so that the look-ups that are sent are answered in time. That was tried alone and with the last. With 128, a consumer's checkpoint once stood for 15 s.
+
+**Cost.** A refused `Commit` takes up to 10 s, unless its context ends first. `errors.Cause` of a deadline can be `context.Canceled`, though `errors.Is` still finds the deadline. A write that is on its way to an overloaded store when that is cut off from its peers is tried elsewhere after 10 s.
+
+**Tests.** `stores_test.go` and `deadline_test.go` in `client/kv`. The stock client's is an expected failure. `internal/lab/surge` repeats the whole case with `-carry -kv`. Its test stays marked, since the checkpoint got up to 1.9 s old, which is no margin.

@@ -31,7 +31,7 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 	}{
 		{"status checks of nothing", "A flood of cheap requests can hold the checkpoint", 3, flood + " -attack status -conns 32"},
 		{"a hot range", "An overload can hold the checkpoint for over two seconds", 1, "-writers 5 -phases 1s=2000,15s=30000,5s=2000 -hot"},
-		{"our own client", "After an overload from TiKV's Go client, little or nothing may commit", 1, "-writers 5 -phases 1s=3000,10s=15000,22s=3000 -carry -kv"},
+		{"our own client", "An overload can hold the checkpoint for over two seconds", 1, "-writers 5 -phases 1s=3000,10s=15000,22s=3000 -carry -kv"},
 		{"the largest transactions", "On crowded cores the largest transactions hold the checkpoint too long", 3, flood + " -phases 1s=500,20s=500,1s=500 -attack largest -hogs 9 -allowed 2.96s"},
 	}
 	for i, o := range overloads {
