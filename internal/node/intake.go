@@ -17,6 +17,8 @@ import (
 // So a store counts what its clients' handlers have yet to ask for. A connection that has as much of
 // that as is left of Limits.UnreadBytes is not read until its own handlers have caught up. They
 // always do: a store's handlers read or return, and what one is waiting for does not count.
+//
+// Other nodes' handlers may keep a request waiting, and take it only when it is whole. There the client is charged instead.
 
 // intakeBufferBytes takes the place of gRPC's own buffer, which is of the same size.
 const intakeBufferBytes = 32 << 10
@@ -25,7 +27,8 @@ const intakeBufferBytes = 32 << 10
 // It does not check them: on malformed frames, gRPC closes the connection.
 type intake struct {
 	net.Conn
-	door *door
+	client *conn
+	door   *door
 
 	// Only the goroutine that reads touches these.
 	buffered *bufio.Reader
@@ -38,7 +41,7 @@ type intake struct {
 	inboxes map[uint32]*inbox
 }
 
-// An inbox is one call's part of an intake. A nil one counts nothing.
+// An inbox is one call's part of an intake.
 type inbox struct {
 	intake *intake
 	stream uint32
@@ -50,7 +53,7 @@ type inbox struct {
 
 func newIntake(c *conn) *intake {
 	in := &intake{
-		Conn: c, door: c.door, buffered: bufio.NewReaderSize(c, intakeBufferBytes),
+		Conn: c, client: c, door: c.door, buffered: bufio.NewReaderSize(c, intakeBufferBytes),
 		left: len(http2.ClientPreface), inboxes: map[uint32]*inbox{},
 	}
 	in.fell.L = &in.mu
@@ -87,7 +90,7 @@ func (in *intake) beginFrame() error {
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for in.unread > 0 && in.unread >= in.door.UnreadBytes-in.door.unreadBytes.Load() {
+	for !in.door.chargesMessages && in.unread > 0 && in.unread >= in.door.UnreadBytes-in.door.unreadBytes.Load() {
 		in.fell.Wait()
 	}
 	if b := in.inboxes[in.stream]; b != nil {
@@ -105,9 +108,6 @@ func parseFrameHeader(h []byte) http2.FrameHeader {
 
 // open is for the call whose headers gRPC has just read. The call's context is the first user.
 func (in *intake) open() *inbox {
-	if in == nil {
-		return nil
-	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	b := &inbox{intake: in, stream: in.stream, users: 1}
@@ -120,6 +120,9 @@ func (b *inbox) addLocked(bytes int64) {
 	b.ahead += bytes
 	b.intake.unread += change
 	b.intake.door.unreadBytes.Add(change)
+	if b.intake.door.chargesMessages {
+		b.intake.client.charge(change)
+	}
 	if change < 0 {
 		b.intake.fell.Signal()
 	}
@@ -127,9 +130,6 @@ func (b *inbox) addLocked(bytes int64) {
 
 // use adds a user, or with -1 removes one. It reports whether there was any.
 func (b *inbox) use(users int) bool {
-	if b == nil {
-		return true
-	}
 	b.intake.mu.Lock()
 	defer b.intake.mu.Unlock()
 	if b.users == 0 {
@@ -143,11 +143,9 @@ func (b *inbox) use(users int) bool {
 }
 
 func (b *inbox) ask(bytes int) {
-	if b != nil {
-		b.intake.mu.Lock()
-		defer b.intake.mu.Unlock()
-		b.addLocked(-int64(bytes))
-	}
+	b.intake.mu.Lock()
+	defer b.intake.mu.Unlock()
+	b.addLocked(-int64(bytes))
 }
 
 // Requests returns a function that reads the call in ctx as io.ReadFull would, with gRPC's prefix before
@@ -158,12 +156,11 @@ func (b *inbox) ask(bytes int) {
 // that is used here, but every call to a store depends on it.
 func Requests(ctx context.Context) (readFull func([]byte) error) {
 	wire := grpc.ServerTransportStreamFromContext(ctx).(interface{ ReadMessageHeader([]byte) error })
-	var box *inbox
-	if c := callOf(ctx); c != nil {
-		box = c.inbox
-	}
+	c := callOf(ctx)
 	return func(p []byte) error {
-		box.ask(len(p))
+		if c != nil {
+			c.inbox.ask(len(p))
+		}
 		return wire.ReadMessageHeader(p)
 	}
 }

@@ -83,6 +83,38 @@ func TestAStoreLeavesInTheSocketsWhatItsHandlersAreNotReadyFor(t *testing.T) {
 	}
 }
 
+func TestAClientIsChargedForRequestsThatWaitForTheirHandler(t *testing.T) {
+	const calls = 100
+	n := start(t, Config{Role: "control"})
+	lagging.Lock()
+	defer lagging.Unlock()
+	p := dialRaw(t, n)
+	for range calls {
+		p.fillWindow(p.open(laggingMethod))
+	}
+	last := p.open(healthCheck)
+	p.send(last, nil, true)
+	_ = p.flush() // The read fails too.
+	if _, err := p.awaitEnd(); err != nil {
+		t.Fatal(err)
+	}
+	if charged := n.door.clientBytes.Load(); charged < calls*(windowBytes-frameBytes) {
+		t.Errorf("each call is charged %d bytes", charged/calls)
+	}
+}
+
+func TestAStreamIsNotChargedForRequestsThatItsHandlerHasTaken(t *testing.T) {
+	n := start(t, Config{Role: "control", Limits: Limits{ClientBytes: 1 << 20}})
+	stream, err := tikvpb.NewTikvClient(dial(t, n, nil)).BatchCommands(t.Context())
+	for i := 0; i < 4000 && err == nil; i++ {
+		err = stream.Send(&tikvpb.BatchCommandsRequest{RequestIds: make([]uint64, 1000)})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "nothing is counted", func() bool { return n.door.unreadBytes.Load() == 0 })
+}
+
 // With a limit of one byte, anything that stayed on the count would stop the connection for good.
 func TestOnlyWhatAHandlerWillReadMakesAConnectionWait(t *testing.T) {
 	data := make([]byte, 100)

@@ -36,8 +36,8 @@ const (
 	// freeBytes of unsent data are not charged to a feed or to an HTTP reply. Those have
 	// limits on their number, and a reader that stalls is not at fault.
 	freeBytes = 256 << 10
-	// windowBytes is how far a caller may send ahead of a handler's reading. It is not charged, so the number
-	// of calls bounds it, and at a store the intake. With less there, an overload queues in the clients, where
+	// windowBytes is how far a caller may send ahead of a handler's reading. The intake counts what it does send.
+	// With less at a store, an overload queues in the clients, where
 	// commits wait behind prewrites that the store would refuse at once, and it never ends.
 	windowBytes, storeWindowBytes = 64 << 10, 2 << 20
 	// refusedCallBytes is what a call that guardCall refuses takes until its connection closes.
@@ -295,7 +295,10 @@ func (bookkeeper) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Conte
 func (bookkeeper) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	switch e := event.(type) {
 	case *stats.InPayload:
-		callOf(ctx).chargeRequest(decodedFactor * int64(e.Length))
+		if c := callOf(ctx); c != nil {
+			c.chargeRequest(decodedFactor * int64(e.Length))
+			c.inbox.ask(e.WireLength)
+		}
 	case *stats.OutPayload:
 		// The call was reset. gRPC never gives back a reply that was queued just after that.
 		if c := callOf(ctx); c != nil && ctx.Err() != nil && context.Cause(ctx) != errRequestLate {

@@ -16,6 +16,9 @@ A store keeps its wide windows, and counts for each call what has arrived and it
 socket for its own handlers. What a handler is waiting for does not count, so half-received requests cannot block each other. Handlers also copy each frame as it comes: kept apart,
 frames of one byte took 45 times their size, which was 3 MiB for each call.
 
+Control and capture nodes count the same, and charge it. A stream that waited for timestamps could send 64 KiB ahead for a charge of 8. That bounds what is live, but did not lower the peak of
+one such flood on a crowded machine, which was 1.3 to 1.4 GiB with and without it. We take the rest for garbage, since control sets no limit for its collector.
+
 **What failed.** We first cut a store's window to 128 KiB, and undid that. After a surge on one range
 at eight times its capacity, the cluster then committed next to nothing for as long as we watched, in 12 runs of 12 on a quiet machine. With 2 MiB all 12 were calm within 10 s. We infer that the queue moves into the client, where
 commits wait behind prewrites. With 512 KiB and 1 MiB it took 11 s or more. Fewer calls would bound it too, but 2 GiB allow only 256 processes of TiKV's Go client.
