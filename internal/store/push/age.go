@@ -14,6 +14,8 @@ const (
 	// Fewer than minLives say nothing, and then pushes are few whatever their age.
 	period             = 250 * time.Millisecond
 	minLives, maxLives = 5, 1024
+	// The time of a call is the mean of about so many.
+	callMemory = 4
 )
 
 // An age follows how long locks usually live, and says how old one must be to be pushed.
@@ -24,7 +26,17 @@ type age struct {
 	time.Duration
 	lives     []time.Duration
 	periodEnd time.Duration
+	callTime  time.Duration // About how long a call of pushes takes.
 }
+
+func (a *age) observeCall(took time.Duration) { a.callTime += (took - a.callTime) / callMemory }
+
+// mostPatience is maxAge, less the time that a push now takes: its own call, and the one before it.
+// The cost of pushing may so double, but no more.
+func (a *age) mostPatience() time.Duration { return max(maxAge-2*a.callTime, maxAge/2) }
+
+// patience is how long a lock is left alone.
+func (a *age) patience() time.Duration { return min(a.Duration, a.mostPatience()) }
 
 func (a *age) observe(life time.Duration) {
 	if len(a.lives) < maxLives {

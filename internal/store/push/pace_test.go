@@ -149,3 +149,29 @@ func TestALockThatIsFarBehindIsPushedHoweverLongLocksUsuallyLive(t *testing.T) {
 		t.Fatalf("it is %s behind", r.lag(h))
 	}
 }
+
+func TestSlowCallsMakePushesBeginSooner(t *testing.T) {
+	const callTime, leeway = 400 * time.Millisecond, maxAge / 4
+	r := newWideRig(1)
+	var all []held
+	var sent *Call
+	var worst time.Duration
+	for r.now < 10*time.Second {
+		r.Ended(maxAge)
+		if sent != nil && r.now-sent.sentAt >= callTime {
+			r.answer(sent, txn.Status{MinCommit: sent.fence.Add(-leeway)})
+			sent = nil
+		}
+		for _, sent = range r.tick().Calls {
+		}
+		all = append(all, r.lock(timestamp.TS(1+len(all)), primaryOn(1)))
+		if r.now > 5*time.Second {
+			for _, h := range all {
+				worst = max(worst, r.lag(h))
+			}
+		}
+	}
+	if worst > maxAge/2+2*callTime+2*tickInterval {
+		t.Fatalf("a lock was %s behind", worst)
+	}
+}
