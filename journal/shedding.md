@@ -98,6 +98,8 @@ The test also bounds the tries that one store lets in and another refuses, at 5%
   At eight times it was 2.4 and 5.3 s old, against 1.7.
 - **A stall of every store** had no margin, [and now has](bugs/the-overload-test-passed-by-its-seed.md). Its backlog alone takes 7 s at the full peak.
 
+Long surges, and the holding of refusals for longer, [have since been dealt with](bugs/nothing-bounded-the-open-transactions.md).
+
 ## Left open by review
 
 - A new oracle knows nothing of the old one's limit, and lets the whole backlog in.

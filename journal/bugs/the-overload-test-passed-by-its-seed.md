@@ -19,6 +19,6 @@ That error made `rangefeed abort` say that the transaction had most likely commi
 
 **Cost.** A prewrite that arrives after its refused rollback leaves a lock, which expires like a dead client's. At twice the peak, about 93% of it commits, where 95% did.
 
-**Still open.** A surge of 20 s at three times the peak commits under two thirds of it, and the checkpoint gets up to 2.6 s old. `TestALongOverloadEndsWithItsCause` shows that.
+**Left.** A surge of 20 s at three times the peak committed under two thirds of it, and the checkpoint got up to 2.6 s old. [Longer holds](nothing-bounded-the-open-transactions.md) have since cured that.
 
 **Test.** `TestAnOverloadEndsWithItsCauseOnOtherSeeds`. The limits are as they were, and a refused rollback still counts against calm.

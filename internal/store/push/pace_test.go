@@ -171,7 +171,7 @@ func TestSlowCallsMakePushesBeginSooner(t *testing.T) {
 			}
 		}
 	}
-	if worst > maxAge/2+2*callTime+2*tickInterval {
+	if worst > leeway+3*(callTime+tickInterval) { // It just misses one call, waits for the next, and the last answer was that old.
 		t.Fatalf("a lock was %s behind", worst)
 	}
 }

@@ -1,0 +1,17 @@
+# A flood of cheap requests held the checkpoint
+
+**Symptom.** One client asked after transactions that never began. Honest commits waited for up to 7 s, and the checkpoint was 2.3 to 3.4 s old. A flood of reads on 64 connections gave just over 2 s.
+
+**Causes.** There were two. Every request that might end a transaction went first, with no window and no refusal, and each of these wrote a rollback record. Only a rollback was ever put behind new work,
+and one lock anywhere in the range spared it that. And each busy stream is a goroutine that decodes for 10 ms at a time, so the loop waited behind all of them at every step of a push.
+
+**Fix.** A request is an ending only if its transaction holds one of its keys. Any other counts as a read or, if it would write a rollback record, as a needless rollback. Endings have a window too, of twice the usual size.
+If over eight streams for each core are busy, two for each core decode 512 requests in a round of the scheduler, and the rest wait.
+
+**What failed.** Turns for every stream, however few. A client's commits are on the same stream as its prewrites, so they came over a second late, and after a surge on one range nothing committed again.
+
+**Cost.** In an overload, a check of a transaction that has ended, or a repeated commit, can get `ServerIsBusy`.
+
+**Left.** Unary calls take no turns, and `ResolveLock` always counts as an ending. We have not run floods of those.
+
+**Tests.** `TestRequestsThatEndNoLockDoNotComeBeforeTheCommitsOfOthers`, `TestOnlyManyBusyStreamsTakeTurns`, and on real processes the status checks of `internal/lab/surge`.
