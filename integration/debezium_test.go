@@ -123,23 +123,24 @@ func TestTheGuidesFlinkJobHasItsTotalAfterTooManyLetters(t *testing.T) {
 	k, l := outside.StartKafka(t), startLab(t)
 	file := filepath.Join(t.TempDir(), "tables.yaml")
 	must(t, os.WriteFile(file, []byte(block(t, "tables.md", "yaml")), 0o600))
-	var times []string
-	for _, amount := range []string{"1", "0.001", "2"} {
+	write := func(amount string) {
 		writes := map[string]string{}
-		for id := range 1100 {
+		for id := range 1010 {
 			writes[fmt.Sprint("invoice/", id)] = `{"carrier":"east","total":{"amount":` + amount + `}}`
 		}
 		must(t, l.commit(t.Context(), writes))
-		times = append(times, l.now(t).String())
 	}
-	for i, until := range times {
-		if i == 2 { // That letter stays until the time at which the sink saw the corrections.
-			until = l.now(t).String()
-		}
+	sync := func(until string) {
 		l.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--debezium", "--name", "connect", "--tables", file, "--dead-letter",
 			"--capture", l.CaptureAddrs()[0], "--until", until).expectExit(t, 0, "")
 	}
-	sameLines(t, flinkTotals(t, k.Addr), "[east, 2200.00]")
+	sync(l.now(t).String())
+	write("0.001")
+	between := l.now(t).String()
+	write("2")
+	sync(between)
+	sync(l.now(t).String())
+	sameLines(t, flinkTotals(t, k.Addr), "[east, 2020.00]")
 }
 
 func TestTheGuidesFlinkJobHasNoTotalWithoutASnapshot(t *testing.T) {
