@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // TestAlteredTables has the ways in which somebody may take from PostgreSQL what the sink has written.
@@ -256,6 +258,7 @@ func oldSnapshotOfANewColumn(t billingTrial) {
 	t.sync(0, "")
 	t.exec(t, `CREATE ROLE unfilled_reader; GRANT SELECT ON unfilled_invoices TO unfilled_reader; ANALYZE unfilled_invoices`)
 	readers := map[*pgx.Conn]string{
+		t.oldSnapshot(""): `COPY (SELECT net FROM unfilled_invoices) TO STDOUT`,
 		t.oldSnapshot(""): `SELECT sum(net) FROM unfilled_invoices_changes`,
 		t.oldSnapshot(`SET ROLE unfilled_reader; SELECT FROM unfilled_invoices`):                    `SELECT sum(net) FROM unfilled_invoices`,
 		t.oldSnapshot(`PREPARE whole AS SELECT to_json(i) FROM unfilled_invoices i; EXECUTE whole`): `EXECUTE whole`,
@@ -268,6 +271,23 @@ func oldSnapshotOfANewColumn(t billingTrial) {
 		}
 		_, err := conn.Exec(t.Context(), `ROLLBACK; `+query)
 		must(t, err)
+	}
+}
+
+func TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "PostgreSQL's COPY gives a new column as null in a transaction that began before it was added") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "copied")
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	old := t.oldSnapshot("")
+	t.declare("carrier: text", "amount: decimal(12,2)", "net: bigint")
+	t.sync(0, "")
+	var dump strings.Builder
+	if _, err := old.PgConn().CopyTo(t.Context(), &dump, `COPY copied_invoices (net) TO STDOUT`); err == nil && dump.String() != "90\n" {
+		t.Errorf("the copy has %q, and the store 90", dump.String())
 	}
 }
 

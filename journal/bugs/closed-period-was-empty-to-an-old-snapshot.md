@@ -11,7 +11,10 @@
 **Test.** `TestWrongBills/ClosedPeriodKeepsItsBillWhileAColumnIsWidened` and `/OldSnapshotSeesNoUnfilledColumnOrRewrittenTable`, and `TestBillsAreRightOrAnErrorInAStorm`.
 
 **The plain tables** were empty to such a transaction too, and to `pg_dump`. Now no widening rewrites a table. A wider scale takes the limits off the `numeric`, which changes only the catalog, and the rows are then updated as for a new column. A `bigint` cannot become a `decimal` in that way, so that edit is refused.
-For a new column, each table has a statistics object whose expression the planner evaluates for every plan, and which fails if the snapshot lacks one of the table's columns. `COPY` makes no plan, and gives that column as its snapshot has it: null.
+For a new column, each table has a statistics object whose expression the planner evaluates for every plan, and which fails if the snapshot lacks one of the table's columns.
 
 That costs one small query for each plan, and a wider scale takes as long as a new column. Row security would not do, since it spares superusers. Waiting for old snapshots misses those that are taken while the edit runs, and those of a standby.
 The tests are `TestAlteredTables/OldSnapshotReadsAWidenedTable` and `/OldSnapshotIsRefusedANewColumn`.
+
+**Still open.** `COPY` of a table makes no plan, and gives a new column as its snapshot has it: null. `TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll` shows it.
+What is left to try is to fill the column under a hidden name, and rename it once older snapshots have ended. The sink would then wait for every long transaction and backup.
