@@ -30,6 +30,10 @@ We tried these in the servers, and with each under 70 a second committed afterwa
 - Answering them at once with `ServerIsBusy` for their first 3 s, so that deadlines pass in the client's own backoff and not in a request.
 - Allowing 64 calls at once on a connection to control, so that the look-ups that are sent are answered in time. That was tried alone and with the last. With 128, a consumer's checkpoint once stood for 15 s.
 
+**Still open: a stall of every store, under TiKV's client without deadlines** (`-carry -fault stall-all`). At 3,000 a second, which was near the peak, 1,763 to 2,663 committed over the 24 s after a stall of 3 s, in five runs.
+The stores' core then goes into refusing, and the oracle keeps its limit low. At 2,000 a second, two runs had made up their backlog in 12 and 23 s, and `client/kv` did so at 3,000 in 15 s.
+Having all stores hold one transaction's refusals equally long made no clear difference in two runs.
+
 **Cost.** A refused `Commit` takes up to 10 s, unless its context ends first. `errors.Cause` of a deadline can be `context.Canceled`, though `errors.Is` still finds the deadline. A write that is on its way to an overloaded store when that is cut off from its peers is tried elsewhere after 10 s.
 
 **Tests.** `stores_test.go` and `deadline_test.go` in `client/kv`. The stock client's is an expected failure. `internal/lab/surge` repeats the whole case with `-carry -kv`. Its test stays marked, since the checkpoint got up to 1.9 s old, which is no margin.
