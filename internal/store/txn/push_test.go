@@ -81,6 +81,7 @@ func TestResolvingLooksAtEachLockOnceHoweverOftenItsTransactionIsNamed(t *testin
 		keys[i] = fmt.Sprint(i)
 	}
 	l.run(lockFor(ID{Start: 10, Primary: "p"}, keys...))
+	l.Table.Holders()[0].Learn(Status{MinCommit: noBound, Decided: true})
 	resolve := Resolve(&kvrpcpb.ResolveLockRequest{TxnInfos: slices.Repeat([]*kvrpcpb.TxnInfo{{Txn: 10}}, n)})
 	resolve.Eval(&l.Range).Effects.SetInFlight(true)
 	l.Examined = 0

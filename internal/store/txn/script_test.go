@@ -172,6 +172,9 @@ func (l *leader) line(a args) string {
 		c = Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: start, Keys: a.keys("keys")})
 	case "resolve":
 		c = Resolve(&kvrpcpb.ResolveLockRequest{StartVersion: start, CommitVersion: a.ts("at"), Keys: a.keys("keys")})
+		if wait := c.Eval(&l.Range).Wait; wait != nil && wait.Push != nil { // As the pusher does.
+			wait.Push.Learn(l.push(Push{ID: wait.Push.ID}))
+		}
 	case "check":
 		c = CheckStatus(&kvrpcpb.CheckTxnStatusRequest{LockTs: start, PrimaryKey: primary, CallerStartTs: a.ts("reader"), CurrentTs: uint64(l.Fence), RollbackIfNotExist: a.HasArg("abandoned")})
 	case "heartbeat":

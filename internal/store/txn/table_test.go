@@ -96,6 +96,7 @@ func TestResolvingFinishesMoreLocksThanOneEntryHolds(t *testing.T) {
 	if n := len(l.Table.Holders()); n != 1 {
 		t.Errorf("one transaction has %d holders", n)
 	}
+	l.Table.Holders()[0].Learn(Status{MinCommit: 2, Decided: true, Commit: 2})
 	if _, changes := l.run(Resolve(&kvrpcpb.ResolveLockRequest{StartVersion: 1, CommitVersion: 2})); len(changes) != len(req.Mutations) {
 		t.Errorf("%d of %d locks were committed", len(changes), len(req.Mutations))
 	}

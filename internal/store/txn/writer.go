@@ -65,14 +65,14 @@ func (t *Table) forgetWriters() {
 	}
 }
 
-// unvouched returns the first of some locks that the request may not end until a push has
+// unvouched returns the first of some locks that a request by a writer may not end until a push has
 // brought its primary's word, or nil. along says whether it ends a transaction's primary in the same entry.
-func (r *Range) unvouched(locks []*lock, along func(ID) bool) *lock {
+func unvouched(locks []*lock, along func(ID) bool, by Writer) *lock {
 	var vouched []*Holder
 	for _, l := range locks {
 		h := l.holder
 		switch {
-		case l.primary || h.decided || r.Writer != 0 && l.writer == r.Writer || slices.Contains(vouched, h):
+		case l.primary || h.decided || by != 0 && l.writer == by || slices.Contains(vouched, h):
 		case along(h.ID):
 			vouched = append(vouched, h)
 		default:
