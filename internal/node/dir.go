@@ -19,7 +19,7 @@ const (
 	markerFile = "rangefeed.json"
 
 	// diskFormat rises when an older binary would misread a directory.
-	diskFormat = 3
+	diskFormat = 4
 
 	// A process that was just killed holds its lock and its port a little longer.
 	releaseWait = time.Second

@@ -141,6 +141,7 @@ func TestOpenSaysWhatIsWrong(t *testing.T) {
 		"in use by another process": {Data: running.Dir, Listen: free},
 		"already in use":            {Data: t.TempDir(), Listen: running.Addr},
 		"belongs to a control node": {Data: marked("control", diskFormat), Listen: free},
+		"has format version 3":      {Data: marked("store", 3), Listen: free}, // Its locks name no owner.
 		"format version 7":          {Data: marked("store", 7), Listen: free},
 		"0.0.0.0:0 is beyond":       {Data: t.TempDir(), Listen: "0.0.0.0:0"},
 		"--insecure":                {Data: t.TempDir(), Listen: ":0"},
