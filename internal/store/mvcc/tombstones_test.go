@@ -95,3 +95,21 @@ func TestSweepAfterSweepLeavesALookupFewSteps(t *testing.T) {
 		}
 	}
 }
+
+// The tests above measure with Stepped, and a turn is charged by it.
+func TestCollectedVersionsCountAsSteps(t *testing.T) {
+	const pile, horizon = 1000, 2000
+	e, w, key := openPebble(t), Writer{}, []byte("emptied")
+	for i := range timestamp.TS(pile) {
+		v := Version{Key: key, Kind: Put, TS: 10 + i, Start: 10 + i}
+		w.Write(e, v)
+		e.Commit()
+		e.Delete(v.appendKey(nil))
+	}
+	e.Commit()
+	cursor := NewCursor(e, [][]byte{key}, horizon+1, horizon)
+	if cursor.Exists(key) || cursor.Stepped() < pile {
+		t.Errorf("a key whose versions have all been collected took %d steps", cursor.Stepped())
+	}
+	check(t, cursor.Close())
+}
