@@ -16,6 +16,10 @@ control had no count of store 2's synced writes since the copy: the move fell wi
 The first form of the second rule also made a voter wait for those members' logs. Five seeds in 9,000 then left a range without a leader, since the longest log was a learner's. Their answers are enough:
 `TestAMoveThatWasNeverCommittedKeepsNoRestartedVoterFromElecting`.
 
+**A store that had left undid the move.** Review found this with random chains of moves, in about one run of 150. A replica that a move had replaced started from a disk with that move in its log. It was not among the new voters, so the answers of two of
+those were enough, though one might be an old disk, or lost after a later move. It and a voter that had missed the move then elected a leader, which committed an entry in the place of another. So such a replica now needs all
+of those voters, as a member does, and lost ones excuse no majority. So one that restarts during its move also waits for the incoming store. The test is `TestAStoreThatTheRangeHasLeftDoesNotUndoItsMoves`.
+
 **Cost.** A move takes one more call to its leader and one write of the roster, which moves that run together share. No move ends while control has no quorum. A restart in the moment
 before a range becomes joint waits for the incoming store, as one in the joint state always did. The protocols between nodes have changed.
 Draining 2,988 replicas from one of nine stores took 14.3 s both at `3b47792` and with this fix, in medians of three runs on 32 cores. The whole run took 13% more CPU, with all fixes since then.
