@@ -44,8 +44,11 @@ func answers(addr string) bool {
 }
 
 func TestUpServesTheDefaultAddressesKeepsItsDataAndTakesItsNodesWithIt(t *testing.T) {
-	if answers(defaultControl) || answers(defaultCapture) {
-		t.Skip("another cluster has the default ports")
+	// Another run of this test may have them for a while.
+	for deadline := time.Now().Add(2 * time.Minute); answers(defaultControl) || answers(defaultCapture); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("this test needs %s and %s: stop the cluster that has them", defaultControl, defaultCapture)
+		}
 	}
 	dir := t.TempDir()
 	up, pids := startUp(t, dir)

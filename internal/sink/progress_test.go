@@ -28,8 +28,15 @@ func FuzzStoredProgressIsRefusedOrResumedFromExactly(f *testing.F) {
 			if ctx.Err() != nil || m.progress.Checkpoint < before.Checkpoint {
 				t.Fatalf("from %+v it came to %+v, and ended with %v", before, m.progress, err)
 			}
-			all := wholeScript()
-			if missed := 2 * int(last-min(before.Checkpoint, last)); err == nil && !before.Loading && before.Since["test"] != 0 && len(before.Letters) == 0 && !slices.Equal(m.log, all[len(all)-missed:]) {
+			if err != nil {
+				return
+			}
+			// Before the changes that it had missed come only the rows of a load, and its dead letters.
+			all, missed, others := wholeScript(), 2*int(last-min(before.Checkpoint, last)), len(before.Letters)
+			if _, begun := before.Since["test"]; before.Loading || !begun {
+				others += (1 + len(before.Loads)) * (len(all) - 2*int(last-first))
+			}
+			if extra := len(m.log) - missed; extra < 0 || extra > others || !slices.Equal(m.log[extra:], all[len(all)-missed:]) {
 				t.Fatalf("from %+v it stored %v", before, m.log)
 			}
 		})

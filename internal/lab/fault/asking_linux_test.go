@@ -39,7 +39,7 @@ func TestALiveTransactionIsPassedAndSparedWhenItsPrimarysLeader(t *testing.T) {
 			check(r.Start())
 			check(r.WaitReady(ctx))
 			if err := r.canTellDiallers(); err != nil {
-				t.Skip(err)
+				clustertest.Unsupported(t, err)
 			}
 			admin, err := client.NewAdmin(client.AdminConfig{Control: r.ControlAddrs()})
 			check(err)

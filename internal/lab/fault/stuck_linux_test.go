@@ -45,7 +45,7 @@ func start(t *testing.T, cfg cluster.Config) *site {
 		supported <- new(fault.Gate).Install()
 	}()
 	if err := <-supported; err != nil {
-		t.Skip(err)
+		clustertest.Unsupported(t, err)
 	}
 	s := &site{t: t, gates: map[*cluster.Node]*fault.Gate{}}
 	cfg.Args = map[cluster.Role][]string{cluster.Control: {"--repair-after", "1s"}, cluster.Capture: {"--memory", "256MiB", "--disk", "8MiB"}}

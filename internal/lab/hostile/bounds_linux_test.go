@@ -10,6 +10,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -147,9 +148,10 @@ func writeLargeValues(t target) {
 	}
 }
 
-// lockMany leaves n locks of a live transaction in the first range, in batches
+// lockMany leaves n locks of a live transaction in the first range, or as many as it may have, in batches
 // of the size that the stock client sends.
 func lockMany(t target, primary string, n int) handTxn {
+	n = min(n, t.maxTxnKeys, t.maxTxnBytes/len(primary+"c/0000000v"))
 	txn := t.begin(primary)
 	txn.mustLock(primary)
 	for keys := range slices.Chunk(numbered("c/", n), 1000) {
@@ -216,7 +218,7 @@ func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {
 			a.send(4, 4, tikvService+"KvScanLock", a.encode(&kvrpcpb.ScanLockRequest{Context: a.region, MaxVersion: a.now()}))
 		}},
 		{"prewrites that meet many locks", lockUnderALongPrimary, func(a attacker) {
-			req := a.begin("c/0000000").prewriteOf(nil, numbered("c/", 50_000)...)
+			req := a.begin("c/0000000").prewriteOf(nil, numbered("c/", min(50_000, a.maxTxnKeys))...)
 			req.Context = a.region
 			a.send(4, 4, tikvService+"KvPrewrite", a.encode(req))
 		}},
@@ -244,8 +246,7 @@ func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {
 			a.send(1, 1, "/pdpb.PD/BatchScanRegions", empties(3, 30<<20))
 		}},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			tg := startRoomyTarget(t)
+		test := func(_ *testing.T, tg target) {
 			c.prepare(tg)
 			a, hangUp := tg.aim()
 			c.attack(a)
@@ -255,7 +256,13 @@ func TestNoClientMakesANodeHoldMemoryWithoutBound(t *testing.T) {
 			tg.mustLevelOff()
 			hangUp()
 			tg.mustServe()
-		})
+		}
+		// The limits bear only on requests that take or end locks, or meet them.
+		if regexp.MustCompile("lock|prewrite|rollback").MatchString(c.name) {
+			atBothLimits(t, c.name, test)
+		} else {
+			t.Run(c.name, func(t *testing.T) { test(t, startTarget(t)) })
+		}
 	}
 }
 
@@ -318,12 +325,11 @@ func TestNoRequestStopsAStore(t *testing.T) {
 		}},
 		{"many transactions to resolve on many keys", func(a attacker) {
 			lockMany(a.target, "z", 1000)
-			req := &kvrpcpb.ResolveLockRequest{Context: a.region, TxnInfos: fates(a.target, 100_000), Keys: asBytes(numbered("c/", 100_000))}
+			req := &kvrpcpb.ResolveLockRequest{Context: a.region, TxnInfos: fates(a.target, 100_000), Keys: asBytes(numbered("c/", min(100_000, a.maxTxnKeys)))}
 			a.send(1, 1, tikvService+"KvResolveLock", a.encode(req))
 		}},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			tg := startRoomyTarget(t)
+		atBothLimits(t, c.name, func(_ *testing.T, tg target) {
 			a, _ := tg.aim()
 			c.attack(a)
 			tg.mustLevelOff()
@@ -341,10 +347,10 @@ func TestNoRequestStopsAStore(t *testing.T) {
 
 // Several large transactions take turns to lock keys of one range, which then splits.
 func TestInterleavedLargeTransactionsStopNoStore(t *testing.T) {
-	const transactions, keysEach = 8, 20_000
+	const transactions = 8
 	for _, dies := range []bool{false, true} {
-		t.Run(fmt.Sprintf("their client dies=%t", dies), func(t *testing.T) {
-			tg := startRoomyTarget(t)
+		atBothLimits(t, fmt.Sprintf("their client dies=%t", dies), func(t *testing.T, tg target) {
+			keysEach := min(20_000, 3*tg.maxTxnKeys/transactions) // At the defaults, that fills the stores.
 			from, keys := tg.now(), numbered("c/", transactions*keysEach)
 			var txns []handTxn
 			for i := range transactions {
@@ -367,7 +373,7 @@ func TestInterleavedLargeTransactionsStopNoStore(t *testing.T) {
 					tg.mustAccept(txn.rollBack(txn.primary))
 				} else {
 					txn.mustCommit()
-					want += keysEach
+					want += uint64(keysEach)
 				}
 			}
 			if got := tg.agreed(from, tg.now()); got.count != want {

@@ -204,6 +204,7 @@ func TestTimestampsFromTheFutureAreRefused(t *testing.T) {
 			return status(txn, kvrpcpb.CheckTxnStatusRequest{LockTs: txn.start, CurrentTs: ts})
 		}},
 	}
+	const maxSlowTries = 3
 	tg := startTarget(t)
 	ahead := func(d time.Duration) func() uint64 {
 		return func() uint64 { return tg.now() + oracle.ComposeTS(d.Milliseconds(), 0) }
@@ -220,14 +221,20 @@ func TestTimestampsFromTheFutureAreRefused(t *testing.T) {
 			t.Run(future.name+"/"+field.name, func(t *testing.T) {
 				tg := tg
 				tg.T = t
-				txn, other := tg.begin(fmt.Sprintf("a/%d/%d", i, j)), fmt.Sprintf("n/%d/%d", i, j)
-				txn.mustLock(txn.primary)
-				ts := future.ts()
-				if refusal := field.send(txn, other, ts); refusal.GetAbort() == "" {
-					if tg.now() >= ts {
-						t.Skip("the machine was so slow that the timestamp is no longer ahead")
+				var txn handTxn
+				var other string
+				// On a machine so slow that the timestamp is no longer ahead, a try shows nothing.
+				for try := 0; ; try++ {
+					txn, other = tg.begin(fmt.Sprintf("a/%d/%d/%d", i, j, try)), fmt.Sprintf("n/%d/%d/%d", i, j, try)
+					txn.mustLock(txn.primary)
+					ts := future.ts()
+					refusal := field.send(txn, other, ts)
+					if refusal.GetAbort() != "" {
+						break
 					}
-					t.Fatalf("the answer was not an abort but %v", refusal)
+					if now := tg.now(); now < ts || try == maxSlowTries {
+						t.Fatalf("the answer to %d was not an abort but %v, and the oracle is at %d", ts, refusal, now)
+					}
 				}
 				txn.mustCommit()
 				tg.put(txn.primary, []byte("the next writer's"))

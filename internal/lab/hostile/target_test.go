@@ -38,6 +38,8 @@ type target struct {
 	cluster *cluster.Cluster
 	db      *txnkv.Client
 	admin   *client.Admin
+
+	maxTxnKeys, maxTxnBytes int // The stores' limits.
 }
 
 func openClient(t *testing.T, c *cluster.Cluster) *txnkv.Client {
@@ -49,9 +51,14 @@ func openClient(t *testing.T, c *cluster.Cluster) *txnkv.Client {
 
 func startTarget(t *testing.T) target { return startTargetWith(t) }
 
-// startRoomyTarget has stores whose operator has raised their limits on locks.
-func startRoomyTarget(t *testing.T) target {
-	return startTargetWith(t, "--max-txn-keys", "1000000", "--max-txn-size", "256MiB")
+// atBothLimits runs a test on stores with the default limits on locks, and on ones whose operator has raised them.
+func atBothLimits(t *testing.T, name string, test func(*testing.T, target)) {
+	t.Run(name, func(t *testing.T) { test(t, startTarget(t)) })
+	t.Run(name+", with raised limits", func(t *testing.T) {
+		tg := startTargetWith(t, "--max-txn-keys", "1000000", "--max-txn-size", "256MiB")
+		tg.maxTxnKeys, tg.maxTxnBytes = 1_000_000, 256<<20
+		test(t, tg)
+	})
 }
 
 func startTargetWith(t *testing.T, storeArgs ...string) target {
@@ -60,7 +67,7 @@ func startTargetWith(t *testing.T, storeArgs ...string) target {
 	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()})
 	check(t, err)
 	t.Cleanup(admin.Close)
-	tg := target{t, c, db, admin}
+	tg := target{T: t, cluster: c, db: db, admin: admin, maxTxnKeys: 32 << 10, maxTxnBytes: 32 << 20}
 	tg.insist("split", func(ctx context.Context) error { return admin.Split(ctx, []byte("m"), []byte("t")) })
 	return tg
 }

@@ -30,6 +30,16 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+// Unsupported ends a test that this machine cannot run. That is a failure, since
+// a skip goes unseen, unless RANGEFEED_SKIP_UNSUPPORTED is set.
+func Unsupported(t testing.TB, why error) {
+	t.Helper()
+	if os.Getenv("RANGEFEED_SKIP_UNSUPPORTED") != "" {
+		t.Skip(why)
+	}
+	t.Fatalf("%v; set RANGEFEED_SKIP_UNSUPPORTED=1 to do without this test", why)
+}
+
 // Start returns a ready cluster. If the test fails, it shows the nodes' logs.
 // A node that has crashed by the end of the test fails it.
 func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
