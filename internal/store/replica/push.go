@@ -52,6 +52,12 @@ func (h *Host) makeRoom() {
 	h.pusher.Evict(h.quota.Review(h.tableOf, holders, h.stamp, h.now))
 }
 
+// locked reports whether any replica has a lock of the transaction that began at start.
+func (h *Host) locked(start timestamp.TS) (locked bool) {
+	h.each(func(r *replica) { locked = locked || r.table.Holds(start) })
+	return locked
+}
+
 func (h *Host) tableOf(rangeID uint64) *txn.Table {
 	if r := h.replicas[rangeID]; r != nil {
 		return r.table

@@ -1,0 +1,72 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// A transaction needs a turn if its primary's range has more of its locks than this.
+	turnKeys, turnBytes = 4 << 10, 4 << 20
+	// maxTurn ends the turn of a transaction whose other locks are in a range without a quorum.
+	maxTurn = 5 * time.Second
+	// turnPoll is how often a commit that waits for its turn looks again.
+	turnPoll = 20 * time.Millisecond
+)
+
+// A Turn lets the large transactions whose primaries a store leads commit one after another.
+//
+// Until its primary commits, a transaction can be pushed, and holds nothing up. From then on it holds
+// the checkpoint until its last lock has ended. Were several to commit together, each would hold it
+// for as long as the store needs for all of them.
+type Turn struct {
+	// Locked reports whether a transaction has locks in any of the store's replicas. It may be slow.
+	Locked func(start timestamp.TS) bool
+
+	start         timestamp.TS // Of the transaction that has the turn.
+	until, lookAt time.Duration
+}
+
+// free reports whether nobody but the transaction that began at start has the turn.
+func (t *Turn) free(start timestamp.TS, now time.Duration) bool {
+	if start != t.start && t.lookAt <= now && now < t.until {
+		if t.lookAt = now + turnPoll; !t.Locked(t.start) {
+			t.until = 0
+		}
+	}
+	return start == t.start || now >= t.until
+}
+
+// largePrimary returns the lock among some that is the primary of a transaction that needs a turn, or nil.
+func (r *Range) largePrimary(locks []*lock) *lock {
+	for _, l := range locks {
+		if r.Turn != nil && l.primary && !l.holder.size.within(Size{turnKeys, turnBytes}) {
+			return l
+		}
+	}
+	return nil
+}
+
+// inTurn returns granted, which commits the primary l, or else what to do until it is l's turn. Its
+// timestamp would grow stale meanwhile, so its client is sent for another as soon as a push has
+// overtaken it. A client that may not know to come again goes out of turn.
+func (r *Range) inTurn(l *lock, commit timestamp.TS, granted Outcome) Outcome {
+	h := l.holder
+	if r.Turn.free(h.Start, r.Now) {
+		r.Turn.start, r.Turn.until = h.Start, r.Now+maxTurn
+		return granted
+	}
+	if !h.pushable {
+		return granted
+	}
+	r.push(l)
+	// It is not the client that is slow, so it earns no leeway when this timestamp is refused.
+	h.heardAt, h.refusedBelow = r.Now, max(h.refusedBelow, commit+1)
+	if refusal := r.checkPrimary(l, commit); refusal != nil {
+		return Outcome{Reply: &kvrpcpb.CommitResponse{Error: refusal}}
+	}
+	return waitFor(l, turnPoll)
+}
