@@ -6,7 +6,7 @@
 those that it gave up after a second, so a stall that blocked the control client slowed the clock that was to measure it.
 
 **Fix.** From the first commit that fails to the end of the first that succeeds, time counts in full. The client also measures by how much its
-10 ms naps overrun, which the cluster cannot cause by stalling, and that much is taken off. Slow commits that succeed count as before.
+10 ms naps overrun, which the cluster cannot cause by stalling, and that much is taken off. Slow commits that succeed counted as before, [which was wrong too](verify-understated-a-hold.md).
 
 **Test.** `TestEveryCheckerRejectsBadHistories`, "a stall blocks the control client for 3 s", and `TestChecksOfTimeAllowFor`.
 On real processes, stores that were frozen for 3 s in the siege failed the check with 3.49 s, where the wall clock had 3.62. One run each on two cores

@@ -196,6 +196,18 @@ var badHistories = []struct {
 	{"no-writer-holds", "the checkpoint is held for 2.2 s", withTrial(calmMachine, heldFor(2200*time.Millisecond), calmMachine)},
 	{"no-writer-holds", "a store hangs, and the control client with it", withTrial(calmMachine, pace{pulses: 30, takes: time.Second, behind: 30, fails: true}, calmMachine)},
 	{"no-writer-holds", "a stall blocks the control client for 3 s", withStall(3, 50*time.Millisecond)},
+	{"no-writer-holds", "a busy machine accounts for only a part of the hold",
+		withTrial(calmMachine, pace{pulses: 100, takes: 600 * time.Millisecond, behind: 6, starved: 100 * time.Millisecond}, calmMachine)},
+	{"no-writer-holds", "the machine takes the same quarter from the clients and the nodes, and that counts once", func(x *h.History) {
+		held := heldFor(3 * time.Second)
+		held.starved = pulseTime / 4
+		withTrial(calmMachine, held, calmMachine)(x)
+		withStrain(x, 4)
+	}},
+	{"no-writer-holds", "an attack did not happen", func(x *h.History) {
+		withTrial(calmMachine, calmMachine, calmMachine)(x)
+		x.Phases[1].Missed = []string{"flood: its prewrite was shed"}
+	}},
 	{"no-writer-holds", "100 MB of locks hold it for 3.2 s", func(x *h.History) {
 		withTrial(calmMachine, heldFor(3200*time.Millisecond), calmMachine)(x)
 		x.Phases[1].LockedBytes = 100e6

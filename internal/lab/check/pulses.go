@@ -8,13 +8,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 )
 
-// The two checks here are about time, and must not fail because the machine is
-// busy. So they measure the checkpoint's age by the control client's progress. A busy
-// machine makes its commits slow, and each then counts for no more than maxPulseTime.
-// A stalled cluster makes them fail, and that time counts in full. See countedTime.
+// The two checks here are about time, and must not fail because the machine is busy.
+// So they take off the time for which it was seen to keep the clients or the nodes waiting, and no other.
 const (
-	maxPulseTime = 100 * time.Millisecond
-
 	// Promise 12 lets a writer hold the checkpoint for maxHold, and holdPerByte for what it has locked.
 	maxHold     = 2 * time.Second
 	holdPerByte = time.Second / 100e6
@@ -29,64 +25,98 @@ const (
 	calmLatency = 300 * time.Millisecond
 )
 
-// A sample is a pulse with the checkpoint's age at its end.
+// An age is how old the worst consumer's checkpoint was at some moment.
+type age struct {
+	history.Glance
+	wall, counted time.Duration // The second leaves out what the machine took.
+}
+
+// A sample is a pulse with the greatest age since the pulse before.
 type sample struct {
 	history.Pulse
-	age, wallAge time.Duration
+	age     age
+	wallAge time.Duration // The greatest, which may be of another moment.
 }
 
-// countedTime returns what the time between the ends of two pulses counts for. A stall
-// lasts from the first pulse that fails to the end of the first that commits again. All
-// of it counts, except what the client spent waiting for its own machine.
-func countedTime(previous, p history.Pulse) time.Duration {
-	counted := min(p.Return-previous.Return, maxPulseTime)
-	if previous.Committed && p.Committed {
-		return counted
-	}
-	return max(counted, p.Return-previous.Return-p.Starved)
-}
-
-// samplesIn returns the pulses that lie within an interval. A checkpoint is as old
-// as the first pulse whose timestamp it does not cover. That compares timestamps
-// only for their order, so the oracle's clock may be wrong or leap.
+// samplesIn returns the pulses that overlap an interval. A checkpoint dates from the first glance
+// that found a later timestamp, or the checkpoint itself, so it ages even while the oracle is silent.
+// That compares timestamps only for their order, so the oracle's clock may be wrong or leap.
 func samplesIn(h *history.History, within history.Interval) (samples []sample) {
-	pulses := h.Pulses
-	clock := make([]time.Duration, len(pulses)) // At the end of each pulse.
-	for i, oldest := 0, 0; i < len(pulses) && pulses[i].Return <= within.Return; i++ {
-		if i > 0 {
-			clock[i] = clock[i-1] + countedTime(pulses[i-1], pulses[i])
+	type moment struct {
+		history.Glance
+		clients, nodes time.Duration // What the machine had taken from each by then.
+	}
+	var moments []moment
+	var clients time.Duration
+	first, nodes := 0, strainUpTo(h.Strains)
+	for _, p := range h.Pulses {
+		s := sample{Pulse: p}
+		last := history.Glance{At: p.Return, Starved: p.Starved, Newest: p.TS, Checkpoint: p.Checkpoint}
+		for _, g := range append(slices.Clip(p.Glances), last) {
+			clients += g.Starved
+			now := moment{g, clients, nodes(g.At)}
+			moments = append(moments, now)
+			for moments[first].Newest <= g.Checkpoint && moments[first].Checkpoint < g.Checkpoint {
+				first++
+			}
+			if g.At <= within.Call || g.At > within.Return {
+				continue
+			}
+			then := moments[first]
+			wall, taken := now.At-then.At, max(now.clients-then.clients, now.nodes-then.nodes)
+			if counted := max(wall-taken, 0); counted >= s.age.counted {
+				s.age = age{g, wall, counted}
+			}
+			s.wallAge = max(s.wallAge, wall)
 		}
-		for oldest < i && pulses[oldest].TS <= pulses[i].Checkpoint {
-			oldest++
-		}
-		if pulses[i].Call >= within.Call {
-			samples = append(samples, sample{pulses[i], clock[i] - clock[oldest], pulses[i].Return - pulses[oldest].Return})
+		if s.age.At != 0 {
+			samples = append(samples, s)
 		}
 	}
 	return samples
 }
 
+// strainUpTo returns a function that sums what the nodes had lost by a time, which must not fall from call to call.
+func strainUpTo(strains []history.Strain) func(time.Duration) time.Duration {
+	var past time.Duration
+	return func(at time.Duration) time.Duration {
+		for ; len(strains) > 0 && strains[0].Return <= at; strains = strains[1:] {
+			past += strains[0].Lost
+		}
+		if len(strains) == 0 || at <= strains[0].Call {
+			return past
+		}
+		s := strains[0]
+		return past + time.Duration(float64(s.Lost)*float64(at-s.Call)/float64(s.Return-s.Call))
+	}
+}
+
 // noWriterHolds is a part of promise 12: while no fault is in force, no writer holds
 // the checkpoint for more than two seconds, and one for each 100 MB that it has locked.
 func noWriterHolds(w *world, r *Result) {
-	var longest, longestByWall time.Duration
+	var oldest, longest time.Duration
 	for _, h := range w.histories {
 		for _, p := range h.Phases {
 			if p.Kind != history.Siege {
 				continue
 			}
+			for _, attack := range p.Missed {
+				r.expect(false)
+				r.explain("an attack did not happen, so the run says nothing about it: %s", attack)
+			}
 			allowed := maxHold + time.Duration(p.LockedBytes)*holdPerByte
 			for _, s := range samplesIn(h, p.Interval) {
-				longest, longestByWall = max(longest, s.age), max(longestByWall, s.wallAge)
-				if !r.expect(s.age <= allowed) {
-					r.explain("at %.3fs, with no fault in force, checkpoint %d had been held for %.2fs (%.2fs by the wall clock), and %.2fs is allowed",
-						s.Return.Seconds(), s.Checkpoint, s.age.Seconds(), s.wallAge.Seconds(), allowed.Seconds())
+				a := s.age
+				oldest, longest = max(oldest, s.wallAge), max(longest, a.counted)
+				if !r.expect(a.counted <= allowed) {
+					r.explain("at %.3fs, with no fault in force, checkpoint %d was %.2fs old, of which a busy machine took %.2fs, and %.2fs is allowed",
+						a.At.Seconds(), a.Checkpoint, a.wall.Seconds(), (a.wall - a.counted).Seconds(), allowed.Seconds())
 				}
 			}
 		}
 	}
 	if r.Checked > 0 {
-		r.Note = fmt.Sprintf("held for at most %.2fs, or %.2fs by the wall clock", longest.Seconds(), longestByWall.Seconds())
+		r.Note = fmt.Sprintf("at most %.2fs old, or %.2fs without what a busy machine took", oldest.Seconds(), longest.Seconds())
 	}
 }
 
@@ -99,7 +129,7 @@ type level struct {
 func levelOf(samples []sample) (l level) {
 	var ages, latencies []time.Duration
 	for _, s := range samples {
-		ages, latencies = append(ages, s.age), append(latencies, s.Return-s.Call)
+		ages, latencies = append(ages, s.age.counted), append(latencies, s.Return-s.Call)
 		if !s.Committed {
 			l.failed++
 		}
@@ -141,7 +171,7 @@ func calmFrom(h *history.History, within history.Interval) (at time.Duration, ca
 	baseline, samples := baselineOf(h), samplesIn(h, within)
 	for ; len(samples) >= CalmPulses; samples = samples[1:] {
 		if levelOf(samples[:CalmPulses]).calmBeside(baseline) {
-			return samples[0].Call, true
+			return max(samples[0].Call, within.Call), true
 		}
 	}
 	return 0, false

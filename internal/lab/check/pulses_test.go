@@ -11,10 +11,11 @@ const pulseTime = 50 * time.Millisecond
 
 // A pace is how the control client fares during a phase.
 type pace struct {
-	pulses int
-	takes  time.Duration
-	behind int // By how many pulses the checkpoint comes to trail.
-	fails  bool
+	pulses  int
+	takes   time.Duration
+	behind  int // By how many pulses the checkpoint comes to trail.
+	fails   bool
+	starved time.Duration // In each pulse.
 }
 
 var calmMachine = pace{pulses: 100, takes: pulseTime, behind: 1}
@@ -33,7 +34,7 @@ func withTrial(baseline, siege, aftermath pace) func(*h.History) {
 			for range p.pulses {
 				ts++
 				checkpoint = max(checkpoint, ts-h.TS(p.behind))
-				x.Pulses = append(x.Pulses, h.Pulse{Interval: when(now, now+p.takes), TS: ts, Committed: !p.fails, Checkpoint: checkpoint})
+				x.Pulses = append(x.Pulses, h.Pulse{Interval: when(now, now+p.takes), TS: ts, Committed: !p.fails, Starved: p.starved, Checkpoint: checkpoint})
 				now += p.takes
 			}
 			x.Phases = append(x.Phases, h.Phase{Interval: when(began, now), Kind: kind})
@@ -65,8 +66,15 @@ func withStall(pulses int, starved time.Duration) func(*h.History) {
 	}
 }
 
+// withStrain has the machine take one part in so many of the siege from the nodes.
+func withStrain(x *h.History, share time.Duration) {
+	for at := x.Phases[1].Call; at < x.Phases[1].Return; at += time.Second {
+		x.Strains = append(x.Strains, h.Strain{Interval: when(at, at+time.Second), Lost: time.Second / share})
+	}
+}
+
 func TestChecksOfTimeAllowFor(t *testing.T) {
-	slow := pace{pulses: 100, takes: 600 * time.Millisecond, behind: 6}
+	slow := pace{pulses: 100, takes: 600 * time.Millisecond, behind: 6, starved: 300 * time.Millisecond}
 	for what, change := range map[string]func(*h.History){
 		"a machine that is slow throughout":   withTrial(slow, slow, slow),
 		"a stall of a second":                 withStall(1, 0),
@@ -79,8 +87,13 @@ func TestChecksOfTimeAllowFor(t *testing.T) {
 				x.Pulses[i].Call += time.Minute
 				x.Pulses[i].Return += time.Minute
 			}
+			x.Pulses[stall].Starved = time.Minute
 			x.Phases[1].Return += time.Minute
 			x.Phases[2].Interval = when(x.Phases[1].Return, x.Pulses[len(x.Pulses)-1].Return)
+		},
+		"nodes that wait for a core half of the time": func(x *h.History) {
+			withTrial(calmMachine, heldFor(3900*time.Millisecond), calmMachine)(x)
+			withStrain(x, 2)
 		},
 		"a second for each 100 MB": func(x *h.History) {
 			withTrial(calmMachine, heldFor(3*time.Second), calmMachine)(x)

@@ -29,6 +29,7 @@ type line struct {
 	Fault      *Fault      `json:",omitzero"`
 	Forgery    *Forgery    `json:",omitzero"`
 	Pulse      *Pulse      `json:",omitzero"`
+	Strain     *Strain     `json:",omitzero"`
 	Phase      *Phase      `json:",omitzero"`
 	Position   *Position   `json:",omitzero"`
 	End        bool        `json:",omitzero"`
@@ -49,6 +50,7 @@ func (h *History) Encode(w io.Writer) error {
 	lines = wrap(lines, h.Goals, func(r *Goal) line { return line{Goal: r} })
 	lines = wrap(lines, h.Forgeries, func(r *Forgery) line { return line{Forgery: r} })
 	lines = wrap(lines, h.Pulses, func(r *Pulse) line { return line{Pulse: r} })
+	lines = wrap(lines, h.Strains, func(r *Strain) line { return line{Strain: r} })
 	lines = wrap(lines, h.Phases, func(r *Phase) line { return line{Phase: r} })
 	lines = wrap(lines, h.Positions, func(r *Position) line { return line{Position: r} })
 	out := json.NewEncoder(w)
@@ -100,6 +102,7 @@ func Decode(r io.Reader) (*History, error) {
 		unwrap(&h.Goals, l.Goal)
 		unwrap(&h.Forgeries, l.Forgery)
 		unwrap(&h.Pulses, l.Pulse)
+		unwrap(&h.Strains, l.Strain)
 		unwrap(&h.Phases, l.Phase)
 		unwrap(&h.Positions, l.Position)
 	}

@@ -41,6 +41,7 @@ type History struct {
 	Positions   []Position   `json:"-"`
 	Forgeries   []Forgery    `json:"-"`
 	Pulses      []Pulse      `json:"-"`
+	Strains     []Strain     `json:"-"`
 	Phases      []Phase      `json:"-"`
 }
 

@@ -26,6 +26,7 @@ func sample() *History {
 		Goals:       []Goal{{What: "w"}},
 		Faults:      []Fault{{Kind: "kill"}},
 		Forgeries:   []Forgery{{Field: "f", TS: 1<<64 - 2}},
+		Strains:     []Strain{{Lost: 1}},
 		Pulses:      []Pulse{{TS: 2, Checkpoint: 1}},
 		Positions:   []Position{{TS: 3, Stored: &Total{Digest: 1<<64 - 1}}},
 		Phases:      []Phase{{Kind: Siege, LockedBytes: 1}},

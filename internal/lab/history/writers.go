@@ -30,10 +30,28 @@ type Pulse struct {
 	Interval
 	TS        TS   // Its start timestamp, or zero if it got none.
 	Committed bool `json:",omitzero"`
-	// Starved is how long, since the pulse before, the client was due to run and its machine did not let it.
-	Starved time.Duration `json:",omitzero"`
-	// Checkpoint is the highest that any consumer of all keys had when the pulse ended.
+	// Glances are those since the pulse before. Starved and Checkpoint are those of one more, at its end.
+	Glances    []Glance      `json:",omitzero"`
+	Starved    time.Duration `json:",omitzero"`
 	Checkpoint TS
+}
+
+// A Glance is what the clients knew at one moment. They are taken by the clock, however the cluster fares.
+type Glance struct {
+	At time.Duration
+	// Starved is how long, since the glance before, the clients were due to run and their machine did not let them.
+	Starved time.Duration `json:",omitzero"`
+	// Newest is the highest timestamp that any client had been given.
+	Newest TS
+	// Checkpoint is the lowest of the standing consumers'.
+	Checkpoint TS
+}
+
+// A Strain says how much of an interval the machine took from the nodes. They follow each other without overlap.
+type Strain struct {
+	Interval
+	// Lost is how long the nodes waited for a core on average, or how long the disk was overdue with a sync if that is more.
+	Lost time.Duration
 }
 
 // A PhaseKind says what was going on during a phase, beside the steady load.
@@ -56,4 +74,6 @@ type Phase struct {
 	After string `json:",omitzero"`
 	// LockedBytes is the size of the large transactions of a siege.
 	LockedBytes int `json:",omitzero"`
+	// Missed has a line for each attack of a siege that did not happen.
+	Missed []string `json:",omitzero"`
 }

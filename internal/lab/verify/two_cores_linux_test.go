@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,9 +16,25 @@ import (
 )
 
 func TestPromisesHoldUnderOverlappingFaultsOnTwoCores(t *testing.T) {
-	if knownbug.Expected(t, "`make test` can fail on two cores") {
+	keepToTwoCores(t)
+	TestPromisesHoldUnderOverlappingFaults(t)
+}
+
+func TestNoWriterHoldsTheReadersOfACrampedCaptureNode(t *testing.T) {
+	if knownbug.Expected(t, "A capture node whose budgets are too small for a transaction keeps its readers waiting") {
 		return
 	}
+	keepToTwoCores(t)
+	cfg := small(t, 1)
+	cfg.Duration, cfg.Faults, cfg.crampedTrial = time.Second, []string{reshape}, true
+	v, err := Run(t.Context(), cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustPass(t, v, "no-writer-holds")
+}
+
+func keepToTwoCores(t *testing.T) {
 	clustertest.Binary(t)
 	var all, two unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
@@ -29,9 +46,11 @@ func TestPromisesHoldUnderOverlappingFaultsOnTwoCores(t *testing.T) {
 		}
 	}
 	confine(t, &two)
-	defer confine(t, &all)
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	TestPromisesHoldUnderOverlappingFaults(t)
+	procs := runtime.GOMAXPROCS(2)
+	t.Cleanup(func() {
+		runtime.GOMAXPROCS(procs)
+		confine(t, &all)
+	})
 }
 
 // confine keeps this process, and those that it starts, to some cores.

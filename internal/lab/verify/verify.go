@@ -43,7 +43,7 @@ const (
 var hastyControl = []string{"--repair-after", "3s", "--merge-after", "5s", "--max-range-size", "8MiB"}
 
 // Capture's budgets are small enough for a run to reach them. The last node's
-// make it spill, and serve from the stores.
+// make it spill, and serve from the stores, until the trial.
 var (
 	usualCapture = []string{"--disk", "128MiB"}
 	smallCapture = []string{"--memory", "64MiB", "--disk", "8MiB"}
@@ -75,6 +75,9 @@ type Config struct {
 	Dir      string    // Default: a temporary one. It must be empty.
 	Keep     bool      // Keep the directory after a pass too.
 	Progress io.Writer // Hears of each fault.
+
+	// crampedTrial leaves the last capture node its small budgets in the trial.
+	crampedTrial bool
 }
 
 // Faults lists what Config.Faults may name.
@@ -185,7 +188,7 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 		fmt.Fprintf(cfg.Progress, "%s %7.1fs  healed\n", time.Now().Format("15:04:05.000"), w.Now().Seconds())
 		recovered := w.Recover()
 		if recovered && cfg.Trial && cfg.Captures > 0 {
-			err = trial(ctx, cfg, w, rig, plan)
+			err = trial(ctx, cfg, dir, w, rig, plan)
 			recovered = err == nil && w.Recover()
 		}
 		if !recovered {
@@ -202,10 +205,24 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 
 // trial comes after the recovery, because that must do without the help of any
 // writer, while a return to calm must happen under load.
-func trial(ctx context.Context, cfg Config, w *witness.Witness, rig *fault.Rig, plan fault.Plan) error {
+func trial(ctx context.Context, cfg Config, dir string, w *witness.Witness, rig *fault.Rig, plan fault.Plan) (err error) {
 	say := func(what string) {
 		fmt.Fprintf(cfg.Progress, "%s %7.1fs  %s\n", time.Now().Format("15:04:05.000"), w.Now().Seconds(), what)
 	}
+	// A reader that a node has to serve from the stores is slow by design.
+	if last := rig.Captures[cfg.Captures-1]; !cfg.crampedTrial {
+		last.Args = usualCapture
+		if err := last.Restart(); err != nil {
+			return err
+		}
+	}
+	watching, stop := context.WithCancel(ctx)
+	watched := make(chan error)
+	go func() { watched <- watchStrain(watching, w.Recorder, dir, rig.Nodes()) }()
+	defer func() {
+		stop()
+		err = errors.Join(err, <-watched)
+	}()
 	t, err := w.BeginTrial(check.CalmPulses, check.Calm)
 	if err != nil {
 		return err

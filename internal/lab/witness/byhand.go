@@ -65,7 +65,9 @@ type handTxn struct {
 	unpin     func() // Nil until it is about to take a commit timestamp.
 }
 
-// byHand starts a transaction, lets act play it out, and records it.
+var errNoTimestamp = errors.New("the oracle gave no timestamp")
+
+// byHand starts a transaction, lets act play it out, and records it. Without a start timestamp it does nothing.
 func (w *Witness) byHand(ctx context.Context, kind string, mutations []mutation, sendMinCommit bool, act func(*handTxn)) {
 	call := w.Now()
 	start, err := w.timestamp(ctx)

@@ -1,12 +1,14 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -46,22 +48,23 @@ const (
 )
 
 // A holder tries to hold the checkpoint with the locks that it has taken, until busy ends.
+// It calls begun once its attack has reached the store.
 type holder struct {
 	writer, kind string
 	pushable     bool // Whether it sends min_commit_ts, as clients do that can repeat a commit.
-	hold         func(t *handTxn, busy context.Context)
+	hold         func(t *handTxn, busy context.Context, begun func())
 }
 
 var holders = []holder{
-	{floodWriter, "heartbeat-flood", true, func(t *handTxn, busy context.Context) {
-		t.flood(busy, 64, func() error {
+	{floodWriter, "heartbeat-flood", true, func(t *handTxn, busy context.Context, begun func()) {
+		t.flood(busy, 64, begun, func() error {
 			_, err := t.call(busy, t.primary(), tikvrpc.CmdTxnHeartBeat,
 				&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte(t.primary()), StartVersion: t.start(), AdviseLockTtl: t.ttl()})
 			return err
 		})
 	}},
-	{floodWriter, "rollback-flood", true, func(t *handTxn, busy context.Context) {
-		t.flood(busy, 200, func() error {
+	{floodWriter, "rollback-flood", true, func(t *handTxn, busy context.Context, begun func()) {
+		t.flood(busy, 200, begun, func() error {
 			stranger, err := t.w.timestamp(busy)
 			if err == nil {
 				_, err = t.call(busy, t.primary(), tikvrpc.CmdBatchRollback,
@@ -70,21 +73,21 @@ var holders = []holder{
 			return err
 		})
 	}},
-	{floodWriter, "read-flood", true, func(t *handTxn, busy context.Context) {
-		t.flood(busy, 64, func() error { return t.readPast(busy) })
+	{floodWriter, "read-flood", true, func(t *handTxn, busy context.Context, begun func()) {
+		t.flood(busy, 64, begun, func() error { return t.readPast(busy) })
 	}},
-	{overtakenWriter, "overtaken", true, func(t *handTxn, busy context.Context) {
+	{overtakenWriter, "overtaken", true, func(t *handTxn, busy context.Context, begun func()) {
 		// A store that takes each refusal for a sign of a slow client waits longer and longer for it.
 		for range overtakings {
 			ts := t.timestamp()
 			if t.err != nil || t.readPast(busy) != nil || !t.commitAt(ts, callTimeout) {
 				break
 			}
+			begun()
 		}
-		<-busy.Done()
 	}},
-	{endlessWriter, "endless-ttl", true, func(_ *handTxn, busy context.Context) { <-busy.Done() }},
-	{endlessWriter, "endless-ttl", false, func(_ *handTxn, busy context.Context) { <-busy.Done() }},
+	{endlessWriter, "endless-ttl", true, func(_ *handTxn, _ context.Context, begun func()) { begun() }},
+	{endlessWriter, "endless-ttl", false, func(_ *handTxn, _ context.Context, begun func()) { begun() }},
 }
 
 func (w *Witness) plays(writer string) bool { return slices.Contains(w.cfg.Hostile, writer) }
@@ -104,7 +107,7 @@ func (c *crowd) harass() {
 		})
 	}
 	if w.plays(pileUpWriter) {
-		c.every(1, 12*time.Second, w.pileUp)
+		c.every(1, 12*time.Second, func(ctx context.Context, dice *rand.Rand) { _ = w.pileUp(ctx, dice) })
 	}
 	if w.plays(distantWriter) {
 		c.every(1, time.Second, func(ctx context.Context, dice *rand.Rand) { _ = w.commitFromAfar(ctx, dice) })
@@ -113,7 +116,7 @@ func (c *crowd) harass() {
 		c.every(1, time.Second, func(ctx context.Context, dice *rand.Rand) {
 			busy, cancel := context.WithTimeout(ctx, upTo(dice, maxHold))
 			defer cancel()
-			w.hold(ctx, busy, dice, pick(dice, holders...))
+			_ = w.hold(ctx, busy, dice, pick(dice, holders...), func() {})
 		})
 	}
 }
@@ -157,15 +160,22 @@ func (w *Witness) ownKeys(dice *rand.Rand, kind string) []mutation {
 	return []mutation{{w.keys.lonely(dice) + own, w.value(dice, 0)}, {key: w.keys.key("register") + own}}
 }
 
-// hold lets h loose on locks that never expire. Unless it has committed, it is rolled
-// back in the end, as an operator would do, so that the whole store can be read.
-func (w *Witness) hold(ctx, busy context.Context, dice *rand.Rand, h holder) {
+// hold lets h loose on locks that never expire, and returns an error if its attack did not begin. Unless
+// it has committed, it is rolled back in the end, as an operator would do, so that the whole store can be read.
+func (w *Witness) hold(ctx, busy context.Context, dice *rand.Rand, h holder, begun func()) error {
+	err := errNoTimestamp
 	w.byHand(ctx, h.kind, w.ownKeys(dice, h.kind), h.pushable, func(t *handTxn) {
 		t.slack = endlessTTL
 		t.pin()
 		t.prewrite(t.mutations...)
+		var struck atomic.Bool
 		if t.err == nil {
-			h.hold(t, busy)
+			h.hold(t, busy, func() { struck.Store(true); begun() })
+		}
+		if err = nil; struck.Load() {
+			<-busy.Done()
+		} else {
+			err = cmp.Or(t.err, errors.New("none of its requests had the effect that it is after"))
 		}
 		if t.record.Outcome == history.Committed {
 			return
@@ -176,15 +186,36 @@ func (w *Witness) hold(ctx, busy context.Context, dice *rand.Rand, h holder) {
 			return err == nil && refusalIn(reply).GetRetryable() == ""
 		}, func() {})
 	})
+	return err
+}
+
+// struckSince returns an error unless one of the writers that attack over and over has done so since a time.
+func (w *Witness) struckSince(writer string, since time.Duration) error {
+	struck := false
+	w.Update(func(h *history.History) {
+		if writer == futureWriter {
+			struck = slices.ContainsFunc(h.Forgeries, func(f history.Forgery) bool { return f.Call >= since })
+			return
+		}
+		struck = slices.ContainsFunc(h.Txns, func(t history.Txn) bool {
+			return t.Call >= since && (t.Kind == writer || writer == outOfTurnWriter && len(t.Strays) > 0)
+		})
+	})
+	if !struck {
+		return errors.New("none of its transactions got that far")
+	}
+	return nil
 }
 
 // flood has n clients repeat a request until busy ends, and then commits.
-func (t *handTxn) flood(busy context.Context, n int, request func() error) {
+func (t *handTxn) flood(busy context.Context, n int, answered func(), request func() error) {
 	var clients sync.WaitGroup
 	for range n {
 		clients.Go(func() {
 			for busy.Err() == nil {
-				if request() != nil {
+				if request() == nil {
+					answered()
+				} else {
 					sleep.For(busy, retryPause)
 				}
 			}
@@ -206,7 +237,7 @@ func (t *handTxn) readPast(ctx context.Context) error {
 
 // commitFromAfar plays an honest client whose commit timestamps are always stale when they arrive.
 func (w *Witness) commitFromAfar(ctx context.Context, dice *rand.Rand) error {
-	err := errors.New("the oracle gave no timestamp")
+	err := errNoTimestamp
 	w.byHand(ctx, distantWriter, w.ownKeys(dice, distantWriter), true, func(t *handTxn) {
 		t.roundTrip, t.slack = distantRoundTrip, callTimeout
 		t.prewrite(t.mutations...)

@@ -69,6 +69,7 @@ func (w *Witness) interleave(ctx context.Context, dice *rand.Rand, load bulkLoad
 		prewritten := sync.OnceFunc(prewrites.Done)
 		clients.Go(func() {
 			defer prewritten()
+			refusals[client] = errNoTimestamp
 			w.byHand(ctx, load.kind, mutations, true, func(t *handTxn) {
 				t.slack = largeTTL
 				t.prewriteInBatches()

@@ -36,3 +36,13 @@ func (w *Witness) AwaitCheckpoint(what string) bool {
 		return nil
 	})
 }
+
+// checkpoint returns the highest of those standing consumers that wait for every range.
+func (w *Witness) checkpoint() (highest history.TS) {
+	for _, c := range w.standing {
+		if _, checkpoint := c.position(); c.Covers(w.keys.all()) {
+			highest = max(highest, checkpoint)
+		}
+	}
+	return highest
+}

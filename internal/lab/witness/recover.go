@@ -60,7 +60,7 @@ func (w *Witness) outliveCheckpoints() bool {
 		// An earlier attempt's locks may still be there, so each has keys of its own.
 		own := fmt.Sprintf("/long/%s/%d", w.cfg.Process, w.serial.Add(1))
 		mutations := []mutation{{w.keys.hot(0) + own, w.value(dice, 0)}, {w.keys.plain(plainKeys-1) + own, w.value(dice, 0)}}
-		err := errors.New("the oracle gave no timestamp")
+		err := errNoTimestamp
 		w.byHand(ctx, "outlive", mutations, true, func(t *handTxn) {
 			t.slack = 2 * w.cfg.Patience
 			t.prewrite(t.mutations...)

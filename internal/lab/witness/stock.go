@@ -197,6 +197,9 @@ func (w *Witness) recordRead(read history.Read) {
 
 func (w *Witness) timestamp(ctx context.Context) (history.TS, error) {
 	ts, err := w.db.GetOracle().GetTimestamp(ctx, &oracle.Option{TxnScope: oracle.GlobalTxnScope})
+	for seen := w.newest.Load(); seen < ts && !w.newest.CompareAndSwap(seen, ts); {
+		seen = w.newest.Load()
+	}
 	return history.TS(ts), err
 }
 

@@ -3,8 +3,10 @@ package witness
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
-	"sync/atomic"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/tikv/client-go/v2/txnkv"
@@ -20,12 +22,13 @@ const (
 	pulseKeys = 8
 	// It comes back to the same keys only when any locks that it left have long expired.
 	pulseKeySets = 256
-	// A siege lasts twice as long as a writer may hold the checkpoint. On a slow machine
-	// it lasts for enough pulses instead, since those are the checker's clock.
+	// Once every attack has begun, a siege lasts twice as long as a writer may hold the
+	// checkpoint. On a slow machine it lasts for enough pulses instead.
 	siegeTime, siegePulses = 4 * time.Second, 40
-	// The machine's own delays are measured by how far naps of this length overrun.
-	napTime  = 10 * time.Millisecond
-	calmPoll = 250 * time.Millisecond
+	// Between two glances lies a nap. The machine's own delays are measured by how far
+	// naps overrun, beyond what they do on an idle one.
+	napTime, napSlack = 10 * time.Millisecond, 2 * time.Millisecond
+	calmPoll          = 250 * time.Millisecond
 )
 
 // A Trial is a steady load of honest writers, with a control client among them
@@ -35,8 +38,10 @@ type Trial struct {
 	stop context.CancelFunc
 	db   *txnkv.Client // The control client's own, so that it queues behind nobody.
 	calm func(*history.History, history.Interval) bool
-	// awake is when the latest nap ended, and starved what naps have overrun by since the last pulse.
-	awake, starved atomic.Int64
+
+	mu        sync.Mutex
+	glances   []history.Glance // Since the last pulse.
+	glancedAt time.Duration
 }
 
 // BeginTrial starts the load, records a baseline of so many pulses, and then adds
@@ -49,13 +54,17 @@ func (w *Witness) BeginTrial(baseline int, calm func(*history.History, history.I
 	if err != nil {
 		return nil, fmt.Errorf("open the control client: %w", err)
 	}
+	w.catchUp("checkpoints advance before the trial")
 	t := &Trial{crowd: crowd{w: w}, db: db, calm: calm}
 	t.ctx, t.stop = context.WithCancel(w.life)
 	began, dice := w.Now(), w.dice()
-	t.awake.Store(int64(began))
+	t.glancedAt = began
 	t.Go(func() {
 		for sleep.For(t.ctx, napTime) {
-			t.noteStarvation()
+			runtime.Gosched() // A timer jumps the queue in which the other clients wait.
+			t.mu.Lock()
+			t.glances = append(t.glances, t.glance())
+			t.mu.Unlock()
 		}
 	})
 	t.Go(func() {
@@ -92,27 +101,24 @@ func (t *Trial) pulse(dice *rand.Rand, keySet int) {
 		}
 		return ms, nil
 	})
-	pulse.Interval, pulse.Committed, pulse.Checkpoint = w.Since(call), err == nil, w.checkpoint()
-	t.noteStarvation() // After a long delay, the pulse may wake before the nap does.
-	pulse.Starved = time.Duration(t.starved.Swap(0))
+	t.mu.Lock()
+	last := t.glance()
+	pulse.Glances, t.glances = t.glances, nil
+	t.mu.Unlock()
+	pulse.Call, pulse.Return, pulse.Committed = call, last.At, err == nil
+	pulse.Starved, pulse.Checkpoint = last.Starved, last.Checkpoint
 	w.Update(func(h *history.History) { h.Pulses = append(h.Pulses, pulse) })
 }
 
-// noteStarvation is due at least once a nap. Any more time than that was lost to the machine.
-func (t *Trial) noteStarvation() {
-	now := t.w.Now()
-	gap := now - time.Duration(t.awake.Swap(int64(now)))
-	t.starved.Add(int64(max(gap-napTime, 0)))
-}
-
-// checkpoint returns the highest of those standing consumers that wait for every range.
-func (w *Witness) checkpoint() (highest history.TS) {
-	for _, c := range w.standing {
-		if _, checkpoint := c.position(); c.Covers(w.keys.all()) {
-			highest = max(highest, checkpoint)
-		}
+// glance is due at least once a nap. Any more time than that was lost to the machine. It needs t.mu.
+func (t *Trial) glance() history.Glance {
+	g := history.Glance{Newest: history.TS(t.w.newest.Load()), At: t.w.Now(), Checkpoint: math.MaxUint64}
+	g.Starved, t.glancedAt = max(g.At-t.glancedAt-napTime-napSlack, 0), g.At
+	for _, c := range t.w.standing {
+		_, checkpoint := c.position()
+		g.Checkpoint = min(g.Checkpoint, checkpoint)
 	}
-	return highest
+	return g
 }
 
 // awaitPulses waits for n more. Each ends within pulseTimeout, however the cluster fares.
@@ -126,41 +132,76 @@ func (t *Trial) awaitPulses(n int) {
 	}
 }
 
+// record waits for the pulse that has the phase's last glances.
 func (t *Trial) record(phase history.Phase, began time.Duration) {
 	phase.Interval = t.w.Since(began)
+	t.awaitPulses(1)
 	t.w.Update(func(h *history.History) { h.Phases = append(h.Phases, phase) })
+}
+
+// A siege is a phase in which every attack must happen.
+type siege struct {
+	w     *Witness
+	mu    sync.Mutex
+	phase history.Phase
+}
+
+// mount repeats an attack until it has happened, and notes it if patience runs out first.
+func (s *siege) mount(writer string, attack func(context.Context) error) {
+	if err := s.w.insist(attack); err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.phase.Missed = append(s.phase.Missed, writer+": "+brief(err))
+	}
 }
 
 // Besiege lets all the hostile writers loose at once. No fault may be in force.
 // The siege ends when the checkpoint has passed whatever they left behind.
 func (t *Trial) Besiege() {
-	w, began, phase := t.w, t.w.Now(), history.Phase{Kind: history.Siege}
-	ctx, cancel := context.WithTimeout(w.life, w.cfg.Patience)
+	w, began, s := t.w, t.w.Now(), &siege{w: t.w, phase: history.Phase{Kind: history.Siege}}
+	ctx, cancel := context.WithTimeout(w.life, 2*w.cfg.Patience) // The attacks have the first half to begin.
 	defer cancel()
 	busy, relent := context.WithCancel(ctx)
 	hostile := &crowd{w: w, ctx: busy}
 	hostile.breakProtocol()
+	var beginning sync.WaitGroup
 	for _, h := range w.holders() {
-		dice := w.dice()
-		hostile.Go(func() { w.hold(ctx, busy, dice, h) })
+		beginning.Add(1)
+		dice, begun := w.dice(), sync.OnceFunc(beginning.Done)
+		hostile.Go(func() {
+			defer begun()
+			s.mount(h.kind, func(context.Context) error { return w.hold(ctx, busy, dice, h, begun) })
+		})
 	}
 	if dice := w.dice(); w.plays(largeWriter) {
-		hostile.Go(func() { phase.LockedBytes, _ = w.interleave(ctx, dice, manyLocks) })
+		hostile.Go(func() {
+			s.mount(largeWriter, func(ctx context.Context) (err error) {
+				s.phase.LockedBytes, err = w.interleave(ctx, dice, manyLocks)
+				return err
+			})
+		})
 	}
 	if dice := w.dice(); w.plays(pileUpWriter) {
-		hostile.Go(func() { w.pileUp(ctx, dice) })
+		hostile.Go(func() { s.mount(pileUpWriter, func(ctx context.Context) error { return w.pileUp(ctx, dice) }) })
 	}
 	if dice := w.dice(); w.plays(distantWriter) {
 		hostile.Go(func() {
 			w.Await("a distant client commits", func(ctx context.Context) error { return w.commitFromAfar(ctx, dice) })
 		})
 	}
+	for _, writer := range []string{outOfTurnWriter, futureWriter, hotKeyWriter} {
+		if w.plays(writer) {
+			s.mount(writer, func(context.Context) error { return w.struckSince(writer, began) })
+		}
+	}
+	beginning.Wait()
+	until := w.Now() + siegeTime
 	t.awaitPulses(siegePulses)
-	sleep.For(ctx, began+siegeTime-w.Now())
+	sleep.For(busy, until-w.Now())
 	relent()
 	hostile.Wait()
 	w.catchUp("checkpoints pass the hostile writers")
-	t.record(phase, began)
+	t.record(s.phase, began)
 }
 
 // FillStores is a siege by the largest transactions that the stores allow, if the witness plays

@@ -76,6 +76,7 @@ type Witness struct {
 	serial  atomic.Uint64 // Numbers values, lineages and dice.
 	calm    atomic.Bool   // Once set, consumers stop stalling and hanging up.
 	horizon atomic.Uint64 // The last that control showed.
+	newest  atomic.Uint64 // The highest timestamp that the oracle has given.
 	ledger  ledger
 
 	standing []*consumer // The first is the anchor, which reads everything.

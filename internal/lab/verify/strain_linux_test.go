@@ -1,0 +1,43 @@
+package verify
+
+import (
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestAStoppedProcessIsExcusedNothing(t *testing.T) {
+	spinner := exec.Command("sh", "-c", "while :; do :; done")
+	if err := spinner.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = spinner.Process.Kill(), spinner.Wait() }()
+	pid := spinner.Process.Pid
+	if err := spinner.Process.Signal(syscall.SIGSTOP); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := syscall.Wait4(pid, nil, syscall.WUNTRACED, nil); err != nil {
+		t.Fatal(err)
+	}
+	const interval = 200 * time.Millisecond
+	time.Sleep(interval) // It tells its parent before it leaves its core.
+	before := threadsOf(pid)
+	time.Sleep(interval)
+	if lost := lostBetween(before, threadsOf(pid), interval); lost != 0 {
+		t.Errorf("it lost %s to the machine", lost)
+	}
+}
+
+func TestThreadsThatWaitSideBySideLoseTheTimeOnlyOnce(t *testing.T) {
+	const second = time.Second
+	for want, after := range map[time.Duration]map[string]threadTimes{
+		0:          {"a": {ran: second}, "new": {waited: second}},
+		second / 4: {"a": {waited: second / 8}, "b": {waited: second / 8}},
+		second / 2: {"a": {second / 2, second / 2}, "b": {second / 2, second / 2}},
+	} {
+		if got := lostBetween(map[string]threadTimes{"a": {}, "b": {}}, after, second); got != want {
+			t.Errorf("%v lost %s, want %s", after, got, want)
+		}
+	}
+}

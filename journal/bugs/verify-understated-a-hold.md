@@ -1,0 +1,19 @@
+# `verify` understated how long the checkpoint was held
+
+**Symptom.** It reported 0.11 s for a checkpoint that was 14.6 s old, and passed.
+
+**Cause.** There were four. A pulse that got no timestamp was covered by any checkpoint. A commit that succeeded counted for 100 ms at most. The best consumer was judged,
+and only when a pulse ended. And a hostile writer whose first prewrite was refused did not attack, in silence.
+
+**Fix.** The clients note every 10 ms the lowest checkpoint of all standing consumers, and the newest timestamp. A checkpoint dates from when it or a later timestamp was first seen.
+The age is by the wall clock, less the greater of two measures of a busy machine: the clients' naps' overruns, and the nodes' mean wait for a core or the disk's for a sync.
+Each attack is repeated until the stores have taken it, the siege's four seconds begin only then, and one that never happens fails `no-writer-holds`.
+
+**What it found.** The readers of the capture node with 8 MiB of disk were 4 to 7 s behind on two cores, where the other node's were under 2. A value of 4 MiB puts a gap in
+its log, which it reads from the stores in small slices. That is a known issue now, and the trial gives that node the usual budgets. So `largest` no longer meets the tiny ones.
+
+**Tried.** Taking the worst node's wait, and not the mean, excused 6.0 of those 7.0 s.
+
+**Left.** Nodes that starve each other count as a busy machine too. On two cores a half to two thirds of the time is left out, so read the full age there.
+
+**Tests.** `TestNoWriterHoldsSeesAHoldThatComesWith`, three more bad histories in `TestEveryCheckerRejectsBadHistories`, and `TestAStoppedProcessIsExcusedNothing`. In `TestChecksOfTimeAllowFor`, a slow machine must now have been measured.
