@@ -53,6 +53,9 @@ Two of the three runs of `verify` failed on starved cores, with no wrong answer.
 With five stores on three (seed 648430942), the checkpoint was held for 8 s, the largest transactions outlived the retention, and calm did not return in a minute.
 Run side by side on starved cores, `3b47792` failed both too. But only `a3507d1` could not get the largest transactions their locks within the retention, in two runs of two, and that may be a cost of the fixes.
 
+It was not. On two starved cores both versions took about 5 s to lock 100 MB (4.7 and 5.2 s before, 4.9 and 5.0 after). Beside `verify`'s own clients that takes over 15 s, which is its retention, and both refuse a prewrite
+from below the horizon. `verify` now holds history meanwhile. Its [proxies share the clients' process](bugs/verifys-own-writer-cut-the-nodes-off.md), which is how a starved run can cost control its quorum.
+
 ## Where the check was wrong
 
 - Under TLS it first gave attacker and victim one certificate on one host. That is [one writer](../docs/guarantees.md#who-may-end-a-lock), so the attacker tore commits and used up the victim's reserve. With a certificate of its own it could do neither.

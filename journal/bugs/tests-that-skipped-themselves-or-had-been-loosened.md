@@ -12,4 +12,5 @@
 
 **Cost.** About a minute of `make test` on two cores.
 
-**Left.** The overloaded subscriber keeps its slices of a second, [for the reasons given](the-overload-test-depended-on-its-seed.md). The test of the benchmark's script still skips itself without `curl`.
+**Left.** The writer `largest` still plays only in the longer runs. We put it back, and on two cores with two busy loops its ten consumers were 20 s behind, of which the machine
+accounted for 17: that is [the known issue](large-transactions-committed-together.md), and would fail the suite by chance. The overloaded subscriber keeps its slices of a second, [for the reasons given](the-overload-test-depended-on-its-seed.md). The test of the benchmark's script still skips itself without `curl`.

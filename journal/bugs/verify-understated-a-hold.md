@@ -6,7 +6,7 @@
 and only when a pulse ended. And a hostile writer whose first prewrite was refused did not attack, in silence.
 
 **Fix.** The clients note every 10 ms the lowest checkpoint of all standing consumers, and the newest timestamp. A checkpoint dates from when it or a later timestamp was first seen.
-The age is by the wall clock, less the greater of two measures of a busy machine: the clients' naps' overruns, and the nodes' mean wait for a core or the disk's for a sync.
+The age is by the wall clock, less the greater of two measures of a busy machine: the clients' naps' overruns, and the wait for a core (the nodes' mean, or its own) or for the disk.
 Each attack is repeated until the stores have taken it, the siege's four seconds begin only then, and one that never happens fails `no-writer-holds`.
 
 **What it found.** The readers of the capture node with 8 MiB of disk were 4 to 7 s behind on two cores, where the other node's were under 2. A value of 4 MiB puts a gap in

@@ -50,7 +50,8 @@ type Glance struct {
 // A Strain says how much of an interval the machine took from the nodes. They follow each other without overlap.
 type Strain struct {
 	Interval
-	// Lost is how long the nodes waited for a core on average, or how long the disk was overdue with a sync if that is more.
+	// Lost is the greatest of how long the nodes waited for a core on average, how long the
+	// process that carries their traffic did, and how long the disk was overdue with a sync.
 	Lost time.Duration
 }
 

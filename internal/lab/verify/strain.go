@@ -18,7 +18,7 @@ const (
 	usualSync = 20 * time.Millisecond
 )
 
-// watchStrain records what the machine takes from the nodes, until ctx ends. It asks only the
+// watchStrain records what the machine takes from the nodes and from this process, until ctx ends. It asks only the
 // kernel, so a node that hangs, sleeps or spins on a core of its own is excused nothing.
 func watchStrain(ctx context.Context, r *history.Recorder, dir string, nodes []*cluster.Node) error {
 	probe, err := os.CreateTemp(dir, "sync-")
@@ -27,7 +27,7 @@ func watchStrain(ctx context.Context, r *history.Recorder, dir string, nodes []*
 	}
 	defer os.Remove(probe.Name())
 	defer probe.Close()
-	threads := make([]map[string]threadTimes, len(nodes))
+	own, threads := threadsOf(os.Getpid()), make([]map[string]threadTimes, len(nodes))
 	for began := r.Now(); sleep.For(ctx, strainInterval); {
 		syncing := r.Now()
 		if _, err := probe.WriteAt([]byte{0}, 0); err != nil {
@@ -42,7 +42,9 @@ func watchStrain(ctx context.Context, r *history.Recorder, dir string, nodes []*
 			threads[i] = threadsOf(n.PID())
 			strain.Lost += lostBetween(before, threads[i], strain.Return-began) / time.Duration(len(nodes))
 		}
-		strain.Lost = max(strain.Lost, strain.Return-syncing-usualSync)
+		before := own
+		own = threadsOf(os.Getpid())
+		strain.Lost = max(strain.Lost, lostBetween(before, own, strain.Return-began), strain.Return-syncing-usualSync)
 		r.Update(func(h *history.History) { h.Strains = append(h.Strains, strain) })
 		began = strain.Return
 	}

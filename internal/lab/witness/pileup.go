@@ -170,7 +170,7 @@ func (w *Witness) volley(ctx context.Context, shots []shot) (replies []any, err 
 	sending.Go(func() {
 		var batch tikvpb.BatchCommandsRequest
 		for i, s := range shots {
-			_ = tikvrpc.SetContext(s.request, place.Meta, place.Leader) // It knows these kinds.
+			tikvrpc.AttachContext(s.request, kvrpcpb.Context{RegionId: place.Meta.Id, RegionEpoch: place.Meta.RegionEpoch, Peer: place.Leader})
 			batch.Requests, batch.RequestIds = append(batch.Requests, s.request.ToBatchCommandsRequest()), append(batch.RequestIds, uint64(i))
 			if len(batch.Requests) == volleyBatch || i == len(shots)-1 {
 				if stream.Send(&batch) != nil { // Recv says why.

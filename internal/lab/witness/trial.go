@@ -214,6 +214,8 @@ func (t *Trial) FillStores() {
 	ctx, cancel := context.WithTimeout(w.life, w.cfg.Patience)
 	defer cancel()
 	var err error
+	// The run's retention is seconds, where a real one is hours. A starved machine needs longer to write and read so much.
+	defer w.pin()()
 	phase.LockedBytes, err = w.interleave(ctx, w.dice(), largestAllowed)
 	w.Expect("transactions at the limit get their locks", err)
 	w.catchUp("checkpoints pass the largest transactions")
