@@ -12,8 +12,9 @@ Each attack is repeated until the stores have taken it, the siege's four seconds
 **What it found.** The readers of the capture node with 8 MiB of disk were 4 to 7 s behind on two cores, where the other node's were under 2. A value of 4 MiB puts a gap in
 its log, which it reads from the stores in small slices. That is a known issue now, and the trial gives that node the usual budgets. So `largest` no longer meets the tiny ones.
 
-**Tried.** Taking the worst node's wait, and not the mean, excused 6.0 of those 7.0 s.
+**Tried.** Taking the worst node's wait, and not the mean, excused 6.0 of those 7.0 s. The kernel's count alone excused three quarters of the time on cores that were a quarter idle, since
+waking a core counts as waiting: so only waits with no idle core count. And the consumers took up to 2 s to check 100 MB of JSON, so in the trial they read ahead, and note a checkpoint as it arrives.
 
-**Left.** Nodes that starve each other count as a busy machine too. On two cores a half to two thirds of the time is left out, so read the full age there.
+**Left.** Nodes that starve each other count as a busy machine too. On two cores up to four fifths of the time are left out, so read the full age there.
 
 **Tests.** `TestNoWriterHoldsSeesAHoldThatComesWith`, three more bad histories in `TestEveryCheckerRejectsBadHistories`, and `TestAStoppedProcessIsExcusedNothing`. In `TestChecksOfTimeAllowFor`, a slow machine must now have been measured.

@@ -3,8 +3,10 @@ package verify
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -28,7 +30,7 @@ func watchStrain(ctx context.Context, r *history.Recorder, dir string, nodes []*
 	defer os.Remove(probe.Name())
 	defer probe.Close()
 	own, threads := threadsOf(os.Getpid()), make([]map[string]threadTimes, len(nodes))
-	for began := r.Now(); sleep.For(ctx, strainInterval); {
+	for began, idle := r.Now(), idleTime(); sleep.For(ctx, strainInterval); {
 		syncing := r.Now()
 		if _, err := probe.WriteAt([]byte{0}, 0); err != nil {
 			return err
@@ -44,11 +46,39 @@ func watchStrain(ctx context.Context, r *history.Recorder, dir string, nodes []*
 		}
 		before := own
 		own = threadsOf(os.Getpid())
-		strain.Lost = max(strain.Lost, lostBetween(before, own, strain.Return-began), strain.Return-syncing-usualSync)
+		wasIdle, length := idle, strain.Return-began
+		idle = idleTime()
+		strain.Lost = forWantOfCores(max(strain.Lost, lostBetween(before, own, length)), idle-wasIdle, length)
+		strain.Lost = max(strain.Lost, strain.Return-syncing-usualSync)
 		r.Update(func(h *history.History) { h.Strains = append(h.Strains, strain) })
 		began = strain.Return
 	}
 	return nil
+}
+
+// forWantOfCores returns how much of some waiting was the machine's doing. Threads also wait for
+// idle cores to wake, so none counts if the cores were idle for the whole interval between them.
+func forWantOfCores(waited, idle, interval time.Duration) time.Duration {
+	return time.Duration(float64(waited) * min(max(1-float64(idle)/float64(interval), 0), 1))
+}
+
+// idleTime sums how long the cores that this process may use have been idle.
+func idleTime() (idle time.Duration) {
+	const jiffy = 10 * time.Millisecond
+	status, _ := os.ReadFile("/proc/self/status")
+	_, mask, _ := strings.Cut(string(status), "Cpus_allowed:")
+	mask, _, _ = strings.Cut(mask, "\n")
+	allowed, known := new(big.Int).SetString(strings.ReplaceAll(strings.TrimSpace(mask), ",", ""), 16)
+	stat, _ := os.ReadFile("/proc/stat")
+	for line := range strings.Lines(string(stat)) {
+		var core, busy int
+		var asleep, onDisk time.Duration
+		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d", &core, &busy, &busy, &busy, &asleep, &onDisk)
+		if all := strings.HasPrefix(line, "cpu "); known && err == nil && !all && allowed.Bit(core) == 1 {
+			idle += (asleep + onDisk) * jiffy
+		}
+	}
+	return idle
 }
 
 // threadTimes are how long a thread has had a core, and how long it has waited for one.

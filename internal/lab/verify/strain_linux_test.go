@@ -41,3 +41,12 @@ func TestThreadsThatWaitSideBySideLoseTheTimeOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingBesideAnIdleCoreIsNotExcused(t *testing.T) {
+	const second = time.Second
+	for idle, want := range map[time.Duration]time.Duration{0: second / 2, second / 2: second / 4, second: 0, 20 * second: 0} {
+		if got := forWantOfCores(second/2, idle, second); got != want {
+			t.Errorf("with cores idle for %s, %s was excused, want %s", idle, got, want)
+		}
+	}
+}

@@ -34,6 +34,7 @@ type consumer struct {
 	mu         sync.Mutex
 	lineage    string
 	checkpoint history.TS
+	arrived    history.TS // The highest checkpoint that has come, though the changes before it may not be checked yet.
 }
 
 func (w *Witness) anchorName() string { return "verify-" + w.cfg.Process }
@@ -106,6 +107,12 @@ func (c *consumer) position() (lineage string, checkpoint history.TS) {
 	return c.lineage, c.checkpoint
 }
 
+func (c *consumer) noteArrival(checkpoint history.TS) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.arrived = max(c.arrived, checkpoint)
+}
+
 // follow reads a new lineage until ctx ends, or the feed ends or refuses it.
 func (c *consumer) follow(ctx context.Context) history.Ending {
 	c.mu.Lock()
@@ -145,6 +152,7 @@ func (c *consumer) connect(ctx context.Context) history.Conn {
 			c.mu.Lock()
 			c.checkpoint = e.TS
 			c.mu.Unlock()
+			c.noteArrival(e.TS)
 		}
 		conn.Events = append(conn.Events, e)
 		if c.sleepy && oneIn(c.dice, stallEvery+stallEveryBulk*c.w.cfg.Bulk) && !c.w.calm.Load() {
@@ -159,7 +167,7 @@ func (c *consumer) connect(ctx context.Context) history.Conn {
 		if conn.Node == "" {
 			conn.Node = pick(c.dice, c.w.cfg.Capture...)
 		}
-		err = c.w.readHTTP(ctx, &conn, receive)
+		err = c.w.readHTTP(ctx, &conn, receive, c.noteArrival)
 	}
 	if conn.Return = c.w.Now(); err != nil {
 		conn.Error = brief(err)

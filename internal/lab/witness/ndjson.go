@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,9 +20,12 @@ import (
 // heartbeat, before the consumer tries another.
 const maxSilence = 3 * time.Second
 
+// maxLinesAhead has room for the largest transactions.
+const maxLinesAhead = 4 * maxTxnKeys
+
 // readHTTP reads the feed as a user with no library would, and fills in how the
-// connection began and ended.
-func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func(history.Event)) error {
+// connection began and ended. arrived may hear of a checkpoint before receive does.
+func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func(history.Event), arrived func(history.TS)) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+conn.Node+"/v1/feed?"+feedQuery(conn.Request).Encode(), nil)
@@ -44,8 +48,14 @@ func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func
 		return fmt.Errorf("the header Rangefeed-From: %w", err)
 	}
 	conn.Accepted, conn.From, conn.LastHistory = true, history.TS(from), resp.Header.Get("Rangefeed-History")
-	for lines := bufio.NewReader(watched{resp.Body, silence}); ; {
-		text, err := lines.ReadBytes('\n')
+	lines := &lineReader{from: bufio.NewReader(watched{resp.Body, silence})}
+	defer lines.wait()
+	defer hangUp()
+	for {
+		if w.calm.Load() {
+			lines.readAhead(arrived)
+		}
+		text, err := lines.next()
 		if err != nil {
 			return err
 		}
@@ -60,6 +70,53 @@ func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func
 			conn.Ending = history.Garbled
 			return fmt.Errorf("the line %.100q: %w", text, err)
 		}
+	}
+}
+
+// A lineReader can read ahead of its caller. Checking a hundred megabytes of JSON takes
+// seconds, and the trial must not take that for a hold of the checkpoint.
+type lineReader struct {
+	from  *bufio.Reader
+	ahead chan []byte
+	err   error // Why ahead was closed.
+}
+
+// readAhead begins to, unless it has begun, and tells arrived of each checkpoint as it comes.
+func (r *lineReader) readAhead(arrived func(history.TS)) {
+	if r.ahead != nil {
+		return
+	}
+	r.ahead = make(chan []byte, maxLinesAhead)
+	go func() {
+		defer close(r.ahead)
+		for {
+			var text []byte
+			if text, r.err = r.from.ReadBytes('\n'); r.err != nil {
+				return
+			}
+			var l line
+			if bytes.HasPrefix(text, []byte(`{"type":"checkpoint"`)) && json.Unmarshal(text, &l) == nil {
+				arrived(l.TS)
+			}
+			r.ahead <- text
+		}
+	}()
+}
+
+func (r *lineReader) next() ([]byte, error) {
+	if r.ahead == nil {
+		return r.from.ReadBytes('\n')
+	}
+	if text, ok := <-r.ahead; ok {
+		return text, nil
+	}
+	return nil, r.err
+}
+
+// wait follows the end of the connection.
+func (r *lineReader) wait() {
+	for open := r.ahead != nil; open; {
+		_, open = <-r.ahead
 	}
 }
 

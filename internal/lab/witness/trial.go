@@ -115,8 +115,9 @@ func (t *Trial) glance() history.Glance {
 	g := history.Glance{Newest: history.TS(t.w.newest.Load()), At: t.w.Now(), Checkpoint: math.MaxUint64}
 	g.Starved, t.glancedAt = max(g.At-t.glancedAt-napTime-napSlack, 0), g.At
 	for _, c := range t.w.standing {
-		_, checkpoint := c.position()
-		g.Checkpoint = min(g.Checkpoint, checkpoint)
+		c.mu.Lock()
+		g.Checkpoint = min(g.Checkpoint, c.arrived)
+		c.mu.Unlock()
 	}
 	return g
 }
