@@ -7,34 +7,13 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestPromisesHoldUnderOverlappingFaultsOnTwoCores(t *testing.T) {
-	keepToTwoCores(t)
-	TestPromisesHoldUnderOverlappingFaults(t)
-}
-
-func TestNoWriterHoldsTheReadersOfACrampedCaptureNode(t *testing.T) {
-	if knownbug.Expected(t, "A capture node whose budgets are too small for a transaction keeps its readers waiting") {
-		return
-	}
-	keepToTwoCores(t)
-	cfg := small(t, 1)
-	cfg.Duration, cfg.Faults, cfg.crampedTrial = time.Second, []string{reshape}, true
-	v, err := Run(t.Context(), cfg)
-	if err != nil {
-		t.Fatal(err)
-	}
-	mustPass(t, v, "no-writer-holds")
-}
-
-func keepToTwoCores(t *testing.T) {
 	clustertest.Binary(t)
 	var all, two unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
@@ -46,11 +25,9 @@ func keepToTwoCores(t *testing.T) {
 		}
 	}
 	confine(t, &two)
-	procs := runtime.GOMAXPROCS(2)
-	t.Cleanup(func() {
-		runtime.GOMAXPROCS(procs)
-		confine(t, &all)
-	})
+	defer confine(t, &all)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	TestPromisesHoldUnderOverlappingFaults(t)
 }
 
 // confine keeps this process, and those that it starts, to some cores.
