@@ -29,7 +29,7 @@ func TestAnotherCertificateCannotCommitPartOfATransaction(t *testing.T) {
 	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs(), Certs: c.AdminCerts})
 	check(t, err)
 	defer admin.Close()
-	tg := target{t, c, db, admin}
+	tg := target{T: t, cluster: c, db: db, admin: admin}
 	tg.insist("split", func(ctx context.Context) error { return admin.Split(ctx, []byte("m")) })
 	path, err := c.Issue(certs.Identity{Role: certs.Writer, Name: "impostor"})
 	check(t, err)

@@ -51,14 +51,17 @@ func openClient(t *testing.T, c *cluster.Cluster) *txnkv.Client {
 
 func startTarget(t *testing.T) target { return startTargetWith(t) }
 
-// atBothLimits runs a test on stores with the default limits on locks, and on ones whose operator has raised them.
+// startRoomyTarget has stores whose operator has raised their limits on locks.
+func startRoomyTarget(t *testing.T) target {
+	tg := startTargetWith(t, "--max-txn-keys", "1000000", "--max-txn-size", "256MiB")
+	tg.maxTxnKeys, tg.maxTxnBytes = 1_000_000, 256<<20
+	return tg
+}
+
+// atBothLimits runs a test at the default limits on locks, and at raised ones.
 func atBothLimits(t *testing.T, name string, test func(*testing.T, target)) {
 	t.Run(name, func(t *testing.T) { test(t, startTarget(t)) })
-	t.Run(name+", with raised limits", func(t *testing.T) {
-		tg := startTargetWith(t, "--max-txn-keys", "1000000", "--max-txn-size", "256MiB")
-		tg.maxTxnKeys, tg.maxTxnBytes = 1_000_000, 256<<20
-		test(t, tg)
-	})
+	t.Run(name+", with raised limits", func(t *testing.T) { test(t, startRoomyTarget(t)) })
 }
 
 func startTargetWith(t *testing.T, storeArgs ...string) target {
