@@ -2,6 +2,7 @@ package tikv
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -369,5 +370,32 @@ func TestACrowdThatIsShedWaitsLongerOnlyIfItsRequestsAllowThat(t *testing.T) {
 		if got := RefusalHold(least, stated.patience(), c.crowds, 1); got != c.want {
 			t.Errorf("%+v: it is held for %s", c, got)
 		}
+	}
+}
+
+func TestAFloodOfPrewritesThatMustBeginAgainIsToldSoLate(t *testing.T) {
+	const prewrites, why = 2 * promptBurst, "there is no room"
+	s := newStore()
+	s.limits.RefusalDelay = time.Second
+	s.keep = func(req *replica.Request) bool {
+		req.Done(txn.BeginAgain(errors.New(why)), nil)
+		return true
+	}
+	began, prompt := time.Now(), 0
+	stream := send(t, s.client(t), times(prewrites, putOf(k, k)))
+	for answered := 0; answered < prewrites; {
+		replies, err := stream.Recv()
+		check(t, err)
+		for _, r := range replies.Responses {
+			if refusals := r.GetPrewrite().GetErrors(); len(refusals) != 1 || !strings.Contains(refusals[0].Retryable, why) {
+				t.Fatalf("a prewrite got %v", r)
+			}
+		}
+		if answered += len(replies.Responses); time.Since(began) < s.limits.RefusalDelay-time.Millisecond {
+			prompt = answered
+		}
+	}
+	if prompt > promptBurst+promptPerSecond {
+		t.Fatalf("%d were answered at once", prompt)
 	}
 }
