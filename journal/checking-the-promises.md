@@ -54,7 +54,8 @@ With five stores on three (seed 648430942), the checkpoint was held for 8 s, the
 Run side by side on starved cores, `3b47792` failed both too. But only `a3507d1` could not get the largest transactions their locks within the retention, in two runs of two, and that may be a cost of the fixes.
 
 It was not. On two starved cores both versions took about 5 s to lock 100 MB (4.7 and 5.2 s before, 4.9 and 5.0 after). Beside `verify`'s own clients that takes over 15 s, which is its retention, and both refuse a prewrite
-from below the horizon. `verify` now holds history meanwhile. Its [proxies share the clients' process](bugs/verifys-own-writer-cut-the-nodes-off.md), which is how a starved run can cost control its quorum.
+from below the horizon. `verify` now holds history meanwhile. Its [proxies share the clients' process](bugs/verifys-own-writer-cut-the-nodes-off.md), which is one way in which a starved run costs control its quorum.
+That it was so for seed 361836736 is not proved: on three cores, with no faults but reshaping, that seed now passed, and the oracle never changed.
 
 ## Where the check was wrong
 

@@ -10,7 +10,7 @@ overtaken their timestamp, or a late copy of the request could commit there afte
 | | Before | After |
 |---|---|---|
 | Cores to spare | 2.35 s | 1.00 s |
-| Starved | 5.3; 5.4; 5.5 s | 1.6; 1.9; 2.1; 2.3; 2.5; 2.9; **3.2; 3.6; 3.8; 3.8; 3.8** s |
+| Starved | 5.3; 5.4; 5.5 s | 1.5 to 2.9 s in twelve runs, **3.1 to 3.8 s in seven, and 6.4 s in one** |
 
 **Cost.** A large commit may wait, for up to five seconds for each that is ahead of it. If its time to live passes meanwhile, a reader may roll it back.
 
