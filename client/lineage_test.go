@@ -283,6 +283,19 @@ func TestCoverPicksOneWholeSetOfShards(t *testing.T) {
 	}
 }
 
+func TestCoverKeepsToTheTimelineOfTheBestNode(t *testing.T) {
+	node := func(index uint32, timeline uint64) captureNode {
+		return captureNode{shard: Partition{Index: index, Of: 2}, timeline: timeline}
+	}
+	nodes := []captureNode{node(0, 7), node(1, 8), node(0, 8), node(1, 7)}
+	if got := cover(nodes[:3], Partition{}); got != nil {
+		t.Errorf("without a whole set of that timeline, it picks %v", got)
+	}
+	if got := cover(nodes, Partition{}); !slices.Equal(got, []captureNode{nodes[0], nodes[3]}) {
+		t.Errorf("it picks %v", got)
+	}
+}
+
 func FuzzBatchFromTheNetwork(f *testing.F) {
 	a := record(11, "a", "1")
 	for _, m := range []*pb.FeedBatch{

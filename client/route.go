@@ -23,6 +23,7 @@ const (
 type captureNode struct {
 	address    string
 	shard      Partition // Of is at least 1.
+	timeline   uint64
 	checkpoint Timestamp
 	suspect    bool
 }
@@ -31,13 +32,16 @@ type captureNode struct {
 // keys of p. The shards are all of one count, so while that count is being
 // changed the old set serves until the new one is whole. It returns nil if no
 // set is whole.
+//
+// All are in the first node's timeline. A position is checked by only one shard, and
+// any other might be a node of a restored copy, which has the same cluster id.
 func cover(nodes []captureNode, p Partition) []captureNode {
 	for _, first := range nodes {
 		// A hash can leave i by n and j by m only if i and j agree by gcd(n, m).
 		common := gcd(max(p.Of, 1), first.shard.Of)
 		var picked []captureNode
 		for _, n := range nodes {
-			if n.shard.Of == first.shard.Of && n.shard.Index%common == p.Index%common &&
+			if n.timeline == nodes[0].timeline && n.shard.Of == first.shard.Of && n.shard.Index%common == p.Index%common &&
 				!slices.ContainsFunc(picked, func(o captureNode) bool { return o.shard == n.shard }) {
 				picked = append(picked, n)
 			}
@@ -181,7 +185,7 @@ func (c *Client) describe(ctx context.Context, address string, keys *pb.FeedKeys
 	if shard.Of = max(shard.Of, 1); shard.Index >= shard.Of {
 		return captureNode{}, &nodeError{address, fmt.Errorf("the node claims shard %d/%d, which cannot exist", shard.Index, shard.Of)}
 	}
-	return captureNode{address, shard, Timestamp(reply.GetCheckpoint()), c.suspect(address)}, nil
+	return captureNode{address, shard, reply.GetTimeline(), Timestamp(reply.GetCheckpoint()), c.suspect(address)}, nil
 }
 
 // Shards returns one partition for each of capture's shards. Together they are

@@ -852,7 +852,10 @@ type FeedNode struct {
 	// The other capture nodes that it has heard of.
 	Peers []string `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
 	// 0 until it has heard from control.
-	ClusterId     uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The current one. Shards of different timelines must not be merged, since
+	// one may belong to a restored copy of the cluster.
+	Timeline      uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +921,13 @@ func (x *FeedNode) GetPeers() []string {
 func (x *FeedNode) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *FeedNode) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
 	}
 	return 0
 }
@@ -1439,7 +1449,7 @@ const file_feed_proto_rawDesc = "" +
 	"\vawait_peers\x18\x02 \x01(\bR\n" +
 	"awaitPeers\x12\x1f\n" +
 	"\vknown_peers\x18\x03 \x03(\tR\n" +
-	"knownPeers\"\xac\x01\n" +
+	"knownPeers\"\xc8\x01\n" +
 	"\bFeedNode\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x121\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x1e\n" +
@@ -1448,7 +1458,8 @@ const file_feed_proto_rawDesc = "" +
 	"checkpoint\x12\x14\n" +
 	"\x05peers\x18\x04 \x03(\tR\x05peers\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\x04R\tclusterId\"\x10\n" +
+	"cluster_id\x18\x05 \x01(\x04R\tclusterId\x12\x1a\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x10\n" +
 	"\x0eFeedNowRequest\"!\n" +
 	"\x0fFeedNowResponse\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\"\xaf\x01\n" +
