@@ -19,7 +19,7 @@ If a start itself needs the damaged bytes, the store can serve nothing, and reti
 That still gave up the last good copy if the other two had damage that no read had met. Now control has every other store read all blocks of its tables and files of values, past both caches,
 and each range must be *led* by one that has done so since the damage was found. A sound follower would not do, since it may lack commits that only a damaged leader could send it.
 So control moves leaders off damaged stores. The mark holds the date of the damage, so that a store that keeps ending does not make the others begin again.
-The check compares checksums itself. Pebble's own searches a bad block for a flipped bit, which took 33 s for a block of 1 MiB. An ordinary read of such a block still waits for that search before the store ends.
+The check compares checksums itself. Pebble's own searches a bad block for a flipped bit, which took 33 s for a block of 1 MiB. An ordinary read stalled the store for as long, so now each block of 64 KiB or more is checked as it is read, at the cost of a second checksum.
 A store that finds damage in this way marks itself and goes on serving. Damage that arises after the check is a second fault, as is damage to a Raft log, which only a start reads.
 
 **Cost.** A start reads the manifest twice. A damaged store that is needed takes 5 s longer to start, and two that stop together cost their ranges those 5 s.
@@ -27,4 +27,4 @@ For each damaged store, all others read their disks once. The damaged one is rep
 
 **Tests.** `TestAStoreWithADamagedTableSetsItsDataAsideAndRejoins`, `TestADamagedStoreServesItsOtherKeysWhileARangeNeedsIt`, `TestAStoreTooDamagedToStartAfterAPowerCutRejoins`,
 `TestDamagedStoresRejoinOneAfterTheOtherAndLoseNothing`, `TestADamagedStoreKeepsARangeWhoseOtherStoresAreDamagedToo` and `TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet` in `internal/store`,
-`TestLeadersLeaveDamagedStoresUnlessAllAreDamaged` in `internal/control/placement`, and `TestADamagedTableOrFileOfValuesMarksItsDirectory` and `TestACheckFindsDamageAnywhereInATableOrAFileOfValues` in `internal/store/engine`.
+`TestLeadersLeaveDamagedStoresUnlessAllAreDamaged` in `internal/control/placement`, and `TestADamagedTableOrFileOfValuesMarksItsDirectory`, `TestAReadOfALargeBadBlockIsFatalAtOnce` and `TestACheckFindsDamageAnywhereInATableOrAFileOfValues` in `internal/store/engine`.

@@ -73,9 +73,7 @@ func (e *Pebble) checkFile(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	// Pebble would search a bad block for a flipped bit, which takes half a minute for each MiB.
 	var data []byte
-	summer := block.Checksummer{Type: block.ChecksumTypeCRC32c}
 	for _, b := range blocks {
 		if b.Length == 0 {
 			continue
@@ -85,9 +83,19 @@ func (e *Pebble) checkFile(ctx context.Context, name string) error {
 		if err := readable.ReadAt(ctx, data, int64(b.Offset)); err != nil {
 			return err
 		}
-		if summer.Checksum(data[:b.Length], data[b.Length]) != binary.LittleEndian.Uint32(data[b.Length+1:]) {
-			return fmt.Errorf("%w: the block at byte %d fails its checksum", pebble.ErrCorruption, b.Offset)
+		if err := checkBlock(data, int64(b.Offset)); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// checkBlock takes a block with its trailer. Pebble's own check would search a
+// bad one for a flipped bit, which takes half a minute for each MiB.
+func checkBlock(data []byte, offset int64) error {
+	end, summer := len(data)-block.TrailerLen, block.Checksummer{Type: block.ChecksumTypeCRC32c}
+	if summer.Checksum(data[:end], data[end]) != binary.LittleEndian.Uint32(data[end+1:]) {
+		return fmt.Errorf("%w: the block at byte %d fails its checksum", pebble.ErrCorruption, offset)
 	}
 	return nil
 }

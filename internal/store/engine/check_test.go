@@ -95,3 +95,46 @@ func TestAMarkKeepsItsFirstDate(t *testing.T) {
 		}
 	}
 }
+
+// Pebble would first search the block for a flipped bit, for minutes, while the store answered nobody.
+func TestAReadOfALargeBadBlockIsFatalAtOnce(t *testing.T) {
+	t.Parallel()
+	for pattern, separateFrom := range map[string]int{"*.blob": 1 << 10, "*.sst": 8 << 20} {
+		ended := make(chan error, 1)
+		cfg := PebbleConfig{Dir: t.TempDir(), Log: slog.Default(), Sizes: Sizes{SeparateValueBytes: separateFrom}, Fatal: func(err error) {
+			select {
+			case ended <- err:
+			default:
+			}
+		}}
+		e, err := OpenPebble(cfg)
+		check(t, err)
+		value := make([]byte, 4<<20)
+		_, _ = rand.Read(value)
+		e.Set(rowKey(0), value)
+		e.Sync()()
+		check(t, errors.Join(e.DB().Flush(), e.Close())) // So that nothing is cached.
+		paths, _ := filepath.Glob(filepath.Join(cfg.Dir, pattern))
+		data, err := os.ReadFile(paths[0])
+		check(t, err)
+		data[len(data)/2] ^= 1
+		check(t, os.WriteFile(paths[0], data, 0o600))
+
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			if e, err := OpenPebble(cfg); err == nil { // The start may read the block too.
+				_, _ = Get(e, rowKey(0))
+				_ = e.Close()
+			}
+		})
+		select {
+		case err = <-ended:
+		case <-time.After(10 * time.Second):
+			t.Fatalf("the read of %s has not ended", pattern)
+		}
+		if marked, _ := Marked(vfs.Default, cfg.Dir); !errors.Is(err, ErrDamagedTable) || !marked {
+			t.Errorf("the read of %s has ended with %v, and has left a mark: %t", pattern, err, marked)
+		}
+		reader.Wait()
+	}
+}

@@ -147,7 +147,32 @@ func (fs tableFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasSuffix(name, ".blob") {
 		fs.e.must(readFooter(fs.FS, name))
 	}
-	return fs.FS.Open(name, opts...)
+	f, err := fs.FS.Open(name, opts...)
+	if err == nil && (strings.HasSuffix(name, ".blob") || strings.HasSuffix(name, ".sst")) {
+		f = checkedFile{f, name, fs.e}
+	}
+	return f, err
+}
+
+// largeBlockBytes is the size from which Pebble would take seconds to report a bad block.
+const largeBlockBytes = 64 << 10
+
+// A checkedFile checks large blocks before Pebble does. Each read of a local table
+// or file of values is of its footer, which is small, or of exactly one block.
+type checkedFile struct {
+	vfs.File
+	name string
+	e    *Pebble
+}
+
+func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if err == nil && n >= largeBlockBytes {
+		if err = checkBlock(p, offset); err != nil {
+			f.e.must(fmt.Errorf("%s: %w", f.name, err))
+		}
+	}
+	return n, err
 }
 
 func readFooter(files vfs.FS, name string) error {
