@@ -189,8 +189,17 @@ func (n *Node) Restart() error {
 	return n.Start()
 }
 
-// Pause freezes the node. Its connections stay open and fall silent.
-func (n *Node) Pause() { n.current().signal(syscall.SIGSTOP) }
+// Pause freezes the node, and waits until all of its threads have stopped. Its connections stay open and fall silent.
+func (n *Node) Pause() {
+	n.BeginPause()
+	for p, began := n.current(), time.Now(); p.running() && !stopped(p.cmd.Process.Pid) && time.Since(began) < stopGrace; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// BeginPause does not wait, so that several nodes can be frozen in one moment.
+// The node runs on until one of its threads has taken the signal, which on a busy machine can take long.
+func (n *Node) BeginPause() { n.current().signal(syscall.SIGSTOP) }
 
 // Resume wakes a paused node.
 func (n *Node) Resume() { n.current().signal(syscall.SIGCONT) }

@@ -52,7 +52,7 @@ func (t *turn) rackLoss() error {
 	return t.own(nodes, func() (err error) {
 		lost := time.Now()
 		for _, v := range nodes {
-			v.Pause() // Also before a kill, so that all fall silent in the same moment.
+			v.BeginPause() // Also before a kill, so that all fall silent in the same moment.
 			defer v.Resume()
 		}
 		if way == "killed" {

@@ -138,7 +138,7 @@ func (r *round) copyDisks(ctx context.Context) error {
 		r.cluster.Stop()
 	case Frozen:
 		for _, n := range nodes {
-			n.Pause()
+			n.BeginPause()
 			defer n.Resume()
 		}
 		time.Sleep(pauseLag)
@@ -170,7 +170,7 @@ func (r *round) restore(killed func()) (captures string, _ error) {
 		captures, stopped = "left running", restored
 	}
 	for _, n := range stopped {
-		n.Pause()
+		n.BeginPause()
 	}
 	for _, n := range stopped {
 		n.Kill()
