@@ -18,7 +18,13 @@ func TestEveryPreviousValueIsExactThroughSplitsLeaderChangesAndKilledNodes(t *te
 	}
 	// The feeds would be as exact if they looked up every value themselves.
 	sent := func(window int) float64 { return r.Windows[window].Roles["store"].Counters[sentValues] }
-	if sent(0) > 0 || sent(2) == 0 {
-		t.Errorf("the leaders sent %.0f values before anyone asked, and %.0f afterwards", sent(0), sent(2))
+	// One window is too short to go by: the consumers ask only once their checkpoints have
+	// reached it, and what a store does not report in time counts towards a later one.
+	var asked float64
+	for window := 2; window < len(r.Windows)-1; window++ {
+		asked += sent(window)
+	}
+	if sent(0) > 0 || asked == 0 {
+		t.Errorf("the leaders sent %.0f values before anyone asked, and %.0f afterwards", sent(0), asked)
 	}
 }
