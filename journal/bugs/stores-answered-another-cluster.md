@@ -25,6 +25,7 @@ For the same reason a copy admits a store that stopped when it was copied, and m
 A request that names neither a cluster nor a peer is served, since it has nothing to check. None of TiKV's clients sends one.
 
 **Cost.** After a new timeline, each client has one request refused for each range, and looks the range up again. A store that has not heard of the new timeline can open no connection to those that have.
+So while one is cut off from control, a peer that restarts waits for it, and the restart of a second peer stops their ranges until it is heard again.
 Two headers on each call between nodes. Stores of this version cannot be mixed with earlier ones.
 
 **Tests.** `TestAPushThatReachesAnotherClusterCannotUndoACommit`, `TestAWriteIsNotAcknowledgedByAStoreOfAnotherCluster`,
