@@ -33,6 +33,9 @@ func TestAlteredTables(t *testing.T) {
 	run("HistoryThatLacksOrRepeatsChangesGivesNoAnswer", "overpruned", historyAlteredAfterItsClose)
 	run("OldSnapshotReadsAWidenedTable", "plain", oldSnapshotOfAWidenedTable)
 	run("OldSnapshotIsRefusedANewColumn", "unfilled", oldSnapshotOfANewColumn)
+	run("OldSnapshotIsRefusedANewColumnOfAPartition", "parted", oldSnapshotOfAPartition)
+	run("ReaderCannotBorrowTheSinksRightsThroughItsTrigger", "borrowed", borrowedTrigger)
+	run("TransactionThatAddsAColumnOfItsOwnMayFillIt", "noted", ownColumnInASubtransaction)
 	run("RowThatIsAlteredByHandChangesNoAnswer", "hand", alteredByHand)
 	run("ResendMendsARowWhoseLastChangeIsGone", "gone", lastChangeIsGone)
 	run("ResendExcusesOnlyTimestampsAndOnlyOnce", "excused", resendExcusesLittle)
@@ -247,6 +250,8 @@ func oldSnapshotOfAWidenedTable(t billingTrial) {
 	}
 	t.declare("carrier: text", "amount: decimal(15,4)", "n: decimal(21,2)")
 	t.sync(1, "--drop plain_invoices.n")
+	t.declare("carrier: text", "amount: decimal(15,4)", "n: bigint") // The refusal has changed nothing.
+	t.sync(0, "")
 	t.declare("carrier: text", "amount: decimal(15,4)", "exact: decimal(21,2) from value.n")
 	t.sync(0, "", "--drop", "plain_invoices.n")
 	t.expectExact(end, t.closeOne())
@@ -272,6 +277,59 @@ func oldSnapshotOfANewColumn(t billingTrial) {
 		_, err := conn.Exec(t.Context(), `ROLLBACK; `+query)
 		must(t, err)
 	}
+}
+
+// The history is the user's own table, with partitions on two levels. A query that names one is planned without its parent's statistics.
+func oldSnapshotOfAPartition(t billingTrial) {
+	t.exec(t, `CREATE TABLE parted_invoices_changes (ts bigint, committed_at timestamptz, op text, key text, value json, before jsonb, before_ts bigint, replayed boolean) PARTITION BY RANGE (ts);
+		CREATE TABLE parted_year PARTITION OF parted_invoices_changes DEFAULT PARTITION BY RANGE (ts);
+		CREATE TABLE parted_month_with_a_name_that_leaves_no_room_for_any_suffix_123 PARTITION OF parted_year DEFAULT`)
+	t.sync(0, "")
+	t.write(1, invoiceOf("100"))
+	end := t.closeOne()
+	old := t.oldSnapshot("")
+	t.declare("carrier: text", "amount: decimal(12,2)", "net: decimal(12,2) from value.amount")
+	t.sync(0, "")
+	for _, table := range []string{"parted_invoices_changes", "parted_year", "parted_month_with_a_name_that_leaves_no_room_for_any_suffix_123"} {
+		query := `SELECT count(*), sum(net) FROM ` + table
+		if _, err := old.Exec(t.Context(), `SAVEPOINT before; `+query); err == nil || !strings.Contains(err.Error(), "40001") {
+			t.Errorf("%s under an old snapshot gave %v, and no serialization failure", query, err)
+		}
+		_, err := old.Exec(t.Context(), `ROLLBACK TO before`)
+		must(t, err)
+		sameRows(t, pairs(t, t.conn, query), map[string]string{"1": "100.00"})
+	}
+	t.expectExact(end, t.closeOne())
+}
+
+// The block's UPDATE is planned under the snapshot of its start, which lacks the column. A transaction that has written gets no other excuse.
+func ownColumnInASubtransaction(t billingTrial) {
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	old := t.oldSnapshot("")
+	t.exec(t, `DO $$ BEGIN
+		BEGIN ALTER TABLE noted_invoices ADD note text; EXCEPTION WHEN duplicate_column THEN NULL; END;
+		UPDATE noted_invoices SET note = 'paid';
+	END $$`)
+	if _, err := old.Exec(t.Context(), `LOCK noted_invoices; SELECT pg_current_xact_id(); SELECT note FROM noted_invoices`); err == nil || !strings.Contains(err.Error(), "40001") {
+		t.Errorf("an old snapshot gave %v, and no serialization failure", err)
+	}
+}
+
+// Any role may put the trigger's function on a temporary table, and give it a query of its own.
+func borrowedTrigger(t billingTrial) {
+	t.closeOne()
+	t.write(1, invoiceOf("100"))
+	end := t.lastChangesPeriodEnd()
+	t.exec(t, `CREATE ROLE borrowed_reader`)
+	_, err := t.connect(t).Exec(t.Context(), `SET ROLE borrowed_reader; SET rangefeed.writing = on;
+		CREATE TEMP TABLE bait AS SELECT 1 AS n;
+		CREATE TRIGGER bait AFTER UPDATE ON bait FOR EACH ROW EXECUTE FUNCTION borrowed_refuse_change('UPDATE public.borrowed_invoices_changes SET amount = 1 RETURNING true');
+		UPDATE bait SET n = 2`)
+	if err == nil || !strings.Contains(err.Error(), "permission denied") {
+		t.Errorf("a role without any rights altered the history, and got %v", err)
+	}
+	t.expectExact(end)
 }
 
 func TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll(test *testing.T) {

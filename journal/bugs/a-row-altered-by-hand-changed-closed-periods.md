@@ -8,4 +8,7 @@
 
 **Cost.** PostgreSQL tests that setting for each row that the sink writes. Rows from a backup need the setting. Whoever sets it, or disables the trigger, is trusted: the tables' owner could as well replace the functions.
 
+**A fault of the first fix.** The trigger's function ran with the sink's rights, and runs the query that it is given. Any role could put it on a temporary table, and so run anything as the sink: one without rights turned a bill of 100 into 1.
+It now runs with the caller's rights, so whoever prunes must be able to read the closed periods, as the guide's queries do anyway. `TestAlteredTables/ReaderCannotBorrowTheSinksRightsThroughItsTrigger` shows that.
+
 **Test.** `TestAlteredTables/RowThatIsAlteredByHandChangesNoAnswer`. The tests of what a close notices now use the setting to do their damage.

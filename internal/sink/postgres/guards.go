@@ -1,9 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5"
 )
 
 // writingSetting is on in the sessions that may change the sink's tables: its own, and one that restores a backup.
@@ -11,7 +15,8 @@ const writingSetting = "rangefeed.writing"
 
 // refuseChange is the body of the trigger on each table. An answer cannot hash all that it reads, so nobody else may
 // alter that. Its arguments are a query that compares the sink's columns of two rows, and the kind of the table.
-// TRUNCATE needs no trigger, since the marks show it.
+// TRUNCATE needs no trigger, since the marks show it. It must not run with the sink's rights,
+// because any role may put it on a table of its own, with any query.
 const refuseChange = `DECLARE
 	allowed boolean := false;
 BEGIN
@@ -39,13 +44,17 @@ const (
 // checkSnapshot is the body of a function that fails if its table has a column which the snapshot does not show.
 // That column would be null in every row. A query on a plain table runs nothing of the sink's, but the planner
 // evaluates the immutable parts of the table's statistics for each plan, and a new column discards all earlier plans.
-// An ALTER TABLE makes plans too, before its snapshot shows its own column.
+// The transaction that adds a column makes plans too, before its snapshot shows that column. It holds the table's lock, so
+// an alterer that has not ended is the caller, or one of its subtransactions. The shifts give that id of 32 bits its epoch.
 const checkSnapshot = `DECLARE
 	alterer xid := (SELECT xmax FROM pg_class WHERE oid = $1 AND pg_describe_object(tableoid, oid, relnatts + 1) IS NOT NULL);
+	own bigint;
 BEGIN
 	IF alterer IS NULL THEN
 		RETURN 0;
-	ELSIF EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND transactionid = alterer) THEN
+	END IF;
+	own := pg_current_xact_id_if_assigned()::text;
+	IF pg_xact_status((own + (alterer::text::bigint - own << 32 >> 32))::text::xid8) = 'in progress' THEN
 		RETURN 0;
 	END IF;
 	RAISE EXCEPTION 'the table % has been altered since this query or its transaction began', $1 USING ERRCODE = 'serialization_failure', HINT = 'Run it again.';
@@ -57,8 +66,8 @@ func (w *writer) planGuards(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	refuse, check := name{closed.schema, w.d.own.table + ownSuffixes["{refuse}"]}, name{closed.schema, w.d.own.table + ownSuffixes["{is_current}"]}
-	statements, err := w.planFunction(ctx, refuse.String()+"()", "trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp",
+	refuse, check := w.d.beside(closed, "{refuse}"), w.d.beside(closed, "{is_current}")
+	statements, err := w.planFunction(ctx, refuse.String()+"()", "trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp",
 		strings.ReplaceAll(refuseChange, "{closed}", closed.String()))
 	if err != nil {
 		return nil, err
@@ -88,13 +97,42 @@ func (w *writer) planGuards(ctx context.Context) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		statistics, err := w.planStatistics(ctx, r.name, check)
+		statistics, err := w.planStatistics(ctx, r.name, r.table+"_guard", check)
 		if err != nil {
 			return nil, err
 		}
 		statements = append(append(statements, trigger...), statistics...)
 	}
 	return statements, nil
+}
+
+// beside returns the name of one of the sink's own functions, in the schema of one of its own tables.
+func (d *Destination) beside(table name, placeholder string) name {
+	return name{table.schema, d.own.table + ownSuffixes[placeholder]}
+}
+
+// guardPartitions gives statistics to the partitions that the user has made, for the queries that name one.
+// Only those that are there when a column is added have rows that lack it, so other starts need no rights on them.
+func (w *writer) guardPartitions(ctx context.Context, table name) error {
+	closed, err := qualify(ctx, w.conn, w.d.own.plus(ownSuffixes["{closed}"]))
+	if err != nil {
+		return err
+	}
+	var partitions []name
+	var p name
+	rows, _ := w.conn.Query(ctx, `SELECT nspname::text, relname::text FROM pg_partition_tree($1::text::regclass)
+		JOIN pg_class c ON c.oid = relid JOIN pg_namespace n ON n.oid = relnamespace WHERE level > 0`, table.String())
+	if _, err := pgx.ForEachRow(rows, []any{&p.schema, &p.table}, func() error { partitions = append(partitions, p); return nil }); err != nil {
+		return err
+	}
+	for _, p := range partitions {
+		// Its own name may leave no room for a suffix.
+		statements, err := w.planStatistics(ctx, p, fmt.Sprintf("rangefeed_%016x_guard", xxhash.Sum64String(p.table)), w.d.beside(closed, "{is_current}"))
+		if err = cmp.Or(err, w.alter(ctx, statements)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *writer) planTrigger(ctx context.Context, table, function name, unchanged, kind string) ([]string, error) {
@@ -108,12 +146,12 @@ func (w *writer) planTrigger(ctx context.Context, table, function name, unchange
 		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %s(%s, '%s')`, table, writingSetting, function, literal(unchanged), kind)}, nil
 }
 
-func (w *writer) planStatistics(ctx context.Context, table, function name) ([]string, error) {
+func (w *writer) planStatistics(ctx context.Context, table name, called string, function name) ([]string, error) {
 	table, err := qualify(ctx, w.conn, table)
 	if err != nil {
 		return nil, err
 	}
-	statistics := table.plus("_guard")
+	statistics := name{table.schema, called}
 	var found bool
 	err = w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = $1::text::regclass AND stxname = $2)`, table.String(), statistics.table).Scan(&found)
 	if found || err != nil {
