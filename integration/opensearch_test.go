@@ -155,6 +155,28 @@ func TestOpenSearch(t *testing.T) {
 		sameRows(t, o.read(t, "again").rows, map[string]string{"a": `{"n":12}`})
 	})
 
+	t.Run("IndexThatKeepsOnlyPartsOfItsDocumentsIsRefused", func(t *testing.T) {
+		for name, source := range map[string]string{"lean": `{"includes":["key","value","rangefeed"]}`, "trimmed": `{"excludes":["value.total"]}`, "bare": `{"enabled":false}`} {
+			template := fmt.Appendf(nil, `{"index_patterns":["%s-storage"],"template":{"mappings":{"_source":%s}}}`, name, source)
+			must(t, o.call("PUT", "/_index_template/"+name, template, nil))
+			w, _, err := o.destination(t, name).Open(t.Context(), sink.Session{Name: "byhand", Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil }})
+			if err == nil {
+				w.Close()
+			}
+			if err == nil || !strings.Contains(err.Error(), "restricts _source") {
+				t.Errorf("with the source %s, the sink says %v", source, err)
+			}
+		}
+	})
+
+	// An earlier release took such an index.
+	t.Run("ReplayDoesNotSetBackADocumentWhoseSourceLacksItsTimestamp", func(t *testing.T) {
+		h := takeOver(t, o.destination(t, "untimed"), "only")
+		must(t, o.call("PUT", "/untimed-storage/_doc/a?version_type=external&version=20", []byte(`{"key":"a","deleted":false,"value":{"n":20}}`), nil))
+		must(t, h.apply(5, put(10, "a", `{"n":10}`)))
+		sameRows(t, o.read(t, "untimed").rows, map[string]string{"a": `{"n":20}`})
+	})
+
 	t.Run("ChangesAreSearchableWithoutACheckpoint", func(t *testing.T) {
 		h := takeOver(t, o.destination(t, "fresh"), "only")
 		must(t, h.Write(t.Context(), []client.Change{put(10, "load", `{}`)}))

@@ -135,7 +135,7 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	return sink.Fatal(fmt.Errorf("create the index %s%s with the alias %[1]s; choose a name that is free: %[3]w", t.Index, StorageSuffix, err))
 }
 
-// checkUnused refuses an index that is another sink's, or has documents of this partition.
+// checkUnused refuses an index that is another sink's, has documents of this partition, or would keep only parts of them.
 func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables.Table) error {
 	refuse := func(finding string) error {
 		return sink.Fatal(fmt.Errorf("the index %s%s %s; a snapshot cannot say which of its documents were deleted, so they could stay for ever: "+
@@ -146,6 +146,7 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 			Meta struct {
 				Sink string `json:"rangefeed_sink"`
 			} `json:"_meta"`
+			Source object `json:"_source"`
 		}
 	}
 	if err := d.call(ctx, http.MethodGet, storage(t)+"/_mapping", nil, &indexes); err != nil {
@@ -153,6 +154,10 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 	}
 	if owner := indexes[t.Index+StorageSuffix].Mappings.Meta.Sink; owner != "" && owner != s.Name {
 		return refuse(fmt.Sprintf("is kept by the sink %q", owner))
+	}
+	if len(indexes[t.Index+StorageSuffix].Mappings.Source) > 0 {
+		return sink.Fatal(fmt.Errorf("the mapping of the index %s%s restricts _source, from which the sink reads timestamps and fills in new columns; "+
+			"take that out of your template, and delete the index if it is empty or load a new one", t.Index, StorageSuffix))
 	}
 	return d.scroll(ctx, t, []string{"key", "key_base64"}, func(id string, doc document) error {
 		slot, isProgress := strings.CutPrefix(id, progressPrefix)

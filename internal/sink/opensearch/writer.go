@@ -215,7 +215,6 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 	var answer struct {
 		Docs []struct {
 			revision
-			Found  bool
 			Source document `json:"_source"`
 			Error  json.RawMessage
 		}
@@ -230,7 +229,9 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 		switch c := conflicts.changes[i]; {
 		case doc.Error != nil:
 			return fmt.Errorf("read the document of key %q: %.500s", c.Key, doc.Error)
-		case doc.Found && doc.Source.TS <= c.TS: // One that is not found was a later tombstone, and has been removed.
+		case doc.Source.TS == 0:
+			// It was a later tombstone, and has been removed. Or its source has no ts, and its version must decide.
+		case doc.Source.TS <= c.TS:
 			_, source, _ := bytes.Cut(conflicts.lines(i), []byte("\n"))
 			action := address(append(again.body, `{"index":{`...), c.Key)
 			again.add(c, fmt.Appendf(action, `,"if_seq_no":%d,"if_primary_term":%d}}`+"\n%s", doc.SeqNo, doc.Term, source))
