@@ -3,10 +3,12 @@ package kv_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/metrics"
 	"github.com/tikv/client-go/v2/txnkv"
 
@@ -29,6 +31,46 @@ func TestOneCallersDeadlineDoesNotCostTheStockClientItsRanges(t *testing.T) {
 	}
 	db, err := txnkv.NewClient(clustertest.Start(t, cluster.Config{}).ControlAddrs())
 	passDeadlines(t, db, err)
+}
+
+// The deadlines follow the time that a commit takes, so that many pass while the primary's commit is on its way.
+func TestACommitThatItsDeadlineInterruptsIsNeverSaidToHaveFailedIfItHappened(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{})
+	db, err := kv.Open(t.Context(), kv.Config{Control: c.ControlAddrs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	var failed [][]byte
+	for i, undetermined, limit := 0, 0, time.Millisecond; undetermined < 50; i++ {
+		key := fmt.Append(nil, "k", i)
+		txn, err := db.Begin()
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		err = errors.Join(txn.Set(key, key), txn.Commit(ctx))
+		cancel()
+		switch {
+		case i == 5000:
+			t.Fatalf("only %d outcomes were undetermined", undetermined)
+		case err == nil:
+			limit -= limit / 4
+			continue
+		case errors.Is(err, tikverr.ErrResultUndetermined):
+			undetermined++
+		default:
+			failed = append(failed, key)
+		}
+		limit += limit / 16
+	}
+	now, err := db.GetTimestamp(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if found, err := db.GetSnapshot(now).BatchGet(t.Context(), failed); err != nil || len(found) > 0 {
+		t.Errorf("of %d commits that were said to have failed, %d happened: %v", len(failed), len(found), err)
+	}
 }
 
 func passDeadlines(t *testing.T, db *txnkv.Client, err error) {
