@@ -58,6 +58,11 @@ type Kafka struct {
 // StartKafka starts a broker for the length of the test.
 func StartKafka(t testing.TB) *Kafka { return startKafka(t, kafkaExtras{}) }
 
+// StartKafkaWithACLs starts a broker that allows everything on a resource until that has an ACL.
+func StartKafkaWithACLs(t testing.TB) *Kafka {
+	return startKafka(t, kafkaExtras{properties: "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer\nallow.everyone.if.no.acl.found=true\n"})
+}
+
 // LoseRecords empties one partition of a topic while the broker is down, and leaves the topic's id as it is.
 func (k *Kafka) LoseRecords(topic string, partition int) {
 	files, err := filepath.Glob(filepath.Join(k.dir, "data", fmt.Sprint(topic, "-", partition), "0*"))

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -88,14 +89,17 @@ func newCheckpoint(t *topic, ts client.Timestamp, sum client.Sum, p client.Parti
 	}
 }
 
+// The first member of a change's line, and of a row's.
+const changeType, rowType = `"type":"change",`, `"type":"row",`
+
 // feedFormat is the lines of the HTTP feed, under the store's own keys.
 type feedFormat struct{ partition client.Partition }
 
 func (feedFormat) appendKey(dst []byte, _ *topic, key []byte) []byte { return append(dst, key...) }
 
 func (f feedFormat) owns(r *kgo.Record) bool {
-	if len(r.Key) > 0 {
-		return f.partition.Contains(r.Key)
+	if len(r.Key) > 0 { // Any other producer's key is in some partition too.
+		return f.partition.Contains(r.Key) && (bytes.HasPrefix(r.Value, []byte("{"+changeType)) || bytes.HasPrefix(r.Value, []byte("{"+rowType)))
 	}
 	var c checkpoint
 	return json.Unmarshal(r.Value, &c) == nil && c.Partition == partitionText(f.partition)
@@ -131,10 +135,10 @@ func (f feedFormat) checkpoint(t *topic, ts client.Timestamp, produce func(*kgo.
 // appendMembers appends the members, without braces, that the HTTP feed gives a change or a row.
 func appendMembers(dst []byte, c client.Change) []byte {
 	if c.Row {
-		dst = ndjson.AppendField(append(dst, `"type":"row",`...), "key", c.Key)
+		dst = ndjson.AppendField(append(dst, rowType...), "key", c.Key)
 		return ndjson.AppendField(append(dst, ','), "value", c.Value)
 	}
-	dst = strconv.AppendUint(append(dst, `"type":"change","ts":"`...), uint64(c.TS), 10)
+	dst = strconv.AppendUint(append(dst, changeType+`"ts":"`...), uint64(c.TS), 10)
 	if c.Delete {
 		return ndjson.AppendField(append(dst, `","op":"delete",`...), "key", c.Key)
 	}

@@ -76,6 +76,7 @@ func (w *writer) openPieces(ctx context.Context, admin *kadm.Client) (open []pie
 
 // isOwn reports whether a piece is from this partition of the sink. A transactional id gets another producer when
 // its epochs run out, or after a week without use. The coordinator then forgets the earlier one, and only its records tell.
+// A live producer whose transactional id this sink may not describe is not listed either.
 func (w *writer) isOwn(ctx context.Context, admin *kadm.Client, p piece) (own bool, err error) {
 	if own, known := w.ownProducers[p.producer]; known || p.topic == w.progressTopic(w.session.Partition.Index) {
 		return own || !known, nil
