@@ -10,11 +10,14 @@ The age is by the wall clock, less the greater of two measures of a busy machine
 Each attack is repeated until the stores have taken it, the siege's four seconds begin only then, and one that never happens fails `no-writer-holds`.
 
 **What it found.** The readers of the capture node with 8 MiB of disk were 4 to 7 s behind on two cores, where the other node's were under 2. A value of 4 MiB puts a gap in
-its log, which it reads from the stores in small slices. That is a known issue now, and the trial gives that node the usual budgets. So `largest` no longer meets the tiny ones.
+its log, which it reads from the stores in small slices. That is a known issue now, and the trial gives that node the usual budgets. `largest` still meets the tiny ones in
+`TestACrampedCaptureNodeDeliversTheLargestTransactions`, which must pass every check but that of the time.
 
 **Tried.** Taking the worst node's wait, and not the mean, excused 6.0 of those 7.0 s. The kernel's count alone excused three quarters of the time on cores that were a quarter idle, since
 waking a core counts as waiting: so only waits with no idle core count. And the consumers took up to 2 s to check 100 MB of JSON, so in the trial they read ahead, and note a checkpoint as it arrives.
 
-**Left.** Nodes that starve each other count as a busy machine too. On two cores up to four fifths of the time are left out, so read the full age there.
+**What the fix first broke.** A flood that took the nodes' cores was its own excuse, so a hold of 3.9 s among quick commits passed, which had failed before. The old clock, the control client's progress, is now the least that an age counts for.
 
-**Tests.** `TestNoWriterHoldsSeesAHoldThatComesWith`, three more bad histories in `TestEveryCheckerRejectsBadHistories`, and `TestAStoppedProcessIsExcusedNothing`. In `TestChecksOfTimeAllowFor`, a slow machine must now have been measured.
+**Left.** Nodes that starve each other count as a busy machine too, once commits take over 100 ms. On two cores up to four fifths of the time are then left out, so read the full age there.
+
+**Tests.** `TestNoWriterHoldsSeesAHoldThatComesWith`, five more bad histories in `TestEveryCheckerRejectsBadHistories`, and `TestAStoppedProcessIsExcusedNothing`. In `TestChecksOfTimeAllowFor`, a slow machine must now have been measured.

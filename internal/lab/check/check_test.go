@@ -204,6 +204,14 @@ var badHistories = []struct {
 		withTrial(calmMachine, held, calmMachine)(x)
 		withStrain(x, 4)
 	}},
+	{"no-writer-holds", "a flood takes the nodes' cores, but commits are quick and only the checkpoint is held", func(x *h.History) {
+		withTrial(calmMachine, heldFor(3900*time.Millisecond), calmMachine)(x)
+		withStrain(x, 2)
+	}},
+	{"no-writer-holds", "a flood takes the nodes' cores, and nothing commits for 3 s", func(x *h.History) {
+		withStall(3, 0)(x)
+		withStrain(x, 2)
+	}},
 	{"no-writer-holds", "an attack did not happen", func(x *h.History) {
 		withTrial(calmMachine, calmMachine, calmMachine)(x)
 		x.Phases[1].Missed = []string{"flood: its prewrite was shed"}

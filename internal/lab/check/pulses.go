@@ -10,7 +10,10 @@ import (
 
 // The two checks here are about time, and must not fail because the machine is busy.
 // So they take off the time for which it was seen to keep the clients or the nodes waiting, and no other.
+// But a flood also makes the nodes wait, and must not be its own excuse. See progressBetween.
 const (
+	maxPulseTime = 100 * time.Millisecond
+
 	// Promise 12 lets a writer hold the checkpoint for maxHold, and holdPerByte for what it has locked.
 	maxHold     = 2 * time.Second
 	holdPerByte = time.Second / 100e6
@@ -38,6 +41,21 @@ type sample struct {
 	wallAge time.Duration // The greatest, which may be of another moment.
 }
 
+// progressBetween returns the least that the time between the ends of two pulses counts for, whatever
+// the nodes waited for. A machine on which the control client commits could have moved the checkpoint too. A stall,
+// from the first pulse that fails to the end of the first that commits again, is excused only the clients' own waiting.
+func progressBetween(previous, p history.Pulse) time.Duration {
+	between := p.Return - previous.Return
+	if previous.Committed && p.Committed {
+		return min(between, maxPulseTime)
+	}
+	starved := p.Starved
+	for _, g := range p.Glances {
+		starved += g.Starved
+	}
+	return max(min(between, maxPulseTime), between-starved)
+}
+
 // samplesIn returns the pulses that overlap an interval. A checkpoint dates from the first glance
 // that found a later timestamp, or the checkpoint itself, so it ages even while the oracle is silent.
 // That compares timestamps only for their order, so the oracle's clock may be wrong or leap.
@@ -49,7 +67,14 @@ func samplesIn(h *history.History, within history.Interval) (samples []sample) {
 	var moments []moment
 	var clients time.Duration
 	first, nodes := 0, strainUpTo(h.Strains)
-	for _, p := range h.Pulses {
+	progress, uncovered := make([]time.Duration, len(h.Pulses)), 0 // The first is as of the end of each pulse.
+	for i, p := range h.Pulses {
+		if i > 0 {
+			progress[i] = progress[i-1] + progressBetween(h.Pulses[i-1], p)
+		}
+		for uncovered < i && h.Pulses[uncovered].TS <= p.Checkpoint {
+			uncovered++
+		}
 		s := sample{Pulse: p}
 		last := history.Glance{At: p.Return, Starved: p.Starved, Newest: p.TS, Checkpoint: p.Checkpoint}
 		for _, g := range append(slices.Clip(p.Glances), last) {
@@ -64,7 +89,11 @@ func samplesIn(h *history.History, within history.Interval) (samples []sample) {
 			}
 			then := moments[first]
 			wall, taken := now.At-then.At, max(now.clients-then.clients, now.nodes-then.nodes)
-			if counted := max(wall-taken, 0); counted >= s.age.counted {
+			counted := max(wall-taken, 0)
+			if g == last {
+				counted = max(counted, progress[i]-progress[uncovered])
+			}
+			if counted >= s.age.counted {
 				s.age = age{g, wall, counted}
 			}
 			s.wallAge = max(s.wallAge, wall)

@@ -92,7 +92,7 @@ func TestChecksOfTimeAllowFor(t *testing.T) {
 			x.Phases[2].Interval = when(x.Phases[1].Return, x.Pulses[len(x.Pulses)-1].Return)
 		},
 		"nodes that wait for a core half of the time": func(x *h.History) {
-			withTrial(calmMachine, heldFor(3900*time.Millisecond), calmMachine)(x)
+			withTrial(calmMachine, pace{pulses: 100, takes: 300 * time.Millisecond, behind: 13}, calmMachine)(x)
 			withStrain(x, 2)
 		},
 		"a second for each 100 MB": func(x *h.History) {
