@@ -9,6 +9,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/store/admission"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 const largeKeys = 5000
@@ -82,4 +83,66 @@ func TestWhoWaitsForALargeTransactionsTurn(t *testing.T) {
 		t.Fatal("a late copy of the commit that was refused went through")
 	}
 	second.commit("b", c.now())
+}
+
+// commitSoon commits a primary as TiKV's Go client does, and reports whether that succeeded in time. It calls meanwhile at each tick.
+func (t *client) commitSoon(limit time.Duration, meanwhile func()) bool {
+	t.Helper()
+	n := t.nodes[1]
+	a := n.submit(t.commitOf(t.primary, t.now()))
+	for began := t.now(); t.oracle.Sub(began) < limit; t.run(TickInterval) {
+		if meanwhile(); !a.done {
+			continue
+		}
+		if a.err == nil {
+			refusal := a.reply.(*kvrpcpb.CommitResponse).Error
+			if refusal == nil {
+				return true
+			}
+			if refusal.CommitTsExpired == nil {
+				t.Fatalf("after %s the commit got %v", t.oracle.Sub(began), refusal)
+			}
+		}
+		a = n.submit(t.commitOf(t.primary, t.now()))
+	}
+	return false
+}
+
+// keepTurn takes the turn, and returns a function that takes it anew every second. The
+// writer's transactions all have one start, and one of them never ends.
+func (c *rig) keepTurn() (keep func()) {
+	start := c.client().lock("h").start
+	var taken timestamp.TS
+	keep = func() {
+		if taken == 0 || c.oracle.Sub(taken) > time.Second {
+			taken = c.now()
+			tx := (&client{rig: c, start: start, ttl: time.Hour}).lockMany(fmt.Sprint("h", taken))
+			tx.commit(tx.primary, c.now())
+		}
+	}
+	keep()
+	return keep
+}
+
+func TestNoWriterKeepsALargeTransactionWaitingForEver(t *testing.T) {
+	c := newRig(t, 3)
+	honest := c.client().lockMany("a")
+	if !honest.commitSoon(12*time.Second, c.keepTurn()) {
+		t.Fatal("it is still waiting for its turn")
+	}
+}
+
+// TiKV's Go client gives a few thousand small rows three seconds, and sends no heartbeats for them.
+func TestALargeTransactionDoesNotExpireWhileItWaitsForItsTurn(t *testing.T) {
+	c := newRig(t, 3)
+	c.keepTurn()
+	honest := c.client()
+	honest.ttl = 3 * time.Second
+	honest.lockMany("a")
+	reader := func() {
+		c.nodes[1].submit(txn.CheckStatus(&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: []byte("a"), LockTs: uint64(honest.start), CurrentTs: uint64(c.now())}))
+	}
+	if !honest.commitSoon(6*time.Second, reader) {
+		t.Fatal("it is still waiting for its turn")
+	}
 }

@@ -13,6 +13,8 @@ const (
 	turnKeys, turnBytes = 4 << 10, 4 << 20
 	// maxTurn ends the turn of a transaction whose other locks are in a range without a quorum.
 	maxTurn = 5 * time.Second
+	// maxTurnWait is for all the turns ahead of a transaction together, since other writers may take any number.
+	maxTurnWait = 2 * maxTurn
 	// turnPoll is how often a commit that waits for its turn looks again.
 	turnPoll = 20 * time.Millisecond
 )
@@ -52,16 +54,21 @@ func (r *Range) largePrimary(locks []*lock) *lock {
 
 // inTurn returns granted, which commits the primary l, or else what to do until it is l's turn. Its
 // timestamp would grow stale meanwhile, so its client is sent for another as soon as a push has
-// overtaken it. A client that may not know to come again goes out of turn.
+// overtaken it. A client that may not know to come again goes out of turn, as does one that has waited too long.
 func (r *Range) inTurn(l *lock, commit timestamp.TS, granted Outcome) Outcome {
 	h := l.holder
 	if r.Turn.free(h.Start, r.Now) {
 		r.Turn.start, r.Turn.until = h.Start, r.Now+maxTurn
 		return granted
 	}
-	if !h.pushable {
+	if h.outOfTurnAt == 0 {
+		h.outOfTurnAt = r.Now + maxTurnWait
+	}
+	if !h.pushable || r.Now >= h.outOfTurnAt {
 		return granted
 	}
+	// Clients send no heartbeats for a transaction that they expect to be quick, so the commit stands for one.
+	h.ttlMillis = max(h.ttlMillis, uint64((max(r.Fence.Sub(h.Start), 0) + maxSilence).Milliseconds()))
 	r.push(l)
 	// It is not the client that is slow, so it earns no leeway when this timestamp is refused.
 	h.heardAt, h.refusedBelow = r.Now, max(h.refusedBelow, commit+1)
