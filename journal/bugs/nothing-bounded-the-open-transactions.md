@@ -13,7 +13,7 @@
 
 - A refusal that ends its transaction is held for up to 5 s in a crowd, if its request allows four times that. A crowd is now 512 held refusals, where it was 4,096. Beyond 1,000 a second, a store's own refusals of prewrites are held too.
 - Once a store has 4,096 open transactions, each writer may open only 64 more at a time. There is no bound on all writers together but the quota of locks, so none can use up another's share.
-  The part of their prewrites that the median writer is so refused counts as a delay for the oracle. One greedy writer among others therefore has nobody shed.
+  The part of their prewrites that the median writer is so refused counts as a delay for the oracle. Each [weighs as much as it opens](a-crowd-of-one-client-stopped-others.md).
 - No more entries are in flight than settled in the last 150 ms, and endings wait at twice that.
 - A lock is pushed once it trails the fence by 750 ms, or by as little as 500 while calls of pushes are slow.
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/shed"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
@@ -122,4 +123,72 @@ func TestRequestsThatEndNoLockDoNotComeBeforeTheCommitsOfOthers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACrowdedStoreTakesASmallTransactionHoweverItsKeysAreSpread(t *testing.T) {
+	c := newRig(t, 3)
+	var keys []string
+	for i := range 100 {
+		keys = append(keys, fmt.Sprintf("r%03d", i))
+	}
+	c.split(keys...)
+	c.open(greedy, 4096)
+	c.client().lock(keys...)
+}
+
+// Without certificates each connection is a writer, and TiKV's Go client has four.
+const hoarders, firstHoarder txn.Writer = 4, 10
+
+// hoard has a client crowd the store, and then use up the share of each of its connections. It returns those transactions.
+func (c *rig) hoard() (shares [hoarders][]*client) {
+	c.open(firstHoarder, 4096)
+	for w := range hoarders {
+		shares[w] = c.open(firstHoarder+w, 64)
+	}
+	return shares
+}
+
+// mustShedNobody has the hoarder ask for more, and another writer commit so many transactions in each tick.
+func (c *rig) mustShedNobody(others int, meanwhile func()) {
+	for range 30 {
+		meanwhile()
+		for w := range hoarders {
+			c.open(firstHoarder+w, 10)
+		}
+		for _, tx := range c.open(modest, others) {
+			tx.commit(tx.primary, c.now())
+		}
+		c.run(TickInterval)
+		if delay := c.nodes[1].host.Delay(); delay > shed.Target {
+			c.Fatalf("the store tells the oracle of a delay of %s", delay)
+		}
+	}
+}
+
+func TestAClientThatEndsNothingHasNobodyShed(t *testing.T) {
+	for _, others := range []int{0, 1} {
+		t.Run(fmt.Sprint(others, " other writers"), func(t *testing.T) {
+			c := newRig(t, 3)
+			c.hoard()
+			c.run(4 * time.Second)
+			c.mustShedNobody(others, func() {})
+		})
+	}
+}
+
+func TestAClientThatEndsLittleHasNobodyShed(t *testing.T) {
+	if knownbug.Expected(t, "A writer that crowds the stores can have everybody's transactions shed") {
+		return
+	}
+	c := newRig(t, 3)
+	shares := c.hoard()
+	c.run(4 * time.Second)
+	c.mustShedNobody(1, func() {
+		for w, open := range shares {
+			for _, tx := range open[:2] {
+				tx.commit(tx.primary, c.now())
+			}
+			shares[w] = open[2:]
+		}
+	})
 }

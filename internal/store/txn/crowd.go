@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -17,7 +18,7 @@ const (
 	crowdedTxns, keysPerTxn, writerTxns = 4096, 8, 64
 	// A writer's share of refusals is over about so many of its prewrites, and fades in about fadeTime.
 	shareMemory, fadeTime = 32, 200 * time.Millisecond
-	// A writer that has nothing open is forgotten after writerMemory.
+	// A writer that has nothing open is forgotten after writerMemory, and its weight fades in about that time.
 	writerMemory = 2 * time.Second
 )
 
@@ -41,10 +42,12 @@ type Crowd struct {
 type share struct {
 	opened  []opening
 	refused float64 // The part of its latest prewrites.
+	weight  float64 // How many transactions it has opened of late.
 	// These are when it last sent a prewrite, and when opened was last gone through.
 	askedAt, countedAt time.Duration
 }
 
+// An opening is a transaction, with the first range in which it was let in.
 type opening struct {
 	rangeID uint64
 	start   timestamp.TS
@@ -64,8 +67,7 @@ func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(ran
 		c.writers[w] = s
 	}
 	s.askedAt, s.refused = c.now, s.refused-s.refused/shareMemory
-	next := opening{t.led, e.start}
-	if slices.Contains(s.opened, next) {
+	if slices.ContainsFunc(s.opened, func(o opening) bool { return o.start == e.start }) {
 		return nil
 	}
 	if len(s.opened) >= writerTxns && s.countedAt != c.now {
@@ -76,7 +78,7 @@ func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(ran
 		s.refused += 1.0 / shareMemory
 		return BeginAgain(errCrowded)
 	}
-	s.opened = append(s.opened, next)
+	s.opened, s.weight = append(s.opened, opening{t.led, e.start}), s.weight+1
 	return nil
 }
 
@@ -87,22 +89,29 @@ func (s *share) dropEnded(q *Quota, tableOf func(rangeID uint64) *Table) {
 	})
 }
 
-// Tick returns the part of their prewrites that most writers are being refused.
+// Tick returns the part of their prewrites that most writers are being refused. Each counts by the transactions
+// that it opens, since connections and refusals cost it nothing. One share more counts as refused nothing,
+// so that a client that only sits on its locks has nobody shed, even while no other writes.
 func (c *Crowd) Tick(q *Quota, now time.Duration, tableOf func(rangeID uint64) *Table) (refused float64) {
-	fade := float64(fadeTime) / float64(fadeTime+now-c.now)
-	c.now = now
-	var shares []float64
+	fade := func(in time.Duration) float64 { return float64(in) / float64(in+now-c.now) }
+	var shares []*share
+	total := float64(writerTxns)
 	maps.DeleteFunc(c.writers, func(_ Writer, s *share) bool {
-		if s.refused *= fade; now-s.askedAt < writerMemory {
-			shares = append(shares, s.refused)
+		s.refused, s.weight = s.refused*fade(fadeTime), s.weight*fade(writerMemory)
+		if now-s.askedAt < writerMemory {
+			shares, total = append(shares, s), total+s.weight
 			return false
 		}
 		s.dropEnded(q, tableOf)
 		return len(s.opened) == 0
 	})
-	if len(shares) == 0 {
-		return 0
+	c.now = now
+	slices.SortFunc(shares, func(a, b *share) int { return cmp.Compare(b.refused, a.refused) })
+	var sum float64
+	for _, s := range shares {
+		if sum += s.weight; sum > total/2 {
+			return s.refused
+		}
 	}
-	slices.Sort(shares)
-	return shares[(len(shares)-1)/2]
+	return 0
 }
