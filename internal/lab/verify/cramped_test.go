@@ -15,6 +15,7 @@ import (
 func crampedRun(t *testing.T, patience time.Duration) Verdict {
 	cfg := small(t, 1)
 	cfg.Duration, cfg.Patience, cfg.Faults, cfg.Hostile, cfg.crampedTrial = time.Second, patience, nil, []string{"largest"}, true
+	cfg.Dir = t.TempDir()
 	v, err := Run(t.Context(), cfg)
 	if err != nil {
 		t.Fatal(err)
