@@ -16,7 +16,8 @@ its log, which it reads from the stores in small slices. That is a known issue n
 **Tried.** Taking the worst node's wait, and not the mean, excused 6.0 of those 7.0 s. The kernel's count alone excused three quarters of the time on cores that were a quarter idle, since
 waking a core counts as waiting: so only waits with no idle core count. And the consumers took up to 2 s to check 100 MB of JSON, so in the trial they read ahead, and note a checkpoint as it arrives.
 
-**What the fix first broke.** A flood that took the nodes' cores was its own excuse, so a hold of 3.9 s among quick commits passed, which had failed before. The old clock, the control client's progress, is now the least that an age counts for.
+**What the fix first broke.** A flood that took the nodes' cores was its own excuse, so a hold of 3.9 s among quick commits passed, which had failed before. The old measure, of the best consumer by the control client's progress, is now the least that an age counts for.
+Judging the worst consumer so failed a run on three cores, at 3.3 s. Its checkpoint was 13 s old there, and the capture nodes' at most about 7.
 
 **Left.** Nodes that starve each other count as a busy machine too, once commits take over 100 ms. On two cores up to four fifths of the time are then left out, so read the full age there.
 

@@ -42,8 +42,8 @@ type sample struct {
 }
 
 // progressBetween returns the least that the time between the ends of two pulses counts for, whatever
-// the nodes waited for. A machine on which the control client commits could have moved the checkpoint too. A stall,
-// from the first pulse that fails to the end of the first that commits again, is excused only the clients' own waiting.
+// the nodes waited for. A machine on which the control client commits could have moved the best consumer's checkpoint too.
+// A stall, from the first pulse that fails to the end of the first that commits again, is excused only the clients' own waiting.
 func progressBetween(previous, p history.Pulse) time.Duration {
 	between := p.Return - previous.Return
 	if previous.Committed && p.Committed {
@@ -72,7 +72,7 @@ func samplesIn(h *history.History, within history.Interval) (samples []sample) {
 		if i > 0 {
 			progress[i] = progress[i-1] + progressBetween(h.Pulses[i-1], p)
 		}
-		for uncovered < i && h.Pulses[uncovered].TS <= p.Checkpoint {
+		for uncovered < i && h.Pulses[uncovered].TS <= max(p.Checkpoint, p.Highest) {
 			uncovered++
 		}
 		s := sample{Pulse: p}

@@ -34,6 +34,8 @@ type Pulse struct {
 	Glances    []Glance      `json:",omitzero"`
 	Starved    time.Duration `json:",omitzero"`
 	Checkpoint TS
+	// Highest is the highest checkpoint at its end, of the standing consumers that wait for every range.
+	Highest TS `json:",omitzero"`
 }
 
 // A Glance is what the clients knew at one moment. They are taken by the clock, however the cluster fares.

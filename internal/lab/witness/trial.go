@@ -106,7 +106,7 @@ func (t *Trial) pulse(dice *rand.Rand, keySet int) {
 	pulse.Glances, t.glances = t.glances, nil
 	t.mu.Unlock()
 	pulse.Call, pulse.Return, pulse.Committed = call, last.At, err == nil
-	pulse.Starved, pulse.Checkpoint = last.Starved, last.Checkpoint
+	pulse.Starved, pulse.Checkpoint, pulse.Highest = last.Starved, last.Checkpoint, w.checkpoint()
 	w.Update(func(h *history.History) { h.Pulses = append(h.Pulses, pulse) })
 }
 
