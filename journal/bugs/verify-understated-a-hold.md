@@ -17,8 +17,8 @@ its log, which it reads from the stores in small slices. That is a known issue n
 waking a core counts as waiting: so only waits with no idle core count. And the consumers took up to 2 s to check 100 MB of JSON, so in the trial they read ahead, and note a checkpoint as it arrives.
 
 **What the fix first broke.** A flood that took the nodes' cores was its own excuse, so a hold of 3.9 s among quick commits passed, which had failed before. The old measure, of the best consumer by the control client's progress, is now the least that an age counts for.
-Judging the worst consumer so failed a run on three cores, at 3.3 s. Its checkpoint was 13 s old there, and the capture nodes' at most about 7.
 
 **Left.** Nodes that starve each other count as a busy machine too, once commits take over 100 ms. On two cores up to four fifths of the time are then left out, so read the full age there.
+The run with `largest` in `integration/faults` failed on three cores: the worst consumer was 13 s behind, of which 3.3 counted.
 
 **Tests.** `TestNoWriterHoldsSeesAHoldThatComesWith`, five more bad histories in `TestEveryCheckerRejectsBadHistories`, and `TestAStoppedProcessIsExcusedNothing`. In `TestChecksOfTimeAllowFor`, a slow machine must now have been measured.
