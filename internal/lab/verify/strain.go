@@ -71,11 +71,10 @@ func idleTime() (idle time.Duration) {
 	allowed, known := new(big.Int).SetString(strings.ReplaceAll(strings.TrimSpace(mask), ",", ""), 16)
 	stat, _ := os.ReadFile("/proc/stat")
 	for line := range strings.Lines(string(stat)) {
-		var core, busy int
-		var asleep, onDisk time.Duration
+		var core, busy, asleep, onDisk int
 		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d", &core, &busy, &busy, &busy, &asleep, &onDisk)
 		if all := strings.HasPrefix(line, "cpu "); known && err == nil && !all && allowed.Bit(core) == 1 {
-			idle += (asleep + onDisk) * jiffy
+			idle += time.Duration(asleep+onDisk) * jiffy
 		}
 	}
 	return idle
