@@ -35,6 +35,9 @@ The cost is a longer `history` for such feeds, of up to 3,000 characters. Later,
 - Where not all of the keys can be counted, those that can are: the ones that the caller may read, or for a very long start and end, the request's. A sum that matches is still proof.
 - A full chain forgets its shortest timeline, and never its oldest or its last 64. So a loop of restarts no longer costs the position of a consumer that stopped before it.
 
+**Found in review.** A node that merges shards for a consumer passed the consumer's history on to them, under its own certificate. They counted whatever keys it named, and their refusal quoted the count and digest.
+They now get evidence only about the feed's own keys. The node has checked the rest as the consumer, and does so again in each new timeline. `TestAMadeUpHistoryCannotHaveTheShardsCountForbiddenKeys` shows it.
+
 **What is left.** Each of these refusals would otherwise be a guess.
 
 - Changes to keys that the caller may no longer read. The answer would have to depend on them, which lets a made-up history test guesses. Signing histories would stop that, but

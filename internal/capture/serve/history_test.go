@@ -172,6 +172,29 @@ func (f *front) resume(ts, history, query string) (status int, header string) {
 	return resp.StatusCode, resp.Header.Get("Rangefeed-History")
 }
 
+// A node reads the shards with its own certificate, under which they would count any keys.
+func TestAMadeUpHistoryCannotHaveTheShardsCountForbiddenKeys(t *testing.T) {
+	w := newWorld(t)
+	as := w.startSecure(func(c *serve.Config) { c.Shard = change.Partition{Index: 0, Of: 2} })
+	w.start(change.Partition{Index: 1, Of: 2})
+	guess := w.timelines.At(w.id, w.commit(put("pay/1", "secret")))
+	guess.Keys, guess.Older.From, guess.Newer.From = timeline.KeysOf(span.Prefixes([]byte("pay/")), unsharded), guess.TS-1, guess.TS
+	var answers []string
+	for _, lost := range []timestamp.TS{0, guess.TS} {
+		w.restart(lost)
+		req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(guess.TS)), History: guess.String()}
+		stream := must(as(certs.Consumer, "x").Read(testContext(t), req))
+		m, err := stream.Recv()
+		for err == nil && m.GetCheckpoint() == nil {
+			m, err = stream.Recv()
+		}
+		answers = append(answers, fmt.Sprint(err))
+	}
+	if answers[0] != answers[1] {
+		t.Errorf("the consumer got %q with the secret there, and %q without", answers[0], answers[1])
+	}
+}
+
 func TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged(t *testing.T) {
 	w := newWorld(t)
 	f, from, long := w.start(unsharded), w.tick(), strings.Repeat("k", 3000)
