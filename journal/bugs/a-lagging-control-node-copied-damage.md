@@ -12,6 +12,9 @@ then agreed, the sound node set its data aside, and a consumer's hold was gone.
 - A node that began ahead of its log looks again once it has caught up, unless a peer agrees with it.
 - A copy from the leader must pass the checks of a start before etcd sees it, since the leader may have been damaged while it ran. Every node also checks its records every two seconds, so such a leader gives way.
 
+**Found in review.** That check reads only the records. A leader whose list of members was damaged while it ran sent copies for ever, and each was refused, so the third node never caught up.
+A node that refuses a damaged copy now asks for the lead to pass to the other node, at most every ten seconds. The damaged one finds out at its next start.
+
 **Rejected.** To refuse copies from a node that no peer has agreed with would leave two nodes that differ, and a third that can never catch up. To call a database damaged
 because it is ahead of its log is wrong: a follower may apply an entry before it has saved it.
 

@@ -175,6 +175,23 @@ func TestADamagedCopyOfTheDatabaseIsRefused(t *testing.T) {
 	}
 }
 
+// The leader reads its list of members only at a start, but every copy that it sends has it.
+func TestANodeThatLagsCatchesUpThoughTheLeadersCopiesAreDamaged(t *testing.T) {
+	t.Parallel()
+	nodes := startThree(t)
+	spoilt, sound, lagging := nodes[0], nodes[1], nodes[2]
+	lagging.stop()
+	spoilt.writeHold()
+	spoilt.writeMany()
+	if !sound.Leads() { // The lead passes to the other as the third starts.
+		check(t, passLead(bounded(t), sound.member.Load().Server, sound.self, postTimeout))
+	}
+	spoilt.member.Load().Server.Backend().ForceCommit()
+	spoilt.replace(spoilt.database(), `"peerURLs"`, `"peerURLz"`)
+	startAll(lagging)
+	lagging.checkHold()
+}
+
 // Such a node's log has none of the writes, so it cannot show that the last is missing.
 func TestANodeThatHasJustCopiedTheDatabaseNoticesTheLossOfItsLastWrite(t *testing.T) {
 	t.Parallel()

@@ -30,6 +30,8 @@ const (
 	maxEnvelopeBytes = 1 << 20
 	// checkInterval is how often a member that serves reads all of its records.
 	checkInterval = 2 * time.Second
+	// leaderPause is how often a node may ask for another leader, whose copies may be damaged too.
+	leaderPause = 10 * time.Second
 )
 
 // contents is what a database holds, apart from the values. A checksum cannot show that a write
@@ -170,6 +172,9 @@ func (q *Quorum) receiveCopy(m *member, w http.ResponseWriter, r *http.Request) 
 		return err
 	}
 	c, err := q.checkFile(f.Name())
+	if errors.Is(err, errDamaged) {
+		q.askForAnotherLeader(r.Context(), m)
+	}
 	if err != nil {
 		return err
 	}
@@ -183,6 +188,17 @@ func (q *Quorum) receiveCopy(m *member, w http.ResponseWriter, r *http.Request) 
 	checked.Body = io.NopCloser(io.MultiReader(bytes.NewReader(envelope), io.NewSectionReader(f, 0, size)))
 	m.peerHandler.ServeHTTP(w, checked)
 	return nil
+}
+
+// askForAnotherLeader has the third node take the lead, and so send the next copy. A running
+// leader checks only its records, and a copy shows damage to any part of its database.
+func (q *Quorum) askForAnotherLeader(ctx context.Context, m *member) {
+	for _, peer := range q.others {
+		if memberAt(m.Server, peer) != m.Server.Lead() && q.hearing(peer).fresh() && time.Since(m.askedForLeader) > leaderPause {
+			m.askedForLeader = time.Now()
+			_ = passLead(ctx, m.Server, peer, passOnTimeout) // If it fails, another damaged copy will come.
+		}
+	}
 }
 
 // A patientReader gives each read of a request's body postTimeout.
