@@ -3,6 +3,7 @@ package store_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 )
 
@@ -40,7 +42,24 @@ func TestOneSmallMessageCannotMakeAStoreHoldGigabytes(t *testing.T) {
 	const gets = 600 // Of 2.4 GiB in all.
 	s := start(t, 3)
 	s.check(s.put("k", change.MaxValueBytes))
-	n := s.stores()[s.rangeOf("k").Leader]
+	cutOff := func(n *cluster.Node) bool { return strings.Contains(n.LogTail(), "cut off a client") }
+	// On a busy machine the range may change leaders. A store that has lost it answers briefly, and so has nobody to cut off.
+	for stores, led := s.stores(), false; !led && !slices.ContainsFunc(s.Stores, cutOff); time.Sleep(100 * time.Millisecond) {
+		if n := stores[s.rangeOf("k").Leader]; n != nil {
+			led = s.askForLargeValues(n, gets) == gets
+		}
+	}
+	for !slices.ContainsFunc(s.Stores, cutOff) {
+		s.check(s.ctx.Err())
+		s.check(s.put("other", 100))
+		time.Sleep(100 * time.Millisecond)
+	}
+	s.readBack()
+}
+
+// askForLargeValues has two clients send one message of gets each, and returns how many values the one that reads has got.
+func (s *site) askForLargeValues(n *cluster.Node, gets int) (values int) {
+	t := s.t
 	now, err := s.db.GetTimestamp(s.ctx)
 	s.check(err)
 	batch := &tikvpb.BatchCommandsRequest{}
@@ -58,13 +77,12 @@ func TestOneSmallMessageCannotMakeAStoreHoldGigabytes(t *testing.T) {
 		return stream
 	}
 	ask() // This client never reads.
-	began, values := time.Now(), 0
+	began := time.Now()
 	for honest, answered := ask(), 0; answered < gets; {
 		replies, err := honest.Recv()
 		s.check(err)
 		for _, r := range replies.Responses {
 			answered++
-			// On a busy machine the range may change leaders meanwhile.
 			if len(r.GetGet().GetValue()) == change.MaxValueBytes {
 				values++
 			} else if r.GetGet().GetRegionError().GetNotLeader() == nil {
@@ -83,10 +101,5 @@ func TestOneSmallMessageCannotMakeAStoreHoldGigabytes(t *testing.T) {
 	if peakKiB > 2<<20 {
 		t.Fatal("the store held the replies that were not read")
 	}
-	for !strings.Contains(n.LogTail(), "cut off a client") {
-		s.check(s.ctx.Err())
-		s.check(s.put("other", 100))
-		time.Sleep(100 * time.Millisecond)
-	}
-	s.readBack()
+	return values
 }
