@@ -18,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
@@ -93,6 +94,29 @@ func TestARunningReaderGoesOnThroughARestartAndEndsAtARestore(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The node merges the shards, and the feed is idle at each restart, so it has no reason to close.
+func TestAMergedFeedGoesOnThroughARestartAndEndsAtARestore(t *testing.T) {
+	w := newWorld(t)
+	w.start(change.Partition{Index: 0, Of: 2})
+	feed := w.start(change.Partition{Index: 1, Of: 2}).feed("")
+	defer feed.Body.Close()
+	var last timestamp.TS
+	for i := range 8 {
+		w.restart(0)
+		last = w.commit(put(fmt.Sprint("invoice/", i), "1450"))
+		if e := feed.await("change"); e.TS != last {
+			t.Fatalf("got a change at %d, and the next is at %d", e.TS, last)
+		}
+		for feed.await("checkpoint").TS < last {
+			continue
+		}
+	}
+	w.restart(last)
+	if e := feed.await("error"); e.Code != httpapi.CodeHistoryDiverged {
+		t.Errorf("the feed ended with %+v", e)
 	}
 }
 
