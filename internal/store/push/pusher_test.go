@@ -247,9 +247,14 @@ func TestRequestsThatWaitForPushesDoNotTakeThePlacesOfHoldersFarBehind(t *testin
 	for i := range timestamp.TS(maxPushes) {
 		r.Hurry(r.lock(8+i, "b").Holder)
 	}
-	if r.answer(call, txn.Status{MinCommit: slow.MinCommit()}); !r.behind.holders[slow.Holder] {
-		t.Fatalf("a holder that is %s behind waits for its turn", r.lag(slow))
+	r.age.Duration, r.age.periodEnd = maxAge, time.Hour // Or the rotation would come round to it at the next tick.
+	r.answer(call, txn.Status{MinCommit: slow.MinCommit()})
+	for _, call := range r.tick().Calls {
+		if _, pushed := call.pushOf[slow.ID]; pushed {
+			return
+		}
 	}
+	t.Fatalf("a holder that is %s behind waits for its turn", r.lag(slow))
 }
 
 // Every primary trails the fence as far as one may, and once in a while the furthest behind has its commit in flight.
