@@ -3,15 +3,25 @@
 package integration
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/oracle"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
 // transactions reads what has been committed under a prefix since from.
@@ -82,4 +92,51 @@ func TestStockClientsCommitsComeOutOfTheFeed(t *testing.T) {
 		must(t, atLeast(int(r.log.Count), records+1))
 		sameRows(t, r.rows, l.scan(t, "usertable", l.now(t)))
 	})
+}
+
+// The dead transaction's heartbeats keep the feed from ending it, but do not lengthen its life. So only the client can end it.
+func TestStockClientsEndAnExpiredLockInTheirWay(t *testing.T) {
+	t.Parallel()
+	l := startLabOf(t, cluster.Config{Captures: 1})
+	send := func(ctx context.Context, cmd tikvrpc.CmdType, request any) (any, error) {
+		bo := tikv.NewBackofferWithVars(ctx, 20_000, nil)
+		place, err := l.db.GetRegionCache().LocateKey(bo, []byte("dead"))
+		if err != nil {
+			return nil, err
+		}
+		reply, err := l.db.SendReq(bo, tikvrpc.NewRequest(cmd, request), place.Region, time.Minute)
+		if err != nil {
+			return nil, err
+		}
+		return reply.Resp, nil
+	}
+	for language, cmd := range map[string]*exec.Cmd{
+		"python": exec.Command(outside.Fetched("python", "bin", "python"), outside.Root("integration", "python", "write.py")),
+		"java":   outside.Java("tikv", "Write"),
+	} {
+		t.Run(language, func(t *testing.T) {
+			began, err := l.db.CurrentTimestamp(oracle.GlobalTxnScope)
+			must(t, err)
+			primary := []byte("dead/" + language)
+			eventually(t, "the locks are taken", func() error {
+				reply, err := send(t.Context(), tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
+					Mutations:   []*kvrpcpb.Mutation{{Key: primary}, {Key: []byte(language + "/z")}},
+					PrimaryLock: primary, StartVersion: began, MinCommitTs: began + 1, LockTtl: 1000,
+				})
+				if r, _ := reply.(*kvrpcpb.PrewriteResponse); r.GetRegionError() != nil || r.GetErrors() != nil {
+					return errors.New(r.String())
+				}
+				return err
+			})
+			var beating sync.WaitGroup
+			t.Cleanup(beating.Wait)
+			beating.Go(func() {
+				for sleep.For(t.Context(), 100*time.Millisecond) {
+					_, _ = send(t.Context(), tikvrpc.CmdTxnHeartBeat, &kvrpcpb.TxnHeartBeatRequest{PrimaryLock: primary, StartVersion: began})
+				}
+			})
+			cmd.Args = append(cmd.Args, strings.Join(l.ControlAddrs(), ","), fmt.Sprintf("%s/a=1,%[1]s/z=2", language))
+			start(t, cmd).expectExit(t, 0, fmt.Sprintf("%s/a=1\n%[1]s/z=2\n", language))
+		})
+	}
 }

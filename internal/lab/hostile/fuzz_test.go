@@ -64,6 +64,7 @@ func requests() map[string]proto.Message {
 			Context: region, Mutations: []*kvrpcpb.Mutation{{Key: []byte("j")}}, PrimaryLock: []byte("y"), StartVersion: past, LockTtl: 1, MinCommitTs: 1,
 		}),
 		"Tikv/KvCheckTxnStatus": v2(&kvrpcpb.CheckTxnStatusRequest{Context: region, PrimaryKey: k, LockTs: past, CallerStartTs: past, RollbackIfNotExist: true}),
+		"Tikv/KvCleanup":        v2(&kvrpcpb.CleanupRequest{Context: region, Key: k, StartVersion: past}),
 		"Tikv/KvBatchRollback":  v2(&kvrpcpb.BatchRollbackRequest{Context: region, Keys: [][]byte{k, k}, StartVersion: past}),
 		"Control/Join":          &pb.JoinRequest{StoreId: 9, PreviousId: 9, Address: "127.0.0.1:1", Token: 1},
 		"Control/ListRanges":    &pb.ListRangesRequest{Start: k, End: k, Limit: 1},
