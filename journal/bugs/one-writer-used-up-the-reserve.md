@@ -10,12 +10,17 @@ expire within half a minute. While it is in use, a longer prewrite is refused, a
 A secondary lives as long as its primary, of which its store knows nothing. So if the reserve is used up, those in its second half that have outlived their own time to live are evicted, by a push.
 The primary is rolled back only if it has over a minute left.
 
+That left a writer that had gone able to keep large transactions out for ever. So no store grants a time to live that ends over an hour ahead. No rule that applies only in a crowded store would do, since a primary
+elsewhere can keep brief secondaries alive. The hour is as long as TiKV's Go client keeps any transaction alive. A limit of a few minutes would make the halves and the eviction needless, but would refuse
+writers that ask for one long life in place of heartbeats, and let one that has gone stop all others for those minutes.
+
+Whether locks last is judged lock by lock. It was by their holder at first, so a merge made brief secondaries count as lasting, and each merge let in another half of the reserve.
+
 **What failed.** At first a full store rolled back the oldest transactions, and then all that were silent or old and had over half a minute left. Both broke a time to live that had been acknowledged while there was room.
-To refuse every long one at all times would stop writers that do no harm.
 
-**Cost.** A crowded store refuses small transactions with a long time to live. A writer that has gone and left endless locks keeps large transactions out until an operator aborts them, as it did at first.
+**Cost.** A crowded store refuses small transactions with a long time to live. Every store refuses one of over an hour. A writer that has gone can keep large transactions out for that hour.
 
-**Left.** The eviction still breaks the time to live of a primary whose secondary asked for far less. Without it, a writer that had gone could keep the reserve for ever.
+**Left.** The eviction still breaks the time to live of a primary whose secondary asked for far less. Without it, a writer that had gone could keep the reserve for an hour.
 
 A writer that stays and keeps brief locks alive can still keep a store full. If it has any number of names, no fix is possible: each of its transactions looks like a new honest one, which the store
 must take and may not roll back, and memory is finite. One that works through the leaders of several of the store's ranges needs only one name. Counting the reserve by the store's own loans would stop that, but

@@ -17,13 +17,13 @@ import (
 const (
 	flooders         = 200
 	overtakeInterval = 50 * time.Millisecond
-	dayMillis        = 24 * 3600 * 1000
+	hourMillis       = 3600 * 1000
 	// There are so many old transactions for each commit a second: 100,000 at the reference load.
 	oldPerRate = 5
 	stockTTL   = 20 * time.Second // What TiKV's Go client gives a transaction that it keeps alive.
 )
 
-// The endless locks come last, because nothing removes them.
+// The endless locks come last, because nothing removes them for an hour.
 var awkwardClients = inTurn(after.seconds,
 	flood("heartbeats", func(ctx context.Context, h *hand, start timestamp.TS, serial int64) error {
 		// Each asks for a longer life than the last, so that none can be answered as a repeat.
@@ -96,7 +96,7 @@ func (st *stage) commitOvertaken(window context.Context, w lean.Write) (r lean.R
 	silentFrom := time.Now().Add(seconds(st.cfg.Seconds) / 3)
 	r.Outcome = lean.Conflicted
 	start, err := st.oracle.Timestamp(ctx)
-	if err != nil || !h.prewrite(ctx, w.Value, w.Key, uint64(start), dayMillis, uint64(start)+1) {
+	if err != nil || !h.prewrite(ctx, w.Value, w.Key, uint64(start), hourMillis, uint64(start)+1) {
 		return r, ctx.Err()
 	}
 	for ; ; r.Pushed++ {
@@ -153,7 +153,7 @@ func (st *stage) keepManyAlive(ctx context.Context) error {
 	return err
 }
 
-// leaveEndlessLocks plays dead clients whose locks never expire: with and without a
+// leaveEndlessLocks plays dead clients who ask for the longest time to live or for more: with and without a
 // min_commit_ts, and with a primary that was written and one that never was.
 func (st *stage) leaveEndlessLocks(ctx context.Context) error {
 	lock := func(w lean.Write, primary []byte, start timestamp.TS, ttl, minCommit uint64) {
@@ -163,7 +163,7 @@ func (st *stage) leaveEndlessLocks(ctx context.Context) error {
 		st.note("endless-ttl: granted", truth(h.prewrite(ctx, w.Value, primary, uint64(start), ttl, minCommit)))
 	}
 	var m meddler
-	for _, ttl := range []uint64{3650 * dayMillis, math.MaxUint64} {
+	for _, ttl := range []uint64{hourMillis, math.MaxUint64} {
 		for _, kind := range []struct{ pushable, primary bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 			start, err := st.oracle.Timestamp(ctx)
 			if err != nil {

@@ -64,7 +64,7 @@ func (b *brawl) act(ctx context.Context, starts []uint64) {
 		cmd, request = tikvrpc.CmdCommit, &kvrpcpb.CommitRequest{Keys: asBytes(keys), StartVersion: start, CommitVersion: ts}
 	default:
 		req := handTxn{b.target, start, primary}.prewriteOf([]byte("v"), keys...)
-		req.MinCommitTs, req.LockTtl = oneOf(0, start+1, start+1, ts), oneOf[uint64](1, 500, 2000, endlessTTL)
+		req.MinCommitTs, req.LockTtl = oneOf(0, start+1, start+1, ts), oneOf[uint64](1, 500, 2000, longTTL)
 		req.Mutations[0].Op = oneOf(kvrpcpb.Op_Put, kvrpcpb.Op_Put, kvrpcpb.Op_Del, kvrpcpb.Op_Lock, kvrpcpb.Op_Insert)
 		cmd, request = tikvrpc.CmdPrewrite, req
 	}

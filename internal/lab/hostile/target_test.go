@@ -28,8 +28,8 @@ const (
 	// patience bounds each wait for something that takes a moment on a calm machine.
 	patience   = time.Minute
 	retryPause = 20 * time.Millisecond
-	// endlessTTL is a thousand years, in milliseconds.
-	endlessTTL = 1000 * 365 * 24 * 3600 * 1000
+	// longTTL is an hour, in milliseconds, which is the most that a client may ask for.
+	longTTL = 3600 * 1000
 )
 
 // A target is a cluster of real processes, with ranges that begin at "m" and "t".
@@ -167,9 +167,9 @@ type handTxn struct {
 
 func (t target) begin(primary string) handTxn { return handTxn{t, t.now(), primary} }
 
-// prewriteOf asks for locks that never expire, so that a slow machine cannot end them.
+// prewriteOf asks for locks that last for an hour, so that a slow machine cannot end them.
 func (t handTxn) prewriteOf(value []byte, keys ...string) *kvrpcpb.PrewriteRequest {
-	req := &kvrpcpb.PrewriteRequest{PrimaryLock: []byte(t.primary), StartVersion: t.start, MinCommitTs: t.start + 1, LockTtl: endlessTTL}
+	req := &kvrpcpb.PrewriteRequest{PrimaryLock: []byte(t.primary), StartVersion: t.start, MinCommitTs: t.start + 1, LockTtl: longTTL}
 	for _, key := range keys {
 		req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Key: []byte(key), Value: value})
 	}

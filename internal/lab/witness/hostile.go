@@ -38,7 +38,7 @@ func HostileWriters() []string {
 }
 
 const (
-	endlessTTL       = 100 * 365 * 24 * time.Hour
+	endlessTTL       = time.Hour // It is the most that a client may ask for, and outlasts any writer of ours.
 	distantRoundTrip = 300 * time.Millisecond
 	// maxHold is how long a holder keeps its lock while faults are being injected.
 	maxHold      = 3 * time.Second
@@ -160,7 +160,7 @@ func (w *Witness) ownKeys(dice *rand.Rand, kind string) []mutation {
 	return []mutation{{w.keys.lonely(dice) + own, w.value(dice, 0)}, {key: w.keys.key("register") + own}}
 }
 
-// hold lets h loose on locks that never expire, and returns an error if its attack did not begin. Unless
+// hold lets h loose on locks that last an hour, and returns an error if its attack did not begin. Unless
 // it has committed, it is rolled back in the end, as an operator would do, so that the whole store can be read.
 func (w *Witness) hold(ctx, busy context.Context, dice *rand.Rand, h holder, begun func()) error {
 	err := errNoTimestamp

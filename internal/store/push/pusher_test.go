@@ -50,7 +50,7 @@ func (r *rig) lock(start timestamp.TS, primary string) held {
 	r.ranges++
 	table.Lead(r.ranges)
 	prewrite := txn.Prewrite(&kvrpcpb.PrewriteRequest{
-		StartVersion: uint64(start), PrimaryLock: []byte(primary), LockTtl: 1 << 40, Mutations: []*kvrpcpb.Mutation{{Key: []byte("k")}},
+		StartVersion: uint64(start), PrimaryLock: []byte(primary), LockTtl: 3_600_000, Mutations: []*kvrpcpb.Mutation{{Key: []byte("k")}},
 	})
 	effects := prewrite.Eval(&txn.Range{Table: table, Applier: &r.applier, Fence: r.fence}).Effects
 	h := r.applier.Apply(table, effects, r.now, func(change.Change) {})

@@ -12,13 +12,13 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
-// ordinaryTTL is the longest that TiKV's Go client asks for.
-const ordinaryTTL, endlessTTL = 20 * time.Second, (1 << 40) * time.Millisecond
+// ordinaryTTL is the longest that TiKV's Go client asks for. No store grants endlessTTL.
+const ordinaryTTL, longTTL, endlessTTL = 20 * time.Second, time.Hour, (1 << 40) * time.Millisecond
 
-// hog sends, all at once and on one connection, the prewrites of a transaction that never ends.
+// hog sends, all at once and on one connection, the prewrites of a transaction that it never ends.
 // It returns the keys that were locked, and the last refusal.
 func (c *rig) hog(connection txn.Writer, batches, batchKeys, valueBytes int) (locked int, refusal *kvrpcpb.KeyError) {
-	return c.hogFor(endlessTTL, connection, batches, batchKeys, valueBytes)
+	return c.hogFor(longTTL, connection, batches, batchKeys, valueBytes)
 }
 
 func (c *rig) hogFor(ttl time.Duration, connection txn.Writer, batches, batchKeys, valueBytes int) (locked int, refusal *kvrpcpb.KeyError) {
@@ -91,7 +91,7 @@ func TestAClientThatFillsTheStoreLocksOutNoOrdinaryWriter(t *testing.T) {
 		tx.commit("k", c.now())
 	}
 	// Even on a new connection each time, nobody takes more than the reserve.
-	c.fill(endlessTTL)
+	c.fill(longTTL)
 	c.fill(ordinaryTTL)
 	if held := c.nodes[1].locks(); held > 4*limit || held <= 4*limit-4 {
 		t.Errorf("the store holds %d locks", held)
@@ -143,14 +143,14 @@ func TestAWriterThatPassesForManyDoesNotKeepTheReserve(t *testing.T) {
 		c.lead("z", store)
 		c.limitLocks(1024)
 		lasting := c.client().lock("a")
-		c.fill(endlessTTL)
+		c.fill(longTTL)
 		c.awaitRoom("z", 0)
 		lasting.ttl = time.Second
 		if reply := c.call(lasting.prewrite("b")).(*kvrpcpb.PrewriteResponse); len(reply.Errors) == 0 {
 			t.Error("a lasting transaction got into the reserve by asking for less")
 		}
 		if _, refusal := c.hog(0, 1, 1, 0); !strings.Contains(refusal.GetRetryable(), "within 30s") {
-			t.Errorf("one more endless lock got: %v", refusal)
+			t.Errorf("one more lasting lock got: %v", refusal)
 		}
 		c.run(time.Second) // The followers learn that the other writer's lock has gone.
 		c.fill(ordinaryTTL)
@@ -169,7 +169,7 @@ func TestLastingLocksThatAStoreOnlyFollowsLeaveItSomeReserve(t *testing.T) {
 	c.lead("z", 2)
 	c.limitLocks(limit)
 	c.nodes[1].host.quota.Limit.Keys *= 2
-	c.fill(endlessTTL)
+	c.fill(longTTL)
 	held := c.nodes[1].locks()
 	c.awaitRoom("z", 4*time.Second)
 	// Locks that are kept alive never count as lasting, or each would make room for another.
@@ -208,7 +208,7 @@ func TestAHeartbeatInACrowdedStoreIsToldThatItGetsOnlyHalfAMinute(t *testing.T) 
 	if granted := early.lock("y").beat(time.Hour); granted != time.Hour {
 		t.Errorf("a store with room granted %s", granted)
 	}
-	c.fill(endlessTTL)
+	c.fill(longTTL)
 	late.start = c.now()
 	if granted := late.lock("z").beat(time.Hour); granted < 29*time.Second || granted > 30*time.Second {
 		t.Errorf("a crowded store granted %s", granted)
@@ -218,6 +218,91 @@ func TestAHeartbeatInACrowdedStoreIsToldThatItGetsOnlyHalfAMinute(t *testing.T) 
 	}
 }
 
+func TestAWriterThatHasGoneDoesNotKeepAStoreFullButALiveOneIsSpared(t *testing.T) {
+	const limit = 1024
+	for name, fill := range map[string]func(*rig){
+		"by prewrites": func(c *rig) {
+			for _, ttl := range []time.Duration{endlessTTL, 62 * time.Minute, longTTL} {
+				c.fill(ttl)
+			}
+		},
+		"by heartbeats, for secondaries elsewhere": func(c *rig) {
+			for i := range 3 {
+				tx := c.client()
+				tx.ttl = time.Second
+				tx.lock(fmt.Sprint("z", i)).beat(endlessTTL)
+				req := &kvrpcpb.PrewriteRequest{PrimaryLock: []byte(tx.primary), StartVersion: uint64(tx.start), MinCommitTs: uint64(tx.start + 1), LockTtl: 1000}
+				for k := range limit - 1 {
+					req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Key: fmt.Append(nil, "b", i, "/", k)})
+				}
+				c.call(txn.Prewrite(req))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newRig(t, 3)
+			c.split("m")
+			c.limitLocks(limit)
+			live := c.client().lock("k")
+			fill(c)
+			for began, locked := c.oracle, 0; locked == 0; {
+				live.beat(longTTL)
+				c.oracle = c.oracle.Add(4 * time.Minute)
+				c.run(5 * time.Second)
+				locked, _ = c.hog(0, 1, limit, 0)
+				if waited := c.oracle.Sub(began); locked > 0 && waited < longTTL || locked == 0 && waited > 61*time.Minute {
+					t.Fatalf("after %s, a large transaction locked %d keys", waited, locked)
+				}
+			}
+			live.commit("k", c.now())
+		})
+	}
+}
+
+func TestAClientIsToldThatItCannotHaveAnEndlessTimeToLive(t *testing.T) {
+	c := newRig(t, 3)
+	tx := c.client()
+	tx.ttl = endlessTTL
+	if errs := c.call(tx.prewrite("k")).(*kvrpcpb.PrewriteResponse).Errors; len(errs) == 0 || !strings.Contains(errs[0].Abort, "within an hour") || c.nodes[1].locks() > 0 {
+		t.Fatalf("the prewrite got: %v", errs)
+	}
+	// The hour is from now, and not from the transaction's start.
+	c.oracle = c.oracle.Add(2 * time.Hour)
+	c.run(time.Second)
+	tx.ttl = c.now().Sub(tx.start) + time.Hour
+	if granted := tx.lock("k").beat(endlessTTL); granted < time.Hour || granted > 61*time.Minute {
+		t.Errorf("a heartbeat was granted %s", granted)
+	}
+	tx.commit("k", c.now())
+}
+
+// A merge puts brief secondaries and their lasting primary into one holder.
+func TestMergesDoNotMakeAFullStoreTakeEverMoreLocks(t *testing.T) {
+	const limit, rounds = 1024, 4
+	c := newRig(t, 3)
+	c.limitLocks(limit)
+	var hogs []*client
+	for i := range rounds * limit / 8 {
+		hogs = append(hogs, c.client().lock(fmt.Sprint("a", i)))
+	}
+	c.fill(longTTL)
+	for round := range rounds {
+		c.split("m")
+		for i, tx := range hogs[round*limit/8:][:limit/8] {
+			tx.ttl = ordinaryTTL
+			for k := range 4 {
+				c.call(tx.prewrite(fmt.Sprint("z", round, "/", i, "/", k)))
+			}
+		}
+		c.order("a", c.mergeWith("z"))
+		c.run(3 * time.Second)
+		if held := c.nodes[1].locks(); held > 4*limit {
+			t.Fatalf("after %d merges the store holds %d locks", round+1, held)
+		}
+	}
+	c.awaitRoom("y", ordinaryTTL+4*time.Second)
+}
+
 func TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers(t *testing.T) {
 	if knownbug.Expected(t, "A writer that stays, and passes for many, can keep a store full of young locks") {
 		return
@@ -225,7 +310,7 @@ func TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers(t *testing.T) {
 	c := newRig(t, 3)
 	c.limitLocks(1024)
 	for range 10 {
-		c.fill(endlessTTL)
+		c.fill(longTTL)
 		if c.fill(ordinaryTTL); c.tryPut("z") {
 			return
 		}
@@ -248,14 +333,14 @@ func TestASmallTransactionDoesNotCostOneOfTheLargestItsLastPrewrite(t *testing.T
 	}
 }
 
-// crowd uses up the reserve of a store whose limit is 1,024 keys, with brief secondaries of endless
+// crowd uses up the reserve of a store whose limit is 1,024 keys, with brief secondaries of lasting
 // primaries, and has the store make room for ten seconds.
 func (c *rig) crowd(eachSecond func()) {
 	var hogs []*client
 	for i := range 512 {
 		hogs = append(hogs, c.client().lock(fmt.Sprint("primary", i)))
 	}
-	c.fill(endlessTTL)
+	c.fill(longTTL)
 	for i, tx := range hogs {
 		tx.ttl = time.Second
 		c.call(tx.prewrite(fmt.Sprint("brief", i)))
@@ -327,7 +412,7 @@ func TestAStoreThatMakesRoomHonoursThePrimaryOfABriefLockInItsReserve(t *testing
 	c.split("m")
 	c.limitLocks(1024)
 	tx := c.client().lock("z")
-	c.fill(endlessTTL)
+	c.fill(longTTL)
 	tx.ttl = time.Second
 	tx.lock("k")
 	c.fill(ordinaryTTL)

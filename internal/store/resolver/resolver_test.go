@@ -76,7 +76,7 @@ func (s *store) apply(r *Range, c txn.Command) {
 
 func (s *store) lock(r *Range, start timestamp.TS) {
 	s.apply(r, txn.Prewrite(&kvrpcpb.PrewriteRequest{
-		StartVersion: uint64(start), PrimaryLock: []byte("p"), LockTtl: 1 << 40, Mutations: []*kvrpcpb.Mutation{{Key: fmt.Append(nil, start)}},
+		StartVersion: uint64(start), PrimaryLock: []byte("p"), LockTtl: 3_600_000, Mutations: []*kvrpcpb.Mutation{{Key: fmt.Append(nil, start)}},
 	}))
 }
 

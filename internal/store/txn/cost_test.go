@@ -40,7 +40,7 @@ func TestNoSmallRequestCostsMoreForWhatWasBuiltUpBefore(t *testing.T) {
 	const pile, before, after, maxMoves, maxBytes = 2000, 50, 20_000, 8, 1000
 	key, keys, large := []byte("k"), [][]byte{[]byte("k")}, make([]byte, 4<<20)
 	prewrite := func(start uint64, op kvrpcpb.Op, value []byte) Command {
-		return Prewrite(&kvrpcpb.PrewriteRequest{StartVersion: start, PrimaryLock: key, LockTtl: 1 << 30, Mutations: []*kvrpcpb.Mutation{{Op: op, Key: key, Value: value}}})
+		return Prewrite(&kvrpcpb.PrewriteRequest{StartVersion: start, PrimaryLock: key, LockTtl: 1 << 20, Mutations: []*kvrpcpb.Mutation{{Op: op, Key: key, Value: value}}})
 	}
 	commits := func(n uint64, op kvrpcpb.Op, value []byte) func(*leader) {
 		return func(l *leader) {

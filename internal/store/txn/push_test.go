@@ -11,7 +11,7 @@ import (
 )
 
 func lockFor(id ID, keys ...string) Command {
-	req := &kvrpcpb.PrewriteRequest{StartVersion: uint64(id.Start), MinCommitTs: uint64(id.Start + 1), PrimaryLock: []byte(id.Primary), LockTtl: 1 << 40}
+	req := &kvrpcpb.PrewriteRequest{StartVersion: uint64(id.Start), MinCommitTs: uint64(id.Start + 1), PrimaryLock: []byte(id.Primary), LockTtl: 3_600_000}
 	for _, key := range keys {
 		req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Key: []byte(key)})
 	}
