@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -138,6 +140,30 @@ func TestAFeedMayWaitBehindAShutWindow(t *testing.T) {
 				t.Error("the reader was dropped")
 			}
 		})
+	}
+}
+
+func TestFeedsOfManyPrefixesAreNotChargedAsIfTheyWereStillBeingDecoded(t *testing.T) {
+	const feeds, prefixes, prefixBytes = 256, 64, 100
+	read := func(_ any, s grpc.ServerStream) error {
+		if err := errors.Join(s.RecvMsg(new(pb.FeedRequest)), s.SendMsg(new(pb.FeedBatch))); err != nil {
+			return err
+		}
+		<-s.Context().Done()
+		return nil
+	}
+	feed := &grpc.ServiceDesc{ServiceName: "rangefeed.v1.Feed", Streams: []grpc.StreamDesc{{StreamName: "Read", ServerStreams: true, Handler: read}}}
+	// This is an eighth of a capture node's feeds, in an eighth of its default.
+	n := start(t, Config{Role: "capture", Limits: Limits{ClientBytes: 32 << 20}}, feed)
+	reader := pb.NewFeedClient(dial(t, n, nil))
+	for i := range feeds {
+		stream, err := reader.Read(t.Context(), &pb.FeedRequest{Keys: &pb.FeedKeys{Prefixes: slices.Repeat([][]byte{make([]byte, prefixBytes)}, prefixes)}})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		if err != nil {
+			t.Fatalf("feed %d got: %v", i, err)
+		}
 	}
 }
 

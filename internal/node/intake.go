@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"net"
+	"slices"
 	"sync"
 
 	"golang.org/x/net/http2"
@@ -20,8 +21,12 @@ import (
 //
 // Other nodes' handlers may keep a request waiting, and take it only when it is whole. There the client is charged instead.
 
-// intakeBufferBytes takes the place of gRPC's own buffer, which is of the same size.
-const intakeBufferBytes = 32 << 10
+const (
+	// intakeBufferBytes takes the place of gRPC's own buffer, which is of the same size.
+	intakeBufferBytes = 32 << 10
+	// waitingFrameBytes is about what a frame takes beside its data, in gRPC's queue and in its inbox.
+	waitingFrameBytes = 128
+)
 
 // An intake hands gRPC a connection's frames one at a time, and so knows which stream each new call has.
 // It does not check them: on malformed frames, gRPC closes the connection.
@@ -45,10 +50,12 @@ type intake struct {
 type inbox struct {
 	intake *intake
 	stream uint32
-	// ahead is what has arrived, less what the handler has asked for. gRPC keeps
-	// it while the call has users, which are its context and its handler.
-	ahead int64
-	users int
+	// gRPC keeps what has arrived beyond what the handler has asked for, while
+	// the call has users, which are its context and its handler.
+	arrived, asked int64
+	frames         []int64 // Where each of the frames that it keeps ends.
+	counted        int64
+	users          int
 }
 
 func newIntake(c *conn) *intake {
@@ -93,8 +100,10 @@ func (in *intake) beginFrame() error {
 	for !in.door.chargesMessages && in.unread > 0 && in.unread >= in.door.UnreadBytes-in.door.unreadBytes.Load() {
 		in.fell.Wait()
 	}
-	if b := in.inboxes[in.stream]; b != nil {
-		b.addLocked(int64(data))
+	if b := in.inboxes[in.stream]; b != nil && data > 0 {
+		b.arrived += int64(data)
+		b.frames = append(b.frames, b.arrived)
+		b.recountLocked()
 	}
 	return nil
 }
@@ -115,9 +124,13 @@ func (in *intake) open() *inbox {
 	return b
 }
 
-func (b *inbox) addLocked(bytes int64) {
-	change := max(b.ahead+bytes, 0) - max(b.ahead, 0)
-	b.ahead += bytes
+func (b *inbox) recountLocked() {
+	taken, _ := slices.BinarySearch(b.frames, b.asked+1)
+	if b.frames = b.frames[taken:]; len(b.frames) == 0 {
+		b.frames = nil
+	}
+	change := max(b.arrived-b.asked, 0) + waitingFrameBytes*int64(len(b.frames)) - b.counted
+	b.counted += change
 	b.intake.unread += change
 	b.intake.door.unreadBytes.Add(change)
 	if b.intake.door.chargesMessages {
@@ -136,7 +149,8 @@ func (b *inbox) use(users int) bool {
 		return false
 	}
 	if b.users += users; b.users == 0 {
-		b.addLocked(-b.ahead)
+		b.asked = b.arrived
+		b.recountLocked()
 		delete(b.intake.inboxes, b.stream)
 	}
 	return true
@@ -145,7 +159,8 @@ func (b *inbox) use(users int) bool {
 func (b *inbox) ask(bytes int) {
 	b.intake.mu.Lock()
 	defer b.intake.mu.Unlock()
-	b.addLocked(-int64(bytes))
+	b.asked += int64(bytes)
+	b.recountLocked()
 }
 
 // Requests returns a function that reads the call in ctx as io.ReadFull would, with gRPC's prefix before

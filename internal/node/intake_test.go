@@ -1,7 +1,9 @@
 package node
 
 import (
+	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -100,6 +102,54 @@ func TestAClientIsChargedForRequestsThatWaitForTheirHandler(t *testing.T) {
 	}
 	if charged := n.door.clientBytes.Load(); charged < calls*(windowBytes-frameBytes) {
 		t.Errorf("each call is charged %d bytes", charged/calls)
+	}
+}
+
+// gRPC keeps each frame apart, unless it has about a thousand tiny ones in a row.
+func TestAClientIsChargedForTheFramesOfRequestsThatWait(t *testing.T) {
+	const calls = 200
+	for _, c := range []struct{ frames, bytesEach int }{{900, prefixBytes}, {900, 65}, {300, 210}} {
+		t.Run(fmt.Sprint(c.bytesEach), func(t *testing.T) {
+			n := start(t, Config{Role: "control"})
+			lagging.Lock()
+			defer lagging.Unlock()
+			before, p := liveHeap(), dialRaw(t, n)
+			for range calls {
+				for stream, i := p.open(laggingMethod), 0; i < c.frames; i++ {
+					p.send(stream, make([]byte, c.bytesEach-prefixBytes), false)
+				}
+			}
+			p.send(p.open(healthCheck), nil, true)
+			_ = p.flush() // The read fails too.
+			if _, err := p.awaitEnd(); err != nil {
+				t.Fatal(err)
+			}
+			if held, charged := liveHeap()-before, n.door.clientBytes.Load(); held > charged {
+				t.Errorf("each call holds %d KiB, and is charged %d", held/calls>>10, charged/calls>>10)
+			}
+		})
+	}
+}
+
+func TestAnIdleStreamIsChargedForItsGoroutineToo(t *testing.T) {
+	const calls = 4000
+	inUse := func() int64 {
+		heap := liveHeap()
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return heap + int64(stats.StackInuse)
+	}
+	n := start(t, Config{Role: "control"})
+	before, p := inUse(), dialRaw(t, n)
+	for range calls {
+		p.send(p.open("/grpc.health.v1.Health/Watch"), nil, true)
+		_ = p.flush() // The read fails too.
+		if _, err := p.awaitHeaders(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if held, charged := inUse()-before, n.door.clientBytes.Load(); held > charged {
+		t.Errorf("each call holds %d bytes, and is charged %d", held/calls, charged/calls)
 	}
 }
 

@@ -26,13 +26,16 @@ import (
 // path, and leaves only the rest to the door.
 
 const (
-	// callBytes is about what a call takes besides its messages: a goroutine and a stream.
-	callBytes = 8 << 10
+	// callBytes is about what a call takes besides its messages and its handler's stack, and stackBytes is that.
+	// A store limits the number of its writers' calls, and does not charge for stacks.
+	callBytes, stackBytes = 8 << 10, 8 << 10
 	// queuedMessageBytes is about what gRPC takes to queue a message, besides its bytes.
 	queuedMessageBytes = 256
 	// decodedFactor is how much larger a request may be once decoded. Two bytes on the
 	// wire can stand for one more empty element of a list.
 	decodedFactor = 48
+	// feedFactor takes its place once a feed has been accepted, whose one list is short.
+	feedFactor = 8
 	// freeBytes of unsent data are not charged to a feed or to an HTTP reply. Those have
 	// limits on their number, and a reader that stalls is not at fault.
 	freeBytes = 256 << 10
@@ -236,6 +239,9 @@ func (b *backlog) track(reply any) any {
 func (c *conn) chargeCall(headers map[string][]string) (end func(drained bool)) {
 	const headerOverheadBytes = 64
 	bytes := int64(callBytes)
+	if c.door.chargesMessages {
+		bytes += stackBytes
+	}
 	for name, values := range headers {
 		for _, value := range values {
 			bytes += int64(len(name) + len(value) + headerOverheadBytes)
@@ -325,6 +331,14 @@ func (c *call) chargeRequest(bytes int64) {
 	}
 }
 
+// feedAccepted lowers the charge for a feed's request, which stays for as long as the feed does.
+func (c *call) feedAccepted() {
+	c.mu.Lock()
+	bytes := c.requestBytes
+	c.mu.Unlock()
+	c.chargeRequest(bytes / decodedFactor * feedFactor)
+}
+
 // trackUnary and trackStream charge for replies. A client may ask for them to be compressed,
 // but gRPC would then copy them into buffers that cannot be followed.
 func trackUnary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
@@ -352,6 +366,7 @@ func trackStream(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next
 	tracked := &trackedStream{ServerStream: s, backlog: &callOf(s.Context()).replies}
 	if info.FullMethod == feedMethod {
 		defer c.mayStall()()
+		tracked.sending = sync.OnceFunc(callOf(s.Context()).feedAccepted)
 		tracked.untime() // Its reader may stall before the last of them too, when the handler has returned.
 		tracked.adjust(0, freeBytes)
 		defer tracked.adjust(0, -freeBytes)
@@ -373,6 +388,12 @@ func trackHealth(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next
 type trackedStream struct {
 	grpc.ServerStream
 	*backlog
+	sending func() // Nil but for a feed.
 }
 
-func (s *trackedStream) SendMsg(m any) error { return s.ServerStream.SendMsg(s.track(m)) }
+func (s *trackedStream) SendMsg(m any) error {
+	if s.sending != nil {
+		s.sending()
+	}
+	return s.ServerStream.SendMsg(s.track(m))
+}

@@ -4,58 +4,17 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"runtime/debug"
-	runtimemetrics "runtime/metrics"
-	"time"
 
-	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/node"
 )
 
 const (
 	// maxCores is more than a store's one loop can keep busy. Given all of a large
 	// machine, its garbage collector would take cores from the other stores there.
 	maxCores = 8
-	// minGarbageBytes is how much garbage may gather however small the heap is. The
-	// loop is slow during a collection, and one slow store holds the checkpoint.
-	minGarbageBytes = 96 << 20
-	maxGCPercent    = 400
 	// minLimitBytes is the least memory that the collector is told to stay within.
-	// Readers of large values can multiply the heap in a tenth of a second, and a
-	// percentage chosen for the heap as it was would then allow gigabytes of garbage.
-	minLimitBytes  = 1 << 30
-	limitStepBytes = 64 << 20
-	tuneInterval   = 250 * time.Millisecond
+	minLimitBytes = 1 << 30
 )
-
-// A tuning is the collector's settings. They move in steps, since each change stops the world.
-type tuning struct {
-	percent    int
-	limitBytes int64
-}
-
-// tuningFor suits a process with that much of live heap, and of stacks and the runtime's
-// own records. The limit leaves room for half as much garbage as there is live heap: under
-// a fixed one, a store that really needs more would do nothing but collect.
-func tuningFor(liveBytes, otherBytes int64) tuning {
-	wanted := otherBytes + liveBytes + liveBytes/2
-	return tuning{
-		percent:    min(100*(1+int(minGarbageBytes/max(liveBytes, 1))), maxGCPercent),
-		limitBytes: max(minLimitBytes, (wanted+limitStepBytes-1)/limitStepBytes*limitStepBytes),
-	}
-}
-
-func measureMemory() (liveBytes, otherBytes int64) {
-	samples := []runtimemetrics.Sample{
-		{Name: "/gc/heap/live:bytes"},
-		{Name: "/memory/classes/total:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"},
-		{Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/memory/classes/heap/released:bytes"},
-	}
-	runtimemetrics.Read(samples)
-	bytes := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	return bytes(0), bytes(1) - bytes(2) - bytes(3) - bytes(4)
-}
 
 // TuneRuntime suits the whole process to running one store, until ctx ends.
 // GOMAXPROCS, GOGC and GOMEMLIMIT in the environment each take precedence.
@@ -63,14 +22,5 @@ func TuneRuntime(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxCores {
 		runtime.GOMAXPROCS(maxCores)
 	}
-	for last := (tuning{}); ctx.Err() == nil; sleep.For(ctx, tuneInterval) {
-		next := tuningFor(measureMemory())
-		if next.percent != last.percent && os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(next.percent)
-		}
-		if next.limitBytes != last.limitBytes && os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(next.limitBytes)
-		}
-		last = next
-	}
+	node.TuneCollector(ctx, minLimitBytes)
 }

@@ -16,13 +16,16 @@ A store keeps its wide windows, and counts for each call what has arrived and it
 socket for its own handlers. What a handler is waiting for does not count, so half-received requests cannot block each other. Handlers also copy each frame as it comes: kept apart,
 frames of one byte took 45 times their size, which was 3 MiB for each call.
 
-Control and capture nodes count the same, and charge it. A stream that waited for timestamps could send 64 KiB ahead for a charge of 8. That bounds what is live, but did not lower the peak of
-one such flood on a crowded machine, which was 1.3 to 1.4 GiB with and without it. We take the rest for garbage, since control sets no limit for its collector.
+Control and capture nodes count the same, and charge it. A stream that waited for timestamps could send 64 KiB ahead for a charge of 8. That alone did not lower the peak of
+one such flood on a crowded machine, which was 1.3 to 1.4 GiB. Three things were missing. A waiting frame takes about 70 bytes beside its data, so calls held up to five times their charge. An idle stream took
+12 to 16 KiB with its stack, and was charged 8. And control set no limit for its collector. Now each waiting frame counts 128 bytes on every node, a call to control or capture 16 KiB,
+and control tunes its collector as a store does, from 512 MiB. The flood reaches 750 to 840 MiB. What is over the charge is the program, and closed connections that have yet to be collected.
 
 **What failed.** We first cut a store's window to 128 KiB, and undid that. After a surge on one range
 at eight times its capacity, the cluster then committed next to nothing for as long as we watched, in 12 runs of 12 on a quiet machine. With 2 MiB all 12 were calm within 10 s. We infer that the queue moves into the client, where
 commits wait behind prewrites. With 512 KiB and 1 MiB it took 11 s or more. Fewer calls would bound it too, but 2 GiB allow only 256 processes of TiKV's Go client.
 
 **Cost.** TiKV's service still takes gzip, which it unpacks within its own limits. A connection that waits for its handlers holds up all its calls, and is cut off as stalled if that lasts for seconds.
+A control node takes about 15,000 open calls, where it took 30,000.
 
-**Tests.** `door_test.go` in `internal/node` has one for each way, `intake_test.go` those of the windows, and `frames_test.go` in `internal/store/tikv` that of tiny frames. `uncharged_linux_test.go` in `internal/lab/hostile` has the first attacks, on real processes.
+**Tests.** `door_test.go` in `internal/node` has one for each way, `intake_test.go` those of the windows, and `frames_test.go` in `internal/store/tikv` that of tiny frames. `uncharged_linux_test.go` in `internal/lab/hostile` has the first attacks, on real processes, and `control_memory_linux_test.go` the flood.

@@ -5,6 +5,7 @@ package hostile
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/rpc"
@@ -94,5 +96,24 @@ func TestManyScansOfRangesAtOnceCannotMakeControlHoldGigabytes(t *testing.T) {
 		crowdCalls(ctx, t, victim, 128, func(ctx context.Context, conn *grpc.ClientConn) {
 			_ = conn.Invoke(ctx, "/pdpb.PD/ScanRegions", (*raw)(&request), new(raw)) // It may be dropped.
 		})
+	})
+}
+
+// Each stream asks for more timestamps than the oracle has, and meanwhile sends all that its window allows.
+// The door keeps closing connections, so most of what control holds is garbage.
+func TestAFloodOfTimestampStreamsTakesNoMoreOfControlThanAStoreMayHold(t *testing.T) {
+	c, victim := startLoneControl(t)
+	controltest.NewStores(t, c.ControlAddrs()).Add(3, 3)
+	request, err := (&pdpb.TsoRequest{Count: oracle.MaxCount, DcLocation: strings.Repeat("x", 200)}).Marshal()
+	check(t, err)
+	mustStayUnder(t, victim, 1126*mib, func(ctx context.Context) {
+		for range 3 {
+			crowdCalls(ctx, t, victim, 512, func(ctx context.Context, conn *grpc.ClientConn) {
+				stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/pdpb.PD/Tso")
+				for err == nil {
+					err = stream.SendMsg((*raw)(&request))
+				}
+			})
+		}
 	})
 }

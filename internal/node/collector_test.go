@@ -1,4 +1,4 @@
-package store
+package node
 
 import "testing"
 
@@ -14,7 +14,7 @@ func TestTheCollectorIsLimitedYetAlwaysHasRoomForGarbage(t *testing.T) {
 		{600 * mib, 500 * mib, tuning{100, 1408 * mib}},
 		{4096 * mib, 100 * mib, tuning{100, 6272 * mib}},
 	} {
-		if got := tuningFor(c.live, c.other); got != c.want {
+		if got := tuningFor(c.live, c.other, 1024*mib); got != c.want {
 			t.Errorf("%d MiB live and %d MiB else gave %+v, want %+v", c.live/mib, c.other/mib, got, c.want)
 		}
 	}
