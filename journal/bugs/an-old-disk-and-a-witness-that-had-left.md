@@ -20,6 +20,9 @@ The first form of the second rule also made a voter wait for those members' logs
 those were enough, though one might be an old disk, or lost after a later move. It and a voter that had missed the move then elected a leader, which committed an entry in the place of another. So such a replica now needs all
 of those voters, as a member does, and lost ones excuse no majority. So one that restarts during its move also waits for the incoming store. The test is `TestAStoreThatTheRangeHasLeftDoesNotUndoItsMoves`.
 
+**A move back defeated that.** A replica knows the voters that have replaced it by their higher ids. But control would promote a replaced voter again, if a move was undone before its removal. The simulation's control never did.
+Now a learner from before the newest voter cannot be promoted: control removes it and adds a new one, at the cost of a snapshot. The tests are `TestAStoreThatTheRangeHasLeftDoesNotUndoAMoveBackToAnEarlierVoter` and `TestAVoterThatWasReplacedComesBackOnlyAsANewReplica`.
+
 **Cost.** A move takes one more call to its leader and one write of the roster, which moves that run together share. No move ends while control has no quorum. A restart in the moment
 before a range becomes joint waits for the incoming store, as one in the joint state always did. The protocols between nodes have changed.
 Draining 2,988 replicas from one of nine stores took 14.3 s both at `3b47792` and with this fix, in medians of three runs on 32 cores. The whole run took 13% more CPU, with all fixes since then.

@@ -46,6 +46,12 @@ func (r *Range) SameEpoch(o *Range) bool {
 // Joint reports whether the range is in joint consensus.
 func (r *Range) Joint() bool { return len(r.GetOutgoing()) > 0 }
 
+// Retired reports whether a replica is a learner from before the newest voter, as one is that a move has replaced. It never
+// becomes a voter. So a replica that has restarted can tell, by their ids alone, which voters may have replaced it.
+func (r *Range) Retired(replica uint64) bool {
+	return slices.Contains(r.Learners, replica) && slices.ContainsFunc(r.Voters, func(voter uint64) bool { return voter > replica })
+}
+
 // OldVoters returns the voters from before joint consensus began, if it has.
 func (r *Range) OldVoters() []uint64 { return without(r.GetVoters(), r.GetIncoming()) }
 
@@ -91,7 +97,7 @@ func (r *Range) AfterStep(step *StepRequest) *Range {
 		var wanted []uint64
 		for _, store := range s.EnterJoint.GetIds() {
 			id := r.ReplicaOn(store)
-			if id == 0 || slices.Contains(wanted, id) {
+			if id == 0 || r.Retired(id) || slices.Contains(wanted, id) {
 				return nil
 			}
 			wanted = append(wanted, id)

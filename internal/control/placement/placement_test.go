@@ -722,3 +722,18 @@ func TestAMoveIsDoneThoughTheStoreThatWasToLeadHasGoneDown(t *testing.T) {
 		t.Errorf("a transfer that was asked for counts as done: %v", step)
 	}
 }
+
+func TestAVoterThatWasReplacedComesBackOnlyAsANewReplica(t *testing.T) {
+	r := &directory.Range{Leader: 1, Range: &pb.Range{
+		ConfVersion: 4, Voters: []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 3), pb.ReplicaID(2, 4)}, Learners: []uint64{pb.ReplicaID(1, 2)},
+	}}
+	for range 5 { // It removes, adds, enters, leaves and removes.
+		step := NextStep(r, Goal{Voters: directory.Copyset{1, 2, 3}}, func(uint64) bool { return true })
+		if r.Range = r.AfterStep(step); r.Range == nil {
+			t.Fatalf("%v does not fit the range", step)
+		}
+	}
+	if len(r.Learners) > 0 || !slices.Contains(r.Voters, pb.ReplicaID(6, 2)) {
+		t.Fatalf("it has become %v", r.Range)
+	}
+}

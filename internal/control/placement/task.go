@@ -187,7 +187,7 @@ func (p *Planner) End(t *Task, err error) {
 func NextStep(r *directory.Range, g Goal, up func(store uint64) bool) *pb.StepRequest {
 	step := &pb.StepRequest{Range: r.Range}
 	if g.Voters != (directory.Copyset{}) {
-		spare := slices.IndexFunc(r.Learners, func(id uint64) bool { return !g.Voters.Has(pb.StoreOf(id)) })
+		spare := slices.IndexFunc(r.Learners, func(id uint64) bool { return !g.Voters.Has(pb.StoreOf(id)) || r.Retired(id) })
 		missing := slices.IndexFunc(g.Voters[:], func(id uint64) bool { return r.ReplicaOn(id) == 0 })
 		switch {
 		case slices.Contains(r.Outgoing, r.ReplicaOn(r.Leader)):
