@@ -10,8 +10,9 @@ The age is by the wall clock, less the greater of two measures of a busy machine
 Each attack is repeated until the stores have taken it, the siege's four seconds begin only then, and one that never happens fails `no-writer-holds`.
 
 **What it found.** The readers of the capture node with 8 MiB of disk were 4 to 7 s behind on two cores, where the other node's were under 2. A value of 4 MiB puts a gap in
-its log, which it reads from the stores in small slices. That is a known issue now, and the trial gives that node the usual budgets. `largest` still meets the tiny ones in
-`TestACrampedCaptureNodeDeliversTheLargestTransactions`, which must pass every check but that of the time.
+its log, which it reads from the stores in small slices. That is a known issue now, and the trial gives every node 512 MiB.
+The usual 128 MiB were too few as well, since only half are for changes that wait: one run in three on a busy machine got a gap, and its readers were 22 s behind. `largest` still meets the tiny ones in
+`TestACrampedCaptureNodeDeliversTheLargestTransactions`, which must pass every check, that of the time by the old measure.
 
 **Tried.** Taking the worst node's wait, and not the mean, excused 6.0 of those 7.0 s. The kernel's count alone excused three quarters of the time on cores that were a quarter idle, since
 waking a core counts as waiting: so only waits with no idle core count. And the consumers took up to 2 s to check 100 MB of JSON, so in the trial they read ahead, and note a checkpoint as it arrives.

@@ -43,10 +43,12 @@ const (
 var hastyControl = []string{"--repair-after", "3s", "--merge-after", "5s", "--max-range-size", "8MiB"}
 
 // Capture's budgets are small enough for a run to reach them. The last node's
-// make it spill, and serve from the stores, until the trial.
+// make it spill, and serve from the stores. Only half of a node's disk is for
+// changes that wait, so the trial needs more for the largest transactions to fit.
 var (
 	usualCapture = []string{"--disk", "128MiB"}
 	smallCapture = []string{"--memory", "64MiB", "--disk", "8MiB"}
+	trialCapture = []string{"--disk", "512MiB"}
 )
 
 // Config describes a run. Defaults gives a good one.
@@ -76,7 +78,7 @@ type Config struct {
 	Keep     bool      // Keep the directory after a pass too.
 	Progress io.Writer // Hears of each fault.
 
-	// crampedTrial leaves the last capture node its small budgets in the trial.
+	// crampedTrial leaves the capture nodes their small budgets in the trial.
 	crampedTrial bool
 }
 
@@ -210,10 +212,12 @@ func trial(ctx context.Context, cfg Config, dir string, w *witness.Witness, rig 
 		fmt.Fprintf(cfg.Progress, "%s %7.1fs  %s\n", time.Now().Format("15:04:05.000"), w.Now().Seconds(), what)
 	}
 	// A reader that a node has to serve from the stores is slow by design.
-	if last := rig.Captures[cfg.Captures-1]; !cfg.crampedTrial {
-		last.Args = usualCapture
-		if err := last.Restart(); err != nil {
-			return err
+	if !cfg.crampedTrial {
+		for _, n := range rig.Captures {
+			n.Args = trialCapture
+			if err := n.Restart(); err != nil {
+				return err
+			}
 		}
 	}
 	watching, stop := context.WithCancel(ctx)
