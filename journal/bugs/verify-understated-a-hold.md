@@ -20,6 +20,6 @@ waking a core counts as waiting: so only waits with no idle core count. And the 
 **What the fix first broke.** A flood that took the nodes' cores was its own excuse, so a hold of 3.9 s among quick commits passed, which had failed before. The old measure, of the best consumer by the control client's progress, is now the least that an age counts for.
 
 **Left.** Nodes that starve each other count as a busy machine too, once commits take over 100 ms. On two cores up to four fifths of the time are then left out, so read the full age there.
-The run with `largest` in `integration/faults` failed on three cores: the worst consumer was 13 s behind, of which 3.3 counted.
+The run with `largest` in `integration/faults` failed on three cores: the worst consumer was 13 s behind, of which 3.3 counted. With room in the capture nodes, it failed in one run of three on crowded cores, at 7.2 and 3.1 s.
 
 **Tests.** `TestNoWriterHoldsSeesAHoldThatComesWith`, five more bad histories in `TestEveryCheckerRejectsBadHistories`, and `TestAStoppedProcessIsExcusedNothing`. In `TestChecksOfTimeAllowFor`, a slow machine must now have been measured.
