@@ -6,6 +6,7 @@
 // It also recovers from an overload, where the client alone may commit nothing
 // for as long as its callers go on trying. For that, a Commit that an overloaded
 // cluster refuses takes from half a second to ten, the longer the more others wait.
+// And a writer that gives one start timestamp two primaries cannot make it panic.
 // Test for a deadline with errors.Is, since errors.Cause may give a cancellation.
 //
 //	db, err := kv.Open(ctx, kv.Config{Control: []string{"127.0.0.1:7400"}})

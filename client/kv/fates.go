@@ -1,0 +1,44 @@
+package kv
+
+import (
+	"math"
+	"sync"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/txnkv/txnlock"
+)
+
+// fatesKept is well over the number of fates that the stock client remembers.
+const fatesKept = 4 * txnlock.ResolvedCacheSize
+
+// fates are the latest outcomes that the stock client has been told of. It remembers them by start timestamp
+// alone, and panics if two calls bring different ones. Any writer can cause that, by giving one start two primaries.
+type fates struct {
+	mu           sync.Mutex
+	newer, older map[uint64]uint64 // From a start to its commit timestamp, or to zero for a rollback.
+}
+
+// screen turns a status that contradicts an earlier one into that of a lock to wait for. The stores soon end that lock.
+func (f *fates) screen(start uint64, status *kvrpcpb.CheckTxnStatusResponse) {
+	if status.RegionError == nil && status.Error == nil && status.LockTtl == 0 && !f.agree(start, status.CommitVersion) {
+		*status = kvrpcpb.CheckTxnStatusResponse{LockTtl: math.MaxUint32}
+	}
+}
+
+// agree records a fate, unless it has another for the same start.
+func (f *fates) agree(start, commit uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	told, known := f.newer[start]
+	if !known {
+		told, known = f.older[start]
+	}
+	if known && told != commit {
+		return false
+	}
+	if f.newer == nil || len(f.newer) >= fatesKept {
+		f.newer, f.older = map[uint64]uint64{}, f.newer
+	}
+	f.newer[start] = commit
+	return true
+}

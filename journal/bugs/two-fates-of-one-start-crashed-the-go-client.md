@@ -1,0 +1,15 @@
+# Two fates of one start crashed TiKV's Go client
+
+**Symptom.** Found in review. A writer gave one start timestamp two primaries, committed one and rolled back the other. An honest client whose reads met a secondary of each at the same moment
+panicked with `unexpected txn status saved to cache with existing different entry`, at the first or second try.
+
+**Cause.** That client remembers a transaction's fate by its start alone, and panics if a call brings another fate than the one that it has just saved. Each of the two answers is true of its own primary.
+
+**Fix.** `client/kv` remembers the last 8,192 or more fates that it has passed on, and reports a primary with another one as still locked. The caller waits and tries again, and the stores soon end that lock.
+
+**Cost.** About half a megabyte for each client that meets many locks. A write that meets such a lock after the first fate is saved can fail with the store's refusal to resolve it, as before.
+
+**Still open** for `txnkv.NewClient`. The primaries may be on different stores, and neither knows of the other. A rollback could be reported in a way that the client does not remember, but a commit cannot, and two commits panic too.
+So a store would have to tell no client of any commit, which is what `CheckTxnStatus` is for. We have not tried that.
+
+**Tests.** `TestTwoFatesOfOneStartDoNotCrashAReaderFromOurPackage`, `TestOnlyASecondFateOfOneStartIsHeldBack`, and the marked `TestTwoFatesOfOneStartDoNotCrashTheStockClient`.
