@@ -52,7 +52,7 @@ dead letters from outside, a slow reader across a restore, two damaged stores at
 
 ## What broke
 
-The first three rows had four stores on one core. The README's known issues have all four, but not the 15 s.
+The first three rows had four stores on one core. The README's known issues have all four.
 
 | Load | Oldest checkpoint | Allowed | Half of the capacity, 30 s later |
 |---|---|---|---|
@@ -66,8 +66,8 @@ Without retries and deadlines, the surges passed narrowly, at 1.7 s, and at 1.99
 The 15.2 s were probably the reader's. It shares a process with the collapsed client, and its own 20 ms timer did not fire for seven of those seconds. Neither capture node logged
 a checkpoint over 2 s old. Two more runs with a reader in a process of its own collapsed too, and that reader saw 1.6 s at most. But the long wait did not come again in them, so this is not proved, and it counts as a failure.
 
-One smaller thing is in no list. In each run that changed the columns, two or three queries of PostgreSQL's two functions failed with SQLSTATE 42P13, "return type mismatch", where
-[the page](../docs/sinks/postgres.md#closing-an-hour) promises 40001. None gave a wrong answer, but a caller that retries only 40001 would give up.
+One smaller thing was in no list. In each run that changed the columns, two or three queries of PostgreSQL's two functions failed with SQLSTATE 42P13, "return type mismatch", where
+[the page](../docs/sinks/postgres.md#closing-an-hour) promised 40001. None gave a wrong answer, but a caller that retries only 40001 would give up. PostgreSQL raises that while it plans the query, before anything of the sink's runs, so the page now says so.
 
 ## Where the check was wrong
 

@@ -29,7 +29,7 @@ The greatest age of the checkpoint in `internal/lab/surge`, on a busy machine. T
 
 **Still open.** Where many processes share a core, each of the ten or so steps of a push waits 100 ms or more for it. The case of 24 stores is marked as a known bug.
 And once, after a surge from TiKV's Go client with deadlines and pauses of the oracle, a reader in that client's own process got no checkpoint for 11 s while nothing committed, and in a later run for 15 s.
-That process was starved: its own timers stood still for seconds, and no capture node logged a late checkpoint. In three more runs it saw 2.3, 3.6 and 4.7 s, while a reader in a process of its own saw 1.5, 1.4 and 1.7 s.
+That process was probably starved: its own timers stood still for seconds, and no capture node logged a late checkpoint. In three more runs it saw 2.3, 3.6 and 4.7 s, while a reader in a process of its own saw 1.5, 1.4 and 1.7 s.
 
 **Cost.** A client can no longer keep 100,000 transactions open at the default limits, so `bench`'s `old-live` is mostly refused. A store whose rounds of Raft take over 150 ms for any reason has as few as 32 entries in flight.
 We have not measured that on slow disks, nor any of this on separate machines. A transaction that one store refuses late keeps its locks on the others meanwhile.
