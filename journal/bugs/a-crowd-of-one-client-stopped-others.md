@@ -8,6 +8,9 @@ each connection is a writer. Writers that are shed never reach the store's loop,
 
 **Fix.** A transaction counts once against a share. In the median, a writer weighs as much as it has opened in the last two seconds or so, and one share more counts as refused nothing.
 
+It counts until it has ended in every range in which it was let in. At first only its first range was looked at, so a writer that rolled back there got round its share altogether
+(`TestATransactionCountsAgainstItsWriterUntilItHasEndedInEveryRange`).
+
 **Cost.** A share may have locks in more ranges than before, up to the quota of locks.
 
 **Still open.** A client that fills several shares at once looks like a surge for about three seconds. One that goes on ending and opening more than all others, and over 32 a second, looks like one for good.

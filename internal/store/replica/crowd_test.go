@@ -136,6 +136,27 @@ func TestACrowdedStoreTakesASmallTransactionHoweverItsKeysAreSpread(t *testing.T
 	c.client().lock(keys...)
 }
 
+func TestATransactionCountsAgainstItsWriterUntilItHasEndedInEveryRange(t *testing.T) {
+	c := newRig(t, 3)
+	c.split("m")
+	c.open(greedy, 4096)
+	left := 0
+	for range 3 {
+		for _, tx := range c.open(greedy, 64) {
+			first := tx.primary
+			tx.primary = ""
+			if reply := c.call(from(greedy, tx.prewrite(fmt.Sprint("z", tx.start)))).(*kvrpcpb.PrewriteResponse); len(reply.Errors) == 0 {
+				left++
+			}
+			c.call(txn.Rollback(&kvrpcpb.BatchRollbackRequest{StartVersion: uint64(tx.start), Keys: [][]byte{[]byte(first)}}))
+		}
+		c.run(2 * TickInterval)
+	}
+	if left != 64 {
+		t.Errorf("in a crowded store, a writer has left %d transactions open", left)
+	}
+}
+
 // Without certificates each connection is a writer, and TiKV's Go client has four.
 const hoarders, firstHoarder txn.Writer = 4, 10
 

@@ -40,17 +40,17 @@ type Crowd struct {
 
 // A share is what one writer has opened in a crowd. Some of it may have ended since.
 type share struct {
-	opened  []opening
+	opened  []*opening
 	refused float64 // The part of its latest prewrites.
 	weight  float64 // How many transactions it has opened of late.
 	// These are when it last sent a prewrite, and when opened was last gone through.
 	askedAt, countedAt time.Duration
 }
 
-// An opening is a transaction, with the first range in which it was let in.
+// An opening is a transaction, with the ranges in which it was let in and may not have ended.
 type opening struct {
-	rangeID uint64
-	start   timestamp.TS
+	start  timestamp.TS
+	ranges []uint64
 }
 
 // Admit is like [Quota.Admit].
@@ -67,7 +67,10 @@ func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(ran
 		c.writers[w] = s
 	}
 	s.askedAt, s.refused = c.now, s.refused-s.refused/shareMemory
-	if slices.ContainsFunc(s.opened, func(o opening) bool { return o.start == e.start }) {
+	if i := slices.IndexFunc(s.opened, func(o *opening) bool { return o.start == e.start }); i >= 0 {
+		if o := s.opened[i]; !slices.Contains(o.ranges, t.led) {
+			o.ranges = append(o.ranges, t.led)
+		}
 		return nil
 	}
 	if len(s.opened) >= writerTxns && s.countedAt != c.now {
@@ -78,14 +81,21 @@ func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(ran
 		s.refused += 1.0 / shareMemory
 		return BeginAgain(errCrowded)
 	}
-	s.opened, s.weight = append(s.opened, opening{t.led, e.start}), s.weight+1
+	s.opened, s.weight = append(s.opened, &opening{e.start, []uint64{t.led}}), s.weight+1
 	return nil
 }
 
 func (s *share) dropEnded(q *Quota, tableOf func(rangeID uint64) *Table) {
-	s.opened = slices.DeleteFunc(s.opened, func(o opening) bool {
-		t := tableOf(o.rangeID)
-		return (t == nil || !t.Holds(o.start)) && q.inFlightOf[o.start].Keys == 0
+	s.opened = slices.DeleteFunc(s.opened, func(o *opening) bool {
+		if q.inFlightOf[o.start].Keys > 0 {
+			return false
+		}
+		for ; len(o.ranges) > 0; o.ranges = o.ranges[1:] {
+			if t := tableOf(o.ranges[0]); t != nil && t.Holds(o.start) {
+				return false
+			}
+		}
+		return true
 	})
 }
 
