@@ -16,11 +16,16 @@ writers that ask for one long life in place of heartbeats, and let one that has 
 
 Whether locks last is judged lock by lock. It was by their holder at first, so a merge made brief secondaries count as lasting, and each merge let in another half of the reserve.
 
+Which locks are in the second half goes by when each holder took its latest. It went by the first, so older transactions that grew later pushed there, and had evicted, one that had locked everything while there was room.
+`TestAStoreThatMakesRoomSparesALockThatWasTakenWhileItHadRoom` shows that.
+
 **What failed.** At first a full store rolled back the oldest transactions, and then all that were silent or old and had over half a minute left. Both broke a time to live that had been acknowledged while there was room.
 
 **Cost.** A crowded store refuses small transactions with a long time to live. Every store refuses one of over an hour. A writer that has gone can keep large transactions out for that hour.
 
 **Left.** The eviction still breaks the time to live of a primary whose secondary asked for far less. Without it, a writer that had gone could keep the reserve for an hour.
+That can also hit a secondary that came while there was room. Lasting locks always count first, and other leaders can give a store enough of those to fill the first half (`TestAStoreThatOtherLeadersOverfillSparesALockThatWasTakenWhileItHadRoom`).
+And a store does not know in which order the locks that it has loaded were taken.
 
 A writer that stays and keeps brief locks alive can still keep a store full. If it has any number of names, no fix is possible: each of its transactions looks like a new honest one, which the store
 must take and may not roll back, and memory is finite. One that works through the leaders of several of the store's ranges needs only one name. Counting the reserve by the store's own loans would stop that, but

@@ -403,6 +403,62 @@ func TestAStoreThatMakesRoomHonoursALongTimeToLive(t *testing.T) {
 	extended.commit("z", c.now())
 }
 
+// Older transactions take the reserve only later, and must not push a newer one's locks into it.
+func TestAStoreThatMakesRoomSparesALockThatWasTakenWhileItHadRoom(t *testing.T) {
+	for name, secondary := range map[string]string{"beside its primary": "x", "in another range": "k"} {
+		t.Run(name, func(t *testing.T) {
+			c := newRig(t, 3)
+			c.split("m")
+			c.limitLocks(1024)
+			var older []*client
+			for i := range 256 {
+				tx := c.client()
+				tx.ttl = 30 * time.Second
+				older = append(older, tx.lock(fmt.Sprint("a", i)))
+			}
+			honest := c.client()
+			honest.ttl = time.Second
+			honest.lock("z", secondary).beat(time.Hour)
+			c.run(time.Second)
+			c.fill(longTTL)
+			for i, tx := range older {
+				tx.lock(fmt.Sprint("b", i))
+			}
+			c.fill(ordinaryTTL)
+			if c.tryPut("y") {
+				t.Fatal("the reserve is not used up")
+			}
+			for range 10 {
+				c.run(time.Second)
+				c.tryPut("y")
+			}
+			honest.commit("z", c.now())
+		})
+	}
+}
+
+// A store that only follows cannot refuse lasting locks, so those can fill the first half of its reserve.
+func TestAStoreThatOtherLeadersOverfillSparesALockThatWasTakenWhileItHadRoom(t *testing.T) {
+	if knownbug.Expected(t, "A store whose reserve of locks is used up may not honour a primary's long time to live") {
+		return
+	}
+	c := newRig(t, 3)
+	c.split("m")
+	honest := c.client()
+	honest.ttl = time.Second
+	honest.lock("z", "x").beat(time.Hour)
+	c.run(time.Second)
+	for range 4 {
+		c.hog(0, 1, 1024, 0)
+	}
+	c.limitLocks(1024) // It is as if other leaders had given it those.
+	for range 10 {
+		c.fill(ordinaryTTL)
+		c.run(time.Second)
+	}
+	honest.commit("z", c.now())
+}
+
 // The primary's store acknowledges a time to live of which the secondary's knows nothing.
 func TestAStoreThatMakesRoomHonoursThePrimaryOfABriefLockInItsReserve(t *testing.T) {
 	if knownbug.Expected(t, "A store whose reserve of locks is used up may not honour a primary's long time to live") {
