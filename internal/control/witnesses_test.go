@@ -1,7 +1,9 @@
 package control_test
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -70,5 +72,32 @@ func TestATimelineBeginsIfAStoreRestartsOrIsGivenUpBeforeAPeerHasCaughtUpFromIt(
 				}
 			})
 		}
+	}
+}
+
+// Some of the calls find the store running when they begin, and stopped when their turn to write has come.
+func TestATimelineBeginsIfAStoreIsGivenUpJustAsItStops(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	ctx, away, link := bounded(t), f.stores[0], f.Link()
+	must(away.Link.Horizon(ctx))(t)
+	before := away.Link.Timeline()
+	asking, givenUp := context.WithCancel(ctx)
+	defer givenUp()
+	var operators sync.WaitGroup
+	for range 32 {
+		operators.Go(func() {
+			for asking.Err() == nil {
+				if f.admin.LoseStore(asking, away.ID) == nil {
+					givenUp()
+				}
+			}
+		})
+	}
+	time.Sleep(100 * time.Millisecond)
+	away.Kill()
+	operators.Wait()
+	must(link.Horizon(ctx))(t)
+	if link.Timeline() == before {
+		t.Error("no peer has caught up from the store, and no timeline has begun")
 	}
 }
