@@ -167,6 +167,39 @@ func TestFeedsOfManyPrefixesAreNotChargedAsIfTheyWereStillBeingDecoded(t *testin
 	}
 }
 
+// After a restart of the cluster, every reader comes back at once and waits for its position to be checked.
+func TestFeedsOfManyPrefixesAreNotDroppedWhileTheyWaitToBeAccepted(t *testing.T) {
+	const feeds, prefixes, prefixBytes = 256, 64, 100
+	read := func(_ any, s grpc.ServerStream) error {
+		if err := errors.Join(s.RecvMsg(new(pb.FeedRequest)), s.SendHeader(nil)); err != nil {
+			return err
+		}
+		<-s.Context().Done()
+		return nil
+	}
+	feed := &grpc.ServiceDesc{ServiceName: "rangefeed.v1.Feed", Streams: []grpc.StreamDesc{{StreamName: "Read", ServerStreams: true, Handler: read}}}
+	n := start(t, Config{Role: "capture", Limits: Limits{ClientBytes: 32 << 20}}, feed)
+	reader := pb.NewFeedClient(dial(t, n, nil))
+	open := func(prefixes [][]byte) bool {
+		stream, err := reader.Read(t.Context(), &pb.FeedRequest{Keys: &pb.FeedKeys{Prefixes: prefixes}})
+		if err != nil {
+			return false
+		}
+		header, _ := stream.Header() // It is nil if the call has failed.
+		return header != nil
+	}
+	for i := range feeds {
+		if !open(slices.Repeat([][]byte{make([]byte, prefixBytes)}, prefixes)) {
+			t.Fatalf("feed %d was dropped", i)
+		}
+	}
+	const tooMany, sliceBytes = 10_000, 24
+	before := n.door.clientBytes.Load()
+	if ok, charged := open(make([][]byte, tooMany)), n.door.clientBytes.Load()-before; !ok || charged < tooMany*sliceBytes {
+		t.Errorf("a request of %d empty prefixes was charged %d bytes", tooMany, charged)
+	}
+}
+
 // gRPC loses a reply that is queued just after its call's reset. Only this event shows that.
 func TestAReplyToACallThatWasResetIsNotWaitedFor(t *testing.T) {
 	c := &conn{door: newDoor(Limits{})}

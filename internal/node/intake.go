@@ -10,6 +10,9 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+
+	"github.com/rangefeed/rangefeed/internal/rpc"
 )
 
 // gRPC reads a socket as fast as it can, and keeps a window of requests for each call until the
@@ -24,9 +27,20 @@ import (
 const (
 	// intakeBufferBytes takes the place of gRPC's own buffer, which is of the same size.
 	intakeBufferBytes = 32 << 10
-	// waitingFrameBytes is about what a frame takes beside its data, in gRPC's queue and in its inbox.
+	// waitingFrameBytes is about what a frame takes beside its buffer, in gRPC's queue and in its inbox.
 	waitingFrameBytes = 128
 )
+
+// bufferSizes are those of the server's pool, in ascending order. With gRPC's own, frames of just over 1 KiB would take four times the window.
+var bufferSizes = []int{256, 3 << 9, 2 << 10, 3 << 10, 4 << 10, 6 << 10, 8 << 10, 12 << 10, 16 << 10, 32 << 10, rpc.WriteBufferBytes, 1 << 20}
+
+// bufferFor returns about the size of the buffer in which gRPC keeps a frame of that length, padding and all.
+func bufferFor(length int) int {
+	if i, _ := slices.BinarySearch(bufferSizes, length); i < len(bufferSizes) && !mem.IsBelowBufferPoolingThreshold(length) {
+		return bufferSizes[i]
+	}
+	return length + length/8 // The runtime rounds it up.
+}
 
 // An intake hands gRPC a connection's frames one at a time, and so knows which stream each new call has.
 // It does not check them: on malformed frames, gRPC closes the connection.
@@ -53,10 +67,14 @@ type inbox struct {
 	// gRPC keeps what has arrived beyond what the handler has asked for, while
 	// the call has users, which are its context and its handler.
 	arrived, asked int64
-	frames         []int64 // Where each of the frames that it keeps ends.
+	frames         []waitingFrame
+	overhead       int64 // That of all the frames.
 	counted        int64
 	users          int
 }
+
+// A waitingFrame is one that gRPC keeps: where its data ends, and what it takes beside that.
+type waitingFrame struct{ end, overhead int64 }
 
 func newIntake(c *conn) *intake {
 	in := &intake{
@@ -101,8 +119,9 @@ func (in *intake) beginFrame() error {
 		in.fell.Wait()
 	}
 	if b := in.inboxes[in.stream]; b != nil && data > 0 {
-		b.arrived += int64(data)
-		b.frames = append(b.frames, b.arrived)
+		overhead := int64(bufferFor(int(frame.Length)) - data + waitingFrameBytes)
+		b.arrived, b.overhead = b.arrived+int64(data), b.overhead+overhead
+		b.frames = append(b.frames, waitingFrame{b.arrived, overhead})
 		b.recountLocked()
 	}
 	return nil
@@ -125,11 +144,13 @@ func (in *intake) open() *inbox {
 }
 
 func (b *inbox) recountLocked() {
-	taken, _ := slices.BinarySearch(b.frames, b.asked+1)
-	if b.frames = b.frames[taken:]; len(b.frames) == 0 {
+	for ; len(b.frames) > 0 && b.frames[0].end <= b.asked; b.frames = b.frames[1:] {
+		b.overhead -= b.frames[0].overhead
+	}
+	if len(b.frames) == 0 {
 		b.frames = nil
 	}
-	change := max(b.arrived-b.asked, 0) + waitingFrameBytes*int64(len(b.frames)) - b.counted
+	change := max(b.arrived-b.asked, 0) + b.overhead - b.counted
 	b.counted += change
 	b.intake.unread += change
 	b.intake.door.unreadBytes.Add(change)

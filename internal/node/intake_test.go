@@ -1,9 +1,11 @@
 package node
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -121,6 +123,35 @@ func TestAClientIsChargedForTheFramesOfRequestsThatWait(t *testing.T) {
 			}
 			p.send(p.open(healthCheck), nil, true)
 			_ = p.flush() // The read fails too.
+			if _, err := p.awaitEnd(); err != nil {
+				t.Fatal(err)
+			}
+			if held, charged := liveHeap()-before, n.door.clientBytes.Load(); held > charged {
+				t.Errorf("each call holds %d KiB, and is charged %d", held/calls>>10, charged/calls>>10)
+			}
+		})
+	}
+}
+
+// gRPC keeps a frame's padding, which takes nothing of the window, and rounds its buffer up.
+func TestAClientIsChargedForThePaddingAndTheBuffersOfFramesThatWait(t *testing.T) {
+	const calls = 100
+	for _, c := range []struct{ frames, data, padding int }{{900, 1, 255}, {900, 60, 255}, {80, 769, 255}, {60, 1025, 0}, {15, 4097, 0}} {
+		t.Run(fmt.Sprint(c.data), func(t *testing.T) {
+			n := start(t, Config{Role: "control"})
+			lagging.Lock()
+			defer lagging.Unlock()
+			before, p := liveHeap(), dialRaw(t, n)
+			for range calls {
+				stream, requests := p.open(laggingMethod), make([]byte, c.frames*c.data)
+				binary.BigEndian.PutUint32(requests[1:], uint32(len(requests)-prefixBytes))
+				for data := range slices.Chunk(requests, c.data) {
+					_ = p.WriteDataPadded(stream, false, data, make([]byte, c.padding))
+				}
+				_ = p.flush() // The read fails too.
+			}
+			p.send(p.open(healthCheck), nil, true)
+			_ = p.flush()
 			if _, err := p.awaitEnd(); err != nil {
 				t.Fatal(err)
 			}

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc/stats"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // gRPC does not bound what clients make a server hold. Any number of calls may each be
@@ -34,7 +36,7 @@ const (
 	// decodedFactor is how much larger a request may be once decoded. Two bytes on the
 	// wire can stand for one more empty element of a list.
 	decodedFactor = 48
-	// feedFactor takes its place once a feed has been accepted, whose one list is short.
+	// feedFactor takes its place for a feed's request if its one list is short, since that stays for as long as the feed does.
 	feedFactor = 8
 	// freeBytes of unsent data are not charged to a feed or to an HTTP reply. Those have
 	// limits on their number, and a reader that stalls is not at fault.
@@ -302,7 +304,7 @@ func (bookkeeper) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	switch e := event.(type) {
 	case *stats.InPayload:
 		if c := callOf(ctx); c != nil {
-			c.chargeRequest(decodedFactor * int64(e.Length))
+			c.chargeRequest(factorOf(e.Payload) * int64(e.Length))
 			c.inbox.ask(e.WireLength)
 		}
 	case *stats.OutPayload:
@@ -331,12 +333,12 @@ func (c *call) chargeRequest(bytes int64) {
 	}
 }
 
-// feedAccepted lowers the charge for a feed's request, which stays for as long as the feed does.
-func (c *call) feedAccepted() {
-	c.mu.Lock()
-	bytes := c.requestBytes
-	c.mu.Unlock()
-	c.chargeRequest(bytes / decodedFactor * feedFactor)
+// factorOf returns how much larger a decoded request may be than it was on the wire.
+func factorOf(request any) int64 {
+	if feed, ok := request.(*pb.FeedRequest); ok && len(feed.GetKeys().GetPrefixes()) <= span.MaxPrefixes {
+		return feedFactor
+	}
+	return decodedFactor
 }
 
 // trackUnary and trackStream charge for replies. A client may ask for them to be compressed,
@@ -366,7 +368,6 @@ func trackStream(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next
 	tracked := &trackedStream{ServerStream: s, backlog: &callOf(s.Context()).replies}
 	if info.FullMethod == feedMethod {
 		defer c.mayStall()()
-		tracked.sending = sync.OnceFunc(callOf(s.Context()).feedAccepted)
 		tracked.untime() // Its reader may stall before the last of them too, when the handler has returned.
 		tracked.adjust(0, freeBytes)
 		defer tracked.adjust(0, -freeBytes)
@@ -388,12 +389,6 @@ func trackHealth(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, next
 type trackedStream struct {
 	grpc.ServerStream
 	*backlog
-	sending func() // Nil but for a feed.
 }
 
-func (s *trackedStream) SendMsg(m any) error {
-	if s.sending != nil {
-		s.sending()
-	}
-	return s.ServerStream.SendMsg(s.track(m))
-}
+func (s *trackedStream) SendMsg(m any) error { return s.ServerStream.SendMsg(s.track(m)) }

@@ -21,6 +21,9 @@ one such flood on a crowded machine, which was 1.3 to 1.4 GiB. Three things were
 12 to 16 KiB with its stack, and was charged 8. And control set no limit for its collector. Now each waiting frame counts 128 bytes on every node, a call to control or capture 16 KiB,
 and control tunes its collector as a store does, from 512 MiB. The flood reaches 750 to 840 MiB. What is over the charge is the program, and closed connections that have yet to be collected.
 
+A review found that gRPC also keeps a frame's padding, which takes nothing of the window, and rounds its buffer up. Padded frames of one byte held 2.5 times their charge, and unpadded ones 1.2 times.
+A waiting frame now counts its whole buffer, on every node. `TestAClientIsChargedForThePaddingAndTheBuffersOfFramesThatWait` shows it.
+
 **What failed.** We first cut a store's window to 128 KiB, and undid that. After a surge on one range
 at eight times its capacity, the cluster then committed next to nothing for as long as we watched, in 12 runs of 12 on a quiet machine. With 2 MiB all 12 were calm within 10 s. We infer that the queue moves into the client, where
 commits wait behind prewrites. With 512 KiB and 1 MiB it took 11 s or more. Fewer calls would bound it too, but 2 GiB allow only 256 processes of TiKV's Go client.

@@ -10,7 +10,8 @@ list whose last number runs on into the next field. A packed list counted as one
 Two more were found later. Each of a request's contexts had 64 bytes free of that charge, and the decoder merges them, so a request kept 8.5 times what it was charged. Now only the first has.
 And control decoded the requests of methods that it does not serve: a nested one of etcd's took it to 1.2 GiB, in stacks. It now declares only what it serves, and charges 48 for a byte in place of 32.
 
-A feed kept that charge for as long as it was open, so a capture node dropped honest readers of 64 prefixes of 100 bytes from about the 830th on. Once accepted, its request is charged 8.
+A feed kept that charge for as long as it was open, so a capture node dropped honest readers of 64 prefixes of 100 bytes from about the 830th on. We first lowered that to 8 once the feed was accepted.
+But after a restart all readers wait for that at once, and were dropped at the same number. Now a feed's request is charged 8 from its decoding on, unless it has more prefixes than a feed may.
 
-**Tests.** `TestFeedsOfManyPrefixesAreNotChargedAsIfTheyWereStillBeingDecoded`, `TestANestedRequestOfAMethodThatIsNotServedTakesNoMemory`, `TestAPrewriteIsRefusedOrChargedForWhatItDecodesTo`, `TestBadInputIsRefusedWithAdviceAndNeverReachesARange`, and on real processes `TestAFieldThatOnlyTheDecoderAcceptsDoesNotHideTheRestOfARequest`,
+**Tests.** `TestFeedsOfManyPrefixesAreNotDroppedWhileTheyWaitToBeAccepted`, `TestFeedsOfManyPrefixesAreNotChargedAsIfTheyWereStillBeingDecoded`, `TestANestedRequestOfAMethodThatIsNotServedTakesNoMemory`, `TestAPrewriteIsRefusedOrChargedForWhatItDecodesTo`, `TestBadInputIsRefusedWithAdviceAndNeverReachesARange`, and on real processes `TestAFieldThatOnlyTheDecoderAcceptsDoesNotHideTheRestOfARequest`,
 `TestAPrewriteWithAPackedListIsChargedForWhatItDecodesTo` and `TestAStoreKeepsNoHugeKeysOfRequestsThatItHasAnswered`.
