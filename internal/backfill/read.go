@@ -119,8 +119,8 @@ func (c *Client) read(ctx context.Context, q query, keys span.Set, storesAtOnce 
 		delete(shares, 0)
 		g, ctx2 := errgroup.WithContext(ctx)
 		g.SetLimit(storesAtOnce)
-		for store, share := range shares {
-			g.Go(func() error { return r.readShare(ctx2, store, share) })
+		for store, parts := range shares {
+			g.Go(func() error { return r.readShare(ctx2, &share{store: store, parts: parts}) })
 		}
 		if err := g.Wait(); err != nil || len(r.later) == 0 {
 			return err
@@ -159,59 +159,83 @@ func (c *Client) route(ctx context.Context, parts []*pb.HistoryPart) (map[uint64
 	return shares, err
 }
 
-func (r *reading) readShare(ctx context.Context, store uint64, parts []*pb.HistoryPart) (err error) {
-	for n := maxPartsPerCall; len(parts) > 0 && err == nil; {
-		before := len(parts)
-		parts, err = r.readSome(ctx, store, parts, min(n, len(parts)))
-		n = min(max(2*(before-len(parts)), minPartsPerCall), maxPartsPerCall)
+// A share is what one store is still to read.
+type share struct {
+	store uint64
+	parts []*pb.HistoryPart
+	// changeBytes is the size of the largest change in its answers, and halves with each one.
+	changeBytes int
+}
+
+// fit returns how many parts to name in a call for maxBytes, up to n. A store reads several
+// at once, and drops what does not fit its answer, so large values are asked of few.
+func (s *share) fit(n, maxBytes int) int {
+	if room := maxBytes / max(s.changeBytes, 1); room < minPartsPerCall {
+		return min(n, max(room, 1))
+	}
+	return n
+}
+
+func (r *reading) readShare(ctx context.Context, s *share) (err error) {
+	for n := maxPartsPerCall; len(s.parts) > 0 && err == nil; {
+		before := len(s.parts)
+		err = r.readSome(ctx, s, min(n, before))
+		n = min(max(2*(before-len(s.parts)), minPartsPerCall), maxPartsPerCall)
 	}
 	return err
 }
 
-// readSome asks a store for the first n parts, and returns those that it is still to read.
+// readSome asks a store for up to n of its first parts.
 //
 // If there is no token for a large call, it makes a small one. An answer can exceed what was
 // asked for by a whole value, and hundreds of those at once would not fit in memory. So gRPC
-// is told to drop one that does, and the call then waits for a token.
-func (r *reading) readSome(ctx context.Context, store uint64, parts []*pb.HistoryPart, n int) ([]*pb.HistoryPart, error) {
+// is told to drop one that does, and the call then waits for a token, as does one that expects such a value.
+func (r *reading) readSome(ctx context.Context, s *share, n int) error {
 	select {
 	case r.large <- struct{}{}:
 	default:
-		small := max(r.cfg.CallBytes/wideCallShare, 1)
-		resp, err := r.call(ctx, store, r.query, parts[:n], r.failures, small, grpc.MaxCallRecvMsgSize(2*small))
-		if status.Code(err) != codes.ResourceExhausted {
-			return r.settle(ctx, parts, n, resp, err)
+		if small := max(r.cfg.CallBytes/wideCallShare, 1); s.changeBytes < 2*small {
+			n := s.fit(n, small)
+			resp, err := r.call(ctx, s.store, r.query, s.parts[:n], r.failures, small, grpc.MaxCallRecvMsgSize(2*small))
+			if status.Code(err) != codes.ResourceExhausted {
+				return r.settle(ctx, s, n, resp, err)
+			}
 		}
 		r.large <- struct{}{} // Its holders end with ctx.
 	}
 	defer func() { <-r.large }()
-	resp, err := r.call(ctx, store, r.query, parts[:n], r.failures, r.cfg.CallBytes)
-	return r.settle(ctx, parts, n, resp, err)
+	n = s.fit(n, r.cfg.CallBytes)
+	resp, err := r.call(ctx, s.store, r.query, s.parts[:n], r.failures, r.cfg.CallBytes)
+	return r.settle(ctx, s, n, resp, err)
 }
 
-// settle takes the outcome of a call for the first n parts, and returns those still to read.
-func (r *reading) settle(ctx context.Context, parts []*pb.HistoryPart, n int, resp *pb.HistoryResponse, callErr error) ([]*pb.HistoryPart, error) {
+// settle takes the outcome of a call for the first n parts, and leaves in s those still to read.
+func (r *reading) settle(ctx context.Context, s *share, n int, resp *pb.HistoryResponse, callErr error) error {
 	if ctx.Err() != nil {
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 	if callErr != nil {
-		resp, n = &pb.HistoryResponse{Elsewhere: parts}, len(parts)
+		resp, n = &pb.HistoryResponse{Elsewhere: s.parts}, len(s.parts)
 	}
 	if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
-		return nil, &timestamp.TooOldError{TS: r.from, Horizon: horizon}
+		return &timestamp.TooOldError{TS: r.from, Horizon: horizon}
 	}
 	for _, p := range resp.GetElsewhere() {
 		r.routes.forget(p.Span())
+	}
+	s.parts, s.changeBytes = append(resp.GetUnread(), s.parts[n:]...), s.changeBytes/2
+	for c := range change.Block(resp.GetChanges()).Records() {
+		s.changeBytes = max(s.changeBytes, len(c))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.later = append(append(r.later, resp.GetUnresolved()...), resp.GetElsewhere()...)
 	r.failed = r.failed || callErr != nil
-	if err := r.take(resp); err != nil {
+	err := r.take(resp)
+	if err != nil {
 		r.take = func(*pb.HistoryResponse) error { return err } // The caller has heard enough.
-		return nil, err
 	}
-	return append(resp.GetUnread(), parts[n:]...), nil
+	return err
 }
 
 func (c *Client) call(ctx context.Context, store uint64, q query, parts []*pb.HistoryPart, failures, maxBytes int,
