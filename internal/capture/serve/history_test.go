@@ -8,10 +8,14 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/backfill"
@@ -297,6 +301,67 @@ func TestAPositionOfVeryLongPrefixesIsCheckedWithAnyOtherKeys(t *testing.T) {
 		if status, _ := f.resume(p.TS, p.History, "prefix=refund/"); status != step.want {
 			t.Errorf("without the commit at %d, the position got %d", step.lost, status)
 		}
+	}
+}
+
+// endlessScans are stores that never finish a scan from the beginning of time.
+type endlessScans struct {
+	*world
+	wait func(context.Context) error
+}
+
+func (s endlessScans) Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
+	if from == 0 {
+		return s.wait(ctx)
+	}
+	return s.world.Scan(ctx, keys, from, until, emit)
+}
+
+func TestPositionsOfVeryLongPrefixesThatAreSlowToCheckKeepNoOtherConsumerWaiting(t *testing.T) {
+	const slowPositions = 8
+	for _, leaderless := range []bool{false, true} {
+		t.Run(fmt.Sprint("leaderless=", leaderless), func(t *testing.T) {
+			w := newWorld(t)
+			// Either one consumer's scans read on and on, or those of many wait for a range that has no leader.
+			slowName, wait := func(int) string { return "greedy" }, func(ctx context.Context) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			if leaderless {
+				slowName, wait = strconv.Itoa, func(ctx context.Context) error {
+					stores := backfill.New(backfill.Config{Directory: w})
+					defer stores.Close()
+					return stores.Scan(ctx, backfill.Keys{}, 0, 1, nil)
+				}
+			}
+			as := w.startSecure(func(c *serve.Config) { c.History, c.ControlTimeout = endlessScans{w, wait}, 200*time.Millisecond })
+			resume := func(name string, p timeline.Position) error {
+				req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
+				_, err := must(as(certs.Consumer, name).Read(testContext(t), req)).Recv()
+				return err
+			}
+			var positions []timeline.Position
+			for range slowPositions + 1 {
+				p := w.timelines.At(w.id, w.tick())
+				p.Keys, p.Newer.From = timeline.KeysOf(span.Prefixes([]byte("load/"+strings.Repeat("k", 3000))), unsharded), p.TS
+				positions = append(positions, p)
+			}
+			honest := positions[slowPositions]
+			honest.Older.From = honest.Settled
+			w.restart(0)
+			for i, p := range positions[:slowPositions] {
+				if err := resume(slowName(i), p); status.Code(err) != codes.Unavailable {
+					t.Fatalf("a position that cannot have been checked yet got %v", err)
+				}
+			}
+			err := resume("honest", honest)
+			for began := time.Now(); status.Code(err) == codes.Unavailable && time.Since(began) < 10*time.Second; {
+				err = resume("honest", honest)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 

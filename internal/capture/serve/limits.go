@@ -52,16 +52,16 @@ type callerSlots struct {
 	users int // Holding or waiting.
 }
 
-func newScanSlots(l Limits) *scanSlots {
+func newScanSlots(perCaller, shared int) *scanSlots {
 	return &scanSlots{
-		perCaller: int64(l.MaxScansPerCaller),
-		shared:    semaphore.NewWeighted(int64(l.MaxScans)),
+		perCaller: int64(perCaller),
+		shared:    semaphore.NewWeighted(int64(shared)),
 		callers:   map[caller]*callerSlots{},
 	}
 }
 
 // acquire waits for one of the caller's slots and, if shared is set, for one of
-// everybody's. Only a scan of bounded length may take the latter.
+// everybody's. Only a scan of bounded length may take the latter, as a snapshot's turn or a recount.
 func (s *scanSlots) acquire(ctx context.Context, who caller, shared bool) (release func(), err error) {
 	s.mu.Lock()
 	own := s.callers[who]
@@ -96,10 +96,10 @@ func (s *scanSlots) acquire(ctx context.Context, who caller, shared bool) (relea
 	return release, nil
 }
 
-// during runs a read of the stores in one of the caller's slots. The read gives that up
-// whenever it waits for a range, or it would stop the caller's reads of other ranges.
-func (s *scanSlots) during(ctx context.Context, who caller, read func(context.Context) error) error {
-	release, err := s.acquire(ctx, who, false)
+// during runs a read of the stores in the slots that acquire gives. The read gives them up
+// whenever it waits for a range, or it would stop the reads of other ranges.
+func (s *scanSlots) during(ctx context.Context, who caller, shared bool, read func(context.Context) error) error {
+	release, err := s.acquire(ctx, who, shared)
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (s *scanSlots) during(ctx context.Context, who caller, read func(context.Co
 		if err := wait(); err != nil {
 			return err
 		}
-		again, err := s.acquire(ctx, who, false)
+		again, err := s.acquire(ctx, who, shared)
 		if err == nil {
 			release = again
 		}

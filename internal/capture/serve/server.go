@@ -117,7 +117,8 @@ const (
 	// consumers, up to a megabyte here and on control, however few its caller may see.
 	maxListings = 4
 	// maxAbridgedScans bounds the positions that are checked by a scan at once. Each holds up to 2 MiB.
-	maxAbridgedScans = 4
+	// A made-up position can make one as long as it likes, so no caller may have them all.
+	maxAbridgedScans, maxAbridgedScansPerCaller = 4, 1
 	// What a merged feed may hold for each shard, and remember in key order.
 	mergeWindowBytes  = 256 << 10
 	mergeEarlyChanges = 1 << 14
@@ -136,7 +137,8 @@ type Server struct {
 	readers  *readers
 	metrics  metrics
 
-	wideGathers, abridgedScans *semaphore.Weighted
+	wideGathers   *semaphore.Weighted
+	abridgedScans *scanSlots
 }
 
 // New registers the feed's HTTP routes and gRPC service on n.
@@ -163,14 +165,14 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		node:     n,
 		shards:   shards,
 		stores:   backfill.New(backfill.Config{Directory: cfg.Control, Dial: n.Dial, CallBytes: rowBytes, PreviousBytes: previousBytes}),
-		scans:    newScanSlots(cfg.Limits),
+		scans:    newScanSlots(cfg.MaxScansPerCaller, cfg.MaxScans),
 		recounts: newRecounts(),
 		lease:    newLease(cfg.Control, cfg.ControlTimeout),
 		listings: semaphore.NewWeighted(maxListings),
 		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
 
 		wideGathers:   semaphore.NewWeighted(maxWideGathers),
-		abridgedScans: semaphore.NewWeighted(maxAbridgedScans),
+		abridgedScans: newScanSlots(maxAbridgedScansPerCaller, maxAbridgedScans),
 	}
 	if cfg.History == nil {
 		s.cfg.History = s.stores

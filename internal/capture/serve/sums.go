@@ -87,7 +87,7 @@ func (s *Server) evidenceFromStores(ctx context.Context, r *request, from, until
 }
 
 func (s *Server) sumFromStores(ctx context.Context, r *request, keys backfill.Keys, from, until timestamp.TS) (sum change.Sum, err error) {
-	err = s.scans.during(ctx, callerOf(ctx, r.remote, r.consumer), func(ctx context.Context) (err error) {
+	err = s.scans.during(ctx, callerOf(ctx, r.remote, r.consumer), false, func(ctx context.Context) (err error) {
 		sum, err = s.cfg.History.Sum(ctx, keys, from, until)
 		return err
 	})

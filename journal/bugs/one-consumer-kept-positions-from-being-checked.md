@@ -1,0 +1,12 @@
+# One consumer kept positions from being checked
+
+**Symptom.** Found by reading. After a restart of the cluster, a consumer with over 2 KiB of prefixes that resumed with other keys got 503 for as long as another consumer liked.
+It also did while four other such positions waited for a range without a leader, though none of its own keys were there.
+
+**Cause.** Such a position is checked by a scan, of which a capture node runs four at once. One consumer could have sixteen checks under way, and a made-up history makes each last up to ten minutes. A scan kept its slot while it waited.
+
+**Fix.** These scans queue as snapshots do. A consumer has one at a time, and queues for that before it queues for one of the four. A scan gives up both while it waits for a range.
+
+**Cost.** One consumer's positions of that kind are checked one after another. In plaintext that is one address's. Four certificates that act together can still fill the slots, each for ten minutes at a time, and the others then wait their turn.
+
+**Test.** `TestPositionsOfVeryLongPrefixesThatAreSlowToCheckKeepNoOtherConsumerWaiting`.
