@@ -10,13 +10,19 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
-// Keys names the keys that a position's evidence is about. It spells them out unless
-// that is very long, so that the evidence can be checked for a consumer that resumes
-// with other keys. Otherwise it abridges each prefix, or is the hash of a start and an end.
+// Keys names the keys that a position's evidence is about. It spells them out, so that the
+// evidence can be checked for a consumer that resumes with other keys. Only prefixes
+// that are very long are abridged, since a hash cannot say which keys lie between two others.
 type Keys string
 
-// maxKeysBytes is enough for the most prefixes that a feed may have, at 30 bytes each.
-const maxKeysBytes = 2 << 10
+const (
+	// maxPrefixedBytes is enough for the most prefixes that a feed may have, at 30 bytes each.
+	maxPrefixedBytes = 2 << 10
+	// boundBytes of a start or an end decide how it compares with any key.
+	boundBytes = change.MaxKeyBytes + 1
+	// maxKeysBytes is enough for a partition and two such bounds.
+	maxKeysBytes = 2*boundBytes + 32
+)
 
 // headBytes of each abridged prefix are spelled out, which lets the most prefixes fit.
 const headBytes = 19
@@ -26,7 +32,6 @@ const (
 	keysBetween  = 'b' // The partition, a start and an end.
 	keysPrefixed = 'p' // The partition, and prefixes.
 	keysAbridged = 'a' // The partition, and each prefix's first bytes, length and hash.
-	keysHashed   = 'h'
 )
 
 // KeysOf names the keys that are in both set and partition. A set of several
@@ -38,6 +43,9 @@ func KeysOf(set span.Set, partition change.Partition) Keys {
 	b := binary.AppendUvarint([]byte{keysPrefixed}, uint64(partition.Index))
 	b = binary.AppendUvarint(b, uint64(partition.Of))
 	spans, partitionEnd := set.Spans(), len(b)
+	if len(spans) == 1 && !isPrefix(spans[0]) {
+		spans = []span.Span{clip(spans[0])}
+	}
 	for _, sp := range spans {
 		b = appendCounted(b, sp.Start)
 	}
@@ -45,11 +53,8 @@ func KeysOf(set span.Set, partition change.Partition) Keys {
 		b[0] = keysBetween
 		b = appendCounted(b, spans[0].End)
 	}
-	if len(b) <= maxKeysBytes {
+	if len(b) <= maxPrefixedBytes || len(spans) == 1 && !isPrefix(spans[0]) {
 		return Keys(b)
-	}
-	if !spans[0].Equal(span.Prefix(spans[0].Start)) {
-		return Keys(binary.BigEndian.AppendUint64([]byte{keysHashed}, xxhash.Sum64(b)))
 	}
 	b[0], b = keysAbridged, b[:partitionEnd]
 	for _, sp := range spans {
@@ -57,6 +62,17 @@ func KeysOf(set span.Set, partition change.Partition) Keys {
 		b = binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(len(sp.Start))), xxhash.Sum64(sp.Start))
 	}
 	return Keys(b)
+}
+
+func isPrefix(sp span.Span) bool { return sp.Equal(span.Prefix(sp.Start)) }
+
+// clip shortens bounds that are longer than any key. The span has the same keys as before.
+func clip(sp span.Span) span.Span {
+	clipped := span.Span{Start: sp.Start[:min(len(sp.Start), boundBytes)], End: sp.End[:min(len(sp.End), boundBytes)]}
+	if clipped.Empty() && !sp.Empty() {
+		return span.Prefix(clipped.Start) // No key is that long.
+	}
+	return clipped
 }
 
 // Decode returns the keys, or false if they are not spelled out.

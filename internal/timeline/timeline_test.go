@@ -362,7 +362,7 @@ func TestKeysAreSpelledOutIfShort(t *testing.T) {
 		}
 	}
 	long := func(last string) Keys { return KeysOf(span.Prefixes([]byte(strings.Repeat("k", 4000)+last)), odd) }
-	if _, _, ok := long("a").Decode(); ok || len(long("a")) > maxKeysBytes || long("a") == long("b") {
+	if _, _, ok := long("a").Decode(); ok || len(long("a")) > maxPrefixedBytes || long("a") == long("b") {
 		t.Errorf("long keys became %q and %q", long("a"), long("b"))
 	}
 	var tooMany [][]byte
@@ -371,6 +371,31 @@ func TestKeysAreSpelledOutIfShort(t *testing.T) {
 	}
 	if _, _, ok := KeysOf(span.Prefixes(tooMany...), odd).Decode(); ok {
 		t.Error("a made-up history may have more prefixes counted than a feed may have")
+	}
+}
+
+func TestBoundsOfAnyLengthNameExactlyTheirKeys(t *testing.T) {
+	stem := strings.Repeat("k", change.MaxKeyBytes-1)
+	keys := []string{"a", stem, stem + "a", stem + "b", stem + "\xff", "z"}
+	bounds := append([]string{"", stem + "aa", stem + "aaa", stem + "aab", stem + "abz", stem + "a\xff\xff", stem + "b" + stem}, keys...)
+	for _, start := range bounds {
+		for _, end := range bounds {
+			sp := span.Span{Start: []byte(start), End: []byte(end)}
+			if sp.Empty() {
+				continue
+			}
+			p, err := Parse(Position{Keys: KeysOf(span.Only(sp), change.Partition{Index: 1 << 30, Of: 1 << 31})}.String())
+			set, _, spelled := p.Keys.Decode()
+			abridged, ok := p.Keys.Abridgement()
+			if err != nil || spelled == ok {
+				t.Fatalf("bounds of %d and %d bytes cannot be read back: %v", len(start), len(end), err)
+			}
+			for i, key := range keys {
+				if has := spelled && set.Contains([]byte(key)) || abridged.Has([]byte(key)); has != sp.Contains([]byte(key)) {
+					t.Errorf("bounds of %d and %d bytes are wrong about key %d", len(start), len(end), i)
+				}
+			}
+		}
 	}
 }
 

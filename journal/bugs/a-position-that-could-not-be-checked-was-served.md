@@ -29,10 +29,11 @@ stalled consumer was refused though nothing had been restored. Now a feed counts
 least that any node with an unsettled position can have heard, and the stores go by that. These counts may read below the horizon too.
 
 **Fewer refusals.** A position spells out keys of up to 2 KiB, where it was 64 bytes. A sink of a few tables was over that, and a new table or a dead letter's look-up got 400 after a power cut.
-The cost is a longer `history` for such feeds, of up to 3,000 characters. Later, three more cases were narrowed:
+The cost is a longer `history` for such feeds, of up to 3,000 characters. Later, four more cases were narrowed:
 
 - Longer prefixes are abridged to their first bytes, their length and their hash. Capture scans what the first bytes cover, and counts the keys that match.
-- Where not all of the keys can be counted, those that can are: the ones that the caller may read, or for a very long start and end, the request's. A sum that matches is still proof.
+- A start and an end are always spelled out, as far as they can matter to a key. They used to be hashed beyond 2 KiB, and a hash cannot say which keys lie between them. Such a feed's `history` can now have 11,200 characters.
+- Where not all of the keys can be counted, those that the caller may read are. A sum that matches is still proof.
 - A full chain forgets its shortest timeline, and never its oldest or its last 64. So a loop of restarts no longer costs the position of a consumer that stopped before it.
 
 **Found in review.** A node that merges shards for a consumer passed the consumer's history on to them, under its own certificate. They counted whatever keys it named, and their refusal quoted the count and digest.
@@ -42,10 +43,9 @@ They now get evidence only about the feed's own keys. The node has checked the r
 
 - Changes to keys that the caller may no longer read. The answer would have to depend on them, which lets a made-up history test guesses. Signing histories would stop that, but
   a reader that merges shards writes its own.
-- A start and an end of over 2 KiB. A hash cannot say which keys lie between them.
 - A timeline that has been forgotten. A restored cluster must draw another id than the lost one did, so no bounded record can recognize every id.
 
-`TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged`, `TestAPositionOfVeryLongPrefixesIsCheckedWithAnyOtherKeys` and `TestALoopOfRestartsForgetsOnlyItsOwnTimelines` show the fixes.
+`TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged`, `TestAPositionOfVeryLongPrefixesIsCheckedWithAnyOtherKeys`, `TestAPositionOfVeryLongBoundsIsCheckedWithAnyOtherKeys`, `TestBoundsOfAnyLengthNameExactlyTheirKeys` and `TestALoopOfRestartsForgetsOnlyItsOwnTimelines` show the fixes.
 `TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseLastChangesItMayNotCount` and `TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts` are expected to fail.
 
 **Tests.** `TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseEvidenceWouldBeLong`, `TestTheEvidenceOfACheckpointThatCoversALongTimeIsShort`,

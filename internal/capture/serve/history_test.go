@@ -227,18 +227,23 @@ func TestAPositionIsNeverServedUncheckedBecauseTheKeysHaveChanged(t *testing.T) 
 	w := newWorld(t)
 	f, from, long := w.start(unsharded), w.tick(), strings.Repeat("k", 3000)
 	lost := w.commit(put(long, "1"))
-	hashed, spelled := f.position(fmt.Sprintf("from=%d&start=%s&end=l", from, long)), f.position(fmt.Sprintf("from=%d&prefix=k", from))
+	bounded, spelled := f.position(fmt.Sprintf("from=%d&start=%s&end=l", from, long)), f.position(fmt.Sprintf("from=%d&prefix=k", from))
 	abridged := f.position(fmt.Sprintf("from=%d&prefix=%s", from, long))
 	status, header := f.resume(spelled.TS, spelled.History, "")
-	if other, _ := f.resume(hashed.TS, hashed.History, ""); status != http.StatusOK || other != http.StatusOK {
+	if other, _ := f.resume(bounded.TS, bounded.History, ""); status != http.StatusOK || other != http.StatusOK {
 		t.Fatalf("within their timeline, the positions got %d and %d", status, other)
 	}
 	w.restart(lost)
 	if status, _ := f.resume(abridged.TS, abridged.History, ""); status != http.StatusConflict {
 		t.Errorf("a position whose prefix is too long to spell out got %d", status)
 	}
-	if status, _ := f.resume(hashed.TS, hashed.History, ""); status != http.StatusBadRequest {
-		t.Errorf("a position whose bounds are too long to spell out got %d", status)
+	if status, _ := f.resume(bounded.TS, bounded.History, ""); status != http.StatusConflict {
+		t.Errorf("a position whose bounds are very long got %d", status)
+	}
+	hashed := must(timeline.Parse(bounded.History))
+	hashed.Keys = "h12345678" // As earlier builds wrote such bounds.
+	if status, _ := f.resume(bounded.TS, hashed.String(), ""); status != http.StatusBadRequest {
+		t.Errorf("a position whose keys cannot be told got %d", status)
 	}
 	if status, _ := f.resume(spelled.TS, header, ""); status != http.StatusConflict {
 		t.Errorf("the header of a feed that was resumed with other keys got %d", status)
@@ -365,22 +370,43 @@ func TestPositionsOfVeryLongPrefixesThatAreSlowToCheckKeepNoOtherConsumerWaiting
 	}
 }
 
+func TestAPositionOfVeryLongBoundsIsCheckedWithAnyOtherKeys(t *testing.T) {
+	for _, length := range []int{3000, change.MaxKeyBytes, 3 * change.MaxKeyBytes} {
+		w := newWorld(t)
+		stem := strings.Repeat("k", min(length, change.MaxKeyBytes)-1)
+		bound := func(last string) string { return stem + last + strings.Repeat("x", length-len(stem)-1) }
+		f, from := w.start(unsharded), w.tick()
+		lost, others := w.commit(put(stem+"c", "1450")), w.commit(put(stem+"a", "below the start"), put(stem+"e", "above the end"))
+		p := f.position(fmt.Sprintf("from=%d&start=%s&end=%s", from, bound("b"), bound("d")))
+		ack := f.do("POST", "/v1/consumers/billing/ack", fmt.Sprintf(`{"ts":%q,"history":%q}`, p.TS, p.History))
+		if ack.Body.Close(); ack.StatusCode != http.StatusOK {
+			t.Errorf("with bounds of %d bytes, the acknowledgement got %d", length, ack.StatusCode)
+		}
+		for _, step := range []struct {
+			lost timestamp.TS
+			want int
+		}{{0, http.StatusOK}, {others, http.StatusOK}, {lost, http.StatusConflict}} {
+			w.restart(step.lost)
+			if status, _ := f.resume(p.TS, p.History, "prefix=refund/"); status != step.want {
+				t.Errorf("with bounds of %d bytes and without the commit at %d, the position got %d", length, step.lost, status)
+			}
+		}
+	}
+}
+
 func TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseLastChangesItMayNotCount(t *testing.T) {
 	if knownbug.Expected(t, "A position from just before a restart of the whole cluster can be refused if its keys are no longer yours to read") {
 		return
 	}
 	w := newWorld(t)
 	as := w.startSecure()
-	long := strings.Repeat("k", 3000)
-	for role, keys := range map[certs.Role]span.Span{certs.Admin: {Start: []byte(long), End: []byte("l")}, certs.Consumer: span.Prefix([]byte("k"))} {
-		p := w.timelines.At(w.id, w.commit(put(long, "1450")))
-		p.Keys, p.Older.From, p.Newer.From = timeline.KeysOf(span.Only(keys), unsharded), p.TS-1, p.TS
-		p.Older.Sum.Add(w.history[len(w.history)-1])
-		w.restart(0)
-		req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
-		if _, err := must(as(role, "x").Read(testContext(t), req)).Recv(); err != nil {
-			t.Errorf("the %s got %v", role, err)
-		}
+	p := w.timelines.At(w.id, w.commit(put("pay/1", "1450")))
+	p.Keys, p.Older.From, p.Newer.From = timeline.KeysOf(span.Prefixes([]byte("pay/")), unsharded), p.TS-1, p.TS
+	p.Older.Sum.Add(w.history[len(w.history)-1])
+	w.restart(0)
+	req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
+	if _, err := must(as(certs.Consumer, "x").Read(testContext(t), req)).Recv(); err != nil {
+		t.Error(err)
 	}
 }
 

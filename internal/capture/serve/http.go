@@ -16,7 +16,8 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-const maxAckBytes = 4 << 10
+// maxAckBytes has room for the longest history.
+const maxAckBytes = 16 << 10
 
 func (s *Server) registerHTTP() {
 	s.node.HTTP.Route("GET /v1/feed", s.getFeed)
