@@ -19,8 +19,12 @@ type fates struct {
 }
 
 // screen turns a status that contradicts an earlier one into that of a lock to wait for. The stores soon end that lock.
-func (f *fates) screen(start uint64, status *kvrpcpb.CheckTxnStatusResponse) {
-	if status.RegionError == nil && status.Error == nil && status.LockTtl == 0 && !f.agree(start, status.CommitVersion) {
+//
+// The stock client always sets VerifyIsPrimary. Any other request is the caller's own, which may be about
+// a secondary. Its answer is not remembered, and is passed on as the store gave it.
+func (f *fates) screen(req *kvrpcpb.CheckTxnStatusRequest, status *kvrpcpb.CheckTxnStatusResponse) {
+	ended := status.RegionError == nil && status.Error == nil && status.LockTtl == 0
+	if req.VerifyIsPrimary && ended && !f.agree(req.LockTs, status.CommitVersion) {
 		*status = kvrpcpb.CheckTxnStatusResponse{LockTtl: math.MaxUint32}
 	}
 }

@@ -12,7 +12,7 @@ func TestOnlyASecondFateOfOneStartIsHeldBack(t *testing.T) {
 	var f fates
 	passes := func(start uint64, s status) bool {
 		before := s.String()
-		f.screen(start, &s)
+		f.screen(&kvrpcpb.CheckTxnStatusRequest{LockTs: start, VerifyIsPrimary: true}, &s)
 		return s.String() == before
 	}
 	for _, s := range []status{{RegionError: &errorpb.Error{}}, {Error: &kvrpcpb.KeyError{}}, {LockTtl: 1}, {CommitVersion: 5}, {CommitVersion: 5}, {LockTtl: 1}} {
@@ -31,5 +31,19 @@ func TestOnlyASecondFateOfOneStartIsHeldBack(t *testing.T) {
 	}
 	if kept := len(f.newer) + len(f.older); kept > 2*fatesKept {
 		t.Errorf("%d fates are kept", kept)
+	}
+}
+
+func TestACallersOwnQuestionsGetTheStoresAnswersAndHoldBackNoOthers(t *testing.T) {
+	var f fates
+	for _, c := range []struct {
+		stock  bool
+		commit uint64
+	}{{false, 0}, {true, 5}, {false, 0}, {false, 6}, {true, 5}} {
+		status := &kvrpcpb.CheckTxnStatusResponse{CommitVersion: c.commit}
+		f.screen(&kvrpcpb.CheckTxnStatusRequest{LockTs: 1, VerifyIsPrimary: c.stock}, status)
+		if status.CommitVersion != c.commit || status.LockTtl != 0 {
+			t.Errorf("%+v became %v", c, status)
+		}
 	}
 }

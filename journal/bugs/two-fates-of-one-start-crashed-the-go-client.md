@@ -7,9 +7,12 @@ panicked with `unexpected txn status saved to cache with existing different entr
 
 **Fix.** `client/kv` remembers the last 8,192 or more fates that it has passed on, and reports a primary with another one as still locked. The caller waits and tries again, and the stores soon end that lock.
 
+**What the fix first broke.** It also changed the answers to requests that a caller sends by hand. `verify` asks so for the fate of each key of a transaction that it has torn on purpose, was told for ever
+that one was still locked, and failed every run with such writers. Now only the stock client's own requests are screened, which it marks with `verify_is_primary`.
+
 **Cost.** About half a megabyte for each client that meets many locks. A write that meets such a lock after the first fate is saved can fail with the store's refusal to resolve it, as before.
 
 **Still open** for `txnkv.NewClient`. The primaries may be on different stores, and neither knows of the other. A rollback could be reported in a way that the client does not remember, but a commit cannot, and two commits panic too.
 So a store would have to tell no client of any commit, which is what `CheckTxnStatus` is for. We have not tried that.
 
-**Tests.** `TestTwoFatesOfOneStartDoNotCrashAReaderFromOurPackage`, `TestOnlyASecondFateOfOneStartIsHeldBack`, and the marked `TestTwoFatesOfOneStartDoNotCrashTheStockClient`.
+**Tests.** `TestTwoFatesOfOneStartDoNotCrashAReaderFromOurPackage`, `TestOnlyASecondFateOfOneStartIsHeldBack`, `TestACallersOwnQuestionsGetTheStoresAnswersAndHoldBackNoOthers`, and the marked `TestTwoFatesOfOneStartDoNotCrashTheStockClient`.
