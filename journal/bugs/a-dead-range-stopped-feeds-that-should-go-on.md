@@ -12,7 +12,9 @@ before its first checkpoint, and the log's gap sent that count to the stores. Th
 **Fix.** A read gives up its slot whenever it waits for a range. A snapshot that has only waited for a second ends its turn, and rests. In key order the count runs beside the feed, and only checkpoints wait for it.
 A change whose previous value cannot be had is postponed, with its key's later changes and the checkpoints, and is asked for again five times a second.
 
-**Limit.** A feed that has postponed 1 MiB, which is some thousands of small changes of that range, waits for it.
+**Still open.** A feed that has postponed 1 MiB, which is some thousands of small changes of that range, waits for it. To go on it would have to drop them and read them again later, which we have not tried.
+Our clients stop too, once they have more changes above the checkpoint than they may remember. They need those to drop repeats after a reconnect.
+`TestKeyOrderGoesOnHoweverManyChangesLackTheirPreviousValues` and `TestKeyOrderGoesOnHoweverManyChangesTheClientHasToRemember` are expected to fail.
 
 **Tests.** `TestRequestsThatWaitForARangeDoNotStopTheSameCallersFeedsOfOtherKeys`, `TestKeyOrderWithPreviousValuesGoesOnWhileARangeHasNoQuorum`,
 `TestPostponedChangesKeepTheirKeysOrderAndTheirPreviousValues`, `TestPostponedChangesComeInOrderBeforeTheirCheckpointOnceTheirRangeReturns` and `TestKeyOrderFromJustAfterTheLogBeginsGoesOnWhileARangeHasNoQuorum`.

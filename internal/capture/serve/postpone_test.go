@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // fickleStores leave a quarter of each lookup unanswered, even one version of a key and not the next.
@@ -72,4 +74,70 @@ func TestPostponedChangesKeepTheirKeysOrderAndTheirPreviousValues(t *testing.T) 
 			}
 		})
 	}
+}
+
+// strickenStores never give the previous values of keys that begin with "a".
+type strickenStores struct{ serve.History }
+
+func (s strickenStores) Previous(ctx context.Context, changes []change.Record) ([][]byte, error) {
+	values, err := s.History.Previous(ctx, changes)
+	var missing []int
+	for i := range values {
+		if changes[i].Key()[0] == 'a' {
+			values[i], missing = nil, append(missing, i)
+		}
+	}
+	if len(missing) > 0 {
+		return nil, &backfill.UnansweredError{Values: values, Missing: missing, Err: serve.ErrImpatient}
+	}
+	return values, err
+}
+
+// keyOrderGoesOn has a feed in key order meet so many changes of a range that has stopped, and then one of a healthy range.
+func keyOrderGoesOn(t *testing.T, cfg client.Config, before bool, changes int) {
+	w := newWorld(t)
+	w.stuckAt = w.tick()
+	for i := range changes {
+		w.commit(put(fmt.Sprint("a", i), strings.Repeat("v", 1000)))
+	}
+	w.commit(put("z", "healthy"))
+	front := w.start(unsharded, func(c *serve.Config) { c.History = strickenStores{c.History} })
+	reader := w.read(w.dial(cfg, front), client.Options{From: new(w.stuckAt), Order: client.KeyOrder, Before: before})
+	heartbeats := 0
+	for b, err := range reader.Batches(testContext(t)) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		for c := range b.All() {
+			if string(c.Key) == "z" {
+				return
+			}
+		}
+		if b.Heartbeat != nil {
+			if heartbeats++; heartbeats == 25 {
+				t.Fatal("the change of the healthy range did not come")
+			}
+		}
+	}
+}
+
+func TestKeyOrderGoesOnPastAFewChangesOfARangeThatHasStopped(t *testing.T) {
+	keyOrderGoesOn(t, client.Config{MaxEarlyChanges: 200}, true, 100)
+	keyOrderGoesOn(t, client.Config{MaxEarlyChanges: 200}, false, 100)
+}
+
+const keyOrderStops = "A feed with `order=key` can still stop while a range has no quorum"
+
+func TestKeyOrderGoesOnHoweverManyChangesLackTheirPreviousValues(t *testing.T) {
+	if knownbug.Expected(t, keyOrderStops) {
+		return
+	}
+	keyOrderGoesOn(t, client.Config{}, true, 1000)
+}
+
+func TestKeyOrderGoesOnHoweverManyChangesTheClientHasToRemember(t *testing.T) {
+	if knownbug.Expected(t, keyOrderStops) {
+		return
+	}
+	keyOrderGoesOn(t, client.Config{MaxEarlyChanges: 200}, false, 1000)
 }
