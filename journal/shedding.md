@@ -103,4 +103,4 @@ Long surges, and the holding of refusals for longer, [have since been dealt with
 ## Left open by review
 
 - A new oracle knows nothing of the old one's limit, and lets the whole backlog in.
-- Reads wait in the same queue and use timestamps, but are never shed. So a flood of reads on many stores could hold writers at the least rate. We have not run that.
+- Reads wait in the same queue and use timestamps, but are never shed. So a flood of reads on many stores can hold the oracle at its least rate. [What it does to the checkpoint](bugs/cheap-requests-held-the-checkpoint.md) has been dealt with.

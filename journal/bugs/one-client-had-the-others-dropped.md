@@ -9,6 +9,6 @@ And one monitor could have 256 lists of ranges made at once, beside the oracle. 
 
 **Cost.** Four readers that stall hold up the others of the same monitor's certificate, for up to 30 s. Plaintext has no certificates, so neither rule helps there.
 
-**Still open.** At a control or capture node, a reply behind a window that its client keeps shut has no limit on time. It counts against that client's certificate.
+**Found later.** A reply behind a window that its client kept shut [had no limit on time](a-reply-waited-for-ever-behind-a-shut-window.md).
 
 **Tests.** `fairness_test.go` in `internal/node`.
