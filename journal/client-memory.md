@@ -76,8 +76,7 @@ Below about 450 MiB of live heap it changes nothing in a steady state. Above 680
 ## What is not bounded here
 
 - gRPC accepts a window on each stream ahead of our reading, which [has to be 2 MiB](bugs/clients-took-gigabytes-past-the-door.md). We never wait
-  for room, so windows fill only while the store is short of CPU. They are bounded by the count of calls, and not charged.
+  for room, so windows fill only while the store is short of CPU. They are bounded by 256 MiB in all, apart from this ledger.
 - Each open call has up to about 64 KiB of stacks and buffers that are bounded by the count of calls, not by bytes.
-- The list of locks that a scan meets, and the reply to `ScanLock`, are made on the loop before they can be charged.
 - A connection that reads just fast enough not to be cut off keeps its share. Many of them slow others' large reads,
   though not their small ones, nor their writes.

@@ -18,7 +18,7 @@ func (h *Host) startRead(req *Request, out txn.Outcome) {
 		req.Done(reply, err)
 	}
 	if req.RunRead != nil {
-		req.RunRead(read)
+		req.RunRead(out.ReadBytes, read)
 	} else {
 		h.env.Read(func() { read(txn.AnyRoom) })
 	}

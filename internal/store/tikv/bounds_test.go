@@ -399,3 +399,40 @@ func TestAFloodOfPrewritesThatMustBeginAgainIsToldSoLate(t *testing.T) {
 		t.Fatalf("%d were answered at once", prompt)
 	}
 }
+
+// The loop copies the locks that a read meets, and the copies wait with the read for a goroutine.
+func TestReadsThatWaitForAGoroutineAreChargedForTheLocksThatTheyHold(t *testing.T) {
+	const locks, reads, lockBytes = 2000, 200, 80
+	for name, read := range map[string]any{
+		"ScanLock": &kvrpcpb.ScanLockRequest{MaxVersion: 20},
+		"Scan":     &kvrpcpb.ScanRequest{StartKey: []byte("m"), Limit: locks, Version: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := smallStore(t)
+			s.limits.Of[views], s.stuck = DefaultLimits().Of[views], make(chan struct{})
+			put := &kvrpcpb.PrewriteRequest{StartVersion: 10, PrimaryLock: []byte("m0")}
+			for i := range locks {
+				put.Mutations = append(put.Mutations, &kvrpcpb.Mutation{Key: fmt.Append(nil, "m", i), Value: k})
+			}
+			out, _ := s.evaluate(prewrite(put).command)
+			check(t, out.Err)
+			stream := send(t, s.client(t), times(reads, read))
+			await(t, func() bool { return s.submitted.Load() >= reads && s.waiting()+int(s.views.Load()) == reads })
+			if held := int(s.views.Load()) * locks * lockBytes; held > s.limits.Of[replies].Connection {
+				t.Errorf("%d reads hold %d bytes of locks, and are charged %d", s.views.Load(), held, s.held()[replies])
+			}
+			close(s.stuck)
+			for answered := 0; answered < reads; {
+				batch, err := stream.Recv()
+				check(t, err)
+				for _, r := range batch.Responses {
+					if answered++; len(r.GetScanLock().GetLocks())+len(r.GetScan().GetPairs()) != locks {
+						t.Fatalf("a read got %.200v", r)
+					}
+				}
+			}
+			check(t, stream.CloseSend())
+			s.awaitNothingHeld(t)
+		})
+	}
+}

@@ -36,8 +36,12 @@ type accountReads struct {
 	guessBytes int
 }
 
-// queueRead implements replica.Request.RunRead.
-func (p *pending) queueRead(read func(txn.Room)) {
+// queueRead implements replica.Request.RunRead. What the read holds in the queue is the first of its reply's room.
+func (p *pending) queueRead(bytes int, read func(txn.Room)) {
+	if !p.grow(bytes) {
+		read(noRoom)
+		return
+	}
 	l, a := p.stream.ledger, p.stream.account
 	l.mu.Lock()
 	if !p.hasView && len(a.waiting) < hopelessWaiters {

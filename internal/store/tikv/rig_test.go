@@ -32,6 +32,7 @@ type store struct {
 	fail    error
 	silent  bool                        // It answers nothing.
 	keep    func(*replica.Request) bool // Requests that it leaves unanswered.
+	stuck   chan struct{}               // If set, no read runs until it is closed.
 	stopped chan struct{}
 
 	submitted, views gauge
@@ -67,7 +68,14 @@ func (s *store) Stopped() <-chan struct{} { return s.stopped }
 
 func (s *store) Timelines() timeline.Chain { return timeline.Chain{{Id: 5}, {Id: 6}} }
 
-func (s *store) Read(read func()) { go read() }
+func (s *store) Read(read func()) {
+	go func() {
+		if s.stuck != nil {
+			<-s.stuck
+		}
+		read()
+	}()
+}
 
 func (s *store) Submit(requests []*replica.Request) {
 	for _, req := range requests {
@@ -84,7 +92,7 @@ func (s *store) Submit(requests []*replica.Request) {
 			continue
 		}
 		s.views.up()
-		req.RunRead(func(room txn.Room) {
+		req.RunRead(out.ReadBytes, func(room txn.Room) {
 			reply, err := out.Read(view, func(bytes int) bool {
 				if bytes > 0 {
 					s.rows.up()
