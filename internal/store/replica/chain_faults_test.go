@@ -27,14 +27,22 @@ type diskCopy struct {
 // churn reshapes the ranges, mostly behind the back of some store.
 func (c *chain) churn() {
 	c.steered = true
-	for range 1 + c.IntN(3) {
-		c.stir(c.IntN(pick(c, 10, 60)))
-		if c.oneIn(2) {
+	for range pick(c, 1, 1, 2, 3) {
+		c.reshape(pick(c, 0, c.IntN(6)))
+		if !c.oneIn(4) {
 			c.reconnect()
 		}
 		c.cutOff()
-		c.stir(c.IntN(pick(c, 10, 60, 300)))
+		c.reshape(pick(c, c.IntN(4), 3+c.IntN(3), 3+c.IntN(9)))
 	}
+}
+
+// reshape goes on for a few steps after the ranges have changed so many times, unless that takes too long.
+func (c *chain) reshape(changes int) {
+	for goal, left := c.changes+changes, 300; c.changes < goal && left > 0; left-- {
+		c.stir(1)
+	}
+	c.stir(c.IntN(8))
 }
 
 // someStore prefers the replicas of a range, and among those its leader.
@@ -49,7 +57,7 @@ func (c *chain) someStore() *node {
 }
 
 func (c *chain) cutOff() {
-	n, all := c.someStore(), c.oneIn(2)
+	n, all := c.someStore(), !c.oneIn(3)
 	n.clockStopped = c.oneIn(3)
 	for _, other := range c.nodes[1:] {
 		if other != n && (all || c.oneIn(2)) {
@@ -84,30 +92,39 @@ func (c *chain) after(steps int, f func()) {
 }
 
 // strike cuts the power of some stores or all, spoils what disks the fault model allows, and starts some stores again.
+// At its worst, it leaves only those that missed a move and the oldest disks that control would admit.
 func (c *chain) strike() {
-	spared, spoiled, away := pick(c, 2, 4, 1000), pick(c, 1, 1, 2, 1000), pick(c, 1, 2, 2, 1000)
+	worst := c.oneIn(2)
+	odds := func(choices ...int) func() bool {
+		n := pick(c, choices...)
+		return func() bool { return worst || c.oneIn(n) }
+	}
+	stopped, spoiled, away, oldest := odds(1, 1, 2), odds(1, 2, 1000), odds(1, 2, 1000), odds(1, 3)
+	ignorant := slices.DeleteFunc(c.running(), func(n *node) bool { return !c.missedAMove(n) || c.oneIn(8) })
 	for _, n := range c.running() {
-		if !c.oneIn(spared) {
+		if stopped() && (!slices.Contains(ignorant, n) || c.oneIn(3)) {
 			c.stop(n)
 		}
 	}
 	for _, i := range c.Perm(len(c.nodes) - 1) {
 		switch n := c.nodes[i+1]; {
-		case !c.oneIn(spoiled) || !c.spoil(n):
-			if !c.oneIn(away) || c.missedAMove(n) {
+		case slices.Contains(ignorant, n):
+			c.boot(n)
+		case !spoiled() || !c.spoil(n):
+			if !away() {
 				c.boot(n)
 			}
 		case c.oneIn(3):
 			c.giveUp(n, c.oneIn(2))
 		default:
-			c.setBack(n)
+			c.setBack(n, oldest())
 		}
 	}
-	if !c.oneIn(4) {
+	if worst || !c.oneIn(3) {
 		c.reconnect()
 	}
 	c.steered = c.oneIn(2)
-	c.stir(c.IntN(pick(c, 10, 100, 400)))
+	c.stir(pick(c, c.IntN(10), c.IntN(100), 120, 120))
 	for _, n := range c.nodes[1:] {
 		if !c.oneIn(4) {
 			c.after(c.IntN(100), func() { c.boot(n) })
@@ -115,9 +132,10 @@ func (c *chain) strike() {
 	}
 }
 
-// missedAMove reports whether a store is cut off from most others, and so likely to side with an old disk.
+// missedAMove reports whether a store has a replica that is out of date, and so likely to side with an old disk.
 func (c *chain) missedAMove(n *node) bool {
-	return len(slices.DeleteFunc(slices.Clone(c.nodes[1:]), func(other *node) bool { return !c.link(other.id, n.id).cut })) > len(c.nodes)/2-1
+	r := n.replica(pick(c, c.keys...))
+	return r != nil && !slices.ContainsFunc(c.keys, func(key string) bool { return r.desc.SameEpoch(c.applied[key]) })
 }
 
 func (c *chain) stop(n *node) {
@@ -142,11 +160,14 @@ func (c *chain) boot(n *node) {
 	}
 }
 
-func (c *chain) setBack(n *node) {
+func (c *chain) setBack(n *node, oldest bool) {
 	fate := c.stores[n.id]
 	c.stop(n)
 	if len(fate.copies) > 0 {
-		i := pick(c, 0, 0, c.IntN(len(fate.copies)), max(len(fate.copies)-1-c.IntN(5), 0))
+		i := 0
+		if !oldest {
+			i = pick(c, c.IntN(len(fate.copies)), max(len(fate.copies)-1-c.IntN(5), 0))
+		}
 		c.note("store %d is set back by %d copies of %d", n.id, len(fate.copies)-1-i, len(fate.copies))
 		n.disk, fate.copies, fate.old, fate.everOld = fate.copies[i].disk.Crash(0), fate.copies[:i+1], true, true
 	}
@@ -219,10 +240,7 @@ func (c *chain) tend(n *node) {
 		return
 	}
 	if last := len(fate.copies) - 1; last < 0 || fate.copies[last].count < n.host.synced {
-		disk := n.disk.Crash(0)
-		count, err := SyncedWrites(disk)
-		c.must(err)
-		fate.copies = append(fate.copies, diskCopy{disk, count})
+		fate.copies = append(fate.copies, diskCopy{n.disk.Crash(0), n.host.synced})
 	}
 	if fate.old && !slices.ContainsFunc(c.keys, func(key string) bool { return c.applied[key].ReplicaOn(n.id) != 0 && !c.current(n, key) }) &&
 		(c.forgetful || n.host.self.WholeSince == fate.incarnation) {
@@ -274,7 +292,7 @@ func (c *chain) anyOrder(n *node, key string) *pb.StepRequest {
 		}
 		return &pb.StepRequest{Step: &pb.StepRequest_Merge{Merge: n.replica(end).desc}}
 	}
-	if to := pick(c, c.nodes[1:]...).id; !c.stores[to].wiped && len(desc.Learners) < 3 {
+	if to := pick(c, c.nodes[1:]...).id; !c.stores[to].wiped && (c.isUp(to) && !c.link(n.id, to).cut || c.oneIn(10)) && len(desc.Learners) < 3 {
 		return addLearner(to)
 	}
 	return nil

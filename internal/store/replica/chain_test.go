@@ -54,6 +54,7 @@ type chain struct {
 	later     []func()             // For between turns.
 
 	applied map[string]*pb.Range    // The latest that any replica has applied, by key.
+	changes int // How often that has changed.
 	terms   map[[2]uint64]uint64    // Of committed entries, by range and index.
 	leaders map[[2]uint64]*replica  // By range and term.
 	commits map[string]timestamp.TS // Those that were acknowledged.
@@ -69,9 +70,9 @@ func runChain(t *testing.T, seed uint64) {
 		}
 	}()
 	c := newChain(t, seed)
-	for range 1 + c.IntN(4) {
+	for range pick(c, 1, 1, 2, 4) {
 		c.churn()
-		for c.strike(); c.oneIn(3); {
+		for c.strike(); c.oneIn(4); {
 			c.strike()
 		}
 		if c.oneIn(2) {
@@ -88,7 +89,7 @@ func newChain(t *testing.T, seed uint64) *chain {
 		applied: map[string]*pb.Range{}, terms: map[[2]uint64]uint64{}, leaders: map[[2]uint64]*replica{}, commits: map[string]timestamp.TS{},
 	}
 	c.began, c.keys, c.forgetful = c.oracle, []string{"a", "h", "p"}[:pick(c, 1, 1, 2, 3)], !c.oneIn(4)
-	c.stepOdds, c.writeOdds, c.stallOdds = pick(c, 1, 3, 10), pick(c, 2, 10, 50), pick(c, 3, 20, 1000)
+	c.stepOdds, c.writeOdds, c.stallOdds = pick(c, 1, 1, 4), pick(c, 2, 10, 100), pick(c, 3, 20, 1000)
 	c.limits.LogBytes = pick(c, 1, c.limits.LogBytes)
 	for _, n := range c.running() {
 		n.host.limits, n.mute, c.stores[n.id] = c.limits, true, &storeFate{incarnation: n.host.self.Incarnation}
@@ -212,6 +213,7 @@ func (c *chain) observe() {
 		n.reports, n.promises, n.changes = nil, nil, nil
 		n.host.each(func(r *replica) {
 			if c.learn(c.applied, r.desc) {
+				c.changes++
 				c.note("store %d applies %s", n.id, sketch(r.desc))
 			}
 			if at := [2]uint64{r.rangeID, r.term}; r.leader != nil && c.leaders[at] != r {
