@@ -26,7 +26,6 @@ type diskCopy struct {
 
 // churn reshapes the ranges, mostly behind the back of some store.
 func (c *chain) churn() {
-	c.steered = true
 	for range pick(c, 1, 1, 2, 3) {
 		c.reshape(pick(c, 0, c.IntN(6)))
 		if !c.oneIn(4) {
@@ -39,16 +38,18 @@ func (c *chain) churn() {
 
 // reshape goes on for a few steps after the ranges have changed so many times, unless that takes too long.
 func (c *chain) reshape(changes int) {
+	c.steered = true
 	for goal, left := c.changes+changes, 300; c.changes < goal && left > 0; left-- {
 		c.stir(1)
 	}
+	c.steered = c.oneIn(2)
 	c.stir(c.IntN(8))
 }
 
 // someStore prefers the replicas of a range, and among those its leader.
 func (c *chain) someStore() *node {
 	key := pick(c, c.keys...)
-	if n := c.leader(key); n != nil && c.oneIn(4) {
+	if n := c.leader(key); n != nil && c.oneIn(3) {
 		return n
 	} else if c.oneIn(4) {
 		return pick(c, c.nodes[1:]...)
@@ -56,13 +57,16 @@ func (c *chain) someStore() *node {
 	return c.nodes[pb.StoreOf(pick(c, c.applied[key].Replicas()...))]
 }
 
+// cutOff loses or delays the frames between a store and all others, or some.
 func (c *chain) cutOff() {
-	n, all := c.someStore(), !c.oneIn(3)
+	n, all, delayed := c.someStore(), !c.oneIn(3), c.oneIn(5)
 	n.clockStopped = c.oneIn(3)
 	for _, other := range c.nodes[1:] {
-		if other != n && (all || c.oneIn(2)) {
-			c.link(n.id, other.id).cut, c.link(other.id, n.id).cut = all || !c.oneIn(3), all || !c.oneIn(3)
-			c.note("store %d is cut from %d: out %t, in %t", n.id, other.id, c.link(n.id, other.id).cut, c.link(other.id, n.id).cut)
+		for _, ends := range [][2]uint64{{n.id, other.id}, {other.id, n.id}} {
+			if l := c.link(ends[0], ends[1]); other != n && (all || c.oneIn(2)) {
+				c.note("frames from store %d do not reach %d, and are kept: %t", ends[0], ends[1], delayed)
+				l.cut, l.held = !delayed, delayed
+			}
 		}
 	}
 }
@@ -88,6 +92,20 @@ func (c *chain) after(steps int, f func()) {
 		c.later = append(c.later, f)
 	} else {
 		c.later = append(c.later, func() { c.after(steps-1, f) })
+	}
+}
+
+// flicker cuts the power of all stores within a few turns, and may lose one of them for good.
+func (c *chain) flicker() {
+	c.steered = false
+	for _, i := range c.Perm(len(c.nodes) - 1) {
+		if c.oneIn(4) {
+			c.stir(1)
+		}
+		c.stop(c.nodes[i+1])
+	}
+	if n := c.someStore(); c.oneIn(4) && c.spoil(n) {
+		c.giveUp(n, true)
 	}
 }
 
@@ -141,7 +159,7 @@ func (c *chain) missedAMove(n *node) bool {
 func (c *chain) stop(n *node) {
 	if n.host != nil {
 		c.note("store %d loses power", n.id)
-		n.losePower(pick(c, 0, c.IntN(n.disk.Unsynced()+1)))
+		n.losePower(pick(c, 0, n.disk.Unsynced(), c.IntN(n.disk.Unsynced()+1)))
 	}
 }
 
@@ -257,7 +275,9 @@ func (c *chain) inform(n *node) {
 	lost, gone := map[uint64]bool{}, map[uint64]bool{}
 	for _, other := range c.nodes[1:] {
 		fate := c.stores[other.id]
-		holds := func(key string) bool { return c.directory[key].ReplicaOn(other.id)+c.applied[key].ReplicaOn(other.id) != 0 }
+		holds := func(key string) bool {
+			return c.directory[key].ReplicaOn(other.id)+c.applied[key].ReplicaOn(other.id) != 0
+		}
 		if fate.wiped && fate.lost && !slices.ContainsFunc(c.keys, holds) {
 			c.note("store %d is gone", other.id)
 			fate.lost, fate.gone = false, true
@@ -278,7 +298,7 @@ func (c *chain) anyOrder(n *node, key string) *pb.StepRequest {
 	desc := n.replica(key).desc
 	end := string(desc.End)
 	switch {
-	case c.oneIn(10) && key != c.keys[0] && key != string(desc.Start):
+	case c.oneIn(c.splitOdds) && key != c.keys[0] && key != string(desc.Start):
 		return c.splitAt(key)
 	case c.oneIn(15) || slices.Contains(desc.Outgoing, desc.ReplicaOn(n.id)):
 		return transferTo(pb.StoreOf(pick(c, desc.NewVoters()...)))
@@ -286,11 +306,12 @@ func (c *chain) anyOrder(n *node, key string) *pb.StepRequest {
 		return &pb.StepRequest{Step: leaveJoint().Step}
 	case len(desc.Learners) > 0 && !c.oneIn(8):
 		return c.settleLearners(desc)
-	case end != "" && n.replica(end) != nil && c.oneIn(2):
-		if right := n.replica(end); right.leader == nil && right.lead != 0 {
+	case end != "" && n.replica(end) != nil && c.oneIn(c.mergeOdds) && !c.oneIn(4):
+		right := n.replica(end)
+		if right.leader == nil && right.lead != 0 {
 			return transferTo(pb.StoreOf(right.lead))
 		}
-		return &pb.StepRequest{Step: &pb.StepRequest_Merge{Merge: n.replica(end).desc}}
+		return &pb.StepRequest{Step: &pb.StepRequest_Merge{Merge: right.desc}}
 	}
 	if to := pick(c, c.nodes[1:]...).id; !c.stores[to].wiped && (c.isUp(to) && !c.link(n.id, to).cut || c.oneIn(10)) && len(desc.Learners) < 3 {
 		return addLearner(to)
@@ -306,7 +327,7 @@ func (c *chain) settleLearners(desc *pb.Range) *pb.StepRequest {
 		slices.SortStableFunc(voters, func(a, b uint64) int { return c.bad([]uint64{a}) - c.bad([]uint64{b}) })
 	}
 	wanted := slices.Concat(desc.Learners, voters)[:len(voters)]
-	if learner := pick(c, desc.Learners...); c.bad(wanted) > 1 || c.oneIn(6) || learner < slices.Max(voters) && !c.oneIn(3) {
+	if learner := pick(c, desc.Learners...); c.bad(wanted) > 1 || c.oneIn(c.quitOdds) || learner < slices.Max(voters) && !c.oneIn(3) {
 		return removal(pb.StoreOf(learner))
 	}
 	var stores []uint64

@@ -46,6 +46,8 @@ type chain struct {
 	keys []string
 	// Control and the writers act once in so many turns, and a link or a disk stalls once in so many.
 	stepOdds, writeOdds, stallOdds int
+	// One order in so many splits, merges or calls a move off, if it can.
+	splitOdds, mergeOdds, quitOdds int
 	forgetful                      bool // No peer remembers a count, so only logs give an old disk away.
 	steered                        bool // Control gives orders.
 
@@ -54,7 +56,7 @@ type chain struct {
 	later     []func()             // For between turns.
 
 	applied map[string]*pb.Range    // The latest that any replica has applied, by key.
-	changes int // How often that has changed.
+	changes int                     // How often that has changed.
 	terms   map[[2]uint64]uint64    // Of committed entries, by range and index.
 	leaders map[[2]uint64]*replica  // By range and term.
 	commits map[string]timestamp.TS // Those that were acknowledged.
@@ -70,6 +72,11 @@ func runChain(t *testing.T, seed uint64) {
 		}
 	}()
 	c := newChain(t, seed)
+	for range pick(c, 0, 0, 8) {
+		c.churn()
+		c.flicker()
+		c.recover()
+	}
 	for range pick(c, 1, 1, 2, 4) {
 		c.churn()
 		for c.strike(); c.oneIn(4); {
@@ -90,6 +97,7 @@ func newChain(t *testing.T, seed uint64) *chain {
 	}
 	c.began, c.keys, c.forgetful = c.oracle, []string{"a", "h", "p"}[:pick(c, 1, 1, 2, 3)], !c.oneIn(4)
 	c.stepOdds, c.writeOdds, c.stallOdds = pick(c, 1, 1, 4), pick(c, 2, 10, 100), pick(c, 3, 20, 1000)
+	c.splitOdds, c.mergeOdds, c.quitOdds = pick(c, 2, 8), pick(c, 1, 4, 1000), pick(c, 2, 8)
 	c.limits.LogBytes = pick(c, 1, c.limits.LogBytes)
 	for _, n := range c.running() {
 		n.host.limits, n.mute, c.stores[n.id] = c.limits, true, &storeFate{incarnation: n.host.self.Incarnation}
@@ -249,7 +257,7 @@ func (c *chain) recover() {
 			slices.ContainsFunc(c.applied[key].Voters, func(id uint64) bool { return c.isUp(pb.StoreOf(id)) && !c.current(c.nodes[pb.StoreOf(id)], key) })
 	}
 	for deadline := c.oracle.Add(20 * time.Second); slices.ContainsFunc(c.keys, lacking); c.step() {
-		if c.oracle > deadline && c.mayStall {
+		if c.oracle > deadline && c.mayStall && slices.ContainsFunc(c.nodes[1:], func(n *node) bool { return c.stores[n.id].lost }) {
 			return
 		} else if c.oracle > deadline {
 			c.Fatalf("stalled: every store that can has returned, and some range or voter does not go on\n%s", c.state())
