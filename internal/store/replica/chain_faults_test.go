@@ -31,9 +31,28 @@ func (c *chain) churn() {
 		if !c.oneIn(4) {
 			c.reconnect()
 		}
-		c.cutOff()
+		c.cutOff(c.someStore())
 		c.reshape(pick(c, c.IntN(4), 3+c.IntN(3), 3+c.IntN(9)))
 	}
+}
+
+// ambush cuts a leader off as it proposes a change, or a few turns later.
+func (c *chain) ambush() {
+	c.reconnect()
+	c.steered, c.proposing = true, func(n *node) {
+		if c.oneIn(3) {
+			c.proposing = nil
+			for range pick(c, 0, c.IntN(4)) {
+				c.step()
+			}
+			c.cutOff(n)
+		}
+	}
+	for left := 200; c.proposing != nil && left > 0; left-- {
+		c.stir(1)
+	}
+	c.proposing = nil
+	c.reshape(pick(c, 0, 1, 1, 2, 4))
 }
 
 // reshape goes on for a few steps after the ranges have changed so many times, unless that takes too long.
@@ -58,9 +77,9 @@ func (c *chain) someStore() *node {
 }
 
 // cutOff loses or delays the frames between a store and all others, or some.
-func (c *chain) cutOff() {
-	n, all, delayed := c.someStore(), !c.oneIn(3), c.oneIn(5)
-	n.clockStopped = c.oneIn(3)
+func (c *chain) cutOff(n *node) {
+	all, delayed := !c.oneIn(3), c.oneIn(5)
+	n.clockStopped, n.diskHeld = c.oneIn(3), c.oneIn(6)
 	for _, other := range c.nodes[1:] {
 		for _, ends := range [][2]uint64{{n.id, other.id}, {other.id, n.id}} {
 			if l := c.link(ends[0], ends[1]); other != n && (all || c.oneIn(2)) {
@@ -98,11 +117,19 @@ func (c *chain) after(steps int, f func()) {
 // flicker cuts the power of all stores within a few turns, and may lose one of them for good.
 func (c *chain) flicker() {
 	c.steered = false
+	votersForget := c.oneIn(2) // And the others remember all, such as that they have been removed.
 	for _, i := range c.Perm(len(c.nodes) - 1) {
 		if c.oneIn(4) {
 			c.stir(1)
 		}
-		c.stop(c.nodes[i+1])
+		switch n := c.nodes[i+1]; {
+		case !votersForget || n.host == nil:
+			c.stop(n)
+		case slices.Contains(c.applied["a"].Voters, c.applied["a"].ReplicaOn(n.id)):
+			c.stopKeeping(n, 0)
+		default:
+			c.stopKeeping(n, n.disk.Unsynced())
+		}
 	}
 	if n := c.someStore(); c.oneIn(4) && c.spoil(n) {
 		c.giveUp(n, true)
@@ -158,9 +185,13 @@ func (c *chain) missedAMove(n *node) bool {
 
 func (c *chain) stop(n *node) {
 	if n.host != nil {
-		c.note("store %d loses power", n.id)
-		n.losePower(pick(c, 0, n.disk.Unsynced(), c.IntN(n.disk.Unsynced()+1)))
+		c.stopKeeping(n, pick(c, 0, n.disk.Unsynced(), c.IntN(n.disk.Unsynced()+1)))
 	}
+}
+
+func (c *chain) stopKeeping(n *node, groups int) {
+	c.note("store %d loses power, and %d unsynced groups", n.id, n.disk.Unsynced()-groups)
+	n.losePower(groups)
 }
 
 func (c *chain) boot(n *node) {
@@ -362,4 +393,7 @@ func (c *chain) give(n *node, key string, req *pb.StepRequest) {
 			}
 		})
 	})
+	if c.proposing != nil && r.leader != nil && r.leader.reshaping {
+		c.proposing(n)
+	}
 }

@@ -53,6 +53,7 @@ type chain struct {
 
 	stores    map[uint64]*storeFate
 	directory map[string]*pb.Range // What has been reported, by key.
+	proposing func(*node)          // Is told of a leader that has just proposed to change its range, unless nil.
 	later     []func()             // For between turns.
 
 	applied map[string]*pb.Range    // The latest that any replica has applied, by key.
@@ -72,13 +73,13 @@ func runChain(t *testing.T, seed uint64) {
 		}
 	}()
 	c := newChain(t, seed)
-	for range pick(c, 0, 0, 8) {
-		c.churn()
+	for range pick(c, 0, 0, 5) {
+		c.ambush()
 		c.flicker()
 		c.recover()
 	}
 	for range pick(c, 1, 1, 2, 4) {
-		c.churn()
+		pick(c, c.churn, c.churn, c.ambush)()
 		for c.strike(); c.oneIn(4); {
 			c.strike()
 		}
