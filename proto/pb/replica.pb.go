@@ -805,10 +805,12 @@ func (x *StoreRecord) GetWholeSince() uint64 {
 
 // StoreIdentity is written once, when a store joins.
 type StoreIdentity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	ClusterId     uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	StoreId       uint64                 `protobuf:"varint,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Format    uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	ClusterId uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	StoreId   uint64                 `protobuf:"varint,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// Of the last start from this disk.
+	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *StoreIdentity) GetClusterId() uint64 {
 func (x *StoreIdentity) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreIdentity) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1176,12 +1185,13 @@ const file_replica_proto_rawDesc = "" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12/\n" +
 	"\x05peers\x18\x02 \x03(\v2\x19.rangefeed.v1.PeerProcessR\x05peers\x12\x1f\n" +
 	"\vwhole_since\x18\x03 \x01(\x04R\n" +
-	"wholeSince\"a\n" +
+	"wholeSince\"\x83\x01\n" +
 	"\rStoreIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\x04R\astoreId\"\xfe\x02\n" +
+	"\bstore_id\x18\x03 \x01(\x04R\astoreId\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\xfe\x02\n" +
 	"\fRangeCommand\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.rangefeed.v1.RangeCommand.KindR\x04kind\x12+\n" +
 	"\x06expect\x18\x02 \x01(\v2\x13.rangefeed.v1.RangeR\x06expect\x12)\n" +

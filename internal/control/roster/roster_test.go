@@ -170,13 +170,30 @@ func TestARecordedCountBindsLaterJoinsAndNoneThatCameFirst(t *testing.T) {
 	if err := Record(r, []*pb.Count{{Store: 1, Incarnation: 1, Synced: 10}}); err != nil {
 		t.Fatal(err)
 	}
-	if join(&pb.JoinRequest{StoreId: 1, Address: "a:1", Token: 2, Counter: 9}).Wipe == "" {
+	if join(&pb.JoinRequest{StoreId: 1, Address: "a:1", Token: 2, Counter: 9, LastIncarnation: 1}).Wipe == "" {
 		t.Error("a disk from before the record was admitted")
 	}
-	if wipe := join(&pb.JoinRequest{StoreId: 1, Address: "a:1", Token: 3, Counter: 10}).Wipe; wipe != "" {
+	if wipe := join(&pb.JoinRequest{StoreId: 1, Address: "a:1", Token: 3, Counter: 10, LastIncarnation: 1}).Wipe; wipe != "" {
 		t.Error(wipe)
 	}
 	if Record(r, []*pb.Count{{Store: 1, Incarnation: 1, Synced: 20}}) == nil {
 		t.Error("a count was recorded for a disk that has been admitted with less")
+	}
+}
+
+func TestARecordRefusesTheDisksOfEarlierStartsWhateverTheirCounts(t *testing.T) {
+	r := &pb.RosterRecord{}
+	admits := func(store, token, count, lastIncarnation uint64) bool {
+		resp, err := Join(r, &pb.JoinRequest{StoreId: store, Address: "a:1", Token: token, Counter: count, LastIncarnation: lastIncarnation}, Known{})
+		return err == nil && resp.Wipe == ""
+	}
+	if !admits(0, 1, 0, 0) || !admits(1, 2, 5, 1) || Record(r, []*pb.Count{{Store: 1, Incarnation: 2, Synced: 10}}) != nil {
+		t.Fatal("the store was to start twice, and have its count recorded")
+	}
+	if admits(1, 3, 100, 1) {
+		t.Error("a disk that the second start never had was admitted")
+	}
+	if !admits(1, 4, 10, 2) || !admits(1, 5, 10, 2) {
+		t.Error("the right disk was refused, perhaps after a start that failed before it wrote anything")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,9 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
 
 var (
@@ -253,6 +258,38 @@ func TestOrdinaryRestartsWaitForNobodyWhoIsAway(t *testing.T) {
 // The store with the old disk is cut off from control, which hears none of its counts. Another misses the move. The
 // two would elect a leader as if there had been no move, once the store that the range has left is given up.
 func TestAnOldDiskFromBeforeAMoveIsRefusedThoughItWasCutOffFromControl(t *testing.T) {
+	setBackToBeforeAMove(t, func(s site, n *cluster.Node, backup string, cutOff func()) {
+		cutOff()
+		n.Pause()
+		s.must(n.BackUp(backup))
+		n.Resume()
+	})
+}
+
+// The store had gone on unheard, and was then started from an earlier copy, which took part in the move. Now the
+// first disk is put back. It has the higher count.
+func TestADiskThatWasSetAsideBeforeAMoveIsRefusedWhateverItsCount(t *testing.T) {
+	setBackToBeforeAMove(t, func(s site, n *cluster.Node, backup string, cutOff func()) {
+		n.Kill()
+		s.must(n.BackUp(backup))
+		disk, err := engine.OpenPebble(engine.PebbleConfig{
+			Dir: filepath.Join(backup, n.Name, "data"), FS: vfs.Default, Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) },
+		})
+		s.must(err)
+		count, err := replica.SyncedWrites(disk)
+		s.must(err)
+		for range 10_000 {
+			count++
+			disk.Append(count, nil)
+		}
+		disk.Sync()()
+		s.must(errors.Join(disk.Close(), n.Start(), s.WaitReady(s.context())))
+		cutOff()
+	})
+}
+
+// setBackToBeforeAMove has backUp copy the disk of a store that will stay in the range, and cut that store off from control.
+func setBackToBeforeAMove(t *testing.T, backUp func(s site, n *cluster.Node, backup string, cutOff func())) {
 	s, rig := startRiggedSite(t, cluster.Config{Stores: 4, Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--repair-after=1h"}}})
 	before := s.commit("invoice/1", "a")
 	r := s.place(`move {"key":"a"}`) // By hand, so that it stays.
@@ -269,10 +306,10 @@ func TestAnOldDiskFromBeforeAMoveIsRefusedThoughItWasCutOffFromControl(t *testin
 		}
 	}
 	old, ignorant, leftID, backup := staying[0], staying[1], s.storeID(left), s.TempDir()
-	lift := rig.Apply(fault.Rule{From: []string{old.Name}, To: []string{s.Controls[0].Name}, Cut: true, Reset: true})
-	old.Pause()
-	s.must(old.BackUp(backup))
-	old.Resume()
+	var lift func()
+	backUp(s, old, backup, func() {
+		lift = rig.Apply(fault.Rule{From: []string{old.Name}, To: []string{s.Controls[0].Name}, Cut: true, Reset: true})
+	})
 	ignorant.Kill()
 	s.eventually("control would give neither the lead", func() bool {
 		up := 0

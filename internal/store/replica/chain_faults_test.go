@@ -12,16 +12,16 @@ import (
 // A storeFate is what has become of a store.
 type storeFate struct {
 	incarnation uint64
-	recorded    uint64     // Control admits no disk with a lower count.
-	copies      []diskCopy // Oldest first.
+	// copies are the disks that control would admit, oldest first. Some may have been set aside for an earlier one.
+	copies []diskCopy
 	// An old disk has yet to catch up. A lost one is so by control's word, and may return unless it is wiped.
 	old, lost, wiped, gone bool
 	everOld                bool
 }
 
 type diskCopy struct {
-	disk  *engine.Memory
-	count uint64
+	disk               *engine.Memory
+	incarnation, count uint64
 }
 
 // churn reshapes the ranges, mostly behind the back of some store.
@@ -218,7 +218,7 @@ func (c *chain) setBack(n *node, oldest bool) {
 			i = pick(c, c.IntN(len(fate.copies)), max(len(fate.copies)-1-c.IntN(5), 0))
 		}
 		c.note("store %d is set back by %d copies of %d", n.id, len(fate.copies)-1-i, len(fate.copies))
-		n.disk, fate.copies, fate.old, fate.everOld = fate.copies[i].disk.Crash(0), fate.copies[:i+1], true, true
+		n.disk, fate.old, fate.everOld = fate.copies[i].disk.Crash(0), true, true
 	}
 	if c.forgetful {
 		c.forgetCounts()
@@ -288,8 +288,8 @@ func (c *chain) tend(n *node) {
 		c.giveUp(n, true)
 		return
 	}
-	if last := len(fate.copies) - 1; last < 0 || fate.copies[last].count < n.host.synced {
-		fate.copies = append(fate.copies, diskCopy{n.disk.Crash(0), n.host.synced})
+	if last := len(fate.copies) - 1; last < 0 || fate.copies[last].count < n.host.synced || fate.copies[last].incarnation != fate.incarnation {
+		fate.copies = append(fate.copies, diskCopy{n.disk.Crash(0), fate.incarnation, n.host.synced})
 	}
 	if fate.old && !slices.ContainsFunc(c.keys, func(key string) bool { return c.applied[key].ReplicaOn(n.id) != 0 && !c.current(n, key) }) &&
 		(c.forgetful || n.host.self.WholeSince == fate.incarnation) {
@@ -385,8 +385,7 @@ func (c *chain) give(n *node, key string, req *pb.StepRequest) {
 			}
 			for _, count := range response.Counts {
 				fate := c.stores[count.Store]
-				fate.recorded = max(fate.recorded, count.Synced)
-				fate.copies = slices.DeleteFunc(fate.copies, func(d diskCopy) bool { return d.count < fate.recorded })
+				fate.copies = slices.DeleteFunc(fate.copies, func(d diskCopy) bool { return d.count < count.Synced || d.incarnation < count.Incarnation })
 			}
 			if n.host == host {
 				host.Step(&pb.StepRequest{Range: req.Range, Step: req.Step, Recorded: true}, func(*pb.StepResponse) {})
