@@ -291,8 +291,8 @@ func (c *chain) tend(n *node) {
 	if last := len(fate.copies) - 1; last < 0 || fate.copies[last].count < n.host.synced || fate.copies[last].incarnation != fate.incarnation {
 		fate.copies = append(fate.copies, diskCopy{n.disk.Crash(0), fate.incarnation, n.host.synced})
 	}
-	if fate.old && !slices.ContainsFunc(c.keys, func(key string) bool { return c.applied[key].ReplicaOn(n.id) != 0 && !c.current(n, key) }) &&
-		(c.forgetful || n.host.self.WholeSince == fate.incarnation) {
+	if fate.old && n.host.self.WholeSince == fate.incarnation &&
+		!slices.ContainsFunc(c.keys, func(key string) bool { return c.applied[key].ReplicaOn(n.id) != 0 && !c.current(n, key) }) {
 		c.note("store %d has caught up", n.id)
 		fate.old = false
 	}
