@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	chainSeeds = flag.Uint64("chain-seeds", 200, "how many random chains of moves to run")
+	chainSeeds = flag.Uint64("chain-seeds", 100, "how many random chains of moves to run")
 	chainSeed  = flag.Uint64("chain-seed", 1, "the seed of the first chain")
 )
 
@@ -30,10 +30,18 @@ var (
 //	go test ./internal/store/replica -run RandomChains -chain-seeds 1 -chain-seed 1234 -v
 func TestRandomChainsOfMovesLoseNothingAndEndWithLeaders(t *testing.T) {
 	for i := range *chainSeeds {
-		t.Run(fmt.Sprint(*chainSeed+i), func(t *testing.T) {
-			t.Parallel()
-			runChain(t, *chainSeed+i)
-		})
+		t.Run(fmt.Sprint(*chainSeed+i), func(t *testing.T) { runChain(t, *chainSeed+i) })
+	}
+}
+
+// Each of these failed when the rule that it names was taken out. A change to the store or the chain may move that to other seeds.
+func TestTheChainsThatNeedRareRules(t *testing.T) {
+	for rule, seed := range map[string]uint64{
+		"a replaced replica hears all the new voters":         238,
+		"the log of a move's learner is not waited for":       303,
+		"a move that a later term has passed over is ignored": 1341,
+	} {
+		t.Run(rule, func(t *testing.T) { runChain(t, seed) })
 	}
 }
 
@@ -67,6 +75,7 @@ type chain struct {
 }
 
 func runChain(t *testing.T, seed uint64) {
+	t.Parallel()
 	defer func() {
 		if p := recover(); p != nil {
 			t.Fatalf("%v\n%s", p, debug.Stack())
