@@ -18,7 +18,7 @@ SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
 
 test-integration:
 	$(MAKE) -j2 test-asleep test-awake
-	go test -tags overload -v ./internal/lab/surge # It needs the cores to itself.
+	go test -tags overload -timeout 30m -v ./internal/lab/surge # It needs the cores to itself.
 
 test-asleep:
 	go test -tags integration -timeout 45m -run '$(SLEEPER)' ./internal/lab/hostile

@@ -11,7 +11,7 @@ Each attack is repeated until the stores have taken it, the siege's four seconds
 
 **What it found.** The readers of the capture node with 8 MiB of disk were 4 to 7 s behind on two cores, where the other node's were under 2. A value of 4 MiB puts a gap in
 its log, which it reads from the stores in small slices. That is a known issue now, and the trial gives every node 512 MiB.
-The usual 128 MiB were too few as well, since only half are for changes that wait: one run in three on a busy machine got a gap, and its readers were 22 s behind. `largest` still meets the tiny ones in
+The usual 128 MiB were too few as well, since only half are for changes that wait: one run in three on a busy machine got a gap, and its readers were 22 s behind. Every hostile writer, and the trial's faults, still meet the tiny ones in
 `TestACrampedCaptureNodeDeliversTheLargestTransactions`, which must pass every check, that of the time by the old measure.
 
 **Tried.** Taking the worst node's wait, and not the mean, excused 6.0 of those 7.0 s. The kernel's count alone excused three quarters of the time on cores that were a quarter idle, since

@@ -4,6 +4,7 @@ package verify
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,10 +12,10 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
-// crampedRun has the largest transactions meet a capture node whose budgets are too small for them.
-func crampedRun(t *testing.T, patience time.Duration) (_ Verdict, dir string) {
+// crampedRun has a trial meet a capture node whose budgets are too small for the largest transactions.
+func crampedRun(t *testing.T, patience time.Duration, hostile, faults []string) (_ Verdict, dir string) {
 	cfg := small(t, 1)
-	cfg.Duration, cfg.Patience, cfg.Faults, cfg.Hostile, cfg.crampedTrial = time.Second, patience, nil, []string{"largest"}, true
+	cfg.Duration, cfg.Patience, cfg.Faults, cfg.Hostile, cfg.crampedTrial = time.Second, patience, faults, hostile, true
 	cfg.Dir, cfg.Keep = t.TempDir(), true
 	v, err := Run(t.Context(), cfg)
 	if err != nil {
@@ -25,7 +26,8 @@ func crampedRun(t *testing.T, patience time.Duration) (_ Verdict, dir string) {
 
 // The test below is expected to fail for its time, which would hide a wrong answer or a feed that never moves again.
 func TestACrampedCaptureNodeDeliversTheLargestTransactions(t *testing.T) {
-	_, dir := crampedRun(t, 2*time.Minute)
+	faults := slices.DeleteFunc(Defaults().Faults, func(name string) bool { return name == SetBack })
+	_, dir := crampedRun(t, 2*time.Minute, Defaults().Hostile, faults)
 	h, err := history.Load(filepath.Join(dir, "history.jsonl.gz"))
 	if err != nil {
 		t.Fatal(err)
@@ -34,13 +36,13 @@ func TestACrampedCaptureNodeDeliversTheLargestTransactions(t *testing.T) {
 	for i, s := range h.Strains {
 		h.Strains[i].Lost = s.Return - s.Call
 	}
-	mustPass(t, Judge(h), "complete", "replay-equals-store", "no-writer-holds")
+	mustPass(t, Judge(h), "complete", "replay-equals-store", "no-writer-holds", "returns-to-calm")
 }
 
 func TestNoWriterHoldsTheReadersOfACrampedCaptureNode(t *testing.T) {
 	if knownbug.Expected(t, "A capture node whose budgets are too small for a transaction keeps its readers waiting") {
 		return
 	}
-	v, _ := crampedRun(t, 20*time.Second)
+	v, _ := crampedRun(t, 20*time.Second, []string{"largest"}, nil)
 	mustPass(t, v, "no-writer-holds")
 }
