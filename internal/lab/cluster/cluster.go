@@ -45,7 +45,7 @@ type Config struct {
 	Customize func(*Node)
 }
 
-// A Cluster is a set of nodes. Its methods, except Add, may be called concurrently.
+// A Cluster is a set of nodes. Its methods may be called concurrently, but only Nodes beside Add.
 type Cluster struct {
 	Dir                        string
 	Controls, Stores, Captures []*Node
@@ -56,6 +56,8 @@ type Cluster struct {
 	cfg   Config
 	tls   *security // Nil without TLS.
 	ports *portBook
+	// growing is held to extend a list of nodes, and by Nodes.
+	growing sync.Mutex
 }
 
 // New lays a cluster out, and starts nothing. A Dir that held a cluster before
@@ -135,12 +137,18 @@ func (c *Cluster) Add(role Role) (n *Node, err error) {
 	if c.cfg.Customize != nil {
 		c.cfg.Customize(n)
 	}
+	c.growing.Lock()
 	*list = append(*list, n)
+	c.growing.Unlock()
 	return n, c.ports.save()
 }
 
 // Nodes returns the control nodes, then the stores, then the capture nodes.
-func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Controls, c.Stores, c.Captures) }
+func (c *Cluster) Nodes() []*Node {
+	c.growing.Lock()
+	defer c.growing.Unlock()
+	return slices.Concat(c.Controls, c.Stores, c.Captures)
+}
 
 // Start starts every node that is not running. WaitReady waits for them.
 func (c *Cluster) Start() error {
