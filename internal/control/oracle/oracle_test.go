@@ -16,12 +16,11 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// startQuorum runs a lone control node's etcd until the test ends.
-func startQuorum(t *testing.T) *quorum.Quorum {
-	q, err := quorum.Open(quorum.Config{
-		Dir: t.TempDir(), Address: "127.0.0.1:1", Log: slog.New(slog.DiscardHandler), Clock: time.Now,
-		WatchDisk: func() func() { return func() {} }, Stuck: func() error { return nil },
-	})
+// runQuorum runs one control node's etcd until the test ends.
+func runQuorum(t *testing.T, cfg quorum.Config) *quorum.Quorum {
+	cfg.Dir, cfg.Log, cfg.Clock = t.TempDir(), slog.New(slog.DiscardHandler), time.Now
+	cfg.WatchDisk, cfg.Stuck = func() func() { return func() {} }, func() error { return nil }
+	q, err := quorum.Open(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,6 +31,12 @@ func startQuorum(t *testing.T) *quorum.Quorum {
 			t.Error(err)
 		}
 	})
+	return q
+}
+
+// startQuorum returns a lone control node's etcd, once it serves.
+func startQuorum(t *testing.T) *quorum.Quorum {
+	q := runQuorum(t, quorum.Config{Address: "127.0.0.1:1"})
 	for deadline := time.Now().Add(time.Minute); q.Err() != nil; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal(q.Err())
