@@ -94,4 +94,5 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [verify](verify.md): the runs under load and faults, and what they found.
 - [checking-the-promises](checking-the-promises.md): every promise held to a record of what clients saw, and which ones broke.
 - [fuzzing](fuzzing.md): every decoder, its fuzz test, and what was found.
+- [races-and-planted-bugs](races-and-planted-bugs.md): the race detector, the planted bugs, fuzzing and fresh seeds, once more after the fixes.
 - [bugs/](bugs): each real bug, named for its symptom, with its cause, its fix and its test.
