@@ -14,7 +14,6 @@ It counts until it has ended in every range in which it was let in. At first onl
 **Cost.** A share may have locks in more ranges than before, up to the quota of locks.
 
 **Still open.** A client that fills several shares at once looks like a surge for about three seconds. One that goes on ending and opening more than all others, and over 32 a second, looks like one for good.
-Whenever the oracle sheds, a client can also take nearly all the good timestamps by asking for many: another got 2 of its 1,000. Shares of timestamps for each client would help only with certificates, and were not tried.
+The others then keep [their shares](unused-timestamps-shed-other-clients.md) of the oracle's least rate. To shed only that client would not end the delay, since it can make up start timestamps, and stores cannot tell.
 
-**Tests.** `TestACrowdedStoreTakesASmallTransactionHoweverItsKeysAreSpread` and `TestAClientThatEndsNothingHasNobodyShed`. `TestAClientThatEndsLittleHasNobodyShed` and
-`TestUnusedTimestampsTakeNothingFromOthersWhileTheOracleSheds` are expected to fail.
+**Tests.** `TestACrowdedStoreTakesASmallTransactionHoweverItsKeysAreSpread` and `TestAClientThatEndsNothingHasNobodyShed`. `TestAClientThatEndsLittleHasNobodyShed` is expected to fail.

@@ -265,3 +265,28 @@ func TestOnlyWhatTheLimiterRefusesIsShed(t *testing.T) {
 		t.Error("nothing was shed")
 	}
 }
+
+func TestABatchThatFillsTheZoneDoesNotKeepLaterTimestampsFromBeingShed(t *testing.T) {
+	const zone = uint32(timestamp.ShedTo - timestamp.ShedFrom)
+	now := timestamp.At(time.Unix(1e9, 0))
+	for _, count := range []uint32{zone, zone + 1, MaxCount - 1} {
+		c := newClock(now, timestamp.Max, 0)
+		if c.take(count, 0, now); c.shedding(now) {
+			t.Errorf("after a batch of %d, those who are owed timestamps must wait for the next zone to end", count)
+		}
+		if ts, _ := c.take(1, 0, now); !ts.Shed() || ts.Sub(now) > time.Millisecond {
+			t.Errorf("after a batch of %d, a refused timestamp is %s ahead and has the counter %d", count, ts.Sub(now), ts.Logical())
+		}
+	}
+}
+
+func TestSmallBatchesThatAreShedDoNotRunTheClockAhead(t *testing.T) {
+	now := timestamp.At(time.Unix(1e9, 0))
+	c := newClock(now, timestamp.Max, 0)
+	for range 2000 {
+		c.take(smallCount, 0, now)
+	}
+	if lead := c.last.Sub(now); lead > 2*maxBatchLead {
+		t.Errorf("it is %s ahead", lead)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -25,7 +26,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/live"
 	"github.com/rangefeed/rangefeed/internal/control/oracle"
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/shed"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -152,8 +155,17 @@ func (s *server) GetGCSafePoint(_ context.Context, req *pdpb.GetGCSafePointReque
 	return &pdpb.GetGCSafePointResponse{Header: header, SafePoint: uint64(s.Horizon())}, err
 }
 
+// clientOf tells clients apart as stores do: by their certificate's name and their host, or else by their connection.
+func clientOf(ctx context.Context) shed.Client {
+	name, address := node.Caller(ctx).Name, node.Connection(ctx).RemoteAddr().String()
+	if host, _, err := net.SplitHostPort(address); err == nil && name != "" {
+		address = host
+	}
+	return shed.Client(address + " " + name)
+}
+
 func (s *server) Tso(stream pdpb.PD_TsoServer) error {
-	next := s.Oracle.Next
+	client, next := oracle.ForClient(stream.Context(), clientOf(stream.Context())), s.Oracle.Next
 	if len(metadata.ValueFromIncomingContext(stream.Context(), pb.OracleOnlyHeader)) > 0 {
 		next = s.Oracle.NextHere
 	}
@@ -171,7 +183,7 @@ func (s *server) Tso(stream pdpb.PD_TsoServer) error {
 		if req.Count == 0 || req.Count > oracle.MaxCount {
 			return status.Errorf(codes.InvalidArgument, "ask for 1 to %d timestamps at a time, not %d", oracle.MaxCount, req.Count)
 		}
-		ctx, cancel := context.WithTimeout(stream.Context(), oracleWait)
+		ctx, cancel := context.WithTimeout(client, oracleWait)
 		last, err := next(ctx, req.Count)
 		cancel()
 		if err != nil {
