@@ -12,6 +12,14 @@ If over eight streams for each core are busy, two for each core decode 512 reque
 
 **Cost.** In an overload, a check of a transaction that has ended, or a repeated commit, can get `ServerIsBusy`.
 
-**Left.** Unary calls take no turns, and `ResolveLock` always counts as an ending. We have not run floods of those.
+**Left.** Unary calls take no turns, and `ResolveLock` always counts as an ending. With three stores on two cores of a busy machine, the checkpoint's greatest age was:
+
+| Flood, on so many connections to each store | 8, in two runs | 32, in one |
+|---|---|---|
+| Checks of status, in batches | 0.7 s | 1.4 s |
+| The same, in 500 unary calls on each | 0.6 and 0.8 s | **2.3 s** |
+| `ResolveLock` of nothing (`-attack resolves`) | 1.4 and 1.6 s | 2.0 s |
+
+We tried counting a `ResolveLock` that names no lock as a read. That gave 0.9 and 1.0 s on 8 connections, but 2.2 and 2.7 s on 32, with a third fewer honest commits, so we undid it.
 
 **Tests.** `TestRequestsThatEndNoLockDoNotComeBeforeTheCommitsOfOthers`, `TestOnlyManyBusyStreamsTakeTurns`, and on real processes the status checks of `internal/lab/surge`.
