@@ -17,7 +17,10 @@ but for `store/replica`, which has no goroutines, and of `lab` only `streamtest`
 |---|---|---|
 | `d541555` | `--seed 7301 --overlap 3 --trial=false` | Failed, because verify's own client hid the fates of stray keys from it. `9d89b7e` fixed that |
 | `e6be35d` | The same | Passed |
-| `e6be35d` | `--seed 7302 --shards 2 --duration 90s` | Only the limit on the checkpoint's age broke, among hostile writers: 44 s, or 12 without what the busy machine took |
+| `e6be35d` | `--seed 7302 --shards 2 --duration 90s` | Only the limit on the checkpoint's age broke, among hostile writers: 44 s, or 12 without what the busy machine took. Without the detector it passed, at `e3ceece` |
+
+At `e6be35d`, the tests of `lab/hostile`, `lab/fault`, `lab/lean` and `lab/oddreaders` ran against nodes with the detector, which reported no race.
+Of those 43, only the one that bounds a node's memory failed, since the detector multiplies that.
 
 The sinks were not run against their outside systems with the detector.
 
@@ -44,3 +47,5 @@ No seed failed.
 | `TestOnPebble`, `TestAWholeClusterIsSetBack` | `d541555` | 7,200,000 | 600 each |
 | `TestWithChurn` | `d541555` | 7,100,000 | 5,000 |
 | `TestWithChurn` | `e6be35d` | 7,400,000 | 6,000 |
+| `TestSeeds`, `TestWithChurn` | `e3ceece` | 7,500,000 | 6,000 each |
+| `TestAWholeClusterIsSetBack` | `e3ceece` | 7,500,000 | 600 |
