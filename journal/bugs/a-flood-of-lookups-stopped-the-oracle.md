@@ -12,3 +12,6 @@ The rest wait in their sockets. Nodes and admins do not wait.
 
 **Tests.** `TestAFloodOfCallsWaitsInItsSockets` in `internal/node`. `internal/lab/surge` repeats the whole case with `-attack lookups`. With control on one core of a
 very busy machine, the checkpoint was 10.3 and 9.9 s old before, and 1.9 and 0.7 s after.
+
+**Left.** The test's peak is about 500 goroutines on a quiet machine, 13,000 without turns, and 2,000 are allowed. With four or five busy processes on each core it is about 1,000, and passed 2,000 in one run of a hundred.
+Many calls then wait for a mutex, probably because its holder was preempted. Smaller turns did not help, nor did letting nobody past a connection that waits, nor counting only runnable goroutines.
