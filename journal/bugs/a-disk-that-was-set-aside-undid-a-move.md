@@ -9,6 +9,9 @@ The disk that was set aside had counted more writes, and none of them was the mo
 **Fix.** A store writes its incarnation to its disk before it does anything else, and shows it when it next joins. Control records the incarnation with a move's count, and refuses a disk from an earlier one.
 A disk from a later one descends from a disk that was admitted after the record.
 
+At first this also refused a disk that named no incarnation. A build from before the fix has the same format and protocol, so if control was replaced first and a range then moved,
+stores had their sound disks retired at their next start. Such a disk is now judged by its count alone, as `TestADiskThatNamesNoStartIsJudgedByItsCount` shows. Every start of this build leaves an incarnation.
+
 **Cost.** One more sync at each start. The request to join, the roster and a store's identity each have a new field.
 
 **Tests.** `TestADiskThatWasSetAsideBeforeAMoveIsRefusedWhateverItsCount` lost the commit on real processes without the fix. It adds the unheard writes to the copy by hand.

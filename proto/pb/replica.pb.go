@@ -803,7 +803,7 @@ func (x *StoreRecord) GetWholeSince() uint64 {
 	return 0
 }
 
-// StoreIdentity is written once, when a store joins.
+// StoreIdentity is written each time that a store joins.
 type StoreIdentity struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Format    uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`

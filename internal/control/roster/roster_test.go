@@ -151,6 +151,9 @@ func TestAFullRosterFitsOneWriteAndLetsItsStoresRestart(t *testing.T) {
 		if got, err := Join(r, req, Known{}); err != nil || got.Wipe != "" {
 			t.Fatalf("a restart got %v, %v", got, err)
 		}
+		if err := Record(r, []*pb.Count{{Store: e.Info.Id, Incarnation: e.Info.Incarnation}}); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if size := proto.Size(r); size > etcdLimit-64<<10 {
 		t.Errorf("the record takes %d bytes", size)
@@ -195,5 +198,20 @@ func TestARecordRefusesTheDisksOfEarlierStartsWhateverTheirCounts(t *testing.T) 
 	}
 	if !admits(1, 4, 10, 2) || !admits(1, 5, 10, 2) {
 		t.Error("the right disk was refused, perhaps after a start that failed before it wrote anything")
+	}
+}
+
+// A build from before the field has the same format and protocol, and its disks name no start.
+func TestADiskThatNamesNoStartIsJudgedByItsCount(t *testing.T) {
+	r := &pb.RosterRecord{}
+	join(t, r, &pb.JoinRequest{Address: "a", Token: 1}, Known{})
+	if err := Record(r, []*pb.Count{{Store: 1, Incarnation: 1, Synced: 10}}); err != nil {
+		t.Fatal(err)
+	}
+	if join(t, r, &pb.JoinRequest{StoreId: 1, Address: "a", Token: 2, Counter: 9}, Known{}).Wipe == "" {
+		t.Error("a disk from before the record was admitted")
+	}
+	if wipe := join(t, r, &pb.JoinRequest{StoreId: 1, Address: "a", Token: 3, Counter: 10}, Known{}).Wipe; wipe != "" {
+		t.Error(wipe)
 	}
 }
