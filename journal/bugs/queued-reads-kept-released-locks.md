@@ -6,6 +6,9 @@
 
 **Fix.** A read keeps a lock's value only if it will return it. It is charged for that, and for the key and the primary.
 
+**What the fix first broke.** A read that met over 224 MiB of locks, as by naming one large locked key many times, asked for more room than there ever is, and would have been tried again for ever.
+It is now refused at once, as its reply would have been.
+
 **Cost.** A read takes room earlier that its reply would have taken anyway.
 
-**Test.** `TestAWaitingReadKeepsNoMoreOfReleasedLocksThanItIsChargedFor` in `internal/store/tikv`.
+**Tests.** `TestAWaitingReadKeepsNoMoreOfReleasedLocksThanItIsChargedFor` and `TestAReadThatMeetsMoreLocksThanAnyReplyCanHoldIsRefused` in `internal/store/tikv`.

@@ -1,8 +1,10 @@
 package tikv
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -59,5 +61,20 @@ func TestAWaitingReadKeepsNoMoreOfReleasedLocksThanItIsChargedFor(t *testing.T) 
 			runtime.KeepAlive(waiting)
 			runtime.KeepAlive(s)
 		})
+	}
+}
+
+// No room is ever that large, so the read would be tried again for ever.
+func TestAReadThatMeetsMoreLocksThanAnyReplyCanHoldIsRefused(t *testing.T) {
+	s, key := newStore(), bytes.Repeat([]byte("m"), 4000)
+	put := &kvrpcpb.PrewriteRequest{StartVersion: 10, PrimaryLock: key, Mutations: []*kvrpcpb.Mutation{{Key: key, Value: k}}}
+	out, _ := s.evaluate(prewrite(put).command)
+	check(t, out.Err)
+	out, view := s.evaluate(txn.BatchGet(&kvrpcpb.BatchGetRequest{Keys: slices.Repeat([][]byte{key}, 32_000), Version: 1000}))
+	if view != nil {
+		view.Close()
+	}
+	if reply, _ := out.Reply.(*kvrpcpb.BatchGetResponse); reply.GetError().GetAbort() == "" {
+		t.Errorf("the read asks for %d bytes of room, and may have %d", out.ReadBytes, DefaultLimits().Of[replies].largest())
 	}
 }
