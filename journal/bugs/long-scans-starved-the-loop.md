@@ -25,4 +25,4 @@ Before the fix the range had another leader at the end of three of the four runs
 **Not fixed.** A short read still waits for one of the 32 goroutines. Behind 64 scans, a `Get` took up to 7 s, before and after.
 One move of the engine over collected garbage cannot give way. We have not measured many of those at once.
 
-**Test.** `TestALongScanLetsOtherGoroutinesRun` in `internal/store/txn`.
+**Tests.** `TestALongScanLetsOtherGoroutinesRun` in `internal/store/txn`. `TestAShortReadDoesNotWaitForLongScans` is expected to fail.

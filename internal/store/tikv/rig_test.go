@@ -33,6 +33,7 @@ type store struct {
 	silent  bool                        // It answers nothing.
 	keep    func(*replica.Request) bool // Requests that it leaves unanswered.
 	stuck   chan struct{}               // If set, no read runs until it is closed.
+	reading func(*replica.Request)      // If set, it is called as each read begins.
 	stopped chan struct{}
 
 	submitted, views gauge
@@ -93,6 +94,9 @@ func (s *store) Submit(requests []*replica.Request) {
 		}
 		s.views.up()
 		req.RunRead(out.ReadBytes, func(room txn.Room) {
+			if s.reading != nil {
+				s.reading(req)
+			}
 			reply, err := out.Read(view, func(bytes int) bool {
 				if bytes > 0 {
 					s.rows.up()
