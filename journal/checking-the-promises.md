@@ -69,8 +69,9 @@ The other overloads without faults passed, at 1.3 to 1.7 s, and so did 100 MB of
 **A store that is lost while another restarts** is not repaired after `--repair-after`, which was 4 s. In six of seven rounds the checkpoint was still stopped after 15 s, and `status` named the wait.
 It went on once [an operator had acted](../docs/runbook.md#rangefeedstoreawaited). The README has that among its limits. It is the price of never trusting an old disk, but it breaks 49 as that was written.
 
-**Not explained.** In the run with full and frozen file systems, and in a trial at `f660994`, one of four stores ended under a new id, although no disk had been lost. Both records were right.
-The nodes' logs were not kept, and in eight more runs that kept them it did not happen.
+**A store under a new id.** In the run with full and frozen file systems, and in a trial at `f660994`, one of four stores ended under a new id, although no disk had been lost. Both records were right.
+The nodes' logs were not kept, and in eight more runs that kept them it did not happen. But both times it was the store whose disk alone had been filled, so we filled one store's disk 58 times more, while ranges moved and merged.
+It happened 14 times, and each time the store logged that every range had all of its replicas without it. That is [what a full store is meant to do](../docs/runbook.md#control-and-stores), and those records were right too.
 
 ## The checks before
 
