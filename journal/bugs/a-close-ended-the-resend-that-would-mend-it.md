@@ -6,4 +6,6 @@
 
 **Fix.** A copy closes nothing until it has stored its file and its loads.
 
+**Cost.** A copy's first close waits for that commit.
+
 **Test.** `TestAlteredTables/ResendThatIsSlowToBeginIsNotEndedByAClose`.

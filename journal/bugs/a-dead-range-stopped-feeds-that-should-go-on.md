@@ -16,5 +16,7 @@ A change whose previous value cannot be had is postponed, with its key's later c
 Our clients stop too, once they have more changes above the checkpoint than they may remember. They need those to drop repeats after a reconnect.
 `TestKeyOrderGoesOnHoweverManyChangesLackTheirPreviousValues` and `TestKeyOrderGoesOnHoweverManyChangesTheClientHasToRemember` are expected to fail.
 
+**Cost.** A feed in key order with previous values may hold about 1 MiB more, and repeats its lookups for as long as the range is down. A read that has waited for a range must queue for a slot again.
+
 **Tests.** `TestRequestsThatWaitForARangeDoNotStopTheSameCallersFeedsOfOtherKeys`, `TestKeyOrderWithPreviousValuesGoesOnWhileARangeHasNoQuorum`,
 `TestPostponedChangesKeepTheirKeysOrderAndTheirPreviousValues`, `TestPostponedChangesComeInOrderBeforeTheirCheckpointOnceTheirRangeReturns` and `TestKeyOrderFromJustAfterTheLogBeginsGoesOnWhileARangeHasNoQuorum`.

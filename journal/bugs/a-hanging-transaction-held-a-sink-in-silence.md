@@ -13,7 +13,7 @@ The sink still stops if those records were lost or compacted away, where no gues
 A piece was also overlooked if the producer's id had changed, as it does every 32,767 epochs or after a week without use, and readers stalled for good. A piece of a producer that no coordinator knows is now told by its first record.
 At first its key was enough. But the brokers also hide a live producer whose id the sink may not describe, and the sink then stopped at that one's open transaction, or could abort it. The record must now be in the sink's own format too.
 
-With Debezium each commit takes one more round trip. Each connection asks the brokers once about each other producer that it meets.
+The cost is one more round trip for each commit with Debezium. Each connection also asks the brokers once about each other producer that it meets.
 
 Tests: `TestKafkaSinkFinishesAHangingCommitThoughItsOutcomeIsForgotten`, `TestKafkaSinkFinishesAHangingAbortThatHasItsProgress`, `TestKafkaSinkRefusesToGuessAMarkerThatWasLost` and `TestKafkaSinkLeavesAloneATransactionThatItMayNotDescribe`.
 With real crashes, `TestKafkaSinkGoesOnAfterItsBrokerIsKilled`.

@@ -6,7 +6,7 @@ a new column. The old columns were then back for good.
 A move now notes the tag of what is in its place, then reads the staged file, and uploads it on the condition that the tag is the same. The file was still staged
 after the tag was read, so that was not a later version's. Each file carries its own random name, so no two versions share a tag.
 
-Every file now crosses the network three times and not once, and the service must honour `If-Match`. A conditional copy would be cheaper, but our tests' S3
+The cost is that every file now crosses the network three times and not once, and that the service must honour `If-Match`. A conditional copy would be cheaper, but our tests' S3
 ignores the condition, as other services may, and nothing would show it.
 
 Test: `TestMoveThatLandsLateInS3ReplacesNothing`.

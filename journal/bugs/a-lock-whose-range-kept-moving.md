@@ -6,4 +6,6 @@
 
 **Fix.** Locks that come in a snapshot do not become young again. Their second is then measured by the oracle's clock alone.
 
+**Cost.** If the oracle's clock leaps just then, a living client's lock that came in a snapshot may be pushed before its second is over. A prewrite that meets such a lock may be refused at once, where it used to wait a little.
+
 **Test.** `TestALockWhoseRangeKeepsMovingDoesNotHoldTheFeed`.

@@ -8,5 +8,7 @@ had a voter on a store that had joined since that node was last the oracle.
 **Fix.** The mover renews the planner's knowledge whenever that is over two turns old. A report can still name a store before the roster does,
 so the check of racks also treats an unknown store as one that cannot be placed.
 
+**Cost.** None that we know of. The renewal reads only what the node has in memory.
+
 **Tests.** `TestAMoveThatComesBeforeTheFirstTurnOfANewOracleDoesNotPanic` in `internal/control/mover`, and
 `TestNoRequestPanicsOverAVoterOnAStoreThatThePlannerDoesNotKnow` in `internal/control/placement`.

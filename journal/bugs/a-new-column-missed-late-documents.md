@@ -12,6 +12,6 @@ Now the sink reads the document through its alias, and writes on the condition o
 If a user's template kept `ts` out of `_source`, that read took every document for the oldest, and a replay set documents back and revived deleted ones. Such a document is now left to its version alone.
 Since new columns are filled in from `_source` too, a new index whose mapping restricts it in any way is refused.
 
-Each start changes the cluster's aliases twice, which the sink needs the right to do. A change that is replayed, or a document that gains a column, takes two writes and a read, and its `_version` is then above its timestamp.
+The cost is that each start changes the cluster's aliases twice, which the sink needs the right to do. A change that is replayed, or a document that gains a column, takes two writes and a read, and its `_version` is then above its timestamp.
 
 Tests: `TestWrongDocumentsInOpenSearch/NewColumnReachesWhatTheEarlierCopyWritesLate`, and in `TestOpenSearch` the cases that begin with `RequestOfAnEarlierCopy`, `DocumentThatWasWrittenAgain`, `ReplayDoesNotSetBack` and `IndexThatKeepsOnlyParts`.

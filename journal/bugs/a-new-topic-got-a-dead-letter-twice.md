@@ -5,4 +5,6 @@ and the replay of the letters sent it again. A reader without a key counted it t
 
 A table whose topic is gone now loses its letters with the rest of its progress. The snapshot makes new ones of the rows that still do not fit.
 
+The fix has no cost that we know of: the letters that it drops are of keys which the snapshot covers anyway.
+
 Test: `TestKafkaSendsADeadLetterOnceToATopicThatIsLoadedAnew`.

@@ -7,4 +7,6 @@ which then skipped changes.
 
 **Fix.** The call takes the checkpoint's `history` too, and another cluster answers 409. Both Python feeds send it.
 
+**Cost.** The HTTP call has one more optional field. With it, a capture node that has yet to learn its cluster's id from control refuses the call.
+
 **Tests.** `TestAnAcknowledgementOfAnotherClustersCheckpointIsRefused`, and `test_an_acknowledgement_names_the_history_that_it_is_from` in Python.

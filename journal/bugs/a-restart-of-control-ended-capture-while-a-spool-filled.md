@@ -6,4 +6,6 @@
 
 **Fix.** Closing a shard waits for any write to a spool, and makes later ones fail. That ends the spool's scan, and the old spools take no disk that the new shard does not count.
 
+**Cost.** Each write to a spool takes a shared lock, and a new timeline waits for the writes that are under way.
+
 **Tests.** `TestAShardOpensWhileAReaderOfTheLastOneStillFillsASpool` and `TestCaptureOutlivesARestartOfControlWhileSpoolsFill`.

@@ -6,4 +6,6 @@
 
 **Fix.** It lets the refusal pass only if its checkpoint is indeed below the horizon.
 
+**Cost.** Such a sink now stops with that error, even if its destination is right and it has nothing left to read.
+
 **Test.** `TestSinkTouchesNothingIfTheClusterCannotCheckItsPosition`.

@@ -8,4 +8,6 @@ Checkpoints already waited for a fresh mark, but a feed's header and a snapshot'
 
 **Fix.** A request waits until its start is no more than two seconds beyond the mark that the node has heard, and gets 503 if that takes four seconds.
 
+**Cost.** Just after a pause or a cut, a feed or a snapshot may begin up to four seconds later, or get that 503 and have to ask again.
+
 **Test.** `TestASnapshotDoesNotBeginFromWhatItsNodeHeardLongAgo`.

@@ -10,5 +10,7 @@ for ever to change that leader.
 That uncovered a second deadlock, under [the rule that keeps one node out](one-old-control-disk-ended-the-cluster.md). The node that had to elect with the new member
 might not know that its addition was committed. Readmission now commits one more entry, which carries that news to both disks, before the new member starts.
 
+**Cost.** A readmission waits for one more commit.
+
 **Test.** `TestBothOthersCrashWhileANodeRejoins`. It found each within 4 to 30 rounds, so give it `-restart-rounds 80` after a change here.
 `TestANewMemberThatHasNotCaughtUpNamesNoLeader` shows the first every time.

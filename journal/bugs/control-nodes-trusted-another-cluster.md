@@ -9,4 +9,6 @@ And etcd takes its cluster's id from its log, or from whichever peer answers fir
 
 **Found in review.** That id also depends on whether the founders had certificates, so a lone node that was later given `--certs` took its own data for another cluster's, and would not start. Both ids are now accepted.
 
+**Cost.** The peer port's protocol has those two new fields. A node with other `--peers` no longer counts as a peer, and one with another cluster's etcd must rejoin.
+
 **Tests.** `TestANodeOfAnotherClusterGetsNoLeave`, `TestALoneNodeKeepsItsDataWhenItIsGivenCertificatesOrLosesThem`, and a case each in `TestWhatANodeDoesAtStart` and `TestADamagedNodeRejoinsAndKeepsItsData`.

@@ -6,4 +6,6 @@
 
 **Fix.** The fill locks its table. The other partition's next commit then comes after the migration, and fails.
 
+**Cost.** The table can be neither read nor written until the migration commits, as was already so for a new column.
+
 **Test.** `TestWrongBills/ColumnThatIsCorrectedDuringTheSnapshotIsRightInEveryPartition`.

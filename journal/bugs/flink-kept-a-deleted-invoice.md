@@ -5,4 +5,6 @@ which Flink ignores, and the guide's job gave 5,100 for 100 with no letter outst
 
 A delete is no longer refused. If it is too large, its `before` has only the key, as in a replay.
 
+The cost is that a reader of such a delete does not learn the previous value from it.
+
 Test: `TestFlinkForgetsAnInvoiceThatWasDeletedTwice`, in a real Flink.

@@ -6,4 +6,6 @@
 
 **Fix.** The point is moved in the text itself, in linear time. A number whose exponent is beyond 32,767 is now a misfit of a `text` column: it used to be kept as it was written, but was written out when a new column was filled from `jsonb`.
 
+**Cost.** A value with such an exponent in a `text` column used to be accepted. It now stops the sink, or becomes a dead letter.
+
 **Test.** `TestLongNumberInATextColumnDoesNotPanic`, `FuzzPlainNumberIsExact` and `TestWrongBills/LongNumberInATextColumnDoesNotCrashTheSink`.

@@ -8,4 +8,6 @@ that found a change below a checkpoint exited, was restarted, and looked healthy
 **Fix.** `RangefeedNoControl` fires on the absence of those series, and capture is not blamed meanwhile. A capture node writes a broken promise into
 `broken-promises` in its directory before it exits. Its successors show that in `rangefeed_capture_broken_promise`, for `RangefeedPromiseBroken`.
 
+**Cost.** A capture node's directory may have one more file, and its alert fires until a person removes that. `RangefeedNoControl` also fires if control is well and Prometheus does not scrape it.
+
 **Tests.** Two cases in `deploy/prometheus/alerts_test.yml`, and `TestABrokenPromiseShowsInTheMetricsAfterARestartUntilItsFileIsRemoved` in `internal/capture`.

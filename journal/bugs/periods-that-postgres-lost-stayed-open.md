@@ -6,4 +6,6 @@
 
 **Fix.** The database says which period is next, and is asked after every new connection or error.
 
+**Cost.** After each new connection or error the sink connects once more to ask, even if no period is due.
+
 **Test.** `TestPeriodsAreClosedAgainAfterPostgresLosesItsLastCommits`.

@@ -13,5 +13,7 @@ And control decoded the requests of methods that it does not serve: a nested one
 A feed kept that charge for as long as it was open, so a capture node dropped honest readers of 64 prefixes of 100 bytes from about the 830th on. We first lowered that to 8 once the feed was accepted.
 But after a restart all readers wait for that at once, and were dropped at the same number. Now a feed's request is charged 8 from its decoding on, unless it has more prefixes than a feed may.
 
+**Cost.** A store refuses those malformed requests, longer keys in `ResolveLock` and longer bounds. Requests with packed lists or large contexts, and those to control, are charged more, so fewer of them fit in a node's memory at once.
+
 **Tests.** `TestFeedsOfManyPrefixesAreNotDroppedWhileTheyWaitToBeAccepted`, `TestFeedsOfManyPrefixesAreNotChargedAsIfTheyWereStillBeingDecoded`, `TestANestedRequestOfAMethodThatIsNotServedTakesNoMemory`, `TestAPrewriteIsRefusedOrChargedForWhatItDecodesTo`, `TestBadInputIsRefusedWithAdviceAndNeverReachesARange`, and on real processes `TestAFieldThatOnlyTheDecoderAcceptsDoesNotHideTheRestOfARequest`,
 `TestAPrewriteWithAPackedListIsChargedForWhatItDecodesTo` and `TestAStoreKeepsNoHugeKeysOfRequestsThatItHasAnswered`.

@@ -6,4 +6,6 @@
 
 **Fix.** It is the sink's last error. The sink goes on to the later periods, and with `--until` then exits with code 1.
 
+**Cost.** A script that runs `sink --until` now sees a failure in that case, though the later periods have closed.
+
 **Test.** `TestSinkThatHasSkippedWorkGoesOnButDoesNotSucceed` and `TestPostgresClosesAnHourAtItsLastTimestampAndNoSooner`.

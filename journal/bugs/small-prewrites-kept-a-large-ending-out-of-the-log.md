@@ -6,4 +6,6 @@
 
 **Fix.** When an entry that releases locks is refused so, the range takes no new locks for two ticks.
 
+**Cost.** Prewrites to such a range wait 40 ms, and longer if the ending is refused again.
+
 **Test.** `TestSmallPrewritesDoNotKeepALargeEndingOutOfAFullLog`, and the simulation's client that fills a store.

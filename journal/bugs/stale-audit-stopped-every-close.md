@@ -6,4 +6,6 @@
 
 **Fix.** The audit of a period at or before the last closed one is dropped. The history is checked between the stores' answer and storing it.
 
+**Cost.** Each audit takes one more check of the history by the cluster, and each close one more query.
+
 **Test.** `TestWrongBills/LateAuditOfAPrunedPeriodIsIgnored` and `TestFollowerIsGivenNoAuditOfAnotherHistory`.

@@ -10,4 +10,6 @@ Headers are limited to 8 KiB. A plain limit on the listener saved the node too, 
 
 **What remains.** A flood from very many hosts, or from a peer's own, can drop that peer's handshake if 256 connections arrive during it. The peer tries again.
 
+**Cost.** The port serves at most 128 connections that have made a request, where a peer needs about ten, and refuses larger headers. Without TLS a stranger can make a request too, and so competes for those 128.
+
 **Tests.** `TestStrangersAtThePeerPortCannotEndAControlNode`, `TestAFloodAtThePeerPortDisplacesOnlyItself` and `TestANodeRestartsWhileStrangersCrowdAPeersPort`.

@@ -7,4 +7,6 @@ changes from before `from_ts`. At other offsets it raised a false `HistoryDiverg
 
 **Fix.** A line without its newline is a broken connection, which is tried again.
 
+**Cost.** None that we know of, beyond one check for each line of a reply's headers.
+
 **Test.** `python/tests/test_cut_headers.py`, which cuts at every offset.

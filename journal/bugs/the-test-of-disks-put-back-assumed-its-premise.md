@@ -6,3 +6,5 @@
 The test then overwrote two of the range's three present disks with older ones, which [the runbook](../../docs/runbook.md#rangefeedrangesleaderless) forbids and nothing can survive.
 
 **Fix.** The test now brings about what it assumed. The third store commits with each of the others alone, control hears neither, and both copies must be seen to be refused. Its limit and its verdict are as they were.
+
+**Cost.** None to the system, since only the test changed.

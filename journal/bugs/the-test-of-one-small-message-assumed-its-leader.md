@@ -5,3 +5,5 @@
 **Cause.** A store that does not lead answers each get in a few bytes, which fit in the socket. It has no reason to cut the client off, and the test waited for that.
 
 **Fix.** The test sends its gets again, to the present leader, until one store has given every value or has cut a client off. Each round has the same gets and the same limit on memory, and a client must still be cut off.
+
+**Cost.** None to the system, since only the test changed.

@@ -6,4 +6,6 @@
 
 **Fix.** With `--until`, a signal before the end gives code 1. Every verb writes through one place, which turns a lost write into code 1.
 
+**Cost.** A script or a supervisor that stops a verb with `--until` on purpose now sees code 1.
+
 **Test.** `TestAVerbThatIsStoppedBeforeItsUntilDoesNotReportSuccess`, `TestAVerbWhoseOutputIsLostDoesNotReportSuccess` and `TestWrongSumsInParquet/ExitCodeZeroMeansThatUntilWasReached`.

@@ -22,4 +22,6 @@ waking a core counts as waiting: so only waits with no idle core count. And the 
 **Left.** Nodes that starve each other count as a busy machine too, once commits take over 100 ms. On two cores up to four fifths of the time are then left out, so read the full age there.
 The run with `largest` in `integration/faults` failed on three cores: the worst consumer was 13 s behind, of which 3.3 counted. With room in the capture nodes, it failed in one run of three on crowded cores, at 7.2 and 3.1 s.
 
+**Cost.** None to a cluster. `verify`'s history file has new records, its trial restarts every capture node and lets each use 512 MiB of disk, and a run that used to pass may now fail.
+
 **Tests.** `TestNoWriterHoldsSeesAHoldThatComesWith`, five more bad histories in `TestEveryCheckerRejectsBadHistories`, and `TestAStoppedProcessIsExcusedNothing`. In `TestChecksOfTimeAllowFor`, a slow machine must now have been measured.

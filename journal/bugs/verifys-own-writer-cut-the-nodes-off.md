@@ -10,4 +10,6 @@ On two cores beside other tests the checkpoint is then at most about 2 s old by 
 
 **Left.** The proxies still share the clients' process, so a run with far more nodes than cores can cut itself off.
 
+**Cost.** None to a cluster, since only `verify`'s writer changed.
+
 **Test.** `TestPromisesHoldUnderOverlappingFaultsOnTwoCores`.
