@@ -31,10 +31,20 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-func TestTheCommandsOfTheREADMEPrintWhatItShows(t *testing.T) { follow(t, "../README.md", nil) }
+func TestTheCommandsOfTheREADMEPrintWhatItShows(t *testing.T) {
+	follow(t, read(t, "../README.md"), nil)
+}
 
 func TestTheCommandsOfTheTutorialPrintWhatItShows(t *testing.T) {
-	follow(t, "tutorial.md", startOutsideSystems(t))
+	follow(t, read(t, "tutorial.md"), startOutsideSystems(t))
+}
+
+func read(t *testing.T, file string) string {
+	page, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(page)
 }
 
 var (
@@ -52,13 +62,9 @@ type step struct {
 }
 
 // follow takes the steps of a page. outside is the environment that leads to the outside systems, if they run.
-func follow(t *testing.T, file string, outside []string) {
-	page, err := os.ReadFile(file)
-	if err != nil {
-		t.Fatal(err)
-	}
+func follow(t *testing.T, page string, outside []string) {
 	var steps []step
-	for _, block := range consoleBlock.FindAllStringSubmatch(string(page), -1) {
+	for _, block := range consoleBlock.FindAllStringSubmatch(page, -1) {
 		for i, line := range strings.Split(strings.TrimSpace(block[1]), "\n") {
 			if command, ok := strings.CutPrefix(line, "$ "); ok {
 				steps = append(steps, step{command: command})
@@ -70,7 +76,7 @@ func follow(t *testing.T, file string, outside []string) {
 		}
 	}
 	if len(steps) == 0 {
-		t.Fatal("no console blocks in", file)
+		t.Fatal("the page has no console blocks")
 	}
 	d := newDesk(t, outside)
 	for _, s := range steps {

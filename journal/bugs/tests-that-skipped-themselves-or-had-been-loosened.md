@@ -14,3 +14,18 @@
 
 **Left.** The writer `largest` still plays only in the longer runs. We put it back, and on two cores with two busy loops its ten consumers were 20 s behind, of which the machine
 accounted for 17: that is [the known issue](large-transactions-committed-together.md), and would fail the suite by chance. The overloaded subscriber keeps its slices of a second, [for the reasons given](the-overload-test-depended-on-its-seed.md). The test of the benchmark's script still skips itself without `curl`.
+
+## Five more that had become weaker
+
+The first three changed when a full store began to honour every time to live, [which was a fix](one-writer-used-up-the-reserve.md). Their old limits were met only by rolling back locks before the time that had been granted.
+They stay as they are, and `quota_patience_test.go` in `internal/store/replica` has each old limit twice: where the store keeps it, and as an expected failure where it does not. The README has one entry for those three failures.
+
+| What had changed | What passes at the old limit | What does not, or is left |
+|---|---|---|
+| `TestAWriterThatHasGoneDoesNotKeepAStoreFullButALiveOneIsSpared` allows 61 minutes, and allowed 70 s | Locks that were granted a minute keep a large transaction out for under 70 s | Locks that were granted an hour keep it out for longer |
+| The transaction of `tryPut` asks to live for 20 s, and asked for an hour. That is weaker where it must get in, and stricter where it must not | A store that one writer has filled takes a small transaction of an hour | One that a writer has filled by passing for many still refuses it after 8 s |
+| `TestAWriterThatPassesForManyDoesNotKeepTheReserve` allows 24 s and more, and allowed 8 | Locks of 5 s keep the reserve for under 8 s | Locks of 20 s keep it for longer |
+| The simulation's odd seeds have certificates, so 1,000 seeds ran in plaintext where 2,000 had | `TestOddSeedsInPlaintext` runs the first 250 of them again without | All 1,000 passed once, with `-plaintext-seeds 1000`. They take 155 s of CPU, so the suite leaves out 750. The odd seeds of the other runs, such as those on the real engine, still have only certificates |
+| The tutorial brings `store1` back, so its audit and its sinks ran with every store up | `TestTheTutorialsAuditAndSinksWorkWithAStoreDown` kills that store again, and takes all the remaining steps | It runs only in `make test-integration`, where the sinks' systems are |
+
+**Cost.** About 45 s of CPU in `make test`, and 37 s of `make test-integration`.
