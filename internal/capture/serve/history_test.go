@@ -359,6 +359,8 @@ func TestPositionsOfVeryLongPrefixesThatAreSlowToCheckKeepNoOtherConsumerWaiting
 					t.Fatalf("a position that cannot have been checked yet got %v", err)
 				}
 			}
+			// The first of them also brings the honest position, whose check may then queue behind its others.
+			_ = resume(slowName(0), honest)
 			err := resume("honest", honest)
 			for began := time.Now(); status.Code(err) == codes.Unavailable && time.Since(began) < 10*time.Second; {
 				err = resume("honest", honest)

@@ -42,6 +42,7 @@ type recountID struct {
 	keys        timeline.Keys
 	counted     [sha256.Size]byte // The hash of the keys that are counted for those, which depend on the caller.
 	from, until timestamp.TS
+	scanner     caller // Set if the count is a scan. That queues behind its caller's others, so nobody else may wait for it.
 }
 
 func hashOf(keys backfill.Keys) [sha256.Size]byte {
