@@ -67,7 +67,7 @@ A trial at `f660994`, with all of that on four cores of a busy machine, had **37
 The other overloads without faults passed, at 1.3 to 1.7 s, and so did 100 MB of locks on two cores that were shared with six busy loops. Those vary from run to run: see below.
 
 **A store that is lost while another restarts** is not repaired after `--repair-after`, which was 4 s. In six of seven rounds the checkpoint was still stopped after 15 s, and `status` named the wait.
-It went on once [an operator had acted](../docs/runbook.md#rangefeedstoreawaited). The README has that among its limits. It is the price of never trusting an old disk, but it breaks 49 as that was written.
+It went on once [an operator had acted](../docs/runbook.md#rangefeedstoreawaited). It is the price of never trusting an old disk, but it breaks 49 as that was written, so it is [an open bug](bugs/a-lost-store-was-not-replaced-while-another-restarted.md).
 
 **A store under a new id.** In the run with full and frozen file systems, and in a trial at `f660994`, one of four stores ended under a new id, although no disk had been lost. Both records were right.
 The nodes' logs were not kept, and in eight more runs that kept them it did not happen. But both times it was the store whose disk alone had been filled, so we filled one store's disk 58 times more, while ranges moved and merged.

@@ -19,6 +19,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
@@ -102,6 +103,30 @@ func TestARestartWhileAnotherStoreIsDownWaitsAndSaysForWhom(t *testing.T) {
 				t.Errorf("store %d came back as store %d", id, now)
 			}
 		})
+	}
+}
+
+func TestAStoreThatIsLostWhileAnotherRestartsIsReplacedUnasked(t *testing.T) {
+	if knownbug.Expected(t, "A store that is lost for good while another of its range restarts is not replaced") {
+		return
+	}
+	s := startSite(t, cluster.Config{Stores: 4, Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--repair-after=4s"}}})
+	s.commit("invoice/1", "a")
+	r := s.place(`move {"key":"a"}`) // By hand, so that it stays.
+	holders := slices.DeleteFunc(slices.Clone(s.Stores), func(n *cluster.Node) bool { return !slices.Contains(r.Voters, s.storeID(n)) })
+	lost, restarted := holders[0], holders[1]
+	id := s.storeID(lost)
+	each(holders[:2], (*cluster.Node).Kill)
+	s.must(restarted.Start())
+	s.must(restarted.WaitHealthy(s.context()))
+	stopped := s.now()
+
+	goesOn, late := func() bool { return s.status().Captures[0].Checkpoint > stopped }, s.after(stopped, 12*time.Second)
+	s.eventually("the checkpoint goes on, or is late", func() bool { return goesOn() || late() })
+	if !goesOn() {
+		t.Errorf("the checkpoint still waits for store %d after three times --repair-after:\n%s", id, s.rangefeed(0, "status"))
+		s.rangefeed(0, "store", "lost", fmt.Sprint(id))
+		s.eventually("it goes on once that store is given up", goesOn)
 	}
 }
 

@@ -47,7 +47,10 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 		{"our own client recovers", "", 1, 50, ownClient + " -allowed 1m"},
 		{"a stall of every store", "After a stall of every store, TiKV's Go client can be slow to calm", 1, 95, "-writers 5 -phases 1s=3000,8s=3000,20s=3000 -carry -fault stall-all -allowed 1m"},
 	}
-	for i, together := range slices.Collect(slices.Chunk(overloads, max(runtime.NumCPU()/coresEach, 1))) {
+	waves := slices.Collect(slices.Chunk(overloads, max(runtime.NumCPU()/coresEach, 1)))
+	// This one is alone and last, so that its calls cannot disturb a row that has no mark.
+	waves = append(waves, []overload{{"unary calls", slowCheckpoint, 2, 50, "-writers 1 -phases 1s=500,10s=500,3s=500 -attack unary -conns 32"}})
+	for i, together := range waves {
 		t.Run(strconv.Itoa(i), func(t *testing.T) {
 			for place, o := range together {
 				t.Run(o.name, func(t *testing.T) {
