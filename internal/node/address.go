@@ -22,14 +22,15 @@ func (s Security) CheckListen(addr string) error {
 	return nil
 }
 
-func listen(addr string) (net.Listener, error) {
+// Listen binds the address that a flag has named. It waits a moment for a predecessor to release it.
+func Listen(addr, flag string) (net.Listener, error) {
 	for deadline := time.Now().Add(releaseWait); ; time.Sleep(releasePoll) {
 		l, err := net.Listen("tcp", addr)
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			return l, err
 		}
 		if time.Now().After(deadline) {
-			return nil, fmt.Errorf("address %s is already in use: stop what listens there, or choose another --listen", addr)
+			return nil, fmt.Errorf("address %s is already in use: stop what listens there, or choose another %s", addr, flag)
 		}
 	}
 }

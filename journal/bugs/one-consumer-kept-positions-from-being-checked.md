@@ -11,3 +11,5 @@ At first two consumers with the same position still shared one scan, in the queu
 **Cost.** One consumer's positions of that kind are checked one after another. In plaintext that is one address's. Consumers with the same position have it scanned once each. Four certificates that act together can still fill the slots, each for ten minutes at a time, and the others then wait their turn.
 
 **Test.** `TestPositionsOfVeryLongPrefixesThatAreSlowToCheckKeepNoOtherConsumerWaiting`.
+
+If so many consumers share one such position that their scans take over ten minutes in all, their checks can time out and begin again. They then get 503, and never a wrong answer. That is from reading only.
