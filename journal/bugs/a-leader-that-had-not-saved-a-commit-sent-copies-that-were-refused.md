@@ -9,7 +9,8 @@ Our check for damage refuses those. The next commit would put that right, but it
 **Fix.** Before etcd starts, the last applied entry is saved as committed, if the log has an entry with that very index and term. The check of copies is as strict as it was.
 
 **Cost.** Such a start reads the log once more, and syncs it. The database's own account of what it has applied has no checksum. If damage makes it name an uncommitted entry that writes no record, the node now takes that as committed.
-One that writes a record is found at the start, as before.
+One that writes a record is found at the start, as before. If another leader then replaces that entry, the node could acknowledge an index whose entry it lacks, and stall without retiring.
+That is from reading only. It takes damage of just the right value, an uncommitted entry and a change of leader at once, where the wait took only a crash, a lagging node and one lost disk.
 
 **Left.** A database can also be ahead of the log's last entry. We have not shown that such a node cannot become the leader before it has heard of that commit again.
 
