@@ -3,10 +3,8 @@ package node
 import (
 	"context"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 )
 
 // Go has no priorities. Each call of a client is a goroutine that takes its turn beside the
@@ -21,17 +19,17 @@ const (
 	// roundBytes is for each core, and is about 80 calls.
 	roundBytes = 4 << 10
 	turnBytes  = roundBytes / 2
-	// Until clients together send more than this, nobody waits for a turn.
+	// Until clients together send more than this, nobody waits for a turn, if the node keeps up.
 	calmBytesPerSecond, calmBurstBytes = 128 << 10, 32 << 10
 )
 
 type turns struct {
-	calm  *rate.Limiter
+	calm  *calm
 	round *semaphore.Weighted
 }
 
 func newTurns() *turns {
-	return &turns{rate.NewLimiter(calmBytesPerSecond, calmBurstBytes), semaphore.NewWeighted(int64(roundBytes * runtime.GOMAXPROCS(0)))}
+	return &turns{newCalm(), semaphore.NewWeighted(int64(roundBytes * runtime.GOMAXPROCS(0)))}
 }
 
 // read holds its share of a round only while it waits for a core, and never while it waits
@@ -41,7 +39,7 @@ func (t *turns) read(ctx context.Context, p []byte, read func([]byte) (int, erro
 		return read(p)
 	}
 	n, err := read(p[:min(len(p), turnBytes)])
-	if !t.calm.AllowN(time.Now(), n) && t.round.Acquire(ctx, int64(n)) == nil {
+	if !t.calm.admits(n) && t.round.Acquire(ctx, int64(n)) == nil {
 		runtime.Gosched()
 		t.round.Release(int64(n))
 	}

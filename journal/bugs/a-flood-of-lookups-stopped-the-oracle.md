@@ -8,10 +8,9 @@ gRPC's setting up of calls, so refusing them would not have helped.
 **Fix.** Once clients together send a control node over 128 KiB a second, it lets in 4 KiB of their bytes for each core and round of the scheduler, over gRPC and HTTP alike.
 The rest wait in their sockets. Nodes and admins do not wait.
 
-**Cost.** In a flood, an honest client's connection waits its turn among the others. Below that rate nothing waits. Stores and capture nodes take no turns.
+**Cost.** In a flood, an honest client's connection waits its turn among the others. Below that rate nothing waits, if the node keeps up. Stores and capture nodes take no turns.
 
 **Tests.** `TestAFloodOfCallsWaitsInItsSockets` in `internal/node`. `internal/lab/surge` repeats the whole case with `-attack lookups`. With control on one core of a
 very busy machine, the checkpoint was 10.3 and 9.9 s old before, and 1.9 and 0.7 s after.
 
-**Left.** The test's peak is about 500 goroutines on a quiet machine, 13,000 without turns, and 2,000 are allowed. With four or five busy processes on each core it is about 1,000, and passed 2,000 in one run of a hundred.
-Many calls then wait for a mutex, probably because its holder was preempted. Smaller turns did not help, nor did letting nobody past a connection that waits, nor counting only runnable goroutines.
+A node that was short of CPU [still let in too many](a-starved-node-let-a-flood-in.md).
