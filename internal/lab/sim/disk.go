@@ -27,6 +27,7 @@ type disk struct {
 	engine.Engine // Nil until the disk is opened.
 	w             *world
 	model         *engine.Memory
+	incarnation   uint64 // Of the last start from this disk, or from the one that it is a copy of.
 
 	files  *crashfs.FS    // Nil in a run without the real engine.
 	pebble *engine.Pebble // Nil unless it is open.
@@ -103,7 +104,7 @@ func (d *disk) close() {
 // Crash returns the disk as a power cut would leave it, and leaves d as it is. The model
 // keeps so many of its unsynced groups. The real engine keeps what happens to be in its files.
 func (d *disk) Crash(kept int) *disk {
-	after := &disk{w: d.w, model: d.model.Crash(kept), allowed: d.allowed}
+	after := &disk{w: d.w, model: d.model.Crash(kept), incarnation: d.incarnation, allowed: d.allowed}
 	if d.files == nil {
 		return after
 	}
