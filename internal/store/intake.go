@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -13,7 +14,8 @@ import (
 // Fences come this way too. In a long inbox the requests would overtake them, and the host
 // would judge an honest timestamp by fences that were taken before it, and refuse it.
 type intake struct {
-	bell chan struct{}
+	bell      chan struct{}
+	lastFence atomic.Uint64 // Whether or not the loop has taken it.
 
 	mu              sync.Mutex
 	requests, spare []*replica.Request
@@ -21,6 +23,7 @@ type intake struct {
 }
 
 func (in *intake) setFence(fence timestamp.TS) {
+	in.lastFence.Store(uint64(fence))
 	in.mu.Lock()
 	in.fence = fence
 	in.mu.Unlock()

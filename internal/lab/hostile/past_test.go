@@ -12,10 +12,12 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
 // The primary and the secondary lie in different ranges.
@@ -243,6 +245,32 @@ func TestTimestampsFromTheFutureAreRefused(t *testing.T) {
 		}
 	}
 	tg.mustServe()
+}
+
+// The rollback of a shed transaction is answered without the loop, which is what judges timestamps.
+func TestAShedRollbackIsRefusedOnlyIfItIsFromTheFuture(t *testing.T) {
+	tg := startTarget(t)
+	rollBack := func(ahead time.Duration) (refusal *kvrpcpb.KeyError) {
+		start := timestamp.At(timestamp.TS(tg.now()).Time().Add(ahead)) + timestamp.ShedFrom
+		tg.insist("roll back", func(ctx context.Context) error { // Our own client would answer this itself.
+			leader, region := tg.leader(primary)
+			conn, err := rpc.Dial(leader.Listen, nil)
+			check(t, err)
+			defer conn.Close()
+			reply, err := tikvpb.NewTikvClient(conn).KvBatchRollback(ctx, &kvrpcpb.BatchRollbackRequest{Context: region, StartVersion: uint64(start), Keys: [][]byte{[]byte(primary)}})
+			if refusal = reply.GetError(); reply.GetRegionError() != nil || refusal.GetRetryable() != "" {
+				return errors.New(reply.String())
+			}
+			return err
+		})
+		return refusal
+	}
+	if refusal := rollBack(time.Hour); refusal.GetAbort() == "" {
+		t.Errorf("the answer to a timestamp an hour ahead was not an abort but %v", refusal)
+	}
+	if refusal := rollBack(0); refusal != nil {
+		t.Errorf("the answer to a present timestamp was %v", refusal)
+	}
 }
 
 // An oracle that is ahead of the clock expires locks and collects history early.

@@ -88,7 +88,7 @@ func (p *process) submit(req *replica.Request) {
 		}
 	}
 	p.spend(w.costs.arrival)
-	if req.AnswerIfShed() {
+	if req.AnswerIfShed(w.control.last) {
 		return
 	}
 	// The rest is paid for once the request has run, so that one which waits costs nothing yet.

@@ -80,7 +80,7 @@ func (s *store) Read(read func()) {
 
 func (s *store) Submit(requests []*replica.Request) {
 	for _, req := range requests {
-		if req.AnswerIfShed() {
+		if req.AnswerIfShed(req.Command.Start) {
 			continue
 		}
 		s.submitted.up()
