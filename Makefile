@@ -27,6 +27,7 @@ test-awake:
 	integration/fetch.sh
 	go test -tags integration -timeout 45m ./integration/...
 	go test -tags integration -run Tutorial ./docs
+	go test -timeout 30m ./internal/lab/sim -run '^TestOddSeedsInPlaintext$$' -seed 251 -plaintext-seeds 750 # make test has the first 250.
 	integration/heavy.sh '$(SLEEPER)'
 
 # Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.

@@ -126,7 +126,7 @@ func (d *desk) take(s step) {
 	line := d.values.fill(keepsRunning.ReplaceAllString(s.command, ""))
 	line = strings.Replace(line, "make ", "make --assume-old=build ", 1) // The binary is there.
 	program, _, _ := strings.Cut(line, " ")
-	if _, err := exec.LookPath(program); err != nil && (program == "curl" || program == "make") {
+	if (program == "curl" || program == "make") && !clustertest.Has(d, program) {
 		d.Logf("%s is not installed, so this is left out: %s", program, line)
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
 
@@ -120,7 +120,7 @@ func (t billingTrial) expectTotals(query string, totals map[string]*big.Rat) {
 }
 
 func totalsEqualTheStores(t billingTrial) {
-	must(t, t.bill(rand.Perm(500)...))
+	must(t, t.bill(chance.Of(t).Perm(500)...))
 	t.keepBilling(100)
 	t.declare("amount: decimal(19,2)")
 	both := func() []*process { return []*process{t.start("--partition", "0/2"), t.start("--partition", "1/2")} }

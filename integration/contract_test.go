@@ -4,7 +4,6 @@ package integration
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
@@ -103,7 +103,7 @@ func (t *trial) finish(sinks ...*process) {
 	}
 }
 
-func sleepUpTo(d time.Duration) { time.Sleep(rand.N(d)) }
+func (t *trial) sleepUpTo(d time.Duration) { time.Sleep(time.Duration(chance.Of(t).Int64N(int64(d)))) }
 
 func killedAtAnyPoint(t *trial) {
 	t.begin(20_000)
@@ -119,7 +119,7 @@ func killedAtAnyPoint(t *trial) {
 	for range 5 {
 		s := t.start()
 		t.catchUp(s)
-		sleepUpTo(100 * time.Millisecond)
+		t.sleepUpTo(100 * time.Millisecond)
 		s.kill()
 	}
 	t.finish(t.start())
@@ -131,7 +131,7 @@ func pausedWhileASecondCopyTakesOver(t *trial) {
 	t.catchUp(current)
 	for round := range 5 {
 		stale := current
-		sleepUpTo(100 * time.Millisecond)
+		t.sleepUpTo(100 * time.Millisecond)
 		if round > 0 { // In the first round both run at once.
 			stale.signal(syscall.SIGSTOP)
 		}
@@ -148,7 +148,7 @@ func destinationCrashes(t *trial) {
 	s := t.start()
 	for range 2 {
 		t.catchUp(s)
-		sleepUpTo(100 * time.Millisecond)
+		t.sleepUpTo(100 * time.Millisecond)
 		t.system.Crash()
 		time.Sleep(time.Second)
 		t.system.Start()
@@ -208,7 +208,7 @@ func killedInAHugeTransaction(t *trial) {
 		}
 	}
 	for range 3 {
-		sleepUpTo(time.Second)
+		t.sleepUpTo(time.Second)
 		s.kill()
 		s = t.start()
 	}

@@ -5,12 +5,13 @@ package integration
 import (
 	"fmt"
 	"math/big"
-	"math/rand/v2"
 	"os"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 )
 
 // These are the cases of TestBilling in which somebody edits the file, or a row does not fit.
@@ -98,10 +99,11 @@ func lettersHoldPeriodsOpen(t billingTrial) {
 
 // Any version of a key may be a letter, between any others, and the sinks are killed throughout.
 func randomLettersAreReplayed(t billingTrial) {
+	random := chance.Of(t)
 	scribble := func() {
-		amount := fmt.Sprintf("%d.%0*d", rand.N(1000), 2+rand.N(2), rand.N(100))
-		values := []string{"", fmt.Sprintf(`{"carrier":"c%d","amount":%s}`, rand.N(3), amount)}
-		t.write(rand.N(20), values[min(rand.N(5), 1)])
+		amount := fmt.Sprintf("%d.%0*d", random.IntN(1000), 2+random.IntN(2), random.IntN(100))
+		values := []string{"", fmt.Sprintf(`{"carrier":"c%d","amount":%s}`, random.IntN(3), amount)}
+		t.write(random.IntN(20), values[min(random.IntN(5), 1)])
 	}
 	for range 40 {
 		scribble()
@@ -109,7 +111,7 @@ func randomLettersAreReplayed(t billingTrial) {
 	killAgainAndAgain := func() {
 		for range 12 {
 			sinks := []*process{t.start("--dead-letter", "--partition", "0/2"), t.start("--dead-letter", "--partition", "1/2")}
-			for range rand.N(40) {
+			for range random.IntN(40) {
 				scribble()
 				time.Sleep(15 * time.Millisecond)
 			}
@@ -201,7 +203,7 @@ func olderFileStops(t billingTrial) {
 // The table that comes late is that of the invoices, which are written all along.
 func addedTableIsBilled(t billingTrial) {
 	whole, err := os.ReadFile(t.file)
-	must(t, err, t.bill(rand.Perm(2000)...), os.WriteFile(t.file, []byte("tables: {added_loads: {prefix: added/load/, columns: {n: bigint}}}"), 0o600))
+	must(t, err, t.bill(chance.Of(t).Perm(2000)...), os.WriteFile(t.file, []byte("tables: {added_loads: {prefix: added/load/, columns: {n: bigint}}}"), 0o600))
 	t.keepBilling(100)
 	sinks := []*process{t.start("--partition", "0/2"), t.start("--partition", "1/2")}
 	closeSome := func() { t.lab.waitForAck(t, t.name+".periods", t.lab.now(t).Add(2*time.Second), sinks[0]) }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -122,7 +123,8 @@ func (l *lab) startWorkload(t testing.TB, name string) workload {
 	l.rangefeed(t, "range", "split", key(workloadKeys/3), key(2*workloadKeys/3), "--scatter", "--control", l.ControlAddrs()[0]).expectExit(t, 0, "")
 	done := make(chan struct{})
 	var writers sync.WaitGroup
-	for range workloadWriters {
+	for writer := range workloadWriters {
+		random := chance.Stream(t, fmt.Sprint(name, "/", writer))
 		writers.Go(func() {
 			for n := 0; ; n++ {
 				select {
@@ -130,9 +132,9 @@ func (l *lab) startWorkload(t testing.TB, name string) workload {
 					return
 				case <-time.After(2 * time.Millisecond):
 				}
-				writes := map[string]string{key(rand.N(workloadKeys)): ""}
+				writes := map[string]string{key(random.IntN(workloadKeys)): ""}
 				for range 3 {
-					writes[key(rand.N(workloadKeys))] = document(n, 60)
+					writes[key(random.IntN(workloadKeys))] = document(n, 60)
 				}
 				_ = l.commit(context.Background(), writes) // A conflict aborts, and the store is the judge anyway.
 			}

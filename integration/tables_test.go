@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 )
 
 // A mirror is a system that keeps the current state of each table.
@@ -191,11 +191,12 @@ func (t *mirrorTrial) write(idsAndValues ...any) {
 
 // bill writes, amends or cancels invoices, with their loads, and a key between them that is in neither table.
 func (t *mirrorTrial) bill(ids ...int) error {
+	random := chance.Of(t)
 	writes := map[string]string{}
 	for _, id := range ids {
-		invoice := fmt.Sprintf(`{"carrier":"c%d", "amount":%d.%02d}`, rand.N(5), rand.N(int64(1e17)), rand.N(100)) // More digits than a float has.
-		load := document(rand.N(1000), 60)
-		if rand.N(5) == 0 {
+		invoice := fmt.Sprintf(`{"carrier":"c%d", "amount":%d.%02d}`, random.IntN(5), random.Int64N(1e17), random.IntN(100)) // More digits than a float has.
+		load := document(random.IntN(1000), 60)
+		if random.IntN(5) == 0 {
 			invoice, load = "", ""
 		}
 		writes[t.invoice(id)], writes[fmt.Sprint(t.name, "/load/", id)], writes[fmt.Sprint(t.name, "/junk/", id)] = invoice, load, "junk"
@@ -207,7 +208,7 @@ func (t *mirrorTrial) keepBilling(invoices int) {
 	var load sync.WaitGroup
 	load.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(2 * time.Millisecond) {
-			_ = t.bill(rand.N(invoices), rand.N(invoices)) // The store is the judge of what was committed.
+			_ = t.bill(chance.Of(t).IntN(invoices), chance.Of(t).IntN(invoices)) // The store is the judge of what was committed.
 		}
 	})
 	t.Cleanup(load.Wait)
@@ -234,7 +235,7 @@ func (t *mirrorTrial) expect(column string, idsAndCells ...any) {
 }
 
 func tablesFollowTheStore(t *mirrorTrial) {
-	must(t, t.bill(rand.Perm(3000)...))
+	must(t, t.bill(chance.Of(t).Perm(3000)...))
 	halves := []string{"0/2", "1/2"}
 	// Lives that grow longer end in the claim, the snapshot, the filling of a new column and the catch-up.
 	var flags []string
@@ -344,7 +345,7 @@ func anotherSinksRows(t *mirrorTrial) {
 	t.sync(1, `is kept by the sink "taken"`) // Though there is no row yet.
 
 	t.sink = t.name
-	must(t, t.bill(rand.Perm(100)...))
+	must(t, t.bill(chance.Of(t).Perm(100)...))
 	t.sync(0, "", "--partition", "0/2")
 	at := t.sync(0, "", "--partition", "1/2") // Its own other half is welcome.
 	sameRows(t, t.system.cells(t, t.loads, "n"), t.stored("load", "n", at))

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
-	"math/rand/v2"
 	"os"
 	"path"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 )
 
 // everyType is a table with a column of each type, and everyValue a row that is awkward for each.
@@ -118,10 +118,11 @@ func (t *typedTrial) start(flags ...string) *process { return t.startAs(t.name, 
 
 // bill changes an invoice, its load, and a key between them that is in neither table.
 func (t *typedTrial) bill(ids ...int) error {
+	random := chance.Of(t)
 	writes := map[string]string{}
 	for _, id := range ids {
-		invoice := fmt.Sprintf(`{"amount":%d.%02d,"carrier":"c%d"}`, rand.N(int64(1e17)), rand.N(100), rand.N(9)) // More digits than a float has.
-		if rand.N(10) == 0 {
+		invoice := fmt.Sprintf(`{"amount":%d.%02d,"carrier":"c%d"}`, random.Int64N(1e17), random.IntN(100), random.IntN(9)) // More digits than a float has.
+		if random.IntN(10) == 0 {
 			invoice = ""
 		}
 		writes[fmt.Sprint(t.name, "/invoice/", id)], writes[fmt.Sprint(t.name, "/load/", id)], writes[fmt.Sprint(t.name, "/junk/", id)] = invoice, document(id, 60), "junk"
@@ -156,13 +157,13 @@ func field(t testing.TB, rows map[string]string, name string) map[string]string 
 
 func tablesMoveTogether(t *typedTrial) {
 	const invoices, busy = 5000, 200
-	must(t, t.bill(rand.Perm(invoices)...))
+	must(t, t.bill(chance.Of(t).Perm(invoices)...))
 	t.from = t.lab.now(t)
 	ctx, stop := context.WithCancel(t.Context())
 	var load sync.WaitGroup
 	load.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
-			_ = t.bill(rand.N(busy), rand.N(busy)) // The store is the judge of what was committed.
+			_ = t.bill(chance.Of(t).IntN(busy), chance.Of(t).IntN(busy)) // The store is the judge of what was committed.
 		}
 	})
 	defer load.Wait()

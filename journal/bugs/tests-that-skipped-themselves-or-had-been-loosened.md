@@ -9,11 +9,13 @@
 | The test of `up` | Skipped if the default ports were taken | Waits for them, and then fails |
 | The tests of stuck disks and of who dials a node | Skipped if the kernel lacked something | Fail, unless `RANGEFEED_SKIP_UNSUPPORTED` is set |
 | `FuzzStoredProgressIsRefusedOrResumedFromExactly` | Did not judge a sink with a load or dead letters | Judges every input that is accepted |
+| The test of the benchmark's script, and the steps of the README and the tutorial that use `curl` or `make` | Left out in silence without those programs | Fail in CI, which installs `curl`. Elsewhere they are still left out, since `make test` must pass with nothing but Go |
+| The brawls in `internal/lab/hostile`, the workloads of the sinks' tests, and those of `internal/capture/serve`, among others | Made random choices with no seed | Log a seed, which `RANGEFEED_SEED` gives again. Identifiers, addresses, filler bytes, benchmarks and the uniform keys of `internal/lab/surge` still have none |
 
 **Cost.** About a minute of `make test` on two cores.
 
 **Left.** The writer `largest` still plays only in the longer runs. We put it back, and on two cores with two busy loops its ten consumers were 20 s behind, of which the machine
-accounted for 17: that is [the known issue](large-transactions-committed-together.md), and would fail the suite by chance. The overloaded subscriber keeps its slices of a second, [for the reasons given](the-overload-test-depended-on-its-seed.md). The test of the benchmark's script still skips itself without `curl`.
+accounted for 17: that is [the known issue](large-transactions-committed-together.md), and would fail the suite by chance. The overloaded subscriber keeps its slices of a second, [for the reasons given](the-overload-test-depended-on-its-seed.md).
 
 ## Five more that had become weaker
 
@@ -25,7 +27,7 @@ They stay as they are, and `quota_patience_test.go` in `internal/store/replica` 
 | `TestAWriterThatHasGoneDoesNotKeepAStoreFullButALiveOneIsSpared` allows 61 minutes, and allowed 70 s | Locks that were granted a minute keep a large transaction out for under 70 s | Locks that were granted an hour keep it out for longer |
 | The transaction of `tryPut` asks to live for 20 s, and asked for an hour. That is weaker where it must get in, and stricter where it must not | A store that one writer has filled takes a small transaction of an hour | One that a writer has filled by passing for many still refuses it after 8 s |
 | `TestAWriterThatPassesForManyDoesNotKeepTheReserve` allows 24 s and more, and allowed 8 | Locks of 5 s keep the reserve for under 8 s | Locks of 20 s keep it for longer |
-| The simulation's odd seeds have certificates, so 1,000 seeds ran in plaintext where 2,000 had | `TestOddSeedsInPlaintext` runs the first 250 of them again without | All 1,000 passed once, with `-plaintext-seeds 1000`. They take 155 s of CPU, so the suite leaves out 750. The odd seeds of the other runs, such as those on the real engine, still have only certificates |
+| The simulation's odd seeds have certificates, so 1,000 seeds ran in plaintext where 2,000 had | `TestOddSeedsInPlaintext` runs the first 250 of them again without | `make test-integration` runs the other 750, in about two minutes of CPU. The odd seeds of the other runs, such as those on the real engine, still have only certificates |
 | The tutorial brings `store1` back, so its audit and its sinks ran with every store up | `TestTheTutorialsAuditAndSinksWorkWithAStoreDown` kills that store again, and takes all the remaining steps | It runs only in `make test-integration`, where the sinks' systems are |
 
 **Cost.** About 45 s of CPU in `make test`, and 37 s of `make test-integration`.

@@ -13,7 +13,7 @@ request would displace the store that has its address by now. A larger limit in 
 **Cost.** Control's protocol and its records have changed, so an older directory of control is refused, and left as it is. Each control node still keeps a few hundred bytes of memory for each id ever given, and placement steps over them.
 
 **Each join also walked those,** under a lock, to read one store's counter. After 18,000 disks that was most of a join's cost, and on a busy machine some of the test's 1,000 joins ran out of time.
-It now looks the one up. On one core, the test's short addresses took 16.7 s before and 7.3 s after.
+It now looks the one up. On one core, the test's short addresses took 16.7 s before and 7.3 s after. `TestOneStoresCounterIsReadWithoutCopyingTheOthers` in `internal/control/live` tests the look-up.
 
 **Tests.** `TestStoresCanJoinAndRestartAfterManyDisksHaveBeenReplaced` in `internal/control`. `TestAStoreThatIsGoneTakesNoRoomAndStaysGone` and
 `TestAFullRosterFitsOneWriteAndLetsItsStoresRestart` in `internal/control/roster`.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -58,8 +57,8 @@ func (w *world) read(c *client.Client, o client.Options) *client.Reader {
 func (w *world) traffic(transactions int) {
 	for range transactions {
 		var changes []change.Change
-		for _, k := range rand.Perm(200)[:1+rand.IntN(5)] {
-			changes = append(changes, put(fmt.Sprint("k", k), fmt.Sprint(rand.Int())))
+		for _, k := range w.random.Perm(200)[:1+w.random.IntN(5)] {
+			changes = append(changes, put(fmt.Sprint("k", k), fmt.Sprint(w.random.Int())))
 		}
 		w.commit(changes...)
 	}
@@ -407,7 +406,7 @@ func TestReleasingSomeBatchesLeavesTheOthersIntact(t *testing.T) {
 				}
 			}
 			for b, err := range w.read(c, o).Batches(testContext(t)) {
-				if must(0, err); rand.N(2) == 0 {
+				if must(0, err); w.random.IntN(2) == 0 {
 					kept = append(kept, b)
 					continue
 				}

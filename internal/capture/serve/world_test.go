@@ -19,6 +19,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
@@ -30,8 +31,9 @@ import (
 // A world stands in for control and the stores, with the history in a slice.
 // The fronts that it starts are real, on real ports.
 type world struct {
-	t  testing.TB
-	id uint64
+	t      testing.TB
+	id     uint64
+	random *rand.Rand
 	// Set before the first front starts.
 	security  node.Security
 	limits    node.Limits
@@ -55,7 +57,7 @@ type world struct {
 }
 
 func newWorld(t testing.TB) *world {
-	w := &world{t: t, id: rand.Uint64() | 1, holds: map[string]timestamp.TS{}}
+	w := &world{t: t, id: rand.Uint64() | 1, random: chance.Of(t), holds: map[string]timestamp.TS{}}
 	w.timelines = w.timelines.Begin(rand.Uint64()|1, w.tick())
 	return w
 }
@@ -379,7 +381,7 @@ func (c *sliceCursor) read() (b cursor.Batch, idle bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for room := max(1+rand.IntN(40), c.minBatch); room > 0 && c.next < len(c.history) && c.history[c.next].TS() <= limit; c.next++ {
+	for room := max(1+c.random.IntN(40), c.minBatch); room > 0 && c.next < len(c.history) && c.history[c.next].TS() <= limit; c.next++ {
 		if r := c.history[c.next]; r.TS() > c.at && c.req.Keys.Contains(r.Key()) && c.req.Partition.Contains(r.Key()) && c.shard.Contains(r.Key()) {
 			b.Changes, c.sent = b.Changes.AppendRecord(r), append(c.sent, r)
 			room--

@@ -25,3 +25,25 @@ func TestAStoreIsNotTakenForSoundUntilItHasSaidSo(t *testing.T) {
 		}
 	}
 }
+
+// Each join reads one, and there is one for every disk that the cluster has ever had.
+func TestOneStoresCounterIsReadWithoutCopyingTheOthers(t *testing.T) {
+	const disks = 18_000
+	s := New()
+	for id := uint64(1); id <= disks; id++ {
+		stream, err := s.Open(id, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := stream.Apply(&pb.Report{Stats: &pb.StoreStats{Counter: 10 * id}}); err != nil {
+			t.Fatal(err)
+		}
+		stream.Close()
+	}
+	for id, want := range map[uint64]uint64{0: 0, 1: 10, disks: 10 * disks, disks + 1: 0} {
+		var got uint64
+		if allocations := testing.AllocsPerRun(100, func() { got = s.Counter(id) }); got != want || allocations > 0 {
+			t.Errorf("store %d has counted %d writes, but %d were read, with %v allocations", id, want, got, allocations)
+		}
+	}
+}

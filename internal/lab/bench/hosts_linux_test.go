@@ -14,10 +14,11 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
 
 func TestTheScriptRunsABenchmarkOnSeveralHostsAndCleansUp(t *testing.T) {
-	if _, err := exec.LookPath("curl"); err != nil {
+	if !clustertest.Has(t, "curl") {
 		t.Skip("the script needs curl")
 	}
 	// Control, capture, two for stores, the consumers and the load. The script's ports are fixed, so each run has a network of its own.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
@@ -42,8 +43,8 @@ func newYard(t *testing.T, controlFlags ...string) yard {
 // write puts values that do not compress, or with a size of 0 deletes, each key
 // in a transaction of its own. It returns the last commit's timestamp.
 func (y yard) write(keys, size int) (last timestamp.TS) {
-	random := rand.NewChaCha8([32]byte{byte(rand.Uint32())})
-	for _, k := range rand.Perm(keys) {
+	random := rand.NewChaCha8([32]byte{byte(chance.Of(y).Uint32())})
+	for _, k := range chance.Of(y).Perm(keys) {
 		w := lean.Write{Key: fmt.Appendf(nil, "k%04d", k), Value: make([]byte, size), Delete: size == 0}
 		_, _ = random.Read(w.Value)
 		y.db.Submit(&lean.Txn{Writes: []lean.Write{w}, Done: func(r lean.Result) { last = max(last, r.CommitTS) }})

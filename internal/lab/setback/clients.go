@@ -34,6 +34,7 @@ const (
 type clients struct {
 	cluster   *cluster.Cluster
 	patience  time.Duration
+	seed      uint64
 	admin     *client.Admin
 	began     client.Timestamp
 	consumers []*consumer
@@ -54,8 +55,8 @@ type consumer struct {
 
 func prefixOf(i int) []byte { return fmt.Appendf(nil, "%02d/", i) }
 
-func startClients(ctx context.Context, c *cluster.Cluster, patience time.Duration) (*clients, error) {
-	u := &clients{cluster: c, patience: patience}
+func startClients(ctx context.Context, c *cluster.Cluster, patience time.Duration, seed uint64) (*clients, error) {
+	u := &clients{cluster: c, patience: patience, seed: seed}
 	if err := u.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -120,10 +121,11 @@ func (u *clients) write(ctx context.Context) (stop func(), _ error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var writing sync.WaitGroup
-	for range writers {
+	for writer := range uint64(writers) {
+		random := rand.New(rand.NewPCG(u.seed, writer))
 		writing.Go(func() {
 			for sleep.For(ctx, writePause) {
-				_ = commit(ctx, db)
+				_ = commit(ctx, db, random)
 			}
 		})
 	}
@@ -134,7 +136,7 @@ func (u *clients) write(ctx context.Context) (stop func(), _ error) {
 	}, nil
 }
 
-func commit(ctx context.Context, db *txnkv.Client) error {
+func commit(ctx context.Context, db *txnkv.Client, random *rand.Rand) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	start, err := db.GetTimestamp(ctx)
@@ -146,7 +148,7 @@ func commit(ctx context.Context, db *txnkv.Client) error {
 		return err
 	}
 	for range 2 {
-		if err := txn.Set(fmt.Append(prefixOf(rand.IntN(ranges)), start), []byte("v")); err != nil {
+		if err := txn.Set(fmt.Append(prefixOf(random.IntN(ranges)), start), []byte("v")); err != nil {
 			return err
 		}
 	}

@@ -76,7 +76,7 @@ func Run(ctx context.Context, cfg Config) (detail string, _ []history.Position, 
 	if err := r.start(ctx, cfg.Patience); err != nil {
 		return "", nil, err
 	}
-	users, err := startClients(ctx, c, cfg.Patience)
+	users, err := startClients(ctx, c, cfg.Patience, cfg.Seed)
 	if err != nil {
 		return "", nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -341,7 +341,7 @@ func TestClientsThatVanishAtAnyMomentLeaveNothingBehind(t *testing.T) {
 		stream, err := tikvpb.NewTikvClient(conn).BatchCommands(ctx)
 		check(t, err)
 		check(t, stream.Send(batch))
-		for range rand.N(4) {
+		for range chance.Of(t).IntN(4) {
 			_, _ = stream.Recv() // It may have been cut off, on a slow machine.
 		}
 		if i%2 == 0 {

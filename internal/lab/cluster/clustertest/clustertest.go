@@ -40,6 +40,17 @@ func Unsupported(t testing.TB, why error) {
 	t.Fatalf("%v; set RANGEFEED_SKIP_UNSUPPORTED=1 to do without this test", why)
 }
 
+// Has reports whether a program is installed. "make test" must pass with nothing but Go, so a test may
+// do without one. But it fails if RANGEFEED_REQUIRE_PROGRAMS is set, as it is in CI, where nothing may be left out.
+func Has(t testing.TB, program string) bool {
+	t.Helper()
+	_, err := exec.LookPath(program)
+	if err != nil && os.Getenv("RANGEFEED_REQUIRE_PROGRAMS") != "" {
+		t.Fatalf("%v; install it, or unset RANGEFEED_REQUIRE_PROGRAMS to do without what needs it", err)
+	}
+	return err == nil
+}
+
 // Start returns a ready cluster. If the test fails, it shows the nodes' logs.
 // A node that has crashed by the end of the test fails it.
 func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {

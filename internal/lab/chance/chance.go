@@ -1,0 +1,64 @@
+// Package chance gives a test random choices that can be made again.
+//
+// Each test draws a seed of its own and logs it, so a failure shows it. With
+// RANGEFEED_SEED set, every test takes that one. A seed fixes the choices, but
+// not the timing of goroutines and processes.
+package chance
+
+import (
+	"hash/fnv"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"sync"
+	"testing"
+)
+
+const variable = "RANGEFEED_SEED"
+
+type draw struct {
+	seed   uint64
+	shared *rand.Rand
+}
+
+// draws has one for each run of a test, by its context, which a struct that embeds the test shares.
+var draws sync.Map
+
+// Of returns the test's generator, which is safe for concurrent use. Call it first before the test has ended.
+func Of(t testing.TB) *rand.Rand { return drawOf(t).shared }
+
+// Stream returns a generator for one goroutine. Its choices depend only on the test's seed and the name.
+func Stream(t testing.TB, name string) *rand.Rand {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(name)) // It never fails.
+	return rand.New(rand.NewPCG(drawOf(t).seed, hash.Sum64()))
+}
+
+func drawOf(t testing.TB) draw {
+	if d, ok := draws.Load(t.Context()); ok {
+		return d.(draw)
+	}
+	seed := rand.Uint64()
+	if given := os.Getenv(variable); given != "" {
+		var err error
+		if seed, err = strconv.ParseUint(given, 10, 64); err != nil {
+			t.Errorf("%s must be a number: %v", variable, err)
+		}
+	}
+	d, late := draws.LoadOrStore(t.Context(), draw{seed, rand.New(&lockedSource{source: rand.NewPCG(seed, 0)})})
+	if !late {
+		t.Logf("%s=%d", variable, seed)
+	}
+	return d.(draw)
+}
+
+type lockedSource struct {
+	mu     sync.Mutex
+	source rand.Source
+}
+
+func (s *lockedSource) Uint64() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.source.Uint64()
+}

@@ -1,0 +1,38 @@
+package chance
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+type overheard struct {
+	testing.TB
+	logged []string
+}
+
+func (o *overheard) Logf(format string, args ...any) {
+	o.logged = append(o.logged, fmt.Sprintf(format, args...))
+}
+
+func TestTheLoggedSeedMakesTheSameChoicesAgain(t *testing.T) {
+	run := func(given string) (choices [4]uint64, seed string) {
+		t.Run("with "+given, func(t *testing.T) {
+			t.Setenv(variable, given)
+			o := &overheard{TB: t}
+			choices = [...]uint64{Of(o).Uint64(), Of(o).Uint64(), Stream(o, "a").Uint64(), Stream(o, "b").Uint64()}
+			if len(o.logged) != 1 || choices[0] == choices[1] || choices[2] == choices[3] {
+				t.Fatalf("it logged %q, and chose %v", o.logged, choices)
+			}
+			seed = strings.TrimPrefix(o.logged[0], variable+"=")
+		})
+		return choices, seed
+	}
+	first, seed := run("")
+	if again, _ := run(seed); again != first {
+		t.Errorf("seed %s chose %v, and then %v", seed, first, again)
+	}
+	if other, _ := run(""); other == first {
+		t.Errorf("two runs without a seed both chose %v", first)
+	}
+}
