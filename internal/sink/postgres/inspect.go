@@ -71,7 +71,7 @@ func (w *writer) checkColumns(r relation, found map[string]actualColumn) error {
 	for _, c := range r.columns {
 		have, ok := found[c.name]
 		delete(others, c.name)
-		switch ours := c.typed != nil && w.hasWritten(r.of, have); {
+		switch ours := c.typed != nil && (w.hasWritten(r.of, have) || w.known().Columns[r.of.Name+"."+c.typed.Name] != ""); {
 		case !ok && c.typed == nil:
 			return fmt.Errorf("has no column %s %s; add it, or let the sink create the table", c.name, c.sqlType)
 		case !ok || ours:

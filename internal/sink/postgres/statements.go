@@ -27,6 +27,13 @@ type entry struct {
 	next client.Timestamp
 }
 
+// clearTyped makes the typed columns null, and reports whether any was not.
+func (e entry) clearTyped() bool {
+	typed := e.cells[valueCell+len(e.table.values):]
+	defer clear(typed)
+	return slices.ContainsFunc(typed, func(cell []byte) bool { return cell != nil })
+}
+
 // Cells are cut from blocks of memory, which saves several allocations on each entry.
 const (
 	blockCells = 4096

@@ -41,6 +41,11 @@ func (n name) String() string {
 	return pgx.Identifier{n.schema, n.table}.Sanitize()
 }
 
+// filesSQL returns SQL for a text that names the files of a table and of its partitions.
+func (n name) filesSQL() string {
+	return fmt.Sprintf(`concat(pg_relation_filenode(%s), ARRAY(SELECT pg_relation_filenode(relid) FROM pg_partition_tree(%[1]s)))`, literal(n.String()))
+}
+
 func quote(identifier string) string { return pgx.Identifier{identifier}.Sanitize() }
 
 // SQL's types, spelled as PostgreSQL's format_type spells them.

@@ -1,0 +1,129 @@
+//go:build integration
+
+package integration
+
+import (
+	"fmt"
+	"testing"
+)
+
+// TestRestoredTables puts backups into the tables that are there, as psql or pg_restore --data-only does.
+func TestRestoredTables(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLab(t)
+	run := func(title, name string, story func(billingTrial)) {
+		t.Run(title, func(t *testing.T) {
+			t.Parallel()
+			story(newLedger(t, l, p, name))
+		})
+	}
+	run("ColumnThatIsNewerThanTheBackupIsFilledAgain", "refilled", backupWithoutAColumn)
+	run("RowsThatAreSetBackButHaveTheirMarksGiveNoState", "marked", setBackWithItsMarks)
+	run("NoMixtureOfTwoBackupsGivesAWrongState", "mixed", mixedBackups)
+	run("ColumnsWhoseCommentsAreGoneAreNotRewritten", "uncommented", commentsAreGone)
+	run("DeleteOfAKeyThatNoColumnCanHoldIsNoLetter", "unheld", deleteOfAnUnheldKey)
+}
+
+// save copies tables, which are given by what follows the sink's name, into a backup of some name.
+func (t billingTrial) save(backup string, tables ...string) {
+	for _, table := range tables {
+		t.exec(t, fmt.Sprintf(`CREATE TABLE %[1]s_%[2]s_%[3]s AS TABLE %[1]s_%[3]s`, t.sink, backup, table))
+	}
+}
+
+// putBack leaves null in the columns that a table has gained since.
+func (t billingTrial) putBack(backup string, tables ...string) {
+	for _, table := range tables {
+		t.tamper(t, fmt.Sprintf(`TRUNCATE %[1]s_%[3]s; INSERT INTO %[1]s_%[3]s TABLE %[1]s_%[2]s_%[3]s`, t.sink, backup, table))
+	}
+}
+
+var sinksOwnTables = []string{"audits", "closed_periods", "period_sums", "progress", "state_sums"}
+
+func backupWithoutAColumn(t billingTrial) {
+	t.declare("carrier: text")
+	t.write(1, invoiceOf("1"))
+	t.closeOne()
+	t.write(2, invoiceOf("20"))
+	end := t.lastChangesPeriodEnd()
+	all := append([]string{"invoices", "invoices_changes"}, sinksOwnTables...)
+	t.save("old", all...)
+	t.declare("carrier: text", "amount: decimal(12,2)")
+	t.sync(0, "")
+	t.putBack("old", all...)
+	t.expectNoAnswer(t.invoices, end, "have been altered")
+	t.expectExact(end, t.closeOne())
+}
+
+// The last row that was written has been deleted again, so the backup has all that the progress names.
+func setBackWithItsMarks(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	t.sync(0, "")
+	t.save("old", "invoices")
+	t.write(2, invoiceOf("300"))
+	t.write(3, invoiceOf("4000"))
+	t.write(3, "")
+	end := t.closeOne()
+	t.putBack("old", "invoices")
+	t.expectNoState(end, "has been replaced")
+	t.exec(t, `TRUNCATE marked_invoices`)
+	t.sync(0, "", "--resend", t.invoices)
+	t.expectExact(end)
+}
+
+// A restore goes from one table to the next. One that is still to come has all the marks of the older progress.
+func mixedBackups(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"), 3, invoiceOf("300"))
+	end := t.closeOne()
+	t.save("old", sinksOwnTables...)
+	t.save("old", "invoices", "invoices_changes")
+	t.write(2, invoiceOf("4000"))
+	t.sync(0, "")
+	t.save("new", "invoices")
+
+	t.putBack("old", sinksOwnTables...)
+	t.expectExact(end)
+	t.putBack("old", "invoices")
+	t.expectNoState(end, "has been replaced")
+	t.putBack("old", "invoices_changes")
+	t.expectExact(end)
+	t.putBack("new", "invoices")
+	t.expectNoState(end, "has been replaced")
+	t.putBack("old", "invoices")
+	t.exec(t, `TRUNCATE mixed_state_sums`)
+	t.expectNoState(end, "has been replaced")
+	t.putBack("old", "state_sums")
+	t.expectExact(end, t.closeOne())
+}
+
+// People write comments of their own, and pg_dump --no-comments keeps none.
+func commentsAreGone(t billingTrial) {
+	t.declare("carrier: text", "amount: decimal(12,2)", "n: bigint")
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	for _, step := range []struct{ amount, was string }{{"decimal(13,2)", "100.00"}, {"decimal(14,3)", "100.00"}, {"decimal(14,3)", "100.000"}} {
+		t.exec(t, `COMMENT ON COLUMN uncommented_invoices.amount IS 'In dollars.'`)
+		old := t.oldSnapshot("")
+		t.declare("carrier: text", "amount: "+step.amount, "n: bigint")
+		t.sync(0, "")
+		sameRows(t, pairs(t, old, `SELECT count(*), sum(amount) FROM uncommented_invoices`), map[string]string{"1": step.was})
+		must(t, old.Close(t.Context()))
+	}
+	t.exec(t, `COMMENT ON COLUMN uncommented_invoices.n IS NULL; COMMENT ON COLUMN uncommented_invoices_changes.n IS NULL; COMMENT ON COLUMN uncommented_invoices_changes.before_n IS NULL`)
+	t.declare("carrier: text", "amount: decimal(14,3)", "n: decimal(21,2)")
+	t.sync(1, "--drop uncommented_invoices.n")
+}
+
+// Only a change that the store has replaced can be discarded, and for such a key that would be another letter.
+func deleteOfAnUnheldKey(t billingTrial) {
+	t.addTable(`unheld_notes: {prefix: unheld/note/, columns: {name: "text from key[1]", day: "date from key[2]"}}`)
+	t.write(1, invoiceOf("1"))
+	t.sync(0, "")
+	for _, value := range []string{"{}", ""} {
+		must(t, t.lab.commit(t.Context(), map[string]string{"unheld/note/a\x00/2027-01-01": value, "unheld/note/b/0000-01-01": value}))
+	}
+	t.endPeriod()
+	end := t.endPeriod()
+	t.sync(0, "discarding", "--dead-letter", "--discard-until", t.lab.now(t).String())
+	t.expectExact(end)
+}
