@@ -145,3 +145,48 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 	load("0/1", "--snapshot=false")
 	fails("without a snapshot")
 }
+
+// A backup is copied back in any order, and a supervisor may start the sink meanwhile.
+func TestParquetSinkHidesNoGapAmongItsManifests(t *testing.T) {
+	t.Parallel()
+	l, dir, backup := startLab(t), t.TempDir(), t.TempDir()
+	load := func(code int, saying string) {
+		l.rangefeed(t, "sink", "parquet", "--table", "w", "--to", dir, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, code, saying)
+	}
+	for _, key := range []string{"a", "b", "c"} {
+		must(t, l.commit(t.Context(), map[string]string{key: "1"}))
+		load(0, "")
+	}
+	must(t, os.CopyFS(backup, os.DirFS(dir)))
+	manifests, _ := filepath.Glob(filepath.Join(dir, "manifests/w.0/*"))
+	changes, _ := filepath.Glob(filepath.Join(dir, "tables/w/changes/*/*/*"))
+	var number int // Of the manifest that has b.
+	_, err := fmt.Sscanf(filepath.Base(changes[0]), "w.0-%d-", &number)
+	must(t, err, os.Remove(changes[0]))
+	putBack := func(paths ...string) {
+		for _, path := range paths {
+			data, err := os.ReadFile(filepath.Join(backup, strings.TrimPrefix(path, dir)))
+			must(t, err, os.WriteFile(path, data, 0o600))
+		}
+	}
+	for _, path := range manifests[number-1:] {
+		must(t, os.Remove(path))
+	}
+
+	putBack(manifests[len(manifests)-1])
+	load(1, "is missing")
+	must(t, os.Remove(manifests[len(manifests)-1]))
+
+	// Nothing shows that more is to come, so this start takes the missing number.
+	l.rangefeed(t, "sink", "parquet", "--table", "w", "--to", dir, "--capture", l.CaptureAddrs()[0], "--until", "0").expectExit(t, 0, "")
+	putBack(manifests[number:]...)
+	const keys = `SELECT string_agg(key ORDER BY key) FROM state('w')`
+	if out, err := duckDBCommand(t, dir, keys).CombinedOutput(); err == nil || !strings.Contains(string(out), "put it back") {
+		t.Errorf("with b missing, the state is %s", out)
+	}
+	putBack(manifests[number-1], changes[0])
+	if got := answer(t, dir, keys); got != "a,b,c" {
+		t.Errorf("the state is %s", got)
+	}
+	load(0, "")
+}

@@ -6,12 +6,13 @@
 SET VARIABLE present = (SELECT list(replace(file, '\', '/')) FROM glob('tables/**/*.parquet'));
 SET VARIABLE under_way = (SELECT list(parse_filename(parse_dirpath(file)) || '-' || parse_filename(file).split_part('-', 1)) FROM glob('_staged/*/*-manifest'));
 CREATE OR REPLACE TEMP TABLE rangefeed_manifests AS
-  SELECT parse_filename(parse_dirpath(filename)).split_part('.', 2)::INT AS part, parse_filename(filename, true)::BIGINT AS number, files, "tables", progress.*
-  FROM read_json('manifests/*/*.json', filename = true, columns = {files: 'STRUCT("table" TEXT, path TEXT)[]', "tables": 'MAP(TEXT, TEXT)',
+  SELECT parse_filename(parse_dirpath(filename)).split_part('.', 2)::INT AS part, parse_filename(filename, true)::BIGINT AS number, files, "tables", progress.*,
+    follows IS NOT DISTINCT FROM lag(id) OVER (PARTITION BY part ORDER BY number) AS in_line
+  FROM read_json('manifests/*/*.json', filename = true, columns = {id: 'TEXT', follows: 'TEXT', files: 'STRUCT("table" TEXT, path TEXT)[]', "tables": 'MAP(TEXT, TEXT)',
     progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT))'});
 
 CREATE OR REPLACE TEMP VIEW rangefeed_partitions AS
-  SELECT part, count(*) = max(number) AS unbroken,
+  SELECT part, count(*) = max(number) AS unbroken, min(number) FILTER (NOT in_line) - 1 AS replaced,
     arg_max({start: start, ts: "checkpoint", loading: coalesce(loading, false), "tables": "tables", since: since}, number) AS last
   FROM (SELECT unnest(range(partitions)) AS part FROM read_json('sink.json'))
   LEFT JOIN rangefeed_manifests USING (part) GROUP BY part;
@@ -37,6 +38,7 @@ SET VARIABLE problem = coalesce(
   (SELECT min(CASE
     WHEN unbroken IS NULL THEN format('partition {} has not been loaded; run its sink', part)
     WHEN NOT unbroken THEN format('a manifest of partition {} is missing; put it back', part)
+    WHEN replaced IS NOT NULL THEN format('manifest {} of partition {} is not the one that the next follows; put it back', replaced, part)
     WHEN last.loading THEN format('the snapshot of partition {} is unfinished; run its sink', part)
     WHEN last.start > getvariable('as_of') THEN format('partition {} began after the checkpoint of another; run them all to the same --until', part)
     END) FROM rangefeed_partitions),

@@ -79,10 +79,14 @@ func (b *bucket) open(ctx context.Context, name string) (*os.File, error) {
 	return local, nil
 }
 
-func (b *bucket) list(ctx context.Context, name string) (names []string, err error) {
+func (b *bucket) list(ctx context.Context, name, after string) (names []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, name) + "/"}) {
+	options := minio.ListObjectsOptions{Prefix: path.Join(b.prefix, name) + "/"}
+	if after != "" {
+		options.StartAfter = options.Prefix + after
+	}
+	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
 			return nil, classify(object.Err)
 		}

@@ -20,13 +20,15 @@ func (d directory) open(_ context.Context, path string) (*os.File, error) {
 	return os.Open(filepath.Join(string(d), path))
 }
 
-func (d directory) list(_ context.Context, path string) (names []string, err error) {
+func (d directory) list(_ context.Context, path, after string) (names []string, err error) {
 	entries, err := os.ReadDir(filepath.Join(string(d), path))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, e := range entries {
-		names = append(names, e.Name())
+		if e.Name() > after {
+			names = append(names, e.Name())
+		}
 	}
 	return names, err
 }

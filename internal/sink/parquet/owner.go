@@ -24,7 +24,7 @@ type owner struct {
 
 // checkLocation refuses a location where a sink of another name has manifests.
 func checkLocation(ctx context.Context, o objects, name string) error {
-	slots, err := o.list(ctx, "manifests")
+	slots, err := o.list(ctx, "manifests", "")
 	for _, slot := range slots {
 		if other, _, _ := strings.Cut(slot, "."); other != name && other != "" { // A file manager may leave hidden files.
 			return takenError(other)

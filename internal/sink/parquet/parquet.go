@@ -29,7 +29,9 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -62,8 +64,8 @@ type objects interface {
 	read(ctx context.Context, path string) ([]byte, error)
 	// open is read for a file of any size. The caller closes it.
 	open(ctx context.Context, path string) (*os.File, error)
-	// list returns the names in a directory, which need not exist.
-	list(ctx context.Context, path string) ([]string, error)
+	// list returns the names in a directory, which need not exist, that sort after some name.
+	list(ctx context.Context, path, after string) ([]string, error)
 	// spool returns a local file to fill and then create or discard. A crash may leave it
 	// behind, until sweep is called with the same slot.
 	spool(slot string) (*os.File, error)
@@ -110,6 +112,10 @@ func (d *Destination) Needs() sink.Needs {
 
 // A Manifest adds files to the destination, and moves the sink's progress.
 type Manifest struct {
+	// ID is random, and Follows is that of the manifest before. A number alone
+	// may be taken twice, by a sink that runs while its location is being restored.
+	ID      string `json:"id"`
+	Follows string `json:"follows,omitempty"`
 	// The files of changes hold all that lie above From and at or below Progress.Checkpoint.
 	From   client.Timestamp `json:"from"`
 	Count  uint64           `json:"count"` // Of those changes, as in a checkpoint or an audit.
@@ -141,6 +147,8 @@ func manifestPath(slot string, number uint64) string {
 	return fmt.Sprintf("manifests/%s/%020d.json", slot, number)
 }
 
+var manifestName = regexp.MustCompile(`^\d{20}\.json$`)
+
 func stagingDirectory(slot string) string { return "_staged/" + slot + "/" }
 
 func stagedManifestPath(slot string, number uint64) string {
@@ -160,6 +168,9 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err == nil && number == 0 {
 		err = checkLocation(ctx, d.objects, s.Name)
 	}
+	if err == nil {
+		err = d.checkLast(ctx, s.Slot(), number)
+	}
 	err = cmp.Or(err, s.Admit(last.Progress))
 	if err == nil {
 		err = d.checkSiblings(ctx, s)
@@ -170,7 +181,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err := d.objects.sweep(s.Slot()); err != nil {
 		return nil, sink.Progress{}, err
 	}
-	w := &writer{Destination: d, session: s, number: number + 1, stored: last.Progress, uniform: map[string]string{}, open: make([]*openFile, len(d.layouts))}
+	w := &writer{Destination: d, session: s, number: number + 1, follows: last.ID, stored: last.Progress, uniform: map[string]string{}, open: make([]*openFile, len(d.layouts))}
 	maps.Copy(w.uniform, last.Tables)
 	if number > 0 {
 		if err := w.publish(ctx, number, last); err != nil {
@@ -178,6 +189,20 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		}
 	}
 	return w, last.Progress, nil
+}
+
+// checkLast refuses a number that only seems the last, because the next manifest is missing. The sink would write another in its place.
+func (d *Destination) checkLast(ctx context.Context, slot string, number uint64) error {
+	directory, name := path.Split(manifestPath(slot, number))
+	later, err := d.objects.list(ctx, directory, name)
+	if err != nil || !slices.ContainsFunc(later, manifestName.MatchString) {
+		return err
+	}
+	next := manifestPath(slot, number+1)
+	if _, err = d.objects.read(ctx, next); errors.Is(err, fs.ErrNotExist) { // Otherwise another copy is running.
+		return sink.Fatal(fmt.Errorf("%s is missing, and there are later ones; put it back, or load a new location", next))
+	}
+	return err
 }
 
 func (d *Destination) checkSiblings(ctx context.Context, s sink.Session) error {

@@ -25,6 +25,7 @@ type writer struct {
 	*Destination
 	session sink.Session
 	number  uint64            // Of the next manifest.
+	follows string            // The last one's ID.
 	stored  sink.Progress     // In the last one.
 	uniform map[string]string // Its Manifest.Tables, or the next one's.
 	swept   bool
@@ -149,13 +150,14 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		return err
 	}
 	m := Manifest{
+		ID: rand.Text(), Follows: w.follows,
 		From: max(w.stored.Checkpoint, p.Start), Count: w.sum.Count, Digest: sink.Hex(w.sum.Digest),
 		Files: append([]File{}, w.files...), Rewritten: w.rewritten, Tables: w.uniform, Progress: p,
 	}
 	if err := w.decide(ctx, m); err != nil {
 		return fmt.Errorf("create manifest %d: %w", w.number, err)
 	}
-	w.number, w.stored, w.files, w.rewritten, w.sum = w.number+1, p, nil, nil, client.Sum{}
+	w.number, w.follows, w.stored, w.files, w.rewritten, w.sum = w.number+1, m.ID, p, nil, nil, client.Sum{}
 	if err := w.publish(ctx, w.number-1, m); err != nil || w.swept {
 		return err
 	}
@@ -208,7 +210,7 @@ func (w *writer) publish(ctx context.Context, number uint64, m Manifest) error {
 // the files for manifests above this copy's last, which may be a successor's.
 func (w *writer) sweepStaged(ctx context.Context) error {
 	directory := stagingDirectory(w.session.Slot())
-	names, err := w.objects.list(ctx, directory)
+	names, err := w.objects.list(ctx, directory, "")
 	for _, name := range names {
 		digits, _, _ := strings.Cut(name, "-")
 		if number, malformed := strconv.ParseUint(digits, 10, 64); malformed == nil && number < w.number {
