@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // TestAlteredTables has the ways in which somebody may take from PostgreSQL what the sink has written.
@@ -267,14 +265,18 @@ func oldSnapshotOfANewColumn(t billingTrial) {
 		t.oldSnapshot(""): `SELECT sum(net) FROM unfilled_invoices_changes`,
 		t.oldSnapshot(`SET ROLE unfilled_reader; SELECT FROM unfilled_invoices`):                    `SELECT sum(net) FROM unfilled_invoices`,
 		t.oldSnapshot(`PREPARE whole AS SELECT to_json(i) FROM unfilled_invoices i; EXECUTE whole`): `EXECUTE whole`,
+		t.oldSnapshot(`SET ROLE unfilled_reader`):                                                   `COPY (TABLE unfilled_invoices) TO STDOUT`,
+		t.oldSnapshot(""): `TABLE unfilled_invoices_changes`,
 	}
-	t.declare("carrier: text", "amount: decimal(12,2)", "net: decimal(12,2) from value.amount")
-	t.sync(0, "")
+	s := t.startAdding("net: decimal(12,2) from value.amount")
 	for conn, query := range readers {
-		if _, err := conn.Exec(t.Context(), query); err == nil || !strings.Contains(err.Error(), "40001") {
-			t.Errorf("%s under an old snapshot gave %v, and no serialization failure", query, err)
-		}
-		_, err := conn.Exec(t.Context(), `ROLLBACK; `+query)
+		t.expectRefusal(conn, query)
+		_, err := conn.Exec(t.Context(), `ROLLBACK`)
+		must(t, err)
+	}
+	s.expectExit(t, 0, "")
+	for conn, query := range readers {
+		_, err := conn.Exec(t.Context(), query)
 		must(t, err)
 	}
 }
@@ -288,16 +290,17 @@ func oldSnapshotOfAPartition(t billingTrial) {
 	t.write(1, invoiceOf("100"))
 	end := t.closeOne()
 	old := t.oldSnapshot("")
-	t.declare("carrier: text", "amount: decimal(12,2)", "net: decimal(12,2) from value.amount")
-	t.sync(0, "")
-	for _, table := range []string{"parted_invoices_changes", "parted_year", "parted_month_with_a_name_that_leaves_no_room_for_any_suffix_123"} {
-		query := `SELECT count(*), sum(net) FROM ` + table
-		if _, err := old.Exec(t.Context(), `SAVEPOINT before; `+query); err == nil || !strings.Contains(err.Error(), "40001") {
-			t.Errorf("%s under an old snapshot gave %v, and no serialization failure", query, err)
-		}
-		_, err := old.Exec(t.Context(), `ROLLBACK TO before`)
-		must(t, err)
-		sameRows(t, pairs(t, t.conn, query), map[string]string{"1": "100.00"})
+	s := t.startAdding("net: decimal(12,2) from value.amount")
+	levels := []string{"parted_invoices_changes", "parted_year", "parted_month_with_a_name_that_leaves_no_room_for_any_suffix_123"}
+	for _, table := range levels {
+		t.expectRefusal(old, `SELECT count(*), sum(net) FROM `+table)
+		t.expectRefusal(old, `SELECT * FROM `+table)
+		t.expectRefusal(old, `COPY `+levels[2]+` (net) TO STDOUT`)
+	}
+	must(t, old.Close(t.Context()))
+	s.expectExit(t, 0, "")
+	for _, table := range levels {
+		sameRows(t, pairs(t, t.conn, `SELECT count(*), sum(net) FROM `+table), map[string]string{"1": "100.00"})
 	}
 	t.expectExact(end, t.closeOne())
 }
@@ -330,23 +333,6 @@ func borrowedTrigger(t billingTrial) {
 		t.Errorf("a role without any rights altered the history, and got %v", err)
 	}
 	t.expectExact(end)
-}
-
-func TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll(test *testing.T) {
-	test.Parallel()
-	if knownbug.Expected(test, "PostgreSQL's COPY gives a new column as null in a transaction that began before it was added") {
-		return
-	}
-	t := newLedger(test, startLab(test), startPostgres(test), "copied")
-	t.write(1, invoiceOf("100"))
-	t.sync(0, "")
-	old := t.oldSnapshot("")
-	t.declare("carrier: text", "amount: decimal(12,2)", "net: bigint")
-	t.sync(0, "")
-	var dump strings.Builder
-	if _, err := old.PgConn().CopyTo(t.Context(), &dump, `COPY copied_invoices (net) TO STDOUT`); err == nil && dump.String() != "90\n" {
-		t.Errorf("the copy has %q, and the store 90", dump.String())
-	}
 }
 
 func alteredByHand(t billingTrial) {

@@ -61,7 +61,7 @@ BEGIN
 END`
 
 // planGuards returns the statements that give each table its trigger and its statistics, or put them back.
-func (w *writer) planGuards(ctx context.Context) ([]string, error) {
+func (w *writer) planGuards(ctx context.Context, shown []*table) ([]string, error) {
 	closed, err := qualify(ctx, w.conn, w.d.own.plus(ownSuffixes["{closed}"]))
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (w *writer) planGuards(ctx context.Context) ([]string, error) {
 		return nil, err
 	}
 	statements = append(statements, more...)
-	for _, r := range w.d.relations() {
+	for _, r := range w.d.relationsOf(shown) {
 		kind := rowsKind
 		if r.isHistory() {
 			if kind = billedKind; w.d.cfg.Period == 0 {

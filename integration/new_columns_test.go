@@ -1,0 +1,86 @@
+//go:build integration
+
+package integration
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// startAdding adds the column net, and returns a sink that has filled it in. That then waits for the older snapshots.
+func (t billingTrial) startAdding(net string, flags ...string) *process {
+	t.declare("carrier: text", "amount: decimal(12,2)", net)
+	s := t.start(append(flags, "--until", t.lab.now(t).String())...)
+	eventually(t, "the column is filled in", func() error {
+		return t.conn.QueryRow(t.Context(), `SELECT FROM `+t.sink+`_progress WHERE progress->'columns' ? $1`, t.invoices+".net").Scan()
+	})
+	return s
+}
+
+// expectRefusal is for a transaction with an old snapshot, which it leaves open. Only a query that names the column net may find none.
+func (t billingTrial) expectRefusal(old *pgx.Conn, query string) {
+	t.Helper()
+	_, err := old.Exec(t.Context(), `SAVEPOINT before; `+query)
+	if err == nil || !strings.Contains(err.Error(), "40001") && !(strings.Contains(query, "net") && strings.Contains(err.Error(), "42703")) {
+		t.Errorf("%s under an old snapshot gave %v, and no serialization failure", query, err)
+	}
+	_, err = old.Exec(t.Context(), `ROLLBACK TO before`)
+	must(t, err)
+}
+
+func copyOf(t testing.TB, conn *pgx.Conn, source string) string {
+	t.Helper()
+	var dump strings.Builder
+	_, err := conn.PgConn().CopyTo(t.Context(), &dump, `COPY `+source+` TO STDOUT`)
+	must(t, err)
+	return dump.String()
+}
+
+// The sink is killed while it waits, and the other partition finishes the edit.
+func TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "copied")
+	first, second := []string{"--partition", "0/2"}, []string{"--partition", "1/2"}
+	both := func() {
+		t.sync(0, "", first...)
+		t.sync(0, "", second...)
+	}
+	both()
+	t.endPeriod()
+	t.write(1, invoiceOf("100"))
+	end := t.endPeriod()
+	both()
+	fields := strings.Count(copyOf(t, t.conn, "copied_invoices"), "\t") + 1
+	old := t.oldSnapshot("")
+	refused := func() {
+		t.Helper()
+		time.Sleep(time.Second) // Ample for a sink that does not wait.
+		t.expectRefusal(old, `COPY copied_invoices (net) TO STDOUT`)
+		t.expectRefusal(old, `COPY copied_invoices_changes (net) TO STDOUT`)
+		t.expectRefusal(old, `COPY copied_invoices_changes (before_net) TO STDOUT`)
+		t.expectExact(end)
+	}
+	killed := t.startAdding("net: bigint", first...)
+	refused()
+	killed.kill()
+	s := t.startAdding("net: bigint", second...)
+	refused()
+	if got := strings.Split(copyOf(t, old, "copied_invoices"), "\t"); len(got) == fields+1 || got[fields] != "unready" {
+		t.Errorf("the whole copy is %q, which passes for a row with the new column", got)
+	}
+	if !s.running() {
+		t.Fatal("the sink has exited before its edit is finished")
+	}
+	must(t, old.Close(t.Context()))
+	s.expectExit(t, 0, "")
+	if got := strings.Split(copyOf(t, t.conn, "copied_invoices"), "\t"); len(got) != fields+1 || got[fields] != "90\n" {
+		t.Errorf("the copy is %q, and the store has 90", got)
+	}
+	sameRows(t, pairs(t, t.conn, `SELECT id, net FROM copied_invoices_in_period('`+end.Format(time.RFC3339)+`')`), map[string]string{"1": "90"})
+	later := t.endPeriod()
+	both()
+	t.expectExact(end, later)
+}
