@@ -84,3 +84,31 @@ func TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll(test *testing.T)
 	both()
 	t.expectExact(end, later)
 }
+
+// The sink cannot see the snapshots of a standby that sends no feedback.
+func TestCopyOnAStandbyGivesANewColumnRightlyOrNotAtAll(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "standby")
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	standby := t
+	standby.postgresSystem = postgresSystem{t.StartStandby(t, "hot_standby_feedback=off", "max_standby_streaming_delay=0")}
+	old := standby.oldSnapshot("")
+	holder := t.oldSnapshot("") // Or the edit itself might prune a page of the catalog, and so end the standby's snapshot by chance.
+	s := t.startAdding("net: bigint")
+	time.Sleep(time.Second)
+	must(t, holder.Close(t.Context()))
+	s.expectExit(t, 0, "")
+	eventually(t, "the standby has the column", func() error {
+		fresh, err := pgx.Connect(t.Context(), standby.URL) // The standby may end any session that has a snapshot.
+		if err != nil {
+			return err
+		}
+		defer fresh.Close(t.Context())
+		return fresh.QueryRow(t.Context(), `SELECT FROM pg_attribute WHERE attrelid = 'standby_invoices'::regclass AND attname = 'net'`).Scan()
+	})
+	var dump strings.Builder
+	if _, err := old.PgConn().CopyTo(t.Context(), &dump, `COPY standby_invoices (net) TO STDOUT`); err == nil && dump.String() != "90\n" {
+		t.Errorf("the copy has %q, and the store 90", dump.String())
+	}
+}

@@ -23,6 +23,16 @@ type Postgres struct {
 
 // StartPostgres starts a server for the length of the test.
 func StartPostgres(t testing.TB) *Postgres {
+	return startPostgres(t, []string{"initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"})
+}
+
+// StartStandby starts a hot standby of the server for the length of the test. Each setting is NAME=VALUE.
+func (p *Postgres) StartStandby(t testing.TB, settings ...string) *Postgres {
+	return startPostgres(t, []string{"pg_basebackup", "--dbname", p.URL, "--write-recovery-conf", "--checkpoint=fast", "--no-sync"}, settings...)
+}
+
+// startPostgres is given the command that makes the server's directory.
+func startPostgres(t testing.TB, create []string, settings ...string) *Postgres {
 	addr, port := address(t)
 	p := &Postgres{server: newServer(t), URL: "postgres://postgres@" + addr + "/postgres"}
 	p.crash = syscall.SIGQUIT // Takes the backends down too, and forces recovery from the log.
@@ -35,10 +45,12 @@ func StartPostgres(t testing.TB) *Postgres {
 		cmd.Dir, cmd.SysProcAttr = p.dir, &syscall.SysProcAttr{Credential: owner}
 		return cmd
 	}
-	run(t, command("initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync"))
-	p.command = func() *exec.Cmd {
-		return command("postgres", "-h", "127.0.0.1", "-p", port, "-k", "", "-c", "shared_buffers=1GB", "-c", "max_wal_size=4GB")
+	run(t, command(create[0], create[1:]...))
+	flags := []string{"-h", "127.0.0.1", "-p", port, "-k", "", "-c", "shared_buffers=1GB", "-c", "max_wal_size=4GB"}
+	for _, setting := range settings {
+		flags = append(flags, "-c", setting)
 	}
+	p.command = func() *exec.Cmd { return command("postgres", flags...) }
 	p.ready = func(ctx context.Context) error {
 		conn, err := pgx.Connect(ctx, p.URL)
 		if err != nil {

@@ -19,10 +19,4 @@ The tests are `TestAlteredTables/OldSnapshotReadsAWidenedTable` and `/OldSnapsho
 A review found two faults in that check. A query that named one partition of a user's partitioned table passed it by, so the partitions now get statistics too when a column is added (`/OldSnapshotIsRefusedANewColumnOfAPartition`).
 And it refused for good a `DO` block that added a column of the user's under an `EXCEPTION` clause and then filled it, so it now knows the caller's subtransactions (`/TransactionThatAddsAColumnOfItsOwnMayFillIt`).
 
-**Still open.** `COPY` of a table makes no plan, and gives a new column as its snapshot has it: null. `TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll` shows it.
-These were tried by hand in PostgreSQL 15, and none will do:
-
-- **Filling it under a hidden name, and renaming it later.** A rename at once changes nothing. While the sink waited for older snapshots, `COPY t (net)` would fail, but a plain `COPY t` gives the hidden column as null, in the very bytes that it gives now. Billing would also stop for every long transaction in the database.
-- **Hiding it as a generated column,** which `COPY` leaves out. That rewrites the table, and the old snapshot copies no rows at all.
-- **Loading the rows again with `COPY FREEZE`,** which every snapshot sees. The old one then has the column, but also later rows, which its other tables lack. A backup would be torn.
-- **Row security,** which makes `COPY` plan a query. A superuser still gets null.
+`COPY` of a table makes no plan, and took [a fix of its own](copy-gave-a-new-column-as-null.md).
