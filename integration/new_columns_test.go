@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +25,8 @@ func (t billingTrial) startAdding(net string, flags ...string) *process {
 func (t billingTrial) expectRefusal(old *pgx.Conn, query string) {
 	t.Helper()
 	_, err := old.Exec(t.Context(), `SAVEPOINT before; `+query)
-	if err == nil || !strings.Contains(err.Error(), "40001") && !(strings.Contains(query, "net") && strings.Contains(err.Error(), "42703")) {
+	said := fmt.Sprint(err)
+	if missing := strings.Contains(query, "net") && strings.Contains(said, "42703"); !missing && !strings.Contains(said, "40001") {
 		t.Errorf("%s under an old snapshot gave %v, and no serialization failure", query, err)
 	}
 	_, err = old.Exec(t.Context(), `ROLLBACK TO before`)
