@@ -8,10 +8,9 @@ Our check for damage refuses those. The next commit would put that right, but it
 
 **Fix.** Before etcd starts, the last applied entry is saved as committed, if the log has an entry with that very index and term. The check of copies is as strict as it was.
 
-**Cost.** Such a start reads the log once more, and syncs it. The database's own account of what it has applied has no checksum. If damage makes it name an uncommitted entry that writes no record, the node now takes that as committed.
-One that writes a record is found at the start, as before. If another leader then replaces that entry, the node could acknowledge an index whose entry it lacks, and stall without retiring.
-That is from reading only. It takes damage of just the right value, an uncommitted entry and a change of leader at once, where the wait took only a crash, a lagging node and one lost disk.
+**Cost.** Such a start reads the log once more, and syncs it. At first the fix also [let damage commit an entry](damage-to-one-control-database-stopped-all-three.md). It now applies only to a start without a leader, and only if no peer's log could replace the entry.
 
-**Left.** A database can also be ahead of the log's last entry. We have not shown that such a node cannot become the leader before it has heard of that commit again.
+**Not a bug.** A database can also be ahead of the log's last entry. Both other nodes then logged that entry, and one of them still has it. Its log is the better, so this node cannot be elected before that one has caught it up.
+That one needs no copy, so the two can commit. `TestADatabaseThatIsAheadOfItsLogKeepsNoOtherNodeOut` shows it with a lost disk and an old one.
 
 **Test.** `TestALeaderThatHadNotSavedItsLastCommitCanSendACopy` in `internal/control/quorum` hung in six runs of six without the fix.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -116,10 +117,32 @@ func TestANodeThatSkipsWritesAsItCatchesUpNoticesWithoutAMajority(t *testing.T) 
 	n.edit(schema.Meta, func(b *bbolt.Bucket) error {
 		return b.Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, applied))
 	})
-	nodes[1].silent.Store(true)
-	n.start()
-	n.awaitRejoin()
+	n.rejoinWithoutHearing(nodes[1])
 	n.checkHold()
+}
+
+// rejoinWithoutHearing starts a node that must find itself damaged while another answers no hello. That one is
+// made the leader, since a start takes a change of leader, and the lead is not passed to a silent node.
+func (n *testNode) rejoinWithoutHearing(silent *testNode) {
+	silent.silent.Store(true)
+	silent.takeLead()
+	n.start()
+	for ctx, next := bounded(n.t), time.Now().Add(postTimeout); len(n.retired(identityName)) == 0; {
+		if !sleep.For(ctx, retryPause) {
+			n.t.Fatalf("the node says that %s", n.Waiting())
+		}
+		if time.Now().After(next) {
+			silent.takeLead()
+			next = time.Now().Add(postTimeout)
+		}
+	}
+}
+
+func (n *testNode) takeLead() {
+	for ctx := bounded(n.t); !n.Leads(); {
+		check(n.t, ctx.Err())
+		_ = passLead(ctx, n.member.Load().Server, n.self, passOnTimeout) // An election may come between.
+	}
 }
 
 func (n *testNode) awaitRejoin() {
@@ -190,6 +213,30 @@ func TestANodeThatLagsCatchesUpThoughTheLeadersCopiesAreDamaged(t *testing.T) {
 	spoilt.replace(spoilt.database(), `"peerURLs"`, `"peerURLz"`)
 	startAll(lagging)
 	lagging.checkHold()
+}
+
+// No other node can take the lead: one needs a copy, and the third may not start until that one has it.
+func TestALeaderWhoseCopiesAreDamagedKeepsNoRestartedNodeWaiting(t *testing.T) {
+	t.Parallel()
+	nodes := startThree(t)
+	spoilt, sound, lagging := nodes[0], nodes[1], nodes[2]
+	spoilt.takeLead()
+	cutOff := lagging.member.Load().Server.MemberID()
+	for _, n := range nodes[:2] {
+		n.member.Load().Server.CutPeer(cutOff)
+	}
+	spoilt.writeHold()
+	spoilt.writeMany()
+	spoilt.takeLead()
+	s := spoilt.member.Load().Server
+	s.Backend().ForceCommit()
+	spoilt.replace(spoilt.database(), `"peerURLs"`, `"peerURLz"`)
+	s.MendPeer(cutOff)
+	sound.stop()
+	startAll(sound)
+	for _, n := range nodes {
+		n.checkHold()
+	}
 }
 
 // Such a node's log has none of the writes, so it cannot show that the last is missing.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,14 +23,16 @@ import (
 )
 
 const (
-	// incomingName holds a leader's copy of the database while it is checked.
-	incomingName = "incoming.db"
+	// These hold a leader's copy of the database while a peer checks it, or the leader itself.
+	incomingName, outgoingName = "incoming.db", "outgoing.db"
 	// copiedName, in etcd's directory, has the log index and the revision of the last such copy.
 	copiedName = "copied"
 	// maxEnvelopeBytes bounds the message that precedes a copy, which lists only the members.
 	maxEnvelopeBytes = 1 << 20
 	// checkInterval is how often a member that serves reads all of its records.
 	checkInterval = 2 * time.Second
+	// stalledChecks is after how many of those a leader checks all of its database, if a peer answers and does not serve.
+	stalledChecks = 3
 	// leaderPause is how often a node may ask for another leader, whose copies may be damaged too.
 	leaderPause = 10 * time.Second
 )
@@ -124,16 +127,43 @@ func (m *member) checkRunning() (contents, error) {
 
 // keepChecking returns the first damage that it finds before ctx ends. A leader
 // must find its own, or it would go on sending copies that are refused.
-func (m *member) keepChecking(ctx context.Context) error {
-	for sleep.For(ctx, checkInterval) {
+func (q *Quorum) keepChecking(ctx context.Context, m *member) error {
+	for stalled := 0; sleep.For(ctx, checkInterval); {
 		if _, err := m.checkRunning(); err != nil && !errors.Is(err, errStopping) {
 			return err
+		}
+		if !q.Leads() || !slices.ContainsFunc(q.freshHellos(), func(h hello) bool { return !h.Serving }) {
+			stalled = 0
+		} else if stalled++; stalled%stalledChecks == 0 {
+			if err := q.checkOwnCopy(m); errors.Is(err, errDamaged) {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// checkSkipped is for a member whose database began ahead of its log, as a crash can leave it.
+// checkOwnCopy checks a copy of the database as a peer would. If one peer refuses
+// the leader's copies, the other cannot start, and so cannot take the lead.
+func (q *Quorum) checkOwnCopy(m *member) error {
+	f, err := os.Create(filepath.Join(q.cfg.Dir, outgoingName))
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	defer f.Close()
+	err = m.read(func() error {
+		snapshot := m.Server.Backend().Snapshot()
+		_, err := snapshot.WriteTo(f)
+		return errors.Join(err, snapshot.Close())
+	})
+	if err == nil {
+		_, err = q.checkFile(f.Name())
+	}
+	return err
+}
+
+// checkSkipped is for a member whose database began ahead of its log's last commit, as a crash can leave it.
 // It has passed over entries as they came, and that was right only if it had their writes.
 func (q *Quorum) checkSkipped(m *member) error {
 	c, err := m.checkRunning()
@@ -191,7 +221,7 @@ func (q *Quorum) receiveCopy(m *member, w http.ResponseWriter, r *http.Request) 
 }
 
 // askForAnotherLeader has the third node take the lead, and so send the next copy. A running
-// leader checks only its records, and a copy shows damage to any part of its database.
+// leader mostly checks only its records, and a copy shows damage to any part of its database.
 func (q *Quorum) askForAnotherLeader(ctx context.Context, m *member) {
 	for _, peer := range q.others {
 		if memberAt(m.Server, peer) != m.Server.Lead() && q.hearing(peer).fresh() && time.Since(m.askedForLeader) > leaderPause {
