@@ -118,6 +118,24 @@ func TestEveryNodeTakesAdminCallsAndShowsTheirEffect(t *testing.T) {
 	f.checkRacks()
 }
 
+func TestRangesThatWerePlacedByHandStayUnderANewOracle(t *testing.T) {
+	f := start(t, 1, 3, control.Config{Placement: placement.Config{SettleTime: 100 * time.Millisecond}})
+	ctx, all, chosen := bounded(t), append(keys(11), []byte("a")), f.stores[0].ID
+	check(t, f.admin.Split(ctx, keys(11)...))
+	for _, key := range all {
+		must(f.admin.Transfer(ctx, key, f.stores[1].ID))(t)
+		must(f.admin.Transfer(ctx, key, chosen))(t)
+	}
+	f.restartControl(func() {})
+	must(f.admin.WaitReady(ctx, len(f.stores), 0))(t)
+	time.Sleep(4 * time.Second)
+	for _, r := range must(f.admin.Ranges(ctx, nil, nil))(t) {
+		if r.Leader != chosen {
+			t.Errorf("the range at %q was given to store %d, and is led by store %d", r.Start, chosen, r.Leader)
+		}
+	}
+}
+
 func TestImpossibleRequestsAre409WithTheReason(t *testing.T) {
 	f := start(t, 1, 4, control.Config{})
 	ctx, key := bounded(t), []byte("a")

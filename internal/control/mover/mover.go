@@ -90,6 +90,15 @@ func (m *Mover) planAfresh(f func(*placement.Planner, *directory.Directory)) {
 	})
 }
 
+// Rest does [placement.Planner.Rest] for each range.
+func (m *Mover) Rest(left map[uint64]time.Duration) {
+	m.plan(func(p *placement.Planner, _ *directory.Directory) {
+		for id, d := range left {
+			p.Rest(id, d)
+		}
+	})
+}
+
 // Run does the planner's tasks until ctx ends. Only the oracle's node runs it.
 func (m *Mover) Run(ctx context.Context) {
 	var wg sync.WaitGroup

@@ -48,11 +48,11 @@ func (r Reason) limits() (moves, others int) {
 const (
 	// maxMovingBytes bounds the ranges on their way to or from a store, beyond the first.
 	maxMovingBytes = 1 << 30
-	// A range is left alone for failedRest after a task fails, for doneRest after
-	// it was moved for load, and for requestedRest after an operator placed it.
-	failedRest    = 2 * time.Second
-	doneRest      = 30 * time.Second
-	requestedRest = 10 * time.Minute
+	// A range is left alone for failedRest after a task fails, and for doneRest after it was moved for load.
+	failedRest = 2 * time.Second
+	doneRest   = 30 * time.Second
+	// RequestedRest is for a range that an operator has placed.
+	RequestedRest = 10 * time.Minute
 )
 
 // A budget is the tasks under way on a store.
@@ -85,7 +85,7 @@ type charge struct {
 func NewTask(reason Reason, goal Goal, ranges ...*directory.Range) *Task {
 	t := &Task{Reason: reason, Goal: goal}
 	if reason == Requested {
-		t.rest = requestedRest
+		t.rest = RequestedRest
 	}
 	for _, r := range ranges {
 		t.Ranges = append(t.Ranges, r.Range)
@@ -179,6 +179,11 @@ func (p *Planner) End(t *Task, err error) {
 	for _, c := range t.charges {
 		p.at(c.store).spend(c, -1)
 	}
+}
+
+// Rest leaves alone a range that an operator placed through another planner, for what is left of its time.
+func (p *Planner) Rest(rangeID uint64, left time.Duration) {
+	p.resting[rangeID] = rest{until: p.now.Add(min(left, RequestedRest))}
 }
 
 // NextStep returns the one step that brings a led range nearer to its goal, or nil if it is

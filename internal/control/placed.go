@@ -1,0 +1,49 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// maxPlaced bounds the record of ranges that were placed by hand. A new oracle knows only of the latest.
+const maxPlaced = 16 << 10
+
+// recordPlaced has later oracles leave key's range where an operator has just put it.
+func (s *server) recordPlaced(ctx context.Context, key []byte) error {
+	var id uint64
+	s.live.Directory(func(d *directory.Directory) {
+		if r := d.Locate(key); r != nil {
+			id = r.Id
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, quorumWait)
+	defer cancel()
+	now := s.quorum.Now()
+	return s.placed.Update(ctx, func(r *pb.PlacedRecord) error {
+		if r.Until == nil {
+			r.Until = map[uint64]int64{}
+		}
+		r.Until[id] = now.Add(placement.RequestedRest).UnixMilli()
+		maps.DeleteFunc(r.Until, func(_ uint64, until int64) bool { return until < now.UnixMilli() })
+		if len(r.Until) > maxPlaced {
+			delete(r.Until, slices.MinFunc(slices.Collect(maps.Keys(r.Until)), func(a, b uint64) int { return cmp.Compare(r.Until[a], r.Until[b]) }))
+		}
+		return nil
+	})
+}
+
+// recallPlaced tells the mover what earlier oracles have recorded.
+func (s *server) recallPlaced() {
+	left, now := map[uint64]time.Duration{}, s.quorum.Now()
+	for id, until := range s.placed.Local().Until {
+		left[id] = time.UnixMilli(until).Sub(now)
+	}
+	s.mover.Rest(left)
+}
