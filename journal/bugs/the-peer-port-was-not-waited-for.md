@@ -11,3 +11,6 @@ In the test, the holder was most likely a child that another test had forked, wh
 **Cost.** A node whose peer port is really taken says so a second later.
 
 **Test.** `TestANodeWaitsForItsPeerPortToBeReleased` in `internal/control`.
+
+**A sibling.** Such a child also holds the locks of etcd's log, which a start opens several times. etcd then failed to open it, and a sound node counted as damaged and rejoined. A control node starts no programs, so this threatened tests alone:
+it happened twice in 81 restarts of three nodes beside a loop that started programs. A start now waits up to two seconds for those locks. `TestALogThatIsLockedForAMomentIsNotTakenForDamaged` in `internal/control/quorum` shows it.

@@ -2,12 +2,14 @@ package quorum
 
 import (
 	"context"
+	"os"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -48,6 +50,21 @@ func TestATermThatOnlyTheWorstLogHasSeenGetsNoSecondLeader(t *testing.T) {
 	if first := entries[before]; first.GetTerm() <= seen {
 		t.Errorf("the first leader after the restart had term %d, though a node had seen %d", first.GetTerm(), seen)
 	}
+}
+
+// A child that has forked and not yet begun its program holds the locks of files that its parent has closed since.
+func TestALogThatIsLockedForAMomentIsNotTakenForDamaged(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, "", nil)
+	startAll(n)
+	n.writeHold()
+	n.stop()
+	held, err := fileutil.LockFile(n.logFile(), os.O_RDWR, 0)
+	check(t, err)
+	n.start()
+	time.Sleep(lockWait / 4)
+	check(t, held.Close())
+	n.checkHold()
 }
 
 func TestANodeOfAnotherClusterGetsNoLeave(t *testing.T) {
