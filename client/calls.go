@@ -147,7 +147,7 @@ func callNode[Request, Reply any](ctx context.Context, c *Client, address string
 		return reply, nil
 	}
 	if ctx.Err() != nil {
-		return reply, &nodeError{address, context.Cause(ctx)}
+		return reply, &nodeError{address, causeOf(ctx)}
 	}
 	return reply, classify(address, err)
 }

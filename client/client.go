@@ -224,9 +224,9 @@ func (r *retrier) failed(ctx context.Context, err error) error {
 	switch {
 	case ctx.Err() != nil && retry && !r.failing.IsZero():
 		// This try was only cut short. The one before it says what is wrong.
-		return fmt.Errorf("%w, after %s", context.Cause(ctx), r.last.Error())
+		return fmt.Errorf("%w, after %s", causeOf(ctx), r.last.Error())
 	case ctx.Err() != nil:
-		return context.Cause(ctx)
+		return causeOf(ctx)
 	case !retry:
 		return err
 	}
@@ -246,7 +246,7 @@ func (r *retrier) failed(ctx context.Context, err error) error {
 		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 	}
 	if !sleep.For(ctx, r.pause/2+rand.N(r.pause/2+1)) {
-		return fmt.Errorf("%w, after %s", context.Cause(ctx), err.Error())
+		return fmt.Errorf("%w, after %s", causeOf(ctx), err.Error())
 	}
 	r.pause = min(max(2*r.pause, minRetryPause), maxRetryPause)
 	return nil

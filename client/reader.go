@@ -110,7 +110,7 @@ func (r *Reader) receive(ctx context.Context) (Batch, error) {
 		}
 		return b, nil
 	case <-ctx.Done():
-		return Batch{}, context.Cause(ctx)
+		return Batch{}, causeOf(ctx)
 	}
 }
 
@@ -250,7 +250,7 @@ func (f *follower) drain(ctx context.Context, conn *connection) error {
 			select {
 			case f.reader.batches <- b:
 			case <-ctx.Done():
-				return context.Cause(ctx)
+				return causeOf(ctx)
 			}
 		}
 		f.relay.charge(-received)

@@ -80,7 +80,7 @@ func (s *stream) receive() (*message, error) {
 func (s *stream) explain(err error) error {
 	switch {
 	case s.ctx.Err() != nil:
-		return &nodeError{s.address, context.Cause(s.ctx)}
+		return &nodeError{s.address, causeOf(s.ctx)}
 	case errors.Is(err, io.EOF):
 		return &nodeError{s.address, errEndedEarly}
 	}
