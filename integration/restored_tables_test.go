@@ -4,7 +4,10 @@ package integration
 
 import (
 	"fmt"
+	"os/exec"
+	"strings"
 	"testing"
+	"time"
 )
 
 // TestRestoredTables puts backups into the tables that are there, as psql or pg_restore --data-only does.
@@ -126,4 +129,33 @@ func deleteOfAnUnheldKey(t billingTrial) {
 	end := t.endPeriod()
 	t.sync(0, "discarding", "--dead-letter", "--discard-until", t.lab.now(t).String())
 	t.expectExact(end)
+}
+
+// The sink's role owns its database and nothing more. The dump is taken while an edit waits, and has no comments.
+func TestDumpOfAnUnfinishedEditIsTakenUp(test *testing.T) {
+	test.Parallel()
+	p := startPostgres(test)
+	for _, statement := range []string{`CREATE ROLE modest LOGIN`, `CREATE DATABASE first OWNER modest`, `CREATE DATABASE second OWNER modest`} {
+		p.exec(test, statement)
+	}
+	in := func(database string) postgresSystem {
+		same := *p.Postgres
+		same.URL = strings.Replace(strings.TrimSuffix(p.URL, "postgres"), "postgres@", "modest@", 1) + database
+		return postgresSystem{&same}
+	}
+	t := newLedger(test, startLab(test), in("first"), "dump")
+	t.closeOne()
+	t.write(1, invoiceOf("100"))
+	end := t.lastChangesPeriodEnd()
+	t.oldSnapshot("")
+	t.startAdding("net: bigint").kill()
+	dump := exec.Command("bash", "-o", "pipefail", "-c", `pg_dump --no-comments "$0" | psql --set ON_ERROR_STOP=1 "$1"`, t.URL, in("second").URL)
+	if out, err := dump.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	t = newLedger(test, t.lab, in("second"), "dump")
+	t.expectExact(end)
+	t.declare("carrier: text", "amount: decimal(12,2)", "net: bigint")
+	t.expectExact(end, t.closeOne())
+	sameRows(t, pairs(t, t.conn, `SELECT id, net FROM dump_invoices_as_of('`+end.Format(time.RFC3339)+`')`), map[string]string{"1": "90"})
 }

@@ -13,7 +13,7 @@ A `COPY` that names no columns still has the hidden one, with nulls under an old
 **Cost.** Adding a column stops the sink, and so all closes, until every older transaction of the database has ended. Closed periods answer meanwhile. The edit locks its tables a second time, briefly.
 Each row keeps eight bytes of the dropped column until it is next written, and each such edit uses up one more of a table's 1,600 column numbers. A query that names the new column too early gets SQLSTATE 42703 in place of 40001.
 
-**Test.** `TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll` and `TestCopyOnAStandbyGivesANewColumnRightlyOrNotAtAll`. The tests of old snapshots now make their queries while the sink waits, since it no longer ends before they do.
+**Test.** `TestCopyUnderAnOldSnapshotGivesANewColumnRightlyOrNotAtAll`, `TestCopyOnAStandbyGivesANewColumnRightlyOrNotAtAll` and `TestDumpOfAnUnfinishedEditIsTakenUp`. The tests of old snapshots now make their queries while the sink waits, since it no longer ends before they do.
 
 **Failed attempts,** by hand in PostgreSQL 15:
 
