@@ -157,7 +157,9 @@ func totalsEqualTheStores(t billingTrial) {
 func tablesMoveInOneTransaction(t billingTrial) {
 	t.keepBilling(100)
 	s := t.start()
-	t.lab.waitForAck(t, t.sink, t.lab.now(t), s)
+	eventually(t, "the snapshot is in", func() error { // It may take several commits, and the sink acknowledges its start before them.
+		return t.conn.QueryRow(t.Context(), `SELECT FROM atomic_progress WHERE checkpoint IS NOT NULL`).Scan()
+	})
 	// An invoice and its load are always written together, so each query must find them at one timestamp.
 	for seen := map[string]bool{}; len(seen) < 20; {
 		for last, apart := range pairs(t, t.conn, `
