@@ -12,4 +12,4 @@ At first two consumers with the same position still shared one scan, in the queu
 
 **Test.** `TestPositionsOfVeryLongPrefixesThatAreSlowToCheckKeepNoOtherConsumerWaiting`.
 
-If so many consumers share one such position that their scans take over ten minutes in all, their checks can time out and begin again. They then get 503, and never a wrong answer. That is from reading only.
+The queue could then [use up a check's time](a-crowd-of-position-checks-timed-out-for-ever.md).

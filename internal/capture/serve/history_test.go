@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -369,6 +371,111 @@ func TestPositionsOfVeryLongPrefixesThatAreSlowToCheckKeepNoOtherConsumerWaiting
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// lengthyScans are stores that take some time over every scan.
+type lengthyScans struct {
+	*world
+	each time.Duration
+}
+
+func (s lengthyScans) Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
+	if !sleep.For(ctx, s.each) {
+		return ctx.Err()
+	}
+	return s.world.Scan(ctx, keys, from, until, emit)
+}
+
+// longPrefixPosition returns a good position that only a scan can check, once its timeline has ended.
+func (w *world) longPrefixPosition() timeline.Position {
+	p := w.timelines.At(w.id, w.tick())
+	p.Keys = timeline.KeysOf(span.Prefixes([]byte("load/"+strings.Repeat("k", 3000))), unsharded)
+	p.Older.From, p.Newer.From = p.Settled-1, p.TS
+	return p
+}
+
+// resumeUntilAnswered tries again for as long as it is told to, and ctx lasts.
+func resumeUntilAnswered(ctx context.Context, c pb.FeedClient, p timeline.Position) error {
+	for {
+		stream, err := c.Read(ctx, &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), Until: new(uint64(p.TS)), History: p.String()})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		if status.Code(err) != codes.Unavailable {
+			return err
+		}
+	}
+}
+
+// The consumers come evenly over the time that a check is allowed. So if that included
+// the queue, each scan would get its slot just before its time was up.
+func TestEveryOneOfManyConsumersHasTheirSharedPositionChecked(t *testing.T) {
+	const consumers, patience = 60, time.Second
+	w := newWorld(t)
+	as := w.startSecure(func(c *serve.Config) {
+		c.History, c.RecountPatience, c.ControlTimeout = lengthyScans{w, patience / 4}, patience, patience/10
+	})
+	p := w.longPrefixPosition()
+	w.restart(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*patience)
+	defer cancel()
+	var all sync.WaitGroup
+	var failed atomic.Int64
+	for i := range consumers {
+		c := as(certs.Consumer, strconv.Itoa(i))
+		all.Go(func() {
+			time.Sleep(patience * time.Duration(i) / consumers)
+			if resumeUntilAnswered(ctx, c, p) != nil {
+				failed.Add(1)
+			}
+		})
+	}
+	if all.Wait(); failed.Load() > 0 {
+		t.Errorf("%d of %d consumers were never served", failed.Load(), consumers)
+	}
+}
+
+func TestAPositionIsCheckedHoweverLongTheStoresTakeToCount(t *testing.T) {
+	const patience = time.Second
+	w := newWorld(t)
+	stores := &slowSums{world: w, release: make(chan struct{})}
+	as := w.startSecure(func(c *serve.Config) { c.History, c.RecountPatience, c.ControlTimeout = stores, patience, patience/10 })
+	p := w.longPrefixPosition()
+	p.Keys = timeline.KeysOf(span.Prefixes([]byte("load/")), unsharded)
+	w.restart(0)
+	time.AfterFunc(3*patience, func() { close(stores.release) })
+	if err := resumeUntilAnswered(testContext(t), as(certs.Consumer, "x"), p); err != nil || stores.begun.Load() != 1 {
+		t.Errorf("the count was begun %d times, and the consumer got %v", stores.begun.Load(), err)
+	}
+}
+
+func TestConsumersThatKeepAskingForEndlessScansCannotKeepTheSlots(t *testing.T) {
+	const patience = time.Second
+	w := newWorld(t)
+	var scanning atomic.Int64
+	stores := endlessScans{w, func(ctx context.Context) error {
+		scanning.Add(1)
+		<-ctx.Done()
+		return ctx.Err()
+	}}
+	as := w.startSecure(func(c *serve.Config) { c.History, c.RecountPatience, c.ControlTimeout = stores, patience, patience/10 })
+	honest, endless := w.longPrefixPosition(), w.longPrefixPosition()
+	endless.Older.From = 0
+	w.restart(0)
+	var greedy sync.WaitGroup
+	defer greedy.Wait()
+	ctx, cancel := context.WithCancel(testContext(t))
+	defer cancel()
+	for i := range 4 {
+		c := as(certs.Consumer, strconv.Itoa(i))
+		greedy.Go(func() { _ = resumeUntilAnswered(ctx, c, endless) })
+	}
+	for scanning.Load() < 4 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	if err := resumeUntilAnswered(ctx, as(certs.Consumer, "honest"), honest); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -42,6 +42,8 @@ func certifiedConsumer(ctx context.Context) string {
 type scanSlots struct {
 	perCaller int64
 	shared    *semaphore.Weighted
+	// maxHold, unless it is zero, ends a read that has kept its slots for that long at a stretch.
+	maxHold time.Duration
 
 	mu      sync.Mutex
 	callers map[caller]*callerSlots
@@ -52,10 +54,11 @@ type callerSlots struct {
 	users int // Holding or waiting.
 }
 
-func newScanSlots(perCaller, shared int) *scanSlots {
+func newScanSlots(perCaller, shared int, maxHold time.Duration) *scanSlots {
 	return &scanSlots{
 		perCaller: int64(perCaller),
 		shared:    semaphore.NewWeighted(int64(shared)),
+		maxHold:   maxHold,
 		callers:   map[caller]*callerSlots{},
 	}
 }
@@ -99,7 +102,17 @@ func (s *scanSlots) acquire(ctx context.Context, who caller, shared bool) (relea
 // during runs a read of the stores in the slots that acquire gives. The read gives them up
 // whenever it waits for a range, or it would stop the reads of other ranges.
 func (s *scanSlots) during(ctx context.Context, who caller, shared bool, read func(context.Context) error) error {
-	release, err := s.acquire(ctx, who, shared)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	acquire := func() (func(), error) {
+		release, err := s.acquire(ctx, who, shared)
+		if err != nil || s.maxHold == 0 {
+			return release, err
+		}
+		overstayed := time.AfterFunc(s.maxHold, cancel)
+		return func() { overstayed.Stop(); release() }, nil
+	}
+	release, err := acquire()
 	if err != nil {
 		return err
 	}
@@ -110,7 +123,7 @@ func (s *scanSlots) during(ctx context.Context, who caller, shared bool, read fu
 		if err := wait(); err != nil {
 			return err
 		}
-		again, err := s.acquire(ctx, who, shared)
+		again, err := acquire()
 		if err == nil {
 			release = again
 		}

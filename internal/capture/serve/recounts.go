@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -14,24 +15,22 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
-const (
-	// maxRecounts are kept, finished or not, and one caller may have
-	// maxRecountsPerCaller under way. Beyond either, it is told to try again.
-	maxRecounts, maxRecountsPerCaller = 1024, 16
-	// recountTimeout ends one that waits for a range without a quorum.
-	recountTimeout = 10 * time.Minute
-)
+// maxRecounts are kept, finished or not, and one caller may have
+// maxRecountsPerCaller under way. Beyond either, it is told to try again.
+const maxRecounts, maxRecountsPerCaller = 1024, 16
 
 var errRecounting = httpapi.Unavailable("the position is from before a restart of the cluster, " +
 	"and the stores have yet to confirm that they hold everything up to it; try again")
 
 // recounts runs the stores' sums by which positions are checked. Each outlives the
 // request that began it. Otherwise one that takes longer than a client waits for
-// an answer would be begun again and again, and never end.
+// an answer would be begun again and again, and never end. For the same reason it has no
+// deadline, and is given up only once nobody has asked for it for as long as patience.
 type recounts struct {
-	ctx   context.Context
-	stop  context.CancelFunc
-	tasks sync.WaitGroup
+	patience time.Duration
+	ctx      context.Context
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
 
 	mu  sync.Mutex
 	all map[recountID]*recount
@@ -55,13 +54,14 @@ func hashOf(keys backfill.Keys) [sha256.Size]byte {
 
 type recount struct {
 	caller caller
+	giveUp *time.Timer
 	done   chan struct{} // Closed once sum and err are set.
 	sum    change.Sum
 	err    error
 }
 
-func newRecounts() *recounts {
-	r := &recounts{all: map[recountID]*recount{}}
+func newRecounts(patience time.Duration) *recounts {
+	r := &recounts{patience: patience, all: map[recountID]*recount{}}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	return r
 }
@@ -89,7 +89,11 @@ func (r *recounts) await(ctx context.Context, id recountID, who caller, count fu
 func (r *recounts) begin(id recountID, who caller, count func(context.Context) (change.Sum, error)) *recount {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if c := r.all[id]; c != nil && (!c.finished() || c.err == nil) {
+	switch c := r.all[id]; {
+	case c != nil && !c.finished():
+		c.giveUp.Reset(r.patience)
+		return c
+	case c != nil && c.err == nil:
 		return c
 	}
 	own := 0
@@ -104,13 +108,16 @@ func (r *recounts) begin(id recountID, who caller, count func(context.Context) (
 	if own >= maxRecountsPerCaller || len(r.all) >= maxRecounts {
 		return nil
 	}
-	c := &recount{caller: who, done: make(chan struct{})}
+	ctx, cancel := context.WithCancel(r.ctx)
+	c := &recount{caller: who, giveUp: time.AfterFunc(r.patience, cancel), done: make(chan struct{})}
 	r.all[id] = c
 	r.tasks.Go(func() {
 		defer close(c.done)
-		ctx, cancel := context.WithTimeout(r.ctx, recountTimeout)
 		defer cancel()
-		c.sum, c.err = count(ctx)
+		defer c.giveUp.Stop()
+		if c.sum, c.err = count(ctx); errors.Is(c.err, context.Canceled) {
+			c.err = errRecounting
+		}
 	})
 	return c
 }

@@ -100,6 +100,9 @@ type Limits struct {
 	// ScanTurn is how long a snapshot reads before it queues again. A fifth of
 	// it spent waiting for the reader also ends the turn. Default: 5s.
 	ScanTurn time.Duration
+	// RecountPatience is how long the check of a position goes on after it was last
+	// asked for, and how long it may keep a slot for scans at a stretch. Default: 10m.
+	RecountPatience time.Duration
 	// ControlTimeout is how long a request waits for control before it is told
 	// to try again. It outlasts a failover of the oracle. Default: 4s.
 	ControlTimeout time.Duration
@@ -147,6 +150,7 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 	cfg.MaxFeeds, cfg.MaxMergedFeeds = cmp.Or(cfg.MaxFeeds, 2048), cmp.Or(cfg.MaxMergedFeeds, 256)
 	cfg.MaxScans, cfg.MaxScansPerCaller = cmp.Or(cfg.MaxScans, 32), cmp.Or(cfg.MaxScansPerCaller, 8)
 	cfg.ScanTurn = cmp.Or(cfg.ScanTurn, 5*time.Second)
+	cfg.RecountPatience = cmp.Or(cfg.RecountPatience, 10*time.Minute)
 	cfg.ControlTimeout = cmp.Or(cfg.ControlTimeout, 4*time.Second)
 	cfg.Heartbeat = cmp.Or(cfg.Heartbeat, time.Second)
 	shards, err := client.New(client.Config{
@@ -165,14 +169,14 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		node:     n,
 		shards:   shards,
 		stores:   backfill.New(backfill.Config{Directory: cfg.Control, Dial: n.Dial, CallBytes: rowBytes, PreviousBytes: previousBytes}),
-		scans:    newScanSlots(cfg.MaxScansPerCaller, cfg.MaxScans),
-		recounts: newRecounts(),
+		scans:    newScanSlots(cfg.MaxScansPerCaller, cfg.MaxScans, 0),
+		recounts: newRecounts(cfg.RecountPatience),
 		lease:    newLease(cfg.Control, cfg.ControlTimeout),
 		listings: semaphore.NewWeighted(maxListings),
 		readers:  &readers{limits: cfg.Limits, open: map[*feed]struct{}{}},
 
 		wideGathers:   semaphore.NewWeighted(maxWideGathers),
-		abridgedScans: newScanSlots(maxAbridgedScansPerCaller, maxAbridgedScans),
+		abridgedScans: newScanSlots(maxAbridgedScansPerCaller, maxAbridgedScans, cfg.RecountPatience),
 	}
 	if cfg.History == nil {
 		s.cfg.History = s.stores
