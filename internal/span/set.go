@@ -78,6 +78,30 @@ func (s Set) Intersect(sp Span) Set {
 	return out
 }
 
+// Without returns the keys of the set that are in none of holes. Those must ascend, and be neither empty nor overlapping.
+func (s Set) Without(holes ...Span) Set {
+	out := Set{listed: true}
+	for _, rest := range s.Spans() {
+		for len(holes) > 0 && !holes[0].EndsAfter(rest.Start) {
+			holes = holes[1:]
+		}
+		covered := false
+		for !covered && len(holes) > 0 && rest.EndsAfter(holes[0].Start) {
+			if bytes.Compare(rest.Start, holes[0].Start) < 0 {
+				out.spans = append(out.spans, Span{rest.Start, holes[0].Start})
+			}
+			// A hole that covers the rest of this span may reach into the next.
+			if covered = CompareEnds(holes[0].End, rest.End) >= 0; !covered {
+				rest.Start, holes = holes[0].End, holes[1:]
+			}
+		}
+		if !covered {
+			out.spans = append(out.spans, rest)
+		}
+	}
+	return out
+}
+
 // Within returns the keys that are in both sets.
 func (s Set) Within(other Set) Set {
 	out := Set{listed: true}

@@ -39,6 +39,36 @@ func TestASetOfPrefixesAgreesWithTryingEachPrefix(t *testing.T) {
 	}
 }
 
+func TestASetWithoutHolesAgreesWithTryingEachHole(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	bounds := [][]byte{nil, {0}, {'a'}, {'a', 0}, {'b'}, {'c'}, {'d'}, {0xff}, nil}
+	some := func() Set {
+		s := Set{listed: true}
+		for start := 0; start < len(bounds)-1; {
+			end := start + 1 + rng.IntN(1+rng.IntN(len(bounds)-1-start))
+			if rng.IntN(2) == 0 {
+				s.spans = append(s.spans, Span{bounds[start], bounds[end]})
+			}
+			start = end
+		}
+		return s
+	}
+	for range 5000 {
+		set, holes := some(), some()
+		rest := set.Without(holes.Spans()...)
+		for _, key := range bounds {
+			if rest.Contains(key) != (set.Contains(key) && !holes.Contains(key)) {
+				t.Fatalf("%v without %v is %v: wrong about %q", set.Spans(), holes.Spans(), rest.Spans(), key)
+			}
+		}
+		for i, sp := range rest.Spans() {
+			if sp.Empty() || i > 0 && rest.Spans()[i-1].EndsAfter(sp.Start) {
+				t.Fatalf("%v without %v is %v, which do not ascend", set.Spans(), holes.Spans(), rest.Spans())
+			}
+		}
+	}
+}
+
 func TestASetNarrowedToNothingIsNotEverything(t *testing.T) {
 	none := Prefixes([]byte("a")).Intersect(Prefix([]byte("b")))
 	if !none.Empty() || none.Whole() || none.Contains([]byte("b")) {

@@ -9,18 +9,25 @@
 //   - Checkpoints strictly increase, exceed From and never exceed Until. They
 //     keep coming during a replay and when nothing is written.
 //   - History that is gone ends the cursor with a *timestamp.TooOldError, never a gap.
+//   - A ByKey cursor goes on with other keys while a range is stuck. Where the log has a gap it does
+//     so once calls of Next have timed out for some seconds, and later ends with ErrReopen.
 //
 // Checking a request against the oracle and the horizon is left to the caller.
 package cursor
 
 import (
 	"context"
+	"errors"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
+
+// ErrReopen ends a ByKey cursor that could go on only by repeating changes. One that
+// is opened at its last checkpoint gets further.
+var ErrReopen = errors.New("the feed has gone on past a range that was stuck, and must be resumed from its last checkpoint")
 
 // An Order says when a change is delivered.
 type Order int

@@ -226,6 +226,11 @@ func (c *cursor) moveTo(through change.Position, changes change.Block) Batch {
 	return batch
 }
 
+// blocked reports whether a ByKey cursor can deliver nothing, whatever arrives, until the stores fill a gap.
+func (c *cursor) blocked() bool {
+	return c.replay.slice != nil || c.early.missedSome(c, c.shard.Pending())
+}
+
 func (c *cursor) HeldBy() *Blocker {
 	st := c.source.Oldest(c.req.Keys)
 	// A subscription begins at the end of a gap, resolved that far or not.

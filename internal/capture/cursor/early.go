@@ -59,10 +59,15 @@ func (e *early) delivered(r change.Record) bool {
 	return ts <= e.sent[string(key)] || ts <= e.floor.at(key) || e.rising != nil && !e.risen.Before(r) && ts <= e.rising.at(key)
 }
 
+// missedSome reports whether the view has lost changes above the cursor's checkpoint that it had not read.
+func (e *early) missedSome(c *cursor, view pending.View) bool {
+	return c.checkpoint < view.Lost && e.bookmark.Offset < view.LostBefore
+}
+
 // read returns changes above the cursor's checkpoint that have not gone out. The
 // view must hold everything above that checkpoint, but for what it has lost.
 func (e *early) read(c *cursor, view pending.View) (out change.Block, more bool, err error) {
-	if c.checkpoint < view.Lost && e.bookmark.Offset < view.LostBefore {
+	if e.missedSome(c, view) {
 		return nil, false, nil // An earlier version of any key might be among the lost.
 	}
 	wanted := func(r change.Record) bool {

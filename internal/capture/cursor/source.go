@@ -89,6 +89,13 @@ func (s *Source) Stats() Stats {
 
 // Open implements Opener.
 func (s *Source) Open(req Request) Cursor {
+	if req.Order == ByKey {
+		return &detour{source: s, req: req, walk: s.open(req), checkpoint: req.From}
+	}
+	return s.open(req)
+}
+
+func (s *Source) open(req Request) *cursor {
 	c := &cursor{
 		source: s, shard: s.cfg.Shard, req: req,
 		at: change.Position{TS: req.From}, checkpoint: req.From,

@@ -293,7 +293,7 @@ func (w *world) read(req Request) *reader {
 	if req.Until == 0 {
 		req.Until = timestamp.Max
 	}
-	r := &reader{w: w, req: req, Cursor: w.source.Open(req), checkpoint: req.From, got: map[string]change.Record{}, newest: map[string]timestamp.TS{}}
+	r := &reader{w: w, req: req, Cursor: w.source.open(req), checkpoint: req.From, got: map[string]change.Record{}, newest: map[string]timestamp.TS{}}
 	w.t.Cleanup(r.Close)
 	return r
 }
@@ -336,7 +336,11 @@ func (r *reader) wanted(keys span.Set, from, until timestamp.TS) []change.Record
 
 func (r *reader) check(b Batch) {
 	limit := blockBytes
-	if r.Cursor.(*cursor).own != nil {
+	walk, plain := r.Cursor.(*cursor)
+	if !plain {
+		walk = r.Cursor.(*detour).walk
+	}
+	if walk.own != nil {
 		limit = wideBlocks * (blockBytes + log.FrameHeaderBytes)
 	}
 	if len(b.Changes) > limit && b.Changes.First().Size() != len(b.Changes) {

@@ -193,7 +193,7 @@ func (w *world) timeline() uint64 {
 }
 
 func (w *world) Ranges(context.Context, span.Span) ([]*pb.RangeState, error) {
-	return []*pb.RangeState{{Range: &pb.Range{}}, {Range: &pb.Range{Start: []byte("m")}}}, nil
+	return []*pb.RangeState{{Range: &pb.Range{End: []byte("m")}}, {Range: &pb.Range{Start: []byte("m")}}}, nil
 }
 
 func (w *world) tooOld(ts timestamp.TS) (err error) {
