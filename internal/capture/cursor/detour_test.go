@@ -70,6 +70,7 @@ func (o *outage) follow(req Request) *reader {
 
 // step waits briefly for one batch, and returns the reader to go on with.
 func (o *outage) step(r *reader) *reader {
+	o.must(o.shard.Seal()) // As a running shard does once a reader has found its spill damaged.
 	ctx, cancel := context.WithTimeout(o.t.Context(), 10*time.Millisecond)
 	defer cancel()
 	switch b, err := r.Next(ctx); {
