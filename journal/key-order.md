@@ -28,4 +28,5 @@ machine at a load average of 190:
 | The next 25 s, with the pending set over its budget | 16 ms | 84 ms |
 
 **Limit.** If capture has given up waiting changes that a cursor had not read (a full spill, or a restart), any key might
-have a version among them. That cursor sends nothing early until its checkpoint has passed them.
+have a version among them. That cursor sends nothing early until its checkpoint has passed them. If a range is stuck, it
+[goes on without that range](bugs/key-order-stopped-at-a-gap-or-a-megabyte.md).

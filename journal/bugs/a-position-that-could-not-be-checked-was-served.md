@@ -45,6 +45,14 @@ They now get evidence only about the feed's own keys. The node has checked the r
   a reader that merges shards writes its own.
 - A timeline that has been forgotten. A restored cluster must draw another id than the lost one did, so no bounded record can recognize every id.
 
+We tried the short way out of each. Both make their marked tests pass, and both were undone.
+
+- *Counting forbidden keys.* A consumer's made-up history then told it whether its guess of a secret value was right, in `TestAMadeUpHistoryCannotTestGuessesAboutForbiddenKeys`.
+  A real position and a guess are the same bytes, so whatever accepts the one confirms the other. Only a signature over the keys and the time could tell them apart. That needs a secret that all capture nodes share, and a new form of history in every client.
+- *Judging a forgotten timeline by its evidence alone.* Of 2,048 positions from a copy that had parted a minute earlier, and held an invoice that this cluster did not, 1,088 were served. None is now.
+  Evidence covers only the last seconds, and a position cannot say where its branch parted. Two branches begin with the same disks, and so with the same secrets, which leaves only their random ids to tell them apart.
+  Recognizing those takes some bits for each, however they are stored.
+
 `TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged`, `TestAPositionOfVeryLongPrefixesIsCheckedWithAnyOtherKeys`, `TestAPositionOfVeryLongBoundsIsCheckedWithAnyOtherKeys`, `TestBoundsOfAnyLengthNameExactlyTheirKeys` and `TestALoopOfRestartsForgetsOnlyItsOwnTimelines` show the fixes.
 `TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseLastChangesItMayNotCount` and `TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts` are expected to fail.
 
