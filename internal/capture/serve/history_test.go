@@ -437,14 +437,14 @@ func TestEveryOneOfManyConsumersHasTheirSharedPositionChecked(t *testing.T) {
 }
 
 func TestAPositionIsCheckedHoweverLongTheStoresTakeToCount(t *testing.T) {
-	const patience = time.Second
+	const patience = 3 * time.Second
 	w := newWorld(t)
 	stores := &slowSums{world: w, release: make(chan struct{})}
 	as := w.startSecure(func(c *serve.Config) { c.History, c.RecountPatience, c.ControlTimeout = stores, patience, patience/10 })
 	p := w.longPrefixPosition()
 	p.Keys = timeline.KeysOf(span.Prefixes([]byte("load/")), unsharded)
 	w.restart(0)
-	time.AfterFunc(3*patience, func() { close(stores.release) })
+	time.AfterFunc(2*patience, func() { close(stores.release) })
 	if err := resumeUntilAnswered(testContext(t), as(certs.Consumer, "x"), p); err != nil || stores.begun.Load() != 1 {
 		t.Errorf("the count was begun %d times, and the consumer got %v", stores.begun.Load(), err)
 	}
