@@ -23,13 +23,7 @@ Which locks are in the second half goes by when each holder took its latest. It 
 
 **Cost.** A crowded store refuses small transactions with a long time to live. Every store refuses one of over an hour. A writer that has gone can keep large transactions out for that hour.
 
-**Left.** The eviction still breaks the time to live of a primary whose secondary asked for far less. Without it, a writer that had gone could keep the reserve for an hour.
-That can also hit a secondary that came while there was room. Lasting locks always count first, and other leaders can give a store enough of those to fill the first half (`TestAStoreThatOtherLeadersOverfillSparesALockThatWasTakenWhileItHadRoom`).
-And a store does not know in which order the locks that it has loaded were taken.
-
-A writer that stays and keeps brief locks alive can still keep a store full. If it has any number of names, no fix is possible: each of its transactions looks like a new honest one, which the store
-must take and may not roll back, and memory is finite. One that works through the leaders of several of the store's ranges needs only one name. Counting the reserve by the store's own loans would stop that, but
-loans are forgotten at each split, move and restart, so nothing would bound the locks.
+**Left.** Three things, each of which has since been narrowed: [a writer that passes for many](one-host-stopped-the-writers-of-all-others.md), [the hour for which large transactions are kept out](old-locks-kept-large-transactions-out.md),
+and [the eviction](a-store-evicted-before-it-had-to.md), which breaks the time to live of a primary whose secondary asked for far less.
 
 **Tests.** `quota_test.go` in `internal/store/replica`, and on real processes `TestOneConnectionCannotUseUpAFullStoresReserve`.
-`TestAStoreThatMakesRoomHonoursThePrimaryOfABriefLockInItsReserve` and `TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers` are expected failures.

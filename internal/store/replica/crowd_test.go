@@ -198,9 +198,6 @@ func TestAClientThatEndsNothingHasNobodyShed(t *testing.T) {
 }
 
 func TestAClientThatEndsLittleHasNobodyShed(t *testing.T) {
-	if knownbug.Expected(t, "A writer that crowds the stores can have everybody's transactions shed") {
-		return
-	}
 	c := newRig(t, 3)
 	shares := c.hoard()
 	c.run(4 * time.Second)
@@ -212,4 +209,14 @@ func TestAClientThatEndsLittleHasNobodyShed(t *testing.T) {
 			shares[w] = open[2:]
 		}
 	})
+}
+
+// To the store this is a surge: the whole crowd is new, and most writers are refused.
+func TestAClientWhoseCrowdIsNewHasNobodyShed(t *testing.T) {
+	if knownbug.Expected(t, "A writer that crowds the stores can have everybody's transactions shed") {
+		return
+	}
+	c := newRig(t, 3)
+	c.hoard()
+	c.mustShedNobody(1, func() {})
 }

@@ -45,11 +45,12 @@ func (h *Host) settled(rangeID uint64) timestamp.TS {
 
 // makeRoom has transactions rolled back that overstay in the reserve of locks, if others have been refused for it.
 func (h *Host) makeRoom() {
-	holders := func() (all []*txn.Holder) {
-		h.each(func(r *replica) { all = append(all, r.table.Holders()...) })
-		return all
-	}
-	h.pusher.Evict(h.quota.Review(h.tableOf, holders, h.stamp, h.now))
+	h.pusher.Evict(h.quota.Review(h.tableOf, h.holders, h.stamp, h.now))
+}
+
+func (h *Host) holders() (all []*txn.Holder) {
+	h.each(func(r *replica) { all = append(all, r.table.Holders()...) })
+	return all
 }
 
 // locked reports whether any replica has a lock of the transaction that began at start.

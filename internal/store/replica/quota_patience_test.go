@@ -98,3 +98,48 @@ func TestAWriterThatPassedForManyKeepsASmallTransactionOfAnHourOutForAtMostEight
 		}
 	}
 }
+
+func TestAnHoursLocksKeepABriefLargeTransactionOutForAtMostSeventySeconds(t *testing.T) {
+	const limit = 1024
+	c := newRig(t, 3)
+	c.limitLocks(limit)
+	live, began := c.client().lock("k"), c.oracle
+	c.fillFrom(1, "a")
+	for c.lockFrom(honestOrigin, ordinaryTTL, "z", limit) == nil {
+		if c.run(time.Second); c.oracle.Sub(began) > 70*time.Second {
+			t.Fatal("it is still refused")
+		}
+	}
+	// That room is not for lasting locks, and to use it takes nothing from the reserve.
+	c.run(2 * upkeepInterval)
+	if c.lockFrom(1, longTTL, "a", 8) != nil {
+		t.Error("a large transaction that lasts was let in")
+	}
+	live.commit("k", c.now())
+}
+
+func TestTheRoomBesideOldLocksIsBoundedAndLeavesTheReserve(t *testing.T) {
+	const limit = 1024
+	c := newRig(t, 3)
+	c.limitLocks(limit)
+	for range 3 {
+		c.hog(greedy, 1, limit, 0)
+	}
+	var live []*client
+	for range 13 {
+		for _, keys := range []int{limit, 8} {
+			for tx := c.lockFrom(1, ordinaryTTL, "a", keys); tx != nil; tx = c.lockFrom(1, ordinaryTTL, "a", keys) {
+				live = append(live, tx)
+			}
+		}
+		for _, tx := range live {
+			tx.beat(longTTL)
+		}
+		if c.run(15 * time.Second); !c.putFrom(0, longTTL) || !c.putFrom(0, ordinaryTTL) {
+			t.Fatalf("a small transaction was refused beside %d locks", c.nodes[1].locks())
+		}
+	}
+	if held := c.nodes[1].locks(); held != 5*limit+limit/64 {
+		t.Errorf("the store holds %d locks", held)
+	}
+}

@@ -310,8 +310,10 @@ func TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers(t *testing.T) {
 	c := newRig(t, 3)
 	c.limitLocks(1024)
 	for range 10 {
-		c.fill(longTTL)
-		if c.fill(ordinaryTTL); c.tryPut("z") {
+		for origin := range txn.Origin(8) {
+			c.fillFrom(1+origin, "a")
+		}
+		if c.putFrom(honestOrigin, ordinaryTTL) {
 			return
 		}
 		c.run(time.Second)
@@ -336,10 +338,7 @@ func TestASmallTransactionDoesNotCostOneOfTheLargestItsLastPrewrite(t *testing.T
 // crowd uses up the reserve of a store whose limit is 1,024 keys, with brief secondaries of lasting
 // primaries, and has the store make room for ten seconds.
 func (c *rig) crowd(eachSecond func()) {
-	var hogs []*client
-	for i := range 512 {
-		hogs = append(hogs, c.client().lock(fmt.Sprint("primary", i)))
-	}
+	hogs := c.primaries()
 	c.fill(longTTL)
 	for i, tx := range hogs {
 		tx.ttl = time.Second
@@ -348,7 +347,10 @@ func (c *rig) crowd(eachSecond func()) {
 	if c.tryPut("y") {
 		c.Fatal("the reserve is not used up")
 	}
-	room := false
+	// Under this limit they are more than the store bears with, so it has to evict.
+	keys, room := &c.nodes[1].host.quota.Limit.Keys, false
+	*keys /= 4
+	defer func() { *keys *= 4 }()
 	for range 10 {
 		eachSecond()
 		c.run(time.Second)
@@ -439,9 +441,6 @@ func TestAStoreThatMakesRoomSparesALockThatWasTakenWhileItHadRoom(t *testing.T) 
 
 // A store that only follows cannot refuse lasting locks, so those can fill the first half of its reserve.
 func TestAStoreThatOtherLeadersOverfillSparesALockThatWasTakenWhileItHadRoom(t *testing.T) {
-	if knownbug.Expected(t, "A store whose reserve of locks is used up may not honour a primary's long time to live") {
-		return
-	}
 	c := newRig(t, 3)
 	c.split("m")
 	honest := c.client()
@@ -461,9 +460,6 @@ func TestAStoreThatOtherLeadersOverfillSparesALockThatWasTakenWhileItHadRoom(t *
 
 // The primary's store acknowledges a time to live of which the secondary's knows nothing.
 func TestAStoreThatMakesRoomHonoursThePrimaryOfABriefLockInItsReserve(t *testing.T) {
-	if knownbug.Expected(t, "A store whose reserve of locks is used up may not honour a primary's long time to live") {
-		return
-	}
 	c := newRig(t, 3)
 	c.split("m")
 	c.limitLocks(1024)
@@ -476,5 +472,62 @@ func TestAStoreThatMakesRoomHonoursThePrimaryOfABriefLockInItsReserve(t *testing
 		c.tryPut("y")
 		c.run(time.Second)
 	}
+	tx.commit("z", c.now())
+}
+
+// overstay has a writer that passes for many fill all the room that a store whose limit is 1,024 keys makes, again
+// and again, with brief secondaries of its lasting primaries. It fails unless there is room once that writer has gone.
+func (c *rig) overstay(hogs []*client) {
+	for round := range 4 {
+		for i, tx := range hogs[round*128:][:128] {
+			tx.ttl = time.Second
+			for k := range 4 {
+				c.call(tx.prewrite(fmt.Sprint("brief", round, "/", i, "/", k)))
+			}
+		}
+		c.tryPut("y")
+		c.run(8 * time.Second)
+		if held := c.nodes[1].locks(); held > 6*1024+512 {
+			c.Fatalf("the store holds %d locks", held)
+		}
+	}
+	c.awaitRoom("y", 2*upkeepInterval)
+}
+
+func (c *rig) primaries() (hogs []*client) {
+	for i := range 512 {
+		hogs = append(hogs, c.client().lock(fmt.Sprint("primary", i)))
+	}
+	return hogs
+}
+
+func TestAStoreThatMustEvictSparesALockThatWasTakenBeforeOtherLeadersOverfilledIt(t *testing.T) {
+	c := newRig(t, 3)
+	c.split("m")
+	honest := c.client()
+	honest.ttl = time.Second
+	honest.lock("z", "k").beat(time.Hour)
+	hogs := c.primaries()
+	for range 4 {
+		c.hog(0, 1, 1024, 0)
+	}
+	c.limitLocks(1024)
+	c.run(2 * upkeepInterval)
+	c.overstay(hogs)
+	honest.commit("z", c.now())
+}
+
+func TestAStoreThatMustEvictHonoursThePrimaryOfABriefLockInItsReserve(t *testing.T) {
+	if knownbug.Expected(t, "A store whose reserve of locks is used up may not honour a primary's long time to live") {
+		return
+	}
+	c := newRig(t, 3)
+	c.split("m")
+	c.limitLocks(1024)
+	tx, hogs := c.client().lock("z"), c.primaries()
+	c.fill(longTTL)
+	tx.ttl = time.Second
+	tx.lock("k")
+	c.overstay(hogs)
 	tx.commit("z", c.now())
 }

@@ -12,6 +12,22 @@ import (
 // writerSeed keeps clients from choosing names whose hashes collide.
 var writerSeed = maphash.MakeSeed()
 
+// A sender is all that a store knows of where a request came from.
+type sender struct {
+	writer txn.Writer
+	owner  txn.Owner
+	origin txn.Origin
+}
+
+func senderOf(conn net.Conn, caller string) sender {
+	return sender{writerOf(conn, caller), ownerOf(caller), originOf(conn)}
+}
+
+func originOf(conn net.Conn) txn.Origin {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // Addresses that have no host are one origin.
+	return txn.Origin(max(maphash.String(writerSeed, host), 1))
+}
+
 // writerOf tells writers apart by their certificate's name and their host, since TiKV's
 // Go client spreads a transaction over several connections. Without certificates,
 // nothing but the connection shows that two requests have one sender.

@@ -27,3 +27,12 @@ func TestWritersAreToldApartByCertificateAndHostOrElseByConnection(t *testing.T)
 		t.Error("without certificates, a writer is not a connection")
 	}
 }
+
+func TestAnOriginIsAHostWhateverTheConnectionAndCertificate(t *testing.T) {
+	from := func(host byte, port int, caller string) sender {
+		return senderOf(&connFrom{address: net.TCPAddr{IP: net.IPv4(10, 0, 0, host), Port: port}}, caller)
+	}
+	if first := from(1, 1, "").origin; first == 0 || first != from(1, 2, "billing").origin || first == from(2, 1, "").origin {
+		t.Error("an origin is not a host")
+	}
+}

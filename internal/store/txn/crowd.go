@@ -20,6 +20,9 @@ const (
 	shareMemory, fadeTime = 32, 200 * time.Millisecond
 	// A writer that has nothing open is forgotten after writerMemory, and its weight fades in about that time.
 	writerMemory = 2 * time.Second
+	// A transaction has settled in once it has been open for settleTime, which few are even in an overload,
+	// or for writerMemory if it is lasting.
+	settleTime = 10 * time.Second
 )
 
 var errCrowded = errors.New("the store has too many open transactions, and this writer has its share of them")
@@ -34,6 +37,8 @@ type Crowd struct {
 	// Open counts the holders in all the store's tables. The caller keeps it up to date.
 	Open int
 
+	// settled counts those that had settled in at the last call of Review, if there were many.
+	settled int
 	writers map[Writer]*share
 	now     time.Duration
 }
@@ -53,9 +58,23 @@ type opening struct {
 	ranges []uint64
 }
 
+func (q *Quota) crowdSize() int { return max(crowdedTxns, q.Limit.Keys/keysPerTxn) }
+
+// Review must be called every few seconds. holders is as for [Quota.Admit].
+func (c *Crowd) Review(q *Quota, holders func() []*Holder, fence timestamp.TS, now time.Duration) {
+	if c.settled = 0; c.Open < q.crowdSize()/2 {
+		return
+	}
+	for _, h := range holders() {
+		if age := now - h.since; age >= settleTime || age >= writerMemory && h.lasting(fence) {
+			c.settled++
+		}
+	}
+}
+
 // Admit is like [Quota.Admit].
 func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(rangeID uint64) *Table) *kvrpcpb.PrewriteResponse {
-	if w == 0 || t.Holds(e.start) || c.Open+len(q.inFlightOf) < max(crowdedTxns, q.Limit.Keys/keysPerTxn) {
+	if w == 0 || t.Holds(e.start) || c.Open+len(q.inFlightOf) < q.crowdSize() {
 		return nil
 	}
 	s := c.writers[w]
@@ -102,6 +121,8 @@ func (s *share) dropEnded(q *Quota, tableOf func(rangeID uint64) *Table) {
 // Tick returns the part of their prewrites that most writers are being refused. Each counts by the transactions
 // that it opens, since connections and refusals cost it nothing. One share more counts as refused nothing,
 // so that a client that only sits on its locks has nobody shed, even while no other writes.
+//
+// To shed new transactions does not thin a crowd that has settled in. So the part is zero unless the others make half a crowd.
 func (c *Crowd) Tick(q *Quota, now time.Duration, tableOf func(rangeID uint64) *Table) (refused float64) {
 	fade := func(in time.Duration) float64 { return float64(in) / float64(in+now-c.now) }
 	var shares []*share
@@ -115,7 +136,9 @@ func (c *Crowd) Tick(q *Quota, now time.Duration, tableOf func(rangeID uint64) *
 		s.dropEnded(q, tableOf)
 		return len(s.opened) == 0
 	})
-	c.now = now
+	if c.now = now; c.settled > 0 && c.Open-c.settled < q.crowdSize()/2 {
+		return 0
+	}
 	slices.SortFunc(shares, func(a, b *share) int { return cmp.Compare(b.refused, a.refused) })
 	var sum float64
 	for _, s := range shares {

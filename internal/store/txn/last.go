@@ -1,0 +1,82 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// One origin gets one part in originShare of the last reserve.
+	originShare = 8
+	// The loans that have been repaid are looked for at most once in recountInterval.
+	recountInterval = 100 * time.Millisecond
+	// A store that leads the locks of mostLimits transactions at the limit lends nothing from it. Loans are
+	// forgotten when their replica moves or the store restarts, so nothing else would bound their sum.
+	mostLimits = 12
+)
+
+// An Origin names the host from which a request came. Zero is one that is not known, and is lent nothing.
+type Origin uint64
+
+// A lastReserve is for the small transactions that the reserve has no room for.
+//
+// Connections cost a writer nothing, and through other leaders it can give a store any amount of locks. So
+// this one is shared out by origin, and only the store's own loans count against it.
+type lastReserve struct {
+	loans     []lastLoan
+	lent      Size
+	lentTo    map[Origin]Size
+	countedAt time.Duration
+}
+
+type lastLoan struct {
+	origin Origin
+	start  timestamp.TS
+	size   Size
+}
+
+func (r *lastReserve) fits(l lastLoan, limit Size) bool {
+	return r.lent.Plus(l.size).within(limit) && r.lentTo[l.origin].Plus(l.size).within(limit.scaled(1, originShare))
+}
+
+func (r *lastReserve) lend(l lastLoan) {
+	r.loans = append(r.loans, l)
+	r.count(l)
+}
+
+func (r *lastReserve) count(l lastLoan) {
+	if r.lentTo == nil {
+		r.lentTo = map[Origin]Size{}
+	}
+	r.lent, r.lentTo[l.origin] = r.lent.Plus(l.size), r.lentTo[l.origin].Plus(l.size)
+}
+
+// lastHasRoom reports whether the last reserve can make a loan.
+func (q *Quota) lastHasRoom(l lastLoan, now time.Duration, holders func() []*Holder) bool {
+	if l.origin == 0 || !q.led.within(q.Limit.scaled(mostLimits, 1)) {
+		return false
+	}
+	if !q.last.fits(l, q.Limit) && now-q.last.countedAt >= recountInterval {
+		q.recountLast(now, holders)
+	}
+	return q.last.fits(l, q.Limit)
+}
+
+// recountLast drops the loans of transactions that have no lock left in any range, so a split repays nothing.
+func (q *Quota) recountLast(now time.Duration, holders func() []*Holder) {
+	if len(q.last.loans) == 0 {
+		return
+	}
+	open := map[timestamp.TS]bool{}
+	for _, h := range holders() {
+		open[h.Start] = true
+	}
+	q.last = lastReserve{countedAt: now, loans: slices.DeleteFunc(q.last.loans, func(l lastLoan) bool {
+		return !open[l.start] && q.inFlightOf[l.start].Keys == 0
+	})}
+	for _, l := range q.last.loans {
+		q.last.count(l)
+	}
+}
