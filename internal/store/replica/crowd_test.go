@@ -201,6 +201,18 @@ func TestAClientThatEndsLittleHasNobodyShed(t *testing.T) {
 	c := newRig(t, 3)
 	shares := c.hoard()
 	c.run(4 * time.Second)
+	c.endLittle(shares)
+}
+
+func TestAClientThatEndsLittleHasNobodyShedThoughItsLocksDoNotLast(t *testing.T) {
+	c := newRig(t, 3)
+	shares := c.hoard()
+	c.oracle = c.oracle.Add(time.Hour - 50*time.Second)
+	c.run(13 * time.Second)
+	c.endLittle(shares)
+}
+
+func (c *rig) endLittle(shares [hoarders][]*client) {
 	c.mustShedNobody(1, func() {
 		for w, open := range shares {
 			for _, tx := range open[:2] {
