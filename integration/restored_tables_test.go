@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // TestRestoredTables puts backups into the tables that are there, as psql or pg_restore --data-only does.
@@ -72,6 +74,24 @@ func setBackWithItsMarks(t billingTrial) {
 	t.exec(t, `TRUNCATE marked_invoices`)
 	t.sync(0, "", "--resend", t.invoices)
 	t.expectExact(end)
+}
+
+func TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A PostgreSQL sink without `--history` may not notice that a table alone was set back") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "mirror")
+	start := func() *process { return t.startWithoutHistory("--until", t.lab.now(t).String()) }
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	start().expectExit(t, 0, "")
+	t.save("old", "invoices")
+	t.write(2, invoiceOf("300"))
+	t.write(3, invoiceOf("4000"))
+	t.write(3, "")
+	start().expectExit(t, 0, "")
+	t.putBack("old", "invoices")
+	start().expectExit(t, 1, "--resend")
 }
 
 // A restore goes from one table to the next. One that is still to come has all the marks of the older progress.

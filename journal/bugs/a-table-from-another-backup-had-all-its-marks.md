@@ -8,7 +8,9 @@
 
 **Cost.** After a restore, `TRUNCATE` or `VACUUM FULL`, each call for a state scans and hashes the table, until the next close. Totalling a million invoices then took 0.9 to 1.2 s, and 0.5 s before.
 
-**Limits.** A session that says `rangefeed.writing` and replaces rows by `DELETE` changes no file, and is trusted as before. A sink that closes no periods with a history has no sums, and so only its marks.
+**Limits.** A session that says `rangefeed.writing` and replaces rows by `DELETE` changes no file, and is trusted as before.
+
+**Still open.** A sink without `--history`, or with `--period 0`, has no sums, and so only its marks. `TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory` shows it.
 Sums for it would take a second lookup for each change, and refusing every new file would stop it after each `VACUUM FULL`; neither was built.
 
 **Test.** In `TestRestoredTables`: `NoMixtureOfTwoBackupsGivesAWrongState` and `RowsThatAreSetBackButHaveTheirMarksGiveNoState`.
