@@ -306,3 +306,46 @@ func TestInheritedLocksDoNotWaitForARotationBecauseTheirCallsAreSlow(t *testing.
 		t.Fatalf("%d locks have not been pushed", len(waiting))
 	}
 }
+
+// On a busy machine a call now and then takes a few ticks. Had the holders whose turn came meanwhile
+// to wait for the next rotation, two such calls would keep one of them waiting for three rotations.
+func TestAHolderDoesNotLoseItsTurnToASlowCall(t *testing.T) {
+	const holders, slowEvery, slowTicks = 95_000, 20, 6
+	r := newRig()
+	all := make([]held, holders)
+	for i := range all {
+		all[i] = r.lock(timestamp.TS(i+1), "a")
+	}
+	var oldest time.Duration
+	for calls := 1; r.now < 10*time.Second; calls++ {
+		call := r.nextCall(t)
+		if calls%slowEvery == 0 {
+			for range slowTicks {
+				r.tick()
+			}
+		}
+		if r.now > 2*time.Second {
+			for _, h := range all {
+				oldest = max(oldest, r.lag(h))
+			}
+		}
+		r.answer(call, txn.Status{MinCommit: r.fence})
+	}
+	if t.Logf("a lock trailed by %s", oldest); oldest > 1100*time.Millisecond {
+		t.Error("that is more than one rotation and one slow call")
+	}
+}
+
+func TestWhatWaitsForAStoreThatNeverAnswersIsBounded(t *testing.T) {
+	r := newRig()
+	h := r.lock(1, "z")
+	r.nextCall(t)
+	for range 1000 {
+		r.Hurry(h.Holder)
+		r.Evict([]txn.ID{h.ID})
+		r.tick()
+	}
+	if waiting := len(r.destinations[far].waiting); waiting > 10 {
+		t.Errorf("%d pushes wait, for one transaction", waiting)
+	}
+}
