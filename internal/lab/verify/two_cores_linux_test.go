@@ -7,13 +7,35 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestPromisesHoldUnderOverlappingFaultsOnTwoCores(t *testing.T) {
+	onTwoCores(t, TestPromisesHoldUnderOverlappingFaults)
+}
+
+// This is the writer that the small runs leave out.
+func TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores(t *testing.T) {
+	if knownbug.Expected(t, "On crowded cores the largest transactions hold the checkpoint too long") {
+		return
+	}
+	onTwoCores(t, func(t *testing.T) {
+		cfg := small(t, 1)
+		cfg.Duration, cfg.Faults, cfg.Hostile = time.Second, nil, []string{"largest"}
+		v, err := Run(t.Context(), cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		mustPass(t, v, "no-writer-holds")
+	})
+}
+
+func onTwoCores(t *testing.T, test func(*testing.T)) {
 	clustertest.Binary(t)
 	var all, two unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
@@ -27,7 +49,7 @@ func TestPromisesHoldUnderOverlappingFaultsOnTwoCores(t *testing.T) {
 	confine(t, &two)
 	defer confine(t, &all)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	TestPromisesHoldUnderOverlappingFaults(t)
+	test(t)
 }
 
 // confine keeps this process, and those that it starts, to some cores.
