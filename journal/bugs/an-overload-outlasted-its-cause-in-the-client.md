@@ -37,3 +37,7 @@ Having all stores hold one transaction's refusals equally long made no clear dif
 **Cost.** A refused `Commit` takes up to 10 s, unless its context ends first. `errors.Cause` of a deadline can be `context.Canceled`, though `errors.Is` still finds the deadline. A write that is on its way to an overloaded store when that is cut off from its peers is tried elsewhere after 10 s.
 
 **Tests.** `stores_test.go` and `deadline_test.go` in `client/kv`. The stock client's is an expected failure. `internal/lab/surge` repeats the whole case with `-carry -kv`. One of its tests demands the recovery, to 1,500 commits a second. Six runs on a busy machine ended at 2,141 to 3,493, but with three cores for the five writers, one in four ended at 1,283. Another stays marked, since the checkpoint got up to 1.9 s old, which is no margin. So is that of the stall.
+
+**Why that test can fail on a crowded machine.** Its last phase is no overload only if the three stores have their one core, and the writers theirs. With three cores for the writers, three runs ended at 2,681 to 3,252.
+With four busy processes on every core, only 1,700 of the 3,000 committed in the first second, before any surge. The backlog grew until nothing committed, and it did so with no surge at all, too.
+So the overload never ends there, and the test cannot see a recovery. It is unchanged, and `make test-integration` runs it with nothing beside it.

@@ -18,5 +18,4 @@ And an entry that carries the horizon no longer writes a record, which made ever
 **Tests.** `TestLocksBelowTheHorizonAreEndedThoughTheirRollbackRecordsAreSwept`, `TestAPrimaryThatWasGivenUpBelowTheHorizonIsNotLockedByALaterLeader`, `TestOnlyALeaderThatIsConfirmedAfterAHorizonTakesItsLocksToCommitAboveIt`, `TestInheritedLocksDoNotWaitForARotationBecauseTheirCallsAreSlow`,
 and on real processes `TestLocksThatTheHorizonOvertakesDoNotStopTheCheckpoint` and `TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon`.
 
-**Left.** While 95,000 such locks live, the checkpoint is about 0.8 s old, which is one rotation of their pushes. With four busy processes on each of the nodes' cores it got 2.0 to 2.7 s old in three runs of three, and so the test fails there.
-That is the known issue of [overloads on shared cores](nothing-bounded-the-open-transactions.md).
+**Left.** While 95,000 such locks live, the checkpoint is about 0.8 s old, which is one rotation of their pushes. On a busy machine it got much older, which was [a bug of its own](a-slow-call-cost-locks-their-turn.md).

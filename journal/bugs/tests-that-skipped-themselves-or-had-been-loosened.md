@@ -15,7 +15,9 @@
 **Cost.** About a minute of `make test` on two cores.
 
 **Left.** The writer `largest` still plays only in the longer runs. We put it back, and on two cores with two busy loops its ten consumers were 20 s behind, of which the machine
-accounted for 17: that is [the known issue](large-transactions-committed-together.md), and would fail the suite by chance. The overloaded subscriber keeps its slices of a second, [for the reasons given](the-overload-test-depended-on-its-seed.md).
+accounted for 17: that is [the known issue](large-transactions-committed-together.md), and would fail the suite by chance.
+On two idle cores it later failed in one of two runs, with consumers 15 s behind, and in three of three when it played alone.
+`TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores` in `make test-integration` shows that as an expected failure. The overloaded subscriber keeps its slices of a second, [for the reasons given](the-overload-test-depended-on-its-seed.md).
 
 ## Five more that had become weaker
 
