@@ -53,6 +53,7 @@ type intake struct {
 	buffered *bufio.Reader
 	stream   uint32 // Of the present frame,
 	left     int    // and how much of it gRPC has yet to read.
+	frames   frameCount
 
 	mu      sync.Mutex
 	fell    sync.Cond // Signalled when unread does.
@@ -97,11 +98,17 @@ func (in *intake) Read(p []byte) (int, error) {
 }
 
 func (in *intake) beginFrame() error {
+	if in.client.dropped.Load() {
+		return net.ErrClosed // What is left in the buffer would take no turns.
+	}
 	h, err := in.buffered.Peek(frameHeaderBytes)
 	if err != nil {
 		return err
 	}
 	frame := parseFrameHeader(h)
+	if c := in.client; c.countsFrames() && c.isClient() && in.frames.add(frame) {
+		in.door.turns.take(c.serving, turnBytes)
+	}
 	data := int(frame.Length)
 	in.stream, in.left = frame.StreamID, frameHeaderBytes+data
 	if frame.Type != http2.FrameData || data == 0 {

@@ -8,7 +8,7 @@ gRPC's setting up of calls, so refusing them would not have helped.
 **Fix.** Once clients together send a control node over 128 KiB a second, it lets in 4 KiB of their bytes for each core and round of the scheduler, over gRPC and HTTP alike.
 The rest wait in their sockets. Nodes and admins do not wait.
 
-**Cost.** In a flood, an honest client's connection waits its turn among the others. Below that rate nothing waits, if the node keeps up. Stores and capture nodes take no turns.
+**Cost.** In a flood, an honest client's connection waits its turn among the others. Below that rate nothing waits, if the node keeps up. Stores and capture nodes [now take turns too](floods-of-calls-and-frames-starved-stores-and-capture.md).
 
 **Tests.** `TestAFloodOfCallsWaitsInItsSockets` in `internal/node`. `internal/lab/surge` repeats the whole case with `-attack lookups`. With control on one core of a
 very busy machine, the checkpoint was 10.3 and 9.9 s old before, and 1.9 and 0.7 s after.

@@ -12,7 +12,7 @@ If over eight streams for each core are busy, two for each core decode 512 reque
 
 **Cost.** In an overload, a check of a transaction that has ended, or a repeated commit, can get `ServerIsBusy`.
 
-**Left.** Unary calls take no turns, and `ResolveLock` always counts as an ending. With three stores on two cores of a busy machine, the checkpoint's greatest age was:
+**Left.** `ResolveLock` always counts as an ending. Unary calls took no turns until [a later fix](floods-of-calls-and-frames-starved-stores-and-capture.md), and these figures are from before it. With three stores on two cores of a busy machine, the checkpoint's greatest age was:
 
 | Flood, on so many connections to each store | 8, in two runs | 32, in one |
 |---|---|---|
@@ -21,8 +21,8 @@ If over eight streams for each core are busy, two for each core decode 512 reque
 | `ResolveLock` of nothing (`-attack resolves`) | 1.4 and 1.6 s | 2.0 s |
 
 The unary calls on 32 connections are now `-attack unary`, and they can do far worse than that one run. In seven runs of a flood of 10 s, with other work on the machine's other cores, the checkpoint's greatest age was
-3.1, 3.7, 6.4, 8.3, 9.2, 10.5 and 11.0 s. Between 69 and 405 of 500 honest transactions a second committed, and three of the runs had 40 to 175 elections. The checkpoint caught up after each. We have not run a longer flood, or tried a fix.
+3.1, 3.7, 6.4, 8.3, 9.2, 10.5 and 11.0 s. Between 69 and 405 of 500 honest transactions a second committed, and three of the runs had 40 to 175 elections. The checkpoint caught up after each.
 
 We tried counting a `ResolveLock` that names no lock as a read. That gave 0.9 and 1.0 s on 8 connections, but 2.2 and 2.7 s on 32, with a third fewer honest commits, so we undid it.
 
-**Tests.** `TestRequestsThatEndNoLockDoNotComeBeforeTheCommitsOfOthers`, `TestOnlyManyBusyStreamsTakeTurns`, and on real processes the status checks of `internal/lab/surge`. Its row "unary calls" is marked as expected to fail.
+**Tests.** `TestRequestsThatEndNoLockDoNotComeBeforeTheCommitsOfOthers`, `TestOnlyManyBusyStreamsTakeTurns`, and on real processes the status checks of `internal/lab/surge`.

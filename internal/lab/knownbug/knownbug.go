@@ -61,6 +61,17 @@ func Expected(t *testing.T, issue string) (ran bool) {
 	return true
 }
 
+// Excuse reports a failure that a known issue explains, for a test that also checks what the issue
+// does not excuse, and so cannot be marked as a whole. With no issue, the test fails.
+func Excuse(t testing.TB, issue, failure string) {
+	t.Helper()
+	if issue == "" || os.Getenv(unmarked) == "fail" {
+		t.Error(failure)
+		return
+	}
+	t.Logf("failed as expected, by the known issue %q:\n%s", issue, failure[:min(len(failure), maxShownBytes)])
+}
+
 // only returns the pattern that selects the named test and nothing beside it.
 func only(name string) string {
 	levels := strings.Split(name, "/")

@@ -48,8 +48,16 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 		{"a stall of every store", "After a stall of every store, TiKV's Go client can be slow to calm", 1, 95, "-writers 5 -phases 1s=3000,8s=3000,20s=3000 -carry -fault stall-all -allowed 1m"},
 	}
 	waves := slices.Collect(slices.Chunk(overloads, max(runtime.NumCPU()/coresEach, 1)))
-	// This one is alone and last, so that its calls cannot disturb a row that has no mark.
-	waves = append(waves, []overload{{"unary calls", slowCheckpoint, 2, 50, "-writers 1 -phases 1s=500,10s=500,3s=500 -attack unary -conns 32"}})
+	// These are alone and last, so that their calls cannot disturb another row.
+	const cheap = "-writers 1 -phases 1s=500,10s=500,3s=500 -conns 32 -attack "
+	for _, o := range []overload{
+		// The stores share their cores and write all that they can, which leaves little of the two seconds.
+		{"unary calls", slowCheckpoint, 2, 50, cheap + "unary"},
+		{"calls that are reset", "", 2, 50, cheap + "resets"},
+		{"pings of a capture node", "", 2, 50, cheap + "pings -aim capture"},
+	} {
+		waves = append(waves, []overload{o})
+	}
 	for i, together := range waves {
 		t.Run(strconv.Itoa(i), func(t *testing.T) {
 			for place, o := range together {
@@ -67,9 +75,6 @@ func (o overload) run(t *testing.T, first int) {
 	if runtime.NumCPU() < coresEach { // The nodes then share their cores with the flood.
 		o.issue = cmp.Or(o.issue, slowCheckpoint)
 	}
-	if o.issue != "" && knownbug.Expected(t, o.issue) {
-		return
-	}
 	core := func(n int) int { return min(first+n, runtime.NumCPU()-1) }
 	cores := fmt.Sprintf("%d-%d/%d/%d-%d", core(0), core(o.storeCores-1), core(o.storeCores), core(o.storeCores+1), core(coresEach-1))
 	surge := filepath.Join(t.TempDir(), "surge")
@@ -77,12 +82,57 @@ func (o overload) run(t *testing.T, first int) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	args := append([]string{"-quiet", "-binary", clustertest.Binary(t), "-cores", cores}, strings.Fields(o.args)...)
-	out, err := exec.CommandContext(t.Context(), surge, args...).CombinedOutput()
-	rates := lastPhase.FindStringSubmatch(string(out))
-	if err != nil || rates == nil {
-		t.Fatalf("%v\n%s", err, out)
+	cmd := exec.CommandContext(t.Context(), surge, args...)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		out = fmt.Appendln(out, err)
 	}
-	if offered, committed := must(strconv.Atoi(rates[1])), must(strconv.Atoi(rates[2])); 100*committed < o.percent*offered {
-		t.Errorf("the overload has outlasted its cause:\n%s", out)
+	o.judge(t, cmd.ProcessState.ExitCode(), string(out))
+}
+
+// judge lets o's issue excuse a late checkpoint or too few commits, and nothing else.
+func (o overload) judge(t testing.TB, exitCode int, out string) {
+	rates := lastPhase.FindStringSubmatch(out)
+	switch {
+	case exitCode != 0 && exitCode != exitOnlyLate, rates == nil:
+		t.Error(out)
+	case exitCode == exitOnlyLate:
+		knownbug.Excuse(t, o.issue, out)
+	case 100*must(strconv.Atoi(rates[2])) < o.percent*must(strconv.Atoi(rates[1])):
+		knownbug.Excuse(t, o.issue, "the overload has outlasted its cause:\n"+out)
+	default:
+		t.Log(out)
+	}
+}
+
+// A verdict notes a failure in place of failing.
+type verdict struct {
+	testing.TB
+	failed bool
+}
+
+func (v *verdict) Error(...any) { v.failed = true }
+
+func TestAKnownIssueExcusesOnlyTimeAndProgress(t *testing.T) {
+	t.Setenv("RANGEFEED_KNOWN_BUGS", "")
+	const calm, stuck = "[500/s: 500/s, last 5 s 500/s, age 60 ms] elections", "[500/s: 0/s, last 5 s 0/s, age 60 ms] elections"
+	for _, c := range []struct {
+		issue    string
+		exitCode int
+		out      string
+		fails    bool
+	}{
+		{"", 0, calm, false},
+		{"", exitOnlyLate, calm, true},
+		{"", 0, stuck, true},
+		{slowCheckpoint, exitOnlyLate, calm, false},
+		{slowCheckpoint, 0, stuck, false},
+		{slowCheckpoint, exitWrong, calm, true},
+		{slowCheckpoint, 2, "panic", true},
+	} {
+		v := &verdict{TB: t}
+		if (overload{issue: c.issue, percent: 50}).judge(v, c.exitCode, c.out); v.failed != c.fails {
+			t.Errorf("%+v: failed is %t", c, v.failed)
+		}
 	}
 }

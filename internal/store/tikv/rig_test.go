@@ -34,6 +34,7 @@ type store struct {
 	keep    func(*replica.Request) bool // Requests that it leaves unanswered.
 	stuck   chan struct{}               // If set, no read runs until it is closed.
 	reading func(*replica.Request)      // If set, it is called as each read begins.
+	slow    chan struct{}               // If set, the loop does not come round until it is closed.
 	stopped chan struct{}
 
 	submitted, views gauge
@@ -68,6 +69,12 @@ func (s *store) ID() uint64               { return 1 }
 func (s *store) Stopped() <-chan struct{} { return s.stopped }
 
 func (s *store) Timelines() timeline.Chain { return timeline.Chain{{Id: 5}, {Id: 6}} }
+
+func (s *store) AwaitTurn() {
+	if s.slow != nil {
+		<-s.slow
+	}
+}
 
 func (s *store) Read(read func()) {
 	go func() {

@@ -1,28 +1,37 @@
 package tikv
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
 )
 
 const (
-	// A turn is for so many requests, and so many streams for each core have one in a round.
-	turnRequests, turnsPerCore = 512, 2
+	// A turn is for so many requests, and so many streams for each core have one in a turn of the loop.
+	turnRequests, turnsPerCore = 512, 1
 	// A stream is busy if it has needed a turn in this busyPeriod or the last. Up to streamsPerCore take none.
 	busyPeriod, streamsPerCore = time.Second, 8
+	// With over calmStreams open, so many for each core go on to reply in a round of the scheduler.
+	calmStreams, repliesPerCore = 256, 4
 )
 
-// turns keep many busy streams from taking the loop's time.
+// turns keep many streams from taking the loop's time.
 //
 // Go has no priorities, and a goroutine that has requests to decode runs for 10 ms at a time. Behind
-// a hundred of those the loop would run once a second, and so would every step of a push. So if many
-// streams are busy, only a few decode in each round of the scheduler, and only turnRequests each.
+// a hundred of those the loop would run once a second, and so would every step of a push. And the loop must
+// queue or refuse all that they decode. So if many streams are busy, only a few decode for each turn of
+// the loop, and only turnRequests each. The slower the loop is, the less it is then given.
 //
 // A few streams are never held back. The commits that end an overload are on them, behind its prewrites.
+//
+// One turn of the loop can also answer thousands of unary calls, each of which has a goroutine. Those
+// would all run before its next turn, and it would wait among them for the ledger. So they take turns too.
 type turns struct {
-	places chan struct{}
-	calm   int // How many streams may be busy before they take turns.
+	places    chan struct{}
+	awaitLoop func()
+	calm      int // How many streams may be busy before they take turns.
+	replying  chan struct{}
 
 	mu           sync.Mutex
 	period       int64
@@ -35,20 +44,38 @@ type turn struct {
 	period   int64 // In which it last began.
 }
 
-func newTurns(cores int) *turns {
-	return &turns{places: make(chan struct{}, turnsPerCore*cores), calm: streamsPerCore * cores}
+// firstTurn is partly used, or streams that each brought a little less than a turn's worth would never wait.
+func firstTurn() turn { return turn{requests: rand.N(turnRequests)} }
+
+func newTurns(cores int, awaitLoop func()) *turns {
+	return &turns{
+		places: make(chan struct{}, turnsPerCore*cores), awaitLoop: awaitLoop, calm: streamsPerCore * cores,
+		replying: make(chan struct{}, repliesPerCore*cores),
+	}
 }
 
-// take is called before each request of a stream. It holds a place only while it waits for a core, and never while it waits for the client.
-func (ts *turns) take(t *turn, began time.Time) {
+// due is called before each request of a stream, and reports whether the stream must first take a turn.
+func (ts *turns) due(t *turn, began time.Time) bool {
 	if t.requests++; t.requests < turnRequests {
-		return
+		return false
 	}
-	if t.requests = 0; ts.crowded(t, time.Since(began)) {
-		ts.places <- struct{}{}
-		runtime.Gosched()
-		<-ts.places
-	}
+	t.requests = 0
+	return ts.crowded(t, time.Since(began))
+}
+
+// take holds a place only while it waits for the loop and a core, and never while it waits for the client.
+func (ts *turns) take() {
+	ts.places <- struct{}{}
+	ts.awaitLoop()
+	runtime.Gosched() // Or the loop and the streams would wake each other, ahead of all else.
+	<-ts.places
+}
+
+// takeToReply holds a place only while it waits for a core.
+func (ts *turns) takeToReply() {
+	ts.replying <- struct{}{}
+	runtime.Gosched()
+	<-ts.replying
 }
 
 func (ts *turns) crowded(t *turn, now time.Duration) bool {

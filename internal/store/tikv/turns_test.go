@@ -1,14 +1,20 @@
 package tikv
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
 
 func TestOnlyManyBusyStreamsTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ts, began := newTurns(1), time.Now()
+		ts, began := newTurns(1, func() {}), time.Now()
 		// waits decodes a turn's worth on each stream while every place is taken, and counts the streams that then wait.
 		waits := func(streams []turn) int {
 			for range turnsPerCore {
@@ -18,7 +24,9 @@ func TestOnlyManyBusyStreamsTakeTurns(t *testing.T) {
 			for i := range streams {
 				go func() {
 					for range turnRequests {
-						ts.take(&streams[i], began)
+						if ts.due(&streams[i], began) {
+							ts.take()
+						}
 					}
 					done <- struct{}{}
 				}()
@@ -47,4 +55,74 @@ func TestOnlyManyBusyStreamsTakeTurns(t *testing.T) {
 			t.Fatal("a stream waits after the flood")
 		}
 	})
+}
+
+// Each stream has less than a turn's worth, and there are many.
+func TestAFloodWaitsForASlowLoopAndIsNotBlamedForThat(t *testing.T) {
+	const streams, requests = 64, turnRequests - 1
+	s := newStore()
+	s.slow, s.limits.Stall, s.limits.PressedStall = make(chan struct{}), time.Second, time.Second
+	s.silent, s.limits.Of[beginnings] = true, Limit{1 << 30, 1 << 30}
+	c := s.client(t)
+	turns := s.server.ledgerOf(s).turns
+	turns.mu.Lock()
+	turns.calm = 0
+	turns.mu.Unlock()
+	for range streams {
+		send(t, c, times(requests, &kvrpcpb.GetRequest{Key: k, Version: 20}))
+	}
+	time.Sleep(2 * s.limits.Stall)
+	if n := s.submitted.Load(); n > streams*requests/4 {
+		t.Errorf("%d of %d requests were submitted in one turn of the loop", n, streams*requests)
+	}
+	close(s.slow)
+	if s.refused(stalled) > 0 {
+		t.Fatal("the client was cut off for the store's own wait")
+	}
+	await(t, func() bool { return s.submitted.Load() == streams*requests })
+}
+
+func TestManyCallsThatAreAnsweredAtOnceTakeTurnsToReply(t *testing.T) {
+	const calls = 4 * calmStreams
+	s := newStore()
+	kept := make(chan *replica.Request, calls)
+	s.keep = func(req *replica.Request) bool {
+		if len(req.Command.Keys) > 0 {
+			kept <- req
+		}
+		return len(req.Command.Keys) > 0
+	}
+	c := s.client(t)
+	var replied atomic.Int64
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for range calls {
+		wg.Go(func() {
+			if _, err := c.KvGet(t.Context(), &kvrpcpb.GetRequest{Key: k, Version: 20}); err != nil {
+				t.Error(err)
+			}
+			replied.Add(1)
+		})
+	}
+	await(t, func() bool { return len(kept) == calls })
+	time.Sleep(100 * time.Millisecond) // For the last handlers to begin to wait.
+
+	places := s.server.ledgerOf(s).turns.replying
+	for range cap(places) {
+		places <- struct{}{}
+	}
+	for range calls {
+		(<-kept).Done(&kvrpcpb.GetResponse{}, nil)
+	}
+	// The only stream of a connection does not wait behind them.
+	if _, err := send(t, s.client(t), times(1, &kvrpcpb.ScanRequest{Limit: 1, Version: 20})).Recv(); err != nil {
+		t.Error(err)
+	}
+	time.Sleep(300 * time.Millisecond)
+	if n := replied.Load(); n > calls/2 {
+		t.Errorf("%d of %d calls replied in one round", n, calls)
+	}
+	for range cap(places) {
+		<-places
+	}
 }

@@ -1,0 +1,170 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// stopRounds has whoever needs a turn wait, as if the scheduler's round took for ever.
+func stopRounds(t *testing.T, n *Node) (resume func()) {
+	turns, all := n.door.turns, int64(roundBytes*runtime.GOMAXPROCS(0))
+	turns.calm.rate.SetBurst(0)
+	if err := turns.round.Acquire(t.Context(), all); err != nil {
+		t.Fatal(err)
+	}
+	return func() { turns.round.Release(all) }
+}
+
+// expectWait fails unless await, which reads c, returns only after resume.
+func expectWait(t *testing.T, c net.Conn, resume func(), await func() error) {
+	t.Helper()
+	_ = c.SetReadDeadline(time.Now().Add(300 * time.Millisecond))
+	if err := await(); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the node did not wait for a turn: %v", err)
+	}
+	resume()
+	_ = c.SetReadDeadline(time.Now().Add(time.Minute))
+	if err := await(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEveryKindOfFloodTakesTurnsOnEveryNode(t *testing.T) {
+	const frames = 2 * turnBytes / anyFrameBytes
+	floods := map[string]func(*rawPeer){
+		"calls":    func(p *rawPeer) { p.send(p.open(healthCheck), nil, true) },
+		"refusals": func(p *rawPeer) { p.open("/no.such/Method") },
+		"resets":   func(p *rawPeer) { _ = p.WriteRSTStream(p.open(healthCheck), http2.ErrCodeCancel) },
+		"pings":    func(p *rawPeer) { _ = p.WritePing(true, [8]byte{}) },
+		"settings": func(p *rawPeer) { _ = p.WriteSettings() },
+	}
+	for _, role := range []string{"control", "store", "capture"} {
+		for name, write := range floods {
+			t.Run(role+"/"+name, func(t *testing.T) {
+				n := start(t, Config{Role: role})
+				resume := stopRounds(t, n)
+				p := dialRaw(t, n)
+				for range frames {
+					write(p)
+				}
+				last := p.open(healthCheck)
+				p.send(last, nil, true)
+				if err := p.flush(); err != nil {
+					t.Fatal(err)
+				}
+				expectWait(t, p.conn, resume, func() error {
+					for {
+						if h, err := p.awaitHeaders(); err != nil || h.StreamID == last {
+							return err
+						}
+					}
+				})
+			})
+		}
+		t.Run(role+"/HTTP", func(t *testing.T) {
+			n := start(t, Config{Role: role})
+			resume := stopRounds(t, n)
+			c := connect(t, n)
+			fmt.Fprint(c, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			expectWait(t, c, resume, func() error {
+				_, err := c.Read(make([]byte, 1))
+				return err
+			})
+		})
+	}
+}
+
+func TestAnHTTPRequestTakesAWholeTurnHoweverShort(t *testing.T) {
+	n := start(t, Config{})
+	stopRounds(t, n)
+	n.door.turns.round.Release(turnBytes - 1)
+	c := connect(t, n)
+	fmt.Fprint(c, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	expectWait(t, c, func() { n.door.turns.round.Release(1) }, func() error {
+		_, err := c.Read(make([]byte, 1))
+		return err
+	})
+}
+
+// Each call's headers are charged 8 KiB from the moment that they are read.
+func TestCallsThatWaitForATurnAreNotReadAndDoNotOutliveTheirConnection(t *testing.T) {
+	const calls = 1000
+	n := start(t, Config{})
+	resume := stopRounds(t, n)
+	p := dialRaw(t, n)
+	for range calls {
+		p.send(p.open(healthCheck), nil, true)
+	}
+	if err := p.flush(); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "a call waits for its turn", func() bool { return !n.door.turns.round.TryAcquire(0) })
+	if bytes := n.door.clientBytes.Load(); bytes > calls*refusalBytes/4 {
+		t.Errorf("the client is charged %d bytes", bytes)
+	}
+	c := n.door.clients()[0]
+	n.door.drop(c, "the test says so")
+	if err := c.intake.beginFrame(); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("a dropped connection has yet another frame: %v", err)
+	}
+	resume()
+}
+
+// TiKV's Go client sends all of a connection's requests on one call, and its commits must not wait.
+func TestAStoreCountsLittleForFurtherRequestsOfOneCall(t *testing.T) {
+	turns := func(calls uint32) (n int) {
+		var count frameCount
+		for i := range uint32(1024) {
+			if count.add(http2.FrameHeader{Type: http2.FrameData, StreamID: 1 + i%calls*2, Length: 16 << 10}) {
+				n++
+			}
+		}
+		return n
+	}
+	if one, two := turns(1), turns(2); one > 10 || two != 1024 {
+		t.Errorf("1,024 full frames take %d turns on one call, and %d on two", one, two)
+	}
+}
+
+// A backlogged listener has connections waiting, none of which says anything.
+type backlogged struct {
+	net.Listener
+	left, accepted atomic.Int64
+}
+
+func (b *backlogged) Accept() (net.Conn, error) {
+	if b.left.Add(-1) < 0 {
+		return nil, net.ErrClosed
+	}
+	b.accepted.Add(1)
+	ours, theirs := net.Pipe()
+	return ours, theirs.Close()
+}
+
+func TestAFloodOfConnectionsLetsOtherGoroutinesRun(t *testing.T) {
+	// The scheduler can run a goroutine several times before another.
+	const conns, most = 1000, 25 * roundConns
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var listener backlogged
+	listener.left.Store(conns)
+	n := &Node{listener: &listener, door: newDoor(Limits{}), Log: slog.New(slog.DiscardHandler)}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { n.accept(t.Context(), nil, nil) })
+	for done := false; !done; runtime.Gosched() {
+		done = listener.left.Load() < 0
+		if accepted := listener.accepted.Swap(0); accepted > most {
+			t.Errorf("%d connections were accepted between two turns of another goroutine", accepted)
+		}
+	}
+}
