@@ -22,7 +22,11 @@ Before the fix the range had another leader at the end of three of the four runs
 
 **Cost.** Between 11% and 38% fewer scans finished in these runs, in which the store now did its other work. A read also makes two small allocations, and one more for each further key.
 
-**Not fixed.** A short read still waits for one of the 32 goroutines. Behind 64 scans, a `Get` took up to 7 s, before and after.
+**Short reads.** Those still waited for one of the 32 goroutines. Behind 64 scans, a `Get` took up to 7 s, before and after. So reads of up to 64 keys now have 32 goroutines of their own.
+The cost is that twice as many reads may run at once. The limits on their views and replies are as they were.
+
+**Not fixed.** A short scan still waits for long ones, since nothing in a request tells them apart. A scan would have to give up its goroutine part of the way, and thousands could then hold iterators that nobody is charged for.
+Scans that wait also hold views, so over 8,192 of them, or 1,024 on a `Get`'s own connection, still make it wait.
 One move of the engine over collected garbage cannot give way. We have not measured many of those at once.
 
-**Tests.** `TestALongScanLetsOtherGoroutinesRun` in `internal/store/txn`. `TestAShortReadDoesNotWaitForLongScans` is expected to fail.
+**Tests.** `TestALongScanLetsOtherGoroutinesRun` in `internal/store/txn`. `TestAShortReadDoesNotWaitForLongScans` in `internal/store/tikv`, where `TestAShortScanDoesNotWaitForLongScans` is expected to fail.

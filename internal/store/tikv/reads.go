@@ -13,7 +13,25 @@ const (
 	hopelessWaiters = 16
 	// maxGuessBytes bounds the room that is set aside for a reply of unknown size.
 	maxGuessBytes = 8 << 20
+	// maxShortKeys is the most keys that a short read names.
+	maxShortKeys = 64
 )
+
+// A lane has readers of its own, so that reads of a few keys never wait for those that may take seconds.
+type lane int
+
+const (
+	short lane = iota
+	long       // Any scan is, since its limit does not bound the rows that it must pass over.
+	lanes
+)
+
+func laneOf(c *txn.Command) lane {
+	if len(c.Keys) == 0 || len(c.Keys) > maxShortKeys {
+		return long
+	}
+	return short
+}
 
 // readQueues let connections take turns, both for room and for goroutines.
 type readQueues struct {
@@ -23,15 +41,15 @@ type readQueues struct {
 	// reply. No other large reply is given any meanwhile, or it might wait for ever.
 	starved bool
 	// runnable lists the accounts that have reads waiting for a goroutine.
-	runnable []*account
-	readers  int
+	runnable [lanes][]*account
+	readers  [lanes]int
 }
 
 // accountReads are one connection's reads that are not running.
 type accountReads struct {
-	waiting []*pending // For room. They hold no view of the engine.
-	queued  []*pending // For a goroutine. They wait only for other reads, never for a client.
-	readers int
+	waiting []*pending        // For room. They hold no view of the engine.
+	queued  [lanes][]*pending // For a goroutine. They wait only for other reads, never for a client.
+	readers [lanes]int
 	// guessBytes is the size of a recent large reply. It decays as small ones follow.
 	guessBytes int
 }
@@ -53,26 +71,27 @@ func (p *pending) queueRead(bytes int, read func(txn.Room)) {
 		return
 	}
 	p.read = read
-	if len(a.queued) == 0 {
-		l.runnable = append(l.runnable, a)
+	in := laneOf(&p.call.command)
+	if len(a.queued[in]) == 0 {
+		l.runnable[in] = append(l.runnable[in], a)
 	}
-	a.queued = append(a.queued, p)
-	start := l.readers < l.Limits.Readers.Store && a.readers < l.Limits.Readers.Connection
+	a.queued[in] = append(a.queued[in], p)
+	start := l.readers[in] < l.Limits.Readers.Store && a.readers[in] < l.Limits.Readers.Connection
 	var first *pending
 	if start {
-		first = l.nextRead()
-		l.readers++
+		first = l.nextRead(in)
+		l.readers[in]++
 	}
 	l.unlock()
 	if start {
-		l.store.Read(func() { l.runReads(first) })
+		l.store.Read(func() { l.runReads(in, first) })
 	}
 }
 
 func noRoom(int) bool { return false }
 
-// runReads runs p, and then other reads for as long as any may run.
-func (l *ledger) runReads(p *pending) {
+// runReads runs p, and then other reads of its lane for as long as any may run.
+func (l *ledger) runReads(in lane, p *pending) {
 	for p != nil {
 		a, read, room := p.stream.account, p.read, txn.Room(p.grow)
 		if p.hopeless {
@@ -81,10 +100,10 @@ func (l *ledger) runReads(p *pending) {
 		p.read = nil
 		read(room)
 		l.mu.Lock()
-		a.readers--
-		p = l.nextRead()
+		a.readers[in]--
+		p = l.nextRead(in)
 		if p == nil {
-			l.readers--
+			l.readers[in]--
 		}
 		l.unlock()
 	}
@@ -92,17 +111,17 @@ func (l *ledger) runReads(p *pending) {
 
 // nextRead takes a read from the first connection that may run another, and
 // sends that connection to the back. It returns nil if there is none.
-func (l *ledger) nextRead() *pending {
-	i := slices.IndexFunc(l.runnable, func(a *account) bool { return a.readers < l.Limits.Readers.Connection })
+func (l *ledger) nextRead(in lane) *pending {
+	i := slices.IndexFunc(l.runnable[in], func(a *account) bool { return a.readers[in] < l.Limits.Readers.Connection })
 	if i < 0 {
 		return nil
 	}
-	a := l.runnable[i]
-	p := pop(&a.queued)
-	a.readers++
-	l.runnable = slices.Delete(l.runnable, i, i+1)
-	if len(a.queued) > 0 {
-		l.runnable = append(l.runnable, a)
+	a := l.runnable[in][i]
+	p := pop(&a.queued[in])
+	a.readers[in]++
+	l.runnable[in] = slices.Delete(l.runnable[in], i, i+1)
+	if len(a.queued[in]) > 0 {
+		l.runnable[in] = append(l.runnable[in], a)
 	}
 	p.hopeless = p.stream.closed || !p.woken && len(a.waiting) >= hopelessWaiters
 	return p
