@@ -22,7 +22,7 @@ This is the checkpoint's greatest age in `internal/lab/surge`, with three stores
 
 | `-attack`, on 32 connections to each node | Before, s | After, s | On 1,000 connections, after |
 |---|---|---|---|
-| `unary` | 3.1 to 11.0 | 1.0 to 1.7, in UNARYRUNS runs | 1.6 on 500, 1.5 on 2,000 |
+| `unary` | 3.1 to 11.0 | 1.0 to 1.7, in seven runs | 1.6 on 500, 1.5 on 2,000 |
 | `status`, in batches | 3.8 | 1.1 | **2.0** on 500 |
 | `health` | 7.0 | 0.3 | 0.6 |
 | `refused` | 7.0 | 0.3 | |
