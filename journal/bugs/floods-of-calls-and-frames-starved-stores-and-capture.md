@@ -15,7 +15,7 @@ at a store or at a capture node: health checks, calls of no method, calls that a
 - Clients [take turns](../../internal/node/turns.go) on every node, and an HTTP request takes a whole turn. A store counts frames in place of bytes: 1 KiB and its length for one that is for another call than the last,
   and next to nothing for more requests on the same stream. So TiKV's Go client, which has one stream on each connection, seldom waits. A store reads only 2 KiB beyond the present frame.
 - With over 256 calls open on a store, [four for each core](../../internal/store/tikv/turns.go) go on to reply in a round. A connection's only stream does not wait.
-- A busy stream's turn now lasts until the loop has come round, and there is one for each core where there were two. A connection has one stream in that line at a time, and the wait does not count as the client's stall.
+- A busy stream's turn now lasts until the loop and then the scheduler have come round, and there is one for each core where there were two. A connection has one stream in that line at a time, and the wait does not count as the client's stall.
 - A node accepts four connections in a round.
 
 This is the checkpoint's greatest age in `internal/lab/surge`, with three stores on two cores, and control and capture on a third. The machine's other cores were busy. Floods lasted 6 to 10 s, and most figures are of one run.
@@ -43,6 +43,7 @@ This is the checkpoint's greatest age in `internal/lab/surge`, with three stores
 | Commits a second of 8,000 offered by TiKV's Go client, with three stores on one core | 2,434 and 2,085 | 2,679 and 2,385 |
 
 **Failed attempts.** Turns at the sockets alone left unary calls at 2.0 to 3.8 s. With turns to reply too, but four calls in a turn where there are now two, one run of three had 4.4 s and 135 elections. We did not find out why.
+Turns that waited only for the loop did harm to stores with one core each: checks of status in batches gave 1.6 to 2.3 s, where they had given 0.6 to 1.2. With the scheduler's round too they give 0.8.
 While a store read 32 KiB at a time, the calls that waited in its buffers were charged, so 1,000 connections were dropped again and again. What each had left in its buffer then took no turns, and the age was 12 s.
 
 **Left.** Floods that write still use up the stores' cores, so locks are pushed, and the age is over a second. On shared cores the row "unary calls" therefore keeps its mark.

@@ -1,6 +1,7 @@
 package tikv
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -124,5 +125,26 @@ func TestManyCallsThatAreAnsweredAtOnceTakeTurnsToReply(t *testing.T) {
 	}
 	for range cap(places) {
 		<-places
+	}
+}
+
+func TestTurnsLetOtherGoroutinesRunHoweverQuickTheLoop(t *testing.T) {
+	// The scheduler can run a goroutine several times before another.
+	const turns, most = 1000, 25
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var taken atomic.Int64
+	var finished atomic.Bool
+	ts := newTurns(1, func() { taken.Add(1) })
+	go func() {
+		defer finished.Store(true)
+		for range turns {
+			ts.take()
+		}
+	}()
+	for done := false; !done; runtime.Gosched() {
+		done = finished.Load()
+		if n := taken.Swap(0); n > most {
+			t.Errorf("%d turns were taken between two of another goroutine", n)
+		}
 	}
 }
