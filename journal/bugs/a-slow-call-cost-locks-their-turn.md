@@ -19,3 +19,5 @@ Pushes out of turn are still dropped, since there can be any number of them.
 **Tests.** `TestAHolderDoesNotLoseItsTurnToASlowCall`, in which a lock trailed by 1.56 s before and 0.9 s after, and `TestWhatWaitsForAStoreThatNeverAnswersIsBounded`. The first test is unchanged.
 
 **Left.** To push 95,000 locks takes about a third of a core at each of two stores. With much less than a fifth, the rotation itself must get too long.
+`TestANewLeaderIsNotHeldByLocksFromBelowTheHorizon` gains too, but can still fail on a crowded machine, and we have not traced what is left. With two clusters and one busy process for each of five cores, its checkpoint got
+1.3 to 2.5 s old before and 0.7 to 1.3 s after, in five runs each. With four for each core it was 1.2 to 3.4 s before and 1.2 to 2.002 s after, in six. Beside the simulation and a Kafka broker it once got 2.4 s old.
