@@ -104,8 +104,8 @@ func WithIdle(ctx context.Context, idle func(wait func() error) error) context.C
 	return context.WithValue(ctx, idleKey{}, idle)
 }
 
-// pause is backOff, for a read that has no store at work.
-func pause(ctx context.Context, retries int) error {
+// Pause waits before a retry of a read that has no store at work, and tells the idle function of ctx, if it has one.
+func Pause(ctx context.Context, retries int) error {
 	if idle, ok := ctx.Value(idleKey{}).(func(func() error) error); ok {
 		return idle(func() error { return backOff(ctx, retries) })
 	}

@@ -49,7 +49,7 @@ func (c *Client) Previous(ctx context.Context, changes []change.Record) ([][]byt
 	}
 	for round := 0; len(l.later) > 0; round++ {
 		if round > 0 {
-			wait := pause
+			wait := Pause
 			if l.timedOut.Swap(false) {
 				wait = backOff // The store may only need longer, which the next call is given.
 			}

@@ -135,7 +135,7 @@ func (c *Client) read(ctx context.Context, q query, keys span.Set, storesAtOnce 
 				c.routes.forget(p.Span())
 			}
 		}
-		if err := pause(ctx, round); err != nil {
+		if err := Pause(ctx, round); err != nil {
 			return err
 		}
 	}

@@ -78,7 +78,7 @@ func (c *Client) rowsInOrder(ctx context.Context, q query, rest span.Span, out c
 			if err != nil {
 				failures++
 			}
-			wait := pause
+			wait := Pause
 			if status.Code(err) == codes.DeadlineExceeded {
 				wait = backOff // The store may only need longer, which the next call is given.
 			}

@@ -90,6 +90,9 @@ func (d *detour) noteWait(length time.Duration) {
 	if d.waited += length; d.waited < patience {
 		return
 	}
+	if s := d.walk.replay.slice; s != nil && !s.stalled.Load() {
+		return // The scan is slow, or waits for its turn. A range that only a lock holds back will answer it.
+	}
 	d.waited = 0
 	marks := d.source.cfg.Subscription.Marks()
 	var stuckAt timestamp.TS

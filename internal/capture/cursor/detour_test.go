@@ -19,8 +19,9 @@ import (
 // An outage is a world in which some ranges neither advance nor answer a scan.
 type outage struct {
 	*world
-	down    [4]atomic.Bool
-	reopens int
+	down     [4]atomic.Bool
+	scanTime time.Duration
+	reopens  int
 }
 
 func newOutage(t *testing.T, diskBytes int64) *outage {
@@ -32,10 +33,13 @@ func newOutage(t *testing.T, diskBytes int64) *outage {
 func (o *outage) Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
 	for i := range o.down {
 		for o.down[i].Load() && !keys.Set.Intersect(rangeSpan(i)).Empty() {
-			if !sleep.For(ctx, time.Millisecond) {
-				return ctx.Err()
+			if err := backfill.Pause(ctx, 0); err != nil {
+				return err
 			}
 		}
+	}
+	if !sleep.For(ctx, o.scanTime) {
+		return ctx.Err()
 	}
 	return o.world.Scan(ctx, keys, from, until, emit)
 }
@@ -206,4 +210,26 @@ func FuzzDetoursKeepTheCursorsPromises(f *testing.F) {
 		}
 		o.mustRecover(r)
 	})
+}
+
+// A range that a lock holds back answers scans of the time before. A detour would cost the
+// reader those checkpoints, and its end, for as long as the lock stays.
+func TestByKeyTakesNoDetourForScansThatAreOnlySlowOrQueued(t *testing.T) {
+	for _, queued := range []bool{false, true} {
+		o := newOutage(t, 1<<20)
+		req := Request{From: o.now, Order: ByKey}
+		o.commit(20, "a", "b")
+		req.Until = o.now
+		o.subscribe(o.now)
+		o.traffic(50, 1, 2, 3)
+		o.resolve(1, 2, 3)
+		delay := 10 * scanPatience * o.source.cfg.ReplayPatience
+		if all := o.source.cfg.ReplayBytes; queued {
+			o.source.replayMemory.take(t.Context(), all, standing{})
+			time.AfterFunc(delay, func() { o.source.replayMemory.giveBack(all) })
+		} else {
+			o.scanTime = delay
+		}
+		o.stepUntil(o.follow(req), "the last checkpoint", func(r *reader) bool { return r.checkpoint == req.Until })
+	}
 }

@@ -60,6 +60,8 @@ type slice struct {
 	ready chan struct{}
 	done  chan struct{}
 	heard atomic.Bool
+	// stalled says that the scan has had to wait for a range, and has brought nothing since.
+	stalled atomic.Bool
 
 	// These are set before ready closes.
 	held    atomic.Pointer[change.Block]
@@ -174,12 +176,17 @@ func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, stop context.Cancel
 // scan narrows the slice of time until a scan of it comes to its end.
 func (sl *slice) scan(ctx context.Context, s *Source, q query) (changes change.Block) {
 	defer s.yieldIfSilent(&s.replayMemory, &sl.heard, sl.stop)()
+	ctx = backfill.WithIdle(ctx, func(wait func() error) error {
+		sl.stalled.Store(true)
+		return wait()
+	})
 	for through := q.through; ; {
 		picker := pending.NewPicker(q.after, through.TS, q.maxBytes, q.keep)
 		picker.Lower(through)
 		seen := 0
 		err := s.cfg.History.Scan(ctx, q.keys, q.after.Complete(), through.TS, func(b change.Block) error {
 			sl.heard.Store(true)
+			sl.stalled.Store(false)
 			s.replayedBytes.Add(uint64(len(b)))
 			if q.sample {
 				sl.sample(b, seen, s.sampleBytes())
