@@ -13,7 +13,8 @@ The reader resumes from its last checkpoint, as after any break. Nothing has to 
 1. The cursor begins a new walk of the other keys, from its checkpoint. It does so only if it has delivered nothing above that. Otherwise the feed closes first, and the resumed one takes the detour.
 2. The feed drops the postponed changes, and every later one in their ranges. It keeps one of each range, and asks for its previous value to learn when the range answers.
 
-**Cost.** The other keys pause for 5 s, and again after each reconnect. When the range returns, all that was sent since the last checkpoint is sent again. Our clients drop those repeats.
+**Cost.** The other keys pause for 5 s, and again after each reconnect. With `before=true` and paused stores we have measured 11 to 15 s.
+Python's reader of several nodes also leaves each after a few heartbeats, and went without changes for up to 17 s. When the range returns, all that was sent since the last checkpoint is sent again. Our clients drop those repeats.
 A reader of the HTTP feed sees its stream close where it used to wait and go on.
 
 **Limits.** A feed still waits if the stuck ranges cut its keys into over 1,024 spans, or if the bounds of those that it has dropped take 1 MiB.
