@@ -8,5 +8,6 @@ If one scan took 5 s, or waited that long for its turn, the feed left that range
 **Fix.** A cursor that waits for a scan takes a detour only if that scan has had to wait for a range, and has brought nothing since.
 
 **Cost.** A feed that does need a detour takes it only after its scan has had a turn and has been turned away once.
+After a restart of capture in an outage, 40 such feeds all went on within 6 s, where it had been 5 s. Beside ten feeds in commit order, whose scans kept the turns, it took 10 to 30 s, where it had been 5 to 10 s.
 
 **Test.** `TestByKeyTakesNoDetourForScansThatAreOnlySlowOrQueued`.
