@@ -456,7 +456,9 @@ type RangeImage struct {
 	// Set while it is the right.
 	Frozen bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// The last split of each term that has had one since the last merge, oldest first.
-	Splits        []*EntryID `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`
+	Splits []*EntryID `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`
+	// A split has made bytes a guess.
+	Unmeasured    bool `protobuf:"varint,9,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +547,13 @@ func (x *RangeImage) GetSplits() []*EntryID {
 		return x.Splits
 	}
 	return nil
+}
+
+func (x *RangeImage) GetUnmeasured() bool {
+	if x != nil {
+		return x.Unmeasured
+	}
+	return false
 }
 
 // An EntryID names one entry of a range's log, in every log that has it.
@@ -1155,7 +1164,7 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"min_commit\x18\x01 \x01(\x04R\tminCommit\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\x04R\x06commitJ\x04\b\x01\x10\x02\"\x8e\x02\n" +
+	"\x06commit\x18\x03 \x01(\x04R\x06commitJ\x04\b\x01\x10\x02\"\xae\x02\n" +
 	"\n" +
 	"RangeImage\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.rangefeed.v1.RangeR\x05range\x12\x14\n" +
@@ -1166,7 +1175,10 @@ const file_replica_proto_rawDesc = "" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12/\n" +
 	"\x05merge\x18\x06 \x01(\v2\x19.rangefeed.v1.MergeIntentR\x05merge\x12\x16\n" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\x12-\n" +
-	"\x06splits\x18\b \x03(\v2\x15.rangefeed.v1.EntryIDR\x06splits\"3\n" +
+	"\x06splits\x18\b \x03(\v2\x15.rangefeed.v1.EntryIDR\x06splits\x12\x1e\n" +
+	"\n" +
+	"unmeasured\x18\t \x01(\bR\n" +
+	"unmeasured\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"R\n" +

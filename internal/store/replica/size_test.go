@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestTheSizesThatASplitHasGuessedAreMeasuredAfterARestartOrAMove(t *testing.T) {
+	c := newRig(t, 4)
+	c.lead("k", 1)
+	for i := 0; c.nodes[1].replica("k").table.Bytes < minRemeasuredBytes; i++ {
+		c.put(fmt.Sprint("z", i, strings.Repeat("x", 4000)))
+	}
+	c.split("m")
+	c.move("k", 3, 4)
+	c.run(time.Second)
+	c.nodes[2].restart()
+	c.run(time.Second)
+	for _, store := range []uint64{1, 2, 4} {
+		n := c.nodes[store]
+		if n.collect(0); n.replica("k").table.Bytes != 0 {
+			t.Errorf("store %d counts %d bytes in the empty part", store, n.replica("k").table.Bytes)
+		}
+	}
+	if got := c.nodes[2].replica("z").table.Bytes; got < minRemeasuredBytes {
+		t.Errorf("after its restart, store 2 counts only %d bytes in the full part", got)
+	}
+}
