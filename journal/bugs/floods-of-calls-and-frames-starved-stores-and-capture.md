@@ -22,7 +22,7 @@ This is the checkpoint's greatest age in `internal/lab/surge`, with three stores
 
 | `-attack`, on 32 connections to each node | Before, s | After, s | On 1,000 connections, after |
 |---|---|---|---|
-| `unary` | 3.1 to 11.0 | 1.0 to 1.7, in seven runs | 1.6 on 500, 1.5 on 2,000 |
+| `unary` | 3.1 to 11.0 | 1.0 to 1.7, in eight runs | 1.6 on 500, 1.5 on 2,000 |
 | `status`, in batches | 3.8 | 1.1 | **2.0** on 500 |
 | `health` | 7.0 | 0.3 | 0.6 |
 | `refused` | 7.0 | 0.3 | |
@@ -33,6 +33,8 @@ This is the checkpoint's greatest age in `internal/lab/surge`, with three stores
 | `connections` | 2.0 | 0.3 | 0.4 |
 | `health -aim capture` | 7.0 | 0.1 | 0.1 |
 | `pings -aim capture` | 6.0 | 0.1 | |
+
+With a core for each store, the unary calls gave 0.3 s.
 
 **Cost.** In a flood, an honest client's calls wait their turns among the connections. Without one, two runs of each build showed little:
 
