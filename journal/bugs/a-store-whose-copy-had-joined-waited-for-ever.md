@@ -7,8 +7,9 @@ Seven of fifteen ranges had no leader for as long as we watched, although two so
 So the original could confirm nothing, while its own frames kept them from missing it. A very late copy of an earlier start's request to join could have done the same.
 
 **Fix.** A store that hears from control that another process has joined under its id stops, and joins again. That is a start like any other: it waits for its witnesses, and if its disk is behind, it retires that and gets a new id.
-Of two that both run, one is behind as soon as the other has written, so they do not take turns for long.
+Of two that both run, one is behind as soon as the other has written. If both have written, both may be retired, which is the loss of one disk.
+This fix alone let [two equal disks take turns](two-copies-of-a-store-took-turns.md), and did nothing for [an original that cannot reach control](peers-kept-sending-to-a-superseded-store.md).
 
-**Cost.** Control's refusal has a code of its own. A store that cannot reach control does not hear it, but then it [gives up its leaders](../../docs/failures.md) in any case.
+**Cost.** Control's refusal has a code of its own.
 
 **Test.** `TestAStoreWhoseCopyHasTakenItsIdJoinsAgain`, in which the original was never heard of again without the fix.
