@@ -114,3 +114,58 @@ func TestCopyOnAStandbyGivesANewColumnRightlyOrNotAtAll(test *testing.T) {
 		t.Errorf("the copy has %q, and the store 90", dump.String())
 	}
 }
+
+// PostgreSQL 14 and 15 can keep old rows for some number of transactions, and a sink that waits may be the only writer.
+func TestNewColumnIsNotHeldUpByDeferredCleanup(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "deferred")
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	if len(pairs(t, t.conn, `SELECT name, setting FROM pg_settings WHERE name = 'vacuum_defer_cleanup_age'`)) > 0 {
+		t.exec(t, `ALTER SYSTEM SET vacuum_defer_cleanup_age = 500`)
+		t.exec(t, `SELECT pg_reload_conf()`)
+	}
+	t.startAdding("net: bigint").expectExit(t, 0, "")
+	t.expect("net", 1, "90")
+}
+
+// VACUUM only warns of a table that is another's.
+func TestSinkThatMayNotVacuumItsProgressSaysSo(test *testing.T) {
+	test.Parallel()
+	p := startPostgres(test)
+	p.exec(test, `CREATE ROLE modest LOGIN; GRANT CREATE ON SCHEMA public TO modest`)
+	modest := *p.Postgres
+	modest.URL = strings.Replace(p.URL, "postgres@", "modest@", 1)
+	t := newLedger(test, startLab(test), postgresSystem{&modest}, "unowned")
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	p.exec(t, `ALTER TABLE unowned_progress OWNER TO postgres; GRANT ALL ON unowned_progress TO modest`)
+	t.startAdding("net: bigint").expectExit(t, 1, "OWNER TO")
+	p.exec(t, `ALTER TABLE unowned_progress OWNER TO modest`)
+	t.sync(0, "")
+	t.expect("net", 1, "90")
+}
+
+// One copy after another takes over the wait. A view of all columns that is made meanwhile has the hidden ones too.
+func TestWaitForOldSnapshotsIsLoggedAndSurvivesTakeoversAndViews(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "waiting")
+	t.write(1, invoiceOf("100"))
+	end := t.closeOne()
+	t.exec(t, `CREATE VIEW earlier AS TABLE waiting_invoices`)
+	old := t.oldSnapshot("")
+	longest := strings.Repeat("n", 40)
+	t.declare("carrier: text", "amount: decimal(12,2)", "net: bigint", longest+": bigint from value.net")
+	first := t.start()
+	eventually(t, "the sink says what it waits for", func() error { return atLeast(strings.Count(first.output(), "pg_stat_activity"), 1) })
+	second := t.start("--until", t.lab.now(t).String())
+	first.expectExit(t, 1, "taken over")
+	t.exec(t, `CREATE VIEW meanwhile AS TABLE waiting_invoices`)
+	t.exec(t, `VACUUM FULL waiting_invoices`)
+	t.expectExact(end)
+	must(t, old.Close(t.Context()))
+	second.expectExit(t, 1, "drop the view")
+	t.exec(t, `DROP VIEW meanwhile`)
+	t.expectExact(end, t.closeOne())
+	t.expect(longest, 1, "90")
+}

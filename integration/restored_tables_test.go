@@ -24,6 +24,8 @@ func TestRestoredTables(t *testing.T) {
 	}
 	run("ColumnThatIsNewerThanTheBackupIsFilledAgain", "refilled", backupWithoutAColumn)
 	run("RowsThatAreSetBackButHaveTheirMarksGiveNoState", "marked", setBackWithItsMarks)
+	run("RowThatIsSetBackToTheSameValueGivesNoState", "same", setBackToTheSameValue)
+	run("ResendGivesRowsThatWereSetBackTheirTimestamps", "retimed", resendOverOlderRows)
 	run("NoMixtureOfTwoBackupsGivesAWrongState", "mixed", mixedBackups)
 	run("ColumnsWhoseCommentsAreGoneAreNotRewritten", "uncommented", commentsAreGone)
 	run("DeleteOfAKeyThatNoColumnCanHoldIsNoLetter", "unheld", deleteOfAnUnheldKey)
@@ -74,6 +76,45 @@ func setBackWithItsMarks(t billingTrial) {
 	t.exec(t, `TRUNCATE marked_invoices`)
 	t.sync(0, "", "--resend", t.invoices)
 	t.expectExact(end)
+}
+
+// The last close's state has the right values, but earlier ones would have the row twice.
+func setBackToTheSameValue(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	before := t.closeOne()
+	t.save("old", "invoices")
+	t.write(2, invoiceOf("20"))
+	t.write(3, invoiceOf("300"))
+	t.write(3, "")
+	end := t.closeOne()
+	t.putBack("old", "invoices")
+	t.expectNoState(before, "has been replaced")
+	t.exec(t, `TRUNCATE same_invoices`)
+	t.sync(0, "", "--resend", t.invoices)
+	t.expectExact(before, end)
+
+	// A close that excuses the timestamps of rows which were put back must not excuse these.
+	t.exec(t, `TRUNCATE same_invoices`)
+	t.start("--resend", t.invoices, "--until", "0").expectMended(t)
+	t.putBack("old", "invoices")
+	t.endPeriod()
+	t.sync(1, "do not add up")
+	t.sync(0, "", "--resend", t.invoices)
+	t.expectExact(before, end)
+}
+
+// The row that is missing excuses the table's timestamps from the next close.
+func resendOverOlderRows(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"), 3, invoiceOf("300"))
+	before := t.closeOne()
+	t.save("old", "invoices")
+	t.write(2, invoiceOf("4000"), 3, invoiceOf("300"))
+	t.write(4, invoiceOf("50000"))
+	end := t.closeOne()
+	t.putBack("old", "invoices")
+	t.sync(0, "", "--resend", t.invoices)
+	t.write(2, invoiceOf("600000"))
+	t.expectExact(before, end, t.closeOne())
 }
 
 func TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory(test *testing.T) {

@@ -2,12 +2,15 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // To a snapshot from before a column was filled in, it is null in every row. A query can be made to fail then, but
@@ -23,6 +26,15 @@ const (
 	minRevealPause, maxRevealPause = 10 * time.Millisecond, time.Second
 	revealReportInterval           = 10 * time.Second
 )
+
+// outlastDeferredCleanup uses up as many transactions as PostgreSQL 14 and 15 have
+// been told to keep old rows for. While the sink waits, there may be no other writer.
+const outlastDeferredCleanup = `DO $$ BEGIN
+	FOR i IN 1..coalesce(current_setting('vacuum_defer_cleanup_age', true)::integer, 0) LOOP
+		PERFORM pg_current_xact_id();
+		COMMIT;
+	END LOOP;
+END $$`
 
 // hide renames those of r's columns that have just been added and filled in.
 func (w *writer) hide(ctx context.Context, r relation) error {
@@ -71,6 +83,18 @@ func (w *writer) mayReveal(ctx context.Context) (may bool, err error) {
 
 // awaitOldSnapshots returns once mayReveal is true. It must be called outside a transaction.
 func (w *writer) awaitOldSnapshots(ctx context.Context) error {
+	var mayVacuum bool
+	err := w.conn.QueryRow(ctx, `SELECT pg_has_role(relowner, 'USAGE') OR pg_has_role(datdba, 'USAGE') FROM pg_class c, pg_database
+		WHERE c.oid = $1::text::regclass AND datname = current_database()`, w.d.sql("{progress}")).Scan(&mayVacuum)
+	if err != nil {
+		return err
+	}
+	if !mayVacuum { // VACUUM would only warn.
+		return sink.Fatal(errors.New(w.d.sql("to finish adding columns, the sink must vacuum {progress}; give it to the sink's role with ALTER TABLE ... OWNER TO, and start the sink again")))
+	}
+	if _, err := w.conn.Exec(ctx, outlastDeferredCleanup); err != nil {
+		return err
+	}
 	reported := time.Now()
 	for pause := minRevealPause; ; pause = min(2*pause, maxRevealPause) {
 		if _, err := w.conn.Exec(ctx, w.d.sql(`VACUUM (FREEZE, TRUNCATE false) {progress}`)); err != nil {
