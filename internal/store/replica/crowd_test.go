@@ -232,3 +232,20 @@ func TestAClientWhoseCrowdIsNewHasNobodyShed(t *testing.T) {
 	c.hoard()
 	c.mustShedNobody(1, func() {})
 }
+
+// TiKV's Java client asks for an hour to live. Here 500 transactions begin each second, and take eight to end.
+func TestASurgeOfLastingTransactionsIsShedLikeAnyOther(t *testing.T) {
+	c := newRig(t, 3)
+	for range 82 {
+		c.open(greedy, 50)
+		c.run(100 * time.Millisecond)
+	}
+	for range 3 {
+		c.open(greedy, 100)
+		c.open(modest, 100)
+	}
+	c.run(TickInterval)
+	if delay := c.nodes[1].host.Delay(); delay <= shed.Onset {
+		t.Fatalf("the store tells the oracle of a delay of %s", delay)
+	}
+}

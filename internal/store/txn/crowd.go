@@ -21,7 +21,7 @@ const (
 	// A writer that has nothing open is forgotten after writerMemory, and its weight fades in about that time.
 	writerMemory = 2 * time.Second
 	// A transaction has settled in once it has been open for settleTime, which few are even in an overload,
-	// or for writerMemory if it is lasting.
+	// or for writerMemory if it is lasting and too few are being opened to make half a crowd in settleTime.
 	settleTime = 10 * time.Second
 )
 
@@ -55,7 +55,19 @@ type share struct {
 // An opening is a transaction, with the ranges in which it was let in and may not have ended.
 type opening struct {
 	start  timestamp.TS
-	ranges []uint64
+	claims []claim
+}
+
+// takes adds a claim, unless that is of another transaction. A range keeps each primary's locks apart, so each counts as one there.
+func (o *opening) takes(next claim) bool {
+	if o.start != next.start {
+		return false
+	}
+	if i := slices.IndexFunc(o.claims, func(c claim) bool { return c.rangeID == next.rangeID }); i >= 0 {
+		return o.claims[i].mark == next.mark
+	}
+	o.claims = append(o.claims, next)
+	return true
 }
 
 func (q *Quota) crowdSize() int { return max(crowdedTxns, q.Limit.Keys/keysPerTxn) }
@@ -65,16 +77,29 @@ func (c *Crowd) Review(q *Quota, holders func() []*Holder, fence timestamp.TS, n
 	if c.settled = 0; c.Open < q.crowdSize()/2 {
 		return
 	}
+	var young, lasting int
 	for _, h := range holders() {
-		if age := now - h.since; age >= settleTime || age >= writerMemory && h.lasting(fence) {
+		switch age := now - h.since; {
+		case age >= settleTime:
 			c.settled++
+		case age < writerMemory:
+			young++
+		case h.lasting(fence):
+			lasting++
 		}
+	}
+	if young*int(settleTime/writerMemory) < q.crowdSize()/2 {
+		c.settled += lasting
 	}
 }
 
 // Admit is like [Quota.Admit].
 func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(rangeID uint64) *Table) *kvrpcpb.PrewriteResponse {
-	if w == 0 || t.Holds(e.start) || c.Open+len(q.inFlightOf) < q.crowdSize() {
+	if w == 0 || c.Open+len(q.inFlightOf) < q.crowdSize() {
+		return nil
+	}
+	next := claimOf(e, t)
+	if next.heldIn(t) {
 		return nil
 	}
 	s := c.writers[w]
@@ -86,11 +111,10 @@ func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(ran
 		c.writers[w] = s
 	}
 	s.askedAt, s.refused = c.now, s.refused-s.refused/shareMemory
-	if i := slices.IndexFunc(s.opened, func(o *opening) bool { return o.start == e.start }); i >= 0 {
-		if o := s.opened[i]; !slices.Contains(o.ranges, t.led) {
-			o.ranges = append(o.ranges, t.led)
+	for _, o := range s.opened {
+		if o.takes(next) {
+			return nil
 		}
-		return nil
 	}
 	if len(s.opened) >= writerTxns && s.countedAt != c.now {
 		s.countedAt = c.now
@@ -100,17 +124,14 @@ func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(ran
 		s.refused += 1.0 / shareMemory
 		return BeginAgain(errCrowded)
 	}
-	s.opened, s.weight = append(s.opened, &opening{e.start, []uint64{t.led}}), s.weight+1
+	s.opened, s.weight = append(s.opened, &opening{e.start, []claim{next}}), s.weight+1
 	return nil
 }
 
 func (s *share) dropEnded(q *Quota, tableOf func(rangeID uint64) *Table) {
 	s.opened = slices.DeleteFunc(s.opened, func(o *opening) bool {
-		if q.inFlightOf[o.start].Keys > 0 {
-			return false
-		}
-		for ; len(o.ranges) > 0; o.ranges = o.ranges[1:] {
-			if t := tableOf(o.ranges[0]); t != nil && t.Holds(o.start) {
+		for ; len(o.claims) > 0; o.claims = o.claims[1:] {
+			if q.stands(o.claims[0], tableOf) {
 				return false
 			}
 		}

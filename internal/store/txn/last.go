@@ -25,28 +25,22 @@ type Origin uint64
 // Connections cost a writer nothing, and through other leaders it can give a store any amount of locks. So
 // this one is shared out by origin, and only the store's own loans count against it.
 type lastReserve struct {
-	loans     []lastLoan
+	loans     []loan
 	lent      Size
 	lentTo    map[Origin]Size
 	countedAt time.Duration
 }
 
-type lastLoan struct {
-	origin Origin
-	start  timestamp.TS
-	size   Size
+func (r *lastReserve) fits(origin Origin, size, limit Size) bool {
+	return r.lent.Plus(size).within(limit) && r.lentTo[origin].Plus(size).within(limit.scaled(1, originShare))
 }
 
-func (r *lastReserve) fits(l lastLoan, limit Size) bool {
-	return r.lent.Plus(l.size).within(limit) && r.lentTo[l.origin].Plus(l.size).within(limit.scaled(1, originShare))
-}
-
-func (r *lastReserve) lend(l lastLoan) {
+func (r *lastReserve) lend(l loan) {
 	r.loans = append(r.loans, l)
 	r.count(l)
 }
 
-func (r *lastReserve) count(l lastLoan) {
+func (r *lastReserve) count(l loan) {
 	if r.lentTo == nil {
 		r.lentTo = map[Origin]Size{}
 	}
@@ -54,28 +48,35 @@ func (r *lastReserve) count(l lastLoan) {
 }
 
 // lastHasRoom reports whether the last reserve can make a loan.
-func (q *Quota) lastHasRoom(l lastLoan, now time.Duration, holders func() []*Holder) bool {
-	if l.origin == 0 || !q.led.within(q.Limit.scaled(mostLimits, 1)) {
+func (q *Quota) lastHasRoom(origin Origin, size Size, now time.Duration, tableOf func(rangeID uint64) *Table, holders func() []*Holder) bool {
+	if origin == 0 || !q.led.within(q.Limit.scaled(mostLimits, 1)) {
 		return false
 	}
-	if !q.last.fits(l, q.Limit) && now-q.last.countedAt >= recountInterval {
-		q.recountLast(now, holders)
+	if !q.last.fits(origin, size, q.Limit) && now-q.last.countedAt >= recountInterval {
+		q.recountLast(now, tableOf, holders)
 	}
-	return q.last.fits(l, q.Limit)
+	return q.last.fits(origin, size, q.Limit)
 }
 
 // recountLast drops the loans of transactions that have no lock left in any range, so a split repays nothing.
-func (q *Quota) recountLast(now time.Duration, holders func() []*Holder) {
+func (q *Quota) recountLast(now time.Duration, tableOf func(rangeID uint64) *Table, holders func() []*Holder) {
 	if len(q.last.loans) == 0 {
 		return
 	}
-	open := map[timestamp.TS]bool{}
-	for _, h := range holders() {
-		open[h.Start] = true
+	sought, gone := map[timestamp.TS]bool{}, map[uint64]bool{}
+	for _, l := range q.last.loans {
+		if !q.stands(l.claim, tableOf) {
+			sought[l.start], gone[l.mark] = true, true
+		}
 	}
-	q.last = lastReserve{countedAt: now, loans: slices.DeleteFunc(q.last.loans, func(l lastLoan) bool {
-		return !open[l.start] && q.inFlightOf[l.start].Keys == 0
-	})}
+	if len(gone) > 0 {
+		for _, h := range holders() {
+			if sought[h.Start] {
+				delete(gone, h.mark())
+			}
+		}
+	}
+	q.last = lastReserve{countedAt: now, loans: slices.DeleteFunc(q.last.loans, func(l loan) bool { return gone[l.mark] })}
 	for _, l := range q.last.loans {
 		q.last.count(l)
 	}
