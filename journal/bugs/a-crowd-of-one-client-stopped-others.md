@@ -12,7 +12,7 @@ It counts until it has ended in every range in which it was let in. At first onl
 (`TestATransactionCountsAgainstItsWriterUntilItHasEndedInEveryRange`).
 
 A client could still sit on its crowd, end and open a few dozen a second, and so be the median for good. But to shed new transactions does not thin a crowd of old ones. So a store now tells of no delay for its crowd unless half
-of it is new: under ten seconds old, or under two if it has over a minute to live. In eight surges of 15,000 a second on real processes, with up to 7,016 open on a store, at most 49 were older.
+of it is new: under ten seconds old, or under two if it has over a minute to live and [few are being opened](a-lasting-surge-was-not-shed.md). In eight surges of 15,000 a second on real processes, with up to 7,016 open on a store, at most 49 were older.
 
 **Cost.** A share may have locks in more ranges than before, up to the quota of locks. Beside an old crowd, each store refuses by itself until 2,048 new transactions are open.
 

@@ -7,7 +7,16 @@
 **Fix.** Against a prewrite whose time to live ends within half a minute, as those of TiKV's Go and Python clients do, locks that have been held for a minute count as twice the limit at most. That leaves room for one transaction
 of the largest size. The allowance is itself at most twice the limit, or each transaction that was kept alive would make room for another. What brief locks use of it takes nothing from the reserve.
 
-**Cost.** Beside old locks, a store may take large transactions of five times the limit in all, where it was three. If all commit at once, the checkpoint waits that much longer, which its promise allows for. We have not measured that.
+**Cost.** Beside old locks, a store may take large transactions of five times the limit in all, where it was three. If all commit at once, the checkpoint waits that much longer, and on crowded cores that is more than its promise allows.
+We filled three stores from seven hosts, with six nodes and a reader on four cores, and then committed every primary at once. The primaries had a range of their own, so nothing [took turns](large-transactions-committed-together.md).
+
+| | Locked | Largest store | Checkpoint's age | Allowed |
+|---|---|---|---|---|
+| Before, twice | 132 MB | 521 MiB | 3.0 and 3.6 s | 3.3 s |
+| After | 239 MB | 778 MiB | 5.7 s | 4.4 s |
+| After a split, a merge, changes of leader and restarts, beside other tests | 309 MB | 1,063 MiB | 6.6 s | 5.1 s |
+
+Until that commit it was under 0.4 s old. A writer on another host was refused 54 of 253 small transactions before, and none of 2,502 after.
 
 **What we ruled out.**
 

@@ -249,3 +249,19 @@ func TestASurgeOfLastingTransactionsIsShedLikeAnyOther(t *testing.T) {
 		t.Fatalf("the store tells the oracle of a delay of %s", delay)
 	}
 }
+
+// On real processes, 135,000 open transactions took all of a store's core, and held the checkpoint for 5 s.
+func TestNewConnectionsCannotOpenEverMoreTransactions(t *testing.T) {
+	if knownbug.Expected(t, "A writer with thousands of connections can hold the checkpoint for over two seconds") {
+		return
+	}
+	const most = 4 * 4096
+	c := newRig(t, 3)
+	for w, open := firstHoarder, 0; open <= most; w++ {
+		more := len(c.open(w, 64))
+		if open += more; more == 0 {
+			return
+		}
+	}
+	t.Fatalf("over %d transactions are open, and the store takes more", most)
+}
