@@ -25,7 +25,7 @@ import (
 
 // Run these with -benchtime 1x. Control is three real processes in each.
 
-func startControls(b *testing.B) *cluster.Cluster {
+func startControls(b testing.TB) *cluster.Cluster {
 	c := must(cluster.New(cluster.Config{Binary: clustertest.Binary(b), Controls: 3}))(b)
 	b.Cleanup(func() { c.Close() })
 	for _, n := range c.Controls {

@@ -23,7 +23,7 @@ func (s *server) recordPlaced(ctx context.Context, key []byte) error {
 			id = r.Id
 		}
 	})
-	ctx, cancel := context.WithTimeout(ctx, quorumWait)
+	ctx, cancel := context.WithTimeout(ctx, outcomeWait)
 	defer cancel()
 	now := s.quorum.Now()
 	return s.placed.Update(ctx, func(r *pb.PlacedRecord) error {
@@ -39,11 +39,19 @@ func (s *server) recordPlaced(ctx context.Context, key []byte) error {
 	})
 }
 
-// recallPlaced tells the mover what earlier oracles have recorded.
-func (s *server) recallPlaced() {
+// recallPlaced tells the mover what has been recorded since known, which may be nil, and returns the record.
+// An earlier oracle may still be finishing a request.
+func (s *server) recallPlaced(known *pb.PlacedRecord) *pb.PlacedRecord {
+	record := s.placed.Local()
+	if record == known {
+		return record
+	}
 	left, now := map[uint64]time.Duration{}, s.quorum.Now()
-	for id, until := range s.placed.Local().Until {
-		left[id] = time.UnixMilli(until).Sub(now)
+	for id, until := range record.Until {
+		if until != known.GetUntil()[id] {
+			left[id] = time.UnixMilli(until).Sub(now)
+		}
 	}
 	s.mover.Rest(left)
+	return record
 }
