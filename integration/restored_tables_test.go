@@ -5,11 +5,10 @@ package integration
 import (
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // TestRestoredTables puts backups into the tables that are there, as psql or pg_restore --data-only does.
@@ -119,9 +118,6 @@ func resendOverOlderRows(t billingTrial) {
 
 func TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A PostgreSQL sink without `--history` may not notice that a table alone was set back") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "mirror")
 	start := func() *process { return t.startWithoutHistory("--until", t.lab.now(t).String()) }
 	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
@@ -133,6 +129,80 @@ func TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory(test *testing.T)
 	start().expectExit(t, 0, "")
 	t.putBack("old", "invoices")
 	start().expectExit(t, 1, "--resend")
+}
+
+// Each sink that balances no books must notice every backup that differs from its table, and no other.
+func TestTallies(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLab(t)
+	for name, partitions := range map[string][][]string{
+		"plain":  {nil},
+		"logged": {{"--history", "--period", "0"}},
+		"halved": {{"--partition", "0/2"}, {"--partition", "1/2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tallies(newLedger(t, l, p, name), partitions)
+		})
+	}
+}
+
+func tallies(t billingTrial, partitions [][]string) {
+	// stopped runs each partition, and returns how many have exited with an error that says so.
+	stopped := func(saying string, flags ...string) (n int) {
+		for _, own := range partitions {
+			s := t.startWithoutHistory(slices.Concat(own, flags, []string{"--until", t.lab.now(t).String()})...)
+			if <-s.exited; !s.cmd.ProcessState.Success() {
+				s.expectExit(t, 1, saying)
+				n++
+			}
+		}
+		return n
+	}
+	sync := func(flags ...string) {
+		t.Helper()
+		if stopped("", flags...) > 0 {
+			t.Fatal("the sink has refused a sound table")
+		}
+	}
+	// Some rows come and go, so that no partition's last put or delete is in the backup.
+	blur := func() {
+		for id := 100; id < 120; id++ {
+			t.write(id, invoiceOf("7"))
+		}
+		for id := 100; id < 120; id++ {
+			t.write(id, "")
+		}
+		sync()
+	}
+	for id := 1; id < 9; id++ {
+		t.write(id, invoiceOf("1"))
+	}
+	sync()
+	for i, change := range [][]any{{7, invoiceOf("20")}, {8, ""}, {9, invoiceOf("300")}, {6, "", 10, invoiceOf("1")}} {
+		backup := fmt.Sprint("backup", i)
+		t.save(backup, "invoices")
+		t.putBack(backup, "invoices")
+		sync()
+		t.write(change...)
+		blur()
+		t.exec(t, `VACUUM FULL `+t.invoices)
+		sync()
+		t.putBack(backup, "invoices")
+		must(t, atLeast(stopped("has been replaced"), 1), atLeast(stopped("empty it", "--resend", t.invoices), 1))
+		t.exec(t, `TRUNCATE `+t.invoices)
+		sync("--resend", t.invoices)
+	}
+	t.tamper(t, `DELETE FROM `+t.invoices+` WHERE id = 7`)
+	must(t, atLeast(stopped("--resend TABLE mends"), 1))
+	sync("--resend", t.invoices)
+
+	// The progress of an earlier release has no tallies.
+	t.exec(t, fmt.Sprintf(`UPDATE %s_progress SET progress = progress #- '{marks,%s,tally}' #- '{marks,%[2]s,files}'`, t.sink, t.invoices))
+	t.write(1, invoiceOf("4000"))
+	sync()
+	sync()
+	t.expect("amount", 1, "4000.00", 2, "1.00", 3, "1.00", 4, "1.00", 5, "1.00", 7, "20.00", 9, "300.00", 10, "1.00")
 }
 
 // A restore goes from one table to the next. One that is still to come has all the marks of the older progress.

@@ -10,7 +10,6 @@
 
 **Limits.** A session that says `rangefeed.writing` and replaces rows by `DELETE` changes no file, and is trusted as before.
 
-**Still open.** A sink without `--history`, or with `--period 0`, has no sums, and so only its marks. `TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory` shows it.
-Sums for it would take a second lookup for each change, and refusing every new file would stop it after each `VACUUM FULL`; neither was built.
+A sink without `--history`, or with `--period 0`, has no sums, and took [a fix of its own](a-mirror-missed-that-its-table-was-set-back.md).
 
 **Test.** In `TestRestoredTables`: `NoMixtureOfTwoBackupsGivesAWrongState` and `RowsThatAreSetBackButHaveTheirMarksGiveNoState`.

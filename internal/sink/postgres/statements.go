@@ -210,6 +210,8 @@ type statements struct {
 	recordFirst, recordLater statement
 	// recordAndPut is recordFirst and put in one, for a key's only change in the chunk.
 	recordAndPut statement
+	// These take the chunk's keys out of the tally before it is applied, and put them in again after it.
+	untally, tally statement
 }
 
 func (d *Destination) statementsFor(t *table, partition client.Partition) statements {
@@ -226,7 +228,8 @@ func (d *Destination) statementsFor(t *table, partition client.Partition) statem
 	}
 	s.recordAndPut = statement{recordAndPut(t, own), own}
 	s.load, s.restore = s.put, statement{d.restore(t, partition), rows}
-	if d.cfg.History && d.cfg.Period != 0 {
+	s.untally, s.tally = tallying(t, -1), tallying(t, 1)
+	if d.balances() {
 		s.load.sql = d.summingSnapshot(t, partition, s.put.sql+" RETURNING "+names(t.stateColumns()))
 	}
 	return s
@@ -246,7 +249,7 @@ func (d *Destination) restore(t *table, partition client.Partition) string {
 			WHERE EXISTS (TABLE missing) AND key IN (TABLE missing) ORDER BY key, ts DESC`, t.changes)
 	}
 	var noted string
-	if d.cfg.History && d.cfg.Period != 0 {
+	if d.balances() {
 		noted = ", noted AS (" + d.notingRestored(t, partition, "EXISTS (TABLE missing)") + ")"
 	}
 	return fmt.Sprintf(`
@@ -294,28 +297,33 @@ func (w *writer) batch(chunk []entry) *pgconn.Batch {
 	}
 	for position, s := range w.statements {
 		v := sortVersions(byTable[position])
-		switch {
-		case len(v.first) == 0:
+		if len(v.first) == 0 {
 			continue
+		}
+		var tallied []*entry
+		if !w.d.balances() {
+			tallied = v.first
+		}
+		s.untally.queue(&batch, tallied, nil)
+		switch {
 		case chunk[0].next != 0:
 			w.splice(&batch, &chunk[0])
-			continue
 		case chunk[0].Row && w.stored.Resending():
 			s.restore.queue(&batch, v.puts, nil)
-			continue
 		case chunk[0].Row:
 			s.load.queue(&batch, v.puts, nil)
-			continue
+		default:
+			if w.d.cfg.History { // Before the rows are overwritten.
+				s.recordAndPut.queue(&batch, v.takeLonePuts(), nil)
+				s.recordFirst.queue(&batch, v.first, nil)
+				s.recordLater.queue(&batch, v.later, v.replaced)
+			} else { // Whether a bad value is reported must not depend on where chunks end.
+				s.try.queue(&batch, v.replaced, nil)
+			}
+			s.delete.queue(&batch, v.deletes, nil)
+			s.put.queue(&batch, v.puts, nil)
 		}
-		if w.d.cfg.History { // Before the rows are overwritten.
-			s.recordAndPut.queue(&batch, v.takeLonePuts(), nil)
-			s.recordFirst.queue(&batch, v.first, nil)
-			s.recordLater.queue(&batch, v.later, v.replaced)
-		} else { // Whether a bad value is reported must not depend on where chunks end.
-			s.try.queue(&batch, v.replaced, nil)
-		}
-		s.delete.queue(&batch, v.deletes, nil)
-		s.put.queue(&batch, v.puts, nil)
+		s.tally.queue(&batch, tallied, nil)
 	}
 	batch.ExecParams(`RELEASE chunk`, nil, nil, nil, nil)
 	return &batch
