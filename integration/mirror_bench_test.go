@@ -33,7 +33,7 @@ func BenchmarkMirrorsAgainstABaseline(b *testing.B) {
 	}
 	file := func(b *testing.B, name string) string {
 		path := filepath.Join(b.TempDir(), "tables.yaml")
-		must(b, os.WriteFile(path, fmt.Appendf(nil, `tables: {%s: {prefix: %s, columns: {id: "bigint from key[1]", n: "decimal(12,2)"}}}`, name, benchPrefix), 0o600))
+		must(b, os.WriteFile(path, fmt.Appendf(nil, `tables: {%s: {prefix: %s, columns: {id: "text from key[1]", n: "decimal(12,2)"}}}`, name, benchPrefix), 0o600))
 		return path
 	}
 	this := clustertest.Binary(b)
