@@ -106,8 +106,8 @@ func (in *intake) beginFrame() error {
 		return err
 	}
 	frame := parseFrameHeader(h)
-	if c := in.client; c.countsFrames() && c.isClient() && in.frames.add(frame) {
-		in.door.turns.take(c.serving, turnBytes)
+	if c := in.client; c.countsFrames() && c.isClient() && in.frames.add(frame) && !in.door.turns.take(c.serving, turnBytes) {
+		return net.ErrClosed
 	}
 	data := int(frame.Length)
 	in.stream, in.left = frame.StreamID, frameHeaderBytes+data

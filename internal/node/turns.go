@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net"
 	"runtime"
 
 	"golang.org/x/net/http2"
@@ -44,12 +45,18 @@ func newTurns() *turns {
 }
 
 // take follows the reading of up to turnBytes. It holds their share of a round only while it
-// waits for a core, and never while it waits for the client.
-func (t *turns) take(ctx context.Context, bytes int) {
-	if !t.calm.admits(bytes) && t.round.Acquire(ctx, int64(bytes)) == nil {
-		runtime.Gosched()
-		t.round.Release(int64(bytes))
+// waits for a core, and never while it waits for the client. A node that is stopping gives no more
+// turns. The caller must then drop what it has read, or the flood would keep the node from stopping.
+func (t *turns) take(serving context.Context, bytes int) bool {
+	if t.calm.admits(bytes) {
+		return true
 	}
+	if t.round.Acquire(serving, int64(bytes)) != nil {
+		return false
+	}
+	runtime.Gosched()
+	t.round.Release(int64(bytes))
+	return true
 }
 
 // readInTurn is for a client's connection.
@@ -59,7 +66,9 @@ func (c *conn) readInTurn(p []byte) (int, error) {
 		return c.read(p[:min(len(p), c.intake.left+turnBytes)])
 	}
 	n, err := c.read(p[:min(len(p), turnBytes)])
-	c.door.turns.take(c.serving, n)
+	if !c.door.turns.take(c.serving, n) {
+		return 0, net.ErrClosed
+	}
 	return n, err
 }
 

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -166,5 +169,33 @@ func TestAFloodOfConnectionsLetsOtherGoroutinesRun(t *testing.T) {
 		if accepted := listener.accepted.Swap(0); accepted > most {
 			t.Errorf("%d connections were accepted between two turns of another goroutine", accepted)
 		}
+	}
+}
+
+// gRPC closes a connection only once it gets a core, which a flood that took no more turns would keep from it.
+func TestANodeThatIsStoppingReadsNoMoreOfAFlood(t *testing.T) {
+	flood := bytes.NewBufferString(http2.ClientPreface)
+	for framer := http2.NewFramer(flood, nil); flood.Len() < 100*turnBytes; {
+		_ = framer.WriteSettings() // A buffer takes everything.
+	}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	for _, role := range []string{"control", "store", "capture"} {
+		n := start(t, Config{Role: role})
+		n.door.turns.calm.rate.SetBurst(0)
+		ours, theirs := net.Pipe()
+		go func() {
+			defer theirs.Close()
+			_, _ = theirs.Write(flood.Bytes()) // It fails if the node hangs up.
+		}()
+		c, err := n.greet(stopped, ours)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.intake = newIntake(c)
+		if read, err := io.Copy(io.Discard, c.intake); read > turnBytes || !errors.Is(err, net.ErrClosed) {
+			t.Errorf("as a %s node, it read %d bytes: %v", role, read, err)
+		}
+		c.Close()
 	}
 }

@@ -49,7 +49,7 @@ Turns that waited only for the loop did harm to stores with one core each: check
 While a store read 32 KiB at a time, the calls that waited in its buffers were charged, so 1,000 connections were dropped again and again. What each had left in its buffer then took no turns, and the age was 12 s.
 
 **Left.** Floods that write still use up the stores' cores, so locks are pushed, and the age is over a second. On shared cores the row "unary calls" therefore keeps its mark.
-Under floods of reads or of abandoned locks, only a half to two thirds of the honest load commits. We have not flooded a node under TLS, whose handshakes are paced only as they are accepted.
+Under floods of reads or of abandoned locks, only a half to two thirds of the honest load commits. TLS handshakes are paced only as they are accepted. With 3,000 at once and no certificate, at a node with one core, the age was 0.3 to 0.9 s, and a new connection waited for up to 1.8 s. We have tried no other flood under TLS.
 In plaintext, a connection that has made one of a node's calls takes no turns.
 
 **Tests.** `turns_test.go` in `internal/node` and in `internal/store/tikv`. On real processes, the rows "calls that are reset" and "pings of a capture node" of `internal/lab/surge`.
