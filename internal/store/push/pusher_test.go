@@ -24,10 +24,11 @@ const (
 // A rig is a store whose every holder is in a range of its own.
 type rig struct {
 	*Pusher
-	applier txn.Applier
-	now     time.Duration
-	fence   timestamp.TS
-	ranges  uint64
+	applier  txn.Applier
+	now      time.Duration
+	fence    timestamp.TS
+	ranges   uint64
+	followed []*Call // Those that answers have brought since the last tick.
 }
 
 type held struct {
@@ -69,6 +70,14 @@ func (r *rig) tick() Work {
 	if len(work.Locate) > 0 {
 		r.locate()
 	}
+	work.Calls, r.followed = append(r.followed, work.Calls...), nil
+	return work
+}
+
+// Returned keeps the call that follows at once, if any, for the next tick to return.
+func (r *rig) Returned(call *Call, answers []txn.Status) Work {
+	work := r.Pusher.Returned(call, answers)
+	r.followed, work.Calls = append(r.followed, work.Calls...), nil
 	return work
 }
 
@@ -347,5 +356,78 @@ func TestWhatWaitsForAStoreThatNeverAnswersIsBounded(t *testing.T) {
 	}
 	if waiting := len(r.destinations[far].waiting); waiting > 10 {
 		t.Errorf("%d pushes wait, for one transaction", waiting)
+	}
+}
+
+// inherit gives r so many old locks, as if it had just become their leader.
+func (r *rig) inherit(holders int) (all []*txn.Holder) {
+	old := newRig()
+	old.fence = r.fence.Add(-time.Hour / 2)
+	for i := range timestamp.TS(holders) {
+		h := old.lock(i+1, "a")
+		h.Tracked, all = false, append(all, h.Holder)
+	}
+	r.Inherit(all)
+	return all
+}
+
+// On a busy machine the next tick comes only after the work that an answer brings, and that may take as long as the call did.
+func TestAFullCallDoesNotWaitForATick(t *testing.T) {
+	const calls = 8
+	r := newRig()
+	r.inherit(calls * maxPushes)
+	call := r.nextCall(t)
+	for range calls {
+		r.tick()
+	}
+	for i := range calls - 2 {
+		r.answer(call, txn.Status{MinCommit: r.fence})
+		next := take(&r.followed, len(r.followed))
+		if len(next) != 1 || len(next[0].Pushes) != maxPushes {
+			t.Fatalf("answer %d was followed by %d calls", i, len(next))
+		}
+		call = next[0]
+	}
+	if r.Returned(call, nil); len(r.followed) > 0 {
+		t.Error("a call that failed was followed by another at once")
+	}
+}
+
+func TestInheritedLocksDoNotWaitForARotationBecauseTheirFirstCallFailed(t *testing.T) {
+	const holders, failing = 95_000, 12
+	r := newRig()
+	all := r.inherit(holders)
+	began := r.fence
+	// The last of them are the furthest from their turn in the rotation.
+	for calls := 1; r.now < 500*time.Millisecond; calls++ {
+		if call := r.nextCall(t); calls == failing {
+			r.Returned(call, nil)
+		} else {
+			r.answer(call, txn.Status{MinCommit: r.fence})
+		}
+	}
+	if waiting := slices.DeleteFunc(all, func(h *txn.Holder) bool { return h.MinCommit() > began }); len(waiting) > 0 {
+		t.Fatalf("%d locks have not been pushed", len(waiting))
+	}
+}
+
+// A holder that is sent back to a store may still be waiting there from the time before.
+func TestWhatWaitsIsBoundedWhenTheLeadMovesBetweenStoresThatNeverAnswer(t *testing.T) {
+	const holders, timeout = 50_000, time.Second
+	r := newRig()
+	r.inherit(holders)
+	var calls []*Call
+	for r.now < 20*time.Second {
+		r.now, r.fence = r.now+tickInterval, r.fence.Add(tickInterval)
+		calls = append(calls, r.Tick(r.fence, r.now).Calls...)
+		r.Located([]*pb.RangeState{{Range: &pb.Range{}, Leader: near + uint64(r.now/time.Second%2)}})
+		for len(calls) > 0 && r.now-calls[0].sentAt >= timeout {
+			r.Returned(take(&calls, 1)[0], nil)
+		}
+	}
+	for _, d := range r.destinations {
+		if len(d.waiting) > 3*holders {
+			t.Errorf("%d pushes wait for store %d, for %d transactions", len(d.waiting), d.store, holders)
+		}
 	}
 }
