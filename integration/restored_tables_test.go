@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/chance"
 )
 
 // TestRestoredTables puts backups into the tables that are there, as psql or pg_restore --data-only does.
@@ -25,6 +28,7 @@ func TestRestoredTables(t *testing.T) {
 	run("RowsThatAreSetBackButHaveTheirMarksGiveNoState", "marked", setBackWithItsMarks)
 	run("RowThatIsSetBackToTheSameValueGivesNoState", "same", setBackToTheSameValue)
 	run("ResendGivesRowsThatWereSetBackTheirTimestamps", "retimed", resendOverOlderRows)
+	run("TableFromBeforeAColumnGivesNoAnswer", "narrow", setBackToBeforeAColumn)
 	run("NoMixtureOfTwoBackupsGivesAWrongState", "mixed", mixedBackups)
 	run("ColumnsWhoseCommentsAreGoneAreNotRewritten", "uncommented", commentsAreGone)
 	run("DeleteOfAKeyThatNoColumnCanHoldIsNoLetter", "unheld", deleteOfAnUnheldKey)
@@ -289,4 +293,162 @@ func TestDumpOfAnUnfinishedEditIsTakenUp(test *testing.T) {
 	t.declare("carrier: text", "amount: decimal(12,2)", "net: bigint")
 	t.expectExact(end, t.closeOne())
 	sameRows(t, pairs(t, t.conn, `SELECT id, net FROM dump_invoices_as_of('`+end.Format(time.RFC3339)+`')`), map[string]string{"1": "90"})
+}
+
+// No ordinary use may make a tally differ from its table.
+func TestTalliesSurviveKillsLettersEditsAndRewrites(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLab(t)
+	for name, flags := range map[string][]string{"plain": nil, "logged": {"--history", "--period", "0"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			talliesSurvive(newLedger(t, l, p, name), flags)
+		})
+	}
+}
+
+func talliesSurvive(t billingTrial, flags []string) {
+	const invoices = 200
+	start := func(more ...string) (sinks []*process) {
+		for _, half := range []string{"0/2", "1/2"} {
+			sinks = append(sinks, t.startWithoutHistory(slices.Concat(flags, more, []string{"--partition", half, "--interval", "20ms", "--dead-letter"})...))
+		}
+		return sinks
+	}
+	sync := func() {
+		now := t.lab.now(t)
+		for _, s := range start("--until", now.String()) {
+			s.expectExit(t, 0, "")
+		}
+	}
+	killAgainAndAgain := func(more ...string) {
+		for life := 20 * time.Millisecond; life < 500*time.Millisecond; life *= 2 {
+			sinks := start(more...)
+			for began := time.Now(); time.Since(began) < life; {
+				must(t, t.bill(chance.Of(t).IntN(invoices), chance.Of(t).IntN(5)))
+			}
+			for _, s := range sinks {
+				if !s.running() {
+					t.Fatal(s.output())
+				}
+				s.kill()
+			}
+		}
+		sync()
+	}
+	t.declare("amount: decimal(19,2)")
+	must(t, t.bill(chance.Of(t).Perm(3000)...))
+	t.write(5000, invoiceOf("1.005"))
+	killAgainAndAgain()
+
+	// The table refuses these only once they have been sent, in the middle of a chunk.
+	t.exec(t, `ALTER TABLE `+t.invoices+` ADD CONSTRAINT odd CHECK (id % 50 <> 49) NOT VALID`)
+	t.write(49, invoiceOf("1"), 50, invoiceOf("20"), 99, invoiceOf("300"))
+	killAgainAndAgain()
+	t.exec(t, `ALTER TABLE `+t.invoices+` DROP CONSTRAINT odd`)
+	t.declare("amount: decimal(20,3)", "carrier: text")
+	t.addTable(fmt.Sprintf("%s_junk: {prefix: %[1]s/junk/, value: bytes}", t.name))
+	must(t, t.lab.commit(t.Context(), map[string]string{t.name + "/junk/\xff\x00": "junk", t.name + `/junk/\x00`: "junk"}))
+	killAgainAndAgain()
+	killAgainAndAgain("--resend", t.invoices)
+
+	running := start()
+	began := t.lab.now(t)
+	for passed := false; !passed && running[0].running() && running[1].running(); time.Sleep(20 * time.Millisecond) {
+		must(t, t.conn.QueryRow(t.Context(), `SELECT min(checkpoint) > `+began.String()+` FROM `+t.sink+`_progress`).Scan(&passed))
+	}
+	for id := range 10 {
+		must(t, t.bill(id))
+		t.exec(t, `VACUUM FULL `+t.invoices)
+	}
+	sync() // It takes over.
+	for _, s := range running {
+		s.expectExit(t, 1, "has taken over")
+	}
+	t.exec(t, `TRUNCATE `+t.invoices)
+	for _, s := range start("--resend", t.invoices, "--until", t.lab.now(t).String()) {
+		s.expectExit(t, 0, "")
+	}
+	killAgainAndAgain()
+	sameRows(t, t.system.cells(t, t.invoices, "carrier"), t.stored("invoice", "carrier", t.lab.now(t)))
+}
+
+// The backup has every version that the table had, from before it gained a column.
+func TestTableThatIsSetBackToBeforeAColumnStopsTheSink(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLab(t)
+	for name, c := range map[string]struct {
+		table string
+		flags []string
+	}{
+		"mirror":  {"invoices", nil},
+		"rows":    {"invoices", []string{"--history"}},
+		"history": {"invoices_changes", []string{"--history"}},
+	} {
+		t.Run(name, func(test *testing.T) {
+			test.Parallel()
+			t := newLedger(test, l, p, name)
+			sync := func(code int, saying string, flags ...string) {
+				t.startWithoutHistory(slices.Concat(c.flags, flags, []string{"--until", t.lab.now(t).String()})...).expectExit(t, code, saying)
+			}
+			t.declare("carrier: text")
+			sync(0, "")
+			t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+			sync(0, "")
+			t.save("old", c.table)
+			t.declare("carrier: text", "amount: decimal(12,2)", "absent: text")
+			sync(0, "")
+			t.save("new", c.table)
+			t.putBack("old", c.table)
+			sync(1, "lacks the values of its column amount")
+			t.putBack("new", c.table)
+			sync(0, "")
+			t.putBack("old", c.table)
+			sync(1, "lacks the values of its column amount", "--resend", t.invoices)
+			if t.exec(t, `TRUNCATE `+t.invoices); c.table != "invoices" {
+				t.putBack("new", c.table)
+			}
+			sync(0, "", "--resend", t.invoices)
+			t.expect("amount", 1, "1.00", 2, "20.00")
+		})
+	}
+}
+
+// A row that gets its timestamp and keeps its old value would pass for the one that its partition wrote last.
+func TestResendOfOnePartitionHidesNoOldRowFromAnother(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "halves")
+	id := 1
+	for !(client.Partition{Index: 1, Of: 2}).Contains([]byte(t.invoice(id))) {
+		id++
+	}
+	t.write(id, invoiceOf("1"))
+	t.sync(0, "", "--partition", "0/2")
+	t.sync(0, "", "--partition", "1/2")
+	t.save("old", "invoices")
+	t.write(id, invoiceOf("20"))
+	t.sync(0, "", "--partition", "1/2")
+	t.putBack("old", "invoices")
+	t.sync(0, "", "--partition", "0/2", "--resend", t.invoices)
+	t.sync(1, "has since replaced", "--partition", "1/2")
+}
+
+// No sink is running to notice, and no close has a sum of the new column.
+func setBackToBeforeAColumn(t billingTrial) {
+	t.declare("carrier: text")
+	t.write(1, invoiceOf("1"))
+	t.closeOne()
+	t.write(1, invoiceOf("300"), 2, invoiceOf("20"))
+	end := t.lastChangesPeriodEnd()
+	t.save("old", "invoices", "invoices_changes")
+	t.declare("carrier: text", "amount: decimal(12,2)", "absent: text")
+	t.start("--until", "0").expectExit(t, 0, "")
+	t.save("new", "invoices", "invoices_changes")
+	t.putBack("old", "invoices")
+	t.expectNoState(end, "lacks the values of its column amount")
+	t.putBack("new", "invoices")
+	t.putBack("old", "invoices_changes")
+	t.expectNoAnswer(t.invoices, end, "lacks the values of its column")
+	t.putBack("new", "invoices_changes")
+	t.expectExact(end)
 }

@@ -63,7 +63,7 @@ func (e *encoder) encode(t *table, c client.Change) (entry, error) {
 	}
 	cells := e.newCells(t)
 	cells[keyCell], cells[opCell], cells[replayedCell] = t.encodeKey(c.Key), putCell, falseCell
-	cells[tsCell], cells[committedAtCell] = e.integer(int64(c.TS)), e.integer(c.TS.Time().UnixMicro()-postgresEpoch)
+	e.setTimes(cells, c.TS)
 	switch {
 	case c.Delete:
 		cells[opCell] = deleteCell
@@ -74,6 +74,10 @@ func (e *encoder) encode(t *table, c client.Change) (entry, error) {
 	}
 	e.setTyped(t, cells)
 	return entry{Change: c, table: t, cells: cells}, nil
+}
+
+func (e *encoder) setTimes(cells [][]byte, ts client.Timestamp) {
+	cells[tsCell], cells[committedAtCell] = e.integer(int64(ts)), e.integer(ts.Time().UnixMicro()-postgresEpoch)
 }
 
 func notNull(b []byte) []byte {

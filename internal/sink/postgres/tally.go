@@ -46,15 +46,9 @@ func (w *writer) moveTallies(results []*pgconn.Result) error {
 }
 
 // A census is what a scan has found of a partition's rows.
-type census struct {
-	rows, tally int64
-	files       string
-}
+type census struct{ rows, tally int64 }
 
 func (w *writer) takeCensus(ctx context.Context, t *table) (c census, err error) {
-	if err := w.conn.QueryRow(ctx, `SELECT md5(`+t.rows.filesSQL()+`)`).Scan(&c.files); err != nil {
-		return c, err
-	}
 	if w.session.Partition.Of == 1 { // The keys need not be sent.
 		err = w.conn.QueryRow(ctx, `SELECT count(*), coalesce(sum(hashint8(ts)), 0) FROM `+t.rows.String()).Scan(&c.rows, &c.tally)
 		return c, err
@@ -76,20 +70,20 @@ func (c census) contradicts(m sink.Mark) bool { return m.Files != "" && c.tally 
 
 // checkTally fails unless the table has its tally, or is about to be sent again. A load deletes no
 // row, so one that has been replaced, and may have keys that were deleted since, must first be emptied.
-func (w *writer) checkTally(ctx context.Context, t *table) error {
+func (w *writer) checkTally(ctx context.Context, t *table, replaced bool) error {
 	m := &w.marks[t.Position]
 	c, err := w.takeCensus(ctx, t)
 	switch {
 	case err != nil:
 		return err
 	case !c.contradicts(*m):
-	case c.rows > 0 && c.files != m.Files:
+	case c.rows > 0 && replaced:
 		return sink.Fatal(fmt.Errorf("%s has been replaced, and its rows are not those that the sink wrote; "+
 			"restore all of the sink's tables from one backup, or empty it and start each partition once with --resend %s", t.rows, t.Name))
 	case !slices.Contains(w.mending, t.Name):
 		return sink.Fatal(fmt.Errorf("the rows of %s are not those that the sink wrote; undo whatever has altered it; "+
 			"or --resend TABLE mends its rows, but empty it first if it was set back, since it may have keys that were deleted since", t.rows))
 	}
-	m.Tally, m.Files = c.tally, c.files
+	m.Tally = c.tally
 	return nil
 }
