@@ -27,6 +27,6 @@ The cost is that twice as many reads may run at once. The limits on their views 
 
 **Not fixed.** A short scan still waits for long ones, since nothing in a request tells them apart. A scan would have to give up its goroutine part of the way, and thousands could then hold iterators that nobody is charged for.
 Scans that wait also hold views, so over 8,192 of them, or 1,024 on a `Get`'s own connection, still make it wait.
-One move of the engine over collected garbage cannot give way. We have not measured many of those at once.
+One move of the engine over collected garbage cannot give way. With up to 256 such scans at once, the checkpoint was [at most 0.7 s old](../checking-the-promises.md#the-trials).
 
 **Tests.** `TestALongScanLetsOtherGoroutinesRun` in `internal/store/txn`. `TestAShortReadDoesNotWaitForLongScans` in `internal/store/tikv`, where `TestAShortScanDoesNotWaitForLongScans` is expected to fail.
