@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/stats"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -210,5 +211,22 @@ func TestAReplyToACallThatWasResetIsNotWaitedFor(t *testing.T) {
 	bookkeeper{}.HandleRPC(ctx, &stats.OutPayload{})
 	if checks := c.outbox.longestWait(2 * stallChecks); checks > 0 {
 		t.Errorf("it has waited for %d checks", checks)
+	}
+}
+
+func TestAReplyThatIsLostToAResetIsNotChargedForGood(t *testing.T) {
+	if knownbug.Expected(t, "A client that cancels many calls can lose its connection to a control or capture node") {
+		return
+	}
+	c := &conn{door: newDoor(Limits{})}
+	c.tab.open.Store(true)
+	reset := &call{conn: c, replies: backlog{conn: c}}
+	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), callKey{}, reset))
+	reset.replies.adjust(freeBytes, freeBytes)
+	cancel()
+	bookkeeper{}.HandleRPC(ctx, &stats.OutPayload{})
+	reset.replies.adjust(0, -freeBytes)
+	if c.queueEmptied(); c.charged() != 0 {
+		t.Errorf("%d bytes are charged for good", c.charged())
 	}
 }

@@ -11,6 +11,9 @@ It does not forget it at once, since it may also be waiting behind a socket that
 
 A context that has ended is no proof of a reset. A deadline ends it a moment earlier, and a client could use that moment to leave replies behind a shut window, uncharged.
 
+**Tried, and undone.** We had the other nodes write such a reply off too, once the connection's queue had been empty. `TestManyScansOfRangesAtOnceCannotMakeControlHoldGigabytes` then failed two runs of five, once with 1.5 GiB.
+The machine was busy, so that may have had another cause, but a connection is a smaller loss than a node. `TestAReplyThatIsLostToAResetIsNotChargedForGood` is expected to fail.
+
 **Cost.** None that we could see. A lost reply still takes its room at a store for ten seconds, or two if room is short.
 
 **Test.** `TestAClientThatGivesUpOnCallsKeepsItsConnection`.
