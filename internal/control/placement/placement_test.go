@@ -348,6 +348,24 @@ func TestThreeRacksShareWhileOneIsLostAndPartWhenItReturns(t *testing.T) {
 	w.check(3, 10)
 }
 
+// A split leaves one half in the middle of its parent's move, and a busy range may keep splitting.
+func TestAHalfDoneMoveOutOfASharedRackDoesNotWaitForItsRangeToSettle(t *testing.T) {
+	for steps := 1; steps <= 2; steps++ {
+		w := newWorld(t, 1, 2, 2, 2)
+		r := w.dir.ByID(1)
+		w.change(r, func(s *pb.RangeState) {
+			s.Range.Voters = []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(1, 3)}
+			s.Range.ConfVersion, s.Leader, s.Term = 2, 1, 3
+		})
+		for range steps {
+			w.step(r, NextStep(r, Goal{Voters: directory.NewCopyset(1, 3, 5)}, w.up))
+		}
+		if w.tick(); w.neededRacks(r) != nil {
+			t.Errorf("after %d steps of its move and one turn of the planner, %v needs the racks %v", steps, r.Range, w.neededRacks(r))
+		}
+	}
+}
+
 func TestAMoveCutShortAtAnyStepIsTidiedUp(t *testing.T) {
 	for steps := 1; steps <= 4; steps++ {
 		for _, targetDies := range []bool{false, true} {

@@ -132,8 +132,8 @@ func (p *Planner) mend(r *directory.Range) *Task {
 	if r.VotersThat(p.plan.unplanned) > 0 {
 		reason = Repair
 	}
-	// Sharing a rack is too dangerous to wait for the range to settle.
-	urgent := reason == Repair || three && len(r.Learners) == 0 && !p.plan.valid(now)
+	// Sharing a rack is too dangerous to wait for the range to settle, even in the middle of a move.
+	urgent := reason == Repair || p.sharesARack(r.OldVoters()) || p.sharesARack(r.NewVoters())
 	if !r.QuorumOn(func(id uint64) bool { return p.at(id).Up }) || !urgent && !p.still(r) || !p.affords(reason, charge{store: r.Leader, move: true}) {
 		return nil
 	}
@@ -148,6 +148,15 @@ func (p *Planner) mend(r *directory.Range) *Task {
 		return NewTask(Tidy, Goal{Voters: now}, r)
 	}
 	return nil
+}
+
+// sharesARack reports whether some voters are on fewer racks than they could be.
+func (p *Planner) sharesARack(voters []uint64) bool {
+	stores := make([]uint64, len(voters))
+	for i, id := range voters {
+		stores[i] = pb.StoreOf(id)
+	}
+	return !p.plan.spread(stores...)
 }
 
 // nearest returns the planned copyset that costs a range the fewest moves, and of
