@@ -154,7 +154,10 @@ func (c *Crowd) Tick(q *Quota, now time.Duration, tableOf func(rangeID uint64) *
 			shares, total = append(shares, s), total+s.weight
 			return false
 		}
-		s.dropEnded(q, tableOf)
+		if now-s.countedAt >= writerMemory {
+			s.countedAt = now
+			s.dropEnded(q, tableOf)
+		}
 		return len(s.opened) == 0
 	})
 	if c.now = now; c.settled > 0 && c.Open-c.settled < q.crowdSize()/2 {
