@@ -72,9 +72,19 @@ The first four rows had all stores on one core.
 
 The third to fifth had passed at `2440adb`, and the last had 5.7 s. All vary from run to run. With its defaults, `verify` passed on eight cores.
 
+To see whether they had got worse, we then ran those three with their seeds, side by side on `1c4f103` and on the newer code, with nothing else running. The failures above stand all the same.
+
+| Oldest checkpoint | `1c4f103` | Newer |
+|---|---|---|
+| The harness's own client, three runs | 1.4 to 1.8 s | 1.5 to 1.6 s |
+| One range, ten and eleven runs | 1.4 to 3.2 s, median 1.9, three over 2 | 1.5 to 4.1 s, median 1.8, five over 2 |
+| 100 MB of locks, one run | 2.6 s | 2.4 s |
+
+So a flood on one range is at the limit in both, and beyond it in many runs. In the worst run of each, next to nothing committed during the flood.
+
 **The loss of a rack stopped the checkpoint** in three of five rounds, until the rack came back 20 s later. Each time, another rack had been away just before, and repair had put two replicas of some ranges into the rack that now fell.
 Those were moving apart again, and two ranges were still in joint consensus. A traced run showed why, in one of nine rounds: a split during such a move leaves its new half in joint consensus, and control left that alone until it had been unchanged for 5 s.
-Meanwhile its old voters depended on one rack, although three were up. That code was the same in the checks before, which did not hit it.
+Meanwhile its old voters depended on one rack, although three were up. That code was the same in the checks before, which did not hit it. It [has since been fixed](bugs/a-split-left-a-move-out-of-a-shared-rack-half-done.md).
 
 **A store that is lost while another restarts** is not repaired after `--repair-after`, which was 4 s. In five of six rounds the checkpoint was still stopped after 15 s, and `status` named the wait.
 It went on once [an operator had acted](../docs/runbook.md#rangefeedstoreawaited). It is the price of never trusting an old disk, but it breaks 49 as that was written, so it is [an open bug](bugs/a-lost-store-was-not-replaced-while-another-restarted.md).
