@@ -6,4 +6,6 @@
 
 **Fix.** `surge` exits with 3 if it was only late. The rows always run unmarked, and `knownbug.Excuse` forgives only that, or too few commits. A wrong history, a crash, or a run with no verdict fails the suite.
 
+**Cost.** None. Only tests have changed.
+
 **Test.** `TestAKnownIssueExcusesOnlyTimeAndProgress`.
