@@ -10,6 +10,6 @@ A migration also notes the columns to which it gave values. Until the sink has p
 **Cost.** After a restore or a rewrite, the sink reads a table's values once for each column that is null throughout. If the store has since emptied such a column, answers fail until the sink has committed again.
 A trigger of your own that blanks a typed column in every row stops the sink then.
 
-**Limits.** This finds a column that is missing. In a table without a change since the backup, it does not find the values of an earlier column of the same name that was dropped.
+**Limits.** This finds a column that is missing, and not [an earlier one of the same name](an-earlier-column-of-the-same-name-passed-for-the-present-one.md). For that, the sink now compares all typed columns.
 
 **Test.** `TestTableThatIsSetBackToBeforeAColumnStopsTheSink`, and `TableFromBeforeAColumnGivesNoAnswer` in `TestRestoredTables`.

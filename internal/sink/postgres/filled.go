@@ -3,15 +3,15 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"slices"
 
-	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // Filling in a column moves no mark and no tally, and the next close has no earlier sum for it. So a backup from before
-// that has them all, if the table has had no change since. It shows only by a column that is null in every row.
+// that has them all, if the table has had no change since. The column is then null in every row, or has what an earlier one of its name had.
 
 // noteFilled tells checkWhole which of the columns that have just been filled in have any values.
 func (w *writer) noteFilled(ctx context.Context, r relation) error {
@@ -33,31 +33,43 @@ func (w *writer) noteFilled(ctx context.Context, r relation) error {
 	return nil
 }
 
-// checkFilled fails if a typed column is null in every row, though some value has a field for it.
+// checkFilled fails unless each typed column has what the values give for it. A delete that
+// removed no row is left out: it is in no answer, and its key may be one that no column can hold.
 func (w *writer) checkFilled(ctx context.Context, r relation) error {
-	for _, c := range r.columns {
-		if c.typed == nil {
-			continue
+	r.columns = slices.DeleteFunc(slices.Clone(r.columns), func(c column) bool { return c.typed == nil })
+	if len(r.columns) == 0 {
+		return nil
+	}
+	filter := "true"
+	if r.isHistory() {
+		filter = "op = 'put' OR before_ts IS NOT NULL"
+	}
+	differing := list(r.columns, func(c column) string {
+		return fmt.Sprintf(`CASE WHEN t.%[1]s IS DISTINCT FROM c.%[1]s THEN %s END`, quote(c.name), literal(c.name))
+	})
+	// The LIMIT keeps the planner from joining by a scan of the table.
+	inputs := r.derivedInputs()
+	compare := statement{fmt.Sprintf(`SELECT min(coalesce(%s)) FROM %s, LATERAL (SELECT %s FROM %s WHERE ctid = c.op AND key = c.key AND ts = c.ts LIMIT 1) t`,
+		differing, input(inputs), names(r.columns), r.name), inputs}
+	replaced := func(fault error) error {
+		return sink.Fatal(fmt.Errorf("%s has been replaced, and %w; restore all of the sink's tables from one backup, "+
+			"or if only the rows were set back, empty them and start each partition once with --resend %s", r.name, fault, r.of.Name))
+	}
+	return w.derive(ctx, r, filter, func(entries, previous []*entry, misfit error) error {
+		if misfit != nil {
+			return replaced(misfit)
 		}
-		value := r.of.valueBytes(ownName)
-		if c.previous != "" {
-			value = r.of.valueBytes(beforeName)
+		var batch pgconn.Batch
+		compare.queue(&batch, entries, previous)
+		results, err := w.conn.PgConn().ExecBatch(ctx, &batch).ReadAll()
+		if refusal, refused := asRefusal(err); refused {
+			return replaced(detailed{refusal})
 		}
-		var key, stored []byte
-		rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key, %[1]s FROM %[2]s WHERE %[1]s IS NOT NULL AND (SELECT true FROM %[2]s WHERE %[3]s IS NOT NULL LIMIT 1) IS NULL`,
-			value, r.name, quote(c.name)), pgx.QueryExecModeDescribeExec)
-		_, err := pgx.ForEachRow(rows, []any{&key, &stored}, func() error {
-			if e, _ := w.encoder.typedOnly(r.of, client.Change{Key: r.of.decodeKey(key), Value: stored}); e.cells[c.cell] == nil {
-				return nil
-			}
-			return sink.Fatal(fmt.Errorf("%s has been replaced, and lacks the values of its column %s; restore all of the sink's tables from one backup, "+
-				"or if only the rows were set back, empty them and start each partition once with --resend %s", r.name, c.name, r.of.Name))
-		})
-		if err != nil {
+		if err != nil || results[0].Rows[0][0] == nil {
 			return err
 		}
-	}
-	return nil
+		return replaced(fmt.Errorf("lacks the values of its column %s", results[0].Rows[0][0]))
+	})
 }
 
 // checkContents looks at all of a table, and then notes the files that it was in.
