@@ -89,6 +89,12 @@ Meanwhile its old voters depended on one rack, although three were up. That code
 **A store that is lost while another restarts** is not repaired after `--repair-after`, which was 4 s. In five of six rounds the checkpoint was still stopped after 15 s, and `status` named the wait.
 It went on once [an operator had acted](../docs/runbook.md#rangefeedstoreawaited). It is the price of never trusting an old disk, but it breaks 49 as that was written, so it is [an open bug](bugs/a-lost-store-was-not-replaced-while-another-restarted.md).
 
+## After the last fixes
+
+The 50 scenarios ran once more at `ef37087`, unchanged and with fresh seeds, on an idle machine. The other runs above were not repeated. **47 passed,** with 841,527 commits in the 20 full records, and none had a lost commit or a wrong answer.
+The loss of racks passed, and so did the surge from the harness's own client, at 1.7 s, and the flood on one range, at 1.6. The two surges from TiKV's Go client failed as before.
+So did the 100 MB of locks on starved cores, at 3.1 s. That has now failed in both checks since `1c4f103`, and passed in the one before, so a small loss cannot be ruled out.
+
 ## Where the harness was wrong
 
 Two more runs failed. Each passed after the harness had been mended, and the figures above are of those second runs.
