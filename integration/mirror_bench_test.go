@@ -46,9 +46,9 @@ func BenchmarkMirrorsAgainstABaseline(b *testing.B) {
 		}
 		for range *benchRounds {
 			for _, history := range []string{"--history=false", "--history"} {
-				run(history+"/baseline", *baselineBinary, history, "--table", "t")
-				run(history+"/this", this, history, "--table", "t")
-				run(history+"/typed", this, history, "--tables", file(b, "t"))
+				run(history+"/baseline", *baselineBinary, history, "--table", "plain")
+				run(history+"/this", this, history, "--table", "plain")
+				run(history+"/typed", this, history, "--tables", file(b, "typed"))
 			}
 		}
 	})

@@ -116,10 +116,16 @@ type table struct {
 	typed  []column // Of the rows, in the order of Columns.
 }
 
+// subqueryNames are what the sink's statements call their parts, besides single letters. A table of such a name would be mistaken for one.
+var subqueryNames = []string{"missing", "noted", "put", "recorded", "updated"}
+
 func newTable(t *tables.Table) (*table, error) {
 	rows, err := parseName(t.SQLName)
 	if err != nil {
 		return nil, err
+	}
+	if len(rows.table) == 1 || slices.Contains(subqueryNames, rows.table) {
+		return nil, fmt.Errorf("the table's name is %q, and must not be one character or any of %s, which the sink's own SQL uses", rows.table, strings.Join(subqueryNames, ", "))
 	}
 	key := column{name: "key", sqlType: textType, notNull: true, cell: keyCell}
 	if t.Key == tables.Bytes {
