@@ -287,9 +287,9 @@ func usersTablesWorkOrAreRefused(t billingTrial) {
 		t.lab.rangefeed(t, append(flags, more...)...).expectExit(t, code, saying)
 	}
 	t.write(1, `{"amount":1.25}`)
-	must(t, os.WriteFile(t.file, []byte("tables: {made: {prefix: made/, table: books.made, columns: {amount: 'decimal(9,2)'}}}"), 0o600))
+	must(t, os.WriteFile(t.file, []byte("tables: {made: {prefix: made/, table: owned.made, columns: {amount: 'decimal(9,2)'}}}"), 0o600))
 	const own = `value jsonb, ts bigint, committed_at timestamptz`
-	t.exec(t, `CREATE SCHEMA books`)
+	t.exec(t, `CREATE SCHEMA owned`)
 	for columns, reason := range map[string]string{
 		`key text PRIMARY KEY, value jsonb, ts bigint`: "has no column committed_at",
 		`key text, ` + own: "needs PRIMARY KEY (key)",
@@ -297,15 +297,15 @@ func usersTablesWorkOrAreRefused(t billingTrial) {
 		`key text PRIMARY KEY, approver text NOT NULL, ` + own:    "approver, which is NOT NULL and has no default",
 		`key text PRIMARY KEY, amount numeric(9,2) UNIQUE,` + own: "DEFERRABLE",
 	} {
-		t.exec(t, `CREATE TABLE books.made (`+columns+`)`)
+		t.exec(t, `CREATE TABLE owned.made (`+columns+`)`)
 		sync(1, reason, "--name", "made", "--tables", t.file)
-		t.exec(t, `DROP TABLE books.made`)
+		t.exec(t, `DROP TABLE owned.made`)
 	}
-	t.exec(t, `CREATE TABLE books.made (note text DEFAULT 'new', key text PRIMARY KEY, `+own+`)`)
+	t.exec(t, `CREATE TABLE owned.made (note text DEFAULT 'new', key text PRIMARY KEY, `+own+`)`)
 	sync(0, "", "--name", "made", "--tables", t.file)
-	sameRows(t, pairs(t, t.conn, `SELECT note, amount FROM books.made, books.made_progress`), map[string]string{"new": "1.25"})
+	sameRows(t, pairs(t, t.conn, `SELECT note, amount FROM owned.made, owned.made_progress`), map[string]string{"new": "1.25"})
 	for columns, reason := range map[string]string{"": "would leave stale", "amount: 'decimal(9,2)', note: text": "of your own"} {
-		must(t, os.WriteFile(t.file, []byte("tables: {made: {prefix: made/, table: books.made, columns: {"+columns+"}}}"), 0o600))
+		must(t, os.WriteFile(t.file, []byte("tables: {made: {prefix: made/, table: owned.made, columns: {"+columns+"}}}"), 0o600))
 		sync(1, reason, "--name", "made", "--tables", t.file)
 	}
 
