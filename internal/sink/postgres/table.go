@@ -117,7 +117,7 @@ type table struct {
 }
 
 // subqueryNames are what the sink's statements call their parts, besides single letters. A table of such a name would be mistaken for one.
-var subqueryNames = []string{"missing", "noted", "put", "recorded", "updated"}
+var subqueryNames = []string{"excluded", "missing", "noted", "put", "recorded", "updated"}
 
 func newTable(t *tables.Table) (*table, error) {
 	rows, err := parseName(t.SQLName)
