@@ -10,9 +10,11 @@
 - **A leader's database named an entry that its log lacked.** Its copies were refused, and it would have noticed only after a commit, which needed the node that waited for a copy.
   A leader's log has all that was ever committed, so such a leader now counts as damaged as soon as an attempt to catch up has failed.
 - **A leader was damaged outside its records while it ran.** The node that refused its copies [asked for another leader](a-lagging-control-node-copied-damage.md), but the third was not allowed to start.
-  A leader now checks a copy of its own database every six seconds while a peer answers and does not serve.
+  A leader now checks all of its own database every six seconds while a peer answers and does not serve.
+  At first it wrote a copy for that, which could fill its disk, and so end the one node that served. It now reads the same pages where they are, under the transaction that a copy would be made from.
 
-**Cost.** The answer to a starting node has one more field. That check writes a copy of the database to the leader's disk for a moment. The last two cases still stop control for about six seconds.
+**Cost.** The answer to a starting node has one more field. The last two cases still stop control for about six seconds.
 
 **Tests.** In `internal/control/quorum`, these hung or timed out without their fixes: `TestDamageCannotCommitAnEntryThatAnotherLeaderReplaces`, `TestANodeThatSkipsWritesWhichReplaceItsEntriesNoticesWithoutAMajority`,
 `TestALeaderWhoseDatabaseNamesAnEntryThatItLacksStandsAside` and `TestALeaderWhoseCopiesAreDamagedKeepsNoRestartedNodeWaiting`.
+`TestALeaderChecksItsDatabaseAmidWritesWithoutMakingAFile` fails with the check that wrote a copy.

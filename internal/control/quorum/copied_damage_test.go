@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -270,4 +271,26 @@ func FuzzEnvelope(f *testing.F) {
 			t.Errorf("%q begins with %q", body, envelope)
 		}
 	})
+}
+
+// The disk may have less room than the database takes, and a write that fails ends the node.
+func TestALeaderChecksItsDatabaseAmidWritesWithoutMakingAFile(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, "", nil)
+	startAll(n)
+	for ctx := bounded(t); n.hello().Age.Ticks == 0; sleep.For(ctx, retryPause) { // A lone node saves its identity only once.
+		check(t, ctx.Err())
+	}
+	longAgo := time.Unix(1e9, 0)
+	check(t, os.Chtimes(n.cfg.Dir, longAgo, longAgo))
+	var writer sync.WaitGroup
+	writer.Go(n.writeMany)
+	defer writer.Wait()
+	for range 200 {
+		check(t, n.checkOwnCopy(n.member.Load()))
+	}
+	info, err := os.Stat(n.cfg.Dir)
+	if check(t, err); !info.ModTime().Equal(longAgo) {
+		t.Error("the check made a file in the node's directory")
+	}
 }

@@ -73,6 +73,19 @@ func (q *Quorum) checkFile(path string) (c contents, err error) {
 	if err != nil || info.Size() == 0 {
 		return c, err
 	}
+	err = asDamage(func() error {
+		db, err := bbolt.Open(f.Name(), 0, &bbolt.Options{ReadOnly: true})
+		if err != nil {
+			return err
+		}
+		defer db.Close()
+		return db.View(func(tx *bbolt.Tx) error { return q.checkPages(&c, f, tx) })
+	})
+	return c, err
+}
+
+// asDamage returns errDamaged if a read of the database fails or panics, unless the disk has failed.
+func asDamage(read func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The file is mapped, and may have been cut short.
 	defer func() {
 		if p := recover(); p != nil {
@@ -82,34 +95,35 @@ func (q *Quorum) checkFile(path string) (c contents, err error) {
 			err = fmt.Errorf("etcd's database is %w: %w", errDamaged, err)
 		}
 	}()
-	db, err := bbolt.Open(f.Name(), 0, &bbolt.Options{ReadOnly: true})
+	return read()
+}
+
+// checkPages reads all that a transaction sees of the database in f, and notes it in c.
+func (q *Quorum) checkPages(c *contents, f *os.File, tx *bbolt.Tx) error {
+	info, err := f.Stat()
 	if err != nil {
-		return c, err
+		return err
 	}
-	defer db.Close()
-	err = db.View(func(tx *bbolt.Tx) error {
-		if info.Size() < tx.Size() { // Even if only free pages are gone, it could never be sent to a peer.
-			return errors.New("it has been cut short")
+	if info.Size() < tx.Size() { // Even if only free pages are gone, it could never be sent to a peer.
+		return errors.New("it has been cut short")
+	}
+	pageBytes := int64(tx.DB().Info().PageSize)
+	walk := pageWalk{file: f, pageBytes: uint64(pageBytes), visited: make([]bool, tx.Size()/pageBytes)}
+	if err := walk.visit(uint64(tx.Cursor().Bucket().Root())); err != nil {
+		return err
+	}
+	number := func(name []byte) uint64 {
+		if meta := tx.Bucket(schema.Meta.Name()); meta != nil && meta.Get(name) != nil {
+			return binary.BigEndian.Uint64(meta.Get(name))
 		}
-		pageBytes := int64(db.Info().PageSize)
-		walk := pageWalk{file: f, pageBytes: uint64(pageBytes), visited: make([]bool, tx.Size()/pageBytes)}
-		if err := walk.visit(uint64(tx.Cursor().Bucket().Root())); err != nil {
-			return err
-		}
-		number := func(name []byte) uint64 {
-			if meta := tx.Bucket(schema.Meta.Name()); meta != nil && meta.Get(name) != nil {
-				return binary.BigEndian.Uint64(meta.Get(name))
-			}
-			return 0
-		}
-		c.applied = logEnd{Term: number(schema.MetaTermKeyName), Index: number(schema.MetaConsistentIndexKeyName)}
-		c.compacted = int64(max(number(schema.ScheduledCompactKeyName), number(schema.FinishedCompactKeyName)))
-		if err := tx.ForEach(func(name []byte, b *bbolt.Bucket) error { return q.checkBucket(&c, name, b) }); err != nil {
-			return err
-		}
-		return c.checkCounts()
-	})
-	return c, err
+		return 0
+	}
+	c.applied = logEnd{Term: number(schema.MetaTermKeyName), Index: number(schema.MetaConsistentIndexKeyName)}
+	c.compacted = int64(max(number(schema.ScheduledCompactKeyName), number(schema.FinishedCompactKeyName)))
+	if err := tx.ForEach(func(name []byte, b *bbolt.Bucket) error { return q.checkBucket(c, name, b) }); err != nil {
+		return err
+	}
+	return c.checkCounts()
 }
 
 func (q *Quorum) checkBucket(c *contents, name []byte, b *bbolt.Bucket) error {

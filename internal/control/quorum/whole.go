@@ -14,8 +14,10 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -23,8 +25,8 @@ import (
 )
 
 const (
-	// These hold a leader's copy of the database while a peer checks it, or the leader itself.
-	incomingName, outgoingName = "incoming.db", "outgoing.db"
+	// incomingName holds a leader's copy of the database while it is checked.
+	incomingName = "incoming.db"
 	// copiedName, in etcd's directory, has the log index and the revision of the last such copy.
 	copiedName = "copied"
 	// maxEnvelopeBytes bounds the message that precedes a copy, which lists only the members.
@@ -143,22 +145,24 @@ func (q *Quorum) keepChecking(ctx context.Context, m *member) error {
 	return nil
 }
 
-// checkOwnCopy checks a copy of the database as a peer would. If one peer refuses
-// the leader's copies, the other cannot start, and so cannot take the lead.
+// checkOwnCopy checks what a copy of the database would hold, as a peer would. If one peer refuses the leader's
+// copies, the other cannot start, and so cannot take the lead. It writes nothing, since the disk may have no room.
 func (q *Quorum) checkOwnCopy(m *member) error {
-	f, err := os.Create(filepath.Join(q.cfg.Dir, outgoingName))
+	term := m.Server.Term()
+	f, err := os.Open(datadir.ToBackendFileName(q.etcdDir()))
 	if err != nil {
 		return err
 	}
-	defer os.Remove(f.Name())
 	defer f.Close()
 	err = m.read(func() error {
+		// Until it is closed, none of its pages in the file is written again.
 		snapshot := m.Server.Backend().Snapshot()
-		_, err := snapshot.WriteTo(f)
-		return errors.Join(err, snapshot.Close())
+		defer snapshot.Close()
+		tx := snapshot.(interface{ Cursor() *bbolt.Cursor }).Cursor().Bucket().Tx()
+		return asDamage(func() error { return q.checkPages(new(contents), f, tx) })
 	})
-	if err == nil {
-		_, err = q.checkFile(f.Name())
+	if !q.Leads() || m.Server.Term() != term {
+		return nil // Another leader's copy may have taken the file's place.
 	}
 	return err
 }
