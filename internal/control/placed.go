@@ -17,6 +17,18 @@ const maxPlaced = 16 << 10
 
 // recordPlaced has later oracles leave key's range where an operator has just put it.
 func (s *server) recordPlaced(ctx context.Context, key []byte) error {
+	return s.keepInPlace(ctx, key, s.quorum.Now().Add(placement.RequestedRest))
+}
+
+// inheritPlace leaves key's range, which has just split off another, in place for as long as that one.
+func (s *server) inheritPlace(ctx context.Context, parent uint64, key []byte) error {
+	if until := time.UnixMilli(s.placed.Local().Until[parent]); until.After(s.quorum.Now()) {
+		return s.keepInPlace(ctx, key, until)
+	}
+	return nil
+}
+
+func (s *server) keepInPlace(ctx context.Context, key []byte, until time.Time) error {
 	var id uint64
 	s.live.Directory(func(d *directory.Directory) {
 		if r := d.Locate(key); r != nil {
@@ -30,7 +42,7 @@ func (s *server) recordPlaced(ctx context.Context, key []byte) error {
 		if r.Until == nil {
 			r.Until = map[uint64]int64{}
 		}
-		r.Until[id] = now.Add(placement.RequestedRest).UnixMilli()
+		r.Until[id] = max(r.Until[id], until.UnixMilli())
 		maps.DeleteFunc(r.Until, func(_ uint64, until int64) bool { return until < now.UnixMilli() })
 		if len(r.Until) > maxPlaced {
 			delete(r.Until, slices.MinFunc(slices.Collect(maps.Keys(r.Until)), func(a, b uint64) int { return cmp.Compare(r.Until[a], r.Until[b]) }))

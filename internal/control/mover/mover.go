@@ -40,6 +40,8 @@ type Config struct {
 	RangeIDs func(ctx context.Context, n int) (uint64, error)
 	// Record durably does roster.Record.
 	Record func(ctx context.Context, counts []*pb.Count) error
+	// Halved is told of each split for size or load, with the range and the key at which its new half begins.
+	Halved func(ctx context.Context, rangeID uint64, key []byte) error
 	// Tasks counts finished tasks by reason and outcome.
 	Tasks *prometheus.CounterVec
 	Log   *slog.Logger

@@ -139,7 +139,10 @@ func (m *Mover) halve(ctx context.Context, of *pb.Range, byLoad bool) error {
 	if !r.Span().Contains(resp.Key) || bytes.Equal(resp.Key, r.Start) {
 		return errors.New("no key would halve the range")
 	}
-	return m.split(ctx, [][]byte{resp.Key}, false)
+	if err := m.split(ctx, [][]byte{resp.Key}, false); err != nil {
+		return err
+	}
+	return m.cfg.Halved(ctx, r.Id, resp.Key)
 }
 
 // Scatter is Split, and also spreads the resulting ranges and their leaders. A

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -754,4 +755,31 @@ func TestAVoterThatWasReplacedComesBackOnlyAsANewReplica(t *testing.T) {
 	if len(r.Learners) > 0 || !slices.Contains(r.Voters, pb.ReplicaID(6, 2)) {
 		t.Fatalf("it has become %v", r.Range)
 	}
+}
+
+func TestATaskThatFailsDoesNotEndTheRestOfARangeThatWasPlacedByHand(t *testing.T) {
+	w := newWorld(t, 12, 1, 1, 1)
+	all := slices.Collect(w.dir.Overlapping(span.Span{}))
+	w.tick()
+	for _, r := range all {
+		task, err := w.planner.Transfer(r, 1)
+		if err != nil || !w.planner.Begin(task) {
+			t.Fatal("the transfer did not begin: ", err)
+		}
+		w.carryOut(task)
+		w.planner.End(task, nil)
+		split := NewTask(SplitByLoad, Goal{}, r)
+		w.planner.Begin(split)
+		w.planner.End(split, errors.New("no key would halve the range"))
+	}
+	if w.settle(); w.transfers > 0 {
+		t.Errorf("%d leads were taken away within a minute", w.transfers)
+	}
+	if w.change(all[0], func(s *pb.RangeState) { s.Bytes = 2 * DefaultMaxRangeBytes }); w.tick() != 1 {
+		t.Error("the failure still keeps a range from urgent work")
+	}
+	w.change(all[0], func(s *pb.RangeState) { s.Bytes = 0 })
+	w.now = w.now.Add(RequestedRest)
+	w.settle()
+	w.check(3, 25)
 }

@@ -171,9 +171,9 @@ func (p *Planner) End(t *Task, err error) {
 	for _, id := range held {
 		delete(p.running, id)
 		if err != nil {
-			p.resting[id] = rest{p.now.Add(failedRest), true}
+			p.extendRest(id, failedRest, p.now.Add(failedRest))
 		} else if t.rest > 0 {
-			p.resting[id] = rest{until: p.now.Add(t.rest)}
+			p.extendRest(id, t.rest, time.Time{})
 		}
 	}
 	for _, c := range t.charges {
@@ -183,7 +183,12 @@ func (p *Planner) End(t *Task, err error) {
 
 // Rest leaves alone a range that an operator placed through another planner, for what is left of its time.
 func (p *Planner) Rest(rangeID uint64, left time.Duration) {
-	p.resting[rangeID] = rest{until: p.now.Add(min(left, RequestedRest))}
+	p.extendRest(rangeID, min(left, RequestedRest), p.resting[rangeID].failedUntil)
+}
+
+// extendRest never shortens a rest, or any task that failed would end the one that an operator was promised.
+func (p *Planner) extendRest(rangeID uint64, d time.Duration, failedUntil time.Time) {
+	p.resting[rangeID] = rest{p.now.Add(max(d, p.resting[rangeID].until.Sub(p.now))), failedUntil}
 }
 
 // NextStep returns the one step that brings a led range nearer to its goal, or nil if it is

@@ -83,7 +83,7 @@ func (p *Planner) sample(s *store, n int) []*directory.Range {
 
 // idle reports whether an urgent task may be given to a range.
 func (p *Planner) idle(r *directory.Range) bool {
-	return r.Led && p.at(r.Leader).Up && p.running[r.Id] == nil && !p.resting[r.Id].failed
+	return r.Led && p.at(r.Leader).Up && p.running[r.Id] == nil && !p.now.Before(p.resting[r.Id].failedUntil)
 }
 
 // calm reports whether a task that could wait may be given to a range.

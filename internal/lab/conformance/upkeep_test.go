@@ -3,13 +3,17 @@ package conformance
 import (
 	"context"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
@@ -135,4 +139,25 @@ func TestCollectedGarbageLeavesTheDisk(t *testing.T) {
 	y.await("the history", func() bool { return y.largestStore() > keys*size*rounds })
 	y.collect(last)
 	y.await("free space", func() bool { return y.largestStore() < keys*size*rounds/4 })
+}
+
+func TestThePartsOfARangeThatWasPlacedByHandStayWhereItWas(t *testing.T) {
+	const maxBytes, chosen = 2 << 20, 2
+	y := newYard(t, "--max-range-size", fmt.Sprint(maxBytes))
+	if _, err := y.admin.Transfer(y.Context(), []byte("k"), chosen); err != nil {
+		t.Fatal(err)
+	}
+	y.write(1000, 8<<10)
+	y.await("splits", func() bool { return len(y.ranges()) >= 4 })
+	time.Sleep(2 * placement.DefaultSettleTime)
+	resp, err := http.Get("http://" + y.cluster.ControlAddrs()[0] + "/metrics")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	// On a busy machine a lead may move by an election, which is not control's doing.
+	metrics, err := io.ReadAll(resp.Body)
+	if balanced := regexp.MustCompile(`reason="balance"} [1-9].*`).Find(metrics); err != nil || balanced != nil {
+		t.Errorf("control has moved parts for balance: %s, %v", balanced, err)
+	}
 }
