@@ -7,14 +7,14 @@ acknowledged was gone. Mostly control then stopped for good, or panicked at ever
 a commit, and nothing in either shows it. When the third returned it was outvoted, rejoined, and deleted its retired data on catching up.
 
 **Fix.** [A node that starts needs both of the others](../control-disks.md): either they commit without it, or all three compare logs and the worst stays out.
-It begins in a term that none of them has seen. Control never deletes retired data. The runs and the comparison of commit indexes are gone.
+It begins in a term that none of them has seen. Catching up is no longer [enough to delete retired data](control-kept-its-retired-data-for-ever.md). The runs and the comparison of commit indexes are gone.
 `status`, the page and the log name the node that waits and the one that it waits for. `status` shows a node as up only once it has caught up, and
 asks a node that waits rather than report that the last address is down.
 
 **Tried, and not enough.** Having a running peer show its commit index. Waiting for all three, without keeping the worst log out: the two worse ones can still elect first.
 The rule at first also counted founders that had yet to start as lost disks, so a crash in the middle of the founding stopped it for good (`TestAFoundingThatWasInterruptedGoesOn`).
 
-**Cost.** While one node is down, a restart of another stops control until the first is back, or an empty one takes its address. A restart of all three takes 0.2 s longer. Retired data is the operator's to delete.
+**Cost.** While one node is down, a restart of another stops control until the first is back, or an empty one takes its address. A restart of all three takes 0.2 s longer.
 
 **Tests.** `TestOneOldControlDiskAndAPeerThatWasDownLoseNothing`, `TestOneOldControlDiskDoesNotEndTheCluster`, `TestOneOldControlDiskAmidRandomRestartsLosesNothing`,
 `TestNoTwoNodesThatLackACommitEverRunTogether`, `TestATermThatOnlyTheWorstLogHasSeenGetsNoSecondLeader` and `TestAnEmptyNodeStandsInForOneThatIsGone`.
