@@ -12,3 +12,8 @@ This bug is open.
 **What to do.** Start the store that is away or, if its disk is gone, run `rangefeed store lost`, as [the runbook](../../docs/runbook.md#rangefeedstoreawaited) says. The checkpoint then goes on.
 
 **Test.** `TestAStoreThatIsLostWhileAnotherRestartsIsReplacedUnasked`, which is marked as expected to fail.
+
+**A peer's backup in the place of a store's disk** leads to the same wait. If the copy is fresh enough to be admitted, the peer joins again, which is a restart. The copy retires, and becomes a new store at the first one's address.
+That one is then displaced, but not lost. We looked at taking it for lost, as an empty directory at its address would make it, and did not. Control gets the same requests if two stores have exchanged addresses and one has an old disk.
+The other's disk is then intact, and a third store that stopped waiting for it could undo commits from an old disk of its own. That the peer still seems up does not tell the cases apart, since control takes seconds to miss a store.
+`TestADiskOfAPeerAtAStoresAddressDoesNotMakeThatStoreLost` holds control to that.

@@ -215,3 +215,16 @@ func TestADiskThatNamesNoStartIsJudgedByItsCount(t *testing.T) {
 		t.Error(wipe)
 	}
 }
+
+// The same requests come if a peer's backup has replaced the first store's disk, and if the second store has
+// merely got its address, with an old disk. The first must then go on being waited for, as a witness.
+func TestADiskOfAPeerAtAStoresAddressDoesNotMakeThatStoreLost(t *testing.T) {
+	for _, known := range []Known{{}, {PreviousUp: true}} {
+		r := &pb.RosterRecord{}
+		join(t, r, &pb.JoinRequest{Address: "a", Token: 1}, Known{})
+		join(t, r, &pb.JoinRequest{Address: "b", Token: 2}, Known{})
+		if join(t, r, &pb.JoinRequest{PreviousId: 2, Address: "a", Token: 3}, known); Find(r, 1).Reachable() || Find(r, 1).Lost {
+			t.Errorf("with %+v, the first store is %v", known, Find(r, 1))
+		}
+	}
+}
