@@ -24,6 +24,9 @@ type Position struct {
 	// timestamp. Once the start of Newer is settled too, Newer replaces Older and a
 	// new window is opened. That keeps the evidence a few seconds long.
 	Older, Newer Window
+
+	// Permit is zero unless the position was handed to a consumer with a certificate.
+	Permit Permit
 }
 
 // A Window is the count and digest of a feed's changes above From, and at or
@@ -39,7 +42,7 @@ const format = 2
 var ErrMalformed = errors.New("not a history that a capture node has handed out")
 
 // String returns the history: in URL-safe base64, the format, the fields in their
-// order and a checksum. Each timestamp after TS is written as its distance below TS.
+// order and a checksum. Each timestamp after TS is written as its distance from TS. A permit that ends below TS is left out.
 func (p Position) String() string {
 	b := append(make([]byte, 0, 160), format)
 	b = binary.BigEndian.AppendUint64(b, p.Cluster)
@@ -54,6 +57,9 @@ func (p Position) String() string {
 			b = binary.AppendUvarint(b, w.Sum.Count)
 			b = binary.BigEndian.AppendUint64(b, w.Sum.Digest)
 		}
+	}
+	if p.Permit != (Permit{}) && p.Permit.Until >= p.TS {
+		b = append(binary.AppendUvarint(b, uint64(p.Permit.Until-p.TS)), p.Permit.Signature[:]...)
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
 }
@@ -74,6 +80,11 @@ func Parse(history string) (Position, error) {
 		for _, w := range [...]*Window{&p.Older, &p.Newer} {
 			w.From, w.Sum = d.below(p.TS), change.Sum{Count: d.varying(), Digest: d.fixed()}
 		}
+	}
+	if len(d.rest) > 0 {
+		p.Permit.Until = p.TS + timestamp.TS(d.varying())
+		copy(p.Permit.Signature[:], d.take(permitBytes))
+		d.failed = d.failed || p.Permit.Until < p.TS
 	}
 	if d.failed || len(d.rest) > 0 || len(p.Keys) > maxKeysBytes || p.Older.From > p.Newer.From {
 		return Position{}, ErrMalformed

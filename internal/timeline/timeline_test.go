@@ -402,6 +402,7 @@ func TestBoundsOfAnyLengthNameExactlyTheirKeys(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(Position{TS: 9, Settled: 3}.String(), "b\x00\x00\x01a\x01b")
 	f.Add(Position{TS: 9, Keys: allKeys, Newer: Window{From: 5}}.String(), "p\x01\x02\x01a\x01b")
+	f.Add(Position{TS: 9, Permit: Secret("s").Permit("x", allKeys, 11)}.String(), "")
 	f.Add("k", string(KeysOf(span.Prefixes(make([]byte, 3000)), change.Partition{})))
 	f.Fuzz(func(t *testing.T, history, keys string) {
 		if set, partition, ok := Keys(keys).Decode(); ok && KeysOf(set, partition) != Keys(keys) {

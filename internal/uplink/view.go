@@ -29,6 +29,8 @@ type View struct {
 	FirstRange *pb.Range
 	// Timelines may be behind; after Link.Horizon, only in their settled timestamps and marks.
 	Timelines timeline.Chain
+	// Secret is empty unless nodes have certificates.
+	Secret timeline.Secret
 }
 
 // StoreAddresses lists the addresses of the stores that may be dialled, in no order. Its
@@ -89,7 +91,8 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 	next.ClusterID, next.Timelines = n.ClusterId, timelines
 	next.Horizon = max(old.Horizon, timestamp.TS(n.Horizon))
 	next.FirstRange = cmp.Or(old.FirstRange, n.FirstRange)
-	changed := news || next.ClusterID != old.ClusterID || next.Horizon != old.Horizon || next.FirstRange != old.FirstRange
+	next.Secret = cmp.Or(timeline.Secret(n.Secret), old.Secret)
+	changed := news || next.ClusterID != old.ClusterID || next.Horizon != old.Horizon || next.FirstRange != old.FirstRange || next.Secret != old.Secret
 
 	if n.Gone.Count() > old.Gone.Count() {
 		next.Gone = n.Gone

@@ -39,22 +39,28 @@ The cost is a longer `history` for such feeds, of up to 3,000 characters. Later,
 **Found in review.** A node that merges shards for a consumer passed the consumer's history on to them, under its own certificate. They counted whatever keys it named, and their refusal quoted the count and digest.
 They now get evidence only about the feed's own keys. The node has checked the rest as the consumer, and does so again in each new timeline. `TestAMadeUpHistoryCannotHaveTheShardsCountForbiddenKeys` shows it.
 
+**Permits.** A consumer whose certificate had lost some keys could not have them counted, or a made-up history would let it test guesses about them. To sign the history would not do, since a reader that merges shards writes its own.
+So a node signs only that a consumer of that name could read those keys at that timestamp, and the permit travels in the history, through any merge. Up to that timestamp the keys are counted for that name, which learns nothing that it could not have read.
+The position is judged as any other, so one that the cluster has lost gets `history_diverged`. The secret is in the oracle's record, and control tells it only to nodes with certificates.
+The cost is about 23 characters in such a consumer's history, which earlier builds cannot read, and one signature for each of its checkpoints.
+`TestAPositionIsCheckedThoughItsKeysAreNoLongerItsConsumersToRead` takes the place of a marked test that made its own history up, and so could not be told from a guess. The others are
+`TestAPermitIsGoodOnlyForItsConsumerItsKeysAndItsPast`, `TestAllCaptureNodesSignAlikeThroughARestartOfTheWholeCluster` and `TestControlKeepsItsSecretWhileAnybodyMayAttend`.
+
 **What is left.** Each of these refusals would otherwise be a guess.
 
-- Changes to keys that the caller may no longer read. The answer would have to depend on them, which lets a made-up history test guesses. Signing histories would stop that, but
-  a reader that merges shards writes its own.
+- Changes to abridged prefixes that the caller may no longer read. A consumer could choose a prefix of its own whose first bytes, length and hash match a forbidden one, so its permit is not honoured.
 - A timeline that has been forgotten. A restored cluster must draw another id than the lost one did, so no bounded record can recognize every id.
 
-We tried the short way out of each. Both make their marked tests pass, and both were undone.
+We tried the short way out of each. Both made their marked tests pass, and both were undone.
 
 - *Counting forbidden keys.* A consumer's made-up history then told it whether its guess of a secret value was right, in `TestAMadeUpHistoryCannotTestGuessesAboutForbiddenKeys`.
-  A real position and a guess are the same bytes, so whatever accepts the one confirms the other. Only a signature over the keys and the time could tell them apart. That needs a secret that all capture nodes share, and a new form of history in every client.
+  A real position and a guess are the same bytes, so whatever accepts the one confirms the other. Only a signature over the keys and the time can tell them apart, which is what a permit is.
 - *Judging a forgotten timeline by its evidence alone.* Of 2,048 positions from a copy that had parted a minute earlier, and held an invoice that this cluster did not, 1,088 were served. None is now.
   Evidence covers only the last seconds, and a position cannot say where its branch parted. Two branches begin with the same disks, and so with the same secrets, which leaves only their random ids to tell them apart.
   Recognizing those takes some bits for each, however they are stored.
 
 `TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged`, `TestAPositionOfVeryLongPrefixesIsCheckedWithAnyOtherKeys`, `TestAPositionOfVeryLongBoundsIsCheckedWithAnyOtherKeys`, `TestBoundsOfAnyLengthNameExactlyTheirKeys` and `TestALoopOfRestartsForgetsOnlyItsOwnTimelines` show the fixes.
-`TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseLastChangesItMayNotCount` and `TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts` are expected to fail.
+`TestAPositionOfVeryLongPrefixesIsAcceptedThoughTheyAreNoLongerItsConsumersToRead` and `TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts` are expected to fail.
 
 **Tests.** `TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseEvidenceWouldBeLong`, `TestTheEvidenceOfACheckpointThatCoversALongTimeIsShort`,
 `TestASnapshotsHeaderVouchesForItsRowsThoughTheStoresWereSlowToCount`, `TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt`, `TestAFeedFromTheHorizonVouchesForTheChangesBelowIt`,

@@ -503,22 +503,6 @@ func TestAPositionOfVeryLongBoundsIsCheckedWithAnyOtherKeys(t *testing.T) {
 	}
 }
 
-func TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseLastChangesItMayNotCount(t *testing.T) {
-	if knownbug.Expected(t, "A position from just before a restart of the whole cluster can be refused if its keys are no longer yours to read") {
-		return
-	}
-	w := newWorld(t)
-	as := w.startSecure()
-	p := w.timelines.At(w.id, w.commit(put("pay/1", "1450")))
-	p.Keys, p.Older.From, p.Newer.From = timeline.KeysOf(span.Prefixes([]byte("pay/")), unsharded), p.TS-1, p.TS
-	p.Older.Sum.Add(w.history[len(w.history)-1])
-	w.restart(0)
-	req := &pb.FeedRequest{Version: pb.FeedVersion, Keys: loads, From: new(uint64(p.TS)), History: p.String()}
-	if _, err := must(as(certs.Consumer, "x").Read(testContext(t), req)).Recv(); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts(t *testing.T) {
 	if knownbug.Expected(t, "A position from the middle of a loop of over 1,024 restarts can be refused") {
 		return

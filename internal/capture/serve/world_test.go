@@ -180,7 +180,7 @@ func (w *world) View() (*uplink.View, <-chan struct{}) {
 	if !w.unheard {
 		w.timelines = w.timelines.Raise(0, w.tickLocked())
 	}
-	view := &uplink.View{ClusterID: w.id, Timelines: w.timelines}
+	view := &uplink.View{ClusterID: w.id, Timelines: w.timelines, Secret: "known only to nodes"}
 	for _, f := range w.fronts {
 		view.Captures = append(view.Captures, &pb.CaptureInfo{Address: f.addr})
 	}
