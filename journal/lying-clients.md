@@ -19,6 +19,7 @@ primary's commit timestamp is no part of that commit, and the feed rolls it back
 
 A client can still tear its own transaction, by committing a secondary ahead of the feed and never its primary. Checking every secondary with its primary would
 add a round trip between stores to every commit, to protect nobody but the liar. That holds only for the lock's own writer, so [all others' requests are checked](bugs/a-writer-tore-anothers-commit.md).
+Whatever it does, it [cannot change what others have read](bugs/a-liar-changed-what-others-had-read.md).
 
 ## What it cost
 
