@@ -36,8 +36,11 @@ func newLease(control Control, timeout time.Duration) *lease {
 	return l
 }
 
+// close may overlap a call of await, since a node does not wait for a stalled reader's handler.
 func (l *lease) close() {
+	l.mu.Lock()
 	l.stop()
+	l.mu.Unlock()
 	l.tasks.Wait()
 }
 
@@ -45,6 +48,10 @@ func (l *lease) close() {
 func (l *lease) await(ctx context.Context, since time.Time) error {
 	for {
 		l.mu.Lock()
+		if l.ctx.Err() != nil {
+			l.mu.Unlock()
+			return errControlUnreachable
+		}
 		held := !l.askedAt.Before(since)
 		if l.renewal == nil && (!held || time.Since(l.askedAt) > renewAfter) {
 			l.renewal = make(chan struct{})

@@ -66,8 +66,11 @@ func newRecounts(patience time.Duration) *recounts {
 	return r
 }
 
+// close may overlap a call of await.
 func (r *recounts) close() {
+	r.mu.Lock()
 	r.stop()
+	r.mu.Unlock()
 	r.tasks.Wait()
 }
 
@@ -85,7 +88,7 @@ func (r *recounts) await(ctx context.Context, id recountID, who caller, count fu
 	}
 }
 
-// begin returns nil if there is no room.
+// begin returns nil if there is no room, or r is closed.
 func (r *recounts) begin(id recountID, who caller, count func(context.Context) (change.Sum, error)) *recount {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -105,7 +108,7 @@ func (r *recounts) begin(id recountID, who caller, count func(context.Context) (
 			own++
 		}
 	}
-	if own >= maxRecountsPerCaller || len(r.all) >= maxRecounts {
+	if own >= maxRecountsPerCaller || len(r.all) >= maxRecounts || r.ctx.Err() != nil {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
