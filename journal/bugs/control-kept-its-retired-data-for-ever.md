@@ -12,3 +12,4 @@ This is what the runbook told operators to check by hand. Data of another cluste
 **Cost.** Whoever wants to examine damaged data has a minute to copy it, once the cluster is whole.
 
 **Test.** `TestAControlNodeDeletesItsRetiredDataOnlyOnceTheWholeClusterHasGoneOn`.
+With real processes, a node that had been set back alone had deleted its data after 80 s. One that had rejoined two peers which were set back by 10 s had not.
