@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // reuseAColumnsName leaves the backup "gross", in which amount means something else than it does now.
@@ -56,9 +54,6 @@ func TestTableWithAnEarlierColumnOfTheSameNameStopsTheSink(t *testing.T) {
 
 func TestHistoryWithAnEarlierColumnOfTheSameNameGivesNoBill(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A PostgreSQL table that is restored alone can answer from an earlier column of the same name") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "reused")
 	t.declare("carrier: text")
 	t.closeOne()
@@ -69,6 +64,155 @@ func TestHistoryWithAnEarlierColumnOfTheSameNameGivesNoBill(test *testing.T) {
 	if _, err := t.conn.Exec(t.Context(), bill); err == nil {
 		t.Fatalf("the bill is %v, and should be 180.00 or an error", pairs(t, t.conn, bill))
 	}
+}
+
+// Until the sink has passed a table's files, each answer is held to a sum, which a close or a migration has taken.
+func TestSumsOfAnswers(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLab(t)
+	run := func(title, name string, story func(billingTrial)) {
+		t.Run(title, func(t *testing.T) {
+			t.Parallel()
+			story(newLedger(t, l, p, name))
+		})
+	}
+	run("EarlierColumnGivesNoAnswerForAPeriodFromBeforeThePresentOne", "renewed", earlierColumnAfterAMigration)
+	run("EditDoesNotVouchForAnEarlierColumn", "edited", editOverAnEarlierColumn)
+	run("CloseDoesNotVouchForAnEarlierColumn", "closing", closeOverAnEarlierColumn)
+	run("SoundRestoreAnswersForEveryPeriodWithoutASink", "intact", soundRestoreAnswers)
+	run("CloseNoticesSignsAndSwaps", "signed", closeNoticesSignsAndSwaps)
+}
+
+const replaced = "has been replaced"
+
+// pause runs a sink that migrates the tables, and neither writes a change nor closes a period.
+func (t billingTrial) pause() { t.start("--until", "0").expectExit(t, 0, "") }
+
+// The two meanings differ only in their signs, or in which row has which. No period has closed with either.
+func earlierColumnAfterAMigration(t billingTrial) {
+	all := append([]string{"invoices", "invoices_changes"}, sinksOwnTables...)
+	both := func(amount, other int) string {
+		return fmt.Sprintf(`{"carrier":"acme","amount":%d,"negated":%d,"swapped":%d}`, amount, -amount, other)
+	}
+	t.declare("carrier: text")
+	t.closeOne()
+	t.write(1, both(1, 20), 2, both(20, 1), 3, both(300, 4000), 4, both(4000, 300))
+	end := t.lastChangesPeriodEnd()
+	t.write(1, both(1, 20), 2, both(20, 1))
+	later := t.lastChangesPeriodEnd()
+	t.save("bare", all...)
+	for _, field := range []string{"negated", "swapped", "amount"} {
+		t.putBack("bare", all...)
+		t.declare("carrier: text", "amount: decimal(12,2) from value."+field)
+		t.pause()
+		t.save(field, all...)
+	}
+	for _, field := range []string{"negated", "swapped"} {
+		t.putBack(field, "invoices")
+		t.expectNoState(end, replaced)
+		t.expectNoState(later, replaced)
+		t.putBack("amount", "invoices")
+		t.putBack(field, "invoices_changes")
+		t.expectNoAnswer(t.invoices, end, replaced)
+		t.putBack(field, "invoices", "state_sums")
+		t.expectNoAnswer(t.invoices, end, replaced)
+		t.putBack("amount", all...)
+		t.expectExact(end, later)
+	}
+}
+
+func editOverAnEarlierColumn(t billingTrial) {
+	t.declare("carrier: text")
+	t.closeOne()
+	reuseAColumnsName(t, func() { t.sync(0, "") }, "invoices", "invoices_changes")
+	end := t.lastChangesPeriodEnd()
+	t.putBack("gross", "invoices", "invoices_changes")
+	t.declare("carrier: text", "amount: decimal(13,2) from value.net", "absent: text")
+	t.sync(1, "lacks the values of its column amount")
+	t.expectNoAnswer(t.invoices, end, replaced)
+}
+
+// The tables are replaced between a sink's last commit and its close of the first period with the column.
+func closeOverAnEarlierColumn(t billingTrial) {
+	t.declare("carrier: text")
+	t.closeOne()
+	t.exec(t, `ALTER TABLE closing_audits ADD CONSTRAINT held CHECK (false) NOT VALID`)
+	t.write(1, invoiceOf("1"))
+	end := t.endPeriod()
+	s := t.start()
+	t.lab.waitForAck(t, t.sink, t.lab.now(t), s)
+	s.kill()
+	t.declare("carrier: text", "amount: decimal(12,2) from value.net")
+	s = t.start()
+	t.lab.waitForAck(t, t.sink, t.lab.now(t), s)
+	delay := t.connect(t)
+	_, err := delay.Exec(t.Context(), `BEGIN; LOCK TABLE closing_audits; ALTER TABLE closing_audits DROP CONSTRAINT held`)
+	must(t, err)
+	t.waitsForALock("closing_audits")
+	_, err = delay.Exec(t.Context(), `SET rangefeed.writing = on; LOCK TABLE closing_invoices, closing_invoices_changes;
+		CREATE TEMP TABLE r AS TABLE closing_invoices; CREATE TEMP TABLE c AS TABLE closing_invoices_changes; UPDATE r SET amount = 1; UPDATE c SET amount = 1;
+		TRUNCATE closing_invoices, closing_invoices_changes; INSERT INTO closing_invoices TABLE r; INSERT INTO closing_invoices_changes TABLE c; COMMIT`)
+	must(t, err)
+	s.expectExit(t, 1, "lacks the values of its column amount")
+	t.expectNoAnswer(t.invoices, end, "no closed period")
+}
+
+// The sums come from closes, from edits, and from the first start of this release. The reader's settings are not the sink's.
+func soundRestoreAnswers(t billingTrial) {
+	columns := []string{"carrier: text", "real: double", "day: date", "at: timestamp", "doc: json", "flag: boolean"}
+	write := func(id int, amount string) {
+		t.write(id, `{"carrier":"acme","amount":`+amount+`,"real":0.12345678901234567,"day":"2027-01-02","at":"2027-01-02T03:04:05Z","doc":[-1.50],"flag":true,"net":7}`)
+	}
+	t.exec(t, `SET TimeZone = 'Asia/Kathmandu'; SET DateStyle = 'SQL, DMY'; SET extra_float_digits = -5; SET bytea_output = escape`)
+	t.declare(append(columns, "amount: decimal(12,2)")...)
+	write(1, "1")
+	write(2, "20")
+	ends := []time.Time{t.closeOne()}
+	for _, amount := range []string{"300", "-4000.5"} {
+		write(1, amount)
+		write(3, amount)
+		t.write(2, "")
+		ends = append(ends, t.endPeriod())
+	}
+	ends = append(ends, t.endPeriod())
+	write(3, "50000")
+	t.sync(0, "")
+	rewritten := func() {
+		t.Helper()
+		t.exec(t, `VACUUM FULL intact_invoices, intact_invoices_changes`)
+		t.expectExact(ends...)
+	}
+	rewritten()
+	t.declare(append(columns, "amount: decimal(13,3)", "net: bigint")...)
+	t.pause()
+	rewritten()
+	t.exec(t, guideQueries(t, t.sink, t.invoices, ends[2])[2])
+	ends = ends[2:]
+	rewritten()
+	t.exec(t, `DELETE FROM intact_state_sums WHERE name LIKE '%.answers'; DROP FUNCTION intact_is_whole`)
+	t.pause()
+	rewritten()
+	t.exec(t, `TRUNCATE intact_invoices`)
+	t.sync(0, "", "--resend", t.invoices)
+	ends = append(ends, t.closeOne())
+	rewritten()
+}
+
+// A sum of PostgreSQL's own hashes misses each sign, and about two swaps in three.
+func closeNoticesSignsAndSwaps(t billingTrial) {
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"), 3, invoiceOf("300"), 4, invoiceOf("4000"))
+	t.closeOne()
+	alterations := []string{`amount = -amount`, `value = jsonb_set(value, '{amount}', to_jsonb(-(value->'amount')::numeric))`}
+	for _, pair := range [][2]int{{1, 2}, {1, 3}, {1, 4}} {
+		alterations = append(alterations, fmt.Sprintf(`(value, amount) = (SELECT value, amount FROM signed_invoices WHERE id = %d + %d - i.id) WHERE id IN (%[1]d, %[2]d)`, pair[0], pair[1]))
+	}
+	for _, alteration := range alterations {
+		t.tamper(t, `UPDATE signed_invoices i SET `+alteration)
+		t.endPeriod()
+		t.sync(1, "do not add up")
+		t.tamper(t, `UPDATE signed_invoices i SET `+alteration)
+	}
+	t.expectExact(t.closeOne())
 }
 
 // Columns that are null throughout, values that jsonb rewrites, widened columns and replayed letters are all sound.

@@ -86,7 +86,8 @@ func (w *writer) checkContents(ctx context.Context, t *table) error {
 	}
 	replaced := m.Files != "" && m.Files != files
 	for _, r := range watched {
-		if replaced && err == nil {
+		// The progress of an earlier release names no files.
+		if (replaced || m.Files == "" && !w.stored.Unanswered(t.Name)) && err == nil {
 			err = w.checkFilled(ctx, r)
 		}
 	}

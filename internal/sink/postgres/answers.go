@@ -1,0 +1,94 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// The functions cannot work out a typed column from the values, so they cannot tell by themselves whether a table that has been
+// replaced has the right ones. So each closed period has a sum of its bill and one of its state, under the fingerprint of the
+// columns. Those are taken only from tables that the sink has passed, and answers from any others must have them.
+
+// billSumSQL returns a query for the sum of the changes after one timestamp and up to another.
+func (t *table) billSumSQL(from, until string) string {
+	return fmt.Sprintf(`SELECT coalesce(sum(%s), 0) FROM %s WHERE ts > %s AND ts <= %s`, hashOf(sortedByName(t.changeColumns()), ownName), t.changes, from, until)
+}
+
+// stateSumSQL returns a query for the sum of the state at $2, which is the last of balance.sums.
+func (t *table) stateSumSQL() string {
+	b := balanceOf(t)
+	return fmt.Sprintf(`SELECT coalesce(sum(%s), 0) FROM (%s) state`, b.untimedHash(ownName), t.stateAt(b.columns(), "$2"))
+}
+
+// sumAnswersAt is for a close, which has the sum of the state already.
+func (d *Destination) sumAnswersAt(ctx context.Context, tx pgx.Tx, t *table, from, until int64, stateSum string) error {
+	_, err := tx.Exec(ctx, fmt.Sprintf(`INSERT INTO %s VALUES ($1, %d, 0, $2, 0, (%s), $3::text::numeric)
+		ON CONFLICT (name, ts, partition, columns) DO UPDATE SET values_digest = excluded.values_digest, columns_digest = excluded.columns_digest`,
+		d.sql("{states}"), until, t.billSumSQL(fmt.Sprint(from), fmt.Sprint(until))), pgx.QueryExecModeDescribeExec, t.Name+answersSuffix, balanceOf(t).fingerprint(), stateSum)
+	return err
+}
+
+// sumAnswers gives each closed period its sums for these tables' columns, unless it has them.
+func (w *writer) sumAnswers(ctx context.Context, some []*table) error {
+	if !w.d.balances() {
+		return nil
+	}
+	for _, t := range some {
+		b := balanceOf(t)
+		var due bool
+		err := w.conn.QueryRow(ctx, w.d.sql(`SELECT EXISTS (SELECT until_ts FROM {closed} EXCEPT SELECT ts FROM {states} WHERE name = $1 AND columns = $2)`),
+			t.Name+answersSuffix, b.fingerprint()).Scan(&due)
+		if err != nil {
+			return err
+		}
+		if !due {
+			continue
+		}
+		if err := w.checkUnlessPassed(ctx, t); err != nil {
+			return err
+		}
+		// One pass serves all periods: a version joins the states at its own timestamp, and leaves them at the next one's.
+		// The bounds of the periods cut time into slices, and each slice has the number of the bound that ends it.
+		_, err = w.conn.Exec(ctx, fmt.Sprintf(`INSERT INTO %[1]s
+			SELECT $1::text, bound, 0, $2::bigint, 0, bill, state FROM (
+				SELECT bound, coalesce(bill, 0) AS bill, coalesce(sum(state) OVER (ORDER BY slice), 0) AS state
+				FROM unnest(%[3]s) WITH ORDINALITY b (bound, slice) LEFT JOIN (
+					SELECT width_bucket(ts - 1, %[3]s) + 1 AS slice, sum(bill) AS bill, sum(state::numeric * sign) AS state FROM (
+						SELECT ts, 0::bigint, %[4]s, 1 FROM %[5]s
+						UNION ALL SELECT ts, %[6]s, 0, 0 FROM %[7]s
+						UNION ALL SELECT v.ts, 0, h.hash, v.sign FROM (SELECT ts, before_ts, %[8]s AS hash FROM %[7]s WHERE before_ts IS NOT NULL OFFSET 0) h,
+							LATERAL (VALUES (h.before_ts, 1), (h.ts, -1)) v (ts, sign)
+					) moves (ts, bill, state, sign) GROUP BY 1
+				) slices USING (slice)
+			) sums WHERE bound IN (SELECT until_ts FROM %[2]s) ON CONFLICT DO NOTHING`,
+			w.d.sql("{states}"), w.d.sql("{closed}"), w.d.sql(`ARRAY(SELECT from_ts FROM {closed} UNION SELECT until_ts FROM {closed} ORDER BY 1)`),
+			b.untimedHash(ownName), t.rows, hashOf(sortedByName(t.changeColumns()), ownName), t.changes, b.untimedHash(beforeName)),
+			pgx.QueryExecModeDescribeExec, t.Name+answersSuffix, b.fingerprint())
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkUnlessPassed checks a table's typed columns unless some partition has done so in
+// the files that it is in. Nobody can replace it until the caller's transaction ends.
+func (w *writer) checkUnlessPassed(ctx context.Context, t *table) error {
+	results, err := w.conn.PgConn().Exec(ctx, fmt.Sprintf(`LOCK TABLE %s, %s IN ACCESS SHARE MODE; SELECT %s`, t.rows, t.changes, t.filesSQL())).ReadAll()
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(w.partitions, func(p partitionRow) bool { return p.Progress.Marks[t.Name].Files == string(results[1].Rows[0][0]) }) {
+		return nil
+	}
+	for _, r := range w.d.relationsOf([]*table{t}) {
+		r.of = w.d.tables[t.Position] // It has the hidden columns too, by which the cells are numbered.
+		if err := w.checkFilled(ctx, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
