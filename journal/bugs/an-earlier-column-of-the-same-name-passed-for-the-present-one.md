@@ -10,9 +10,16 @@
 **Cost.** After a restore, a rewrite, or a change to a table's partitions, each partition of the sink reads all rows and changes of that table once, and writes nothing meanwhile. For 50,000 rows and as many changes, a start took 0.73 s in place of 0.16, in one run on two cores.
 A trigger of your own that alters a typed column stops the sink then.
 
-**Still open.** Between the restore and the sink's look, a bill can come from the earlier column. So can a state, unless a period has closed since the column was added.
+**Second fix.** Between the restore and the sink's look, a bill could still come from the earlier column, and so could a state. The functions cannot work out a column themselves.
+So each closed period now has a sum of its bill and one of its state, under a fingerprint of the columns' definitions. A close takes them, and so does a migration, for all periods in one pass. Either first checks the columns, unless the sink has passed the table's files.
+In files that the sink has not passed, an answer is given only if it has its sum.
+
+**Its cost.** The sums take a row for each period, table and edit. Until the sink has looked, an answer reads its rows once more. Each edit of the columns reads the table and its history, and so does the first start of this release.
+With 200,000 rows and as many changes, in one run on three cores, a start that widens a column took 0.84 s in place of 0.18. After a rewrite, a bill of 70,000 to 80,000 changes took 0.37 s in place of 0.30, and a state 0.56 in place of 0.47.
+A sound backup gives no answer until the sink has run if it is from an earlier release, and no earlier state if the file was last edited while the rows were empty.
 
 **Failed attempt.** The functions were made to fail for any column that had been filled in, until the sink had passed the new files. That refused the wrong bill. It also refused the answers of a sound restore of all tables,
-which may have no sink to run, and failed `TableFromBeforeAColumnGivesNoAnswer`. The functions cannot work out a column themselves. A sum of the typed columns for each closed period, which each migration would renew, has not been tried.
+which may have no sink to run, and failed `TableFromBeforeAColumnGivesNoAnswer`.
 
-**Test.** `TestTableWithAnEarlierColumnOfTheSameNameStopsTheSink`. `TestRewriteOfSoundColumnsStopsNoSink` looks for false refusals. `TestHistoryWithAnEarlierColumnOfTheSameNameGivesNoBill` shows what is open, and is expected to fail.
+**Test.** `TestTableWithAnEarlierColumnOfTheSameNameStopsTheSink`, `TestHistoryWithAnEarlierColumnOfTheSameNameGivesNoBill` and `TestSumsOfAnswers`.
+`SoundRestoreAnswersForEveryPeriodWithoutASink` in the last, and `TestRewriteOfSoundColumnsStopsNoSink`, look for false refusals.
