@@ -5,6 +5,7 @@ package integration
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -250,6 +251,25 @@ func TestRewriteOfSoundColumnsStopsNoSink(test *testing.T) {
 	t.write(20, "")
 	rewrite()
 	t.exec(t, `SELECT FROM sound_invoices_as_of('`+t.closeOne().Format(time.RFC3339)+`')`)
+}
+
+// Such a value is over a gigabyte as the text of a jsonb, which is how a close, an edit and the check of a rewritten table read it.
+func TestValueThatJSONBCannotWriteOutStopsNoLedger(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "vast")
+	vast := `{"amount":1,"doc":[` + strings.Repeat("1e131000,", 9000) + `0]}`
+	t.addTable(`vast_notes: {prefix: vast/note/, value: any, columns: {doc: json}}`)
+	t.closeOne()
+	for _, value := range []string{vast, invoiceOf("20")} {
+		must(t, t.lab.commit(t.Context(), map[string]string{t.invoice(1): value, "vast/note/1": value}))
+	}
+	end := t.endPeriod()
+	t.sync(0, "", "--dead-letter")
+	t.exec(t, `VACUUM FULL vast_invoices, vast_notes`)
+	t.sync(0, "", "--dead-letter")
+	sameLines(test, t.deadLetters(t, t.sink, t.invoices), t.invoice(1), "vast/note/1")
+	t.sync(0, "discarding", "--discard-until", t.lab.now(t).String())
+	t.expectExact(end)
 }
 
 // The load that is under way meets the order, so the order adds none that would have to be stored.

@@ -15,7 +15,8 @@ So each closed period now has a sum of its bill and one of its state, under a fi
 In files that the sink has not passed, an answer is given only if it has its sum.
 
 **Its cost.** The sums take a row for each period, table and edit. Until the sink has looked, an answer reads its rows once more. Each edit of the columns reads the table and its history, and so does the first start of this release.
-With 200,000 rows and as many changes, in one run on three cores, a start that widens a column took 0.84 s in place of 0.18. After a rewrite, a bill of 70,000 to 80,000 changes took 0.37 s in place of 0.30, and a state 0.56 in place of 0.47.
+With 200,000 rows and as many changes, in two runs on three cores, a start that widens a column took 0.7 to 0.8 s in place of 0.2. After a rewrite, a bill of about 70,000 changes and a state each took up to a quarter longer.
+The first start of this release also checks the columns, so a trigger of your own that has altered one stops the sink then.
 A sound backup gives no answer until the sink has run if it is from an earlier release, and no earlier state if the file was last edited while the rows were empty.
 
 **Failed attempt.** The functions were made to fail for any column that had been filled in, until the sink had passed the new files. That refused the wrong bill. It also refused the answers of a sound restore of all tables,

@@ -128,6 +128,13 @@ func (w *writer) checkConstraints(ctx context.Context) error {
 			SELECT format('the foreign key %I of %s would change or delete rows that the store has; declare it without CASCADE, SET NULL or SET DEFAULT',
 				conname, conrelid::regclass)
 			FROM pg_constraint WHERE conrelid = ANY($1::text[]::regclass[]) AND contype = 'f' AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
+			UNION ALL
+			SELECT format('table %s compares keys by the collation %I, to which two keys can be equal; give key and its indexes the collation "C"', attrelid::regclass, collname)
+			FROM pg_attribute JOIN pg_collation l ON l.oid = attcollation
+				OR l.oid IN (SELECT indcollation[0] FROM pg_index WHERE indrelid = attrelid AND indisunique AND indkey[0] = attnum)
+			WHERE attrelid = ANY($1::text[]::regclass[]) AND attname = 'key' AND NOT collisdeterministic
+			UNION ALL
+			SELECT format('by the search path, %s is the name of two tables of the file; rename one', t) FROM unnest($1::text[]::regclass[]) t GROUP BY t HAVING count(*) > 1
 		) o (objection)`, all, rowTables).Scan(&objection)
 	if err != nil {
 		return err

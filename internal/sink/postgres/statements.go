@@ -54,10 +54,12 @@ var (
 	postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
 )
 
-// encode returns the entry of a change, or a *tables.MisfitError.
+// encode returns the entry of a change, or the reason to refuse it.
 func (e *encoder) encode(t *table, c client.Change) (entry, error) {
-	var err error
-	e.row, err = t.Row(e.row, c.Key, c.Value, c.Delete)
+	err := e.readRow(t, c)
+	if err == nil && t.Value == tables.JSON {
+		err = checkExponents(c.Key, c.Value)
+	}
 	if err != nil {
 		return entry{}, err
 	}
@@ -74,6 +76,17 @@ func (e *encoder) encode(t *table, c client.Change) (entry, error) {
 	}
 	e.setTyped(t, cells)
 	return entry{Change: c, table: t, cells: cells}, nil
+}
+
+// readRow puts a change's typed values in e.row.
+func (e *encoder) readRow(t *table, c client.Change) (misfit error) {
+	e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
+	for i, typed := range t.typed {
+		if misfit == nil && typed.sqlType == jsonbType {
+			misfit = checkExponents(c.Key, e.row[i].Bytes)
+		}
+	}
+	return misfit
 }
 
 func (e *encoder) setTimes(cells [][]byte, ts client.Timestamp) {

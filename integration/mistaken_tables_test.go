@@ -1,0 +1,40 @@
+//go:build integration
+
+package integration
+
+import (
+	"fmt"
+	"os"
+	"testing"
+)
+
+// The second key would take the first one's row.
+func TestCollationThatConfusesKeysIsRefused(t *testing.T) {
+	t.Parallel()
+	p, l := startPostgres(t), startLab(t)
+	p.exec(t, `CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)`)
+	for name, alteration := range map[string]string{
+		"column": `ALTER TABLE column_invoices ALTER key TYPE text COLLATE caseless`,
+		"index":  `CREATE UNIQUE INDEX ON index_invoices (key COLLATE caseless)`,
+	} {
+		t.Run(name, func(test *testing.T) {
+			test.Parallel()
+			t := newLedger(test, l, p, name)
+			must(t, os.WriteFile(t.file, fmt.Appendf(nil, `tables: {%s_invoices: {prefix: %[1]s/invoice/, columns: {carrier: text, amount: "decimal(12,2)"}}}`, name), 0o600))
+			mirror := func(id string) *process {
+				must(t, t.lab.commit(t.Context(), map[string]string{name + "/invoice/" + id: invoiceOf("20")}))
+				return t.startWithoutHistory("--until", t.lab.now(t).String())
+			}
+			mirror("a").expectExit(t, 0, "")
+			t.exec(t, alteration)
+			mirror("A").expectExit(t, 1, "two keys can be equal")
+		})
+	}
+}
+
+func TestTwoNamesOfOneTableAreRefused(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "twice")
+	t.addTable(`more: {table: public.twice_loads, prefix: twice/more/, columns: {n: bigint}}`)
+	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 1, "two tables of the file")
+}

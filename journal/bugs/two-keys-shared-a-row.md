@@ -1,0 +1,13 @@
+# Two keys shared a row, and two tables a name
+
+**Symptom.** A PostgreSQL table was given a unique index on `key`, with a collation that ignores case. A sink without `--history` then wrote `invoice/A` over `invoice/a`, and went on.
+On the column itself, that collation stopped the sink with an obscure error.
+And a tables file that named both `loads` and `public.loads` had the keys of both put in one table.
+
+**Cause.** The sink checked the type of `key` and not its collation. It compared the tables' names as text.
+
+**Fix.** Whenever it connects, the sink refuses a nondeterministic collation on `key` or on a unique index that begins with it, and two names that the search path leads to one table.
+
+**Limits.** A collation that is changed under a running sink is noticed when that next connects.
+
+**Test.** `TestCollationThatConfusesKeysIsRefused` and `TestTwoNamesOfOneTableAreRefused`.
