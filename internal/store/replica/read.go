@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"errors"
-
-	"github.com/rangefeed/rangefeed/internal/store/txn"
-)
+import "github.com/rangefeed/rangefeed/internal/store/txn"
 
 // startRead takes a view of the engine, and has out.Read answer req from it, off the loop.
 func (h *Host) startRead(req *Request, out txn.Outcome) {
@@ -12,7 +8,7 @@ func (h *Host) startRead(req *Request, out txn.Outcome) {
 	read := func(room txn.Room) {
 		reply, err := gather(view, room)
 		view.Close()
-		if !errors.Is(err, txn.ErrNoRoom) {
+		if !txn.GaveUp(err) {
 			h.must(err)
 		}
 		req.Done(reply, err)

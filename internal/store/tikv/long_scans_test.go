@@ -1,6 +1,8 @@
 package tikv
 
 import (
+	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +11,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/mvcc"
 	"github.com/rangefeed/rangefeed/internal/store/replica"
 )
 
@@ -16,8 +20,95 @@ func TestAShortReadDoesNotWaitForLongScans(t *testing.T) {
 	sendBehindLongScans(t, times(1, &kvrpcpb.GetRequest{Key: k, Version: 20}))
 }
 
+// Each long scan passes over rows that are too new for it. Once it has done a long read's work, it stops until the test lets it go on.
 func TestAShortScanDoesNotWaitForLongScans(t *testing.T) {
-	if knownbug.Expected(t, "Long scans can keep a store's other scans waiting") {
+	const rows = 40_000
+	s, w := newStore(), mvcc.Writer{}
+	var keys [][]byte
+	for i := range rows {
+		keys = append(keys, fmt.Appendf(nil, "%06d", i))
+		w.Write(s.Applier.Engine, mvcc.Version{Key: keys[i], TS: 20, Start: 19, Kind: mvcc.Put})
+	}
+	w.Write(s.Applier.Engine, mvcc.Version{Key: k, TS: 9, Start: 8, Kind: mvcc.Put})
+	s.Applier.Engine.Commit()
+	disk := &gatedEngine{Engine: s.Applier.Engine, after: rows / 2}
+	var open context.CancelFunc
+	disk.gate, open = context.WithCancel(t.Context())
+	defer open()
+	s.Applier.Engine = disk
+
+	readers := s.limits.Readers
+	var long []tikvpb.Tikv_BatchCommandsClient
+	var client tikvpb.TikvClient
+	for range 2 * readers.Store / readers.Connection {
+		client = s.client(t)
+		long = append(long, send(t, client, times(readers.Connection, &kvrpcpb.ScanRequest{Limit: 1, Version: 10})))
+	}
+	await(t, func() bool { return disk.stopped.Load() == int64(readers.Store) })
+	for _, c := range []tikvpb.TikvClient{s.client(t), client} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		scan, err := c.KvScan(ctx, &kvrpcpb.ScanRequest{Limit: 256, Version: 20})
+		check(t, err)
+		get, err := c.KvBatchGet(ctx, &kvrpcpb.BatchGetRequest{Keys: keys[:256], Version: 20})
+		check(t, err)
+		if len(scan.Pairs) != 256 || len(get.Pairs) != 256 {
+			t.Fatalf("the short reads got %d and %d rows", len(scan.Pairs), len(get.Pairs))
+		}
+	}
+
+	open()
+	for _, stream := range long {
+		for answered := 0; answered < readers.Connection; {
+			replies, err := stream.Recv()
+			check(t, err)
+			for _, r := range replies.Responses {
+				if answered++; len(r.GetScan().GetPairs()) != 1 {
+					t.Fatalf("a long scan got %v", r)
+				}
+			}
+		}
+		check(t, stream.CloseSend())
+	}
+	s.awaitNothingHeld(t)
+}
+
+// A gatedEngine stops each iterator of its views after so many steps, until gate ends.
+type gatedEngine struct {
+	engine.Engine
+	after   int
+	gate    context.Context
+	stopped atomic.Int64
+}
+
+type gatedView struct {
+	engine.View
+	disk *gatedEngine
+}
+
+type gatedIterator struct {
+	engine.Iterator
+	disk  *gatedEngine
+	steps int
+}
+
+func (e *gatedEngine) View() engine.View { return gatedView{e.Engine.View(), e} }
+
+func (v gatedView) Iter(b engine.Bounds) engine.Iterator {
+	return &gatedIterator{Iterator: v.View.Iter(b), disk: v.disk}
+}
+
+func (it *gatedIterator) Next() bool {
+	if it.steps++; it.steps == it.disk.after {
+		it.disk.stopped.Add(1)
+		<-it.disk.gate.Done()
+	}
+	return it.Iterator.Next()
+}
+
+// The engine passes over collected garbage in one move, which can neither be counted beforehand nor stopped.
+func TestAShortScanDoesNotWaitForScansOfGarbage(t *testing.T) {
+	if knownbug.Expected(t, "Scans of collected garbage can keep a store's other scans waiting") {
 		return
 	}
 	sendBehindLongScans(t, times(1, &kvrpcpb.ScanRequest{Limit: 1, Version: 20}))

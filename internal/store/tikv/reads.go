@@ -17,18 +17,23 @@ const (
 	maxShortKeys = 64
 )
 
-// A lane has readers of its own, so that reads of a few keys never wait for those that may take seconds.
+// A lane has readers of its own, so that short reads never wait for those that may take seconds.
 type lane int
 
 const (
 	short lane = iota
-	long       // Any scan is, since its limit does not bound the rows that it must pass over.
+	// A scan's limit does not bound the rows that it must pass over, so each is tried with a little work first.
+	trial
+	long
 	lanes
 )
 
-func laneOf(c *txn.Command) lane {
-	if len(c.Keys) == 0 || len(c.Keys) > maxShortKeys {
+func (p *pending) lane() lane {
+	switch keys := len(p.call.command.Keys); {
+	case p.long || keys > txn.MaxBriefKeys:
 		return long
+	case keys == 0 || keys > maxShortKeys:
+		return trial
 	}
 	return short
 }
@@ -71,7 +76,7 @@ func (p *pending) queueRead(bytes int, read func(txn.Room)) {
 		return
 	}
 	p.read = read
-	in := laneOf(&p.call.command)
+	in := p.lane()
 	if len(a.queued[in]) == 0 {
 		l.runnable[in] = append(l.runnable[in], a)
 	}
