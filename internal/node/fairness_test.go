@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +18,6 @@ import (
 	"google.golang.org/grpc/stats"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -214,19 +215,57 @@ func TestAReplyToACallThatWasResetIsNotWaitedFor(t *testing.T) {
 	}
 }
 
-func TestAReplyThatIsLostToAResetIsNotChargedForGood(t *testing.T) {
-	if knownbug.Expected(t, "A client that cancels many calls can lose its connection to a control or capture node") {
-		return
-	}
+func TestAReplyThatIsLostToAResetIsChargedForJustAsLongAsItIsKept(t *testing.T) {
 	c := &conn{door: newDoor(Limits{})}
 	c.tab.open.Store(true)
 	reset := &call{conn: c, replies: backlog{conn: c}}
 	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), callKey{}, reset))
-	reset.replies.adjust(freeBytes, freeBytes)
+	written := reset.replies.track(nil).(rpc.Tracked).Queued(freeBytes)
 	cancel()
 	bookkeeper{}.HandleRPC(ctx, &stats.OutPayload{})
-	reset.replies.adjust(0, -freeBytes)
-	if c.queueEmptied(); c.charged() != 0 {
-		t.Errorf("%d bytes are charged for good", c.charged())
+	charged := func() int64 {
+		runtime.GC()
+		c.queueEmptied()
+		c.outbox.writeOff()
+		return c.charged()
 	}
+	if bytes := charged(); bytes < freeBytes {
+		t.Errorf("only %d bytes are charged while gRPC has the reply", bytes)
+	}
+	runtime.KeepAlive(written)
+	if bytes := charged(); bytes != 0 {
+		t.Errorf("%d bytes are charged for good", bytes)
+	}
+}
+
+func TestAClientThatGivesUpOnCallsIsLeftWithNoCharge(t *testing.T) {
+	n, ca := startTLS(t, Limits{})
+	health := grpc_health_v1.NewHealthClient(dial(t, n, ca.Dir(certs.Monitor, "hasty")))
+	if _, err := health.Check(t.Context(), &grpc_health_v1.HealthCheckRequest{}); err != nil {
+		t.Fatal(err)
+	}
+	c := n.door.clients()[0]
+	var callers sync.WaitGroup
+	for range 16 {
+		callers.Go(func() {
+			var patience time.Duration
+			for range 3000 {
+				ctx, cancel := context.WithCancel(t.Context())
+				giveUp := time.AfterFunc(rand.N(patience+1), cancel)
+				// About half of the calls are to be answered in time.
+				if _, err := health.Check(ctx, &grpc_health_v1.HealthCheckRequest{}); err != nil {
+					patience += patience/8 + time.Microsecond
+				} else {
+					patience -= patience / 8
+				}
+				giveUp.Stop()
+				cancel()
+			}
+		})
+	}
+	callers.Wait()
+	eventually(t, "less than one call is charged", func() bool {
+		runtime.GC()
+		return c.charged() < callBytes
+	})
 }

@@ -184,7 +184,19 @@ type backlog struct {
 	bytes, free int64
 	window      int64 // What the client can still send to the call, which nobody will read.
 	untimed     bool
+	latest      atomic.Pointer[receipt] // Of the reply that is being sent.
 }
+
+// A debt is what one reply adds to its backlog.
+type debt struct {
+	backlog *backlog
+	bytes   atomic.Int64
+}
+
+func (d *debt) settle() { d.backlog.adjust(-d.bytes.Swap(0), 0) }
+
+// A receipt goes with a reply. Once that is sent, nothing but gRPC's buffer refers to it.
+type receipt struct{ *debt }
 
 // adjust changes the backlog, and what it may have free of charge.
 func (b *backlog) adjust(bytes, free int64) {
@@ -232,8 +244,10 @@ func (b *backlog) costLocked() int64 {
 
 func (b *backlog) track(reply any) any {
 	return rpc.Tracked{Message: reply, Progress: b.progress, Queued: func(bytes int) (written func()) {
-		b.adjust(int64(bytes+queuedMessageBytes), 0)
-		return func() { b.adjust(-int64(bytes+queuedMessageBytes), 0) }
+		r := &receipt{&debt{backlog: b}}
+		b.adjust(r.bytes.Add(int64(bytes+queuedMessageBytes)), 0)
+		b.latest.Store(r)
+		return func() { r.settle() }
 	}}
 }
 
@@ -308,9 +322,15 @@ func (bookkeeper) HandleRPC(ctx context.Context, event stats.RPCStats) {
 			c.inbox.ask(e.WireLength)
 		}
 	case *stats.OutPayload:
+		c := callOf(ctx)
+		if c == nil {
+			return
+		}
+		sent := c.replies.latest.Swap(nil)
 		// The call was reset. gRPC never gives back a reply that was queued just after that.
-		if c := callOf(ctx); c != nil && ctx.Err() != nil && context.Cause(ctx) != errRequestLate {
+		if ctx.Err() != nil && context.Cause(ctx) != errRequestLate {
 			c.replies.untime()
+			c.conn.outbox.doubt(sent)
 		}
 	case *stats.End:
 		callOf(ctx).chargeRequest(handlerReturned)

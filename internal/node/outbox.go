@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/sleep"
@@ -46,6 +47,37 @@ type outbox struct {
 	// have replies waiting, each with the door's count of checks at its latest progress.
 	mu      sync.Mutex
 	waiting map[*backlog]int64
+	// doubtful has the replies that gRPC may have dropped without a word.
+	doubtful map[weak.Pointer[receipt]]*debt
+}
+
+// doubt takes nil for a reply that is not charged.
+func (o *outbox) doubt(r *receipt) {
+	if r == nil || r.bytes.Load() == 0 {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.doubtful == nil {
+		o.doubtful = map[weak.Pointer[receipt]]*debt{}
+	}
+	o.doubtful[weak.Make(r)] = r.debt
+}
+
+// writeOff settles the replies that have been collected as garbage. Only that proves that gRPC does not have them.
+func (o *outbox) writeOff() {
+	var gone []*debt
+	o.mu.Lock()
+	for r, d := range o.doubtful {
+		if d.bytes.Load() == 0 || r.Value() == nil {
+			gone = append(gone, d)
+			delete(o.doubtful, r)
+		}
+	}
+	o.mu.Unlock()
+	for _, d := range gone {
+		d.settle()
+	}
 }
 
 // noteProgress begins b's time anew, or ends it.
@@ -142,6 +174,7 @@ func (d *door) watchOutboxes(ctx context.Context) {
 	for sleep.For(ctx, d.Stall/stallChecks) {
 		checks := d.checks.Add(1)
 		for _, c := range d.clients() {
+			c.outbox.writeOff()
 			switch o, stall := &c.outbox, c.outbox.stall.Load(); {
 			case o.longestWait(checks) > stallChecks, stall > stallChecks && o.feeds.Load() == 0:
 				d.drop(c, fmt.Sprintf("it has left its replies unread for %s", d.Stall))
