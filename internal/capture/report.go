@@ -39,7 +39,7 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 			Info:       &pb.CaptureInfo{Address: c.node.Addr, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
 			Checkpoint: uint64(oldest.Resolved), HeldBy: blocker.Laggard, HeldByStore: blocker.Store,
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Previous.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
-			Readers: readers,
+			Readers: readers, HeardStores: p.intake.current.Load().Heard(),
 		})
 		select {
 		case <-ticker.C:

@@ -569,6 +569,33 @@ func TestTheWordOfAStoreThatIsCutOffDoesNotMakeItsPeersSlow(t *testing.T) {
 	}
 }
 
+func TestAStoreIsSlowOnlyIfNoSoundCaptureNodeOfAShardHearsIt(t *testing.T) {
+	hears := func(shard uint32, stores ...uint64) *pb.CaptureState {
+		return &pb.CaptureState{Info: &pb.CaptureInfo{Shard: shard, Shards: 2}, HeardStores: stores}
+	}
+	for name, c := range map[string]struct {
+		captures []*pb.CaptureState
+		seconds  int64
+		want     []uint64
+	}{
+		"no capture node":                 {nil, 60, nil},
+		"none hears it":                   {[]*pb.CaptureState{hears(0, 1, 2), hears(0, 1, 2)}, 3, []uint64{3}},
+		"none hears it for a moment":      {[]*pb.CaptureState{hears(0, 1, 2), hears(0, 1, 2)}, 1, nil},
+		"another of the shard hears it":   {[]*pb.CaptureState{hears(0, 1, 2), hears(0, 2, 3)}, 60, nil},
+		"only another shard hears it":     {[]*pb.CaptureState{hears(0, 1, 2), hears(1, 1, 2, 3)}, 3, []uint64{3}},
+		"the capture node is cut off":     {[]*pb.CaptureState{hears(0), hears(1, 1)}, 60, nil},
+		"it hears stores that are not up": {[]*pb.CaptureState{hears(0, 1, 4, 5)}, 60, nil},
+	} {
+		var j Judge
+		for second := range c.seconds + 1 {
+			j.Observe(time.Unix(second, 0), map[uint64]*pb.StoreStats{1: {}, 2: {}, 3: {}}, c.captures...)
+		}
+		if got := slowStores(&j); !slices.Equal(got, c.want) {
+			t.Errorf("%s: slow are %v, want %v", name, got, c.want)
+		}
+	}
+}
+
 func TestTheWordOfASlowStoreDoesNotMakeItsPeersSlow(t *testing.T) {
 	var j Judge
 	for second := range int64(5) {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A store is behind while its syncs take over slowSync, and slowFactor times the typical store's,
-	// or while most of its peers hear nothing from it. It is slow once that has lasted for slowAfter.
+	// or while most of its peers or some shard's capture nodes hear nothing from it. It is slow once that has lasted for slowAfter.
 	// There is no hurry: a leader can commit on its followers' disks, and they replace a silent one.
 	slowSync   = 100 * time.Millisecond
 	slowFactor = 5
@@ -81,8 +81,8 @@ func (j *Judge) mark(id uint64, now time.Time) bool {
 	return since.IsZero()
 }
 
-// Observe takes the latest stats of each store that is up.
-func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats) {
+// Observe takes the latest stats of each store that is up, and the state of each capture node that is.
+func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures ...*pb.CaptureState) {
 	if j.spells == nil {
 		j.behindSince, j.spells = map[uint64]time.Time{}, map[uint64]spell{}
 	}
@@ -96,8 +96,8 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats) {
 		all = append(all, syncTime(id))
 	}
 	limit := max(slowSync, slowFactor*median(all))
-	cutOff := suspectedByMost(stats)
-	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id]) }
+	cutOff, unheard := suspectedByMost(stats), unheardByAShard(stats, captures)
+	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id] || unheard[id]) }
 	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return !behind(id) })
 	maps.DeleteFunc(j.spells, func(id uint64, s spell) bool { return stats[id] == nil || now.Sub(s.last) >= slowFor })
 	for _, id := range ids {
@@ -126,6 +126,31 @@ func suspectedByMost(stats map[uint64]*pb.StoreStats) map[uint64]bool {
 		most[id] = 2*n > witnesses[id]
 	}
 	return most
+}
+
+// unheardByAShard returns the stores that no capture node of some shard hears. Every feed of
+// their ranges waits. A node that hears no more than half of the stores is itself at fault, and has no say.
+func unheardByAShard(stats map[uint64]*pb.StoreStats, captures []*pb.CaptureState) map[uint64]bool {
+	type shard struct{ index, of uint32 }
+	heard, unheard := map[shard]map[uint64]bool{}, map[uint64]bool{}
+	for _, c := range captures {
+		stores := map[uint64]bool{}
+		for _, id := range c.HeardStores {
+			if stats[id] != nil {
+				stores[id] = true
+			}
+		}
+		if s := (shard{c.GetInfo().GetShard(), c.GetInfo().GetShards()}); 2*len(stores) > len(stats) {
+			maps.Copy(stores, heard[s])
+			heard[s] = stores
+		}
+	}
+	for _, stores := range heard {
+		for id := range stats {
+			unheard[id] = unheard[id] || !stores[id]
+		}
+	}
+	return unheard
 }
 
 // median returns the lower one, or 0 of none. It sorts its argument.

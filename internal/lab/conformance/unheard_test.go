@@ -1,0 +1,19 @@
+package conformance
+
+import (
+	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/fault"
+)
+
+// Its peers, control and the clients all find the store well.
+func TestAStoreThatNoCaptureNodeHearsGivesUpItsLeaders(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 2})
+	from, store := s.now(), s.Stores[0]
+	s.place(`transfer {"key":"a","to":%d}`, s.storeID(store))
+	before := s.commit("invoice/1", "a")
+	rig.Apply(fault.Rule{From: []string{store.Name}, To: []string{s.Captures[0].Name, s.Captures[1].Name}, Cut: true})
+	during := s.commit("invoice/2", "b")
+	s.same(s.feed("from=%d", from).past(during[0].TS), before, during)
+}
