@@ -34,7 +34,7 @@ func newControl(conn *pdconn.Conn, cfg Config, closed func()) (control, error) {
 	}
 	stock, err := pd.NewClient(cfg.Control, pd.SecurityOption{CAPath: cfg.CA, CertPath: cfg.Cert, KeyPath: cfg.Key},
 		opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hedge)), opt.WithMaxErrorRetry(10))
-	return control{stock, conn, closed}, err
+	return control{&addresses{Client: stock}, conn, closed}, err
 }
 
 // GetTS implements pd.Client.

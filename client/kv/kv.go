@@ -17,7 +17,7 @@
 //	...
 //	err = txn.Commit(ctx)
 //
-// The client keeps its backoffs and its logger in global variables, so the
+// The client keeps its backoffs, its timers and its logger in global variables, so the
 // first Open changes them for the whole process. Its health checks read their
 // certificates from one too, so the clients that are open in a process at one time
 // must all trust the same authority, or all use plaintext. Open refuses any other.
@@ -96,6 +96,7 @@ var tuneClient = sync.OnceFunc(func() {
 		b.SetBackoffFnCfg(retry.NewBackoffFnCfg(baseMillis, capMillis, retry.EqualJitter))
 	}
 	tikv.SetStoreLivenessTimeout(500 * time.Millisecond)
+	config.UpdateGlobal(func(c *config.Config) { c.StoresRefreshInterval = storesRefreshSeconds })
 	// All that matters comes back as an error; the log narrates every retry.
 	log.ReplaceGlobals(zap.NewNop(), &log.ZapProperties{Level: zap.NewAtomicLevelAt(zap.FatalLevel)})
 })
