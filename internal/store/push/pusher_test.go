@@ -431,3 +431,38 @@ func TestWhatWaitsIsBoundedWhenTheLeadMovesBetweenStoresThatNeverAnswer(t *testi
 		}
 	}
 }
+
+// To remove a lock costs a round of Raft, which would take the cores from the pushes that the checkpoint waits for.
+func TestANewLeaderPushesItsLocksBeforeItRemovesThoseThatRolledBack(t *testing.T) {
+	const holders = 3 * maxPushes
+	for name, c := range map[string]struct {
+		fate  txn.Status
+		waits bool
+	}{
+		"rolled back":               {txn.Status{MinCommit: timestamp.Max, Decided: true}, true},
+		"committed":                 {txn.Status{MinCommit: 2 * holders, Decided: true, Commit: 2 * holders}, false},
+		"ended, but given no bound": {txn.Status{MinCommit: 1, Decided: true}, false},
+	} {
+		old, r := newRig(), newRig()
+		var all []*txn.Holder
+		for i := range timestamp.TS(holders) {
+			h := old.lock(i+1, "a")
+			h.Tracked, all = false, append(all, h.Holder)
+		}
+		r.Inherit(all)
+		finished, early := 0, 0
+		for r.now < takeoverTime+time.Second {
+			work := r.tick()
+			finished += len(work.Finishes)
+			for _, call := range work.Calls {
+				finished += len(r.answer(call, c.fate).Finishes)
+			}
+			if slices.ContainsFunc(all, func(h *txn.Holder) bool { return !h.Decided() }) {
+				early = finished
+			}
+		}
+		if finished != holders || c.waits != (early == 0) {
+			t.Errorf("%s: %d of %d were finished, and %d of them while others had no answer", name, finished, holders, early)
+		}
+	}
+}
