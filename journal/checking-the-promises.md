@@ -112,7 +112,7 @@ Before that, aimed faults were tried on four cores, at commits from `1c4f103` to
 - **A full disk loses nothing.** In twelve rounds five stores came back under new ids. Each had logged that every range had all of its replicas without it, which is [what a full store is meant to do](../docs/runbook.md#control-and-stores). Running out of inodes retired nothing.
 - **A failed file system** once made a store retire its data, as older than a peer had seen it. The fault was to blame: a plain program's sync that raced the shutdown of ext4 succeeded and was lost in 20 of 150 tries. The harness now pauses the node first.
 - **A sink's memory** peaked at 149 to 282 MiB for one transaction of 450 MB, about as for one of 200 MB.
-- **Lasting cuts** of one node's network, one way or from some nodes, were passed within 4 s in 14 of 15 kinds. A store that is cut off from every capture node, and from nothing else, keeps its leaders, so feeds wait until that ends.
+- **Lasting cuts** of one node's network, one way or from some nodes, were passed within 4 s in 14 of 15 kinds. A store that is cut off from every capture node, and from nothing else, kept its leaders, so feeds waited until that ended. That [has been fixed](bugs/a-store-that-no-capture-node-heard-kept-its-leaders.md).
 - **A peer's backup in place of a store's disk** stopped the checkpoint in one of four rounds. The copy made that peer join again, which is a restart while another store is lost, as above.
 - **With a `--max-range-size` of 4 MiB,** emptied ranges did not merge. They must be under a 32nd of it together, and a store reports a size only once it has changed by 256 KiB.
 - **Unexplained:** one of nine ranges that had been moved by hand was elsewhere 30 s later, with no fault. That was in one of 18 runs, at `1c4f103`.

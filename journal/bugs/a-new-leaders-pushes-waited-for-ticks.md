@@ -17,5 +17,10 @@ In one run the first call also timed out, and its locks then waited for their tu
 
 **Tests.** `TestAFullCallDoesNotWaitForATick` and `TestInheritedLocksDoNotWaitForARotationBecauseTheirFirstCallFailed`. The test on real processes is unchanged.
 
-**Left.** It can still fail on so crowded a machine. In the run that did, fourteen calls followed each other without a pause, and took 160 ms each.
+**Removing locks came first.** In the run that still failed, fourteen calls followed each other without a pause, and took 160 ms each. They shared the cores with the removal of the locks that earlier answers had decided,
+though a lock that is known to have rolled back holds nothing. So a leader that inherits over 8,192 holders now leaves such locks for two seconds. The cost is that they keep their room for that long.
+On three cores with three busy processes each, and the old and the new side by side, the greatest age in twelve runs went from between 1.2 and 2.2 s to between 0.8 and 1.5, and its median from 1.4 to 1.1.
+The test is `TestANewLeaderPushesItsLocksBeforeItRemovesThoseThatRolledBack`.
+
+**Left.** The pushes themselves need the cores, so a machine that is crowded enough can still fail the test on real processes.
 In two of the failures before the fix, the range changed leader twice, and the second leader had to begin again; that is as it was. We saw the call that timed out only once, and do not know what kept it.

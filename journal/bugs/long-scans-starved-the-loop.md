@@ -25,8 +25,12 @@ Before the fix the range had another leader at the end of three of the four runs
 **Short reads.** Those still waited for one of the 32 goroutines. Behind 64 scans, a `Get` took up to 7 s, before and after. So reads of up to 64 keys now have 32 goroutines of their own.
 The cost is that twice as many reads may run at once. The limits on their views and replies are as they were.
 
-**Not fixed.** A short scan still waits for long ones, since nothing in a request tells them apart. A scan would have to give up its goroutine part of the way, and thousands could then hold iterators that nobody is charged for.
-Scans that wait also hold views, so over 8,192 of them, or 1,024 on a `Get`'s own connection, still make it wait.
-One move of the engine over collected garbage cannot give way. With up to 256 such scans at once, the checkpoint was [at most 0.7 s old](../checking-the-promises.md#the-trials).
+**Short scans.** Nothing in a request tells those from long ones, and a scan that gave up its goroutine part of the way would hold an iterator that nobody is charged for.
+So each scan, and each read of 65 to 1,024 keys, is first tried in a third lane, with 16,384 steps. That is about 16,000 versions forwards, 500 rows backwards, or 8 MiB. If it needs more, it drops everything and begins again among the long ones.
+On three cores, in two runs of 15 s each behind 64 long scans, the slowest scan of 100 rows took 4.9 and 5.4 s before, and 25 and 34 ms after.
+The cost is the work that is repeated, and 32 more goroutines. Reverse scans of 600 rows, which just fail their trial, fell from about 460 a second to 300. Those of 256 and of 5,000 rows were as quick as before.
 
-**Tests.** `TestALongScanLetsOtherGoroutinesRun` in `internal/store/txn`. `TestAShortReadDoesNotWaitForLongScans` in `internal/store/tikv`, where `TestAShortScanDoesNotWaitForLongScans` is expected to fail.
+**Not fixed.** Scans that wait hold views, so over 8,192 of them, or 1,024 on a short read's own connection, still make it wait.
+One move of the engine over collected garbage can neither give way nor end a trial, so short scans still wait for those. With up to 256 such scans at once, the checkpoint was [at most 0.7 s old](../checking-the-promises.md#the-trials).
+
+**Tests.** `TestALongScanLetsOtherGoroutinesRun` and `TestABriefReadGivesTheWholeAnswerOrNone` in `internal/store/txn`. `TestAShortReadDoesNotWaitForLongScans` and `TestAShortScanDoesNotWaitForLongScans` in `internal/store/tikv`, where `TestAShortScanDoesNotWaitForScansOfGarbage` is expected to fail.
