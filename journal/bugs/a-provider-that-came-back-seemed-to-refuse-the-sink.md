@@ -8,4 +8,4 @@
 
 **Cost.** A provider that answers one way with some other error, and refuses the other, now has the sink try again and log that error, where it exited.
 
-**Test.** `TestAProviderThatFailsOnceIsNotTakenToRefuseTheClient`. The test that showed it is unchanged.
+**Test.** `TestOnlyAProviderThatRefusesTheSecretEndsTheSink` fails every subset of the first five requests, for providers of both kinds. No such outage may end the sink, and a secret that is then revoked must. The test that showed it is unchanged.
