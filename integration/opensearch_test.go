@@ -82,6 +82,8 @@ func (o openSearchSystem) read(t testing.TB, name string) contents {
 		}
 		must(t, o.call("POST", path, body, &page))
 		if len(page.Hits.Hits) == 0 {
+			// OpenSearch allows only 500 at a time, which a test that polls would soon have used up.
+			must(t, o.call("DELETE", "/_search/scroll", fmt.Appendf(nil, `{"scroll_id":%q}`, page.Scroll), nil))
 			return contents{rows: rows}
 		}
 		for _, hit := range page.Hits.Hits {

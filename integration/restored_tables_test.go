@@ -422,15 +422,19 @@ func TestResendOfOnePartitionHidesNoOldRowFromAnother(test *testing.T) {
 	for !(client.Partition{Index: 1, Of: 2}).Contains([]byte(t.invoice(id))) {
 		id++
 	}
+	// No period may end meanwhile, since its close would rightly find the old row first.
+	sync := func(code int, saying string, flags ...string) {
+		t.startWithoutHistory(append(flags, "--history", "--period", "1h", "--until", t.lab.now(t).String())...).expectExit(t, code, saying)
+	}
 	t.write(id, invoiceOf("1"))
-	t.sync(0, "", "--partition", "0/2")
-	t.sync(0, "", "--partition", "1/2")
+	sync(0, "", "--partition", "0/2")
+	sync(0, "", "--partition", "1/2")
 	t.save("old", "invoices")
 	t.write(id, invoiceOf("20"))
-	t.sync(0, "", "--partition", "1/2")
+	sync(0, "", "--partition", "1/2")
 	t.putBack("old", "invoices")
-	t.sync(0, "", "--partition", "0/2", "--resend", t.invoices)
-	t.sync(1, "has since replaced", "--partition", "1/2")
+	sync(0, "", "--partition", "0/2", "--resend", t.invoices)
+	sync(1, "has since replaced", "--partition", "1/2")
 }
 
 // No sink is running to notice, and no close has a sum of the new column.
