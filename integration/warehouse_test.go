@@ -176,10 +176,13 @@ func TestParquetSinkHidesNoGapAmongItsManifests(t *testing.T) {
 	putBack(manifests[len(manifests)-1])
 	load(1, "is missing")
 	must(t, os.Remove(manifests[len(manifests)-1]))
+	load(1, "has outlasted its manifest")
+	must(t, os.Remove(changes[1]))
 
 	// Nothing shows that more is to come, so this start takes the missing number.
 	l.rangefeed(t, "sink", "parquet", "--table", "w", "--to", dir, "--capture", l.CaptureAddrs()[0], "--until", "0").expectExit(t, 0, "")
 	putBack(manifests[number:]...)
+	putBack(changes[1])
 	const keys = `SELECT string_agg(key ORDER BY key) FROM state('w')`
 	if out, err := duckDBCommand(t, dir, keys).CombinedOutput(); err == nil || !strings.Contains(string(out), "put it back") {
 		t.Errorf("with b missing, the state is %s", out)

@@ -131,11 +131,15 @@ func (b *bucket) put(ctx context.Context, name string, spooled *os.File, tag str
 }
 
 // move uploads the file again, since S3 cannot rename, and not every service can make a copy
-// conditional. The condition is what was in its place while it was still staged. No later
+// conditional. The condition is what was in its place before its manifest was. No later
 // version can have been there then, so a request that lands late replaces nothing.
-func (b *bucket) move(ctx context.Context, from, to string) error {
+func (b *bucket) move(ctx context.Context, from, to, manifest string) error {
 	tag, err := b.tag(ctx, to)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		// That the file is staged proves nothing, since a late upload can stage it again.
+		_, err = b.tag(ctx, manifest)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	staged, err := b.open(ctx, from)

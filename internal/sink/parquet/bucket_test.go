@@ -61,11 +61,11 @@ func TestMoveThatLandsLateInS3ReplacesNothing(t *testing.T) {
 		stage(later)
 		successor := make(chan error, 2)
 		service.during.Store(new(func() {
-			successor <- b.move(t.Context(), stale, "file")
-			successor <- b.move(t.Context(), later, "file")
+			successor <- b.move(t.Context(), stale, "file", "manifest")
+			successor <- b.move(t.Context(), later, "file", "manifest")
 		}))
 		// It may fail, since that copy has been replaced.
-		if err := b.move(t.Context(), stale, "file"); len(successor) < 2 {
+		if err := b.move(t.Context(), stale, "file", "manifest"); len(successor) < 2 {
 			t.Fatalf("the move stored nothing: %v", err)
 		}
 		got, err := b.read(t.Context(), "file")

@@ -28,9 +28,13 @@ func readFile(ctx context.Context, from objects, f File, visit func(client.Chang
 		return err
 	}
 	defer local.Close()
+	info, err := local.Stat() // Its size is not the manifest's if a later one has given the same rows other columns.
+	if err != nil {
+		return err
+	}
 	var sum client.Sum
 	var stopped error
-	err = decode(local, f.Bytes, func(c client.Change) bool {
+	err = decode(local, info.Size(), func(c client.Change) bool {
 		sum, stopped = sum.Plus(c.Sum()), visit(c)
 		return stopped == nil
 	})

@@ -60,7 +60,7 @@ func (d directory) create(_ context.Context, path string, spooled *os.File) erro
 	return syncDir(filepath.Dir(path))
 }
 
-func (d directory) move(_ context.Context, from, to string) error {
+func (d directory) move(_ context.Context, from, to, _ string) error {
 	from, to = filepath.Join(string(d), from), filepath.Join(string(d), to)
 	if err := makeDir(filepath.Dir(to)); err != nil {
 		return err

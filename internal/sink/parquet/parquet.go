@@ -74,8 +74,8 @@ type objects interface {
 	create(ctx context.Context, path string, spooled *os.File) error
 	// move durably puts a file in the place of any that is there. It does nothing if
 	// another copy of the sink has done so, however late it takes effect. If there is
-	// a file at neither path, the error is fs.ErrNotExist.
-	move(ctx context.Context, from, to string) error
+	// a file at neither path, the error is fs.ErrNotExist. Manifest is the path of the one that lists it.
+	move(ctx context.Context, from, to, manifest string) error
 	// remove does nothing if there is no such file.
 	remove(ctx context.Context, path string) error
 }
@@ -174,6 +174,9 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	err = cmp.Or(err, s.Admit(last.Progress))
 	if err == nil {
 		err = d.checkSiblings(ctx, s)
+	}
+	if err == nil {
+		err = d.checkStrays(ctx, s, number, last.Progress.Checkpoint)
 	}
 	if err != nil {
 		return nil, sink.Progress{}, err

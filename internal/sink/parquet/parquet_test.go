@@ -78,11 +78,11 @@ type mover struct {
 	before func() error
 }
 
-func (m mover) move(ctx context.Context, from, to string) error {
+func (m mover) move(ctx context.Context, from, to, manifest string) error {
 	if err := m.before(); err != nil {
 		return err
 	}
-	return m.objects.move(ctx, from, to)
+	return m.objects.move(ctx, from, to, manifest)
 }
 
 func TestSuccessorMovesWhatWasCommittedAndRemovesWhatWasNot(t *testing.T) {

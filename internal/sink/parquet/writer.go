@@ -21,6 +21,13 @@ import (
 // maxFileBytes counts keys and values before compression.
 const maxFileBytes = 512 << 20
 
+// These lie in a table's directory. The last is a layout of time.
+const (
+	snapshotDirectory = "snapshot/"
+	changesDirectory  = "changes/"
+	hourDirectory     = changesDirectory + "2006-01-02/15/"
+)
+
 type writer struct {
 	*Destination
 	session sink.Session
@@ -91,9 +98,9 @@ func (w *writer) beginFile(table int, hour time.Time) error {
 	}
 	l := w.layouts[table]
 	f := &openFile{File: File{Table: l.table.Name, Columns: l.fingerprint}, spooled: spooled, hour: hour}
-	directory := "snapshot/"
+	directory := snapshotDirectory
 	if !hour.IsZero() {
-		directory, f.Hour = hour.Format("changes/2006-01-02/15/"), hour.Format(time.RFC3339)
+		directory, f.Hour = hour.Format(hourDirectory), hour.Format(time.RFC3339)
 	}
 	// The name owes nothing to the checkpoint, and no two attempts share one.
 	name := fmt.Sprintf("%d-%s", w.number, rand.Text())
@@ -189,7 +196,7 @@ func (w *writer) decide(ctx context.Context, m Manifest) error {
 // may do so at once. One that gets here late finds that the staged files have gone.
 func (w *writer) publish(ctx context.Context, number uint64, m Manifest) error {
 	for _, f := range slices.Concat(m.Files, m.Rewritten) {
-		err := w.objects.move(ctx, f.Staged, f.Path)
+		err := w.objects.move(ctx, f.Staged, f.Path, manifestPath(w.session.Slot(), number))
 		if errors.Is(err, fs.ErrNotExist) { // If the manifest is in place then so was the file, and it is readers who will miss it.
 			_, err = w.objects.read(ctx, manifestPath(w.session.Slot(), number))
 		}
