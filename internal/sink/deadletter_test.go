@@ -243,3 +243,36 @@ func TestKeyIsNamedAsTheLettersShowIt(t *testing.T) {
 		}
 	}
 }
+
+// A keyOrdered destination is given changes above the checkpoint that it stores.
+type keyOrdered struct{ *memory }
+
+func (k keyOrdered) Needs() Needs {
+	needs := k.memory.Needs()
+	needs.KeyOrder = true
+	return needs
+}
+
+// The letter has taken the place of one for the key's version at the checkpoint, which the destination lacks too.
+func TestLetterAboveTheCheckpointStaysUntilItsChangeComesAgain(t *testing.T) {
+	for refuses, want := range map[string]int{"b@160": 1, "": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f, d, cfg := &scriptedFeed{}, keyOrdered{&memory{fails: never}}, testConfig()
+			cfg.DeadLetters = true
+			if err := run(t.Context(), f, f.read, d, cfg); err != nil {
+				t.Fatal(err)
+			}
+			const checkpoint = last - 3
+			d.progress.Checkpoint, d.progress.History, d.log = checkpoint, historyAt(checkpoint), nil
+			d.progress.Letters = []Letter{letterOf("test", client.Change{TS: last, Key: []byte("b")}, errDown)}
+			cfg.Until = new(checkpoint)
+			if err := run(t.Context(), f, f.read, d, cfg); err != nil || len(d.progress.Letters) != 1 || len(d.log) > 0 {
+				t.Fatalf("a start wrote %v, left the letters %v, and ended with %v", d.log, d.progress.Letters, err)
+			}
+			cfg.Until, d.refuses = new(last), refuses
+			if err := run(t.Context(), f, f.read, d, cfg); err != nil || len(d.progress.Letters) != want {
+				t.Fatalf("past the change, the letters are %v, with %v; want %d", d.progress.Letters, err, want)
+			}
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -159,7 +160,7 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 		return sink.Fatal(fmt.Errorf("the mapping of the index %s%s restricts _source, from which the sink reads timestamps and fills in new columns; "+
 			"take that out of your template, and delete the index if it is empty or load a new one", t.Index, StorageSuffix))
 	}
-	return d.scroll(ctx, t, []string{"key", "key_base64"}, func(id string, doc document) error {
+	return d.scroll(ctx, t, object{"_source": []string{"key", "key_base64"}}, func(id string, doc document) error {
 		slot, isProgress := strings.CutPrefix(id, progressPrefix)
 		switch {
 		case isProgress && !strings.HasPrefix(slot, s.Name+"."):
@@ -215,7 +216,7 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 			e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
 			return e.appendRow(dst, t, c), misfit
 		}
-		err := w.d.scroll(ctx, t, true, func(_ string, doc document) error {
+		err := w.d.scroll(ctx, t, object{}, func(_ string, doc document) error {
 			c := doc.change(t.Value)
 			if c.Key == nil || c.Delete || !w.session.Partition.Contains(c.Key) || w.d.set.Lookup(c.Key) != t {
 				return nil
@@ -230,13 +231,36 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 	return w.Flush(ctx)
 }
 
-// scroll visits every document that a table's index has by now, with the fields that source selects.
-func (d *Destination) scroll(ctx context.Context, t *tables.Table, source any, visit func(id string, doc document) error) error {
+// Held implements sink.EarlyWriter.
+func (w *writer) Held(ctx context.Context, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
+	search := object{"query": object{"range": object{"ts": object{"gt": from.String(), "lte": until.String()}}}}
+	if !whole {
+		search["_source"] = []string{"key", "key_base64", "ts"}
+	}
+	for _, t := range w.d.set.Tables {
+		err := w.d.scroll(ctx, t, search, func(_ string, doc document) error {
+			c := doc.change(t.Value)
+			if c.Key == nil || c.TS <= from || !w.session.Partition.Contains(c.Key) { // An index of an earlier release may not keep ts.
+				return nil
+			}
+			return visit(c)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scroll visits every document that a search finds in a table's index by now.
+func (d *Destination) scroll(ctx context.Context, t *tables.Table, search object, visit func(id string, doc document) error) error {
 	if err := d.call(ctx, http.MethodPost, storage(t)+"/_refresh", nil, nil); err != nil {
 		return err
 	}
 	for size := scrollDocuments; ; size /= 10 {
-		err := d.scrollBy(ctx, t, object{"size": size, "sort": []string{"_doc"}, "_source": source}, visit)
+		request := object{"size": size, "sort": []string{"_doc"}}
+		maps.Copy(request, search)
+		err := d.scrollBy(ctx, t, request, visit)
 		if !errors.Is(err, errAnswerTooLarge) || size < 10 {
 			return err
 		}

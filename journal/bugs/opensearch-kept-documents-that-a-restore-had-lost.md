@@ -1,0 +1,15 @@
+# OpenSearch kept documents that a restore had lost
+
+**Symptom.** A cluster was backed up, a key was written and another deleted, and both changes reached the index before the sink's next commit. The backup was put back.
+The sink went on and exited with code 0, and the index kept both changes for good. A checkpoint that is held, as in the outage that leads to a restore, leaves that window open for as long as it lasts.
+
+**Cause.** A sink has its checkpoint's history checked, and the backup had the checkpoint. But this sink writes in key order, so its index has changes above that, of which the history says nothing.
+
+**Fix.** Each connection first asks the indexes for the documents above the checkpoint. The feed must bring each again. Before the checkpoint passes one that it has not brought, the sink
+reads the key from the store as of that time, and exits with code 4 unless the two agree. They do agree for a row that was sent again, which lies above a progress that has been restored.
+
+**Cost.** A refresh and a search of each index for each connection, and some tens of bytes for each document found, until the feed has brought it. A partition that lags reads the keys
+of all that its siblings have written since. After a restore of the progress to before a `--resend`, each row costs one read of the store.
+The sink stops only when it reaches the lost change, so it may have written others by then. It stores no checkpoint at or above that one.
+
+**Test.** `TestOpenSearchSinkStopsAtADocumentThatTheClusterHasLost`.
