@@ -108,6 +108,7 @@ func call[Request, Reply any](ctx context.Context, c *Client, m method[Request, 
 	for retry := (retrier{client: c}); ; {
 		reply, err := callNode(ctx, c, c.addresses()[0], m, req)
 		if err == nil {
+			c.learn(nil) // A client that only makes calls must hear of nodes that join too.
 			return reply, nil
 		}
 		if err := retry.failed(ctx, err); err != nil {

@@ -228,3 +228,22 @@ func TestADiskOfAPeerAtAStoresAddressDoesNotMakeThatStoreLost(t *testing.T) {
 		}
 	}
 }
+
+// A machine's store has been replaced once, and then the same old backup is put back again.
+func TestADiskOfAMachinesEarlierStoreMakesItsPresentOneLost(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		r := &pb.RosterRecord{}
+		join(t, r, &pb.JoinRequest{Address: "a", Token: 1}, Known{})
+		join(t, r, &pb.JoinRequest{PreviousId: 1, Address: "a", Token: 2}, Known{})
+		if gone {
+			SetState(r, 1, pb.StoreInfo_STATE_GONE)
+		}
+		again := &pb.JoinRequest{PreviousId: 1, Address: "a", Token: 3}
+		if id := Predecessor(r, again); id != 2 {
+			t.Errorf("with gone=%v, it follows store %d", gone, id)
+		}
+		if join(t, r, again, Known{}); !Find(r, 2).Lost {
+			t.Errorf("with gone=%v, the second store is %v", gone, Find(r, 2))
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package conformance
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+func TestAStoreWhoseAddressAnotherHasAdvertisedReturnsOnceThatIsMended(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	mistaken, owner := s.Stores[1], s.Stores[2]
+	before := s.commit("invoice/1", "a")
+	right := mistaken.Advertise
+	mistaken.Kill()
+	mistaken.Advertise = owner.Addr()
+	s.must(mistaken.Start())
+	s.eventually("the owner says so", func() bool { return strings.Contains(owner.LogTail(), "wrong --advertise") })
+	mistaken.Kill()
+	mistaken.Advertise = right
+	s.must(mistaken.Start())
+	s.must(s.WaitReady(s.context()))
+	s.Stores[0].Kill() // The other two are then the quorum.
+	after := s.commit("invoice/2", "b")
+	s.same(s.feed("from=0").past(after[0].TS), before, after)
+}
+
+// That is all that a sink does while its destination is down.
+func TestAClientThatOnlyMakesCallsFindsTheNodeThatReplacesItsOwn(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	feed := must(client.New(client.Config{Addresses: s.CaptureAddrs(), GiveUpAfter: patience / 3}))
+	defer feed.Close()
+	must(feed.Now(s.context()))
+	n := must(s.Add(cluster.Capture))
+	s.must(n.Start())
+	s.must(n.WaitHealthy(s.context()))
+	s.eventually("the new node is known", func() bool { return len(s.status().Captures) == 2 })
+	s.feed("").past(s.now() + 2000<<18) // The old node has heard from control since then.
+	s.Captures[0].Kill()
+	_, err := feed.Now(s.context())
+	s.must(err)
+}

@@ -1,0 +1,11 @@
+# A store whose address another had advertised stayed away
+
+**Symptom.** One store was restarted with another's `--advertise`, and then with its own. The other ran on and logged no reason, but nobody called it again. The first waited for it, so their ranges and the checkpoint stopped. Nothing was lost.
+
+**Cause.** Control had marked it as displaced, which only a new join undoes. A running store joined again only if it was marked as lost.
+
+**Fix.** A displaced store says why, and joins again as soon as no other has its address. It does not do so sooner, because the address may be the other's by right, and the two would take turns.
+
+**Test.** `TestAStoreWhoseAddressAnotherHasAdvertisedReturnsOnceThatIsMended`.
+
+**Cost.** None.
