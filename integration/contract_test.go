@@ -37,6 +37,7 @@ func TestContract(t *testing.T) {
 			run("RefusedRecordIsNeverSkippedSilently", "refused", refusedRecord)
 			run("ChangedSettingsAreRefused", "settings", changedSettings)
 			run("ClusterIsRestoredOrReplaced", "restored", clusterIsRestoredOrReplaced)
+			run("RestoreLosesOnePartitionsPosition", "half", restoreLosesOnePartitionsPosition)
 			run("ResumePointTooOld", "old", resumePointTooOld) // Last, since it raises the horizon.
 		})
 	}
@@ -254,16 +255,8 @@ func changedSettings(t *trial) {
 func clusterIsRestoredOrReplaced(t *trial) {
 	t.lab = startLab(t)
 	t.from = t.lab.now(t)
-	nodes, backup := t.lab.Nodes(), t.TempDir()
-	restart := func(change func(*cluster.Node) error) {
-		for _, n := range nodes {
-			n.Kill()
-		}
-		for _, n := range nodes {
-			must(t, change(n))
-		}
-		must(t, t.lab.Start(), t.lab.WaitReady(t.Context()))
-	}
+	backup := t.TempDir()
+	restart := func(change func(*cluster.Node) error) { t.lab.restart(t, change) }
 	invoices := map[string]string{t.name + "/1": `{"n":1}`}
 	must(t, t.lab.commit(t.Context(), invoices))
 	s := t.start()
@@ -281,6 +274,39 @@ func clusterIsRestoredOrReplaced(t *trial) {
 	restart(func(n *cluster.Node) error { return os.RemoveAll(n.Dir) })
 	t.start().expectExit(t, 4, "this is cluster")
 	sameRows(t, t.system.read(t, t.name).rows, invoices)
+}
+
+// A partition whose own position is good would otherwise put another history beside that of the first.
+func restoreLosesOnePartitionsPosition(t *trial) {
+	t.lab = startLab(t)
+	t.from = t.lab.now(t)
+	backup := t.TempDir()
+	write := func(size int) {
+		eventually(t, "the invoices commit", func() error { return t.lab.commit(t.Context(), numbered(t.name+"/", 0, 40, size)) })
+	}
+	write(100)
+	sinks := []*process{t.start("--partition", "0/3"), t.start("--partition", "1/3")}
+	t.catchUp(sinks...)
+	t.lab.restart(t, func(*cluster.Node) error { return nil })
+	write(101)
+	t.catchUp(sinks...) // A restart that loses nothing stops neither.
+
+	sinks[1].signal(syscall.SIGSTOP)
+	t.lab.restart(t, func(n *cluster.Node) error { return n.BackUp(backup) })
+	write(102)
+	t.lab.waitForAck(t, t.name+".0", t.lab.now(t), sinks[0])
+	t.lab.restart(t, func(n *cluster.Node) error { return n.Restore(backup) })
+	sinks[0].expectExit(t, 4, "another history")
+	sinks[1].signal(syscall.SIGCONT)
+	sinks[1].expectExit(t, 4, "the position of partition 0")
+	write(103)
+	for _, partition := range []string{"1/3", "2/3"} {
+		t.start("--partition", partition, "--until", t.lab.now(t).String()).expectExit(t, 4, "the position of partition 0")
+	}
+
+	t.lab = startLab(t)
+	t.from = t.lab.now(t)
+	t.start("--partition", "2/3", "--until", t.from.String()).expectExit(t, 4, "this is cluster")
 }
 
 func resumePointTooOld(t *trial) {

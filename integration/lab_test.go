@@ -51,6 +51,17 @@ func startLabOf(t testing.TB, cfg cluster.Config) *lab {
 	return l
 }
 
+// restart kills all nodes, makes a change to each, and starts them again.
+func (l *lab) restart(t testing.TB, change func(*cluster.Node) error) {
+	for _, n := range l.Nodes() {
+		n.Kill()
+	}
+	for _, n := range l.Nodes() {
+		must(t, change(n))
+	}
+	must(t, l.Start(), l.WaitReady(t.Context()))
+}
+
 func (l *lab) now(t testing.TB) client.Timestamp {
 	ts, err := l.feed.Now(t.Context())
 	must(t, err)

@@ -109,7 +109,7 @@ func takeOver(t testing.TB, d sink.Destination, owner string) *hand {
 	h := &hand{t: t}
 	session := sink.Session{
 		Name: "byhand", Partition: client.Partition{Of: 1},
-		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(sink.Progress) error { return nil }, Schema: d.Needs().Schema,
+		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(uint32, sink.Progress) error { return nil }, Schema: d.Needs().Schema,
 		Refuse: func(c client.Change, reason error) error {
 			if h.setAside {
 				return nil

@@ -9,11 +9,11 @@ CREATE OR REPLACE TEMP TABLE rangefeed_manifests AS
   SELECT parse_filename(parse_dirpath(filename)).split_part('.', 2)::INT AS part, parse_filename(filename, true)::BIGINT AS number, files, "tables", progress.*,
     follows IS NOT DISTINCT FROM lag(id) OVER (PARTITION BY part ORDER BY number) AS in_line
   FROM read_json('manifests/*/*.json', filename = true, columns = {id: 'TEXT', follows: 'TEXT', files: 'STRUCT("table" TEXT, path TEXT)[]', "tables": 'MAP(TEXT, TEXT)',
-    progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT))'});
+    progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, timeline TEXT, all_held BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT))'});
 
 CREATE OR REPLACE TEMP VIEW rangefeed_partitions AS
   SELECT part, count(*) = max(number) AS unbroken, min(number) FILTER (NOT in_line) - 1 AS replaced,
-    arg_max({start: start, ts: "checkpoint", loading: coalesce(loading, false), "tables": "tables", since: since}, number) AS last
+    arg_max({start: start, ts: "checkpoint", timeline: coalesce(timeline, ''), loading: coalesce(loading, false), "tables": "tables", since: since}, number) AS last
   FROM (SELECT unnest(range(partitions)) AS part FROM read_json('sink.json'))
   LEFT JOIN rangefeed_manifests USING (part) GROUP BY part;
 
@@ -42,6 +42,10 @@ SET VARIABLE problem = coalesce(
     WHEN last.loading THEN format('the snapshot of partition {} is unfinished; run its sink', part)
     WHEN last.start > getvariable('as_of') THEN format('partition {} began after the checkpoint of another; run them all to the same --until', part)
     END) FROM rangefeed_partitions),
+  -- A restore of the cluster may have come between two timelines, unless a sink has since found all partitions' changes in it.
+  (SELECT 'the cluster has restarted between the commits of two partitions, and may have been restored; run the sink of every partition'
+    FROM rangefeed_partitions HAVING count(DISTINCT last.timeline) > 1
+      AND getvariable('as_of') > (SELECT coalesce(max(all_held), 0) FROM rangefeed_manifests)),
   (SELECT 'the manifest that lists ' || min(path) || ' is missing; put it back'
     FROM unnest(getvariable('present')::TEXT[]) AS present(path) ANTI JOIN (SELECT unnest(files, recursive := true) FROM rangefeed_manifests) USING (path)
     WHERE NOT coalesce(list_contains(getvariable('under_way'), regexp_extract(path, '([^/]*)-[^-]*$', 1)), false)));

@@ -76,12 +76,12 @@ func TestCorrectionOutlivesASiblingThatAwaitsItsRestart(t *testing.T) {
 	r := &runner{schema: loading("amount").Schema}
 	sibling := loading("net")
 	for _, r.adopted = range []bool{false, true} {
-		if err := r.checkSibling(sibling); err != nil {
+		if err := r.checkSibling(0, sibling); err != nil {
 			t.Errorf("the sibling has made no edit: %v", err)
 		}
 	}
 	sibling.Loading, sibling.Loads = false, nil
-	if r.checkSibling(sibling) == nil || r.checkSibling(loading("gross")) == nil {
+	if r.checkSibling(0, sibling) == nil || r.checkSibling(0, loading("gross")) == nil {
 		t.Error("a sibling that has finished its snapshot, or has made a later correction, must stop this copy")
 	}
 }

@@ -257,7 +257,7 @@ func (w *writer) siblingsTables(ctx context.Context, admin *kadm.Client) (map[st
 		}
 		// Uncommitted, or a sibling that is paused in a transaction would hold this one up.
 		sibling, err := w.readProgress(ctx, admin, kgo.ReadUncommitted(), i)
-		if err = cmp.Or(err, w.session.CheckSibling(sibling.Progress)); err != nil {
+		if err = cmp.Or(err, w.session.CheckSibling(i, sibling.Progress)); err != nil {
 			return known, err
 		}
 		maps.Copy(known, sibling.Tables)

@@ -216,7 +216,7 @@ func (d *Destination) checkSiblings(ctx context.Context, s sink.Session) error {
 		sibling := s
 		sibling.Partition.Index = i
 		_, theirs, err := d.readLast(ctx, sibling.Slot())
-		if err = cmp.Or(err, s.CheckSibling(theirs.Progress)); err != nil {
+		if err = cmp.Or(err, s.CheckSibling(i, theirs.Progress)); err != nil {
 			return err
 		}
 	}

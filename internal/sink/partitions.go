@@ -1,0 +1,90 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// errNewTimeline ends a connection to the destination, so that the next one reads the other partitions' positions afresh.
+var errNewTimeline = errors.New("the cluster has restarted")
+
+// A sibling is another partition's position, as this copy last read it.
+type sibling struct {
+	checkpoint client.Timestamp
+	history    string
+	timeline   string // The last in which the cluster is known to have held the position.
+}
+
+// noteSibling keeps another partition's position for vouch.
+func (r *runner) noteSibling(partition uint32, theirs Progress) {
+	if partition == r.cfg.Keys.Partition.Index {
+		return
+	}
+	if theirs.Version == 0 {
+		delete(r.siblings, partition)
+	} else if r.siblings[partition].history != theirs.History {
+		r.siblings[partition] = sibling{theirs.Checkpoint, theirs.History, theirs.Timeline}
+	}
+}
+
+// vouch fails unless the cluster holds the positions of all partitions, with p as this one's, and records that in p.
+//
+// A restore may lose one partition's position and not another's. If that one went on, the destination would
+// have parts of two histories, and what is complete in both would be a state that neither had. The
+// same goes for a partition that is given another cluster. Within one timeline no position is lost, so each is checked only once.
+func (r *runner) vouch(ctx context.Context, p Progress) (Progress, error) {
+	if r.cfg.Keys.Partition.Of == 1 {
+		return p, nil
+	}
+	current, err := r.currentTimeline(ctx)
+	if err != nil {
+		return p, err
+	}
+	if current != r.timeline {
+		return p, errNewTimeline
+	}
+	if client.TimelineOf(p.History) != current {
+		err := r.present(ctx, p.Checkpoint, p.History)
+		if isBelowHorizon(err, p.Checkpoint) && !r.claimed {
+			return p, nil // The feed will say so, if anything is still to be read.
+		} else if err != nil {
+			return p, Fatal(err)
+		}
+	}
+	p.Timeline, p.AllHeld = current, p.Checkpoint
+	for i := range r.cfg.Keys.Partition.Of {
+		s, begun := r.siblings[i]
+		if begun && s.timeline != current {
+			if err := r.present(ctx, s.checkpoint, s.history); err != nil {
+				return p, Fatal(fmt.Errorf("check the position of partition %d in this destination: %w", i, err))
+			}
+			s.timeline = current
+			r.siblings[i] = s
+		}
+		if i != r.cfg.Keys.Partition.Index {
+			p.AllHeld = min(p.AllHeld, s.checkpoint)
+		}
+	}
+	return p, nil
+}
+
+// currentTimeline asks for a fresh position. The feed's own names an earlier timeline for as long as it is catching up.
+// A sink with one partition has no use for the answer, and gets "".
+func (r *runner) currentTimeline(ctx context.Context) (string, error) {
+	if r.cfg.Keys.Partition.Of == 1 {
+		return "", nil
+	}
+	now, err := r.feed.Now(ctx)
+	if err != nil {
+		return "", Fatal(err)
+	}
+	trial, err := r.read(ctx, client.Options{From: &now, Until: &now, Keys: r.cfg.Keys})
+	if err != nil {
+		return "", Fatal(err)
+	}
+	trial.Close()
+	return client.TimelineOf(trial.History()), nil
+}

@@ -1,0 +1,20 @@
+# Two partitions of a sink wrote two histories
+
+**Symptom.** Two accounts held 100 and 0, the cluster's disks were copied, and 30 were transferred. One partition of a Parquet sink stored that, and the other had not yet.
+After a restore the first exited with 4, and the second went on. DuckDB's `state` then gave 70 and 0, which neither history had, with no error.
+In all four kinds of sink, a partition that was first started with another cluster's `--capture` also loaded that cluster's rows beside the others', and exited with 0.
+
+**Cause.** Each partition presented only its own position.
+
+**Fix.** No position is lost within a timeline. So a partition asks for the cluster's timeline before it reads the others' progress, and again before each commit.
+If that has changed, it connects again. Any position that is from another timeline, its own or a sibling's, is presented to the cluster once, and a refusal ends the sink.
+The feed's own checkpoints would not do for telling the timeline. While a feed catches up they name the one before, even in the gap that a restore has left.
+
+A partition can still be paused between that check and its commit, while the cluster is restored and another goes on. No destination but PostgreSQL could make the two one step.
+So the progress also records the timeline, and up to where that held all partitions, and DuckDB's macros refuse an answer that neither covers. PostgreSQL closes a period only if it matches the audit.
+Kafka's checkpoints and OpenSearch's progress each vouch for one partition. There, such a late commit is stored, and then every partition exits with 4.
+
+**Tests.** `TestContract/*/RestoreLosesOnePartitionsPosition`, for all four kinds, and `TestDuckDBGivesNoStateOfTwoHistories` for the late commit.
+
+**Cost.** With several partitions, each commit waits for two more calls to a capture node, and so for the cluster. A restart of the cluster makes each connect to its destination again, and read what it had not committed once more.
+A partition that has fallen below the horizon ends the others, with 3, at the cluster's next restart. The progress has two new fields.
