@@ -86,7 +86,7 @@ func TestSumsOfAnswers(t *testing.T) {
 
 const replaced = "has been replaced"
 
-// pause runs a sink that migrates the tables, and neither writes a change nor closes a period.
+// pause runs a sink that migrates the tables, and writes no change.
 func (t billingTrial) pause() { t.start("--until", "0").expectExit(t, 0, "") }
 
 // The two meanings differ only in their signs, or in which row has which. No period has closed with either.
@@ -146,10 +146,12 @@ func closeOverAnEarlierColumn(t billingTrial) {
 	t.declare("carrier: text", "amount: decimal(12,2) from value.net")
 	s = t.start()
 	t.lab.waitForAck(t, t.sink, t.lab.now(t), s)
+	s.kill()
 	delay := t.connect(t)
 	_, err := delay.Exec(t.Context(), `BEGIN; LOCK TABLE closing_audits; ALTER TABLE closing_audits DROP CONSTRAINT held`)
 	must(t, err)
-	t.waitsForALock("closing_audits")
+	s = t.start("--until", "0") // It has nothing to write, and so does not look at the tables again.
+	t.waitsForALock("SELECT count(checkpoint)")
 	_, err = delay.Exec(t.Context(), `SET rangefeed.writing = on; LOCK TABLE closing_invoices, closing_invoices_changes;
 		CREATE TEMP TABLE r AS TABLE closing_invoices; CREATE TEMP TABLE c AS TABLE closing_invoices_changes; UPDATE r SET amount = 1; UPDATE c SET amount = 1;
 		TRUNCATE closing_invoices, closing_invoices_changes; INSERT INTO closing_invoices TABLE r; INSERT INTO closing_invoices_changes TABLE c; COMMIT`)
