@@ -17,3 +17,4 @@ The simulation had excused the keys of its liar from being read. With readers on
 The read then meets the lock, which it used to miss. Reads of the latest value wait for no prewrite. We have not measured this in the benchmark.
 
 **Tests.** `replica/repeatable_test.go`. The simulation now scans its liar's keys too. With four more readers on those keys, 1,500 seeds passed.
+With eight readers and a quicker liar that also misnames its primary, 22 seeds of 1,000 failed before the fix, and none of 5,000 after it.
