@@ -136,6 +136,29 @@ func TestRangesThatWerePlacedByHandStayUnderANewOracle(t *testing.T) {
 	}
 }
 
+func TestTheHalfOfARangeThatWasPlacedByHandStaysThoughTheOracleChangesAsItSplits(t *testing.T) {
+	f := start(t, 1, 3, control.Config{Placement: placement.Config{SettleTime: 100 * time.Millisecond}})
+	ctx, all, chosen, middle := bounded(t), append(keys(11), []byte("a")), f.stores[0].ID, []byte("m")
+	check(t, f.admin.Split(ctx, keys(11)...))
+	for _, key := range all {
+		must(f.admin.Transfer(ctx, key, f.stores[1].ID))(t)
+		must(f.admin.Transfer(ctx, key, chosen))(t)
+	}
+	f.world.HalveSilently(middle)
+	f.await(func(s *client.ClusterStatus) error {
+		if s.Ranges <= len(all) {
+			return errors.New("the range has not split")
+		}
+		return nil
+	})
+	f.restartControl(func() {})
+	must(f.admin.WaitReady(ctx, len(f.stores), 0))(t)
+	time.Sleep(4 * time.Second)
+	if half := must(f.admin.Ranges(ctx, middle, nil))(t)[0]; half.Leader != chosen {
+		t.Errorf("the range was given to store %d, and its new half is led by store %d", chosen, half.Leader)
+	}
+}
+
 func TestImpossibleRequestsAre409WithTheReason(t *testing.T) {
 	f := start(t, 1, 4, control.Config{})
 	ctx, key := bounded(t), []byte("a")

@@ -17,24 +17,26 @@ const maxPlaced = 16 << 10
 
 // recordPlaced has later oracles leave key's range where an operator has just put it.
 func (s *server) recordPlaced(ctx context.Context, key []byte) error {
-	return s.keepInPlace(ctx, key, s.quorum.Now().Add(placement.RequestedRest))
-}
-
-// inheritPlace leaves key's range, which has just split off another, in place for as long as that one.
-func (s *server) inheritPlace(ctx context.Context, parent uint64, key []byte) error {
-	if until := time.UnixMilli(s.placed.Local().Until[parent]); until.After(s.quorum.Now()) {
-		return s.keepInPlace(ctx, key, until)
-	}
-	return nil
-}
-
-func (s *server) keepInPlace(ctx context.Context, key []byte, until time.Time) error {
 	var id uint64
 	s.live.Directory(func(d *directory.Directory) {
 		if r := d.Locate(key); r != nil {
 			id = r.Id
 		}
 	})
+	return s.keepInPlace(ctx, id, s.quorum.Now().Add(placement.RequestedRest))
+}
+
+// inheritPlace leaves the half of a range in place for as long as that range. The half need not exist yet.
+func (s *server) inheritPlace(ctx context.Context, parent, half uint64) (placed bool, err error) {
+	known := s.placed.Local().Until
+	until := time.UnixMilli(known[parent])
+	if placed = until.After(s.quorum.Now()); placed && known[half] < known[parent] {
+		err = s.keepInPlace(ctx, half, until)
+	}
+	return placed, err
+}
+
+func (s *server) keepInPlace(ctx context.Context, id uint64, until time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, outcomeWait)
 	defer cancel()
 	now := s.quorum.Now()

@@ -40,8 +40,8 @@ type Config struct {
 	RangeIDs func(ctx context.Context, n int) (uint64, error)
 	// Record durably does roster.Record.
 	Record func(ctx context.Context, counts []*pb.Count) error
-	// Halved is told of each split for size or load, with the range and the key at which its new half begins.
-	Halved func(ctx context.Context, rangeID uint64, key []byte) error
+	// Inherit reports whether an operator has placed a range, and if so durably records the same of its half.
+	Inherit func(ctx context.Context, parent, half uint64) (placed bool, err error)
 	// Tasks counts finished tasks by reason and outcome.
 	Tasks *prometheus.CounterVec
 	Log   *slog.Logger

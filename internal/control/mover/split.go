@@ -70,7 +70,7 @@ func within(r *directory.Range, keys [][]byte) int {
 	return n
 }
 
-// split makes boundaries of ascending keys, from the first on.
+// split makes boundaries of ascending keys, from the first on. Only a halving does not pin, and it has one key.
 func (m *Mover) split(ctx context.Context, keys [][]byte, pin bool) error {
 	for pace := (retry{}); len(keys) > 0; {
 		r := m.cfg.Live.Locate(keys[0])
@@ -82,8 +82,15 @@ func (m *Mover) split(ctx context.Context, keys [][]byte, pin bool) error {
 		err := m.led(r)
 		if err == nil {
 			step := &pb.Split{Keys: stepKeys(r, keys), Pin: pin, PinStart: atStart}
-			if step.RangeIds, err = m.reserve(ctx, len(step.Keys)); err == nil {
+			placed := false
+			if step.RangeIds, err = m.reserve(ctx, len(step.Keys)); err == nil && !pin {
+				placed, err = m.cfg.Inherit(ctx, r.Id, step.RangeIds[0]) // Afterwards, this node may no longer be the oracle.
+			}
+			if err == nil {
 				err = m.send(ctx, r, &pb.StepRequest{Range: r.Range, Step: &pb.StepRequest_Split{Split: step}})
+			}
+			if err != nil && placed {
+				return err // Each attempt leaves an id in the record, so the planner paces them.
 			}
 		}
 		if err != nil {
@@ -142,7 +149,10 @@ func (m *Mover) halve(ctx context.Context, of *pb.Range, byLoad bool) error {
 	if err := m.split(ctx, [][]byte{resp.Key}, false); err != nil {
 		return err
 	}
-	return m.cfg.Halved(ctx, r.Id, resp.Key)
+	if half := m.cfg.Live.Locate(resp.Key); half != nil {
+		_, err = m.cfg.Inherit(ctx, r.Id, half.Id) // A request that had just ended may have been recorded only now.
+	}
+	return err
 }
 
 // Scatter is Split, and also spreads the resulting ranges and their leaders. A
