@@ -64,3 +64,23 @@ func TestAControlNodeDeletesItsRetiredDataOnlyOnceTheWholeClusterHasGoneOn(t *te
 		})
 	}
 }
+
+func TestAControlNodeRetiresAsItsClustersOnlyWhatIsNotAnothers(t *testing.T) {
+	t.Parallel()
+	c, other := controltest.Start(t, controltest.Options{Nodes: 3}), controltest.Start(t, controltest.Options{}).Nodes[0]
+	n := c.Nodes[0]
+	cluster, etcd := n.Status().ClusterID, filepath.Join(n.Dir, "etcd")
+	rejoin := func(change func() error) {
+		check(t, n.Stop())
+		check(t, change())
+		n.Start()
+		n.Status()
+	}
+	rejoin(func() error { return os.WriteFile(filepath.Join(etcd, "member", "snap", "db"), []byte("torn"), 0o600) })
+	rejoin(func() error {
+		return errors.Join(other.Stop(), os.RemoveAll(etcd), os.CopyFS(etcd, os.DirFS(filepath.Join(other.Dir, "etcd"))))
+	})
+	if own, unknown := must(disk.Retired(n.Dir, cluster))(t), must(disk.Retired(n.Dir, 0))(t); len(own) != 1 || len(unknown) != 1 {
+		t.Errorf("the node will delete %v, and keep %v", own, unknown)
+	}
+}

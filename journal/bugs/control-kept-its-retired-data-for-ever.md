@@ -9,7 +9,10 @@ One old disk can no longer bring that about, but two can. To have caught up thus
 A store that knows more than control stops control when it attends, and then nothing is deleted. If instead all have gone on, they remember timestamps that the data lacks, and it could not serve again.
 This is what the runbook told operators to check by hand. Data of another cluster, or of an unknown one, stays.
 
+**Found in review.** Data was filed under the cluster that `member.json` names. Another cluster's `etcd/`, put beside the node's own `member.json`, was thus deleted.
+If its log names another cluster, it is now filed as an unknown one's.
+
 **Cost.** Whoever wants to examine damaged data has a minute to copy it, once the cluster is whole.
 
-**Test.** `TestAControlNodeDeletesItsRetiredDataOnlyOnceTheWholeClusterHasGoneOn`.
+**Tests.** `TestAControlNodeDeletesItsRetiredDataOnlyOnceTheWholeClusterHasGoneOn` and `TestAControlNodeRetiresAsItsClustersOnlyWhatIsNotAnothers`.
 With real processes, a node that had been set back alone had deleted its data after 80 s. One that had rejoined two peers which were set back by 10 s had not.
