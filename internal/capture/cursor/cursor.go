@@ -72,6 +72,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		case <-arrived:
 		case <-c.replay.ready():
 		case <-c.polled():
+			c.poll.Reset(c.pollTime())
 			c.lookAtFrontier()
 		case <-ctx.Done():
 			return Batch{}, ctx.Err()
@@ -85,10 +86,13 @@ func (c *cursor) polled() <-chan time.Time {
 		return nil
 	}
 	if c.poll == nil {
-		c.poll = time.NewTicker(pollInterval)
+		c.poll = time.NewTicker(c.pollTime())
 	}
 	return c.poll.C
 }
+
+// pollTime is longer in a crowd, since each poll may yield a checkpoint besides those of the seals.
+func (c *cursor) pollTime() time.Duration { return max(pollInterval, 2*c.shard.ReadersRest()) }
 
 func (c *cursor) lookAtFrontier() {
 	c.resolved = c.source.Oldest(c.req.Keys).Resolved
@@ -255,5 +259,5 @@ func (c *cursor) Close() {
 		c.early.release()
 		c.source.countByKey(-1)
 	}
-	c.source.cursors.Add(-1)
+	c.shard.AddReaders(-1)
 }

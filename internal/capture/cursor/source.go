@@ -53,12 +53,12 @@ type Config struct {
 type Source struct {
 	cfg Config
 
-	wide            chan []byte // The idle buffers for WideCursors, nil until first used.
-	replayMemory    turns
-	spoolTurn       turns // To fill a spool.
-	replayedBytes   atomic.Uint64
-	earlyBytes      atomic.Int64
-	cursors, opened atomic.Int64
+	wide          chan []byte // The idle buffers for WideCursors, nil until first used.
+	replayMemory  turns
+	spoolTurn     turns // To fill a spool.
+	replayedBytes atomic.Uint64
+	earlyBytes    atomic.Int64
+	opened        atomic.Int64
 
 	mu         sync.Mutex
 	byKey      int      // Open cursors.
@@ -84,7 +84,7 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (s *Source) Stats() Stats {
-	return Stats{s.cursors.Load(), int64(s.replayMemory.waiting() + s.spoolTurn.waiting()), s.replayedBytes.Load()}
+	return Stats{s.cfg.Shard.Readers(), int64(s.replayMemory.waiting() + s.spoolTurn.waiting()), s.replayedBytes.Load()}
 }
 
 // Open implements Opener.
@@ -111,7 +111,7 @@ func (s *Source) open(req Request) *cursor {
 		c.early = newEarly(s)
 		s.countByKey(1)
 	}
-	s.cursors.Add(1)
+	s.cfg.Shard.AddReaders(1)
 	return c
 }
 

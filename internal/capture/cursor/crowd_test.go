@@ -1,0 +1,54 @@
+package cursor
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// batchesInASecond returns how many one reader gets beside so many others, while the stores advance every millisecond.
+func batchesInASecond(t *testing.T, req Request, others int) (batches int) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1<<20)
+		req.From = w.now
+		own := w.read(req)
+		for range others {
+			w.read(req)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var tasks sync.WaitGroup
+		tasks.Go(func() { _ = w.shard.Run(ctx) })
+		tasks.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				w.mu.Lock()
+				w.now += tick
+				for i := range w.resolved {
+					w.resolved[i] = w.now
+				}
+				w.mu.Unlock()
+				w.shard.Advance(w.resolved[0])
+			}
+		})
+		for _, err := own.Next(ctx); err == nil; _, err = own.Next(ctx) {
+			batches++
+		}
+		tasks.Wait()
+	})
+	return batches
+}
+
+func TestACrowdIsSentNoMoreCheckpointsThanOneCoreHasTimeFor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for name, req := range map[string]Request{"all keys": {}, "one range": {Keys: rangeKeys(1)}} {
+		if alone := batchesInASecond(t, req, 0); alone < 400 {
+			t.Errorf("a lone reader of %s got only %d checkpoints", name, alone)
+		}
+		if each := batchesInASecond(t, req, 2047); each < 4 || each > 10 {
+			t.Errorf("each of 2,048 readers of %s got %d checkpoints", name, each)
+		}
+	}
+}
