@@ -23,6 +23,9 @@ const maxSilence = 3 * time.Second
 // maxLinesAhead has room for the largest transactions.
 const maxLinesAhead = 4 * maxTxnKeys
 
+// backlogLines is more than ordinary writers put between two checkpoints.
+const backlogLines = 256
+
 // readHTTP reads the feed as a user with no library would, and fills in how the
 // connection began and ended. arrived may hear of a checkpoint before receive does.
 func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func(history.Event), arrived func(history.TS)) error {
@@ -60,7 +63,7 @@ func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func
 			return err
 		}
 		var l line
-		if err = json.Unmarshal(text, &l); err == nil && conn.Ending != history.Broken {
+		if err = w.decode(text, &l, len(lines.ahead)); err == nil && conn.Ending != history.Broken {
 			err = errors.New("it follows a last line")
 		}
 		if err == nil {
@@ -71,6 +74,16 @@ func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func
 			return fmt.Errorf("the line %.100q: %w", text, err)
 		}
 	}
+}
+
+// decode has the consumers with a backlog take turns. They share a process with the proxies between the nodes and
+// with those that read ahead. Together they would take its cores, and so hold the checkpoint that they are to time.
+func (w *Witness) decode(text []byte, l *line, linesAhead int) error {
+	if linesAhead > backlogLines {
+		w.backlogTurn.Lock()
+		defer w.backlogTurn.Unlock()
+	}
+	return json.Unmarshal(text, l)
 }
 
 // A lineReader can read ahead of its caller. Checking a hundred megabytes of JSON takes

@@ -78,6 +78,8 @@ type Witness struct {
 	horizon atomic.Uint64 // The last that control showed.
 	newest  atomic.Uint64 // The highest timestamp that the oracle has given.
 	ledger  ledger
+	// backlogTurn is held by the one consumer with a backlog that is decoding a line.
+	backlogTurn sync.Mutex
 
 	standing []*consumer // The first is the anchor, which reads everything.
 	// Consumers, and those who settle outcomes, outlive the load.
