@@ -18,7 +18,7 @@ overtaken their timestamp, or a late copy of the request could commit there afte
 gives 5,000 small rows three seconds and no heartbeats. Now the wait has an end, and a waiting commit stands for a heartbeat, though only in its leader's memory.
 The tests are `TestNoWriterKeepsALargeTransactionWaitingForEver` and `TestALargeTransactionDoesNotExpireWhileItWaitsForItsTurn`. A hostile writer can still make each large commit take those ten seconds.
 
-**Still open.** The leader's loop gets a quarter of a core there, and needs 1.5 to 2.5 s for one transaction, inside which no checkpoint can lie. In the worst runs control also took the starved
+**Left by this fix,** and [since reduced](a-large-commit-wasted-a-starved-stores-time.md). The leader's loop gets a quarter of a core there, and needs 1.5 to 2.5 s for one transaction, inside which no checkpoint can lie. In the worst runs control also took the starved
 leader's ranges from it, and the feed caught up from the disk, which added over a second. Any limit on size fails on a machine that is starved enough, and a lower default would refuse transactions that are promised room.
 Turns do not bind primaries that different stores lead, transactions that are small in their primary's range, or clients that never repeat a commit.
 

@@ -27,6 +27,8 @@ const (
 	echoJitter = 100 * time.Millisecond
 	// evacuationTime is how long one order from control lasts.
 	evacuationTime = 2 * time.Second
+	// sparingTime is how long a series of orders spares large commits. A pause as long ends the series.
+	sparingTime = 10 * time.Second
 	// A store has lost the oracle once its own fence has been fencelessAfter behind its peers'
 	// for as long again. The second wait is for a leap of the oracle's clock.
 	fencelessAfter = time.Second
@@ -138,7 +140,15 @@ func (h *Host) mayLead(replica uint64) bool {
 }
 
 // Evacuate takes control's order to hand over every range that is led here.
-func (h *Host) Evacuate() { h.evacuateUntil = h.now + evacuationTime }
+//
+// At first it spares those in which a large transaction is committing. That may be all that
+// makes the store slow, and a new leader would hold the checkpoint for longer still.
+func (h *Host) Evacuate() {
+	if h.evacuateUntil == 0 || h.now >= h.evacuateUntil+sparingTime {
+		h.sparedUntil = h.now + sparingTime
+	}
+	h.evacuateUntil = h.now + evacuationTime
+}
 
 // fenceless reports whether a store whose own latest fence is this one cannot reach the oracle.
 func (h *Host) fenceless(fence timestamp.TS) bool { return h.stamp.Sub(fence) >= fencelessAfter }
@@ -149,5 +159,8 @@ func (h *Host) mustShed() bool {
 	if !h.fenceless(h.nextFence) {
 		h.fencedAt = h.now
 	}
-	return h.stopping || h.now < h.evacuateUntil || h.now-h.fencedAt >= fencelessAfter
+	return h.mustLeave() || h.now < h.evacuateUntil
 }
+
+// mustLeave is mustShed for the reasons that cannot wait.
+func (h *Host) mustLeave() bool { return h.stopping || h.now-h.fencedAt >= fencelessAfter }

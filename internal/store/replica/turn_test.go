@@ -2,12 +2,14 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/admission"
+	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -144,5 +146,141 @@ func TestALargeTransactionDoesNotExpireWhileItWaitsForItsTurn(t *testing.T) {
 	}
 	if !honest.commitSoon(6*time.Second, reader) {
 		t.Fatal("it is still waiting for its turn")
+	}
+}
+
+func TestANewLeaderLetsNoLargeTransactionCommitBesideOneThatItInherits(t *testing.T) {
+	c := newRig(t, 3)
+	first, second := c.client().lockMany("a"), c.client().lockMany("b")
+	c.nodes[1].slowDown(time.Minute)
+	c.nodes[2].slowDown(time.Minute)
+	first.commit("a", c.now())
+	c.lead("a", 2)
+	if second.tryCommit("b", c.now()).GetCommitTsExpired() == nil {
+		t.Fatal("the second committed while the first still held the checkpoint")
+	}
+}
+
+// amidLargeCommit has the first of three stores lead two ranges. In the left one it is slowly ending a large transaction's locks.
+func amidLargeCommit(t *testing.T, takes time.Duration) (*client, *node, timestamp.TS) {
+	c := newRig(t, 3)
+	c.split("m")
+	n, tx := c.nodes[1], c.client().lockMany("a")
+	n.slowDown(takes)
+	ts := tx.commit("a", c.now())
+	c.until("the feed is ending the locks", func() bool { return n.locks() < largeKeys })
+	return tx, n, ts
+}
+
+func TestASlowStoreDoesNotHandARangeOverAmidALargeCommit(t *testing.T) {
+	t.Run("it hands over the others, and that one afterwards", func(t *testing.T) {
+		c, n, _ := amidLargeCommit(t, 3*time.Second)
+		n.host.Evacuate()
+		if c.run(time.Second); !n.leads("a") || n.leads("m") {
+			t.Fatalf("it leads the transaction's range: %t, and the other: %t", n.leads("a"), n.leads("m"))
+		}
+		c.run(4 * time.Second)
+		n.host.Evacuate()
+		if c.run(5 * TickInterval); n.leads("a") {
+			t.Fatal("it still leads after the commit")
+		}
+	})
+	t.Run("a commit that gets nowhere is not waited for", func(t *testing.T) {
+		c, n, _ := amidLargeCommit(t, time.Minute)
+		n.host.Evacuate()
+		if c.run(evacuationTime); n.leads("a") {
+			t.Fatal("it still leads")
+		}
+	})
+	t.Run("large commits do not keep a range there for ever", func(t *testing.T) {
+		c := newRig(t, 3)
+		n := c.nodes[1]
+		for i, began := 0, c.now(); n.leads("a"); i++ {
+			if c.oracle.Sub(began) > sparingTime+2*time.Second {
+				t.Fatal("it still leads")
+			}
+			key := fmt.Sprint("a", i, "/")
+			c.client().lockMany(key).commit(key, c.now())
+			n.host.Evacuate()
+			c.run(700 * time.Millisecond)
+		}
+	})
+	t.Run("a store that stops does not wait", func(t *testing.T) {
+		c, n, _ := amidLargeCommit(t, 3*time.Second)
+		n.host.Stop()
+		if c.run(5 * TickInterval); n.leads("a") {
+			t.Fatal("it still leads")
+		}
+	})
+}
+
+func TestFollowersApplyALargeCommitWhileItsLeaderDoes(t *testing.T) {
+	c, n, _ := amidLargeCommit(t, 3*time.Second)
+	for n.locks() > 0 {
+		if c.run(TickInterval); min(c.nodes[2].locks(), c.nodes[3].locks()) > n.locks() {
+			t.Fatalf("the leader has %d locks left, and its followers %d and %d", n.locks(), c.nodes[2].locks(), c.nodes[3].locks())
+		}
+	}
+}
+
+func TestAClientsCommitsWriteNothingOnceTheFeedIsEndingItsLargeTransaction(t *testing.T) {
+	tx, n, ts := amidLargeCommit(t, time.Minute)
+	last, locks := fmt.Sprintf("a%05d", largeKeys-1), n.locks()
+	if tx.commit(last, ts); n.locks() != locks {
+		t.Errorf("the commit has ended %d locks itself", locks-n.locks())
+	}
+	if tx.tryCommit(last, ts+1) == nil {
+		t.Error("a commit at another timestamp has succeeded")
+	}
+	tx.lead("a", 2)
+	tx.until("the next leader has ended the locks", func() bool { return tx.nodes[2].locks() == 0 })
+	if got := tx.nodes[2].versions(last); !slices.Equal(got, []timestamp.TS{ts}) {
+		t.Errorf("the key's versions are %v, want %d", got, ts)
+	}
+}
+
+func TestATurnOutlastsItsLocksByAThirdOfTheirTime(t *testing.T) {
+	first, n, _ := amidLargeCommit(t, 3*time.Second)
+	began, second := first.now(), first.client().lockMany("n")
+	var ended timestamp.TS
+	committed := second.commitSoon(5*time.Second, func() {
+		if ended == 0 && !n.host.locked(first.start) {
+			ended = first.now()
+		}
+	})
+	if took, rest := ended.Sub(began), first.oracle.Sub(ended); !committed || rest < took/4 || rest > took/2 {
+		t.Errorf("the locks took %s, and %s later the next transaction has committed: %t", took, rest, committed)
+	}
+}
+
+// iterCounter counts the iterators that commands open.
+type iterCounter struct {
+	engine.Engine
+	iters int
+}
+
+func (c *iterCounter) Iter(b engine.Bounds) engine.Iterator { c.iters++; return c.Engine.Iter(b) }
+
+func TestCommitsThatTheFeedHasOvertakenReadNothing(t *testing.T) {
+	c := newRig(t, 3)
+	n := c.nodes[1]
+	tx, other := c.client().lockMany("a"), c.client()
+	ts := tx.commit("a", c.now())
+	c.until("the feed has ended the locks", func() bool { return n.locks() == 0 })
+	disk := &iterCounter{Engine: n.host.applier.Engine}
+	n.host.applier.Engine = disk
+	for i := 0; i < largeKeys; i += 17 {
+		tx.commit(fmt.Sprintf("a%05d", i), ts)
+	}
+	if disk.iters > 0 {
+		t.Errorf("the client's commits opened %d iterators", disk.iters)
+	}
+
+	// What is remembered speaks for no other key, transaction or timestamp.
+	if tx.tryCommit("a-never-locked", ts) == nil || other.tryCommit("a00000", ts) == nil {
+		t.Error("a commit of nothing has succeeded")
+	}
+	if got := c.call(tx.commitOf("a00000", c.now())).(*kvrpcpb.CommitResponse); got.CommitVersion != uint64(ts) {
+		t.Errorf("a commit at another timestamp got %v, want %d", got, ts)
 	}
 }

@@ -15,11 +15,16 @@ const (
 	maxTurn = 5 * time.Second
 	// maxTurnWait is for all the turns ahead of a transaction together, since other writers may take any number.
 	maxTurnWait = 2 * maxTurn
+	// A turn outlasts its locks by one part in restShare of the time that they took. Capture and the
+	// readers still have the transaction to deal with, and on crowded cores the next would slow them.
+	restShare = 3
+	// amidTime is about how long a starved store takes to pass on a large transaction's last changes.
+	amidTime = time.Second
 	// turnPoll is how often a commit that waits for its turn looks again.
 	turnPoll = 20 * time.Millisecond
 )
 
-// A Turn lets the large transactions whose primaries a store leads commit one after another.
+// A Turn lets the large transactions whose primaries a store holds commit one after another.
 //
 // Until its primary commits, a transaction can be pushed, and holds nothing up. From then on it holds
 // the checkpoint until its last lock has ended. Were several to commit together, each would hold it
@@ -28,24 +33,46 @@ type Turn struct {
 	// Locked reports whether a transaction has locks in any of the store's replicas. It may be slow.
 	Locked func(start timestamp.TS) bool
 
-	start         timestamp.TS // Of the transaction that has the turn.
-	until, lookAt time.Duration
+	start            timestamp.TS // Of the transaction that has the turn.
+	since, until     time.Duration
+	lookAt, lockedAt time.Duration // When to look at its locks next, and when they were last seen.
 }
 
 // free reports whether nobody but the transaction that began at start has the turn.
 func (t *Turn) free(start timestamp.TS, now time.Duration) bool {
 	if start != t.start && t.lookAt <= now && now < t.until {
-		if t.lookAt = now + turnPoll; !t.Locked(t.start) {
-			t.until = 0
+		if t.lookAt = now + turnPoll; t.Locked(t.start) {
+			t.lockedAt = now
+		} else {
+			t.until = min(t.until, t.lockedAt+(t.lockedAt-t.since)/restShare)
 		}
 	}
 	return start == t.start || now >= t.until
 }
 
+func (t *Turn) give(start timestamp.TS, now time.Duration) {
+	t.start, t.since, t.lockedAt, t.until = start, now, now, now+maxTurn
+}
+
+// follow gives the turn, if it is free, to a transaction whose primary's commit the store applies, though another
+// store may lead that. So whoever takes the range over amid the commit lets no other begin beside it.
+func (t *Turn) follow(start timestamp.TS, now time.Duration) {
+	if t != nil && start != t.start && t.free(start, now) {
+		t.give(start, now)
+	}
+}
+
+// large counts the locks that have committed too.
+func (h *Holder) large() bool { return !h.size.Plus(h.committed).within(Size{turnKeys, turnBytes}) }
+
+// AmidLargeCommit reports whether a large transaction is committing in the table, or has so lately that
+// the feed may not have passed it. A new leader would have to send all of it again.
+func (t *Table) AmidLargeCommit(now time.Duration) bool { return now < t.amidUntil }
+
 // largePrimary returns the lock among some that is the primary of a transaction that needs a turn, or nil.
 func (r *Range) largePrimary(locks []*lock) *lock {
 	for _, l := range locks {
-		if r.Turn != nil && l.primary && !l.holder.size.within(Size{turnKeys, turnBytes}) {
+		if r.Applier.Turn != nil && l.primary && l.holder.large() {
 			return l
 		}
 	}
@@ -57,8 +84,8 @@ func (r *Range) largePrimary(locks []*lock) *lock {
 // overtaken it. A client that may not know to come again goes out of turn, as does one that has waited too long.
 func (r *Range) inTurn(l *lock, commit timestamp.TS, granted Outcome) Outcome {
 	h := l.holder
-	if r.Turn.free(h.Start, r.Now) {
-		r.Turn.start, r.Turn.until = h.Start, r.Now+maxTurn
+	if r.Applier.Turn.free(h.Start, r.Now) {
+		r.Applier.Turn.give(h.Start, r.Now)
 		return granted
 	}
 	if h.outOfTurnAt == 0 {
