@@ -4,13 +4,14 @@
 and only the reader had been told otherwise. An honest transaction could so overwrite a change that it had not seen, without a conflict.
 The simulation had excused the keys of its liar from being read. With readers on those keys, 2 seeds of 300 broke `snapshot-isolation`.
 
-**Cause.** A read counted on the writer to keep to the protocol, in four places.
+**Cause.** A read counted on the writer to keep to the protocol, in five places.
 
 | The read | The writer then | Now |
 |---|---|---|
 | Took no notice of a prewrite in flight | committed at a timestamp that it had taken before the reply | The read waits for such a prewrite, if its locks could commit at or below the read |
 | Passed a secondary, since it had pushed the primary in the same range | committed the secondary below that push | The commit is refused |
 | Passed a secondary, or read through it, on the primary's word | had just ended it otherwise, in an entry that was still in flight | The read waits for that entry |
+| Passed a secondary on the primary's word, while a prewrite of another key was in flight | committed the secondary below that word, since the new lock had lowered their common bound | The primary's word is kept apart, and the commit is refused |
 | Passed a lock whose primary was itself a secondary | committed that key, and the next leader followed it | The read waits until the lock is gone |
 
 **Cost.** A read of some keys can wait one round of Raft for a prewrite of one of them, and a scan for any prewrite in its range. That prewrite must have begun before the read's timestamp was taken.

@@ -150,3 +150,27 @@ func TestAReadDoesNotPassALockThatOnlyThisLeaderTakesToBeDisowned(t *testing.T) 
 		c.checkRead(read, ts)
 	}
 }
+
+// A new lock lowers the bound of its holder, which must not undo what a reader was told of the others.
+func TestALatePrewriteDoesNotLetASecondaryCommitBelowAReader(t *testing.T) {
+	c := newRig(t, 3)
+	c.split("m")
+	n := c.nodes[1]
+	n.mute = true
+	liar := c.client().lock("a", "z")
+	c.holdDisks(true)
+	late := n.submit(liar.prewrite("y"))
+	c.run(TickInterval)
+	commit, ts := c.now(), c.now()
+	c.run(5 * TickInterval)
+	h := n.replica("z").table.Holders()[0]
+	n.host.Push([]txn.Push{{ID: h.ID}}, func(answers []txn.Status) { h.Learn(answers[0]) })
+	read := n.submit(getPast(liar.start, ts))
+	if c.run(3 * TickInterval); !read.done || late.done {
+		t.Fatalf("the read got %+v, and the prewrite %+v", read, late)
+	}
+	c.holdDisks(false)
+	c.until("the key is locked", func() bool { return late.done })
+	liar.tryCommit("z", commit)
+	c.checkRead(read, ts)
+}
