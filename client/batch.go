@@ -49,7 +49,8 @@ type Checkpoint struct {
 // A Heartbeat follows each second without a checkpoint. It promises nothing.
 type Heartbeat struct {
 	// Range, Store and Cause name what holds the checkpoint back. Cause is
-	// empty if nothing is known to.
+	// empty if nothing is known to. Range and Store are zero if no store has
+	// reported the range since control restarted.
 	Range, Store uint64
 	Cause        string
 	// Txn is the start timestamp of the transaction, if the cause is a lock.
@@ -60,6 +61,8 @@ func (h Heartbeat) String() string {
 	switch {
 	case h.Cause == "":
 		return "no cause known"
+	case h.Range == 0:
+		return "a range that no store has reported: " + h.Cause
 	case h.Txn != 0:
 		return fmt.Sprintf("range %d on store %d: %s of transaction %s", h.Range, h.Store, h.Cause, h.Txn)
 	}

@@ -54,7 +54,10 @@ func (l *lagLog) observe(now time.Time, age time.Duration, oldest frontier.Statu
 		}
 		l.since = time.Time{}
 	case !behind && age >= behindAfter, behind && now.Sub(l.loggedAt) >= behindLogInterval:
-		attrs := []any{"age", age.Round(100 * time.Millisecond), "cause", oldest.Cause.Name(), "why", why, "range", oldest.Range, "store", oldest.Store}
+		attrs := []any{"age", age.Round(100 * time.Millisecond), "cause", oldest.Cause.Name(), "why", why}
+		if oldest.Range != 0 {
+			attrs = append(attrs, "range", oldest.Range, "store", oldest.Store)
+		}
 		if oldest.Txn != 0 {
 			attrs = append(attrs, "transaction", oldest.Txn)
 		}

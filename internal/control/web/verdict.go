@@ -54,11 +54,20 @@ func (r Reading) judge() verdict {
 			fmt.Sprintf("Range %d, which begins at %s,", o.Range, showKey(o.Span.Start))) + r.explainWaits()
 		return v
 	}
+	if o := r.Oldest; o.Range == 0 && r.Leaderless > 0 {
+		v.Detail = fmt.Sprintf("No store has reported the range that begins at %s to this control node, so it has no leader, and may have held readers for longer. "+
+			"An election needs two of its three replicas.", showKey(o.Span.Start)) + r.explainWaits()
+		return v
+	}
 	v.Headline = fmt.Sprintf("Capture node %s is %s behind the stores.", slowest.Address, words(lag))
 	v.Detail = "The stores are on time, so consumers can read from another capture node."
-	if h := slowest.HeldBy; h != nil && h.Cause == pb.Cause_CAUSE_CATCHING_UP.Name() {
+	switch h := slowest.HeldBy; {
+	case h == nil:
+	case h.Range == 0:
+		v.Detail = "It is waiting for a range that no store has reported to it. " + v.Detail
+	case h.Cause == pb.Cause_CAUSE_CATCHING_UP.Name():
 		v.Detail = fmt.Sprintf("It is reading what it missed of range %d from store %d. %s", h.Range, h.Store, v.Detail)
-	} else if h != nil {
+	default:
 		v.Detail = fmt.Sprintf("It is waiting to hear of range %d from store %d. %s", h.Range, h.Store, v.Detail)
 	}
 	return v

@@ -92,7 +92,11 @@ func TestVerdictNamesTheCause(t *testing.T) {
 		`"load/7", has no leader`:            heldBy(pb.Cause_CAUSE_NO_LEADER),
 		"bad The checkpoint is 9.0 s behind": heldBy(pb.Cause_CAUSE_MERGING),
 		"every range is late":                heldBy(pb.Cause_CAUSE_STALLED),
-		"(s:5), which is down":               func(r *Reading) { heldBy(0)(r); r.Stores[0].Up = false },
+		"No store has reported the range":    func(r *Reading) { r.Captures[0].Checkpoint, r.Oldest, r.Leaderless = ago(9400), frontier.Status{}, 1 },
+		"no store has reported to it": func(r *Reading) {
+			r.Captures[0].Checkpoint, r.Captures[0].HeldBy = ago(9400), &adminapi.HeldBy{Cause: "no_quorum"}
+		},
+		"(s:5), which is down": func(r *Reading) { heldBy(0)(r); r.Stores[0].Up = false },
 	} {
 		r := healthy()
 		if edit(&r); !strings.Contains(fmt.Sprint(r.judge()), want) {

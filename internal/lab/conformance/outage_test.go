@@ -9,9 +9,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestARangeWithoutAQuorumHoldsOnlyItsOwnKeys(t *testing.T) {
@@ -54,6 +56,26 @@ func TestARangeWithoutAQuorumHoldsOnlyItsOwnKeys(t *testing.T) {
 	s.same(among.past(want[0].TS), want)
 	s.same(byKey.past(want[0].TS))
 	s.same(snapshot.past(0), []event{row("z", "1")})
+}
+
+func TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl(t *testing.T) {
+	if knownbug.Expected(t, "After control restarts, a range that has no quorum is not named") {
+		return
+	}
+	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
+	quorum, stuck := s.quorumBelowM(), s.rangeOf("a")
+	each(quorum, (*cluster.Node).Kill)
+	s.eventually("status names the range", func() bool { h := s.status().Captures[0].HeldBy; return h != nil && h.Range == stuck.ID })
+	for _, n := range []*cluster.Node{s.Controls[0], s.Captures[0]} {
+		n.Kill()
+		s.must(n.Start())
+		s.must(n.WaitHealthy(s.context()))
+	}
+	s.eventually("the checkpoint is late", func() bool { c := s.status().Captures; return len(c) > 0 && c[0].HeldBy != nil })
+	time.Sleep(2 * time.Second) // The capture node asks control for names after 0.7 s.
+	if held := s.status().Captures[0].HeldBy; held == nil || held.Range != stuck.ID {
+		t.Errorf("range %d has no quorum, and the checkpoint is held by %+v", stuck.ID, held)
+	}
 }
 
 func TestWithoutControlRequestsAreToldToTryAgain(t *testing.T) {
