@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 )
@@ -28,6 +29,8 @@ type lineage struct {
 	// whether the connection has yet to get past it.
 	last      Record
 	repeating bool
+	// What had been handed out beyond tally.checkpoint when the connection began, and what the feed has had of that since.
+	carried, repeated Sum
 	// In key order: the changes handed out that the connection has yet to repeat.
 	repeats map[mark]struct{}
 }
@@ -44,7 +47,7 @@ func newLineage(from Timestamp, o Options) *lineage {
 
 // reconnected prepares for a connection that starts from l.resume.
 func (l *lineage) reconnected() {
-	l.repeating = l.last != nil
+	l.repeating, l.carried, l.repeated = l.last != nil, l.tally.sum, l.withheld
 	l.repeats = make(map[mark]struct{}, len(l.tally.early))
 	for _, m := range l.tally.early {
 		l.repeats[m] = struct{}{}
@@ -101,6 +104,7 @@ func (l *lineage) acceptChanges(in run) (run, error) {
 		r, _ := rest.cut()
 		if l.repeating = change.Compare(r, l.last) <= 0; l.repeating {
 			in = rest
+			l.repeated.Add(r)
 		}
 	}
 	if in.empty() {
@@ -153,5 +157,24 @@ func (l *lineage) acceptCheckpoint(c Checkpoint) (*Checkpoint, error) {
 		l.withheld = c.Sum
 		return nil, nil
 	}
-	return &c, l.tally.check(c)
+	err := l.tally.check(c)
+	if err != nil && l.tookBack(c.TS) {
+		err = &HistoryDivergedError{Message: fmt.Sprintf("this reader has had changes of another history: the cluster no longer has all that it sent ahead of checkpoint %s, "+
+			"so it has been restored to an earlier state. Build afresh from a snapshot. If no disk was set back, report this as a bug", c.TS)}
+	}
+	return &c, err
+}
+
+// tookBack reports whether the connection has reached a checkpoint without repeating what earlier ones sent
+// at or below it. A position does not cover such changes, so only the reader can tell that a restore has lost them.
+func (l *lineage) tookBack(checkpoint Timestamp) bool {
+	if !l.tally.keyOrder {
+		return l.repeated != l.carried
+	}
+	for m := range l.repeats {
+		if m.ts <= checkpoint {
+			return true
+		}
+	}
+	return false
 }

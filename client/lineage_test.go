@@ -256,6 +256,30 @@ func TestBrokenPromisesAreCaught(t *testing.T) {
 	}
 }
 
+func TestChangesThatARestoreHasLostAboveTheCheckpointAreAnotherHistory(t *testing.T) {
+	a, b, c := record(11, "a", "1"), record(12, "b", "2"), record(13, "c", "3")
+	for _, order := range []Order{CommitOrder, KeyOrder} {
+		for name, tc := range map[string]struct {
+			sent, covered []Record
+			diverged      bool
+		}{
+			"both lost":                 {nil, nil, true},
+			"one lost, and another new": {[]Record{a, c}, []Record{a, c}, true},
+			"a later one skipped":       {[]Record{a, b}, []Record{a, b, c}, false},
+		} {
+			l := newLineage(10, Options{Order: order})
+			if _, err := l.accept(Batch{Changes: blockOf(a, b)}); err != nil {
+				t.Fatal(err)
+			}
+			l.reconnected()
+			_, err := l.accept(Batch{Changes: blockOf(tc.sent...), Checkpoint: &Checkpoint{TS: 20, Sum: sumOf(tc.covered, 0, 20)}})
+			if _, diverged := errors.AsType[*HistoryDivergedError](err); err == nil || diverged != tc.diverged {
+				t.Errorf("%s, in order %v: got %v", name, order, err)
+			}
+		}
+	}
+}
+
 func TestCoverPicksOneWholeSetOfShards(t *testing.T) {
 	for _, tc := range []struct{ nodes, partition, want string }{
 		{"0/1 0/1", "0/1", "[0]"},

@@ -6,7 +6,7 @@ arrives, so they also vouch for the dropping of duplicates.
 
 import heapq
 
-from .errors import BrokenFeed
+from .errors import BrokenFeed, HistoryDiverged
 from .events import Change, Checkpoint, Event, Progress, Row
 
 _MASK = 2**64 - 1
@@ -29,10 +29,13 @@ class Lineage:
         self._repeating = False  # and whether this connection has yet to get past it.
         self._handed = [0, 0]  # The count and digest of changes since the last checkpoint handed out,
         self._promised = [0, 0]  # and of the checkpoints received since.
+        self._carried = [0, 0]  # What `_handed` was when this connection began,
+        self._repeated = [0, 0]  # and what the feed has had of that since.
 
     def reconnected(self) -> None:
         self._repeating = True
         self._repeats = set(self.early)
+        self._carried, self._repeated = list(self._handed), list(self._promised)
 
     def accept(self, event: Event) -> Event | None:
         """Returns what to hand out for an event that has arrived."""
@@ -61,6 +64,7 @@ class Lineage:
             return True
         if (change.ts, change.key) <= self._last:
             if self._repeating:
+                _add(self._repeated, 1, change.digest())
                 return False
             raise BrokenFeed(f"{change.key!r} at {change.ts} is out of order")
         self._last, self._repeating = (change.ts, change.key), False
@@ -80,6 +84,12 @@ class Lineage:
         while self.early and self.early[0][0] <= ts:
             _add(self._handed, 1, heapq.heappop(self.early)[1])
         if self._handed != self._promised:
+            # A position does not cover the changes above it, so only the reader can tell that a restore has lost them.
+            if self._repeated != self._carried or any(at <= ts for at, _ in self._repeats):
+                raise HistoryDiverged(
+                    f"this reader has had changes of another history: the cluster no longer has all that it sent ahead of checkpoint {ts}, "
+                    "so it has been restored to an earlier state. Build afresh from a snapshot. If no disk was set back, report this as a bug"
+                )
             raise BrokenFeed(f"checkpoint {ts} has count and digest {self._promised}, but what arrived has {self._handed}")
         count, digest = self._handed
         self._handed, self._promised = [0, 0], [0, 0]

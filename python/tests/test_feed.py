@@ -173,6 +173,13 @@ class FeedTest(unittest.TestCase):
             with self.subTest(events), self.assertRaises(BrokenFeed):
                 list(self.serve([*events, END]).read())
 
+    def test_changes_that_a_restore_has_lost_above_the_checkpoint_are_another_history(self) -> None:
+        for order in "commit", "key":
+            with self.subTest(order), self.assertRaises(HistoryDiverged):
+                list(self.serve([A, B], [A, checkpoint(14, A), END]).read(order=order))
+            with self.subTest(order), self.assertRaises(BrokenFeed):
+                list(self.serve([A, B], [A, B, checkpoint(14, A, B, C), END]).read(order=order))
+
     def test_final_errors(self) -> None:
         too_old = {"type": "error", "code": "resume_too_old", "message": "gone", "horizon": "99"}
         with self.assertRaises(ResumeTooOld) as caught:
