@@ -83,7 +83,7 @@ type Client struct {
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64
 
-	// The watch for new nodes begins when the first node has described itself.
+	// The watch for new nodes begins when the first node has answered.
 	startWatch, stopWatch func()
 
 	mu       sync.Mutex
@@ -155,6 +155,15 @@ func (c *Client) conn(address string) (*grpc.ClientConn, error) {
 	}
 	c.conns[address] = conn
 	return conn, nil
+}
+
+// meet binds the client to the cluster of the first node that describes itself, and refuses those of any other.
+// It must come before a node's peers are learned, since their addresses may go to another cluster.
+func (c *Client) meet(address string, node *pb.FeedNode) error {
+	if id := node.GetClusterId(); !c.cluster.CompareAndSwap(0, id) && c.cluster.Load() != id {
+		return &nodeError{address, errOtherCluster}
+	}
+	return nil
 }
 
 // forCluster marks a call so that a node of another cluster refuses it.

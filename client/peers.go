@@ -42,5 +42,8 @@ func (c *Client) awaitPeers(ctx context.Context, address string, known []string)
 	ctx, cancel := context.WithTimeout(ctx, pb.FeedPeersWait+c.cfg.Silence)
 	defer cancel()
 	reply, err := pb.NewFeedClient(conn).Describe(c.forCluster(ctx), &pb.FeedDescribeRequest{AwaitPeers: true, KnownPeers: known})
-	return reply.GetPeers(), err
+	if err != nil {
+		return nil, err
+	}
+	return reply.GetPeers(), c.meet(address, reply)
 }

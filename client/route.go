@@ -177,8 +177,8 @@ func (c *Client) describe(ctx context.Context, address string, keys *pb.FeedKeys
 	if err != nil {
 		return captureNode{}, classify(address, err)
 	}
-	if id := reply.GetClusterId(); !c.cluster.CompareAndSwap(0, id) && c.cluster.Load() != id {
-		return captureNode{}, &nodeError{address, errOtherCluster}
+	if err := c.meet(address, reply); err != nil {
+		return captureNode{}, err
 	}
 	c.learn(reply.GetPeers())
 	shard := reply.GetShard().Decode()

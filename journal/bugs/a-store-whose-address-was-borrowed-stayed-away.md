@@ -5,7 +5,8 @@
 **Cause.** Control had marked it as displaced, which only a new join undoes. A running store joined again only if it was marked as lost.
 
 **Fix.** A displaced store says why, and joins again as soon as no other has its address. It does not do so sooner, because the address may be the other's by right, and the two would take turns.
+One that control has removed meanwhile waits too. At first it joined at once as a new store, and since its directory named a store that was gone, control [gave the address's owner up as lost](a-backup-of-an-earlier-store-left-the-present-one-awaited.md). The owner joined again, and the round began anew, every 23 s in our run.
 
-**Test.** `TestAStoreWhoseAddressAnotherHasAdvertisedReturnsOnceThatIsMended`.
+**Tests.** `TestAStoreWhoseAddressAnotherHasAdvertisedReturnsOnceThatIsMended` and `TestANewStoreWithAnothersAddressDoesNotKeepTakingIt`.
 
 **Cost.** None.

@@ -41,3 +41,28 @@ func TestAClientThatOnlyMakesCallsFindsTheNodeThatReplacesItsOwn(t *testing.T) {
 	_, err := feed.Now(s.context())
 	s.must(err)
 }
+
+// The mistaken store holds nothing, so control soon removes it. As a new store it would have the owner given up again, and so on for ever.
+func TestANewStoreWithAnothersAddressDoesNotKeepTakingIt(t *testing.T) {
+	const waits, rejoins = "joins as a new store once no other has", "rejoining as a new store"
+	s := startSite(t, cluster.Config{Captures: 1})
+	owner, mistaken := s.Stores[2], must(s.Add(cluster.Store))
+	before := s.commit("invoice/1", "a")
+	mistaken.Advertise = owner.Addr()
+	s.must(mistaken.Start())
+	s.eventually("the owner has its address back", func() bool { return strings.Contains(mistaken.LogTail(), "wrong --advertise") })
+	s.eventually("the other has been removed", func() bool {
+		log := mistaken.LogTail()
+		if strings.Contains(log, rejoins) {
+			s.Fatalf("it has taken the address again:\n%s", log)
+		}
+		return strings.Contains(log, waits)
+	})
+	after := s.commit("invoice/2", "b")
+	s.same(s.feed("from=0").past(after[0].TS), before, after)
+
+	owner.Kill()
+	owner.Advertise = strings.Replace(owner.Listen, "127.0.0.1", "localhost", 1)
+	s.must(owner.Start())
+	s.eventually("the address is free, and it joins", func() bool { return strings.Contains(mistaken.LogTail(), rejoins) })
+}
