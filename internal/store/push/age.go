@@ -14,8 +14,8 @@ const (
 	// Fewer than minLives say nothing, and then pushes are few whatever their age.
 	period             = 250 * time.Millisecond
 	minLives, maxLives = 5, 1024
-	// The time of a call is the mean of about so many.
-	callMemory = 4
+	// The time of a slow call is forgotten callFade times as slowly as time passes.
+	callFade = 8
 )
 
 // An age follows how long locks usually live, and says how old one must be to be pushed.
@@ -26,10 +26,11 @@ type age struct {
 	time.Duration
 	lives     []time.Duration
 	periodEnd time.Duration
-	callTime  time.Duration // About how long a call of pushes takes.
+	// callTime is how long the slowest calls of pushes have taken of late. The checkpoint follows those, and not the mean.
+	callTime time.Duration
 }
 
-func (a *age) observeCall(took time.Duration) { a.callTime += (took - a.callTime) / callMemory }
+func (a *age) observeCall(took time.Duration) { a.callTime = max(a.callTime, min(took, maxAge/2)) }
 
 // mostPatience is maxAge, less the time that a push now takes: its own call, and the one before it.
 // The cost of pushing may so double, but no more.
@@ -44,7 +45,8 @@ func (a *age) observe(life time.Duration) {
 	}
 }
 
-func (a *age) tick(now time.Duration) {
+func (a *age) tick(now, elapsed time.Duration) {
+	a.callTime = max(a.callTime-elapsed/callFade, 0)
 	if now < a.periodEnd {
 		return
 	}

@@ -23,16 +23,27 @@ func (q *stragglers) add(e *entry) {
 	if q.holders == nil {
 		q.holders = map[*txn.Holder]bool{}
 	}
-	if !q.holders[e.holder] {
+	if !e.done() && !q.holders[e.holder] {
 		q.holders[e.holder] = true
 		heap.Push(q, straggler{e, e.holder.MinCommit()})
 	}
 }
 
+// below reports whether the first had a MinCommit below ts when it came.
+func (q *stragglers) below(ts timestamp.TS) bool { return len(q.heap) > 0 && q.heap[0].minCommit < ts }
+
 func (q *stragglers) take() *entry {
 	e := heap.Pop(q).(straggler).entry
 	delete(q.holders, e.holder)
 	return e
+}
+
+func (q *stragglers) dropDone() {
+	all := q.heap
+	*q = stragglers{}
+	for _, s := range all {
+		q.add(s.entry)
+	}
 }
 
 // The rest is heap.Interface.
