@@ -312,13 +312,6 @@ func restoreLosesOnePartitionsPosition(t *trial) {
 func resumePointTooOld(t *trial) {
 	t.from = t.lab.now(t)
 	t.start("--until", t.from.String()).expectExit(t, 0, "")
-	gc := []string{"gc", "--control", t.lab.ControlAddrs()[0], "--force", "--horizon", t.lab.now(t).String()}
-	eventually(t, "the horizon rises", func() error {
-		p := t.lab.rangefeed(t, gc...)
-		if <-p.exited; !p.cmd.ProcessState.Success() {
-			return fmt.Errorf("%s", p.output())
-		}
-		return nil
-	})
+	t.lab.forceHorizon(t)
 	t.start().expectExit(t, 3, "too old")
 }

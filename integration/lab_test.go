@@ -62,6 +62,18 @@ func (l *lab) restart(t testing.TB, change func(*cluster.Node) error) {
 	must(t, l.Start(), l.WaitReady(t.Context()))
 }
 
+// forceHorizon raises the horizon to the present, past every hold.
+func (l *lab) forceHorizon(t testing.TB) {
+	gc := []string{"gc", "--control", l.ControlAddrs()[0], "--force", "--horizon", l.now(t).String()}
+	eventually(t, "the horizon rises", func() error {
+		p := l.rangefeed(t, gc...)
+		if <-p.exited; !p.cmd.ProcessState.Success() {
+			return fmt.Errorf("%s", p.output())
+		}
+		return nil
+	})
+}
+
 func (l *lab) now(t testing.TB) client.Timestamp {
 	ts, err := l.feed.Now(t.Context())
 	must(t, err)

@@ -38,3 +38,15 @@ func TestTwoNamesOfOneTableAreRefused(test *testing.T) {
 	t.addTable(`more: {table: public.twice_loads, prefix: twice/more/, columns: {n: bigint}}`)
 	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 1, "two tables of the file")
 }
+
+// PostgreSQL then quotes the names of some types too, which the sink compares with its own.
+func TestServerThatQuotesAllIdentifiersIsAccepted(test *testing.T) {
+	test.Parallel()
+	p := startPostgres(test)
+	p.exec(test, `DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET quote_all_identifiers = on', current_database()); END $$`)
+	t := newLedger(test, startLab(test), p, "quoted")
+	t.write(1, invoiceOf("20"))
+	end := t.closeOne()
+	t.exec(t, `VACUUM FULL quoted_invoices`)
+	t.expectExact(end)
+}

@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 )
 
+// vouchTimeout is how long a commit waits for a cluster that may be down. It holds the destination's locks meanwhile.
+const vouchTimeout = 10 * time.Second
+
 // errNewTimeline ends a connection to the destination, so that the next one reads the other partitions' positions afresh.
-var errNewTimeline = errors.New("the cluster has restarted")
+var errNewTimeline = errors.New("the cluster has restarted or does not answer")
 
 // A sibling is another partition's position, as this copy last read it.
 type sibling struct {
@@ -39,17 +43,19 @@ func (r *runner) vouch(ctx context.Context, p Progress) (Progress, error) {
 	if r.cfg.Keys.Partition.Of == 1 {
 		return p, nil
 	}
-	current, err := r.currentTimeline(ctx)
-	if err != nil {
+	brief, cancel := context.WithTimeout(ctx, vouchTimeout)
+	defer cancel()
+	current, err := r.currentTimeline(brief)
+	if err != nil && brief.Err() == nil {
 		return p, err
 	}
-	if current != r.timeline {
+	if err != nil || current != r.timeline {
 		return p, errNewTimeline
 	}
 	if client.TimelineOf(p.History) != current {
 		err := r.present(ctx, p.Checkpoint, p.History)
-		if isBelowHorizon(err, p.Checkpoint) && !r.claimed {
-			return p, nil // The feed will say so, if anything is still to be read.
+		if last := r.stored.Load(); isBelowHorizon(err, p.Checkpoint) && (last == nil || !last.Loading && last.Checkpoint == p.Checkpoint) {
+			return p, nil // This commit has nothing from the feed, which will say so if anything is still to be read.
 		} else if err != nil {
 			return p, Fatal(err)
 		}

@@ -18,3 +18,14 @@ Kafka's checkpoints and OpenSearch's progress each vouch for one partition. Ther
 
 **Cost.** With several partitions, each commit waits for two more calls to a capture node, and so for the cluster. A restart of the cluster makes each connect to its destination again, and read what it had not committed once more.
 A partition that has fallen below the horizon ends the others, with 3, at the cluster's next restart. The progress has two new fields.
+
+**What a review found.** The first fix left three faults.
+
+- A PostgreSQL sink read the other partitions' positions only as it connected. So it ran on beside a late commit from a lost history, and two partitions that were first started together could load two clusters.
+  Each of its commits now looks for a position from another timeline that it has not read, and connects again if there is one. First commits take turns, so the second of two clusters gets nothing in.
+  That costs one query for each commit. The tests are `TestLateCommitInPostgresStopsTheOtherPartition` and `TestPartitionsThatBeginTogetherInPostgresNeedOneCluster`.
+- A commit waited for the cluster inside PostgreSQL's transaction, for all of an outage. Its locks held up any `ALTER TABLE`, and the readers behind that. It now gives up after ten seconds, waits without a connection, and reads again what it had not committed.
+  The test is `TestPartitionKeepsNoTransactionOpenWhileTheClusterIsDown`.
+- A finished destination below the horizon took no edit of its columns once the cluster had restarted, and exited with 3. A commit that adds nothing from the feed now needs no check there. The test is `TestFinishedPartitionsTakeAnEditBelowTheHorizon`.
+
+One needless refusal remains. If a restart comes after one Parquet partition has reached `--until`, and two others then run to it at the same time, neither sees the other's last position. The macros refuse until any partition has been run once more.
