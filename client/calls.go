@@ -103,13 +103,19 @@ func naming(name string, err error) error {
 
 type method[Request, Reply any] func(pb.FeedClient, context.Context, Request, ...grpc.CallOption) (Reply, error)
 
-// call tries the best node until one answers.
+// call tries the best node until one answers, or until a Reader would say that the cluster is another.
 func call[Request, Reply any](ctx context.Context, c *Client, m method[Request, Reply], req Request) (Reply, error) {
 	for retry := (retrier{client: c}); ; {
 		reply, err := callNode(ctx, c, c.addresses()[0], m, req)
 		if err == nil {
 			c.learn(nil) // A client that only makes calls must hear of nodes that join too.
 			return reply, nil
+		}
+		if errors.Is(err, errOtherCluster) {
+			_, verdict := c.survey(ctx, nil, c.cfg.Silence, func([]captureNode) bool { return true })
+			if _, replaced := errors.AsType[*HistoryDivergedError](verdict); replaced {
+				return reply, verdict
+			}
 		}
 		if err := retry.failed(ctx, err); err != nil {
 			return reply, err

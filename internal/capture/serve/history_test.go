@@ -141,6 +141,20 @@ func TestAReaderEndsOnceEveryListedAddressIsAnotherClusters(t *testing.T) {
 	}
 }
 
+// A sink makes calls before it reads and before each commit, so it might never get as far as its reader's error.
+func TestACallEndsOnceEveryListedAddressIsAnotherClusters(t *testing.T) {
+	w := newWorld(t)
+	c := w.dial(client.Config{}, w.start(unsharded))
+	must(c.Shards(testContext(t)))
+	other := newWorld(t)
+	other.listen = w.fronts[0].addr
+	w.fronts[0].stop()
+	other.start(unsharded)
+	if now, err := c.Now(testContext(t)); !isDiverged(err) {
+		t.Errorf("the call gave %d and %v", now, err)
+	}
+}
+
 func TestAnAcknowledgementOfAnotherClustersCheckpointIsRefused(t *testing.T) {
 	w, other := newWorld(t), newWorld(t)
 	f := w.start(unsharded)
