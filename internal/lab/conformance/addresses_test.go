@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -65,4 +66,19 @@ func TestANewStoreWithAnothersAddressDoesNotKeepTakingIt(t *testing.T) {
 	owner.Advertise = strings.Replace(owner.Listen, "127.0.0.1", "localhost", 1)
 	s.must(owner.Start())
 	s.eventually("the address is free, and it joins", func() bool { return strings.Contains(mistaken.LogTail(), rejoins) })
+}
+
+func TestAStoreGetsItsAddressBackFromOneThatIsGivenUp(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	mistaken, owner := s.Stores[1], s.Stores[2]
+	before, id := s.commit("invoice/1", "a"), s.storeID(mistaken)
+	s.must(s.WaitReady(s.context()))
+	mistaken.Kill()
+	mistaken.Advertise = owner.Addr()
+	s.must(mistaken.Start())
+	s.eventually("the owner says so", func() bool { return strings.Contains(owner.LogTail(), "rangefeed store lost") })
+	mistaken.Kill()
+	s.eventually("the other is given up", func() bool { return s.command("store", "lost", fmt.Sprint(id)).Run() == nil })
+	after := s.commit("invoice/2", "b")
+	s.same(s.feed("from=0").past(after[0].TS), before, after)
 }
