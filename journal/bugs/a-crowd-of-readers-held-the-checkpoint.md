@@ -5,7 +5,8 @@
 **Cause.** It was not their arrival. The checkpoint stalled only after seven seconds, when most of them were in. A node sealed as often as every millisecond, and a feed of some keys also looked at the frontier every 20 ms.
 Each time, every feed wrote a checkpoint to its socket. That is several times what a core can do, so the feeds were always ready to run. Go has no priorities, and the rest of the node waited behind them.
 
-**Fix.** Seals are at least 0.1 ms apart for each open cursor, divided by the cores. A cursor looks at the frontier no more often than every second such interval.
+**Fix.** Seals are at least 0.1 ms apart for each cursor that is being read, divided by the cores. A cursor looks at the frontier no more often than every second such interval.
+At first every open cursor counted, so 2,047 stalled consumers cut another's checkpoints from hundreds a second to five. Now one stops counting within two seconds of its last call.
 
 This is the checkpoint's greatest age in `internal/lab/surge -attack feeds -aim capture -conns 4000`, beside 500 commits a second. The last three rows had the attack's query edited. Each figure is one run, on a busy machine.
 
@@ -16,10 +17,10 @@ This is the checkpoint's greatest age in `internal/lab/surge -attack feeds -aim 
 | One partition of 4,096 | 3.3 | |
 | All keys | | **2.0** |
 
-**Cost.** With 2,048 feeds, stalled ones included, checkpoints come every 200 ms on one core and every 26 ms on eight. Up to ten feeds a core, nothing changes.
+**Cost.** With 2,048 feeds that are being read, checkpoints come every 200 ms on one core and every 26 ms on eight. Up to ten feeds a core, nothing changes.
 
 **Failed attempt.** We first had the feeds take turns, four in each round of the scheduler. A feed sends the frames in memory one by one, so they all fell behind for good: 8.5 to 9.7 s, and 6.0 to 8.5 s with the fix above as well.
 
 **Left.** 2,048 readers of all keys ask one core for two million changes a second. That is an overload, and no pace of checkpoints helps it.
 
-**Test.** `TestACrowdIsSentNoMoreCheckpointsThanOneCoreHasTimeFor`, in simulated time.
+**Tests.** `TestACrowdIsSentNoMoreCheckpointsThanOneCoreHasTimeFor` and `TestStalledReadersDelayNobodysCheckpoints`, in simulated time.

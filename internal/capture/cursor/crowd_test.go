@@ -9,18 +9,28 @@ import (
 	"time"
 )
 
-// batchesInASecond returns how many one reader gets beside so many others, while the stores advance every millisecond.
-func batchesInASecond(t *testing.T, req Request, others int) (batches int) {
+// batchesInASecond returns how many one reader gets beside so many others, while the stores advance every
+// millisecond. The others read until stall, and the second begins at count.
+func batchesInASecond(t *testing.T, req Request, others int, stall, count time.Duration) (batches int) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1<<20)
 		req.From = w.now
 		own := w.read(req)
-		for range others {
-			w.read(req)
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), count+time.Second)
 		defer cancel()
+		reading, stop := context.WithTimeout(ctx, stall)
+		defer stop()
 		var tasks sync.WaitGroup
+		for range others {
+			other := w.read(req)
+			tasks.Go(func() {
+				for reading.Err() == nil {
+					_, _ = other.Next(reading)
+				}
+			})
+		}
+		synctest.Wait()
 		tasks.Go(func() { _ = w.shard.Run(ctx) })
 		tasks.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
@@ -34,7 +44,9 @@ func batchesInASecond(t *testing.T, req Request, others int) (batches int) {
 			}
 		})
 		for _, err := own.Next(ctx); err == nil; _, err = own.Next(ctx) {
-			batches++
+			if time.Since(began) >= count {
+				batches++
+			}
 		}
 		tasks.Wait()
 	})
@@ -44,11 +56,20 @@ func batchesInASecond(t *testing.T, req Request, others int) (batches int) {
 func TestACrowdIsSentNoMoreCheckpointsThanOneCoreHasTimeFor(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for name, req := range map[string]Request{"all keys": {}, "one range": {Keys: rangeKeys(1)}} {
-		if alone := batchesInASecond(t, req, 0); alone < 400 {
+		if alone := batchesInASecond(t, req, 0, 0, 0); alone < 400 {
 			t.Errorf("a lone reader of %s got only %d checkpoints", name, alone)
 		}
-		if each := batchesInASecond(t, req, 2047); each < 4 || each > 10 {
+		if each := batchesInASecond(t, req, 2047, time.Hour, 0); each < 4 || each > 10 {
 			t.Errorf("each of 2,048 readers of %s got %d checkpoints", name, each)
+		}
+	}
+}
+
+func TestStalledReadersDelayNobodysCheckpoints(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for name, req := range map[string]Request{"all keys": {}, "one range": {Keys: rangeKeys(1)}} {
+		if got := batchesInASecond(t, req, 2047, time.Second/2, 5*time.Second/2); got < 400 {
+			t.Errorf("a reader of %s got only %d checkpoints in a second, beside 2,047 that had stalled", name, got)
 		}
 	}
 }

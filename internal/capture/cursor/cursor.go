@@ -23,6 +23,7 @@ const pollInterval = 20 * time.Millisecond
 type cursor struct {
 	source            *Source
 	shard             *shard.Shard
+	member            shard.Member
 	req               Request
 	limited, filtered bool // To some spans; to those or a partition.
 
@@ -48,6 +49,7 @@ func (c *cursor) Next(ctx context.Context) (Batch, error) {
 		if c.checkpoint >= c.req.Until {
 			return Batch{}, io.EOF
 		}
+		c.member.Ask()
 		// The signals are taken first, so that none is missed after the step.
 		sealed := c.shard.Sealed()
 		var arrived <-chan struct{}
@@ -92,7 +94,7 @@ func (c *cursor) polled() <-chan time.Time {
 }
 
 // pollTime is longer in a crowd, since each poll may yield a checkpoint besides those of the seals.
-func (c *cursor) pollTime() time.Duration { return max(pollInterval, 2*c.shard.ReadersRest()) }
+func (c *cursor) pollTime() time.Duration { return max(pollInterval, 2*c.shard.Crowd().Rest()) }
 
 func (c *cursor) lookAtFrontier() {
 	c.resolved = c.source.Oldest(c.req.Keys).Resolved
@@ -259,5 +261,5 @@ func (c *cursor) Close() {
 		c.early.release()
 		c.source.countByKey(-1)
 	}
-	c.shard.AddReaders(-1)
+	c.member.Leave()
 }

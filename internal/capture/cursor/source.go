@@ -84,7 +84,7 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (s *Source) Stats() Stats {
-	return Stats{s.cfg.Shard.Readers(), int64(s.replayMemory.waiting() + s.spoolTurn.waiting()), s.replayedBytes.Load()}
+	return Stats{s.cfg.Shard.Crowd().Size(), int64(s.replayMemory.waiting() + s.spoolTurn.waiting()), s.replayedBytes.Load()}
 }
 
 // Open implements Opener.
@@ -111,7 +111,7 @@ func (s *Source) open(req Request) *cursor {
 		c.early = newEarly(s)
 		s.countByKey(1)
 	}
-	s.cfg.Shard.AddReaders(1)
+	c.member = s.cfg.Shard.Crowd().Join()
 	return c
 }
 

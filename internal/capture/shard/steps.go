@@ -20,21 +20,6 @@ const (
 	maxSealRest = 10 * time.Millisecond
 )
 
-// readerCost is a few times what a core needs to send one reader a checkpoint.
-const readerCost = 100 * time.Microsecond
-
-// AddReaders counts readers that wait for seals, or with a negative n takes them out.
-func (s *Shard) AddReaders(n int) { s.readers.Add(int64(n)) }
-
-// Readers returns how many have been added.
-func (s *Shard) Readers() int64 { return s.readers.Load() }
-
-// ReadersRest is the least time between two checkpoints at which the cores can send each to every reader.
-// With more of them a crowd would fall ever further behind, and leave no time for the stores' streams.
-func (s *Shard) ReadersRest() time.Duration {
-	return time.Duration(s.Readers()) * readerCost / time.Duration(s.cores)
-}
-
 // flushRest lets one wake-up of the flusher write several frames.
 const flushRest = 5 * time.Millisecond
 
@@ -53,7 +38,7 @@ func (s *Shard) Run(ctx context.Context) error {
 		return repeat(ctx, s.sealDue, func() error {
 			began := time.Now()
 			err := s.Seal()
-			sleep.For(ctx, max(min(time.Since(began), maxSealRest), minSealRest, s.ReadersRest()))
+			sleep.For(ctx, max(min(time.Since(began), maxSealRest), minSealRest, s.crowd.Rest()))
 			return err
 		})
 	})
