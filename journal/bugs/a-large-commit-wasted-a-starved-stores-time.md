@@ -16,6 +16,7 @@ We could not tell `1c4f103` from the newer code: side by side, six runs each gav
 - Once the feed knows that a large transaction has committed, its client's commits of secondaries are checked and answered, and write nothing. A store also [remembers](../../internal/store/txn/large.go) the last 100,000 to 200,000 such locks, so a commit that comes after the feed reads nothing.
 - Amid a large commit, a leader tells its followers of the commit index before it applies the entries itself.
 - For the first ten seconds of control's orders, a slow store keeps a range in which a large transaction has committed a lock within the last second. One that stops or has lost the oracle does not.
+  At first that went for a store that capture could not hear too, so a writer with one large commit after another held the checkpoint for ten seconds more. Control now takes what such a store still leads half a second after its order. With a store cut off from capture, beside commits of 4,200 keys, a feed waited 15.9 s before that and 6.2 s after, twice each. Beside small commits it waits 5.6 s.
 - Every replica of a large primary notes its turn, and a turn outlasts its locks by a third of their time.
 
 Old and new ran alternately, on a busy machine.
@@ -38,4 +39,4 @@ A large transaction's secondaries may still be locked when their commit is answe
 **Still open.** The last row still fails, and we have not traced it. In the first the margin is a few tenths of a second. The leader's loop needs 0.2 s of a core for one transaction, and capture 0.1 s to seal it, so a machine that is starved enough still fails. An election amid the commit costs what a hand-over did.
 
 **Tests.** In `internal/store/replica`, all in simulated time: `TestAClientsCommitsWriteNothingOnceTheFeedIsEndingItsLargeTransaction`, `TestCommitsThatTheFeedHasOvertakenReadNothing`, `TestFollowersApplyALargeCommitWhileItsLeaderDoes`,
-`TestASlowStoreDoesNotHandARangeOverAmidALargeCommit`, `TestANewLeaderLetsNoLargeTransactionCommitBesideOneThatItInherits` and `TestATurnOutlastsItsLocksByAThirdOfTheirTime`. The two tests on starved cores keep their marks.
+`TestASlowStoreDoesNotHandARangeOverAmidALargeCommit`, `TestANewLeaderLetsNoLargeTransactionCommitBesideOneThatItInherits` and `TestATurnOutlastsItsLocksByAThirdOfTheirTime`. In `internal/control/placement`, `TestAStoreThatCaptureDoesNotHearKeepsNoRangeForALargeCommit`. The two tests on starved cores keep their marks.

@@ -21,6 +21,8 @@ const (
 	lastingSpell  = 2 * time.Second
 	// evacuationTime is how long a store is given to obey before it is ordered again.
 	evacuationTime = 5 * time.Second
+	// lingerTime is how long a store that capture does not hear is given, before its ranges are taken one by one.
+	lingerTime = 500 * time.Millisecond
 )
 
 // A leaderBudget is a token bucket of leader moves. The zero value is full.
@@ -37,6 +39,13 @@ func (b *leaderBudget) affordsBalance() bool { return b.size-b.spent-1 >= reserv
 
 func (b *leaderBudget) affordsEvacuation(leaders int) bool {
 	return b.size-b.spent >= reservedShare*min(float64(leaders), b.size)
+}
+
+// lingers reports whether a store that capture does not hear has had its order, and time to obey. It keeps the ranges
+// in which a large transaction is committing. That saves capture nothing, and would let a writer hold the checkpoint.
+func (p *Planner) lingers(s *store) bool {
+	since := p.now.Sub(s.evacuatedAt)
+	return s.Unheard && lingerTime <= since && since < evacuationTime
 }
 
 // Evacuations returns the slow stores that should now be ordered to hand over all that they

@@ -30,6 +30,7 @@ type spell struct{ first, last time.Time }
 type Judge struct {
 	behindSince map[uint64]time.Time
 	spells      map[uint64]spell // The latest of each store that is slow.
+	unheard     map[uint64]bool  // By some shard, at the last look.
 	stores      int              // That are up.
 }
 
@@ -45,6 +46,12 @@ func (j *Judge) SlowSince(id uint64, now time.Time) time.Time {
 		return s.first
 	}
 	return time.Time{}
+}
+
+// Unheard reports whether a store has been behind for long enough to be slow, and some shard's capture nodes hear nothing from it.
+func (j *Judge) Unheard(id uint64, now time.Time) bool {
+	since, behind := j.behindSince[id]
+	return j.unheard[id] && behind && now.Sub(since) >= slowAfter
 }
 
 // Pardon forgets a store's past. If it is still behind, it is soon slow again.
@@ -97,6 +104,7 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures
 	}
 	limit := max(slowSync, slowFactor*median(all))
 	cutOff, unheard := suspectedByMost(stats), unheardByAShard(stats, captures)
+	j.unheard = unheard
 	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id] || unheard[id]) }
 	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return !behind(id) })
 	maps.DeleteFunc(j.spells, func(id uint64, s spell) bool { return stats[id] == nil || now.Sub(s.last) >= slowFor })

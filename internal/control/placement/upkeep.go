@@ -39,7 +39,7 @@ func (p *Planner) Upkeep() []*Task {
 		}
 	}
 	for id := range p.stores {
-		if s := &p.stores[id]; s.Up && (s.Stopping || s.Full || s.Damaged || !s.planned) && s.leaders > 0 {
+		if s := &p.stores[id]; s.Up && (s.Stopping || s.Full || s.Damaged || !s.planned || p.lingers(s)) && s.leaders > 0 {
 			for _, r := range p.dir.Store(s.Id).Ranges {
 				if r.Leader == s.Id && p.affords(Evacuate, charge{store: s.Id}) {
 					begin(p.evacuate(r))

@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// The third store is slow, and keeps all of its ranges in spite of its orders, as it does amid large commits.
+func TestAStoreThatCaptureDoesNotHearKeepsNoRangeForALargeCommit(t *testing.T) {
+	for name, c := range map[string]struct {
+		heard []uint64
+		keeps bool
+	}{"unheard": {[]uint64{1, 2}, false}, "only slow": {[]uint64{1, 2, 3}, true}} {
+		w := newWorld(t, 6, 1, 1, 1)
+		var j Judge
+		led, s := w.dir.Store(3).Leaders, &w.stores[2]
+		var orderedAt time.Time
+		for orderedAt.IsZero() || w.now.Sub(orderedAt) < time.Second {
+			w.now = w.now.Add(100 * time.Millisecond)
+			stats := map[uint64]*pb.StoreStats{1: {}, 2: {}, 3: {SyncDelayMicros: 1e6}}
+			j.Observe(w.now, stats, &pb.CaptureState{HeardStores: c.heard})
+			s.Slow, s.SlowSince, s.Unheard = j.Slow(3), j.SlowSince(3, w.now), j.Unheard(3, w.now)
+			w.planner.Observe(w.now, w.stores)
+			if len(w.planner.Evacuations()) > 0 {
+				orderedAt = w.now
+			}
+			for _, task := range w.planner.Upkeep() {
+				if orderedAt.IsZero() || w.now.Equal(orderedAt) {
+					t.Fatalf("%s: a range is moved before the store could obey an order", name)
+				}
+				w.carryOut(task)
+				w.planner.End(task, nil)
+			}
+		}
+		if left := w.dir.Store(3).Leaders; led == 0 || c.keeps && left != led || !c.keeps && left != 0 {
+			t.Errorf("%s: a second after its order it leads %d ranges of %d", name, left, led)
+		}
+	}
+}
