@@ -14,6 +14,7 @@ package horizon
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,9 @@ const MaxHolds = 4096
 // maxFamilyHolds may share the part of their name before a dot. One certificate
 // can make any number of those, and must not take every place.
 const maxFamilyHolds = MaxHolds / 8
+
+// deletionCounters bounds what the record keeps of names that are gone.
+const deletionCounters = 1024
 
 // ErrTooManyHolds refuses a new consumer.
 var ErrTooManyHolds = fmt.Errorf("there are %d named consumers already; delete one with `rangefeed consumer delete`", MaxHolds)
@@ -134,8 +138,21 @@ func place(r *pb.HorizonRecord, h *pb.Hold) (at timestamp.TS, ok bool, err error
 	return timestamp.TS(h.Ts), true, nil
 }
 
-// Delete removes a hold, if it exists.
+// Deletions returns a count that rises whenever the name is deleted. It rises with the name's
+// family too, and with few others, so one certificate cannot keep everybody's counts moving.
+func Deletions(r *pb.HorizonRecord, name string) uint64 { return r.Deletions[counterOf(name)] }
+
+func counterOf(name string) uint32 {
+	family, _, _ := strings.Cut(name, ".")
+	return crc32.ChecksumIEEE([]byte(family)) % deletionCounters
+}
+
+// Delete removes a hold, if it exists, and counts a deletion in any case.
 func Delete(r *pb.HorizonRecord, name string) {
+	if r.Deletions == nil {
+		r.Deletions = map[uint32]uint64{}
+	}
+	r.Deletions[counterOf(name)]++
 	if i, found := search(r, name); found {
 		r.Holds = slices.Delete(r.Holds, i, i+1)
 	}
