@@ -193,3 +193,24 @@ func TestParquetSinkHidesNoGapAmongItsManifests(t *testing.T) {
 	}
 	load(0, "")
 }
+
+// A copy of a running sink's location lacks its last files, if it reads tables/ before manifests/.
+func TestParquetSinkDoesNotVouchForALocationThatLacksAFile(t *testing.T) {
+	t.Parallel()
+	l, dir, aside := startLab(t), t.TempDir(), filepath.Join(t.TempDir(), "aside")
+	load := func(key string, code int, saying string) {
+		must(t, l.commit(t.Context(), map[string]string{key: "1"}))
+		l.rangefeed(t, "sink", "parquet", "--table", "w", "--to", dir, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, code, saying)
+	}
+	load("a", 0, "")
+	load("b", 0, "")
+	changes, _ := filepath.Glob(filepath.Join(dir, "tables/w/changes/*/*/*"))
+	must(t, os.Rename(changes[0], aside))
+	load("c", 1, filepath.Base(changes[0]))
+	load("d", 1, filepath.Base(changes[0]))
+	must(t, os.Rename(aside, changes[0]))
+	load("e", 0, "")
+	if got := answer(t, dir, `SELECT string_agg(key ORDER BY key) FROM changes('w')`); got != "a,b,c,d,e" {
+		t.Errorf("the changes are %s", got)
+	}
+}

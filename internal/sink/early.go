@@ -1,10 +1,13 @@
 package sink
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,8 +18,17 @@ import (
 // has later changes too, which a restored cluster may have lost. So the feed must bring each of them
 // again, and the checkpoint passes one that it has not brought only if the store has that very value.
 
+// maxEarlyChanges take under 100 MiB.
+const maxEarlyChanges = 1 << 21
+
 // earlyChanges are those above the checkpoint that a connection has found, and the feed has yet to bring.
-type earlyChanges map[version]struct{}
+type earlyChanges struct {
+	awaited map[version]struct{}
+	// until is set if there are too many to remember. The feed is read only that far, and then they are sought again.
+	until *client.Timestamp
+	// unlisted says that there are too many even at that one timestamp, so that each has to be looked up.
+	unlisted bool
+}
 
 type version struct {
 	ts      client.Timestamp
@@ -25,49 +37,97 @@ type version struct {
 
 func versionOf(c client.Change) version { return version{c.TS, xxhash.Sum64(c.Key)} }
 
-func findEarly(ctx context.Context, w Writer, p Progress) (earlyChanges, error) {
+var errTooManyEarly = errors.New("too many changes lie above the checkpoint")
+
+func (r *runner) findEarly(ctx context.Context, w Writer, p Progress) (early earlyChanges, _ error) {
 	e, ok := w.(EarlyWriter)
-	if !ok || p.Loading {
-		return nil, nil
+	if !ok {
+		return early, nil
 	}
-	early := earlyChanges{}
-	return early, e.Held(ctx, p.Checkpoint, math.MaxInt64, false, func(c client.Change) error {
-		early[versionOf(c)] = struct{}{}
-		return nil
-	})
+	early.awaited = map[version]struct{}{}
+	until := client.Timestamp(math.MaxInt64)
+	if r.cfg.Until != nil {
+		until = min(until, *r.cfg.Until)
+	}
+	for !early.unlisted {
+		err := e.Held(ctx, p.Checkpoint, until, false, func(c client.Change) error {
+			if early.awaited[versionOf(c)] = struct{}{}; len(early.awaited) > cmp.Or(r.cfg.maxEarly, maxEarlyChanges) {
+				return errTooManyEarly
+			}
+			return nil
+		})
+		if err == nil {
+			break
+		} else if !errors.Is(err, errTooManyEarly) {
+			return early, err
+		}
+		if early.unlisted = until == p.Checkpoint+1; !early.unlisted {
+			until = min(early.median(), until-1)
+		}
+		early.until = &until
+		clear(early.awaited)
+	}
+	// A letter may be all that tells of a lost change, and of the key's earlier versions that were refused too.
+	for _, l := range p.Letters {
+		if l.ReplacedBy == 0 && l.TS > p.Checkpoint {
+			early.awaited[versionOf(l.change(nil))] = struct{}{}
+		}
+	}
+	return early, nil
+}
+
+func (early earlyChanges) median() client.Timestamp {
+	all := make([]client.Timestamp, 0, len(early.awaited))
+	for v := range early.awaited {
+		all = append(all, v.ts)
+	}
+	slices.Sort(all)
+	return all[len(all)/2]
 }
 
 func (early earlyChanges) brought(changes []client.Change) {
-	for i := 0; i < len(changes) && len(early) > 0; i++ {
-		delete(early, versionOf(changes[i]))
+	for i := 0; i < len(changes) && len(early.awaited) > 0; i++ {
+		delete(early.awaited, versionOf(changes[i]))
 	}
 }
 
 // vouchForEarly is for a commit that moves the checkpoint from stored to next. What the feed has not brought
 // by then is lost, unless it is a row of a snapshot, as it can be if the progress has been set back.
 func (r *runner) vouchForEarly(ctx context.Context, w Writer, early earlyChanges, stored, next client.Timestamp) error {
-	passed := earlyChanges{}
-	maps.DeleteFunc(early, func(v version, _ struct{}) bool {
+	passed := map[version]struct{}{}
+	maps.DeleteFunc(early.awaited, func(v version, _ struct{}) bool {
 		if v.ts <= next {
 			passed[v] = struct{}{}
 		}
 		return v.ts <= next
 	})
-	if len(passed) == 0 {
+	if len(passed) == 0 && !early.unlisted {
 		return nil
 	}
+	for _, l := range r.letters.list() {
+		if _, missed := passed[versionOf(l.change(nil))]; missed {
+			if err := r.confirm(ctx, l); err != nil {
+				return err
+			}
+		}
+	}
 	return w.(EarlyWriter).Held(ctx, stored, next, true, func(c client.Change) error {
-		if _, missed := passed[versionOf(c)]; !missed {
+		if _, missed := passed[versionOf(c)]; !missed && !early.unlisted {
 			return nil
 		}
-		value, found, err := r.lookUp(ctx, c.Key, client.Options{From: &c.TS})
-		switch {
-		case err != nil:
-			return Fatal(fmt.Errorf("look up key %q, which the destination has at %s: %w", c.Key, c.TS, err))
-		case c.Delete == found || hashValue(c.Value) != hashValue(value):
-			return Fatal(&client.HistoryDivergedError{Message: fmt.Sprintf("the destination is from another history "+
-				"(it has a change of key %q at %s that the cluster lacks, so the cluster has been restored to an earlier state)", c.Key, c.TS)})
-		}
-		return nil
+		return r.confirm(ctx, Letter{Key: Escaped(c.Key), TS: c.TS, Delete: c.Delete, ValueHash: hashValue(c.Value)})
 	})
+}
+
+// confirm fails unless the store had the change that l describes, as of its own timestamp.
+func (r *runner) confirm(ctx context.Context, l Letter) error {
+	value, found, err := r.lookUp(ctx, []byte(l.Key), client.Options{From: &l.TS})
+	switch {
+	case err != nil:
+		return Fatal(fmt.Errorf("look up key %q, which the destination has at %s: %w", l.Key, l.TS, err))
+	case !l.is(value, !found):
+		return Fatal(&client.HistoryDivergedError{Message: fmt.Sprintf("the destination is from another history "+
+			"(it has a change of key %q at %s that the cluster lacks, so the cluster has been restored to an earlier state)", l.Key, l.TS)})
+	}
+	return nil
 }

@@ -13,3 +13,11 @@ of all that its siblings have written since. After a restore of the progress to 
 The sink stops only when it reaches the lost change, so it may have written others by then. It stores no checkpoint at or above that one.
 
 **Test.** `TestOpenSearchSinkStopsAtADocumentThatTheClusterHasLost`.
+
+## Three holes in that fix
+
+- **A letter could be all that was left of a lost change.** Two versions of a key were refused, one on each side of the checkpoint, and a restore lost the second. No document showed it. The next replay found another value
+  in the store and dropped the letter, although the index lacked the first. A letter above the checkpoint is now awaited as a document is. `TestSinkStopsAtALetterThatTheClusterHasLost`.
+- **Memory grew with the documents above the checkpoint,** of which a progress that has been restored can leave a whole index. The sink now remembers at most 2,097,152. If there are more, it narrows the search until they fit, reads the feed that far,
+  and searches again. Meanwhile it writes nothing later, even if the checkpoint is held. If one timestamp alone has too many, each is read from the store. `TestLostDocumentIsFoundAmongMoreThanTheSinkMayRemember`.
+- **A refresh answers 200 though a shard has failed,** and the search would then have missed that shard's latest documents. The sink now connects again. Found by reading. `TestIndexThatCouldNotBeRefreshedIsNotTakenToHaveNothingNew`.

@@ -240,7 +240,7 @@ func (w *writer) Held(ctx context.Context, from, until client.Timestamp, whole b
 	for _, t := range w.d.set.Tables {
 		err := w.d.scroll(ctx, t, search, func(_ string, doc document) error {
 			c := doc.change(t.Value)
-			if c.Key == nil || c.TS <= from || !w.session.Partition.Contains(c.Key) { // An index of an earlier release may not keep ts.
+			if c.Key == nil || c.TS <= from || c.TS > until || !w.session.Partition.Contains(c.Key) { // An index of an earlier release may not keep ts.
 				return nil
 			}
 			return visit(c)
@@ -254,8 +254,14 @@ func (w *writer) Held(ctx context.Context, from, until client.Timestamp, whole b
 
 // scroll visits every document that a search finds in a table's index by now.
 func (d *Destination) scroll(ctx context.Context, t *tables.Table, search object, visit func(id string, doc document) error) error {
-	if err := d.call(ctx, http.MethodPost, storage(t)+"/_refresh", nil, nil); err != nil {
+	var refresh struct {
+		Shards struct{ Failed int } `json:"_shards"`
+	}
+	if err := d.call(ctx, http.MethodPost, storage(t)+"/_refresh", nil, &refresh); err != nil {
 		return err
+	}
+	if refresh.Shards.Failed > 0 { // The status is 200 all the same, and the search would miss their latest documents.
+		return fmt.Errorf("%d shards of %s could not be refreshed", refresh.Shards.Failed, t.Index)
 	}
 	for size := scrollDocuments; ; size /= 10 {
 		request := object{"size": size, "sort": []string{"_doc"}}

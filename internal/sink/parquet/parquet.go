@@ -56,6 +56,8 @@ type Destination struct {
 	layouts []*layout // For each table.
 
 	backfillFiles int // The most that one manifest replaces.
+
+	inventory inventory
 }
 
 // objects is a store of files, each of which appears all at once. Paths use slashes.
