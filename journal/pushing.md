@@ -71,7 +71,7 @@ With both, three alternating runs of 10 s on a quieter host carried 39,900 a sec
 Readers pushed by a write, up to their own timestamp, and so overtook every commit of a hot key. Each refusal quadrupled the leeway, up to 31 s. And every
 watermark walked every transaction that held a lock.
 
-- **A push is answered at once, outside the queue.** It needs no latch: while a commit is in flight it just does not raise the floor. What must be read
+- **A push is answered at once, outside the queue.** It needs no latch: while a commit is in flight it raises the floor no further than that commit. What must be read
   from the engine is read off the loop, and the rollback of an abandoned primary is a separate request that the next push finds done.
 - **Readers push as the feed does.** One that is within the writer's leeway waits in the store until that has passed or the lock has gone. That removed the only write that a reader could cause on a live lock.
 - **Leeway is twice what the client was seen to need,** at most a second, and lapses after twice its length. The store-wide doubling is gone.

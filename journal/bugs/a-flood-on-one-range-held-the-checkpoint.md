@@ -11,7 +11,7 @@
 - Pushes began sooner if calls were slow in the mean, but quick calls to other stores hid the slow ones.
 - A store that waited for a core still took its disk for slow, and widened its window to over 900 entries. The bound on what settles in 150 ms does not help if all settle at once.
 
-**Fix.** Each of those is gone. Every lock over 60 ms old is in one heap, and is pushed as soon as it is far behind. A store that has a delay also takes twice that, up to 400 ms, off the greatest leeway, and half as much off the lag at which it pushes.
+**Fix.** Each of those is gone. Every lock over 60 ms old is in one heap, and is pushed as soon as it is far behind. A store whose queue or echoes are delayed also takes twice that, up to 400 ms, off the greatest leeway, and half as much off the lag at which it pushes.
 
 The greatest age of the checkpoint, in runs that alternated on a busy machine:
 
@@ -29,6 +29,10 @@ TiKV's Go client still collapses in a surge with pauses of the oracle. In one ru
 Fewer may commit in a flood. On one range it was 500, 600 and 2,600 a second, against 1,100, 900 and 1,300. On 48 it was 2,300 to 2,900, against 3,000 to 4,100. Runs differ by as much among themselves.
 After one slow call of pushes, a store pushes locks sooner for up to 4 s, though not before 500 ms. A slow disk on a starved store gets a narrower window.
 
+**A crowd is no reason for haste.** At first the shorter leeway also followed the delay that stands for a crowd of open transactions. Slow clients that could not commit were that crowd, and so kept themselves out.
+In simulated time, on a store that was otherwise idle, clients that needed 700 ms offered 6,400 transactions a second. Nothing committed in most seconds, where 5,800 a second did without the shorter leeway. At 900 ms that outlasted the surge by 4 s.
+A crowd alone now takes nothing off. The table above is from before this change. One flood on one range has been run since, and held the checkpoint for 1.17 s.
+
 **What did not help.** Without the shorter leeway, the first changes left the flood at 1.6 to 2.0 s. To answer a store's own pushes within its tick showed no gain that we could measure. Flushes and compactions were not the cause of the slow turns.
 
-**Tests.** `behind_test.go` in `internal/store/push`, `leeway_test.go` in `internal/store/txn`, `TestASlowClientHoldsAnOverloadedStoreLessAndCommitsOnceThatIsOver` and `TestAStoreThatWaitsForACoreDoesNotTakeItsDiskForSlow`.
+**Tests.** `behind_test.go` in `internal/store/push`, `leeway_test.go` in `internal/store/txn`, `in_flight_test.go` in `internal/store/replica`, `TestASlowClientHoldsAnOverloadedStoreLessAndCommitsOnceThatIsOver`, `TestACrowdInAQuickStoreKeepsNoSlowClientFromCommitting` and `TestAStoreThatWaitsForACoreDoesNotTakeItsDiskForSlow`.
