@@ -8,13 +8,19 @@ bring a deleted consumer back, or move a rewound one forward again. Forty pauses
 Acknowledgements alone may come in any order, because a hold only rises. A deletion makes the order matter.
 
 **Fix.** The horizon's record counts deletions, and a call that changes a hold has no effect unless it names the present count. Otherwise it is told the count, and the caller asks again.
-Nobody does that for a copy of a call that has returned. There are 1,024 counts, chosen by the part of the name before its dot, so the record stays small, and a
-consumer that deletes its own names without end delays hardly anybody else.
+Nobody does that for a copy of a call that has returned. Names share a count if they have the same part before their dot, which is what one certificate may use.
+
+At first a hash chose among 1,024 counts, so one pair of certificates in 1,024 shared one. With 64 callers that made and deleted names without end, an acknowledgement
+that shared their count took up to 0.8 s, and with 256 over 2 s, while others took 0.04. Now the first 1,024 families to have a deletion get a count of their own.
+Only later ones share, so the record stays small, and no consumer can bring that about.
 
 **Cost.** The record and both calls have new fields. Once a name has been deleted, each acknowledgement or deletion that shares its count takes a second call to control, though no second write.
 Deletions that share a count take turns.
 
-**What it does not cover.** A client that gives up on one capture node and repeats its request at another has made two requests, and the first may still take effect.
-A sink's report is not counted either, so a late one can show a deleted sink in `status` until it is deleted again.
+**Still open.** A client that gives up on one capture node and repeats its request at another has made two requests, and the first may still take effect.
+That node cannot tell how long the request was on its way, so the count would have to come from the client, in every API. We have not made that change.
+A sink's report is not counted either, so a late one can show a deleted sink in `status`, and keep its name taken, until it is deleted again.
+Reports are in another record than the counts, and no write covers both.
 
-**Test.** `TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer`.
+**Tests.** `TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer`, `TestOneFamilysDeletionsMoveNoOthersCount` and `TestCountsOfDeletionsNeverFallAndAreBounded`.
+`TestARequestThatWasRepeatedElsewhereHasNoLateEffect` is marked as expected to fail.

@@ -30,7 +30,8 @@ const MaxHolds = 4096
 // can make any number of those, and must not take every place.
 const maxFamilyHolds = MaxHolds / 8
 
-// deletionCounters bounds what the record keeps of names that are gone.
+// deletionCounters bounds what the record keeps of names that are gone. So many
+// families get a count of their own, and all later ones share as many more.
 const deletionCounters = 1024
 
 // ErrTooManyHolds refuses a new consumer.
@@ -139,12 +140,17 @@ func place(r *pb.HorizonRecord, h *pb.Hold) (at timestamp.TS, ok bool, err error
 }
 
 // Deletions returns a count that rises whenever the name is deleted. It rises with the name's
-// family too, and with few others, so one certificate cannot keep everybody's counts moving.
-func Deletions(r *pb.HorizonRecord, name string) uint64 { return r.Deletions[counterOf(name)] }
+// family too. Calls wait while it keeps moving, so one certificate should not move another's.
+func Deletions(r *pb.HorizonRecord, name string) uint64 { return r.Deletions[counterOf(r, name)] }
 
-func counterOf(name string) uint32 {
+// counterOf gives the same answer for good once the name has been deleted, since no count is ever removed.
+func counterOf(r *pb.HorizonRecord, name string) uint32 {
 	family, _, _ := strings.Cut(name, ".")
-	return crc32.ChecksumIEEE([]byte(family)) % deletionCounters
+	own := crc32.ChecksumIEEE([]byte(family))
+	if r.Deletions[own] > 0 || len(r.Deletions) < deletionCounters {
+		return own
+	}
+	return own % deletionCounters
 }
 
 // Delete removes a hold, if it exists, and counts a deletion in any case.
@@ -152,7 +158,7 @@ func Delete(r *pb.HorizonRecord, name string) {
 	if r.Deletions == nil {
 		r.Deletions = map[uint32]uint64{}
 	}
-	r.Deletions[counterOf(name)]++
+	r.Deletions[counterOf(r, name)]++
 	if i, found := search(r, name); found {
 		r.Holds = slices.Delete(r.Holds, i, i+1)
 	}
