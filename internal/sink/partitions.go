@@ -60,21 +60,41 @@ func (r *runner) vouch(ctx context.Context, p Progress) (Progress, error) {
 			return p, Fatal(err)
 		}
 	}
-	p.Timeline, p.AllHeld = current, p.Checkpoint
+	p.Timeline, p.AllHeld = current, r.slowest(p.Checkpoint)
 	for i := range r.cfg.Keys.Partition.Of {
-		s, begun := r.siblings[i]
-		if begun && s.timeline != current {
+		if s, begun := r.siblings[i]; begun && s.timeline != current {
 			if err := r.present(ctx, s.checkpoint, s.history); err != nil {
 				return p, Fatal(fmt.Errorf("check the position of partition %d in this destination: %w", i, err))
 			}
 			s.timeline = current
-			r.siblings[i] = s
-		}
-		if i != r.cfg.Keys.Partition.Index {
-			p.AllHeld = min(p.AllHeld, s.checkpoint)
+			r.siblings[i], r.metOtherTimeline = s, true
 		}
 	}
 	return p, nil
+}
+
+// slowest returns the least of this partition's checkpoint and those that were last read of the others.
+func (r *runner) slowest(own client.Timestamp) client.Timestamp {
+	for i := range r.cfg.Keys.Partition.Of {
+		if i != r.cfg.Keys.Partition.Index {
+			own = min(own, r.siblings[i].checkpoint)
+		}
+	}
+	return own
+}
+
+// vouchOnceMore follows the last commit. Readers need AllHeld if the partitions end in different timelines, and
+// of two that finish together neither has seen the other's last position. Afterwards, at least one of them does.
+func (r *runner) vouchOnceMore(ctx context.Context, w Writer, p Progress) error {
+	s, ok := w.(SiblingChecker)
+	if !ok || !r.metOtherTimeline {
+		return nil
+	}
+	err := s.CheckSiblings(ctx)
+	if err == nil && r.slowest(p.Checkpoint) > p.AllHeld {
+		_, err = r.commit(ctx, w, p)
+	}
+	return err
 }
 
 // currentTimeline asks for a fresh position. The feed's own names an earlier timeline for as long as it is catching up.
