@@ -8,7 +8,7 @@
 One that control has removed meanwhile waits too. At first it joined at once as a new store, and since its directory named a store that was gone, control [gave the address's owner up as lost](a-backup-of-an-earlier-store-left-the-present-one-awaited.md). The owner joined again, and the round began anew, every 23 s in our run.
 
 **If the other dies** with the address, the store waits until it is restarted, or `rangefeed store lost` gives the other up. Its log says so. We tried having control free the address after `--repair-after`.
-With three stores, the store then joined again and waited for the dead one as a witness, so the range needed the same command. We dropped that.
+With three stores, the store then joined again and waited for the dead one as a witness, so the range needed the same command. We dropped that, so this part is open, and `TestAStoreGetsItsAddressBackFromADeadOneUnasked` is marked as expected to fail.
 
 **Tests.** `TestAStoreWhoseAddressAnotherHasAdvertisedReturnsOnceThatIsMended`, `TestAStoreGetsItsAddressBackFromOneThatIsGivenUp` and `TestANewStoreWithAnothersAddressDoesNotKeepTakingIt`.
 

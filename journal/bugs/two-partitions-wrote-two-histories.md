@@ -28,4 +28,11 @@ A partition that has fallen below the horizon ends the others, with 3, at the cl
   The test is `TestPartitionKeepsNoTransactionOpenWhileTheClusterIsDown`.
 - A finished destination below the horizon took no edit of its columns once the cluster had restarted, and exited with 3. A commit that adds nothing from the feed now needs no check there. The test is `TestFinishedPartitionsTakeAnEditBelowTheHorizon`.
 
-One needless refusal remains. If a restart comes after one Parquet partition has reached `--until`, and two others then run to it at the same time, neither sees the other's last position. The macros refuse until any partition has been run once more.
+The macros also refused a sound answer if a restart came after one Parquet partition had reached `--until`, and two others then ran to it at the same time, since neither saw the other's last position.
+A partition that has met a position from another timeline now looks at the others once more as it finishes, and commits again if it can vouch for more. That costs at most one empty commit.
+The test is `TestPartitionsThatFinishTogetherAfterARestartVouchForAll`.
+
+**Still open.** Kafka and OpenSearch store the late commit. Neither can make a commit depend on what another partition has written, and the paused one cannot know that it was paused.
+Kafka's guide called a time complete once all checkpoints had passed it, and such a time can have one partition's part of a lost transaction. It now gives the rule that the macros use, from the progress topics.
+OpenSearch promises no whole transactions, and keeps whatever it was sent of a lost history in any case.
+`TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction` is marked as expected to fail.

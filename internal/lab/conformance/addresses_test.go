@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAStoreWhoseAddressAnotherHasAdvertisedReturnsOnceThatIsMended(t *testing.T) {
@@ -81,4 +83,26 @@ func TestAStoreGetsItsAddressBackFromOneThatIsGivenUp(t *testing.T) {
 	s.eventually("the other is given up", func() bool { return s.command("store", "lost", fmt.Sprint(id)).Run() == nil })
 	after := s.commit("invoice/2", "b")
 	s.same(s.feed("from=0").past(after[0].TS), before, after)
+}
+
+func TestAStoreGetsItsAddressBackFromADeadOneUnasked(t *testing.T) {
+	if knownbug.Expected(t, "A store whose address another has advertised goes on waiting if that one dies") {
+		return
+	}
+	s := startSite(t, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--repair-after=4s"}}})
+	mistaken, owner := s.Stores[1], s.Stores[2]
+	s.commit("invoice/1", "a")
+	s.must(s.WaitReady(s.context()))
+	mistaken.Kill()
+	mistaken.Advertise = owner.Addr()
+	s.must(mistaken.Start())
+	s.eventually("the owner says so", func() bool { return strings.Contains(owner.LogTail(), "wrong --advertise") })
+	mistaken.Kill()
+	died := s.now()
+
+	goesOn, late := func() bool { return s.status().Captures[0].Checkpoint > died+8000<<18 }, s.after(died, 12*time.Second)
+	s.eventually("the checkpoint goes on, or is late", func() bool { return goesOn() || late() })
+	if !goesOn() {
+		t.Errorf("the checkpoint still waits after three times --repair-after:\n%s", s.rangefeed(0, "status"))
+	}
 }

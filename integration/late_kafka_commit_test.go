@@ -1,0 +1,92 @@
+//go:build integration
+
+package integration
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+// A gatedDestination calls gate before each commit.
+type gatedDestination struct {
+	sink.Destination
+	gate func(sink.Progress)
+}
+
+type gatedWriter struct {
+	sink.Writer
+	gate func(sink.Progress)
+}
+
+func (d gatedDestination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
+	w, p, err := d.Destination.Open(ctx, s)
+	return gatedWriter{w, d.gate}, p, err
+}
+
+func (w gatedWriter) Commit(ctx context.Context, p sink.Progress) error {
+	w.gate(p)
+	return w.Writer.Commit(ctx, p)
+}
+
+// A partition is paused just before a commit. The cluster is restored, the other partition goes on, and then the commit arrives.
+func TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A partition of a Kafka or OpenSearch sink that is paused across a restore can store one commit from the lost history") {
+		return
+	}
+	k, l, backup := startKafka(t, false), startLab(t), t.TempDir()
+	from := l.now(t)
+	run := func(partition uint32, until client.Timestamp, gate func(sink.Progress)) error {
+		return sink.Run(t.Context(), l.feed, gatedDestination{k.destination(t, "late"), gate}, sink.Config{
+			Name: "late", Kind: "kafka", Keys: client.Keys{Prefix: []byte("late/"), Partition: client.Partition{Index: partition, Of: 2}},
+			From: &from, Until: &until, Interval: time.Hour, Log: slog.New(slog.DiscardHandler),
+		})
+	}
+	open := func(sink.Progress) {}
+	must(t, run(0, from, open), run(1, from, open))
+	l.restart(t, func(n *cluster.Node) error { return n.BackUp(backup) })
+	eventually(t, "the invoices commit", func() error { return l.commit(t.Context(), numbered("late/", 0, 40, 100)) })
+
+	lost, paused, resumed, ended := l.now(t), make(chan struct{}, 1), make(chan struct{}), make(chan error)
+	go func() {
+		ended <- run(0, lost, func(p sink.Progress) {
+			if p.Checkpoint == lost {
+				paused <- struct{}{}
+				<-resumed
+			}
+		})
+	}()
+	select {
+	case <-paused:
+	case err := <-ended:
+		t.Fatal("it ended before its commit:", err)
+	}
+	l.restart(t, func(n *cluster.Node) error { return n.Restore(backup) })
+	t.Log("the other partition ends with", run(1, l.now(t), open))
+	close(resumed)
+	t.Log("the paused one ends with", <-ended)
+
+	latest, changes := map[string]client.Timestamp{}, 0
+	k.consume(t, "late", func(r *kgo.Record) {
+		var e event
+		must(t, json.Unmarshal(r.Value, &e))
+		if e.Type == "checkpoint" {
+			latest[e.Partition] = max(latest[e.Partition], e.TS)
+		} else {
+			changes++
+		}
+	})
+	if min(latest["0/2"], latest["1/2"]) >= lost && changes > 0 {
+		t.Errorf("both checkpoints are past a lost transaction of 40 changes, and the topic has %d", changes)
+	}
+}
