@@ -21,6 +21,9 @@ This is the checkpoint's greatest age in `internal/lab/surge -attack feeds -aim 
 
 **Failed attempt.** We first had the feeds take turns, four in each round of the scheduler. A feed sends the frames in memory one by one, so they all fell behind for good: 8.5 to 9.7 s, and 6.0 to 8.5 s with the fix above as well.
 
+**Longer runs still fail.** With `-cores 0-1/2/3-5 -phases 2s=500,18s=500,2s=500`, a reader over gRPC stopped about ten seconds into the attack, and its checkpoint was 8 to 9 s old when that ended.
+A dump of the goroutines showed why. Its feed had used up its window, and its connection was waiting for a turn to be read, behind some 2,000 newcomers.
+
 **Left.** 2,048 readers of all keys ask one core for two million changes a second. That is an overload, and no pace of checkpoints helps it.
 
 **Tests.** `TestACrowdIsSentNoMoreCheckpointsThanOneCoreHasTimeFor` and `TestStalledReadersDelayNobodysCheckpoints`, in simulated time.
