@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -88,9 +89,19 @@ func (c *Client) Consumer(ctx context.Context, name string) (Consumer, error) {
 }
 
 // DeleteConsumer forgets the named consumer and releases its hold. It returns
-// ErrNoConsumer if there is none, as may also be after a retry that it made.
+// ErrNoConsumer if there is none.
+//
+// It waits for a node that serves, and then asks only once, because a request
+// that got no answer could later remove a consumer that has been made again.
+// If that node fails, it returns ErrUnavailable, and the deletion may yet happen.
 func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
-	_, err := call(ctx, c, pb.FeedClient.DeleteConsumer, &pb.FeedConsumerName{Name: name})
+	if _, err := c.Now(ctx); err != nil {
+		return err
+	}
+	_, err := callNode(ctx, c, c.addresses()[0], pb.FeedClient.DeleteConsumer, &pb.FeedConsumerName{Name: name})
+	if _, unknown := errors.AsType[*nodeError](err); unknown {
+		return fmt.Errorf("%w: the deletion of %q may have happened, or may still happen: %s", cmp.Or(ctx.Err(), ErrUnavailable), name, err.Error())
+	}
 	return naming(name, err)
 }
 

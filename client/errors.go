@@ -17,7 +17,7 @@ import (
 var (
 	// ErrNoConsumer is returned for a name that has never been read as or acknowledged.
 	ErrNoConsumer = errors.New("no such consumer")
-	// ErrUnavailable is returned after Config.GiveUpAfter.
+	// ErrUnavailable is returned after Config.GiveUpAfter, and for a deletion whose outcome is unknown.
 	ErrUnavailable = errors.New("no capture node can serve")
 	// ErrClosed is returned by a Reader after Close.
 	ErrClosed = errors.New("the reader is closed")

@@ -17,7 +17,12 @@ Only later ones share, so the record stays small, and no consumer can bring that
 **Cost.** The record and both calls have new fields. Once a name has been deleted, each acknowledgement or deletion that shares its count takes a second call to control, though no second write.
 Deletions that share a count take turns.
 
-**Still open.** A client that gives up on one capture node and repeats its request at another has made two requests, and the first may still take effect.
+**The clients had the same fault.** They repeated a deletion at another capture node and reported success, while the first copy could still remove the consumer that was made next.
+Now the Go and Python clients ask for the time, to find a node that serves, and send the deletion once. If that fails, they say that the outcome is unknown.
+It costs one more call, and a deletion fails if its node or control does so just then. The tests are `TestADeletionThatMayStillArriveIsNotCalledASuccess` and Python's `test_deletion.py`.
+The same rule would not do for acknowledgements and reports, since every consumer and sink would then fail with its capture node.
+
+**Still open.** A client that gives up on one capture node and repeats an acknowledgement at another has made two requests, and the first may still take effect.
 That node cannot tell how long the request was on its way, so the count would have to come from the client, in every API. We have not made that change.
 A sink's report is not counted either, so a late one can show a deleted sink in `status`, and keep its name taken, until it is deleted again.
 Reports are in another record than the counts, and no write covers both.

@@ -59,6 +59,8 @@ class Client(BaseClient["Feed"]):
         return await _call(self._nodes, calls.consumers())
 
     async def delete_consumer(self, name: str) -> None:
+        """Asks only once. After Unavailable, the deletion may have happened, or may still happen."""
+        await _call(self._nodes, calls.now())  # This finds a node that serves.
         await _call(self._nodes, calls.delete_consumer(name))
 
 
@@ -238,6 +240,7 @@ async def _call(nodes: Nodes, call: Call[T]) -> T:
             reply = _fetch(tries, call.method, call.path, call.body)
             return call.result(await (_while_alive(tries, reply) if call.lengthy else _within(tries.silence, reply)))
         except TRANSIENT as error:
+            call.failed(error)
             tries.failed(error)
 
 

@@ -9,6 +9,7 @@ from datetime import datetime, timezone
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote, urlencode
 
+from .errors import Unavailable
 from .events import Consumer, Sum, decode_consumer
 
 Timestamp = int | datetime
@@ -29,6 +30,13 @@ class Call(Generic[T]):
     body: bytes = b""
     lengthy: bool = False
     """The reply may take any time, so it is awaited for as long as the node answers HEALTH."""
+    once: bool = False
+    """A copy that arrived late would do harm, so a try that fails is not repeated."""
+
+    def failed(self, error: Exception) -> None:
+        """Raises Unavailable unless the call may be repeated."""
+        if self.once:
+            raise Unavailable(f"{self.method} {self.path} may have taken effect, or still may: {error!r}") from error
 
     def result(self, reply: bytes) -> T:
         try:
@@ -64,7 +72,7 @@ def consumers() -> Call[list[Consumer]]:
 
 
 def delete_consumer(name: str) -> Call[None]:
-    return Call("DELETE", _consumer_path(name), lambda _: None)
+    return Call("DELETE", _consumer_path(name), lambda _: None, once=True)
 
 
 def keys(prefix: Key | Sequence[Key] | None, start: Key | None, end: Key | None, partition: tuple[int, int] | None) -> Query:

@@ -38,7 +38,7 @@ class BrokenFeed(Error):
 
 
 class Unavailable(Error):
-    """No node has served for the client's `give_up_after` seconds."""
+    """No node has served for the client's `give_up_after` seconds, or the outcome of a deletion is unknown."""
 
 
 def refusal(error: dict[str, Any]) -> Refused:

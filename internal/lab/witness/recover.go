@@ -11,6 +11,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv/txnlock"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
@@ -225,5 +226,10 @@ func (w *Witness) replay() bool {
 func (w *Witness) Release(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return w.feed.DeleteConsumer(ctx, w.anchorName())
+	for {
+		// This run is done with the name, so a late copy does it no harm.
+		if err := w.feed.DeleteConsumer(ctx, w.anchorName()); !errors.Is(err, client.ErrUnavailable) {
+			return err
+		}
+	}
 }
