@@ -310,6 +310,27 @@ func TestOlderCopyEndsAndDoesNotTakeItsPlaceBack(t *testing.T) {
 	})
 }
 
+func TestOlderCopyThatTheHorizonHasPassedSaysThatItWasReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m, older := &scriptedFeed{}, &memory{fails: never}, make(chan error, 1)
+		pausedAtItsSnapshot := func(ctx context.Context, o client.Options) (reader, error) {
+			if !o.Snapshot {
+				return f.read(ctx, o)
+			}
+			time.Sleep(time.Hour)
+			return nil, &client.ResumeTooOldError{Horizon: last}
+		}
+		go func() { older <- run(t.Context(), f, pausedAtItsSnapshot, m, testConfig()) }()
+		time.Sleep(10 * time.Second)
+		if err := new(scriptedFeed).run(t.Context(), m, testConfig()); err != nil {
+			t.Fatal(err)
+		}
+		if err := <-older; !errors.Is(err, ErrFenced) {
+			t.Fatalf("the older copy ended with %v", err)
+		}
+	})
+}
+
 func TestLastCheckpointIsStoredThoughTheFeedFallsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, m, cfg := &scriptedFeed{}, &memory{fails: never}, testConfig()

@@ -1,0 +1,11 @@
+# A replaced copy of a sink said that it was too old
+
+**Symptom.** One stale copy of about 200 exited with 3, and advised loading a new destination, where it should have exited with 1. It had stored nothing, and the destination was right.
+
+**Cause.** It had been frozen between its claim and its first read. Its successor's acknowledgements had let the horizon pass its checkpoint, and the feed's refusal came before any look at the destination.
+
+**Fix.** A copy that has been the owner connects to its destination once more before it ends for that reason.
+
+**Test.** `TestOlderCopyThatTheHorizonHasPassedSaysThatItWasReplaced`.
+
+**Cost.** If the destination is down just then, the exit with 3 waits for it.
