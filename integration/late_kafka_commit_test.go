@@ -13,7 +13,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -41,9 +40,6 @@ func (w gatedWriter) Commit(ctx context.Context, p sink.Progress) error {
 // A partition is paused just before a commit. The cluster is restored, the other partition goes on, and then the commit arrives.
 func TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A partition of a Kafka or OpenSearch sink that is paused across a restore can store one commit from the lost history") {
-		return
-	}
 	k, l, backup := startKafka(t, false), startLab(t), t.TempDir()
 	from := l.now(t)
 	run := func(partition uint32, until client.Timestamp, gate func(sink.Progress)) error {
@@ -72,9 +68,9 @@ func TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction(t *testing.T) {
 		t.Fatal("it ended before its commit:", err)
 	}
 	l.restart(t, func(n *cluster.Node) error { return n.Restore(backup) })
-	t.Log("the other partition ends with", run(1, l.now(t), open))
+	other := run(1, l.now(t), open)
 	close(resumed)
-	t.Log("the paused one ends with", <-ended)
+	must(t, other, <-ended) // Nothing of the lost history was stored, so neither has a reason to stop.
 
 	latest, changes := map[string]client.Timestamp{}, 0
 	k.consume(t, "late", func(r *kgo.Record) {

@@ -12,7 +12,7 @@ The feed's own checkpoints would not do for telling the timeline. While a feed c
 
 A partition can still be paused between that check and its commit, while the cluster is restored and another goes on. No destination but PostgreSQL could make the two one step.
 So the progress also records the timeline, and up to where that held all partitions, and DuckDB's macros refuse an answer that neither covers. PostgreSQL closes a period only if it matches the audit.
-Kafka's checkpoints and OpenSearch's progress each vouch for one partition. There, such a late commit is stored, and then every partition exits with 4.
+Kafka's partitions fence each other, as told below. OpenSearch stores such a late commit, and then every partition exits with 4. It promises no whole transactions, and keeps whatever it was sent of a lost history in any case.
 
 **Tests.** `TestContract/*/RestoreLosesOnePartitionsPosition`, for all four kinds, and `TestDuckDBGivesNoStateOfTwoHistories` for the late commit.
 
@@ -32,7 +32,13 @@ The macros also refused a sound answer if a restart came after one Parquet parti
 A partition that has met a position from another timeline now looks at the others once more as it finishes, and commits again if it can vouch for more. That costs at most one empty commit.
 The test is `TestPartitionsThatFinishTogetherAfterARestartVouchForAll`.
 
-**Still open.** Kafka and OpenSearch store the late commit. Neither can make a commit depend on what another partition has written, and the paused one cannot know that it was paused.
-Kafka's guide called a time complete once all checkpoints had passed it, and such a time can have one partition's part of a lost transaction. It now gives the rule that the macros use, from the progress topics.
-OpenSearch promises no whole transactions, and keeps whatever it was sent of a lost history in any case.
-`TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction` is marked as expected to fail.
+**The late commit in Kafka.** Kafka stored it too, so a time that all checkpoints had passed could have one partition's part of a lost transaction.
+Now a partition that finds a sibling's last progress to be from another timeline takes that sibling's transactional id, and only then reads its progress, committed, and presents it.
+Either the late commit is in what it reads, or it can never be stored. An aborted progress record from a lost history is no longer presented either.
+The fence stores nothing, so the sibling is still the owner and connects again. A process fences each sibling at most once in a timeline, so two cannot keep each other from committing.
+A sibling with no progress is not fenced, or partitions that begin together would disturb each other. Its first commit can still be late, but has no changes.
+The test is `TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction`.
+
+That costs one more read of the siblings' progress at each connection, and two reads in place of one for as long as a sibling has not committed in this timeline.
+After a restart of the cluster, each partition may connect again once for each sibling, and show that error in `status`. Each needs the rights to the transactional ids of all.
+A partition that is given another cluster makes the others connect again each time that it is started, before it exits with 4.

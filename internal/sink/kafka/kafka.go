@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -56,6 +57,7 @@ type Config struct {
 type Destination struct {
 	cfg    Config
 	tables *tables.Set
+	fenced sync.Map // The last timeline in which each other partition was fenced.
 }
 
 // New checks cfg. It does not connect.
@@ -97,12 +99,17 @@ func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 	return c, nil
 }
 
-// Open implements sink.Destination.
-func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
+func (d *Destination) newWriter(s sink.Session) *writer {
 	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}, ownProducers: map[int64]bool{}}
 	if d.cfg.Debezium {
 		w.format = newDebeziumFormat(d.tables, w.cfg.Name, d.cfg.Schemas, s)
 	}
+	return w
+}
+
+// Open implements sink.Destination.
+func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
+	w := d.newWriter(s)
 	last, err := w.open(ctx)
 	if err == nil {
 		err = w.checkTails(ctx, last)
@@ -143,17 +150,13 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	if err := w.describeTopics(ctx, admin); err != nil {
 		return stored, err
 	}
-	// The coordinator forgets an outcome once the id is taken, and taking it may abort a transaction.
-	if err := w.awaitMarkers(ctx, admin); err != nil {
-		return stored, err
-	}
-	if err := w.fence(ctx); err != nil {
-		return stored, err
-	}
-	if err := w.awaitMarkers(ctx, admin); err != nil {
+	if err := w.takeID(ctx, admin); err != nil {
 		return stored, err
 	}
 	stored, err = w.admit(ctx, admin, kgo.ReadCommitted())
+	if err == nil {
+		_, err = w.siblingsTables(ctx, admin) // Only now does that fence those of an earlier timeline.
+	}
 	if err == nil {
 		err = w.checkUnused(ctx, admin, stored.Progress)
 	}
@@ -170,6 +173,17 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 }
 
 func (w *writer) transactionalID() string { return "rangefeed." + w.cfg.Name + "." + w.session.Slot() }
+
+// takeID fences between two waits. The coordinator forgets an outcome once the id is taken, and taking it may abort a transaction.
+func (w *writer) takeID(ctx context.Context, admin *kadm.Client) error {
+	if err := w.awaitMarkers(ctx, admin); err != nil {
+		return err
+	}
+	if err := w.fence(ctx); err != nil {
+		return err
+	}
+	return w.awaitMarkers(ctx, admin)
+}
 
 // fence returns only once the last transaction under the sink's id has ended, one way or the other.
 func (w *writer) fence(ctx context.Context) (err error) {

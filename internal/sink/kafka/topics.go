@@ -255,8 +255,7 @@ func (w *writer) siblingsTables(ctx context.Context, admin *kadm.Client) (map[st
 		if errors.Is(topics[name].Err, kerr.UnknownTopicOrPartition) {
 			continue
 		}
-		// Uncommitted, or a sibling that is paused in a transaction would hold this one up.
-		sibling, err := w.readProgress(ctx, admin, kgo.ReadUncommitted(), i)
+		sibling, err := w.readSibling(ctx, admin, i)
 		if err = cmp.Or(err, w.session.CheckSibling(i, sibling.Progress)); err != nil {
 			return known, err
 		}
