@@ -6,6 +6,8 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,43 +39,70 @@ func (w gatedWriter) Commit(ctx context.Context, p sink.Progress) error {
 	return w.Writer.Commit(ctx, p)
 }
 
+// A progressGate is called once the broker has a progress record, and before its transaction ends.
+type progressGate func(sink.Progress)
+
+func (gate progressGate) OnProduceRecordUnbuffered(r *kgo.Record, _ error) {
+	var p sink.Progress
+	if string(r.Key) == "progress" && json.Unmarshal(r.Value, &p) == nil {
+		gate(p)
+	}
+}
+
 // A partition is paused just before a commit. The cluster is restored, the other partition goes on, and then the commit arrives.
 func TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction(t *testing.T) {
 	t.Parallel()
-	k, l, backup := startKafka(t, false), startLab(t), t.TempDir()
+	k := startKafka(t, false)
+	t.Run("BeforeItsProgressIsSent", func(t *testing.T) {
+		commitLate(t, k, "unsent", func(gate func(sink.Progress)) sink.Destination {
+			return gatedDestination{k.destination(t, "unsent"), gate}
+		})
+	})
+	t.Run("AfterItsProgressIsSent", func(t *testing.T) {
+		commitLate(t, k, "sent", func(gate func(sink.Progress)) sink.Destination {
+			hooked := k
+			hooked.options = append(slices.Clip(k.options), kgo.WithHooks(progressGate(gate)))
+			return hooked.destination(t, "sent")
+		})
+	})
+}
+
+func commitLate(t *testing.T, k kafkaSystem, name string, gated func(gate func(sink.Progress)) sink.Destination) {
+	l, backup := startLab(t), t.TempDir()
 	from := l.now(t)
-	run := func(partition uint32, until client.Timestamp, gate func(sink.Progress)) error {
-		return sink.Run(t.Context(), l.feed, gatedDestination{k.destination(t, "late"), gate}, sink.Config{
-			Name: "late", Kind: "kafka", Keys: client.Keys{Prefix: []byte("late/"), Partition: client.Partition{Index: partition, Of: 2}},
+	run := func(partition uint32, until client.Timestamp, d sink.Destination) error {
+		return sink.Run(t.Context(), l.feed, d, sink.Config{
+			Name: name, Kind: "kafka", Keys: client.Keys{Prefix: []byte("late/"), Partition: client.Partition{Index: partition, Of: 2}},
 			From: &from, Until: &until, Interval: time.Hour, Log: slog.New(slog.DiscardHandler),
 		})
 	}
-	open := func(sink.Progress) {}
-	must(t, run(0, from, open), run(1, from, open))
+	must(t, run(0, from, k.destination(t, name)), run(1, from, k.destination(t, name)))
 	l.restart(t, func(n *cluster.Node) error { return n.BackUp(backup) })
 	eventually(t, "the invoices commit", func() error { return l.commit(t.Context(), numbered("late/", 0, 40, 100)) })
 
-	lost, paused, resumed, ended := l.now(t), make(chan struct{}, 1), make(chan struct{}), make(chan error)
-	go func() {
-		ended <- run(0, lost, func(p sink.Progress) {
-			if p.Checkpoint == lost {
-				paused <- struct{}{}
-				<-resumed
-			}
-		})
-	}()
+	lost, paused, resumed, ended := l.now(t), make(chan struct{}), make(chan struct{}), make(chan error)
+	pause := sync.OnceFunc(func() {
+		close(paused)
+		<-resumed
+	})
+	d := gated(func(p sink.Progress) {
+		if p.Checkpoint == lost {
+			pause()
+		}
+	})
+	go func() { ended <- run(0, lost, d) }()
 	select {
 	case <-paused:
 	case err := <-ended:
 		t.Fatal("it ended before its commit:", err)
 	}
 	l.restart(t, func(n *cluster.Node) error { return n.Restore(backup) })
-	other := run(1, l.now(t), open)
+	other := run(1, l.now(t), k.destination(t, name))
 	close(resumed)
 	must(t, other, <-ended) // Nothing of the lost history was stored, so neither has a reason to stop.
 
 	latest, changes := map[string]client.Timestamp{}, 0
-	k.consume(t, "late", func(r *kgo.Record) {
+	k.consume(t, name, func(r *kgo.Record) {
 		var e event
 		must(t, json.Unmarshal(r.Value, &e))
 		if e.Type == "checkpoint" {

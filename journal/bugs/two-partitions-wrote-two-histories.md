@@ -37,7 +37,7 @@ Now a partition that finds a sibling's last progress to be from another timeline
 Either the late commit is in what it reads, or it can never be stored. An aborted progress record from a lost history is no longer presented either.
 The fence stores nothing, so the sibling is still the owner and connects again. A process fences each sibling at most once in a timeline, so two cannot keep each other from committing.
 A sibling with no progress is not fenced, or partitions that begin together would disturb each other. Its first commit can still be late, but has no changes.
-The test is `TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction`.
+The test is `TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction`. Without the fence, one of its cases stores 21 of 40 lost changes, and in the other a partition exits with 4 over a record that was never committed.
 
 That costs one more read of the siblings' progress at each connection, and two reads in place of one for as long as a sibling has not committed in this timeline.
 After a restart of the cluster, each partition may connect again once for each sibling, and show that error in `status`. Each needs the rights to the transactional ids of all.
