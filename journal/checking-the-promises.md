@@ -1,7 +1,7 @@
 # Checking every promise from outside
 
 **The problem.** Many fixes landed at once, each judged by its author's tests. So somebody who wrote none of them listed the 89 things that the
-documents and Harborline's brief promised at `3b47792`, and `6612ecf` was held to that list. A promise that was reworded since counts as it was.
+documents and Harborline's brief promised at `3b47792`, and `ed2ce34` was held to that list. A promise that was reworded since counts as it was.
 The first thirteen are those of [the guarantees](../docs/guarantees.md), and the others are numbered only for this page.
 
 **The method.** A harness that was written apart from the product ran every node as its own process, and recorded what clients sent and got back. It works out
@@ -10,114 +10,112 @@ In an earlier check, with one write taken out of the record on purpose, the bill
 
 | Runs | Commits | Faults | Changes read | Checkpoints | Audits |
 |---|---|---|---|---|---|
-| 50 scenarios; the figures are of the 20 with a full record | 671,903 | 305 | 5,012,500 | 613,902 | 1,374 |
-| All four kinds of sink, killed and frozen while nodes and the destinations crashed; one of three runs had TLS | 86,168 | 580 | 352,847 | 46,773 | 0 |
-| Mutual TLS, with kills, old disks and partitions | 61,279 | 69 | 609,121 | 182,573 | 500 |
-| 24 stores, with kills and old and wiped disks | 32,007 | 38 | 314,934 | 73,985 | 259 |
-| The same faults on five stores, under TiKV's Java and Python clients and `client/kv` | 28,975 | 40 | 337,161 | 81,953 | 314 |
-| File systems filled, or frozen for 13 s: one, or all at once. In one of two runs, power cuts while they were full | 34,523 | 17 | 353,593 | 107,301 | 464 |
-| Faults of the system: too few open files, files too large, failed file systems, power cuts during starts, two processes on one directory | 17,039 | 14 | 144,216 | 31,944 | 160 |
-| Directories swapped or copied, and single files short or old | 22,542 | 14 | 208,497 | 72,821 | 348 |
-| A store lost while another of the same range restarts | 16,043 | 6 | 161,664 | 16,693 | 112 |
-| An operator's calls, through kills and pauses | 20,453 | 39 | 91,514 | 16,084 | 0 |
-| Feeds in key order, while ranges had no quorum and capture nodes restarted | 11,383 | 40 | 111,580 | 8,262 | 0 |
+| 50 scenarios; the figures are of the 20 with a full record | 750,402 | 308 | 4,689,530 | 571,260 | 1,537 |
+| All four kinds of sink, killed and frozen while nodes and the destinations crashed. Of four runs one had TLS, and two had dead letters, an added table and resends | 99,347 | 851 | 413,857 | 80,054 | 0 |
+| Mutual TLS, with kills, old disks and partitions | 58,177 | 68 | 559,586 | 129,671 | 415 |
+| 24 stores, with kills and old and wiped disks | 31,150 | 32 | 313,318 | 47,921 | 193 |
+| The same faults on five stores, under TiKV's Java and Python clients and `client/kv` | 30,964 | 41 | 363,269 | 97,284 | 318 |
+| File systems filled, or frozen for 13 s: one, or all at once. In one of two runs, power cuts while they were full | 32,136 | 15 | 341,628 | 77,659 | 404 |
+| Faults of the system: too few open files, files too large, failed file systems, power cuts during starts, two processes on one directory | 17,157 | 15 | 146,384 | 32,909 | 198 |
+| Directories swapped or copied, and single files short or old | 19,171 | 13 | 163,052 | 38,873 | 125 |
+| Wrong roles, peers and shards, and directories deleted or overwritten under running nodes | 7,321 | 8 | 100,632 | 113,789 | 386 |
+| Procedures and faults at once: rolling restarts, old disks, drains, new addresses, racks, shards and authorities, and a forced horizon | 18,715 | 179 | 320,287 | 104,340 | 510 |
+| A store lost while another of the same range restarts | 13,805 | 5 | 129,039 | 19,170 | 75 |
+| An operator's calls, through kills and pauses | 19,391 | 31 | 83,838 | 6,198 | 0 |
+| Feeds in key order, while ranges had no quorum and capture nodes restarted | 11,487 | 37 | 102,591 | 8,829 | 0 |
 
-Each ran once, with two to six cores of its own, but for [two in which the harness was wrong](#where-the-harness-was-wrong). Some other work was still on the machine, most of it at the lowest priority.
-`rangefeed verify` ran twice, on eight cores each, with 37,967 more commits.
+Each ran once, with two to six cores of its own. Some other work was still on the machine at the lowest priority, above all as the overloads began.
+`rangefeed verify` ran twice, on eight cores each, with 38,648 more commits.
 
-- **PostgreSQL** closed 160 periods without a gap, through a new column and a wider decimal. Its 2,004 bills, 2,000 states and 1,319 readings of the live tables equalled the writers' record.
-  One run had dead letters. Each of the 51 that were seen was a real misfit, no bill lacked one, and the widening replayed them all.
-- **Parquet,** in a directory and on a fake S3, had each of 42,839 changes once, under 549 right manifests. DuckDB's macros gave 239 answers, all right, and were refused 29 times, mostly for misfits.
-- **Kafka** had 21,177 changes once each and in order, as Debezium's envelopes, through a new column. Each took back exactly the amount that a reader had.
-- **OpenSearch** ended equal to the record, and in 6,036 readings no document went back or differed from it.
-- **Stale copies:** 129 sinks were frozen, replaced and woken. All exited with code 1.
-- **Misfits:** 36 stopped a sink, in its snapshot or its stream: too many digits, a missing field, broken JSON, a key of no pattern, or a record that the destination refused. Each time the error and `status` named the key, and none of 144 restarts got past it.
-- **TLS:** certificates lasted 30 s and were renewed every 8. Of 6,219 forbidden calls 3,440 were refused, and the rest got no answer or a 503.
-- **A monitor** got 5,652 replies during a fight over one key. It was told of a hot key 282 times, and never saw its name or a value.
-- **An operator** made 536 calls on ranges. The node's next list, if it gave one, bore out each of the 347 that got 200, and each of the 188 that got 409 had asked for something impossible. Three stores were drained through a change of oracle, and removed only once empty and stopped.
-- **Ranges** split when large or busy, and merged when emptied or quiet. An operator's boundaries stayed. So did nine ranges that were moved by hand, through a change of oracle, but they were watched for 43 s and not for ten minutes.
-- **Frozen capture nodes:** with four of five frozen, the fifth's checkpoint was at most 129 ms old, and it caught up from a restart in 0.8 s. After 50 s the stores' live heaps were 94 MiB.
-- **TiKV's clients:** the 995 commits that Java's was told of, and Python's 2,082, were all in the feeds. They are not counted in the table.
-- **Slow readers:** 72 feeds were stalled across six restores. The 17 whose positions the stores had lost all ended, and had those refused. The others went on or could resume.
-- **A range without a quorum** brought a heartbeat each second, which named it, while a feed of other ranges was at most 29 ms old.
+- **PostgreSQL** closed 153 periods without a gap, through a new table, a new column and a wider decimal, and in one run with the database set back by seconds. Its 1,919 bills, 1,889 states and 1,114 readings of the live tables equalled the writers' record. Each of 29 dead letters was a real misfit.
+- **Parquet,** in a directory and on a fake S3, had each of 83,961 changes once, under 627 right manifests. DuckDB's macros gave 278 answers, all right, and were refused 57 times, mostly for misfits.
+- **Kafka** had 36,866 changes once each and in order, and replayed 15 letters. The sums of 2,174 checkpoints were right, and so was the topic's state at the offsets of 700 that vouched for it.
+- **OpenSearch** ended equal to the record. In 9,581 readings no document went back or differed from it, and in 9,073 none was older than the checkpoint.
+- **Stale copies:** 154 sinks were frozen, replaced and woken. All but [one](#what-broke) exited with code 1.
+- **Misfits:** 36 stopped a sink, in its snapshot or its stream. Each time the error and `status` named the key, and none of 144 restarts got past it.
+- **A second partition** with other keys, another count or another cluster was refused by each kind of sink.
+- **TLS:** certificates lasted 30 s and were renewed every 8. In one run the authority was changed six times instead, and no withdrawn certificate was served. Of 7,979 forbidden calls 4,475 were refused, and the rest got no answer or a 503.
+- **Limits:** one consumer got exactly 512 names, 1,024 feeds and 128 across shards, and another was still served. Each role of node served beside 4,500 silent connections, and closed them all.
+- **A monitor** got 7,420 replies during a fight over one key. It was told of a hot key 383 times, and never saw its name or a value.
+- **An operator** made 272 calls on ranges. The node's next list, if it gave one, bore out each of the 175 that got 200, and each of the 93 that got 409 had asked for something impossible.
+- **Frozen capture nodes:** with four of five frozen, the fifth's checkpoint was at most 103 ms old, and the stores' live heaps stayed under 100 MiB.
+- **TiKV's clients:** the 1,237 commits that Java's was told of, and Python's 2,321, were all in the feeds. They are not counted in the table.
+- **Slow readers:** 48 feeds were stalled across four restores. The 13 whose positions the stores had lost all ended, and had those refused. The others went on or could resume.
+- **A range without a quorum** brought a heartbeat each second, which named it, while a feed of other ranges was at most 28 ms old.
 
 ## Verdicts
 
-**No record had a lost commit or a wrong answer.** Of the 50 scenarios 44 passed, and one of the two runs of `verify`. Six of the seven failures are overloads, and one is the loss of a rack.
+**No record had a lost commit or a wrong answer.** Of the 50 scenarios 47 passed, of 26 further runs 24, and one of the two runs of `verify`. Four of the six failures are overloads.
 
 | Verdict | Promises |
 |---|---|
-| **Broken in these runs** (5) | 10, recovery; the time in 12; 45, calm after an overload; 48, a rack is one failure; 49, repair of a lost store, and parting again. See below |
-| **Broken in a case that a test marked as a known bug shows** (6). This check did not run those tests | 8, resuming from any position; 16, nothing confirmed is lost, where a restored copy has control's address; 21, key order goes on without a quorum; 40, times to live; 41, a writer tears only its own transaction, without certificates (1 and 2 then fall too); 44, a full store serves small writers |
-| **Given up on purpose** (1), by the documents | 52: a control node never deletes the data that it has retired. The rest of it held |
-| **Held in these runs** (77) | 1 to 7, 9, 11, 13. 14 right answers through faults, 15 old disks, 17 dead clients' locks, 18 split storms, 19 stalled consumers. 20 order, 22 digests, 23 audits, 24 and 25 filters, 26 snapshots, 27 previous values, 28 the protocol, 29 heartbeats, 30 shards, 31 caches, 32 crowds of readers, 33 capture's disk, 34 restores. 35 to 37 names and the horizon. 38 reads, 39 TiKV's clients, 42 timestamps from the future, 43 limits on size. 46 and 47 the oracle, 50 and 51 two lost disks, 53 full and stuck disks, 54 cut-off stores, 55 starting in any order, 56 admin calls, 57 automatic splits and merges. 58 and 59 memory under unread replies, 60 the limit on feeds, 61 slow capture nodes. 62 to 64 the readers, 65 and 66 the verbs. Sinks' 67 restarts, 68 takeovers, 69 holds, 70 misfits, 71 dead letters, 72 settings, 73 new columns, 74 exact decimals, and 75 reports and memory. 76 to 78 PostgreSQL, 79 and 80 Kafka, 81 and 82 Parquet, 83 OpenSearch. 84 TLS, 85 roles, 86 prefixes, 87 monitors, 88 renewal, 89 origins |
+| **Broken in these runs** (6) | 10, recovery; the time in 12; 45, calm after an overload; 49, repair of a lost store; 51, control serves again once its disks are back; 68, a stale copy of a sink exits with 1. See below |
+| **Broken in a case that a test marked as a known bug shows** (8). This check did not run those tests | 8, resuming from any position; 16, nothing confirmed is lost, where a restored copy has control's address; 21, key order goes on without a quorum; 29 and 66, heartbeats and `status` name the range, which the trials saw too; 40, times to live; 41, a writer tears only its own transaction, without certificates (1 and 2 then fall too); 44, a full store serves small writers |
+| **Kept only in part, by the fix's own account** (1) | 69, a sink on another history exits before it writes: OpenSearch's [stops only when it reaches a lost change](bugs/opensearch-kept-documents-that-a-restore-had-lost.md) above its checkpoint. The rest of it held |
+| **Held in these runs or the trials** (74) | 1 to 7, 9, 11, 13. 14 right answers through faults, 15 old disks, 17 dead clients' locks, 18 split storms, 19 stalled consumers. 20 order, 22 digests, 23 audits, 24 and 25 filters, 26 snapshots, 27 previous values, 28 the protocol, 30 shards, 31 caches, 32 crowds of readers, 33 capture's disk, 34 restores. 35 to 37 names and the horizon. 38 reads, 39 TiKV's clients, 42 timestamps from the future, 43 limits on size. 46 and 47 the oracle, 48 a rack is one failure, 50 two lost disks, 52 retired data, 53 full and stuck disks, 54 slow and cut-off stores, 55 starting in any order, 56 admin calls, 57 automatic splits and merges. 58 and 59 memory and connections, 60 the limits on feeds, 61 slow capture nodes. 62 to 64 the readers, 65 the verbs' input. Sinks' 67 restarts, 70 misfits, 71 dead letters, 72 settings, 73 new tables and columns, 74 exact decimals, and 75 reports and memory. 76 to 78 PostgreSQL, 79 and 80 Kafka, 81 and 82 Parquet, 83 OpenSearch. 84 TLS, 85 roles, 86 prefixes, 87 monitors, 88 renewal and withdrawal, 89 origins |
 
-Many in the last row were reached only in part, and rest on tests too: among them the limits in 59 and 60, the slow stores of 54, the withdrawal of a certificate in 88, the rollback of a shed transaction in 42, `COPY` in 73, and 47, where
-a known issue remains for a writer with many connections and no certificate. A sink's memory was measured in [the trials](#the-trials). Any of the README's [known issues](../README.md#known-issues) counts against its promise, whatever this table says.
+Many in the last row were reached only in part, and rest on tests too: among them the rollback of a shed transaction in 42, a control node's deletion of its retired data in 52, the ten minutes of 57, most limits of 58 and 59, `COPY` in 73, and 47, where
+a known issue remains for a writer with many connections and no certificate. A sink's memory was measured only in [an earlier check](#the-checks-before). Any of the README's [known issues](../README.md#known-issues) counts against its promise, whatever this table says.
 
-**Not checked:** Harborline's size (18), the web page, Amazon's own S3, dead letters in Kafka and OpenSearch, Kafka's checkpoints, OpenSearch's freshness, and added tables.
+**Not checked:** Harborline's size (18), the web page, and Amazon's own S3.
 
 ## What broke
 
-The first four rows had all stores on one core.
+The first two rows had all stores on one core.
 
 | Load | Oldest checkpoint | Allowed | The earlier load, afterwards |
 |---|---|---|---|
-| Three times the capacity from TiKV's Go client, with retries and deadlines | 1.9 s | 2 s | **Not carried after 30 s** |
-| The same, with the oracle paused now and then | 3.4 s | 4 s | **Not carried after 30 s** |
-| Three times the capacity from the harness's own client | **2.7 s** | 2 s | Carried after 3 s |
-| A flood on one range | **2.8 s** | 2 s | Carried after 6 s |
-| 100 MB of locks, on two cores that were shared with six busy loops | **3.1 s** | 3 s | Not tried |
-| 96 MB of locks in `verify`, with nine stores, four capture nodes in two shards, control and the clients on eight cores | **13.8 s,** or 8.6 without what the machine took | 3 s | Not tried |
+| Three times the capacity from TiKV's Go client, with retries and deadlines | **3.6 s** | 2 s | **Not carried after 30 s** |
+| The same, with the oracle paused now and then | 1.9 s | 4 s | **Not carried after 30 s** |
+| 100 MB of locks, on two cores that were shared with six busy loops | **4.7 s** | 3 s | Not tried |
+| The trial of `verify`, with nine stores, four capture nodes in two shards, control and the clients on eight cores | **5.9 s,** or 4.8 without what the machine took | 3 s | Carried |
 
-The third to fifth had passed at `2440adb`, and the last had 5.7 s. All vary from run to run. With its defaults, `verify` passed on eight cores.
+The first and the third are worse than in the last check, where they were 1.9 and 3.1 s. They ran while the other work was ending, and were not compared side by side, so a loss cannot be ruled out. The last was 5.7, 13.8 and in a trial 37 s [before](#the-checks-before).
+The surge from the harness's own client passed at 1.8 s, and the flood on one range at 1.4. With its defaults, `verify` passed on eight cores.
 
-To see whether they had got worse, we then ran those three with their seeds, side by side on `1c4f103` and on the newer code, with nothing else running. The failures above stand all the same.
+**Control's latest disks were condemned.** All three were set back by mistake, and control refused to serve. With the latest put back it still refused, for good. An aimed run then did the same in five of the seven rounds in which the setback was noticed.
+In nine more rounds, with disks that were under a second old, it was not noticed. That [has since been fixed](bugs/a-timestamp-from-old-disks-condemned-the-latest.md).
 
-| Oldest checkpoint | `1c4f103` | Newer |
-|---|---|---|
-| The harness's own client, three runs | 1.4 to 1.8 s | 1.5 to 1.6 s |
-| One range, ten and eleven runs | 1.4 to 3.2 s, median 1.9, three over 2 | 1.5 to 4.1 s, median 1.8, five over 2 |
-| 100 MB of locks, one run | 2.6 s | 2.4 s |
+**A stale copy of the OpenSearch sink exited with 3,** and advised a new index. It had been frozen before its first read, and its successor's acknowledgements had let the horizon pass its checkpoint. The index was right.
 
-So a flood on one range is at the limit in both, and beyond it in many runs. In the worst run of each, next to nothing committed during the flood.
-
-**The loss of a rack stopped the checkpoint** in three of five rounds, until the rack came back 20 s later. Each time, another rack had been away just before, and repair had put two replicas of some ranges into the rack that now fell.
-Those were moving apart again, and two ranges were still in joint consensus. A traced run showed why, in one of nine rounds: a split during such a move leaves its new half in joint consensus, and control left that alone until it had been unchanged for 5 s.
-Meanwhile its old voters depended on one rack, although three were up. That code was the same in the checks before, which did not hit it. It [has since been fixed](bugs/a-split-left-a-move-out-of-a-shared-rack-half-done.md).
-
-**A store that is lost while another restarts** is not repaired after `--repair-after`, which was 4 s. In five of six rounds the checkpoint was still stopped after 15 s, and `status` named the wait.
+**A store that is lost while another restarts** is not repaired after `--repair-after`, which was 4 s. In all five rounds the checkpoint was still stopped after 15 s, and `status` named the wait.
 It went on once [an operator had acted](../docs/runbook.md#rangefeedstoreawaited). It is the price of never trusting an old disk, but it breaks 49 as that was written, so it is [an open bug](bugs/a-lost-store-was-not-replaced-while-another-restarted.md).
 
 ## After the last fixes
 
-The 50 scenarios ran once more at `ef37087`, unchanged and with fresh seeds, on an idle machine. The other runs above were not repeated. **47 passed,** with 841,527 commits in the 20 full records, and none had a lost commit or a wrong answer.
-The loss of racks passed, and so did the surge from the harness's own client, at 1.7 s, and the flood on one range, at 1.6. The two surges from TiKV's Go client failed as before.
-So did the 100 MB of locks on starved cores, at 3.1 s. That has now failed in both checks since `1c4f103`, and passed in the one before, so a small loss cannot be ruled out.
+A few small runs were made at `d3a363b`. With the latest disks back, control served in nine rounds of nine, whose old disks were 0.9 or 1.5 s old so that each setback was noticed. Three of the trials' cases passed again.
+Large ranges split, and nine that were moved by hand stayed through a change of oracle.
 
-## Where the harness was wrong
+The run that had first condemned control's disks got past that point twice, and then did not end. Control alone had been put back from a copy of another branch. It handed out timestamps, so the harness
+never brought the latest disks back, while the stores refused to work with it and said why. That run gave no verdict, and was not repeated.
 
-Two more runs failed. Each passed after the harness had been mended, and the figures above are of those second runs.
-
-- A position was refused after a restore, although its timestamp was from before the copy. The refusal was right: the stores lacked five of its changes. A commit below a timestamp may still be under way, so the harness now compares with a checkpoint from before the copy.
-- The run with swapped directories did not end, although its checkpoint was fresh. The harness's writer never looked a store's address up again, and two stores had swapped theirs. The second run had the same seed.
+Nothing else here covers a commit after `ed2ce34`. That includes the change that has since been made for the stale copy's exit code.
 
 ## The trials
 
-Before that, aimed faults were tried on four cores, at commits from `1c4f103` to `cb59e05`. None lost a commit or gave a wrong answer. They found four bugs, whose cases all passed after the fixes:
-[two control nodes on each other's directories](bugs/two-control-nodes-on-each-others-directories.md), [a store whose copy had joined](bugs/a-store-whose-copy-had-joined-waited-for-ever.md),
-[moves by hand under a new oracle](bugs/a-new-oracle-undid-moves-by-hand.md), and [sizes that a split had guessed](bugs/a-restart-kept-the-sizes-that-a-split-had-guessed.md).
+Before that, new faults were tried on four cores, at commits from `125220b` to `e01bc32`. The 25 runs with a full record had 328,724 commits and over 3,000 faults. The trials found these bugs, of which the first two gave wrong answers:
 
-- **Single files** of a store or a control node were deleted, cut short, zeroed or set back 96 times, manifests and logs among them. The node came back every time.
-- **A full disk loses nothing.** In twelve rounds five stores came back under new ids. Each had logged that every range had all of its replicas without it, which is [what a full store is meant to do](../docs/runbook.md#control-and-stores). Running out of inodes retired nothing.
-- **A failed file system** once made a store retire its data, as older than a peer had seen it. The fault was to blame: a plain program's sync that raced the shutdown of ext4 succeeded and was lost in 20 of 150 tries. The harness now pauses the node first.
-- **A sink's memory** peaked at 149 to 282 MiB for one transaction of 450 MB, about as for one of 200 MB.
-- **Lasting cuts** of one node's network, one way or from some nodes, were passed within 4 s in 14 of 15 kinds. A store that is cut off from every capture node, and from nothing else, kept its leaders, so feeds waited until that ended. That [has been fixed](bugs/a-store-that-no-capture-node-heard-kept-its-leaders.md).
-- **A peer's backup in place of a store's disk** stopped the checkpoint in one of four rounds. The copy made that peer join again, which is a restart while another store is lost, as above.
-- **With a `--max-range-size` of 4 MiB,** emptied ranges did not merge. They must be under a 32nd of it together, and a store reports a size only once it has changed by 256 KiB.
-- **Unexplained:** one of nine ranges that had been moved by hand was elsewhere 30 s later, with no fault. That was in one of 18 runs, at `1c4f103`.
+| Bug | Its case, afterwards |
+|---|---|
+| [OpenSearch kept documents that a restore had lost](bugs/opensearch-kept-documents-that-a-restore-had-lost.md) | Passed |
+| [Two partitions wrote two histories](bugs/two-partitions-wrote-two-histories.md), after a restore or from two clusters, and DuckDB showed half of a transaction | Passed, as did 74 runs of partitions across 20 restores |
+| [A reader called a restore a broken feed](bugs/a-reader-called-a-restore-a-broken-feed.md) | Passed |
+| [A backup of a machine's earlier store](bugs/a-backup-of-an-earlier-store-left-the-present-one-awaited.md) stopped the checkpoint, in three runs | Passed |
+| [A store whose address was borrowed](bugs/a-store-whose-address-was-borrowed-stayed-away.md) stayed away | Passed, in nine rounds |
+| [A sink that waited for its destination](bugs/a-client-that-only-made-calls-missed-new-nodes.md) missed a change of shards | Passed |
+| [A range without a quorum lost its name](bugs/a-dead-range-lost-its-name.md) when control restarted | Open. Once, after only a capture node's restart, heartbeats named nothing either |
 
-**Scans of collected garbage** did not hold the checkpoint. One range had two or three million rows, which were deleted and collected, while other data kept the store from compacting for their sake. Each scan crossed them all, forwards or backwards, and returned nothing.
+These held:
+
+- **A tree of histories.** In four runs the cluster was restored 74 times, to copies of abandoned branches too, while capture nodes ran on or came from any other copy. No lost position was accepted, and none from before its copy was refused above the horizon.
+- **Bad certificates,** expired, foreign, missing, or for another host or role, were given to one node or to all in 17 rounds. The cluster was well within 6 s of getting good ones.
+- **A store with a slow disk** had no leader after 2.7 s. With three slow disks of six, at most two stores were marked.
+- **Lasting cuts** of one node's network were passed in about 4 s or less in all 15 kinds, [that from every capture node](bugs/a-store-that-no-capture-node-heard-kept-its-leaders.md) too.
+- **PostgreSQL's bills** stayed right while the horizon was forced up to the sink's checkpoint 21 times.
+
+One run stopped on the open bug of a lost store: it was wiped before it had joined at a new address. A lone control node that was founded by mistake at a peer's address answered callers that name no cluster, as any other cluster would.
+
+**Scans of collected garbage,** in the trials before `6612ecf`, did not hold the checkpoint. One range had two or three million rows, which were deleted and collected, while other data kept the store from compacting for their sake. Each scan crossed them all, forwards or backwards, and returned nothing.
 All nodes and the client shared the cores, and no write failed. Scans got much quicker as the collection went on, so Pebble must have compacted much of the garbage by itself.
 
 | Cores | When | One scan alone | Scans at once | Oldest checkpoint | Slowest write |
@@ -126,24 +124,36 @@ All nodes and the client shared the cores, and no write failed. Scans got much q
 | 2 | After it | 124 to 227 ms | 16 to 256 | 724 ms | 1,064 ms |
 | 2 | During it | 2 s | 64 | 151 ms | 131 ms |
 
+## Where the harness was wrong
+
+Each of these failed a trial, and the harness was mended before the check. Nobody else has reviewed those changes.
+
+- It stopped a draining store when `status` showed no replica, although a range had no leader to say so. It now waits as `store drain` does.
+- It expected an added table from the moment of the edit, while a stale copy with the old file was still free to go on. It now expects it from that copy's exit.
+- It took a transaction of unknown outcome for aborted if no feed had it, even after a forced horizon. It now accepts the transaction's unique value in a snapshot too, and holds all else to that.
+  One run had reported two keys' rows as wrong, beside two such transactions and just after a forced horizon. **That this was the cause is likely, but not proven,** since the record was not kept. The same seed then passed, with no such transaction in a snapshot.
+- It once tried to put back a copy that it had never made.
+
+The two repairs of the check before were reviewed. A writer that looks a store's address up again judges nothing less, and TiKV's Java client and `client/kv` also went on through 27 swaps. TiKV's Python client had committed nothing in the last 12 s of that run.
+The other repair was weaker than it could be: it skipped positions at or above one reader's checkpoint, and minded only a 409. Now every position that was received before the copy must be accepted, and that passed.
+
 ## The checks before
 
-**At `2440adb`,** 48 of the 50 scenarios passed, with 928,936 commits and no lost commit or wrong answer. The two surges from TiKV's Go client failed, and the other overloads passed at 1.3 to 1.7 s.
-`verify` with nine stores had a checkpoint of 5.7 s, and 37 s in a trial on four cores of a busy machine. That time went in getting 96 MB to the readers of whole feeds.
-Bits were flipped on two stores of one range at once, which was not repeated. In four of five rounds nothing was lost. In the fifth, neither could start, [so each retired its data](../docs/runbook.md#retired-data), and the checkpoint stopped.
+None of these had a lost commit or a wrong answer. In each, the two surges from TiKV's Go client failed.
 
-**At `fc15b43`,** 46 of the 50 scenarios passed, with 721,972 commits and no lost commit or wrong answer. The same two surges failed, and in one a reader inside the collapsed client's process went 15.2 s without a checkpoint,
-probably because it was starved too. A flood on one range held the checkpoint for 2.2 s, and 100 MB of locks on crowded cores for 6.2 s. That check also covered these, which held:
+| At | Scenarios passed | Commits | What else failed |
+|---|---|---|---|
+| `ef37087` | 47 | 841,527 | 100 MB of locks on starved cores, at 3.1 s |
+| `6612ecf` | 44 | 671,903 | The same; a surge and a flood on one range, at 2.7 and 2.8 s; `verify` with nine stores, at 13.8 s; and the loss of a rack, in three of five rounds, because [a split had left a move half done](bugs/a-split-left-a-move-out-of-a-shared-rack-half-done.md) |
+| `2440adb` | 48 | 928,936 | `verify` with nine stores, at 5.7 s, and at 37 s in a trial on four cores of a busy machine |
+| `fc15b43` | 46 | 721,972 | A flood on one range, at 2.2 s, and 100 MB of locks, at 6.2 s. A reader inside a collapsed client's process went 15.2 s without a checkpoint |
+| `a3507d1` | 44 | | Four more overloads, at up to 7.9 s. One outlasted its cause because of [a smaller window for the stores' calls](bugs/clients-took-gigabytes-past-the-door.md), which was undone. Two runs of `verify`, [perhaps through its own proxies](bugs/verifys-own-writer-cut-the-nodes-off.md) |
 
-- A writer with its own certificate made 7,380 calls on others' locks, and tore nothing.
-- Fourteen stores lost racks. An old disk came back from before or amid moves, with a witness paused. Two disks were copied together and put back in turn. Bits were flipped in control's database, though perhaps in no record.
-- Clocks leapt a month, either way. 54 feeds were open across nine restores, with a capture node awake, paused or cut off.
-- PostgreSQL and OpenSearch went through new tables and resends. No document was older than the checkpoint, and 1,888 of Kafka's checkpoints were right.
+Their trials found [two control nodes on each other's directories](bugs/two-control-nodes-on-each-others-directories.md), [a store whose copy had joined](bugs/a-store-whose-copy-had-joined-waited-for-ever.md),
+[moves by hand under a new oracle](bugs/a-new-oracle-undid-moves-by-hand.md), [sizes that a split had guessed](bugs/a-restart-kept-the-sizes-that-a-split-had-guessed.md) and [a range that left its place](bugs/a-range-that-was-placed-by-hand-left-early.md). They also showed this, which was not repeated:
 
-It found that a query can fail with SQLSTATE 42P13 while the columns change, which [the page](../docs/sinks/postgres.md#closing-an-hour) now says.
-
-**At `a3507d1`,** 44 passed, and no record had a lost commit or a wrong answer either. All six failures were overloads, with checkpoints up to 5.2 s old, and 7.9 s for the largest transactions.
-One of them outlasted its cause without TiKV's client, because of [a smaller window for the stores' calls](bugs/clients-took-gigabytes-past-the-door.md), which was undone. Two runs of `verify` failed on starved cores,
-[perhaps through its own proxies](bugs/verifys-own-writer-cut-the-nodes-off.md).
-
-Nothing here covers a commit after `6612ecf`.
+- A sink's memory peaked at 149 to 282 MiB for one transaction of 450 MB.
+- A writer with its own certificate made 7,380 calls on others' locks, and tore nothing. Clocks leapt a month either way, and fourteen stores lost racks.
+- Bits were flipped on two stores of one range at once. In four of five rounds nothing was lost. In the fifth, neither could start, [so each retired its data](../docs/runbook.md#retired-data), and the checkpoint stopped.
+- A peer's backup in place of a store's disk stopped the checkpoint in one of four rounds, as a store that is lost while another restarts does.
+- With a `--max-range-size` of 4 MiB, emptied ranges did not merge. They must be under a 32nd of it together, and a store reports a size only once it has changed by 256 KiB.
