@@ -23,6 +23,8 @@ This is the checkpoint's greatest age in `internal/lab/surge -attack feeds -aim 
 
 **Longer runs still fail.** With `-cores 0-1/2/3-5 -phases 2s=500,18s=500,2s=500`, a reader over gRPC stopped about ten seconds into the attack, and its checkpoint was 8 to 9 s old when that ended.
 A dump of the goroutines showed why. Its feed had used up its window, and its connection was waiting for a turn to be read, behind some 2,000 newcomers.
+We tried letting each message of a feed exempt 64 bytes of its reader's flow control from the turns. The age was still 9.1 and 6.0 s, against 10.1 without that, so it is not the only cause, and we left it out.
+The row "a crowd of consumers" in `internal/lab/surge` is marked as expected to fail.
 
 **Left.** 2,048 readers of all keys ask one core for two million changes a second. That is an overload, and no pace of checkpoints helps it.
 

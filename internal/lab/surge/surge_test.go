@@ -24,7 +24,10 @@ const coresEach = 7
 // lastPhase finds the rate that was offered at the end, and the rate that then committed.
 var lastPhase = regexp.MustCompile(`\[(\d+)/s: \d+/s, last 5 s (\d+)/s, age \d+ ms\] elections`)
 
-const slowCheckpoint = "An overload can hold the checkpoint for over two seconds"
+const (
+	slowCheckpoint   = "An overload can hold the checkpoint for over two seconds"
+	crowdOfConsumers = "Thousands of consumers that keep coming can stop a reader of a capture node with one core"
+)
 
 type overload struct {
 	name, issue string
@@ -55,6 +58,7 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 		{"unary calls", slowCheckpoint, 2, 50, cheap + "unary"},
 		{"calls that are reset", "", 2, 50, cheap + "resets"},
 		{"pings of a capture node", "", 2, 50, cheap + "pings -aim capture"},
+		{"a crowd of consumers", crowdOfConsumers, 2, 50, "-phases 2s=500,18s=500,2s=500 -attack feeds -aim capture -conns 4000"},
 	} {
 		waves = append(waves, []overload{o})
 	}
