@@ -10,3 +10,6 @@ The sink went on and exited with code 0. The destination lacked those records, a
 **Cost.** One more field in that letter, and a request each time that it is set or checked. A letter from an earlier release has none, and is not checked. The sink cannot tell whether the corrections were made again after the restore, so it stops then too.
 
 **Test.** `TestSinkStopsIfARestoreLosesTheCorrectionsThatItCountsOn`, whose second sink has its corrections in the backup, and goes on.
+
+**Suspected, and not reproduced.** The letter's history comes from a feed that has read nothing, so it has no sum to check against the stores. By our reading, a copy of a running cluster
+that was taken within about a second of the corrections would then pass for one that holds them. A snapshot's history would have such a sum.

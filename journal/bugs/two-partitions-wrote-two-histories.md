@@ -42,3 +42,6 @@ The test is `TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction`. Withou
 That costs one more read of the siblings' progress at each connection, and two reads in place of one for as long as a sibling has not committed in this timeline.
 After a restart of the cluster, each partition may connect again once for each sibling, and show that error in `status`. Each needs the rights to the transactional ids of all.
 A partition that is given another cluster makes the others connect again each time that it is started, before it exits with 4.
+
+**A broker that is killed during the fence.** In 2 of 11 such trials both Kafka partitions exited with 4, where in the others the lost transaction was aborted and both went on. By our reading the broker had forgotten the abort, and the transaction
+was then committed as a hanging one. We did not inspect those topics. The destination must be loaded anew, as after any commit that a restore has lost.
