@@ -11,3 +11,4 @@ At first no timestamp counted as proof. A review showed that old disks whose clo
 **Test.** `TestATimestampFromOldDisksDoesNotCondemnTheLatest`.
 
 **Cost.** A setback that only a timestamp near the clocks shows now begins a new timeline, and does not stop control. It did that before too, if the oracle had claimed its place before the node came.
+Near means within 15 s. For that long at most, such disks may hand clients timestamps below one that a waiting node has heard.
