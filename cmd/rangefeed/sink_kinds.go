@@ -81,7 +81,7 @@ func newSinkParquet() *cobra.Command {
 		Use:   "parquet",
 		Short: "Load typed Parquet files by table and hour, in a directory or on S3",
 		Long: `Write every change to Parquet files, exactly once. A file appears under tables/
-once a manifest lists it.
+only once it is committed, and a manifest under manifests/ only after its files.
 For S3, credentials come from where the AWS tools find them.`,
 		Example: `  rangefeed sink parquet --name warehouse --to ./warehouse --tables tables.yaml
   rangefeed sink parquet --name warehouse --to s3://lake/rangefeed --interval 5m`,
