@@ -23,7 +23,7 @@ either, nor does a long outage, after which an operator may well want to give it
 
 | `slow-store` | Lag p99, ms | Lag is back to normal after |
 |---|---|---|
-| Control's judge alone (`9fdabba`) | 2,633 | 7 s |
+| Control's judge alone, in a build that was not kept | 2,633 | 7 s |
 | The store hands over | 2,081, and the median 1,235 | never |
 | … and sits out elections | 1,452 | never |
 | … and nobody gives it a lead | **564** | 1 s |

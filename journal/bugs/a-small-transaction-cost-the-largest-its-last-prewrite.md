@@ -6,4 +6,6 @@
 
 **Fix.** The large transactions together may go as far into the reserve as one writer may: 512 keys and 512 KiB. A store's greatest total is as it was.
 
+**Cost.** Beside three such transactions, small ones have one writer's share less of the reserve.
+
 **Test.** `TestASmallTransactionDoesNotCostOneOfTheLargestItsLastPrewrite`.

@@ -6,4 +6,6 @@
 
 **Fix.** They take one of their caller's eight slots. An audit gives it up, with its cursor, while the checkpoint of its keys is stuck, and goes on from where it was.
 
+**Cost.** A caller's audits of shards beyond eight wait their turn, together with its snapshots.
+
 **Test.** `TestAuditsOfAShardTakeTheirCallersSlotsButNotWhileARangeIsStuck`.

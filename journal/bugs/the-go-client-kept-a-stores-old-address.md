@@ -9,6 +9,6 @@ dead address, and asks again only on a timer of 15 s. Meanwhile the store can be
 
 **Cost.** A client makes one call a second to control, in place of one for each store every 15 s. The timer is global, so it also binds a stock client that is opened later in the same process.
 
-**Left.** A client that is opened without `client/kv` waits as before, unless it lowers `StoresRefreshInterval`.
+**Left.** A client that is opened without `client/kv` waits as before, unless it lowers `StoresRefreshInterval`. The timer is that client's own, and the wait ends by itself with nothing lost, so it is no known issue of ours.
 
 **Test.** `TestAStoresNewAddressIsFoundSoonAndWithFewCalls`, in simulated time.

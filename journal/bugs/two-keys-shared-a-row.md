@@ -8,6 +8,8 @@ And a tables file that named both `loads` and `public.loads` had the keys of bot
 
 **Fix.** Whenever it connects, the sink refuses a nondeterministic collation on `key` or on a unique index that begins with it, and two names that the search path leads to one table.
 
+**Cost.** Each connection looks for both in PostgreSQL's catalog, and a table with such a collation can no longer be used.
+
 **Limits.** A collation that is changed under a running sink is noticed when that next connects.
 
 **Test.** `TestCollationThatConfusesKeysIsRefused` and `TestTwoNamesOfOneTableAreRefused`.
