@@ -68,8 +68,23 @@ func (c *Client) Audit(ctx context.Context, from, until Timestamp, keys Keys) (S
 // and creates it if it is new. The history above ts is kept for it, up to
 // control's --max-hold. An Ack below an earlier one changes nothing.
 func (c *Client) Ack(ctx context.Context, name string, ts Timestamp) error {
-	_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts)})
-	return err
+	return counted(func(deletions uint64) error {
+		_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts), Deletions: &deletions})
+		return err
+	})
+}
+
+// counted asks until it has named the consumer's count of deletions. A request that got no answer is
+// then harmless after the next deletion. No count is kept between calls, since a restore can lower it.
+func counted(ask func(deletions uint64) error) error {
+	for deletions := uint64(0); ; {
+		err := ask(deletions)
+		told, differs := errors.AsType[*deletionsError](err)
+		if !differs {
+			return err
+		}
+		deletions = told.count
+	}
 }
 
 // Consumers lists the named consumers, by name.
@@ -91,14 +106,21 @@ func (c *Client) Consumer(ctx context.Context, name string) (Consumer, error) {
 // DeleteConsumer forgets the named consumer and releases its hold. It returns
 // ErrNoConsumer if there is none.
 //
-// It waits for a node that serves, and then asks only once, because a request
-// that got no answer could later remove a consumer that has been made again.
-// If that node fails, it returns ErrUnavailable, and the deletion may yet happen.
+// It waits for a node that serves. If that node then fails, it returns
+// ErrUnavailable, and the deletion may yet happen. Call it again: once it has
+// returned nil or ErrNoConsumer, no earlier call can take effect.
 func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
 	if _, err := c.Now(ctx); err != nil {
 		return err
 	}
-	_, err := callNode(ctx, c, c.addresses()[0], pb.FeedClient.DeleteConsumer, &pb.FeedConsumerName{Name: name})
+	address := c.addresses()[0]
+	err := counted(func(deletions uint64) error {
+		_, err := callNode(ctx, c, address, pb.FeedClient.DeleteConsumer, &pb.FeedConsumerName{Name: name, Deletions: &deletions})
+		if deletions > 0 && errors.Is(err, ErrNoConsumer) {
+			return nil // It existed when the count was told, and that very request may have removed it.
+		}
+		return err
+	})
 	if _, unknown := errors.AsType[*nodeError](err); unknown {
 		return fmt.Errorf("%w: the deletion of %q may have happened, or may still happen: %s", cmp.Or(ctx.Err(), ErrUnavailable), name, err.Error())
 	}

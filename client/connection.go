@@ -57,7 +57,14 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 		if !whole {
 			req.Shard = pb.NewFeedPartition(node.shard)
 		}
-		s, err := conn.openStream(node.address, req)
+		var s *stream
+		err := counted(func(deletions uint64) (err error) {
+			if req.GetConsumer() != "" {
+				req.Deletions = &deletions
+			}
+			s, err = conn.openStream(node.address, req)
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -86,6 +86,11 @@ type nodeError struct {
 func (e *nodeError) Error() string { return e.address + ": " + e.err.Error() }
 func (e *nodeError) Unwrap() error { return e.err }
 
+// A deletionsError refuses a request that names another count of deletions than its consumer has.
+type deletionsError struct{ count uint64 }
+
+func (e *deletionsError) Error() string { return fmt.Sprintf("the count of deletions is %d", e.count) }
+
 // classify turns the error of a call to address into one of this package's.
 func classify(address string, err error) error {
 	s := status.Convert(err)
@@ -98,6 +103,8 @@ func classify(address string, err error) error {
 	switch refusal.GetCode() {
 	case httpapi.CodeHistoryDiverged:
 		return &HistoryDivergedError{Message: s.Message()}
+	case httpapi.CodeDeletionsDiffer:
+		return &deletionsError{refusal.GetDeletions()}
 	case pb.FeedOtherCluster:
 		return &nodeError{address, errOtherCluster}
 	}

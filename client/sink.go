@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -73,6 +75,10 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	if !r.DeadLetterAt.IsZero() {
 		report.DeadLetterAgeMs = new(time.Since(r.DeadLetterAt).Milliseconds())
 	}
-	_, err := call(ctx, c, pb.FeedClient.ReportSink, report)
-	return err
+	return counted(func(deletions uint64) error {
+		req := proto.CloneOf(report)
+		req.Deletions = &deletions
+		_, err := call(ctx, c, pb.FeedClient.ReportSink, req)
+		return err
+	})
 }

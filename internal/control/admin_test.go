@@ -410,7 +410,7 @@ func TestTheHorizonObeysRetentionHoldsAndTheResolvedTimestamp(t *testing.T) {
 	f := start(t, 3, 3, control.Config{})
 	ctx, link := bounded(t), f.stores[0].Link
 	held := must(link.Timestamp(ctx))(t)
-	must(link.Ack(ctx, "billing", held))(t)
+	must(link.Ack(ctx, "billing", held, nil))(t)
 	now := must(link.Timestamp(ctx))(t)
 	conflict(t, second(f.admin.GC(ctx, held)), "within the retention")
 	conflict(t, second(f.admin.GC(ctx, now)), `consumer "billing"`)
@@ -428,10 +428,10 @@ func TestTheHorizonObeysRetentionHoldsAndTheResolvedTimestamp(t *testing.T) {
 			t.Errorf("asking for a lower horizon gave %s", got)
 		}
 	}
-	if _, ok := errors.AsType[*timestamp.TooOldError](second(link.Ack(ctx, "late", now))); !ok {
+	if _, ok := errors.AsType[*timestamp.TooOldError](second(link.Ack(ctx, "late", now, nil))); !ok {
 		t.Error("a hold was placed below the horizon")
 	}
-	if _, ok := errors.AsType[*uplink.RefusedError](second(link.Ack(ctx, "early", now.Add(time.Hour)))); !ok {
+	if _, ok := errors.AsType[*uplink.RefusedError](second(link.Ack(ctx, "early", now.Add(time.Hour), nil))); !ok {
 		t.Error("a hold was placed ahead of the oracle")
 	}
 	f.world.SetLaggard(&pb.Laggard{Start: []byte("a"), End: []byte("b"), Cause: pb.Cause_CAUSE_LOCK})
@@ -455,13 +455,13 @@ func TestAHoldRacingTheHorizonIsEitherRefusedOrObeyed(t *testing.T) {
 		admin := f.Nodes[round%3].Admin()
 		wg.Go(func() { _, _ = admin.GC(ctx, to) })
 		time.Sleep(time.Duration(round) * 100 * time.Microsecond)
-		_, err := link.Ack(ctx, "racer", held)
+		_, err := link.Ack(ctx, "racer", held, nil)
 		wg.Wait()
 		if horizon := must(link.Horizon(ctx))(t); (err == nil) != (horizon <= held) {
 			t.Fatalf("a hold at %s got %v, and the horizon is %s", held, err, horizon)
 		}
 		if err == nil {
-			check(t, link.DeleteConsumer(ctx, "racer"))
+			check(t, link.DeleteConsumer(ctx, "racer", nil))
 		}
 	}
 }

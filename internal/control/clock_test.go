@@ -65,7 +65,7 @@ func TestALeapOfEveryClockIsNotFollowedUntilItIsConfirmedAndAgesNothing(t *testi
 			f := start(t, nodes, 3, control.Config{Clock: wall.now})
 			ctx, link := bounded(t), f.stores[0].Link
 			held := must(link.Timestamp(ctx))(t)
-			must(link.Ack(ctx, "billing", held))(t)
+			must(link.Ack(ctx, "billing", held, nil))(t)
 			wall.set(week)
 			f.await(func(s *client.ClusterStatus) error {
 				if offset := time.Duration(s.ClockOffsetSeconds) * time.Second; (offset - week).Abs() > time.Minute {
@@ -100,7 +100,7 @@ func TestAfterALongOutageControlWaitsUntilItsClocksAreCorrectedOrConfirmed(t *te
 			var wall wallClock
 			f := start(t, nodes, 3, control.Config{Clock: wall.now, GCTTL: 10 * time.Minute, MaxHold: 20 * time.Minute})
 			ctx, link := bounded(t), f.stores[0].Link
-			must(link.Ack(ctx, "billing", must(link.Timestamp(ctx))(t)))(t)
+			must(link.Ack(ctx, "billing", must(link.Timestamp(ctx))(t), nil))(t)
 
 			f.restartControl(func() { wall.set(52 * week) })
 			refuses(t, f.Nodes[0], "rangefeed clock confirm")
@@ -140,7 +140,7 @@ func TestHistoryAgesAgainAfterALeap(t *testing.T) {
 	var wall wallClock
 	f := start(t, 1, 3, control.Config{Clock: wall.now, GCTTL: 2 * time.Second, MaxHold: 3 * time.Second})
 	ctx, link := bounded(t), f.stores[0].Link
-	must(link.Ack(ctx, "gone", must(link.Timestamp(ctx))(t)))(t)
+	must(link.Ack(ctx, "gone", must(link.Timestamp(ctx))(t), nil))(t)
 	wall.set(week)
 	check(t, f.admin.ConfirmClock(ctx, wall.now()))
 	leapt := timestamp.At(wall.now())

@@ -58,7 +58,7 @@ func TestAControlNodeThatHasLostAPeersNameRejoins(t *testing.T) {
 	t.Cleanup(background.Wait)
 	forgotten.Stop()
 	for range 300 { // Enough for a snapshot, so that the log no longer has the name either.
-		must(link.Ack(bounded(t), "billing", must(link.Timestamp(bounded(t)))(t)))(t)
+		must(link.Ack(bounded(t), "billing", must(link.Timestamp(bounded(t)))(t), nil))(t)
 	}
 	n.Stop()
 	sound.Stop()

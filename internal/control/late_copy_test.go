@@ -54,12 +54,12 @@ func TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer(t *testing.T
 
 	early, late := must(link.Timestamp(ctx))(t), must(link.Timestamp(ctx))(t)
 	for range 2 {
-		must(link.StartConsumer(ctx, "billing", early))(t)
-		must(link.Ack(ctx, "billing", late))(t)
+		must(link.StartConsumer(ctx, "billing", early, nil))(t)
+		must(link.Ack(ctx, "billing", late, nil))(t)
 		staysAt(late)
-		check(t, link.DeleteConsumer(ctx, "billing"))
+		check(t, link.DeleteConsumer(ctx, "billing", nil))
 		staysAt(0)
 	}
-	must(link.Ack(ctx, "billing", early))(t)
+	must(link.Ack(ctx, "billing", early, nil))(t)
 	staysAt(early)
 }

@@ -62,7 +62,7 @@ func TestOneOldControlDiskAmidRandomRestartsLosesNothing(t *testing.T) {
 				}
 				last = ts
 				name := fmt.Sprintf("hold-%d-%d", round, i)
-				if _, err := link.Ack(writing, name, ts); err == nil {
+				if _, err := link.Ack(writing, name, ts, nil); err == nil {
 					acked = append(acked, name)
 				}
 				time.Sleep(30 * time.Millisecond)
@@ -125,7 +125,7 @@ func TestOneOldControlDiskAmidRandomRestartsLosesNothing(t *testing.T) {
 		var holds []string
 		for _, h := range status.Consumers {
 			holds = append(holds, h.Name)
-			check(t, link.DeleteConsumer(bounded(t), h.Name))
+			check(t, link.DeleteConsumer(bounded(t), h.Name, nil))
 		}
 		for _, name := range acked {
 			if !slices.Contains(holds, name) {

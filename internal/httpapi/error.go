@@ -21,6 +21,7 @@ const (
 	CodeBadRequest      = "bad_request"
 	CodeResumeTooOld    = "resume_too_old"
 	CodeHistoryDiverged = "history_diverged"
+	CodeDeletionsDiffer = "deletions_differ"
 	CodeUnavailable     = "unavailable"
 )
 
@@ -41,10 +42,11 @@ func Abridge(message string) string {
 
 // An Error is a refusal: a code for programs and a message for people.
 type Error struct {
-	Status  int           `json:"-"`
-	Code    string        `json:"code"`
-	Message string        `json:"message"`
-	Horizon *timestamp.TS `json:"horizon,omitempty"` // With CodeResumeTooOld only.
+	Status    int           `json:"-"`
+	Code      string        `json:"code"`
+	Message   string        `json:"message"`
+	Horizon   *timestamp.TS `json:"horizon,omitempty"`   // With CodeResumeTooOld only.
+	Deletions *uint64       `json:"deletions,omitempty"` // With CodeDeletionsDiffer only.
 }
 
 type errorBody struct {

@@ -22,10 +22,23 @@ Now the Go and Python clients ask for the time, to find a node that serves, and 
 It costs one more call, and a deletion fails if its node or control does so just then. The tests are `TestADeletionThatMayStillArriveIsNotCalledASuccess` and Python's `test_deletion.py`.
 The same rule would not do for acknowledgements and reports, since every consumer and sink would then fail with its capture node.
 
-**Still open.** A client that gives up on one capture node and repeats an acknowledgement at another has made two requests, and the first may still take effect.
-That node cannot tell how long the request was on its way, so the count would have to come from the client, in every API. We have not made that change.
-A sink's report is not counted either, so a late one can show a deleted sink in `status`, and keep its name taken, until it is deleted again.
-Reports are in another record than the counts, and no write covers both.
+**So the count now comes from the client.** A client that gives up on one capture node and repeats a request at another has made two, and the first could still take effect:
+an acknowledgement, the start of a feed with a new name, a sink's report, or a deletion of unknown outcome that the user had repeated. The node cannot tell how long a request was on its way.
+Each of the four now has an optional field for the count. If it is wrong, the node refuses with the right one, and only a client that still waits asks again. The clients begin
+every call with 0 and remember nothing, so they carry no count across a restore or to another cluster.
+
+- A counted deletion of a name that does not exist still raises the count. Otherwise its first copy could remove the consumer that was made after "no such consumer".
+- A deletion that is refused for its count may have succeeded through another copy between capture and control. So only a name that exists is refused that way, and the clients take a later "no such consumer" for success.
+- The clients still do not repeat a deletion, because "no such consumer" would then not say whether there had been one. It is now safe for the user to.
+- Reports are in another record than the counts, and no write covers both. A report is compared with the count after its own record has been read, and every deletion changes that record after it has raised the count.
+  So a report that misses a deletion either fails to be written, and is compared again, or is removed by it. A report keeps its count, so the second half of a slow deletion leaves a later report alone.
+
+**What that costs.** Once a name has been deleted, each of these requests of its family takes a second round trip from the client, and no longer only from the capture node. Reports did not take one before.
+A counted deletion writes both records, even if there was nothing to delete.
+
+**What is left.** A request without the field behaves as before, since nothing tells its late copy from a new request. [The API's page](../../docs/api.md#requests-that-arrive-late) says so.
+A restore sets the counts back with the consumers, so a request that stays on its way through a whole restore may find its count again.
 
 **Tests.** `TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer`, `TestOneFamilysDeletionsMoveNoOthersCount` and `TestCountsOfDeletionsNeverFallAndAreBounded`.
-`TestARequestThatWasRepeatedElsewhereHasNoLateEffect` is marked as expected to fail.
+For the clients: `TestARequestThatWasRepeatedElsewhereHasNoLateEffect`, `TestADeletionOfUnknownOutcomeHasNoEffectOnceItHasBeenRepeated`, `TestNoCopyOfAClientsRequestUndoesADeletionOrWhatFollowed`,
+`TestARequestOverHTTPMayNameTheCountOfDeletions`, `TestADeletionLeavesAReportThatCameAfterIt` and Python's `test_counts.py`. No test stalls a report's write between the two records; that part rests on the argument above.

@@ -177,7 +177,9 @@ type FeedRequest struct {
 	Shard *FeedPartition `protobuf:"bytes,11,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The history that came with from. The request is refused with
 	// history_diverged unless this cluster holds everything up to that position.
-	History       string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
+	History string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
+	// As in FeedAckRequest. It matters only if the request would create the consumer or move it back.
+	Deletions     *uint64 `protobuf:"varint,21,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *FeedRequest) GetHistory() string {
 		return x.History
 	}
 	return ""
+}
+
+func (x *FeedRequest) GetDeletions() uint64 {
+	if x != nil && x.Deletions != nil {
+		return *x.Deletions
+	}
+	return 0
 }
 
 // A FeedBatch's parts are in the order of its fields.
@@ -731,7 +740,9 @@ type FeedRefusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// With resume_too_old.
-	Horizon       uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// With deletions_differ.
+	Deletions     uint64 `protobuf:"varint,3,opt,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +787,13 @@ func (x *FeedRefusal) GetCode() string {
 func (x *FeedRefusal) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
+	}
+	return 0
+}
+
+func (x *FeedRefusal) GetDeletions() uint64 {
+	if x != nil {
+		return x.Deletions
 	}
 	return 0
 }
@@ -1093,9 +1111,13 @@ func (x *FeedAuditRequest) GetKept() bool {
 }
 
 type FeedAckRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Ts            uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Ts    uint64                 `protobuf:"varint,2,opt,name=ts,proto3" json:"ts,omitempty"`
+	// With this, the call has no effect unless it is the name's count of deletions.
+	// Begin with 0, and ask again with the count that a refusal gives. A copy that
+	// arrives late can then undo no deletion, nor anything that followed one.
+	Deletions     *uint64 `protobuf:"varint,3,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,9 +1166,18 @@ func (x *FeedAckRequest) GetTs() uint64 {
 	return 0
 }
 
+func (x *FeedAckRequest) GetDeletions() uint64 {
+	if x != nil && x.Deletions != nil {
+		return *x.Deletions
+	}
+	return 0
+}
+
 type FeedConsumerName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// For DeleteConsumer, as in FeedAckRequest. Only a name that exists is refused for its count.
+	Deletions     *uint64 `protobuf:"varint,2,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1217,13 @@ func (x *FeedConsumerName) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *FeedConsumerName) GetDeletions() uint64 {
+	if x != nil && x.Deletions != nil {
+		return *x.Deletions
+	}
+	return 0
 }
 
 type FeedConsumer struct {
@@ -1389,7 +1427,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xa0\x03\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xd1\x03\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
@@ -1403,9 +1441,12 @@ const file_feed_proto_rawDesc = "" +
 	"\bconsumer\x18\n" +
 	" \x01(\tR\bconsumer\x121\n" +
 	"\x05shard\x18\v \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x18\n" +
-	"\ahistory\x18\x14 \x01(\tR\ahistoryB\a\n" +
+	"\ahistory\x18\x14 \x01(\tR\ahistory\x12!\n" +
+	"\tdeletions\x18\x15 \x01(\x04H\x02R\tdeletions\x88\x01\x01B\a\n" +
 	"\x05_fromB\b\n" +
-	"\x06_until\"\xf3\x02\n" +
+	"\x06_untilB\f\n" +
+	"\n" +
+	"_deletions\"\xf3\x02\n" +
 	"\tFeedBatch\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x126\n" +
@@ -1440,10 +1481,11 @@ const file_feed_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03txn\x18\x04 \x01(\x04R\x03txn\";\n" +
+	"\x03txn\x18\x04 \x01(\x04R\x03txn\"Y\n" +
 	"\vFeedRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\"\x83\x01\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x1c\n" +
+	"\tdeletions\x18\x03 \x01(\x04R\tdeletions\"\x83\x01\n" +
 	"\x13FeedDescribeRequest\x12*\n" +
 	"\x04keys\x18\x01 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\x12\x1f\n" +
 	"\vawait_peers\x18\x02 \x01(\bR\n" +
@@ -1468,12 +1510,18 @@ const file_feed_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12*\n" +
 	"\x04keys\x18\x03 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\x121\n" +
 	"\x05shard\x18\x04 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"4\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"e\n" +
 	"\x0eFeedAckRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"&\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12!\n" +
+	"\tdeletions\x18\x03 \x01(\x04H\x00R\tdeletions\x88\x01\x01B\f\n" +
+	"\n" +
+	"_deletions\"W\n" +
 	"\x10FeedConsumerName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"k\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\tdeletions\x18\x02 \x01(\x04H\x00R\tdeletions\x88\x01\x01B\f\n" +
+	"\n" +
+	"_deletions\"k\n" +
 	"\fFeedConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x15\n" +
@@ -1581,6 +1629,8 @@ func file_feed_proto_init() {
 	file_sink_proto_init()
 	file_feed_proto_msgTypes[2].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[3].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[15].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -53,7 +53,9 @@ type SinkReport struct {
 	// While one destination's sink has a name, reports for another are refused
 	// with the code "name_taken". A report with a destination and no process
 	// only asks whether the name is free, and is not kept.
-	Destination   string `protobuf:"bytes,12,opt,name=destination,proto3" json:"destination,omitempty"`
+	Destination string `protobuf:"bytes,12,opt,name=destination,proto3" json:"destination,omitempty"`
+	// As in FeedAckRequest. Control takes its absence for 0.
+	Deletions     *uint64 `protobuf:"varint,13,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *SinkReport) GetDestination() string {
 	return ""
 }
 
+func (x *SinkReport) GetDeletions() uint64 {
+	if x != nil && x.Deletions != nil {
+		return *x.Deletions
+	}
+	return 0
+}
+
 type SinkConsumer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -226,7 +235,9 @@ func (x *SinkConsumer) GetIntervalMs() int64 {
 }
 
 type SinkReportResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From control only, as in AckHoldResponse. A capture node refuses the call instead.
+	Deletions     uint64 `protobuf:"varint,1,opt,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,12 +272,19 @@ func (*SinkReportResponse) Descriptor() ([]byte, []int) {
 	return file_sink_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *SinkReportResponse) GetDeletions() uint64 {
+	if x != nil {
+		return x.Deletions
+	}
+	return 0
+}
+
 var File_sink_proto protoreflect.FileDescriptor
 
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xaa\x03\n" +
+	"sink.proto\x12\frangefeed.v1\"\xdb\x03\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -282,14 +300,18 @@ const file_sink_proto_rawDesc = "" +
 	"\x12dead_letter_age_ms\x18\n" +
 	" \x01(\x03H\x00R\x0fdeadLetterAgeMs\x88\x01\x01\x12&\n" +
 	"\fdead_letters\x18\v \x01(\x04H\x01R\vdeadLetters\x88\x01\x01\x12 \n" +
-	"\vdestination\x18\f \x01(\tR\vdestinationB\x15\n" +
+	"\vdestination\x18\f \x01(\tR\vdestination\x12!\n" +
+	"\tdeletions\x18\r \x01(\x04H\x02R\tdeletions\x88\x01\x01B\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
-	"\r_dead_letters\"C\n" +
+	"\r_dead_lettersB\f\n" +
+	"\n" +
+	"_deletions\"C\n" +
 	"\fSinkConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\x03R\n" +
-	"intervalMs\"\x14\n" +
-	"\x12SinkReportResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"intervalMs\"2\n" +
+	"\x12SinkReportResponse\x12\x1c\n" +
+	"\tdeletions\x18\x01 \x01(\x04R\tdeletionsB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_sink_proto_rawDescOnce sync.Once

@@ -18,6 +18,7 @@ import h11
 from . import calls
 from .calls import Call, Key, Query, T, Timestamp
 from .core import READ_BYTES, BaseClient, BaseFeed
+from .errors import DeletionsDiffer, Refused
 from .events import Change, Checkpoint, Consumer, Event, Sum, Transaction
 from .nodes import TRANSIENT, Nodes, Tries, failure
 
@@ -59,7 +60,7 @@ class Client(BaseClient["Feed"]):
         return await _call(self._nodes, calls.consumers())
 
     async def delete_consumer(self, name: str) -> None:
-        """Asks only once. After Unavailable, the deletion may have happened, or may still happen."""
+        """After Unavailable, the deletion may still happen. Call again until it returns or raises not_found, and then it cannot."""
         await _call(self._nodes, calls.now())  # This finds a node that serves.
         await _call(self._nodes, calls.delete_consumer(name))
 
@@ -166,6 +167,8 @@ class Feed(BaseFeed):
             await asyncio.sleep(self._tries.pause)
             self._connection = _Connection(self._tries)
             self._accepted(await _within(self._tries.silence, self._connection.request("GET", self._path())))
+        except DeletionsDiffer as error:
+            self._recount(error.deletions)
         except TRANSIENT as error:
             self._hang_up(error)
 
@@ -239,6 +242,11 @@ async def _call(nodes: Nodes, call: Call[T]) -> T:
         try:
             reply = _fetch(tries, call.method, call.path, call.body)
             return call.result(await (_while_alive(tries, reply) if call.lengthy else _within(tries.silence, reply)))
+        except Refused as error:
+            if (again := call.refused(error)) is None:
+                return call.decode(None)
+            call = again
+            tries.served()
         except TRANSIENT as error:
             call.failed(error)
             tries.failed(error)

@@ -9,7 +9,7 @@ from datetime import datetime, timezone
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote, urlencode
 
-from .errors import Unavailable
+from .errors import DeletionsDiffer, Refused, Unavailable
 from .events import Consumer, Sum, decode_consumer
 
 Timestamp = int | datetime
@@ -31,7 +31,19 @@ class Call(Generic[T]):
     lengthy: bool = False
     """The reply may take any time, so it is awaited for as long as the node answers HEALTH."""
     once: bool = False
-    """A copy that arrived late would do harm, so a try that fails is not repeated."""
+    """A second try could not tell what the first had done, so a try that fails is not repeated."""
+    recount: "Callable[[int], Call[T]] | None" = None
+    """Gives the call with another count of its consumer's deletions. The count makes a late copy harmless."""
+    existed: bool = False
+    """The consumer was there when its count was told, and that very request may have deleted it."""
+
+    def refused(self, error: Refused) -> "Call[T] | None":
+        """Returns the call to make instead, or None if all is done. Otherwise it raises the error."""
+        if isinstance(error, DeletionsDiffer) and self.recount is not None:
+            return self.recount(error.deletions)
+        if self.existed and error.code == "not_found":
+            return None
+        raise error
 
     def failed(self, error: Exception) -> None:
         """Raises Unavailable unless the call may be repeated."""
@@ -57,10 +69,10 @@ def audit(from_ts: Timestamp, until: Timestamp, keys: Query) -> Call[Sum]:
     return Call("GET", with_query("/v1/audit", query), lambda reply: Sum(reply["count"], int(reply["digest"], 16)), lengthy=True)
 
 
-def ack(name: str, ts: Timestamp, history: str = "") -> Call[Consumer]:
+def ack(name: str, ts: Timestamp, history: str = "", deletions: int = 0) -> Call[Consumer]:
     """With a history, any other cluster than the one that it is from refuses the call."""
-    body = {"ts": timestamp(ts)} | ({"history": history} if history else {})
-    return Call("POST", _consumer_path(name) + "/ack", decode_consumer, json.dumps(body).encode())
+    body = {"ts": timestamp(ts), "deletions": deletions} | ({"history": history} if history else {})
+    return Call("POST", _consumer_path(name) + "/ack", decode_consumer, json.dumps(body).encode(), recount=lambda n: ack(name, ts, history, n))
 
 
 def consumer(name: str) -> Call[Consumer]:
@@ -71,8 +83,9 @@ def consumers() -> Call[list[Consumer]]:
     return Call("GET", "/v1/consumers", lambda reply: [decode_consumer(c) for c in reply["consumers"]])
 
 
-def delete_consumer(name: str) -> Call[None]:
-    return Call("DELETE", _consumer_path(name), lambda _: None, once=True)
+def delete_consumer(name: str, deletions: int = 0) -> Call[None]:
+    path = with_query(_consumer_path(name), {"deletions": str(deletions)})
+    return Call("DELETE", path, lambda _: None, once=True, recount=lambda n: delete_consumer(name, n), existed=deletions > 0)
 
 
 def keys(prefix: Key | Sequence[Key] | None, start: Key | None, end: Key | None, partition: tuple[int, int] | None) -> Query:

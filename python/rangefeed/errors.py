@@ -33,6 +33,14 @@ class HistoryDiverged(Refused):
         super().__init__("history_diverged", message)
 
 
+class DeletionsDiffer(Refused):
+    """The request must name this count of its consumer's deletions. The clients ask again by themselves."""
+
+    def __init__(self, message: str, deletions: int) -> None:
+        super().__init__("deletions_differ", message)
+        self.deletions = deletions
+
+
 class BrokenFeed(Error):
     """What arrived breaks a promise. Nothing since the last checkpoint can be trusted."""
 
@@ -47,4 +55,6 @@ def refusal(error: dict[str, Any]) -> Refused:
         return ResumeTooOld(error["message"], int(error["horizon"]))
     if error["code"] == "history_diverged":
         return HistoryDiverged(error["message"])
+    if error["code"] == "deletions_differ":
+        return DeletionsDiffer(error["message"], int(error["deletions"]))
     return Refused(error["code"], error["message"])

@@ -157,7 +157,7 @@ class FeedTest(unittest.TestCase):
         feed = self.serve([B, checkpoint(13, B), END], [consumer]).read(consumer="c")
         for _ in feed.checkpoints():
             feed.ack()
-        self.assertEqual(self.bodies, [{"ts": "13", "history": "h13"}])
+        self.assertEqual(self.bodies, [{"ts": "13", "history": "h13", "deletions": 0}])
 
     def test_transactions_are_whole_and_ahead_of_the_checkpoint(self) -> None:
         feed = self.serve([A, B], [A, B, C, checkpoint(14, A, B, C), END]).read()

@@ -47,7 +47,7 @@ func (s *Server) askAbout(ctx context.Context, name string, ask func(context.Con
 	})
 }
 
-func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS) (c *pb.FeedConsumer, err error) {
+func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS, deletions *uint64) (c *pb.FeedConsumer, err error) {
 	err = s.askAbout(ctx, name, func(ctx context.Context) error {
 		now, err := s.nowAtLeast(ctx, ts)
 		if err != nil {
@@ -56,7 +56,7 @@ func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS) (c *pb.F
 		if ts > now {
 			return httpapi.BadRequest("ts (%s) is ahead of the oracle (%s)", ts, now)
 		}
-		hold, err := s.cfg.Control.Ack(ctx, name, ts)
+		hold, err := s.cfg.Control.Ack(ctx, name, ts, deletions)
 		c = describeConsumer(hold, now)
 		return err
 	})
@@ -76,8 +76,8 @@ func (s *Server) consumer(ctx context.Context, name string) (c *pb.FeedConsumer,
 	return c, err
 }
 
-func (s *Server) deleteConsumer(ctx context.Context, name string) error {
-	return s.askAbout(ctx, name, func(ctx context.Context) error { return s.cfg.Control.DeleteConsumer(ctx, name) })
+func (s *Server) deleteConsumer(ctx context.Context, name string, deletions *uint64) error {
+	return s.askAbout(ctx, name, func(ctx context.Context) error { return s.cfg.Control.DeleteConsumer(ctx, name, deletions) })
 }
 
 // reportSink checks every consumer that the report names, because a long

@@ -36,6 +36,7 @@ func refusal(err error) error {
 		api      *httpapi.Error
 		old      *timestamp.TooOldError
 		control  *uplink.RefusedError
+		deleted  *uplink.DeletionsError
 		promises *client.BrokenFeedError
 		lost     *timeline.DivergedError
 		unsure   *timeline.UncheckedError
@@ -58,6 +59,10 @@ func refusal(err error) error {
 		return httpapi.BadRequest("%s", control.Message)
 	case errors.As(err, &control) && control.Code == codes.ResourceExhausted:
 		return httpapi.Conflict("%s", control.Message)
+	case errors.As(err, &deleted):
+		e := httpapi.Errorf(http.StatusConflict, httpapi.CodeDeletionsDiffer, "%v", deleted)
+		e.Deletions = &deleted.Count
+		return e
 	case errors.As(err, &promises):
 		return httpapi.Errorf(http.StatusInternalServerError, codeBrokenFeed, "%v", err)
 	}
@@ -99,6 +104,9 @@ func grpcError(err error) error {
 	detail := &pb.FeedRefusal{Code: e.Code}
 	if e.Horizon != nil {
 		detail.Horizon = uint64(*e.Horizon)
+	}
+	if e.Deletions != nil {
+		detail.Deletions = *e.Deletions
 	}
 	s, err := status.New(code, e.Message).WithDetails(detail)
 	if err != nil {

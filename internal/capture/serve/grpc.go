@@ -63,6 +63,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 		snapshotAfter: m.GetSnapshotAfter(),
 		snapshotOnly:  m.GetSnapshotOnly(),
 		consumer:      m.GetConsumer(),
+		deletions:     m.Deletions,
 		shard:         m.GetShard().Decode(),
 		remote:        remoteOf(stream.Context()),
 	}
@@ -237,7 +238,7 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 }
 
 func (s service) Ack(ctx context.Context, m *pb.FeedAckRequest) (*pb.FeedConsumer, error) {
-	c, err := s.ack(ctx, m.GetName(), timestamp.TS(m.GetTs()))
+	c, err := s.ack(ctx, m.GetName(), timestamp.TS(m.GetTs()), m.Deletions)
 	return c, grpcError(err)
 }
 
@@ -252,7 +253,7 @@ func (s service) GetConsumer(ctx context.Context, m *pb.FeedConsumerName) (*pb.F
 }
 
 func (s service) DeleteConsumer(ctx context.Context, m *pb.FeedConsumerName) (*pb.FeedDeleteConsumerResponse, error) {
-	return &pb.FeedDeleteConsumerResponse{}, grpcError(s.deleteConsumer(ctx, m.GetName()))
+	return &pb.FeedDeleteConsumerResponse{}, grpcError(s.deleteConsumer(ctx, m.GetName(), m.Deletions))
 }
 
 func (s service) ReportSink(ctx context.Context, m *pb.SinkReport) (*pb.SinkReportResponse, error) {

@@ -45,6 +45,9 @@ func parseQuery(r *http.Request) (request, error) {
 	if req.consumer, given = p.String("consumer"); given && req.consumer == "" {
 		p.Fail("consumer must not be empty")
 	}
+	if req.deletions = deletionsOf(p); req.deletions != nil && req.consumer == "" {
+		p.Fail("deletions needs a consumer")
+	}
 	switch order, given := p.String("order"); {
 	case order == "key":
 		req.Order = cursor.ByKey
@@ -166,10 +169,19 @@ func consumerJSON(c *pb.FeedConsumer) client.Consumer {
 	}
 }
 
+// deletionsOf returns the count of deletions that a request names, or nil.
+func deletionsOf(p *httpapi.Params) *uint64 {
+	if n, given := p.Uint("deletions"); given {
+		return &n
+	}
+	return nil
+}
+
 func (s *Server) postAck(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.Body(w, r, maxAckBytes)
 	p.Require("ts")
 	ts, _ := p.Timestamp("ts")
+	deletions := deletionsOf(p)
 	history, given := p.String("history")
 	if given && history == "" {
 		p.Fail("history must not be empty")
@@ -182,7 +194,7 @@ func (s *Server) postAck(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	c, err := s.ack(r.Context(), r.PathValue("name"), ts)
+	c, err := s.ack(r.Context(), r.PathValue("name"), ts, deletions)
 	if err == nil {
 		httpapi.WriteJSON(w, consumerJSON(c))
 	}
@@ -217,10 +229,12 @@ func (s *Server) getConsumer(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) removeConsumer(w http.ResponseWriter, r *http.Request) error {
-	if err := httpapi.Query(r).Err(); err != nil {
+	p := httpapi.Query(r)
+	deletions := deletionsOf(p)
+	if err := p.Err(); err != nil {
 		return err
 	}
-	err := s.deleteConsumer(r.Context(), r.PathValue("name"))
+	err := s.deleteConsumer(r.Context(), r.PathValue("name"), deletions)
 	if err == nil {
 		httpapi.WriteJSON(w, struct{}{})
 	}

@@ -33,6 +33,7 @@ type request struct {
 	snapshotAfter []byte
 	snapshotOnly  bool
 	consumer      string
+	deletions     *uint64
 	// newConsumer says that the consumer has acknowledged nothing. It is set by admit.
 	newConsumer bool
 	// headOnly asks how a feed would begin, and so must create no consumer.
@@ -184,7 +185,7 @@ func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold) e
 	if !r.newConsumer || r.headOnly || hold != nil && timestamp.TS(hold.Ts) <= r.From {
 		return nil
 	}
-	hold, err := s.cfg.Control.StartConsumer(ctx, r.consumer, r.From)
+	hold, err := s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, r.deletions)
 	if err == nil && !r.hasFrom && timestamp.TS(hold.Ts) != r.From {
 		return s.settleFrom(ctx, r) // Another request has created it meanwhile.
 	}

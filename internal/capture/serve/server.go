@@ -41,11 +41,11 @@ type Control interface {
 	backfill.Directory
 	Timestamp(context.Context) (timestamp.TS, error)
 	Horizon(context.Context) (timestamp.TS, error)
-	Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error)
-	StartConsumer(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error)
+	Ack(ctx context.Context, name string, ts timestamp.TS, deletions *uint64) (*pb.Hold, error)
+	StartConsumer(ctx context.Context, name string, ts timestamp.TS, deletions *uint64) (*pb.Hold, error)
 	Consumer(ctx context.Context, name string) (*pb.Hold, error)
 	Consumers(context.Context) ([]*pb.Hold, error)
-	DeleteConsumer(ctx context.Context, name string) error
+	DeleteConsumer(ctx context.Context, name string, deletions *uint64) error
 	ReportSink(context.Context, *pb.SinkReport) error
 }
 

@@ -131,7 +131,7 @@ func (w *world) holdLocked(name string) (*pb.Hold, error) {
 	return &pb.Hold{Name: name, Ts: uint64(ts), Expires: uint64(ts.Add(time.Hour))}, nil
 }
 
-func (w *world) Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error) {
+func (w *world) Ack(ctx context.Context, name string, ts timestamp.TS, _ *uint64) (*pb.Hold, error) {
 	return control(ctx, w, func() (*pb.Hold, error) {
 		if ts < w.horizon {
 			return nil, &timestamp.TooOldError{TS: ts, Horizon: w.horizon}
@@ -141,7 +141,7 @@ func (w *world) Ack(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold
 	})
 }
 
-func (w *world) StartConsumer(ctx context.Context, name string, ts timestamp.TS) (*pb.Hold, error) {
+func (w *world) StartConsumer(ctx context.Context, name string, ts timestamp.TS, _ *uint64) (*pb.Hold, error) {
 	return control(ctx, w, func() (*pb.Hold, error) {
 		if _, exists := w.holds[name]; !exists {
 			w.holds[name] = ts
@@ -166,7 +166,7 @@ func (w *world) Consumers(ctx context.Context) ([]*pb.Hold, error) {
 
 func (w *world) ReportSink(context.Context, *pb.SinkReport) error { return errors.ErrUnsupported }
 
-func (w *world) DeleteConsumer(ctx context.Context, name string) error {
+func (w *world) DeleteConsumer(ctx context.Context, name string, _ *uint64) error {
 	_, err := control(ctx, w, func() (*pb.Hold, error) {
 		defer delete(w.holds, name)
 		return w.holdLocked(name)

@@ -153,12 +153,17 @@ func counterOf(r *pb.HorizonRecord, name string) uint32 {
 	return own % deletionCounters
 }
 
-// Delete removes a hold, if it exists, and counts a deletion in any case.
-func Delete(r *pb.HorizonRecord, name string) {
+// CountDeletion raises the name's count of deletions.
+func CountDeletion(r *pb.HorizonRecord, name string) {
 	if r.Deletions == nil {
 		r.Deletions = map[uint32]uint64{}
 	}
 	r.Deletions[counterOf(r, name)]++
+}
+
+// Delete removes a hold, if it exists, and counts a deletion in any case.
+func Delete(r *pb.HorizonRecord, name string) {
+	CountDeletion(r, name)
 	if i, found := search(r, name); found {
 		r.Holds = slices.Delete(r.Holds, i, i+1)
 	}

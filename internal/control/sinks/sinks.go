@@ -136,9 +136,10 @@ func Has(r *pb.SinksRecord, name string) bool {
 	return found
 }
 
-// Delete forgets a sink, if it is known.
-func Delete(r *pb.SinksRecord, name string) {
-	if i, found := search(r, name); found {
+// Delete completes the deletion that found the name's count at deletions. It
+// forgets the sink, unless that has reported since.
+func Delete(r *pb.SinksRecord, name string, deletions uint64) {
+	if i, found := search(r, name); found && r.Sinks[i].Report.GetDeletions() <= deletions {
 		r.Sinks = slices.Delete(r.Sinks, i, i+1)
 	}
 }

@@ -82,10 +82,24 @@ func TestSinkAndAnothersPartitionsDoNotShareANameUntilItIsReleased(t *testing.T)
 	report("billing", nil)
 	report("billing.0", ErrNameTaken)
 	report("billing2", nil)
-	Delete(r, "billing")
+	Delete(r, "billing", 0)
 	report("billing.0", nil)
 	report("billing.1", nil)
 	report("billing", ErrNameTaken)
+}
+
+// A deletion reaches this record after the horizon's, by any time.
+func TestADeletionLeavesAReportThatCameAfterIt(t *testing.T) {
+	r := &pb.SinksRecord{}
+	if err := Record(r, &pb.SinkReport{Name: "n", Process: "a", State: "running", Deletions: new(uint64(1))}, noon); err != nil {
+		t.Fatal(err)
+	}
+	if Delete(r, "n", 0); !Has(r, "n") {
+		t.Error("the first deletion removed a later report")
+	}
+	if Delete(r, "n", 1); Has(r, "n") {
+		t.Error("the second deletion left an earlier report")
+	}
 }
 
 func TestOnlyLagBeyondASinksIntervalIsOverdue(t *testing.T) {
@@ -129,7 +143,7 @@ func TestTheFullestRecordFitsOneWriteOfEtcd(t *testing.T) {
 		name := fmt.Sprintf("%d.%0198d", family, i)
 		report := &pb.SinkReport{
 			Name: name, Kind: label, Host: label, Process: label, Destination: label, State: "retrying", Error: "key " + strings.Repeat("é", 4096) + " remedy",
-			Consumers: []*pb.SinkConsumer{{Name: name}, {Name: name}},
+			Consumers: []*pb.SinkConsumer{{Name: name}, {Name: name}}, Deletions: new(uint64(1 << 63)),
 		}
 		if err := report.Check(); err != nil {
 			t.Fatal(err)
