@@ -336,7 +336,8 @@ func TestAStoreIsNotEmptyWhileItHoldsADemotedVoter(t *testing.T) {
 	ctx := bounded(t)
 	leads := must(f.admin.Ranges(ctx, nil, nil))(t)[0].Leader
 	i := slices.IndexFunc(f.stores, func(s *controltest.Store) bool { return s.ID == leads })
-	leader, staying, leaving, joining := f.stores[i], f.stores[(i+1)%3], f.stores[(i+2)%3], f.world.Add(1, 1)[0]
+	// In any other rack than the leaving store's, two voters would share one, and control would undo the move at once.
+	leader, staying, leaving, joining := f.stores[i], f.stores[(i+1)%3], f.stores[(i+2)%3], f.world.AddTo(fmt.Sprint("r", (i+2)%3))
 	order := func(step *pb.StepRequest) {
 		// A stale step is answered with the range as it is.
 		step.Range = must(leader.Step(ctx, &pb.StepRequest{Range: &pb.Range{Id: 1}}))(t).Ranges[0].Range
