@@ -51,11 +51,13 @@ func TestOpenSearchSinkStopsAtADocumentThatTheClusterHasLost(t *testing.T) {
 	runAhead("put", 2)
 	runAhead("delete", 0)
 	restart(func(n *cluster.Node) error { return n.Restore(backup) })
+	write(map[string]string{"put/3": `{"n":3}`})
 
 	for range 2 { // A restart must not get past it either.
 		sync("put", 4, `"put/2"`)
 		sync("delete", 4, `"delete/1"`)
 	}
+	sameRows(t, o.read(t, "put").rows, map[string]string{"put/1": `{"n":1}`, "put/2": `{"n":2}`})
 	sync("kept", 0, "")
 	sameRows(t, o.read(t, "kept").rows, map[string]string{"kept/1": `{"n":1}`, "kept/2": `{"n":2}`})
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -74,6 +75,70 @@ func (r *runner) findEarly(ctx context.Context, w Writer, p Progress) (early ear
 		}
 	}
 	return early, nil
+}
+
+// checkEarly comes before a connection's first write. If the cluster may have been restored since the checkpoint, it
+// reads the feed past all that the destination has, and writes none of it. Nothing is lost within a timeline.
+func (r *runner) checkEarly(ctx context.Context, w Writer, p Progress) error {
+	if _, ok := w.(EarlyWriter); !ok {
+		return nil
+	}
+	now, err := r.freshPosition(ctx)
+	if current := client.TimelineOf(now.history); err != nil || current != "" && current == client.TimelineOf(p.History) {
+		return err
+	}
+	for end := min(now.ts, *cmp.Or(r.cfg.Until, &now.ts)); p.Checkpoint < end; {
+		early, err := r.findEarly(ctx, w, p)
+		if err != nil {
+			return err
+		}
+		from, until := p.Checkpoint, min(early.last(), end)
+		if until <= from {
+			break
+		}
+		if p.History, err = r.skim(ctx, p, until, early); err != nil {
+			return Fatal(err)
+		}
+		if err := r.vouchForEarly(ctx, w, early, from, until); err != nil || early.until == nil {
+			return err
+		}
+		p.Checkpoint = until
+	}
+	return nil
+}
+
+// skim reads the feed from p's checkpoint only to learn what it brings, and returns the history of until.
+func (r *runner) skim(ctx context.Context, p Progress, until client.Timestamp, early earlyChanges) (string, error) {
+	feed, err := r.read(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: &until, Keys: r.cfg.Keys})
+	if err != nil {
+		return "", err
+	}
+	defer feed.Close()
+	for reported := time.Now(); ; {
+		b, err := feed.Next(ctx)
+		if err != nil {
+			return "", err
+		}
+		early.brought(slices.Collect(b.All()))
+		if b.Checkpoint != nil && b.Checkpoint.TS >= until {
+			return b.Checkpoint.History, nil
+		}
+		if b.Heartbeat != nil && time.Since(reported) >= waitReportInterval {
+			r.cfg.Log.Warn("waiting for the feed", "held_by", b.Heartbeat.String())
+			reported = time.Now()
+		}
+	}
+}
+
+// last returns how far the feed must be read for all of them, or 0 if there are none.
+func (early earlyChanges) last() (ts client.Timestamp) {
+	if early.until != nil {
+		return *early.until
+	}
+	for v := range early.awaited {
+		ts = max(ts, v.ts)
+	}
+	return ts
 }
 
 func (early earlyChanges) median() client.Timestamp {

@@ -16,6 +16,7 @@ type index struct {
 	keyOrdered
 	documents []client.Change
 	most      int // That one search has had the sink remember.
+	written   int // Committed or not.
 }
 
 func (x *index) Open(ctx context.Context, s Session) (Writer, Progress, error) {
@@ -26,6 +27,11 @@ func (x *index) Open(ctx context.Context, s Session) (Writer, Progress, error) {
 type indexWriter struct {
 	Writer
 	*index
+}
+
+func (w indexWriter) Write(ctx context.Context, changes []client.Change) error {
+	w.written += len(changes)
+	return w.Writer.Write(ctx, changes)
 }
 
 func (w indexWriter) Held(_ context.Context, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
@@ -100,5 +106,36 @@ func TestSinkStopsAtALetterThatTheClusterHasLost(t *testing.T) {
 				t.Fatalf("with a letter for %q, the sink stored %d and ended with %v", value, x.progress.Checkpoint, err)
 			}
 		})
+	}
+}
+
+// A laterFeed's clock has passed all of its script.
+type laterFeed struct{ *scriptedFeed }
+
+func (laterFeed) Now(context.Context) (client.Timestamp, error) { return last, nil }
+
+func TestSinkWritesNothingBeforeItFindsADocumentThatTheClusterHasLost(t *testing.T) {
+	var sound []client.Change
+	for ts := first + 1; ts <= last; ts++ {
+		sound = append(sound, client.Change{TS: ts, Key: []byte("a")})
+	}
+	for _, limit := range []int{8, maxEarlyChanges} {
+		for lost := first; lost <= last; lost++ { // The first lies at the checkpoint, and so stands for none.
+			synctest.Test(t, func(t *testing.T) {
+				f, x, cfg := &scriptedFeed{}, &index{}, testConfig()
+				x.memory, cfg.Until = &memory{fails: never}, new(first)
+				if err := run(t.Context(), f, f.readExactly, x, cfg); err != nil {
+					t.Fatal(err)
+				}
+				x.documents, x.written = append(slices.Clone(sound), client.Change{TS: lost, Key: []byte("lost"), Delete: true}), 0
+				cfg.Until, cfg.maxEarly = new(last), limit
+				switch err := run(t.Context(), laterFeed{f}, f.readExactly, x, cfg); {
+				case lost == first && (err != nil || !slices.Equal(x.log, wholeScript())):
+					t.Fatalf("a sound index was given %v, and then %v", x.log, err)
+				case lost > first && (!errors.As(err, new(*client.HistoryDivergedError)) || x.written > 0 || f.acked > first):
+					t.Fatalf("with a document lost at %d, the sink wrote %d, acknowledged %d and ended with %v", lost, x.written, f.acked, err)
+				}
+			})
+		}
 	}
 }

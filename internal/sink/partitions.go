@@ -97,20 +97,25 @@ func (r *runner) vouchOnceMore(ctx context.Context, w Writer, p Progress) error 
 	return err
 }
 
-// currentTimeline asks for a fresh position. The feed's own names an earlier timeline for as long as it is catching up.
-// A sink with one partition has no use for the answer, and gets "".
+// currentTimeline is for comparing partitions. A sink with only one has no use for the answer, and gets "".
 func (r *runner) currentTimeline(ctx context.Context) (string, error) {
 	if r.cfg.Keys.Partition.Of == 1 {
 		return "", nil
 	}
+	now, err := r.freshPosition(ctx)
+	return client.TimelineOf(now.history), err
+}
+
+// freshPosition is in the current timeline. The feed's own names an earlier one for as long as it is catching up.
+func (r *runner) freshPosition(ctx context.Context) (position, error) {
 	now, err := r.feed.Now(ctx)
 	if err != nil {
-		return "", Fatal(err)
+		return position{}, Fatal(err)
 	}
 	trial, err := r.read(ctx, client.Options{From: &now, Until: &now, Keys: r.cfg.Keys})
 	if err != nil {
-		return "", Fatal(err)
+		return position{}, Fatal(err)
 	}
 	trial.Close()
-	return client.TimelineOf(trial.History()), nil
+	return position{now, trial.History()}, nil
 }

@@ -10,7 +10,6 @@ reads the key from the store as of that time, and exits with code 4 unless the t
 
 **Cost.** A refresh and a search of each index for each connection, and some tens of bytes for each document found, until the feed has brought it. A partition that lags reads the keys
 of all that its siblings have written since. After a restore of the progress to before a `--resend`, each row costs one read of the store.
-The sink stops only when it reaches the lost change, so it may have written others by then. It stores no checkpoint at or above that one.
 
 **Test.** `TestOpenSearchSinkStopsAtADocumentThatTheClusterHasLost`.
 
