@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -34,7 +35,7 @@ func (s *server) watchClock(ctx context.Context) {
 	every(ctx, clockInterval, func() {
 		_ = s.oracle.Vouch(ctx) // If it fails, the doubt is logged.
 		_, mark := s.oracle.Bounds()
-		if err := s.oracle.Doubt(); err != nil {
+		if err := cmp.Or(s.oracle.Doubt(), s.oracle.Behind()); err != nil {
 			s.node.Log.Error("there is no oracle: " + err.Error())
 		} else if offset := s.clockOffset(mark); offset != 0 && s.oracle.Active() {
 			s.node.Log.Warn("control's clocks disagree with the timestamps; see RangefeedClocksDisagree in the runbook", "clocks_ahead_by", offset)

@@ -4,11 +4,14 @@
 
 **Cause.** The old disks' oracle had handed out one timestamp, by the clock, and the stores remembered it. They showed it to the latest disks before those had an oracle. It was above their mark, which counted as proof of a setback.
 
-**Fix.** A later revision or horizon is proof, and so is a timestamp that is well ahead of the clocks. A node that has any other later timestamp is told to wait, until the oracle's mark has passed it. It would not do to keep the old disks from answering, since they cannot know that they are old until a node tells them.
+**Fix.** Only a later revision or horizon is proof. A later timestamp alone goes into the oracle's record, and from its next mark on the oracle hands out nothing until it has passed that. The node waits as long.
+It would not do to keep the old disks from answering, since they cannot know that they are old until a node tells them.
 
-At first no timestamp counted as proof. A review showed that old disks whose clocks were behind could then hand out lower timestamps for as long as that lasted.
+**Two earlier attempts.** At first only the node waited. Old disks whose clocks were behind could then hand clients lower timestamps for as long as that lasted.
+Next, a timestamp over 15 s ahead of the clocks counted as proof. That still condemned the latest disks for good, if the clocks had been ahead while the old ones ran, or were behind when the latest came back.
 
-**Test.** `TestATimestampFromOldDisksDoesNotCondemnTheLatest`.
+**Tests.** `TestATimestampFromOldDisksDoesNotCondemnTheLatest` and `TestTheLatestDisksWaitOutATimestampThatIsFarAheadAndThenServe`.
 
-**Cost.** A setback that only a timestamp near the clocks shows now begins a new timeline, and does not stop control. It did that before too, if the oracle had claimed its place before the node came.
-Near means within 15 s. For that long at most, such disks may hand clients timestamps below one that a waiting node has heard.
+**Cost.** One more field in the oracle's record. If the old disks ran with clocks that were ahead, the cluster is down for that long.
+A setback that only a timestamp shows now begins a new timeline, and does not stop control for good. It did that before too, if the oracle had claimed its place before the node came.
+Until a node has told it, and for a quarter of a second more, control may still hand out timestamps below one that the node has heard.
