@@ -61,6 +61,32 @@ func TestCopyThatStartedLastWinsWhereverEitherIsPaused(t *testing.T) {
 	}
 }
 
+// With one partition that read is the trial of its start, and with two it asks for the timeline.
+func TestCopyThatTheHorizonHasPassedBeforeItsClaimSaysThatItWasReplaced(t *testing.T) {
+	for _, partitions := range []uint32{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			m, cfg, older := &memory{fails: never}, testConfig(), make(chan error, 1)
+			cfg.From, cfg.Keys.Partition.Of = new(first), partitions
+			start := func(pausedAtItsFirstRead bool) error {
+				p := &pausedCopy{&scriptedFeed{}, m, "nowhere"}
+				return run(t.Context(), p, func(ctx context.Context, o client.Options) (reader, error) {
+					if !pausedAtItsFirstRead {
+						return p.read(ctx, o)
+					}
+					pausedAtItsFirstRead = false
+					time.Sleep(time.Hour)
+					return nil, &client.ResumeTooOldError{Horizon: last}
+				}, p, cfg)
+			}
+			go func() { older <- start(true) }()
+			time.Sleep(time.Second)
+			if newerErr, olderErr := start(false), <-older; newerErr != nil || !errors.Is(olderErr, ErrFenced) {
+				t.Errorf("with %d partitions, the older ended with %v, and the newer with %v", partitions, olderErr, newerErr)
+			}
+		})
+	}
+}
+
 func TestStartByAnotherClustersTimestampsTurnsNoCopyAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &memory{fails: never}

@@ -4,8 +4,10 @@
 
 **Cause.** It had been frozen between its claim and its first read. Its successor's acknowledgements had let the horizon pass its checkpoint, and the feed's refusal came before any look at the destination.
 
-**Fix.** A copy that has been the owner connects to its destination once more before it ends for that reason.
+**Fix.** A copy connects to its destination once more before it ends for that reason.
 
-**Test.** `TestOlderCopyThatTheHorizonHasPassedSaysThatItWasReplaced`.
+At first only one that had been the owner did. Of 27 real copies that were frozen at each of their first requests in turn, 7 still exited with 3, all of them frozen before their claims. Now none of 22 does.
+
+**Tests.** `TestOlderCopyThatTheHorizonHasPassedSaysThatItWasReplaced` and `TestCopyThatTheHorizonHasPassedBeforeItsClaimSaysThatItWasReplaced`.
 
 **Cost.** If the destination is down just then, the exit with 3 waits for it.
