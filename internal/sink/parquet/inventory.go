@@ -35,7 +35,7 @@ func (d *Destination) Follow(ctx context.Context, _ sink.Feed, cfg sink.Config, 
 		var missing string
 		if missing, err = d.findMissing(ctx, manifestPath(slot, at.checked+1), listings); missing != "" {
 			at.checked = at.last
-			return &sink.SkippedError{Reason: missing + " was published and is missing, as others may be, so a reader may lack rows; " +
+			return &sink.SkippedError{Reason: missing + " was published and is missing or damaged, as others may be, so a reader may lack rows; " +
 				"put it back and restart the sink, or load a new location"}
 		}
 		if err == nil {
@@ -45,7 +45,7 @@ func (d *Destination) Follow(ctx context.Context, _ sink.Feed, cfg sink.Config, 
 	return err
 }
 
-// findMissing returns the path of a manifest or of one of its files, if that is not there. It keeps each table's last listing.
+// findMissing returns the path of a manifest or of one of its files, if that is not there or the manifest is damaged. It keeps each table's last listing.
 func (d *Destination) findMissing(ctx context.Context, manifest string, listings map[string]listing) (string, error) {
 	data, err := d.objects.read(ctx, manifest)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -55,7 +55,7 @@ func (d *Destination) findMissing(ctx context.Context, manifest string, listings
 	}
 	m, err := parseManifest(data, manifest)
 	if err != nil {
-		return "", err
+		return manifest, nil //nolint:nilerr // One that is damaged is as good as missing.
 	}
 	for _, f := range m.Files {
 		if !slices.ContainsFunc(d.layouts, func(l *layout) bool { return l.table.Name == f.Table }) {

@@ -40,3 +40,18 @@ func TestEachFileThatIsMissingIsReportedOnceAfterAStart(t *testing.T) {
 		must(t, follow(), os.Rename(aside, file), start("kv")())
 	}
 }
+
+// To stop would mend nothing, and would let the sink's hold lapse.
+func TestEarlierManifestThatIsDamagedIsReportedAndDoesNotStopTheSink(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir)
+	for i := range client.Timestamp(3) {
+		must(t, apply(t, w, 10+i, "key"))
+	}
+	manifest := manifestPath(session.Slot(), 2)
+	must(t, os.Truncate(filepath.Join(dir, manifest), 10))
+	err := newDestination(directory(dir), tables.Default("kv")).Follow(t.Context(), nil, sink.Config{Name: session.Name}, 0)
+	if !errors.As(err, new(*sink.SkippedError)) || !strings.Contains(err.Error(), manifest) {
+		t.Errorf("the start found %v", err)
+	}
+}
