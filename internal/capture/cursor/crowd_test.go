@@ -59,8 +59,10 @@ func TestACrowdIsSentNoMoreCheckpointsThanOneCoreHasTimeFor(t *testing.T) {
 		if alone := batchesInASecond(t, req, 0, 0, 0); alone < 400 {
 			t.Errorf("a lone reader of %s got only %d checkpoints", name, alone)
 		}
-		if each := batchesInASecond(t, req, 2047, time.Hour, 0); each < 4 || each > 10 {
-			t.Errorf("each of 2,048 readers of %s got %d checkpoints", name, each)
+		for _, after := range []time.Duration{0, 5 * time.Second / 2} { // By then each has had to be counted anew.
+			if each := batchesInASecond(t, req, 2047, time.Hour, after); each < 4 || each > 10 {
+				t.Errorf("after %s, each of 2,048 readers of %s got %d checkpoints", after, name, each)
+			}
 		}
 	}
 }
