@@ -37,6 +37,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // waitNotice is how long control may be missing before the log says so.
@@ -70,7 +71,8 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	c.started = make(chan struct{})
 	c.front, err = serve.New(n, serve.Config{
 		Control: link, Cursors: c, Shard: cfg.Shard, Checkpoint: c.checkpoint, Started: c.started, Timeline: c.timeline, Unanswered: c.unanswered,
-		OpenPrevious: func(follow bool) serve.KeptValues { return c.current.Load().previous.Open(follow) },
+		WithoutQuorum: c.withoutQuorum,
+		OpenPrevious:  func(follow bool) serve.KeptValues { return c.current.Load().previous.Open(follow) },
 	})
 	if err != nil {
 		return err
@@ -123,6 +125,14 @@ func (c *capture) unanswered(keys span.Set) *cursor.Blocker {
 	p := c.current.Load()
 	oldest := p.cursors.Oldest(keys)
 	if oldest.Resolved > timestamp.TS(p.intake.from.Load()) {
+		return nil
+	}
+	return cursor.BlockerOf(oldest)
+}
+
+func (c *capture) withoutQuorum(keys span.Set) *cursor.Blocker {
+	oldest := c.current.Load().cursors.Oldest(keys)
+	if oldest.Cause != pb.Cause_CAUSE_NO_QUORUM {
 		return nil
 	}
 	return cursor.BlockerOf(oldest)

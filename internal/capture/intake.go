@@ -62,6 +62,7 @@ func (in *intake) restart(ctx context.Context) error {
 		Advanced:  in.shard.Advance,
 		Previous:  in.previous.Add,
 		Now:       in.link.Timestamp,
+		Names:     in.link.Names,
 		Directory: in.link, Dial: in.dial, Log: in.node.Log, Metrics: in.node.Metrics,
 	})
 	in.mu.Lock()

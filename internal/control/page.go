@@ -2,11 +2,13 @@ package control
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/control/web"
 	"github.com/rangefeed/rangefeed/internal/frontier"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
@@ -27,6 +29,12 @@ type pageSource struct {
 func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
 	hasOracle := p.setClock(ctx)
 	r := web.Reading{Status: p.census(), Oldest: p.live.Oldest(), Watermarks: map[uint64]web.Watermark{}, CaptureAges: map[string]time.Duration{}}
+	if r.Oldest.Range == 0 {
+		names := p.live.Names()
+		if i := slices.IndexFunc(names, func(n *pb.RangeName) bool { return p.live.Locate(n.Start) == nil }); i >= 0 {
+			r.Unled = names[i]
+		}
+	}
 	if stretches > 0 {
 		p.live.Frontier(func(f *frontier.Frontier) { r.Keyspace = f.Summary(stretches) })
 	}

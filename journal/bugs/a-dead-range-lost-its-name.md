@@ -2,14 +2,28 @@
 
 **Symptom.** Two of a range's stores were down, and `status` said `range 2 on store 1: no quorum`. After a restart of all control nodes it said `range 0 on store 0`, as did heartbeats.
 The page said that the stores were on time, and blamed the capture node. That node's lag was given as 6.8 s, while its readers were 24 s behind. The feed itself waited, as it should.
+Once, after only a capture node's restart, heartbeats had `held_by: null` for the 8 s that we watched.
 
 **Cause.** Control keeps no directory on disk, and learns of each range from its leader. A range without one is then only a gap between the others. Its restart also begins a timeline,
 so each capture node subscribes anew and forgets the names that it had. If its checkpoint is over ten seconds old, it starts from the present and serves the gap from the stores. Its lag counts from there.
 
-**Fixed.** Nothing that is written for people names a range 0 any more. `status`, the page and the Go client say that no store has reported the range, and the page gives its first key.
-Both `status` and the page say that the wait may be longer than the lag. It costs nothing.
+The null has another cause. A cursor named a range only if it had come as far as the node's own checkpoint. A snapshot, or a feed from before the node's start, waits for the stores further back than that.
 
-**Still open.** The range and its stores are not named, `held_by` has zeros for them, and the lag is too short. We have not tried a fix. Followers would have to report ranges that have no leader,
-and control would have to keep those apart from the directory, since a follower's idea of a range may be stale. Keeping a capture node's old names would not do: they would not outlast its own restart, and might be wrong after a restore.
+**Fix.** Each store's report lists the ranges whose replicas there know of no leader: at most 256, and 64 KiB of keys. Control leaves them in the report, and out of the directory and its frontier, since a follower may be out of date.
+The page and a new call, `NameRanges`, read them from there. They leave out a range if a later one is known at its keys, and give one of its stores that is down. A capture node makes that call until every range has been claimed.
+It too keeps the names out of its frontier, and puts one in only where it would have shown range 0. A heartbeat that would have been null now names the feed's oldest range, if that has no quorum.
+If no name is known, `status`, the page and the Go client say that no store has reported the range. Both `status` and the page say that the wait may be longer than the lag.
 
-**Tests.** `TestARangeThatNoStoreHasReportedIsGivenNoNumber` and `TestVerdictNamesTheCause`. `TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl` is marked as expected to fail.
+**Cost.** A field and a call in control's protocol. While ranges have no leader, a store sends each control node up to about 80 KiB twice a second. A capture node that has started meanwhile fetches up to 2,048 names every 0.7 s.
+Otherwise it costs nothing.
+
+**Still open.**
+
+- A range whose stores are all down is not named. Only a directory on control's disk could do that. Keeping a capture node's old names would not do: they would not outlast its own restart, and might be wrong after a restore.
+- Past the limits above, some ranges are not listed. `status`, the page and a feed of all keys need only one that is. Nor is a range listed if its leader lost the quorum between its election and its first commit; we have only read that in the code.
+- The lag is too short. We have not tried a fix. Control's frontier is gone, followers keep no resolved timestamp, and the node's log skips to each start, so its old checkpoint would outlast only one restart.
+
+**Tests.** `TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl` fails without either part of the fix. The parts have `TestFollowersNameRangesAndChangeNothingElse`, `TestNamesAreBounded`, `TestFollowersNameOnlyKeysThatNoStoreHasClaimed`,
+`TestAStoreListsABoundedNumberOfRangesWithoutALeader`, `TestARangeThatNoStoreHasReportedIsGivenNoNumber` and `TestVerdictNamesTheCause`.
+The case that first showed it now names range 2 on store 1 after each of its three restarts.
+`TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl` and `TestTheLagOfACaptureNodeOutlastsItsRestart` are marked as expected to fail.

@@ -26,6 +26,7 @@ const (
 	Control_Attend_FullMethodName        = "/rangefeed.v1.Control/Attend"
 	Control_ListRanges_FullMethodName    = "/rangefeed.v1.Control/ListRanges"
 	Control_LocateKeys_FullMethodName    = "/rangefeed.v1.Control/LocateKeys"
+	Control_NameRanges_FullMethodName    = "/rangefeed.v1.Control/NameRanges"
 	Control_CheckReplicas_FullMethodName = "/rangefeed.v1.Control/CheckReplicas"
 	Control_GetHorizon_FullMethodName    = "/rangefeed.v1.Control/GetHorizon"
 	Control_AckHold_FullMethodName       = "/rangefeed.v1.Control/AckHold"
@@ -53,6 +54,8 @@ type ControlClient interface {
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
 	// LocateKeys does too. It returns the ranges that hold some keys.
 	LocateKeys(ctx context.Context, in *LocateKeysRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
+	// NameRanges names some of the ranges that have no leader, which the directory may lack.
+	NameRanges(ctx context.Context, in *NameRangesRequest, opts ...grpc.CallOption) (*NameRangesResponse, error)
 	// CheckReplicas says how well some keys are replicated, as far as this node has
 	// heard. A store asks before it deletes data that may be their last copy.
 	CheckReplicas(ctx context.Context, in *CheckReplicasRequest, opts ...grpc.CallOption) (*CheckReplicasResponse, error)
@@ -123,6 +126,16 @@ func (c *controlClient) LocateKeys(ctx context.Context, in *LocateKeysRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRangesResponse)
 	err := c.cc.Invoke(ctx, Control_LocateKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) NameRanges(ctx context.Context, in *NameRangesRequest, opts ...grpc.CallOption) (*NameRangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NameRangesResponse)
+	err := c.cc.Invoke(ctx, Control_NameRanges_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -208,6 +221,8 @@ type ControlServer interface {
 	ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error)
 	// LocateKeys does too. It returns the ranges that hold some keys.
 	LocateKeys(context.Context, *LocateKeysRequest) (*ListRangesResponse, error)
+	// NameRanges names some of the ranges that have no leader, which the directory may lack.
+	NameRanges(context.Context, *NameRangesRequest) (*NameRangesResponse, error)
 	// CheckReplicas says how well some keys are replicated, as far as this node has
 	// heard. A store asks before it deletes data that may be their last copy.
 	CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasResponse, error)
@@ -242,6 +257,9 @@ func (UnimplementedControlServer) ListRanges(context.Context, *ListRangesRequest
 }
 func (UnimplementedControlServer) LocateKeys(context.Context, *LocateKeysRequest) (*ListRangesResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method LocateKeys not implemented")
+}
+func (UnimplementedControlServer) NameRanges(context.Context, *NameRangesRequest) (*NameRangesResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method NameRanges not implemented")
 }
 func (UnimplementedControlServer) CheckReplicas(context.Context, *CheckReplicasRequest) (*CheckReplicasResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method CheckReplicas not implemented")
@@ -346,6 +364,24 @@ func _Control_LocateKeys_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).LocateKeys(ctx, req.(*LocateKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_NameRanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NameRangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).NameRanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_NameRanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).NameRanges(ctx, req.(*NameRangesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -476,6 +512,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LocateKeys",
 			Handler:    _Control_LocateKeys_Handler,
+		},
+		{
+			MethodName: "NameRanges",
+			Handler:    _Control_NameRanges_Handler,
 		},
 		{
 			MethodName: "CheckReplicas",

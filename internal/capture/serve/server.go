@@ -79,6 +79,8 @@ type Config struct {
 	// Unanswered names a range of some keys that has not advanced the node's
 	// checkpoint during that timeline. It returns nil if all of them have.
 	Unanswered func(span.Set) *cursor.Blocker
+	// WithoutQuorum, if set, names the range of some keys that is furthest behind, if it has no quorum.
+	WithoutQuorum func(span.Set) *cursor.Blocker
 	// OpenPrevious, if set, opens the previous values of the changes that Cursors
 	// yields. They are looked up and kept for as long as some reader follows.
 	OpenPrevious func(follow bool) KeptValues

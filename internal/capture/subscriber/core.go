@@ -37,6 +37,7 @@ type Core struct {
 	frontier  *frontier.Frontier
 	streams   map[uint64]*stream // By store.
 	counts    counts
+	names     []*pb.RangeName // In key order. They are kept out of the frontier, and only shown.
 }
 
 // A stream mirrors what one store has said on its current connection.

@@ -1,7 +1,9 @@
 package subscriber
 
 import (
+	"cmp"
 	"fmt"
+	"sort"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/frontier"
@@ -20,7 +22,28 @@ func (c *Core) Checkpoint() timestamp.TS { return c.frontier.Checkpoint() }
 // Oldest returns the keys of sp that are furthest behind, and why. Their
 // timestamp is the checkpoint of sp, or timestamp.Max if sp is outside the shard.
 func (c *Core) Oldest(sp span.Span, now time.Time) frontier.Status {
-	return c.explain(c.frontier.Oldest(sp), now)
+	st := c.explain(c.frontier.Oldest(sp), now)
+	if st.Range == 0 && len(c.names) > 0 {
+		// Keys that were never claimed are all equally far behind, so any of them will do.
+		sp = sp.Intersect(c.span)
+		if name := cmp.Or(c.unclaimed(sp.Intersect(st.Span)), c.unclaimed(sp)); name != nil {
+			st.Range, st.Store = name.RangeId, name.Store
+		}
+	}
+	return st
+}
+
+// unclaimed returns the first of the followers' names in sp, unless a store has claimed its keys.
+func (c *Core) unclaimed(sp span.Span) *pb.RangeName {
+	keysOf := func(i int) span.Span { return span.Span{Start: c.names[i].Start, End: c.names[i].End} }
+	i := sort.Search(len(c.names), func(i int) bool { return keysOf(i).EndsAfter(sp.Start) })
+	if i == len(c.names) {
+		return nil
+	}
+	if keys := keysOf(i).Intersect(sp); keys.Empty() || c.frontier.At(keys.Start).Range != 0 {
+		return nil
+	}
+	return c.names[i]
 }
 
 // Summary is Oldest for each of at most n stretches that tile the shard.

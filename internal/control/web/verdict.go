@@ -27,6 +27,8 @@ func (r Reading) judge() verdict {
 	case r.Oracle == "":
 		return verdict{"bad", "This control node cannot reach the oracle.",
 			"Without one, nothing commits and no checkpoint advances. A majority of the control nodes must be up and in touch."}
+	case r.Ranges == 0 && r.Unled != nil:
+		return verdict{"bad", "This control node has not heard from any range's leader yet.", r.explainUnled()}
 	case r.Ranges == 0 && r.Leaderless > 0:
 		return verdict{"bad", "This control node has not heard of any range yet.", "It learns of each from the store that leads it."}
 	case r.Ranges == 0:
@@ -52,6 +54,10 @@ func (r Reading) judge() verdict {
 	if o := r.Oldest; o.Resolved != 0 && r.rangeLag(o) > lag/2 {
 		v.Detail = r.explain(adminapi.HeldBy{Range: o.Range, Store: o.Store, Cause: o.Cause.Name(), Txn: o.Txn},
 			fmt.Sprintf("Range %d, which begins at %s,", o.Range, showKey(o.Span.Start))) + r.explainWaits()
+		return v
+	}
+	if r.Unled != nil {
+		v.Detail = r.explainUnled()
 		return v
 	}
 	if o := r.Oldest; o.Range == 0 && r.Leaderless > 0 {
@@ -98,6 +104,15 @@ func (r Reading) explain(h adminapi.HeldBy, subject string) string {
 		why = "is led by " + where + ", where every range is late. That store is overloaded, or cannot reach the oracle."
 	}
 	return subject + " " + why
+}
+
+func (r Reading) explainUnled() string {
+	var down string
+	if i := slices.IndexFunc(r.Stores, func(s adminapi.Store) bool { return s.ID == r.Unled.Store && !s.Up }); i >= 0 {
+		down = fmt.Sprintf(", and store %d (%s), which has one, is down", r.Unled.Store, r.Stores[i].Address)
+	}
+	return fmt.Sprintf("Range %d, which begins at %s, has had no leader since this control node started, and may have held readers for longer. "+
+		"An election needs two of its three replicas%s.", r.Unled.RangeId, showKey(r.Unled.Start), down) + r.explainWaits()
 }
 
 // explainWaits names a restarted store that waits for others, if there is one.

@@ -18,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
@@ -37,6 +38,8 @@ type Reading struct {
 	Waiting string
 	// Oldest is the keys that are least resolved.
 	Oldest frontier.Status
+	// Unled is a range that only its followers have reported, if there is one.
+	Unled *pb.RangeName
 	// Keyspace tiles the keys, if that was asked for.
 	Keyspace []frontier.Stretch
 	// Watermarks has each store's latest, and CaptureAges how long ago each

@@ -93,6 +93,10 @@ func TestVerdictNamesTheCause(t *testing.T) {
 		"bad The checkpoint is 9.0 s behind": heldBy(pb.Cause_CAUSE_MERGING),
 		"every range is late":                heldBy(pb.Cause_CAUSE_STALLED),
 		"No store has reported the range":    func(r *Reading) { r.Captures[0].Checkpoint, r.Oldest, r.Leaderless = ago(9400), frontier.Status{}, 1 },
+		"store 5 (s:5), which has one, is down": func(r *Reading) {
+			r.Captures[0].Checkpoint, r.Oldest, r.Unled, r.Stores[0].Up = ago(9400), frontier.Status{}, &pb.RangeName{RangeId: 7, Store: 5}, false
+		},
+		"leader yet. Range 7, which begins": func(r *Reading) { r.Ranges, r.Leaderless, r.Unled = 0, 1, &pb.RangeName{RangeId: 7} },
 		"no store has reported to it": func(r *Reading) {
 			r.Captures[0].Checkpoint, r.Captures[0].HeldBy = ago(9400), &adminapi.HeldBy{Cause: "no_quorum"}
 		},

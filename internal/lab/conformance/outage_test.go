@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -58,23 +60,85 @@ func TestARangeWithoutAQuorumHoldsOnlyItsOwnKeys(t *testing.T) {
 	s.same(snapshot.past(0), []event{row("z", "1")})
 }
 
-func TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl(t *testing.T) {
-	if knownbug.Expected(t, "After control restarts, a range that has no quorum is not named") {
-		return
+// killUntilNamed kills the first of five stores, and returns the range that this leaves without a quorum.
+func (s site) killUntilNamed(count int) (id int) {
+	s.setApartKeysBelowM()
+	id, stores := s.rangeOf("a").ID, s.status().Stores
+	for _, store := range slices.Backward(stores[:count]) { // Its leader goes last, so that no other is elected.
+		s.NodeAt(store.Address).Kill()
 	}
-	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
-	quorum, stuck := s.quorumBelowM(), s.rangeOf("a")
-	each(quorum, (*cluster.Node).Kill)
-	s.eventually("status names the range", func() bool { h := s.status().Captures[0].HeldBy; return h != nil && h.Range == stuck.ID })
-	for _, n := range []*cluster.Node{s.Controls[0], s.Captures[0]} {
+	s.eventually("status names the range", func() bool { h := s.status().Captures[0].HeldBy; return h != nil && h.Range == id })
+	return id
+}
+
+// restartAfresh restarts some nodes. A capture node then starts from the present, as if its checkpoint were ten seconds old.
+func (s site) restartAfresh(nodes ...*cluster.Node) {
+	for _, n := range nodes {
 		n.Kill()
+		s.must(os.RemoveAll(filepath.Join(n.Dir, "feed")))
 		s.must(n.Start())
 		s.must(n.WaitHealthy(s.context()))
 	}
+}
+
+// awaitName fails unless one of the next heartbeats names a range as having no quorum, and one of stores 1 to 3.
+func (f *stream) awaitName(id int) {
+	f.Helper()
+	const heartbeats = 30
+	var h *heldBy
+	for range heartbeats {
+		if h = f.await("heartbeat").HeldBy; h != nil && h.Range == id && h.Cause == "no_quorum" && h.Store >= 1 && h.Store <= 3 {
+			return
+		}
+	}
+	f.Fatalf("range %d has no quorum, and the feed is held by %+v", id, h)
+}
+
+func TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl(t *testing.T) {
+	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
+	from, stuck := s.now(), s.killUntilNamed(2)
+	s.restartAfresh(s.Controls[0], s.Captures[0])
+	s.eventually("status names the range", func() bool {
+		c := s.status().Captures
+		return len(c) > 0 && c[0].HeldBy != nil && c[0].HeldBy.Range == stuck
+	})
+	s.eventually("the page names the range", func() bool {
+		return strings.Contains(s.text(s.control, "/overview"), fmt.Sprintf("Range %d, which begins", stuck))
+	})
+	s.feed("").awaitName(stuck)
+	// These two wait for the stores, from before the node's own checkpoint.
+	s.feed("from=%d", from).awaitName(stuck)
+	s.feed("from=%d&snapshot=true", from).awaitName(stuck)
+	if s.status().Leaderless == 0 {
+		t.Error("a follower's word was taken for a leader's")
+	}
+}
+
+func TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl(t *testing.T) {
+	if knownbug.Expected(t, "After control restarts, a range whose stores are all down is not named") {
+		return
+	}
+	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
+	stuck := s.killUntilNamed(3)
+	s.restartAfresh(s.Controls[0], s.Captures[0])
 	s.eventually("the checkpoint is late", func() bool { c := s.status().Captures; return len(c) > 0 && c[0].HeldBy != nil })
 	time.Sleep(2 * time.Second) // The capture node asks control for names after 0.7 s.
-	if held := s.status().Captures[0].HeldBy; held == nil || held.Range != stuck.ID {
-		t.Errorf("range %d has no quorum, and the checkpoint is held by %+v", stuck.ID, held)
+	if held := s.status().Captures[0].HeldBy; held == nil || held.Range != stuck {
+		t.Errorf("range %d has no quorum, and the checkpoint is held by %+v", stuck, held)
+	}
+}
+
+func TestTheLagOfACaptureNodeOutlastsItsRestart(t *testing.T) {
+	if knownbug.Expected(t, "A capture node's lag can start again from zero while a range has no quorum") {
+		return
+	}
+	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
+	s.killUntilNamed(2)
+	stopped := s.now()
+	s.restartAfresh(s.Captures[0])
+	s.feed("").await("heartbeat")
+	if got := s.status().Captures[0].Checkpoint; got > stopped {
+		t.Errorf("a range has had no quorum since before %d, and the node's checkpoint is given as %d", stopped, got)
 	}
 }
 

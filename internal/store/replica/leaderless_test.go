@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,4 +119,22 @@ func TestALateAppendDoesNotMakeAReplicaFollowALeaderThatItHasGivenUpOn(t *testin
 	leader.losePower(0) // For good.
 	c.heal()
 	c.put("k")
+}
+
+func TestAStoreListsABoundedNumberOfRangesWithoutALeader(t *testing.T) {
+	for _, row := range []struct{ padding, splits, least, most int }{{0, maxListedLeaderless, maxListedLeaderless, maxListedLeaderless}, {2000, 20, 16, 17}} {
+		c := newRig(t, 3)
+		for i := row.splits; i > 0; i-- {
+			c.order("a", c.splitAt(fmt.Sprintf("k%03d%s", i, strings.Repeat("k", row.padding))))
+		}
+		c.run(time.Second)
+		if listed := c.nodes[3].host.Stats().Leaderless; len(listed) > 0 {
+			t.Errorf("every range has a leader, and it lists %d", len(listed))
+		}
+		c.isolate(3)
+		c.run(5 * time.Second)
+		if got := len(c.nodes[3].host.Stats().Leaderless); got < row.least || got > row.most {
+			t.Errorf("%+v: it lists %d", row, got)
+		}
+	}
 }

@@ -58,7 +58,7 @@ export class Keyspace {
     const leader = cell.store ? ` on store ${cell.store}` : "";
     const lag = cell.lag_ms == null ? "not heard of yet" : `${duration(cell.lag_ms)} behind`;
     const cause = cell.cause ? ` (${cell.cause.replace("_", " ")})` : "";
-    const name = cell.range ? `Range ${cell.range}` : "Keys that no store has reported";
+    const name = cell.range ? `Range ${cell.range}` : "Keys that no leader has reported";
     this.note.textContent = `${name}${leader}, from ${cell.start}: ${lag}${cause}`;
   }
 }
