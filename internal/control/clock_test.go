@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -174,4 +177,40 @@ func TestAClusterThatWasFoundedInThePastCatchesUpWhenItsClockIsConfirmed(t *test
 	check(t, f.admin.ConfirmClock(bounded(t), wall.now()))
 	f.checkLead(0)
 	f.checkNothingIsCollected()
+}
+
+// An oracle that is running does not follow its clocks when they are corrected by much.
+func TestAnOracleThatWaitsForATimestampCountsAsNoneAndGoesOnOnceItsClocksAreConfirmed(t *testing.T) {
+	t.Parallel()
+	var wall wallClock
+	n, ctx := controltest.Start(t, controltest.Options{Config: control.Config{Clock: wall.now}}).Nodes[0], bounded(t)
+	before := n.Status()
+	heard := before.Now.Add(week)
+	conn := must(controltest.Dial(n.Address))(t)
+	defer conn.Close()
+	measures := func(value string) error {
+		resp := must(http.Get("http://" + n.Address + "/metrics"))(t)
+		defer resp.Body.Close()
+		page := string(must(io.ReadAll(resp.Body))(t))
+		for _, metric := range []string{"rangefeed_control_oracle ", `rangefeed_node_ready{role="control"} `} {
+			if !strings.Contains(page, "\n"+metric+value+"\n") {
+				return fmt.Errorf("%sis not %s", metric, value)
+			}
+		}
+		return nil
+	}
+	controltest.Eventually(t, func() error {
+		memory := &pb.Memory{ClusterId: before.ClusterID, Timestamp: uint64(heard)}
+		if _, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Address: "127.0.0.1:1", Token: 1, Memory: memory}); err == nil {
+			t.Fatal("a node that is ahead of the oracle has joined")
+		}
+		return measures("0")
+	})
+	wall.set(week)
+	refuses(t, n, "rangefeed clock confirm")
+	controltest.Eventually(t, func() error { return n.Admin().ConfirmClock(ctx, wall.now()) })
+	if now := n.Status().Now; now <= heard {
+		t.Fatalf("timestamp %s came after %s", now, heard)
+	}
+	controltest.Eventually(t, func() error { return measures("1") })
 }

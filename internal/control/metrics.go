@@ -50,7 +50,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 			out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, labels...)
 		}
 		is := map[bool]float64{true: 1}
-		gauge(oracle, is[s.oracle.Active()])
+		gauge(oracle, is[s.oracle.Active() && s.oracle.Behind() == nil])
 		storeDelay, rate := s.oracle.Limit()
 		gauge(delay, storeDelay.Seconds())
 		gauge(limit, rate)

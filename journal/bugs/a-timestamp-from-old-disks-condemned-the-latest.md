@@ -10,8 +10,12 @@ It would not do to keep the old disks from answering, since they cannot know tha
 **Two earlier attempts.** At first only the node waited. Old disks whose clocks were behind could then hand clients lower timestamps for as long as that lasted.
 Next, a timestamp over 15 s ahead of the clocks counted as proof. That still condemned the latest disks for good, if the clocks had been ahead while the old ones ran, or were behind when the latest came back.
 
-**Tests.** `TestATimestampFromOldDisksDoesNotCondemnTheLatest` and `TestTheLatestDisksWaitOutATimestampThatIsFarAheadAndThenServe`.
+**Three faults of the wait,** which a review found. It aged history, so a long one let every hold lapse while no consumer could read. It is now recorded as a leap.
+The nodes counted as healthy and one as the oracle, so `RangefeedNoOracle` did not fire. And the error said only to correct the clocks, though a running oracle follows a large correction only once it is confirmed.
 
-**Cost.** One more field in the oracle's record. If the old disks ran with clocks that were ahead, the cluster is down for that long.
+**Tests.** `TestATimestampFromOldDisksDoesNotCondemnTheLatest`, `TestTheLatestDisksWaitOutATimestampThatIsFarAheadAndThenServe`, `TestTheWaitForATimestampAgesNoHistory`
+and `TestAnOracleThatWaitsForATimestampCountsAsNoneAndGoesOnOnceItsClocksAreConfirmed`.
+
+**Cost.** One more field in the oracle's record. If the old disks ran with clocks that were ahead, the cluster is down for that long. If the clocks then leap past the timestamp, that stretch counts twice, which only keeps history longer.
 A setback that only a timestamp shows now begins a new timeline, and does not stop control for good. It did that before too, if the oracle had claimed its place before the node came.
 Until a node has told it, and for a quarter of a second more, control may still hand out timestamps below one that the node has heard.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/control/horizon"
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -223,5 +224,24 @@ func TestAStoresRequestDoesNotQueueBehindClients(t *testing.T) {
 		}
 	case <-ctx.Done():
 		t.Error("the store is still waiting")
+	}
+}
+
+// No consumer can read or acknowledge meanwhile, so no hold may lapse.
+func TestTheWaitForATimestampAgesNoHistory(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	o := New(Config{Quorum: startQuorum(t), Address: "127.0.0.1:1"})
+	if _, err := o.claim(ctx, 0); err != nil {
+		t.Fatal(err)
+	}
+	_, held := o.Bounds()
+	for _, lead := range []time.Duration{30 * time.Hour, 50 * time.Hour, 40 * time.Hour} {
+		if err := o.Await(ctx, held.Add(lead)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if lasts := (horizon.Policy{MaxHold: time.Hour, Leaps: o.Leaps()}).Expires(held).Sub(held); lasts != 51*time.Hour {
+		t.Errorf("a hold of an hour lasts %s, of which the oracle waits for 50 hours", lasts)
 	}
 }
