@@ -88,11 +88,7 @@ func (r *reporter) askForName(ctx context.Context, destination string) error {
 	if !isNameTaken(r.feed.ReportSink(ctx, question)) {
 		return ctx.Err()
 	}
-	// With this, the cluster turns away the report of this failure too, which is not the other sink's.
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.report.Destination = question.Destination
-	return r.nameTakenError()
+	return &nameTakenError{r.cfg.Name, question.Destination}
 }
 
 // holdName comes before whatever moves a hold, once there is progress. Two new sinks may both have been
@@ -102,7 +98,7 @@ func (r *reporter) holdName(ctx context.Context) error {
 		return nil
 	}
 	if isNameTaken(r.send(ctx)) {
-		return r.nameTakenError()
+		return &nameTakenError{name: r.cfg.Name}
 	}
 	r.named.Store(true)
 	return ctx.Err()
@@ -113,10 +109,13 @@ func isNameTaken(err error) bool {
 	return refused != nil && refused.Code == client.SinkNameTaken
 }
 
-func (r *reporter) nameTakenError() error {
-	return fmt.Errorf("the cluster knows %q as the sink of another destination, and the two would share one hold and one line in status; "+
+// A nameTakenError has the destination that asked for the name, unless the reports have it already.
+type nameTakenError struct{ name, destination string }
+
+func (e *nameTakenError) Error() string {
+	return fmt.Sprintf("the cluster knows %q as the sink of another destination, and the two would share one hold and one line in status; "+
 		"give this one another --name, or if that one is retired, release the name with `rangefeed consumer delete %[1]s`, "+
-		"or with partitions each name that status shows for it", r.cfg.Name)
+		"or with partitions each name that status shows for it", e.name)
 }
 
 // start reports from now on. The function that it returns takes the sink's
@@ -128,6 +127,12 @@ func (r *reporter) start(ctx context.Context) (finish func(error)) {
 	return func(err error) {
 		stop()
 		loop.Wait()
+		if taken, ok := errors.AsType[*nameTakenError](err); ok {
+			// With this, the cluster turns away the report of this failure too, which is not the other sink's.
+			r.mu.Lock()
+			r.report.Destination = cmp.Or(taken.destination, r.report.Destination)
+			r.mu.Unlock()
+		}
 		switch {
 		case err == nil:
 			r.setState(client.SinkFinished)

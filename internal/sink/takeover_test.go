@@ -87,6 +87,41 @@ func TestCopyThatTheHorizonHasPassedBeforeItsClaimSaysThatItWasReplaced(t *testi
 	}
 }
 
+// A namedCopy's cluster gives the sink's name to the first destination that reports.
+type namedCopy struct {
+	*pausedCopy
+	holder *atomic.Pointer[string]
+}
+
+func (c namedCopy) ReportSink(_ context.Context, r client.SinkReport) error {
+	if r.Destination != "" && r.Destination != "new" {
+		c.holder.CompareAndSwap(nil, &r.Destination)
+	}
+	if holder := c.holder.Load(); holder != nil && r.Destination != "" && r.Destination != *holder {
+		return &client.RefusedError{Code: client.SinkNameTaken}
+	}
+	return nil
+}
+
+func TestCopyThatFoundNoProgressDoesNotTakeAnotherCopyForAnotherDestination(t *testing.T) {
+	for _, newerIn := range []string{"nowhere", "before it claims"} {
+		synctest.Test(t, func(t *testing.T) {
+			m, cfg, holder, older := &memory{fails: never}, testConfig(), new(atomic.Pointer[string]), make(chan error, 1)
+			cfg.From = new(first)
+			start := func(in string) error {
+				c := namedCopy{&pausedCopy{&scriptedFeed{}, m, in}, holder}
+				return run(t.Context(), c, c.read, c, cfg)
+			}
+			go func() { older <- start("before it claims") }()
+			time.Sleep(5 * time.Second)
+			newerErr := start(newerIn)
+			if olderErr := <-older; newerErr != nil || !errors.Is(olderErr, ErrFenced) || !slices.Equal(m.log, wholeScript()) {
+				t.Errorf("the older ended with %v; the newer, paused %s, with %v", olderErr, newerIn, newerErr)
+			}
+		})
+	}
+}
+
 func TestStartByAnotherClustersTimestampsTurnsNoCopyAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &memory{fails: never}

@@ -8,6 +8,8 @@
 
 At first only one that had been the owner did. Of 27 real copies that were frozen at each of their first requests in turn, 7 still exited with 3, all of them frozen before their claims. Now none of 22 does.
 
-**Tests.** `TestOlderCopyThatTheHorizonHasPassedSaysThatItWasReplaced` and `TestCopyThatTheHorizonHasPassedBeforeItsClaimSaysThatItWasReplaced`.
+A copy that had found no progress, and was frozen while another began the destination, said that its name was another destination's, and advised releasing it. It now looks once more too.
 
-**Cost.** If the destination is down just then, the exit with 3 waits for it.
+**Tests.** `TestOlderCopyThatTheHorizonHasPassedSaysThatItWasReplaced`, `TestCopyThatTheHorizonHasPassedBeforeItsClaimSaysThatItWasReplaced` and `TestCopyThatFoundNoProgressDoesNotTakeAnotherCopyForAnotherDestination`.
+
+**Cost.** If the destination is down just then, the exit with 3 waits for it, and so does the exit for a name that is taken.
