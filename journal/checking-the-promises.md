@@ -156,4 +156,4 @@ Their trials found [two control nodes on each other's directories](bugs/two-cont
 - A writer with its own certificate made 7,380 calls on others' locks, and tore nothing. Clocks leapt a month either way, and fourteen stores lost racks.
 - Bits were flipped on two stores of one range at once. In four of five rounds nothing was lost. In the fifth, neither could start, [so each retired its data](../docs/runbook.md#retired-data), and the checkpoint stopped.
 - A peer's backup in place of a store's disk stopped the checkpoint in one of four rounds, as a store that is lost while another restarts does.
-- With a `--max-range-size` of 4 MiB, emptied ranges did not merge. They must be under a 32nd of it together, and a store reports a size only once it has changed by 256 KiB.
+- With a `--max-range-size` of 4 MiB, emptied ranges did not merge. They must be under a 32nd of it together, and a store reports a size only once it has changed by 256 KiB. That has since been [fixed](bugs/small-emptied-ranges-did-not-merge.md).

@@ -120,6 +120,18 @@ func TestALargeRangeSplitsAndItsEmptiedPartsMerge(t *testing.T) {
 	y.await("merges", func() bool { return len(y.ranges()) == 1 })
 }
 
+// Its parts are too small for a split to measure them, and shrink by less than a busy range reports.
+func TestATinyRangeSplitsAndItsEmptiedPartsMerge(t *testing.T) {
+	y := newYard(t, "--max-range-size", "256KiB", "--merge-after", "1s")
+	y.write(1000, 256)
+	y.write(10, 32<<10)
+	y.await("a split", func() bool { return len(y.ranges()) > 1 })
+	last := y.write(1000, 0)
+	time.Sleep(5 * time.Second) // The ranges report that they have fallen quiet before they shrink.
+	y.collect(last)
+	y.await("merges", func() bool { return len(y.ranges()) == 1 })
+}
+
 func TestABusyRangeSplitsAndItsQuietPartsMerge(t *testing.T) {
 	y := newYard(t, "--max-range-rate", "100", "--merge-after", "1s")
 	y.await("a split", func() bool {

@@ -70,7 +70,7 @@ func (h *Host) redescribe(r *replica, desc *pb.Range) {
 		h.resolver.Watch(&l.resolved)
 		l.resolved.Range, l.resolved.Frozen = desc, r.frozen
 		h.resolver.SetQuorum(&l.resolved, h.quorum(r))
-		h.env.Report(r.state())
+		h.report(r)
 	}
 }
 
