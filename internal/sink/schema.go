@@ -119,6 +119,9 @@ func (p Progress) firstLoad(table string) int {
 	return slices.IndexFunc(p.Loads, func(l Load) bool { return !l.Again && slices.Contains(l.Tables, table) })
 }
 
+// loadsOnlySome reports whether a load is under way that leaves out some tables.
+func (p Progress) loadsOnlySome() bool { return p.Loading && len(p.Loads[0].Tables) < len(p.Tables) }
+
 // Unanswered reports whether a table has never been complete.
 func (p Progress) Unanswered(table string) bool {
 	_, begun := p.Since[table]

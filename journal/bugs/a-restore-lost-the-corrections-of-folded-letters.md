@@ -11,5 +11,16 @@ The sink went on and exited with code 0. The destination lacked those records, a
 
 **Test.** `TestSinkStopsIfARestoreLosesTheCorrectionsThatItCountsOn`, whose second sink has its corrections in the backup, and goes on.
 
-**Suspected, and not reproduced.** The letter's history comes from a feed that has read nothing, so it has no sum to check against the stores. By our reading, a copy of a running cluster
-that was taken within about a second of the corrections would then pass for one that holds them. A snapshot's history would have such a sum.
+**A restore that lost only a moment.** The letter's history came from a feed that had read nothing, so it had no sum to check against the stores. A copy of a running cluster
+from just before the corrections then passed for one that held them, in 2 of 4 trials. Two other histories had the same fault, and passed in 3 of 3 trials each.
+
+- A new sink stored the history of its start. If it was killed when OpenSearch had rows of the snapshot and no progress of it, the index kept a row that the restore had lost.
+- The snapshot of an added table replaced the checkpoint's history by one about that table's keys alone. The other tables kept changes that the restore had lost. A resend of some tables did the same.
+
+In each case the sink went on with no error. Now the letter takes the history of a snapshot of all the sink's keys, from which it reads no rows.
+The sink also takes such a history before a load's first row, stores it at once in OpenSearch, and keeps it through a load of only some tables.
+
+That costs a request before a load, in OpenSearch usually an empty commit, and a wait until all the sink's ranges have reached that time, as much for a letter as for a load of one table.
+An OpenSearch sink that has stored that history exits with 4 if a restore loses a change from just before its start, though it may have no row yet. The test is `TestSinkStopsIfARestoreLosesOnlyAMoment`.
+
+A sink that begins without a snapshot still stores a history with no sum, but its destination has nothing from before that time. `--discard` gives a change up for good, and a restore that loses its correction does not undo the order.
