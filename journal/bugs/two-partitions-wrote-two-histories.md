@@ -43,5 +43,12 @@ That costs one more read of the siblings' progress at each connection, and two r
 After a restart of the cluster, each partition may connect again once for each sibling, and show that error in `status`. Each needs the rights to the transactional ids of all.
 A partition that is given another cluster makes the others connect again each time that it is started, before it exits with 4.
 
-**A broker that is killed during the fence.** In 2 of 11 such trials both Kafka partitions exited with 4, where in the others the lost transaction was aborted and both went on. By our reading the broker had forgotten the abort, and the transaction
-was then committed as a hanging one. We did not inspect those topics. The destination must be loaded anew, as after any commit that a restore has lost.
+**A broker that is killed during the fence.** In 2 of 11 such trials both Kafka partitions exited with 4, where in the others the lost transaction was aborted and both went on.
+`TestKafkasPartitionsAllStopIfTheBrokerForgetsTheAbortOfALostTransaction` gives that end every time, by leaving the broker's disk without the abort's markers. The transaction then hangs in all its partitions, with its progress,
+and the coordinator has forgotten how it ended. The sink commits such a transaction, as it does after any crash of a broker.
+
+That gives no wrong answer. The partition that fences commits nothing until the transaction has ended, and then reads its progress and exits. So its checkpoint stays below the lost changes, and their time never counts as complete.
+The topics are as if the commit had come just before the restore, and must be loaded anew for the same reason.
+
+We tried aborting instead. Both partitions then went on, but a transaction that the coordinator had committed was aborted too, in `TestKafkaSinkFinishesAHangingCommitThoughItsOutcomeIsForgotten/everywhere`.
+By our reading that is unsafe: a copy that had heard of the commit could be writing its markers at the same time, and readers would get a part of the transaction. So we kept the commit.

@@ -5,6 +5,7 @@ package integration
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -67,16 +68,26 @@ func TestKafkasCheckpointsAloneVouchForNoHalfOfALostTransaction(t *testing.T) {
 	})
 }
 
-func commitLate(t *testing.T, k kafkaSystem, name string, gated func(gate func(sink.Progress)) sink.Destination) {
+// A lateCommit is partition 0 of a sink, paused before it commits 40 invoices. The cluster has since been restored without them.
+type lateCommit struct {
+	*lab
+	lost client.Timestamp // Its checkpoint.
+	// run runs a partition up to a time.
+	run func(partition uint32, until client.Timestamp, d sink.Destination) error
+	// resume lets the paused partition go on, and returns how it has ended.
+	resume func() error
+}
+
+func pauseBeforeCommit(t *testing.T, s system, name string, gated func(gate func(sink.Progress)) sink.Destination) lateCommit {
 	l, backup := startLab(t), t.TempDir()
 	from := l.now(t)
 	run := func(partition uint32, until client.Timestamp, d sink.Destination) error {
 		return sink.Run(t.Context(), l.feed, d, sink.Config{
-			Name: name, Kind: "kafka", Keys: client.Keys{Prefix: []byte("late/"), Partition: client.Partition{Index: partition, Of: 2}},
+			Name: name, Kind: s.flags(name)[0], Keys: client.Keys{Prefix: []byte("late/"), Partition: client.Partition{Index: partition, Of: 2}},
 			From: &from, Until: &until, Interval: time.Hour, Log: slog.New(slog.DiscardHandler),
 		})
 	}
-	must(t, run(0, from, k.destination(t, name)), run(1, from, k.destination(t, name)))
+	must(t, run(0, from, s.destination(t, name)), run(1, from, s.destination(t, name)))
 	l.restart(t, func(n *cluster.Node) error { return n.BackUp(backup) })
 	eventually(t, "the invoices commit", func() error { return l.commit(t.Context(), numbered("late/", 0, 40, 100)) })
 
@@ -97,11 +108,22 @@ func commitLate(t *testing.T, k kafkaSystem, name string, gated func(gate func(s
 		t.Fatal("it ended before its commit:", err)
 	}
 	l.restart(t, func(n *cluster.Node) error { return n.Restore(backup) })
-	other := run(1, l.now(t), k.destination(t, name))
-	close(resumed)
-	must(t, other, <-ended) // Nothing of the lost history was stored, so neither has a reason to stop.
+	return lateCommit{l, lost, run, func() error {
+		close(resumed)
+		return <-ended
+	}}
+}
 
-	latest, changes := map[string]client.Timestamp{}, 0
+func commitLate(t *testing.T, k kafkaSystem, name string, gated func(gate func(sink.Progress)) sink.Destination) {
+	late := pauseBeforeCommit(t, k, name, gated)
+	// Nothing of the lost history was stored, so neither has a reason to stop.
+	must(t, late.run(1, late.now(t), k.destination(t, name)), late.resume())
+	k.vouchesForNoHalf(t, name, late.lost)
+}
+
+// vouchesForNoHalf reads a topic by the rule that a time is complete once all partitions have passed it. It returns the number of changes there.
+func (k kafkaSystem) vouchesForNoHalf(t *testing.T, name string, lost client.Timestamp) (changes int) {
+	latest := map[string]client.Timestamp{}
 	k.consume(t, name, func(r *kgo.Record) {
 		var e event
 		must(t, json.Unmarshal(r.Value, &e))
@@ -113,5 +135,42 @@ func commitLate(t *testing.T, k kafkaSystem, name string, gated func(gate func(s
 	})
 	if min(latest["0/2"], latest["1/2"]) >= lost && changes > 0 {
 		t.Errorf("both checkpoints are past a lost transaction of 40 changes, and the topic has %d", changes)
+	}
+	return changes
+}
+
+func expectAnotherHistory(t *testing.T, errs ...error) {
+	t.Helper()
+	for i, err := range errs {
+		if !errors.As(err, new(*client.HistoryDivergedError)) {
+			t.Errorf("run %d ended with %v, want another history", i, err)
+		}
+	}
+}
+
+// The fence aborts the paused partition's transaction, and the broker is killed before it has written any marker. The transaction
+// then hangs whole and its outcome is forgotten, so it is committed. That is as if it had been committed before the restore.
+func TestKafkasPartitionsAllStopIfTheBrokerForgetsTheAbortOfALostTransaction(t *testing.T) {
+	t.Parallel()
+	const name, progress = "forgotten", "forgotten.progress.forgotten.0"
+	k := startKafka(t, false)
+	late := pauseBeforeCommit(t, k, name, func(gate func(sink.Progress)) sink.Destination {
+		hooked := k
+		hooked.options = append(slices.Clip(k.options), kgo.WithHooks(progressGate(gate)))
+		return hooked.destination(t, name)
+	})
+	k.takeID(t, "rangefeed.forgotten.forgotten.0", false)
+	for _, topic := range []string{name, progress} { // This waits for the markers.
+		k.consume(t, topic, func(*kgo.Record) {})
+	}
+	k.Crash()
+	k.LoseMarker(progress, 0)
+	for partition := range topicPartitions { // Each has a checkpoint.
+		k.LoseMarker(name, partition)
+	}
+	k.Start()
+	expectAnotherHistory(t, late.run(1, late.now(t), k.destination(t, name)), late.resume())
+	if k.vouchesForNoHalf(t, name, late.lost) == 0 {
+		t.Error("the transaction was not committed, so this test shows nothing")
 	}
 }
