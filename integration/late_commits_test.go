@@ -174,3 +174,40 @@ func TestKafkasPartitionsAllStopIfTheBrokerForgetsTheAbortOfALostTransaction(t *
 		t.Error("the transaction was not committed, so this test shows nothing")
 	}
 }
+
+// Nothing fences a partition in OpenSearch. The index has its documents anyway, since they do not wait for a commit.
+func TestOpenSearchsPartitionsAllStopAfterALateCommit(t *testing.T) {
+	t.Parallel()
+	const name = "late"
+	o := startOpenSearch(t)
+	late := pauseBeforeCommit(t, o, name, func(gate func(sink.Progress)) sink.Destination { return gatedDestination{o.destination(t, name), gate} })
+	want := o.read(t, name).rows
+	must(t, atLeast(len(want), 1))
+	again := numbered("late/", 0, 40, 50)
+	eventually(t, "the invoices commit again", func() error { return late.commit(t.Context(), again) })
+	for key, value := range again {
+		if _, lost := want[key]; !lost {
+			want[key] = value
+		}
+	}
+	running := late.startSink(t, o, name, "--partition", "1/2")
+	late.waitForAck(t, name+".1", late.now(t), running)
+	sameRows(t, o.read(t, name).rows, want)
+
+	_ = late.resume() // It has reached its end, as it might have just before the restore.
+	running.expectExit(t, 4, "the position of partition 0")
+	for _, partition := range []string{"0/2", "1/2"} {
+		late.startSink(t, o, name, "--partition", partition).expectExit(t, 4, "another history")
+	}
+	sameRows(t, o.read(t, name).rows, want) // The late commit has changed no document.
+
+	var stored struct {
+		Source struct{ Rangefeed sink.Progress } `json:"_source"`
+	}
+	must(t, o.call("GET", "/late-storage/_doc/~progress:late.0", nil, &stored))
+	if p := stored.Source.Rangefeed; p.Checkpoint != late.lost {
+		t.Errorf("partition 0 is at %s, and its late commit at %s", p.Checkpoint, late.lost)
+	}
+	// Each document is at least as new as both checkpoints, since the cluster had none of these keys by the lower one.
+	sameRows(t, late.scan(t, "late/", late.lost), nil)
+}

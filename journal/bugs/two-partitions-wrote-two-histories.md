@@ -52,3 +52,6 @@ The topics are as if the commit had come just before the restore, and must be lo
 
 We tried aborting instead. Both partitions then went on, but a transaction that the coordinator had committed was aborted too, in `TestKafkaSinkFinishesAHangingCommitThoughItsOutcomeIsForgotten/everywhere`.
 By our reading that is unsafe: a copy that had heard of the commit could be writing its markers at the same time, and readers would get a part of the transaction. So we kept the commit.
+
+**The late commit in OpenSearch.** `TestOpenSearchsPartitionsAllStopAfterALateCommit` shows it. The commit changes the progress and no document, since documents are written before their commit. None goes back or revives, and each is at least as new as its checkpoint.
+The other partition exits with 4 at its next look, and both do at every start. Until the commit arrives, that one cannot tell that the index has documents of a lost history, and goes on. The guide says so.
