@@ -3,9 +3,12 @@ package control_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -13,7 +16,18 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
+
+func interceptedLink(t *testing.T, c *controltest.Cluster, intercept grpc.UnaryClientInterceptor) *uplink.Link {
+	link := must(uplink.New(uplink.Config{Addresses: c.Addresses(), Dial: func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+		return controltest.Dial(address, append(opts, grpc.WithChainUnaryInterceptor(intercept))...)
+	}}))(t)
+	var background sync.WaitGroup
+	background.Go(func() { _ = link.Run(t.Context()) })
+	t.Cleanup(background.Wait)
+	return link
+}
 
 // A link asks every control node if one is slow, so a copy of a call can arrive long after the call has returned.
 func TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer(t *testing.T) {
@@ -30,12 +44,7 @@ func TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer(t *testing.T
 		}
 		return invoke(call, method, req, reply, conn, opts...)
 	}
-	link := must(uplink.New(uplink.Config{Addresses: c.Addresses(), Dial: func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
-		return controltest.Dial(address, append(opts, grpc.WithChainUnaryInterceptor(keepCopy))...)
-	}}))(t)
-	var background sync.WaitGroup
-	background.Go(func() { _ = link.Run(t.Context()) })
-	t.Cleanup(background.Wait)
+	link := interceptedLink(t, c, keepCopy)
 	staysAt := func(want timestamp.TS) {
 		t.Helper()
 		mu.Lock()
@@ -62,4 +71,71 @@ func TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer(t *testing.T
 	}
 	must(link.Ack(ctx, "billing", early, nil))(t)
 	staysAt(early)
+}
+
+// The acknowledgement got no answer, and arrives once the deletion has found no such consumer.
+func TestADeletionThatFindsNothingLeavesNothingThatCameMeanwhile(t *testing.T) {
+	t.Parallel()
+	c, ctx := controltest.Start(t, controltest.Options{}), bounded(t)
+	other := c.Link()
+	now := must(other.Timestamp(ctx))(t)
+	acknowledge := sync.OnceValue(func() error { return second(other.Ack(ctx, "billing", now, new(uint64))) })
+	ackFirst := func(call context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		if strings.HasSuffix(method, "DeleteHold") {
+			_ = acknowledge() // Its result is checked below.
+		}
+		return invoke(call, method, req, reply, conn, opts...)
+	}
+	link := interceptedLink(t, c, ackFirst)
+
+	var err error
+	for told, again := (&uplink.DeletionsError{}), true; again; told, again = errors.AsType[*uplink.DeletionsError](err) {
+		err = link.DeleteConsumer(ctx, "billing", &told.Count)
+	}
+	if !errors.Is(err, uplink.ErrNoConsumer) {
+		check(t, err)
+	}
+	check(t, acknowledge())
+	if hold, left := link.Consumer(ctx, "billing"); !errors.Is(left, uplink.ErrNoConsumer) {
+		t.Errorf("the deletion gave %v, and then the consumer gives %v and %v", err, hold, left)
+	}
+}
+
+// Reports and counts are in two records. Each node takes reports while one of them deletes the name.
+func TestNoReportOutlivesADeletionThatItRaces(t *testing.T) {
+	t.Parallel()
+	var nodes []pb.ControlClient
+	for _, address := range controltest.Start(t, controltest.Options{Nodes: 3}).Addresses() {
+		conn := must(controltest.Dial(address))(t)
+		defer conn.Close()
+		node := pb.NewControlClient(conn)
+		controltest.Eventually(t, func() error { return second(node.ListHolds(t.Context(), &pb.ListHoldsRequest{})) })
+		nodes = append(nodes, node)
+	}
+	var count uint64
+	for round := range 120 {
+		ctx, name := bounded(t), fmt.Sprint("archive.", round)
+		var reports sync.WaitGroup
+		for i := range 6 {
+			report := &pb.SinkReport{Name: name, Process: fmt.Sprint(i), State: "running", Deletions: new(count)}
+			reports.Go(func() {
+				time.Sleep(rand.N(3 * time.Millisecond))
+				_, _ = nodes[i%3].ReportSink(ctx, report) // Nobody waits for its answer.
+			})
+		}
+		time.Sleep(rand.N(1500 * time.Microsecond))
+		found, err := nodes[round%3].DeleteHold(ctx, &pb.DeleteHoldRequest{Name: name, Deletions: count})
+		reports.Wait()
+		if err != nil || found.Deletions != count { // An election has left the outcome unknown.
+			count = max(count, found.GetDeletions())
+			continue
+		}
+		count++
+		if listed, _ := nodes[0].ListHolds(ctx, &pb.ListHoldsRequest{Name: name}); listed.GetSink() {
+			t.Fatalf("%s is shown after its deletion", name)
+		}
+	}
+	if count == 0 {
+		t.Error("no deletion succeeded")
+	}
 }

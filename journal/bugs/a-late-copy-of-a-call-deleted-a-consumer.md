@@ -34,11 +34,15 @@ every call with 0 and remember nothing, so they carry no count across a restore 
   So a report that misses a deletion either fails to be written, and is compared again, or is removed by it. A report keeps its count, so the second half of a slow deletion leaves a later report alone.
 
 **What that costs.** Once a name has been deleted, each of these requests of its family takes a second round trip from the client, and no longer only from the capture node. Reports did not take one before.
-A counted deletion writes both records, even if there was nothing to delete.
+A counted deletion writes both records, even if there was nothing to delete. It also makes the family's other requests ask again: while 1, 4 and 16 callers deleted missing names
+of one family without a pause, its slowest acknowledgement took 0.03, 0.3 and 1.3 s. Whoever can do that may also delete the consumer itself.
+
+Two gaps were closed later: [a merged feed](a-merged-feed-brought-its-consumer-back.md) and [a deletion that found nothing](a-deletion-found-nothing-and-left-a-consumer.md).
 
 **What is left.** A request without the field behaves as before, since nothing tells its late copy from a new request. [The API's page](../../docs/api.md#requests-that-arrive-late) says so.
 A restore sets the counts back with the consumers, so a request that stays on its way through a whole restore may find its count again.
 
 **Tests.** `TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer`, `TestOneFamilysDeletionsMoveNoOthersCount` and `TestCountsOfDeletionsNeverFallAndAreBounded`.
 For the clients: `TestARequestThatWasRepeatedElsewhereHasNoLateEffect`, `TestADeletionOfUnknownOutcomeHasNoEffectOnceItHasBeenRepeated`, `TestNoCopyOfAClientsRequestUndoesADeletionOrWhatFollowed`,
-`TestARequestOverHTTPMayNameTheCountOfDeletions`, `TestADeletionLeavesAReportThatCameAfterIt` and Python's `test_counts.py`. No test stalls a report's write between the two records; that part rests on the argument above.
+`TestARequestOverHTTPMayNameTheCountOfDeletions`, `TestADeletionLeavesAReportThatCameAfterIt` and Python's `test_counts.py`.
+`TestNoReportOutlivesADeletionThatItRaces` races reports with a deletion on three control nodes. If a deletion need not change the reports' record, a report outlived 49 of 654 deletions, and otherwise none of 530.

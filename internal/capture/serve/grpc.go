@@ -64,6 +64,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 		snapshotOnly:  m.GetSnapshotOnly(),
 		consumer:      m.GetConsumer(),
 		deletions:     m.Deletions,
+		forMerge:      len(metadata.ValueFromIncomingContext(stream.Context(), forMergeKey)) > 0,
 		shard:         m.GetShard().Decode(),
 		remote:        remoteOf(stream.Context()),
 	}

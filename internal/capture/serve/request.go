@@ -38,6 +38,8 @@ type request struct {
 	newConsumer bool
 	// headOnly asks how a feed would begin, and so must create no consumer.
 	headOnly bool
+	// forMerge is from another node, for a feed that it has admitted. It creates no consumer either.
+	forMerge bool
 	// kept is for an audit that may begin below the horizon.
 	kept bool
 	// shard, unless it is zero, limits the feed to the node's own changes.
@@ -182,7 +184,7 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 // again, and not at a later present with the changes in between skipped.
 func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold) error {
 	r.newConsumer = r.consumer != "" && (hold == nil || hold.Provisional)
-	if !r.newConsumer || r.headOnly || hold != nil && timestamp.TS(hold.Ts) <= r.From {
+	if !r.newConsumer || r.headOnly || r.forMerge || hold != nil && timestamp.TS(hold.Ts) <= r.From {
 		return nil
 	}
 	hold, err := s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, r.deletions)

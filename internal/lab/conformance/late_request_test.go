@@ -207,3 +207,15 @@ func TestARequestOverHTTPMayNameTheCountOfDeletions(t *testing.T) {
 	}
 	s.call(s.capture, "DELETE /v1/consumers/billing?deletions=1").is(200)
 }
+
+// A node that merges shards asks them for the feed again, by itself and at any time, and may not have noticed that its reader has left.
+func TestAMergedFeedDoesNotBringItsConsumerBack(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 2, Shards: 2})
+	f := s.feed("consumer=billing&deletions=0")
+	f.past(s.now())
+	s.call(s.capture, "DELETE /v1/consumers/billing?deletions=0").is(200)
+	s.Captures[1].Kill()
+	s.must(s.Captures[1].Start())
+	f.past(s.now())
+	s.call(s.capture, "GET /v1/consumers/billing").is(404)
+}
