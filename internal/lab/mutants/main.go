@@ -27,7 +27,7 @@ var (
 	seeds = flag.Int("seeds", 2000, "how many seeds of the simulation a bug may survive")
 
 	failedTest = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
-	failedSeed = regexp.MustCompile(`: seed (\d+): (?:([a-z-]+) is broken|(an? [a-z]+ is (?:false|not on disk))|(panic))`)
+	failedSeed = regexp.MustCompile(`: seed (\d+): (?:([a-z-]+) is broken|(an? [a-z]+ is (?:false|not on disk))|(panic))?`)
 )
 
 func main() {
@@ -98,7 +98,7 @@ func try(b bug, simulated bool) error {
 		if failures := failedSeed.FindAllStringSubmatch(out, -1); failures != nil {
 			// Seeds are begun in order, so every seed below the least has passed.
 			first := slices.MinFunc(failures, func(a, b []string) int { return cmp.Or(len(a[1])-len(b[1]), cmp.Compare(a[1], b[1])) })
-			bySeed, caught = fmt.Sprintf("%s (%s)", first[1], cmp.Or(first[2:]...)), true
+			bySeed, caught = fmt.Sprintf("%s (%s)", first[1], cmp.Or(cmp.Or(first[2:]...), "the audit")), true
 		} else if !passed && !strings.Contains(out, "no seed reached") {
 			return fmt.Errorf("the simulation gave no verdict:\n%s", out)
 		}
@@ -133,10 +133,11 @@ func plant(b bug, dir string) (overlay string, err error) {
 }
 
 // test passes the overlay in GOFLAGS, so that it reaches the binary that a test builds.
+// The go command knows nothing of that binary, and would repeat the unharmed result but for -count.
 func test(overlay string, args []string) (out string, passed bool) {
 	cmd := exec.Command("go", append([]string{"test", "-vet=off", "-failfast"}, args...)...)
 	if overlay != "" {
-		cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)
+		cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -count=1 -overlay="+overlay)
 	}
 	output, err := cmd.CombinedOutput()
 	return string(output), err == nil
