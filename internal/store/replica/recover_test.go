@@ -422,3 +422,21 @@ func TestAMergeBeginsOnlyOnceItsLeaderHasTheRightRangeOnDisk(t *testing.T) {
 	n.diskHeld = false
 	c.until("the ranges merge", func() bool { return *step != nil && n.replica("a") == n.replica("z") })
 }
+
+// The right range's log ends with the merge, so a store that lost the freeze could get it from nobody.
+func TestAMergeCommitsOnlyOnceEveryStoreHasTheFreezeOnDisk(t *testing.T) {
+	for _, slow := range []uint64{1, 3} { // The leader, and a follower.
+		c := newRig(t, 3)
+		c.split("m")
+		c.run(2 * saveInterval)
+		n, other := c.nodes[slow], c.nodes[2]
+		n.diskHeld = true
+		c.begin("a", c.mergeWith("z"))
+		c.until("the right range is frozen", func() bool { return other.replica("z").frozen })
+		if c.run(mergeTime / 2); other.replica("a") == other.replica("z") {
+			t.Fatalf("the ranges merged, although a power cut could still undo the freeze on store %d", slow)
+		}
+		n.diskHeld = false
+		c.until("the ranges merge", func() bool { return n.replica("a") == n.replica("z") })
+	}
+}
