@@ -33,6 +33,8 @@ if there was none. That caught 162. Of the rest:
 - Four are now caught by another test than the one that was named. Their rows are corrected.
 - `oracle-keeps-lead` survived in seven runs of nine, because etcd's lead moved by itself. It now has a test of its own, which caught it in six runs of six.
 
+All were planted again at `9b31a07`, with 100 seeds, and [each was caught](../docs/planted-bugs.md#the-last-run).
+
 ## Fuzzing
 
 Each of the 61 fuzz tests ran for 20 s with one worker: 6.5 million inputs, and no failure. That is shallow for the slow ones, of which two ran under 200 inputs.
