@@ -103,7 +103,7 @@ Before that, new faults were tried on four cores, at commits from `125220b` to `
 | [A backup of a machine's earlier store](bugs/a-backup-of-an-earlier-store-left-the-present-one-awaited.md) stopped the checkpoint, in three runs | Passed |
 | [A store whose address was borrowed](bugs/a-store-whose-address-was-borrowed-stayed-away.md) stayed away | Passed, in nine rounds |
 | [A sink that waited for its destination](bugs/a-client-that-only-made-calls-missed-new-nodes.md) missed a change of shards | Passed |
-| [A range without a quorum lost its name](bugs/a-dead-range-lost-its-name.md) when control restarted | Open at the time. Once, after only a capture node's restart, heartbeats named nothing either. Both have since been fixed, unless all of the range's stores are down. The lag is still too short |
+| [A range without a quorum lost its name](bugs/a-dead-range-lost-its-name.md) when control restarted | Open at the time. Once, after only a capture node's restart, heartbeats named nothing either. Both have since been fixed, unless all of the range's stores are down. So has the lag, which was too short |
 
 These held:
 

@@ -75,7 +75,7 @@ func TestStatusListsTheWorstRefusalsAndHotKeys(t *testing.T) {
 }
 
 func TestARangeThatNoStoreHasReportedIsGivenNoNumber(t *testing.T) {
-	for _, text := range []string{statusView{}.describeHolder(&adminapi.HeldBy{Cause: "no_quorum"}), client.Heartbeat{Cause: "no_quorum"}.String()} {
+	for _, text := range []string{describeHolder(&adminapi.HeldBy{Cause: "no_quorum"}), client.Heartbeat{Cause: "no_quorum"}.String()} {
 		if strings.Contains(text, "0") || !strings.Contains(text, "no store has reported") {
 			t.Errorf("it is called %q", text)
 		}

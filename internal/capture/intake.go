@@ -36,7 +36,8 @@ type intake struct {
 
 	current atomic.Pointer[subscriber.Subscriber]
 	from    atomic.Uint64 // Where current began.
-	mu      sync.Mutex    // Orders a change of these wishes with a change of subscriber.
+	began   atomic.Pointer[time.Time]
+	mu      sync.Mutex // Orders a change of these wishes with a change of subscriber.
 
 	eager, wantsPrevious bool
 }
@@ -69,6 +70,7 @@ func (in *intake) restart(ctx context.Context) error {
 	defer in.mu.Unlock()
 	next.SetEager(in.eager)
 	next.SetPrevious(in.wantsPrevious)
+	in.began.Store(new(time.Now()))
 	in.from.Store(uint64(from))
 	in.current.Store(next)
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/capture/shard"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -16,7 +17,29 @@ import (
 const (
 	reportInterval     = 200 * time.Millisecond
 	maxReportedReaders = 100
+	// answerTime is how long the ranges may take to answer a node that has just started.
+	answerTime = time.Second
 )
+
+// shown returns what status, the page and the metrics give as the node's checkpoint.
+func (in *intake) shown(checkpoint timestamp.TS) timestamp.TS {
+	view, _ := in.link.View()
+	return countLagFrom(checkpoint, timestamp.TS(in.from.Load()), view.Timelines, time.Since(*in.began.Load()))
+}
+
+// countLagFrom returns the checkpoint, if it has moved since the node started at from. Until then it
+// is only where the node chose to start, and some range may have been stuck for long before. The settled
+// timestamp stops a few seconds short of such a range, and outlasts any restart.
+func countLagFrom(checkpoint, from timestamp.TS, timelines timeline.Chain, sinceStart time.Duration) timestamp.TS {
+	if checkpoint > from || len(timelines) == 0 {
+		return checkpoint
+	}
+	settled := timestamp.TS(timelines[len(timelines)-1].Settled)
+	if sinceStart < answerTime && from.Sub(settled) <= maxResumeGap {
+		return checkpoint // A sound start must not look late.
+	}
+	return min(checkpoint, settled)
+}
 
 // report tells control how this node is doing, until ctx ends. It always names
 // what is furthest behind. Control has the oracle, and judges if that is late.
@@ -37,7 +60,7 @@ func (c *capture) report(ctx context.Context, p *pipeline) {
 		blocker := cursor.BlockerOf(oldest)
 		c.link.Reporter().SetCapture(&pb.CaptureState{
 			Info:       &pb.CaptureInfo{Address: c.node.Addr, Shard: c.cfg.Shard.Index, Shards: max(c.cfg.Shard.Of, 1)},
-			Checkpoint: uint64(oldest.Resolved), HeldBy: blocker.Laggard, HeldByStore: blocker.Store,
+			Checkpoint: uint64(p.intake.shown(oldest.Resolved)), HeldBy: blocker.Laggard, HeldByStore: blocker.Store,
 			MemoryBytes: memoryInUse(), DiskBytes: uint64(stats.Log.Bytes + stats.Previous.Bytes + stats.Pending.Disk), ChangesPerSecond: changesPerSecond,
 			Readers: readers, HeardStores: p.intake.current.Load().Heard(),
 		})
@@ -62,7 +85,7 @@ func (c *capture) registerMetrics() {
 	cursors := func() cursor.Stats { return c.current.Load().cursors.Stats() }
 
 	gauge("checkpoint_timestamp_seconds", "The checkpoint, as Unix time.",
-		func() float64 { return seconds(c.checkpoint(span.Set{})) })
+		func() float64 { return seconds(c.current.Load().intake.shown(c.checkpoint(span.Set{}))) })
 	gauge("log_oldest_timestamp_seconds", "Where the log begins, as Unix time. Older changes come from the stores.",
 		func() float64 { return seconds(shard().Log.Oldest) })
 	gauge("memory_budget_bytes", "The value of --memory.", func() float64 { return float64(c.cfg.Memory) })

@@ -12,18 +12,26 @@ The null has another cause. A cursor named a range only if it had come as far as
 **Fix.** Each store's report lists the ranges whose replicas there know of no leader: at most 256, and 64 KiB of keys. Control leaves them in the report, and out of the directory and its frontier, since a follower may be out of date.
 The page and a new call, `NameRanges`, read them from there. They leave out a range if a later one is known at its keys, and give one of its stores that is down. A capture node makes that call until every range has been claimed.
 It too keeps the names out of its frontier, and puts one in only where it would have shown range 0. A heartbeat that would have been null now names the feed's oldest range, if that has no quorum.
-If no name is known, `status`, the page and the Go client say that no store has reported the range. Both `status` and the page say that the wait may be longer than the lag.
+If no name is known, `status`, the page and the Go client say that no store has reported the range.
+
+The lag now counts from the timeline's settled timestamp for as long as the node's checkpoint has not moved since its start. Control keeps that on disk, every capture node hears it, and it stops a few seconds short of a stuck range.
+So that a sound start does not look late, the ranges first get a second to answer, unless that timestamp is over ten seconds old. Only `status`, the page and the node's metric use this, and no feed does.
+The node's old checkpoint would not have done, since its log skips to each start. Nor would its readers' positions: there may be none, or one may be replaying last week.
+The short lag had silenced no alert. `RangefeedCheckpointStuck` goes by control, which counts from the cluster's founding while it has not heard of some range.
 
 **Cost.** A field and a call in control's protocol. While ranges have no leader, a store sends each control node up to about 80 KiB twice a second. A capture node that has started meanwhile fetches up to 2,048 names every 0.7 s.
-Otherwise it costs nothing.
+With 300 stores that each list 256 ranges, a call takes control 56 ms of CPU. The page at first did the same work four times a second, and now does so only for a viewer.
+After a restart the lag may be a few seconds too long, and the checkpoint in `status` may step back by as much: 15.0 s before a restart of three control nodes became 19.2 s just after it.
+For its first 0.7 s, a node that starts beside a range that has long been stuck shows the lag but not yet the name. Otherwise it costs nothing.
 
 **Still open.**
 
 - A range whose stores are all down is not named. Only a directory on control's disk could do that. Keeping a capture node's old names would not do: they would not outlast its own restart, and might be wrong after a restore.
 - Past the limits above, some ranges are not listed. `status`, the page and a feed of all keys need only one that is. Nor is a range listed if its leader lost the quorum between its election and its first commit; we have only read that in the code.
-- The lag is too short. We have not tried a fix. Control's frontier is gone, followers keep no resolved timestamp, and the node's log skips to each start, so its old checkpoint would outlast only one restart.
+- The `age` in a capture node's log line, `the checkpoint is behind`, still counts from where the node started.
 
 **Tests.** `TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl` fails without either part of the fix. The parts have `TestFollowersNameRangesAndChangeNothingElse`, `TestNamesAreBounded`, `TestFollowersNameOnlyKeysThatNoStoreHasClaimed`,
 `TestAStoreListsABoundedNumberOfRangesWithoutALeader`, `TestARangeThatNoStoreHasReportedIsGivenNoNumber` and `TestVerdictNamesTheCause`.
 The case that first showed it now names range 2 on store 1 after each of its three restarts.
-`TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl` and `TestTheLagOfACaptureNodeOutlastsItsRestart` are marked as expected to fail.
+The lag has `TestTheLagOfACaptureNodeOutlastsItsRestart` and `TestLagCountsFromWhatIsSettledUntilTheCheckpointMoves`.
+`TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl` is marked as expected to fail.

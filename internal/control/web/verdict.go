@@ -61,7 +61,7 @@ func (r Reading) judge() verdict {
 		return v
 	}
 	if o := r.Oldest; o.Range == 0 && r.Leaderless > 0 {
-		v.Detail = fmt.Sprintf("No store has reported the range that begins at %s to this control node, so it has no leader, and may have held readers for longer. "+
+		v.Detail = fmt.Sprintf("No store has reported the range that begins at %s to this control node, so it has no leader. "+
 			"An election needs two of its three replicas.", showKey(o.Span.Start)) + r.explainWaits()
 		return v
 	}
@@ -111,7 +111,7 @@ func (r Reading) explainUnled() string {
 	if i := slices.IndexFunc(r.Stores, func(s adminapi.Store) bool { return s.ID == r.Unled.Store && !s.Up }); i >= 0 {
 		down = fmt.Sprintf(", and store %d (%s), which has one, is down", r.Unled.Store, r.Stores[i].Address)
 	}
-	return fmt.Sprintf("Range %d, which begins at %s, has had no leader since this control node started, and may have held readers for longer. "+
+	return fmt.Sprintf("Range %d, which begins at %s, has had no leader since this control node started. "+
 		"An election needs two of its three replicas%s.", r.Unled.RangeId, showKey(r.Unled.Start), down) + r.explainWaits()
 }
 

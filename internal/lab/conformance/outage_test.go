@@ -97,7 +97,14 @@ func (f *stream) awaitName(id int) {
 func TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl(t *testing.T) {
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
 	from, stuck := s.now(), s.killUntilNamed(2)
+	for _, n := range []*cluster.Node{s.Controls[0], s.Captures[0]} { // First with the node's log kept.
+		n.Kill()
+		s.must(n.Start())
+		s.must(n.WaitHealthy(s.context()))
+	}
+	s.feed("").awaitName(stuck)
 	s.restartAfresh(s.Controls[0], s.Captures[0])
+	s.feed("").awaitName(stuck)
 	s.eventually("status names the range", func() bool {
 		c := s.status().Captures
 		return len(c) > 0 && c[0].HeldBy != nil && c[0].HeldBy.Range == stuck
@@ -105,7 +112,6 @@ func TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl(t *testing.T) {
 	s.eventually("the page names the range", func() bool {
 		return strings.Contains(s.text(s.control, "/overview"), fmt.Sprintf("Range %d, which begins", stuck))
 	})
-	s.feed("").awaitName(stuck)
 	// These two wait for the stores, from before the node's own checkpoint.
 	s.feed("from=%d", from).awaitName(stuck)
 	s.feed("from=%d&snapshot=true", from).awaitName(stuck)
@@ -128,18 +134,37 @@ func TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl(t *testing.T) {
 	}
 }
 
+// gauge returns the value of a node's metric that has no labels.
+func (s site) gauge(address, name string) (value float64) {
+	s.Helper()
+	_, rest, _ := strings.Cut(s.text(address, "/metrics"), "\n"+name+" ")
+	_, err := fmt.Sscan(rest, &value)
+	s.must(err)
+	return value
+}
+
 func TestTheLagOfACaptureNodeOutlastsItsRestart(t *testing.T) {
-	if knownbug.Expected(t, "A capture node's lag can start again from zero while a range has no quorum") {
-		return
-	}
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
-	s.killUntilNamed(2)
+	stuck := s.killUntilNamed(2)
 	stopped := s.now()
-	s.restartAfresh(s.Captures[0])
-	s.feed("").await("heartbeat")
-	if got := s.status().Captures[0].Checkpoint; got > stopped {
-		t.Errorf("a range has had no quorum since before %d, and the node's checkpoint is given as %d", stopped, got)
+	stoppedAt := time.UnixMilli(int64(stopped >> 18))
+	for _, nodes := range [][]*cluster.Node{{s.Captures[0]}, {s.Controls[0], s.Captures[0]}} {
+		s.restartAfresh(nodes...)
+		s.feed("").await("heartbeat")
+		if got := s.gauge(s.capture, "rangefeed_capture_checkpoint_timestamp_seconds"); got > float64(stoppedAt.UnixMilli())/1000 {
+			t.Fatalf("a range has had no quorum since before %v, and the metric gives the checkpoint as %f", stoppedAt, got)
+		}
+		s.eventually("status gives a checkpoint from before the range stopped", func() bool {
+			c := s.status().Captures
+			return len(c) > 0 && c[0].Checkpoint != 0 && c[0].Checkpoint <= stopped && c[0].HeldBy != nil && c[0].HeldBy.Range == stuck
+		})
 	}
+	if least, got := time.Since(stoppedAt).Seconds(), s.gauge(s.control, "rangefeed_control_resolved_age_seconds"); got < least {
+		t.Errorf("the range has been stuck for %.1f s, and the alert's metric says %.1f", least, got)
+	}
+	s.must(s.Start())
+	back := s.now()
+	s.eventually("the checkpoint goes on", func() bool { return s.status().Captures[0].Checkpoint > back })
 }
 
 func TestWithoutControlRequestsAreToldToTryAgain(t *testing.T) {
