@@ -1,13 +1,16 @@
 package sink
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -105,4 +108,31 @@ func TestAddedTableIsLoadedOnceAtTheCheckpointWhateverFailsOrIsKilled(t *testing
 			}
 		})
 	}
+}
+
+// A load that is resumed has its history already. That lacks the keys of a table which was added meanwhile.
+func TestTableThatIsAddedInALoadIsInTheHistoryBeforeItsFirstRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rows = "rows: {prefix: row/, value: any}"
+		f, m, cfg := &scriptedFeed{}, &memory{fails: never, tables: parse(t, rows)}, testConfig()
+		cfg.Tables, cfg.Until = m.tables, new(first)
+		life, kill := context.WithTimeout(t.Context(), 3500*time.Millisecond)
+		defer kill()
+		if _ = f.run(life, m, cfg); m.progress.LoadedThrough == nil {
+			t.Fatalf("stopped at %+v, which is not inside the snapshot", m.progress)
+		}
+
+		m.tables = parse(t, "added: {prefix: added/, value: any}, "+rows)
+		cfg.Tables = m.tables
+		var snapshots []string
+		err := run(t.Context(), f, func(ctx context.Context, o client.Options) (reader, error) {
+			if o.Snapshot {
+				snapshots = append(snapshots, fmt.Sprintf("%s", o.Keys.Prefixes))
+			}
+			return f.read(ctx, o)
+		}, m, cfg)
+		if want := []string{"[row/]", "[added/ row/]", "[added/]"}; err != nil || !slices.Equal(snapshots, want) {
+			t.Errorf("it ended with %v after snapshots of %v, want %v", err, snapshots, want)
+		}
+	})
 }

@@ -23,4 +23,7 @@ The sink also takes such a history before a load's first row, stores it at once 
 That costs a request before a load, in OpenSearch usually an empty commit, and a wait until all the sink's ranges have reached that time, as much for a letter as for a load of one table.
 An OpenSearch sink that has stored that history exits with 4 if a restore loses a change from just before its start, though it may have no row yet. The test is `TestSinkStopsIfARestoreLosesOnlyAMoment`.
 
+At first only a connection's first load took such a history. So a table that was added while another's load was half done was loaded under a history that lacked its keys. It kept a row that a restore had lost in 3 of 3 trials.
+Now each load takes one. The test is `TestTableThatIsAddedInALoadIsInTheHistoryBeforeItsFirstRow`.
+
 A sink that begins without a snapshot still stores a history with no sum, but its destination has nothing from before that time. `--discard` gives a change up for good, and a restore that loses its correction does not undo the order.
