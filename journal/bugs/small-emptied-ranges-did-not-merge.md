@@ -12,3 +12,6 @@ A store reported a size only once it had changed by 256 KiB. And the parts of a 
 **Cost.** A few more reports as a range shrinks, and one more read of a quiet range under 4 MiB.
 
 **Test.** `TestATinyRangeSplitsAndItsEmptiedPartsMerge`.
+
+**Writes during a measurement.** The measured size replaced the count, so what was written while a sweep read the range was not counted, and the range could split late. The same held after a split.
+Now that is added to what was measured, which costs nothing. The test is `TestWhatIsWrittenWhileARangeIsMeasuredIsCounted`.

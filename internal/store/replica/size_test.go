@@ -28,3 +28,20 @@ func TestTheSizesThatASplitHasGuessedAreMeasuredAfterARestartOrAMove(t *testing.
 		t.Errorf("after its restart, store 2 counts only %d bytes in the full part", got)
 	}
 }
+
+func TestWhatIsWrittenWhileARangeIsMeasuredIsCounted(t *testing.T) {
+	c := newRig(t, 3)
+	c.lead("k", 1)
+	c.put("k")
+	n := c.nodes[1]
+	n.host.RaiseHorizon(n.replica("k").table.LastWrite)
+	s := n.host.NextSweep()
+	c.put(strings.Repeat("x", 4000))
+	want := n.replica("k").table.Bytes
+	for more := true; more; more = n.host.FinishSweep(s) {
+		c.must(s.Run())
+	}
+	if got := n.replica("k").table.Bytes + n.host.counts.GarbageBytes; got != want {
+		t.Errorf("it counts %d bytes of %d", got, want)
+	}
+}
