@@ -22,6 +22,7 @@ The short lag had silenced no alert. `RangefeedCheckpointStuck` goes by control,
 **Cost.** A field and a call in control's protocol. While ranges have no leader, a store sends each control node up to about 80 KiB twice a second. A capture node that has started meanwhile fetches up to 2,048 names every 0.7 s.
 With 300 stores that each list 256 ranges, a call takes control 56 ms of CPU. The page at first did the same work four times a second, and now does so only for a viewer.
 After a restart the lag may be a few seconds too long, and the checkpoint in `status` may step back by as much: 15.0 s before a restart of three control nodes became 19.2 s just after it.
+After a stop of the whole cluster, the lag covers that stop until the ranges answer, which took about a second in three runs. The alert waits two minutes.
 For its first 0.7 s, a node that starts beside a range that has long been stuck shows the lag but not yet the name. Otherwise it costs nothing.
 
 **Still open.**
@@ -30,7 +31,8 @@ For its first 0.7 s, a node that starts beside a range that has long been stuck 
 - Past the limits above, some ranges are not listed. `status`, the page and a feed of all keys need only one that is. Nor is a range listed if its leader lost the quorum between its election and its first commit; we have only read that in the code.
 - The `age` in a capture node's log line, `the checkpoint is behind`, still counts from where the node started.
 
-**Tests.** `TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl` fails without either part of the fix. The parts have `TestFollowersNameRangesAndChangeNothingElse`, `TestNamesAreBounded`, `TestFollowersNameOnlyKeysThatNoStoreHasClaimed`,
+**Tests.** `TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl` fails without either part of the fix, and also if the capture node first asks for names after 3.5 s.
+It allows two heartbeats from when control has heard the stores and finds the checkpoint late. The parts have `TestFollowersNameRangesAndChangeNothingElse`, `TestNamesAreBounded`, `TestFollowersNameOnlyKeysThatNoStoreHasClaimed`,
 `TestAStoreListsABoundedNumberOfRangesWithoutALeader`, `TestARangeThatNoStoreHasReportedIsGivenNoNumber` and `TestVerdictNamesTheCause`.
 The case that first showed it now names range 2 on store 1 after each of its three restarts.
 The lag has `TestTheLagOfACaptureNodeOutlastsItsRestart` and `TestLagCountsFromWhatIsSettledUntilTheCheckpointMoves`.

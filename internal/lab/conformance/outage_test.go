@@ -81,17 +81,31 @@ func (s site) restartAfresh(nodes ...*cluster.Node) {
 	}
 }
 
-// awaitName fails unless one of the next heartbeats names a range as having no quorum, and one of stores 1 to 3.
-func (f *stream) awaitName(id int) {
-	f.Helper()
-	const heartbeats = 30
-	var h *heldBy
-	for range heartbeats {
-		if h = f.await("heartbeat").HeldBy; h != nil && h.Range == id && h.Cause == "no_quorum" && h.Store >= 1 && h.Store <= 3 {
-			return
-		}
+// requireName fails unless a range is named as having no quorum, with one of stores 1 to 3.
+func (s site) requireName(where string, h *heldBy, id int) {
+	s.Helper()
+	if h == nil || h.Range != id || h.Cause != "no_quorum" || h.Store < 1 || h.Store > 3 {
+		s.Fatalf("range %d has no quorum, and %s is held by %+v", id, where, h)
 	}
-	f.Fatalf("range %d has no quorum, and the feed is held by %+v", id, h)
+}
+
+// requireNameSoon allows two heartbeats, of a second each, from when control has heard the three stores that are
+// left and finds the checkpoint late. Each is the first of a new feed, which opens only once control has answered
+// the capture node. So the time runs only while both of them do.
+func (s site) requireNameSoon(id int) {
+	s.Helper()
+	s.eventually("control hears the stores, and the checkpoint is late", func() bool {
+		st, up := s.status(), 0
+		for _, store := range st.Stores {
+			if store.Up {
+				up++
+			}
+		}
+		return up == 3 && len(st.Captures) > 0 && st.Captures[0].HeldBy != nil
+	})
+	s.feed("").await("heartbeat")
+	s.requireName("a feed", s.feed("").await("heartbeat").HeldBy, id)
+	s.requireName("the checkpoint in status", s.status().Captures[0].HeldBy, id)
 }
 
 func TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl(t *testing.T) {
@@ -102,19 +116,15 @@ func TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl(t *testing.T) {
 		s.must(n.Start())
 		s.must(n.WaitHealthy(s.context()))
 	}
-	s.feed("").awaitName(stuck)
+	s.requireNameSoon(stuck)
 	s.restartAfresh(s.Controls[0], s.Captures[0])
-	s.feed("").awaitName(stuck)
-	s.eventually("status names the range", func() bool {
-		c := s.status().Captures
-		return len(c) > 0 && c[0].HeldBy != nil && c[0].HeldBy.Range == stuck
-	})
+	s.requireNameSoon(stuck)
 	s.eventually("the page names the range", func() bool {
 		return strings.Contains(s.text(s.control, "/overview"), fmt.Sprintf("Range %d, which begins", stuck))
 	})
-	// These two wait for the stores, from before the node's own checkpoint.
-	s.feed("from=%d", from).awaitName(stuck)
-	s.feed("from=%d&snapshot=true", from).awaitName(stuck)
+	// These two wait for the stores, from before the node's own checkpoint. The node has the name by now.
+	s.requireName("a replay", s.feed("from=%d", from).await("heartbeat").HeldBy, stuck)
+	s.requireName("a snapshot", s.feed("from=%d&snapshot=true", from).await("heartbeat").HeldBy, stuck)
 	if s.status().Leaderless == 0 {
 		t.Error("a follower's word was taken for a leader's")
 	}
