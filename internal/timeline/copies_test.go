@@ -21,6 +21,7 @@ func TestAChainContinuesItsOwnPastAndNoOther(t *testing.T) {
 		{"the end of a past timeline", 2, at(20), true},
 		{"a later mark than this node has applied", 3, at(31), true},
 		{"an original that went on after it was copied", 2, at(21), false},
+		{"an original that went on for a moment", 2, at(20) + 1, false},
 		{"a timeline that began in a copy", 4, at(25), false},
 	} {
 		if c.Continues(heard.id, heard.mark) != heard.want {

@@ -15,8 +15,8 @@ That left clients that name no cluster, and restored copies, which have the orig
 - Every client repeats the id of the peer that control gave it, so that id is now made of the timeline and the store. A store refuses any other, even of its own earlier timelines, which a copy shares with
   its original. A client may keep its peers while a range's epoch stays the same, so the epoch that clients see rises with the timeline. For that, the high half of a timeline's id rises.
 - Calls of stores and control nodes, and connections for frames, name the timeline too, and a store admits only its current one. Capture's already did.
-- A store remembers its latest timeline and mark. Control refuses one whose timeline it never had, or that went on for over 10 s beyond the end of control's record of it.
-  The 10 s are for backups of a running cluster, whose directories are not copied at one moment.
+- A store remembers its latest timeline and mark. Control refuses one whose timeline it never had, or that went on beyond the end of control's record of it.
+  At first it allowed 10 s, for backups of a running cluster, but that [let old disks pass](old-control-disks-outgrew-the-stores-memory.md).
 
 **What cannot be fixed.** Suppose that a copy's control node has an address that a client, or a capture node, dials for control. Compare that with a power cut at the moment of the copy, and a restart on the same addresses.
 The disks are the same byte for byte, and a TiKV client sends nothing but the cluster's id and what it has just looked up, so every message is the same. The cluster must serve that client after the power cut,

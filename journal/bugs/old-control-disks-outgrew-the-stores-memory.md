@@ -1,0 +1,21 @@
+# Control's old disks outgrew the stores' memory
+
+**Symptom.** Control's disks were copied, a consumer was acknowledged, and the power was cut three seconds after the copy. The copies were started twenty seconds before the stores.
+The cluster became ready as if nothing had happened, and the consumer was gone with its hold. On busy cores, disks about a second old went unnoticed in four rounds of nine even with the stores running.
+
+**Cause.** A store shows the highest revision that it has heard, but old disks raise their revision as they run. The second check, of the store's timeline and mark, does not wear off like that.
+But it allowed a mark 10 s beyond the one with which control had ended that timeline, for the sake of backups whose directories are not copied at one moment.
+
+**Fix.** It allows nothing. A store takes a timeline's id and mark from one entry of one committed record, and that mark is final once the timeline has ended.
+So without a setback no store has heard a higher one, however stale its notices are, and however far the control node lags. Timelines that are current or forgotten are judged as before, and no format changes.
+
+**Not taken.** We could have stopped control for good on this evidence, as on a later revision. But a cluster that was restored on purpose would then be ended by any one store of its original,
+even months later. `TestARestoredCopyDoesNotAdmitAStoreOfItsOriginal` forbids that. Nor do we record the revision at which a timeline ended: the write that ends it cannot know its own revision, and an estimate could accuse falsely.
+
+**Tests.** `TestOldDisksOfControlThatHaveOutgrownTheLatestAdmitNoStore`, and a row of `TestAChainContinuesItsOwnPastAndNoOther`.
+
+**Cost.** In a backup of a running cluster, a store whose saved memory is later than control's copy is now always refused. Such a backup cannot be told from the fault.
+Before, it came up if control had outgrown the difference, and otherwise stopped control for good. Copies of a stopped or frozen cluster are not affected.
+
+**Still open.** Such disks go on answering from their old records, though no store works with them, and so no history is collected. The first test marks that part as expected to fail.
+And a store hears of the mark at least every 0.8 s, and saves it every 2 s. If all stores stop sooner than that after the copy, their disks may be just what a power cut at the copy would have left, so no check can tell.
