@@ -56,6 +56,7 @@ func TestOldDisksOfControlThatHaveOutgrownTheLatestAdmitNoStore(t *testing.T) {
 	answers := func() bool { _, err := admin.Status(s.context()); return err == nil }
 	s.eventually("the old disks serve", answers)
 	for range heard {
+		time.Sleep(time.Millisecond) // Only a later time is written.
 		s.eventually("control has written", func() bool { return admin.ConfirmClock(s.context(), time.Now()) == nil })
 	}
 	for _, n := range s.Stores {
