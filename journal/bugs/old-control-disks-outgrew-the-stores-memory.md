@@ -17,5 +17,5 @@ even months later. `TestARestoredCopyDoesNotAdmitAStoreOfItsOriginal` forbids th
 **Cost.** In a backup of a running cluster, a store whose saved memory is later than control's copy is now always refused. Such a backup cannot be told from the fault.
 Before, it came up if control had outgrown the difference, and otherwise stopped control for good. Copies of a stopped or frozen cluster are not affected.
 
-**Still open.** Such disks go on answering from their old records, though no store works with them, and so no history is collected. The first test marks that part as expected to fail.
+**Still open.** Such disks go on answering from their old records, though no store that has heard more works with them. The first test marks that part as expected to fail.
 And a store hears of the mark at least every 0.8 s, and saves it every 2 s. If all stores stop sooner than that after the copy, their disks may be just what a power cut at the copy would have left, so no check can tell.
