@@ -13,6 +13,7 @@ So without a setback no store has heard a higher one, however stale its notices 
 even months later. `TestARestoredCopyDoesNotAdmitAStoreOfItsOriginal` forbids that. Nor do we record the revision at which a timeline ended: the write that ends it cannot know its own revision, and an estimate could accuse falsely.
 
 **Tests.** `TestOldDisksOfControlThatHaveOutgrownTheLatestAdmitNoStore`, and a row of `TestAChainContinuesItsOwnPastAndNoOther`.
+`TestAChainThatWasNeverSetBackContinuesAllThatAStoreRemembers` looks for a refusal without a setback.
 
 **Cost.** In a backup of a running cluster, a store whose saved memory is later than control's copy is now always refused. Such a backup cannot be told from the fault.
 Before, it came up if control had outgrown the difference, and otherwise stopped control for good. Copies of a stopped or frozen cluster are not affected.
