@@ -1,12 +1,73 @@
 # Checking every promise from outside
 
 **The problem.** Many fixes landed at once, each judged by its author's tests. So somebody who wrote none of them listed the 89 things that the
-documents and Harborline's brief promised at `3b47792`, and `ed2ce34` was held to that list. A promise that was reworded since counts as it was.
+documents and Harborline's brief promised at `3b47792`, and `ed2ce34` and then `0dc1fa5` were held to that list. A promise that was reworded since counts as it was.
 The first thirteen are those of [the guarantees](../docs/guarantees.md), and the others are numbered only for this page.
 
 **The method.** A harness that was written apart from the product ran every node as its own process, and recorded what clients sent and got back. It works out
 what was committed from the writers' records, and compares every change, checkpoint, snapshot, audit, read and sink with that. It is not part of the project.
 In an earlier check, with one write taken out of the record on purpose, the bills, states, periods, files, manifests, topics and indexes were all reported wrong.
+
+## The last check
+
+`0dc1fa5` was checked on an idle machine with 32 cores. Each run was made once, on two to eight cores of its own. **No record had a lost commit or a wrong answer.**
+Of the 50 scenarios 48 passed, of 39 further runs 38, and one of the two runs of `verify`. Nothing here covers a later commit.
+
+A run of the 50 scenarios at `70204f1`, by the code's author, also gave 48. The same two failed, which are the surges from TiKV's Go client with retries and with a change of oracle, and no answer was wrong.
+
+| Runs with a full record | Commits | Faults | Changes read | Checkpoints | Audits |
+|---|---|---|---|---|---|
+| 20 of the 50 scenarios | 760,283 | 304 | 4,595,081 | 665,763 | 1,719 |
+| 5 of the sinks, two of them with TLS, and one with the destinations' disks full or frozen | 113,466 | 1,049 | 473,809 | 106,080 | 0 |
+| 3 with mutual TLS, through kills, old disks, partitions and changes of authority | 66,270 | 107 | 809,753 | 222,648 | 749 |
+| 2 with 15 and 24 stores | 43,630 | 123 | 461,702 | 154,135 | 743 |
+| 3 with full, frozen and failing disks | 52,094 | 31 | 526,443 | 144,727 | 724 |
+| 1 under TiKV's Java and Python clients and `client/kv` | 30,337 | 43 | 366,838 | 79,014 | 339 |
+| 7 others, with operators' procedures and mistakes, lost stores and dead ranges | 90,415 | 271 | 810,352 | 332,535 | 1,217 |
+
+`verify` ran with its defaults and with nine stores, and made 39,471 more commits.
+
+- **Sinks.** PostgreSQL closed 210 periods, and gave 2,509 right bills. All 197 stale copies exited with code 1. Parquet's directory lost power 28 times, and had each of 17,606 changes once.
+- **Sinks across restores.** 200 destinations of all four kinds went through 24 restores while their partitions ran, were frozen or were killed. None whose partitions all ended well had a lost change. None in PostgreSQL or Kafka, and no answer of DuckDB's, had two histories or half of a transaction.
+- **Late requests.** A proxy held one in 25 for up to 1.5 s, among 2,278 deletions of consumers and their acknowledgements, feeds and reports. None had a late effect. On the nodes of `70204f1` the same trial fails within seconds.
+- **Control's old disks.** The latest served again in six rounds of six, and also after the old ones had run with clocks that were ahead, or had outgrown the stores' memory.
+
+| Verdict at `0dc1fa5` | Promises |
+|---|---|
+| **Broken in these runs** (5) | 10, recovery; the time in 12; 45, calm after an overload; 49, repair of a lost store; 51, control refuses to serve on old disks, and serves again on the latest |
+| **Kept only in part** (1) | 69, a sink on another history exits before it writes. In OpenSearch, a partition that has lost nothing goes on beside one that has. The rest of it held |
+| **Broken in a case that a test marked as a known bug shows** (8). This check did not run those tests | 8, resuming from any position; 16, nothing confirmed is lost, where a restored copy has control's address or all of control's disks are set back; 21, key order goes on without a quorum; 29 and 66, naming a range whose stores are all down; 40, times to live; 41, a writer tears only its own transaction, without certificates (1 and 2 then fall too); 44, a full store serves small writers |
+| **Held** (75) | 1 to 7, 9, 11, 13 to 15, 17 to 20, 22 to 28, 30 to 39, 42, 43, 46 to 48, 50, 52 to 65, 67, 68 and 70 to 89. [The earlier verdicts](#verdicts) name them, but for 68, a stale copy of a sink exits with 1 |
+
+What the earlier verdicts say was reached only in part, or not checked, is so here too. Slow stores (54) and bad certificates (88) rest on the earlier trials. Any known issue counts against its promise.
+
+| What broke | How |
+|---|---|
+| 10, 12 and 45 | A surge from TiKV's Go client with retries, with all stores on one core, held the checkpoint for **4.7 s,** where 2 are allowed. That is its worst yet: it was 3.6 s at `ed2ce34` and 2.2 s at `70204f1`. The runs were not compared side by side, so a loss cannot be ruled out. The earlier load was not carried 30 s afterwards |
+| 10 and 45 | Nor was it after the same surge with the oracle paused. The checkpoint was 3.3 s old, where 4 are allowed |
+| 12 | In `verify` with nine stores on eight cores it was **4.3 s** old, or 3.5 without what the machine took, where 3 are allowed |
+| 49 | A store that was lost while another restarted [waited for an operator](bugs/a-lost-store-was-not-replaced-while-another-restarted.md) in all six rounds. That run counts as passed, since it expects the wait |
+| 10 and 51 | A store that had joined control's old disks [stopped the latest for good](bugs/a-store-that-joined-old-disks-condemned-the-latest.md). This is the one further run that failed |
+| 51 | Old disks that had [outgrown the stores' memory](bugs/old-control-disks-outgrew-the-stores-memory.md) admitted no store, but went on answering, without a consumer that was made after the copy |
+| 69 | Of 36 OpenSearch indexes with two partitions, 8 ended with documents of two histories, and in 6 one partition ended with code 0. The other exited with 4, so no time was complete |
+
+### The last trials
+
+These ran on four cores, from `70204f1` to `b4588cf`. They found the two cases of control's old disks above, and a third, in which their clocks were ahead, which [is fixed](bugs/a-timestamp-from-old-disks-condemned-the-latest.md).
+They also showed that OpenSearch [wrote before it found a lost document](bugs/opensearch-wrote-before-it-found-a-lost-document.md). After that fix, 22 sinks with one partition had lost a change, and none of them wrote. In all, 508 destinations were taken through restores.
+
+**The two wrong rows of [an earlier trial](#where-the-harness-was-wrong) were reproduced as the harness's error.** Some commits were recorded as of unknown outcome while their true outcomes were kept aside, and the horizon was forced while no capture node ran.
+In three such runs the old rule reported wrong rows, and in one for exactly two keys, which the new rule passed. Under the true outcomes, all three records had no violation. The first record is gone, so this explains it and does not prove it.
+
+The new rule took 135 transactions for committed, and each truly was. It caught all 95 faults that were planted in the record that it passed: lost commits, torn and aborted transactions in snapshots, and changes that feeds skipped.
+It still raised false alarms in the other two runs, since a delete or an empty value tells no transaction apart. In one of those it added no report for one of 47 planted faults, perhaps because it stops at a feed's first error.
+The harness's other repairs were reviewed too. A change that was planted in an added table was missed by no check of PostgreSQL, Parquet or Kafka.
+
+The harness was mended once more: it now puts control's latest disks back whenever the stores refuse the old ones. One trial failed because it was given partitions with separate snapshots, which its check of Parquet cannot judge. It passed with one snapshot for both.
+
+## The check of `ed2ce34`
+
+The rest of this page is about that commit and earlier ones.
 
 | Runs | Commits | Faults | Changes read | Checkpoints | Audits |
 |---|---|---|---|---|---|
@@ -89,7 +150,7 @@ Large ranges split, and nine that were moved by hand stayed through a change of 
 The run that had first condemned control's disks got past that point twice, and then did not end. Control alone had been put back from a copy of another branch. It handed out timestamps, so the harness
 never brought the latest disks back, while the stores refused to work with it and said why. That run gave no verdict, and was not repeated.
 
-Nothing else here covers a commit after `ed2ce34`. That includes the change that has since been made for the stale copy's exit code.
+Later commits are covered only by [the last check](#the-last-check).
 
 ## The trials
 
@@ -126,7 +187,7 @@ All nodes and the client shared the cores, and no write failed. Scans got much q
 
 ## Where the harness was wrong
 
-Each of these failed a trial, and the harness was mended before the check. Nobody else has reviewed those changes.
+Each of these failed a trial, and the harness was mended before the check. Those changes were [reviewed later](#the-last-trials).
 
 - It stopped a draining store when `status` showed no replica, although a range had no leader to say so. It now waits as `store drain` does.
 - It expected an added table from the moment of the edit, while a stale copy with the old file was still free to go on. It now expects it from that copy's exit.
