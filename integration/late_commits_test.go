@@ -16,6 +16,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -173,6 +174,22 @@ func TestKafkasPartitionsAllStopIfTheBrokerForgetsTheAbortOfALostTransaction(t *
 	if k.vouchesForNoHalf(t, name, late.lost) == 0 {
 		t.Error("the transaction was not committed, so this test shows nothing")
 	}
+}
+
+// The paused partition's checkpoint is in the backup. Only its documents show what the restore has lost.
+func TestOpenSearchsPartitionStopsAtAnothersLostDocuments(t *testing.T) {
+	t.Parallel()
+	const name = "late"
+	o := startOpenSearch(t)
+	late := pauseBeforeCommit(t, o, name, func(gate func(sink.Progress)) sink.Destination { return gatedDestination{o.destination(t, name), gate} })
+	must(t, atLeast(len(o.read(t, name).rows), 1))
+	eventually(t, "the invoices commit again", func() error { return late.commit(t.Context(), numbered("late/", 0, 40, 50)) })
+	if err := late.run(1, late.now(t), o.destination(t, name)); err != nil {
+		expectAnotherHistory(t, err)
+	} else {
+		knownbug.Excuse(t, "After a restore, an OpenSearch partition that has lost nothing goes on", "it has written beside the other's lost documents, and ended well")
+	}
+	_ = late.resume() // It has reached its end, as it might have just before the restore.
 }
 
 // Nothing fences a partition in OpenSearch. The index has its documents anyway, since they do not wait for a commit.

@@ -12,3 +12,7 @@ Within one timeline nothing can have been lost. The check at each commit stays, 
 The sink then waits for the checkpoint to get there, even if a range without a quorum holds it.
 
 **Tests.** `TestSinkWritesNothingBeforeItFindsADocumentThatTheClusterHasLost`, and `TestOpenSearchSinkStopsAtADocumentThatTheClusterHasLost`, which now also writes after the restore.
+
+**Still open.** Each partition checks only its own documents. One that has lost nothing goes on, and can end with code 0, beside one that exits with 4. It writes only its own keys, so it replaces no record of the loss,
+and the other's checkpoint stands. In 36 trials with two partitions, 8 indexes ended with two histories. `TestOpenSearchsPartitionStopsAtAnothersLostDocuments` marks that as expected to fail.
+To stop too, a partition would have to read all partitions' keys as far as their last documents. We have not tried that. A paused partition's documents could still arrive after such a check.
