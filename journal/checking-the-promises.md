@@ -43,7 +43,7 @@ What the earlier verdicts say was reached only in part, or not checked, is so he
 
 | What broke | How |
 |---|---|
-| 10, 12 and 45 | A surge from TiKV's Go client with retries, with all stores on one core, held the checkpoint for **4.7 s,** where 2 are allowed. That is its worst yet: it was 3.6 s at `ed2ce34` and 2.2 s at `70204f1`. The runs were not compared side by side, so a loss cannot be ruled out. The earlier load was not carried 30 s afterwards |
+| 10, 12 and 45 | A surge from TiKV's Go client with retries, with all stores on one core, held the checkpoint for **4.7 s,** where 2 are allowed. That is its worst yet: it was 3.6 s at `ed2ce34` and 2.2 s at `70204f1`. The earlier load was not carried 30 s afterwards. Five alternating runs of each, made later by the code's author, showed no loss: `70204f1` went over 2 s in four, with at most 3.4, and `0dc1fa5` in two, with at most 2.6. None of the ten calmed |
 | 10 and 45 | Nor was it after the same surge with the oracle paused. The checkpoint was 3.3 s old, where 4 are allowed |
 | 12 | In `verify` with nine stores on eight cores it was **4.3 s** old, or 3.5 without what the machine took, where 3 are allowed |
 | 49 | A store that was lost while another restarted [waited for an operator](bugs/a-lost-store-was-not-replaced-while-another-restarted.md) in all six rounds. That run counts as passed, since it expects the wait |
