@@ -181,13 +181,13 @@ func (f kvFlags) write(cmd *cobra.Command, stage func(*transaction.KVTxn) error)
 }
 
 // scan prints up to limit keys of a span, and returns how many it printed.
-func (f kvFlags) scan(cmd *cobra.Command, keys span.Span, limit int, plain func(key, value []byte) string) (int, error) {
+func (f kvFlags) scan(cmd *cobra.Command, keys span.Span, limit uint64, plain func(key, value []byte) string) (int, error) {
 	var n int
 	err := f.transact(func(ctx context.Context, txn *transaction.KVTxn) error {
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		txn.GetSnapshot().SetScanBatchSize(kvScanBatch)
 		rows, err := txn.GetSnapshot().Iter(keys.Start, keys.End)
-		for ; err == nil && rows.Valid() && (limit == 0 || n < limit); n++ {
+		for ; err == nil && rows.Valid() && (limit == 0 || uint64(n) < limit); n++ {
 			line := plain(rows.Key(), rows.Value())
 			if *f.json {
 				line = fmt.Sprintf("{%s,%s}", httpapi.AppendField(nil, "key", rows.Key()), httpapi.AppendField(nil, "value", rows.Value()))
@@ -336,7 +336,7 @@ func newKVScan() *cobra.Command {
 		case len(prefix) > 0:
 			keys = span.Prefix(prefix)
 		}
-		_, err = f.scan(cmd, keys, int(*limit), func(key, value []byte) string { return quoteIfOdd(key) + "\t" + quoteIfOdd(value) })
+		_, err = f.scan(cmd, keys, uint64(*limit), func(key, value []byte) string { return quoteIfOdd(key) + "\t" + quoteIfOdd(value) })
 		return err
 	}
 	return cmd

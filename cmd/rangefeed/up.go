@@ -28,9 +28,12 @@ func init() { register(newUp) }
 func newUp() *cobra.Command {
 	var control, capture string
 	var logFlags []string // Up logs nothing itself, so they are meant for the nodes.
+	var unsafeClients *bool
 	cfg := cluster.Config{Controls: 3, Customize: func(n *cluster.Node) {
 		n.Args = append(n.Args, logFlags...)
 		switch {
+		case n.Role == cluster.Store && *unsafeClients:
+			n.Args = append(n.Args, "--"+unsafeClientsFlag)
 		case n.Index == 0 && n.Role == cluster.Control:
 			n.Listen = control
 		case n.Index == 0 && n.Role == cluster.Capture:
@@ -72,6 +75,7 @@ Up trusts this machine's clock, however long ago a kept cluster last ran.`,
 	cmd.Flags().IntVar(&cfg.Captures, "captures", 2, "number of capture nodes")
 	cmd.Flags().StringVar(&control, "control-listen", defaultControl, "`HOST:PORT` of the first control node")
 	cmd.Flags().StringVar(&capture, "capture-listen", defaultCapture, "`HOST:PORT` of the first capture node")
+	unsafeClients = newUnsafeClientsFlag(cmd)
 	return cmd
 }
 

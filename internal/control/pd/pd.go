@@ -150,9 +150,13 @@ func (s *server) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest) (*
 	return &pdpb.GetClusterInfoResponse{Header: header, ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_PD_SVC_MODE}}, err
 }
 
-func (s *server) GetGCSafePoint(_ context.Context, req *pdpb.GetGCSafePointRequest) (*pdpb.GetGCSafePointResponse, error) {
+func (s *server) GetGCSafePoint(ctx context.Context, req *pdpb.GetGCSafePointRequest) (*pdpb.GetGCSafePointResponse, error) {
 	header, err := s.admit(req.Header)
-	return &pdpb.GetGCSafePointResponse{Header: header, SafePoint: uint64(s.Horizon())}, err
+	if err != nil {
+		return nil, err
+	}
+	horizon, err := s.currentHorizon(ctx)
+	return &pdpb.GetGCSafePointResponse{Header: header, SafePoint: uint64(horizon)}, err
 }
 
 // clientOf tells clients apart as stores do: by their certificate's name and their host, or else by their connection.
@@ -182,6 +186,9 @@ func (s *server) Tso(stream pdpb.PD_TsoServer) error {
 		}
 		if req.Count == 0 || req.Count > oracle.MaxCount {
 			return status.Errorf(codes.InvalidArgument, "ask for 1 to %d timestamps at a time, not %d", oracle.MaxCount, req.Count)
+		}
+		if req.DcLocation != "" && req.DcLocation != "global" {
+			return status.Errorf(codes.InvalidArgument, "there is one oracle, and none for the location %.64q: use the global scope", req.DcLocation)
 		}
 		ctx, cancel := context.WithTimeout(client, oracleWait)
 		last, err := next(ctx, req.Count)

@@ -15,6 +15,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/oracle"
 	"github.com/tikv/client-go/v2/tikvrpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -95,8 +97,26 @@ func TestLockTakenAfterItsPrimaryCommittedNeitherChangesThePastNorStays(t *testi
 	}
 }
 
-// A commit that finds one of its secondaries committed takes that key's timestamp for the
-// others, since it may be a late copy of an earlier try.
+// commitAlone sends a commit as a unary call, which TiKV's client does not repeat, and reports whether its outcome is unknown.
+func (t handTxn) commitAlone(ts uint64, keys ...string) (refusal *kvrpcpb.KeyError, unknown bool) {
+	t.Helper()
+	t.insist("commit", func(ctx context.Context) error {
+		leader, region := t.leader(keys[0])
+		conn, err := rpc.Dial(leader.Listen, nil)
+		check(t, err)
+		defer conn.Close()
+		reply, err := tikvpb.NewTikvClient(conn).KvCommit(ctx, &kvrpcpb.CommitRequest{Context: region, Keys: asBytes(keys), StartVersion: t.start, CommitVersion: ts})
+		if refusal, unknown = reply.GetError(), status.Code(err) == codes.OutOfRange; unknown {
+			return nil
+		} else if reply.GetRegionError() != nil {
+			return errors.New(reply.String())
+		}
+		return err
+	})
+	return refusal, unknown
+}
+
+// A commit that finds one of its secondaries committed must not take that key's timestamp for the others.
 func TestCommitCannotBorrowATimestampFromThePast(t *testing.T) {
 	tg := startTarget(t)
 	txn := tg.begin(primary)
@@ -105,14 +125,9 @@ func TestCommitCannotBorrowATimestampFromThePast(t *testing.T) {
 	closed := tg.agreed(txn.start, ts)
 	txn.primary = "A" // It sorts first, and so is judged by the timestamp that the request gives.
 	txn.mustLock(txn.primary)
-	tg.insist("commit both keys", func(context.Context) error {
-		refusal := call[kvrpcpb.CommitResponse](tg, primary, tikvrpc.CmdCommit,
-			&kvrpcpb.CommitRequest{Keys: [][]byte{[]byte("b"), []byte(txn.primary)}, StartVersion: txn.start, CommitVersion: tg.now()}).Error
-		if expired := refusal.GetCommitTsExpired(); expired != nil && expired.AttemptedCommitTs != ts {
-			return errors.New(refusal.String())
-		}
-		return nil
-	})
+	if refusal, unknown := txn.commitAlone(tg.now(), "b", txn.primary); refusal == nil && !unknown {
+		t.Error("a commit succeeded although one of its keys has committed at another timestamp")
+	}
 	tg.mustServe()
 	if after := tg.agreed(txn.start, ts); after != closed {
 		t.Fatalf("a closed interval went from %v to %v", closed, after)
@@ -128,7 +143,8 @@ func TestSecondariesCommittedAtSeveralTimestampsLeaveAllInAgreement(t *testing.T
 	tg.mustAccept(txn.prewrite(txn.prewriteOf([]byte("v"), "n1", "n2", "n3")))
 	txn.mustCommit()
 	for _, key := range []string{"n1", "n2"} {
-		t.Log("the refusal of", key, "is", txn.commit(key, tg.now()))
+		refusal, unknown := txn.commitAlone(tg.now(), key)
+		t.Log("the refusal of", key, "is", refusal, "and its outcome is unknown:", unknown)
 	}
 	tg.mustServe()
 	tg.put("n3", []byte("the next writer's"))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -280,7 +281,9 @@ func TestCommitsThatTheFeedHasOvertakenReadNothing(t *testing.T) {
 	if tx.tryCommit("a-never-locked", ts) == nil || other.tryCommit("a00000", ts) == nil {
 		t.Error("a commit of nothing has succeeded")
 	}
-	if got := c.call(tx.commitOf("a00000", c.now())).(*kvrpcpb.CommitResponse); got.CommitVersion != uint64(ts) {
-		t.Errorf("a commit at another timestamp got %v, want %d", got, ts)
+	apart := n.submit(tx.commitOf("a00000", c.now()))
+	c.until("the commit is answered", func() bool { return apart.done })
+	if !errors.Is(apart.err, txn.ErrCommittedApart) {
+		t.Errorf("a commit at another timestamp got %v, %v", apart.reply, apart.err)
 	}
 }

@@ -98,6 +98,10 @@ func oneOfEach(c *kvrpcpb.Context) (all []*request) {
 
 func TestBadInputIsRefusedWithAdviceAndNeverReachesARange(t *testing.T) {
 	twice, pessimistic, exotic, huge := putOf(k, k), putOf(k, k), putOf(k, k), putOf(k, k)
+	asserting, filed, checking := putOf(k, k), putOf(k, k), putOf(k, k)
+	asserting.AssertionLevel, asserting.Mutations[0].Assertion = kvrpcpb.AssertionLevel_Fast, kvrpcpb.Assertion_NotExist
+	filed.TxnFileChunks = []uint64{1}
+	checking.PessimisticActions = append(checking.PessimisticActions, kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK)
 	twice.Mutations = append(twice.Mutations, twice.Mutations[0])
 	pessimistic.ForUpdateTs, exotic.Mutations[0].Op = 6, kvrpcpb.Op_Rollback
 	largest := make([]byte, change.MaxValueBytes)
@@ -114,6 +118,18 @@ func TestBadInputIsRefusedWithAdviceAndNeverReachesARange(t *testing.T) {
 		{huge, "send it in batches"},
 		{twice, "names a key twice"},
 		{pessimistic, "use optimistic mode"},
+		{checking, "use optimistic mode"},
+		{asserting, "assertions are not served"},
+		{filed, "send the mutations themselves"},
+		{&kvrpcpb.GetRequest{Key: k}, "cannot read at timestamp 0"},
+		{&kvrpcpb.BatchGetRequest{Keys: [][]byte{k}}, "cannot read at timestamp 0"},
+		{&kvrpcpb.ScanRequest{Limit: 1}, "cannot read at timestamp 0"},
+		{&kvrpcpb.ScanRequest{Limit: 1, Version: 9, SampleStep: 2}, "scan without a step"},
+		{&kvrpcpb.GetRequest{Key: k, Version: 9, NeedCommitTs: true}, "take them from the feed"},
+		{&kvrpcpb.GetRequest{Key: k, Version: 9, Context: &kvrpcpb.Context{IsolationLevel: kvrpcpb.IsolationLevel_RCCheckTS}}, "read at snapshot isolation"},
+		{&kvrpcpb.GetRequest{Key: k, Version: 9, Context: &kvrpcpb.Context{ApiVersion: kvrpcpb.APIVersion_V2}}, "use V1"},
+		{&kvrpcpb.DeleteRangeRequest{}, "delete them in transactions"},
+		{&kvrpcpb.FlushRequest{}, "begin an ordinary one"},
 		{exotic, "Rollback is not served"},
 		{&kvrpcpb.PrewriteRequest{PrimaryLock: k}, "take one from the oracle"},
 		{&kvrpcpb.PrewriteRequest{StartVersion: 5}, "keys must have"},
@@ -176,7 +192,19 @@ func TestAnUnknownOutcomeIsNeverAReply(t *testing.T) {
 		if reply, err := s.client(t).KvCommit(t.Context(), req); err == nil {
 			t.Errorf("%v became %v", fail, reply)
 		}
-		if replies, err := s.batch(t, batchOf(wrap(req))); err == nil || len(replies) > 0 {
+		// In a batch the one request gets what the Go client takes for no answer, and the others are served.
+		replies, err := s.batch(t, batchOf(wrap(req), wrap(&tikvpb.BatchCommandsEmptyRequest{TestId: 7})))
+		var right bool
+		switch commit := replies[0].GetCommit(); {
+		case fail == nil:
+			right = err != nil && replies[0] == nil
+		case err != nil || replies[1].GetEmpty().GetTestId() != 7:
+		case errors.Is(fail, txn.ErrForgotten):
+			right = commit.GetRegionError().GetRaftEntryTooLarge() != nil && commit.Error == nil
+		default:
+			right = replies[0] != nil && replies[0].Cmd == nil
+		}
+		if !right {
 			t.Errorf("in a batch, %v became %v, %v", fail, replies, err)
 		}
 	}

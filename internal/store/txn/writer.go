@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/store/mvcc"
@@ -14,6 +13,9 @@ import (
 // took every client's word for a secondary, one writer could tear another's commit. If it asked the
 // primary every time, each commit would cost a call between two stores. So it takes the word of the
 // writer that took the lock, who can harm only itself, and for all others it asks the primary.
+//
+// That is only for pushable locks, whose clients end a secondary only once the primary's store has acknowledged the same end.
+// The others let a program end secondaries while the reply to its primary's commit is lost, so their word is never taken.
 
 // A Writer names the sender of a request, as far as a store can tell senders apart.
 // Zero is a sender that is like no other, and not even like itself.
@@ -26,17 +28,6 @@ type Writer uint64
 // An impostor can still lock that key first, and commit its own lock. So the commit of a primary is
 // signed, and a lock whose primary has another owner is rolled back.
 type Owner uint64
-
-// stranger signs the commit of a primary that has no owner, if the writer that locked it did not send that commit.
-const stranger Owner = math.MaxUint64
-
-// signer returns who is to sign the request's commit of a primary, or zero.
-func (r *Range) signer(l *lock) Owner {
-	if l.holder.Owner == 0 && (r.Writer == 0 || l.writer != r.Writer) {
-		return stranger
-	}
-	return l.holder.Owner
-}
 
 func (o Owner) signature() []byte { return binary.BigEndian.AppendUint64(nil, uint64(o)) }
 
@@ -72,7 +63,7 @@ func unvouched(locks []*lock, along func(ID) bool, by Writer) *lock {
 	for _, l := range locks {
 		h := l.holder
 		switch {
-		case l.primary || h.decided || by != 0 && l.writer == by || slices.Contains(vouched, h):
+		case l.primary || h.decided || h.pushable && by != 0 && l.writer == by || slices.Contains(vouched, h):
 		case along(h.ID):
 			vouched = append(vouched, h)
 		default:
