@@ -24,6 +24,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
+// allowUnsafeClients has the stores take the writes of TiKV's Python client, and the scans of its Java client.
+var allowUnsafeClients = map[cluster.Role][]string{cluster.Store: {"--allow-unsafe-clients"}}
+
 // transactions reads what has been committed under a prefix since from.
 func (l *lab) transactions(t *testing.T, prefix string, from client.Timestamp) (all []client.Transaction) {
 	r, err := l.feed.Read(t.Context(), client.Options{From: &from, Until: new(l.now(t)), Keys: client.Keys{Prefix: []byte(prefix)}})
@@ -37,7 +40,7 @@ func (l *lab) transactions(t *testing.T, prefix string, from client.Timestamp) (
 
 func TestStockClientsCommitsComeOutOfTheFeed(t *testing.T) {
 	t.Parallel()
-	l := startLabOf(t, cluster.Config{Controls: 3, Captures: 1})
+	l := startLabOf(t, cluster.Config{Controls: 3, Captures: 1, Args: allowUnsafeClients})
 	control := strings.Join(l.ControlAddrs(), ",")
 	l.rangefeed(t, "range", "split", "java/m", "python/m", "usertable:user5", "--scatter", "--control", control).expectExit(t, 0, "")
 
@@ -97,7 +100,7 @@ func TestStockClientsCommitsComeOutOfTheFeed(t *testing.T) {
 // The dead transaction's heartbeats keep the feed from ending it, but do not lengthen its life. So only the client can end it.
 func TestStockClientsEndAnExpiredLockInTheirWay(t *testing.T) {
 	t.Parallel()
-	l := startLabOf(t, cluster.Config{Captures: 1})
+	l := startLabOf(t, cluster.Config{Captures: 1, Args: allowUnsafeClients})
 	send := func(ctx context.Context, cmd tikvrpc.CmdType, request any) (any, error) {
 		bo := tikv.NewBackofferWithVars(ctx, 20_000, nil)
 		place, err := l.db.GetRegionCache().LocateKey(bo, []byte("dead"))

@@ -61,6 +61,13 @@ func TestExamples(t *testing.T) {
 		shows("+ load/1\treefer to Reno\n- load/1\n")
 	})
 
+	t.Run("java", func(t *testing.T) {
+		for _, load := range []string{"j1", "j2"} {
+			start(t, outside.Java("tikv", "Bookings", strings.Join(l.ControlAddrs(), ","), load)).expectExit(t, 0, "load/"+load+" booked\n")
+		}
+		sameRows(t, l.scan(t, "count/", l.now(t)), map[string]string{"count/loads": "2"})
+	})
+
 	t.Run("warehouse", func(t *testing.T) {
 		dir := t.TempDir()
 		load := func(want string) {

@@ -28,8 +28,11 @@ jars() {
 fetch_kafka() { jars "$1"; }
 fetch_opensearch() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/opensearch/Launcher.java; }
 fetch_readers() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/readers/*.java; }
-fetch_tikv() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/Write.java; }
+fetch_tikv() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/*.java ../examples/java/*.java; }
+fetch_tikv-old() { fetch_tikv "$1"; }
 fetch_python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/requirements.txt; }
+# The release that pip installs under most versions of Python.
+fetch_python-old() { "$cache/python/bin/pip" install --quiet --disable-pip-version-check --no-deps --target "$1" tikv-client==0.0.3; }
 fetch_ycsb() { (cd ycsb && CGO_ENABLED=0 go build -o "$1/go-ycsb" github.com/pingcap/go-ycsb/cmd/go-ycsb); }
 
 missing=()
@@ -64,6 +67,8 @@ python=$!
 once kafka java/kafka/*
 once opensearch java/opensearch/*
 once readers java/readers/*
-once tikv java/tikv/*
+once tikv java/tikv/* ../examples/java/*
+once tikv-old java/tikv-old/* java/tikv/* ../examples/java/*
 wait $python
+once python-old
 wait $ycsb

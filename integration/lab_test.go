@@ -37,7 +37,9 @@ func startLab(t testing.TB) *lab { return startLabOf(t, cluster.Config{Captures:
 
 func startLabOf(t testing.TB, cfg cluster.Config) *lab {
 	// The sinks must also take transactions that only stores with raised limits allow.
-	cfg.Args = map[cluster.Role][]string{cluster.Store: {"--max-txn-keys", "1000000", "--max-txn-size", "256MiB"}}
+	if cfg.Args == nil {
+		cfg.Args = map[cluster.Role][]string{cluster.Store: {"--max-txn-keys", "1000000", "--max-txn-size", "256MiB"}}
+	}
 	l := &lab{Cluster: clustertest.Start(t, cfg)}
 	var err error
 	if !cfg.TLS { // client-go would use the certificates for every cluster in this process.

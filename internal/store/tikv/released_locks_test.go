@@ -17,6 +17,7 @@ func TestAWaitingReadKeepsNoMoreOfReleasedLocksThanItIsChargedFor(t *testing.T) 
 	const reads, locks, slackBytes = 20, 500, 8 << 20
 	live := func() int {
 		var m runtime.MemStats
+		runtime.GC() // What earlier tests have left in pools outlives one collection.
 		runtime.GC()
 		runtime.ReadMemStats(&m)
 		return int(m.HeapAlloc)

@@ -1,0 +1,398 @@
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.tikv.common.TiSession;
+import org.tikv.common.region.RegionManager;
+import org.tikv.common.region.TiRegion;
+import org.tikv.kvproto.Errorpb;
+import org.tikv.kvproto.Kvrpcpb.*;
+import org.tikv.kvproto.TikvGrpc;
+import org.tikv.shade.com.google.protobuf.ByteString;
+import org.tikv.shade.io.grpc.ManagedChannel;
+import org.tikv.shade.io.grpc.Status;
+import org.tikv.shade.io.grpc.StatusRuntimeException;
+
+/**
+ * A transaction on a session of TiKV's Java client, to copy into your program. It uses only the
+ * session's connections and its cache of ranges, because that client's own scans can skip keys, and
+ * its committer can neither roll back nor tell an abort from an unknown outcome.
+ *
+ * <p>Threads may share a session, but not a transaction. To give one up before its commit, drop it.
+ */
+public final class Transaction {
+  /** The transaction has not committed, and never will. */
+  public static final class Aborted extends Exception {
+    /** Whether the same work may succeed in a new transaction. */
+    public final boolean retryable;
+
+    Aborted(String why, boolean retryable) {
+      super(why);
+      this.retryable = retryable;
+    }
+  }
+
+  /** The transaction may have committed. Do not begin it again: call its commit again to find out. */
+  public static final class Unknown extends Exception {
+    Unknown(String why, Throwable cause) {
+      super(why, cause);
+    }
+  }
+
+  private static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+  /** It is longer than any key, and so above all. Stores refuse Java's scans that have no end. */
+  private static final ByteString ABOVE_ALL = ByteString.copyFrom("\u00ff".repeat(4097).getBytes(java.nio.charset.StandardCharsets.ISO_8859_1));
+
+  private static final int PAGE_ROWS = 256, BATCH_BYTES = 256 << 10, KEY_OVERHEAD_BYTES = 32;
+  private static final long GIVE_UP_MS = 30_000, FIRST_TRY_MS = 3_000, TIDYING_MS = 2_000, MAX_PAUSE_MS = 200;
+  /** Locks outlive their transaction's last word by LIFE_MS. */
+  private static final long LIFE_MS = 10_000, HEARTBEAT_MS = 1_000;
+
+  private final TiSession session;
+  private final long start, began = millis();
+  private final boolean readOnly;
+  /** A null value is a delete. */
+  private final NavigableMap<ByteString, ByteString> writes = new TreeMap<>(ORDER);
+  /** They are set once commit has been called. The first is the primary, and the first `sent` may be locked. */
+  private List<ByteString> keys;
+
+  private int sent;
+  private long spoke;
+  /** Once it is set, all keys were locked, and a commit may have been sent. */
+  private long commitTs;
+
+  private boolean committed;
+  private Aborted aborted;
+
+  private Transaction(TiSession session, long start, boolean readOnly) {
+    this.session = session;
+    this.start = start;
+    this.readOnly = readOnly;
+  }
+
+  public static Transaction begin(TiSession session) {
+    return new Transaction(session, session.getTimestamp().getVersion(), false);
+  }
+
+  /** Returns a transaction that only reads, as of a timestamp. */
+  public static Transaction snapshot(TiSession session, long ts) {
+    return new Transaction(session, ts, true);
+  }
+
+  /** Returns null if the key has no value. An empty value is one. */
+  public ByteString get(ByteString key) {
+    if (writes.containsKey(key)) {
+      return writes.get(key);
+    }
+    Set<Long> met = new HashSet<>();
+    for (Patience patience = new Patience(GIVE_UP_MS); ; ) {
+      GetResponse reply = call(key, patience, GetResponse::getRegionError, to -> to.stub.kvGet(
+          GetRequest.newBuilder().setContext(to.passing(met)).setKey(key).setVersion(start).build()));
+      if (!reply.hasError()) {
+        return reply.getNotFound() ? null : reply.getValue();
+      }
+      meet(List.of(reply.getError()), met, patience);
+    }
+  }
+
+  /** Returns the rows from one key up to another, which is left out. An empty end is none. */
+  public NavigableMap<ByteString, ByteString> scan(ByteString from, ByteString end) {
+    ByteString bound = end.isEmpty() ? ABOVE_ALL : end;
+    NavigableMap<ByteString, ByteString> rows = new TreeMap<>(ORDER);
+    if (ORDER.compare(from, bound) >= 0) {
+      return rows;
+    }
+    int limit = PAGE_ROWS;
+    ByteString next = from;
+    do {
+      try {
+        next = scanPage(next, bound, limit, rows);
+      } catch (IllegalArgumentException refused) {
+        if (limit == 1) {
+          throw refused;
+        }
+        limit /= 16; // The page may have been too large.
+      }
+    } while (next != null && ORDER.compare(next, bound) < 0);
+    rows.putAll(writes.subMap(from, bound));
+    rows.values().removeIf(value -> value == null);
+    return rows;
+  }
+
+  /** Returns where the next page begins, or null after the last range. */
+  private ByteString scanPage(ByteString from, ByteString end, int limit, NavigableMap<ByteString, ByteString> rows) {
+    record Page(ScanResponse reply, ByteString rangeEnd) {}
+    Set<Long> met = new HashSet<>();
+    for (Patience patience = new Patience(GIVE_UP_MS); ; ) {
+      Page page = call(from, patience, p -> p.reply.getRegionError(), to -> new Page(to.stub.kvScan(
+          ScanRequest.newBuilder().setContext(to.passing(met)).setStartKey(from).setEndKey(end).setLimit(limit).setVersion(start).build()),
+          to.range.getEndKey()));
+      List<KvPair> pairs = page.reply.getPairsList();
+      List<KeyError> errors = page.reply.hasError() ? List.of(page.reply.getError()) : pairs.stream().filter(KvPair::hasError).map(KvPair::getError).toList();
+      if (!errors.isEmpty()) {
+        meet(errors, met, patience);
+        continue;
+      }
+      pairs.forEach(pair -> rows.put(pair.getKey(), pair.getValue()));
+      if (pairs.size() == limit) {
+        return pairs.get(limit - 1).getKey().concat(ByteString.copyFrom(new byte[1]));
+      }
+      // The store has checked this very version of the range, so a short page ends where that does.
+      return page.rangeEnd.isEmpty() ? null : page.rangeEnd;
+    }
+  }
+
+  /** A read names the locks that it has met in its next try. The store then asks their primaries whether it may pass. */
+  private static void meet(List<KeyError> errors, Set<Long> met, Patience patience) {
+    for (KeyError error : errors) {
+      if (!error.hasLocked()) {
+        throw new IllegalArgumentException(error.toString());
+      }
+      met.add(error.getLocked().getLockVersion());
+    }
+    patience.await(errors.get(0));
+  }
+
+  public void put(ByteString key, ByteString value) {
+    write(key, java.util.Objects.requireNonNull(value));
+  }
+
+  public void delete(ByteString key) {
+    write(key, null);
+  }
+
+  private void write(ByteString key, ByteString value) {
+    if (readOnly || keys != null) {
+      throw new IllegalStateException("a snapshot takes no writes, nor does a transaction whose commit has been called");
+    }
+    writes.put(key, value);
+  }
+
+  /** Returns the commit timestamp, or that of the reads if there are no writes. It is safe to call again, whatever has happened. */
+  public long commit() throws Aborted, Unknown {
+    if (keys == null) {
+      keys = new ArrayList<>(writes.keySet());
+    }
+    if (keys.isEmpty()) {
+      return start;
+    }
+    if (!committed && aborted == null) {
+      try {
+        if (commitTs == 0) {
+          prepare();
+        }
+        decide();
+        committed = true;
+      } catch (Aborted abort) {
+        aborted = abort;
+      }
+      tidy();
+    }
+    if (aborted != null) {
+      throw aborted;
+    }
+    return commitTs;
+  }
+
+  /** Locks the keys. No commit has been sent, so any failure is an abort. */
+  private void prepare() throws Aborted {
+    try {
+      for (int done = 0; done < keys.size(); ) {
+        done = lockBatch(done);
+      }
+      commitTs = session.getTimestamp().getVersion();
+    } catch (RuntimeException failure) {
+      throw new Aborted(failure.toString(), true);
+    }
+  }
+
+  private int lockBatch(int first) throws Aborted {
+    record Locked(PrewriteResponse reply, int end) {}
+    ByteString primary = keys.get(0);
+    for (Patience patience = new Patience(GIVE_UP_MS); ; ) {
+      if (first == 0) {
+        spoke = millis();
+      } else if (millis() > spoke + HEARTBEAT_MS) {
+        spoke = millis();
+        call(primary, patience, TxnHeartBeatResponse::getRegionError, to -> to.stub.kvTxnHeartBeat(
+            TxnHeartBeatRequest.newBuilder().setContext(to.context).setPrimaryLock(primary).setStartVersion(start).setAdviseLockTtl(ttl()).build()));
+      }
+      Locked locked = call(keys.get(first), patience, l -> l.reply.getRegionError(), to -> {
+        // A min_commit_ts above the start says that we repeat a commit that came too late, and end the primary first.
+        PrewriteRequest.Builder request = PrewriteRequest.newBuilder().setContext(to.context)
+            .setPrimaryLock(primary).setStartVersion(start).setMinCommitTs(start + 1).setLockTtl(ttl());
+        int end = batchEnd(first, keys.size(), to.range, key -> key.size() + mutation(key).getValue().size() + primary.size());
+        keys.subList(first, end).forEach(key -> request.addMutations(mutation(key)));
+        sent = Math.max(sent, end);
+        return new Locked(to.stub.kvPrewrite(request.build()), end);
+      });
+      if (locked.reply.getErrorsCount() == 0) {
+        return locked.end;
+      }
+      for (KeyError error : locked.reply.getErrorsList()) {
+        // It waits only for an older transaction, so that two never wait for each other.
+        if (!error.hasLocked() || error.getLocked().getLockVersion() > start) {
+          throw new Aborted(error.toString(), error.getAbort().isEmpty());
+        }
+      }
+      patience.await(locked.reply.getErrors(0));
+    }
+  }
+
+  private Mutation mutation(ByteString key) {
+    ByteString value = writes.get(key);
+    return (value == null ? Mutation.newBuilder().setOp(Op.Del) : Mutation.newBuilder().setOp(Op.Put).setValue(value)).setKey(key).build();
+  }
+
+  private long ttl() {
+    return millis() - began + LIFE_MS;
+  }
+
+  /** Commits the primary. It throws Aborted only on a store's proof. */
+  private void decide() throws Aborted, Unknown {
+    try {
+      for (Patience patience = new Patience(GIVE_UP_MS); ; ) {
+        CommitResponse reply = call(keys.get(0), patience, CommitResponse::getRegionError, to -> commit(to, 0, 1));
+        KeyError error = reply.getError();
+        if (!reply.hasError()) {
+          return;
+        } else if (error.hasCommitTsExpired()) {
+          // Only this answer allows another timestamp, since no copy of an earlier try can succeed after it.
+          patience.await(error);
+          commitTs = session.getTimestamp().getVersion();
+        } else if (!error.getRetryable().isEmpty() || rollBackPrimary(patience)) {
+          throw new Aborted(error.toString(), true);
+        } else {
+          throw new Unknown(error.toString(), null);
+        }
+      }
+    } catch (RuntimeException failure) {
+      throw new Unknown("transaction " + start + " may have committed at " + commitTs, failure);
+    }
+  }
+
+  /** Ends the secondaries as the primary has ended, which spares others a wait. */
+  private void tidy() {
+    record Ended(Errorpb.Error refusal, int end) {}
+    try {
+      if (sent == 0 || !committed && !rollBackPrimary(new Patience(TIDYING_MS))) {
+        return;
+      }
+      for (int done = 1; done < sent; ) {
+        int first = done;
+        done = call(keys.get(first), new Patience(TIDYING_MS), Ended::refusal, to -> {
+          int end = batchEnd(first, sent, to.range, ByteString::size);
+          return new Ended(committed ? commit(to, first, end).getRegionError() : rollBack(to, first, end).getRegionError(), end);
+        }).end;
+      }
+    } catch (RuntimeException unanswered) {
+      // The stores end whatever is left.
+    }
+  }
+
+  private boolean rollBackPrimary(Patience patience) {
+    return !call(keys.get(0), patience, BatchRollbackResponse::getRegionError, to -> rollBack(to, 0, 1)).hasError();
+  }
+
+  private CommitResponse commit(Leader to, int first, int end) {
+    return to.stub.kvCommit(CommitRequest.newBuilder().setContext(to.context)
+        .setStartVersion(start).setCommitVersion(commitTs).addAllKeys(keys.subList(first, end)).build());
+  }
+
+  private BatchRollbackResponse rollBack(Leader to, int first, int end) {
+    return to.stub.kvBatchRollback(BatchRollbackRequest.newBuilder().setContext(to.context)
+        .setStartVersion(start).addAllKeys(keys.subList(first, end)).build());
+  }
+
+  /** Returns where the batch ends that begins at first, and is for one range. */
+  private int batchEnd(int first, int most, TiRegion range, ToIntFunction<ByteString> size) {
+    int end = first + 1;
+    for (int total = size.applyAsInt(keys.get(first)); end < most; end++) {
+      total += size.applyAsInt(keys.get(end)) + KEY_OVERHEAD_BYTES;
+      if (total > BATCH_BYTES || !range.getEndKey().isEmpty() && ORDER.compare(keys.get(end), range.getEndKey()) >= 0) {
+        break;
+      }
+    }
+    return end;
+  }
+
+  private record Leader(TiRegion range, Context context, TikvGrpc.TikvBlockingStub stub) {
+    Context passing(Set<Long> transactions) {
+      return context.toBuilder().addAllResolvedLocks(transactions).build();
+    }
+  }
+
+  /** Repeats a request until the leader of key's range answers it. */
+  private <R> R call(ByteString key, Patience patience, Function<R, Errorpb.Error> refusalIn, Function<Leader, R> send) {
+    RegionManager ranges = session.getRegionManager();
+    for (long waitMs = FIRST_TRY_MS; ; ) {
+      TiRegion range;
+      ManagedChannel channel;
+      try {
+        range = java.util.Objects.requireNonNull(ranges.getRegionByKey(key), "control has named no range");
+        String address = ranges.getStoreById(range.getLeader().getStoreId()).getStore().getAddress();
+        channel = session.getChannelFactory().getChannel(address, session.getPDClient().getHostMapping());
+      } catch (RuntimeException failure) {
+        patience.await(failure);
+        continue;
+      }
+      Object why;
+      try {
+        R reply = send.apply(new Leader(range, range.getLeaderContext(), TikvGrpc.newBlockingStub(channel).withDeadlineAfter(waitMs, TimeUnit.MILLISECONDS)));
+        Errorpb.Error refusal = refusalIn.apply(reply);
+        if (refusal.getSerializedSize() == 0) {
+          return reply;
+        } else if (refusal.hasRaftEntryTooLarge()) { // Stores add this to a refusal that no later try can change.
+          throw new IllegalArgumentException(refusal.getMessage());
+        } else if (refusal.hasStoreNotMatch()) {
+          ranges.invalidateStore(range.getLeader().getStoreId());
+        }
+        why = refusal;
+      } catch (StatusRuntimeException failure) {
+        Status.Code code = failure.getStatus().getCode();
+        if (code == Status.Code.OUT_OF_RANGE || code == Status.Code.PERMISSION_DENIED || code == Status.Code.UNAUTHENTICATED) {
+          throw failure;
+        }
+        waitMs *= code == Status.Code.DEADLINE_EXCEEDED ? 2 : 1;
+        ranges.invalidateStore(range.getLeader().getStoreId()); // It may come back at another address.
+        channel.resetConnectBackoff();
+        why = failure;
+      }
+      ranges.invalidateRegion(range);
+      patience.await(why);
+    }
+  }
+
+  /** Paces the tries of one step. */
+  private static final class Patience {
+    private final long until;
+    private long pauseMs = 2;
+
+    Patience(long ms) {
+      until = millis() + ms;
+    }
+
+    void await(Object why) {
+      if (millis() >= until) {
+        throw new IllegalStateException("gave up: " + why);
+      }
+      try {
+        Thread.sleep(pauseMs);
+      } catch (InterruptedException interrupted) {
+        Thread.currentThread().interrupt();
+        throw new IllegalStateException(interrupted);
+      }
+      pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
+    }
+  }
+
+  private static long millis() {
+    return System.nanoTime() / 1_000_000;
+  }
+}

@@ -1,0 +1,95 @@
+"""Makes the call on each line of its input, and prints the answer. See integration/calls_test.go.
+
+Its arguments are "stock" or "ours", control's addresses, and perhaps a directory of certificates."""
+
+import os
+import sys
+
+MOST_ROWS = 100_000
+
+
+def show(rows):
+    return ",".join(f"{key.decode()}={value.decode() if len(value) <= 32 else f'#{len(value)}'}" for key, value in sorted(rows))
+
+
+def writes(text):
+    for write in text.split(b","):
+        key, has_value, value = write.partition(b"=")
+        yield key, None if not has_value else b"x" * int(value[1:]) if value.startswith(b"#") else value
+
+
+def apply(txn, text):
+    for key, value in writes(text):
+        txn.delete(key) if value is None else txn.put(key, value)
+
+
+def stock(control):
+    from tikv_client import TransactionClient
+
+    try:
+        client = TransactionClient.connect(control)
+    except TypeError:  # Release 0.0.3 takes one address.
+        client = TransactionClient.connect(control[0])
+
+    def call(verb, ts, a, b):
+        if verb in ("commit", "reread", "own"):
+            txn = client.begin(pessimistic=False)
+            if verb == "commit":
+                apply(txn, a)
+                txn.commit()
+                return "0"
+            try:
+                if verb == "reread":
+                    return show([(a, txn.get(a))] if txn.key_exists(a) else [])
+                txn.insert(a, b"own")
+                return show(txn.scan(a, b, limit=MOST_ROWS))
+            finally:
+                txn.rollback()
+        snapshot = client.snapshot(ts, pessimistic=False)
+        if verb == "get":
+            return show((a, value) for value in [snapshot.get(a)] if value is not None)
+        if verb == "batch":
+            return show(snapshot.batch_get(a.split(b",")))
+        if verb == "keys":
+            return show((key, b"") for key in snapshot.scan_keys(a, b or None, limit=MOST_ROWS))
+        return show(snapshot.scan(a, b or None, limit=MOST_ROWS))
+
+    return call
+
+
+def ours(control, certs=None):
+    from rangefeed.writer import Aborted, Database, Unknown
+
+    db = Database(control, certs=certs, give_up_after=float(os.environ.get("GIVE_UP_AFTER", 60)))
+
+    def call(verb, ts, a, b):
+        if verb == "get":
+            return show((a, value) for value in [db.snapshot(ts).get(a)] if value is not None)
+        if verb == "scan":
+            return show(db.snapshot(ts).scan(start=a, end=b))
+        txn = db.begin()
+        if verb == "own":
+            txn.put(a, b"own")
+            return show(txn.scan(start=a, end=b))
+        apply(txn, a)
+        while True:
+            try:
+                first = txn.commit()
+                return str(first) if txn.commit() == first else "two timestamps"
+            except Aborted as abort:
+                return f"aborted: {abort}"
+            except Unknown:
+                pass
+
+    return call
+
+
+make = {"stock": stock, "ours": ours}[sys.argv[1]](sys.argv[2].split(","), *sys.argv[3:])
+for line in sys.stdin.buffer:
+    verb, ts, a, b = line.rstrip(b"\n").split(b" ")
+    try:
+        answer = "ok " + make(verb.decode(), int(ts), a, b)
+    except Exception as error:
+        answer = f"error {error!r}"
+    print("\n@", answer.replace("\n", " "), flush=True)
+os._exit(0)  # The stock client's own threads can crash the interpreter while it shuts down.

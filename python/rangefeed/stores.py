@@ -1,0 +1,165 @@
+"""Takes the writer's requests to control and to the leader of each range, through whatever fails or moves."""
+
+import bisect
+import random
+import threading
+import time
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+try:
+    import grpc
+except ImportError as missing:
+    raise ImportError("the writer needs grpcio: install this package as rangefeed[writer]") from missing
+
+from .errors import Refused, Unavailable
+from .wire import Field, Message, decode_key, encode_key, pack
+
+_CONTROL_SECONDS = 3.0
+"""Control answers within this, even amid an election."""
+_STORE_SECONDS = 2.0
+"""A request's first try gets this, and a second for each MiB. Each that runs out doubles it."""
+_MAX_PAUSE = 0.2
+_LOGICAL_BITS = 18
+_OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
+_FINAL = {
+    grpc.StatusCode.PERMISSION_DENIED: "forbidden",
+    grpc.StatusCode.UNAUTHENTICATED: "forbidden",
+    grpc.StatusCode.INVALID_ARGUMENT: "bad_request",
+    grpc.StatusCode.OUT_OF_RANGE: "outcome_unknown",
+}
+
+
+class Patience:
+    """Paces the tries of one step."""
+
+    def __init__(self, seconds: float) -> None:
+        self._seconds, self._until, self._pause = seconds, time.monotonic() + seconds, 0.005
+
+    def wait(self, why: str) -> None:
+        """Sleeps before the next try, or raises Unavailable."""
+        if time.monotonic() >= self._until:
+            raise Unavailable(f"gave up after {self._seconds:g} s: {why}")
+        time.sleep(self._pause * random.uniform(0.5, 1))
+        self._pause = min(2 * self._pause, _MAX_PAUSE)
+
+
+@dataclass(frozen=True)
+class Place:
+    """One version of a range, and its leader. A store serves a request only if its range still has that version."""
+
+    start: bytes
+    end: bytes
+    """It is empty for the last range."""
+    context: bytes
+    address: str
+
+    def reaches(self, key: bytes) -> bool:
+        return not self.end or key < self.end
+
+
+class _Unanswered(Exception):
+    def __init__(self, why: str, late: bool) -> None:
+        super().__init__(why)
+        self.late = late
+
+
+class Stores:
+    def __init__(self, control: Sequence[str], certs: str | Path | None) -> None:
+        if isinstance(control, str) or not control:
+            raise ValueError("give a list with the address of at least one control node")
+        self._control = list(control)
+        self._certs = None if certs is None else Path(certs)
+        self._credentials()  # A missing file is an error now, and not at the first call.
+        self._lock = threading.Lock()
+        self._channels: dict[str, grpc.Channel] = {}
+        self._places: list[Place] = []  # Sorted, and without overlaps.
+        self._preferred = 0
+        self._cluster = 0  # That of the first answer. Nodes of any other refuse us.
+
+    def close(self) -> None:
+        with self._lock:
+            channels, self._channels = self._channels, {}
+        for channel in channels.values():
+            channel.close()
+
+    def timestamp(self, patience: Patience) -> int:
+        ts = self._ask_control("Tso", [(2, 1)], 3, patience).message(3)
+        return ts.number(1) << _LOGICAL_BITS | ts.number(2)
+
+    def call(
+        self, method: str, key: bytes, fields: Callable[[Place], Iterable[Field]], patience: Patience, passing: Iterable[int] = ()
+    ) -> tuple[Place, Message]:
+        """Repeats a request until the leader of key's range answers it. The store asks about the transactions in `passing`."""
+        seconds = _STORE_SECONDS
+        while True:
+            place = self._locate(key, patience)
+            request = pack([(1, place.context + pack((13, start) for start in passing)), *fields(place)])
+            try:
+                reply = self._send(place.address, "/tikvpb.Tikv/" + method, request, seconds + len(request) / (1 << 20))
+                if not reply.has(1):
+                    return place, reply
+                why = f"{place.address}: {reply.message(1).message(6).text(1) or reply.message(1).text(1)}"
+            except _Unanswered as failure:
+                why, seconds = str(failure), seconds * (2 if failure.late else 1)
+            with self._lock:
+                self._places = [other for other in self._places if other is not place]
+            patience.wait(why)
+
+    def _locate(self, key: bytes, patience: Patience) -> Place:
+        with self._lock:
+            at = bisect.bisect_right(self._places, key, key=lambda place: place.start)
+            if at > 0 and self._places[at - 1].reaches(key):
+                return self._places[at - 1]
+        found = self._ask_control("GetRegion", [(2, encode_key(key))], 2, patience)
+        region = found.message(2)
+        store = self._ask_control("GetStore", [(2, found.message(3).number(2))], 2, patience).message(2)
+        context = pack([(1, region.number(1)), (2, region.string(4)), (3, found.string(3)), (35, self._cluster)])
+        place = Place(decode_key(region.string(2)), decode_key(region.string(3)), context, store.text(2))
+        with self._lock:
+            self._places = [other for other in self._places if not (other.reaches(place.start) and place.reaches(other.start))]
+            bisect.insort(self._places, place, key=lambda place: place.start)
+        return place
+
+    def _ask_control(self, method: str, fields: list[Field], wanted: int, patience: Patience) -> Message:
+        """Goes round the nodes until a reply has the wanted field. A node that is cut off gives no timestamps, and so is left."""
+        while True:
+            at = self._preferred
+            request = pack([(1, pack([(1, self._cluster)])), *fields])
+            try:
+                reply = self._send(self._control[at], "/pdpb.PD/" + method, request, _CONTROL_SECONDS)
+                cluster = reply.message(1).number(1)
+                with self._lock:
+                    self._cluster = self._cluster or cluster
+                if reply.has(wanted) and cluster == self._cluster:
+                    return reply
+                why = f"{self._control[at]} has no answer to {method} yet"
+            except _Unanswered as failure:
+                why = str(failure)
+            self._preferred = (at + 1) % len(self._control)
+            patience.wait(why)
+
+    def _send(self, address: str, method: str, request: bytes, seconds: float) -> Message:
+        with self._lock:
+            channel = self._channels.get(address)
+            if channel is None:
+                credentials = self._credentials()
+                channel = grpc.secure_channel(address, credentials, _OPTIONS) if credentials else grpc.insecure_channel(address, _OPTIONS)
+                self._channels[address] = channel
+        try:
+            # On the wire a stream of one request and one reply, as for a timestamp, is a unary call.
+            send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(method)
+            return Message(send(request, timeout=seconds))
+        except grpc.RpcError as failure:
+            if failure.code() in _FINAL:
+                raise Refused(_FINAL[failure.code()], f"{address}: {failure.details()}") from None
+            with self._lock:  # A new channel dials at once, and with renewed certificates. Other threads may still be using this one.
+                if self._channels.get(address) is channel:
+                    del self._channels[address]
+            raise _Unanswered(f"{address}: {failure.details()}", failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED) from None
+
+    def _credentials(self) -> grpc.ChannelCredentials | None:
+        if self._certs is None:
+            return None
+        return grpc.ssl_channel_credentials(*((self._certs / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")))

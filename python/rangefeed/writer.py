@@ -1,0 +1,285 @@
+"""Read and write the store in transactions, at snapshot isolation. It needs the extra `rangefeed[writer]`.
+
+The numbers of fields are those of TiKV's kvrpcpb.proto.
+"""
+
+import contextlib
+import heapq
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from .errors import Error, Refused, Unavailable
+from .stores import Patience, Place, Stores
+from .wire import Field, Message, pack
+
+__all__ = ["Aborted", "Database", "Snapshot", "Transaction", "Unknown"]
+
+_PAGE_ROWS = 256
+_BATCH_BYTES = 256 << 10
+_KEY_OVERHEAD_BYTES = 32
+_LIFE_SECONDS = 10
+"""How long a transaction's locks outlive its last word."""
+_HEARTBEAT_SECONDS = 1
+_TIDYING_SECONDS = 2
+"""How long to try to end locks. The stores end whatever is left."""
+
+_PUT, _DELETE = 0, 1
+_LOCKED, _RETRYABLE, _ABORT, _CONFLICT, _COMMIT_TS_EXPIRED = 1, 2, 3, 4, 7
+
+
+class Aborted(Error):
+    """The transaction has not committed, and never will. If `retryable`, the same work may succeed in a new one."""
+
+    def __init__(self, message: str, retryable: bool = True) -> None:
+        super().__init__(message)
+        self.retryable = retryable
+
+
+class Unknown(Error):
+    """The transaction may have committed. Do not begin it again: call its commit() again to find out."""
+
+
+def _bytes(value: bytes | str) -> bytes:
+    if not isinstance(value, bytes | str):
+        raise TypeError(f"keys and values are bytes or str, not {type(value).__name__}")
+    return value.encode() if isinstance(value, str) else value
+
+
+def _describe(error: Message) -> str:
+    if error.has(_CONFLICT):
+        return f"another transaction has written {error.message(_CONFLICT).string(3)!r}, or has rolled this one back"
+    if error.has(_LOCKED):
+        return f"transaction {error.message(_LOCKED).number(2)} has a lock on {error.message(_LOCKED).string(3)!r}"
+    return error.text(_ABORT) or error.text(_RETRYABLE) or "the store has refused the request"
+
+
+class Database:
+    """A cluster's stores, found through its control nodes. Threads may share it, but not a transaction.
+
+    `certs` is a directory from `rangefeed cert`. Each request is tried for `give_up_after` seconds.
+    """
+
+    def __init__(self, control: Sequence[str], *, certs: str | Path | None = None, give_up_after: float = 30) -> None:
+        self._stores = Stores(control, certs)
+        self._seconds = give_up_after
+
+    def now(self) -> int:
+        """Returns a timestamp above that of every commit that has returned."""
+        return self._stores.timestamp(Patience(self._seconds))
+
+    def begin(self) -> "Transaction":
+        return Transaction(self._stores, self.now(), self._seconds)
+
+    def snapshot(self, ts: int | None = None) -> "Snapshot":
+        return Snapshot(self._stores, self.now() if ts is None else ts, self._seconds)
+
+    def close(self) -> None:
+        self._stores.close()
+
+    def __enter__(self) -> "Database":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Snapshot:
+    """Reads exactly the commits at or below `ts`, or raises Refused or Unavailable."""
+
+    def __init__(self, stores: Stores, ts: int, seconds: float) -> None:
+        if not 0 <= ts < (1 << 64) - 1:
+            raise ValueError(f"{ts} is not a timestamp")
+        self.ts = ts
+        self._stores, self._seconds = stores, seconds
+        self._writes: dict[bytes, bytes | None] = {}
+
+    def get(self, key: bytes | str) -> bytes | None:
+        """Returns None if the key has no value. An empty value is one."""
+        raw = _bytes(key)
+        if raw in self._writes:
+            return self._writes[raw]
+        _, reply = self._read("KvGet", raw, [(2, raw), (3, self.ts)], lambda reply: reply.messages(2))
+        return None if reply.number(4) else reply.string(3)
+
+    def scan(self, prefix: bytes | str = b"", *, start: bytes | str = b"", end: bytes | str = b"") -> Iterator[tuple[bytes, bytes]]:
+        """Yields keys and values in order: those with a prefix, from `start`, and below `end` unless that is empty."""
+        prefix = _bytes(prefix)
+        stem = prefix.rstrip(b"\xff")
+        past_prefix = stem and stem[:-1] + bytes([stem[-1] + 1])
+        low, high = max(prefix, _bytes(start)), min(filter(None, (past_prefix, _bytes(end))), default=b"")
+        own = {key: value for key, value in self._writes.items() if low <= key and (not high or key < high)}
+        stored = (row for row in self._scan_stores(low, high) if row[0] not in own)
+        return heapq.merge(stored, sorted((key, value) for key, value in own.items() if value is not None))
+
+    def _scan_stores(self, start: bytes, end: bytes) -> Iterator[tuple[bytes, bytes]]:
+        def errors(reply: Message) -> list[Message]:
+            return reply.messages(3) + [pair.message(1) for pair in reply.messages(2) if pair.has(1)]
+
+        limit = _PAGE_ROWS
+        while not end or start < end:
+            try:
+                place, reply = self._read("KvScan", start, [(2, start), (3, limit), (4, self.ts), (7, end)], errors)
+            except Refused:
+                if limit == 1:
+                    raise
+                limit //= 16  # The page may have been too large.
+                continue
+            rows = [(pair.string(2), pair.string(3)) for pair in reply.messages(2)]
+            yield from rows
+            # The store has checked this very version of the range, so a short page ends where that does.
+            start = rows[-1][0] + b"\0" if len(rows) == limit else place.end
+            if not start:
+                return
+
+    def _read(self, method: str, key: bytes, fields: list[Field], errors: Callable[[Message], list[Message]]) -> tuple[Place, Message]:
+        """Names each lock that it meets in its next try. The store then asks that lock's primary whether the read may pass."""
+        patience, met = Patience(self._seconds), set[int]()
+        while True:
+            place, reply = self._stores.call(method, key, lambda _: fields, patience, met)
+            found = errors(reply)
+            if not found:
+                return place, reply
+            for error in found:
+                if not error.has(_LOCKED):
+                    raise Refused("bad_request", _describe(error))
+                met.add(error.message(_LOCKED).number(2))
+            patience.wait(_describe(found[0]))
+
+
+class Transaction(Snapshot):
+    """Keeps its writes until commit(), and reads them back. To give one up before then, drop it."""
+
+    def __init__(self, stores: Stores, ts: int, seconds: float) -> None:
+        super().__init__(stores, ts, seconds)
+        self._began = self._spoke = time.monotonic()
+        self._keys: list[bytes] | None = None  # Sorted, once commit() has been called. The first is the primary.
+        self._sent = 0  # So many of them may be locked.
+        self._commit_ts = 0  # Once it is set, all keys were locked, and a commit may have been sent.
+        self._outcome: int | Aborted | None = None
+
+    def put(self, key: bytes | str, value: bytes | str) -> None:
+        self._write(key, _bytes(value))
+
+    def delete(self, key: bytes | str) -> None:
+        self._write(key, None)
+
+    def _write(self, key: bytes | str, value: bytes | None) -> None:
+        if self._keys is not None:
+            raise Error("commit() has been called, so this transaction takes no more writes: begin another")
+        self._writes[_bytes(key)] = value
+
+    def commit(self) -> int:
+        """Returns the commit timestamp, or raises Aborted or Unknown. It is safe to call again, whatever has happened.
+
+        A transaction without writes returns the timestamp of its reads.
+        """
+        if self._keys is None:
+            self._keys = sorted(self._writes)
+        if self._outcome is None:
+            try:
+                if self._keys and not self._commit_ts:
+                    self._prepare(self._keys)
+                self._outcome = self._decide(self._keys[0]) if self._keys else self.ts
+            except Aborted as abort:
+                self._outcome = abort
+            self._tidy(self._keys)
+        if isinstance(self._outcome, Aborted):
+            raise self._outcome
+        return self._outcome
+
+    def _prepare(self, keys: list[bytes]) -> None:
+        """Locks the keys. No commit has been sent, so any failure is an abort."""
+        try:
+            done = 0
+            while done < len(keys):
+                done = self._lock_batch(keys, done)
+            self._commit_ts = self._stores.timestamp(Patience(self._seconds))
+        except Refused as refusal:
+            raise Aborted(str(refusal), retryable=refusal.code == "outcome_unknown") from refusal
+        except Unavailable as failure:
+            raise Aborted(str(failure)) from failure
+
+    def _lock_batch(self, keys: list[bytes], first: int) -> int:
+        def size(key: bytes) -> int:
+            return len(key) + len(self._writes[key] or b"") + len(keys[0])
+
+        def fields(place: Place) -> Iterator[Field]:
+            end = _batch_end(keys, first, place, size)
+            self._sent = max(self._sent, end)
+            for key in keys[first:end]:
+                value = self._writes[key]
+                yield 2, pack([(1, _DELETE if value is None else _PUT), (2, key), (3, value or b"")])
+            # A min_commit_ts above the start says that we repeat a commit that came too late, and end the primary first.
+            yield 3, keys[0]
+            yield from [(4, self.ts), (5, self._ttl_millis()), (10, self.ts + 1)]
+
+        patience = Patience(self._seconds)
+        while True:
+            if first == 0:
+                self._spoke = time.monotonic()
+            elif time.monotonic() > self._spoke + _HEARTBEAT_SECONDS:
+                self._spoke = time.monotonic()
+                self._stores.call("KvTxnHeartBeat", keys[0], lambda _: [(2, keys[0]), (3, self.ts), (4, self._ttl_millis())], patience)
+            place, reply = self._stores.call("KvPrewrite", keys[first], fields, patience)
+            errors = reply.messages(2)
+            if not errors:
+                return _batch_end(keys, first, place, size)
+            for error in errors:
+                # It waits only for an older transaction, so that two never wait for each other.
+                if not error.has(_LOCKED) or error.message(_LOCKED).number(2) > self.ts:
+                    raise Aborted(_describe(error), retryable=not error.has(_ABORT))
+            patience.wait(_describe(errors[0]))
+
+    def _ttl_millis(self) -> int:
+        return int(1000 * (time.monotonic() - self._began + _LIFE_SECONDS))
+
+    def _decide(self, primary: bytes) -> int:
+        """Commits the primary. It raises Aborted only on a store's proof."""
+        patience = Patience(self._seconds)
+        try:
+            while True:
+                _, reply = self._stores.call("KvCommit", primary, lambda _: [(2, self.ts), (3, primary), (4, self._commit_ts)], patience)
+                if not reply.has(2):
+                    return self._commit_ts
+                error = reply.message(2)
+                if not error.has(_COMMIT_TS_EXPIRED):
+                    break
+                # Only this answer allows another timestamp, since no copy of an earlier try can succeed after it.
+                patience.wait("each commit timestamp has reached the store too late")
+                self._commit_ts = self._stores.timestamp(patience)
+            if not error.has(_RETRYABLE) and not self._roll_back(primary, patience):
+                raise Unknown(_describe(error))
+        except (Refused, Unavailable) as failure:
+            raise Unknown(f"transaction {self.ts} may have committed at {self._commit_ts}: {failure}") from failure
+        raise Aborted(_describe(error))
+
+    def _roll_back(self, primary: bytes, patience: Patience) -> bool:
+        _, reply = self._stores.call("KvBatchRollback", primary, lambda _: [(2, self.ts), (3, primary)], patience)
+        return not reply.has(2)
+
+    def _tidy(self, keys: list[bytes]) -> None:
+        """Ends the secondaries as the primary has ended, which spares others a wait."""
+        keys, committed = keys[: self._sent], not isinstance(self._outcome, Aborted)
+        method, ending = ("KvCommit", [(4, self._commit_ts)]) if committed else ("KvBatchRollback", [])
+        done = 1
+
+        def fields(place: Place) -> list[Field]:
+            return [(2, self.ts), *((3, key) for key in keys[done : _batch_end(keys, done, place, len)]), *ending]
+
+        with contextlib.suppress(Refused, Unavailable):
+            if keys and (committed or self._roll_back(keys[0], Patience(_TIDYING_SECONDS))):
+                while done < len(keys):
+                    place, _ = self._stores.call(method, keys[done], fields, Patience(_TIDYING_SECONDS))
+                    done = _batch_end(keys, done, place, len)
+
+
+def _batch_end(keys: list[bytes], first: int, place: Place, size: Callable[[bytes], int]) -> int:
+    """Returns where the batch ends that begins at `first`, and is for one range."""
+    end, total = first + 1, size(keys[first])
+    while end < len(keys) and place.reaches(keys[end]):
+        total += size(keys[end]) + _KEY_OVERHEAD_BYTES
+        if total > _BATCH_BYTES:
+            break
+        end += 1
+    return end
