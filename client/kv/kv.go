@@ -23,7 +23,8 @@
 // must all trust the same authority, or all use plaintext. Open refuses any other.
 //
 // The protocol allows empty values, and the client cannot write them. Its Get and
-// BatchGet take one for a missing key, so read such keys with Iter.
+// BatchGet take one for a missing key, so read such keys with Iter. Give IterReverse an
+// upper bound: without one it fails on a cluster of several ranges.
 package kv
 
 import (

@@ -1,0 +1,13 @@
+# Python read a value as empty, and scanned short inside a transaction
+
+**Found by** a tester of the clients.
+
+**Symptom.** With `tikv-client` 0.0.3, which pip installs under most versions of Python, `get` after `key_exists` gave an empty value, and the commit then destroyed the real one. In both releases a scan leaves out its transaction's own inserts, and with the largest limit is short after a delete.
+
+**Cause.** That release remembers the empty values of a scan of keys as the keys' own. The short scans come from the client's buffer, which ignores inserts, and adds the deletes to a limit that wraps round.
+
+**Fix.** Stores send that release the values in a scan of keys too. The short scans are still open: the store's reply is right, and it cannot tell such a scan from a snapshot's. But they need a write in the same transaction, which can no longer commit.
+
+**Cost.** That release's scans of keys carry their values.
+
+**Tests.** `TestTheOldPythonClientGetsValuesInAScanOfKeys` and `TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal`. `TestStockPythonScanShowsItsTransactionsOwnInserts` is expected to fail.
