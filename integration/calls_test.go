@@ -290,10 +290,14 @@ func crossCalls(t *testing.T, l *lab, callers []caller, safe bool) {
 		}
 		return calls
 	}
-	cross := func(situation string, mayFail bool, calls ...storeCall) {
+	// These say who must get an answer, unless stores refuse it that call.
+	everybody, nobody := func(caller) bool { return true }, func(caller) bool { return false }
+	ourWriters := func(who caller) bool { return who.has("own") }
+	cross := func(situation string, answered func(caller) bool, calls ...storeCall) {
 		var running sync.WaitGroup
 		for _, who := range callers {
 			running.Go(func() {
+				mayFail := !answered(who)
 				for _, c := range calls {
 					if !who.has(c.verb) {
 						continue
@@ -317,29 +321,29 @@ func crossCalls(t *testing.T, l *lab, callers []caller, safe bool) {
 	}
 
 	first := l.now(t)
-	cross("plain", false, append(reads(first), storeCall{"reread", 0, "s/20", ""}, storeCall{"own", 0, "s/10-own", "s0"})...)
+	cross("plain", everybody, append(reads(first), storeCall{"reread", 0, "s/20", ""}, storeCall{"own", 0, "s/10-own", "s0"})...)
 	crossCommits(t, l, callers)
-	cross("from the end", true, storeCall{"reverse", first, "s/", ""})
+	cross("from the end", nobody, storeCall{"reverse", first, "s/", ""})
 	for situation, ts := range map[string]client.Timestamp{"at zero": 0, "in the future": first.Add(time.Hour), "far in the future": math.MaxInt64 - 1} {
-		cross(situation, true, reads(ts)...)
+		cross(situation, nobody, reads(ts)...)
 	}
 	long := "s/" + strings.Repeat("z", 2*change.MaxKeyBytes)
-	cross("a long key", true, storeCall{"batch", first, small + "," + long, ""}, storeCall{"scan", first, "s/", long}, storeCall{"keys", first, "s/", long})
+	cross("a long key", nobody, storeCall{"batch", first, small + "," + long, ""}, storeCall{"scan", first, "s/", long}, storeCall{"keys", first, "s/", long})
 	absent := slices.Sorted(maps.Keys(numbered("s/20-", 0, 33_000, 0)))
-	cross("too many keys", true, storeCall{"batch", first, small + "," + strings.Join(absent, ","), ""})
+	cross("too many keys", nobody, storeCall{"batch", first, small + "," + strings.Join(absent, ","), ""})
 
 	if safe {
 		merges, stop := l.reshape(t, "s/05", "s/25")
 		for deadline := time.Now().Add(patience); merges() < 12 && !t.Failed(); {
-			if cross("amid splits and merges", true, reads(first)...); time.Now().After(deadline) {
+			if cross("amid splits and merges", ourWriters, reads(first)...); time.Now().After(deadline) {
 				t.Fatalf("only %d merges were made", merges())
 			}
 		}
 		stop()
 		l.lockForGood(t, "s/16-empty", "s/20", "s/20-new")
-		cross("beside locks", false, reads(l.now(t))...)
+		cross("beside locks", everybody, reads(l.now(t))...)
 		l.lockForGood(t, absent[:3000]...)
-		cross("beside thousands of locks", false, reads(l.now(t))...)
+		cross("beside thousands of locks", everybody, reads(l.now(t))...)
 	}
 
 	// These lie in the range of some small rows, and are more than one reply can hold.
@@ -350,7 +354,7 @@ func crossCalls(t *testing.T, l *lab, callers []caller, safe bool) {
 		eventually(t, "a large value is written", func() error { return l.commit(t.Context(), map[string]string{key: large}) })
 	}
 	ts := l.now(t)
-	cross("too large a reply", true, storeCall{"scan", ts, "s/", "s0"}, storeCall{"scan", ts, "s/28", "s/29"}, storeCall{"keys", ts, "s/", "s0"})
+	cross("too large a reply", ourWriters, storeCall{"scan", ts, "s/", "s0"}, storeCall{"scan", ts, "s/28", "s/29"}, storeCall{"keys", ts, "s/", "s0"})
 	maps.DeleteFunc(all, func(_, value string) bool { return len(value) == len(large) })
 
 	l.forceHorizon(t)
@@ -360,36 +364,42 @@ func crossCalls(t *testing.T, l *lab, callers []caller, safe bool) {
 		}
 		return nil
 	})
-	cross("below the horizon", true, reads(first)...)
+	cross("below the horizon", nobody, reads(first)...)
 }
 
 // crossCommits has each client commit across two ranges. The feed must have all of that, or nothing if stores refuse the client.
 func crossCommits(t *testing.T, l *lab, callers []caller) {
 	from := l.now(t)
-	var want []string
+	confirmed, unknown := map[string]bool{}, map[string]bool{}
 	for _, who := range callers {
-		writes := fmt.Sprintf("c/a/%s=1,c/z/%[1]s=2", who.name)
+		try := 0
 		eventually(t, who.name+" has an answer to its commit", func() error {
+			try++ // A try that has failed may have left its locks.
+			writes := fmt.Sprintf("c/a/%s/%d=1,c/z/%[1]s/%[2]d=2", who.name, try)
 			got, err := who.do(storeCall{"commit", 0, writes, ""})
 			switch way := who.refused["commit"]; {
-			case way == "" && strings.HasPrefix(got, "aborted"):
-				return errors.New(got)
 			case way != "" && err == nil:
 				t.Errorf("%s has committed", who.name)
 			case way != "" && strings.Contains(err.Error(), way):
 				return nil
+			case strings.HasPrefix(got, "aborted"):
+				return errors.New(got)
 			case err == nil:
-				want = append(want, writes)
+				confirmed[writes] = true
+			case way == "":
+				unknown[writes] = true
 			}
 			return err
 		})
 	}
-	var got []string
+	fed := map[string]bool{}
 	for _, txn := range l.transactions(t, "c/", from) {
-		got = append(got, showChanges(txn))
+		if writes := showChanges(txn); !unknown[writes] {
+			fed[writes] = true
+		}
 	}
-	if got = slices.Compact(got); !slices.Equal(got, want) { // A commit that failed with an unknown outcome was made again.
-		t.Errorf("the feed has %q, want %q", got, want)
+	if !maps.Equal(fed, confirmed) {
+		t.Errorf("the feed has %v, want %v", fed, confirmed)
 	}
 }
 
