@@ -283,7 +283,7 @@ func TestAControlNodeThatKnowsLittleGivesNeitherAnOldHorizonNorRangesWithHoles(t
 		_, err := control.GetGCSafePoint(t.Context(), &pdpb.GetGCSafePointRequest{})
 		return err
 	})
-	if got, err := control.ScanRegions(t.Context(), &pdpb.ScanRegionsRequest{}); err == nil {
+	if got, err := control.ScanRegions(t.Context(), &pdpb.ScanRegionsRequest{}); err == nil { //nolint:staticcheck // Clients still send it.
 		t.Errorf("with no store up, a scan of the ranges gave %v", got)
 	}
 	if got, err := control.BatchScanRegions(t.Context(), &pdpb.BatchScanRegionsRequest{Ranges: []*pdpb.KeyRange{{}}, ContainAllKeyRange: true}); err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/util/async"
 
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -55,6 +56,20 @@ func TestAStoreThatRepliesIsNotSilentThoughItsChecksTimeOut(t *testing.T) {
 			t.Errorf("the store replied for %v, and was given up after %v: %v", repliesFor, took, err)
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestAnAsynchronousGetGivesUpOnASilentStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &slowStore{takes: map[tikvrpc.CmdType]time.Duration{tikvrpc.CmdBatchGet: time.Hour}}
+		s := &stores{Client: store, check: func(string) error { return context.DeadlineExceeded }}
+		loop, began := async.NewRunLoop(), time.Now()
+		var got error
+		s.SendRequestAsync(t.Context(), "store", tikvrpc.NewRequest(tikvrpc.CmdBatchGet, &kvrpcpb.BatchGetRequest{}),
+			async.NewCallback(loop, func(_ *tikvrpc.Response, err error) { got = err }))
+		if _, err := loop.Exec(t.Context()); err != nil || !errors.Is(got, errSilent) || time.Since(began) > time.Second {
+			t.Errorf("after %v it got %v, %v", time.Since(began), got, err)
+		}
 	})
 }
 
