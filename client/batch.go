@@ -95,6 +95,10 @@ type Batch struct {
 	Heartbeat  *Heartbeat
 
 	memory *memory
+	// In commit order, the last change and the sum of all since the last checkpoint.
+	// They mean nothing if the batch has a checkpoint.
+	last            Record
+	sinceCheckpoint Sum
 }
 
 // All yields the batch's rows and changes, without allocating.

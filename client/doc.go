@@ -2,7 +2,7 @@
 //
 //	c, err := client.New(client.Config{Addresses: []string{"127.0.0.1:7500"}})
 //	...
-//	r, err := c.Read(ctx, client.Options{Consumer: "billing"})
+//	r, err := c.Read(ctx, client.Options{Consumer: "dispatch"})
 //	...
 //	defer r.Close()
 //	for b, err := range r.Batches(ctx) {
@@ -11,7 +11,7 @@
 //			apply(change)
 //		}
 //		if b.Checkpoint != nil {
-//			err = c.Ack(ctx, "billing", b.Checkpoint.TS)
+//			err = c.Ack(ctx, "dispatch", b.Checkpoint.TS)
 //		}
 //	}
 //
@@ -27,7 +27,10 @@
 // A Reader ends only for a reason that trying again cannot cure: a bad request,
 // a [*ResumeTooOldError], a [*HistoryDivergedError] or a [*BrokenFeedError].
 //
-// To see each change once across restarts of your own process too, store the
-// checkpoint's TS and History atomically with the changes' effects, and pass them
-// as Options.From and Options.History.
+// A named consumer gets the changes since its last Ack again. To see each change
+// once across restarts of your own process too, store [Reader.Checkpoint] and
+// [Reader.History] atomically with the effects of all that you have been given,
+// and pass them as Options.From and Options.History. That holds in either order,
+// in every kind of loop, and amid a snapshot. Never store them after an item that
+// you have failed to apply, since they cover it.
 package client

@@ -44,7 +44,7 @@ func (r *Reader) Checkpoints(ctx context.Context) iter.Seq2[Checkpoint, error] {
 func (r *Reader) Changes(ctx context.Context) iter.Seq2[Change, error] {
 	return items(ctx, r, func(b Batch, yield func(Change) bool) bool {
 		for c := range b.All() {
-			if !yield(c) {
+			if r.place.give(c); !yield(c) {
 				r.abandon()
 				return false
 			}
@@ -68,6 +68,9 @@ func (r *Reader) Transactions(ctx context.Context) iter.Seq2[Transaction, error]
 			finish := func() bool {
 				done := open
 				open = Transaction{}
+				for _, c := range done.Changes {
+					r.place.give(c)
+				}
 				return len(done.Changes) == 0 || yield(done)
 			}
 			for c := range b.All() {
@@ -97,7 +100,7 @@ func items[T any](ctx context.Context, r *Reader, split func(Batch, func(T) bool
 			if !split(b, func(item T) bool { return yield(item, nil) }) {
 				return
 			}
-			r.pass(b)
+			r.place.pass(b)
 		}
 	}
 }

@@ -83,7 +83,8 @@ type Options struct {
 	From *Timestamp
 	// History is that of the checkpoint that From came from. With it, a cluster
 	// that does not hold everything up to From refuses with a
-	// [*HistoryDivergedError]. Without it, nothing can tell.
+	// [*HistoryDivergedError]. Without it, nothing can tell. One from [Reader.History]
+	// also says what was handed out beyond From, and the feed goes on after that.
 	History string
 	// Until ends the feed after a checkpoint of exactly this timestamp, which
 	// may lie in the future. Nil means never.
@@ -100,8 +101,12 @@ type Options struct {
 	SnapshotAfter []byte
 	// Consumer names the reader. A name that does not exist is created at the
 	// feed's starting point, and resumes from there until its first [Client.Ack].
-	// See [Reader.NewConsumer].
+	// See [Reader.NewConsumer]. A name belongs to the Keys of its first feed, and
+	// others get a [*RefusedError], so each partition needs a name of its own.
 	Consumer string
+	// Sink makes Consumer the name of a program that calls [Client.ReportSink] and always
+	// gives its own From. It may then read any keys, and no other reader may use the name.
+	Sink bool
 	// Relay is for a server that passes many feeds on, as a capture node does. The Reader then
 	// reads no further ahead than it must, and calls Relay to be charged for the bytes that it holds.
 	// In KeyOrder it goes on beyond Config.MaxEarlyChanges with sums alone, and
@@ -123,6 +128,7 @@ func (o Options) encode() (*pb.FeedRequest, error) {
 		SnapshotAfter: o.SnapshotAfter,
 		SnapshotOnly:  o.Snapshot,
 		Consumer:      o.Consumer,
+		Sink:          o.Sink,
 		History:       o.History,
 	}
 	if o.From != nil {

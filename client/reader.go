@@ -1,7 +1,7 @@
 package client
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,8 +25,8 @@ type Reader struct {
 	from        Timestamp
 	newConsumer bool
 	order       Order
-	checkpoint  Timestamp
-	history     string // Of checkpoint.
+	relayed     bool // Then nobody asks for more than the checkpoint, and nothing else is remembered.
+	place       *place
 	batches     chan Batch
 	err         error // Set before batches is closed.
 	cancel      context.CancelCauseFunc
@@ -38,6 +38,13 @@ type Reader struct {
 // Read starts a feed, which lasts until ctx ends or the Reader is closed. It
 // returns once a node has accepted the request.
 func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
+	at, err := startingPlace(o)
+	if err != nil {
+		return nil, err
+	}
+	if o.History = at.history; at.inSnapshot {
+		o.Snapshot, o.SnapshotAfter = true, bytes.Clone(at.key)
+	}
 	req, err := o.encode()
 	if err != nil {
 		return nil, err
@@ -47,15 +54,15 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	if o.Relay != nil {
 		relayed = &relay{hold: o.Relay, maxEarly: c.cfg.MaxEarlyChanges}
 	}
-	r := &Reader{order: o.Order, batches: make(chan Batch, relayed.readAhead()), cancel: cancel, done: make(chan struct{})}
+	r := &Reader{order: o.Order, relayed: relayed != nil, place: at, batches: make(chan Batch, relayed.readAhead()), cancel: cancel, done: make(chan struct{})}
 	f := &follower{reader: r, client: c, req: req, relay: relayed, retry: retrier{client: c}, silence: c.cfg.Silence}
 	conn, err := f.connect(ctx)
 	if err != nil {
 		cancel(nil)
 		return nil, err
 	}
-	o.History = conn.history
-	r.from, r.checkpoint, r.history, f.lineage = conn.from, conn.from, conn.history, newLineage(conn.from, o)
+	r.from, at.tally.checkpoint, at.history = conn.from, conn.from, conn.history
+	f.lineage = at.lineage()
 	r.newConsumer, f.lineage.tally.maxEarly = conn.newConsumer, relayed.earlyChanges()
 	if r.newConsumer {
 		c.cfg.Log.Warn("this consumer is new, and has acknowledged nothing yet; if its name is misspelt, remove it with `rangefeed consumer delete`",
@@ -71,9 +78,14 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 
 // ReadShards starts a Reader for each of [Client.Shards], all from one
 // timestamp, for consumers that work in parallel and need no order across keys.
+// They cannot share a Consumer, since each would move the others' starting point.
 func (c *Client) ReadShards(ctx context.Context, o Options) ([]*Reader, error) {
 	if o.Keys.Partition.Of > 1 {
 		return nil, errors.New("ReadShards chooses the partitions; use Read for one of your own")
+	}
+	if o.Consumer != "" {
+		return nil, errors.New("the Readers of ReadShards cannot share a Consumer; use Read, with a name for each partition, " +
+			"or give From and acknowledge the lowest of their checkpoints")
 	}
 	shards, err := c.Shards(ctx)
 	if err != nil {
@@ -115,10 +127,10 @@ func (r *Reader) receive(ctx context.Context) (Batch, error) {
 }
 
 func (r *Reader) pass(b Batch) {
-	r.history = cmp.Or(b.History, r.history)
-	if b.Checkpoint != nil {
-		r.checkpoint, r.history = b.Checkpoint.TS, b.Checkpoint.History
+	if !r.relayed {
+		r.place.giveAll(b)
 	}
+	r.place.pass(b)
 }
 
 // From returns the feed's starting point.
@@ -129,11 +141,17 @@ func (r *Reader) From() Timestamp { return r.from }
 func (r *Reader) NewConsumer() bool { return r.newConsumer }
 
 // Checkpoint returns the last checkpoint that the caller has been taken past,
-// or From. Once a snapshot is complete, it is safe to resume from.
-func (r *Reader) Checkpoint() Timestamp { return r.checkpoint }
+// or From. Without [Reader.History] it does not cover the changes that have
+// been handed out since, and amid a snapshot it would skip the remaining rows.
+func (r *Reader) Checkpoint() Timestamp { return r.place.tally.checkpoint }
 
-// History returns the history of [Reader.Checkpoint]. Save the two together.
-func (r *Reader) History() string { return r.history }
+// History and [Reader.Checkpoint] are a position that covers exactly what the caller has been
+// given, including the item that its loop has now. Save the two with the effects of all that.
+// Given as Options.From and Options.History, they go on with the next row or change.
+//
+// Between two checkpoints it grows by a key, or in KeyOrder by 22 bytes for each change above the
+// checkpoint. It then suits only this package, with the same Keys and Order.
+func (r *Reader) History() string { return r.place.String() }
 
 // Nodes returns the addresses that the Reader last connected to.
 func (r *Reader) Nodes() []string { return *r.nodes.Load() }
@@ -246,6 +264,7 @@ func (f *follower) drain(ctx context.Context, conn *connection) error {
 		if b, err = l.accept(b); err != nil {
 			return err
 		}
+		b.last, b.sinceCheckpoint = l.last, l.tally.sum
 		if !b.empty() {
 			select {
 			case f.reader.batches <- b:

@@ -38,10 +38,16 @@ func TestExamples(t *testing.T) {
 		write(t, "invoice/1", `{"carrier":"acme","amount":125.00}`)
 		write(t, "invoice/cancelled", "")
 		write(t, "invoice/2", `{"carrier":"acme","amount":0.5}`)
+		write(t, "invoice/2/line/1", `{"carrier":"acme","amount":0.5}`)
+		write(t, "invoice/3", `{"carrier":"cargo","amount":12.505}`)
 		end := boundary(t)
 		write(t, "invoice/late", `{"carrier":"acme","amount":0.02}`)
 		cmd := exec.Command(filepath.Join(bin, "billing"), "-capture", capture, "-start", begin.Format(time.RFC3339Nano), "-period", end.Sub(begin).String())
-		start(t, cmd).expectExit(t, 0, "acme\t125.50\nbolt\t-40.00\nclosed: 4 changes")
+		start(t, cmd).expectExit(t, 0, "acme\t125.50\nbolt\t-40.00\ncargo\t12.505\nclosed: 6 changes")
+
+		write(t, "invoice/4", `{"amount":40}`)
+		cmd = exec.Command(filepath.Join(bin, "billing"), "-capture", capture, "-start", end.Format(time.RFC3339Nano), "-period", boundary(t).Sub(end).String())
+		start(t, cmd).expectExit(t, 1, "lacks a carrier")
 	})
 
 	t.Run("search", func(t *testing.T) {

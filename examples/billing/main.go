@@ -19,6 +19,7 @@ import (
 	"log"
 	"maps"
 	"math/big"
+	"regexp"
 	"slices"
 	"time"
 
@@ -58,6 +59,9 @@ func closePeriod(ctx context.Context, capture string, start, end time.Time) erro
 			return err
 		}
 		seen = seen.Plus(change.Sum())
+		if !invoiceKey.Match(change.Key) {
+			continue // Such as a line of an invoice, which that invoice's amount includes.
+		}
 		if change.Before != nil {
 			err = bills.enter(change.Before, (*big.Rat).Sub)
 		}
@@ -77,10 +81,18 @@ func closePeriod(ctx context.Context, capture string, start, end time.Time) erro
 		return fmt.Errorf("billed %+v, but the stores have %+v", seen, audit)
 	}
 	for _, carrier := range slices.Sorted(maps.Keys(bills)) {
-		fmt.Printf("%s\t%s\n", carrier, bills[carrier].FloatString(2))
+		fmt.Printf("%s\t%s\n", carrier, exactly(bills[carrier]))
 	}
 	fmt.Printf("closed: %d changes, and the stores agree\n", audit.Count)
 	return nil
+}
+
+var invoiceKey = regexp.MustCompile(`^invoice/[^/]+$`)
+
+// exactly writes an amount with two decimals, or as many more as it has. Rounding is the biller's decision.
+func exactly(amount *big.Rat) string {
+	decimals, _ := amount.FloatPrec()
+	return amount.FloatString(max(decimals, 2))
 }
 
 // A ledger has each carrier's total. It is exact, as a float would not be.
@@ -96,8 +108,8 @@ func (l ledger) enter(value []byte, operation func(result, total, amount *big.Ra
 		return err
 	}
 	amount, ok := new(big.Rat).SetString(invoice.Amount.String())
-	if !ok {
-		return fmt.Errorf("%s has no amount", value)
+	if !ok || invoice.Carrier == "" {
+		return fmt.Errorf("%s lacks a carrier or an amount", value)
 	}
 	if l[invoice.Carrier] == nil {
 		l[invoice.Carrier] = new(big.Rat)

@@ -63,7 +63,7 @@ func TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer(t *testing.T
 
 	early, late := must(link.Timestamp(ctx))(t), must(link.Timestamp(ctx))(t)
 	for range 2 {
-		must(link.StartConsumer(ctx, "billing", early, nil))(t)
+		must(link.StartConsumer(ctx, "billing", early, &pb.Claim{}, nil))(t)
 		must(link.Ack(ctx, "billing", late, nil))(t)
 		staysAt(late)
 		check(t, link.DeleteConsumer(ctx, "billing", nil))

@@ -82,7 +82,7 @@ func (r *reporter) noteProgress(p Progress) {
 	r.report.Destination, r.report.DeadLetters = p.Destination, new(uint64(len(p.Letters)))
 }
 
-// askForName fails if the cluster knows the sink's name as another destination's. That of a new destination is empty.
+// askForName fails if the cluster knows the sink's name as another destination's, or a reader's. That of a new destination is empty.
 func (r *reporter) askForName(ctx context.Context, destination string) error {
 	question := client.SinkReport{Name: r.cfg.Consumer(), State: client.SinkStarting, Destination: cmp.Or(destination, "new")}
 	if !isNameTaken(r.feed.ReportSink(ctx, question)) {
@@ -113,7 +113,7 @@ func isNameTaken(err error) bool {
 type nameTakenError struct{ name, destination string }
 
 func (e *nameTakenError) Error() string {
-	return fmt.Sprintf("the cluster knows %q as the sink of another destination, and the two would share one hold and one line in status; "+
+	return fmt.Sprintf("the cluster knows %q as the sink of another destination, or as a reader, and the two would share one hold and one line in status; "+
 		"give this one another --name, or if that one is retired, release the name with `rangefeed consumer delete %[1]s`, "+
 		"or with partitions each name that status shows for it", e.name)
 }

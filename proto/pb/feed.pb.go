@@ -179,7 +179,10 @@ type FeedRequest struct {
 	// history_diverged unless this cluster holds everything up to that position.
 	History string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
 	// As in FeedAckRequest. It matters only if the request would create the consumer or move it back.
-	Deletions     *uint64 `protobuf:"varint,21,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	Deletions *uint64 `protobuf:"varint,21,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	// The consumer is a sink. A name is a sink's, or else belongs to the keys of
+	// its first feed, and any other use is refused with name_taken.
+	Sink          bool `protobuf:"varint,40,opt,name=sink,proto3" json:"sink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +306,13 @@ func (x *FeedRequest) GetDeletions() uint64 {
 		return *x.Deletions
 	}
 	return 0
+}
+
+func (x *FeedRequest) GetSink() bool {
+	if x != nil {
+		return x.Sink
+	}
+	return false
 }
 
 // A FeedBatch's parts are in the order of its fields.
@@ -1427,7 +1437,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xd1\x03\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xe5\x03\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
@@ -1442,7 +1452,8 @@ const file_feed_proto_rawDesc = "" +
 	" \x01(\tR\bconsumer\x121\n" +
 	"\x05shard\x18\v \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x14 \x01(\tR\ahistory\x12!\n" +
-	"\tdeletions\x18\x15 \x01(\x04H\x02R\tdeletions\x88\x01\x01B\a\n" +
+	"\tdeletions\x18\x15 \x01(\x04H\x02R\tdeletions\x88\x01\x01\x12\x12\n" +
+	"\x04sink\x18( \x01(\bR\x04sinkB\a\n" +
 	"\x05_fromB\b\n" +
 	"\x06_untilB\f\n" +
 	"\n" +

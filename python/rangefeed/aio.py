@@ -118,19 +118,19 @@ class Feed(BaseFeed):
 
     async def transactions(self) -> AsyncIterator[Transaction]:
         """Yields whole transactions, each held in memory. The feed is closed when the loop ends or is cancelled."""
-        gatherer = self._gatherer()
+        self._refuse_parts_of_transactions()
+        changes: list[Change] = []
         with closing(self):
             while (event := await self._take()) is not None:
-                if (whole := gatherer.add(event)) is not None:
+                for whole in self._gather(changes, event):
                     yield whole
-                self._pass(event)
 
     async def ack(self) -> None:
         """Acknowledges `checkpoint` as the feed's consumer. See `rangefeed.Feed.ack`."""
         if (call := self._ack_due()) is not None:
-            changes = self._unacknowledged
+            ts, changes = self.checkpoint, self._unacknowledged
             await _call(self._tries.nodes, call)
-            self._acknowledged(changes)
+            self._acknowledged(ts, changes)
 
     async def _take(self) -> Event | None:
         """Returns the next event, or None once the feed is over."""

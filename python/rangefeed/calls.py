@@ -112,6 +112,11 @@ def timestamp(ts: Timestamp) -> str:
     return ts.astimezone(timezone.utc).isoformat()
 
 
+def earliest(text: str) -> int:
+    """Returns the lowest timestamp that a node could take the result of `timestamp` for."""
+    return int(text) if text.isdigit() else (int(datetime.fromisoformat(text).timestamp() * 1000 - 1) << 18) - 1
+
+
 def encode(key: Key) -> str:
     return base64.b64encode(key.encode() if isinstance(key, str) else key).decode()
 

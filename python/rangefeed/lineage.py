@@ -8,29 +8,33 @@ import heapq
 
 from .errors import BrokenFeed, HistoryDiverged
 from .events import Change, Checkpoint, Event, Progress, Row
+from .place import Place
 
 _MASK = 2**64 - 1
 
 
 class Lineage:
-    def __init__(self, start: int, history: str, key_order: bool, snapshot: bool, after: bytes) -> None:
-        self.resume = start
+    def __init__(self, place: Place) -> None:
+        """Drops what the program has had already, as it does after a reconnect."""
+        self.resume = place.checkpoint
         """The last checkpoint received."""
-        self.history = history
+        self.history = place.history
         """That of `resume`."""
-        self.in_snapshot = snapshot
-        self.after = after
+        self.in_snapshot = place.in_snapshot
+        self.after = place.key
         """The last row handed out."""
-        self.early: list[tuple[int, int]] = []
+        self.early: list[tuple[int, int]] = list(place.early)
         """In key order, a heap of the timestamps and digests of changes above `resume`."""
-        self._key_order = key_order
+        self._key_order = place.key_order
         self._repeats: set[tuple[int, int]] = set()  # Of `early`, those that this connection has yet to repeat.
-        self._last = (start, b"")  # In commit order, the last change handed out,
+        self._last = (place.ts, place.key) if place.count else (self.resume, b"")  # In commit order, the last change handed out,
         self._repeating = False  # and whether this connection has yet to get past it.
-        self._handed = [0, 0]  # The count and digest of changes since the last checkpoint handed out,
+        self._handed = [place.count, place.digest]  # The count and digest of changes since the last checkpoint handed out,
         self._promised = [0, 0]  # and of the checkpoints received since.
         self._carried = [0, 0]  # What `_handed` was when this connection began,
         self._repeated = [0, 0]  # and what the feed has had of that since.
+        if place.count or place.early:
+            self.reconnected()
 
     def reconnected(self) -> None:
         self._repeating = True

@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import itertools
 import json
 import logging
 import threading
@@ -10,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from urllib.parse import parse_qs, parse_qsl, urlsplit
 
-from rangefeed import BrokenFeed, Change, Checkpoint, Client, HistoryDiverged, ResumeTooOld, Row, Sum, Unavailable, aio
+from rangefeed import BrokenFeed, Change, Checkpoint, Client, HistoryDiverged, Refused, ResumeTooOld, Row, Sum, Transaction, Unavailable, aio
 
 logging.getLogger("rangefeed").disabled = True
 
@@ -127,9 +128,9 @@ class FeedTest(unittest.TestCase):
         feed, passed = client.read(snapshot=True), []
         with self.assertRaises(HistoryDiverged):
             for _ in feed:
-                passed.append((feed.checkpoint, feed.history))
+                passed.append((feed.checkpoint, *feed.history.partition("~")[:2]))
         self.assertEqual([q.get("history") for q in self.queries], [None, "h10", "rows", "h10", "h12"])
-        self.assertEqual(passed, [(10, "h10"), (10, "rows"), (10, "h10"), (10, "h10"), (13, "h13")])
+        self.assertEqual(passed, [(10, "h10", "~"), (10, "rows", "~"), (10, "h10", ""), (10, "h10", "~"), (13, "h13", "")])
 
     def test_every_prefix_is_asked_for_again(self) -> None:
         client = self.serve([A], [A, END])
@@ -143,14 +144,60 @@ class FeedTest(unittest.TestCase):
         self.assertEqual(self.serve([1.2, reply], silence=0.5).audit(1, 2), Sum(3, 255))
         self.assertEqual(self.serve([60.0, {}], [reply], healthy=False, silence=0.3).audit(1, 2), Sum(3, 255))
 
-    def test_a_feed_acknowledges_at_once_only_after_changes(self) -> None:
-        consumer = {"name": "c", "ts": "12", "lag_seconds": 0, "hold_left_seconds": 0}
-        feed = self.serve([checkpoint(11), B, checkpoint(13, B), checkpoint(14), END], [consumer]).read(consumer="c")
+    def test_a_feed_acknowledges_first_last_after_changes_and_every_five_seconds(self) -> None:
+        consumer, later = {"name": "c", "ts": "12", "lag_seconds": 0, "hold_left_seconds": 0}, 13 + (5000 << 18)
+        events = [checkpoint(11), checkpoint(12), B, checkpoint(13, B), *map(checkpoint, (14, later - 1, later, later + 1, later + 2)), END]
+        feed = self.serve(events, *[[consumer]] * 4).read(consumer="c", until=later + 2)
         requests = []
         for _ in feed.checkpoints():
             feed.ack()
             requests.append(len(self.paths))
-        self.assertEqual((requests, self.paths[1]), ([1, 2, 2], "/v1/consumers/c/ack"))
+        self.assertEqual((requests, self.paths[1]), ([2, 2, 3, 3, 3, 4, 4, 5], "/v1/consumers/c/ack"))
+
+    def test_a_snapshot_is_acknowledged_once_it_is_complete(self) -> None:
+        consumer = {"name": "c", "ts": "10", "lag_seconds": 0, "hold_left_seconds": 0}
+        feed = self.serve([Row(b"a", b"1"), checkpoint(10), END], [consumer]).read(consumer="c", snapshot=True)
+        self.assertEqual([feed.ack() or len(self.bodies) for _ in feed], [0, 1])
+
+    def test_a_position_covers_exactly_what_a_loop_has_been_given(self) -> None:
+        events = [A, B, C, checkpoint(14, A, B, C), END]
+        for order, loop, want in [
+            ("commit", "changes", [A, B, C]),
+            ("key", "changes", [A, B, C]),
+            ("commit", "transactions", [Transaction(11, (A,)), Transaction(13, (B, C))]),
+        ]:
+            with self.subTest(order=order, loop=loop):
+                client, got, position = self.serve(*[events] * (len(want) + 1)), [], {}
+                for _ in range(len(want) + 1):
+                    feed = client.read(order=order, **position)
+                    got += itertools.islice(getattr(feed, loop)(), 1)
+                    position = {"from_ts": feed.checkpoint, "history": feed.history}
+                    feed.close()
+                self.assertEqual((got, position), (want, {"from_ts": 14, "history": "h14"}))
+
+    def test_a_position_leaves_out_a_transaction_that_was_cut_short(self) -> None:
+        client = self.serve([A, B, {"type": "error", "code": "bad_request", "message": ""}], [A, B, C, checkpoint(14, A, B, C), END])
+        feed = client.read()
+        with self.assertRaises(Refused):
+            list(feed.transactions())
+        self.assertEqual(list(client.read(from_ts=feed.checkpoint, history=feed.history).changes()), [B, C])
+
+    def test_a_position_amid_a_snapshot_goes_on_with_its_rows(self) -> None:
+        client = self.serve([Row(b"a", b"1"), END], [Row(b"b", b"2"), checkpoint(10), END])
+        feed = client.read(snapshot=True)
+        list(feed)
+        self.assertEqual(list(client.read(from_ts=feed.checkpoint, history=feed.history)), [Row(b"b", b"2"), checkpoint(10)])
+        self.assertEqual([self.queries[1][name] for name in ("snapshot", "snapshot_after_base64", "history")], ["true", "YQ==", "h10"])
+
+    def test_a_position_between_checkpoints_suits_only_its_own_feed_and_history(self) -> None:
+        client = self.serve([A, END], [checkpoint(12), END])
+        feed = client.read()
+        list(feed)
+        for other in {"prefix": "a"}, {"order": "key"}:
+            with self.assertRaises(ValueError):
+                client.read(from_ts=feed.checkpoint, history=feed.history, **other)
+        with self.assertRaises(HistoryDiverged):
+            list(client.read(from_ts=feed.checkpoint, history=feed.history))
 
     def test_an_acknowledgement_names_the_history_that_it_is_from(self) -> None:
         consumer = {"name": "c", "ts": "13", "lag_seconds": 0, "hold_left_seconds": 0}

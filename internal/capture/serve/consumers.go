@@ -3,7 +3,6 @@ package serve
 import (
 	"context"
 	"errors"
-	"net/http"
 
 	"google.golang.org/grpc/codes"
 
@@ -95,7 +94,7 @@ func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
 		err := s.cfg.Control.ReportSink(ctx, report)
 		refused, _ := errors.AsType[*uplink.RefusedError](err)
 		if refused != nil && refused.Code == codes.FailedPrecondition {
-			return httpapi.Errorf(http.StatusConflict, pb.SinkNameTaken, "%s", refused.Message)
+			return nameTaken(refused.Message)
 		}
 		return err
 	})

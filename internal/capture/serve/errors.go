@@ -29,6 +29,10 @@ func tooOld(from, horizon timestamp.TS) *httpapi.Error {
 	return e
 }
 
+func nameTaken(message string) *httpapi.Error {
+	return httpapi.Errorf(http.StatusConflict, pb.SinkNameTaken, "%s", message)
+}
+
 // refusal turns an error of the layers below into an *httpapi.Error. Whatever is
 // not known to be final asks the caller to try again.
 func refusal(err error) error {

@@ -63,6 +63,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 		snapshotAfter: m.GetSnapshotAfter(),
 		snapshotOnly:  m.GetSnapshotOnly(),
 		consumer:      m.GetConsumer(),
+		sink:          m.GetSink(),
 		deletions:     m.Deletions,
 		forMerge:      len(metadata.ValueFromIncomingContext(stream.Context(), forMergeKey)) > 0,
 		shard:         m.GetShard().Decode(),

@@ -3,9 +3,12 @@ package serve
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/backfill"
@@ -33,6 +36,7 @@ type request struct {
 	snapshotAfter []byte
 	snapshotOnly  bool
 	consumer      string
+	sink          bool
 	deletions     *uint64
 	// newConsumer says that the consumer has acknowledged nothing. It is set by admit.
 	newConsumer bool
@@ -52,6 +56,14 @@ type request struct {
 }
 
 func (r *request) evidenceKeys() timeline.Keys { return timeline.KeysOf(r.Keys, r.Partition) }
+
+// owner is what the hold of r's consumer records of it.
+func (r *request) owner() uint64 {
+	if r.sink {
+		return pb.SinkOwner
+	}
+	return max(xxhash.Sum64String(string(r.evidenceKeys())), pb.SinkOwner+1)
+}
 
 func (r *request) keys() backfill.Keys { return backfill.Keys{Set: r.Keys, Partition: r.Partition} }
 
@@ -74,6 +86,9 @@ func (r *request) check() error {
 	switch {
 	case r.hasFrom && r.Until < r.From:
 		return httpapi.BadRequest("until (%s) is below from (%s)", r.Until, r.From)
+	case strings.Contains(r.history, "~"):
+		return httpapi.BadRequest("this history is a client's, from between two checkpoints, and only that client can resume from it; " +
+			"the part before its ~ is that of the checkpoint, after which some changes come again, or of a snapshot that is not complete")
 	case r.history != "" && !r.hasFrom:
 		return httpapi.BadRequest("history belongs to a checkpoint, so it needs that checkpoint's ts as from")
 	case len(r.snapshotAfter) > 0 && (!r.snapshot || !r.hasFrom):
@@ -168,6 +183,9 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	if err := s.settleHistory(ctx, r, horizon, now); err != nil {
 		return err
 	}
+	if err := hold.Admit(r.owner()); err != nil && !r.forMerge {
+		return nameTaken(err.Error())
+	}
 	switch {
 	case r.hasFrom && r.From > now:
 		return httpapi.BadRequest("from (%s) is ahead of the oracle (%s)", r.From, now)
@@ -176,20 +194,26 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	case r.From < horizon && !r.kept:
 		return tooOld(r.From, horizon)
 	}
-	return s.startConsumer(ctx, r, hold)
+	return s.startConsumer(ctx, r, hold, horizon)
 }
 
 // startConsumer records where a consumer with no acknowledgement starts, before
 // anything is sent to it. If it then restarts without a from it starts there
 // again, and not at a later present with the changes in between skipped.
-func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold) error {
+// It also records whose the name is, and holds history for one that has been left behind.
+func (s *Server) startConsumer(ctx context.Context, r *request, hold *pb.Hold, horizon timestamp.TS) error {
 	r.newConsumer = r.consumer != "" && (hold == nil || hold.Provisional)
-	if !r.newConsumer || r.headOnly || r.forMerge || hold != nil && timestamp.TS(hold.Ts) <= r.From {
+	at := timestamp.TS(hold.GetTs())
+	recorded := hold.GetOwner() != 0 && at >= horizon && (!hold.Provisional || at <= r.From)
+	if r.consumer == "" || r.headOnly || r.forMerge || recorded {
 		return nil
 	}
-	hold, err := s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, r.deletions)
-	if err == nil && !r.hasFrom && timestamp.TS(hold.Ts) != r.From {
-		return s.settleFrom(ctx, r) // Another request has created it meanwhile.
+	hold, err := s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, &pb.Claim{Owner: r.owner(), Resumes: !r.hasFrom}, r.deletions)
+	if refused, _ := errors.AsType[*uplink.RefusedError](err); refused != nil && refused.Code == codes.FailedPrecondition {
+		return nameTaken(refused.Message)
+	}
+	if err == nil && !r.hasFrom && timestamp.TS(hold.Ts) != r.From && timestamp.TS(hold.Ts) >= horizon {
+		return s.settleFrom(ctx, r) // Another request has created or moved it meanwhile.
 	}
 	return err
 }

@@ -141,7 +141,7 @@ func (w *world) Ack(ctx context.Context, name string, ts timestamp.TS, _ *uint64
 	})
 }
 
-func (w *world) StartConsumer(ctx context.Context, name string, ts timestamp.TS, _ *uint64) (*pb.Hold, error) {
+func (w *world) StartConsumer(ctx context.Context, name string, ts timestamp.TS, _ *pb.Claim, _ *uint64) (*pb.Hold, error) {
 	return control(ctx, w, func() (*pb.Hold, error) {
 		if _, exists := w.holds[name]; !exists {
 			w.holds[name] = ts

@@ -57,7 +57,7 @@ func (p Policy) Expires(ts timestamp.TS) timestamp.TS { return p.Leaps.after(ts,
 // lowestHold returns the lowest hold that has not lapsed, or nil.
 func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Hold) {
 	for _, h := range r.Holds {
-		if p.Expires(timestamp.TS(h.Ts)) >= now && (lowest == nil || h.Ts < lowest.Ts) {
+		if p.Expires(timestamp.TS(h.HeldFrom())) >= now && (lowest == nil || h.HeldFrom() < lowest.HeldFrom()) {
 			lowest = h
 		}
 	}
@@ -69,7 +69,7 @@ func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Ho
 func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
 	target := min(p.Leaps.before(m.Now, p.Retention), m.Resolved)
 	if h := p.lowestHold(r, m.Now); h != nil {
-		target = min(target, timestamp.TS(h.Ts))
+		target = min(target, timestamp.TS(h.HeldFrom()))
 	}
 	if target >= m.Founded {
 		r.Horizon = max(r.Horizon, uint64(target))
@@ -81,8 +81,8 @@ func (p Policy) Permit(r *pb.HorizonRecord, to, now timestamp.TS) error {
 	if uint64(to) <= r.Horizon {
 		return nil
 	}
-	if h := p.lowestHold(r, now); h != nil && uint64(to) > h.Ts {
-		return fmt.Errorf("horizon %s is past the hold of consumer %q at %d; use force to leave that consumer behind", to, h.Name, h.Ts)
+	if h := p.lowestHold(r, now); h != nil && uint64(to) > h.HeldFrom() {
+		return fmt.Errorf("horizon %s is past the hold of consumer %q at %d; use force to leave that consumer behind", to, h.Name, h.HeldFrom())
 	}
 	if limit := p.Leaps.before(now, p.Retention); to > limit {
 		return fmt.Errorf("horizon %s is within the retention of %s, which allows %s at most; use force to collect it all the same", to, p.Retention, limit)
@@ -106,20 +106,41 @@ func Raise(r *pb.HorizonRecord, to, resolved timestamp.TS) error {
 // The first acknowledgement may lie below a provisional hold. Otherwise a look at
 // the feed under a name would keep it from being given an earlier position.
 func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok bool, err error) {
-	if i, found := search(r, name); found && !r.Holds[i].Provisional {
-		ts = max(ts, timestamp.TS(r.Holds[i].Ts))
+	old := Find(r, name)
+	if old != nil && !old.Provisional {
+		ts = max(ts, timestamp.TS(old.Ts))
 	}
-	return place(r, &pb.Hold{Name: name, Ts: uint64(ts)})
+	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner()})
 }
 
 // Start notes that a feed begins at ts under a name, and returns as Ack does.
 // Until the name is acknowledged it has a provisional hold at the earliest such
 // point, so a reader that restarts before its first acknowledgement misses nothing.
-func Start(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok bool, err error) {
-	if i, found := search(r, name); found && (!r.Holds[i].Provisional || r.Holds[i].Ts <= uint64(ts)) {
-		return timestamp.TS(r.Holds[i].Ts), true, nil
+//
+// The name becomes the owner's, unless that is 0, and is refused if it is another's.
+// One that the horizon has passed stays there, so that a reader which has not finished
+// its new snapshot is still refused. But history is held from ts for it.
+func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at timestamp.TS, ok bool, err error) {
+	h := Find(r, name)
+	owner = cmp.Or(owner, h.GetOwner())
+	if err := h.Admit(owner); err != nil {
+		return 0, false, err
 	}
-	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true})
+	if h == nil || h.Provisional && uint64(ts) < h.Ts {
+		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner})
+	}
+	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon {
+		h.Restarted = uint64(ts)
+	}
+	return timestamp.TS(h.Ts), true, nil
+}
+
+// Find returns the hold with that name, or nil.
+func Find(r *pb.HorizonRecord, name string) *pb.Hold {
+	if i, found := search(r, name); found {
+		return r.Holds[i]
+	}
+	return nil
 }
 
 func place(r *pb.HorizonRecord, h *pb.Hold) (at timestamp.TS, ok bool, err error) {
@@ -174,7 +195,10 @@ func (p Policy) List(r *pb.HorizonRecord, name string) []*pb.Hold {
 	var holds []*pb.Hold
 	for _, h := range r.Holds {
 		if name == "" || h.Name == name {
-			holds = append(holds, &pb.Hold{Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Expires: uint64(p.Expires(timestamp.TS(h.Ts)))})
+			holds = append(holds, &pb.Hold{
+				Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Restarted: h.Restarted,
+				Expires: uint64(p.Expires(timestamp.TS(h.HeldFrom()))),
+			})
 		}
 	}
 	return holds

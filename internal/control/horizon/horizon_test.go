@@ -70,12 +70,15 @@ func TestHoldsAreBounded(t *testing.T) {
 
 func TestAConsumerStaysAtItsEarliestStartUntilItsFirstAck(t *testing.T) {
 	r := &pb.HorizonRecord{Horizon: 10}
+	start := func(r *pb.HorizonRecord, name string, ts timestamp.TS) (timestamp.TS, bool, error) {
+		return Start(r, name, ts, pb.SinkOwner)
+	}
 	for i, step := range []struct {
 		move     func(*pb.HorizonRecord, string, timestamp.TS) (timestamp.TS, bool, error)
 		ts, want timestamp.TS // A want of 0 is a refusal.
 	}{
-		{Start, 9, 0}, {Start, 50, 50}, {Start, 60, 50}, {Start, 40, 40}, {Start, 9, 0}, {Ack, 9, 0},
-		{Ack, 30, 30}, {Start, 20, 30}, {Start, 70, 30}, {Ack, 20, 30}, {Ack, 35, 35},
+		{start, 9, 0}, {start, 50, 50}, {start, 60, 50}, {start, 40, 40}, {start, 9, 0}, {Ack, 9, 0},
+		{Ack, 30, 30}, {start, 20, 30}, {start, 70, 30}, {Ack, 20, 30}, {Ack, 35, 35},
 	} {
 		if at, ok, err := step.move(r, "billing", step.ts); at != step.want || ok != (step.want != 0) || err != nil {
 			t.Fatalf("step %d: at %d, %v, %v; want %d", i, at, ok, err, step.want)

@@ -2,8 +2,8 @@
 // which consumers are late.
 //
 // The reports are durable, because the one that matters most comes from a
-// process that is about to exit and cannot repeat it. They are only shown: no
-// answer of the feed depends on them.
+// process that is about to exit and cannot repeat it. They are shown, and
+// keep others from a sink's names. Nothing that a feed sends depends on them.
 //
 // The functions change a record in place and do no I/O. Each may be run again on
 // its own result, and changes nothing if it returns an error.
@@ -134,6 +134,20 @@ func shorten(text string) string {
 func Has(r *pb.SinksRecord, name string) bool {
 	_, found := search(r, name)
 	return found
+}
+
+// Names returns the consumers as which a report's sink acknowledges.
+func Names(report *pb.SinkReport) []string {
+	names := []string{report.Name}
+	for _, c := range report.Consumers {
+		names = append(names, c.Name)
+	}
+	return names
+}
+
+// Uses reports whether some sink acknowledges under that name.
+func Uses(r *pb.SinksRecord, name string) bool {
+	return slices.ContainsFunc(r.Sinks, func(e *pb.SinkEntry) bool { return slices.Contains(Names(e.Report), name) })
 }
 
 // Delete completes the deletion that found the name's count at deletions. It

@@ -87,7 +87,7 @@ func (w *Witness) roam(ctx context.Context, dice *rand.Rand) {
 	switch dice.IntN(8) {
 	case 0: // From a fresh timestamp.
 	case 1:
-		c.Consumer = w.anchorName()
+		c.Consumer, c.Filter = w.anchorName(), history.Filter{Span: w.keys.all()} // A name belongs to one set of keys.
 	case 2:
 		c.Resume = min(now, max(w.began, history.TS(w.horizon.Load()))+pick[history.TS](dice, 0, 1, 2)-1)
 	default:

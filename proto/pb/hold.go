@@ -1,0 +1,37 @@
+package pb
+
+import (
+	"errors"
+	"fmt"
+)
+
+// SinkOwner is the Owner of a sink's Hold. No hash of keys equals it.
+const SinkOwner = 1
+
+// ErrNameTaken is in every refusal of a Claim.
+var ErrNameTaken = errors.New("the name is taken")
+
+// HeldFrom returns the timestamp above which h keeps history.
+func (h *Hold) HeldFrom() uint64 { return max(h.GetTs(), h.GetRestarted()) }
+
+// Admit returns why a feed of that owner may not use the name, or nil. A name has one
+// timestamp, so the acknowledgements of one user would make another skip changes.
+func (h *Hold) Admit(owner uint64) error {
+	switch {
+	case h.GetOwner() == 0 || h.Owner == owner:
+		return nil
+	case h.Owner == SinkOwner:
+		return NameOfSink(h.Name)
+	case owner == SinkOwner:
+		return fmt.Errorf("%w: %q is a reader's, which would miss whatever a sink acknowledged; give the sink another name, "+
+			"or if that reader is retired, release the name with `rangefeed consumer delete`", ErrNameTaken, h.Name)
+	}
+	return fmt.Errorf("%w: consumer %q reads other keys, or another partition, and each would miss what the other acknowledged; give each a name of its own. "+
+		"To change a reader's keys, start it under a new name from %d, where this one is, and then delete this one", ErrNameTaken, h.Name, h.Ts)
+}
+
+// NameOfSink refuses a reader the name of a sink.
+func NameOfSink(name string) error {
+	return fmt.Errorf("%w: %q is a sink's, and a reader would miss whatever that acknowledged; read under another name, "+
+		"or if that sink is retired, release the name with `rangefeed consumer delete`", ErrNameTaken, name)
+}
