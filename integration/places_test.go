@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
@@ -60,6 +59,7 @@ func TestPythonReadmesLedgerHasTheStoresTotalThoughItIsKilledAtEachLine(t *testi
 func TestPythonJobOnAQuietPrefixAcknowledgesWhereItEnds(t *testing.T) {
 	t.Parallel()
 	python, l := installPackage(t), startLab(t)
+	must(t, l.feed.Ack(t.Context(), "refunds", l.now(t)))
 	python("-c", `
 import sys, rangefeed
 client = rangefeed.Client(sys.argv[1])
@@ -75,16 +75,18 @@ for as_time in False, True, False:
 func TestASinkLeavesAReadersNameAndPlaceAlone(t *testing.T) {
 	t.Parallel()
 	l := startLab(t)
-	tail := func() *process {
-		return l.rangefeed(t, "tail", "--consumer", "billing", "--ack", "--until", l.now(t).Add(time.Second).String())
+	run := func(args ...string) *process {
+		return l.rangefeed(t, append(args, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String())...)
 	}
+	tail := func() *process { return run("tail", "--consumer", "billing", "--ack") }
+	must(t, l.feed.Ack(t.Context(), "billing", l.now(t)))
 	tail().expectExit(t, 0, "")
 	must(t, l.commit(t.Context(), map[string]string{"invoice/1": "while the reader was away"}))
 	sink := func(name string) *process {
-		return l.rangefeed(t, "sink", "parquet", "--name", name, "--to", filepath.Join(t.TempDir(), name), "--until", l.now(t).String())
+		return run("sink", "parquet", "--name", name, "--to", filepath.Join(t.TempDir(), name))
 	}
 	sink("billing").expectExit(t, 1, "another --name")
 	tail().expectExit(t, 0, "while the reader was away")
 	sink("warehouse").expectExit(t, 0, "")
-	l.rangefeed(t, "tail", "--consumer", "warehouse", "--until", l.now(t).String()).expectExit(t, 1, "is a sink's")
+	run("tail", "--consumer", "warehouse").expectExit(t, 1, "is a sink's")
 }

@@ -3,6 +3,7 @@ package serve_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -101,7 +102,7 @@ func TestAPositionBetweenCheckpointsIsRefusedWhereItCannotBeHonoured(t *testing.
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if resp := f.do("GET", "/v1/feed?from="+at.From.String()+"&history="+at.History, ""); resp.StatusCode != 400 {
+	if resp := f.do("GET", "/v1/feed?from="+at.From.String()+"&history="+at.History, ""); resp.StatusCode != http.StatusBadRequest {
 		t.Errorf("a node answers %d", resp.StatusCode)
 	}
 

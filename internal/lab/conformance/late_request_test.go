@@ -173,7 +173,7 @@ func TestNoCopyOfAClientsRequestUndoesADeletionOrWhatFollowed(t *testing.T) {
 
 	early, late := must(feed.Now(ctx)), must(feed.Now(ctx))
 	for range 2 {
-		must(feed.Read(ctx, client.Options{Consumer: "billing", From: &early})).Close()
+		must(feed.Read(ctx, client.Options{Consumer: "billing", Sink: true, From: &early})).Close()
 		s.must(feed.Ack(ctx, "billing", late))
 		s.must(feed.ReportSink(ctx, client.SinkReport{Name: "billing", Kind: "kafka", Process: "only", Sequence: 1, State: client.SinkStopped}))
 		if shown := string(s.rangefeed(0, "status")); !strings.Contains(shown, "kafka") {
