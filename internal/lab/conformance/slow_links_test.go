@@ -1,0 +1,115 @@
+package conformance
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/client/kv"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+)
+
+const (
+	// The largest value crosses a narrow link in eight seconds. The slow-link fault of verify goes down to half this speed.
+	narrowBytesPerSec = 512 << 10
+	largestValueBytes = 4 << 20
+	// slowPatience is over twice as long as anything here needs to cross its link.
+	slowPatience = 20 * time.Second
+)
+
+var outside = []string{fault.Outside}
+
+func namesOf(nodes []*cluster.Node) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+func (s site) withinSlowPatience() context.Context {
+	ctx, cancel := context.WithTimeout(s.Context(), slowPatience)
+	s.Cleanup(cancel)
+	return ctx
+}
+
+// readsOneChange requires that the Go client reads the one change between two timestamps in time.
+func (s site) readsOneChange(cfg client.Config, from, until ts) {
+	s.Helper()
+	c, err := client.New(cfg)
+	s.must(err)
+	defer c.Close()
+	ctx := s.withinSlowPatience()
+	r, err := c.Read(ctx, client.Options{From: new(client.Timestamp(from)), Until: new(client.Timestamp(until))})
+	s.must(err)
+	defer r.Close()
+	changes := 0
+	for _, err := range r.Changes(ctx) {
+		if err != nil {
+			s.Fatalf("the reader got %d changes in %s, and reconnected %d times: %v", changes, slowPatience, r.Reconnects(), err)
+		}
+		changes++
+	}
+	if changes != 1 {
+		s.Fatalf("the reader got %d changes", changes)
+	}
+}
+
+// commitsOneValue requires that a client which is opened now commits a value in time.
+func (s site) commitsOneValue(size int) {
+	s.Helper()
+	db, err := kv.Open(s.context(), kv.Config{Control: s.ControlAddrs()})
+	s.must(err)
+	s.Cleanup(func() { db.Close() })
+	txn, err := db.Begin()
+	s.must(err)
+	s.must(txn.Set([]byte("doc"), []byte(strings.Repeat("x", size))))
+	if err := txn.Commit(s.withinSlowPatience()); err != nil {
+		s.Fatalf("the commit failed: %v", err)
+	}
+}
+
+func TestALargeValueReachesCaptureOverANarrowLink(t *testing.T) {
+	if knownbug.Expected(t, "A narrow link from the stores to a capture node can stop its checkpoint for good") {
+		return
+	}
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	from := s.now()
+	s.feed("from=%d", from).past(s.now())
+	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: namesOf(s.Captures), BytesPerSec: narrowBytesPerSec})
+	written := s.commit("doc", strings.Repeat("x", largestValueBytes))
+	s.readsOneChange(client.Config{Addresses: s.CaptureAddrs()}, from, written[0].TS)
+}
+
+func TestALargeValueReachesTheGoReaderOverANarrowLink(t *testing.T) {
+	if knownbug.Expected(t, "The Go reader never gets past a change that needs over 16 s to arrive") {
+		return
+	}
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	from := s.now()
+	written := s.commit("doc", strings.Repeat("x", largestValueBytes))
+	rig.Apply(fault.Rule{From: namesOf(s.Captures), To: outside, BytesPerSec: narrowBytesPerSec})
+	// A quarter of the default keeps the test short: the reader then gives a message four seconds at most.
+	s.readsOneChange(client.Config{Addresses: []string{s.Captures[0].Addr()}, Silence: 250 * time.Millisecond}, from, written[0].TS)
+}
+
+func TestOurWriterCommitsWithARoundTripOf300Milliseconds(t *testing.T) {
+	if knownbug.Expected(t, "`client/kv` commits nothing from a distance") {
+		return
+	}
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: outside, Delay: 300 * time.Millisecond})
+	s.commitsOneValue(10)
+}
+
+func TestOurWriterCommitsALargeValueOverANarrowLink(t *testing.T) {
+	if knownbug.Expected(t, "`client/kv` cannot commit a transaction that needs over a few seconds to send") {
+		return
+	}
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	rig.Apply(fault.Rule{From: outside, To: namesOf(s.Stores), BytesPerSec: narrowBytesPerSec})
+	s.commitsOneValue(largestValueBytes)
+}
