@@ -105,6 +105,8 @@ func (l *lineage) acceptChanges(in run) (run, error) {
 		if l.repeating = change.Compare(r, l.last) <= 0; l.repeating {
 			in = rest
 			l.repeated.Add(r)
+		} else if l.repeated != l.carried {
+			return run{}, errTookBack(r.TS())
 		}
 	}
 	if in.empty() {
@@ -159,10 +161,14 @@ func (l *lineage) acceptCheckpoint(c Checkpoint) (*Checkpoint, error) {
 	}
 	err := l.tally.check(c)
 	if err != nil && l.tookBack(c.TS) {
-		err = &HistoryDivergedError{Message: fmt.Sprintf("this reader has had changes of another history: the cluster no longer has all that it sent ahead of checkpoint %s, "+
-			"so it has been restored to an earlier state. Build afresh from a snapshot. If no disk was set back, report this as a bug", c.TS)}
+		err = errTookBack(c.TS)
 	}
 	return &c, err
+}
+
+func errTookBack(through Timestamp) error {
+	return &HistoryDivergedError{Message: fmt.Sprintf("this reader has had changes of another history: the cluster no longer has all that it sent up to %s, "+
+		"so it has been restored to an earlier state. Build afresh from a snapshot. If no disk was set back, report this as a bug", through)}
 }
 
 // tookBack reports whether the connection has reached a checkpoint without repeating what earlier ones sent

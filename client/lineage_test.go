@@ -280,6 +280,18 @@ func TestChangesThatARestoreHasLostAboveTheCheckpointAreAnotherHistory(t *testin
 	}
 }
 
+func TestInCommitOrderNoChangeOfAnotherHistoryFollowsOneThatWasLost(t *testing.T) {
+	kept, lost, other := record(11, "a", "1"), record(12, "b", "2"), record(13, "c", "3")
+	l := newLineage(10, Options{})
+	if _, err := l.accept(Batch{Changes: blockOf(kept, lost)}); err != nil {
+		t.Fatal(err)
+	}
+	l.reconnected()
+	if b, err := l.accept(Batch{Changes: blockOf(kept, other)}); !errors.As(err, new(*HistoryDivergedError)) {
+		t.Errorf("got %d bytes of changes, and %v", len(b.Changes), err)
+	}
+}
+
 func TestCoverPicksOneWholeSetOfShards(t *testing.T) {
 	for _, tc := range []struct{ nodes, partition, want string }{
 		{"0/1 0/1", "0/1", "[0]"},

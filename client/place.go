@@ -123,6 +123,9 @@ func (p *place) lineage() *lineage {
 	return l
 }
 
+// begin notes what vouches for a batch's rows. It must come before the first of them is given.
+func (p *place) begin(b Batch) { p.history = cmp.Or(b.History, p.history) }
+
 // give notes one row or change.
 func (p *place) give(c Change) {
 	p.ts, p.key = c.TS, append(p.key[:0], c.Key...)
@@ -145,7 +148,6 @@ func (p *place) giveAll(b Batch) {
 
 // pass notes what follows a batch's rows and changes.
 func (p *place) pass(b Batch) {
-	p.history = cmp.Or(b.History, p.history)
 	if b.Checkpoint != nil {
 		p.inSnapshot, p.history = false, b.Checkpoint.History
 		p.tally.take(b.Checkpoint.TS)

@@ -64,7 +64,7 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	r.from, at.tally.checkpoint, at.history = conn.from, conn.from, conn.history
 	f.lineage = at.lineage()
 	r.newConsumer, f.lineage.tally.maxEarly = conn.newConsumer, relayed.earlyChanges()
-	if r.newConsumer {
+	if r.newConsumer && !o.Sink {
 		c.cfg.Log.Warn("this consumer is new, and has acknowledged nothing yet; if its name is misspelt, remove it with `rangefeed consumer delete`",
 			"consumer", o.Consumer, "from", r.from)
 	}
@@ -120,6 +120,7 @@ func (r *Reader) receive(ctx context.Context) (Batch, error) {
 		if !ok {
 			return Batch{}, r.err
 		}
+		r.place.begin(b)
 		return b, nil
 	case <-ctx.Done():
 		return Batch{}, causeOf(ctx)

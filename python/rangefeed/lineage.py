@@ -71,6 +71,8 @@ class Lineage:
                 _add(self._repeated, 1, change.digest())
                 return False
             raise BrokenFeed(f"{change.key!r} at {change.ts} is out of order")
+        if self._repeating and self._repeated != self._carried:
+            raise _took_back(change.ts)
         self._last, self._repeating = (change.ts, change.key), False
         _add(self._handed, 1, change.digest())
         return True
@@ -90,14 +92,18 @@ class Lineage:
         if self._handed != self._promised:
             # A position does not cover the changes above it, so only the reader can tell that a restore has lost them.
             if self._repeated != self._carried or any(at <= ts for at, _ in self._repeats):
-                raise HistoryDiverged(
-                    f"this reader has had changes of another history: the cluster no longer has all that it sent ahead of checkpoint {ts}, "
-                    "so it has been restored to an earlier state. Build afresh from a snapshot. If no disk was set back, report this as a bug"
-                )
+                raise _took_back(ts)
             raise BrokenFeed(f"checkpoint {ts} has count and digest {self._promised}, but what arrived has {self._handed}")
         count, digest = self._handed
         self._handed, self._promised = [0, 0], [0, 0]
         return Checkpoint(ts, count, digest, checkpoint.history)
+
+
+def _took_back(through: int) -> HistoryDiverged:
+    return HistoryDiverged(
+        f"this reader has had changes of another history: the cluster no longer has all that it sent up to {through}, "
+        "so it has been restored to an earlier state. Build afresh from a snapshot. If no disk was set back, report this as a bug"
+    )
 
 
 def _add(total: list[int], count: int, digest: int) -> None:

@@ -227,6 +227,16 @@ class FeedTest(unittest.TestCase):
             with self.subTest(order), self.assertRaises(BrokenFeed):
                 list(self.serve([A, B], [A, B, checkpoint(14, A, B, C), END]).read(order=order))
 
+    def test_in_commit_order_no_change_of_another_history_follows_one_that_was_lost(self) -> None:
+        changes = iter(self.serve([A, B], [A, C, END]).read())
+        self.assertEqual([next(changes), next(changes)], [A, B])
+        self.assertRaises(HistoryDiverged, next, changes)
+
+    def test_a_second_loop_over_transactions_misses_nothing(self) -> None:
+        feed = self.serve([A, B, C, checkpoint(14, A, B, C), END]).read()
+        first = feed.transactions()  # While this lives, the feed is open.
+        self.assertEqual([t.changes for t in (next(iter(first)), *feed.transactions())], [(A,), (B, C)])
+
     def test_final_errors(self) -> None:
         too_old = {"type": "error", "code": "resume_too_old", "message": "gone", "horizon": "99"}
         with self.assertRaises(ResumeTooOld) as caught:
@@ -285,6 +295,10 @@ class AsyncFeedTest(FeedTest):
                     return got
 
         self.assertEqual(self.loop.run_until_complete(asyncio.wait_for(poll(), 30)), [A, B, C])
+
+    def test_there_is_no_position_until_a_node_has_accepted_the_feed(self) -> None:
+        feed = self.serve().inner.read(from_ts=10, history="h10")
+        self.assertRaises(AttributeError, getattr, feed, "checkpoint")
 
     def test_closing_ends_a_wait_and_leaves_no_task(self) -> None:
         feed = self.serve([A, SILENCE], silence=60).read().inner

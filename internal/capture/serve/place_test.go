@@ -3,12 +3,14 @@ package serve_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/capture/serve"
 )
 
 // A loop gives a Reader's items to take, until that returns false.
@@ -113,6 +115,42 @@ func TestAPositionBetweenCheckpointsIsRefusedWhereItCannotBeHonoured(t *testing.
 	}
 	if !isDiverged(err) {
 		t.Errorf("after a restore has lost the change that it covers: %v", err)
+	}
+}
+
+// If the stores take over 200 ms to count, the history of the feed's start has no evidence, and only that of the rows has.
+func TestAPositionAtTheFirstRowVouchesForIt(t *testing.T) {
+	for name, loop := range loops {
+		w := newWorld(t)
+		stores := &slowSums{world: w, release: make(chan struct{})}
+		c := w.dial(client.Config{}, w.start(unsharded, func(cfg *serve.Config) { cfg.History = stores }))
+		lost := w.commit(put("invoice/1", "1450"))
+		r := w.read(c, client.Options{Snapshot: true})
+		close(stores.release)
+		loop(t, r, func(rows []client.Change) bool { return len(rows) == 0 })
+		r.Close()
+
+		w.restart(lost)
+		r, err := c.Read(testContext(t), client.Options{From: new(r.Checkpoint()), History: r.History()})
+		if err == nil {
+			r.Close()
+		}
+		if !isDiverged(err) {
+			t.Errorf("%s: the program has a row that the restored cluster lacks, and its position got %v", name, err)
+		}
+	}
+}
+
+func TestOnlyAReaderIsWarnedThatItsNameIsNew(t *testing.T) {
+	w := newWorld(t)
+	f := w.start(unsharded)
+	for _, sink := range []bool{false, true} {
+		var log strings.Builder
+		c := w.dial(client.Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, f)
+		w.read(c, client.Options{Consumer: fmt.Sprint(sink), Sink: sink, From: new(w.tick())}).Close()
+		if strings.Contains(log.String(), "misspelt") == sink {
+			t.Errorf("with Sink %t, the log has %q", sink, log.String())
+		}
 	}
 }
 

@@ -119,7 +119,8 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 //
 // The name becomes the owner's, unless that is 0, and is refused if it is another's.
 // One that the horizon has passed stays there, so that a reader which has not finished
-// its new snapshot is still refused. But history is held from ts for it.
+// its new snapshot is still refused. But history is held for it, from the earliest such
+// start that can still be served.
 func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at timestamp.TS, ok bool, err error) {
 	h := Find(r, name)
 	owner = cmp.Or(owner, h.GetOwner())
@@ -129,7 +130,7 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 	if h == nil || h.Provisional && uint64(ts) < h.Ts {
 		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner})
 	}
-	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon {
+	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon && (h.Restarted < r.Horizon || uint64(ts) < h.Restarted) {
 		h.Restarted = uint64(ts)
 	}
 	return timestamp.TS(h.Ts), true, nil

@@ -28,15 +28,18 @@ func TestANameHasOneOwner(t *testing.T) {
 	}
 
 	s.run("one set of keys", func(s site) {
-		s.feed("consumer=dispatch&prefix=load/&prefix=bid/&partition=0/2")
+		at := s.feed("consumer=dispatch&prefix=load/&prefix=bid/&partition=0/2").from
 		for _, acknowledged := range []bool{false, true} {
 			if acknowledged {
-				s.call(s.capture, `POST /v1/consumers/dispatch/ack {"ts":"%d"}`, s.now()).is(200)
+				at = s.now()
+				s.call(s.capture, `POST /v1/consumers/dispatch/ack {"ts":"%d"}`, at).is(200)
 			}
 			for _, keys := range []string{"prefix=load/&prefix=bid/&partition=1/2", "prefix=load/&partition=0/2", "from=1"} {
 				s.call(s.capture, "GET /v1/feed?consumer=dispatch&until=%d&%s", s.now(), keys).names(409, "name of its own")
 			}
-			s.feed("consumer=dispatch&prefix=bid/&prefix=load/1&prefix=load/&partition=0/2&order=key&before=true")
+			if f := s.feed("consumer=dispatch&prefix=bid/&prefix=load/1&prefix=load/&partition=0/2&order=key&before=true"); f.from != at {
+				s.Errorf("it resumes from %d, and its name is at %d", f.from, at)
+			}
 		}
 		s.call(s.capture, "DELETE /v1/consumers/dispatch").is(200)
 		s.feed("consumer=dispatch&partition=1/2")
@@ -84,6 +87,7 @@ func TestASnapshotUnderANameThatWasLeftBehindIsHeld(t *testing.T) {
 	snapshot := s.feed("consumer=mirror&snapshot=true")
 	later := s.commit("load/2", "b")[0].TS
 	snapshot.past(later)
+	s.feed("consumer=mirror&snapshot=true") // A later look must not let go of the first snapshot.
 	s.call(s.control, `POST /v1/gc {"horizon":"%d"}`, later).names(409, fmt.Sprintf(`"mirror" at %d`, snapshot.from))
 	// Its reader may have stopped amid the rows, so the name resumes only from an acknowledgement.
 	s.call(s.capture, "GET /v1/feed?consumer=mirror").is(410)
