@@ -171,13 +171,25 @@ func TestOpenSearch(t *testing.T) {
 		}
 	})
 
-	// An earlier release took such an index.
-	t.Run("ReplayDoesNotSetBackADocumentWhoseSourceLacksItsTimestamp", func(t *testing.T) {
-		h := takeOver(t, o.destination(t, "untimed"), "only")
-		must(t, o.call("PUT", "/untimed-storage/_doc/a?version_type=external&version=20", []byte(`{"key":"a","deleted":false,"value":{"n":20}}`), nil))
-		must(t, h.apply(5, put(10, "a", `{"n":10}`)))
-		sameRows(t, o.read(t, "untimed").rows, map[string]string{"a": `{"n":20}`})
+	// An earlier release took such an index, in which a replay could not tell a later document from a stranger's.
+	t.Run("IndexInUseWhoseSourceLacksItsTimestampsIsRefused", func(t *testing.T) {
+		d := o.destination(t, "untimed")
+		progress, err := json.Marshal(map[string]any{"rangefeed": sink.Progress{Version: sink.ProgressVersion, Schema: d.Needs().Schema}})
+		must(t, err, o.call("PUT", "/untimed-storage", []byte(`{"aliases":{"untimed":{"filter":{"term":{"deleted":false}}}},
+			"mappings":{"_source":{"excludes":["ts"]},"properties":{"rangefeed":{"type":"object","enabled":false}}}}`), nil))
+		must(t, o.call("PUT", "/untimed-storage/_doc/~progress:byhand.0", progress, nil))
+		refusesToOpen(t, d, "restricts _source")
 	})
+
+	for title, story := range map[string]func(*testing.T, openSearchSystem){
+		"DocumentsThatWereDeletedOrReplacedAreWrittenAgain": deletedOrReplacedDocuments,
+		"AliasThatShowsMoreThanTheTableIsRefused":           sharedAlias,
+		"AsynchronousTranslogIsRefused":                     asynchronousTranslog,
+		"NewColumnIsFilledFromThePrimaries":                 laggingReplica,
+		"TextThatLooksLikeADateFixesNoType":                 textLikeADate,
+	} {
+		t.Run(title, func(t *testing.T) { story(t, o) })
+	}
 
 	t.Run("ChangesAreSearchableWithoutACheckpoint", func(t *testing.T) {
 		h := takeOver(t, o.destination(t, "fresh"), "only")

@@ -1,14 +1,51 @@
 package opensearch
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 
+	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
+
+// aliasFilter hides from readers all that is not a row. OpenSearch gives it back as it was sent.
+const aliasFilter = `{"term":{"deleted":false}}`
+
+// checkAlias refuses a table's alias if searches through it would find more than the table's rows. It need not exist.
+// A copy that was running waits instead, since a snapshot that is restored under another name brings the alias along.
+func (d *Destination) checkAlias(ctx context.Context, s sink.Session, t *tables.Table) error {
+	var indexes map[string]struct {
+		Aliases map[string]struct{ Filter json.RawMessage }
+	}
+	err := d.call(ctx, http.MethodGet, "/_alias/"+url.PathEscape(t.Index)+"?expand_wildcards=all", nil, &indexes)
+	if status(err) == http.StatusNotFound {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, index := range slices.Sorted(maps.Keys(indexes)) {
+		alias, has := indexes[index].Aliases[t.Index]
+		switch {
+		case has && index != t.Index+StorageSuffix:
+			err = fmt.Errorf("%s is an alias of the index %s, whose documents a search would find beside the sink's; "+
+				"take the alias off that index, with any that begin with %[1]s%[3]s-, or choose a name that is free", t.Index, index, StorageSuffix)
+		case has && !bytes.Contains(alias.Filter, []byte(aliasFilter)):
+			err = fmt.Errorf("the alias %s does not hide tombstones; give it the filter %s", t.Index, aliasFilter)
+		}
+	}
+	if err != nil && !s.Returning {
+		return sink.Fatal(err)
+	}
+	return err
+}
 
 // aliasPrefix begins the alias of every copy that has written this partition to a table.
 func (w *writer) aliasPrefix(t *tables.Table) string {

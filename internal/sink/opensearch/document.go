@@ -105,10 +105,15 @@ func (e *encoder) appendAddress(dst []byte, t *tables.Table, key []byte) []byte 
 	return ndjson.AppendField(dst, "_id", DocumentID(key))
 }
 
-// appendRow appends the lines of a change whose columns are in e.row. They replace only an older version.
-func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change) []byte {
+// appendVersioned appends the line of an action that replaces only an older version. It may be called concurrently.
+func (e *encoder) appendVersioned(dst []byte, t *tables.Table, c client.Change) []byte {
 	dst = e.appendAddress(append(dst, `{"index":{`...), t, c.Key)
-	dst = append(strconv.AppendUint(append(dst, `,"version_type":"external","version":`...), uint64(c.TS), 10), "}}\n{"...)
+	return append(strconv.AppendUint(append(dst, `,"version_type":"external","version":`...), uint64(c.TS), 10), "}}\n"...)
+}
+
+// appendRow appends the lines of a change whose columns are in e.row.
+func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change) []byte {
+	dst = append(e.appendVersioned(dst, t, c), '{')
 	if t.Key == tables.Bytes {
 		dst = appendBase64(dst, "key_base64", c.Key)
 	} else {

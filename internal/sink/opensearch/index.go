@@ -46,16 +46,24 @@ func (d *Destination) findAlias(ctx context.Context, t *tables.Table) error {
 
 // identify returns what tells a table's index from an earlier or later one of its name, and from
 // itself before it was restored. It also reports whether the index has a single shard.
+// It refuses one that acknowledges writes before they are durable, which an index can begin to do at any time.
 func (d *Destination) identify(ctx context.Context, t *tables.Table) (identity string, single bool, err error) {
 	var indexes map[string]struct{ Settings map[string]string }
-	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.number_of_shards?flat_settings=true", nil, &indexes)
+	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.number_of_shards,index.translog.durability?flat_settings=true", nil, &indexes)
 	settings := indexes[t.Index+StorageSuffix].Settings
+	if strings.EqualFold(settings["index.translog.durability"], "async") {
+		return "", false, sink.Fatal(fmt.Errorf("the index %s%s has index.translog.durability: async, so a crash could lose documents that the sink's progress covers; "+
+			"set that to request, in your template too, and start the sink again; if OpenSearch has crashed since the index was loaded, load a new one", t.Index, StorageSuffix))
+	}
 	return settings["index.uuid"] + "/" + settings["index.history.uuid"], settings["index.number_of_shards"] == "1", err
 }
 
 // openIndex returns the identity of a table's index, and whether that takes the place of one that was lost.
 // It refuses to go on into an index that may lack what the stored progress says that it has.
 func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.Table, stored progressRecord, home bool) (identity string, lost bool, err error) {
+	if err := d.checkAlias(ctx, s, t); err != nil {
+		return "", false, err
+	}
 	if stored.Tables[t.Name] == "" {
 		identity, err = d.setUp(ctx, s, t, stored)
 		return identity, false, err
@@ -69,6 +77,9 @@ func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.T
 	case err != nil && !gone:
 		return "", false, err
 	case !gone && (was == identity || was == "" || home && single): // One shard is restored as it was at one moment, with the progress in it.
+		if err := d.checkSource(ctx, t); err != nil {
+			return "", false, err
+		}
 		return identity, false, d.mapColumns(ctx, t, stored.Columns)
 	case home && !gone:
 		return "", false, sink.Fatal(fmt.Errorf("the index %s%s has been restored, and some of its shards may be older than the progress in it; "+
@@ -88,6 +99,9 @@ func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table
 	}
 	identity, _, err := d.identify(ctx, t)
 	if err != nil {
+		return "", err
+	}
+	if err := d.checkSource(ctx, t); err != nil {
 		return "", err
 	}
 	err = d.checkUnused(ctx, s, t)
@@ -113,6 +127,7 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	fields := object{
 		"key":          object{"type": "keyword"},
 		"key_base64":   object{"type": "keyword"},
+		"value_text":   fieldMapping(tables.Type{Kind: tables.TextKind}),
 		"value_base64": object{"type": "binary"},
 		"ts":           object{"type": "long"},
 		"deleted":      object{"type": "boolean"},
@@ -121,10 +136,11 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	for _, c := range t.Columns {
 		fields[c.Name] = fieldMapping(c.Type)
 	}
-	body, _ := json.Marshal(object{
-		"aliases":  object{t.Index: object{"filter": object{"term": object{"deleted": false}}}},
-		"mappings": object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields},
-	})
+	mappings := object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields}
+	if t.Value == tables.Text { // Or a first value that looks like a date would have all other text refused.
+		mappings["date_detection"] = false
+	}
+	body, _ := json.Marshal(object{"aliases": object{t.Index: object{"filter": json.RawMessage(aliasFilter)}}, "mappings": mappings})
 	err := d.call(ctx, http.MethodPut, storage(t), body, nil)
 	if status(err) != http.StatusBadRequest {
 		return err
@@ -136,7 +152,7 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	return sink.Fatal(fmt.Errorf("create the index %s%s with the alias %[1]s; choose a name that is free: %[3]w", t.Index, StorageSuffix, err))
 }
 
-// checkUnused refuses an index that is another sink's, has documents of this partition, or would keep only parts of them.
+// checkUnused refuses an index that is another sink's or has documents of this partition.
 func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables.Table) error {
 	refuse := func(finding string) error {
 		return sink.Fatal(fmt.Errorf("the index %s%s %s; a snapshot cannot say which of its documents were deleted, so they could stay for ever: "+
@@ -147,7 +163,6 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 			Meta struct {
 				Sink string `json:"rangefeed_sink"`
 			} `json:"_meta"`
-			Source object `json:"_source"`
 		}
 	}
 	if err := d.call(ctx, http.MethodGet, storage(t)+"/_mapping", nil, &indexes); err != nil {
@@ -155,10 +170,6 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 	}
 	if owner := indexes[t.Index+StorageSuffix].Mappings.Meta.Sink; owner != "" && owner != s.Name {
 		return refuse(fmt.Sprintf("is kept by the sink %q", owner))
-	}
-	if len(indexes[t.Index+StorageSuffix].Mappings.Source) > 0 {
-		return sink.Fatal(fmt.Errorf("the mapping of the index %s%s restricts _source, from which the sink reads timestamps and fills in new columns; "+
-			"take that out of your template, and delete the index if it is empty or load a new one", t.Index, StorageSuffix))
 	}
 	return d.scroll(ctx, t, object{"_source": []string{"key", "key_base64"}}, func(id string, doc document) error {
 		slot, isProgress := strings.CutPrefix(id, progressPrefix)
@@ -170,6 +181,23 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 		}
 		return nil
 	})
+}
+
+// checkSource refuses an index that keeps only parts of its documents. So one that lacks its ts is not the sink's.
+func (d *Destination) checkSource(ctx context.Context, t *tables.Table) error {
+	var indexes map[string]struct {
+		Mappings struct {
+			Source object `json:"_source"`
+		}
+	}
+	if err := d.call(ctx, http.MethodGet, storage(t)+"/_mapping", nil, &indexes); err != nil {
+		return err
+	}
+	if len(indexes[t.Index+StorageSuffix].Mappings.Source) > 0 {
+		return sink.Fatal(fmt.Errorf("the mapping of the index %s%s restricts _source, from which the sink reads timestamps and fills in new columns; "+
+			"take that out of your template, and delete the index if it is empty or load a new one", t.Index, StorageSuffix))
+	}
+	return nil
 }
 
 // mapColumns maps those of a table's columns that are not among mapped.
@@ -280,12 +308,14 @@ func (d *Destination) scrollBy(ctx context.Context, t *tables.Table, request obj
 		body, _ := json.Marshal(object{"scroll_id": id})
 		_ = d.call(ctx, http.MethodDelete, "/_search/scroll", body, nil)
 	}()
-	path := storage(t) + "/_search?allow_partial_search_results=false&scroll=" + keepAlive
+	// A replica that copies segments may still lack what the refresh has brought out.
+	path := storage(t) + "/_search?allow_partial_search_results=false&preference=_primary&scroll=" + keepAlive
 	for {
 		var page struct {
-			ID     string               `json:"_scroll_id"`
-			Shards struct{ Failed int } `json:"_shards"`
-			Hits   struct {
+			ID       string               `json:"_scroll_id"`
+			TimedOut bool                 `json:"timed_out"`
+			Shards   struct{ Failed int } `json:"_shards"`
+			Hits     struct {
 				Hits []struct {
 					ID     string   `json:"_id"`
 					Source document `json:"_source"`
@@ -299,6 +329,9 @@ func (d *Destination) scrollBy(ctx context.Context, t *tables.Table, request obj
 		id = page.ID
 		if page.Shards.Failed > 0 {
 			return fmt.Errorf("%d shards of %s could not be read", page.Shards.Failed, t.Index)
+		}
+		if page.TimedOut {
+			return fmt.Errorf("a search of %s has timed out, and may have left documents out", t.Index)
 		}
 		if len(page.Hits.Hits) == 0 {
 			return nil

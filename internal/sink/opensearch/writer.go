@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -154,7 +155,7 @@ func (w *writer) send(ctx context.Context, b bulk) error {
 			return ctx.Err()
 		}
 	}
-	return errors.New("OpenSearch keeps answering that it is too busy or out of disk")
+	return errors.New("OpenSearch keeps answering that it is too busy or out of disk, or that documents have just changed")
 }
 
 // sendOnce returns what must be sent again, and whether that is because OpenSearch is busy.
@@ -202,6 +203,9 @@ func (w *writer) sendOnce(ctx context.Context, b bulk) (again bulk, busy bool, e
 // overwrite adds to again those conflicts whose documents are no later than they are, and may be from a copy with other columns.
 // Each is to replace exactly the document that was read here. So a write of an earlier copy, however long it is held up inside
 // OpenSearch, cannot replace its successor's. Such a write raises the version by one, which is why ts is compared instead.
+//
+// Only a later ts settles a conflict. A document without one is somebody else's. If there is no document, somebody has deleted it and
+// OpenSearch remembers its version. An empty one is then made to be replaced, since no write of the change itself would be sure of its version.
 func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) error {
 	if len(conflicts.changes) == 0 {
 		return nil
@@ -215,8 +219,10 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 	var answer struct {
 		Docs []struct {
 			revision
-			Source document `json:"_source"`
-			Error  json.RawMessage
+			Found   bool
+			Version uint64   `json:"_version"`
+			Source  document `json:"_source"`
+			Error   json.RawMessage
 		}
 	}
 	if err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_mget?preference=_primary&_source_includes=ts", request, &answer); err != nil {
@@ -225,25 +231,37 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 	if len(answer.Docs) != len(conflicts.changes) {
 		return fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Docs), len(conflicts.changes))
 	}
+	var standIns []byte
 	for i, doc := range answer.Docs {
-		switch c := conflicts.changes[i]; {
+		c := conflicts.changes[i]
+		_, source, _ := bytes.Cut(conflicts.lines(i), []byte("\n"))
+		switch {
 		case doc.Error != nil:
 			return fmt.Errorf("read the document of key %q: %.500s", c.Key, doc.Error)
-		case doc.Source.TS == 0:
-			// It was a later tombstone, and has been removed. Or its source has no ts, and its version must decide.
-		case doc.Source.TS <= c.TS:
-			_, source, _ := bytes.Cut(conflicts.lines(i), []byte("\n"))
+		case doc.Source.TS > c.TS:
+		case doc.Found && doc.Version >= uint64(c.TS):
 			action := address(append(again.body, `{"index":{`...), c.Key)
 			again.add(c, fmt.Appendf(action, `,"if_seq_no":%d,"if_primary_term":%d}}`+"\n%s", doc.SeqNo, doc.Term, source))
+		default:
+			if !doc.Found {
+				standIns = append(address(append(standIns, `{"create":{`...), c.Key), "}}\n{}\n"...)
+			}
+			again.add(c, append(w.encoder.appendVersioned(again.body, w.d.set.Lookup(c.Key), c), source...))
 		}
 	}
-	return nil
+	if len(standIns) == 0 {
+		return nil
+	}
+	// The next try shows whether each was made.
+	return w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true&filter_path=errors", standIns, nil)
 }
 
-// isAboutIndex recognises the one 400 that is no fault of the document.
+// isAboutIndex recognises each 400 that is no fault of the document. An alias
+// has no index to write to once a snapshot has been restored, with it, under another name.
 func isAboutIndex(reason json.RawMessage) bool {
-	var e struct{ Type string }
-	return json.Unmarshal(reason, &e) == nil && e.Type == "index_closed_exception"
+	var e struct{ Type, Reason string }
+	return json.Unmarshal(reason, &e) == nil && (e.Type == "index_closed_exception" ||
+		strings.HasPrefix(e.Reason, "no write index is defined") || strings.HasPrefix(e.Reason, "pipeline with id"))
 }
 
 func (w *writer) Flush(context.Context) error {
