@@ -30,6 +30,7 @@ fetch_opensearch() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/opens
 fetch_readers() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/readers/*.java; }
 fetch_tikv() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/Write.java; }
 fetch_python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/requirements.txt; }
+fetch_engines() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/engines.txt; }
 fetch_ycsb() { (cd ycsb && CGO_ENABLED=0 go build -o "$1/go-ycsb" github.com/pingcap/go-ycsb/cmd/go-ycsb); }
 
 missing=()
@@ -60,10 +61,13 @@ once ycsb ycsb/go.mod &
 ycsb=$!
 once python python/requirements.txt &
 python=$!
+once engines python/engines.txt &
+engines=$!
 # One after another, because Maven does not lock its local repository.
 once kafka java/kafka/*
 once opensearch java/opensearch/*
 once readers java/readers/*
 once tikv java/tikv/*
 wait $python
+wait $engines
 wait $ycsb

@@ -114,14 +114,17 @@ func TestDuckDBsStateIsRightOrAnError(t *testing.T) {
 		load("0/2 1/2", "--dead-letter")
 		gives(count, total)
 	}
-	// The state is right again, but a sum over the changes would still lack an amount.
-	if out, _ := duckDBCommand(t, dir, `SELECT sum(n) FROM changes('invoices')`).CombinedOutput(); !strings.Contains(string(out), "2 changes do not fit") {
-		t.Errorf("the changes, with two misfits among them, gave %s", out)
+	// The state is right again, but a sum over the changes would still lack an amount. The line was never an invoice.
+	if out, _ := duckDBCommand(t, dir, `SELECT sum(n) FROM changes('invoices')`).CombinedOutput(); !strings.Contains(string(out), `key "invoice/new" does not fit`) {
+		t.Errorf("the changes, with a misfit among them, gave %s", out)
 	}
 	// The key that fitted no table is still in the files, and must not stop their rewriting.
 	declare(`n: "decimal(21,2)", note: text`)
 	load("0/2 1/2")
 	gives(count, total)
+	if got := answer(t, dir, `SELECT count(*) FROM changes('invoices') WHERE key LIKE '%/line/%'`); got != "0" {
+		t.Errorf("the invoices have %s changes of a line", got)
+	}
 	readWarehouse(t, dir) // A plain glob has each change once.
 
 	// The invoices are added to a sink whose partitions stand at different checkpoints.

@@ -9,11 +9,11 @@ CREATE OR REPLACE TEMP TABLE rangefeed_manifests AS
   SELECT parse_filename(parse_dirpath(filename)).split_part('.', 2)::INT AS part, parse_filename(filename, true)::BIGINT AS number, files, "tables", progress.*,
     follows IS NOT DISTINCT FROM lag(id) OVER (PARTITION BY part ORDER BY number) AS in_line
   FROM read_json('manifests/*/*.json', filename = true, columns = {id: 'TEXT', follows: 'TEXT', files: 'STRUCT("table" TEXT, path TEXT)[]', "tables": 'MAP(TEXT, TEXT)',
-    progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, timeline TEXT, all_held BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT))'});
+    progress: 'STRUCT(start BIGINT, "checkpoint" BIGINT, timeline TEXT, all_held BIGINT, loading BOOLEAN, loads STRUCT("tables" TEXT[])[], since MAP(TEXT, BIGINT), dropped TEXT[])'});
 
 CREATE OR REPLACE TEMP VIEW rangefeed_partitions AS
   SELECT part, count(*) = max(number) AS unbroken, min(number) FILTER (NOT in_line) - 1 AS replaced,
-    arg_max({start: start, ts: "checkpoint", timeline: coalesce(timeline, ''), loading: coalesce(loading, false), "tables": "tables", since: since}, number) AS last
+    arg_max({start: start, ts: "checkpoint", timeline: coalesce(timeline, ''), loading: coalesce(loading, false), "tables": "tables", since: since, dropped: dropped}, number) AS last
   FROM (SELECT unnest(range(partitions)) AS part FROM read_json('sink.json'))
   LEFT JOIN rangefeed_manifests USING (part) GROUP BY part;
 
@@ -21,15 +21,19 @@ CREATE OR REPLACE TEMP VIEW rangefeed_partitions AS
 SET VARIABLE as_of = (SELECT min(last.ts) FROM rangefeed_partitions);
 SET VARIABLE files = (
   SELECT map(list("table"), list(paths)) FROM (
-    SELECT "table", list(path) AS paths FROM (SELECT unnest(files, recursive := true) FROM rangefeed_manifests) GROUP BY ALL));
--- A snapshot's rows have the timestamp at which their partition stood. A table's state needs one from each, at or below as_of.
-SET VARIABLE with_snapshot = (
-  SELECT list(name) FROM (SELECT name FROM (SELECT part, unnest(flatten([l."tables" FOR l IN loads])) AS name FROM rangefeed_manifests
-      WHERE "checkpoint" <= getvariable('as_of'))
-    GROUP BY name HAVING count(DISTINCT part) = (SELECT count(*) FROM rangefeed_partitions)));
--- Each partition takes on an added table at a checkpoint of its own.
+    SELECT "table", list(path) AS paths FROM (SELECT unnest(files, recursive := true) FROM rangefeed_manifests)
+    ANTI JOIN (SELECT unnest(last.dropped) AS "table" FROM rangefeed_partitions) USING ("table") GROUP BY ALL));
+-- A snapshot's rows have the timestamp at which their partition stood. A table has a state once each has had one.
+SET VARIABLE state_since = (
+  SELECT map(list(name), list(ts)) FROM (
+    SELECT name, max(ts) AS ts FROM (
+      SELECT part, name, min("checkpoint") AS ts
+      FROM (SELECT part, "checkpoint", unnest(flatten([l."tables" FOR l IN loads])) AS name FROM rangefeed_manifests) GROUP BY part, name)
+    GROUP BY name HAVING count(*) = (SELECT count(*) FROM rangefeed_partitions)));
+-- Each partition takes on a table at a checkpoint of its own. Only above the last is every transaction whole.
 SET VARIABLE begun = (
-  SELECT list(key) FROM (SELECT key FROM (SELECT unnest(map_entries(last.since), recursive := true) FROM rangefeed_partitions)
+  SELECT map(list(key), list(span)) FROM (
+    SELECT key, {first: min(value), last: max(value)} AS span FROM (SELECT unnest(map_entries(last.since), recursive := true) FROM rangefeed_partitions)
     WHERE value <= getvariable('as_of') GROUP BY key HAVING count(*) = (SELECT count(*) FROM rangefeed_partitions)));
 SET VARIABLE alike = (
   SELECT map(list(key), list(value)) FROM (SELECT key, value FROM (SELECT unnest(map_entries(last."tables"), recursive := true) FROM rangefeed_partitions)
@@ -55,11 +59,24 @@ CREATE OR REPLACE MACRO rangefeed_files(name) AS CASE
   WHEN getvariable('files')[name] IS NULL THEN error('there is no table ' || name)
   WHEN getvariable('alike')[name] IS NULL
     THEN error('only some files of ' || name || ' have its new columns; run the sink of every partition with the same tables file')
-  WHEN NOT coalesce(list_contains(getvariable('begun'), name), false)
+  WHEN getvariable('begun')[name] IS NULL
     THEN error(name || ' was added after the checkpoint of some partition; run them all to the same --until')
   ELSE getvariable('files')[name] END;
 
 CREATE OR REPLACE MACRO rangefeed_rows(name) AS TABLE FROM read_parquet(rangefeed_files(name)) WHERE ts <= getvariable('as_of');
+
+-- A key that fits no table is kept in the files of the one whose prefix it has, and stays there when it gets its own.
+CREATE OR REPLACE MACRO rangefeed_stray(misfit) AS coalesce(starts_with(misfit, 'no table'), false);
+
+-- If the partitions began a table apart, its state at the last of those times stands for all that came before.
+CREATE OR REPLACE MACRO rangefeed_start(name) AS getvariable('begun')[name]['last'];
+CREATE OR REPLACE MACRO rangefeed_ragged(name) AS coalesce(getvariable('begun')[name]['first'] < rangefeed_start(name), false);
+CREATE OR REPLACE MACRO rangefeed_changes(name) AS TABLE
+  FROM rangefeed_rows(name) WHERE NOT rangefeed_ragged(name) OR ts > rangefeed_start(name)
+  UNION ALL
+  SELECT * REPLACE (rangefeed_start(name) AS ts, to_timestamp((rangefeed_start(name) >> 18) / 1000) AS time, 'row' AS op) FROM (
+    FROM rangefeed_rows(name) WHERE rangefeed_ragged(name) AND ts <= rangefeed_start(name) AND getvariable('state_since')[name] <= rangefeed_start(name)
+    QUALIFY row_number() OVER (PARTITION BY key, key_bytes ORDER BY ts DESC) = 1 AND op <> 'delete');
 
 -- An edit replaces files in place, and DuckDB would round their columns to the types of the first. Only a value that
 -- was a misfit can be rounded, so the files' footers are looked at after the misfits, of which fits is the verdict.
@@ -70,32 +87,42 @@ CREATE OR REPLACE MACRO rangefeed_unchanged(name, fits) AS (
 
 -- The misfits are given as they were before the footers were looked at, even if their file is replaced while the rest is read.
 CREATE OR REPLACE MACRO changes_with_misfits(name) AS TABLE
-  WITH unfit AS MATERIALIZED (FROM rangefeed_rows(name) WHERE misfit IS NOT NULL)
-  FROM (FROM rangefeed_rows(name) AS r
+  WITH unfit AS MATERIALIZED (FROM rangefeed_changes(name) WHERE misfit IS NOT NULL)
+  FROM (FROM rangefeed_changes(name) AS r
       ANTI JOIN unfit AS u ON u.ts = r.ts AND u.key IS NOT DISTINCT FROM r.key AND u.key_bytes IS NOT DISTINCT FROM r.key_bytes
     UNION ALL FROM unfit)
   WHERE rangefeed_unchanged(name, (SELECT count(*) >= 0 FROM unfit));
 
--- A misfit has a null in the place of its amount, which a sum would pass over.
+-- The misfits that no later version has replaced. Only a key that fitted no table can be settled by another table's row.
+CREATE OR REPLACE MACRO misfits(name) AS TABLE
+  FROM (FROM (FROM rangefeed_rows(name) WHERE misfit IS NOT NULL AND op <> 'delete') AS m
+    ANTI JOIN rangefeed_rows(name) AS later
+      ON later.key IS NOT DISTINCT FROM m.key AND later.key_bytes IS NOT DISTINCT FROM m.key_bytes AND later.ts > m.ts) AS m
+  ANTI JOIN (SELECT key, key_bytes, ts, misfit FROM read_parquet(flatten(map_values(getvariable('files')))) WHERE ts <= getvariable('as_of')) AS later
+    ON coalesce(encode(later.key), later.key_bytes) = CASE WHEN rangefeed_stray(m.misfit) THEN coalesce(encode(m.key), m.key_bytes) END
+      AND (later.ts > m.ts OR later.ts = m.ts AND NOT rangefeed_stray(later.misfit));
+
+-- A misfit has a null in the place of its amount, which a sum would pass over. Here and below the scan
+-- raises the error too, since it may open a file that has been replaced since the checks.
 CREATE OR REPLACE MACRO changes(name) AS TABLE
-  FROM rangefeed_rows(name)
+  FROM rangefeed_changes(name)
   WHERE rangefeed_unchanged(name, (SELECT CASE
     WHEN count(*) > 0 THEN error(format('{} changes do not fit, such as: {}; changes_with_misfits(''{}'') has them with nulls', count(*), min(misfit), name))
-    ELSE true END FROM rangefeed_rows(name) WHERE misfit IS NOT NULL));
-
--- The misfits that no later version has replaced, even in a table that was added for their keys.
-CREATE OR REPLACE MACRO misfits(name) AS TABLE
-  FROM (FROM rangefeed_rows(name) WHERE misfit IS NOT NULL) AS m
-  ANTI JOIN (SELECT key, key_bytes, ts, misfit FROM read_parquet(flatten(map_values(getvariable('files')))) WHERE ts <= getvariable('as_of')) AS later
-    ON later.key IS NOT DISTINCT FROM m.key AND later.key_bytes IS NOT DISTINCT FROM m.key_bytes
-      AND (later.ts > m.ts OR later.ts = m.ts AND later.misfit IS NULL);
+    ELSE true END FROM (SELECT misfit FROM rangefeed_changes(name) WHERE misfit IS NOT NULL AND NOT rangefeed_stray(misfit)
+      UNION ALL SELECT misfit FROM misfits(name) WHERE rangefeed_stray(misfit))))
+    AND CASE WHEN rangefeed_stray(misfit) THEN false
+      WHEN misfit IS NOT NULL THEN error(format('some changes do not fit, such as: {}; changes_with_misfits(''{}'') has them with nulls', misfit, name))
+      ELSE true END;
 
 CREATE OR REPLACE MACRO state(name) AS TABLE
   FROM rangefeed_rows(name)
   WHERE rangefeed_unchanged(name, (SELECT CASE
-    WHEN NOT coalesce(list_contains(getvariable('with_snapshot'), name), false)
+    WHEN NOT coalesce(getvariable('state_since')[name] <= getvariable('as_of'), false)
       THEN error('the sink began without a snapshot, so it has only changes; start each partition once with --resend, and then run them all to the same --until')
     WHEN count(*) > 0 THEN error(format('{} rows are in misfits(''{}''), such as: {}', count(*), name, min(misfit)))
     ELSE true END FROM misfits(name)))
   -- A table that was sent again may have two rows of one key and timestamp.
-  QUALIFY row_number() OVER (PARTITION BY key, key_bytes ORDER BY ts DESC) = 1 AND op <> 'delete' AND misfit IS NULL;
+  QUALIFY CASE
+    WHEN row_number() OVER (PARTITION BY key, key_bytes ORDER BY ts DESC) > 1 OR op = 'delete' OR rangefeed_stray(misfit) THEN false
+    WHEN misfit IS NOT NULL THEN error(format('some rows are in misfits(''{}''), such as: {}', name, misfit))
+    ELSE true END;

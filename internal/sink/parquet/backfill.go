@@ -21,8 +21,11 @@ const (
 // Backfill implements sink.Backfiller. A file without a column reads as if the
 // field were null in every row. So whenever a table's columns change, each of
 // its files is written again from its own keys and values, and takes the old one's place.
+// The same mends the files of an earlier fileVersion, and in a table that is sent again, those that were put back from an old backup.
 func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, commit func() error) error {
-	changed := slices.DeleteFunc(slices.Clone(w.layouts), func(l *layout) bool { return w.uniform[l.table.Name] == l.fingerprint })
+	changed := slices.DeleteFunc(slices.Clone(w.layouts), func(l *layout) bool {
+		return w.uniform[l.table.Name] == l.fingerprint && !slices.Contains(w.session.Resend, l.table.Name)
+	})
 	if len(changed) == 0 {
 		return nil
 	}
@@ -31,11 +34,19 @@ func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, commit func
 		return err
 	}
 	var bytes int64
+	seen := listings{}
 	for _, l := range changed {
 		delete(w.uniform, l.table.Name)
 		for _, old := range files {
-			if old.Table != l.table.Name || old.Columns == l.fingerprint {
+			if old.Table != l.table.Name {
 				continue
+			}
+			if old.Columns == l.fingerprint {
+				if size, found, err := seen.sizeOf(ctx, w.objects, old); err != nil {
+					return err
+				} else if !found || size == old.Bytes { // The inventory reports one that is missing.
+					continue
+				}
 			}
 			if err := w.rewrite(ctx, l.table.Position, old); err != nil {
 				return err
@@ -61,18 +72,12 @@ func (w *writer) rewrite(ctx context.Context, table int, old File) error {
 	}
 	f := w.open[table]
 	f.Path, f.rewritten = old.Path, true
-	// A key that fits no table was refused when it came, and may have a table of its own by now.
-	f.encoder.refuse = func(c client.Change, reason error) error {
-		if !w.layouts[table].table.Owns(c.Key) {
-			return nil
-		}
-		return w.session.Refuse(c, reason)
-	}
-	err := readFile(ctx, w.objects, old, func(c client.Change) error {
+	// A misfit was refused when it came. It is a dead letter still, or has been settled since.
+	err := readFile(ctx, w.objects, old, func(c client.Change, misfit bool) error {
 		if f.sum.Count%rowsPerCall == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
-		return f.add(c)
+		return f.add(c, misfit)
 	})
 	if err != nil {
 		return err

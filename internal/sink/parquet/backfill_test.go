@@ -126,7 +126,7 @@ func FuzzAFileGivesBackItsChangesExactly(f *testing.F) {
 			must(t, w.Write(t.Context(), want), w.Commit(t.Context(), sink.Progress{Version: sink.ProgressVersion}))
 			var got []string
 			for _, file := range w.current(t) {
-				must(t, readFile(t.Context(), w.objects, file, func(c client.Change) error {
+				must(t, readFile(t.Context(), w.objects, file, func(c client.Change, _ bool) error {
 					got = append(got, fmt.Sprint(c))
 					return nil
 				}))

@@ -80,6 +80,16 @@ func (b *bucket) open(ctx context.Context, name string) (*os.File, error) {
 }
 
 func (b *bucket) list(ctx context.Context, name, after string) (names []string, err error) {
+	err = b.visit(ctx, name, after, func(name string, _ int64) { names = append(names, name) })
+	return names, err
+}
+
+func (b *bucket) sizes(ctx context.Context, name string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	return sizes, b.visit(ctx, name, "", func(name string, size int64) { sizes[name] = size })
+}
+
+func (b *bucket) visit(ctx context.Context, name, after string, found func(name string, size int64)) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	options := minio.ListObjectsOptions{Prefix: path.Join(b.prefix, name) + "/"}
@@ -88,11 +98,11 @@ func (b *bucket) list(ctx context.Context, name, after string) (names []string, 
 	}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
-			return nil, classify(object.Err)
+			return classify(object.Err)
 		}
-		names = append(names, path.Base(object.Key))
+		found(path.Base(object.Key), object.Size)
 	}
-	return names, ctx.Err()
+	return ctx.Err()
 }
 
 // spool unlinks the file at once, so that a crash leaves nothing to sweep.

@@ -14,10 +14,10 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
-// readFile visits the changes that a listed file was made from, in order. Their
-// bytes last until visit returns. It fails for good unless they add up to the
+// readFile visits the changes that a listed file was made from, in order, and says which were misfits.
+// Their bytes last until visit returns. It fails for good unless they add up to the
 // manifest's count and digest, which it knows only after the last visit.
-func readFile(ctx context.Context, from objects, f File, visit func(client.Change) error) error {
+func readFile(ctx context.Context, from objects, f File, visit func(c client.Change, misfit bool) error) error {
 	damaged := func(err error) error {
 		return sink.Fatal(fmt.Errorf("%s is not the file that its manifest lists; put it back, or load a new location: %w", f.Path, err))
 	}
@@ -34,8 +34,8 @@ func readFile(ctx context.Context, from objects, f File, visit func(client.Chang
 	}
 	var sum client.Sum
 	var stopped error
-	err = decode(local, info.Size(), func(c client.Change) bool {
-		sum, stopped = sum.Plus(c.Sum()), visit(c)
+	err = decode(local, info.Size(), func(c client.Change, misfit bool) bool {
+		sum, stopped = sum.Plus(c.Sum()), visit(c, misfit)
 		return stopped == nil
 	})
 	switch {
@@ -49,7 +49,7 @@ func readFile(ctx context.Context, from objects, f File, visit func(client.Chang
 	return nil
 }
 
-func decode(local *os.File, size int64, yield func(client.Change) bool) error {
+func decode(local *os.File, size int64, yield func(c client.Change, misfit bool) bool) error {
 	file, err := parquet.OpenFile(local, size)
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func decode(local *os.File, size int64, yield func(client.Change) bool) error {
 	}
 }
 
-func changeOf(values parquet.Row, columns [][]string) (c client.Change) {
+func changeOf(values parquet.Row, columns [][]string) (c client.Change, misfit bool) {
 	for _, v := range values {
 		if v.IsNull() {
 			continue
@@ -86,7 +86,9 @@ func changeOf(values parquet.Row, columns [][]string) (c client.Change) {
 			c.Key = v.ByteArray()
 		case valueColumn, valueTextColumn, valueBytesColumn:
 			c.Value = v.ByteArray()
+		case misfitColumn:
+			misfit = true
 		}
 	}
-	return c
+	return c, misfit
 }

@@ -33,6 +33,19 @@ func (d directory) list(_ context.Context, path, after string) (names []string, 
 	return names, err
 }
 
+func (d directory) sizes(ctx context.Context, path string) (map[string]int64, error) {
+	names, err := d.list(ctx, path, "")
+	sizes := map[string]int64{}
+	for _, name := range names {
+		if info, err := os.Stat(filepath.Join(string(d), path, name)); err == nil {
+			sizes[name] = info.Size()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return sizes, err
+}
+
 func (d directory) spoolDir(slot string) string { return filepath.Join(string(d), ".spool", slot) }
 
 func (d directory) spool(slot string) (*os.File, error) {

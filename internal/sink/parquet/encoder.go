@@ -1,7 +1,7 @@
 package parquet
 
 import (
-	"io"
+	"os"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
@@ -42,6 +42,7 @@ type encoder struct {
 	layout *layout
 	share
 	refuse   func(client.Change, error) error
+	out      *os.File
 	file     *parquet.GenericWriter[any]
 	next     batch
 	inFlight []group // Oldest first.
@@ -52,15 +53,16 @@ type encoder struct {
 // alive for each of its rows, until the next commit.
 type batch struct {
 	changes []client.Change
+	excused []bool // For each change, whether it has been refused before.
 	data    []byte
 	bytes   int // By rowBytes.
 }
 
-func (b *batch) add(c client.Change) {
+func (b *batch) add(c client.Change, excused bool) {
 	start := len(b.data)
 	b.data = append(append(b.data, c.Key...), c.Value...)
 	c.Key, c.Value = b.data[start:start+len(c.Key)], b.data[start+len(c.Key):]
-	b.changes, b.bytes = append(b.changes, c), b.bytes+rowBytes(c)
+	b.changes, b.excused, b.bytes = append(b.changes, c), append(b.excused, excused), b.bytes+rowBytes(c)
 }
 
 type group struct {
@@ -71,7 +73,7 @@ type group struct {
 
 // newEncoder returns an encoder that tells refuse of each misfit, from any
 // goroutine. If that returns nil, the row is written with the reason in it.
-func newEncoder(out io.Writer, name string, l *layout, s share, refuse func(client.Change, error) error) *encoder {
+func newEncoder(out *os.File, name string, l *layout, s share, refuse func(client.Change, error) error) *encoder {
 	options := []parquet.WriterOption{
 		l.schema, parquet.Compression(codec), parquet.WriteBufferSize(s.groupBytes / 8),
 		// By this a reader can tell that the file has been replaced since it read the manifests.
@@ -84,11 +86,12 @@ func newEncoder(out io.Writer, name string, l *layout, s share, refuse func(clie
 			options = append(options, parquet.SkipPageBounds(c.name), parquet.SkipPageStatistics(c.name))
 		}
 	}
-	return &encoder{layout: l, share: s, refuse: refuse, file: parquet.NewGenericWriter[any](out, options...)}
+	return &encoder{layout: l, share: s, refuse: refuse, out: out, file: parquet.NewGenericWriter[any](out, options...)}
 }
 
-func (e *encoder) add(c client.Change) error {
-	e.next.add(c)
+// add takes a change. One that is excused is not refused, even if it is a misfit.
+func (e *encoder) add(c client.Change, excused bool) error {
+	e.next.add(c, excused)
 	if e.next.bytes < e.groupBytes {
 		return nil
 	}
@@ -105,7 +108,7 @@ func (e *encoder) startGroup() error {
 			return err
 		}
 	}
-	g.batch, e.next = e.next, batch{changes: g.changes[:0], data: slices.Grow(g.data[:0], len(e.next.data))}
+	g.batch, e.next = e.next, batch{changes: g.changes[:0], excused: g.excused[:0], data: slices.Grow(g.data[:0], len(e.next.data))}
 	e.inFlight = append(e.inFlight, g)
 	go func() { g.encoded <- e.encode(g) }()
 	return nil
@@ -113,10 +116,11 @@ func (e *encoder) startGroup() error {
 
 func (e *encoder) encode(g group) error {
 	rows, values := make([]row, rowsPerCall), make([]parquet.Value, rowsPerCall)
-	for some := range slices.Chunk(g.changes, rowsPerCall) {
+	for first := 0; first < len(g.changes); first += rowsPerCall {
+		some := g.changes[first:min(first+rowsPerCall, len(g.changes))]
 		for i := range some {
 			e.layout.fill(&rows[i], &some[i])
-			if rows[i].misfit == nil {
+			if rows[i].misfit == nil || g.excused[first+i] {
 				continue
 			}
 			if err := e.refuse(some[i], rows[i].misfit); err != nil {
@@ -162,7 +166,10 @@ func (e *encoder) finish() (err error) {
 	if err != nil {
 		return err
 	}
-	return e.file.Close()
+	if err := e.file.Close(); err != nil {
+		return err
+	}
+	return dropPageIndex(e.out, e.file.File().Metadata())
 }
 
 // abandon waits for the encoder's goroutines.

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,66 +14,91 @@ import (
 )
 
 // An inventory is how far this copy has got in looking for the files that its partition's manifests list.
+// It begins with the last, because a file that was written again has the size of its latest entry.
 type inventory struct {
-	checked, last uint64 // Numbers of manifests.
+	begun     bool
+	next      uint64           // The number of the manifest to check, or zero.
+	rewritten map[string]int64 // The sizes that later manifests give, by path.
 }
 
-// A listing is the sorted names in a directory.
+// A listing is the sizes of the files in a directory.
 type listing struct {
 	directory string
-	names     []string
+	sizes     map[string]int64
+}
+
+// listings keeps each table's last listing, since its files come directory by directory.
+type listings map[string]listing
+
+// sizeOf reports whether a file is there, and how large it is.
+func (ls listings) sizeOf(ctx context.Context, from objects, f File) (size int64, found bool, _ error) {
+	directory, name := path.Split(f.Path)
+	if ls[f.Table].directory != directory {
+		sizes, err := from.sizes(ctx, directory)
+		if err != nil {
+			return 0, false, fmt.Errorf("list %s: %w", directory, err)
+		}
+		ls[f.Table] = listing{directory, sizes}
+	}
+	size, found = ls[f.Table].sizes[name]
+	return size, found, nil
 }
 
 // Follow implements sink.Follower. Once after each start it makes sure that what was published is still
 // there, which it need not be in a restored location. A reader of tables/ alone could not tell.
 func (d *Destination) Follow(ctx context.Context, _ sink.Feed, cfg sink.Config, _ client.Timestamp) (err error) {
 	slot, at := sink.Session{Name: cfg.Name, Partition: cfg.Keys.Partition}.Slot(), &d.inventory
-	if at.last == 0 {
-		at.last, _, err = lastManifest(func(n uint64) ([]byte, error) { return d.objects.read(ctx, manifestPath(slot, n)) })
+	if !at.begun {
+		at.next, _, err = lastManifest(func(n uint64) ([]byte, error) { return d.objects.read(ctx, manifestPath(slot, n)) })
+		at.begun, at.rewritten = err == nil, map[string]int64{}
 	}
-	listings := map[string]listing{}
-	for err == nil && at.checked < at.last {
-		var missing string
-		if missing, err = d.findMissing(ctx, manifestPath(slot, at.checked+1), listings); missing != "" {
-			at.checked = at.last
-			return &sink.SkippedError{Reason: missing + " was published and is missing or damaged, as others may be, so a reader may lack rows; " +
-				"put it back and restart the sink, or load a new location"}
+	for seen := (listings{}); err == nil && at.next > 0; {
+		if err = d.checkManifest(ctx, manifestPath(slot, at.next), seen); err == nil {
+			at.next--
+		} else if errors.As(err, new(*sink.SkippedError)) {
+			at.next = 0
 		}
-		if err == nil {
-			at.checked++
-		}
+	}
+	if at.next == 0 {
+		at.rewritten = nil
 	}
 	return err
 }
 
-// findMissing returns the path of a manifest or of one of its files, if that is not there or the manifest is damaged. It keeps each table's last listing.
-func (d *Destination) findMissing(ctx context.Context, manifest string, listings map[string]listing) (string, error) {
+// checkManifest returns a SkippedError if a manifest or one of its files is missing, or is not what was published.
+func (d *Destination) checkManifest(ctx context.Context, manifest string, seen listings) error {
+	missing := func(path string) error {
+		return &sink.SkippedError{Reason: path + " was published and is missing or damaged, as others may be, so a reader may lack rows; " +
+			"put it back and restart the sink, or load a new location"}
+	}
 	data, err := d.objects.read(ctx, manifest)
 	if errors.Is(err, fs.ErrNotExist) {
-		return manifest, nil
+		return missing(manifest)
 	} else if err != nil {
-		return "", err
+		return err
 	}
 	m, err := parseManifest(data, manifest)
 	if err != nil {
-		return manifest, nil //nolint:nilerr // One that is damaged is as good as missing.
+		return missing(manifest)
+	}
+	latest := d.inventory.rewritten
+	for _, f := range m.Rewritten {
+		latest[f.Path] = cmp.Or(latest[f.Path], f.Bytes)
 	}
 	for _, f := range m.Files {
 		if !slices.ContainsFunc(d.layouts, func(l *layout) bool { return l.table.Name == f.Table }) {
 			continue // The table has been dropped.
 		}
-		directory, name := path.Split(f.Path)
-		if listings[f.Table].directory != directory {
-			names, err := d.objects.list(ctx, directory, "")
-			if err != nil {
-				return "", fmt.Errorf("list %s: %w", directory, err)
-			}
-			slices.Sort(names)
-			listings[f.Table] = listing{directory, names}
-		}
-		if _, found := slices.BinarySearch(listings[f.Table].names, name); !found {
-			return f.Path, nil
+		switch size, found, err := seen.sizeOf(ctx, d.objects, f); {
+		case err != nil:
+			return err
+		case !found:
+			return missing(f.Path)
+		case size != cmp.Or(latest[f.Path], f.Bytes):
+			return &sink.SkippedError{Reason: fmt.Sprintf("%s has %d bytes and was published with %d, so a reader may lack rows or columns; "+
+				"put it back and restart the sink, with --resend %s if the copy is from before the file was last written anew, or load a new location",
+				f.Path, size, cmp.Or(latest[f.Path], f.Bytes), f.Table)}
 		}
 	}
-	return "", nil
+	return nil
 }

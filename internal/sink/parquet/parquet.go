@@ -68,6 +68,8 @@ type objects interface {
 	open(ctx context.Context, path string) (*os.File, error)
 	// list returns the names in a directory, which need not exist, that sort after some name.
 	list(ctx context.Context, path, after string) ([]string, error)
+	// sizes is list, with the size of each file.
+	sizes(ctx context.Context, path string) (map[string]int64, error)
 	// spool returns a local file to fill and then create or discard. A crash may leave it
 	// behind, until sweep is called with the same slot.
 	spool(slot string) (*os.File, error)

@@ -45,7 +45,7 @@ func visible(t *testing.T, dir string) (keys []string) {
 			t.Fatal(err)
 		}
 		for _, f := range m.Files {
-			err := readFile(t.Context(), directory(dir), f, func(c client.Change) error {
+			err := readFile(t.Context(), directory(dir), f, func(c client.Change, _ bool) error {
 				keys = append(keys, string(c.Key))
 				return nil
 			})

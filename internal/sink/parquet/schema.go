@@ -28,6 +28,10 @@ const (
 	misfitColumn     = "misfit"
 
 	opPut, opDelete, opRow = "put", "delete", "row"
+
+	// strayMark begins the misfit of each change, even a delete, of a key that is not its table's own.
+	// Readers leave those out, since the key's later changes go to another table once one is added for it.
+	strayMark = "no table"
 )
 
 // A layout is how one table's changes become the rows of its files. It never
@@ -37,7 +41,7 @@ type layout struct {
 	directory string // Ends in a slash.
 	columns   []column
 	schema    *parquet.Schema
-	// fingerprint changes with the definition of any typed column.
+	// fingerprint changes with the definition of any typed column, and with fileVersion.
 	fingerprint string
 }
 
@@ -56,6 +60,7 @@ type row struct {
 	keyIn, valueIn string // The columns that hold them.
 	typed          []tables.Value
 	misfit         error
+	stray          bool
 }
 
 func newLayout(t *tables.Table) *layout {
@@ -69,6 +74,7 @@ func newLayout(t *tables.Table) *layout {
 		keyIn(keyColumn, parquet.String()),
 	}
 	definitions := xxhash.New()
+	fmt.Fprintln(definitions, fileVersion)
 	for i, c := range t.Columns {
 		l.columns = append(l.columns, typedColumn(c, i))
 		fmt.Fprintln(definitions, c.Name, c.Definition())
@@ -93,6 +99,7 @@ func (l *layout) fill(r *row, c *client.Change) {
 	t := l.table
 	r.Change, r.keyIn = c, keyBytesColumn
 	r.typed, r.misfit = t.Row(r.typed, c.Key, c.Value, c.Delete)
+	r.stray = (r.misfit != nil || c.Delete) && !t.Owns(c.Key)
 	if t.Key == tables.Any && utf8.Valid(c.Key) {
 		r.keyIn = keyColumn
 	}
@@ -123,7 +130,12 @@ func opOf(r *row) parquet.Value {
 }
 
 func misfitOf(r *row) parquet.Value {
-	if r.misfit == nil {
+	switch {
+	case r.stray && r.misfit == nil:
+		return parquet.ValueOf(strayMark)
+	case r.stray:
+		return parquet.ValueOf(strayMark + ": " + r.misfit.Error())
+	case r.misfit == nil:
 		return parquet.NullValue()
 	}
 	return parquet.ValueOf(r.misfit.Error())

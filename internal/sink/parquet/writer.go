@@ -61,19 +61,19 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 				return err
 			}
 		}
-		if err := w.open[table].add(c); err != nil {
+		if err := w.open[table].add(c, false); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (f *openFile) add(c client.Change) error {
+func (f *openFile) add(c client.Change, excused bool) error {
 	if f.sum.Count == 0 {
 		f.FirstTS = c.TS
 	}
 	f.sum, f.LastTS, f.bytes = f.sum.Plus(c.Sum()), c.TS, f.bytes+rowBytes(c)
-	return f.encoder.add(c)
+	return f.encoder.add(c, excused)
 }
 
 // turnTo makes sure that the table has an open file of the change's hour, with room.
