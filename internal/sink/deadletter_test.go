@@ -62,7 +62,7 @@ func TestReplayLeavesOutWhatTheDestinationMustNotGet(t *testing.T) {
 		"changed in the store":     {"test", client.Change{TS: 110, Value: []byte("old")}, ""},
 		"written again":            {"test", client.Change{TS: 110, Delete: true}, ""},
 		"the feed will bring it":   {"test", client.Change{TS: last + 1}, ""},
-		"another table has it now": {"parent", client.Change{TS: 110}, ""},
+		"another table has it now": {"parent", client.Change{TS: 110}, "x@110"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, m, held := &scriptedFeed{}, &memory{fails: never}, &letters{}

@@ -27,6 +27,7 @@ func (r *runner) noteSibling(partition uint32, theirs Progress) {
 	if partition == r.cfg.Keys.Partition.Index {
 		return
 	}
+	r.family.note(partition, theirs)
 	if theirs.Version == 0 {
 		delete(r.siblings, partition)
 	} else if r.siblings[partition].history != theirs.History {

@@ -91,6 +91,11 @@ func (r *reporter) askForName(ctx context.Context, destination string) error {
 	return &nameTakenError{r.cfg.Name, question.Destination}
 }
 
+// isAnothers reports whether the cluster knows another partition's name with other progress than this destination has for it, if any.
+func (r *reporter) isAnothers(ctx context.Context, name, destination string) bool {
+	return isNameTaken(r.feed.ReportSink(ctx, client.SinkReport{Name: name, State: client.SinkStarting, Destination: cmp.Or(destination, "new")}))
+}
+
 // holdName comes before whatever moves a hold, once there is progress. Two new sinks may both have been
 // told that the name is free, and the name of a running one may be released and taken.
 func (r *reporter) holdName(ctx context.Context) error {

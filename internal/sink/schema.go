@@ -73,6 +73,14 @@ func (s Schema) checkEdit(stored Schema, unanswered func(table string) bool) err
 				"otherwise give the new definition a new name, or only widen the column: a number must keep its digits on both sides of the point, and a bigint has 19", column, was, is, olderFile)
 		}
 	}
+	for _, table := range slices.Sorted(maps.Keys(stored.Tables)) {
+		// Without a pattern, the columns say how many parts a key may have.
+		was, is := stored.Columns.KeyParts(table), s.Columns.KeyParts(table)
+		if strings.HasPrefix(stored.Tables[table], "prefix=") && is > 0 && is < was && !unanswered(table) {
+			return fmt.Errorf("the keys of the table %s have up to %d parts, and with no column for the last they would no longer fit it; nothing has been changed: "+
+				"keep that column, or add one under a new name, such as \"text from key[%[2]d]\", as you drop it", table, was)
+		}
+	}
 	for _, name := range stored.Dropped {
 		if s.has(name) {
 			return fmt.Errorf("%s was dropped from the destination; %s; otherwise give it a new name", name, olderFile)
@@ -133,6 +141,7 @@ func (p Progress) Unanswered(table string) bool {
 func (p Progress) Without(table string) Progress {
 	loads, isTable := p.Loads, func(name string) bool { return name == table }
 	p.Since, p.Loads, p.Blank = maps.Clone(p.Since), nil, slices.DeleteFunc(slices.Clone(p.Blank), isTable)
+	p.Unloaded = slices.DeleteFunc(slices.Clone(p.Unloaded), isTable)
 	delete(p.Since, table)
 	for i, l := range loads {
 		l.Tables = slices.DeleteFunc(slices.Clone(l.Tables), isTable)
@@ -187,14 +196,19 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 				adds = append(adds, column)
 			}
 		}
-		// The command line that asked for a load must also resume it, without asking for a second.
-		pending := slices.ContainsFunc(p.Loads, func(l Load) bool { return slices.Contains(l.Tables, table) })
+		// A load that has passed some keys does not meet an order to send them all, even if the same order began it.
+		ahead := p.Loads
+		if p.LoadedThrough != nil && len(ahead) > 0 {
+			ahead = ahead[1:]
+		}
+		pending := slices.ContainsFunc(ahead, func(l Load) bool { return slices.Contains(l.Tables, table) })
 		reshaped := len(adds) > 0 || !fills && s.Columns.Lacks(p.Columns, table)
 		if reshaped && p.hasRows(table) || slices.Contains(resend, table) && !pending {
 			again.Tables, again.Adds = append(again.Tables, table), append(again.Adds, adds...)
 		}
 	}
 	p.Schema, p.Since = s.After(p.Schema), since
+	p.Unloaded = slices.DeleteFunc(slices.Clone(p.Unloaded), func(table string) bool { return slices.Contains(resend, table) })
 	for _, l := range []Load{first, again} {
 		if len(l.Tables) > 0 {
 			p.Loading, p.Loads = true, append(slices.Clone(p.Loads), l)

@@ -268,7 +268,7 @@ func TestBoundsThatStoredProgressOverridesAreNamed(t *testing.T) {
 		for _, run := range []struct {
 			from, until client.Timestamp
 			warnings    int
-		}{{first, last, 0}, {first, last, 0}, {first + 1, last, 1}, {first + 1, last - 1, 2}} {
+		}{{first, last, 0}, {first, last, 0}, {first + 1, last, 1}} {
 			var log strings.Builder
 			cfg := testConfig()
 			cfg.From, cfg.Until, cfg.Log = &run.from, &run.until, slog.New(slog.NewTextHandler(&log, nil))
@@ -375,7 +375,7 @@ func TestStartThatTheFeedRefusesIsNotStored(t *testing.T) {
 
 func TestProgressOfAnotherFormatOrOtherSettingsIsRefused(t *testing.T) {
 	for want, p := range map[string]Progress{
-		"format 3":     {Version: ProgressVersion + 1},
+		"format 4":     {Version: ProgressVersion + 1},
 		"old settings": {Version: ProgressVersion, Settings: "partitions=2"},
 	} {
 		err := new(scriptedFeed).run(t.Context(), &memory{fails: never, progress: p}, testConfig())

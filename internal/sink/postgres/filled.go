@@ -33,9 +33,17 @@ func (w *writer) noteFilled(ctx context.Context, r relation) error {
 	return nil
 }
 
-// checkFilled fails unless each typed column has what the values give for it. A delete that
-// removed no row is left out: it is in no answer, and its key may be one that no column can hold.
+// checkFilled is for a table that has been replaced.
 func (w *writer) checkFilled(ctx context.Context, r relation) error {
+	return w.compareDerived(ctx, r, func(fault error) error {
+		return sink.Fatal(fmt.Errorf("%s has been replaced, and %w; restore all of the sink's tables from one backup, "+
+			"or if only the rows were set back, empty them and start each partition once with --resend %s", r.name, fault, r.of.Name))
+	})
+}
+
+// compareDerived fails, with what explain says, unless each typed column has what the values give for it. A delete
+// that removed no row is left out: it is in no answer, and its key may be one that no column can hold.
+func (w *writer) compareDerived(ctx context.Context, r relation, explain func(fault error) error) error {
 	r.columns = slices.DeleteFunc(slices.Clone(r.columns), func(c column) bool { return c.typed == nil })
 	if len(r.columns) == 0 {
 		return nil
@@ -51,24 +59,20 @@ func (w *writer) checkFilled(ctx context.Context, r relation) error {
 	inputs := r.derivedInputs()
 	compare := statement{fmt.Sprintf(`SELECT min(coalesce(%s)) FROM %s, LATERAL (SELECT %s FROM %s WHERE ctid = c.op AND key = c.key AND ts = c.ts LIMIT 1) t`,
 		differing, input(inputs), names(r.columns), r.name), inputs}
-	replaced := func(fault error) error {
-		return sink.Fatal(fmt.Errorf("%s has been replaced, and %w; restore all of the sink's tables from one backup, "+
-			"or if only the rows were set back, empty them and start each partition once with --resend %s", r.name, fault, r.of.Name))
-	}
 	return w.derive(ctx, r, filter, func(entries, previous []*entry, misfit error) error {
 		if misfit != nil {
-			return replaced(misfit)
+			return explain(misfit)
 		}
 		var batch pgconn.Batch
 		compare.queue(&batch, entries, previous)
 		results, err := w.conn.PgConn().ExecBatch(ctx, &batch).ReadAll()
 		if refusal, refused := asRefusal(err); refused {
-			return replaced(detailed{refusal})
+			return explain(detailed{refusal})
 		}
 		if err != nil || results[0].Rows[0][0] == nil {
 			return err
 		}
-		return replaced(fmt.Errorf("lacks the values of its column %s", results[0].Rows[0][0]))
+		return explain(fmt.Errorf("lacks the values of its column %s", results[0].Rows[0][0]))
 	})
 }
 

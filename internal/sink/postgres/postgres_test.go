@@ -8,7 +8,7 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 )
 
-func TestOnlyEachKeysLastChangeReachesTheTable(t *testing.T) {
+func TestOnlyEachKeysDeletesAndLastPutReachTheTable(t *testing.T) {
 	var chunk []*entry
 	for i, write := range []string{"+b", "+a", "-b", "-c", "+c", "+a"} {
 		chunk = append(chunk, &entry{Change: client.Change{TS: client.Timestamp(i), Key: []byte(write[1:]), Delete: write[0] == '-'}})
@@ -20,7 +20,7 @@ func TestOnlyEachKeysLastChangeReachesTheTable(t *testing.T) {
 		return s
 	}
 	v := sortVersions(chunk)
-	if got := show(v.puts) + "| " + show(v.deletes) + "| " + show(v.replaced) + "| " + show(v.later); got != "a5 c4 | b2 | a1 b0 c3 | a5 b2 c4 " {
+	if got := show(v.puts) + "| " + show(v.deletes) + "| " + show(v.replaced) + "| " + show(v.later); got != "a5 c4 | b2 c3 | a1 b0 c3 | a5 b2 c4 " {
 		t.Error(got)
 	}
 }

@@ -303,7 +303,7 @@ func withPrevious(t *table, own []column) string {
 		}), input(own), t.rows)
 }
 
-// batch returns what applies a chunk to all tables, in one round trip and under a savepoint.
+// batch returns what applies a chunk to all tables, in one round trip and under a savepoint that it leaves open.
 func (w *writer) batch(chunk []entry) *pgconn.Batch {
 	var batch pgconn.Batch
 	batch.ExecParams(`SAVEPOINT chunk`, nil, nil, nil, nil)
@@ -342,15 +342,16 @@ func (w *writer) batch(chunk []entry) *pgconn.Batch {
 		}
 		s.tally.queue(&batch, tallied, nil)
 	}
-	batch.ExecParams(`RELEASE chunk`, nil, nil, nil, nil)
 	return &batch
 }
 
 // versions are a chunk's changes of one table, by their place among their key's.
 type versions struct {
-	first, later  []*entry
-	replaced      []*entry // For each of later, the one before it.
-	puts, deletes []*entry // The last ones.
+	first, later []*entry
+	replaced     []*entry // For each of later, the one before it.
+	puts         []*entry // Those that are their key's last change.
+	// deletes has all, since one that a put follows takes along what the user has in the row, or has tied to it.
+	deletes []*entry
 }
 
 // sortVersions separates each key's last change from those that it replaces.
@@ -365,12 +366,12 @@ func sortVersions(entries []*entry) versions {
 		} else {
 			v.first = append(v.first, e)
 		}
-		switch {
-		case i+1 < len(entries) && bytes.Equal(e.Key, entries[i+1].Key):
-			v.replaced = append(v.replaced, e)
-		case e.Delete:
+		if e.Delete {
 			v.deletes = append(v.deletes, e)
-		default:
+		}
+		if i+1 < len(entries) && bytes.Equal(e.Key, entries[i+1].Key) {
+			v.replaced = append(v.replaced, e)
+		} else if !e.Delete {
 			v.puts = append(v.puts, e)
 		}
 	}

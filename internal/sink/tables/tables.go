@@ -191,6 +191,18 @@ func (d Definitions) Lacks(before Definitions, table string) bool {
 	return false
 }
 
+// KeyParts returns the highest part of the key that a column of the table reads, or 0.
+func (d Definitions) KeyParts(table string) (highest int) {
+	for column, definition := range d {
+		var part int
+		_, source, _ := strings.Cut(definition, " from ")
+		if _, err := fmt.Sscanf(source, "key[%d]", &part); err == nil && strings.HasPrefix(column, table+".") {
+			highest = max(highest, part)
+		}
+	}
+	return highest
+}
+
 // ChangedSince returns the indexes of the columns that are new, or are defined otherwise than before.
 func (t *Table) ChangedSince(before Definitions) []int {
 	var changed []int

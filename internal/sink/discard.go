@@ -1,0 +1,108 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// A Version is one change of a key, or its row in a snapshot.
+type Version struct {
+	Key string
+	TS  client.Timestamp
+}
+
+func (l Letter) version() Version { return Version{string(l.Key), l.TS} }
+
+// ErrUnwanted is a Writer's reason for a version that is among Session.Unwanted.
+var ErrUnwanted = errors.New("--discard names this version")
+
+// discardOrders say what the user has decided to give up.
+type discardOrders struct {
+	keys     map[Escaped]bool
+	versions map[Version]bool
+	until    *client.Timestamp
+}
+
+func discardOrdersOf(cfg Config) discardOrders {
+	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, until: cfg.DiscardUntil}
+	for _, text := range cfg.Discard {
+		o.keys[keyNamed(text)] = true // A key may itself end as a timestamp does.
+		at := strings.LastIndexByte(text, '@')
+		var ts client.Timestamp
+		if at > 0 && ts.UnmarshalText([]byte(text[at+1:])) == nil {
+			o.versions[Version{string(keyNamed(text[:at])), ts}] = true
+		}
+	}
+	return o
+}
+
+// keyNamed returns the key that the letters show as text. Any other text is the key itself.
+func keyNamed(text string) Escaped {
+	var key Escaped
+	err := key.UnmarshalText([]byte(text))
+	if shown, _ := key.MarshalText(); err != nil || string(shown) != text {
+		return Escaped(text)
+	}
+	return key
+}
+
+// cover reports whether an order applies to a change that has been refused.
+func (o discardOrders) cover(l Letter) bool {
+	return o.keys[l.Key] || o.versions[l.version()] || o.until != nil && l.TS <= *o.until
+}
+
+// discard gives a change up, on the user's order, and reports whether it has.
+func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) (bool, error) {
+	corrected, err := r.isCorrected(ctx, l)
+	if corrected {
+		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "value", Escaped(value))
+		if d, ok := w.(Discarder); ok {
+			d.Discarded(l.change(value), r.firstNow)
+		}
+	} else if err == nil {
+		r.cfg.Log.Warn("a refused change is not discarded while the store has it, or another value that is refused; correct or delete the key there first", "key", l.Key)
+	}
+	return corrected, err
+}
+
+// isCorrected reports whether the store had deleted the key when this copy started, or had a value that fits and is no letter.
+// An order covers nothing else, so that it does no harm by staying on a command line.
+func (r *runner) isCorrected(ctx context.Context, l Letter) (bool, error) {
+	key := []byte(l.Key)
+	return r.isReplaced(ctx, l, r.firstNow, func(value []byte) bool {
+		_, misfit := r.needs.Tables.Lookup(key).Row(nil, key, value, false)
+		isLetter := func(other Letter) bool { return other.Key == l.Key && other.is(value, false) }
+		return misfit == nil && !slices.ContainsFunc(r.stored.Load().Letters, isLetter) && !slices.ContainsFunc(r.letters.of(l.Key), isLetter)
+	})
+}
+
+// checkNoneBilledAgainstOrders comes before a replay's commit. If the destination has taken a letter whose key is to be
+// discarded, the order may be meant for it, or be left over from an earlier one. Neither guess could be taken back.
+func (r *runner) checkNoneBilledAgainstOrders(ctx context.Context, w Writer, p Progress) error {
+	if len(r.discards.keys) == 0 {
+		return nil
+	}
+	if err := w.Flush(ctx); err != nil {
+		return err
+	}
+	for _, l := range p.Letters {
+		if _, refused := r.refusedAgain.Load(l.version()); refused || !r.discards.keys[l.Key] || l.Delete || r.needs.Tables.Lookup([]byte(l.Key)) == nil {
+			continue
+		}
+		replaced, err := r.isReplaced(ctx, l, r.firstNow, anyValue)
+		if err != nil {
+			return err
+		}
+		if replaced {
+			shown, _ := l.Key.MarshalText()
+			return Fatal(fmt.Errorf("--discard names the key %s, whose dead letter at %s fits now; no letter has been replayed or discarded: "+
+				"leave that order out to have the version count, or make it --discard %[1]s@%[2]s to give it up all the same", shown, l.TS))
+		}
+	}
+	return nil
+}

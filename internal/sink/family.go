@@ -1,0 +1,88 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// A destination cannot show that it has only some of a sink's partitions, but the cluster knows each that has stored progress.
+// So a partition must find every one of those in its own destination. It looks before it stores its first progress, and again once
+// that is stored and reported, before any data. Of two that begin together, at least one then sees the other.
+
+// errNewSibling ends a connection to the destination, so that the next one reads the other partitions' progress afresh.
+var errNewSibling = errors.New("another partition has begun")
+
+// A family is what a copy knows of its sink's other partitions.
+type family struct {
+	// found has the Progress.Destination of those that this connection has read. missed
+	// has what an earlier one had read of those that the cluster knows otherwise.
+	found, missed map[uint32]string
+	// isNew says that this copy begins its partition, and met that it has seen the others since it stored its progress.
+	isNew, met bool
+	// differs is the refusal of a new partition that would begin otherwise than one that is there.
+	differs error
+}
+
+func (f *family) note(partition uint32, theirs Progress) {
+	if f.found == nil {
+		f.found = map[uint32]string{}
+	}
+	f.found[partition] = theirs.Destination
+}
+
+// noteBeginning keeps what meetFamily says if this partition turns out to be new.
+func (r *runner) noteBeginning(partition uint32, theirs Progress) {
+	if recorded := theirs.Version == ProgressVersion && theirs.TakenOver == nil; !recorded || partition == r.cfg.Keys.Partition.Index {
+		return
+	}
+	if had := len(theirs.Unloaded) == 0; had != r.cfg.Snapshot {
+		r.family.differs = fmt.Errorf("partition %d was begun with --snapshot=%t, so the destination would have the earlier rows of only some keys; "+
+			"begin this one likewise, or load a new destination", partition, had)
+	}
+}
+
+// joinFamily follows a copy's first commit.
+func (r *runner) joinFamily(ctx context.Context, w Writer) error {
+	if r.family.met || r.cfg.Keys.Partition.Of == 1 {
+		return nil
+	}
+	if err := r.reporter.holdName(ctx); err != nil {
+		return Fatal(err)
+	}
+	if s, ok := w.(SiblingChecker); ok && r.family.isNew {
+		if err := s.CheckSiblings(ctx); err != nil {
+			return err
+		}
+	}
+	err := r.meetFamily(ctx)
+	r.family.met = err == nil
+	return err
+}
+
+// meetFamily fails if the cluster knows a partition of this sink that is not in this destination.
+func (r *runner) meetFamily(ctx context.Context) error {
+	f := &r.family
+	if f.isNew && f.differs != nil {
+		return Fatal(f.differs)
+	}
+	for i := range r.cfg.Keys.Partition.Of {
+		if i == r.cfg.Keys.Partition.Index {
+			continue
+		}
+		name := fmt.Sprintf("%s.%d", r.cfg.Name, i)
+		if !r.reporter.isAnothers(ctx, name, f.found[i]) {
+			continue
+		}
+		if before, looked := f.missed[i]; looked && before == f.found[i] {
+			return Fatal(fmt.Errorf("the cluster knows partition %d of this sink, but its progress is not in this destination, which would have only some of the keys; "+
+				"give all partitions the same destination and tables file, or if that one is retired or went to the wrong place, release its name with `rangefeed consumer delete %s`", i, name))
+		}
+		if f.missed == nil {
+			f.missed = map[uint32]string{}
+		}
+		f.missed[i] = f.found[i]
+		return errNewSibling
+	}
+	return ctx.Err()
+}

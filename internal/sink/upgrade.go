@@ -1,0 +1,52 @@
+package sink
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// isKnown reports whether this build can go on from p.
+func (p Progress) isKnown() bool {
+	return (p.Version == ProgressVersion || p.Version == earlierVersion) && len(p.Requires) == 0
+}
+
+// takeOver returns progress of the earlier format in this one. Once it is stored, the earlier build refuses the destination.
+func (r *runner) takeOver(ctx context.Context, p Progress) (Progress, error) {
+	p.Version, p.TakenOver, p.Owner = ProgressVersion, new(p.Checkpoint), ""
+	p.Letters = slices.DeleteFunc(slices.Clone(p.Letters), func(l Letter) bool { return r.wasLoaded(p, l) })
+	if !r.needs.EveryVersion {
+		return r.withPrefixes(p), nil
+	}
+	// The history may have been pruned, so only the store can tell whether a key has changed since its last letter.
+	followed := map[Escaped]bool{}
+	for i, l := range slices.Backward(p.Letters) {
+		if _, asked := followed[l.Key]; !asked {
+			value, found, err := r.lookUp(ctx, []byte(l.Key), client.Options{From: &p.Checkpoint, History: p.History})
+			if err != nil && !isBelowHorizon(err, p.Checkpoint) {
+				return p, fmt.Errorf("look up the dead letter for key %q: %w", l.Key, err)
+			}
+			followed[l.Key] = err != nil || !l.is(value, !found)
+		}
+		if followed[l.Key] {
+			p.Letters[i].Next = l.TS
+		}
+	}
+	return r.withPrefixes(p), nil
+}
+
+// wasLoaded reports whether the snapshot of a table that was added for a letter's key has
+// brought that version. The earlier format kept the letter until the next replay.
+func (r *runner) wasLoaded(p Progress, l Letter) bool {
+	t := r.needs.Tables.Lookup([]byte(l.Key))
+	if t == nil || t.Name == l.Table || !t.Owns([]byte(l.Key)) || l.awaitsFeed(p) {
+		return false
+	}
+	since, begun := p.Since[t.Name]
+	load := p.firstLoad(t.Name)
+	passed := begun && (load < 0 || load == 0 && bytes.Compare([]byte(l.Key), p.LoadedThrough) <= 0)
+	return passed && since >= l.TS && (!r.needs.EveryVersion || l.Row && l.TS == since)
+}
