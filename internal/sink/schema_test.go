@@ -71,6 +71,22 @@ func TestFileMayOnlyGrow(t *testing.T) {
 	}
 }
 
+func TestLastPartOfAKeyKeepsAColumn(t *testing.T) {
+	const carrier, id = `carrier: "text from key[1]"`, `id: "bigint from key[2]"`
+	schema := func(columns string) Schema {
+		s := (&memory{tables: parse(t, "t: {prefix: t/, columns: {"+columns+"}}")}).Needs().Schema
+		s.Dropped = []string{"t.carrier", "t.id"}
+		return s
+	}
+	before := schema(carrier + ", " + id)
+	before.Dropped = nil
+	for columns, refused := range map[string]bool{carrier: true, id: false, "": false, carrier + `, ref: "text from key[2]"`: false} {
+		if err := schema(columns).checkEdit(before, func(string) bool { return false }); (err != nil) != refused {
+			t.Errorf("with only %s: %v", columns, err)
+		}
+	}
+}
+
 func TestCorrectionOutlivesASiblingThatAwaitsItsRestart(t *testing.T) {
 	loading := func(source string) Progress {
 		s := (&memory{tables: parse(t, `t: {prefix: t/, columns: {amount: "bigint from value.`+source+`"}}`)}).Needs().Schema
