@@ -383,8 +383,11 @@ func resendExcusesLittle(t billingTrial) {
 	t.exec(t, `CREATE FUNCTION excused_rounding() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.amount = 0; RETURN NEW; END';
 		CREATE TRIGGER mine BEFORE INSERT ON excused_invoices FOR EACH ROW EXECUTE FUNCTION excused_rounding()`)
 	t.endPeriod()
-	t.sync(1, "do not add up", "--resend", t.invoices)
+	t.sync(1, "skipped or altered", "--resend", t.invoices)
 	t.exec(t, `DROP TRIGGER mine ON excused_invoices`)
+	t.start("--resend", t.invoices, "--until", "0").expectMended(t)
+	t.tamper(t, `UPDATE excused_invoices SET amount = 0`)
+	t.sync(1, "do not add up")
 	end := t.endPeriod()
 	t.sync(0, "", "--resend", t.invoices)
 	t.expectExact(end)

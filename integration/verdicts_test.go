@@ -139,24 +139,27 @@ func keysFallBack(t billingTrial) {
 
 func replayAfterPruning(t billingTrial, age func()) {
 	const corrected, deleted, amendedTwice, unpruned = 1, 2, 3, 4
-	log := []string{"--period", "0", "--dead-letter"}
+	sync := func(saying string, flags ...string) {
+		t.Helper()
+		t.startWithoutHistory(append(flags, "--history", "--period", "0", "--dead-letter", "--until", t.lab.now(t).String())...).expectExit(t, 0, saying)
+	}
 	t.write(corrected, invoiceOf("1"), amendedTwice, invoiceOf("3"))
-	t.sync(0, "", log...)
+	sync("")
 	t.write(corrected, invoiceOf("1.005"), deleted, invoiceOf("2.005"), amendedTwice, invoiceOf("3.005"), unpruned, invoiceOf("4.005"))
 	t.write(corrected, invoiceOf("10"), deleted, "", amendedTwice, invoiceOf("30"))
 	cut := t.lab.now(t)
 	t.write(amendedTwice, invoiceOf("300"), unpruned, invoiceOf("40"))
-	t.sync(0, "", log...)
+	sync("")
 	t.exec(t, t.named(`DELETE FROM @_invoices_changes WHERE ts <= `)+cut.String())
 	age()
 	t.widen()
-	t.sync(0, "", log...)
+	sync("")
 	const rows, changes = `SELECT string_agg(trim_scale(amount)::text, ' ' ORDER BY id) FROM @_invoices`,
 		`SELECT string_agg(concat(trim_scale(before_amount), '>', trim_scale(amount)), ' ' ORDER BY id, ts) FROM @_invoices_changes`
 	t.expectAnswer("10 300 40", rows)
 	t.expectAnswer("30>300 >4.005 4.005>40", changes)
 	sameLines(t.T, t.deadLetters(t, t.sink, t.invoices), t.invoice(corrected), t.invoice(deleted), t.invoice(amendedTwice))
-	t.sync(0, "discarding", append(log, "--discard-until", cut.String())...)
+	sync("discarding", "--discard-until", cut.String())
 	sameLines(t.T, t.deadLetters(t, t.sink, t.invoices))
 	t.expectAnswer("10 300 40", rows)
 }
@@ -344,7 +347,7 @@ func TestPartitionThatBeginsBesideOtherSettingsInPostgresIsRefused(test *testing
 	t.sync(0, "", "--partition", "2/3") // Otherwise the next would wait for the lock before it looks.
 	t.exec(t, `CREATE TABLE first AS SELECT * FROM together_progress WHERE partition = 0; DELETE FROM together_progress WHERE partition = 0;
 		UPDATE first SET progress = progress || jsonb_build_object('settings', replace(progress->>'settings', 'history=true', 'history=false'))`)
-	t.lab.rangefeed(t, "consumer", "delete", "together.0", "--control", t.lab.ControlAddrs()[0]).expectExit(t, 0, "")
+	t.lab.rangefeed(t, "consumer", "delete", "together.0", "--capture", t.lab.CaptureAddrs()[0]).expectExit(t, 0, "")
 	gate := t.connect(t)
 	_, err := gate.Exec(t.Context(), `SELECT pg_advisory_lock(hashtext('rangefeed'), 0)`)
 	must(t, err)
