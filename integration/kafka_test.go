@@ -147,6 +147,12 @@ func (k kafkaSystem) readTopic(t testing.TB, topic string, r *replay, envelopes 
 	changes, byKey := map[int32][]placed{}, kgo.StickyKeyPartitioner(nil).ForTopic(topic)
 	k.consume(t, topic, func(record *kgo.Record) {
 		var e event
+		if record.Value == nil {
+			var spaced bool
+			if record.Key, spaced = bytes.CutSuffix(record.Key, []byte(" ")); !spaced {
+				t.Fatalf("compaction would keep the tombstone of %s in the place of its envelope", record.Key)
+			}
+		}
 		if !k.debezium {
 			must(t, json.Unmarshal(record.Value, &e))
 		} else if e = envelopes.open(record, r.rows); e.Type == "" {

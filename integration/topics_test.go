@@ -30,8 +30,8 @@ func TestKafkaKeepsItsSnapshotAndRefusesATopicThatHasVanished(test *testing.T) {
 	const topic, advice = "gone-invoices", "--resend invoices"
 	admin := kadm.NewClient(c)
 	vanish := func() {
-		_, err := admin.DeleteTopic(t.Context(), topic)
-		must(t, err)
+		deleted, err := admin.DeleteTopics(t.Context(), topic, topic+".checkpoints")
+		must(t, err, deleted.Error())
 	}
 	sync := func(code int, saying string, flags ...string) {
 		t.Helper()
@@ -110,11 +110,7 @@ func TestKafkaSendsADeadLetterOnceToATopicThatIsLoadedAnew(test *testing.T) {
 	until := t.lab.now(t).String()
 	t.start("--dead-letter", "--until", until).expectExit(t, 0, "a dead letter")
 
-	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
-	must(t, err)
-	defer c.Close()
-	_, err = kadm.NewClient(c).DeleteTopic(t.Context(), "anew-invoices")
-	must(t, err)
+	k.deleteTopics(t, "anew-invoices", "anew-invoices.checkpoints")
 	t.declare(`amount: "decimal(13,3)"`)
 	t.start("--dead-letter", "--until", until, "--resend", "invoices").expectExit(t, 0, "")
 	var records []string

@@ -47,6 +47,9 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 	require(cmd, "brokers")
 	return sinkVerb(cmd, "topic", 100*time.Millisecond, func(name string, set *tables.Set) (sink.Destination, error) {
 		cfg.Name, cfg.Tables = name, set
+		if interval, _ := f.GetDuration("interval"); interval >= cfg.TransactionTimeout {
+			return nil, fmt.Errorf("--interval %s must be below --transaction-timeout %s, or the broker would abort each transaction before its commit", interval, cfg.TransactionTimeout)
+		}
 		usual := "none"
 		if !cfg.Debezium {
 			if err := refuseUnused(cmd, "without --debezium", "debezium-schemas"); err != nil {

@@ -25,6 +25,7 @@ offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
 transaction.state.log.num.partitions=2
+log.cleaner.backoff.ms=500
 # A crashed broker may not register again until its session has run out.
 broker.session.timeout.ms=4000
 broker.heartbeat.interval.ms=500

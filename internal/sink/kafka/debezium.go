@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -117,13 +118,19 @@ func (f *debeziumFormat) appendChange(dst []byte, t *topic, c entry) []byte {
 	table, op := &f.tables[t.table.Position], "c"
 	dst = append(append(dst, table.envelope.before...), `{"before":`...)
 	switch {
+	case c.brief && c.resent:
+		op, dst = "u", append(table.appendKeyAndColumns(dst, c.Key, c.sentRow), '}')
 	case c.resent: // As an update, since readers would add a second "r" to their sums again.
 		op, dst = "u", table.appendRow(dst, c.Key, c.Value, c.sentRow)
 	case c.Row:
 		op, dst = "r", append(dst, "null"...)
-	case c.Before != nil && !c.keyOnly:
-		f.before, _ = table.Row(f.before, c.Key, c.Before, false) // A misfit must not stop the change that corrects it.
-		op, dst = "u", table.appendRow(dst, c.Key, c.Before, f.before)
+	case c.Before != nil:
+		f.before, _ = table.Row(f.before, c.Key, c.Before, c.keyOnly) // A misfit must not stop the change that corrects it.
+		if op = "u"; c.brief {
+			dst = append(table.appendKeyAndColumns(dst, c.Key, f.before), '}')
+		} else {
+			dst = table.appendRow(dst, c.Key, c.Before, f.before)
+		}
 	case c.Delete: // Readers look for its key here.
 		dst = append(table.appendKeyAndColumns(dst, c.Key, c.row), '}')
 	default:
@@ -181,7 +188,7 @@ func (f *debeziumFormat) appendID(dst []byte, ts client.Timestamp) []byte {
 
 func (f *debeziumFormat) send(t *topic, r *kgo.Record, c entry, produce func(*kgo.Record)) {
 	if deletesNothing(c) {
-		r.Value, r.Headers = nil, []kgo.RecordHeader{{Key: commitHeader, Value: []byte(c.TS.String())}}
+		r.Key, r.Value, r.Headers = tombstoneKey(r.Key), nil, []kgo.RecordHeader{{Key: commitHeader, Value: []byte(c.TS.String())}}
 		produce(r)
 		return
 	}
@@ -196,10 +203,14 @@ func (f *debeziumFormat) send(t *topic, r *kgo.Record, c entry, produce func(*kg
 	}
 	key, partition := r.Key, r.Partition // The producer owns r from here on.
 	produce(r)
-	if c.Delete { // A tombstone lets compaction drop the key.
-		produce(&kgo.Record{Topic: t.name, Partition: partition, Key: key})
+	if c.Delete {
+		produce(&kgo.Record{Topic: t.name, Partition: partition, Key: tombstoneKey(key)})
 	}
 }
+
+// tombstoneKey is the same JSON in other bytes. Under the envelope's own key, compaction would keep
+// the tombstone and remove the delete's envelope, which is all that Flink and Kafka Connect act on.
+func tombstoneKey(key []byte) []byte { return append(slices.Clip(key), ' ') }
 
 func (f *debeziumFormat) endTransaction(produce func(*kgo.Record)) {
 	if f.events == 0 {

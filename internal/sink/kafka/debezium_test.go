@@ -22,14 +22,14 @@ func TestRecordsOfATransactionOverTwoTables(t *testing.T) {
 	for f, want := range map[format]string{
 		newDebeziumFormat(set, "n", false, session): `
 t {"key":"t/dead"} {"before":{"key":"t/dead"},"after":null,"op":"d","transaction":null} rangefeed=replayed
-t {"key":"t/dead"} tombstone
+t {"key":"t/dead"}  tombstone
 t {"key":"t/a"} {"before":null,"after":{"key":"t/a","value":"1"},"op":"r","transaction":null}
 n.transaction {"id":"7:1"} {"status":"BEGIN","id":"7:1","event_count":null,"data_collections":null}
 t {"key":"t/a"} {"before":{"key":"t/a","value":""},"after":{"key":"t/a","value_base64":"/w=="},"op":"u","transaction":{"id":"7:1","total_order":1,"data_collection_order":1}}
 t {"key":"t/b"} {"before":null,"after":{"key":"t/b","value":""},"op":"c","transaction":{"id":"7:1","total_order":2,"data_collection_order":2}}
-t {"key":"t/c"} tombstone rangefeed.commit_ts=7
+t {"key":"t/c"}  tombstone rangefeed.commit_ts=7
 t {"key":"t/d"} {"before":{"key":"t/d","value":"2"},"after":null,"op":"d","transaction":{"id":"7:1","total_order":3,"data_collection_order":3}}
-t {"key":"t/d"} tombstone
+t {"key":"t/d"}  tombstone
 u {"key_base64":"dS8="} {"before":{"key_base64":"dS8=","n":null,"value":"misfit"},"after":{"key_base64":"dS8=","n":1.50,"value":"{\"n\":1.5}"},"op":"u","transaction":{"id":"7:1","total_order":4,"data_collection_order":1}}
 n.transaction {"id":"7:1"} {"status":"END","id":"7:1","event_count":4,"data_collections":[{"data_collection":"rangefeed.t","event_count":3},{"data_collection":"rangefeed.u","event_count":1}]}`,
 		feedFormat{}: `

@@ -25,8 +25,8 @@ type entry struct {
 	// resent marks a row that the topic has had before, when its columns were sentRow.
 	resent  bool
 	sentRow []tables.Value
-	// keyOnly marks a delete whose previous value is too large to send.
-	keyOnly bool
+	// brief leaves out a previous value that is too large to send, and keyOnly the columns from it too.
+	brief, keyOnly bool
 }
 
 // A format turns the feed into records.
@@ -98,7 +98,7 @@ type feedFormat struct{ partition client.Partition }
 func (feedFormat) appendKey(dst []byte, _ *topic, key []byte) []byte { return append(dst, key...) }
 
 func (f feedFormat) owns(r *kgo.Record) bool {
-	if len(r.Key) > 0 { // Any other producer's key is in some partition too.
+	if len(r.Key) > 0 && !bytes.Equal(r.Key, f.checkpointKey()) { // Any other producer's key is in some partition too.
 		return f.partition.Contains(r.Key) && (bytes.HasPrefix(r.Value, []byte("{"+changeType)) || bytes.HasPrefix(r.Value, []byte("{"+rowType)))
 	}
 	var c checkpoint
@@ -124,11 +124,21 @@ func (feedFormat) send(_ *topic, r *kgo.Record, _ entry, produce func(*kgo.Recor
 
 func (feedFormat) endTransaction(func(*kgo.Record)) {}
 
+// checkpointKeyPrefix begins the keys of checkpoints if the sink has several partitions.
+const checkpointKeyPrefix = "rangefeed:checkpoint:"
+
+// checkpointKey is another for each partition of the sink, so that compaction keeps the last checkpoint of each.
+func (f feedFormat) checkpointKey() []byte {
+	if f.partition.Of <= 1 {
+		return []byte{} // No change has an empty key, and a compacted topic refuses a null one.
+	}
+	return []byte(checkpointKeyPrefix + partitionText(f.partition))
+}
+
 func (f feedFormat) checkpoint(t *topic, ts client.Timestamp, produce func(*kgo.Record)) {
 	for i, sum := range t.sums {
 		value, _ := json.Marshal(newCheckpoint(t, ts, sum, f.partition))
-		// No change has an empty key, and a compacted topic refuses a null one.
-		produce(&kgo.Record{Topic: t.name, Partition: int32(i), Key: []byte{}, Headers: checkpointHeaders, Value: value})
+		produce(&kgo.Record{Topic: t.name, Partition: int32(i), Key: f.checkpointKey(), Headers: checkpointHeaders, Value: value})
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -73,6 +74,13 @@ func New(cfg Config) (*Destination, error) {
 		if !validTopic.MatchString(t.Topic) {
 			return nil, fmt.Errorf("the topic %q must be 1 to 180 letters, digits, dots, dashes or underscores", t.Topic)
 		}
+		taken := cfg.Debezium && t.Topic == cfg.Name+transactionSuffix || strings.HasPrefix(t.Topic, cfg.Name+".progress."+cfg.Name+".")
+		for _, other := range d.tables.Tables {
+			taken = taken || t.Topic == other.Topic+ownerSuffix || cfg.Debezium && t.Topic == other.Topic+checkpointSuffix
+		}
+		if taken {
+			return nil, fmt.Errorf("the sink uses the topic %s itself, so give the table %s another", t.Topic, t.Name)
+		}
 	}
 	return d, nil
 }
@@ -118,7 +126,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		w.Close()
 		return nil, sink.Progress{}, classify(err)
 	}
-	w.stored = last.Progress
+	w.stored, w.owed = last.Progress, last.Owed
 	w.resumeDigests(last)
 	return w, w.stored, nil
 }
@@ -141,7 +149,7 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	if _, err := w.admit(ctx, admin, kgo.ReadUncommitted()); err != nil {
 		return stored, err
 	}
-	if _, err := w.siblingsTables(ctx, admin); err != nil {
+	if _, err := w.readSiblings(ctx, admin); err != nil {
 		return stored, err
 	}
 	if err := createTopics(ctx, admin, w.readersTopics()); err != nil {
@@ -155,16 +163,22 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	}
 	stored, err = w.admit(ctx, admin, kgo.ReadCommitted())
 	if err == nil {
-		_, err = w.siblingsTables(ctx, admin) // Only now does that fence those of an earlier timeline.
+		err = w.checkCorrections(stored)
 	}
 	if err == nil {
-		err = w.checkUnused(ctx, admin, stored.Progress)
+		_, err = w.readSiblings(ctx, admin) // Only now does that fence those of an earlier timeline.
+	}
+	if err == nil {
+		err = w.checkUnused(ctx, admin, stored)
 	}
 	if err == nil {
 		err = w.claimTopics(ctx, admin, stored.Progress)
 	}
 	if err == nil {
 		err = w.learnEnds(ctx, admin)
+	}
+	if err == nil {
+		err = w.checkStarts(ctx, admin, stored)
 	}
 	if err != nil {
 		return stored, err

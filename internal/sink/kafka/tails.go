@@ -82,7 +82,7 @@ func (w *writer) checkTail(ctx context.Context, admin *kadm.Client, t *topic, st
 	})
 	switch {
 	case lost:
-		return t.lostRecords()
+		return w.lostRecords(t)
 	case err != nil || !ahead:
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -161,7 +160,9 @@ func describeTopic(ctx context.Context, admin *kadm.Client, table *tables.Table)
 			configs[config.Key] = config.MaybeValue()
 		}
 	}
-	if strings.Contains(configs["cleanup.policy"], "delete") && (configs["retention.ms"] != "-1" || configs["retention.bytes"] != "-1") {
+	expires := configs["retention.ms"] != "-1" || configs["retention.bytes"] != "-1"
+	t.keepsAll = configs["cleanup.policy"] == "delete" && !expires
+	if strings.Contains(configs["cleanup.policy"], "delete") && expires {
 		slog.Warn("the topic deletes old records, so a reader that starts later will lack the snapshot; set its retention.ms and retention.bytes to -1, or compact it",
 			"topic", t.name, "retention.ms", configs["retention.ms"], "retention.bytes", configs["retention.bytes"])
 	}
@@ -194,12 +195,13 @@ func (w *writer) learnEnds(ctx context.Context, admin *kadm.Client) error {
 	return nil
 }
 
-// checkUnused is for the tables that are new to the sink. It refuses topics that
+// checkUnused is for the topics that are new to the sink. It refuses those that
 // another writer has used: a snapshot cannot say which of that one's keys have
 // since been deleted, so readers would keep them for good. The sink's own other
-// partitions are no such writer, and one that has a table has made this check.
-func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client, stored sink.Progress) error {
-	if !slices.ContainsFunc(w.topics, func(t *topic) bool { return stored.Tables[t.table.Name] == "" }) {
+// partitions are no such writer, and one that has a topic has made this check.
+// A new topic must have no checkpoints either, since their offsets would lie amid its snapshot.
+func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client, stored progressRecord) error {
+	if !slices.ContainsFunc(w.topics, func(t *topic) bool { return !stored.has(t) }) {
 		return nil
 	}
 	names, err := w.newTopics(ctx, admin, stored)
@@ -207,10 +209,15 @@ func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client, stored sin
 		return err
 	}
 	var used string
-	err = w.scan(ctx, admin, kgo.ReadCommitted(), names, math.MaxInt64, func(r *kgo.Record) bool {
-		used = r.Topic
-		return false
-	})
+	for _, name := range names { // In their order, since the remedy for a table's topic comes before that for its checkpoints.
+		err = w.scan(ctx, admin, kgo.ReadCommitted(), []string{name}, math.MaxInt64, func(r *kgo.Record) bool {
+			used = r.Topic
+			return false
+		})
+		if used != "" || err != nil {
+			break
+		}
+	}
 	if used == "" || err != nil {
 		return err
 	}
@@ -219,30 +226,39 @@ func (w *writer) checkUnused(ctx context.Context, admin *kadm.Client, stored sin
 	if !slices.Contains(names, used) || err != nil {
 		return err
 	}
+	switch t := w.byName[used]; {
+	case stored.Version != 0 && t.table == nil:
+		return sink.Fatal(fmt.Errorf("topic %s has the checkpoints of an earlier table or topic, which would vouch for parts of the new one; "+
+			"delete it, start the sink again with the same flags, and start the table's readers afresh", used))
+	case t.table != nil && stored.Tables[t.table.Name] != "":
+		return sink.Fatal(fmt.Errorf("topic %s has been replaced by one with records, whose deleted keys a snapshot could not remove; %s", used, w.reloadRemedy(t.table)))
+	}
 	return sink.Fatal(fmt.Errorf("topic %s has the records of another sink or producer, whose deleted keys this one could not remove; "+
 		"go on under that sink's name, or load a new topic", used))
 }
 
-// newTopics returns those that no partition of the sink has written to.
-func (w *writer) newTopics(ctx context.Context, admin *kadm.Client, stored sink.Progress) ([]string, error) {
-	known, err := w.siblingsTables(ctx, admin)
-	maps.Copy(known, stored.Tables)
+// newTopics returns those that no partition of the sink has taken on.
+func (w *writer) newTopics(ctx context.Context, admin *kadm.Client, stored progressRecord) ([]string, error) {
+	all, err := w.readSiblings(ctx, admin)
+	all = append(all, stored)
 	var names []string
-	if len(known) == 0 {
-		names = w.sideTopics() // A sink whose tables are still empty shows only in these.
-	}
-	for _, t := range w.tables.Tables {
-		if known[t.Name] == "" {
-			names = append(names, t.Topic)
+	for _, t := range w.topics {
+		if slices.ContainsFunc(all, func(p progressRecord) bool { return p.has(t) }) {
+			continue
 		}
+		if names = append(names, t.name); w.cfg.Debezium {
+			names = append(names, t.name+checkpointSuffix)
+		}
+	}
+	if w.cfg.Debezium && !slices.ContainsFunc(all, func(p progressRecord) bool { return len(p.Tables) > 0 }) {
+		names = append(names, w.cfg.Name+transactionSuffix)
 	}
 	return names, err
 }
 
-// siblingsTables returns the tables that the sink's other partitions have, and
+// readSiblings returns the progress of the sink's other partitions, and
 // fails if one of them has other settings or a newer file.
-func (w *writer) siblingsTables(ctx context.Context, admin *kadm.Client) (map[string]string, error) {
-	known := map[string]string{}
+func (w *writer) readSiblings(ctx context.Context, admin *kadm.Client) (known []progressRecord, _ error) {
 	for i := range w.session.Partition.Of {
 		if i == w.session.Partition.Index {
 			continue
@@ -256,10 +272,10 @@ func (w *writer) siblingsTables(ctx context.Context, admin *kadm.Client) (map[st
 			continue
 		}
 		sibling, err := w.readSibling(ctx, admin, i)
-		if err = cmp.Or(err, w.session.CheckSibling(i, sibling.Progress)); err != nil {
+		if err = cmp.Or(err, w.session.CheckSibling(i, sibling.Progress), w.checkCorrections(sibling)); err != nil {
 			return known, err
 		}
-		maps.Copy(known, sibling.Tables)
+		known = append(known, sibling)
 	}
 	return known, nil
 }
@@ -268,7 +284,7 @@ func (w *writer) siblingsTables(ctx context.Context, admin *kadm.Client) (map[st
 func (w *writer) CheckSiblings(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	_, err := w.siblingsTables(ctx, kadm.NewClient(w.producer))
+	_, err := w.readSiblings(ctx, kadm.NewClient(w.producer))
 	return classify(err)
 }
 

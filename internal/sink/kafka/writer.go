@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -43,6 +44,9 @@ type topic struct {
 	// leaderEpochs are the partitions' as this connection found them.
 	leaderEpochs []int32
 
+	// keepsAll says that the topic's settings delete no record.
+	keepsAll bool
+
 	lacks lacks // For its next checkpoint.
 	rows  rowsDigest
 }
@@ -62,6 +66,9 @@ type writer struct {
 	ownProducers map[int64]bool
 
 	stored        sink.Progress
+	owed          []string // As in progressRecord.
+	starts        map[string][]int64
+	startsChecked time.Time
 	inTransaction bool
 	failed        atomic.Pointer[error]
 
@@ -136,6 +143,9 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	if reason != nil {
 		return reason
 	}
+	if !w.cfg.Debezium && w.session.Partition.Of > 1 && bytes.HasPrefix(c.Key, []byte(checkpointKeyPrefix)) {
+		return fmt.Errorf("keys that begin with %s are those of checkpoints in topic %s", checkpointKeyPrefix, t.name)
+	}
 	e := entry{Change: c, row: w.row, replayed: w.stored.Covers(c)}
 	if w.stored.Loading {
 		// Each column reaches a row once, by the load that adds it. Readers that
@@ -148,8 +158,13 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 		e.resent, e.sentRow = true, w.sentRow
 	}
 	record, reason := w.encode(t, e)
-	if reason != nil && e.Delete {
-		// A delete is never set aside. A second one would settle its letter with a tombstone alone, which Flink ignores.
+	// No change is set aside for the size of what it replaces. So a delete never is, whose
+	// letter a second one would settle with a tombstone alone, which Flink ignores.
+	if reason != nil && (e.resent || e.Before != nil) {
+		e.brief = true
+		record, reason = w.encode(t, e)
+	}
+	if reason != nil && e.Before != nil {
 		e.keyOnly = true
 		record, reason = w.encode(t, e)
 	}
@@ -211,6 +226,11 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.stillHasTopics(ctx); err != nil {
 		return classify(err)
 	}
+	if time.Since(w.startsChecked) >= startsInterval {
+		if err := w.stillHasStarts(ctx); err != nil {
+			return classify(err)
+		}
+	}
 	produce := w.producing(ctx)
 	w.format.endTransaction(produce)
 	if w.cfg.Debezium { // Its checkpoints name offsets, which only the broker's answers give.
@@ -219,9 +239,15 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		}
 	}
 	// A restart stores the same checkpoint again, and must not repeat it in the
-	// topics. A table's first checkpoint comes at the end of its snapshot.
+	// topics. A table's first checkpoint comes once its snapshot is in and no load of it is
+	// left, since a column that was added meanwhile is null until the last.
+	var owed []string
 	for _, t := range w.topics {
-		if w.stored.Unanswered(t.table.Name) && w.stored.Loading && !p.Unanswered(t.table.Name) || !p.Loading && p.Checkpoint > w.stored.Checkpoint {
+		name := t.table.Name
+		first := !p.Unanswered(name) && (w.stored.Unanswered(name) && w.stored.Loading || slices.Contains(w.owed, name))
+		if first && hasLoad(p, name) {
+			owed = append(owed, name)
+		} else if first || !p.Loading && p.Checkpoint > w.stored.Checkpoint {
 			for _, l := range p.Letters {
 				if l.Table == t.table.Name {
 					t.lacks.DeadLetters++
@@ -242,6 +268,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
+	record.Owed, record.Starts = owed, w.starts
 	for _, t := range w.topics {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
 		if t.rows.known {
@@ -253,7 +280,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.awaitAcks(ctx); err != nil {
 		return err
 	}
-	w.inTransaction, w.stored = false, p
+	w.inTransaction, w.stored, w.owed = false, p, owed
 	for _, t := range w.written() {
 		t.settled = t.lengths()
 	}
