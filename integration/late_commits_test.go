@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"net/url"
 	"slices"
 	"sync"
 	"testing"
@@ -16,7 +17,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -182,28 +182,32 @@ func TestOpenSearchsPartitionStopsAtAnothersLostDocuments(t *testing.T) {
 	const name = "late"
 	o := startOpenSearch(t)
 	late := pauseBeforeCommit(t, o, name, func(gate func(sink.Progress)) sink.Destination { return gatedDestination{o.destination(t, name), gate} })
-	must(t, atLeast(len(o.read(t, name).rows), 1))
+	lost := o.read(t, name).rows
+	must(t, atLeast(len(lost), 1))
 	eventually(t, "the invoices commit again", func() error { return late.commit(t.Context(), numbered("late/", 0, 40, 50)) })
-	if err := late.run(1, late.now(t), o.destination(t, name)); err != nil {
-		expectAnotherHistory(t, err)
-	} else {
-		knownbug.Excuse(t, "After a restore, an OpenSearch partition that has lost nothing goes on", "it has written beside the other's lost documents, and ended well")
+	for range 2 { // A restart must not get past it either.
+		expectAnotherHistory(t, late.run(1, late.now(t), o.destination(t, name)))
 	}
+	sameRows(t, o.read(t, name).rows, lost)
 	_ = late.resume() // It has reached its end, as it might have just before the restore.
 }
 
-// Nothing fences a partition in OpenSearch. The index has its documents anyway, since they do not wait for a commit.
+// Nothing fences a partition in OpenSearch.
 func TestOpenSearchsPartitionsAllStopAfterALateCommit(t *testing.T) {
 	t.Parallel()
 	const name = "late"
 	o := startOpenSearch(t)
 	late := pauseBeforeCommit(t, o, name, func(gate func(sink.Progress)) sink.Destination { return gatedDestination{o.destination(t, name), gate} })
-	want := o.read(t, name).rows
-	must(t, atLeast(len(want), 1))
+	must(t, atLeast(len(o.read(t, name).rows), 1))
+	// With its documents taken away, nothing shows the other partition what this one is about to commit.
+	for key := range o.read(t, name).rows {
+		must(t, o.call("DELETE", "/late/_doc/"+url.PathEscape(key), nil, nil))
+	}
+	want := map[string]string{}
 	again := numbered("late/", 0, 40, 50)
 	eventually(t, "the invoices commit again", func() error { return late.commit(t.Context(), again) })
 	for key, value := range again {
-		if _, lost := want[key]; !lost {
+		if (client.Partition{Index: 1, Of: 2}).Contains([]byte(key)) {
 			want[key] = value
 		}
 	}

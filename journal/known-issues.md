@@ -7,7 +7,6 @@ Each later one has its figures in its own file in [bugs/](bugs).
 
 - **Without certificates, a writer can commit part of another's transaction before that one has locked all its keys,** by committing its primary. The victim is never told that it succeeded. [No store can prevent that](bugs/a-writer-tore-anothers-commit.md), so give each writer a certificate of its own.
 - **Control's old disks can go unnoticed, or go on answering,** if all of them are set back together, which is outside the fault model. Only a store can tell, and what it has saved trails control by some three seconds. So if the stores stopped that soon after the copy, what control acknowledged meanwhile, such as a new consumer, is lost in silence. Otherwise no store that has heard more works with those disks. But if they have [run for longer than they are old](bugs/old-control-disks-outgrew-the-stores-memory.md), control goes on answering, with its old list of consumers, until you put the latest back.
-- **After a restore, an OpenSearch partition that has lost nothing goes on,** even if another has lost documents above its checkpoint. That one exits with 4, and no later time becomes complete, but [the index has two histories](bugs/opensearch-wrote-before-it-found-a-lost-document.md) and can still be searched. If any partition exits with 4, stop all and load a new index.
 - **A client takes a restored copy for its cluster if the copy has a control node's address,** and writes there. So may a consumer, if the copy has a capture node's address and the consumer has no position from after the copy. To them that is a restart, so [no fix is possible](bugs/stores-answered-another-cluster.md). Give a copy other addresses for control and capture.
 
 **Writers and readers that can be stopped or refused**

@@ -24,6 +24,7 @@ const maxEarlyChanges = 1 << 21
 
 // earlyChanges are those above the checkpoint that a connection has found, and the feed has yet to bring.
 type earlyChanges struct {
+	of      client.Partition
 	awaited map[version]struct{}
 	// until is set if there are too many to remember. The feed is read only that far, and then they are sought again.
 	until *client.Timestamp
@@ -40,18 +41,18 @@ func versionOf(c client.Change) version { return version{c.TS, xxhash.Sum64(c.Ke
 
 var errTooManyEarly = errors.New("too many changes lie above the checkpoint")
 
-func (r *runner) findEarly(ctx context.Context, w Writer, p Progress) (early earlyChanges, _ error) {
+func (r *runner) findEarly(ctx context.Context, w Writer, of client.Partition, p Progress) (early earlyChanges, _ error) {
 	e, ok := w.(EarlyWriter)
 	if !ok {
 		return early, nil
 	}
-	early.awaited = map[version]struct{}{}
+	early.of, early.awaited = of, map[version]struct{}{}
 	until := client.Timestamp(math.MaxInt64)
 	if r.cfg.Until != nil {
 		until = min(until, *r.cfg.Until)
 	}
 	for !early.unlisted {
-		err := e.Held(ctx, p.Checkpoint, until, false, func(c client.Change) error {
+		err := e.Held(ctx, of, p.Checkpoint, until, false, func(c client.Change) error {
 			if early.awaited[versionOf(c)] = struct{}{}; len(early.awaited) > cmp.Or(r.cfg.maxEarly, maxEarlyChanges) {
 				return errTooManyEarly
 			}
@@ -79,16 +80,38 @@ func (r *runner) findEarly(ctx context.Context, w Writer, p Progress) (early ear
 
 // checkEarly comes before a connection's first write. If the cluster may have been restored since the checkpoint, it
 // reads the feed past all that the destination has, and writes none of it. Nothing is lost within a timeline.
+// It does the same for each other partition, or this one would write a second history beside what that one has lost.
 func (r *runner) checkEarly(ctx context.Context, w Writer, p Progress) error {
 	if _, ok := w.(EarlyWriter); !ok {
 		return nil
 	}
 	now, err := r.freshPosition(ctx)
-	if current := client.TimelineOf(now.history); err != nil || current != "" && current == client.TimelineOf(p.History) {
+	if err != nil {
 		return err
 	}
-	for end := min(now.ts, *cmp.Or(r.cfg.Until, &now.ts)); p.Checkpoint < end; {
-		early, err := r.findEarly(ctx, w, p)
+	current, end := client.TimelineOf(now.history), min(now.ts, *cmp.Or(r.cfg.Until, &now.ts))
+	if current == "" || current != client.TimelineOf(p.History) {
+		if err := r.checkEarlyOf(ctx, w, r.cfg.Keys.Partition, p, end); err != nil {
+			return err
+		}
+	}
+	for _, i := range slices.Sorted(maps.Keys(r.siblings)) {
+		s := r.siblings[i]
+		if s.history == "" || client.TimelineOf(s.history) == current {
+			continue
+		}
+		err := r.checkEarlyOf(ctx, w, client.Partition{Index: i, Of: r.cfg.Keys.Partition.Of}, Progress{Checkpoint: s.checkpoint, History: s.history}, end)
+		if err != nil && !isBelowHorizon(err, s.checkpoint) { // Such a partition can never go on, and says so itself.
+			return fmt.Errorf("check what partition %d has written above its checkpoint: %w", i, err)
+		}
+	}
+	return nil
+}
+
+// checkEarlyOf checks what one partition has above the checkpoint of p, up to end.
+func (r *runner) checkEarlyOf(ctx context.Context, w Writer, of client.Partition, p Progress, end client.Timestamp) error {
+	for p.Checkpoint < end {
+		early, err := r.findEarly(ctx, w, of, p)
 		if err != nil {
 			return err
 		}
@@ -109,7 +132,9 @@ func (r *runner) checkEarly(ctx context.Context, w Writer, p Progress) error {
 
 // skim reads the feed from p's checkpoint only to learn what it brings, and returns the history of until.
 func (r *runner) skim(ctx context.Context, p Progress, until client.Timestamp, early earlyChanges) (string, error) {
-	feed, err := r.read(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: &until, Keys: r.cfg.Keys})
+	keys := r.cfg.Keys
+	keys.Partition = early.of
+	feed, err := r.read(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: &until, Keys: keys})
 	if err != nil {
 		return "", err
 	}
@@ -176,7 +201,7 @@ func (r *runner) vouchForEarly(ctx context.Context, w Writer, early earlyChanges
 			}
 		}
 	}
-	return w.(EarlyWriter).Held(ctx, stored, next, true, func(c client.Change) error {
+	return w.(EarlyWriter).Held(ctx, early.of, stored, next, true, func(c client.Change) error {
 		if _, missed := passed[versionOf(c)]; !missed && !early.unlisted {
 			return nil
 		}

@@ -34,7 +34,7 @@ func (w indexWriter) Write(ctx context.Context, changes []client.Change) error {
 	return w.Writer.Write(ctx, changes)
 }
 
-func (w indexWriter) Held(_ context.Context, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
+func (w indexWriter) Held(_ context.Context, _ client.Partition, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
 	var found int
 	for _, c := range w.documents {
 		if c.TS <= from || c.TS > until {

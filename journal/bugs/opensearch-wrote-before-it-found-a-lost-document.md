@@ -13,6 +13,4 @@ The sink then waits for the checkpoint to get there, even if a range without a q
 
 **Tests.** `TestSinkWritesNothingBeforeItFindsADocumentThatTheClusterHasLost`, and `TestOpenSearchSinkStopsAtADocumentThatTheClusterHasLost`, which now also writes after the restore.
 
-**Still open.** Each partition checks only its own documents. One that has lost nothing goes on, and can end with code 0, beside one that exits with 4. It writes only its own keys, so it replaces no record of the loss,
-and the other's checkpoint stands. In 36 trials with two partitions, 8 indexes ended with two histories. `TestOpenSearchsPartitionStopsAtAnothersLostDocuments` marks that as expected to fail.
-To stop too, a partition would have to read all partitions' keys as far as their last documents. We have not tried that. A paused partition's documents could still arrive after such a check.
+Each partition at first checked only its own documents, and [now checks those of all](an-opensearch-partition-went-on-beside-lost-documents.md).

@@ -260,7 +260,7 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 }
 
 // Held implements sink.EarlyWriter.
-func (w *writer) Held(ctx context.Context, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
+func (w *writer) Held(ctx context.Context, of client.Partition, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
 	search := object{"query": object{"range": object{"ts": object{"gt": from.String(), "lte": until.String()}}}}
 	if !whole {
 		search["_source"] = []string{"key", "key_base64", "ts"}
@@ -268,7 +268,7 @@ func (w *writer) Held(ctx context.Context, from, until client.Timestamp, whole b
 	for _, t := range w.d.set.Tables {
 		err := w.d.scroll(ctx, t, search, func(_ string, doc document) error {
 			c := doc.change(t.Value)
-			if c.Key == nil || c.TS <= from || c.TS > until || !w.session.Partition.Contains(c.Key) { // An index of an earlier release may not keep ts.
+			if c.Key == nil || c.TS <= from || c.TS > until || !of.Contains(c.Key) {
 				return nil
 			}
 			return visit(c)

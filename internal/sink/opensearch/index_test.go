@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -23,7 +24,7 @@ func TestIndexThatCouldNotBeRefreshedIsNotTakenToHaveNothingNew(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := (&writer{d: d}).Held(t.Context(), 1, 2, false, nil); err == nil || !strings.Contains(err.Error(), "refreshed") {
+	if err := (&writer{d: d}).Held(t.Context(), client.Partition{Of: 1}, 1, 2, false, nil); err == nil || !strings.Contains(err.Error(), "refreshed") {
 		t.Errorf("the search ended with %v", err)
 	}
 }
