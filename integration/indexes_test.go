@@ -111,6 +111,16 @@ func laggingReplica(t *testing.T, o openSearchSystem) {
 	sameRows(t, o.cells(t, "lagging", "n"), map[string]string{"a": "1"})
 }
 
+func progressFromBeforeATable(t *testing.T, o openSearchSystem) {
+	const first, both = `early: {prefix: a/}`, `early: {prefix: a/}, added: {prefix: b/}`
+	takeOver(t, o.table(t, o.URL, first), "first")
+	// A hand stores no new table, which leaves the progress as a restore would.
+	must(t, takeOver(t, o.table(t, o.URL, both), "second").apply(10, put(10, "b/1", `{}`)))
+	refusesToOpen(t, o.table(t, o.URL, both), "delete it and start the sink again")
+	o.drop(t, "added")
+	takeOver(t, o.table(t, o.URL, both), "third")
+}
+
 func textLikeADate(t *testing.T, o openSearchSystem) {
 	for _, format := range []string{"any", "text"} {
 		h := takeOver(t, o.table(t, o.URL, fmt.Sprintf(`dated_%s: {prefix: "", value: %[1]s}`, format)), "only")

@@ -186,6 +186,7 @@ func TestOpenSearch(t *testing.T) {
 		"AliasThatShowsMoreThanTheTableIsRefused":           sharedAlias,
 		"AsynchronousTranslogIsRefused":                     asynchronousTranslog,
 		"NewColumnIsFilledFromThePrimaries":                 laggingReplica,
+		"ProgressFromBeforeATableHasAWayForward":            progressFromBeforeATable,
 		"TextThatLooksLikeADateFixesNoType":                 textLikeADate,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })

@@ -117,6 +117,9 @@ func TestKafkaVouchesOnlyForWhatItsReadersGet(t *testing.T) {
 		}
 		start("--topic", "never", "--interval", "10m").expectExit(t, 2, "below --transaction-timeout")
 		start("--topic", "never.transaction").expectExit(t, 2, "uses the topic")
+		_, err := k.admin(t).CreateTopic(t.Context(), 1, -1, map[string]*string{"max.message.bytes": new("100")}, "never.progress.never.0")
+		must(t, err)
+		t.sync(1, "raise that topic's max.message.bytes")
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -277,7 +279,11 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	progress, _ := json.Marshal(record)
 	produce(&kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress})
-	if err := w.awaitAcks(ctx); err != nil {
+	if err := w.awaitAcks(ctx); errors.Is(err, kerr.MessageTooLarge) {
+		return sink.Fatal(fmt.Errorf("the sink's progress has %d bytes, with %d columns and %d dead letters, which is too much for topic %s; "+
+			"raise that topic's max.message.bytes if it is below %d, and otherwise share the tables among several sinks: %w",
+			len(progress), len(p.Columns), len(p.Letters), w.progressTopic(w.session.Partition.Index), smallBatchBytes, err))
+	} else if err != nil {
 		return err
 	}
 	w.inTransaction, w.stored, w.owed = false, p, owed

@@ -16,8 +16,14 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// scrollDocuments are read at a time, unless they turn out too large for one answer.
-const scrollDocuments = 2000
+const (
+	// scrollDocuments are listed at a time, without their values.
+	scrollDocuments = 2000
+	// OpenSearch builds a whole answer in its heap, and a value may have 4 MiB. So whole documents are
+	// read a few at a time: as many as should come to fetchBytes, by the size of the last ones.
+	minFetchDocuments, maxFetchDocuments = 2, 64
+	fetchBytes                           = 8 << 20
+)
 
 type object = map[string]any
 
@@ -104,7 +110,11 @@ func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table
 	if err := d.checkSource(ctx, t); err != nil {
 		return "", err
 	}
-	err = d.checkUnused(ctx, s, t)
+	remedy := "leave it as it is, and load a new one"
+	if before.Version != 0 && before.Tables[t.Name] == "" {
+		remedy = "if it is this sink's, whose progress has been restored from before the table was added, delete it and start the sink again; otherwise load a new one"
+	}
+	err = d.checkUnused(ctx, s, t, remedy)
 	if err == nil {
 		return identity, d.mapColumns(ctx, t, nil) // Another partition may have made it from an older file.
 	}
@@ -153,10 +163,10 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 }
 
 // checkUnused refuses an index that is another sink's or has documents of this partition.
-func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables.Table) error {
+func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables.Table, remedy string) error {
 	refuse := func(finding string) error {
-		return sink.Fatal(fmt.Errorf("the index %s%s %s; a snapshot cannot say which of its documents were deleted, so they could stay for ever: "+
-			"leave it as it is, and load a new one", t.Index, StorageSuffix, finding))
+		return sink.Fatal(fmt.Errorf("the index %s%s %s; a snapshot cannot say which of its documents were deleted, so they could stay for ever: %s",
+			t.Index, StorageSuffix, finding, remedy))
 	}
 	var indexes map[string]struct {
 		Mappings struct {
@@ -244,7 +254,7 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 			e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
 			return e.appendRow(dst, t, c), misfit
 		}
-		err := w.d.scroll(ctx, t, object{}, func(_ string, doc document) error {
+		err := w.d.scrollWhole(ctx, t, object{}, func(_ string, doc document) error {
 			c := doc.change(t.Value)
 			if c.Key == nil || c.Delete || !w.session.Partition.Contains(c.Key) || w.d.set.Lookup(c.Key) != t {
 				return nil
@@ -262,11 +272,12 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 // Held implements sink.EarlyWriter.
 func (w *writer) Held(ctx context.Context, of client.Partition, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
 	search := object{"query": object{"range": object{"ts": object{"gt": from.String(), "lte": until.String()}}}}
+	scroll := w.d.scrollWhole
 	if !whole {
-		search["_source"] = []string{"key", "key_base64", "ts"}
+		scroll, search["_source"] = w.d.scroll, []string{"key", "key_base64", "ts"}
 	}
 	for _, t := range w.d.set.Tables {
-		err := w.d.scroll(ctx, t, search, func(_ string, doc document) error {
+		err := scroll(ctx, t, search, func(_ string, doc document) error {
 			c := doc.change(t.Value)
 			if c.Key == nil || c.TS <= from || c.TS > until || !of.Contains(c.Key) {
 				return nil
@@ -280,7 +291,73 @@ func (w *writer) Held(ctx context.Context, of client.Partition, from, until clie
 	return nil
 }
 
-// scroll visits every document that a search finds in a table's index by now.
+// scrollWhole is scroll for documents with their values. Each is as new as the search found it, or newer.
+func (d *Destination) scrollWhole(ctx context.Context, t *tables.Table, search object, visit func(id string, doc document) error) error {
+	var ids []string
+	most := minFetchDocuments
+	fetch := func() error {
+		for len(ids) > 0 {
+			some := ids[:min(most, len(ids))]
+			size, err := d.fetch(ctx, t, some, visit)
+			if errors.Is(err, errAnswerTooLarge) && len(some) > minFetchDocuments {
+				most = minFetchDocuments
+				continue
+			} else if err != nil {
+				return err
+			}
+			ids, most = ids[len(some):], max(minFetchDocuments, min(maxFetchDocuments, 2*most, len(some)*fetchBytes/(size+1)))
+		}
+		return nil
+	}
+	search["_source"] = false
+	err := d.scroll(ctx, t, search, func(id string, _ document) error {
+		if ids = append(ids, id); len(ids) < most {
+			return nil
+		}
+		return fetch()
+	})
+	if err != nil {
+		return err
+	}
+	return fetch()
+}
+
+// fetch visits those of some documents that are still there, and returns their size.
+func (d *Destination) fetch(ctx context.Context, t *tables.Table, ids []string, visit func(id string, doc document) error) (size int, _ error) {
+	var answer struct {
+		Docs []struct {
+			Found  bool
+			Source json.RawMessage `json:"_source"`
+			Error  json.RawMessage
+		}
+	}
+	body, _ := json.Marshal(object{"ids": ids})
+	if err := d.call(ctx, http.MethodPost, storage(t)+"/_mget?preference=_primary", body, &answer); err != nil {
+		return 0, err
+	}
+	if len(answer.Docs) != len(ids) {
+		return 0, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Docs), len(ids))
+	}
+	for i, found := range answer.Docs {
+		if found.Error != nil {
+			return 0, fmt.Errorf("read the document %q: %.500s", ids[i], found.Error)
+		}
+		if !found.Found {
+			continue
+		}
+		var doc document
+		if err := json.Unmarshal(found.Source, &doc); err != nil {
+			return 0, fmt.Errorf("read the document %q: %w", ids[i], err)
+		}
+		if err := visit(ids[i], doc); err != nil {
+			return 0, err
+		}
+		size += len(found.Source)
+	}
+	return size, nil
+}
+
+// scroll visits every document that a search finds in a table's index by now. The search must leave their values out.
 func (d *Destination) scroll(ctx context.Context, t *tables.Table, search object, visit func(id string, doc document) error) error {
 	var refresh struct {
 		Shards struct{ Failed int } `json:"_shards"`
@@ -291,14 +368,9 @@ func (d *Destination) scroll(ctx context.Context, t *tables.Table, search object
 	if refresh.Shards.Failed > 0 { // The status is 200 all the same, and the search would miss their latest documents.
 		return fmt.Errorf("%d shards of %s could not be refreshed", refresh.Shards.Failed, t.Index)
 	}
-	for size := scrollDocuments; ; size /= 10 {
-		request := object{"size": size, "sort": []string{"_doc"}}
-		maps.Copy(request, search)
-		err := d.scrollBy(ctx, t, request, visit)
-		if !errors.Is(err, errAnswerTooLarge) || size < 10 {
-			return err
-		}
-	}
+	request := object{"size": scrollDocuments, "sort": []string{"_doc"}}
+	maps.Copy(request, search)
+	return d.scrollBy(ctx, t, request, visit)
 }
 
 func (d *Destination) scrollBy(ctx context.Context, t *tables.Table, request object, visit func(id string, doc document) error) error {
