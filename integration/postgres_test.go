@@ -265,6 +265,18 @@ func TestPostgresClosesAnHourAtItsLastTimestampAndNoSooner(t *testing.T) {
 		t.Fatalf("an hour is skipped, with %v", err)
 	}
 	step(before(9), before(9), "4h:0/2 5h:1/2 6h:0/0 8h:0/0")
+
+	// A sink that begins within an hour moves its hold up as the first whole one begins, or that would have to last for two.
+	d, err = postgres.New(postgres.Config{URL: p.URL, Name: "late", Tables: oneTable(t, "late", "json"), Period: time.Hour})
+	must(t, err)
+	h, stores = takeOver(t, d, "only"), &auditor{}
+	h.progress.Start = before(4) + 1
+	for _, checkpoint := range []client.Timestamp{before(4) + 2, before(5) + 1} {
+		must(t, h.apply(checkpoint), d.Follow(t.Context(), stores, cfg, checkpoint))
+	}
+	if stores.hold != before(5) {
+		t.Errorf("in the first whole hour it holds %s, want %s", stores.hold, before(5))
+	}
 }
 
 func TestPostgresShowsOnlyWholeTransactions(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -127,7 +128,7 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 }
 
 // warnOfMisspeltTwins names the variables that no verb reads, but that nearly
-// spell the twin of one of cmd's flags. It leaves the others alone, because
+// spell the twin of one of cmd's flags, and the singular of one that is unset. It leaves the others alone, because
 // Kubernetes, for one, sets RANGEFEED_SERVICE_HOST for a service of that name.
 func warnOfMisspeltTwins(cmd *cobra.Command) {
 	// A name that is shorter than this is within two edits of too many others.
@@ -140,11 +141,15 @@ func warnOfMisspeltTwins(cmd *cobra.Command) {
 	for _, entry := range os.Environ() {
 		variable, _, _ := strings.Cut(entry, "=")
 		name, ours := strings.CutPrefix(variable, twinPrefix)
-		if !ours || len(name) < minNameBytes || isTwin(cmd.Root(), variable) {
+		if !ours || len(name) < minNameBytes {
 			continue
 		}
-		if near := speller.SuggestionsFor(variable); len(near) > 0 {
+		switch near := speller.SuggestionsFor(variable); {
+		case len(near) == 0 || slices.Contains(near, variable):
+		case !isTwin(cmd.Root(), variable):
 			slog.Warn(fmt.Sprintf("%s is not the twin of any flag, and is ignored; did you mean %s?", variable, near[0]))
+		case os.Getenv(variable+"S") == "" && slices.Contains(near, variable+"S"):
+			slog.Warn(fmt.Sprintf("%s is the twin of another verb's flag, and is ignored; did you mean %[1]sS?", variable))
 		}
 	}
 }

@@ -147,3 +147,10 @@ func TestTwinsThatAreIgnoredAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestSingularOfATwinGetsAWarningThoughAnotherVerbReadsIt(t *testing.T) {
+	t.Setenv("RANGEFEED_TABLE", "tables.yaml")
+	if _, _, stderr := runLine(t, "sink kafka --brokers localhost:1"); !strings.Contains(stderr, "did you mean RANGEFEED_TABLES?") {
+		t.Errorf("there is no warning in:\n%s", stderr)
+	}
+}

@@ -192,3 +192,17 @@ func TestPartitionsThatBeginTogetherMustBeOfOneSink(t *testing.T) {
 		})
 	}
 }
+
+func TestResendThatTheHorizonHasPassedIsNotStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m, cfg := &scriptedFeed{}, &memory{fails: never}, testConfig()
+		expectSuccess(t, f.run(t.Context(), m, cfg))
+		cfg.Resend = []string{"test"}
+		err := run(t.Context(), f, func(context.Context, client.Options) (reader, error) {
+			return nil, &client.ResumeTooOldError{Horizon: last + 1}
+		}, m, cfg)
+		if _, tooOld := errors.AsType[*client.ResumeTooOldError](err); !tooOld || m.progress.Loading {
+			t.Errorf("it ended with %v, and left the loads %v", err, m.progress.Loads)
+		}
+	})
+}

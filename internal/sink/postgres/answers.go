@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // The functions cannot work out a typed column from the values, so they cannot tell by themselves whether a table that has been
@@ -30,6 +33,8 @@ func (d *Destination) sumAnswersAt(ctx context.Context, tx pgx.Tx, t *table, fro
 		d.sql("{states}"), until, t.billSumSQL(fmt.Sprint(from), fmt.Sprint(until))), pgx.QueryExecModeDescribeExec, t.Name+answersSuffix, balanceOf(t).fingerprint(), stateSum)
 	return err
 }
+
+const boundsSQL = `ARRAY(SELECT from_ts FROM {closed} UNION SELECT until_ts FROM {closed} ORDER BY 1)`
 
 // sumAnswers gives each closed period its sums for these tables' columns, unless it has them.
 func (w *writer) sumAnswers(ctx context.Context, some []*table) error {
@@ -64,7 +69,7 @@ func (w *writer) sumAnswers(ctx context.Context, some []*table) error {
 					) moves (ts, bill, state, sign) GROUP BY 1
 				) slices USING (slice)
 			) sums WHERE bound IN (SELECT until_ts FROM %[2]s) ON CONFLICT DO NOTHING`,
-			w.d.sql("{states}"), w.d.sql("{closed}"), w.d.sql(`ARRAY(SELECT from_ts FROM {closed} UNION SELECT until_ts FROM {closed} ORDER BY 1)`),
+			w.d.sql("{states}"), w.d.sql("{closed}"), w.d.sql(boundsSQL),
 			b.untimedHash(ownName), t.rows, hashOf(sortedByName(t.changeColumns()), ownName), t.changes, b.untimedHash(beforeName)),
 			pgx.QueryExecModeDescribeExec, t.Name+answersSuffix, b.fingerprint())
 		if err != nil {
@@ -72,6 +77,21 @@ func (w *writer) sumAnswers(ctx context.Context, some []*table) error {
 		}
 	}
 	return nil
+}
+
+// checkBills fails unless a history that has been replaced has the sum of each closed period's bill. Once the sink has passed it, the functions do not look.
+func (w *writer) checkBills(ctx context.Context, t *table) error {
+	var end *time.Time
+	err := w.conn.QueryRow(ctx, fmt.Sprintf(`WITH bills AS (SELECT width_bucket(ts - 1, %[1]s) + 1 AS slice, sum(%[2]s) AS bill FROM %[3]s GROUP BY 1)
+		SELECT min(period_end) FROM unnest(%[1]s) WITH ORDINALITY b (bound, slice) LEFT JOIN bills USING (slice)
+		JOIN %[4]s c ON c.until_ts = bound JOIN %[5]s s ON s.name = $1 AND s.ts = bound AND s.columns = $2 WHERE s.values_digest <> coalesce(bill, 0)`,
+		w.d.sql(boundsSQL), hashOf(sortedByName(t.changeColumns()), ownName), t.changes, w.d.sql("{closed}"), w.d.sql("{states}")),
+		pgx.QueryExecModeDescribeExec, t.Name+answersSuffix, balanceOf(t).fingerprint()).Scan(&end)
+	if err != nil || end == nil {
+		return err
+	}
+	return sink.Fatal(fmt.Errorf("%s has been replaced, and does not have the changes with which the period that ends at %s was closed; "+
+		"restore all of the sink's tables from one backup, or if that period is to go, prune it", t.changes, end.UTC().Format(time.RFC3339)))
 }
 
 // checkUnlessPassed checks a table's typed columns unless some partition has done so in

@@ -1,10 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
@@ -76,16 +79,59 @@ func (w *writer) compareDerived(ctx context.Context, r relation, explain func(fa
 	})
 }
 
+// filesOf returns what a Mark calls the files that a table is in.
+func (w *writer) filesOf(ctx context.Context, t *table) (files string, err error) {
+	query := t.filesSQL()
+	if !w.d.balances() {
+		query = `md5(` + t.rows.filesSQL() + `)`
+	}
+	err = w.conn.QueryRow(ctx, `SELECT `+query+`::text`).Scan(&files)
+	return files, err
+}
+
+// hasPassed reports whether this partition has found a table sound in the files that it is in.
+func (w *writer) hasPassed(ctx context.Context, t *table) (bool, error) {
+	if w.stored.Marks[t.Name].Files == "" {
+		return false, nil
+	}
+	files, err := w.filesOf(ctx, t)
+	return files == w.stored.Marks[t.Name].Files, err
+}
+
+// checkNotAhead fails if the closed periods or a table's history are newer than this partition's progress. Those have all of its marks.
+func (w *writer) checkNotAhead(ctx context.Context, t *table) error {
+	const together = "the sink's progress has been set back without it; restore all of the sink's tables from one backup"
+	checkpoint := fmt.Sprintf(w.d.sql(`(SELECT (progress->>'checkpoint')::bigint FROM {progress} WHERE partition = %d)`), w.session.Partition.Index)
+	var closedLater bool
+	if err := w.conn.QueryRow(ctx, w.d.sql(`SELECT EXISTS (SELECT FROM {closed} WHERE until_ts > `)+checkpoint+`)`).Scan(&closedLater); err != nil {
+		return err
+	}
+	if closedLater {
+		return sink.Fatal(errors.New(w.d.sql("{closed} has a period that ends after the checkpoint, so " + together)))
+	}
+	if !w.d.cfg.History {
+		return nil
+	}
+	var key []byte
+	rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key FROM %s WHERE ts > %d AND ts > %s`, t.changes, w.stored.Checkpoint, checkpoint), pgx.QueryExecModeDescribeExec)
+	_, err := pgx.ForEachRow(rows, []any{&key}, func() error {
+		if w.session.Partition.Contains(t.decodeKey(key)) {
+			return sink.Fatal(fmt.Errorf("%s has a change of %q above the checkpoint, so %s", t.changes, key, together))
+		}
+		return nil
+	})
+	return err
+}
+
 // checkContents looks at all of a table, and then notes the files that it was in.
 func (w *writer) checkContents(ctx context.Context, t *table) error {
 	m := &w.marks[t.Position]
-	watched, filesSQL := w.d.relationsOf([]*table{t}), t.filesSQL()
+	watched := w.d.relationsOf([]*table{t})
 	if !w.d.balances() { // Anybody may empty its history.
-		watched, filesSQL = watched[:1], `md5(`+t.rows.filesSQL()+`)`
+		watched = watched[:1]
 	}
-	var files string
-	err := w.conn.QueryRow(ctx, `SELECT `+filesSQL+`::text`).Scan(&files)
-	if err != nil {
+	files, err := w.filesOf(ctx, t)
+	if err = cmp.Or(err, w.checkNotAhead(ctx, t)); err != nil {
 		return err
 	}
 	replaced := m.Files != "" && m.Files != files
@@ -94,6 +140,9 @@ func (w *writer) checkContents(ctx context.Context, t *table) error {
 		if (replaced || m.Files == "" && !w.stored.Unanswered(t.Name)) && err == nil {
 			err = w.checkFilled(ctx, r)
 		}
+	}
+	if err == nil && replaced && w.d.balances() {
+		err = w.checkBills(ctx, t)
 	}
 	if err == nil && !w.d.balances() {
 		err = w.checkTally(ctx, t, replaced)

@@ -24,6 +24,8 @@ BEGIN
 		EXECUTE TG_ARGV[0] INTO allowed USING OLD, NEW;
 	ELSIF TG_OP = 'DELETE' AND TG_ARGV[1] = 'billed' THEN
 		allowed := OLD.ts <= (SELECT min(from_ts) FROM {closed});
+	ELSIF TG_OP = 'DELETE' AND TG_ARGV[1] = 'periods' THEN
+		allowed := OLD.from_ts < (SELECT min(from_ts) FROM {closed});
 	ELSIF TG_OP = 'DELETE' THEN
 		allowed := TG_ARGV[1] = 'log';
 	END IF;
@@ -36,9 +38,10 @@ END`
 
 // The kinds of table, by what may be deleted from them.
 const (
-	rowsKind   = "rows"   // Nothing.
-	billedKind = "billed" // The changes from before the first period that is kept.
-	logKind    = "log"    // Anything.
+	rowsKind    = "rows"    // Nothing.
+	billedKind  = "billed"  // The changes from before the first period that is kept.
+	periodsKind = "periods" // The oldest, as long as one is left.
+	logKind     = "log"     // Anything.
 )
 
 // checkSnapshot is the body of a function that fails if its table has a column which the snapshot does not show.
@@ -79,7 +82,7 @@ func (w *writer) planGuards(ctx context.Context, shown []*table) ([]string, erro
 	if len(more) > 0 { // Every reader calls it, whatever the database's default privileges are.
 		statements = append(statements, more[0], fmt.Sprintf(`GRANT EXECUTE ON FUNCTION %s(regclass) TO PUBLIC`, check))
 	}
-	if more, err = w.planTrigger(ctx, closed, refuse, `SELECT false`, logKind); err != nil {
+	if more, err = w.planTrigger(ctx, closed, refuse, `SELECT false`, periodsKind); err != nil {
 		return nil, err
 	}
 	statements = append(statements, more...)
@@ -139,8 +142,13 @@ func (w *writer) planTrigger(ctx context.Context, table, function name, unchange
 	var current bool
 	err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1::text::regclass AND tgname = 'rangefeed' AND tgenabled IN ('O', 'A') AND tgargs = $2)`,
 		table.String(), []byte(unchanged+"\x00"+kind+"\x00")).Scan(&current)
-	if current || err != nil {
+	if err != nil {
 		return nil, err
+	}
+	if current { // Each of the user's partitions has a copy, which can be disabled alone.
+		rows, _ := w.conn.Query(ctx, `SELECT format('ALTER TABLE %s ENABLE TRIGGER rangefeed', relid) FROM pg_partition_tree($1::text::regclass)
+			JOIN pg_trigger ON tgrelid = relid WHERE tgname = 'rangefeed' AND tgenabled NOT IN ('O', 'A')`, table.String())
+		return pgx.CollectRows(rows, pgx.RowTo[string])
 	}
 	return []string{fmt.Sprintf(`CREATE OR REPLACE TRIGGER rangefeed AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
 		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %s(%s, '%s')`, table, writingSetting, function, literal(unchanged), kind)}, nil

@@ -134,6 +134,9 @@ func (w *writer) checkConstraints(ctx context.Context) error {
 				OR l.oid IN (SELECT indcollation[0] FROM pg_index WHERE indrelid = attrelid AND indisunique AND indkey[0] = attnum)
 			WHERE attrelid = ANY($1::text[]::regclass[]) AND attname = 'key' AND NOT collisdeterministic
 			UNION ALL
+			SELECT format('table %s inherits from %s, whose guard does not reach it; move its rows there and drop it, or use declarative partitions', inhrelid::regclass, inhparent::regclass)
+			FROM pg_inherits JOIN pg_class c ON c.oid = inhparent WHERE inhparent = ANY($1::text[]::regclass[]) AND relkind = 'r'
+			UNION ALL
 			SELECT format('by the search path, %s is the name of two tables of the file; rename one', t) FROM unnest($1::text[]::regclass[]) t GROUP BY t HAVING count(*) > 1
 		) o (objection)`, all, rowTables).Scan(&objection)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"regexp"
 	"slices"
@@ -54,8 +55,20 @@ func Load(path string) (*Set, error) {
 // Parse reads the YAML of a tables file. It refuses whatever it does not know.
 func Parse(text []byte) (*Set, error) {
 	var document yaml.Node
-	if err := yaml.Unmarshal(text, &document); err != nil {
+	documents := yaml.NewDecoder(bytes.NewReader(text))
+	if err := documents.Decode(&document); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
+	}
+	for {
+		var more yaml.Node
+		if err := documents.Decode(&more); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if len(more.Content) > 0 && more.Content[0].Tag != "!!null" {
+			return nil, fmt.Errorf(`line %d: a second document begins here; put all tables under one "tables:"`, more.Line)
+		}
 	}
 	var all []*Table
 	for _, root := range document.Content {
@@ -87,20 +100,17 @@ type lineError struct{ error }
 
 // eachEntry visits a mapping in the file's order, which is the order of the columns.
 func eachEntry(mapping *yaml.Node, visit func(name string, value *yaml.Node) error) error {
-	if mapping.Kind == yaml.AliasNode {
-		mapping = mapping.Alias
-	}
 	if mapping.Kind != yaml.MappingNode && mapping.Tag != "!!null" {
 		return lineError{fmt.Errorf(`line %d: expected lines of the form "NAME: ..."`, mapping.Line)}
 	}
 	seen := map[string]bool{}
 	for entry := range slices.Chunk(mapping.Content, 2) {
-		name := entry[0]
+		name := resolved(entry[0])
 		if seen[name.Value] {
 			return lineError{fmt.Errorf("line %d: %q is given twice", name.Line, name.Value)}
 		}
 		seen[name.Value] = true
-		err := visit(name.Value, entry[1])
+		err := visit(name.Value, resolved(entry[1]))
 		if errors.As(err, new(lineError)) {
 			return err
 		}
@@ -109,6 +119,14 @@ func eachEntry(mapping *yaml.Node, visit func(name string, value *yaml.Node) err
 		}
 	}
 	return nil
+}
+
+// resolved follows an alias, whose own Value is only its anchor's name.
+func resolved(node *yaml.Node) *yaml.Node {
+	if node.Kind == yaml.AliasNode {
+		return node.Alias
+	}
+	return node
 }
 
 func parseTable(name string, node *yaml.Node) (*Table, error) {

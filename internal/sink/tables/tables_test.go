@@ -194,3 +194,14 @@ func BenchmarkRow(b *testing.B) {
 		row, _ = invoices.Row(row, key, value, false)
 	}
 }
+
+func TestAliasIsFollowedAndASecondDocumentRefused(t *testing.T) {
+	const file = "tables: {t: {prefix: t/, columns: {a: &bigint bigint from value.cents, b: *bigint}}}\n---\n"
+	set, err := Parse([]byte(file))
+	if err != nil || set.Definitions()["t.b"] != "bigint from value.cents" {
+		t.Errorf("the file gave %+v, and %v", set, err)
+	}
+	if _, err := Parse([]byte(file + "tables: {u: {prefix: u/}}")); err == nil {
+		t.Error("a second document is passed over")
+	}
+}
