@@ -230,10 +230,12 @@ func ownColumnsGoWithADelete(t billingTrial) {
 
 func misfitIsNoCorrection(t billingTrial) {
 	t.begin()
-	t.write(1, invoiceOf("200.005"))
+	t.exec(t, t.named(`ALTER TABLE @_invoices ADD CONSTRAINT mine CHECK (amount < 10000)`))
+	t.write(1, invoiceOf("200.005"), 2, invoiceOf("20000"))
 	end := t.endPeriod()
-	t.write(1, invoiceOf("300.005"))
+	t.write(1, invoiceOf("300.005"), 2, invoiceOf("30000"))
 	t.sync(0, "", "--dead-letter", "--discard-until", t.lab.now(t).String())
+	t.exec(t, t.named(`ALTER TABLE @_invoices DROP CONSTRAINT mine`))
 	t.widen()
 	t.sync(0, "")
 	t.expectExact(end)

@@ -29,6 +29,9 @@ type discardOrders struct {
 }
 
 func discardOrdersOf(cfg Config) discardOrders {
+	if len(cfg.Discard) == 0 && cfg.DiscardUntil == nil {
+		return discardOrders{}
+	}
 	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, until: cfg.DiscardUntil}
 	for _, text := range cfg.Discard {
 		o.keys[keyNamed(text)] = true // A key may itself end as a timestamp does.
@@ -58,26 +61,25 @@ func (o discardOrders) cover(l Letter) bool {
 
 // discard gives a change up, on the user's order, and reports whether it has.
 func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) (bool, error) {
-	corrected, err := r.isCorrected(ctx, l)
+	corrected, err := r.isCorrected(ctx, w, l)
 	if corrected {
 		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "value", Escaped(value))
-		if d, ok := w.(Discarder); ok {
-			d.Discarded(l.change(value), r.firstNow)
-		}
+		w.(Discarder).Discarded(l.change(value), r.firstNow)
 	} else if err == nil {
 		r.cfg.Log.Warn("a refused change is not discarded while the store has it, or another value that is refused; correct or delete the key there first", "key", l.Key)
 	}
 	return corrected, err
 }
 
-// isCorrected reports whether the store had deleted the key when this copy started, or had a value that fits and is no letter.
-// An order covers nothing else, so that it does no harm by staying on a command line.
-func (r *runner) isCorrected(ctx context.Context, l Letter) (bool, error) {
-	key := []byte(l.Key)
-	return r.isReplaced(ctx, l, r.firstNow, func(value []byte) bool {
-		_, misfit := r.needs.Tables.Lookup(key).Row(nil, key, value, false)
+// isCorrected reports whether the store had deleted the key when this copy started, or had a value that the destination
+// would take and that is no letter. An order covers nothing else, so that it does no harm by staying on a command line.
+func (r *runner) isCorrected(ctx context.Context, w Writer, l Letter) (bool, error) {
+	return r.isReplaced(ctx, l, r.firstNow, func(value []byte) (bool, error) {
 		isLetter := func(other Letter) bool { return other.Key == l.Key && other.is(value, false) }
-		return misfit == nil && !slices.ContainsFunc(r.stored.Load().Letters, isLetter) && !slices.ContainsFunc(r.letters.of(l.Key), isLetter)
+		if slices.ContainsFunc(r.stored.Load().Letters, isLetter) || slices.ContainsFunc(r.letters.of(l.Key), isLetter) {
+			return false, nil
+		}
+		return w.(Discarder).WouldTake(ctx, client.Change{TS: r.firstNow, Key: []byte(l.Key), Value: value})
 	})
 }
 

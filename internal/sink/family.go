@@ -4,20 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // A destination cannot show that it has only some of a sink's partitions, but the cluster knows each that has stored progress.
 // So a partition must find every one of those in its own destination. It looks before it stores its first progress, and again once
 // that is stored and reported, before any data. Of two that begin together, at least one then sees the other.
 
+// A partition may have begun since the last look, and Kafka shows a commit a moment after it has confirmed it.
+// So one that is missing is looked for maxMisses times more, after a pause that grows by missPause.
+const (
+	maxMisses = 3
+	missPause = 500 * time.Millisecond
+)
+
 // errNewSibling ends a connection to the destination, so that the next one reads the other partitions' progress afresh.
 var errNewSibling = errors.New("another partition has begun")
 
 // A family is what a copy knows of its sink's other partitions.
 type family struct {
-	// found has the Progress.Destination of those that this connection has read. missed
-	// has what an earlier one had read of those that the cluster knows otherwise.
-	found, missed map[uint32]string
+	found  map[uint32]string // The Progress.Destination of those that this connection has read.
+	missed map[uint32]int    // How many connections have not found one that the cluster knows.
 	// isNew says that this copy begins its partition, and met that it has seen the others since it stored its progress.
 	isNew, met bool
 	// differs is the refusal of a new partition that would begin otherwise than one that is there.
@@ -74,14 +81,15 @@ func (r *runner) meetFamily(ctx context.Context) error {
 		if !r.reporter.isAnothers(ctx, name, f.found[i]) {
 			continue
 		}
-		if before, looked := f.missed[i]; looked && before == f.found[i] {
+		if f.missed[i] == maxMisses {
 			return Fatal(fmt.Errorf("the cluster knows partition %d of this sink, but its progress is not in this destination, which would have only some of the keys; "+
 				"give all partitions the same destination and tables file, or if that one is retired or went to the wrong place, release its name with `rangefeed consumer delete %s`", i, name))
 		}
 		if f.missed == nil {
-			f.missed = map[uint32]string{}
+			f.missed = map[uint32]int{}
 		}
-		f.missed[i] = f.found[i]
+		wait(ctx, time.Duration(f.missed[i])*missPause, nil)
+		f.missed[i]++
 		return errNewSibling
 	}
 	return ctx.Err()

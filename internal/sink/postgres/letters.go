@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
@@ -150,6 +151,24 @@ func (w *writer) noteWritten(entries []entry) {
 			w.stopWaitingLocked(c)
 		}
 	}
+}
+
+// WouldTake implements sink.Discarder. Whoever refuses a change while there are orders to discard has the connection.
+func (w *writer) WouldTake(ctx context.Context, c client.Change) (bool, error) {
+	t := w.tableOf(c.Key)
+	e, misfit := new(encoder).encode(t, c)
+	if misfit != nil {
+		return false, nil
+	}
+	var batch pgconn.Batch
+	batch.ExecParams(`SAVEPOINT correction`, nil, nil, nil, nil)
+	w.statements[t.Position].put.queue(&batch, []*entry{&e}, nil)
+	err := w.conn.PgConn().ExecBatch(ctx, &batch).Close()
+	_, refused := asRefusal(err)
+	if err == nil || refused {
+		_, err = w.conn.Exec(ctx, `ROLLBACK TO correction; RELEASE correction`)
+	}
+	return !refused && err == nil, err
 }
 
 // Discarded implements sink.Discarder.
