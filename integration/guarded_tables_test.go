@@ -101,12 +101,12 @@ func readerUnderRowSecurity(t billingTrial) {
 	end := t.amend()
 	t.exec(t, t.named(`CREATE ROLE @; GRANT SELECT ON @_invoices, @_invoices_changes TO @;
 		ALTER TABLE @_invoices_changes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON @_invoices_changes USING (carrier = current_user);
-		CREATE FUNCTION @_bill(timestamptz) RETURNS numeric LANGUAGE sql SECURITY DEFINER AS 'SELECT sum(amount - before_amount) FROM @_invoices_in_period($1)'`))
+		CREATE FUNCTION @_total(timestamptz) RETURNS numeric LANGUAGE sql SECURITY DEFINER AS 'SELECT sum(amount) FROM @_invoices_as_of($1)'`))
 	t.expectExact(end)
 	_, err := t.conn.Exec(t.Context(), t.named(`SET ROLE @`))
 	must(t, err)
 	t.expectNoAnswer(t.invoices, end, "row-level security")
-	t.expectAnswer("50.00", `SELECT @_bill($1)`, end)
+	t.expectAnswer("150.00", `SELECT @_total($1)`, end)
 }
 
 func inheritedHistory(t billingTrial) {

@@ -215,8 +215,8 @@ func constraintJudgesEveryVersion(t billingTrial) {
 	t.sync(0, "")
 	t.expectNoAnswer(t.invoices, end, "outstanding")
 	t.sync(0, "discarding", "--discard-until", t.lab.now(t).String())
-	t.expectExact(end)
-	t.expectAnswer("1 120.00", `SELECT concat(sum(refused), ' ', (SELECT sum(amount) FROM @_invoices_changes)) FROM @_closed_periods`)
+	t.expectAnswer("1", `SELECT sum(refused) FROM @_closed_periods`)
+	t.expectAnswer("100.00>120.00", `SELECT string_agg(concat(before_amount, '>', amount), ' ') FROM @_closed_periods, @_invoices_in_period(period_end)`)
 }
 
 func ownColumnsGoWithADelete(t billingTrial) {
