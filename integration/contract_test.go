@@ -95,7 +95,7 @@ func (t *trial) finish(sinks ...*process) {
 	}
 	// Once more, to end whatever a stopped copy left open, and to see that a repeat adds nothing.
 	for i := range sinks {
-		t.start("--until", until.String(), "--partition", fmt.Sprint(i, "/", len(sinks))).expectExit(t, 0, "")
+		t.start("--until", "0", "--partition", fmt.Sprint(i, "/", len(sinks))).expectExit(t, 0, "")
 	}
 	got := t.system.read(t, t.name)
 	sameRows(t, got.rows, t.lab.scan(t, t.name+"/", until))
