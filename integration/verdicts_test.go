@@ -215,8 +215,8 @@ func constraintJudgesEveryVersion(t billingTrial) {
 	t.sync(0, "")
 	t.expectNoAnswer(t.invoices, end, "outstanding")
 	t.sync(0, "discarding", "--discard-until", t.lab.now(t).String())
-	t.expectExact(end)
-	t.expectAnswer("1 120.00", `SELECT concat(sum(refused), ' ', (SELECT sum(amount) FROM @_invoices_changes)) FROM @_closed_periods`)
+	t.expectAnswer("1", `SELECT sum(refused) FROM @_closed_periods`)
+	t.expectAnswer("100.00>120.00", `SELECT string_agg(concat(before_amount, '>', amount), ' ') FROM @_closed_periods, @_invoices_in_period(period_end)`)
 }
 
 func ownColumnsGoWithADelete(t billingTrial) {
@@ -230,10 +230,12 @@ func ownColumnsGoWithADelete(t billingTrial) {
 
 func misfitIsNoCorrection(t billingTrial) {
 	t.begin()
-	t.write(1, invoiceOf("200.005"))
+	t.exec(t, t.named(`ALTER TABLE @_invoices ADD CONSTRAINT mine CHECK (amount < 10000)`))
+	t.write(1, invoiceOf("200.005"), 2, invoiceOf("20000"))
 	end := t.endPeriod()
-	t.write(1, invoiceOf("300.005"))
+	t.write(1, invoiceOf("300.005"), 2, invoiceOf("30000"))
 	t.sync(0, "", "--dead-letter", "--discard-until", t.lab.now(t).String())
+	t.exec(t, t.named(`ALTER TABLE @_invoices DROP CONSTRAINT mine`))
 	t.widen()
 	t.sync(0, "")
 	t.expectExact(end)
