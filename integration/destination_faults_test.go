@@ -1,0 +1,228 @@
+//go:build integration
+
+package integration
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+)
+
+// An old copy of the shard's files stands for a replica that was behind, and has been made the primary.
+func TestOpenSearchSinkStopsAtAShardThatWasSetBack(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "The OpenSearch sink does not notice a shard that has lost documents") {
+		return
+	}
+	o, l, file, old := startOpenSearch(t), startLab(t), filepath.Join(t.TempDir(), "tables.yaml"), t.TempDir()
+	must(t, os.WriteFile(file, []byte("tables: {bids: {prefix: bid/}, invoices: {prefix: invoice/}}"), 0o600))
+	run := func() *process {
+		return l.rangefeed(t, "sink", "opensearch", "--url", o.URL, "--name", "search", "--tables", file, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String())
+	}
+	must(t, l.commit(t.Context(), map[string]string{"invoice/1": `{"n":1}`, "invoice/2": `{"n":2}`}))
+	run().expectExit(t, 0, "")
+	var stats struct {
+		Indices map[string]struct {
+			UUID   string
+			Shards map[string][]struct {
+				Path struct {
+					Data string `json:"data_path"`
+				} `json:"shard_path"`
+			}
+		}
+	}
+	must(t, o.call("GET", "/invoices-storage/_stats?level=shards", nil, &stats))
+	index := stats.Indices["invoices-storage"]
+	shard := filepath.Join(index.Shards["0"][0].Path.Data, "indices", index.UUID, "0")
+	o.Crash()
+	must(t, os.CopyFS(old, os.DirFS(shard)))
+	o.Start()
+	must(t, l.commit(t.Context(), map[string]string{"invoice/1": `{"n":100}`, "invoice/2": "", "invoice/3": `{"n":3}`}))
+	run().expectExit(t, 0, "")
+	o.Crash()
+	must(t, os.RemoveAll(shard), os.CopyFS(shard, os.DirFS(old)))
+	o.Start()
+
+	s := run()
+	<-s.exited
+	if got, want := o.read(t, "invoices").rows, l.scan(t, "invoice/", l.now(t)); s.cmd.ProcessState.Success() && !maps.Equal(got, want) {
+		t.Errorf("the sink has exited with 0, though the index has %v and the store %v", got, want)
+	}
+}
+
+func (k kafkaSystem) admin(t *testing.T) *kadm.Client {
+	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+	must(t, err)
+	t.Cleanup(c.Close)
+	return kadm.NewClient(c)
+}
+
+// A sink that starts afterwards cannot know of the loss, but one that has run on has committed what is gone.
+func TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A running Kafka sink repeats changes if its topics and its progress lose records together") {
+		return
+	}
+	k, l := startKafka(t, false), startLab(t)
+	admin, topics := k.admin(t), []string{"back", "back.progress.back.0"}
+	s := l.startSink(t, k, "back", "--topic-partitions=1")
+	writeAndPause := func(key string) {
+		must(t, l.commit(t.Context(), map[string]string{key: "due"}))
+		l.waitForAck(t, "back", l.now(t), s)
+		eventually(t, "the sink is paused between two transactions", func() error {
+			s.signal(syscall.SIGSTOP)
+			time.Sleep(300 * time.Millisecond)
+			described, err := admin.DescribeTransactions(t.Context(), "rangefeed.back.back.0")
+			if state := described["rangefeed.back.back.0"].State; err != nil || state != "CompleteCommit" {
+				s.signal(syscall.SIGCONT)
+				return errors.Join(err, fmt.Errorf("its transaction is %q", state))
+			}
+			return nil
+		})
+	}
+	writeAndPause("back/1")
+	sizes := map[string]int64{}
+	for _, topic := range topics {
+		sizes[topic] = k.Size(topic, 0)
+	}
+	s.signal(syscall.SIGCONT)
+	writeAndPause("back/2")
+	k.Crash()
+	for topic, size := range sizes {
+		k.SetBack(topic, 0, size)
+	}
+	k.Start()
+	s.signal(syscall.SIGCONT)
+
+	after := l.now(t)
+	eventually(t, "the sink exits or goes on", func() error {
+		if c, err := l.feed.Consumer(t.Context(), "back"); s.running() && (err != nil || c.TS < after) {
+			return errors.New("it has done neither")
+		}
+		return nil
+	})
+	k.consume(t, "back", func(r *kgo.Record) {
+		if string(r.Key) == "back/2" {
+			t.Errorf("the sink has committed %s a second time", r.Value)
+		}
+	})
+}
+
+func TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "After partitions are added to a Kafka topic, its readers can end with old rows") {
+		return
+	}
+	const keys = 20
+	k, l := startKafka(t, false), startLab(t)
+	admin := k.admin(t)
+	run := func() *process {
+		must(t, l.commit(t.Context(), numbered("more/", 0, keys, 40)))
+		return l.startSink(t, k, "more", "--topic-partitions=1", "--until", l.now(t).String())
+	}
+	run().expectExit(t, 0, "")
+	added, err := admin.UpdatePartitions(t.Context(), topicPartitions, "more")
+	must(t, err, added.Error())
+	eventually(t, "the broker has the new partitions", func() error {
+		ends, err := admin.ListEndOffsets(t.Context(), "more")
+		return errors.Join(err, ends.Error(), atLeast(len(ends["more"]), topicPartitions))
+	})
+	s := run()
+	<-s.exited
+
+	// Kafka orders records only within a partition.
+	homes, moved := map[string]int32{}, 0
+	k.consume(t, "more", func(r *kgo.Record) {
+		if home, seen := homes[string(r.Key)]; seen && home != r.Partition && len(r.Key) > 0 {
+			moved++
+		}
+		homes[string(r.Key)] = r.Partition
+	})
+	if moved > 0 {
+		t.Errorf("%d of %d keys have versions in two partitions, and the sink has ended with %s", moved, keys, s.cmd.ProcessState)
+	}
+}
+
+// A fadingPrimary passes connections on to a server until it falls silent. It then refuses new ones, and answers nothing on those that it has.
+type fadingPrimary struct {
+	net.Listener
+	mu      sync.Mutex
+	servers []net.Conn
+}
+
+func startFadingPrimary(t *testing.T, server string) *fadingPrimary {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	f := &fadingPrimary{Listener: listener}
+	t.Cleanup(f.fallSilent)
+	go func() {
+		for {
+			from, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			to, err := net.Dial("tcp", server)
+			if err != nil {
+				_ = from.Close()
+				continue
+			}
+			f.mu.Lock()
+			f.servers = append(f.servers, to)
+			f.mu.Unlock()
+			go func() { _, _ = io.Copy(from, to) }()
+			go func() {
+				_, _ = io.Copy(to, from)
+				_, _ = io.Copy(io.Discard, from)
+				_, _ = from.Close(), to.Close()
+			}()
+		}
+	}()
+	return f
+}
+
+func (f *fadingPrimary) fallSilent() {
+	_ = f.Close()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, server := range f.servers {
+		_ = server.Close()
+	}
+}
+
+// The server stands for the promoted standby too, under its own address.
+func TestPostgresSinkLeavesAPrimaryThatHasFallenSilent(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "The PostgreSQL sink stays with a primary that has fallen silent") {
+		return
+	}
+	const limit = 20 * time.Second
+	p, l := startPostgres(t), startLab(t)
+	server, err := url.Parse(p.URL)
+	must(t, err)
+	primary := startFadingPrimary(t, server.Host)
+	s := l.startSink(t, p, "loads", "--url", fmt.Sprintf("postgres://postgres@%s,%s/postgres?target_session_attrs=read-write", primary.Addr(), server.Host))
+	must(t, l.commit(t.Context(), map[string]string{"loads/1": "{}"}))
+	l.waitForAck(t, "loads", l.now(t), s)
+	primary.fallSilent()
+	after := l.now(t)
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(100 * time.Millisecond) {
+		if c, err := l.feed.Consumer(t.Context(), "loads"); err == nil && c.TS >= after {
+			return
+		}
+	}
+	t.Errorf("%s after the failover, the sink still waits for the old primary", limit)
+}
