@@ -1,0 +1,14 @@
+# After partitions were added to a topic, its readers ended with old rows
+
+**Found by** a tester of the sinks, with the Flink job of the guide.
+
+**Symptom.** Load 20,000 invoices with `--debezium` into a topic of one partition, raise that to four, change every invoice, and run the sink again. It exits with 0, and its checkpoints vouch for the topic.
+The guide's Flink job, started from the earliest offset, has read everything and still gives a null total. Without the new partitions it gives the right one. The guide says only that keys move, and promises that each key comes in order and that the totals come back by themselves.
+
+**Cause.** The sink picks a key's partition from the present count, so most keys have their old versions in one partition and their new ones in another. Kafka orders nothing across partitions, and a reader by key keeps what it reads last.
+Flink's hashes then differ. A reader without hashes, such as a Connect sink, would keep the old row in silence. Neither `--resend` nor compaction removes a record from the old partition.
+
+**Fix,** not yet made. The progress already has a length for each partition, and so their count. Either go on placing keys by the count with which the topic was loaded, or stop at a topic whose count has changed, with the remedy for one that has lost records.
+A running sink should look at the count at each commit, since until it connects again the new partitions get no checkpoints.
+
+**Tests.** `TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded`, marked as expected to fail.
