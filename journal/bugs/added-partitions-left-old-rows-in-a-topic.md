@@ -1,12 +1,13 @@
 # After partitions were added to a topic, its readers ended with old rows
 
-**Found by** a tester of the sinks, with the Flink job of the guide.
+**Found by** a tester of the sinks, with the Flink job of the guide and a real Connect worker.
 
 **Symptom.** Load 20,000 invoices with `--debezium` into a topic of one partition, raise that to four, change every invoice, and run the sink again. It exits with 0, and its checkpoints vouch for the topic.
-The guide's Flink job, started from the earliest offset, has read everything and still gives a null total. Without the new partitions it gives the right one. The guide says only that keys move, and promises that each key comes in order and that the totals come back by themselves.
+The guide's Flink job, started from the earliest offset, still gives a null total after 75 s. With 40,000 invoices, a Connect worker that had the guide's settings handed its connector the old amount last for about 17,860, with no error.
+With 5,000 it was right, probably because the old partition fitted one fetch. Without the new partitions both readers are right. The guide says only that keys move, and promises that each key comes in order and that the totals come back by themselves.
 
 **Cause.** The sink picks a key's partition from the present count, so most keys have their old versions in one partition and their new ones in another. Kafka orders nothing across partitions, and a reader by key keeps what it reads last.
-Flink's hashes then differ. A reader without hashes, such as a Connect sink, would keep the old row in silence. Neither `--resend` nor compaction removes a record from the old partition.
+Flink's hashes then differ, and Connect has none to compare. Neither `--resend` nor compaction removes a record from the old partition.
 
 **Fix,** not yet made. The progress already has a length for each partition, and so their count. Either go on placing keys by the count with which the topic was loaded, or stop at a topic whose count has changed, with the remedy for one that has lost records.
 A running sink should look at the count at each commit, since until it connects again the new partitions get no checkpoints.
