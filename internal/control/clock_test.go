@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control"
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -139,10 +141,25 @@ func TestASecondRestartOnClocksThatHaveLeaptFurtherIsNotBelieved(t *testing.T) {
 	f.checkLead(50 * time.Minute)
 }
 
+// startCapture simulates a capture node that keeps up. Without one, a hold does not age.
+func (f *fixture) startCapture() {
+	link, ctx := f.Link(), f.t.Context()
+	var wg sync.WaitGroup
+	f.t.Cleanup(wg.Wait)
+	wg.Go(func() {
+		for sleep.For(ctx, 100*time.Millisecond) {
+			if now, err := link.Timestamp(ctx); err == nil {
+				link.Reporter().SetCapture(&pb.CaptureState{Info: &pb.CaptureInfo{Address: "127.0.0.1:1"}, Checkpoint: uint64(now)})
+			}
+		}
+	})
+}
+
 func TestHistoryAgesAgainAfterALeap(t *testing.T) {
 	var wall wallClock
 	f := start(t, 1, 3, control.Config{Clock: wall.now, GCTTL: 2 * time.Second, MaxHold: 3 * time.Second})
 	ctx, link := bounded(t), f.stores[0].Link
+	f.startCapture()
 	must(link.Ack(ctx, "gone", must(link.Timestamp(ctx))(t), nil))(t)
 	wall.set(week)
 	check(t, f.admin.ConfirmClock(ctx, wall.now()))

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"time"
@@ -26,6 +27,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		ranges     = describe("ranges", "Ranges in the directory.")
 		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up and has a quorum.")
 		short      = describe("under_replicated_ranges", "Ranges with a replica on a store that is down.")
+		sharing    = describe("ranges_sharing_racks", "Ranges with two voters in one rack, while three racks or more are up.")
+		ready      = describe("ready", "1 if status would say that the ranges are ready.")
 		waiting    = describe("waiting_replicas", "Replicas of restarted stores that wait to hear from this store.", "store")
 		stores     = describe("stores", "Stores, by state.", "state")
 		used       = describe("store_disk_used_bytes", "Disk that a store takes.", "store")
@@ -56,7 +59,9 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		gauge(limit, rate)
 		gauge(quorum, is[s.serving() == nil && s.quorum.HasLeader()])
 
-		census := s.census()
+		census := s.freshCensus(context.Background())
+		gauge(ready, is[census.Ready])
+		gauge(sharing, float64(census.SharingRacks))
 		gauge(ranges, float64(census.Ranges))
 		gauge(leaderless, float64(census.Leaderless))
 		gauge(short, float64(census.UnderReplicated))

@@ -28,7 +28,13 @@ type pageSource struct {
 
 func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
 	hasOracle := p.setClock(ctx)
-	r := web.Reading{Status: p.census(), Oldest: p.live.Oldest(), Watermarks: map[uint64]web.Watermark{}, CaptureAges: map[string]time.Duration{}}
+	r := web.Reading{Watermarks: map[uint64]web.Watermark{}, CaptureAges: map[string]time.Duration{}}
+	if stretches > 0 { // Only a viewer is told whether the cluster is ready.
+		r.Status = p.freshCensus(ctx)
+	} else {
+		r.Status = p.census()
+	}
+	r.Oldest = p.live.Oldest()
 	if stretches > 0 && r.Oldest.Range == 0 { // Only a viewer needs a name, and finding it visits every store's list.
 		names := p.live.Names()
 		if i := slices.IndexFunc(names, func(n *pb.RangeName) bool { return p.live.Locate(n.Start) == nil }); i >= 0 {

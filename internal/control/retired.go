@@ -47,14 +47,8 @@ func (s *server) outlastsRetired(ctx context.Context) bool {
 		return false
 	}
 	for sleep.For(ctx, retiredInterval) {
-		serving := 0
-		for _, address := range s.quorum.Addresses() {
-			if s.quorum.Serves(address) {
-				serving++
-			}
-		}
 		health, err := service{server: s}.CheckReplicas(ctx, &pb.CheckReplicasRequest{})
-		if err != nil || !health.FullyReplicated || serving < s.quorum.Size() {
+		if err != nil || !health.FullyReplicated || !s.quorum.AllServe() {
 			return false
 		}
 		if timestamp.TS(health.Resolved) > since.Add(s.cfg.KeepRetired) {

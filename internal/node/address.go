@@ -38,8 +38,12 @@ func Listen(addr, flag string) (net.Listener, error) {
 // advertised returns the address that others should dial.
 func advertised(cfg Config, bound *net.TCPAddr) (string, error) {
 	if cfg.Advertise != "" {
-		if host, port, err := net.SplitHostPort(cfg.Advertise); err != nil || host == "" || port == "" {
+		host, port, err := net.SplitHostPort(cfg.Advertise)
+		if err != nil || host == "" || port == "" {
 			return "", fmt.Errorf("cannot advertise %q: want HOST:PORT", cfg.Advertise)
+		}
+		if net.ParseIP(host).IsUnspecified() {
+			return "", fmt.Errorf("cannot advertise %q, which leads each node to itself: name an address of this machine, or leave out --advertise", cfg.Advertise)
 		}
 		return cfg.Advertise, nil
 	}

@@ -146,6 +146,7 @@ func TestOpenSaysWhatIsWrong(t *testing.T) {
 		"0.0.0.0:0 is beyond":       {Data: t.TempDir(), Listen: "0.0.0.0:0"},
 		"--insecure":                {Data: t.TempDir(), Listen: ":0"},
 		"cannot advertise":          {Data: t.TempDir(), Listen: free, Advertise: "nowhere"},
+		"leads each node to itself": {Data: t.TempDir(), Listen: free, Advertise: "0.0.0.0:7400"},
 		"rangefeed cert":            {Data: t.TempDir(), Listen: free, Security: Security{Certs: t.TempDir()}},
 	} {
 		cfg.Role = "store"

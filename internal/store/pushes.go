@@ -37,10 +37,6 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 	if call.Store == s.id {
 		return s.push(ctx, call.Pushes)
 	}
-	peer, err := s.transport.Peer(call.Store)
-	if err != nil {
-		return nil, err
-	}
 	req := &pb.PushRequest{Pushes: make([]*pb.PushRequest_Push, len(call.Pushes))}
 	for i, p := range call.Pushes {
 		req.Pushes[i] = &pb.PushRequest_Push{
@@ -48,7 +44,7 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 			Abandoned: p.Abandoned, Evict: p.Evict, Owner: uint64(p.Owner), AliveMillis: uint32(p.Alive.Milliseconds()),
 		}
 	}
-	response, err := peer.Push(ctx, req)
+	response, err := s.pushAnyWay(ctx, call.Store, req)
 	answers := make([]txn.Status, len(response.GetStatuses()))
 	for i, a := range response.GetStatuses() {
 		answers[i] = txn.Status{MinCommit: timestamp.TS(a.MinCommit), Decided: a.Decided, Commit: timestamp.TS(a.Commit)}
@@ -57,6 +53,9 @@ func (s *store) sendPushes(ctx context.Context, call *push.Call) ([]txn.Status, 
 }
 
 func (s *store) answerPushes(ctx context.Context, req *pb.PushRequest) (*pb.PushResponse, error) {
+	if req.PassTo != 0 {
+		return s.pushTo(ctx, req.PassTo, &pb.PushRequest{Pushes: req.Pushes})
+	}
 	pushes := make([]txn.Push, len(req.Pushes))
 	for i, p := range req.Pushes {
 		pushes[i] = txn.Push{

@@ -356,8 +356,10 @@ func (x *SnapshotChunk) GetLast() bool {
 
 // A PushRequest asks the leader of some primaries about their transactions.
 type PushRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pushes        []*PushRequest_Push    `protobuf:"bytes,2,rep,name=pushes,proto3" json:"pushes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pushes []*PushRequest_Push    `protobuf:"bytes,2,rep,name=pushes,proto3" json:"pushes,omitempty"`
+	// Unless zero, the receiver passes the request on to this store, which the sender has failed to reach.
+	PassTo        uint64 `protobuf:"varint,3,opt,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *PushRequest) GetPushes() []*PushRequest_Push {
 		return x.Pushes
 	}
 	return nil
+}
+
+func (x *PushRequest) GetPassTo() uint64 {
+	if x != nil {
+		return x.PassTo
+	}
+	return 0
 }
 
 type PushResponse struct {
@@ -1145,9 +1154,10 @@ const file_replica_proto_rawDesc = "" +
 	"\rSnapshotChunk\x124\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.rangefeed.v1.SnapshotHeaderR\x06header\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xa6\x02\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xbf\x02\n" +
 	"\vPushRequest\x126\n" +
-	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x1a\xd8\x01\n" +
+	"\x06pushes\x18\x02 \x03(\v2\x1e.rangefeed.v1.PushRequest.PushR\x06pushes\x12\x17\n" +
+	"\apass_to\x18\x03 \x01(\x04R\x06passTo\x1a\xd8\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\fR\aprimary\x12\x1c\n" +

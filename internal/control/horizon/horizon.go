@@ -64,6 +64,11 @@ func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Ho
 	return lowest
 }
 
+// Holds reports whether some consumer's hold has neither lapsed nor been overridden.
+func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool {
+	return slices.ContainsFunc(r.Holds, func(h *pb.Hold) bool { return h.Ts >= r.Horizon && p.Expires(timestamp.TS(h.Ts)) >= now })
+}
+
 // Advance raises the horizon as far as the policy allows. It stays at 0 while all
 // history is within the retention, so that a young cluster serves any resume point.
 func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {

@@ -2,11 +2,13 @@ package live
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -37,6 +39,27 @@ func (s *State) capturesLocked() []Capture {
 	}
 	slices.SortFunc(all, func(a, b Capture) int { return cmp.Compare(a.Info.Address, b.Info.Address) })
 	return all
+}
+
+// Captured returns the latest checkpoint that the capture nodes which are up have for all keys between them, or 0.
+func (s *State) Captured() (captured timestamp.TS) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	best := map[uint32]map[uint32]uint64{} // By the number of shards, and then by shard.
+	for _, c := range s.captures {
+		if shards := max(c.Info.Shards, 1); c.Up {
+			if best[shards] == nil {
+				best[shards] = map[uint32]uint64{}
+			}
+			best[shards][c.Info.Shard] = max(best[shards][c.Info.Shard], c.Checkpoint)
+		}
+	}
+	for shards, checkpoints := range best {
+		if len(checkpoints) == int(shards) {
+			captured = max(captured, timestamp.TS(slices.Min(slices.Collect(maps.Values(checkpoints)))))
+		}
+	}
+	return captured
 }
 
 // CaptureList returns those that are up, as the same pointer until that changes.

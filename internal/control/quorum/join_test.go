@@ -91,7 +91,7 @@ func TestANodeThatWaitsDoesNotCountAsServing(t *testing.T) {
 			t.Fatalf("the node that runs says that %s", running.Waiting())
 		}
 	}
-	if running.Serves(restarted.cfg.Address) || restarted.Serves(restarted.cfg.Address) {
+	if running.callsUp(restarted) || restarted.callsUp(restarted) || running.AllServe() {
 		t.Error("a node that waits for its peers is said to serve")
 	}
 }

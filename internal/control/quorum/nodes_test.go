@@ -92,6 +92,7 @@ func stopAll(nodes ...*testNode) {
 func (n *testNode) start() {
 	q, err := Open(n.cfg)
 	check(n.t, err)
+	q.SetListener(hearsAll{q})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
@@ -25,4 +26,23 @@ func TestALoneNodeKeepsItsDataWhenItIsGivenCertificatesOrLosesThem(t *testing.T)
 		startAll(n)
 		n.checkHold()
 	}
+}
+
+// The node itself passes over files that do not fit together, but etcd reads them too.
+func TestAHalfCopiedSetOfCertificatesIsNotTakenForDamage(t *testing.T) {
+	t.Parallel()
+	authority := certstest.New(t)
+	n := newNode(t, "", nil)
+	n.cfg.Certs = authority.Dir(certs.Node, "control")
+	startAll(n)
+	n.writeHold()
+	n.stop()
+	_, cert, key := n.cfg.Certs.Files()
+	_, newCert, newKey := authority.Dir(certs.Node, "renewed").Files()
+	check(t, os.Rename(newKey, key))
+	n.start()
+	n.awaitWaiting("--certs")
+	check(t, os.Rename(newCert, cert))
+	check(t, n.Sync(bounded(t)))
+	n.checkHold()
 }

@@ -1,0 +1,30 @@
+package adminapi
+
+import (
+	"fmt"
+	"slices"
+)
+
+// WhyNotReady says what keeps the ranges from being ready, or returns "" if nothing does.
+func (s *Status) WhyNotReady() string {
+	var more string
+	if s.SharingRacks > 0 {
+		more += fmt.Sprintf(", %d with two replicas in one rack", s.SharingRacks)
+	}
+	if s.Behind > 0 {
+		more += fmt.Sprintf(", %d with a replica that is behind", s.Behind)
+	}
+	if len(s.Unreached) > 0 {
+		more += fmt.Sprintf("; control or a peer gets no answer from stores %v", s.Unreached)
+	}
+	if len(s.Damaged) > 0 {
+		more += fmt.Sprintf("; stores %v are damaged", s.Damaged)
+	}
+	if slices.ContainsFunc(s.Stores, func(store Store) bool { return len(store.WaitsFor) > 0 }) {
+		more += "; a restarted store waits for another"
+	}
+	if s.Leaderless == 0 && s.UnderReplicated == 0 && more == "" {
+		return ""
+	}
+	return fmt.Sprintf("%d leaderless, %d under-replicated%s", s.Leaderless, s.UnderReplicated, more)
+}

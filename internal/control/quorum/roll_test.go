@@ -1,0 +1,58 @@
+package quorum
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/sleep"
+)
+
+// hearsAll is the Listener of a test's node, whose address for clients is its peer address.
+type hearsAll struct{ *Quorum }
+
+func (hearsAll) HearsOracle() bool                                   { return true }
+func (hearsAll) HearsStores() []uint64                               { return nil }
+func (h hearsAll) MemberAt(_ context.Context, address string) uint64 { return h.memberOf(address) }
+
+func (n *testNode) callsUp(other *testNode) bool {
+	return slices.Contains(n.CallRoll(bounded(n.t)), Presence{Address: other.cfg.Address, Up: true})
+}
+
+func TestANodeIsDownFromTheMomentThatItStops(t *testing.T) {
+	t.Parallel()
+	nodes := startThree(t)
+	asked, gone := nodes[0], nodes[1]
+	for ctx := bounded(t); !asked.callsUp(gone); {
+		if !sleep.For(ctx, retryPause) {
+			t.Fatalf("the roll is %+v", asked.CallRoll(t.Context()))
+		}
+	}
+	if gone.stop(); asked.callsUp(gone) {
+		t.Error("a node that has stopped is said to be up")
+	}
+}
+
+func TestTheRollNamesANodeThatCouldNotGoOnWithEachOther(t *testing.T) {
+	peers := []string{"a:1", "b:1", "c:1"}
+	for why, spoil := range map[string]func(addresses []string, answers []attendance){
+		"":                                   func([]string, []attendance) {},
+		"does not reach peer address c:1":    func(_ []string, a []attendance) { a[0].Reaches = peers[:2] },
+		"peer address b:1 does not find it":  func(_ []string, a []attendance) { a[1].Finds = []uint64{3} },
+		"the oracle does not reach it":       func(_ []string, a []attendance) { a[0].HearsOracle = false },
+		"does not hear store 2":              func(_ []string, a []attendance) { a[0].Stores = []uint64{1, 3} },
+		"same --advertise":                   func(addresses []string, _ []attendance) { addresses[1] = addresses[0] },
+		"no node with the same --peers has ": func(addresses []string, a []attendance) { addresses[0], a[0] = "", attendance{} },
+	} {
+		addresses := []string{"a:0", "b:0", "c:0"}
+		var answers []attendance
+		for member := range uint64(3) {
+			answers = append(answers, attendance{Member: member + 1, HearsOracle: true, Stores: []uint64{1, 2, 3}, Reaches: peers, Finds: []uint64{1, 2, 3}})
+		}
+		spoil(addresses, answers)
+		if roll := judgeRoll(peers, addresses, answers); len(roll) != 3 || roll[0].Up != (why == "") || !strings.Contains(roll[0].Why, why) || !roll[2].Up {
+			t.Errorf("the roll is %+v, want the first node to have %q", roll, why)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package control_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/control"
+	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func TestTheRangesAreNotReadyUntilTheyHaveSpreadOverAThirdRack(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{})
+	f := &fixture{Cluster: c, t: t, admin: c.Admin(), world: c.Stores()}
+	f.world.StepTime = 100 * time.Millisecond
+	f.world.Add(3, 2)
+	ctx := bounded(t)
+	must(f.admin.WaitReady(ctx, 3, 0))(t)
+	check(t, f.admin.Split(ctx, keys(3)...))
+	third := f.world.AddTo("r2")
+	must(f.admin.WaitReady(ctx, 4, 0))(t)
+	for _, r := range must(f.admin.Ranges(ctx, nil, nil))(t) {
+		if !slices.Contains(r.Voters, third.ID) {
+			t.Errorf("status says ready with three racks up, while %+v has no replica in the third", r)
+		}
+	}
+}
+
+func TestADamagedStoreKeepsTheRangesFromBeingReady(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	f.stores[0].SetStats(&pb.StoreStats{Damaged: true})
+	if s := f.Nodes[0].Status(); s.Ready {
+		t.Errorf("the status is %+v", s)
+	}
+	f.await(func(s *client.ClusterStatus) error {
+		if !slices.Equal(s.Damaged, []uint64{f.stores[0].ID}) {
+			return fmt.Errorf("the status is %+v", s)
+		}
+		return nil
+	})
+}
+
+// Control goes on listing the leader that a range has had until that one says otherwise, or another does.
+func TestARangeThatNoLeaderHasLookedAtIsNotReady(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	f.world.HideFromRolls()
+	if s := f.Nodes[0].Status(); s.Ready || s.Leaderless == 0 {
+		t.Errorf("the status is %+v", s)
+	}
+}
+
+// awaitWhy waits until some control node's status names the one at an address, and gives a reason.
+func awaitWhy(t *testing.T, c *controltest.Cluster, address, why string) {
+	t.Helper()
+	asked := 0
+	admins := []*client.Admin{c.Nodes[0].Admin(), c.Nodes[1].Admin(), c.Nodes[2].Admin()}
+	controltest.Eventually(t, func() error {
+		asked++
+		s, err := admins[asked%len(admins)].Status(t.Context())
+		if err != nil {
+			return err
+		}
+		for _, n := range s.Controls {
+			if n.Address == address && !n.Up && strings.Contains(n.Why, why) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the control nodes are %+v", s.Controls)
+	})
+}
+
+func TestStatusNamesAControlNodeWithAWrongAddress(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	for why, address := range map[string]string{"does not find it": controltest.FreeAddresses(t, 1)[0], "same --advertise": c.Nodes[0].Address} {
+		check(t, c.Nodes[1].Stop())
+		c.Nodes[1].Advertise = address
+		c.Nodes[1].Start()
+		awaitWhy(t, c, address, why)
+	}
+}
+
+func TestAStoreThatTheOracleDoesNotHearIsNamedAndItsRangesAreFound(t *testing.T) {
+	f := start(t, 3, 3, control.Config{})
+	link, oracle := f.Link(), f.Nodes[0].Status().Oracle
+	must(link.Timestamp(bounded(t)))(t)
+	others := slices.DeleteFunc(f.Addresses(), func(address string) bool { return address == oracle })
+	unheard := controltest.NewStores(t, others).AddTo("r0")
+	awaitWhy(t, f.Cluster, oracle, fmt.Sprint("does not hear store ", unheard.ID))
+
+	voters := []uint64{pb.ReplicaID(1, 1), pb.ReplicaID(1, 2), pb.ReplicaID(2, unheard.ID)}
+	unheard.Link.Reporter().SetRange(&pb.RangeState{Range: &pb.Range{Id: 1, Version: 9, ConfVersion: 9, Voters: voters}, Leader: unheard.ID, Term: 9})
+	controltest.Eventually(t, func() error {
+		found, err := link.Locate(t.Context(), []byte("k"))
+		if err == nil && (len(found) != 1 || found[0].Leader != unheard.ID) {
+			return fmt.Errorf("the key is said to be in %v", found)
+		}
+		return err
+	})
+}
+
+// While the oracle's answer is on its way, the resolved timestamp can pass it. The stores' watermarks stand in for that delay.
+func TestAHorizonAheadOfTheOracleStillRespectsTheRetention(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	ahead := f.Nodes[0].Status().Now.Add(time.Hour)
+	f.await(func(s *client.ClusterStatus) error {
+		for _, store := range f.stores {
+			store.Link.Reporter().SetWatermark(&pb.Watermark{Ts: uint64(ahead)})
+		}
+		if s.Resolved < ahead {
+			return errors.New("control has not heard the watermarks")
+		}
+		return nil
+	})
+	conflict(t, second(f.admin.GC(bounded(t), ahead)), "retention")
+}
