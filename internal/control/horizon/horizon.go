@@ -54,20 +54,18 @@ type Moment struct {
 // Expires returns when a hold at ts lapses.
 func (p Policy) Expires(ts timestamp.TS) timestamp.TS { return p.Leaps.after(ts, p.MaxHold) }
 
-// lowestHold returns the lowest hold that has not lapsed, or nil.
+// lowestHold returns the lowest hold that has neither lapsed nor been passed by force, or nil.
 func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Hold) {
 	for _, h := range r.Holds {
-		if p.Expires(timestamp.TS(h.Ts)) >= now && (lowest == nil || h.Ts < lowest.Ts) {
+		if h.Ts >= r.Horizon && p.Expires(timestamp.TS(h.Ts)) >= now && (lowest == nil || h.Ts < lowest.Ts) {
 			lowest = h
 		}
 	}
 	return lowest
 }
 
-// Holds reports whether some consumer's hold has neither lapsed nor been overridden.
-func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool {
-	return slices.ContainsFunc(r.Holds, func(h *pb.Hold) bool { return h.Ts >= r.Horizon && p.Expires(timestamp.TS(h.Ts)) >= now })
-}
+// Holds reports whether some consumer's hold has neither lapsed nor been passed by force.
+func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool { return p.lowestHold(r, now) != nil }
 
 // Advance raises the horizon as far as the policy allows. It stays at 0 while all
 // history is within the retention, so that a young cluster serves any resume point.
