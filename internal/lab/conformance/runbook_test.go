@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -54,7 +55,11 @@ func (s site) keepWriting(admin *client.Admin) (stop func() []string) {
 		wg.Go(func() {
 			for i := 0; sleep.For(ctx, 10*time.Millisecond); i++ {
 				key := fmt.Sprintf("load/%02d/%d/%d", i%maxSplits, w, i)
-				if txn, err := s.db.Begin(); err == nil && txn.Set([]byte(key), []byte(key)) == nil && txn.Commit(ctx) == nil {
+				start, err := s.db.GetTimestamp(ctx)
+				if err != nil {
+					continue
+				}
+				if txn, err := s.db.Begin(tikv.WithStartTS(start)); err == nil && txn.Set([]byte(key), []byte(key)) == nil && txn.Commit(ctx) == nil {
 					confirmed[w] = append(confirmed[w], key)
 				}
 			}
@@ -83,10 +88,10 @@ func TestTheRunbooksProceduresLoseNothingAndStopNoRange(t *testing.T) {
 	for _, n := range nodes { // A rolling restart.
 		s.awaitLeave(admin)
 		n.Stop()
-		// A checkpoint needs control and every range.
-		s.eventually("timestamps go on without "+n.Name, func() bool {
-			now, err := s.db.GetTimestamp(s.context())
-			return err == nil && s.feed("from=%d", from).past(ts(now)) != nil
+		now := s.now() // A checkpoint above it needs control and every range.
+		s.eventually("the checkpoint goes on without "+n.Name, func() bool {
+			st, err := admin.Status(s.context())
+			return err == nil && len(st.Captures) > 0 && ts(st.Captures[0].Checkpoint) > now
 		})
 		s.must(n.Start())
 	}
@@ -131,13 +136,11 @@ func TestStatusAllowsNoStepWhileOneMoreFailureWouldStopTheCluster(t *testing.T) 
 	await := func(what string, shows func(*client.ClusterStatus) bool) {
 		s.eventually(what, func() bool { st, err := admin.Status(s.context()); return err == nil && shows(st) })
 	}
-	for name, says := range map[string]func() bool{
-		"status":      func() bool { st, err := admin.Status(s.context()); return err == nil && st.Ready },
-		"the metrics": func() bool { return strings.Contains(s.text(s.control, "/metrics"), "\nrangefeed_control_ready 1\n") },
-	} {
-		s.eventually(name+" say ready", says)
+	for path, ready := range map[string]string{"/v1/status": `"ready":true`, "/metrics": "\nrangefeed_control_ready 1\n"} {
+		says := func() bool { return strings.Contains(s.text(s.control, path), ready) }
+		s.eventually(path+" says ready", says)
 		if s.Stores[2].Pause(); says() {
-			t.Errorf("ready, according to %s, after a store was switched off", name)
+			t.Errorf("%s says ready after a store was switched off", path)
 		}
 		s.Stores[2].Resume()
 	}
