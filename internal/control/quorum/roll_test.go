@@ -41,6 +41,7 @@ func TestTheRollNamesANodeThatCouldNotGoOnWithEachOther(t *testing.T) {
 		"does not reach peer address c:1":    func(_ []string, a []attendance) { a[0].Reaches = peers[:2] },
 		"peer address b:1 does not find it":  func(_ []string, a []attendance) { a[1].Finds = []uint64{3} },
 		"the oracle does not reach it":       func(_ []string, a []attendance) { a[0].HearsOracle = false },
+		"does not keep up":                   func(_ []string, a []attendance) { a[0].Behind = true },
 		"does not hear store 2":              func(_ []string, a []attendance) { a[0].Stores = []uint64{1, 3} },
 		"same --advertise":                   func(addresses []string, _ []attendance) { addresses[1] = addresses[0] },
 		"no node with the same --peers has ": func(addresses []string, a []attendance) { addresses[0], a[0] = "", attendance{} },

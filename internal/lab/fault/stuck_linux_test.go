@@ -194,7 +194,9 @@ func TestAnOracleWhoseDiskHangsIsReplacedAndReturnsWhenItsDiskDoes(t *testing.T)
 	up := func(c *client.ClusterStatus) bool {
 		return slices.Contains(c.Controls, adminapi.Control{Address: n.Addr(), Up: true})
 	}
-	s.under(100, "it is down, and says why", func(c *client.ClusterStatus) bool { return !up(c) && strings.Contains(n.LogTail(), "this node is stuck") })
+	s.under(100, "it is down, and says why", func(c *client.ClusterStatus) bool {
+		return !up(c) && strings.Contains(n.LogTail(), "this node is stuck")
+	})
 	s.release(n, reopen)
 	s.under(100, "it is up", up)
 }
