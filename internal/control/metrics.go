@@ -63,8 +63,10 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		gauge(ready, is[census.Ready])
 		gauge(sharing, float64(census.SharingRacks))
 		gauge(ranges, float64(census.Ranges))
-		gauge(leaderless, float64(census.Leaderless))
-		gauge(short, float64(census.UnderReplicated))
+		if s.serving() == nil { // Alerts take the least of all nodes, and one that waits knows of no range.
+			gauge(leaderless, float64(census.Leaderless))
+			gauge(short, float64(census.UnderReplicated))
+		}
 		states := map[string]int{"active": 0, "slow": 0, "stopping": 0, "draining": 0, "down": 0, "lost": 0}
 		awaited := map[uint64]uint64{}
 		for _, store := range census.Stores {

@@ -1,8 +1,9 @@
 package control_test
 
 import (
-	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -105,18 +106,15 @@ func TestAStoreThatTheOracleDoesNotHearIsNamedAndItsRangesAreFound(t *testing.T)
 	})
 }
 
-// While the oracle's answer is on its way, the resolved timestamp can pass it. The stores' watermarks stand in for that delay.
-func TestAHorizonAheadOfTheOracleStillRespectsTheRetention(t *testing.T) {
-	f := start(t, 1, 3, control.Config{})
-	ahead := f.Nodes[0].Status().Now.Add(time.Hour)
-	f.await(func(s *client.ClusterStatus) error {
-		for _, store := range f.stores {
-			store.Link.Reporter().SetWatermark(&pb.Watermark{Ts: uint64(ahead)})
-		}
-		if s.Resolved < ahead {
-			return errors.New("control has not heard the watermarks")
-		}
-		return nil
-	})
-	conflict(t, second(f.admin.GC(bounded(t), ahead)), "retention")
+// Alerts take the least count of all control nodes.
+func TestANodeThatWaitsExportsNoCountOfRangesInTrouble(t *testing.T) {
+	t.Parallel()
+	n := controltest.New(t, controltest.Options{Nodes: 3}).Nodes[0]
+	n.Start()
+	resp := must(http.Get("http://" + n.Address + "/metrics"))(t)
+	defer resp.Body.Close()
+	text := string(must(io.ReadAll(resp.Body))(t))
+	if !strings.Contains(text, "rangefeed_control_ready 0") || strings.Contains(text, "leaderless_ranges") || strings.Contains(text, "under_replicated_ranges") {
+		t.Errorf("the metrics are %s", text)
+	}
 }

@@ -44,6 +44,8 @@ type Policy struct {
 	MaxHold time.Duration
 	// Leaps must be complete up to any timestamp that is given as now.
 	Leaps Leaps
+	// Founded is when the cluster began. A hold from before that, such as one at 0, ages from there.
+	Founded timestamp.TS
 }
 
 // A Moment is the cluster's progress. Resolved may be stale, but never ahead.
@@ -52,7 +54,9 @@ type Moment struct {
 }
 
 // Expires returns when a hold at ts lapses.
-func (p Policy) Expires(ts timestamp.TS) timestamp.TS { return p.Leaps.after(ts, p.MaxHold) }
+func (p Policy) Expires(ts timestamp.TS) timestamp.TS {
+	return p.Leaps.after(max(ts, p.Founded), p.MaxHold)
+}
 
 // lowestHold returns the lowest hold that has neither lapsed nor been passed by force, or nil.
 func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Hold) {
