@@ -1,7 +1,6 @@
 package control
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"time"
@@ -28,7 +27,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up and has a quorum.")
 		short      = describe("under_replicated_ranges", "Ranges with a replica on a store that is down.")
 		sharing    = describe("ranges_sharing_racks", "Ranges with two voters in one rack, while three racks or more are up.")
-		ready      = describe("ready", "1 if status would say that the ranges are ready.")
+		ready      = describe("ready", "1 if the ranges are ready as in status, and the stores have borne that out within a quarter of a second.")
 		waiting    = describe("waiting_replicas", "Replicas of restarted stores that wait to hear from this store.", "store")
 		stores     = describe("stores", "Stores, by state.", "state")
 		used       = describe("store_disk_used_bytes", "Disk that a store takes.", "store")
@@ -59,8 +58,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		gauge(limit, rate)
 		gauge(quorum, is[s.serving() == nil && s.quorum.HasLeader()])
 
-		census := s.freshCensus(context.Background())
-		gauge(ready, is[census.Ready])
+		census := s.census()
+		gauge(ready, is[census.Ready && s.readyAtOnce()])
 		gauge(sharing, float64(census.SharingRacks))
 		gauge(ranges, float64(census.Ranges))
 		if s.serving() == nil { // Alerts take the least of all nodes, and one that waits knows of no range.
