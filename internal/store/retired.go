@@ -15,7 +15,11 @@ const retiredCheckInterval = time.Second
 
 // retire sets the store's data aside, so that a new store can start in its place.
 func (p *process) retire(lost *lostDiskError) error {
-	kept, err := disk.Retire(p.node.Dir, dataDirName, p.link.ClusterID())
+	owner, err := p.owner()
+	if err != nil {
+		return err
+	}
+	kept, err := disk.Retire(p.node.Dir, dataDirName, owner)
 	if err != nil {
 		return err
 	}

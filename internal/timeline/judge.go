@@ -58,7 +58,7 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 	}
 	chain := c.Timelines
 	i := chain.index(p.Timeline)
-	forgotten := i < 0 && chain.mayHaveForgotten(p.TS)
+	forgotten := i < 0 && (chain.mayHaveForgotten(p.TS) || chain.mayHaveForgottenHeir(p.TS))
 	switch {
 	case forgotten && p.TS < c.Horizon:
 		return nil, &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -57,7 +58,31 @@ func (q *Quorum) checkDatabase() (contents, error) {
 	if err != nil {
 		return contents{}, err
 	}
-	return c, q.checkLastWrites(c)
+	return c, cmp.Or(q.checkLastWrites(c), q.checkLog(c))
+}
+
+// checkLog makes the checks that etcd would make only once it has written to its files, or never.
+func (q *Quorum) checkLog(c contents) error {
+	log, err := readLog(q.etcdDir())
+	if err != nil {
+		return err
+	}
+	if peer, known := c.members[log.member]; known && peer != q.self {
+		return fmt.Errorf("etcd's data is %w: it is that of the control node at peer address %s", errDamaged, peer)
+	}
+	if len(q.others) > 0 {
+		return nil // A follower may apply an entry that it has yet to save, and its peers know what was committed.
+	}
+	if i, held := log.find(c.applied.Index); c.applied.Index > log.end.Index || held && log.entries[i].logEnd != c.applied {
+		return errNeverCommitted
+	}
+	switch commit, err := commitBeyondGap(q.etcdDir()); {
+	case err != nil:
+		return err
+	case commit > log.end.Index: // A lone node commits only what it has synced, so this is no torn write.
+		return fmt.Errorf("etcd's log is %w: it can be read up to entry %d, and entry %d was committed", errDamaged, log.end.Index, commit)
+	}
+	return nil
 }
 
 // checkFile makes those checks that need nothing but the database.
@@ -136,7 +161,7 @@ func (q *Quorum) checkBucket(c *contents, name []byte, b *bbolt.Bucket) error {
 		case schema.Key.String():
 			return checkRecord(c, key, value)
 		case schema.Members.String():
-			return q.checkMember(key, value)
+			return q.checkMember(c, key, value)
 		}
 		return nil
 	})
@@ -156,7 +181,7 @@ func checkRecord(c *contents, revision, value []byte) error {
 }
 
 // checkMember cannot be left to the comparison with peers, which needs a quorum that works.
-func (q *Quorum) checkMember(id, value []byte) error {
+func (q *Quorum) checkMember(c *contents, id, value []byte) error {
 	var m membership.Member
 	if err := json.Unmarshal(value, &m); err != nil {
 		return err
@@ -167,6 +192,10 @@ func (q *Quorum) checkMember(id, value []byte) error {
 	if m.ID.String() != string(id) || !slices.ContainsFunc(q.cfg.Peers, isPeer) {
 		return fmt.Errorf("its member %.20q is none of the control nodes", id)
 	}
+	if c.members == nil {
+		c.members = map[uint64]string{}
+	}
+	c.members[uint64(m.ID)] = q.cfg.Peers[slices.IndexFunc(q.cfg.Peers, isPeer)]
 	return nil
 }
 

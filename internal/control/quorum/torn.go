@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // A record of etcd's log follows its length, which is the low 56 bits of 8 bytes.
@@ -91,6 +94,58 @@ func dropTornRecord(f *os.File, bad int64) error {
 	}
 	_, err = f.WriteAt(make([]byte, len(written)), bad)
 	return err
+}
+
+// commitBeyondGap returns the highest entry that is called committed in the log's last file, after the point
+// where etcd stops reading. etcd takes a sector of zeros for the end, and would erase all that follows.
+func commitBeyondGap(etcdDir string) (commit uint64, err error) {
+	files, err := logFiles(etcdDir)
+	if err != nil || len(files) == 0 {
+		return 0, err
+	}
+	f, err := os.Open(files[len(files)-1])
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	end, err := endOfRecords(f)
+	if isDiskFailure(err) {
+		return 0, err
+	}
+	rest, err := readWritten(f, end)
+	// Each checksum runs on from the one before, so a record can be checked only if it follows another.
+	var previous *walpb.Record
+	for castagnoli := crc32.MakeTable(crc32.Castagnoli); len(rest) >= lengthBytes; {
+		length, record := binary.LittleEndian.Uint64(rest)&lengthMask, &walpb.Record{}
+		if rest = rest[lengthBytes:]; length == 0 || length > uint64(len(rest)) || proto.Unmarshal(rest[:length], record) != nil {
+			previous = nil
+			continue
+		}
+		var state raftpb.HardState
+		sound := previous != nil && crc32.Update(previous.GetCrc(), castagnoli, record.Data) == record.GetCrc()
+		if sound && record.GetType() == wal.StateType && proto.Unmarshal(record.Data, &state) == nil {
+			commit = max(commit, state.GetCommit())
+		}
+		previous, rest = record, rest[min((length+lengthBytes-1)/lengthBytes*lengthBytes, uint64(len(rest))):]
+	}
+	return commit, err
+}
+
+// readWritten reads a file from an offset, but for most of the zeros at its end.
+func readWritten(f *os.File, from int64) ([]byte, error) {
+	const chunkBytes = 64 << 10
+	chunk, zeros, end := make([]byte, chunkBytes), make([]byte, chunkBytes), from
+	for at := from; ; at += chunkBytes {
+		n, err := f.ReadAt(chunk, at)
+		if !bytes.Equal(chunk[:n], zeros[:n]) {
+			end = at + 2*chunkBytes // A record may end in zeros.
+		}
+		if errors.Is(err, io.EOF) {
+			return io.ReadAll(io.NewSectionReader(f, from, end-from))
+		} else if err != nil {
+			return nil, err
+		}
+	}
 }
 
 // endOfRecords returns the offset at which decoding stops, and why. That is io.EOF if all is well.

@@ -46,6 +46,7 @@ type contents struct {
 	applied   logEnd // The last entry, by the database's own account.
 	compacted int64  // A revision.
 	latest    map[string]lastWrite
+	members   map[uint64]string // Their peer addresses, by id.
 }
 
 // A lastWrite is a record's latest revision, and how many times the record has been written.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -89,17 +91,38 @@ func (e *Pebble) must(err error) {
 	}
 }
 
-// checkSizes stands in for Pebble's own check, which leaves out the files of values, and whose error
-// cannot be told from a failure of the disk. It opens Pebble by itself, so that nothing changes meanwhile.
-func (e *Pebble) checkSizes() error {
+// inspect opens Pebble for reading only, and checks that the manifest, the files and the log fit together.
+// Pebble takes a damaged record for its manifest's end. Opened for writing, it would replace
+// that manifest, and delete every file that the later records name.
+func (e *Pebble) inspect() (err error) {
 	opts := e.options()
 	opts.ReadOnly, opts.DisableTableStats = true, true
 	db, err := pebble.Open(e.cfg.Dir, opts)
 	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	if !e.marked {
+		if err := e.checkSizes(db); err != nil {
+			return err
+		}
+	}
+	flushed, err := flushedPosition(db)
+	if err != nil {
+		return err
+	}
+	last, err := raftlog.Check(e.cfg.FS, e.logDir(), flushed.keepFrom)
+	if errors.Is(err, fs.ErrNotExist) && flushed.applied == 0 {
+		return nil // The first start has ended before it made a log.
+	}
+	return cmp.Or(err, checkLogEnd(last, flushed))
+}
+
+// checkSizes stands in for Pebble's own check, which leaves out the files of values, and whose error
+// cannot be told from a failure of the disk.
+func (e *Pebble) checkSizes(db *pebble.DB) error {
 	sizes, err := liveFiles(db)
-	if err = errors.Join(err, db.Close()); err != nil {
+	if err != nil {
 		return err
 	}
 	for name, size := range sizes {
@@ -153,6 +176,48 @@ func (fs tableFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	}
 	return f, err
 }
+
+// A reprieve holds back Pebble's deletions until the engine has opened, and for good if it is marked.
+// What Pebble calls obsolete may be the data that a damaged manifest has forgotten.
+type reprieve struct {
+	mu    sync.Mutex
+	over  bool
+	names []string
+}
+
+// Remove spares the files that hold data, or that say where it is, during the reprieve.
+func (fs tableFS) Remove(name string) error {
+	r := &fs.e.reprieve
+	r.mu.Lock()
+	spared := !r.over && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") || strings.HasPrefix(fs.PathBase(name), "MANIFEST-"))
+	if spared {
+		r.names = append(r.names, name)
+	}
+	r.mu.Unlock()
+	if spared {
+		return nil
+	}
+	return fs.FS.Remove(name)
+}
+
+func (e *Pebble) endReprieve() error {
+	if e.marked {
+		return nil
+	}
+	e.reprieve.mu.Lock()
+	names := e.reprieve.names
+	e.reprieve.over, e.reprieve.names = true, nil
+	e.reprieve.mu.Unlock()
+	for _, name := range names {
+		if err := e.cfg.FS.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Damaged reports whether the engine was opened with a damaged table.
+func (e *Pebble) Damaged() bool { return e.marked }
 
 // largeBlockBytes is the size from which Pebble would take seconds to report a bad block.
 const largeBlockBytes = 64 << 10

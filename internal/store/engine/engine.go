@@ -126,8 +126,12 @@ func Get(r Reader, key []byte) ([]byte, error) {
 }
 
 // Clear deletes the committed keys within b. It looks first, because each range
-// deletion slows every iterator until it is flushed.
+// deletion slows every iterator until it is flushed. A damaged engine does not look, since that could end it.
 func Clear(e Engine, b Bounds) {
+	if d, ok := e.(interface{ Damaged() bool }); ok && d.Damaged() {
+		e.DeleteRange(b)
+		return
+	}
 	it := e.Iter(b)
 	if occupied := it.First(); it.Close() != nil || occupied {
 		e.DeleteRange(b)

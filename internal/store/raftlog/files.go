@@ -56,16 +56,11 @@ func (l *Log) load(f *file, buf []byte) (data []byte, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, handle.Close()) }()
-	info, err := handle.Stat()
-	if err != nil || info.Size() == 0 {
-		return buf[:0], err
-	}
-	f.size = info.Size()
-	l.bytes.Add(f.size)
-	data = slices.Grow(buf[:0], int(f.size))[:f.size]
-	if _, err := handle.ReadAt(data, 0); err != nil {
+	if data, err = readAll(handle, buf); err != nil {
 		return nil, err
 	}
+	f.size = int64(len(data))
+	l.bytes.Add(f.size)
 	var at int
 	var last []byte
 	for offset, frame := range frames(data, f.salt) {
@@ -78,6 +73,26 @@ func (l *Log) load(f *file, buf []byte) (data []byte, err error) {
 		return nil, err
 	}
 	return data, handle.SyncData()
+}
+
+// peek reads a file into buf.
+func (l *Log) peek(f *file, buf []byte) ([]byte, error) {
+	handle, err := l.cfg.FS.Open(l.path(f))
+	if err != nil {
+		return nil, err
+	}
+	data, err := readAll(handle, buf)
+	return data, errors.Join(err, handle.Close())
+}
+
+func readAll(handle vfs.File, buf []byte) ([]byte, error) {
+	info, err := handle.Stat()
+	if err != nil || info.Size() == 0 {
+		return buf[:0], err
+	}
+	data := slices.Grow(buf[:0], int(info.Size()))[:info.Size()]
+	_, err = handle.ReadAt(data, 0)
+	return data, err
 }
 
 // prepare makes a file to write to, out of a spare one if there is any.

@@ -71,33 +71,10 @@ type Log struct {
 // Open visits the records from number from on, in order, and returns a log that continues
 // after them. A record is durable when it is visited, and lasts for the call only.
 func Open(cfg Config, from uint64, visit func(n uint64, record []byte) error) (*Log, error) {
-	l := &Log{cfg: cfg, last: from - 1, frame: make([]byte, headerBytes)}
-	files, err := l.list()
+	l := &Log{cfg: cfg, frame: make([]byte, headerBytes)}
+	err := l.scan(from, l.load, visit)
 	if err != nil {
 		return nil, err
-	}
-	var data []byte
-	for _, f := range files {
-		if data, err = l.load(f, data); err != nil {
-			return nil, err
-		}
-		for n, record := range records(data, f.salt) {
-			if n < from && l.last < from {
-				continue
-			}
-			if n != l.last+1 {
-				return nil, fmt.Errorf("%w: %s has record %d where %d is due", ErrDamaged, l.path(f), n, l.last+1)
-			}
-			if err := visit(n, record); err != nil {
-				return nil, err
-			}
-			l.last, f.last = n, n
-		}
-		if l.sequence = f.sequence; f.last == 0 {
-			l.spares = append(l.spares, f)
-		} else {
-			l.full = append(l.full, f)
-		}
 	}
 	l.synced.Store(l.last)
 	if l.dir, err = cfg.FS.OpenDir(cfg.Dir); err != nil {
@@ -107,6 +84,46 @@ func Open(cfg Config, from uint64, visit func(n uint64, record []byte) error) (*
 		return nil, errors.Join(err, l.dir.Close())
 	}
 	return l, nil
+}
+
+// Check returns the number of the last record, or the error that Open would find in the files. It writes nothing.
+func Check(files vfs.FS, dir string, from uint64) (last uint64, err error) {
+	l := &Log{cfg: Config{FS: files, Dir: dir}}
+	err = l.scan(from, l.peek, func(uint64, []byte) error { return nil })
+	return l.last, err
+}
+
+// scan reads the files with load, and visits the records from number from on.
+func (l *Log) scan(from uint64, load func(*file, []byte) ([]byte, error), visit func(n uint64, record []byte) error) error {
+	l.last = from - 1
+	files, err := l.list()
+	if err != nil {
+		return err
+	}
+	var data []byte
+	for _, f := range files {
+		if data, err = load(f, data); err != nil {
+			return err
+		}
+		for n, record := range records(data, f.salt) {
+			if n < from && l.last < from {
+				continue
+			}
+			if n != l.last+1 {
+				return fmt.Errorf("%w: %s has record %d where %d is due", ErrDamaged, l.path(f), n, l.last+1)
+			}
+			if err := visit(n, record); err != nil {
+				return err
+			}
+			l.last, f.last = n, n
+		}
+		if l.sequence = f.sequence; f.last == 0 {
+			l.spares = append(l.spares, f)
+		} else {
+			l.full = append(l.full, f)
+		}
+	}
+	return nil
 }
 
 // Append copies a record into memory, and returns its number. It never waits for the disk.

@@ -1,0 +1,53 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Where two histories mirror each other, only an operator knows which is wanted. These are the orders
+// by which one can say so. Each names its occasion, so a flag that is left on a command line does nothing more.
+
+// orderLifetime is how far from the clock the time of Config.AcceptOldStores may be.
+const orderLifetime = time.Hour
+
+// abandonTimeline carries out Config.AbandonTimeline. It is no duty, since those wait while control is stopped.
+func (s *server) abandonTimeline(ctx context.Context) {
+	for id := s.cfg.AbandonTimeline; id != 0 && sleep.For(ctx, watchInterval); {
+		if s.roster.Update(ctx, func(r *pb.RosterRecord) error { roster.Abandon(r, id); return nil }) == nil {
+			s.node.Log.Warn("a timeline is abandoned, so its nodes are refused and cannot stop control", "timeline", id)
+			return
+		}
+	}
+}
+
+func (s *server) mustAcceptOldStores() bool {
+	given := s.cfg.AcceptOldStores
+	return !given.IsZero() && given.Unix() > s.roster.Local().AcceptedOldStores && s.cfg.Clock().Sub(given).Abs() < orderLifetime
+}
+
+// acceptOldStores carries out Config.AcceptOldStores. The counts are what makes a timestamp settled, so they go only after that.
+func (s *server) acceptOldStores(ctx context.Context) error {
+	if !s.mustAcceptOldStores() {
+		return nil
+	}
+	if err := s.oracle.Unsettle(ctx); err != nil {
+		return err
+	}
+	if err := s.counters.Update(ctx, func(r *pb.CountersRecord) error { r.Counters = nil; return nil }); err != nil {
+		return err
+	}
+	err := s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+		roster.ForgetDisks(r)
+		r.AcceptedOldStores = max(r.AcceptedOldStores, s.cfg.AcceptOldStores.Unix())
+		return nil
+	})
+	if err == nil {
+		s.node.Log.Warn("each store is now admitted with whatever disk it next starts from, and consumers' earlier positions are refused")
+	}
+	return err
+}
