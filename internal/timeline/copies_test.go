@@ -1,9 +1,11 @@
 package timeline
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -52,5 +54,32 @@ func TestIdsOfTimelinesRiseWhateverTheClockSays(t *testing.T) {
 			t.Fatalf("at %d s, %x follows %x", seconds, id, c.Current())
 		}
 		c = c.Begin(id, 0)
+	}
+}
+
+// The copy's stores are a moment older than its control, so its timeline ends above a change that it lacks.
+func TestTheOriginalChecksAPositionFromTheEndOfACopy(t *testing.T) {
+	copied := Chain{}.Begin(1, at(100)).Raise(at(197), at(201))
+	restored := disks{chain: copied.Begin(2, at(201)).Raise(at(300), at(304))}
+	tracker := Track(restored.chain.At(clusterID, at(190)), allKeys)
+	if err := tracker.LookBack(restored.sum); err != nil {
+		t.Fatal(err)
+	}
+	p := tracker.Advance(restored.chain.At(clusterID, at(200)), change.Sum{})
+	if err := restored.judge(t, p, at(400)); err != nil {
+		t.Errorf("the copy refuses its own position: %v", err)
+	}
+	wentOn := copied.Raise(at(250), at(254))
+	for _, chain := range []Chain{wentOn, wentOn.Begin(3, at(254))} {
+		if err := (disks{chain: chain, changes: []timestamp.TS{at(199)}}).judge(t, p, at(400)); !errors.As(err, new(*DivergedError)) {
+			t.Errorf("an original with a change that the consumer was never sent says %v", err)
+		}
+		if err := (disks{chain: chain}).judge(t, p, at(400)); err != nil {
+			t.Errorf("an original with the same changes says %v", err)
+		}
+	}
+	earlier := disks{chain: Chain{}.Begin(1, at(100)).Raise(at(197), at(199)).Begin(4, at(199))}
+	if earlier.judge(t, p, at(400)) == nil {
+		t.Error("disks from before the position accept it")
 	}
 }

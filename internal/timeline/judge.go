@@ -58,7 +58,7 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 	}
 	chain := c.Timelines
 	i := chain.index(p.Timeline)
-	forgotten := i < 0 && (chain.mayHaveForgotten(p.TS) || chain.mayHaveForgottenHeir(p.TS))
+	forgotten := i < 0 && chain.mayHaveForgotten(p.TS)
 	switch {
 	case forgotten && p.TS < c.Horizon:
 		return nil, &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
@@ -66,8 +66,12 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 		return nil, &UncheckedError{fmt.Sprintf("the cluster has restarted more than %d times, and has forgotten the shortest runs between", MaxTimelines-1), c.Horizon}
 	case i < 0:
 		return nil, setBack("the position is from a timeline that its disks have no record of")
+	case p.inLooseEnd() && (i == len(chain)-1 || uint64(p.TS) <= chain[i].Settled):
+		return c.judgeFromCopy(p)
 	case i == len(chain)-1:
 		return nil, nil
+	case p.inLooseEnd():
+		p.Mark = p.TS
 	}
 	switch settled, ended := timestamp.TS(chain[i].Settled), timestamp.TS(chain[i+1].Began); {
 	case p.TS <= settled:
@@ -82,6 +86,20 @@ func (c Cluster) Judge(p Position) (*Window, error) {
 		return nil, &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
 	case p.Newer.From <= settled:
 		return &p.Newer, nil // The shorter one covers every change above settled.
+	}
+	return &p.Older, nil
+}
+
+// judgeFromCopy is for a position that was not settled where it was handed out, in a timeline that has gone on here.
+// This cluster may hold more below it than its consumer was sent.
+func (c Cluster) judgeFromCopy(p Position) (*Window, error) {
+	switch {
+	case p.Keys == "":
+		return nil, nil
+	case p.TS < c.Horizon:
+		return nil, &timestamp.TooOldError{TS: p.TS, Horizon: c.Horizon}
+	case p.Older.From > p.Settled:
+		return nil, &DivergedError{"the position is from a restored copy of this cluster, which may have lacked changes below it"}
 	}
 	return &p.Older, nil
 }

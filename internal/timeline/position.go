@@ -15,7 +15,7 @@ type Position struct {
 	Cluster, Timeline uint64
 	TS                timestamp.TS
 	// Settled and Mark are at or below TS. Control had recorded at least these for the
-	// timeline when the position was handed out.
+	// timeline when the position was handed out. A Mark of 0 has a meaning of its own: see inLooseEnd.
 	Settled, Mark timestamp.TS
 
 	// Keys are those of the feed, or empty if the position has no evidence.
@@ -28,6 +28,10 @@ type Position struct {
 	// Permit is zero unless the position was handed to a consumer with a certificate.
 	Permit Permit
 }
+
+// inLooseEnd reports whether the position's timeline had ended when it was handed out, at or above TS, and had not
+// settled TS. A copy of a running cluster has such an end, and may lack changes there that its original has.
+func (p Position) inLooseEnd() bool { return p.Mark == 0 && p.TS > 0 }
 
 // A Window is the count and digest of a feed's changes above From, and at or
 // below the position.

@@ -225,7 +225,7 @@ func TestAChainIsBoundedAndForgetsNoPositionThatItCouldServe(t *testing.T) {
 	if lacking.changes = nil; !errors.As(lacking.judge(t, own, at(9000)), new(*DivergedError)) {
 		t.Error("a position whose change is gone has not diverged")
 	}
-	brief := d.chain[:MaxTimelines-minTimelines+1].At(clusterID, timestamp.TS(d.chain[MaxTimelines-minTimelines].Began)+1)
+	brief := d.chain.At(clusterID, timestamp.TS(d.chain[MaxTimelines-minTimelines].Began)+1)
 	restart(1)
 	if err := d.judge(t, brief, at(9000)); !errors.As(err, new(*UncheckedError)) || len(d.chain) != MaxTimelines {
 		t.Errorf("once its timeline is forgotten, with %d left: %v", len(d.chain), err)
