@@ -56,7 +56,7 @@ func TestABackupThatIsTakenAsThePageSaysCanBeRestoredAndTheRestoreUndone(t *test
 	}
 	const state = "rangefeed kv scan invoice/; rangefeed consumer list --json | grep -oE 'billing|audit' | sort -u"
 
-	run("rangefeed range split invoice/5; rangefeed kv put invoice/1 due invoice/7 due; rangefeed consumer ack billing -- -1s")
+	run("rangefeed range split invoice/5; rangefeed kv put invoice/1 due invoice/7 due; rangefeed consumer ack billing $(rangefeed kv put now 1 | grep -oE '[0-9]+$')")
 	atBackup, saved := run(state), slices.Concat(c.Controls, c.Stores)
 	c.Stop()
 	on(saved, backUp)
@@ -64,7 +64,7 @@ func TestABackupThatIsTakenAsThePageSaysCanBeRestoredAndTheRestoreUndone(t *test
 		t.Fatal(err)
 	}
 	start()
-	run("rangefeed range split invoice/3; rangefeed kv put invoice/1 paid invoice/4 due; rangefeed consumer ack audit -- -1s")
+	run("rangefeed range split invoice/3; rangefeed kv put invoice/1 paid invoice/4 due; rangefeed consumer ack audit $(rangefeed kv put now 1 | grep -oE '[0-9]+$')")
 	latest := run(state)
 	if !strings.Contains(atBackup, "billing") || !strings.Contains(latest, "audit") || !strings.Contains(latest, "paid") {
 		t.Fatalf("the cluster had:\n%s\nand then:\n%s", atBackup, latest)

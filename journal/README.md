@@ -60,6 +60,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 
 - [client-resume](client-resume.md): handing out each change once, through failovers.
 - [one-history](one-history.md): telling a restored cluster from one that lost its power, when their disks are the same.
+- [two-histories](two-histories.md): why disks are ordered by their history and not by their counts, and what an operator can overrule.
 - [sink-progress](sink-progress.md): where a sink keeps its place, and how a stale copy is fenced.
 - [sink-status](sink-status.md): how a sink's last error outlives it, and why an hourly sink is not late.
 - [typed-parquet](typed-parquet.md): typed files that keep the exact bytes, and what a new column does to old ones.

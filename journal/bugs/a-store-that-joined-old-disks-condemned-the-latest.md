@@ -1,6 +1,6 @@
 # A store that had joined control's old disks condemned the latest
 
-This is open.
+**Found by** our check of every promise.
 
 **Symptom.** After a power cut, control was started by mistake on disks that were 8 s old. They ran for 15 s, and a store with an empty directory joined them. The other stores came up, and the old disks stopped, as they should.
 The latest disks were put back, and the new store made those stop for good too. No answer was wrong.
@@ -11,9 +11,10 @@ The latest disks were put back, and the new store made those stop for good too. 
 But any restart of all of control begins a timeline, so disks from before one have never had the timeline of any store either. They no longer stopped, and went on handing out timestamps and taking acknowledgements.
 `TestControlStopsForGoodWhenANodeShowsThatItWasSetBack` failed. That is the usual way to be set back, and this bug needs old disks that run for longer than they are old, so we undid it.
 
-The two cases mirror each other: each set of disks meets a store that has heard more, in a timeline that it lacks. A store could also remember its first timeline, which would tell one that was new.
-It would not tell one that had been down since before the copy, and then joined the old disks. We have not tried that.
+**Fix.** A node with a later revision stops control only if it has also heard a later settled timestamp or horizon, since those rise only while every range works. At a tie, control must know the node's first timeline. Any other node is only refused.
 
-**What to do.** Copy the latest directories before you start them, and keep such a store stopped until it has an empty directory.
+If a whole copy has worked for longer than the latest disks did, one of its stores still stops them. That mirrors a real setback, so no rule can tell them apart. The message now names a timeline, and `rangefeed control --abandon-timeline` lifts the stop.
 
-**Test.** `TestAStoreThatJoinedOldDisksDoesNotCondemnTheLatest` is an expected failure.
+**Cost.** Old control disks that have settled something with most stores are no longer stopped by a later one, which they only turn away.
+
+**Tests.** `TestAStoreThatJoinedOldDisksDoesNotCondemnTheLatest` and `TestAnOperatorLiftsTheStopThatAStoreOfAGivenUpHistoryHasCaused`.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
@@ -205,6 +206,33 @@ func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testi
 	later := s.feed("").position(s.commit("invoice/4", "d"))
 	s.restart(s.Nodes(), intact)
 	s.accepts(later, "")
+}
+
+// Control records a start only once it has heard that it takes part, and by then it may have confirmed a commit.
+func TestADiskFromBeforeARestoreIsRefusedThoughTheRestoredStoresRanOnlyForAMoment(t *testing.T) {
+	if knownbug.Expected(t, "A store's disk from before a restore of the stores alone is let in if the restored ones ran for under two seconds") {
+		return
+	}
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.commit("invoice/1", "a")
+	copies := s.backUpFrozen()
+	for i := range 100 {
+		s.commit("invoice/1", fmt.Sprint(i))
+	}
+	s.Stop()
+	before := s.backUp()
+	for _, n := range s.Stores {
+		s.must(n.Restore(copies))
+	}
+	s.acceptOldStores()
+	s.commit("invoice/2", "b")
+	each(s.Stores, (*cluster.Node).Pause)
+	each(s.Stores, (*cluster.Node).Kill)
+	returning := s.Stores[0]
+	s.must(errors.Join(returning.Restore(before), s.Start(), returning.WaitHealthy(s.context())))
+	if !strings.Contains(returning.LogTail(), "data aside") {
+		t.Error("a disk of another history is admitted")
+	}
 }
 
 // Control would admit two old copies, which are a quorum.
