@@ -92,10 +92,10 @@ func (s site) get(address, path string, reply any) {
 
 type status struct {
 	Now       string
-	ClusterID json.RawMessage `json:"cluster_id"`
+	ClusterID string `json:"cluster_id"`
 	Ranges    int
 	Stores    []struct{ ID int }
-	Consumers []struct{ Name, TS string }
+	Consumers []struct{ Name, Checkpoint string }
 }
 
 func (s site) status() (st status) {
@@ -174,7 +174,7 @@ func TestAStoppedClusterOfTheEarlierBuildStartsWithAllItsDataAndConsumers(t *tes
 	}
 	all, _ := s.tail("--from", began)
 	rows, before := s.rangefeed("kv", "scan", "invoice/"), s.status()
-	if len(before.Consumers) != 2 || before.Consumers[0].TS == "" || len(before.ClusterID) == 0 || strings.Count(rows, "paid") != 9 {
+	if len(before.Consumers) != 2 || before.Consumers[0].Checkpoint == "" || len(before.ClusterID) == 0 || strings.Count(rows, "paid") != 9 {
 		t.Fatalf("before the upgrade, the status is %+v, and the rows are:\n%s", before, rows)
 	}
 

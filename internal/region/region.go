@@ -16,11 +16,12 @@ import (
 )
 
 // Of describes a range. Its bounds are memcomparable-encoded, as clients expect.
-// Clients keep the peers that they know unless the epoch has risen, so it rises with the timeline.
+// Clients keep the peers and the bounds that they know unless the epoch has risen, so both its parts rise with the timeline.
+// After a restore a range's own version may be lower, or stand for other bounds.
 func Of(r *pb.Range, timeline uint64) *metapb.Region {
 	out := &metapb.Region{
 		Id: r.Id, StartKey: bound(r.Start), EndKey: bound(r.End),
-		RegionEpoch: &metapb.RegionEpoch{Version: r.Version, ConfVer: timeline>>32<<30 + r.ConfVersion},
+		RegionEpoch: &metapb.RegionEpoch{Version: era(timeline) + r.Version, ConfVer: era(timeline) + r.ConfVersion},
 	}
 	for _, id := range r.Voters {
 		out.Peers = append(out.Peers, Peer(pb.StoreOf(id), timeline))
@@ -31,6 +32,20 @@ func Of(r *pb.Range, timeline uint64) *metapb.Region {
 		out.Peers = append(out.Peers, learner)
 	}
 	return out
+}
+
+// versionBits are those of an epoch that are left for the range's own versions.
+const versionBits = 30
+
+func era(timeline uint64) uint64 { return timeline >> 32 << versionBits }
+
+// Version returns the range's own version in an epoch.
+func Version(epoch *metapb.RegionEpoch) uint64 { return epoch.GetVersion() & (1<<versionBits - 1) }
+
+// Outdated reports whether an epoch was described in another timeline. One that names none is not.
+func Outdated(epoch *metapb.RegionEpoch, timeline uint64) bool {
+	described := epoch.GetVersion() - Version(epoch)
+	return described != 0 && described != era(timeline)
 }
 
 // Peer describes a replica that votes, on a store.

@@ -123,6 +123,38 @@ func TestABackupThatIsUnpackedOverTheOldFilesIsRefused(t *testing.T) {
 	s.holds("invoice/1", "a")
 }
 
+// The client knows ranges that the restore loses. Their ids and versions then come again, with other bounds.
+func TestAClientThatOutlivesARestoreScansEveryKey(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.commit("b", "1", "k", "2", "x", "3")
+	s.Stop()
+	backup := s.backUp()
+	s.restart(nil, intact)
+	db := s.db
+	scan := func() {
+		t.Helper()
+		txn, err := db.Begin()
+		s.must(err)
+		var keys string
+		it, err := txn.Iter([]byte("a"), []byte("z"))
+		for ; err == nil && it.Valid(); err = it.Next() {
+			keys += string(it.Key())
+		}
+		if err != nil || keys != "bkx" {
+			t.Fatalf("a scan gives %q, %v", keys, err)
+		}
+	}
+	for _, at := range []string{"t", "e", ""} {
+		if at != "" {
+			s.rangefeed(0, "range", "split", at)
+		}
+		s.eventually("the client has found control", func() bool { _, err := db.Begin(); return err == nil })
+		if scan(); at != "" {
+			s.restart(s.Nodes(), from(backup))
+		}
+	}
+}
+
 // No one store can tell this from a setback of control, so an operator must.
 func TestAnOperatorLiftsTheStopThatAStoreOfAGivenUpHistoryHasCaused(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
