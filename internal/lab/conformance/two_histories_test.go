@@ -242,9 +242,13 @@ func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testi
 
 // Control records a start only once it has heard that it takes part, and by then it may have confirmed a commit.
 func TestADiskFromBeforeARestoreIsRefusedThoughTheRestoredStoresRanOnlyForAMoment(t *testing.T) {
-	if knownbug.Expected(t, "A store's disk from before a restore of the stores alone is let in if the restored ones ran for under two seconds") {
-		return
+	t.Parallel()
+	if !knownbug.Expected(t, "A store's disk from before a restore of the stores alone is let in if the restored ones ran for under two seconds") {
+		t.Run("one disk", testADiskFromBeforeABriefRestore)
 	}
+}
+
+func testADiskFromBeforeABriefRestore(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
 	copies := s.backUpFrozen()
