@@ -21,6 +21,8 @@ import (
 const (
 	lengthBytes = 8
 	lengthMask  = 1<<56 - 1
+	// maxRecordBytes is more than etcd takes in one write.
+	maxRecordBytes = 2 << 20
 )
 
 // settleFiles makes what etcd is about to read the same as what is on the disk. After a crash
@@ -89,7 +91,12 @@ func dropTornRecord(f *os.File, bad int64) error {
 	}
 	// The file was made full of zeros, so they show where writing stopped.
 	written, whole := bytes.TrimRight(rest, "\x00"), lengthBytes+binary.LittleEndian.Uint64(rest)&lengthMask
-	if uint64(len(written)) >= whole || whole > uint64(len(rest)) {
+	if uint64(len(written)) >= whole {
+		return nil
+	}
+	// A full disk stops a write that makes the file longer. etcd would first copy the whole file, and its failure
+	// to do so would pass for damage. A damaged length can point beyond the end too, but then records follow.
+	if whole > uint64(len(rest)) && (whole > maxRecordBytes || len(soundRecords(rest)) > 0) {
 		return nil
 	}
 	_, err = f.WriteAt(make([]byte, len(written)), bad)
@@ -113,7 +120,18 @@ func commitBeyondGap(etcdDir string) (commit uint64, err error) {
 		return 0, err
 	}
 	rest, err := readWritten(f, end)
-	// Each checksum runs on from the one before, so a record can be checked only if it follows another.
+	for _, record := range soundRecords(rest) {
+		var state raftpb.HardState
+		if record.GetType() == wal.StateType && proto.Unmarshal(record.Data, &state) == nil {
+			commit = max(commit, state.GetCommit())
+		}
+	}
+	return commit, err
+}
+
+// soundRecords searches a piece of the log for records. Each checksum runs on from the one before,
+// so it finds only those that follow another.
+func soundRecords(rest []byte) (found []*walpb.Record) {
 	var previous *walpb.Record
 	for castagnoli := crc32.MakeTable(crc32.Castagnoli); len(rest) >= lengthBytes; {
 		length, record := binary.LittleEndian.Uint64(rest)&lengthMask, &walpb.Record{}
@@ -121,14 +139,12 @@ func commitBeyondGap(etcdDir string) (commit uint64, err error) {
 			previous = nil
 			continue
 		}
-		var state raftpb.HardState
-		sound := previous != nil && crc32.Update(previous.GetCrc(), castagnoli, record.Data) == record.GetCrc()
-		if sound && record.GetType() == wal.StateType && proto.Unmarshal(record.Data, &state) == nil {
-			commit = max(commit, state.GetCommit())
+		if previous != nil && crc32.Update(previous.GetCrc(), castagnoli, record.Data) == record.GetCrc() {
+			found = append(found, record)
 		}
 		previous, rest = record, rest[min((length+lengthBytes-1)/lengthBytes*lengthBytes, uint64(len(rest))):]
 	}
-	return commit, err
+	return found
 }
 
 // readWritten reads a file from an offset, but for most of the zeros at its end.

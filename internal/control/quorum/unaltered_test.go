@@ -3,8 +3,10 @@ package quorum
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -57,6 +59,41 @@ func TestALoneNodeWithAGapInItsLogNeverServesAndChangesNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+// etcd's own repair needs room for a copy of the file, and the node would call itself damaged for want of that.
+func TestARecordThatAFullDiskCutOffAtTheFilesEndIsDroppedInPlace(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, "", nil)
+	startAll(n)
+	n.writeHold()
+	n.stop()
+	endOfLog := func() (int64, error) {
+		f, err := os.Open(n.logFile())
+		check(t, err)
+		defer f.Close()
+		return endOfRecords(f)
+	}
+	end, _ := endOfLog()
+	log, err := os.ReadFile(n.logFile())
+	check(t, err)
+	log = log[:end:end]
+
+	// A length that is damaged may also point beyond the end.
+	spoilt := bytes.Clone(log)
+	spoilt[2] ^= 1
+	check(t, errors.Join(os.WriteFile(n.logFile(), spoilt, 0o600), settleFiles(n.etcdDir())))
+	if after, err := os.ReadFile(n.logFile()); err != nil || !bytes.Equal(after, spoilt) {
+		t.Fatalf("the records after a damaged length were dropped: %v", err)
+	}
+
+	torn := append(binary.LittleEndian.AppendUint64(log, 40_000), bytes.Repeat([]byte("x"), 4096)...)
+	check(t, errors.Join(os.WriteFile(n.logFile(), torn, 0o600), settleFiles(n.etcdDir())))
+	if after, err := endOfLog(); after != end || !errors.Is(err, io.EOF) {
+		t.Fatalf("the log ends at %d with %v, and its whole records at %d", after, err, end)
+	}
+	startAll(n)
+	n.checkHold()
 }
 
 func TestANodeWithAPeersDataRejoinsAsItself(t *testing.T) {
