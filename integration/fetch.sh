@@ -31,6 +31,7 @@ fetch_readers() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/readers/
 fetch_tikv() { jars "$1" && javac -proc:none -cp "$1/*" -d "$1" java/tikv/*.java ../examples/java/*.java; }
 fetch_tikv-old() { fetch_tikv "$1"; }
 fetch_python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/requirements.txt; }
+fetch_engines() { python3 -m venv "$1" && "$1/bin/pip" install --quiet --disable-pip-version-check -r python/engines.txt; }
 # The release that pip installs under most versions of Python.
 fetch_python-old() { "$cache/python/bin/pip" install --quiet --disable-pip-version-check --no-deps --target "$1" tikv-client==0.0.3; }
 fetch_ycsb() { (cd ycsb && CGO_ENABLED=0 go build -o "$1/go-ycsb" github.com/pingcap/go-ycsb/cmd/go-ycsb); }
@@ -63,6 +64,8 @@ once ycsb ycsb/go.mod &
 ycsb=$!
 once python python/requirements.txt &
 python=$!
+once engines python/engines.txt &
+engines=$!
 # One after another, because Maven does not lock its local repository.
 once kafka java/kafka/*
 once opensearch java/opensearch/*
@@ -70,5 +73,6 @@ once readers java/readers/*
 once tikv java/tikv/* ../examples/java/*
 once tikv-old java/tikv-old/* java/tikv/* ../examples/java/*
 wait $python
+wait $engines
 once python-old
 wait $ycsb
