@@ -216,7 +216,7 @@ func (e *Pebble) endReprieve() error {
 	return nil
 }
 
-// Damaged reports whether the engine was opened with a damaged table.
+// Damaged implements Engine.
 func (e *Pebble) Damaged() bool { return e.marked }
 
 // largeBlockBytes is the size from which Pebble would take seconds to report a bad block.

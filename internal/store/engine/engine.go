@@ -92,6 +92,8 @@ type Stage interface {
 type Engine interface {
 	Reader
 	View() View
+	// Damaged reports whether the engine was opened with a damaged table.
+	Damaged() bool
 
 	Set(key, value []byte)
 	Delete(key []byte)
@@ -128,7 +130,7 @@ func Get(r Reader, key []byte) ([]byte, error) {
 // Clear deletes the committed keys within b. It looks first, because each range
 // deletion slows every iterator until it is flushed. A damaged engine does not look, since that could end it.
 func Clear(e Engine, b Bounds) {
-	if d, ok := e.(interface{ Damaged() bool }); ok && d.Damaged() {
+	if e.Damaged() {
 		e.DeleteRange(b)
 		return
 	}

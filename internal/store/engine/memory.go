@@ -147,3 +147,6 @@ func (it *memoryIter) seek(walk func(Pair, btree.ItemIteratorG[Pair]), from, exc
 	})
 	return found
 }
+
+// Damaged implements Engine.
+func (*Memory) Damaged() bool { return false }
