@@ -99,9 +99,6 @@ func TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost(t *testing.T) 
 
 func TestAClientReadsOnAfterARestoreHasUndoneASplit(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "After a restore that undoes a split, a Go client that stayed open can fail for ten minutes") {
-		return
-	}
 	l := startLab(t)
 	must(t, l.commit(t.Context(), map[string]string{"load/1": "open", "load/9": "open"}))
 	restore := l.backUpWhole(t)

@@ -8,6 +8,8 @@ and did so for 624 s, while a new client reads at once. With the latest disks in
 **Cause.** TiKV's Go client takes a range whose epoch is lower than that of a cached range which overlaps it for stale news, and does not keep it. The first request drops only the cached range that it was sent to.
 The other half of the old split stays in the cache until it has been idle for ten minutes, and meanwhile keeps the restored range out.
 
-**Fix,** not yet made. `client/kv` sees the timeline in the ids of the peers that control names, and should empty the client's cache of ranges when that changes. For the stock client, a new timeline would have to raise every range's epoch above any that a lost history can have reached.
+**Fix.** The version of a range that clients see rises with the timeline, as the other half of its epoch already did. A store refuses a version from another timeline.
 
-**Tests.** `TestAClientReadsOnAfterARestoreHasUndoneASplit`, marked as expected to fail.
+**Cost.** None.
+
+**Tests.** `TestAClientReadsOnAfterARestoreHasUndoneASplit` and `TestAClientThatOutlivesARestoreScansEveryKey`.
