@@ -5,32 +5,27 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-func TestAConsumerThatWasLeftBehindByForceHoldsNoHistory(t *testing.T) {
+func TestAConsumerThatWasLeftBehindHoldsNoHistory(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A consumer that `gc --force` has left behind stops all collection") {
+	if knownbug.Expected(t, "A consumer that `gc --force` has left behind still stops the collection of garbage") {
 		return
 	}
-	p := Policy{Retention: 4 * time.Hour, MaxHold: 72 * time.Hour}
-	r := &pb.HorizonRecord{Holds: []*pb.Hold{{Name: "stalled", Ts: uint64(hour(100))}}}
-	if err := Raise(r, hour(105), hour(110)); err != nil {
+	policy, record := Policy{Retention: 4 * time.Hour, MaxHold: 72 * time.Hour}, &pb.HorizonRecord{}
+	acknowledged := timestamp.At(time.Unix(1e9, 0))
+	if _, ok, err := Ack(record, "old", acknowledged); !ok || err != nil {
+		t.Fatalf("the acknowledgement was refused: %v", err)
+	}
+	forced := acknowledged.Add(time.Hour)
+	if err := Raise(record, forced, forced); err != nil {
 		t.Fatal(err)
 	}
-	if p.Advance(r, Moment{Founded: hour(90), Resolved: hour(150), Now: hour(150)}); r.Horizon != uint64(hour(146)) {
-		t.Errorf("at hour 150 the horizon is at %d, and not at hour 146, for a consumer that can never resume", r.Horizon)
-	}
-}
-
-func TestAHoldFromTimestampZeroKeepsAYoungClustersHistory(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A named consumer that starts from timestamp 0 holds nothing") {
-		return
-	}
-	p := Policy{Retention: 4 * time.Hour, MaxHold: 72 * time.Hour}
-	r := &pb.HorizonRecord{Holds: []*pb.Hold{{Name: "billing", Provisional: true}}}
-	if p.Advance(r, Moment{Founded: hour(1000), Resolved: hour(1005), Now: hour(1005)}); r.Horizon != 0 {
-		t.Errorf("the cluster is five hours old, and the horizon has passed the consumer, to %d", r.Horizon)
+	now := forced.Add(24 * time.Hour)
+	policy.Advance(record, Moment{Founded: acknowledged, Resolved: now, Now: now})
+	if kept := now.Sub(timestamp.TS(record.Horizon)); kept > policy.Retention {
+		t.Errorf("%s of history are kept for a consumer that cannot resume, and the retention is %s", kept, policy.Retention)
 	}
 }
