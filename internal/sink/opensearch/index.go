@@ -16,8 +16,14 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
-// scrollDocuments are read at a time, unless they turn out too large for one answer.
-const scrollDocuments = 2000
+const (
+	// scrollDocuments are listed at a time, without their values.
+	scrollDocuments = 2000
+	// OpenSearch builds a whole answer in its heap, and a value may have 4 MiB. So whole documents are
+	// read a few at a time: as many as should come to fetchBytes, by the size of the last ones.
+	minFetchDocuments, maxFetchDocuments = 2, 64
+	fetchBytes                           = 8 << 20
+)
 
 type object = map[string]any
 
@@ -46,16 +52,24 @@ func (d *Destination) findAlias(ctx context.Context, t *tables.Table) error {
 
 // identify returns what tells a table's index from an earlier or later one of its name, and from
 // itself before it was restored. It also reports whether the index has a single shard.
+// It refuses one that acknowledges writes before they are durable, which an index can begin to do at any time.
 func (d *Destination) identify(ctx context.Context, t *tables.Table) (identity string, single bool, err error) {
 	var indexes map[string]struct{ Settings map[string]string }
-	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.number_of_shards?flat_settings=true", nil, &indexes)
+	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.number_of_shards,index.translog.durability?flat_settings=true", nil, &indexes)
 	settings := indexes[t.Index+StorageSuffix].Settings
+	if strings.EqualFold(settings["index.translog.durability"], "async") {
+		return "", false, sink.Fatal(fmt.Errorf("the index %s%s has index.translog.durability: async, so a crash could lose documents that the sink's progress covers; "+
+			"set that to request, in your template too, and start the sink again; if OpenSearch has crashed since the index was loaded, load a new one", t.Index, StorageSuffix))
+	}
 	return settings["index.uuid"] + "/" + settings["index.history.uuid"], settings["index.number_of_shards"] == "1", err
 }
 
 // openIndex returns the identity of a table's index, and whether that takes the place of one that was lost.
 // It refuses to go on into an index that may lack what the stored progress says that it has.
 func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.Table, stored progressRecord, home bool) (identity string, lost bool, err error) {
+	if err := d.checkAlias(ctx, s, t); err != nil {
+		return "", false, err
+	}
 	if stored.Tables[t.Name] == "" {
 		identity, err = d.setUp(ctx, s, t, stored)
 		return identity, false, err
@@ -69,6 +83,9 @@ func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.T
 	case err != nil && !gone:
 		return "", false, err
 	case !gone && (was == identity || was == "" || home && single): // One shard is restored as it was at one moment, with the progress in it.
+		if err := d.checkSource(ctx, t); err != nil {
+			return "", false, err
+		}
 		return identity, false, d.mapColumns(ctx, t, stored.Columns)
 	case home && !gone:
 		return "", false, sink.Fatal(fmt.Errorf("the index %s%s has been restored, and some of its shards may be older than the progress in it; "+
@@ -90,7 +107,14 @@ func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table
 	if err != nil {
 		return "", err
 	}
-	err = d.checkUnused(ctx, s, t)
+	if err := d.checkSource(ctx, t); err != nil {
+		return "", err
+	}
+	remedy := "leave it as it is, and load a new one"
+	if before.Version != 0 && before.Tables[t.Name] == "" {
+		remedy = "if it is this sink's, whose progress has been restored from before the table was added, delete it and start the sink again; otherwise load a new one"
+	}
+	err = d.checkUnused(ctx, s, t, remedy)
 	if err == nil {
 		return identity, d.mapColumns(ctx, t, nil) // Another partition may have made it from an older file.
 	}
@@ -113,6 +137,7 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	fields := object{
 		"key":          object{"type": "keyword"},
 		"key_base64":   object{"type": "keyword"},
+		"value_text":   fieldMapping(tables.Type{Kind: tables.TextKind}),
 		"value_base64": object{"type": "binary"},
 		"ts":           object{"type": "long"},
 		"deleted":      object{"type": "boolean"},
@@ -121,10 +146,11 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	for _, c := range t.Columns {
 		fields[c.Name] = fieldMapping(c.Type)
 	}
-	body, _ := json.Marshal(object{
-		"aliases":  object{t.Index: object{"filter": object{"term": object{"deleted": false}}}},
-		"mappings": object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields},
-	})
+	mappings := object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields}
+	if t.Value == tables.Text { // Or a first value that looks like a date would have all other text refused.
+		mappings["date_detection"] = false
+	}
+	body, _ := json.Marshal(object{"aliases": object{t.Index: object{"filter": json.RawMessage(aliasFilter)}}, "mappings": mappings})
 	err := d.call(ctx, http.MethodPut, storage(t), body, nil)
 	if status(err) != http.StatusBadRequest {
 		return err
@@ -136,18 +162,17 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 	return sink.Fatal(fmt.Errorf("create the index %s%s with the alias %[1]s; choose a name that is free: %[3]w", t.Index, StorageSuffix, err))
 }
 
-// checkUnused refuses an index that is another sink's, has documents of this partition, or would keep only parts of them.
-func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables.Table) error {
+// checkUnused refuses an index that is another sink's or has documents of this partition.
+func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables.Table, remedy string) error {
 	refuse := func(finding string) error {
-		return sink.Fatal(fmt.Errorf("the index %s%s %s; a snapshot cannot say which of its documents were deleted, so they could stay for ever: "+
-			"leave it as it is, and load a new one", t.Index, StorageSuffix, finding))
+		return sink.Fatal(fmt.Errorf("the index %s%s %s; a snapshot cannot say which of its documents were deleted, so they could stay for ever: %s",
+			t.Index, StorageSuffix, finding, remedy))
 	}
 	var indexes map[string]struct {
 		Mappings struct {
 			Meta struct {
 				Sink string `json:"rangefeed_sink"`
 			} `json:"_meta"`
-			Source object `json:"_source"`
 		}
 	}
 	if err := d.call(ctx, http.MethodGet, storage(t)+"/_mapping", nil, &indexes); err != nil {
@@ -155,10 +180,6 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 	}
 	if owner := indexes[t.Index+StorageSuffix].Mappings.Meta.Sink; owner != "" && owner != s.Name {
 		return refuse(fmt.Sprintf("is kept by the sink %q", owner))
-	}
-	if len(indexes[t.Index+StorageSuffix].Mappings.Source) > 0 {
-		return sink.Fatal(fmt.Errorf("the mapping of the index %s%s restricts _source, from which the sink reads timestamps and fills in new columns; "+
-			"take that out of your template, and delete the index if it is empty or load a new one", t.Index, StorageSuffix))
 	}
 	return d.scroll(ctx, t, object{"_source": []string{"key", "key_base64"}}, func(id string, doc document) error {
 		slot, isProgress := strings.CutPrefix(id, progressPrefix)
@@ -170,6 +191,23 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 		}
 		return nil
 	})
+}
+
+// checkSource refuses an index that keeps only parts of its documents. So one that lacks its ts is not the sink's.
+func (d *Destination) checkSource(ctx context.Context, t *tables.Table) error {
+	var indexes map[string]struct {
+		Mappings struct {
+			Source object `json:"_source"`
+		}
+	}
+	if err := d.call(ctx, http.MethodGet, storage(t)+"/_mapping", nil, &indexes); err != nil {
+		return err
+	}
+	if len(indexes[t.Index+StorageSuffix].Mappings.Source) > 0 {
+		return sink.Fatal(fmt.Errorf("the mapping of the index %s%s restricts _source, from which the sink reads timestamps and fills in new columns; "+
+			"take that out of your template, and delete the index if it is empty or load a new one", t.Index, StorageSuffix))
+	}
+	return nil
 }
 
 // mapColumns maps those of a table's columns that are not among mapped.
@@ -216,7 +254,7 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 			e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
 			return e.appendRow(dst, t, c), misfit
 		}
-		err := w.d.scroll(ctx, t, object{}, func(_ string, doc document) error {
+		err := w.d.scrollWhole(ctx, t, object{}, func(_ string, doc document) error {
 			c := doc.change(t.Value)
 			if c.Key == nil || c.Delete || !w.session.Partition.Contains(c.Key) || w.d.set.Lookup(c.Key) != t {
 				return nil
@@ -232,15 +270,16 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 }
 
 // Held implements sink.EarlyWriter.
-func (w *writer) Held(ctx context.Context, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
+func (w *writer) Held(ctx context.Context, of client.Partition, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
 	search := object{"query": object{"range": object{"ts": object{"gt": from.String(), "lte": until.String()}}}}
+	scroll := w.d.scrollWhole
 	if !whole {
-		search["_source"] = []string{"key", "key_base64", "ts"}
+		scroll, search["_source"] = w.d.scroll, []string{"key", "key_base64", "ts"}
 	}
 	for _, t := range w.d.set.Tables {
-		err := w.d.scroll(ctx, t, search, func(_ string, doc document) error {
+		err := scroll(ctx, t, search, func(_ string, doc document) error {
 			c := doc.change(t.Value)
-			if c.Key == nil || c.TS <= from || c.TS > until || !w.session.Partition.Contains(c.Key) { // An index of an earlier release may not keep ts.
+			if c.Key == nil || c.TS <= from || c.TS > until || !of.Contains(c.Key) {
 				return nil
 			}
 			return visit(c)
@@ -252,7 +291,73 @@ func (w *writer) Held(ctx context.Context, from, until client.Timestamp, whole b
 	return nil
 }
 
-// scroll visits every document that a search finds in a table's index by now.
+// scrollWhole is scroll for documents with their values. Each is as new as the search found it, or newer.
+func (d *Destination) scrollWhole(ctx context.Context, t *tables.Table, search object, visit func(id string, doc document) error) error {
+	var ids []string
+	most := minFetchDocuments
+	fetch := func() error {
+		for len(ids) > 0 {
+			some := ids[:min(most, len(ids))]
+			size, err := d.fetch(ctx, t, some, visit)
+			if errors.Is(err, errAnswerTooLarge) && len(some) > minFetchDocuments {
+				most = minFetchDocuments
+				continue
+			} else if err != nil {
+				return err
+			}
+			ids, most = ids[len(some):], max(minFetchDocuments, min(maxFetchDocuments, 2*most, len(some)*fetchBytes/(size+1)))
+		}
+		return nil
+	}
+	search["_source"] = false
+	err := d.scroll(ctx, t, search, func(id string, _ document) error {
+		if ids = append(ids, id); len(ids) < most {
+			return nil
+		}
+		return fetch()
+	})
+	if err != nil {
+		return err
+	}
+	return fetch()
+}
+
+// fetch visits those of some documents that are still there, and returns their size.
+func (d *Destination) fetch(ctx context.Context, t *tables.Table, ids []string, visit func(id string, doc document) error) (size int, _ error) {
+	var answer struct {
+		Docs []struct {
+			Found  bool
+			Source json.RawMessage `json:"_source"`
+			Error  json.RawMessage
+		}
+	}
+	body, _ := json.Marshal(object{"ids": ids})
+	if err := d.call(ctx, http.MethodPost, storage(t)+"/_mget?preference=_primary", body, &answer); err != nil {
+		return 0, err
+	}
+	if len(answer.Docs) != len(ids) {
+		return 0, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Docs), len(ids))
+	}
+	for i, found := range answer.Docs {
+		if found.Error != nil {
+			return 0, fmt.Errorf("read the document %q: %.500s", ids[i], found.Error)
+		}
+		if !found.Found {
+			continue
+		}
+		var doc document
+		if err := json.Unmarshal(found.Source, &doc); err != nil {
+			return 0, fmt.Errorf("read the document %q: %w", ids[i], err)
+		}
+		if err := visit(ids[i], doc); err != nil {
+			return 0, err
+		}
+		size += len(found.Source)
+	}
+	return size, nil
+}
+
+// scroll visits every document that a search finds in a table's index by now. The search must leave their values out.
 func (d *Destination) scroll(ctx context.Context, t *tables.Table, search object, visit func(id string, doc document) error) error {
 	var refresh struct {
 		Shards struct{ Failed int } `json:"_shards"`
@@ -263,14 +368,9 @@ func (d *Destination) scroll(ctx context.Context, t *tables.Table, search object
 	if refresh.Shards.Failed > 0 { // The status is 200 all the same, and the search would miss their latest documents.
 		return fmt.Errorf("%d shards of %s could not be refreshed", refresh.Shards.Failed, t.Index)
 	}
-	for size := scrollDocuments; ; size /= 10 {
-		request := object{"size": size, "sort": []string{"_doc"}}
-		maps.Copy(request, search)
-		err := d.scrollBy(ctx, t, request, visit)
-		if !errors.Is(err, errAnswerTooLarge) || size < 10 {
-			return err
-		}
-	}
+	request := object{"size": scrollDocuments, "sort": []string{"_doc"}}
+	maps.Copy(request, search)
+	return d.scrollBy(ctx, t, request, visit)
 }
 
 func (d *Destination) scrollBy(ctx context.Context, t *tables.Table, request object, visit func(id string, doc document) error) error {
@@ -280,12 +380,14 @@ func (d *Destination) scrollBy(ctx context.Context, t *tables.Table, request obj
 		body, _ := json.Marshal(object{"scroll_id": id})
 		_ = d.call(ctx, http.MethodDelete, "/_search/scroll", body, nil)
 	}()
-	path := storage(t) + "/_search?allow_partial_search_results=false&scroll=" + keepAlive
+	// A replica that copies segments may still lack what the refresh has brought out.
+	path := storage(t) + "/_search?allow_partial_search_results=false&preference=_primary&scroll=" + keepAlive
 	for {
 		var page struct {
-			ID     string               `json:"_scroll_id"`
-			Shards struct{ Failed int } `json:"_shards"`
-			Hits   struct {
+			ID       string               `json:"_scroll_id"`
+			TimedOut bool                 `json:"timed_out"`
+			Shards   struct{ Failed int } `json:"_shards"`
+			Hits     struct {
 				Hits []struct {
 					ID     string   `json:"_id"`
 					Source document `json:"_source"`
@@ -299,6 +401,9 @@ func (d *Destination) scrollBy(ctx context.Context, t *tables.Table, request obj
 		id = page.ID
 		if page.Shards.Failed > 0 {
 			return fmt.Errorf("%d shards of %s could not be read", page.Shards.Failed, t.Index)
+		}
+		if page.TimedOut {
+			return fmt.Errorf("a search of %s has timed out, and may have left documents out", t.Index)
 		}
 		if len(page.Hits.Hits) == 0 {
 			return nil
