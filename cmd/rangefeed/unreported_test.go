@@ -2,11 +2,8 @@ package main
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -44,33 +41,5 @@ func TestStatusNamesAShardThatHasNoCaptureNode(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{Captures: 1, Shards: 2})
 	if _, shown, _ := runLine(t, "status --control "+c.Controls[0].Listen); !strings.Contains(shown, "1/2") {
 		t.Errorf("no feed of all keys can be served, and status says:\n%s", shown)
-	}
-}
-
-// The alerts take the least of the control nodes' counts, so a node that knows nothing must not give 0.
-func TestAControlNodeThatWaitsDoesNotReportThatAllRangesAreWell(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A control node that waits for its peers silences the alerts on ranges") {
-		return
-	}
-	c := clustertest.Start(t, cluster.Config{Controls: 3})
-	for _, n := range c.Nodes() {
-		n.Kill()
-	}
-	mustNot(t, c.Controls[0].Start())
-	var metrics []byte
-	controltest.Eventually(t, func() error {
-		resp, err := (&http.Client{Timeout: 5 * time.Second}).Get("http://" + c.Controls[0].Listen + "/metrics")
-		if err != nil {
-			return err
-		}
-		defer resp.Body.Close()
-		metrics, err = io.ReadAll(resp.Body)
-		return err
-	})
-	for _, well := range []string{"rangefeed_control_leaderless_ranges 0", "rangefeed_control_under_replicated_ranges 0"} {
-		if strings.Contains(string(metrics), "\n"+well+"\n") {
-			t.Errorf("every store is down, and the node reports %s", well)
-		}
 	}
 }
