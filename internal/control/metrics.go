@@ -26,6 +26,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		ranges     = describe("ranges", "Ranges in the directory.")
 		leaderless = describe("leaderless_ranges", "Ranges without a leader that is up and has a quorum.")
 		short      = describe("under_replicated_ranges", "Ranges with a replica on a store that is down.")
+		sharing    = describe("ranges_sharing_racks", "Ranges with two voters in one rack, while three racks or more are up.")
+		ready      = describe("ready", "1 if the ranges are ready as in status, and the stores have borne that out within a quarter of a second.")
 		waiting    = describe("waiting_replicas", "Replicas of restarted stores that wait to hear from this store.", "store")
 		stores     = describe("stores", "Stores, by state.", "state")
 		used       = describe("store_disk_used_bytes", "Disk that a store takes.", "store")
@@ -57,9 +59,13 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		gauge(quorum, is[s.serving() == nil && s.quorum.HasLeader()])
 
 		census := s.census()
+		gauge(ready, is[census.Ready && s.readyAtOnce()])
+		gauge(sharing, float64(census.SharingRacks))
 		gauge(ranges, float64(census.Ranges))
-		gauge(leaderless, float64(census.Leaderless))
-		gauge(short, float64(census.UnderReplicated))
+		if s.serving() == nil { // Alerts take the least of all nodes, and one that waits knows of no range.
+			gauge(leaderless, float64(census.Leaderless))
+			gauge(short, float64(census.UnderReplicated))
+		}
 		states := map[string]int{"active": 0, "slow": 0, "stopping": 0, "draining": 0, "down": 0, "lost": 0}
 		awaited := map[uint64]uint64{}
 		for _, store := range census.Stores {
