@@ -8,15 +8,11 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // The line is the help's own example for a laptop, made smaller. Bench may run a cluster of its own, or refuse.
 func TestBenchLeavesAloneTheClusterThatIsExportedForOtherVerbs(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "`rangefeed bench` writes into the cluster that `RANGEFEED_CONTROL` names") {
-		return
-	}
 	c := clustertest.Start(t, cluster.Config{Captures: 1})
 	control := strings.Join(c.ControlAddrs(), ",")
 	bench := exec.CommandContext(t.Context(), clustertest.Binary(t), strings.Fields("bench --rate 50 --stores 3 --ranges 3 --duration 1s")...)

@@ -20,6 +20,8 @@ const twinPrefix = "RANGEFEED_"
 const (
 	isRepeatable = "rangefeed-repeatable"
 	isFromTwin   = "rangefeed-from-twin"
+	// ignoresTwin marks a flag that would do harm with a value that was exported for other verbs.
+	ignoresTwin = "rangefeed-ignores-twin"
 )
 
 // makeStrict closes the gaps through which cobra lets bad usage succeed.
@@ -117,6 +119,10 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		value := os.Getenv(twinOf(f.Name))
 		if value == "" || f.Changed || f.Name == "help" || f.Name == "version" {
+			return
+		}
+		if f.Annotations[ignoresTwin] != nil {
+			slog.Warn(fmt.Sprintf("%s is ignored here; give --%s if you mean it", twinOf(f.Name), f.Name))
 			return
 		}
 		annotate(f, isFromTwin)

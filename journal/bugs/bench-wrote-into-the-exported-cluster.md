@@ -8,6 +8,8 @@ Before it began, the only sign was a warning that `--stores` has no effect. With
 
 **Cause.** Every flag is set from its twin in the environment. For other verbs `--control` only says where the cluster is, but for `bench` it also chooses to write to an existing one.
 
-**Fix.** This is a proposal, and has not been made. Take the `--control` of `bench` only from the command line. Do the same for `verify record`, which also writes, and which has a default address too.
+**Fix.** `bench` takes `--control` only from the command line, and warns that it ignores the twin. `verify record` keeps its twin, since it has no cluster of its own, and writes only under its own prefix.
 
-**Tests.** `TestBenchLeavesAloneTheClusterThatIsExportedForOtherVerbs` is marked as expected to fail.
+**Cost.** A script that chose the cluster for `bench` by the twin must give the flag.
+
+**Tests.** `TestBenchLeavesAloneTheClusterThatIsExportedForOtherVerbs`.
