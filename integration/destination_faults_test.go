@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
@@ -62,13 +61,6 @@ func TestOpenSearchSinkStopsAtAShardThatWasSetBack(t *testing.T) {
 	if got, want := o.read(t, "invoices").rows, l.scan(t, "invoice/", l.now(t)); s.cmd.ProcessState.Success() && !maps.Equal(got, want) {
 		t.Errorf("the sink has exited with 0, though the index has %v and the store %v", got, want)
 	}
-}
-
-func (k kafkaSystem) admin(t *testing.T) *kadm.Client {
-	c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
-	must(t, err)
-	t.Cleanup(c.Close)
-	return kadm.NewClient(c)
 }
 
 // A sink that starts afterwards cannot know of the loss, but one that has run on has committed what is gone.

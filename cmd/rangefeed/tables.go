@@ -66,8 +66,14 @@ over, and try them on all the data with "rangefeed tables check".`,
 			if err != nil {
 				return err
 			}
-			_, err = cmd.OutOrStdout().Write(tables.Propose(samples))
-			return err
+			file := tables.Propose(samples)
+			if _, err := cmd.OutOrStdout().Write(file); err != nil || len(samples) == 0 {
+				return err
+			}
+			if _, err := tables.Parse(file); err != nil {
+				return fmt.Errorf("no sink would take this file, so edit it, or choose fewer keys with --prefix: %w", err)
+			}
+			return nil
 		})
 	}
 	return cmd
@@ -194,7 +200,8 @@ func checkTables(cmd *cobra.Command, c *client.Client, set *tables.Set) error {
 			lines = append(lines, fmt.Sprintf("keys such as %q fit no table and have no table's prefix, so sinks will not read them", row.Key))
 			return false
 		})
-		if err != nil {
+		// A sink's own certificate permits only the file's prefixes.
+		if refused, _ := errors.AsType[*client.RefusedError](err); err != nil && (refused == nil || refused.Code != "forbidden") {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ So the progress also records the timeline, and up to where that held all partiti
 Kafka's partitions fence each other, as told below. OpenSearch stores such a late commit, and then every partition exits with 4. It promises no whole transactions, and keeps whatever it was sent of a lost history in any case.
 
 **Tests.** `TestContract/*/RestoreLosesOnePartitionsPosition`, for all four kinds, and `TestDuckDBGivesNoStateOfTwoHistories` for the late commit.
+`TestPausedPartitionStoresNothingOfALostHistory`, marked as expected to fail, shows that such a commit is still stored.
 
 **Cost.** With several partitions, each commit waits for two more calls to a capture node, and so for the cluster. A restart of the cluster makes each connect to its destination again, and read what it had not committed once more.
 A partition that has fallen below the horizon ends the others, with 3, at the cluster's next restart. The progress has two new fields.

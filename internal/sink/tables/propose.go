@@ -122,8 +122,8 @@ func (s *shape) add(raw []byte, depth int) {
 		s.objects++
 		eachChild(raw, func(name []byte, _ int, value []byte) {
 			i := slices.IndexFunc(s.members, func(m *member) bool { return m.name == string(name) })
-			s.isMap = s.isMap || depth == maxProposedDepth || i < 0 && len(s.members) == maxProposedFields
-			if s.isMap {
+			if depth == maxProposedDepth || i < 0 && len(s.members) == maxProposedFields {
+				s.isMap = true
 				return
 			}
 			if i < 0 {
@@ -224,6 +224,9 @@ func Propose(samples []*Sample) []byte {
 		out = fmt.Appendf(out, "  %s: # From a sample of %d.\n    %s: %s\n", name, d.rows, setting, scalar(keys))
 		if format := d.format(); format != JSON {
 			out = fmt.Appendf(out, "    value: %s\n", format)
+		}
+		if d.value.isMap {
+			out = fmt.Appendf(out, "    # The values have over %d fields, and the later ones get no column.\n", maxProposedFields)
 		}
 		out = append(out, "    columns:\n"...)
 		for _, c := range d.columns(fromKey) {

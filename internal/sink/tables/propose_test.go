@@ -1,6 +1,10 @@
 package tables
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 func sample(prefix string, rows ...string) *Sample {
 	s := &Sample{Prefix: []byte(prefix)}
@@ -69,6 +73,17 @@ func TestProposalKeepsChildrenApartAndMoneyExact(t *testing.T) {
       id: bigint
 `
 	if string(got) != want {
+		t.Errorf("got\n%s", got)
+	}
+}
+
+func TestProposalLooksAtEveryRowOfWideValues(t *testing.T) {
+	var others string
+	for i := range maxProposedFields {
+		others += fmt.Sprintf(`,"field%d":1`, i)
+	}
+	got := string(Propose([]*Sample{sample("invoice/", "1", `{"amount":10`+others+"}", "2", `{"amount":12.5`+others+"}")}))
+	if parse(t, got); !strings.Contains(got, "amount: decimal(18,2)") || !strings.Contains(got, "get no column") {
 		t.Errorf("got\n%s", got)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -151,7 +152,7 @@ func (t Type) fromText(text []byte) (Value, error) {
 		if n, isNumber := splitNumber(text); isNumber {
 			return t.fromEpoch(n)
 		}
-		at, err := time.Parse(time.RFC3339Nano, string(text))
+		at, err := parseTime(string(text))
 		if err != nil {
 			return Value{}, errors.New("is not an RFC 3339 time, such as 2027-01-01T04:00:00Z")
 		}
@@ -165,6 +166,20 @@ func (t Type) fromText(text []byte) (Value, error) {
 	default:
 		return Value{Bytes: text}, nil
 	}
+}
+
+// parseTime also takes what RFC 3339 allows and Go does not: a small t or z, and a leap second,
+// which counts as the first second of the next minute.
+func parseTime(text string) (time.Time, error) {
+	const seconds = len("2006-01-02T15:04")
+	text = strings.ToUpper(text)
+	if len(text) > seconds && strings.HasPrefix(text[seconds:], ":60") {
+		at, err := time.Parse(time.RFC3339Nano, text[:seconds]+":59"+text[seconds+len(":60"):])
+		if hour, minute, _ := at.UTC().Clock(); err == nil && hour == 23 && minute == 59 {
+			return at.Add(time.Second), nil
+		}
+	}
+	return time.Parse(time.RFC3339Nano, text)
 }
 
 // fromEpoch drops what is finer than a microsecond, as is done for RFC 3339.

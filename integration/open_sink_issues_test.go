@@ -1,0 +1,139 @@
+//go:build integration
+
+package integration
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/sink"
+)
+
+// These tests show known issues of the OpenSearch sink, and of the code that all sinks share.
+
+func TestPausedPartitionStoresNothingOfALostHistory(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A sink's partition that is paused just before its commit can store it after a restore") {
+		return
+	}
+	const name = "late"
+	s := startDirectory(t)
+	late := pauseBeforeCommit(t, s, name, func(gate func(sink.Progress)) sink.Destination { return gatedDestination{s.destination(t, name), gate} })
+	must(t, late.run(1, late.now(t), s.destination(t, name)))
+	_ = late.resume() // What matters is what it has stored.
+	d := s.destination(t, name)
+	w, stored, err := d.Open(t.Context(), sink.Session{
+		Name: name, Partition: client.Partition{Of: 2}, Schema: d.Needs().Schema,
+		Admit: func(sink.Progress) error { return nil }, CheckSibling: func(uint32, sink.Progress) error { return nil },
+	})
+	must(t, err)
+	defer w.Close()
+	if stored.Checkpoint == late.lost {
+		t.Error("partition 0 has stored a checkpoint that the restore lost, after partition 1 had read the new history")
+	}
+}
+
+func TestFencedCopyDoesNotHideItsSuccessorsFailure(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A copy of a sink that has been replaced hides its successor's failure") {
+		return
+	}
+	t := lakeTrial{test, startLab(test), "hourly", test.TempDir(), filepath.Join(test.TempDir(), "tables.yaml")}
+	t.declare("")
+	t.write(0, 1, "1.5")
+	t.start("--interval", "1h")
+	t.lab.expectStatus(t, `hourly .*running`)
+	t.declare("amount: bigint")
+	t.start("--interval", "1h").expectExit(t, 1, "does not fit")
+	time.Sleep(client.SinkReportInterval + time.Second)
+	status := t.lab.rangefeed(t, "status", "--json", "--control", t.lab.ControlAddrs()[0])
+	if <-status.exited; !strings.Contains(status.output(), `"`+string(client.SinkFailed)+`"`) {
+		t.Error("the copy that owns the location has failed, and status does not say so")
+	}
+}
+
+func TestEmptyTableOfTheFirstFileCanBeDropped(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "`--drop TABLE` can fail for a table of a sink's first file") {
+		return
+	}
+	t := lakeTrial{test, startLab(test), "misspelt", test.TempDir(), filepath.Join(test.TempDir(), "tables.yaml")}
+	must(t, t.lab.commit(t.Context(), map[string]string{"invoice/1": "{}", "load/1": "{}"}))
+	must(t, os.WriteFile(t.file, []byte(`tables: {invoices: {prefix: invoice/}, loads: {prefix: lod/}}`), 0o600))
+	t.load("0/1")
+	must(t, os.WriteFile(t.file, []byte(`tables: {invoices: {prefix: invoice/}, all_loads: {prefix: load/}}`), 0o600))
+	t.load("0/1", "--drop", "loads")
+}
+
+// searchUntil runs an OpenSearch sink of these tables up to a time.
+func (l *lab) searchUntil(t *testing.T, o openSearchSystem, tables string, until client.Timestamp, flags ...string) *process {
+	file := filepath.Join(t.TempDir(), "tables.yaml")
+	must(t, os.WriteFile(file, []byte("tables: {"+tables+"}"), 0o600))
+	return l.rangefeed(t, append([]string{
+		"sink", "opensearch", "--url", o.URL, "--name", "search", "--tables", file, "--capture", l.CaptureAddrs()[0], "--until", until.String(),
+	}, flags...)...)
+}
+
+func TestOpenSearchSinkDropsTheTableThatHasItsProgress(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "`--drop TABLE` can fail for a table of a sink's first file") {
+		return
+	}
+	o, l := startOpenSearch(t), startLab(t)
+	must(t, l.commit(t.Context(), map[string]string{"event/1": "not JSON", "load/1": "{}"}))
+	l.searchUntil(t, o, "notes: {prefix: event/, value: json}, loads: {prefix: load/}", l.now(t)).expectExit(t, 1, "event/1")
+	l.searchUntil(t, o, "texts: {prefix: event/, value: text}, loads: {prefix: load/}", l.now(t), "--drop", "notes").expectExit(t, 0, "")
+}
+
+// The last run ends between the put and the delete, where a search would otherwise have to be quick.
+func TestRestoreOfOneIndexRevivesNoKeyOfAnother(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "After the OpenSearch index with the progress is restored, deleted keys can come back in the sink's other indexes") {
+		return
+	}
+	const tables = "invoices: {prefix: invoice/}, loads: {prefix: load/}"
+	o, l := startOpenSearch(t), startLab(t)
+	l.searchUntil(t, o, tables, l.now(t)).expectExit(t, 0, "")
+	must(t, o.call("PUT", "/_snapshot/backups", []byte(`{"type":"fs","settings":{"location":"backups"}}`), nil),
+		o.call("PUT", "/_snapshot/backups/one?wait_for_completion=true", []byte(`{"indices":"invoices-storage"}`), nil))
+	must(t, l.commit(t.Context(), map[string]string{"load/1": "{}"}))
+	between := l.now(t)
+	must(t, l.commit(t.Context(), map[string]string{"load/1": ""}))
+	l.searchUntil(t, o, tables, l.now(t)).expectExit(t, 0, "")
+
+	must(t, o.call("PUT", "/loads-storage/_settings", []byte(`{"index.gc_deletes":"1ms"}`), nil), o.call("DELETE", "/loads-storage/_doc/load%2F1", nil, nil))
+	time.Sleep(time.Second) // OpenSearch's clock for forgetting a delete is coarse.
+	o.drop(t, "invoices")
+	must(t, o.call("POST", "/_snapshot/backups/one/_restore?wait_for_completion=true", []byte(`{}`), nil))
+	<-l.searchUntil(t, o, tables, between).exited
+	sameRows(t, o.read(t, "loads").rows, nil)
+}
+
+func TestNumberWithAHugeExponentDoesNotHangOpenSearch(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A string such as `1e-400000000` in a field that OpenSearch has mapped as a whole number hangs its sink") {
+		return
+	}
+	h := takeOver(t, startOpenSearch(t).destination(t, "loads"), "only")
+	must(t, h.apply(10, put(10, "a", `{"weight":1}`), put(10, "b", `{"weight":"1e-4"}`)))
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() {
+		ended <- errors.Join(h.Write(ctx, []client.Change{put(20, "c", `{"weight":"1e-400000000"}`)}), h.Flush(ctx))
+	}()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		t.Error("the document was neither written nor refused")
+	}
+}

@@ -1,0 +1,11 @@
+# Any role could learn a dead letter's key
+
+**Found by** a tester of billing.
+
+**Symptom.** A role with no rights on any table called `billing_is_closed`, whose error named the least of the letters' keys.
+
+**Cause.** That function runs with the sink's rights, and everybody may execute it.
+
+**Fix.** The error gives only the number of letters, and its hint names the view that has them.
+
+**Tests.** `TestStrangerLearnsNoLettersKey`.
