@@ -4,7 +4,6 @@ package integration
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -125,9 +124,12 @@ func TestNumberWithAHugeExponentDoesNotHangOpenSearch(t *testing.T) {
 	must(t, h.apply(10, put(10, "a", `{"weight":1}`), put(10, "b", `{"weight":"1e-4"}`)))
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
-	ended := make(chan error, 1)
+	ended := make(chan struct{})
 	go func() {
-		ended <- errors.Join(h.Write(ctx, []client.Change{put(20, "c", `{"weight":"1e-400000000"}`)}), h.Flush(ctx))
+		defer close(ended)
+		if h.Write(ctx, []client.Change{put(20, "c", `{"weight":"1e-400000000"}`)}) == nil {
+			_ = h.Flush(ctx) // A refusal would do too.
+		}
 	}()
 	select {
 	case <-ended:
