@@ -20,7 +20,7 @@ func TestStrangerLearnsNoLettersKey(test *testing.T) {
 	_, err := t.conn.Exec(t.Context(), `CREATE ROLE stranger; SET ROLE stranger`)
 	must(t, err)
 	_, err = t.conn.Exec(t.Context(), `SELECT private_is_closed('infinity', 'private_invoices', true)`)
-	if err == nil || strings.Contains(err.Error(), "424242") {
+	if err == nil || !strings.Contains(err.Error(), "outstanding") || strings.Contains(err.Error(), "424242") {
 		t.Errorf("a role without rights is told: %v", err)
 	}
 }

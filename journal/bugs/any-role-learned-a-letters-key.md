@@ -6,6 +6,6 @@
 
 **Cause.** That function runs with the sink's rights, and everybody may execute it.
 
-**Fix.** The error gives only the number of letters, and its hint names the view that has them.
+**Fix.** The error names a key only if the session's role may read the letters. Others learn only their number.
 
 **Tests.** `TestStrangerLearnsNoLettersKey`.
