@@ -140,6 +140,7 @@ func TestPartitionKeepsNoTransactionOpenWhileTheClusterIsDown(test *testing.T) {
 	for _, n := range t.lab.Captures {
 		n.Resume()
 	}
+	t.endPeriod() // The period in which the sinks began is not whole, and never closes.
 	eventually(t, "an invoice commits", func() error { return t.lab.commit(t.Context(), map[string]string{t.invoice(1): invoiceOf("20")}) })
 	end := t.endPeriod()
 	eventually(t, "its period closes", func() error { return atLeast(t.lastClosed().Compare(end), 0) })
