@@ -67,11 +67,16 @@ Up trusts this machine's clock, however long ago a kept cluster last ran.`,
 					logFlags = append(logFlags, "--"+name+"="+f.Value.String())
 				}
 			}
+			if kept := cluster.KeptStores(cfg.Dir); kept > cfg.Stores && cmd.Flags().Changed("stores") {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s has %d stores. Ranges will wait for those that --stores leaves out, unless they were drained.\n", cfg.Dir, kept)
+			} else {
+				cfg.Stores = max(cfg.Stores, kept)
+			}
 			return up(cmd, cfg)
 		},
 	}
 	cmd.Flags().StringVar(&cfg.Dir, "data", "", "`DIR` that keeps the cluster for the next time (default: a temporary one)")
-	cmd.Flags().IntVar(&cfg.Stores, "stores", 3, "number of stores")
+	cmd.Flags().IntVar(&cfg.Stores, "stores", 3, "number of stores; without it, a kept cluster starts all that it has")
 	cmd.Flags().IntVar(&cfg.Captures, "captures", 2, "number of capture nodes")
 	cmd.Flags().StringVar(&control, "control-listen", defaultControl, "`HOST:PORT` of the first control node")
 	cmd.Flags().StringVar(&capture, "capture-listen", defaultCapture, "`HOST:PORT` of the first capture node")

@@ -36,7 +36,7 @@ const (
 // A Conn reaches whichever control node answers. It is safe for concurrent use.
 type Conn struct {
 	nodes     []*grpc.ClientConn
-	favourite atomic.Int32 // The node that answered last.
+	favourite atomic.Int32 // The node that answered last, be it a call or a request for timestamps.
 	header    *pdpb.RequestHeader
 
 	mu      sync.Mutex
@@ -104,12 +104,12 @@ func (c *Conn) meet(ctx context.Context, addrs []string, tlsConfig *tls.Config) 
 }
 
 // Dial returns a connection for TiKV's protocol that reconnects promptly.
-func Dial(addr string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+func Dial(addr string, tlsConfig *tls.Config, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
 	creds := insecure.NewCredentials()
 	if tlsConfig != nil {
 		creds = credentials.NewTLS(tlsConfig)
 	}
-	return grpc.NewClient("passthrough:///"+addr,
+	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(creds),
 		grpc.WithNoProxy(),
 		// Fixed windows spare the pings with which gRPC would size them.
@@ -119,7 +119,8 @@ func Dial(addr string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
 			MinConnectTimeout: 5 * time.Second,
-		}))
+		}),
+	}, opts...)...)
 }
 
 // Close ends the connection. Requests for timestamps that still wait are never answered.

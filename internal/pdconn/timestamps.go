@@ -120,7 +120,9 @@ func (c *Conn) serveTimestamps(ctx context.Context) {
 				return
 			}
 		}
+		// A node that is cut off goes on answering look-ups from old news. The oracle has just shown that it is not.
 		oracle = g.node
+		c.favourite.Store(int32(oracle))
 		for _, r := range batch {
 			r.deliver(g.first)
 			g.first += timestamp.TS(r.count)

@@ -10,6 +10,6 @@ The same bytes as eight values passed in four seconds.
 [Raft's transport had the same bug](a-large-entry-never-crossed-a-slow-link.md). By our reading, small values can do it too, since a scan sends up to 1 MiB as one frame.
 When 32 stores shared 40 Mbit/s after a pause of capture, 39 streams were broken in this way, but enough frames got through, and the node caught up.
 
-**Fix, not yet made.** Take any bytes that are read from the connection for a sign of life. Each stream has a connection of its own.
+**Fix.** Any bytes that are read from the connection are a sign of life. Each stream has a connection of its own, and gRPC's pings come too seldom to hide a silence.
 
-**Tests.** `TestALargeValueReachesCaptureOverANarrowLink` in `internal/lab/conformance` is expected to fail.
+**Tests.** `TestALargeValueReachesCaptureOverANarrowLink` in `internal/lab/conformance`.

@@ -9,6 +9,9 @@ The same program with `txnkv.NewClient` committed every two seconds. The guarant
 `tuneClient` allows the stock client's own check 500 ms too, so by our reading that never trusts the store again.
 The proxy did not delay TCP's handshake. On a real link we expect the trouble to begin at about 170 ms, or 125 ms with TLS. The probe of `client.Admin` has the same limit.
 
-**Fix, not yet made.** Scale both limits by the round trip that the client measures to control, or keep the probe's connection open and double the limit after each failure.
+**Fix.** Our check now allows 500 ms for each round trip, by taking any bytes for a sign of life. A silent store is given up as soon as before.
 
-**Tests.** `TestOurWriterCommitsWithARoundTripOf300Milliseconds` in `internal/lab/conformance` is expected to fail.
+**Still open.** A round trip of 500 ms fails as before. And the stock client's check keeps its limit, so a distant client never again uses a store that has really failed once.
+That limit is one unguarded variable for the whole process. The proposal is to set it at the first `Open` by a measured round trip, and to scale the other two limits with it.
+
+**Tests.** `TestOurWriterCommitsWithARoundTripOf300Milliseconds` in `internal/lab/conformance`. Beside it, `TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -68,7 +69,8 @@ func (f *follower) run(ctx context.Context, address string, previous *follower, 
 // its stream cleanly has not finished anything.
 func (f *follower) stream(ctx context.Context, address string) (frames int, err error) {
 	// A connection of its own, because a silent stream may mean a dead socket.
-	conn, err := f.cfg.Dial(address)
+	var quiet silence
+	conn, err := f.cfg.Dial(address, rpc.WhenHeard(quiet.heard))
 	if err != nil {
 		return 0, err
 	}
@@ -77,23 +79,22 @@ func (f *follower) stream(ctx context.Context, address string) (frames int, err 
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var quiet silence
 	helpers.Go(func() {
 		if quiet.await(ctx, f.cfg.RedialAfter) {
 			cancel(errSilent)
 		}
 	})
 
-	rpc, err := pb.NewPublisherClient(conn).Stream(ctx)
+	call, err := pb.NewPublisherClient(conn).Stream(ctx)
 	if err != nil {
 		return 0, err
 	}
 	out := f.open()
 	defer f.close()
 	defer f.takePrevious(&pb.StreamPrevious{}) // A stream that has ended owes nothing.
-	helpers.Go(func() { f.send(ctx, rpc, out) })
+	helpers.Go(func() { f.send(ctx, call, out) })
 	for ; ; frames++ {
-		frame, err := rpc.Recv()
+		frame, err := call.Recv()
 		if err != nil {
 			return frames, cmp.Or(context.Cause(ctx), err)
 		}

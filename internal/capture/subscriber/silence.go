@@ -24,6 +24,13 @@ type silence struct {
 func (s *silence) busy()   { s.checks.Store(-1) }
 func (s *silence) listen() { s.checks.Store(0) }
 
+// heard takes any bytes for a sign of life, since one frame can need longer than the limit to cross a narrow link.
+func (s *silence) heard() {
+	if checks := s.checks.Load(); checks > 0 {
+		s.checks.CompareAndSwap(checks, 0)
+	}
+}
+
 // await returns true once we have listened in vain for about limit, and false if ctx ends first.
 func (s *silence) await(ctx context.Context, limit time.Duration) bool {
 	for sleep.For(ctx, limit/silenceChecks) {

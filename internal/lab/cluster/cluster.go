@@ -84,6 +84,18 @@ func New(cfg Config) (_ *Cluster, err error) {
 	return c, nil
 }
 
+// KeptStores returns how many stores have run in a cluster's directory, which may be new or "".
+func KeptStores(dir string) (count int) {
+	for ; dir != ""; count++ {
+		if _, err := os.Stat(filepath.Join(dir, nodeName(Store, count))); err != nil {
+			break
+		}
+	}
+	return count
+}
+
+func nodeName(role Role, index int) string { return fmt.Sprintf("%s%d", role, index+1) }
+
 func (c *Cluster) layOut() error {
 	if err := c.ports.load(); err != nil {
 		return err
@@ -112,7 +124,7 @@ func (c *Cluster) layOut() error {
 func (c *Cluster) Add(role Role) (n *Node, err error) {
 	list := map[Role]*[]*Node{Control: &c.Controls, Store: &c.Stores, Capture: &c.Captures}[role]
 	i := len(*list)
-	name := fmt.Sprintf("%s%d", role, i+1)
+	name := nodeName(role, i)
 	n = &Node{
 		Role: role, Index: i, Name: name, cluster: c,
 		Dir: filepath.Join(c.Dir, name), Log: filepath.Join(c.Dir, name+".log"),

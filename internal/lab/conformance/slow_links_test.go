@@ -2,6 +2,8 @@ package conformance
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -73,9 +75,6 @@ func (s site) commitsOneValue(size int) {
 }
 
 func TestALargeValueReachesCaptureOverANarrowLink(t *testing.T) {
-	if knownbug.Expected(t, "A narrow link from the stores to a capture node can stop its checkpoint for good") {
-		return
-	}
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	from := s.now()
 	s.feed("from=%d", from).past(s.now())
@@ -97,12 +96,31 @@ func TestALargeValueReachesTheGoReaderOverANarrowLink(t *testing.T) {
 }
 
 func TestOurWriterCommitsWithARoundTripOf300Milliseconds(t *testing.T) {
-	if knownbug.Expected(t, "`client/kv` commits nothing from a distance") {
-		return
-	}
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: outside, Delay: 300 * time.Millisecond})
 	s.commitsOneValue(10)
+}
+
+func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
+	if knownbug.Expected(t, "From a distance, `client/kv` never again uses a store that has once failed it") {
+		return
+	}
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	s.commit("doc", "near")
+	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: outside, Delay: 300 * time.Millisecond})
+	commit := func(limit time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		txn := must(s.db.Begin())
+		return errors.Join(txn.Set(fmt.Append(nil, txn.StartTS()), []byte("far")), txn.Commit(ctx))
+	}
+	s.must(commit(slowPatience))
+	each(s.Stores, (*cluster.Node).Kill)
+	_ = commit(3 * time.Second) // This makes the client doubt every store.
+	s.must(errors.Join(s.Start(), s.WaitReady(s.context())))
+	if err := commit(slowPatience / 2); err != nil {
+		t.Errorf("the cluster is ready, and the commit failed: %v", err)
+	}
 }
 
 func TestOurWriterCommitsALargeValueOverANarrowLink(t *testing.T) {
