@@ -54,6 +54,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 resume point too old,
 			logs = slog.NewJSONHandler(cmd.ErrOrStderr(), opts)
 		}
 		slog.SetDefault(slog.New(logs))
+		warnOfIgnoredTwins(cmd.Flags())
 		warnOfMisspeltTwins(cmd)
 		return nil
 	}

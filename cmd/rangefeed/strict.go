@@ -118,11 +118,7 @@ func twinOf(flag string) string {
 func readEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		value := os.Getenv(twinOf(f.Name))
-		if value == "" || f.Changed || f.Name == "help" || f.Name == "version" {
-			return
-		}
-		if f.Annotations[ignoresTwin] != nil {
-			slog.Warn(fmt.Sprintf("%s is ignored here; give --%s if you mean it", twinOf(f.Name), f.Name))
+		if value == "" || f.Changed || f.Name == "help" || f.Name == "version" || f.Annotations[ignoresTwin] != nil {
 			return
 		}
 		annotate(f, isFromTwin)
@@ -131,6 +127,15 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
+}
+
+// warnOfIgnoredTwins is apart from readEnvironment, which runs before the log has its level and its form.
+func warnOfIgnoredTwins(flags *pflag.FlagSet) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		if f.Annotations[ignoresTwin] != nil && !f.Changed && os.Getenv(twinOf(f.Name)) != "" {
+			slog.Warn(fmt.Sprintf("%s is ignored here; give --%s if you mean it", twinOf(f.Name), f.Name))
+		}
+	})
 }
 
 // warnOfMisspeltTwins names the variables that no verb reads, but that nearly

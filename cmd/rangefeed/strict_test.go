@@ -154,3 +154,10 @@ func TestSingularOfATwinGetsAWarningThoughAnotherVerbReadsIt(t *testing.T) {
 		t.Errorf("there is no warning in:\n%s", stderr)
 	}
 }
+
+func TestTheWarningOfAnIgnoredTwinIsLoggedLikeAnyOther(t *testing.T) {
+	t.Setenv("RANGEFEED_CONTROL", "10.0.0.1:7400")
+	if _, _, stderr := runLine(t, "bench --scenario none --log-json"); !strings.Contains(stderr, `"msg":"RANGEFEED_CONTROL is ignored here`) {
+		t.Errorf("there is no warning in JSON in:\n%s", stderr)
+	}
+}

@@ -85,11 +85,14 @@ func New(cfg Config) (_ *Cluster, err error) {
 }
 
 // KeptStores returns how many stores have run in a cluster's directory, which may be new or "".
+// One that has lost its own directory is known by its log.
 func KeptStores(dir string) (count int) {
-	for ; dir != ""; count++ {
-		if _, err := os.Stat(filepath.Join(dir, nodeName(Store, count))); err != nil {
-			break
-		}
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(dir, name))
+		return err == nil
+	}
+	for dir != "" && (has(nodeName(Store, count)) || has(nodeName(Store, count)+".log")) {
+		count++
 	}
 	return count
 }

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/internal/certs"
+	"github.com/rangefeed/rangefeed/internal/certs/certstest"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
@@ -65,5 +68,25 @@ func TestNodesRestartInPlaceAndEndWithTheCluster(t *testing.T) {
 	}
 	if _, err := os.Stat(filepath.Dir(n.Dir)); err == nil || syscall.Kill(pid, 0) == nil {
 		t.Error("the directory or a process is left")
+	}
+}
+
+func TestNodesTakeNoCertificatesThatWereExportedForAnotherCluster(t *testing.T) {
+	t.Setenv("RANGEFEED_CERTS", certstest.New(t).Path(certs.Node, "other"))
+	clustertest.Start(t, cluster.Config{})
+}
+
+func TestAStoreThatHasLostItsDirectoryStillCounts(t *testing.T) {
+	c, err := cluster.New(cluster.Config{Dir: t.TempDir(), Stores: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	// The first has lost its log, the second its directory, and the last two have never run.
+	if err := errors.Join(os.Mkdir(c.Stores[0].Dir, 0o750), os.WriteFile(c.Stores[1].Log, nil, 0o600), os.Mkdir(c.Stores[2].Dir, 0o750)); err != nil {
+		t.Fatal(err)
+	}
+	if kept := cluster.KeptStores(c.Dir); kept != 3 {
+		t.Errorf("%d stores were counted, and three have run", kept)
 	}
 }

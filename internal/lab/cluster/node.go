@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -131,7 +132,8 @@ func (n *Node) Start() error {
 	defer log.Close()
 	cmd := exec.Command(n.cluster.cfg.Binary, n.CommandLine()...)
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.Env = append(os.Environ(), n.Env...)
+	// Certificates that were exported for another cluster would make the node refuse this one's clients.
+	cmd.Env = slices.Concat(os.Environ(), []string{"RANGEFEED_CERTS="}, n.Env)
 	cmd.SysProcAttr = childAttributes()
 	p := &process{cmd: cmd, exited: make(chan struct{})}
 	started := make(chan error)
