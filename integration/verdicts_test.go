@@ -37,6 +37,9 @@ func TestVerdicts(t *testing.T) {
 	run("ResendLeavesOutADiscardedVersion", "revived", resendAfterADiscard)
 	run("PeriodStaysOpenWithoutARecordOfItsDiscards", "unrecorded", discardWithoutARecord)
 	run("WriteThatATriggerSkipsOrAltersIsRefused", "meddled", meddledWrites)
+	run("TriggerThatSkipsJudgesALetterAndACorrection", "capped", skippingTriggerJudgesEveryVersion)
+	run("KeysThatTheEarlierFormatPassedOverReachTheirTable", "passed", passedOverInTheEarlierFormat)
+	run("LettersOfTheEarlierFormatAreBilledAfterAResend", "swept", straysAfterAnEarlierDrop)
 	run("NewColumnThatIsNotFilledInIsRefused", "unfilled", meddledFill)
 	run("PartitionInAnotherDatabaseIsRefused", "apart", partitionsInTwoDatabases)
 }
@@ -314,6 +317,59 @@ func meddledWrites(t billingTrial) {
 	end := t.endPeriod()
 	t.sync(0, "")
 	t.expectExact(end)
+}
+
+func skippingTriggerJudgesEveryVersion(t billingTrial) {
+	const letters = `SELECT count(*) FROM @_dead_letters`
+	t.begin()
+	t.meddle("invoices", "INSERT OR UPDATE", `IF NEW.amount > 10000 OR NEW.value = OLD.value THEN RETURN NULL; END IF;`)
+	t.write(2, invoiceOf("20000"))
+	t.write(2, invoiceOf("30000"))
+	t.sync(0, "", "--dead-letter", "--discard", t.invoice(2))
+	t.expectAnswer("2", letters)
+	t.write(2, invoiceOf("120"))
+	t.sync(0, "")
+	t.sync(0, "")
+	t.expectAnswer("2", letters)
+	t.sync(0, "discarding", "--discard", t.invoice(2)) // The trigger skips the correction too, but only because the table has it.
+	t.expectAnswer("0", letters)
+	t.expectAnswer("120.00", `SELECT max(amount) FROM @_invoices_changes`)
+}
+
+// afterAnEarlierDrop leaves the progress of an earlier release that has dropped a table.
+func (t billingTrial) afterAnEarlierDrop() {
+	t.toEarlierFormat()
+	t.exec(t, t.named(`UPDATE @_progress SET progress = progress || '{"dropped": ["@_mistake"]}'`))
+}
+
+func passedOverInTheEarlierFormat(t billingTrial) {
+	t.describe(onlyInvoices)
+	t.commit("@/invoice/1/line/1", `{"amount":7}`)
+	t.sync(0, "", "--dead-letter")
+	t.afterAnEarlierDrop()
+	t.exec(t, t.named(`UPDATE @_progress SET progress = progress - 'dead_letters'`)) // It made none for the dropped table's keys.
+	t.describe(onlyInvoices, theirLines)
+	t.sync(0, "")
+	t.endPeriod()
+	end := t.endPeriod()
+	t.sync(0, "")
+	t.expectAnswer("7", `SELECT sum(amount) FROM @_lines_as_of($1)`, end)
+}
+
+func straysAfterAnEarlierDrop(t billingTrial) {
+	t.describe(onlyInvoices)
+	t.begin()
+	t.commit("@/invoice/1/line/1", `{"amount":20}`)
+	t.endPeriod()
+	t.sync(0, "", "--dead-letter")
+	t.afterAnEarlierDrop()
+	t.describe(onlyInvoices, theirLines)
+	t.sync(1, "--resend "+t.invoices)
+	t.describe(onlyInvoices)
+	t.sync(0, "", "--resend", t.invoices)
+	t.describe(onlyInvoices, theirLines)
+	t.sync(0, "")
+	t.expectAnswer("20", `SELECT sum(amount) FROM @_closed_periods, @_lines_in_period(period_end)`)
 }
 
 func meddledFill(t billingTrial) {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -23,8 +26,8 @@ var errNewSibling = errors.New("another partition has begun")
 
 // A family is what a copy knows of its sink's other partitions.
 type family struct {
-	found  map[uint32]string // The Progress.Destination of those that this connection has read.
-	missed map[uint32]int    // How many connections have not found one that the cluster knows.
+	found  map[uint32]Progress // Those that this connection has read.
+	missed map[uint32]int      // How many connections have not found one that the cluster knows.
 	// isNew says that this copy begins its partition, and met that it has seen the others since it stored its progress.
 	isNew, met bool
 	// differs is the refusal of a new partition that would begin otherwise than one that is there.
@@ -33,9 +36,9 @@ type family struct {
 
 func (f *family) note(partition uint32, theirs Progress) {
 	if f.found == nil {
-		f.found = map[uint32]string{}
+		f.found = map[uint32]Progress{}
 	}
-	f.found[partition] = theirs.Destination
+	f.found[partition] = theirs
 }
 
 // noteBeginning keeps what meetFamily says if this partition turns out to be new.
@@ -47,6 +50,26 @@ func (r *runner) noteBeginning(partition uint32, theirs Progress) {
 		r.family.differs = fmt.Errorf("partition %d was begun with --snapshot=%t, so the destination would have the earlier rows of only some keys; "+
 			"begin this one likewise, or load a new destination", partition, had)
 	}
+}
+
+// checkSnapshots refuses to go on while a partition lacks the snapshot that another began with. Both may have stored their progress before either was refused.
+func (r *runner) checkSnapshots(own Progress) error {
+	own.Unloaded = except(own.Unloaded, r.cfg.Resend)
+	all := map[uint32]Progress{r.cfg.Keys.Partition.Index: own}
+	maps.Copy(all, r.family.found)
+	if !slices.ContainsFunc(slices.Collect(maps.Values(all)), func(p Progress) bool { return p.Snapshotted }) {
+		return nil
+	}
+	for _, i := range slices.Sorted(maps.Keys(all)) {
+		if i != r.cfg.Keys.Partition.Index && len(r.cfg.Resend) > 0 {
+			continue // Of two that lack it, one must be mended first.
+		}
+		if lacking := all[i].Unloaded; len(lacking) > 0 {
+			return fmt.Errorf("partition %d was begun without a snapshot and another with one, so the destination has the earlier rows of only some keys; "+
+				"give partition %[1]d --resend %s, or load a new destination", i, strings.Join(lacking, " --resend "))
+		}
+	}
+	return nil
 }
 
 // joinFamily follows a copy's first commit.
@@ -78,7 +101,7 @@ func (r *runner) meetFamily(ctx context.Context) error {
 			continue
 		}
 		name := fmt.Sprintf("%s.%d", r.cfg.Name, i)
-		if !r.reporter.isAnothers(ctx, name, f.found[i]) {
+		if !r.reporter.isAnothers(ctx, name, f.found[i].Destination) {
 			continue
 		}
 		if f.missed[i] == maxMisses {

@@ -193,6 +193,29 @@ func TestPartitionsThatBeginTogetherMustBeOfOneSink(t *testing.T) {
 	}
 }
 
+// A supervisor starts the one that was refused again, and it has its progress by then.
+func TestPartitionsThatBeganWithASnapshotAndWithoutAreRefusedUntilItIsSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, all := &registry{destinations: map[string]string{}}, []*memory{{fails: never}, {fails: never}}
+		start := func(i uint32, resend ...string) error {
+			cfg := testConfig()
+			cfg.Snapshot, cfg.Until, cfg.Keys.Partition, cfg.Resend = i == 0, new(first), client.Partition{Index: i, Of: 2}, resend
+			return run(t.Context(), f, f.read, share{all[i], all}, cfg)
+		}
+		var both sync.WaitGroup
+		for i := range uint32(2) {
+			both.Go(func() { _ = start(i) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		both.Wait()
+		expectRefusal(t, start(0), "give partition 1 --resend test")
+		expectRefusal(t, start(1), "give partition 1 --resend test")
+		expectSuccess(t, start(1, "test"))
+		expectSuccess(t, start(0))
+		expectSuccess(t, start(1))
+	})
+}
+
 func TestResendThatTheHorizonHasPassedIsNotStored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, m, cfg := &scriptedFeed{}, &memory{fails: never}, testConfig()

@@ -142,6 +142,7 @@ func (p Progress) Without(table string) Progress {
 	loads, isTable := p.Loads, func(name string) bool { return name == table }
 	p.Since, p.Loads, p.Blank = maps.Clone(p.Since), nil, slices.DeleteFunc(slices.Clone(p.Blank), isTable)
 	p.Unloaded = slices.DeleteFunc(slices.Clone(p.Unloaded), isTable)
+	p.Unswept = slices.DeleteFunc(slices.Clone(p.Unswept), isTable)
 	delete(p.Since, table)
 	for i, l := range loads {
 		l.Tables = slices.DeleteFunc(slices.Clone(l.Tables), isTable)
@@ -208,11 +209,15 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 		}
 	}
 	p.Schema, p.Since = s.After(p.Schema), since
-	p.Unloaded = slices.DeleteFunc(slices.Clone(p.Unloaded), func(table string) bool { return slices.Contains(resend, table) })
+	p.Unloaded, p.Unswept = except(p.Unloaded, resend), except(p.Unswept, resend)
 	for _, l := range []Load{first, again} {
 		if len(l.Tables) > 0 {
 			p.Loading, p.Loads = true, append(slices.Clone(p.Loads), l)
 		}
 	}
 	return p
+}
+
+func except(tables, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(tables), func(table string) bool { return slices.Contains(others, table) })
 }

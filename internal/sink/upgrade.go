@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
 )
@@ -16,6 +18,7 @@ func (p Progress) isKnown() bool {
 
 // takeOver returns progress of the earlier format in this one. Once it is stored, the earlier build refuses the destination.
 func (r *runner) takeOver(ctx context.Context, p Progress) (Progress, error) {
+	p.Unswept = r.unswept(p)
 	p.Version, p.TakenOver, p.Owner = ProgressVersion, new(p.Checkpoint), ""
 	p.Letters = slices.DeleteFunc(slices.Clone(p.Letters), func(l Letter) bool { return r.wasLoaded(p, l) })
 	if !r.needs.EveryVersion {
@@ -36,6 +39,15 @@ func (r *runner) takeOver(ctx context.Context, p Progress) (Progress, error) {
 		}
 	}
 	return r.withPrefixes(p), nil
+}
+
+// unswept is Progress.Unswept, also for the earlier format. That made no letters for the keys of a table which it dropped, nor recorded their prefix.
+func (r *runner) unswept(p Progress) []string {
+	isTable := func(dropped string) bool { return !strings.Contains(dropped, ".") }
+	if p.Version == earlierVersion && r.needs.EveryVersion && slices.ContainsFunc(p.Dropped, isTable) {
+		return slices.Sorted(maps.Keys(p.Since))
+	}
+	return p.Unswept
 }
 
 // wasLoaded reports whether the snapshot of a table that was added for a letter's key has

@@ -161,14 +161,13 @@ func (w *writer) WouldTake(ctx context.Context, c client.Change) (bool, error) {
 		return false, nil
 	}
 	var batch pgconn.Batch
-	batch.ExecParams(`SAVEPOINT correction`, nil, nil, nil, nil)
-	w.statements[t.Position].put.queue(&batch, []*entry{&e}, nil)
-	err := w.conn.PgConn().ExecBatch(ctx, &batch).Close()
+	w.try(&batch, &e)
+	results, err := w.conn.PgConn().ExecBatch(ctx, &batch).ReadAll()
 	_, refused := asRefusal(err)
 	if err == nil || refused {
-		_, err = w.conn.Exec(ctx, `ROLLBACK TO correction; RELEASE correction`)
+		_, err = w.conn.Exec(ctx, `ROLLBACK TO trial; RELEASE trial`)
 	}
-	return !refused && err == nil, err
+	return !refused && err == nil && !slices.ContainsFunc(results, isAmiss), err
 }
 
 // Discarded implements sink.Discarder.

@@ -115,12 +115,8 @@ func (w *writer) readBack(batch *pgconn.Batch, round []entry) (reads bool) {
 				changes = append(changes, e)
 			}
 		}
-		columns := t.rowColumns()
-		if w.stored.Resending() { // A row keeps its timestamp.
-			columns = slices.Concat([]column{t.key}, t.values, t.typed)
-		}
-		amiss(columns, fmt.Sprintf(`(SELECT %s FROM %s r WHERE r.key = c.key) IS DISTINCT FROM %s`, rowText("r", columns), t.rows, rowText("c", columns))).queue(batch, puts, nil)
-		amiss([]column{t.key}, fmt.Sprintf(`(SELECT true FROM %s r WHERE r.key = c.key)`, t.rows)).queue(batch, deletes, nil)
+		t.notPut(!w.stored.Resending()).queue(batch, puts, nil) // A row that is sent again keeps its timestamp.
+		t.notDeleted().queue(batch, deletes, nil)
 		own := slices.DeleteFunc(t.changeColumns(), func(c column) bool { return c.previous != "" })
 		if len(changes) > 0 { // The history has no index on its keys.
 			first, last := slices.MinFunc(changes, byTS).TS, slices.MaxFunc(changes, byTS).TS
@@ -133,6 +129,35 @@ func (w *writer) readBack(batch *pgconn.Batch, round []entry) (reads bool) {
 		}
 	}
 	return reads
+}
+
+// notPut counts the entries that differ from their rows.
+func (t *table) notPut(timed bool) statement {
+	columns := t.rowColumns()
+	if !timed {
+		columns = slices.Concat([]column{t.key}, t.values, t.typed)
+	}
+	return amiss(columns, fmt.Sprintf(`(SELECT %s FROM %s r WHERE r.key = c.key) IS DISTINCT FROM %s`, rowText("r", columns), t.rows, rowText("c", columns)))
+}
+
+// notDeleted counts the entries that have rows.
+func (t *table) notDeleted() statement {
+	return amiss([]column{t.key}, fmt.Sprintf(`(SELECT true FROM %s r WHERE r.key = c.key)`, t.rows))
+}
+
+// try adds to a batch what asks the table of rows for its verdict on a version, under a savepoint named trial that it leaves
+// open. The key's row is another version's, and may be the same but for its timestamp, so that is not compared.
+func (w *writer) try(batch *pgconn.Batch, e *entry) {
+	t, only := e.table, []*entry{e}
+	write, check := w.statements[t.Position].put, t.notPut(false)
+	if e.Delete {
+		write, check = w.statements[t.Position].delete, t.notDeleted()
+	}
+	batch.ExecParams(`SAVEPOINT trial`, nil, nil, nil, nil)
+	write.queue(batch, only, nil)
+	if w.scrutinyOf(t).rowsMeddled {
+		check.queue(batch, only, nil)
+	}
 }
 
 func byTS(a, b *entry) int { return cmp.Compare(a.TS, b.TS) }
