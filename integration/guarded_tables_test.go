@@ -23,6 +23,7 @@ func TestClosedAnswersStay(t *testing.T) {
 		})
 	}
 	run("ProgressThatIsOlderThanThePeriodsOrTheHistoryStopsTheSink", "behind", progressIsBehind)
+	run("ProgressFromBeforeAReplayStopsTheSink", "rewound", progressFromBeforeAReplay)
 	run("HistoryFromBeforeAReplayIsNotPassed", "unreplayed", historyFromBeforeAReplay)
 	run("ColumnThatIsPutBackByHandIsFilledIn", "handmade", columnPutBackByHand)
 	run("ColumnThatIsNarrowedUnderTheSinkRoundsNothing", "narrowed", columnNarrowedByHand)
@@ -54,6 +55,32 @@ func progressIsBehind(t billingTrial) {
 	t.exec(t, t.named(`TRUNCATE @_closed_periods`))
 	t.sync(1, "above the checkpoint")
 	t.expectAnswer("1", `SELECT count(*) FROM @_invoices_changes`)
+}
+
+// A replay does not move the checkpoint. The first letter is replayed before its period closes, and the second is discarded.
+func progressFromBeforeAReplay(t billingTrial) {
+	t.begin()
+	t.exec(t, t.named(`ALTER TABLE @_invoices ADD CONSTRAINT mine CHECK (amount < 5000)`))
+	t.write(2, invoiceOf("1.005"))
+	t.write(2, invoiceOf("2"))
+	end := t.endPeriod()
+	t.write(1, invoiceOf("9000"))
+	t.write(1, invoiceOf("120"))
+	t.sync(0, "", "--dead-letter")
+	t.exec(t, t.named(`ALTER TABLE @_invoices DROP CONSTRAINT mine`))
+	setBack := func(backup, saying string, flags ...string) {
+		t.save(backup+"_old", "progress")
+		t.start(append(flags, "--until", "0")...).expectExit(t, 0, "")
+		t.save(backup+"_new", "progress")
+		t.putBack(backup+"_old", "progress")
+		t.start("--until", "0").expectExit(t, 1, saying)
+		t.putBack(backup+"_new", "progress")
+	}
+	setBack("replay", "which is still a dead letter")
+	setBack("discard", "a period that ends after a dead letter", "--discard", t.invoice(2))
+	t.sync(0, "")
+	t.expectAnswer("2.00", `SELECT amount FROM @_invoices_as_of($1) WHERE id = 2`, end)
+	t.expectAnswer("1", `SELECT count(*) FROM @_invoices_changes WHERE amount = 9000`)
 }
 
 func historyFromBeforeAReplay(t billingTrial) {

@@ -40,6 +40,7 @@ func TestVerdicts(t *testing.T) {
 	run("TriggerThatSkipsJudgesALetterAndACorrection", "capped", skippingTriggerJudgesEveryVersion)
 	run("KeysThatTheEarlierFormatPassedOverReachTheirTable", "passed", passedOverInTheEarlierFormat)
 	run("LettersOfTheEarlierFormatAreBilledAfterAResend", "swept", straysAfterAnEarlierDrop)
+	run("DeletedKeyOfNoTableIsBilledAfterATakeover", "moved", deletedStrayOfTheEarlierFormat)
 	run("NewColumnThatIsNotFilledInIsRefused", "unfilled", meddledFill)
 	run("PartitionInAnotherDatabaseIsRefused", "apart", partitionsInTwoDatabases)
 }
@@ -370,6 +371,30 @@ func straysAfterAnEarlierDrop(t billingTrial) {
 	t.describe(onlyInvoices, theirLines)
 	t.sync(0, "")
 	t.expectAnswer("20", `SELECT sum(amount) FROM @_closed_periods, @_lines_in_period(period_end)`)
+}
+
+// The earlier format wrote the delete of a key that fitted no table to the history of the first with its prefix.
+func deletedStrayOfTheEarlierFormat(t billingTrial) {
+	t.describe(onlyInvoices)
+	t.begin()
+	t.commit("@/invoice/1/line/1", `{"amount":20}`)
+	t.commit("@/invoice/1/line/1", "")
+	t.commit("@/invoice/1/line/1", `{"amount":300}`)
+	t.sync(0, "", "--dead-letter")
+	t.exec(t, t.named(`SET rangefeed.writing = on;
+		INSERT INTO @_invoices_changes (key, ts, committed_at, op, replayed) SELECT key, ts, committed_at, op, false FROM @_dead_letters WHERE op = 'delete'`))
+	deleted := client.Change{Key: []byte(t.named("@/invoice/1/line/1")), Delete: true}
+	must(t, deleted.TS.UnmarshalText([]byte(t.answer(`SELECT ts FROM @_invoices_changes`))))
+	t.exec(t, fmt.Sprintf(t.named(`UPDATE @_period_sums SET refused = refused - 1, refused_digest = (refused_digest + %d) %% 18446744073709551616
+			WHERE period_start = (SELECT date_trunc('second', committed_at) FROM @_invoices_changes);
+		UPDATE @_progress SET progress = jsonb_set(progress #- '{dead_letters,1}', '{marks,@_invoices,changed}', '"%s"')`), -deleted.Sum().Digest, deleted.TS))
+	t.toEarlierFormat()
+	t.describe(onlyInvoices, theirLines)
+	t.endPeriod()
+	t.sync(0, "")
+	t.sync(0, "")
+	t.expectAnswer("20 -20 300", `SELECT string_agg((coalesce(amount, 0) - coalesce(before_amount, 0))::text, ' ' ORDER BY ts)
+		FROM @_closed_periods, @_lines_in_period(period_end) WHERE n = 1`)
 }
 
 func meddledFill(t billingTrial) {

@@ -98,16 +98,17 @@ func (w *writer) hasPassed(ctx context.Context, t *table) (bool, error) {
 	return files == w.stored.Marks[t.Name].Files, err
 }
 
+const setBackAlone = "the sink's progress has been set back without it; restore all of the sink's tables from one backup"
+
 // checkNotAhead fails if the closed periods or a table's history are newer than this partition's progress. Those have all of its marks.
 func (w *writer) checkNotAhead(ctx context.Context, t *table) error {
-	const together = "the sink's progress has been set back without it; restore all of the sink's tables from one backup"
 	checkpoint := fmt.Sprintf(w.d.sql(`(SELECT (progress->>'checkpoint')::bigint FROM {progress} WHERE partition = %d)`), w.session.Partition.Index)
 	var closedLater bool
 	if err := w.conn.QueryRow(ctx, w.d.sql(`SELECT EXISTS (SELECT FROM {closed} WHERE until_ts > `)+checkpoint+`)`).Scan(&closedLater); err != nil {
 		return err
 	}
 	if closedLater {
-		return sink.Fatal(errors.New(w.d.sql("{closed} has a period that ends after the checkpoint, so " + together)))
+		return sink.Fatal(errors.New(w.d.sql("{closed} has a period that ends after the checkpoint, so " + setBackAlone)))
 	}
 	if !w.d.cfg.History {
 		return nil
@@ -116,7 +117,43 @@ func (w *writer) checkNotAhead(ctx context.Context, t *table) error {
 	rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key FROM %s WHERE ts > %d AND ts > %s`, t.changes, w.stored.Checkpoint, checkpoint), pgx.QueryExecModeDescribeExec)
 	_, err := pgx.ForEachRow(rows, []any{&key}, func() error {
 		if w.session.Partition.Contains(t.decodeKey(key)) {
-			return sink.Fatal(fmt.Errorf("%s has a change of %q above the checkpoint, so %s", t.changes, key, together))
+			return sink.Fatal(fmt.Errorf("%s has a change of %q above the checkpoint, so %s", t.changes, key, setBackAlone))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return w.checkLettersWait(ctx, t)
+}
+
+// checkLettersWait fails if the progress is from before a replay, which does not move the checkpoint. Its letters would be written twice, or into a closed period.
+func (w *writer) checkLettersWait(ctx context.Context, t *table) error {
+	var times []int64
+	for _, l := range w.stored.Letters {
+		if !l.Row {
+			times = append(times, int64(l.TS))
+		}
+	}
+	if len(times) == 0 {
+		return nil
+	}
+	var closed bool
+	if err := w.conn.QueryRow(ctx, w.d.sql(`SELECT EXISTS (SELECT FROM {closed} WHERE until_ts >= $1)`), slices.Min(times)).Scan(&closed); err != nil {
+		return err
+	}
+	if closed {
+		return sink.Fatal(errors.New(w.d.sql("{closed} has a period that ends after a dead letter, so " + setBackAlone)))
+	}
+	var key []byte
+	var ts int64
+	rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key, ts FROM %s WHERE ts = ANY($1)`, t.changes), pgx.QueryExecModeDescribeExec, times)
+	_, err := pgx.ForEachRow(rows, []any{&key, &ts}, func() error {
+		isThis := func(l sink.Letter) bool {
+			return int64(l.TS) == ts && !l.Row && string(l.Key) == string(t.decodeKey(key))
+		}
+		if slices.ContainsFunc(w.stored.Letters, isThis) {
+			return sink.Fatal(fmt.Errorf("%s has the change of %q at %d, which is still a dead letter, so %s", t.changes, key, ts, setBackAlone))
 		}
 		return nil
 	})
