@@ -44,6 +44,8 @@ type Policy struct {
 	MaxHold time.Duration
 	// Leaps must be complete up to any timestamp that is given as now.
 	Leaps Leaps
+	// Founded is when the cluster began. A hold from before that, such as one at 0, ages from there.
+	Founded timestamp.TS
 }
 
 // A Moment is the cluster's progress. Resolved may be stale, but never ahead.
@@ -52,17 +54,22 @@ type Moment struct {
 }
 
 // Expires returns when a hold at ts lapses.
-func (p Policy) Expires(ts timestamp.TS) timestamp.TS { return p.Leaps.after(ts, p.MaxHold) }
+func (p Policy) Expires(ts timestamp.TS) timestamp.TS {
+	return p.Leaps.after(max(ts, p.Founded), p.MaxHold)
+}
 
-// lowestHold returns the lowest hold that has not lapsed, or nil.
+// lowestHold returns the lowest hold that has neither lapsed nor been passed by force, or nil.
 func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Hold) {
 	for _, h := range r.Holds {
-		if p.Expires(timestamp.TS(h.HeldFrom())) >= now && (lowest == nil || h.HeldFrom() < lowest.HeldFrom()) {
+		if h.HeldFrom() >= r.Horizon && p.Expires(timestamp.TS(h.HeldFrom())) >= now && (lowest == nil || h.HeldFrom() < lowest.HeldFrom()) {
 			lowest = h
 		}
 	}
 	return lowest
 }
+
+// Holds reports whether some consumer's hold has neither lapsed nor been passed by force.
+func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool { return p.lowestHold(r, now) != nil }
 
 // Advance raises the horizon as far as the policy allows. It stays at 0 while all
 // history is within the retention, so that a young cluster serves any resume point.
@@ -119,7 +126,8 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 //
 // The name becomes the owner's, unless that is 0, and is refused if it is another's.
 // One that the horizon has passed stays there, so that a reader which has not finished
-// its new snapshot is still refused. But history is held from ts for it.
+// its new snapshot is still refused. But history is held for it, from the earliest such
+// start that can still be served.
 func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at timestamp.TS, ok bool, err error) {
 	h := Find(r, name)
 	owner = cmp.Or(owner, h.GetOwner())
@@ -129,7 +137,7 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 	if h == nil || h.Provisional && uint64(ts) < h.Ts {
 		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner})
 	}
-	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon {
+	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon && (h.Restarted < r.Horizon || uint64(ts) < h.Restarted) {
 		h.Restarted = uint64(ts)
 	}
 	return timestamp.TS(h.Ts), true, nil
