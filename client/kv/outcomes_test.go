@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -252,6 +253,29 @@ func TestAScanThatDoesNotBeginInItsRangeIsRefusedAndNotClipped(t *testing.T) {
 	}
 	if _, err := s.db.SplitRegions(t.Context(), [][]byte{[]byte("b")}, false, nil); err == nil || !strings.Contains(err.Error(), "rangefeed range split") {
 		t.Errorf("a split through the client gave %v", err)
+	}
+}
+
+func TestAScanOfTheLatestValuesPassesALiveLockWithAnEmptyValue(t *testing.T) {
+	s := startSite(t, cluster.Config{})
+	await(t, func() error { return write(t.Context(), s.db, "v", "b", "n") })
+	await(t, func() error {
+		start, backoff := s.now(t), tikv.NewBackoffer(t.Context(), 20_000)
+		for _, key := range []string{"a", "o"} {
+			req := &kvrpcpb.PrewriteRequest{PrimaryLock: fmt.Append(nil, "a", start), StartVersion: start, MinCommitTs: start + 1, LockTtl: 1800_000}
+			req.Mutations = []*kvrpcpb.Mutation{{Key: fmt.Append(nil, key, start)}}
+			place, err := s.db.GetRegionCache().LocateKey(backoff, []byte(key))
+			succeed(t, err)
+			resp, err := s.db.SendReq(backoff, tikvrpc.NewRequest(tikvrpc.CmdPrewrite, req), place.Region, time.Minute)
+			succeed(t, err)
+			if r := resp.Resp.(*kvrpcpb.PrewriteResponse); r.RegionError != nil || r.Errors != nil {
+				return errors.New(r.String())
+			}
+		}
+		return nil
+	})
+	if keys, err := backward(s.db, math.MaxUint64, []byte("z")); err != nil || keys != "nb" {
+		t.Errorf("the scan gave %q, %v", keys, err)
 	}
 }
 

@@ -20,6 +20,8 @@ _CONTROL_SECONDS = 3.0
 """Control answers within this, even amid an election."""
 _STORE_SECONDS = 2.0
 """A request's first try gets this, and a second for each MiB. Each that runs out doubles it."""
+_STALE_SECONDS = 1.0
+"""A control node that names the same failing leader for this long may be cut off, so the next is asked."""
 _MAX_PAUSE = 0.2
 _LOGICAL_BITS = 18
 _OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
@@ -54,6 +56,8 @@ class Place:
     """It is empty for the last range."""
     context: bytes
     address: str
+    source: int = 0
+    """The index of the control node that named it."""
 
     def reaches(self, key: bytes) -> bool:
         return not self.end or key < self.end
@@ -92,7 +96,7 @@ class Stores:
         self, method: str, key: bytes, fields: Callable[[Place], Iterable[Field]], patience: Patience, passing: Iterable[int] = ()
     ) -> tuple[Place, Message]:
         """Repeats a request until the leader of key's range answers it. The store asks about the transactions in `passing`."""
-        seconds = _STORE_SECONDS
+        seconds, failed, since = _STORE_SECONDS, None, 0.0
         while True:
             place = self._locate(key, patience)
             request = pack([(1, place.context + pack((13, start) for start in passing)), *fields(place)])
@@ -105,6 +109,10 @@ class Stores:
                 why, seconds = str(failure), seconds * (2 if failure.late else 1)
             with self._lock:
                 self._places = [other for other in self._places if other is not place]
+            if place != failed:
+                failed, since = place, time.monotonic()
+            elif time.monotonic() > since + _STALE_SECONDS:
+                self._preferred = (place.source + 1) % len(self._control)
             patience.wait(why)
 
     def _locate(self, key: bytes, patience: Patience) -> Place:
@@ -113,10 +121,10 @@ class Stores:
             if at > 0 and self._places[at - 1].reaches(key):
                 return self._places[at - 1]
         found = self._ask_control("GetRegion", [(2, encode_key(key))], 2, patience)
-        region = found.message(2)
+        region, source = found.message(2), self._preferred
         store = self._ask_control("GetStore", [(2, found.message(3).number(2))], 2, patience).message(2)
         context = pack([(1, region.number(1)), (2, region.string(4)), (3, found.string(3)), (35, self._cluster)])
-        place = Place(decode_key(region.string(2)), decode_key(region.string(3)), context, store.text(2))
+        place = Place(decode_key(region.string(2)), decode_key(region.string(3)), context, store.text(2), source)
         with self._lock:
             self._places = [other for other in self._places if not (other.reaches(place.start) and place.reaches(other.start))]
             bisect.insort(self._places, place, key=lambda place: place.start)
