@@ -49,7 +49,7 @@ public final class Transaction {
   /** It is longer than any key, and so above all. Stores refuse Java's scans that have no end. */
   private static final ByteString ABOVE_ALL = ByteString.copyFrom("\u00ff".repeat(4097).getBytes(java.nio.charset.StandardCharsets.ISO_8859_1));
 
-  private static final int PAGE_ROWS = 256, BATCH_BYTES = 256 << 10, KEY_OVERHEAD_BYTES = 32;
+  private static final int PAGE_ROWS = 256, PAGE_BYTES = 1 << 20, BATCH_BYTES = 256 << 10, KEY_OVERHEAD_BYTES = 32;
   private static final long GIVE_UP_MS = 30_000, FIRST_TRY_MS = 3_000, TIDYING_MS = 2_000, MAX_PAUSE_MS = 200;
   /** Locks outlive their transaction's last word by LIFE_MS. */
   private static final long LIFE_MS = 10_000, HEARTBEAT_MS = 1_000;
@@ -63,6 +63,9 @@ public final class Transaction {
   private List<ByteString> keys;
 
   private int sent;
+  /** The last try of a page asked for askedRows, and the next asks for nextRows. */
+  private int askedRows, nextRows;
+
   private long spoke;
   /** Once it is set, all keys were locked, and a commit may have been sent. */
   private long commitTs;
@@ -108,16 +111,15 @@ public final class Transaction {
     if (ORDER.compare(from, bound) >= 0) {
       return rows;
     }
-    int limit = PAGE_ROWS;
+    nextRows = PAGE_ROWS;
     ByteString next = from;
     do {
       try {
-        next = scanPage(next, bound, limit, rows);
+        next = scanPage(next, bound, rows);
       } catch (IllegalArgumentException refused) {
-        if (limit == 1) {
+        if (askedRows == 1) {
           throw refused;
         }
-        limit /= 16; // The page may have been too large.
       }
     } while (next != null && ORDER.compare(next, bound) < 0);
     rows.putAll(writes.subMap(from, bound));
@@ -126,12 +128,12 @@ public final class Transaction {
   }
 
   /** Returns where the next page begins, or null after the last range. */
-  private ByteString scanPage(ByteString from, ByteString end, int limit, NavigableMap<ByteString, ByteString> rows) {
+  private ByteString scanPage(ByteString from, ByteString end, NavigableMap<ByteString, ByteString> rows) {
     record Page(ScanResponse reply, ByteString rangeEnd) {}
     Set<Long> met = new HashSet<>();
     for (Patience patience = new Patience(GIVE_UP_MS); ; ) {
       Page page = call(from, patience, p -> p.reply.getRegionError(), to -> new Page(to.stub.kvScan(
-          ScanRequest.newBuilder().setContext(to.passing(met)).setStartKey(from).setEndKey(end).setLimit(limit).setVersion(start).build()),
+          ScanRequest.newBuilder().setContext(to.passing(met)).setStartKey(from).setEndKey(end).setLimit(takeRows()).setVersion(start).build()),
           to.range.getEndKey()));
       List<KvPair> pairs = page.reply.getPairsList();
       List<KeyError> errors = page.reply.hasError() ? List.of(page.reply.getError()) : pairs.stream().filter(KvPair::hasError).map(KvPair::getError).toList();
@@ -140,12 +142,21 @@ public final class Transaction {
         continue;
       }
       pairs.forEach(pair -> rows.put(pair.getKey(), pair.getValue()));
-      if (pairs.size() == limit) {
-        return pairs.get(limit - 1).getKey().concat(ByteString.copyFrom(new byte[1]));
+      long rowBytes = 1 + (long) pairs.stream().mapToInt(KvPair::getSerializedSize).average().orElse(0);
+      nextRows = (int) Math.min(1 + PAGE_BYTES / rowBytes, PAGE_ROWS);
+      if (pairs.size() == askedRows) {
+        return pairs.get(askedRows - 1).getKey().concat(ByteString.copyFrom(new byte[1]));
       }
       // The store has checked this very version of the range, so a short page ends where that does.
       return page.rangeEnd.isEmpty() ? null : page.rangeEnd;
     }
+  }
+
+  /** Each try asks for fewer rows, since the last may have been too large for a reply or for the link. */
+  private int takeRows() {
+    askedRows = nextRows;
+    nextRows = Math.max(askedRows / 8, 1);
+    return askedRows;
   }
 
   /** A read names the locks that it has met in its next try. The store then asks their primaries whether it may pass. */

@@ -15,7 +15,7 @@ from .wire import Field, Message, pack
 
 __all__ = ["Aborted", "Database", "Snapshot", "Transaction", "Unknown"]
 
-_PAGE_ROWS = 256
+_PAGE_ROWS, _PAGE_BYTES = 256, 1 << 20
 _BATCH_BYTES = 256 << 10
 _KEY_OVERHEAD_BYTES = 32
 _LIFE_SECONDS = 10
@@ -99,7 +99,7 @@ class Snapshot:
         raw = _bytes(key)
         if raw in self._writes:
             return self._writes[raw]
-        _, reply = self._read("KvGet", raw, [(2, raw), (3, self.ts)], lambda reply: reply.messages(2))
+        _, reply = self._read("KvGet", raw, lambda _: [(2, raw), (3, self.ts)], lambda reply: reply.messages(2))
         return None if reply.number(4) else reply.string(3)
 
     def scan(self, prefix: bytes | str = b"", *, start: bytes | str = b"", end: bytes | str = b"") -> Iterator[tuple[bytes, bytes]]:
@@ -116,27 +116,38 @@ class Snapshot:
         def errors(reply: Message) -> list[Message]:
             return reply.messages(3) + [pair.message(1) for pair in reply.messages(2) if pair.has(1)]
 
-        limit = _PAGE_ROWS
+        asked = limit = _PAGE_ROWS
+
+        def fields(_: Place) -> list[Field]:
+            """Each try asks for fewer rows, since the last may have been too large for a reply or for the link."""
+            nonlocal asked, limit
+            asked, limit = limit, max(limit // 8, 1)
+            return [(2, start), (3, asked), (4, self.ts), (7, end)]
+
         while not end or start < end:
+            asked = limit
             try:
-                place, reply = self._read("KvScan", start, [(2, start), (3, limit), (4, self.ts), (7, end)], errors)
+                place, reply = self._read("KvScan", start, fields, errors)
             except Refused:
-                if limit == 1:
+                if asked == limit:  # It is down to one row, or control has refused.
                     raise
-                limit //= 16  # The page may have been too large.
                 continue
             rows = [(pair.string(2), pair.string(3)) for pair in reply.messages(2)]
             yield from rows
+            row_bytes = 1 + sum(len(key) + len(value) for key, value in rows) // max(len(rows), 1)
+            limit = min(1 + _PAGE_BYTES // row_bytes, _PAGE_ROWS)
             # The store has checked this very version of the range, so a short page ends where that does.
-            start = rows[-1][0] + b"\0" if len(rows) == limit else place.end
+            start = rows[-1][0] + b"\0" if len(rows) == asked else place.end
             if not start:
                 return
 
-    def _read(self, method: str, key: bytes, fields: list[Field], errors: Callable[[Message], list[Message]]) -> tuple[Place, Message]:
+    def _read(
+        self, method: str, key: bytes, fields: Callable[[Place], list[Field]], errors: Callable[[Message], list[Message]]
+    ) -> tuple[Place, Message]:
         """Names each lock that it meets in its next try. The store then asks that lock's primary whether the read may pass."""
         patience, met = Patience(self._seconds), set[int]()
         while True:
-            place, reply = self._stores.call(method, key, lambda _: fields, patience, met)
+            place, reply = self._stores.call(method, key, fields, patience, met)
             found = errors(reply)
             if not found:
                 return place, reply

@@ -84,6 +84,34 @@ class Outcomes(unittest.TestCase):
         txn._stores.call = lambda *_: (Place(b"", b"", b"", ""), Message(pack([(2, pack([(2, b"n\xff\x00"), (3, b"old")]))])))
         self.assertEqual(list(txn.scan(b"n\xff")), [(b"n\xff", b""), (b"n\xff\xff", b"")])
 
+    def test_a_scan_asks_for_fewer_rows_until_a_page_gets_through_a_narrow_link(self):
+        rows, late = [(b"%02d" % i, bytes(400 << 10)) for i in range(40)], []
+
+        def call(method, key, fields, *_):
+            place = Place(b"", b"", b"", "")
+            while len(late) < 4:
+                page = [row for row in rows if row[0] >= key][: Message(pack(fields(place))).number(3)]
+                if len(page) <= 8:
+                    return place, Message(pack((2, pack([(2, key), (3, value)])) for key, value in page))
+                late.append(key)
+            raise LOST
+
+        txn = Transaction(Scripted(), 100, 60)
+        txn._stores.call = call
+        self.assertTrue(list(txn.scan()) == rows)
+
+    def test_a_scan_that_is_refused_at_every_size_or_before_any_try_ends(self):
+        for tries in False, True:
+
+            def call(method, key, fields, *_, tries=tries):
+                if tries:
+                    fields(None)
+                raise Refused("forbidden", "no")
+
+            txn = Transaction(Scripted(), 100, 60)
+            txn._stores.call = call
+            self.assertRaises(Refused, list, txn.scan())
+
     def test_keys_survive_the_encoding_of_control_and_keep_their_order(self):
         keys = sorted(bytes([byte]) * size for byte in (0, 1, 255) for size in (1, 7, 8, 9, 16))
         self.assertEqual([decode_key(key) for key in sorted(map(encode_key, keys))], keys)
