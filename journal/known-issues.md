@@ -7,12 +7,11 @@ Each later one has its figures in its own file in [bugs/](bugs).
 
 - **Without certificates, a writer can commit part of another's transaction before that one has locked all its keys,** by committing its primary. The victim is never told that it succeeded. [No store can prevent that](bugs/a-writer-tore-anothers-commit.md), so give each writer a certificate of its own.
 - **Control's old disks can go unnoticed, or go on answering,** if all of them are set back together, which is outside the fault model. Only a store can tell, and what it has saved trails control by some three seconds. So if the stores stopped that soon after the copy, what control acknowledged meanwhile, such as a new consumer, is lost in silence. Otherwise no store that has heard more works with those disks. But if they have [run for longer than they are old](bugs/old-control-disks-outgrew-the-stores-memory.md), control goes on answering, with its old list of consumers, until you put the latest back.
-- **After a restore, an OpenSearch partition that has lost nothing goes on,** even if another has lost documents above its checkpoint. That one exits with 4, and no later time becomes complete, but [the index has two histories](bugs/opensearch-wrote-before-it-found-a-lost-document.md) and can still be searched. If any partition exits with 4, stop all and load a new index.
 - **A client takes a restored copy for its cluster if the copy has a control node's address,** and writes there. So may a consumer, if the copy has a capture node's address and the consumer has no position from after the copy. To them that is a restart, so [no fix is possible](bugs/stores-answered-another-cluster.md). Give a copy other addresses for control and capture.
 
 **Writers and readers that can be stopped or refused**
 
-- **A store that has joined control's old disks can stop the latest for good.** All the old disks must have been started by mistake, and have run for longer than they are old. [The latest then take themselves for old ones](bugs/a-store-that-joined-old-disks-condemned-the-latest.md). Copy the latest directories before you start them, and keep that store away until it has an empty directory.
+- **A store's disk from before a restore of the stores alone is let in if the restored ones ran for under two seconds.** Control [records a start](bugs/a-stores-disk-from-before-a-restore-was-let-in.md) a second or two after it has taken part in a range.
 - **A writer that gives one start timestamp two primaries can crash TiKV's Go client in other processes.** That client [panics if two of its calls learn different outcomes](bugs/two-fates-of-one-start-crashed-the-go-client.md) for one start. Open it with our `client/kv`, which prevents that. No node stops, and nothing wrong is read.
 - **A writer that crowds the stores can have everybody's transactions shed.** It must keep 4,096 open on over a third of the stores, half of them under ten seconds old, and go on opening more there than all other writers together. That is a surge, and the oracle then [allows 1,000 timestamps a second](bugs/a-crowd-of-one-client-stopped-others.md). Each client is sure of half an equal share of those, but without certificates each connection counts as a client. The feed goes on.
 - **A writer with thousands of connections can hold the checkpoint for over two seconds.** With 64 transactions open on each, [135,000 held it for 5.3 s](bugs/many-connections-open-too-many-transactions.md), and over 200,000 for 6.2 s. Since a partial fix, and with a core for each store, 119,000 have held it for 2.6 s. With certificates it needs as many names or hosts. Other hosts' small transactions go on.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,8 @@ const twinPrefix = "RANGEFEED_"
 const (
 	isRepeatable = "rangefeed-repeatable"
 	isFromTwin   = "rangefeed-from-twin"
+	// ignoresTwin marks a flag that would do harm with a value that was exported for other verbs.
+	ignoresTwin = "rangefeed-ignores-twin"
 )
 
 // makeStrict closes the gaps through which cobra lets bad usage succeed.
@@ -118,6 +121,10 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 		if value == "" || f.Changed || f.Name == "help" || f.Name == "version" {
 			return
 		}
+		if f.Annotations[ignoresTwin] != nil {
+			slog.Warn(fmt.Sprintf("%s is ignored here; give --%s if you mean it", twinOf(f.Name), f.Name))
+			return
+		}
 		annotate(f, isFromTwin)
 		if e := flags.Set(f.Name, value); e != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", twinOf(f.Name), e))
@@ -127,7 +134,7 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 }
 
 // warnOfMisspeltTwins names the variables that no verb reads, but that nearly
-// spell the twin of one of cmd's flags. It leaves the others alone, because
+// spell the twin of one of cmd's flags, and the singular of one that is unset. It leaves the others alone, because
 // Kubernetes, for one, sets RANGEFEED_SERVICE_HOST for a service of that name.
 func warnOfMisspeltTwins(cmd *cobra.Command) {
 	// A name that is shorter than this is within two edits of too many others.
@@ -140,11 +147,15 @@ func warnOfMisspeltTwins(cmd *cobra.Command) {
 	for _, entry := range os.Environ() {
 		variable, _, _ := strings.Cut(entry, "=")
 		name, ours := strings.CutPrefix(variable, twinPrefix)
-		if !ours || len(name) < minNameBytes || isTwin(cmd.Root(), variable) {
+		if !ours || len(name) < minNameBytes {
 			continue
 		}
-		if near := speller.SuggestionsFor(variable); len(near) > 0 {
+		switch near := speller.SuggestionsFor(variable); {
+		case len(near) == 0 || slices.Contains(near, variable):
+		case !isTwin(cmd.Root(), variable):
 			slog.Warn(fmt.Sprintf("%s is not the twin of any flag, and is ignored; did you mean %s?", variable, near[0]))
+		case os.Getenv(variable+"S") == "" && slices.Contains(near, variable+"S"):
+			slog.Warn(fmt.Sprintf("%s is the twin of another verb's flag, and is ignored; did you mean %[1]sS?", variable))
 		}
 	}
 }
