@@ -140,11 +140,24 @@ func TestSecondariesCommittedAtSeveralTimestampsLeaveAllInAgreement(t *testing.T
 	tg := startTarget(t)
 	txn := tg.begin(primary)
 	txn.mustLock(primary)
-	tg.mustAccept(txn.prewrite(txn.prewriteOf([]byte("v"), "n1", "n2", "n3")))
+	var store tikvpb.TikvClient // A store takes the word only of the connection that took the locks.
+	lock := txn.prewriteOf([]byte("v"), "n1", "n2", "n3")
+	tg.insist("lock the secondaries", func(ctx context.Context) error {
+		leader, region := tg.leader("n1")
+		conn, err := rpc.Dial(leader.Listen, nil)
+		check(t, err)
+		t.Cleanup(func() { conn.Close() })
+		store, lock.Context = tikvpb.NewTikvClient(conn), region
+		reply, err := store.KvPrewrite(ctx, lock)
+		if reply.Size() > 0 {
+			return errors.New(reply.String())
+		}
+		return err
+	})
 	txn.mustCommit()
 	for _, key := range []string{"n1", "n2"} {
-		refusal, unknown := txn.commitAlone(tg.now(), key)
-		t.Log("the refusal of", key, "is", refusal, "and its outcome is unknown:", unknown)
+		reply, err := store.KvCommit(t.Context(), &kvrpcpb.CommitRequest{Context: lock.Context, Keys: [][]byte{[]byte(key)}, StartVersion: txn.start, CommitVersion: tg.now()})
+		t.Log("the commit of", key, "got", reply, err)
 	}
 	tg.mustServe()
 	tg.put("n3", []byte("the next writer's"))
