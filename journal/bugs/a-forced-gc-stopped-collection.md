@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestAHoldThatWasPassedByForceHoldsNothing`.
+**Tests.** `TestAHoldThatWasPassedByForceHoldsNothing`. A tester of the core found the same, and wrote `TestAConsumerThatWasLeftBehindHoldsNoHistory`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_there_is_no_position_until_a_node_has_accepted_the_feed`.
+**Tests.** `test_there_is_no_position_until_a_node_has_accepted_the_feed`. `TestPythonPackageIsTypedAndPassesItsOwnTests` runs it.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_a_second_loop_over_transactions_misses_nothing`.
+**Tests.** `test_a_second_loop_over_transactions_misses_nothing`. `TestPythonPackageIsTypedAndPassesItsOwnTests` runs it.

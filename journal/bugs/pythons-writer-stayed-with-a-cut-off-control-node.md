@@ -10,4 +10,4 @@
 
 **Cost.** While a range has no leader, the writer goes round the control nodes, and one that is silent then delays its requests by up to 3 s.
 
-**Tests.** `python/tests/test_stores.py`.
+**Tests.** `python/tests/test_stores.py`. `TestPythonPackageIsTypedAndPassesItsOwnTests` runs it.
