@@ -43,7 +43,10 @@ func (o openSearchSystem) table(t *testing.T, url, description string) sink.Dest
 func deletedOrReplacedDocuments(t *testing.T, o openSearchSystem) {
 	h := takeOver(t, o.destination(t, "mended"), "only")
 	must(t, o.call("PUT", "/mended-storage/_settings", []byte(`{"index.gc_deletes":"1h"}`), nil))
-	changes := []client.Change{put(10, "deleted", `{"n":10}`), put(20, "deleted", `{"n":20}`), put(20, "replaced", `{"n":20}`)}
+	var changes []client.Change
+	for n := 1; n <= 20; n++ { // More versions of a key than a bulk has tries.
+		changes = append(changes, put(client.Timestamp(n), "deleted", fmt.Sprintf(`{"n":%d}`, n)), put(client.Timestamp(n), "replaced", fmt.Sprintf(`{"n":%d}`, n)))
+	}
 	want := map[string]string{"deleted": `{"n":20}`, "replaced": `{"n":20}`}
 	must(t, h.apply(5, changes...))
 	must(t, o.call("DELETE", "/mended/_doc/deleted", nil, nil), o.call("PUT", "/mended/_doc/replaced", []byte(`{"value":{"n":0}}`), nil))

@@ -9,6 +9,6 @@
 **Fix.** The sink replaces each file's footer with one that has no page index, and gives a bound of zero the sign that covers both zeros. The fingerprint of a table's columns now includes a version of the files, so each partition's next start writes its old files anew, as it does for a new column.
 A row that was a misfit already is not refused again then. Otherwise one corrected value in a table's history would have stopped that start, as it did a widening or a reordering of columns.
 
-**Cost.** Readers skip whole row groups, of up to 4 MiB, and no longer single pages. The first start after the upgrade takes about as long as writing the files did, and needs all of them. The files of dropped tables are not mended.
+**Cost.** Readers skip whole row groups, of up to 4 MiB, and no longer single pages. The first start after the upgrade takes about as long as writing the files did. The files of dropped tables are not mended.
 
 **Tests.** `TestFiltersFindTheirRowsInSparkAndDataFusion`, and `TestFilesWithAFalsePageIndexAreMendedAtTheNextStart`, on a location that the earlier build wrote.

@@ -2,12 +2,14 @@ package opensearch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -232,8 +234,8 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 		return fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Docs), len(conflicts.changes))
 	}
 	var standIns []byte
-	for i, doc := range answer.Docs {
-		c := conflicts.changes[i]
+	for _, i := range latestFirst(conflicts.changes) {
+		c, doc := conflicts.changes[i], answer.Docs[i]
 		_, source, _ := bytes.Cut(conflicts.lines(i), []byte("\n"))
 		switch {
 		case doc.Error != nil:
@@ -254,6 +256,17 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 	}
 	// The next try shows whether each was made.
 	return w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true&filter_path=errors", standIns, nil)
+}
+
+// latestFirst returns the indexes of changes in that order. Only one write can replace the document that was
+// read, and if that is a key's latest it settles all the others. Otherwise each version would take a try of its own.
+func latestFirst(changes []client.Change) []int {
+	order := make([]int, len(changes))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(changes[b].TS, changes[a].TS) })
+	return order
 }
 
 // isAboutIndex recognises each 400 that is no fault of the document. An alias

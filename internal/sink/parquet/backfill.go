@@ -2,7 +2,9 @@ package parquet
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -22,14 +24,18 @@ const (
 // field were null in every row. So whenever a table's columns change, each of
 // its files is written again from its own keys and values, and takes the old one's place.
 // The same mends the files of an earlier fileVersion, and in a table that is sent again, those that were put back from an old backup.
-func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, commit func() error) error {
+//
+// Only a new column has to wait for a file or a manifest that is missing. Otherwise the inventory reports
+// that, and the table is not called uniform, so the next start looks again.
+func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit func() error) error {
 	changed := slices.DeleteFunc(slices.Clone(w.layouts), func(l *layout) bool {
 		return w.uniform[l.table.Name] == l.fingerprint && !slices.Contains(w.session.Resend, l.table.Name)
 	})
 	if len(changed) == 0 {
 		return nil
 	}
-	files, err := currentFiles(ctx, w.objects, w.session.Slot(), w.number-1)
+	gains := func(l *layout) bool { return len(l.table.ChangedSince(filled)) > 0 }
+	files, all, err := currentFiles(ctx, w.objects, w.session.Slot(), w.number-1, !slices.ContainsFunc(changed, gains))
 	if err != nil {
 		return err
 	}
@@ -37,16 +43,19 @@ func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, commit func
 	seen := listings{}
 	for _, l := range changed {
 		delete(w.uniform, l.table.Name)
+		uniform := all
 		for _, old := range files {
 			if old.Table != l.table.Name {
 				continue
 			}
-			if old.Columns == l.fingerprint {
-				if size, found, err := seen.sizeOf(ctx, w.objects, old); err != nil {
-					return err
-				} else if !found || size == old.Bytes { // The inventory reports one that is missing.
-					continue
-				}
+			switch size, found, err := seen.sizeOf(ctx, w.objects, old); {
+			case err != nil:
+				return err
+			case old.Columns == l.fingerprint && (!found || size == old.Bytes):
+				continue
+			case !found && !gains(l):
+				uniform = false
+				continue
 			}
 			if err := w.rewrite(ctx, l.table.Position, old); err != nil {
 				return err
@@ -60,7 +69,9 @@ func (w *writer) Backfill(ctx context.Context, _ tables.Definitions, commit func
 			}
 			bytes = 0
 		}
-		w.uniform[l.table.Name] = l.fingerprint
+		if uniform {
+			w.uniform[l.table.Name] = l.fingerprint
+		}
 	}
 	return commit()
 }
@@ -87,28 +98,32 @@ func (w *writer) rewrite(ctx context.Context, table int, old File) error {
 
 // currentFiles returns the files that a partition's manifests list, up to the
 // one numbered last, in their order and with each rewritten one in its original's place.
-func currentFiles(ctx context.Context, from objects, slot string, last uint64) ([]File, error) {
-	var files []File
+// If it is lenient it passes over manifests that are missing or damaged, and all says whether there were none.
+func currentFiles(ctx context.Context, from objects, slot string, last uint64, lenient bool) (files []File, all bool, _ error) {
+	all = true
 	place := map[string]int{}
 	for number := uint64(1); number <= last; number++ {
 		data, err := from.read(ctx, manifestPath(slot, number))
-		if err != nil {
-			return nil, err
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, false, err
 		}
 		m, err := parseManifest(data, manifestPath(slot, number))
-		if err != nil {
-			return nil, err
+		if err != nil && !lenient {
+			return nil, false, err
+		} else if err != nil {
+			all = false
+			continue
 		}
 		for _, f := range m.Files {
 			place[f.Path], files = len(files), append(files, f)
 		}
 		for _, f := range m.Rewritten {
-			i, listed := place[f.Path]
-			if !listed {
-				return nil, sink.Fatal(fmt.Errorf("%s replaces %s, which no earlier manifest lists", manifestPath(slot, number), f.Path))
+			if i, listed := place[f.Path]; listed {
+				files[i] = f
+			} else if all {
+				return nil, false, sink.Fatal(fmt.Errorf("%s replaces %s, which no earlier manifest lists", manifestPath(slot, number), f.Path))
 			}
-			files[i] = f
 		}
 	}
-	return files, nil
+	return files, all, nil
 }

@@ -39,7 +39,7 @@ func stop(_ client.Change, reason error) error { return reason }
 func setAside(client.Change, error) error      { return nil }
 
 func (w *writer) current(t *testing.T) []File {
-	files, err := currentFiles(t.Context(), w.objects, session.Slot(), w.number-1)
+	files, _, err := currentFiles(t.Context(), w.objects, session.Slot(), w.number-1, false)
 	must(t, err)
 	return files
 }

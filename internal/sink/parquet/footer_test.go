@@ -55,6 +55,32 @@ func TestFilesWithAFalsePageIndexAreMendedAtTheNextStart(t *testing.T) {
 	}
 }
 
+// The earlier build went on without such a file, and nobody has edited the table.
+func TestMendingWaitsForNoFileThatIsMissing(t *testing.T) {
+	set, err := tables.Parse([]byte(`tables: {invoices: {pattern: "invoice/{id}", columns: {id: bigint, carrier: text}}}`))
+	must(t, err)
+	for _, lost := range []string{"tables/invoices/snapshot/test.0-2-YU7OOSOWOOVNTLXRQF3YHZBB4C.parquet", manifestPath("test.0", 2)} {
+		dir, kept := t.TempDir(), filepath.Join(t.TempDir(), "kept")
+		must(t, os.CopyFS(dir, os.DirFS("testdata/page-index")), os.Rename(filepath.Join(dir, lost), kept))
+		start := func() (uniform bool, report error) {
+			d := newDestination(directory(dir), set)
+			opened, p, err := d.Open(t.Context(), session)
+			must(t, err)
+			w := opened.(*writer)
+			defer w.Close()
+			must(t, w.Backfill(t.Context(), p.Columns, func() error { return w.Commit(t.Context(), p) }))
+			return w.uniform["invoices"] != "", d.Follow(t.Context(), nil, sink.Config{Name: session.Name}, 0)
+		}
+		if uniform, report := start(); uniform || report == nil || !strings.Contains(report.Error(), lost) {
+			t.Errorf("without %s, the files are called alike (%t), or the start reports %v", lost, uniform, report)
+		}
+		must(t, os.Rename(kept, filepath.Join(dir, lost)))
+		if uniform, report := start(); !uniform || report != nil || pageIndexes(t, dir) > 0 {
+			t.Errorf("once %s is back, it is not mended: %v", lost, report)
+		}
+	}
+}
+
 func TestFileFromBeforeAColumnIsReportedAndAResendMendsIt(t *testing.T) {
 	const before, after = "value: any", `value: any, columns: {k: "text from key[1]"}`
 	dir := t.TempDir()
