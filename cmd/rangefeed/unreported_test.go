@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+func TestStatusShowsAStoreThatRefusesValuesForWantOfRoom(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A store whose disk other files have filled refuses writes with no alert") {
+		return
+	}
+	c := controltest.Start(t, controltest.Options{})
+	// Other files have taken all but 60 MiB of each disk, and the store's own data is small.
+	for _, s := range c.Stores().Add(3, 3) {
+		s.SetStats(&pb.StoreStats{DiskUsedBytes: 1 << 20, DiskFreeBytes: 60 << 20, ShortOfRoom: true, Full: true})
+	}
+	controltest.Eventually(t, func() error {
+		if s := c.Nodes[0].Status(); s.Ranges == 0 || s.Stores[0].DiskFreeBytes == 0 {
+			return fmt.Errorf("control has yet to hear the stores: %+v", s)
+		}
+		return nil
+	})
+	if _, shown, _ := runLine(t, "status --control "+c.Nodes[0].Address); !strings.Contains(shown, "full") && !strings.Contains(shown, "room") {
+		t.Errorf("every store refuses new values, and status says:\n%s", shown)
+	}
+}
+
+func TestStatusNamesAShardThatHasNoCaptureNode(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A shard without a capture node is named nowhere") {
+		return
+	}
+	c := clustertest.Start(t, cluster.Config{Captures: 1, Shards: 2})
+	if _, shown, _ := runLine(t, "status --control "+c.Controls[0].Listen); !strings.Contains(shown, "1/2") {
+		t.Errorf("no feed of all keys can be served, and status says:\n%s", shown)
+	}
+}
