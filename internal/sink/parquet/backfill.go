@@ -58,6 +58,10 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 				continue
 			}
 			if err := w.rewrite(ctx, l.table.Position, old); err != nil {
+				// No manifest lists these, and a lasting fault would have each attempt add as many again.
+				for _, f := range w.rewritten {
+					_ = w.objects.remove(ctx, f.Staged) // The next commit sweeps what is left.
+				}
 				return err
 			}
 			bytes += old.Bytes

@@ -67,6 +67,9 @@ func TestBackfillThatStopsHalfwayGoesOnFromThere(t *testing.T) {
 	if err := w.backfill(t); !errors.As(err, new(*tables.MisfitError)) {
 		t.Fatalf("the backfill gave %v", err)
 	}
+	if left, _ := filepath.Glob(filepath.Join(dir, "_staged/*/*")); len(left) > 0 {
+		t.Errorf("each attempt would leave files such as %q", left)
+	}
 	w = openWith(t, dir, "columns: {n: bigint}", setAside)
 	halfway := w.current(t)
 	if len(w.uniform) > 0 {
