@@ -39,7 +39,7 @@ func stop(_ client.Change, reason error) error { return reason }
 func setAside(client.Change, error) error      { return nil }
 
 func (w *writer) current(t *testing.T) []File {
-	files, err := currentFiles(t.Context(), w.objects, session.Slot(), w.number-1)
+	files, _, err := currentFiles(t.Context(), w.objects, session.Slot(), w.number-1, false)
 	must(t, err)
 	return files
 }
@@ -66,6 +66,9 @@ func TestBackfillThatStopsHalfwayGoesOnFromThere(t *testing.T) {
 	w = openWith(t, dir, "columns: {n: bigint}", stop)
 	if err := w.backfill(t); !errors.As(err, new(*tables.MisfitError)) {
 		t.Fatalf("the backfill gave %v", err)
+	}
+	if left, _ := filepath.Glob(filepath.Join(dir, "_staged/*/*")); len(left) > 0 {
+		t.Errorf("each attempt would leave files such as %q", left)
 	}
 	w = openWith(t, dir, "columns: {n: bigint}", setAside)
 	halfway := w.current(t)
