@@ -19,6 +19,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -142,8 +143,8 @@ func TestASecondRestartOnClocksThatHaveLeaptFurtherIsNotBelieved(t *testing.T) {
 }
 
 // startCapture simulates a capture node that keeps up. Without one, a hold does not age.
-func (f *fixture) startCapture() {
-	link, ctx := f.Link(), f.t.Context()
+func (f *fixture) startCapture(link *uplink.Link) {
+	ctx := f.t.Context()
 	var wg sync.WaitGroup
 	f.t.Cleanup(wg.Wait)
 	wg.Go(func() {
@@ -159,7 +160,7 @@ func TestHistoryAgesAgainAfterALeap(t *testing.T) {
 	var wall wallClock
 	f := start(t, 1, 3, control.Config{Clock: wall.now, GCTTL: 2 * time.Second, MaxHold: 3 * time.Second})
 	ctx, link := bounded(t), f.stores[0].Link
-	f.startCapture()
+	f.startCapture(f.Link())
 	must(link.Ack(ctx, "gone", must(link.Timestamp(ctx))(t), nil))(t)
 	wall.set(week)
 	check(t, f.admin.ConfirmClock(ctx, wall.now()))

@@ -118,3 +118,19 @@ func TestANodeThatWaitsExportsNoCountOfRangesInTrouble(t *testing.T) {
 		t.Errorf("the metrics are %s", text)
 	}
 }
+
+// Its feeds work, since the other control nodes pass its calls on.
+func TestACaptureNodeThatTheOracleDoesNotHearIsNamedAndHistoryStillAges(t *testing.T) {
+	f := start(t, 3, 3, control.Config{GCTTL: time.Second, MaxHold: 3 * time.Second})
+	link, oracle := f.stores[0].Link, f.Nodes[0].Status().Oracle
+	f.startCapture(f.LinkTo(slices.DeleteFunc(f.Addresses(), func(address string) bool { return address == oracle })))
+	held := must(link.Timestamp(bounded(t)))(t)
+	must(link.Ack(bounded(t), "gone", held, nil))(t)
+	f.await(func(s *client.ClusterStatus) error {
+		if s.Horizon <= held {
+			return fmt.Errorf("the horizon stays at %s", s.Horizon)
+		}
+		return nil
+	})
+	awaitWhy(t, f.Cluster, oracle, "does not hear capture node 127.0.0.1:1")
+}

@@ -137,7 +137,13 @@ func admin(t testing.TB, addresses ...string) *client.Admin {
 // Link returns a running link to all nodes, which remembers nothing on disk.
 func (c *Cluster) Link() *uplink.Link {
 	c.t.Helper()
-	l, err := uplink.New(uplink.Config{Addresses: c.Addresses(), Dial: Dial, Log: slog.New(slog.DiscardHandler)})
+	return c.LinkTo(c.Addresses())
+}
+
+// LinkTo is Link for only some nodes.
+func (c *Cluster) LinkTo(addresses []string) *uplink.Link {
+	c.t.Helper()
+	l, err := uplink.New(uplink.Config{Addresses: addresses, Dial: Dial, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		c.t.Fatal(err)
 	}

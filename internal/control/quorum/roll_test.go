@@ -14,6 +14,7 @@ type hearsAll struct{ *Quorum }
 
 func (hearsAll) HearsOracle() bool                                   { return true }
 func (hearsAll) HearsStores() []uint64                               { return nil }
+func (hearsAll) HearsCaptures() []string                             { return nil }
 func (h hearsAll) MemberAt(_ context.Context, address string) uint64 { return h.memberOf(address) }
 
 func (n *testNode) callsUp(other *testNode) bool {
@@ -43,6 +44,7 @@ func TestTheRollNamesANodeThatCouldNotGoOnWithEachOther(t *testing.T) {
 		"the oracle does not reach it":       func(_ []string, a []attendance) { a[0].HearsOracle = false },
 		"does not keep up":                   func(_ []string, a []attendance) { a[0].Behind = true },
 		"does not hear store 2":              func(_ []string, a []attendance) { a[0].Stores = []uint64{1, 3} },
+		"does not hear capture node d:0":     func(_ []string, a []attendance) { a[1].Captures, a[2].Captures = []string{"d:0"}, []string{"d:0"} },
 		"same --advertise":                   func(addresses []string, _ []attendance) { addresses[1] = addresses[0] },
 		"no node with the same --peers has ": func(addresses []string, a []attendance) { addresses[0], a[0] = "", attendance{} },
 	} {
