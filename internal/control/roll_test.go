@@ -51,9 +51,15 @@ func TestADamagedStoreKeepsTheRangesFromBeingReady(t *testing.T) {
 func TestARangeThatNoLeaderHasLookedAtIsNotReady(t *testing.T) {
 	f := start(t, 1, 3, control.Config{})
 	f.world.HideFromRolls()
-	if s := f.Nodes[0].Status(); s.Ready || s.Leaderless == 0 {
-		t.Errorf("the status is %+v", s)
-	}
+	f.await(func(s *client.ClusterStatus) error {
+		if s.Ready {
+			t.Fatalf("the status is %+v", s)
+		}
+		if s.Leaderless == 0 { // A store that answers late is named instead.
+			return fmt.Errorf("the status is %+v", s)
+		}
+		return nil
+	})
 }
 
 // awaitWhy waits until some control node's status names the one at an address, and gives a reason.

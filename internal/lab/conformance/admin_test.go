@@ -122,10 +122,11 @@ func testRanges(s site) {
 	s.call(s.control, `POST /v1/ranges/split {"keys":%s,"scatter":true}`, list).is(200)
 	st := s.status()
 	for _, store := range st.Stores {
-		if store.Leaders < 5 || store.Replicas < 20 || st.Ranges != 63 || !st.Ready {
+		if store.Leaders < 5 || store.Replicas < 20 || st.Ranges != 63 || st.Leaderless+st.UnderReplicated != 0 {
 			s.Fatalf("after scattering: %+v", st)
 		}
 	}
+	s.eventually("the scattered ranges are ready", func() bool { return s.status().Ready }) // A replica may be behind for a moment.
 	write()
 	s.same(live.past(s.now()), want)
 }

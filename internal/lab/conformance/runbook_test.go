@@ -129,7 +129,6 @@ func TestTheRunbooksProceduresLoseNothingAndStopNoRange(t *testing.T) {
 func TestStatusAllowsNoStepWhileOneMoreFailureWouldStopTheCluster(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Controls: 3, Captures: 1})
 	admin := s.admin(s.control)
-	s.place(`transfer {"key":"a","to":%d}`, s.storeID(s.Stores[0]))
 	cut := func(a, b *cluster.Node) (lift func()) {
 		return rig.Apply(fault.Rule{From: []string{a.Name}, To: []string{b.Name}, Cut: true, Reset: true})
 	}
@@ -146,6 +145,7 @@ func TestStatusAllowsNoStepWhileOneMoreFailureWouldStopTheCluster(t *testing.T) 
 	}
 
 	s.awaitLeave(admin)
+	s.place(`transfer {"key":"a","to":%d}`, s.storeID(s.Stores[0]))
 	lift := rig.Apply(fault.Rule{From: []string{s.Stores[0].Name, s.Stores[1].Name}, To: []string{s.Stores[2].Name}, BytesPerSec: 100 << 10})
 	s.commit("large", strings.Repeat("x", 1<<20), "larger", strings.Repeat("y", 2<<20))
 	if st, err := admin.Status(s.context()); err == nil && st.Ready {
