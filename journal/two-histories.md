@@ -31,5 +31,5 @@ Two stops cannot be told from the faults that they guard against, so each has a 
 - A control disk that parted over 64 timelines ago, or within half a second of its last save, passes for merely old.
 - Between two histories that have both worked, wrong clocks can pick the wrong one.
 - A voter that is far behind, but that its leader hears, counts towards the quorum whose counts settle a timestamp.
-- `--accept-old-stores` does not bring back the id of a store that is gone, and its peers' old disks then wait for it. Nor does it refuse a store that was added later and keeps its disk.
+- [`--accept-old-stores` does not refuse a store that keeps its latest disk](bugs/accepted-old-stores-included-a-later-one.md).
 - [A start is recorded a second or two late](bugs/a-stores-disk-from-before-a-restore-was-let-in.md).

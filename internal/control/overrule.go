@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -25,6 +28,9 @@ func (s *server) abandonTimeline(ctx context.Context) {
 	}
 }
 
+// errOrderPending keeps nodes away until Config.AcceptOldStores is carried out. They would never unlearn that an id is gone.
+var errOrderPending = status.Error(codes.Unavailable, "control has yet to carry out --accept-old-stores: if that lasts, give every control node the same time")
+
 func (s *server) mustAcceptOldStores() bool {
 	given := s.cfg.AcceptOldStores
 	return !given.IsZero() && given.Unix() > s.roster.Local().AcceptedOldStores && s.cfg.Clock().Sub(given).Abs() < orderLifetime
@@ -43,7 +49,9 @@ func (s *server) acceptOldStores(ctx context.Context) error {
 	}
 	err := s.roster.Update(ctx, func(r *pb.RosterRecord) error {
 		roster.ForgetDisks(r)
-		r.AcceptedOldStores = max(r.AcceptedOldStores, s.cfg.AcceptOldStores.Unix())
+		roster.Recall(r)
+		// The other nodes may have been given a later present, and must not take that for a second order.
+		r.AcceptedOldStores = max(r.AcceptedOldStores, s.cfg.AcceptOldStores.Unix(), s.cfg.Clock().Unix())
 		return nil
 	})
 	if err == nil {

@@ -7,6 +7,9 @@ The replaced store sets its data aside, because it "was removed from the cluster
 
 **Cause.** Control forgets an id once no range needs it, and the order brings none back. A replica never goes on without a forgotten store, since waiting for one otherwise shows that it is out of date.
 
-**Fix.** This is a proposal, and has not been made. Let the order admit forgotten ids again, or count them as lost until the ranges have three replicas. For now, the page states the limit.
+**Fix.** The order gives the ids that are gone their entries back, as displaced stores. One whose old disk is started goes on from that disk's last start. One that is waited for can be given up with `rangefeed store lost`. The rest are forgotten again once no range needs them.
+Until the order is carried out, control talks to no store or capture node, since those never unlearn that an id is gone.
 
-**Tests.** `TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup` is marked as expected to fail.
+**Cost.** Only the highest 1,024 such ids come back. `status` lists them, without addresses, until every range has a leader.
+
+**Tests.** `TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup` and `TestARecalledIDGoesOnFromItsDisksLastStart`.

@@ -1,9 +1,9 @@
 package conformance
 
 import (
-	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,13 +12,6 @@ import (
 )
 
 func TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup(t *testing.T) {
-	t.Parallel()
-	if !knownbug.Expected(t, "`--accept-old-stores` cannot bring back a range of a store that was replaced since the backup") {
-		t.Run("one of three", testOldStoresAfterAReplacement)
-	}
-}
-
-func testOldStoresAfterAReplacement(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
 	s.Stop()
@@ -31,8 +24,49 @@ func testOldStoresAfterAReplacement(t *testing.T) {
 	for _, n := range s.Stores {
 		s.must(n.Restore(backup))
 	}
-	s.Controls[0].Args = append(s.Controls[0].Args, "--accept-old-stores", time.Now().Format(time.RFC3339))
-	ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
-	defer cancel()
-	s.must(errors.Join(s.Start(), s.WaitReady(ctx)))
+	s.acceptOldStores()
+	s.holds("invoice/1", "a")
+	for _, n := range s.Stores {
+		if retired, _ := filepath.Glob(filepath.Join(n.Dir, "retired", "*")); len(retired) > 0 {
+			t.Errorf("%s has set its data aside", n.Name)
+		}
+	}
+}
+
+// Nothing tells its disk from that of a store which the backup has too.
+func TestAStoreThatWasAddedSinceTheBackupIsNotAcceptedWithOldStores(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Expected(t, "`--accept-old-stores` also admits a store that has kept its latest disk") {
+		t.Run("one store", testALaterStoreBesideOldOnes)
+	}
+}
+
+func testALaterStoreBesideOldOnes(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.commit("invoice/1", "a")
+	s.Stop()
+	backup, old := s.backUp(), s.Stores
+	later, err := s.Add(cluster.Store)
+	s.must(err)
+	s.restart(nil, intact)
+	id := s.storeID(later)
+	s.place(`move {"key":"invoice/1","from":%d,"to":%d}`, s.storeID(old[0]), id)
+	s.commit("invoice/1", "lost")
+	s.Stop()
+	for _, n := range old {
+		s.must(n.Restore(backup))
+	}
+	s.Controls[0].Args = []string{"--accept-old-stores", time.Now().Format(time.RFC3339)}
+	s.must(errors.Join(s.Start(), s.Controls[0].WaitHealthy(s.context())))
+	s.eventually("the later store has its answer", func() bool {
+		for _, store := range s.status().Stores {
+			if store.Up && store.Address == later.Addr() {
+				if store.ID == id {
+					t.Error("a disk of the history that was given up is admitted")
+				}
+				return true
+			}
+		}
+		return !later.Running()
+	})
 }

@@ -1,0 +1,16 @@
+# Old stores that had been accepted included a later one
+
+**Found by** a tester of the operator's tools.
+
+**Symptom.** Back up three stores, add a fourth, and move a range to it. Put the three back, and start control with `--accept-old-stores`, but leave the fourth its disk, against [the procedure](../../docs/backup.md#only-old-disks-of-the-stores-are-left).
+It is admitted, with replicas of the history that was given up, and a range could then not be moved to it. In another run the old stores set their data aside, and the range had no leader.
+Two such stores would be a quorum of that history.
+
+**Cause.** The order admits whatever disk each store next starts from. Control does not know which moment the operator means.
+
+**Fix.** None has been made, since both rules that we found refuse sound disks. To refuse a store that is younger than another accepted disk would refuse the backup's own stores, if one was down when it was taken.
+To refuse a disk that is as late as control's record would stop a whole cluster that was given the order by mistake. The order would have to name the backup's moment.
+
+**Cost.** None.
+
+**Tests.** `TestAStoreThatWasAddedSinceTheBackupIsNotAcceptedWithOldStores` is marked as expected to fail.
