@@ -10,6 +10,6 @@ The replaced store sets its data aside, because it "was removed from the cluster
 **Fix.** The order gives the ids that are gone their entries back, as displaced stores. One whose old disk is started goes on from that disk's last start. One that is waited for can be given up with `rangefeed store lost`. The rest are forgotten again once no range needs them.
 Until the order is carried out, control talks to no store or capture node, since those never unlearn that an id is gone.
 
-**Cost.** Only the highest 1,024 such ids come back. `status` lists them, without addresses, until every range has a leader.
+**Cost.** Only the highest 1,024 such ids come back.
 
 **Tests.** `TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup` and `TestARecalledIDGoesOnFromItsDisksLastStart`.
