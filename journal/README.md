@@ -96,5 +96,6 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [checking-the-promises](checking-the-promises.md): every promise held to a record of what clients saw, and which ones broke.
 - [fuzzing](fuzzing.md): every decoder, its fuzz test, and what was found.
 - [races-and-planted-bugs](races-and-planted-bugs.md): the race detector, the planted bugs, fuzzing and fresh seeds, once more after the fixes.
+- [hunts](hunts.md): what independent testers have found in each part, and their leads.
 - [known-issues](known-issues.md): the figures behind the README's known issues.
 - [bugs/](bugs): each real bug, named for its symptom, with its cause, its fix and its test.

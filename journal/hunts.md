@@ -1,0 +1,46 @@
+# What independent testers have found, part by part
+
+We test until new testers find nothing. This table is how we know how far we are. A tester has the code, the promises and the known bugs, and shows each find on real processes.
+
+| Rank | Meaning |
+|---|---|
+| 1 | Confirmed data or the cluster is lost, or an answer is silently wrong, through plain use, an ordinary fault, one slip or a documented procedure |
+| 2 | The same through something rarer, and anything that stops the feed or a sink for good in ordinary use |
+| 3 | Other stops, hangs, holes and broken promises |
+
+Before these, fifteen hunts of under an hour each had made 177 finds at `f9a35a2`.
+
+## Hunts
+
+| Part | Code | Minutes | Rank 1 | Rank 2 | Rank 3 |
+|---|---|---|---|---|---|
+| The core, with 30 to 39 stores and slow links | `f9a35a2` | 37 | 0 | 2 | 4 |
+| The core, with certificates and wrong clocks | After the fixes below | 27 | 0 | 1 | 2 |
+| Clients and connectors, with faults of the outside systems and restores | `f9a35a2` | 55 | 0 | 4 | 2 |
+| The operator's tools, with full and hanging disks | `f9a35a2`, and one find in a fix | 57 | 0 | 2 | 8 |
+
+The testers of the core and of the operator's tools both found [one of these](bugs/a-forced-gc-stopped-collection.md). Those of the core recorded about 160,000 commits under faults, and held every feed, snapshot, scan and audit to that record. None was wrong.
+
+## Attacks on the fixes
+
+Each tester read a change that somebody else had written, attacked it, checked the tests that it had altered, and mended what they found. Their finds were not ranked.
+
+| Fixes | Minutes | Finds | Of those, still open |
+|---|---|---|---|
+| Readers | 33 | 6 | 0 |
+| Writers | 40 | 3 | 0 |
+| The sinks' shared code, and PostgreSQL | 32 | 5 | 0 |
+| Parquet, Kafka and OpenSearch | 31 | 3 | 0 |
+| Control | 30 | 1 | 0 |
+| Disks and restores | 31 | 3 | 1 |
+
+## Leads
+
+These come from reading, or were seen once. Nobody has shown them.
+
+- **Sinks.** `--discard` may rely on a correction that a restore then loses. A progress with an unknown field may make the PostgreSQL sink retry for ever. A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another.
+  A sink can take a name that only an acknowledgement or an earlier build has made, and its reader is then refused. Deferred triggers, and triggers that alter other rows, escape the reading back.
+- **Destinations.** Kafka's topic of transactions may lose records alone, unnoticed. An ingest pipeline that strips `ts` would let an older document replace a newer. A key that begins with `rangefeed:checkpoint:` needs `--discard` even once it is deleted. Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes.
+- **Writers.** The Go client's memory of outcomes may outlive a restore. A locked empty value beyond a page stops that page. Python's `Aborted.retryable` is false below the horizon. Java and our Python writer are barely tried across a restore.
+- **The feed.** Snapshots of large values may stall on narrow links. A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other. Python's `audit` probably [stays with a node that is cut off](bugs/no-period-closed-beside-a-cut-off-capture-node.md), and meanwhile the hold of the periods ages.
+- **Control and disks.** A node that rejoins with under 64 MB free adds to `retired/` at each start. Nothing warns of different `--gc-ttl`s. An `--accept-old-stores` that is over an hour off is ignored in silence. Data that is set aside at the first start after an upgrade may never be deleted. A cut between a store and a control node that is not the one asked goes unseen.
