@@ -51,9 +51,15 @@ func TestADamagedStoreKeepsTheRangesFromBeingReady(t *testing.T) {
 func TestARangeThatNoLeaderHasLookedAtIsNotReady(t *testing.T) {
 	f := start(t, 1, 3, control.Config{})
 	f.world.HideFromRolls()
-	if s := f.Nodes[0].Status(); s.Ready || s.Leaderless == 0 {
-		t.Errorf("the status is %+v", s)
-	}
+	f.await(func(s *client.ClusterStatus) error {
+		if s.Ready {
+			t.Fatalf("the status is %+v", s)
+		}
+		if s.Leaderless == 0 { // A store that answers late is named instead.
+			return fmt.Errorf("the status is %+v", s)
+		}
+		return nil
+	})
 }
 
 // awaitWhy waits until some control node's status names the one at an address, and gives a reason.
@@ -117,4 +123,20 @@ func TestANodeThatWaitsExportsNoCountOfRangesInTrouble(t *testing.T) {
 	if !strings.Contains(text, "rangefeed_control_ready 0") || strings.Contains(text, "leaderless_ranges") || strings.Contains(text, "under_replicated_ranges") {
 		t.Errorf("the metrics are %s", text)
 	}
+}
+
+// Its feeds work, since the other control nodes pass its calls on.
+func TestACaptureNodeThatTheOracleDoesNotHearIsNamedAndHistoryStillAges(t *testing.T) {
+	f := start(t, 3, 3, control.Config{GCTTL: time.Second, MaxHold: 3 * time.Second})
+	link, oracle := f.stores[0].Link, f.Nodes[0].Status().Oracle
+	f.startCapture(f.LinkTo(slices.DeleteFunc(f.Addresses(), func(address string) bool { return address == oracle })))
+	held := must(link.Timestamp(bounded(t)))(t)
+	must(link.Ack(bounded(t), "gone", held, nil))(t)
+	f.await(func(s *client.ClusterStatus) error {
+		if s.Horizon <= held {
+			return fmt.Errorf("the horizon stays at %s", s.Horizon)
+		}
+		return nil
+	})
+	awaitWhy(t, f.Cluster, oracle, "does not hear capture node 127.0.0.1:1")
 }
