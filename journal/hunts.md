@@ -23,7 +23,7 @@ The testers of the core and of the operator's tools both found [one of these](bu
 
 ## Attacks on the fixes
 
-Each tester read a change that somebody else had written, attacked it, checked the tests that it had altered, and mended what they found. Their finds were not ranked.
+Each tester read a change that somebody else had written, attacked it, checked the tests that it had altered, and mended what they found. Their finds were not ranked, and only the first row's mends have had a tester of their own.
 
 | Fixes | Minutes | Finds | Of those, still open |
 |---|---|---|---|
@@ -33,6 +33,7 @@ Each tester read a change that somebody else had written, attacked it, checked t
 | Parquet, Kafka and OpenSearch | 31 | 3 | 0 |
 | Control | 30 | 1 | 0 |
 | Disks and restores | 31 | 3 | 1 |
+| The smaller fixes, and those that the tester of readers had made | 27 | 4 | 1 |
 
 ## Leads
 
@@ -42,5 +43,5 @@ These come from reading, or were seen once. Nobody has shown them.
   A sink can take a name that only an acknowledgement or an earlier build has made, and its reader is then refused. Deferred triggers, and triggers that alter other rows, escape the reading back.
 - **Destinations.** Kafka's topic of transactions may lose records alone, unnoticed. An ingest pipeline that strips `ts` would let an older document replace a newer. A key that begins with `rangefeed:checkpoint:` needs `--discard` even once it is deleted. Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes.
 - **Writers.** The Go client's memory of outcomes may outlive a restore. A locked empty value beyond a page stops that page. Python's `Aborted.retryable` is false below the horizon. Java and our Python writer are barely tried across a restore.
-- **The feed.** Snapshots of large values may stall on narrow links. A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other. Python's `audit` probably [stays with a node that is cut off](bugs/no-period-closed-beside-a-cut-off-capture-node.md), and meanwhile the hold of the periods ages.
+- **The feed.** A recovery snapshot's hold ages from an earlier one that was abandoned. While a large value crosses to capture, `no_quorum` is blamed. A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other. Python's `audit` probably [stays with a node that is cut off](bugs/no-period-closed-beside-a-cut-off-capture-node.md), and meanwhile the hold of the periods ages.
 - **Control and disks.** A node that rejoins with under 64 MB free adds to `retired/` at each start. Nothing warns of different `--gc-ttl`s. An `--accept-old-stores` that is over an hour off is ignored in silence. Data that is set aside at the first start after an upgrade may never be deleted. A cut between a store and a control node that is not the one asked goes unseen.
