@@ -17,16 +17,16 @@ test:
 SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
 
 test-integration:
+	integration/fetch.sh
 	$(MAKE) -j2 test-asleep test-awake
 	go test -tags overload -timeout 30m -v ./internal/lab/surge # It needs the cores to itself.
 
 test-asleep:
 	go test -tags integration -timeout 45m -run '$(SLEEPER)' ./internal/lab/hostile
+	go test -tags integration -run Tutorial ./docs
 
 test-awake:
-	integration/fetch.sh
 	go test -tags integration -timeout 45m ./integration/...
-	go test -tags integration -run Tutorial ./docs
 	go test -timeout 30m ./internal/lab/sim -run '^TestOddSeedsInPlaintext$$' -seed 251 -plaintext-seeds 750 # make test has the first 250.
 	integration/heavy.sh '$(SLEEPER)'
 
