@@ -7,14 +7,14 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-func TestAHoldThatWasPassedByForceHoldsNothing(t *testing.T) {
+func TestAConsumerThatHasReadOnCanAcknowledgeAfterForceHasPassedItsHold(t *testing.T) {
 	p := Policy{Retention: 4 * time.Hour, MaxHold: 72 * time.Hour}
 	r := &pb.HorizonRecord{Horizon: uint64(hour(102)), Holds: []*pb.Hold{{Name: "passed", Ts: uint64(hour(101))}}}
-	if p.Advance(r, Moment{Resolved: hour(110), Now: hour(110)}); r.Horizon != uint64(hour(106)) {
-		t.Errorf("the horizon is %d, and does not follow the retention", r.Horizon)
+	p.Advance(r, Moment{Resolved: hour(110), Now: hour(110)})
+	if _, ok, err := Ack(r, "passed", hour(102)); !ok || err != nil {
+		t.Fatalf("the horizon has gone on to %d, where nobody forced it: %v", r.Horizon, err)
 	}
-	r.Holds = append(r.Holds, &pb.Hold{Name: "present", Ts: r.Horizon})
-	if p.Advance(r, Moment{Resolved: hour(120), Now: hour(120)}); r.Horizon != uint64(hour(106)) {
+	if p.Advance(r, Moment{Resolved: hour(120), Now: hour(120)}); r.Horizon != uint64(hour(102)) {
 		t.Errorf("the horizon is %d, past a hold that was exactly at it", r.Horizon)
 	}
 }

@@ -58,10 +58,11 @@ func (p Policy) Expires(ts timestamp.TS) timestamp.TS {
 	return p.Leaps.after(max(ts, p.Founded), p.MaxHold)
 }
 
-// lowestHold returns the lowest hold that has neither lapsed nor been passed by force, or nil.
+// lowestHold returns the lowest hold that has not lapsed, or nil. One that force has passed
+// counts too, since its consumer may have read on, and be about to acknowledge that.
 func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Hold) {
 	for _, h := range r.Holds {
-		if h.HeldFrom() >= r.Horizon && p.Expires(timestamp.TS(h.HeldFrom())) >= now && (lowest == nil || h.HeldFrom() < lowest.HeldFrom()) {
+		if p.Expires(timestamp.TS(h.HeldFrom())) >= now && (lowest == nil || h.HeldFrom() < lowest.HeldFrom()) {
 			lowest = h
 		}
 	}
@@ -69,7 +70,11 @@ func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Ho
 }
 
 // Holds reports whether some consumer's hold has neither lapsed nor been passed by force.
-func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool { return p.lowestHold(r, now) != nil }
+func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool {
+	return slices.ContainsFunc(r.Holds, func(h *pb.Hold) bool {
+		return h.HeldFrom() >= r.Horizon && p.Expires(timestamp.TS(h.HeldFrom())) >= now
+	})
+}
 
 // Advance raises the horizon as far as the policy allows. It stays at 0 while all
 // history is within the retention, so that a young cluster serves any resume point.

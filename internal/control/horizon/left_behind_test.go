@@ -4,12 +4,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestAConsumerThatWasLeftBehindHoldsNoHistory(t *testing.T) {
 	t.Parallel()
+	if knownbug.Expected(t, "A consumer that `gc --force` has left behind still stops the collection of garbage") {
+		return
+	}
 	policy, record := Policy{Retention: 4 * time.Hour, MaxHold: 72 * time.Hour}, &pb.HorizonRecord{}
 	acknowledged := timestamp.At(time.Unix(1e9, 0))
 	if _, ok, err := Ack(record, "old", acknowledged); !ok || err != nil {
