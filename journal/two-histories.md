@@ -15,7 +15,7 @@ The settled timestamp measures the last of these. Unlike a revision or a term, i
 
 ## What we rejected
 
-- **Chains of timelines alone.** A store's disk from before a restore of the stores alone is in control's chain. So control also records each start that has taken part in a range.
+- **Chains of timelines alone.** A store's disk from before a restore of the stores alone is in control's chain. So control also records each start [before it takes part in a range](bugs/a-stores-disk-from-before-a-restore-was-let-in.md).
 - **Setting aside a store that control's chain lacks.** It may be control that has the old disks, and every sound store would then be set aside.
 - **Letting most of the roster's stores lift a stop.** Stores that were restored together with control would outvote the only one that has the latest data.
 
@@ -24,12 +24,10 @@ The settled timestamp measures the last of these. Unlike a revision or a term, i
 Two stops cannot be told from the faults that they guard against, so each has a flag. Each flag names its occasion, and does nothing if it is left on the command line.
 
 - `--abandon-timeline` says that a node which looks later than control is of a history that was given up.
-- `--accept-old-stores` forgets the stores' counts. Those are what makes a timestamp settled, so it first unsettles every timeline, and all earlier positions are refused.
+- `--accept-old-stores` forgets the stores' counts. Those are what makes a timestamp settled, so it first unsettles every timeline, and all earlier positions are refused. `--old-stores-from` names the moment of the disks, and [a later one is refused](bugs/accepted-old-stores-included-a-later-one.md).
 
 ## What is left
 
 - A control disk that parted over 64 timelines ago, or within half a second of its last save, passes for merely old.
 - Between two histories that have both worked, wrong clocks can pick the wrong one.
 - A voter that is far behind, but that its leader hears, counts towards the quorum whose counts settle a timestamp.
-- [`--accept-old-stores` does not refuse a store that keeps its latest disk](bugs/accepted-old-stores-included-a-later-one.md).
-- [A start is recorded a second or two late](bugs/a-stores-disk-from-before-a-restore-was-let-in.md).

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/control/roster"
 	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -48,14 +50,17 @@ func (s *server) acceptOldStores(ctx context.Context) error {
 		return err
 	}
 	err := s.roster.Update(ctx, func(r *pb.RosterRecord) error {
-		roster.ForgetDisks(r)
+		if r.AcceptedOldStores >= s.cfg.AcceptOldStores.Unix() { // Stores may have joined since.
+			return nil
+		}
+		roster.ForgetDisks(r, timestamp.At(cmp.Or(s.cfg.OldStoresFrom, s.cfg.Clock())))
 		roster.Recall(r)
 		// The other nodes may have been given a later present, and must not take that for a second order.
 		r.AcceptedOldStores = max(r.AcceptedOldStores, s.cfg.AcceptOldStores.Unix(), s.cfg.Clock().Unix())
 		return nil
 	})
 	if err == nil {
-		s.node.Log.Warn("each store is now admitted with whatever disk it next starts from, and consumers' earlier positions are refused")
+		s.node.Log.Warn("each store is now admitted with any disk that is no later than --old-stores-from, and consumers' earlier positions are refused")
 	}
 	return err
 }

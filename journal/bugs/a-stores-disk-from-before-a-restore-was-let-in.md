@@ -6,10 +6,13 @@
 
 **Cause.** That disk had counted more synced writes than the restored one, and control recorded a store's start only when a range moved.
 
-**Fix.** A store reports that it has taken part in a range, and any control node that hears that records the start. Disks of earlier starts are then set aside. `--accept-old-stores` is the way back if they are all that is left.
+**Fix.** A replica ends its wait for witnesses only once control has recorded its store's start, and the starts of those witnesses. Disks of earlier starts are then set aside. `--accept-old-stores` is the way back if they are all that is left.
+A witness must be on record too, since two copies go on at the word of a third, whose later disk then belongs to neither history. If it restarts before that, it is asked again.
 
-A start is recorded a second or two after it takes part. If the restored stores die before that, an earlier disk still gets in. We cannot record it at the join, since a copy that its peers then refuse would shut out the latest disk, which `TestTheLatestDisksMayBePutBackAfterCopiesThatOnlyAPeerRefused` forbids. Having the witnesses remember the start has not been tried.
+The store asks when a proof lacks nothing else. It cannot ask at the join, since a copy that its peers then refuse would shut out the latest disk.
 
-**Cost.** One more write of the roster for each start.
+**An earlier attempt.** At first a store only reported that it had taken part, and control recorded that a second or two later. A tester of that fix killed the restored stores sooner, and an earlier disk still got in.
 
-**Tests.** `TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder`. `TestADiskFromBeforeARestoreIsRefusedThoughTheRestoredStoresRanOnlyForAMoment` is an expected failure.
+**Cost.** One more write of the roster for each start, which the store now waits for. A store that has restarted also needs control when it first relies on a peer's new start, so it takes no new replica from that peer while it is cut off from control.
+
+**Tests.** `TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder`, `TestADiskFromBeforeARestoreIsRefusedThoughTheRestoredStoresRanOnlyForAMoment`, and `starts_test.go` in `store/replica` and in `control/roster`.

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Control_Timestamps_FullMethodName    = "/rangefeed.v1.Control/Timestamps"
 	Control_Join_FullMethodName          = "/rangefeed.v1.Control/Join"
+	Control_RecordStarts_FullMethodName  = "/rangefeed.v1.Control/RecordStarts"
 	Control_Attend_FullMethodName        = "/rangefeed.v1.Control/Attend"
 	Control_ListRanges_FullMethodName    = "/rangefeed.v1.Control/ListRanges"
 	Control_LocateKeys_FullMethodName    = "/rangefeed.v1.Control/LocateKeys"
@@ -47,6 +48,9 @@ type ControlClient interface {
 	Timestamps(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TimestampsRequest, TimestampsResponse], error)
 	// Join admits one start of a store.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
+	// RecordStarts shuts out the disks from before some starts of stores, and returns the starts for which that is so.
+	// It leaves out one that another has followed before it was recorded.
+	RecordStarts(ctx context.Context, in *Starts, opts ...grpc.CallOption) (*Starts, error)
 	// Attend is held open to every control node. Each direction begins with the
 	// full state and then carries changes, and is never silent for a second.
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Notice], error)
@@ -93,6 +97,16 @@ func (c *controlClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JoinResponse)
 	err := c.cc.Invoke(ctx, Control_Join_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) RecordStarts(ctx context.Context, in *Starts, opts ...grpc.CallOption) (*Starts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Starts)
+	err := c.cc.Invoke(ctx, Control_RecordStarts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -214,6 +228,9 @@ type ControlServer interface {
 	Timestamps(grpc.BidiStreamingServer[TimestampsRequest, TimestampsResponse]) error
 	// Join admits one start of a store.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
+	// RecordStarts shuts out the disks from before some starts of stores, and returns the starts for which that is so.
+	// It leaves out one that another has followed before it was recorded.
+	RecordStarts(context.Context, *Starts) (*Starts, error)
 	// Attend is held open to every control node. Each direction begins with the
 	// full state and then carries changes, and is never silent for a second.
 	Attend(grpc.BidiStreamingServer[Report, Notice]) error
@@ -248,6 +265,9 @@ func (UnimplementedControlServer) Timestamps(grpc.BidiStreamingServer[Timestamps
 }
 func (UnimplementedControlServer) Join(context.Context, *JoinRequest) (*JoinResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedControlServer) RecordStarts(context.Context, *Starts) (*Starts, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method RecordStarts not implemented")
 }
 func (UnimplementedControlServer) Attend(grpc.BidiStreamingServer[Report, Notice]) error {
 	return status.Errorf(codes.Unimplemented, "method Attend not implemented")
@@ -321,6 +341,24 @@ func _Control_Join_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).Join(ctx, req.(*JoinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_RecordStarts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Starts)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).RecordStarts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_RecordStarts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).RecordStarts(ctx, req.(*Starts))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -504,6 +542,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Control_Join_Handler,
+		},
+		{
+			MethodName: "RecordStarts",
+			Handler:    _Control_RecordStarts_Handler,
 		},
 		{
 			MethodName: "ListRanges",

@@ -4,18 +4,18 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
 	s.Stop()
-	backup := s.backUp()
+	backup, copied := s.backUp(), time.Now()
 	s.restart(nil, intact)
 	s.restart(s.Stores[:1], func(n *cluster.Node) error { return os.RemoveAll(n.Dir) })
 	s.commit("invoice/1", "lost")
@@ -24,7 +24,7 @@ func TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup(t *testing.T) {
 	for _, n := range s.Stores {
 		s.must(n.Restore(backup))
 	}
-	s.acceptOldStores()
+	s.acceptOldStores(copied)
 	s.holds("invoice/1", "a")
 	for _, n := range s.Stores {
 		if retired, _ := filepath.Glob(filepath.Join(n.Dir, "retired", "*")); len(retired) > 0 {
@@ -33,40 +33,39 @@ func TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup(t *testing.T) {
 	}
 }
 
-// Nothing tells its disk from that of a store which the backup has too.
+// Only the time of the backup tells its disk from that of a store which the backup has too.
 func TestAStoreThatWasAddedSinceTheBackupIsNotAcceptedWithOldStores(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Expected(t, "`--accept-old-stores` also admits a store that has kept its latest disk") {
-		t.Run("one store", testALaterStoreBesideOldOnes)
+	for name, running := range map[string]bool{"it is started with the rest": false, "it is never stopped": true} {
+		t.Run(name, func(t *testing.T) { testALaterStoreBesideOldOnes(t, running) })
 	}
 }
 
-func testALaterStoreBesideOldOnes(t *testing.T) {
+func testALaterStoreBesideOldOnes(t *testing.T, running bool) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
 	s.Stop()
-	backup, old := s.backUp(), s.Stores
+	backup, copied, old := s.backUp(), time.Now(), s.Stores
 	later, err := s.Add(cluster.Store)
 	s.must(err)
 	s.restart(nil, intact)
 	id := s.storeID(later)
 	s.place(`move {"key":"invoice/1","from":%d,"to":%d}`, s.storeID(old[0]), id)
 	s.commit("invoice/1", "lost")
-	s.Stop()
+	if each(old, (*cluster.Node).Kill); !running {
+		later.Stop()
+	}
+	s.Controls[0].Stop()
 	for _, n := range old {
 		s.must(n.Restore(backup))
 	}
-	s.Controls[0].Args = []string{"--accept-old-stores", time.Now().Format(time.RFC3339)}
+	s.orderOldStores(copied)
 	s.must(errors.Join(s.Start(), s.Controls[0].WaitHealthy(s.context())))
-	s.eventually("the later store has its answer", func() bool {
-		for _, store := range s.status().Stores {
-			if store.Up && store.Address == later.Addr() {
-				if store.ID == id {
-					t.Error("a disk of the history that was given up is admitted")
-				}
-				return true
-			}
-		}
-		return !later.Running()
-	})
+	s.eventually("the later store is turned away", func() bool { return !later.Running() })
+	if log := later.LogTail(); !strings.Contains(log, "give the store its old directory, or an empty one") {
+		t.Fatalf("its last words were:\n%s", log)
+	}
+	s.must(os.RemoveAll(later.Dir))
+	s.restart(nil, intact)
+	s.holds("invoice/1", "a")
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 )
@@ -182,9 +181,14 @@ func TestAnOperatorLiftsTheStopThatAStoreOfAGivenUpHistoryHasCaused(t *testing.T
 	s.holds("invoice/1", "a")
 }
 
+// orderOldStores gives control the order to accept the disks of a moment, from its next start on.
+func (s *site) orderOldStores(copied time.Time) {
+	s.Controls[0].Args = []string{"--accept-old-stores", time.Now().Format(time.RFC3339), "--old-stores-from", copied.Format(time.RFC3339Nano)}
+}
+
 // acceptOldStores restarts control with that order, and starts the stores, which must be stopped.
-func (s *site) acceptOldStores() {
-	s.Controls[0].Args = []string{"--accept-old-stores", time.Now().Format(time.RFC3339)}
+func (s *site) acceptOldStores(copied time.Time) {
+	s.orderOldStores(copied)
 	s.restart(s.Controls, intact)
 }
 
@@ -192,18 +196,18 @@ func (s *site) acceptOldStores() {
 func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
-	copies := s.backUpFrozen()
+	copies, copied := s.backUpFrozen(), time.Now()
 	for i := range 100 {
 		s.commit("invoice/1", fmt.Sprint(i))
 	}
 	lost := s.feed("from=0").position(s.commit("invoice/1", "last"))
 	s.settles()
 	s.Stop()
-	before := s.backUp()
+	before, stopped := s.backUp(), time.Now()
 	for _, n := range s.Stores {
 		s.must(n.Restore(copies))
 	}
-	s.acceptOldStores()
+	s.acceptOldStores(copied)
 	s.holds("invoice/1", "a")
 	s.refuses(lost, "")
 
@@ -228,7 +232,7 @@ func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testi
 		retired, err := filepath.Glob(filepath.Join(n.Dir, "retired", "*", "data"))
 		s.must(errors.Join(err, os.RemoveAll(data), os.Rename(retired[0], data)))
 	}
-	s.acceptOldStores()
+	s.acceptOldStores(stopped)
 	s.holds("invoice/1", "last")
 	s.refuses(confirmed, "")
 	third := s.commit("invoice/3", "c")
@@ -240,18 +244,11 @@ func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testi
 	s.accepts(later, "")
 }
 
-// Control records a start only once it has heard that it takes part, and by then it may have confirmed a commit.
+// The restored stores die as soon as they have confirmed a commit.
 func TestADiskFromBeforeARestoreIsRefusedThoughTheRestoredStoresRanOnlyForAMoment(t *testing.T) {
-	t.Parallel()
-	if !knownbug.Expected(t, "A store's disk from before a restore of the stores alone is let in if the restored ones ran for under two seconds") {
-		t.Run("one disk", testADiskFromBeforeABriefRestore)
-	}
-}
-
-func testADiskFromBeforeABriefRestore(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
-	copies := s.backUpFrozen()
+	copies, copied := s.backUpFrozen(), time.Now()
 	for i := range 100 {
 		s.commit("invoice/1", fmt.Sprint(i))
 	}
@@ -260,7 +257,7 @@ func testADiskFromBeforeABriefRestore(t *testing.T) {
 	for _, n := range s.Stores {
 		s.must(n.Restore(copies))
 	}
-	s.acceptOldStores()
+	s.acceptOldStores(copied)
 	s.commit("invoice/2", "b")
 	each(s.Stores, (*cluster.Node).Pause)
 	each(s.Stores, (*cluster.Node).Kill)
