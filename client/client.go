@@ -64,7 +64,7 @@ type Config struct {
 	// Dial, if set, makes the connections, and Certs is not used.
 	Dial func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
 	// Silence is how long a node may send nothing before the client leaves it.
-	// It doubles while that keeps happening, as on a very slow link. Default 1s.
+	// It doubles while that keeps happening. From the second try on, part of a message counts too, unless Dial is set. Default 1s.
 	Silence time.Duration
 	// GiveUpAfter ends a call or a Reader with ErrUnavailable when no node has
 	// served it for this long. Zero means trying until the context ends.
@@ -80,11 +80,14 @@ type Config struct {
 // A Client talks to a cluster's capture nodes. It is safe for concurrent use.
 type Client struct {
 	cfg Config
+	// plainDial says that cfg.Dial is ours, so no dialer of the caller's could be overridden by an option.
+	plainDial bool
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64
 
 	// The watch for new nodes begins when the first node has answered.
 	startWatch, stopWatch func()
+	open                  context.Context // Ends with Close.
 
 	mu       sync.Mutex
 	conns    map[string]*grpc.ClientConn // Nil once closed.
@@ -98,7 +101,8 @@ func New(cfg Config) (*Client, error) {
 		cfg.Addresses = []string{DefaultAddress}
 	}
 	cfg.Silence = cmp.Or(cfg.Silence, defaultSilence)
-	if cfg.Dial == nil {
+	plainDial := cfg.Dial == nil
+	if plainDial {
 		dir, err := certs.Open(cfg.Certs)
 		if err != nil {
 			return nil, err
@@ -109,8 +113,9 @@ func New(cfg Config) (*Client, error) {
 	}
 	cfg.MaxEarlyChanges = cmp.Or(cfg.MaxEarlyChanges, defaultMaxEarlyChanges)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Client{cfg: cfg, conns: map[string]*grpc.ClientConn{}, failedAt: map[string]time.Time{}}
+	c := &Client{cfg: cfg, plainDial: plainDial, conns: map[string]*grpc.ClientConn{}, failedAt: map[string]time.Time{}}
 	watching, stop := context.WithCancel(context.Background())
+	c.open = watching
 	var once sync.Once
 	var watch sync.WaitGroup
 	c.startWatch = func() { once.Do(func() { watch.Go(func() { c.watchPeers(watching) }) }) }
@@ -149,12 +154,30 @@ func (c *Client) conn(address string) (*grpc.ClientConn, error) {
 	if conn := c.conns[address]; conn != nil {
 		return conn, nil
 	}
-	conn, err := c.cfg.Dial(address, grpc.WithReadBufferSize(readBufferBytes))
+	conn, err := c.dial(address)
+	if err == nil {
+		c.conns[address] = conn
+	}
+	return conn, err
+}
+
+// dial returns a connection that nothing else uses.
+func (c *Client) dial(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+	conn, err := c.cfg.Dial(address, append(opts, grpc.WithReadBufferSize(readBufferBytes))...)
 	if err != nil {
 		return nil, fmt.Errorf("capture address %q: %w", address, err)
 	}
-	c.conns[address] = conn
 	return conn, nil
+}
+
+// adopt has later calls to an address use conn, and closes the connection that they had. The Readers on that one reconnect.
+func (c *Client) adopt(address string, conn *grpc.ClientConn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if old := c.conns[address]; old != nil {
+		c.conns[address], conn = conn, old
+	}
+	_ = conn.Close()
 }
 
 // meet binds the client to the cluster of the first node that describes itself, and refuses those of any other.

@@ -62,7 +62,7 @@ func (conn *connection) open(req *pb.FeedRequest) error {
 			if req.GetConsumer() != "" {
 				req.Deletions = &deletions
 			}
-			s, err = conn.openStream(node.address, req)
+			s, err = conn.openStream(node, req)
 			return err
 		})
 		if err != nil {

@@ -15,8 +15,9 @@ import (
 const (
 	// readAheadBatches are received and checked while the caller is busy.
 	readAheadBatches = 4
-	// maxSilenceFactor bounds the doubling of Config.Silence.
-	maxSilenceFactor = 16
+	// maxSilenceFactor bounds the doubling of Config.Silence. If a node accepts the feed each time and only then
+	// seems silent, a message may be long for the link, and the doubling goes on to maxMessageFactor.
+	maxSilenceFactor, maxMessageFactor = 16, 1024
 )
 
 // A Reader hands out a feed, with each change once. Its methods other than
@@ -185,7 +186,7 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 		err := f.drain(ctx, conn)
 		conn.close()
 		if !errors.Is(err, errAskAgain) {
-			if err := f.failed(ctx, err); err != nil {
+			if err := f.failed(ctx, err, maxMessageFactor); err != nil {
 				return err
 			}
 			f.reader.reconnects.Add(1)
@@ -214,15 +215,15 @@ func (f *follower) connect(ctx context.Context) (*connection, error) {
 			f.reader.nodes.Store(&conn.addresses)
 			return conn, nil
 		}
-		if err := f.failed(ctx, err); err != nil {
+		if err := f.failed(ctx, err, maxSilenceFactor); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (f *follower) failed(ctx context.Context, err error) error {
+func (f *follower) failed(ctx context.Context, err error, maxFactor time.Duration) error {
 	if errors.Is(err, errSilent) {
-		f.silence = min(2*f.silence, maxSilenceFactor*f.client.cfg.Silence)
+		f.silence = max(f.silence, min(2*f.silence, maxFactor*f.client.cfg.Silence))
 	}
 	return f.retry.failed(ctx, err)
 }
@@ -257,7 +258,7 @@ func (f *follower) drain(ctx context.Context, conn *connection) error {
 			return err
 		}
 		f.retry.succeeded()
-		if b.Checkpoint != nil {
+		if b.Checkpoint != nil || len(b.Rows) > 0 {
 			// Later connections need no more patience than the first had.
 			f.silence = f.client.cfg.Silence
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -22,6 +24,7 @@ const (
 // A captureNode is one that has just answered.
 type captureNode struct {
 	address    string
+	advertised string    // Its own address, which is another behind a proxy.
 	shard      Partition // Of is at least 1.
 	timeline   uint64
 	checkpoint Timestamp
@@ -170,6 +173,10 @@ func (c *Client) describe(ctx context.Context, address string, keys *pb.FeedKeys
 	if err != nil {
 		return captureNode{}, err
 	}
+	return c.describeOver(ctx, conn, address, keys)
+}
+
+func (c *Client) describeOver(ctx context.Context, conn *grpc.ClientConn, address string, keys *pb.FeedKeys) (captureNode, error) {
 	reply, err := pb.NewFeedClient(conn).Describe(c.forCluster(ctx), &pb.FeedDescribeRequest{Keys: keys})
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return captureNode{}, &nodeError{address, errSilent}
@@ -185,7 +192,7 @@ func (c *Client) describe(ctx context.Context, address string, keys *pb.FeedKeys
 	if shard.Of = max(shard.Of, 1); shard.Index >= shard.Of {
 		return captureNode{}, &nodeError{address, fmt.Errorf("the node claims shard %d/%d, which cannot exist", shard.Index, shard.Of)}
 	}
-	return captureNode{address, shard, reply.GetTimeline(), Timestamp(reply.GetCheckpoint()), c.suspect(address)}, nil
+	return captureNode{address, reply.GetAddress(), shard, reply.GetTimeline(), Timestamp(reply.GetCheckpoint()), c.suspect(address)}, nil
 }
 
 // Shards returns one partition for each of capture's shards. Together they are

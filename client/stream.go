@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -17,6 +19,9 @@ var (
 	errBehind     = errors.New("the node's checkpoint is stuck while another's advances")
 	errEndedEarly = errors.New("the stream closed before the feed's end")
 )
+
+// redialEvery is how many heartbeats pass between new connections in search of another node, once that many have had one each.
+const redialEvery = 5
 
 // A source yields batches, and io.EOF after the last of a complete feed.
 type source interface {
@@ -27,8 +32,10 @@ type source interface {
 type stream struct {
 	conn    *connection
 	address string
-	from    Timestamp
-	history string // Of from.
+	// advertised is the node's own address. Any other that leads to it may lead to more nodes.
+	advertised string
+	from       Timestamp
+	history    string // Of from.
 	// newConsumer says that the request's consumer has acknowledged nothing.
 	newConsumer bool
 	grpc        grpc.ClientStream
@@ -36,21 +43,29 @@ type stream struct {
 	fail        context.CancelCauseFunc
 	// watchdog runs only while waiting for the node, never for a slow caller.
 	watchdog *time.Timer
+	waiting  atomic.Bool // The watchdog is running.
+	stuckFor int         // Heartbeats since the last checkpoint or row.
 	ended    bool
 	hadRows  bool          // Since the last heartbeat.
 	probing  chan struct{} // Holds a token while other nodes are being asked.
 }
 
 // openStream returns once the node has accepted req.
-func (conn *connection) openStream(address string, req *pb.FeedRequest) (*stream, error) {
-	cc, err := conn.client.conn(address)
+func (conn *connection) openStream(node captureNode, req *pb.FeedRequest) (*stream, error) {
+	address := node.address
+	s := &stream{conn: conn, address: address, advertised: node.advertised, probing: make(chan struct{}, 1)}
+	s.ctx, s.fail = context.WithCancelCause(conn.ctx)
+	s.watchdog = time.AfterFunc(conn.silence, func() {
+		if s.waiting.Load() {
+			s.fail(errSilent)
+		}
+	})
+	s.waiting.Store(true)
+	defer s.watchdog.Stop()
+	cc, err := s.connect()
 	if err != nil {
 		return nil, err
 	}
-	s := &stream{conn: conn, address: address, probing: make(chan struct{}, 1)}
-	s.ctx, s.fail = context.WithCancelCause(conn.ctx)
-	s.watchdog = time.AfterFunc(conn.silence, func() { s.fail(errSilent) })
-	defer s.watchdog.Stop()
 	s.grpc, err = pb.NewFeedClient(cc).Read(conn.client.forCluster(s.ctx), req)
 	if err != nil {
 		return nil, s.explain(err)
@@ -67,9 +82,32 @@ func (conn *connection) openStream(address string, req *pb.FeedRequest) (*stream
 	return s, nil
 }
 
+// connect returns the client's connection, unless the Reader has just met with silence. That may have been a message
+// which is long for the link. The stream then gets a connection of its own, on which any byte shows that it is alive.
+func (s *stream) connect() (*grpc.ClientConn, error) {
+	c := s.conn.client
+	if s.conn.silence == c.cfg.Silence || !c.plainDial {
+		return c.conn(s.address)
+	}
+	own, err := c.dial(s.address, rpc.WhenHeard(func() { s.watchdog.Reset(s.conn.silence) }))
+	if err != nil {
+		return nil, err
+	}
+	s.conn.tasks.Go(func() {
+		select {
+		case <-s.ctx.Done():
+		case <-c.open.Done():
+		}
+		_ = own.Close()
+	})
+	return own, nil
+}
+
 func (s *stream) receive() (*message, error) {
 	s.watchdog.Reset(s.conn.silence)
+	s.waiting.Store(true)
 	defer s.watchdog.Stop()
+	defer s.waiting.Store(false)
 	m := new(message)
 	if err := s.grpc.RecvMsg(m); err != nil {
 		return nil, s.explain(err)
@@ -95,6 +133,9 @@ func (s *stream) next() (Batch, error) {
 		}
 		s.ended = m.GetEnd()
 		s.hadRows = s.hadRows || len(m.GetRows()) > 0
+		if s.hadRows || m.GetCheckpoint() != nil {
+			s.stuckFor = 0
+		}
 		if h := m.GetHeartbeat(); h != nil {
 			// A snapshot that brings rows needs nothing of the node's checkpoint.
 			if !s.hadRows {
@@ -125,10 +166,32 @@ func (s *stream) leaveIfBehind(checkpoint Timestamp) {
 		})
 		return cover(ahead, s.conn.keys.GetPartition().Decode()) != nil
 	}
+	s.stuckFor++
+	mayBeProxy := s.advertised != s.address || s.conn.client.cfg.Route == RouteListed
+	redial := mayBeProxy && (s.stuckFor < redialEvery || s.stuckFor%redialEvery == 0)
 	s.conn.tasks.Go(func() {
-		if nodes, _ := s.conn.client.survey(s.ctx, s.conn.keys, s.conn.silence, better); better(nodes) {
+		if nodes, _ := s.conn.client.survey(s.ctx, s.conn.keys, s.conn.silence, better); better(nodes) || redial && s.findAnother(checkpoint) {
 			s.fail(errBehind)
 		}
 		<-s.probing
 	})
+}
+
+// findAnother dials the stream's address again, since a proxy or a name may lead to other nodes too.
+// If the one that answers is further on than checkpoint, the client takes it for that address.
+func (s *stream) findAnother(checkpoint Timestamp) (found bool) {
+	c := s.conn.client
+	conn, err := c.dial(s.address)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, s.conn.silence)
+	defer cancel()
+	node, err := c.describeOver(ctx, conn, s.address, s.conn.keys)
+	if err != nil || node.advertised == s.advertised || node.checkpoint <= checkpoint.Add(behindBy) {
+		_ = conn.Close()
+		return false
+	}
+	c.adopt(s.address, conn)
+	return true
 }

@@ -12,13 +12,19 @@ package backfill
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -39,7 +45,7 @@ type Config struct {
 	// PreviousBytes bounds the result of Previous. Zero means no bound.
 	PreviousBytes int
 	// CallTimeout is how long a silent store is waited for at first. It doubles
-	// with each retry. Default: two seconds.
+	// with each retry. One whose bytes keep coming is given sixteen times as long. Default: two seconds.
 	CallTimeout time.Duration
 }
 
@@ -48,6 +54,10 @@ type Client struct {
 	cfg    Config
 	routes routes
 	conns  *rpc.Pool
+	// heard has, by address, when bytes last came. It forgets an address with the pool.
+	heard sync.Map
+	// largeRows has a token for each answer of Rows that may be a large value, until that has been passed on.
+	largeRows chan struct{}
 }
 
 // Keys selects the keys in both Set and Partition. The zero value is all of them.
@@ -71,7 +81,17 @@ func New(cfg Config) *Client {
 		view, _ := cfg.Directory.View()
 		return view.StoreAddresses()
 	}
-	return &Client{cfg: cfg, routes: routes{directory: cfg.Directory, known: newRouteTree()}, conns: rpc.NewPool(cfg.Dial, members)}
+	c := &Client{cfg: cfg, routes: routes{directory: cfg.Directory, known: newRouteTree()}, largeRows: make(chan struct{}, maxLargeRows)}
+	c.conns = rpc.NewPool(func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+		present := members()
+		for known := range c.heard.Range {
+			if !slices.Contains(present, known.(string)) {
+				c.heard.Delete(known)
+			}
+		}
+		return cfg.Dial(address, append(opts, rpc.WhenHeard(func() { c.heard.Store(address, time.Now()) }))...)
+	}, members)
+	return c
 }
 
 // Close closes the connections. No call may be in progress.
@@ -89,17 +109,41 @@ func ask[R any](ctx context.Context, c *Client, store uint64, failures int,
 	if err != nil {
 		return nil, err
 	}
-	const maxDoublings = 4
-	ctx, cancel := context.WithTimeout(ctx, c.cfg.CallTimeout<<min(failures, maxDoublings))
+	// A call ends for silence, or an answer that is long for the link would be begun again for ever. But
+	// calls share a connection, and its bytes may be another's, so a call's length has a far higher limit too.
+	const maxDoublings, maxLengthDoublings = 4, 12
+	ctx, cancel := context.WithTimeout(ctx, c.cfg.CallTimeout<<min(failures+maxDoublings, maxLengthDoublings))
 	defer cancel()
-	return call(ctx, pb.NewHistoryClient(conn), pb.NewStreamTarget(view.ClusterID, view.Timelines.Current(), store))
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	silence := c.cfg.CallTimeout << min(failures, maxDoublings)
+	defer time.AfterFunc(silence, func() {
+		for sleep.For(ctx, silence-c.silentFor(info.GetAddress())) {
+			if c.silentFor(info.GetAddress()) >= silence {
+				fail(errSilent)
+			}
+		}
+	}).Stop()
+	resp, err := call(ctx, pb.NewHistoryClient(conn), pb.NewStreamTarget(view.ClusterID, view.Timelines.Current(), store))
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		return nil, errSilent
+	}
+	return resp, err
+}
+
+var errSilent = status.Error(codes.DeadlineExceeded, "the store is silent")
+
+func (c *Client) silentFor(address string) time.Duration {
+	heard, _ := c.heard.Load(address)
+	at, _ := heard.(time.Time)
+	return time.Since(at)
 }
 
 type idleKey struct{}
 
 // WithIdle returns a context whose reads call idle in place of each wait for a range that has
 // no leader or is not resolved, so that the caller can let others work meanwhile. It should
-// call wait, and its error ends the read. Only Rows calls it from several goroutines.
+// call wait, and its error ends the read. Rows calls it only for the range whose rows are next, and from another goroutine.
 func WithIdle(ctx context.Context, idle func(wait func() error) error) context.Context {
 	return context.WithValue(ctx, idleKey{}, idle)
 }

@@ -51,7 +51,7 @@ func (c *Client) scan(ctx context.Context, keys Keys, from, until timestamp.TS, 
 	if keys.Kept {
 		kind = pb.HistoryRequest_KIND_KEPT_CHANGES
 	}
-	return c.read(ctx, query{kind, keys.Partition, from, until}, keys.Set, storesAtOnce,
+	return c.read(ctx, query{kind: kind, partition: keys.Partition, from: from, until: until}, keys.Set, storesAtOnce,
 		func(resp *pb.HistoryResponse) error {
 			if len(resp.GetChanges()) == 0 {
 				return nil
@@ -67,7 +67,7 @@ func (c *Client) Sum(ctx context.Context, keys Keys, from, until timestamp.TS) (
 	if keys.Kept {
 		kind = pb.HistoryRequest_KIND_KEPT_SUM
 	}
-	err := c.read(ctx, query{kind, keys.Partition, from, until}, keys.Set, maxStoresWide,
+	err := c.read(ctx, query{kind: kind, partition: keys.Partition, from: from, until: until}, keys.Set, maxStoresWide,
 		func(resp *pb.HistoryResponse) error {
 			sum = sum.Plus(change.Sum{Count: resp.GetCount(), Digest: resp.GetDigest()})
 			return nil
@@ -79,6 +79,8 @@ type query struct {
 	kind        pb.HistoryRequest_Kind
 	partition   change.Partition
 	from, until timestamp.TS
+	// withholdAbove is 0, or the size from which the store is not to send its answer.
+	withholdAbove int
 }
 
 // A reading is one read in progress.
@@ -243,7 +245,7 @@ func (c *Client) call(ctx context.Context, store uint64, q query, parts []*pb.Hi
 	resp, err := ask(ctx, c, store, failures, func(ctx context.Context, h pb.HistoryClient, t *pb.StreamTarget) (*pb.HistoryResponse, error) {
 		return h.Read(ctx, &pb.HistoryRequest{
 			Target: t, Kind: q.kind, Parts: parts, From: uint64(q.from), Until: uint64(q.until),
-			Partition: q.partition.Index, Partitions: q.partition.Of, MaxBytes: uint32(maxBytes),
+			Partition: q.partition.Index, Partitions: q.partition.Of, MaxBytes: uint32(maxBytes), WithholdAbove: uint32(q.withholdAbove),
 		}, opts...)
 	})
 	if err != nil {

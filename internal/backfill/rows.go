@@ -14,73 +14,105 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// rangesAhead is how many ranges Rows begins at once. Each holds one answer
-// until its turn, so that small ranges do not cost a round trip apiece.
-const rangesAhead = 16
+const (
+	// rangesAhead is how many ranges Rows begins at once. Each holds one answer
+	// until its turn, so that small ranges do not cost a round trip apiece.
+	rangesAhead = 16
+	// An answer is large if it has over largeFactor times CallBytes. Only the range whose turn
+	// it is may fetch one, and all of a client's calls of Rows have at most maxLargeRows at a time.
+	largeFactor, maxLargeRows = 2, 4
+)
+
+// A StoppedError says how far Rows had come when it failed, which may be far beyond the last row.
+type StoppedError struct {
+	Next []byte // Every row before this key has been given out.
+	Err  error
+}
+
+func (e *StoppedError) Error() string { return e.Err.Error() }
+func (e *StoppedError) Unwrap() error { return e.Err }
+
+// A lane reads a span from its start, one call at a time.
+type lane struct {
+	*Client
+	query
+	rest    span.Span
+	answers chan answer
+	turn    chan struct{} // Closed once all rows before rest have been given out.
+	err     error         // Set before answers is closed.
+}
+
+type answer struct {
+	rows    change.Block
+	release func() // Gives up its token, if it has one.
+}
 
 // Rows gives emit every key that has a value as of at, in key order, as puts
-// with the timestamp at. To resume, leave out the keys up to the last one. Calls
-// to emit do not overlap, and it may keep the block.
+// with the timestamp at. To resume, leave out the keys up to the last one, or those before the
+// Next of a *StoppedError. Calls to emit do not overlap, and it may keep the block.
 func (c *Client) Rows(ctx context.Context, keys Keys, at timestamp.TS, emit func(change.Block) error) error {
 	found, err := c.routes.find(ctx, keys.Set.Spans())
 	if err != nil {
 		return err
 	}
-	q := query{pb.HistoryRequest_KIND_ROWS, keys.Partition, at, at}
+	q := query{kind: pb.HistoryRequest_KIND_ROWS, partition: keys.Partition, from: at, until: at}
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	type lane struct {
-		blocks chan change.Block
-		err    error // Set before blocks is closed.
-	}
 	var lanes []*lane
 	for routes := slices.Concat(found...); len(routes)+len(lanes) > 0; lanes = lanes[1:] {
 		for ; len(routes) > 0 && len(lanes) < rangesAhead; routes = routes[1:] {
-			l, sp := &lane{blocks: make(chan change.Block)}, routes[0].span
+			l := &lane{Client: c, query: q, rest: routes[0].span, answers: make(chan answer), turn: make(chan struct{})}
 			lanes = append(lanes, l)
 			wg.Go(func() {
-				defer close(l.blocks)
-				l.err = c.rowsInOrder(ctx, q, sp, l.blocks)
+				defer close(l.answers)
+				l.err = l.read(ctx)
 			})
 		}
-		for b := range lanes[0].blocks {
-			if err := emit(b); err != nil {
+		first := lanes[0]
+		close(first.turn)
+		for a := range first.answers {
+			err := emit(a.rows)
+			if a.release(); err != nil {
 				return err
 			}
 		}
-		if lanes[0].err != nil {
-			return lanes[0].err
+		if first.err != nil {
+			return &StoppedError{first.rest.Start, first.err}
 		}
 	}
 	return nil
 }
 
-// rowsInOrder reads a span from its start, one call at a time.
-func (c *Client) rowsInOrder(ctx context.Context, q query, rest span.Span, out chan<- change.Block) error {
-	for retries, failures := 0, 0; ; {
-		found, err := c.routes.find(ctx, []span.Span{rest})
+func (l *lane) read(ctx context.Context) error {
+	for retries, failures, large := 0, 0, false; ; {
+		found, err := l.routes.find(ctx, []span.Span{l.rest})
 		if err != nil {
 			return err
 		}
 		first := found[0][0]
-		resp, err := c.call(ctx, first.store, q, []*pb.HistoryPart{{Start: first.span.Start, End: first.span.End}}, failures, c.cfg.CallBytes)
+		release, err := l.makeRoom(ctx, large)
+		if err != nil {
+			return err
+		}
+		resp, err := l.call(ctx, first.store, l.query, []*pb.HistoryPart{{Start: first.span.Start, End: first.span.End}}, failures, l.cfg.CallBytes)
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
-			return &timestamp.TooOldError{TS: q.from, Horizon: horizon}
+			return &timestamp.TooOldError{TS: l.from, Horizon: horizon}
 		}
 		if err != nil || len(resp.GetElsewhere()) > 0 || len(resp.GetUnresolved()) > 0 && retries >= doubtAfterRetries {
-			c.routes.forget(first.span)
+			l.routes.forget(first.span)
 		}
 		if err != nil || len(resp.GetElsewhere())+len(resp.GetUnresolved()) > 0 {
 			// Whatever came lies around a hole, so it cannot be given out in order.
-			if err != nil {
+			if release(); err != nil {
 				failures++
 			}
 			wait := Pause
-			if status.Code(err) == codes.DeadlineExceeded {
-				wait = backOff // The store may only need longer, which the next call is given.
+			// Rows is not idle while an earlier range is read. And a store that timed out may only need longer, which the next call is given.
+			if !l.hasTurn() || status.Code(err) == codes.DeadlineExceeded {
+				wait = backOff
 			}
 			if err := wait(ctx, retries); err != nil {
 				return err
@@ -88,21 +120,59 @@ func (c *Client) rowsInOrder(ctx context.Context, q query, rest span.Span, out c
 			retries++
 			continue
 		}
-		retries, failures = 0, 0
-		if len(resp.GetChanges()) > 0 {
+		if resp.GetWithheld() {
+			release()
+			large = true
+			continue
+		}
+		retries, failures, large = 0, 0, len(resp.GetChanges()) > largeFactor*l.cfg.CallBytes
+		if len(resp.GetChanges()) == 0 {
+			release()
+		} else {
 			select {
-			case out <- resp.GetChanges():
+			case l.answers <- answer{resp.GetChanges(), release}:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
 		switch unread := resp.GetUnread(); {
 		case len(unread) > 0:
-			rest.Start = unread[0].GetStart()
-		case span.CompareEnds(first.span.End, rest.End) < 0:
-			rest.Start = first.span.End
+			l.rest.Start = unread[0].GetStart()
+		case span.CompareEnds(first.span.End, l.rest.End) < 0:
+			l.rest.Start = first.span.End
 		default:
 			return nil
 		}
 	}
+}
+
+func (l *lane) hasTurn() bool {
+	select {
+	case <-l.turn:
+		return true
+	default:
+		return false
+	}
+}
+
+// makeRoom prepares the next call. If its answer may be large, it waits for the lane's turn and for a token.
+// That is given up by release, or when ctx ends, so a reader that stalls keeps none.
+func (l *lane) makeRoom(ctx context.Context, large bool) (release func(), err error) {
+	if l.withholdAbove = largeFactor * l.cfg.CallBytes; !large {
+		return func() {}, nil
+	}
+	l.withholdAbove = 0
+	select {
+	case <-l.turn:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case l.largeRows <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	giveBack := sync.OnceFunc(func() { <-l.largeRows })
+	stop := context.AfterFunc(ctx, giveBack)
+	return func() { stop(); giveBack() }, nil
 }

@@ -8,6 +8,9 @@ In two runs of two it had printed no change after two minutes, and said that the
 **Cause.** The watchdog in `client/stream.go` waits for a whole message, although `Config.Silence` is described as the time for which a node may send nothing.
 The time doubles with each failure, but only up to 16 times its setting. So a message that needs over 16 s is begun again for ever.
 
-**Fix, not yet made.** Take the bytes that arrive on the connection for a sign of life, or let the time go on doubling while bytes arrive.
+**Fix.** After a silence, the next stream gets a connection of its own, on which any byte is a sign of life. On the shared connection the bytes could be another call's, and hide a stream that is dead.
+A caller that gives `Config.Dial` may have a dialer which we must not replace. For that case the time goes on doubling, up to 1,024 times its setting, as long as a node accepts the feed each time.
 
-**Tests.** `TestALargeValueReachesTheGoReaderOverANarrowLink` in `internal/lab/conformance` is expected to fail.
+**Cost.** One silence and one new connection before the first long message. With `Config.Dial` each long message takes about three times as long as the link needs.
+
+**Tests.** `TestALargeValueReachesTheGoReaderOverANarrowLink` in `internal/lab/conformance`, and `TestAReaderWithADialerOfItsOwnGetsAChangeThatIsLongForItsLink` in `internal/capture/serve`.

@@ -9,6 +9,9 @@ Deleted keys, or a partition that has few of the keys, should make such a stretc
 **Cause.** A snapshot remembers only the last row that it has sent. `turn` in `internal/capture/serve/snapshot.go` gives up its turn at any wait for a range that comes over a second after the last row,
 even the five milliseconds before it asks a new leader. The next turn begins after that row again, and meets the next leader that has moved. A turn that was given up in this way is not lengthened either.
 
-**Fix, not yet made.** Have `Rows` say how far it has read, with or without rows, and begin the next turn there. Put that key in the snapshot's progress, so that a reader which reconnects keeps it too.
+**Fix.** `Rows` says how far it has read when it stops, with or without rows, and the next turn begins there. A turn is given up only once it has itself waited for a second since its last row,
+and only waits for the range whose rows are next count.
 
-**Tests.** `TestASnapshotCrossesRangesWithoutRowsWhileLeadersMove` in `internal/capture/serve` is expected to fail.
+**Cost.** None. A reader that reconnects still begins after its last row, and so crosses the stretch again.
+
+**Tests.** `TestASnapshotCrossesRangesWithoutRowsWhileLeadersMove` in `internal/capture/serve`, and `TestRowsThatStopSayHowFarTheyHaveComeWithoutARow` in `internal/lab/streamtest`.

@@ -6,6 +6,8 @@
 
 **Cause.** A merging node asks the shards with its own certificate, so `readers.add` charges those feeds to nobody. By the code, `callerOf` has the same gap for look-ups of previous values.
 
-**Fix, not yet made.** Pass the certified name along with `rangefeed-for-merge`, and believe it from a node. A shard's refusal must then reach the reader, and not be retried for ever.
+**Fix.** The merging node passes the certified name along, and a shard believes it from a node. Feeds and look-ups are charged to that name. A shard that refuses for the consumer's share ends the merged feed, which can be resumed.
 
-**Tests.** `TestAConsumerWithMergedFeedsLeavesAnotherHalfOfANode` in `internal/capture/serve` is expected to fail.
+**Cost.** A merged feed counts twice on the node that merges it, since it takes two of that node's feeds. The refusal comes after the feed has begun, so over HTTP the stream just closes.
+
+**Tests.** `TestAConsumerWithMergedFeedsLeavesAnotherHalfOfANode` in `internal/capture/serve`.

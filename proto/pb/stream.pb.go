@@ -844,7 +844,9 @@ type HistoryRequest struct {
 	Partition  uint32         `protobuf:"varint,6,opt,name=partition,proto3" json:"partition,omitempty"`
 	Partitions uint32         `protobuf:"varint,7,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// Stop after about this much. The store has a limit of its own.
-	MaxBytes      uint32 `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// If not 0, an answer with more bytes of changes than this is withheld. A single value can make one that large.
+	WithholdAbove uint32 `protobuf:"varint,70,opt,name=withhold_above,json=withholdAbove,proto3" json:"withhold_above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +937,13 @@ func (x *HistoryRequest) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *HistoryRequest) GetWithholdAbove() uint32 {
+	if x != nil {
+		return x.WithholdAbove
+	}
+	return 0
+}
+
 // A HistoryResponse covers exactly the parts asked for, less those it lists.
 type HistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -949,7 +958,9 @@ type HistoryResponse struct {
 	// Not led by this store.
 	Elsewhere []*HistoryPart `protobuf:"bytes,6,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	// If set, the request reaches below this horizon and nothing was read.
-	Horizon       uint64 `protobuf:"varint,7,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,7,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// If set, the answer was too large for withhold_above, and nothing was read.
+	Withheld      bool `protobuf:"varint,70,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1042,13 @@ func (x *HistoryResponse) GetHorizon() uint64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *HistoryResponse) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
 }
 
 type PreviousRequest struct {
@@ -1224,7 +1242,7 @@ const file_stream_proto_rawDesc = "" +
 	"\vHistoryPart\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"\xa8\x03\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"\xcf\x03\n" +
 	"\x0eHistoryRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.rangefeed.v1.HistoryRequest.KindR\x04kind\x12/\n" +
@@ -1235,14 +1253,15 @@ const file_stream_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\a \x01(\rR\n" +
 	"partitions\x12\x1b\n" +
-	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\"u\n" +
+	"\tmax_bytes\x18\b \x01(\rR\bmaxBytes\x12%\n" +
+	"\x0ewithhold_above\x18F \x01(\rR\rwithholdAbove\"u\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_CHANGES\x10\x01\x12\f\n" +
 	"\bKIND_SUM\x10\x02\x12\r\n" +
 	"\tKIND_ROWS\x10\x03\x12\x11\n" +
 	"\rKIND_KEPT_SUM\x10\x04\x12\x15\n" +
-	"\x11KIND_KEPT_CHANGES\x10\x05\"\x9a\x02\n" +
+	"\x11KIND_KEPT_CHANGES\x10\x05\"\xb6\x02\n" +
 	"\x0fHistoryResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x16\n" +
@@ -1252,7 +1271,8 @@ const file_stream_proto_rawDesc = "" +
 	"unresolved\x18\x05 \x03(\v2\x19.rangefeed.v1.HistoryPartR\n" +
 	"unresolved\x127\n" +
 	"\telsewhere\x18\x06 \x03(\v2\x19.rangefeed.v1.HistoryPartR\telsewhere\x12\x18\n" +
-	"\ahorizon\x18\a \x01(\x04R\ahorizon\"y\n" +
+	"\ahorizon\x18\a \x01(\x04R\ahorizon\x12\x1a\n" +
+	"\bwithheld\x18F \x01(\bR\bwithheld\"y\n" +
 	"\x0fPreviousRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.rangefeed.v1.StreamTargetR\x06target\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1e\n" +

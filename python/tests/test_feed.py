@@ -113,6 +113,11 @@ class FeedTest(unittest.TestCase):
         client = self.serve([A, SILENCE], [HEARTBEAT, HEARTBEAT, END], [A, checkpoint(12, A), END], silence=0.5)
         self.assertEqual(list(client.read().checkpoints()), [checkpoint(12, A)])
 
+    def test_a_lone_address_is_dialled_again_since_it_may_lead_to_another_node(self) -> None:
+        client = self.serve([HEARTBEAT, HEARTBEAT, END], [A, checkpoint(12, A), END])
+        client._nodes.addresses.pop()
+        self.assertEqual(list(client.read().checkpoints()), [checkpoint(12, A)])
+
     def test_a_snapshot_leaves_a_node_only_when_no_rows_come_between_its_heartbeats(self) -> None:
         rows = [Row(b"a", b"1"), Row(b"b", b"2"), Row(b"c", b"3")]
         stuck = [HEARTBEAT, rows[0], HEARTBEAT, rows[1], HEARTBEAT, HEARTBEAT, END]

@@ -8,7 +8,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/serve"
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -31,9 +30,6 @@ func (e emptyStretch) Rows(ctx context.Context, keys backfill.Keys, at timestamp
 
 func TestASnapshotCrossesRangesWithoutRowsWhileLeadersMove(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A snapshot may never get past a long stretch without rows while leaders move") {
-		return
-	}
 	const turn = 200 * time.Millisecond
 	w := newWorld(t)
 	at := w.commit(put("z", "last"))

@@ -18,7 +18,11 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-const codeBrokenFeed = "broken_feed"
+const (
+	codeBrokenFeed = "broken_feed"
+	// codeShareUsed is only for a node that merges, which would otherwise try for ever and tell its reader nothing.
+	codeShareUsed = "share_used"
+)
 
 var errControlUnreachable = httpapi.Unavailable("this capture node cannot reach a quorum of the control nodes; " +
 	"try again, or try another capture node")

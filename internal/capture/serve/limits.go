@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/certs"
@@ -22,7 +24,7 @@ type caller struct{ host, consumer string }
 
 // callerOf prefers a consumer's certificate, which it cannot vary at will.
 func callerOf(ctx context.Context, remote, consumer string) caller {
-	if name := certifiedConsumer(ctx); name != "" {
+	if name := chargedConsumer(ctx); name != "" {
 		return caller{consumer: name}
 	}
 	host, _, _ := net.SplitHostPort(remote) // Callers with no address share one.
@@ -35,6 +37,14 @@ func certifiedConsumer(ctx context.Context) string {
 		return id.Name
 	}
 	return ""
+}
+
+// chargedConsumer is certifiedConsumer, but for a node that merges it returns the consumer that it does so for.
+func chargedConsumer(ctx context.Context) string {
+	if names := metadata.ValueFromIncomingContext(ctx, forConsumerKey); len(names) > 0 && node.Caller(ctx).Role == certs.Node {
+		return names[0]
+	}
+	return certifiedConsumer(ctx)
 }
 
 // scanSlots admits scans of the stores, first come, first served. A caller
@@ -144,6 +154,8 @@ func (r *readers) add(f *feed) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch own, ownMerged := r.heldByLocked(f.certified); {
+	case 2*own >= r.limits.MaxFeeds && f.req.forMerge:
+		return httpapi.Errorf(http.StatusConflict, codeShareUsed, "consumer %q already has half of the feeds that a shard's node can serve; close some", f.certified)
 	case 2*own >= r.limits.MaxFeeds, f.merged && 2*ownMerged >= r.limits.MaxMergedFeeds:
 		return httpapi.Unavailable("consumer %q already has half of the feeds that this node can serve; close some", f.certified)
 	case len(r.open) >= r.limits.MaxFeeds:

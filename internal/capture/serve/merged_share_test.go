@@ -7,16 +7,12 @@ import (
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/certs/certstest"
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestAConsumerWithMergedFeedsLeavesAnotherHalfOfANode(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A consumer with merged feeds can take more than its half of a capture node's feeds") {
-		return
-	}
 	const half = 4
 	w, ca := newWorld(t), certstest.New(t)
 	w.security.Certs = ca.Path(certs.Node, "capture")
@@ -43,6 +39,10 @@ func TestAConsumerWithMergedFeedsLeavesAnotherHalfOfANode(t *testing.T) {
 		t.Fatalf("the first consumer got %d merged feeds", got)
 	}
 	open(first, "search", ofFirst, half)
+	third := w.start(change.Partition{Index: 1, Of: 2}, limit)
+	if got := open(third, "search", loads, 1); got != 0 {
+		t.Errorf("a node without feeds has merged one more for the first consumer")
+	}
 	if got := open(first, "billing", ofFirst, half); got != half {
 		t.Errorf("the second consumer got %d of the node's %d feeds", got, 2*half)
 	}

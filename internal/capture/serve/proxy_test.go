@@ -11,14 +11,10 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAReaderBehindAProxyLeavesANodeThatIsCutOffFromTheStores(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A reader with one address for several capture nodes stays with one that is cut off from the stores") {
-		return
-	}
 	w := newWorld(t)
 	nodes := []*front{w.start(unsharded), w.start(unsharded)}
 	var connections atomic.Int64

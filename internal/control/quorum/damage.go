@@ -176,7 +176,10 @@ func checkRecord(c *contents, revision, value []byte) error {
 		return errors.New("a record is filed under another revision than its own")
 	}
 	c.add(&record)
-	_, err := unseal(record.Key, record.Value)
+	value, err := unseal(record.Key, record.Value)
+	if string(record.Key) == OracleRecord {
+		c.oracle = value
+	}
 	return err
 }
 

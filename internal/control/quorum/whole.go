@@ -47,6 +47,7 @@ type contents struct {
 	compacted int64  // A revision.
 	latest    map[string]lastWrite
 	members   map[uint64]string // Their peer addresses, by id.
+	oracle    []byte            // The latest value of OracleRecord.
 }
 
 // A lastWrite is a record's latest revision, and how many times the record has been written.

@@ -84,14 +84,11 @@ func TestALargeValueReachesCaptureOverANarrowLink(t *testing.T) {
 }
 
 func TestALargeValueReachesTheGoReaderOverANarrowLink(t *testing.T) {
-	if knownbug.Expected(t, "The Go reader never gets past a change that needs over 16 s to arrive") {
-		return
-	}
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	from := s.now()
 	written := s.commit("doc", strings.Repeat("x", largestValueBytes))
 	rig.Apply(fault.Rule{From: namesOf(s.Captures), To: outside, BytesPerSec: narrowBytesPerSec})
-	// A quarter of the default keeps the test short: the reader then gives a message four seconds at most.
+	// A quarter of the default keeps the test short: the silence then doubles to four seconds at most.
 	s.readsOneChange(client.Config{Addresses: []string{s.Captures[0].Addr()}, Silence: 250 * time.Millisecond}, from, written[0].TS)
 }
 

@@ -11,13 +11,9 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestSnapshotsOfLargeValuesStayWithinTheMemory(t *testing.T) {
-	if knownbug.Expected(t, "Snapshots of large values can take a capture node to several times its `--memory`") {
-		return
-	}
 	const budgetMiB, programMiB, valueMiB, snapshots = 256, 50, 4, 8
 	s := startSite(t, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Capture: {"--memory", fmt.Sprint(budgetMiB, "MiB")}}})
 	for i := 10; i < 34; i++ {

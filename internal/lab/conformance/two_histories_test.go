@@ -282,3 +282,22 @@ func TestNothingSettlesWhileOnlyALeadersCountIsOnRecord(t *testing.T) {
 	lift()
 	s.settles()
 }
+
+// Control's half has recorded the setback by then, so it too must be restored again.
+func TestTheWayForwardFromARestoreOfControlAloneIsToRestoreEveryNodeAfresh(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.commit("invoice/1", "a")
+	s.Stop()
+	backup := s.backUp()
+	s.restart(nil, intact)
+	s.commit("invoice/1", "lost")
+	s.settles()
+	s.Stop()
+	s.must(errors.Join(s.Controls[0].Restore(backup), s.Start()))
+	s.stopped()
+	if log := s.Controls[0].LogTail(); !strings.Contains(log, "restore every node afresh from one backup, control too") {
+		t.Errorf("control says:\n%s", log)
+	}
+	s.restart(s.Nodes(), from(backup))
+	s.holds("invoice/1", "a")
+}

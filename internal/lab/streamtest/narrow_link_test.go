@@ -1,7 +1,7 @@
 package streamtest
 
 import (
-	"context"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -24,28 +23,45 @@ func (c narrowConn) Read(p []byte) (int, error) {
 	return c.Conn.Read(p[:min(len(p), 8)])
 }
 
-// The timeout is a hundredth of the default, so no call is given over 320 ms.
-func TestRowsCrossALinkOnWhichOneAnswerOutlastsTheLongestTimeout(t *testing.T) {
-	if knownbug.Expected(t, "A snapshot never passes a value that needs over 32 s to cross from its store to the capture node") {
-		return
+// narrowLinkTo returns an address that leads to another, for one connection.
+func narrowLinkTo(t *testing.T, address string) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Error(err)
+		return address
 	}
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		near, err := l.Accept()
+		if err != nil {
+			return
+		}
+		defer near.Close()
+		far, err := net.Dial("tcp", address)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go io.Copy(near, narrowConn{far}) //nolint:errcheck // The test sees any failure.
+		_, _ = io.Copy(far, near)
+	}()
+	return l.Addr().String()
+}
+
+// The timeout is a hundredth of the default, so no silence is borne for over 320 ms.
+func TestRowsCrossALinkOnWhichOneAnswerOutlastsTheLongestTimeout(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1, publisher.Limits{})
 	var at timestamp.TS
 	n.do(func() {
 		at = n.put(strings.Repeat("k", 4000))
 		n.watermarks()
 	})
-	narrow := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		return narrowConn{conn}, err
-	})
 	c := backfill.New(backfill.Config{Directory: n, CallTimeout: 20 * time.Millisecond, Dial: func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
-		return dial(address, append(opts, narrow)...)
+		return dial(narrowLinkTo(t, address), opts...)
 	}})
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(n.ctx, 5*time.Second)
-	defer cancel()
-	if err := c.Rows(ctx, backfill.Keys{}, at, func(change.Block) error { return nil }); err != nil {
+	if err := c.Rows(n.ctx, backfill.Keys{}, at, func(change.Block) error { return nil }); err != nil {
 		t.Errorf("the one row needs about a second, and has not come: %v", err)
 	}
 }

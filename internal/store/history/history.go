@@ -122,6 +122,9 @@ func (s *Server) Read(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryR
 	if err := s.step(ctx, req.GetTarget(), s.cfg.Budget.Gentle, func() { r.plan(s.ranges) }, r.run); err != nil {
 		return nil, err
 	}
+	if limit := int(req.GetWithholdAbove()); limit > 0 && len(r.resp.Changes) > limit {
+		return &pb.HistoryResponse{Withheld: true}, nil
+	}
 	return r.resp, nil
 }
 
