@@ -78,11 +78,18 @@ func TestABackupThatIsTakenAsThePageSaysCanBeRestoredAndTheRestoreUndone(t *test
 		t.Errorf("the backup had:\n%s\nThe restored cluster has:\n%s", atBackup, got)
 	}
 	run("rangefeed range split invoice/8; rangefeed kv put invoice/1 void invoice/9 due")
+	restored := run(state)
 
+	// A second restore is undone first, and then the first one.
 	c.Stop()
-	on(c.Nodes(), `rm -r "$DATA"; mv "$DATA.before-restore" "$DATA"`)
-	start()
-	if got := run(state); got != latest {
-		t.Errorf("before the restore the cluster had:\n%s\nWith that undone it has:\n%s", latest, got)
+	on(c.Nodes(), moveAside)
+	on(saved, unpack)
+	for _, want := range []string{restored, latest} {
+		c.Stop()
+		on(c.Nodes(), `aside=("$DATA".before-restore*); rm -r "$DATA"; mv "${aside[-1]}" "$DATA"`)
+		start()
+		if got := run(state); got != want {
+			t.Fatalf("before the restore the cluster had:\n%s\nWith that undone it has:\n%s", want, got)
+		}
 	}
 }

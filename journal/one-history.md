@@ -88,6 +88,8 @@ So is one that [two stores lost out of reach of the third](bugs/two-old-disks-be
    [begins no batch once a restored store serves](bugs/a-capture-node-that-was-cut-off-served-its-log-for-ever.md).
 2. **Memory was restored too.** No process has started, and none remembers anything later.
 
+`TestNoBatchOfALostCommitArrivesAfterTheRestore` and `TestStoresThatAreAllSetBackWithTheirMemoryLoseNoCommitInSilence` show these, and are marked as expected to fail.
+
 ## What the tests showed
 
 3,000 simulated restores, with copies taken at once or up to four seconds apart in the middle of a storm, presented over 110,000

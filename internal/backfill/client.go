@@ -45,7 +45,7 @@ type Config struct {
 	// PreviousBytes bounds the result of Previous. Zero means no bound.
 	PreviousBytes int
 	// CallTimeout is how long a silent store is waited for at first. It doubles
-	// with each retry. One whose bytes keep coming is given sixteen times as long. Default: two seconds.
+	// with each retry. One whose bytes keep coming is given 128 times as long. Default: two seconds.
 	CallTimeout time.Duration
 }
 
@@ -111,8 +111,8 @@ func ask[R any](ctx context.Context, c *Client, store uint64, failures int,
 	}
 	// A call ends for silence, or an answer that is long for the link would be begun again for ever. But
 	// calls share a connection, and its bytes may be another's, so a call's length has a far higher limit too.
-	const maxDoublings, maxLengthDoublings = 4, 12
-	ctx, cancel := context.WithTimeout(ctx, c.cfg.CallTimeout<<min(failures+maxDoublings, maxLengthDoublings))
+	const maxDoublings, firstLengthDoublings, maxLengthDoublings = 4, 7, 12
+	ctx, cancel := context.WithTimeout(ctx, c.cfg.CallTimeout<<min(failures+firstLengthDoublings, maxLengthDoublings))
 	defer cancel()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

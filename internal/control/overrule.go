@@ -3,6 +3,8 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"log/slog"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -17,8 +19,22 @@ import (
 // Where two histories mirror each other, only an operator knows which is wanted. These are the orders
 // by which one can say so. Each names its occasion, so a flag that is left on a command line does nothing more.
 
-// orderLifetime is how far from the clock the time of Config.AcceptOldStores may be.
-const orderLifetime = time.Hour
+// The time of Config.AcceptOldStores may be orderLifetime behind the clock, or orderLead ahead of it.
+const orderLifetime, orderLead = time.Hour, time.Minute
+
+// checkOrder refuses an order for later, which would be carried out on a running cluster once its time came.
+func checkOrder(cfg Config, log *slog.Logger) error {
+	given, now := cfg.AcceptOldStores, cfg.Clock()
+	switch {
+	case given.IsZero():
+	case given.Sub(now) > orderLead || cfg.OldStoresFrom.Sub(now) > orderLead:
+		return fmt.Errorf("--accept-old-stores takes the present time, which is %s, and --old-stores-from an earlier one: correct them, or this machine's clock",
+			now.UTC().Format(time.RFC3339))
+	case now.Sub(given) >= orderLifetime:
+		log.Warn("ignoring --accept-old-stores, since its time is over an hour ago", "given", given, "now", now)
+	}
+	return nil
+}
 
 // abandonTimeline carries out Config.AbandonTimeline. It is no duty, since those wait while control is stopped.
 func (s *server) abandonTimeline(ctx context.Context) {
@@ -35,7 +51,7 @@ var errOrderPending = status.Error(codes.Unavailable, "control has yet to carry 
 
 func (s *server) mustAcceptOldStores() bool {
 	given := s.cfg.AcceptOldStores
-	return !given.IsZero() && given.Unix() > s.roster.Local().AcceptedOldStores && s.cfg.Clock().Sub(given).Abs() < orderLifetime
+	return !given.IsZero() && given.Unix() > s.roster.Local().AcceptedOldStores && s.cfg.Clock().Sub(given) < orderLifetime
 }
 
 // acceptOldStores carries out Config.AcceptOldStores. The counts are what makes a timestamp settled, so they go only after that.

@@ -19,3 +19,4 @@ and `TestAnOracleThatWaitsForATimestampCountsAsNoneAndGoesOnOnceItsClocksAreConf
 **Cost.** One more field in the oracle's record. If the old disks ran with clocks that were ahead, the cluster is down for that long. If the clocks then leap past the timestamp, that stretch counts twice, which only keeps history longer.
 A setback that only a timestamp shows now begins a new timeline, and does not stop control for good. It did that before too, if the oracle had claimed its place before the node came.
 Until a node has told it, and for a quarter of a second more, control may still hand out timestamps below one that the node has heard.
+`TestOldDisksWithASlowClockRepeatNoTimestamp` shows that, and is marked as expected to fail. To wait for a store would not close it, since what a store has saved trails by seconds, and it may have been restored too.
