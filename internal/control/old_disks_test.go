@@ -1,8 +1,6 @@
 package control_test
 
 import (
-	"errors"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -16,9 +14,12 @@ import (
 
 // stopAndBackUp stops a node, and returns a function that stops it again and puts its disk back.
 func stopAndBackUp(t *testing.T, n *controltest.Node) (restore func()) {
-	backup := t.TempDir()
-	check(t, errors.Join(n.Stop(), os.CopyFS(backup, os.DirFS(n.Dir))))
-	return func() { check(t, errors.Join(n.Stop(), os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(backup)))) }
+	check(t, n.Stop())
+	putBack := backUp(t, n)
+	return func() {
+		check(t, n.Stop())
+		putBack()
+	}
 }
 
 func TestAnOrderToAcceptOldStoresAtALaterTimeIsRefused(t *testing.T) {

@@ -6,7 +6,7 @@
 
 **Cause.** The page moved each directory to one fixed name. The second time that name existed, so `mv` put the directory inside it.
 
-**Fix.** The name has the time in it.
+**Fix.** The name has the time in it. The page also says what to do with a mount point, where `mv` fails and the backup would be unpacked over the old files.
 
 **Cost.** None.
 

@@ -50,7 +50,8 @@ type stream struct {
 
 	watermark       timestamp.TS
 	heard, advanced time.Time
-	delivering      bool // Between Check and Apply.
+	arrived         time.Time // When bytes last came, which may be part of a frame.
+	delivering      bool      // Between Check and Apply.
 }
 
 // A claim is a range that the store leads, and our subscription to it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -70,7 +71,16 @@ func (f *follower) run(ctx context.Context, address string, previous *follower, 
 func (f *follower) stream(ctx context.Context, address string) (frames int, err error) {
 	// A connection of its own, because a silent stream may mean a dead socket.
 	var quiet silence
-	conn, err := f.cfg.Dial(address, rpc.WhenHeard(quiet.heard))
+	var told atomic.Int64 // When the core last heard of bytes, since began.
+	began := time.Now()
+	conn, err := f.cfg.Dial(address, rpc.WhenHeard(func() {
+		// Most reads are followed at once by a frame, so few need the lock.
+		if quiet.heard(); time.Since(began)-time.Duration(told.Load()) > quietAfter/4 && f.mu.TryLock() {
+			defer f.mu.Unlock()
+			told.Store(int64(time.Since(began)))
+			f.core.Arriving(f.target.GetStore(), time.Now())
+		}
+	}))
 	if err != nil {
 		return 0, err
 	}

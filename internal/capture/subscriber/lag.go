@@ -80,6 +80,8 @@ func (c *Core) why(st frontier.Status, now time.Time) string {
 		return "this node has no stream from the store"
 	case s.delivering && now.Sub(s.heard) > quietAfter:
 		return "this node is not reading the store, because it cannot take in changes fast enough: look at its disk and --memory"
+	case s.amidFrame(now):
+		return "a frame from the store is slow to arrive: look at the link to it"
 	case now.Sub(s.heard) > quietAfter:
 		return "the store has gone silent"
 	case st.Cause == pb.Cause_CAUSE_LOCK:

@@ -58,6 +58,18 @@ func (c *Core) Summary(n int, now time.Time) []frontier.Stretch {
 // Marks returns the whole frontier.
 func (c *Core) Marks() []frontier.Mark { return c.frontier.Marks() }
 
+// Arriving says that bytes have come from a store.
+func (c *Core) Arriving(store uint64, now time.Time) {
+	if s := c.streams[store]; s != nil {
+		s.arrived = now
+	}
+}
+
+// amidFrame reports whether the stream seems silent only because a frame is long for its link.
+func (s *stream) amidFrame(now time.Time) bool {
+	return now.Sub(s.heard) > quietAfter && now.Sub(s.arrived) <= quietAfter
+}
+
 // explain adds what only the streams can tell. A dead leader reports nothing,
 // and a range that has a quorum replaces it before anyone asks what is late, so
 // keys without a leader that can be heard count as having no quorum.
@@ -65,6 +77,8 @@ func (c *Core) explain(st frontier.Status, now time.Time) frontier.Status {
 	switch s := c.streams[st.Store]; {
 	case s != nil && s.delivering && now.Sub(s.heard) > quietAfter:
 		st.Cause = pb.Cause_CAUSE_CATCHING_UP // We are the ones not reading.
+	case s != nil && s.amidFrame(now) && st.Cause != pb.Cause_CAUSE_NO_LEADER && st.Cause != pb.Cause_CAUSE_NO_QUORUM:
+		st.Cause = pb.Cause_CAUSE_CATCHING_UP
 	case s == nil || now.Sub(s.heard) > quietAfter || st.Cause == pb.Cause_CAUSE_NO_LEADER:
 		st.Cause = pb.Cause_CAUSE_NO_QUORUM
 	case st.Cause != pb.Cause_CAUSE_UNSPECIFIED:

@@ -79,6 +79,12 @@ func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool {
 // Advance raises the horizon as far as the policy allows. It stays at 0 while all
 // history is within the retention, so that a young cluster serves any resume point.
 func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
+	for _, h := range r.Holds {
+		// The earliest start may have been abandoned, and must not take a later one's history with it.
+		if h.RestartedLast > h.Restarted && h.RestartedLast >= r.Horizon && (h.Restarted < r.Horizon || p.Expires(timestamp.TS(h.Restarted)) < m.Now) {
+			h.Restarted = h.RestartedLast
+		}
+	}
 	target := min(p.Leaps.before(m.Now, p.Retention), m.Resolved)
 	if h := p.lowestHold(r, m.Now); h != nil {
 		target = min(target, timestamp.TS(h.HeldFrom()))
@@ -132,7 +138,7 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 // The name becomes the owner's, unless that is 0, and is refused if it is another's.
 // One that the horizon has passed stays there, so that a reader which has not finished
 // its new snapshot is still refused. But history is held for it, from the earliest such
-// start that can still be served.
+// start that can still be served, and from the latest once that has lapsed.
 func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at timestamp.TS, ok bool, err error) {
 	h := Find(r, name)
 	owner = cmp.Or(owner, h.GetOwner())
@@ -142,8 +148,10 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 	if h == nil || h.Provisional && uint64(ts) < h.Ts {
 		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner})
 	}
-	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon && (h.Restarted < r.Horizon || uint64(ts) < h.Restarted) {
-		h.Restarted = uint64(ts)
+	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon {
+		if h.RestartedLast = max(h.RestartedLast, h.Restarted, uint64(ts)); h.Restarted < r.Horizon || uint64(ts) < h.Restarted {
+			h.Restarted = uint64(ts)
+		}
 	}
 	return timestamp.TS(h.Ts), true, nil
 }
