@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
@@ -35,6 +36,8 @@ const (
 	// maxAddresses bounds the nodes that a client learns of. Beyond it, it
 	// forgets those that it learned of first.
 	maxAddresses = 256
+	// maxOwnConns bounds the streams that have connections of their own, since a node allows a consumer only so many.
+	maxOwnConns = 4
 	// warnEvery paces the warnings of a call or a Reader that no node serves.
 	warnEvery = 10 * time.Second
 )
@@ -64,7 +67,7 @@ type Config struct {
 	// Dial, if set, makes the connections, and Certs is not used.
 	Dial func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
 	// Silence is how long a node may send nothing before the client leaves it.
-	// It doubles while that keeps happening. From the second try on, part of a message counts too, unless Dial is set. Default 1s.
+	// It doubles while that keeps happening. Part of a message counts too, unless Dial is set. Default 1s.
 	Silence time.Duration
 	// GiveUpAfter ends a call or a Reader with ErrUnavailable when no node has
 	// served it for this long. Zero means trying until the context ends.
@@ -79,9 +82,10 @@ type Config struct {
 
 // A Client talks to a cluster's capture nodes. It is safe for concurrent use.
 type Client struct {
-	cfg Config
-	// plainDial says that cfg.Dial is ours, so no dialer of the caller's could be overridden by an option.
-	plainDial bool
+	cfg       Config
+	plainDial bool     // cfg.Dial is ours.
+	traffic   sync.Map // A *traffic for each address.
+	ownConns  *semaphore.Weighted
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64
 
@@ -113,7 +117,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	cfg.MaxEarlyChanges = cmp.Or(cfg.MaxEarlyChanges, defaultMaxEarlyChanges)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Client{cfg: cfg, plainDial: plainDial, conns: map[string]*grpc.ClientConn{}, failedAt: map[string]time.Time{}}
+	c := &Client{cfg: cfg, plainDial: plainDial, ownConns: semaphore.NewWeighted(maxOwnConns), conns: map[string]*grpc.ClientConn{}, failedAt: map[string]time.Time{}}
 	watching, stop := context.WithCancel(context.Background())
 	c.open = watching
 	var once sync.Once
@@ -154,14 +158,38 @@ func (c *Client) conn(address string) (*grpc.ClientConn, error) {
 	if conn := c.conns[address]; conn != nil {
 		return conn, nil
 	}
-	conn, err := c.dial(address)
+	conn, err := c.dialToShare(address)
 	if err == nil {
 		c.conns[address] = conn
 	}
 	return conn, err
 }
 
-// dial returns a connection that nothing else uses.
+// dialToShare notes when bytes come, unless that could replace a dialer of the caller's.
+func (c *Client) dialToShare(address string) (*grpc.ClientConn, error) {
+	if !c.plainDial {
+		return c.dial(address)
+	}
+	t := c.trafficOf(address)
+	return c.dial(address, rpc.WhenHeard(func() { t.heard.Store(new(time.Now())) }))
+}
+
+// traffic is what passes over the shared connection to one address.
+type traffic struct {
+	heard   atomic.Pointer[time.Time] // When bytes last came.
+	streams atomic.Int64
+}
+
+func (c *Client) trafficOf(address string) *traffic {
+	t, _ := c.traffic.LoadOrStore(address, &traffic{})
+	return t.(*traffic)
+}
+
+func (t *traffic) heardWithin(d time.Duration) bool {
+	at := t.heard.Load()
+	return at != nil && time.Since(*at) < d
+}
+
 func (c *Client) dial(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
 	conn, err := c.cfg.Dial(address, append(opts, grpc.WithReadBufferSize(readBufferBytes))...)
 	if err != nil {
@@ -229,6 +257,7 @@ func (c *Client) learn(peers []string) {
 		if conn := c.conns[c.learned[0]]; conn != nil {
 			_ = conn.Close() // A Reader on it reconnects.
 			delete(c.conns, c.learned[0])
+			c.traffic.Delete(c.learned[0])
 		}
 	}
 }

@@ -27,13 +27,14 @@ type connection struct {
 	snapshot bool
 	relay    *relay
 	silence  time.Duration
+	slowLink bool
 	ctx      context.Context
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
 }
 
-func (c *Client) connect(ctx context.Context, req *pb.FeedRequest, relay *relay, silence time.Duration) (*connection, error) {
-	conn := &connection{client: c, relay: relay, keys: req.GetKeys(), snapshot: req.GetSnapshot(), silence: silence}
+func (c *Client) connect(ctx context.Context, req *pb.FeedRequest, relay *relay, silence time.Duration, slowLink bool) (*connection, error) {
+	conn := &connection{client: c, relay: relay, keys: req.GetKeys(), snapshot: req.GetSnapshot(), silence: silence, slowLink: slowLink}
 	conn.ctx, conn.cancel = context.WithCancel(ctx)
 	if err := conn.open(req); err != nil {
 		conn.close()

@@ -169,13 +169,14 @@ func (r *Reader) Close() {
 
 // A follower is the Reader's goroutine.
 type follower struct {
-	reader  *Reader
-	client  *Client
-	req     *pb.FeedRequest // The current connection's.
-	relay   *relay
-	lineage *lineage
-	retry   retrier
-	silence time.Duration
+	reader   *Reader
+	client   *Client
+	req      *pb.FeedRequest // The current connection's.
+	relay    *relay
+	lineage  *lineage
+	retry    retrier
+	silence  time.Duration
+	slowLink bool // See stream.connect.
 }
 
 // errAskAgain ends a healthy connection, because the request has to change.
@@ -210,7 +211,7 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 
 func (f *follower) connect(ctx context.Context) (*connection, error) {
 	for {
-		conn, err := f.client.connect(ctx, f.req, f.relay, f.silence)
+		conn, err := f.client.connect(ctx, f.req, f.relay, f.silence, f.slowLink)
 		if err == nil {
 			f.reader.nodes.Store(&conn.addresses)
 			return conn, nil
@@ -221,9 +222,11 @@ func (f *follower) connect(ctx context.Context) (*connection, error) {
 	}
 }
 
-func (f *follower) failed(ctx context.Context, err error, maxFactor time.Duration) error {
+func (f *follower) failed(ctx context.Context, err error, maxFactor int) error {
+	// The next try may itself be silent, behind what is left of the long message.
+	f.slowLink = errors.Is(err, errSlow) || f.slowLink && errors.Is(err, errSilent)
 	if errors.Is(err, errSilent) {
-		f.silence = max(f.silence, min(2*f.silence, maxFactor*f.client.cfg.Silence))
+		f.silence = max(f.silence, min(2*f.silence, time.Duration(maxFactor)*f.client.cfg.Silence))
 	}
 	return f.retry.failed(ctx, err)
 }

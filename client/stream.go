@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -16,12 +17,16 @@ import (
 
 var (
 	errSilent     = errors.New("the node is silent")
+	errSlow       = fmt.Errorf("%w, or a message is long for the link", errSilent)
 	errBehind     = errors.New("the node's checkpoint is stuck while another's advances")
 	errEndedEarly = errors.New("the stream closed before the feed's end")
 )
 
 // redialEvery is how many heartbeats pass between new connections in search of another node, once that many have had one each.
 const redialEvery = 5
+
+// maxSharedWaitFactor is for how many silences the bytes of a shared connection count, since they may be other calls' replies.
+const maxSharedWaitFactor = 128
 
 // A source yields batches, and io.EOF after the last of a complete feed.
 type source interface {
@@ -42,12 +47,14 @@ type stream struct {
 	ctx         context.Context
 	fail        context.CancelCauseFunc
 	// watchdog runs only while waiting for the node, never for a slow caller.
-	watchdog *time.Timer
-	waiting  atomic.Bool // The watchdog is running.
-	stuckFor int         // Heartbeats since the last checkpoint or row.
-	ended    bool
-	hadRows  bool          // Since the last heartbeat.
-	probing  chan struct{} // Holds a token while other nodes are being asked.
+	watchdog     *time.Timer
+	waitingSince atomic.Pointer[time.Time] // Nil unless it runs.
+	shared       *traffic
+	own          atomic.Bool // It does not use the shared connection.
+	stuckFor     int         // Heartbeats since the last checkpoint or row.
+	ended        bool
+	hadRows      bool          // Since the last heartbeat.
+	probing      chan struct{} // Holds a token while other nodes are being asked.
 }
 
 // openStream returns once the node has accepted req.
@@ -55,12 +62,9 @@ func (conn *connection) openStream(node captureNode, req *pb.FeedRequest) (*stre
 	address := node.address
 	s := &stream{conn: conn, address: address, advertised: node.advertised, probing: make(chan struct{}, 1)}
 	s.ctx, s.fail = context.WithCancelCause(conn.ctx)
-	s.watchdog = time.AfterFunc(conn.silence, func() {
-		if s.waiting.Load() {
-			s.fail(errSilent)
-		}
-	})
-	s.waiting.Store(true)
+	s.shared = conn.client.trafficOf(address)
+	s.watchdog = time.AfterFunc(time.Hour, s.judgeSilence)
+	s.await()
 	defer s.watchdog.Stop()
 	cc, err := s.connect()
 	if err != nil {
@@ -82,13 +86,36 @@ func (conn *connection) openStream(node captureNode, req *pb.FeedRequest) (*stre
 	return s, nil
 }
 
-// connect returns the client's connection, unless the Reader has just met with silence. That may have been a message
-// which is long for the link. The stream then gets a connection of its own, on which any byte shows that it is alive.
+func (s *stream) await() {
+	s.waitingSince.Store(new(time.Now()))
+	s.watchdog.Reset(s.conn.silence)
+}
+
+// judgeSilence runs when no message has come for a while. If bytes keep coming and
+// there is no other stream, they are most likely of a message that is long for the link.
+func (s *stream) judgeSilence() {
+	switch since, silence := s.waitingSince.Load(), s.conn.silence; {
+	case since == nil || time.Since(*since) < silence:
+	case s.own.Load() || !s.shared.heardWithin(silence/2):
+		s.fail(errSilent)
+	case s.shared.streams.Load() == 1 && time.Since(*since) < maxSharedWaitFactor*silence:
+		s.watchdog.Reset(silence)
+	default:
+		s.fail(errSlow)
+	}
+}
+
+// connect returns the client's connection, unless the last stream seemed silent while bytes came. Those may have been another
+// call's, or part of a long message. So this stream gets a connection of its own, on which any byte shows that it is alive.
 func (s *stream) connect() (*grpc.ClientConn, error) {
 	c := s.conn.client
-	if s.conn.silence == c.cfg.Silence || !c.plainDial {
+	if !s.conn.slowLink || !c.ownConns.TryAcquire(1) {
+		s.shared.streams.Add(1)
+		context.AfterFunc(s.ctx, func() { s.shared.streams.Add(-1) })
 		return c.conn(s.address)
 	}
+	s.own.Store(true)
+	context.AfterFunc(s.ctx, func() { c.ownConns.Release(1) })
 	own, err := c.dial(s.address, rpc.WhenHeard(func() { s.watchdog.Reset(s.conn.silence) }))
 	if err != nil {
 		return nil, err
@@ -104,10 +131,9 @@ func (s *stream) connect() (*grpc.ClientConn, error) {
 }
 
 func (s *stream) receive() (*message, error) {
-	s.watchdog.Reset(s.conn.silence)
-	s.waiting.Store(true)
+	s.await()
 	defer s.watchdog.Stop()
-	defer s.waiting.Store(false)
+	defer s.waitingSince.Store(nil)
 	m := new(message)
 	if err := s.grpc.RecvMsg(m); err != nil {
 		return nil, s.explain(err)
@@ -181,7 +207,7 @@ func (s *stream) leaveIfBehind(checkpoint Timestamp) {
 // If the one that answers is further on than checkpoint, the client takes it for that address.
 func (s *stream) findAnother(checkpoint Timestamp) (found bool) {
 	c := s.conn.client
-	conn, err := c.dial(s.address)
+	conn, err := c.dialToShare(s.address)
 	if err != nil {
 		return false
 	}

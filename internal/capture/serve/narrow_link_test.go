@@ -2,6 +2,7 @@ package serve_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -38,6 +39,43 @@ func TestAReaderWithADialerOfItsOwnGetsAChangeThatIsLongForItsLink(t *testing.T)
 	for _, err := range w.read(c, client.Options{From: &from, Until: &until}).Changes(testContext(t)) {
 		if err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+// narrowLinkTo returns an address that leads to another, and is narrow on the way back.
+func narrowLinkTo(t *testing.T, address string) string {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			go func() {
+				defer near.Close()
+				far, err := net.Dial("tcp", address)
+				if err != nil {
+					return
+				}
+				defer far.Close()
+				go io.Copy(near, narrowConn{far}) //nolint:errcheck // The test sees any failure.
+				_, _ = io.Copy(far, near)
+			}()
+		}
+	}()
+	return l.Addr().String()
+}
+
+func TestReadersThatShareANarrowLinkEachGetAChangeThatIsLongForIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	address, from := narrowLinkTo(t, w.start(unsharded).addr), w.tick()
+	until := w.commit(put("doc", strings.Repeat("x", 70_000)))
+	c := w.dial(client.Config{Addresses: []string{address}, Route: client.RouteListed, Silence: 20 * time.Millisecond})
+	o := client.Options{From: &from, Until: &until}
+	for _, r := range []*client.Reader{w.read(c, o), w.read(c, o)} {
+		for _, err := range r.Changes(testContext(t)) {
+			if err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 }
