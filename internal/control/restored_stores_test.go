@@ -8,6 +8,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -82,5 +83,45 @@ func TestAnOrderToAcceptOldStoresIsCarriedOutOnceThoughItsTimesDiffer(t *testing
 	n.Start()
 	if restart(5).Wipe == "" {
 		t.Error("an old disk is admitted for a second time")
+	}
+}
+
+// The earlier process is still running when a copy of its directory is started, and goes on reporting until it is refused.
+func TestAStoresEarlierProcessHasNoSayInTheTimelineOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{})
+	ctx, stores := bounded(t), c.Stores().Add(3, 3)
+	cluster := must(c.Admin().WaitReady(ctx, 3, 0))(t).ClusterID
+	for _, s := range stores {
+		s.Kill()
+	}
+	conn := must(controltest.Dial(c.Nodes[0].Address))(t)
+	defer conn.Close()
+	control, id := pb.NewControlClient(conn), stores[0].ID
+	join := func(token uint64) uint64 {
+		return must(control.Join(ctx, &pb.JoinRequest{StoreId: id, ClusterId: cluster, Address: stores[0].Address, Token: token}))(t).Incarnation
+	}
+	told := func(incarnation uint64) (uint64, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stream := must(control.Attend(ctx))(t)
+		_ = stream.Send(&pb.Report{Greeting: &pb.Greeting{ProtocolVersion: pb.ControlProtocolVersion, StoreId: id, Incarnation: incarnation}}) // Recv says why not.
+		notice, err := stream.Recv()
+		return timeline.Chain(notice.GetTimelines()).Current(), err
+	}
+	for token, earlier := uint64(2), join(1); token < 5; token++ {
+		must(told(earlier))(t)
+		last := make(chan uint64, 1)
+		go func(incarnation uint64) {
+			var latest uint64
+			for heard, err := told(incarnation); err == nil; heard, err = told(incarnation) {
+				latest = heard
+			}
+			last <- latest
+		}(earlier)
+		earlier = join(token)
+		if theirs, ours := <-last, must(told(earlier))(t); theirs >= ours {
+			t.Fatalf("the earlier process was let into timeline %d, and its successor serves in %d", theirs, ours)
+		}
 	}
 }
