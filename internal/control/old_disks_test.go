@@ -82,3 +82,21 @@ func TestOldDisksWithASlowClockRepeatNoTimestamp(t *testing.T) {
 		t.Errorf("timestamp %s comes after %s", now(), latest)
 	}
 }
+
+// Its history was given up because the clocks had been confirmed a month ahead.
+func TestAStoreOfAnotherHistoryDoesNotMakeTheOracleWaitForItsTimestamps(t *testing.T) {
+	t.Parallel()
+	n, ctx := controltest.Start(t, controltest.Options{}).Nodes[0], bounded(t)
+	status := n.Status()
+	ahead := uint64(status.Now.Add(30 * 24 * time.Hour))
+	conn := must(controltest.Dial(n.Address))(t)
+	defer conn.Close()
+	memory := &pb.Memory{ClusterId: status.ClusterID, Timestamp: ahead, Timeline: 7, Mark: ahead, Settled: ahead}
+	_, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Address: "store:1", Token: 1, Memory: memory})
+	if err == nil || !strings.Contains(err.Error(), "a history that control does not have") {
+		t.Fatalf("the store got %v", err)
+	}
+	check(t, n.Stop())
+	n.Start()
+	n.Status()
+}
