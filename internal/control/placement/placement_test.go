@@ -581,7 +581,8 @@ func TestAStoreIsSlowOnlyIfNoSoundCaptureNodeOfAShardHearsIt(t *testing.T) {
 		"no capture node":                 {nil, 60, nil},
 		"none hears it":                   {[]*pb.CaptureState{hears(0, 1, 2), hears(0, 1, 2)}, 3, []uint64{3}},
 		"none hears it for a moment":      {[]*pb.CaptureState{hears(0, 1, 2), hears(0, 1, 2)}, 1, nil},
-		"another of the shard hears it":   {[]*pb.CaptureState{hears(0, 1, 2), hears(0, 2, 3)}, 60, nil},
+		"another of the shard hears all":  {[]*pb.CaptureState{hears(0, 1, 2), hears(0, 1, 2, 3)}, 60, nil},
+		"each node lacks another store":   {[]*pb.CaptureState{hears(0, 1, 2), hears(0, 2, 3)}, 60, []uint64{3}},
 		"only another shard hears it":     {[]*pb.CaptureState{hears(0, 1, 2), hears(1, 1, 2, 3)}, 3, []uint64{3}},
 		"the capture node is cut off":     {[]*pb.CaptureState{hears(0), hears(1, 1)}, 60, nil},
 		"it hears stores that are not up": {[]*pb.CaptureState{hears(0, 1, 4, 5)}, 60, nil},
@@ -592,6 +593,18 @@ func TestAStoreIsSlowOnlyIfNoSoundCaptureNodeOfAShardHearsIt(t *testing.T) {
 		}
 		if got := slowStores(&j); !slices.Equal(got, c.want) {
 			t.Errorf("%s: slow are %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAStoreWithoutTheOracleIsSlowOnlyIfMostHaveIt(t *testing.T) {
+	for lost, want := range [][]uint64{nil, {1}, nil, nil} {
+		var j Judge
+		for second := range int64(5) {
+			j.Observe(time.Unix(second, 0), map[uint64]*pb.StoreStats{1: {WithoutOracle: lost > 0}, 2: {WithoutOracle: lost > 1}, 3: {WithoutOracle: lost > 2}})
+		}
+		if got := slowStores(&j); !slices.Equal(got, want) {
+			t.Errorf("with %d stores that have lost the oracle, slow are %v, want %v", lost, got, want)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A store is behind while its syncs take over slowSync, and slowFactor times the typical store's,
-	// or while most of its peers or some shard's capture nodes hear nothing from it. It is slow once that has lasted for slowAfter.
+	// or while most of its peers or some shard's capture nodes hear nothing from it, or it alone has lost the oracle. It is slow once that has lasted for slowAfter.
 	// There is no hurry: a leader can commit on its followers' disks, and they replace a silent one.
 	slowSync   = 100 * time.Millisecond
 	slowFactor = 5
@@ -105,7 +105,10 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures
 	limit := max(slowSync, slowFactor*median(all))
 	cutOff, unheard := suspectedByMost(stats), unheardByAShard(stats, captures)
 	j.unheard = unheard
-	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id] || unheard[id]) }
+	astray := aloneWithoutOracle(stats)
+	behind := func(id uint64) bool {
+		return stats[id] != nil && (syncTime(id) > limit || cutOff[id] || unheard[id] || astray[id])
+	}
 	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return !behind(id) })
 	maps.DeleteFunc(j.spells, func(id uint64, s spell) bool { return stats[id] == nil || now.Sub(s.last) >= slowFor })
 	for _, id := range ids {
@@ -136,20 +139,22 @@ func suspectedByMost(stats map[uint64]*pb.StoreStats) map[uint64]bool {
 	return most
 }
 
-// unheardByAShard returns the stores that no capture node of some shard hears. Every feed of
-// their ranges waits. A node that hears no more than half of the stores is itself at fault, and has no say.
+// unheardByAShard returns the stores that some shard's best capture node does not hear. A checkpoint
+// needs one node that hears every leader, so every feed waits. A node that hears no more than half of the stores is itself at fault, and has no say.
 func unheardByAShard(stats map[uint64]*pb.StoreStats, captures []*pb.CaptureState) map[uint64]bool {
 	type shard struct{ index, of uint32 }
 	heard, unheard := map[shard]map[uint64]bool{}, map[uint64]bool{}
-	for _, c := range captures {
+	byAddress := func(a, b *pb.CaptureState) int {
+		return cmp.Compare(a.GetInfo().GetAddress(), b.GetInfo().GetAddress())
+	}
+	for _, c := range slices.SortedStableFunc(slices.Values(captures), byAddress) {
 		stores := map[uint64]bool{}
 		for _, id := range c.HeardStores {
 			if stats[id] != nil {
 				stores[id] = true
 			}
 		}
-		if s := (shard{c.GetInfo().GetShard(), c.GetInfo().GetShards()}); 2*len(stores) > len(stats) {
-			maps.Copy(stores, heard[s])
+		if s := (shard{c.GetInfo().GetShard(), c.GetInfo().GetShards()}); 2*len(stores) > len(stats) && len(stores) > len(heard[s]) {
 			heard[s] = stores
 		}
 	}
@@ -159,6 +164,21 @@ func unheardByAShard(stats map[uint64]*pb.StoreStats, captures []*pb.CaptureStat
 		}
 	}
 	return unheard
+}
+
+// aloneWithoutOracle returns the stores that have lost the oracle, if most have not. The ranges
+// that they lead are neither repaired nor split, and hold the horizon.
+func aloneWithoutOracle(stats map[uint64]*pb.StoreStats) map[uint64]bool {
+	lost := map[uint64]bool{}
+	for id, s := range stats {
+		if s.GetWithoutOracle() {
+			lost[id] = true
+		}
+	}
+	if 2*len(lost) >= len(stats) {
+		return nil
+	}
+	return lost
 }
 
 // median returns the lower one, or 0 of none. It sorts its argument.
