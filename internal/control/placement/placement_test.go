@@ -597,18 +597,6 @@ func TestAStoreIsSlowOnlyIfNoSoundCaptureNodeOfAShardHearsIt(t *testing.T) {
 	}
 }
 
-func TestAStoreWithoutTheOracleIsSlowOnlyIfMostHaveIt(t *testing.T) {
-	for lost, want := range [][]uint64{nil, {1}, nil, nil} {
-		var j Judge
-		for second := range int64(5) {
-			j.Observe(time.Unix(second, 0), map[uint64]*pb.StoreStats{1: {WithoutOracle: lost > 0}, 2: {WithoutOracle: lost > 1}, 3: {WithoutOracle: lost > 2}})
-		}
-		if got := slowStores(&j); !slices.Equal(got, want) {
-			t.Errorf("with %d stores that have lost the oracle, slow are %v, want %v", lost, got, want)
-		}
-	}
-}
-
 func TestTheWordOfASlowStoreDoesNotMakeItsPeersSlow(t *testing.T) {
 	var j Judge
 	for second := range int64(5) {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A store is behind while its syncs take over slowSync, and slowFactor times the typical store's,
-	// or while most of its peers or some shard's capture nodes hear nothing from it, or it alone has lost the oracle. It is slow once that has lasted for slowAfter.
+	// or while most of its peers or some shard's capture nodes hear nothing from it. It is slow once that has lasted for slowAfter.
 	// There is no hurry: a leader can commit on its followers' disks, and they replace a silent one.
 	slowSync   = 100 * time.Millisecond
 	slowFactor = 5
@@ -105,10 +105,7 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures
 	limit := max(slowSync, slowFactor*median(all))
 	cutOff, unheard := suspectedByMost(stats), unheardByAShard(stats, captures)
 	j.unheard = unheard
-	astray := aloneWithoutOracle(stats)
-	behind := func(id uint64) bool {
-		return stats[id] != nil && (syncTime(id) > limit || cutOff[id] || unheard[id] || astray[id])
-	}
+	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id] || unheard[id]) }
 	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return !behind(id) })
 	maps.DeleteFunc(j.spells, func(id uint64, s spell) bool { return stats[id] == nil || now.Sub(s.last) >= slowFor })
 	for _, id := range ids {
@@ -164,21 +161,6 @@ func unheardByAShard(stats map[uint64]*pb.StoreStats, captures []*pb.CaptureStat
 		}
 	}
 	return unheard
-}
-
-// aloneWithoutOracle returns the stores that have lost the oracle, if most have not. The ranges
-// that they lead are neither repaired nor split, and hold the horizon.
-func aloneWithoutOracle(stats map[uint64]*pb.StoreStats) map[uint64]bool {
-	lost := map[uint64]bool{}
-	for id, s := range stats {
-		if s.GetWithoutOracle() {
-			lost[id] = true
-		}
-	}
-	if 2*len(lost) >= len(stats) {
-		return nil
-	}
-	return lost
 }
 
 // median returns the lower one, or 0 of none. It sorts its argument.

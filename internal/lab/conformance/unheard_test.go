@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -15,21 +14,6 @@ func TestAStoreThatNoCaptureNodeHearsGivesUpItsLeaders(t *testing.T) {
 	s.place(`transfer {"key":"a","to":%d}`, s.storeID(store))
 	before := s.commit("invoice/1", "a")
 	rig.Apply(fault.Rule{From: []string{store.Name}, To: []string{s.Captures[0].Name, s.Captures[1].Name}, Cut: true})
-	during := s.commit("invoice/2", "b")
-	s.same(s.feed("from=%d", from).past(during[0].TS), before, during)
-}
-
-func TestAStoreThatNeitherTheOracleNorCaptureHearsGivesUpItsLeaders(t *testing.T) {
-	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
-	from, store := s.now(), s.Stores[0]
-	s.place(`transfer {"key":"a","to":%d}`, s.storeID(store))
-	before := s.commit("invoice/1", "a")
-	var oracle int
-	s.eventually("there is an oracle", func() bool {
-		oracle = slices.Index(s.ControlAddrs(), must(s.admin(s.control).Status(s.context())).Oracle)
-		return oracle >= 0
-	})
-	rig.Apply(fault.Rule{From: []string{store.Name}, To: []string{s.Captures[0].Name, s.Controls[oracle].Name}, Cut: true})
 	during := s.commit("invoice/2", "b")
 	s.same(s.feed("from=%d", from).past(during[0].TS), before, during)
 }
