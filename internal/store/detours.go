@@ -21,7 +21,12 @@ func (s *store) pushAnyWay(ctx context.Context, to uint64, req *pb.PushRequest) 
 		return response, err
 	}
 	ways := map[uint64]*pb.PushRequest{to: req}
-	if via := s.thirdStore(to, last.(uint64)); via != 0 {
+	thirds := []uint64{last.(uint64)}
+	if thirds[0] == 0 {
+		view, _ := s.link.View()
+		thirds = thirdStores(view.Stores, s.id, to)
+	}
+	for _, via := range thirds {
 		ways[via] = &pb.PushRequest{Pushes: req.Pushes, PassTo: to}
 	}
 	type result struct {
@@ -55,22 +60,25 @@ func (s *store) pushAnyWay(ctx context.Context, to uint64, req *pb.PushRequest) 
 	return r.response, r.err
 }
 
-// thirdStore returns last, or if that is 0, any store but this one and to. It returns 0 if there is none.
-func (s *store) thirdStore(to, last uint64) uint64 {
-	if last != 0 {
-		return last
-	}
-	var others []uint64
-	view, _ := s.link.View()
-	for id, store := range view.Stores {
-		if id != s.id && id != to && store.Reachable() {
-			others = append(others, id)
+// thirdStores guesses ways between two stores: one in the rack of neither, since the link
+// between their racks may be what is broken, and one of the rest, since that rack may be down.
+func thirdStores(stores map[uint64]*pb.StoreInfo, from, to uint64) (ways []uint64) {
+	var apart, beside []uint64
+	for id, store := range stores {
+		switch {
+		case id == from || id == to || !store.Reachable():
+		case store.Rack == stores[from].GetRack() || store.Rack == stores[to].GetRack():
+			beside = append(beside, id)
+		default:
+			apart = append(apart, id)
 		}
 	}
-	if len(others) == 0 {
-		return 0
+	for _, ids := range [][]uint64{apart, beside} {
+		if len(ids) > 0 {
+			ways = append(ways, ids[rand.IntN(len(ids))])
+		}
 	}
-	return others[rand.IntN(len(others))]
+	return ways
 }
 
 func (s *store) pushTo(ctx context.Context, store uint64, req *pb.PushRequest) (*pb.PushResponse, error) {

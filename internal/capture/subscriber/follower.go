@@ -46,12 +46,16 @@ func (f *follower) run(ctx context.Context, address string, previous *follower, 
 	if previous != nil {
 		<-previous.done
 	}
+	defer f.setStalled(false)
 	complained := false
 	for pause := minRedialPause; ctx.Err() == nil; pause = min(2*pause, maxRedialPause) {
 		frames, err := f.stream(ctx, address)
 		if fatal, ok := errors.AsType[fatalError](err); ok {
 			fail(fatal.error)
 			return
+		}
+		if errors.Is(err, errSilent) {
+			f.setStalled(true)
 		}
 		if frames > 0 {
 			pause, complained = minRedialPause, false
@@ -93,16 +97,28 @@ func (f *follower) stream(ctx context.Context, address string) (frames int, err 
 	defer f.close()
 	defer f.takePrevious(&pb.StreamPrevious{}) // A stream that has ended owes nothing.
 	helpers.Go(func() { f.send(ctx, call, out) })
-	for ; ; frames++ {
+	for provenAt := time.Now().Add(f.cfg.RedialAfter / 3); ; frames++ {
 		frame, err := call.Recv()
 		if err != nil {
 			return frames, cmp.Or(context.Cause(ctx), err)
 		}
 		quiet.busy()
+		if !provenAt.IsZero() && time.Now().After(provenAt) {
+			provenAt = time.Time{}
+			f.setStalled(false)
+		}
 		if err := f.take(frame, out); err != nil {
 			return frames, err
 		}
 		quiet.listen()
+	}
+}
+
+func (f *follower) setStalled(stalled bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if delete(f.stalled, f.target.GetStore()); stalled {
+		f.stalled[f.target.GetStore()] = true
 	}
 }
 
