@@ -10,14 +10,10 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAnAuditLeavesAControlNodeThatIsPausedWhileItCounts(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "`rangefeed audit` stays with a control node that is paused while it counts") {
-		return
-	}
 	var paused atomic.Bool
 	first := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/audit" {

@@ -220,6 +220,9 @@ func (r *reading) settle(ctx context.Context, s *share, n int, resp *pb.HistoryR
 	if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
 		return &timestamp.TooOldError{TS: r.from, Horizon: horizon}
 	}
+	if len(resp.GetUnresolved())+len(resp.GetElsewhere()) < n {
+		noteProgress(ctx)
+	}
 	for _, p := range resp.GetElsewhere() {
 		r.routes.forget(p.Span())
 	}

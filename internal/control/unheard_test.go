@@ -3,6 +3,7 @@ package control_test
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
@@ -77,5 +78,15 @@ func TestAListOfRangesHasNoGaps(t *testing.T) {
 		if ranges := must(admin.Ranges(ctx, []byte(keys[0]), []byte(keys[1])))(t); len(ranges) != 1 {
 			t.Errorf("the keys %q are in the ranges %v", keys, ranges)
 		}
+	}
+}
+
+func TestAControlNodeThatIsCutOffFromAStoreSendsAnAuditElsewhere(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	controltest.NewStores(t, c.Addresses()[1:]).Add(3, 3)
+	_, err := c.Nodes[0].Admin().Audit(bounded(t), 0, c.Nodes[1].Status().Now, client.Keys{})
+	if tryAgain(t, "audit", err); err != nil && !strings.Contains(err.Error(), "cut off from store") {
+		t.Errorf("the audit's error does not name the cause: %v", err)
 	}
 }

@@ -7,6 +7,9 @@ A new audit is answered within seconds, but the first was still waiting when it 
 
 **Cause.** `Admin.call` in `client/admin.go` probes a node only before it sends a request, and then waits for as long as its context lasts. The kernel of a paused process goes on answering TCP's keepalives.
 
-**Fix, not yet made.** Go on probing while a `GET` waits, as `callNode` does for capture nodes, and try the next node when a probe gets no answer. End any other request with the error that its outcome is unknown.
+**Fix.** While a `GET` waits, the client probes its node once a second, and tries the next once a probe has gone unanswered for three seconds. The last node gets thirty, and a lone one is not probed.
+A request that changes something still waits, since it must not be sent twice, and only that node can say what became of it.
 
-**Tests.** `TestAnAuditLeavesAControlNodeThatIsPausedWhileItCounts` in `client` is expected to fail.
+**Cost.** One small request a second for each audit that is under way.
+
+**Tests.** `TestAnAuditLeavesAControlNodeThatIsPausedWhileItCounts` in `client`.

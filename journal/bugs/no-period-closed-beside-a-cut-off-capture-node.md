@@ -9,7 +9,10 @@ With the first node paused instead, periods go on closing. `Client.Audit` waits 
 **Cause.** `call` in `client/calls.go` asks the first address that has not failed in the last ten seconds, and `callNode` leaves it only if it is silent. The node answers its pings, and tries the store for ever.
 Unlike a reader, a call never compares the node's checkpoint with the others'. `Admin.call` asks the first node that passes `/healthz`, and has no limit either.
 
-**Fix, not yet made.** Have `callNode` leave a node whose checkpoint is stuck while another's advances, as `leaveIfBehind` does for a stream. Have control answer 503 once an audit has failed to reach a store for some seconds, so that the next node is tried.
-The sink should also report an audit that has waited for long.
+**Fix.** The node gives the audit up with 503, on which every client tries the next. It does so once the audit has made no progress for three seconds, and only while it has evidence that another node would do better.
+For a capture node, that is a peer whose checkpoint of those keys is two seconds ahead of its own, which is stuck. For a control node, it is a peer that hears a store from which it gets no answer.
+So an audit still waits for a range that is stuck for everybody, and for a store that is only slow.
 
-**Tests.** `TestAnAuditLeavesACaptureNodeThatIsCutOffFromTheStores` in `internal/capture/serve` is expected to fail.
+**Cost.** What had been counted is counted again on the next node. The Go client tries the first node again after ten seconds, so a period can close three seconds late for as long as the link is cut.
+
+**Tests.** `TestAnAuditLeavesACaptureNodeThatIsCutOffFromTheStores` and `TestAnAuditStaysWhileNoOtherCaptureNodeIsAhead` in `internal/capture/serve`, and `TestAControlNodeThatIsCutOffFromAStoreSendsAnAuditElsewhere` in `internal/control`.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
@@ -230,13 +231,14 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 	if err != nil {
 		return change.Sum{}, err
 	}
-	if r.kept {
-		return s.evidenceFromStores(ctx, r, r.From, r.Until)
-	}
-	if r.shard.Of != 0 {
+	if r.shard.Of != 0 && !r.kept {
 		return s.auditShard(ctx, r)
 	}
-	return s.sumFromStores(ctx, r, r.keys(), r.From, r.Until)
+	keys := r.keys()
+	keys.Kept = r.kept
+	return backfill.UnlessCutOff(ctx, s.leftBehind(r), func(ctx context.Context) (change.Sum, error) {
+		return s.sumFromStores(ctx, r, keys, r.From, r.Until)
+	})
 }
 
 func (s service) Ack(ctx context.Context, m *pb.FeedAckRequest) (*pb.FeedConsumer, error) {

@@ -31,6 +31,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/node"
+	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -135,6 +136,7 @@ type Server struct {
 	node     *node.Node
 	stores   *backfill.Client
 	shards   *client.Client
+	peers    *rpc.Pool
 	scans    *scanSlots
 	recounts *recounts
 	lease    *lease
@@ -180,6 +182,10 @@ func New(n *node.Node, cfg Config) (*Server, error) {
 		wideGathers:   semaphore.NewWeighted(maxWideGathers),
 		abridgedScans: newScanSlots(maxAbridgedScansPerCaller, maxAbridgedScans, cfg.RecountPatience),
 	}
+	s.peers = rpc.NewPool(n.Dial, func() []string {
+		view, _ := cfg.Control.View()
+		return s.peersIn(view)
+	})
 	if cfg.History == nil {
 		s.cfg.History = s.stores
 	}
@@ -194,6 +200,7 @@ func (s *Server) Close() {
 	s.recounts.close()
 	s.lease.close()
 	s.stores.Close()
+	s.peers.Close()
 	_ = s.shards.Close() // Nothing is in flight on them.
 }
 

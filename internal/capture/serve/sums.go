@@ -6,11 +6,15 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/capture/cursor"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // evidenceFromCursor counts changes of the node's own shard, which costs the stores
@@ -76,6 +80,39 @@ func (s *Server) auditShard(ctx context.Context, r *request) (total change.Sum, 
 				return change.Sum{}, ctx.Err()
 			}
 		}
+	}
+}
+
+// peerLead is how far ahead another node must be to show that it reaches a store which this one does not.
+const peerLead = 2 * time.Second
+
+// leftBehind returns a check that fails while this node's checkpoint of r's keys is stuck, and another's
+// is well ahead. A range that is stuck for all nodes is no reason to send the caller elsewhere.
+func (s *Server) leftBehind(r *request) func(context.Context) error {
+	last, keys := s.checkpoint(r.Keys), r.clientKeys()
+	question := &pb.FeedDescribeRequest{Keys: &pb.FeedKeys{Start: keys.Start, End: keys.End, Prefixes: keys.Prefixes}}
+	return func(ctx context.Context) error {
+		if own := s.checkpoint(r.Keys); own != last {
+			last = own
+			return nil
+		}
+		view, _ := s.cfg.Control.View()
+		ctx, cancel := context.WithTimeout(ctx, peerLead)
+		defer cancel()
+		g, ctx := errgroup.WithContext(ctx)
+		for _, address := range s.peersIn(view) {
+			g.Go(func() error {
+				var peer *pb.FeedNode
+				if conn, err := s.peers.Get(address); err == nil {
+					peer, _ = pb.NewFeedClient(conn).Describe(ctx, question) // One that does not answer is not ahead.
+				}
+				if peer.GetClusterId() == view.ClusterID && peer.GetTimeline() == view.Timelines.Current() && timestamp.TS(peer.GetCheckpoint()) > last.Add(peerLead) {
+					return httpapi.Unavailable("this capture node is cut off from a store, and %s is not; try another capture node", address)
+				}
+				return nil
+			})
+		}
+		return g.Wait()
 	}
 }
 
