@@ -8,15 +8,11 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestStatusShowsAStoreThatRefusesValuesForWantOfRoom(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A store whose disk other files have filled refuses writes with no alert") {
-		return
-	}
 	c := controltest.Start(t, controltest.Options{})
 	// Other files have taken all but 60 MiB of each disk, and the store's own data is small.
 	for _, s := range c.Stores().Add(3, 3) {
@@ -35,9 +31,6 @@ func TestStatusShowsAStoreThatRefusesValuesForWantOfRoom(t *testing.T) {
 
 func TestStatusNamesAShardThatHasNoCaptureNode(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A shard without a capture node is named nowhere") {
-		return
-	}
 	c := clustertest.Start(t, cluster.Config{Captures: 1, Shards: 2})
 	if _, shown, _ := runLine(t, "status --control "+c.Controls[0].Listen); !strings.Contains(shown, "1/2") {
 		t.Errorf("no feed of all keys can be served, and status says:\n%s", shown)

@@ -29,6 +29,14 @@ groups:
           summary: "No capture node is up, so there is no feed."
           runbook: docs/runbook.md#rangefeednocapture
 
+      - alert: RangefeedShardMissing
+        expr: max(rangefeed_control_capture_has_all_keys) == 0 and max(rangefeed_control_captures_up) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some shard has no capture node, so the feeds that need it stand still; `rangefeed status` names it."
+          runbook: docs/runbook.md#rangefeedshardmissing
+
       - alert: RangefeedFeedBroken
         expr: increase(rangefeed_capture_feed_errors_total{code="broken_feed"}[10m]) > 0
         labels: {severity: critical}
@@ -155,6 +163,23 @@ groups:
         annotations:
           summary: "Store {{ $labels.store }} has {{ $value | humanizePercentage }} of its room left."
           runbook: docs/runbook.md#rangefeeddiskfilling
+
+      # These two go by the store's own word, so they count what other files have taken.
+      - alert: RangefeedStoreShortOfRoom
+        expr: max by (store) (rangefeed_control_store_short_of_room) > max by (store) (rangefeed_control_store_full)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.store }} is short of room, and is given no replicas."
+          runbook: docs/runbook.md#rangefeedstoreshortofroom
+
+      - alert: RangefeedStoreFull
+        expr: max by (store) (rangefeed_control_store_full) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of store {{ $labels.store }} is full, so it refuses new values."
+          runbook: docs/runbook.md#rangefeedstorefull
 
       - alert: RangefeedStoreOverloaded
         expr: sum by (instance) (rate(rangefeed_store_refusals_total{reason!="too_many_locks"}[2m])) > 1

@@ -29,6 +29,24 @@ tests:
         exp_samples:
           - {labels: '{store="3"}', value: 1}
 
+  - name: disks that other files have filled, and a shard without a node
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_control_store_short_of_room{instance="c1", store="1"}', values: 1+0x15}
+      - {series: 'rangefeed_control_store_full{instance="c1", store="1"}', values: 1+0x15}
+      - {series: 'rangefeed_control_store_short_of_room{instance="c1", store="2"}', values: 1+0x15}
+      - {series: 'rangefeed_control_store_full{instance="c1", store="2"}', values: 0+0x15}
+      - {series: 'rangefeed_control_captures_up{instance="c1"}', values: 2+0x15}
+      - {series: 'rangefeed_control_capture_has_all_keys{instance="c1"}', values: 0+0x15}
+    promql_expr_test:
+      - expr: count by (alertname, store) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RangefeedStoreFull",store="1"}', value: 1}
+          - {labels: '{alertname="RangefeedStoreShortOfRoom",store="2"}', value: 1}
+          - {labels: '{alertname="RangefeedShardMissing"}', value: 1}
+
   - name: a control node that is cut off speaks only for itself
     interval: 1m
     input_series:

@@ -77,3 +77,15 @@ func (s *Status) WithholdKeys() {
 		}
 	}
 }
+
+// StoresWithoutRoom returns the stores that are full, and the others that are short of room.
+func (s *Status) StoresWithoutRoom() (full, short []uint64) {
+	for _, store := range s.Stores {
+		if store.Full {
+			full = append(full, store.ID)
+		} else if store.ShortOfRoom {
+			short = append(short, store.ID)
+		}
+	}
+	return full, short
+}

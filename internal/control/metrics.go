@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -32,6 +33,9 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		stores     = describe("stores", "Stores, by state.", "state")
 		used       = describe("store_disk_used_bytes", "Disk that a store takes.", "store")
 		free       = describe("store_disk_free_bytes", "Disk that is left to a store.", "store")
+		cramped    = describe("store_short_of_room", "1 if a store has too little room to be given replicas.", "store")
+		full       = describe("store_full", "1 if a store refuses new values for want of room.", "store")
+		whole      = describe("capture_has_all_keys", "1 if some set of shards has a capture node that is up for each.")
 		captures   = describe("captures_up", "Capture nodes that are up.")
 		resolved   = describe("resolved_age_seconds", "Age of the resolved timestamp of all ranges, as reported about once a second.")
 		horizon    = describe("horizon_timestamp_seconds", "The garbage-collection horizon, as Unix time.")
@@ -73,6 +77,10 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 			for _, wait := range store.WaitsFor {
 				awaited[wait.Store] += wait.Replicas
 			}
+			if id := fmt.Sprint(store.ID); store.Up {
+				gauge(cramped, is[store.ShortOfRoom], id)
+				gauge(full, is[store.Full], id)
+			}
 			if id := fmt.Sprint(store.ID); store.Up && store.DiskFreeBytes > 0 {
 				gauge(used, float64(store.DiskUsedBytes), id)
 				gauge(free, float64(store.DiskFreeBytes), id)
@@ -85,6 +93,11 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 			gauge(stores, float64(n), state)
 		}
 		gauge(captures, float64(len(s.live.CaptureList().Captures)))
+		for _, c := range s.live.Captures() {
+			census.Captures = append(census.Captures, s.describeCapture(c, 0))
+		}
+		_, hasAllKeys := adminapi.MissingShards(census.Captures)
+		gauge(whole, is[hasAllKeys])
 
 		// A scrape must work without an oracle, so ages are by the clock.
 		now, record := s.quorum.Now(), s.horizon.Local()

@@ -5,15 +5,11 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestDeletingARetiredSinkReleasesAllThatItHeld(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "`consumer delete` leaves a retired PostgreSQL sink's `NAME.periods`") {
-		return
-	}
 	ctx, link := t.Context(), controltest.Start(t, controltest.Options{}).Link()
 	now, err := link.Timestamp(ctx)
 	report := &pb.SinkReport{Name: "billing", Kind: "postgres", State: pb.SinkStopped}
@@ -26,5 +22,26 @@ func TestDeletingARetiredSinkReleasesAllThatItHeld(t *testing.T) {
 	}
 	if left, err := link.Consumers(ctx); err != nil || len(left) > 0 {
 		t.Errorf("the sink is forgotten, and history is still held for %v (%v)", left, err)
+	}
+}
+
+func TestPartitionsKeepTheirSharedHoldUntilTheLastIsDeleted(t *testing.T) {
+	t.Parallel()
+	ctx, link := t.Context(), controltest.Start(t, controltest.Options{}).Link()
+	must(link.Ack(ctx, "billing.periods", must(link.Timestamp(ctx))(t), nil))(t)
+	partitions := []string{"billing.0", "billing.1"}
+	for _, name := range partitions {
+		consumers := []*pb.SinkConsumer{{Name: name}, {Name: "billing.periods"}}
+		if err := link.ReportSink(ctx, &pb.SinkReport{Name: name, Kind: "postgres", State: pb.SinkStopped, Consumers: consumers}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i, name := range partitions {
+		if err := link.DeleteConsumer(ctx, name, nil); err != nil {
+			t.Fatal(err)
+		}
+		if left := must(link.Consumers(ctx))(t); len(left) != 1-i {
+			t.Errorf("after %s was deleted, history is held for %v", name, left)
+		}
 	}
 }

@@ -22,7 +22,8 @@ func (n *Node) checkOrigin(r *http.Request) error {
 		u, err := url.Parse(origin)
 		foreign = foreign || err != nil || u.Host != r.Host
 	}
-	if linkToPage := r.Method == http.MethodGet && r.URL.Path == "/"; foreign && !linkToPage {
+	linkToPage := r.Method == http.MethodGet && r.URL.Path == "/"
+	if foreign && !linkToPage {
 		return httpapi.Forbidden("pages from other origins may not call this node")
 	}
 
@@ -34,6 +35,16 @@ func (n *Node) checkOrigin(r *http.Request) error {
 	host := strings.ToLower((&url.URL{Host: r.Host}).Hostname())
 	if n.Certs == nil && (httpapi.FromBrowser(r) || local.IP.IsLoopback() && strings.Contains(host, ".")) && net.ParseIP(host) == nil && !slices.Contains(n.hosts, host) {
 		return httpapi.Forbidden("this node does not answer to the name %q: use its IP address, or start it with that name in --advertise", host)
+	}
+
+	// In plaintext beyond loopback, a browser sends neither header for an image, a frame or a
+	// link. Our own page's requests have a Referer, which another's can withhold but not forge.
+	silent := n.Certs == nil && httpapi.FromBrowser(r) && origin == "" && site == "" && host != "localhost" && !net.ParseIP(host).IsLoopback()
+	if silent && !linkToPage && r.URL.Path != "/healthz" {
+		if from, err := url.Parse(r.Referer()); err != nil || from.Host != r.Host {
+			return httpapi.Forbidden("without certificates, this node cannot tell that a browser's request is not from another site's page: "+
+				"open http://%s/, or use curl. A program that passes for a browser can send that address as its Referer", r.Host)
+		}
 	}
 	return nil
 }

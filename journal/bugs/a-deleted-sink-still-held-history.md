@@ -7,6 +7,9 @@ The consumer `billing.periods` stays, and the horizon stands at it until its hol
 
 **Cause.** `DeleteHold` removes one hold and the sink's report. The report names the sink's other consumers, and they are not looked at.
 
-**Fix.** This is a proposal, and has not been made. Delete with a sink those of its consumers that no other sink reports, since partitions share the one that closes periods. Or have the verb name what is left.
+**Fix.** The write that removes a sink's hold also removes those of its other consumers that no other sink reports. Partitions share the one that closes periods, so it goes with the last of them.
+If the last two are deleted at the same moment, each may leave it to the other, and `consumer list` then shows it.
 
-**Tests.** `TestDeletingARetiredSinkReleasesAllThatItHeld` is marked as expected to fail.
+**Cost.** A deletion takes one more round among the control nodes.
+
+**Tests.** `TestDeletingARetiredSinkReleasesAllThatItHeld` and `TestPartitionsKeepTheirSharedHoldUntilTheLastIsDeleted`.

@@ -7,6 +7,9 @@ The drained store is then active, and had 12 replicas again within 25 s. Nothing
 
 **Cause.** Draining and being displaced are values of one state. A store whose address another takes is displaced, and so is one that is given up as lost. It is active when it returns, or joins under a new id if it held nothing meanwhile.
 
-**Fix.** This is a proposal, and has not been made. Record draining apart from the state, and let only `store remove` end the id of a store that drains.
+**Fix.** The roster records which stores were draining when they were displaced. Such a store goes on draining when it returns, and so does its directory if that has to rejoin under a new id.
+An empty directory at its address is a new store, and is active. `store remove` and `store undrain` end the record.
 
-**Tests.** `TestADrainingStoreStillDrainsAfterItHasTradedAddresses` is marked as expected to fail.
+**Cost.** The last 1,024 such drains are remembered. A draining store whose disk is found damaged or old now rejoins as draining.
+
+**Tests.** `TestADrainingStoreStillDrainsAfterItHasTradedAddresses`, `TestADrainFollowsItsDirectoryToANewID` and `TestAStoreThatWasUndrainedStaysActive`.

@@ -6,7 +6,13 @@
 
 **Cause.** A hold below the horizon still counted as the lowest, though its consumer may never return.
 
-**Fix, tried and undone.** We had such a hold count for nothing. `TestPromisesHold/deposed_leaders` then broke `refusal-never-gaps`: force passed the hold of a consumer that had already read further, the horizon went on to the retention,
-and that consumer's next acknowledgement was refused. So it lost history that nobody had forced away, which is worse than this bug. A fix must tell a consumer that is still reading from one that has gone, perhaps by a time of grace after the force.
+**A first fix, which was undone.** We had such a hold count for nothing. `TestPromisesHold/deposed_leaders` then broke `refusal-never-gaps`: force passed the hold of a consumer that had already read further, the horizon went on to the retention,
+and that consumer's next acknowledgement was refused. So it lost history that nobody had forced away, which is worse than this bug.
 
-**Tests.** `TestAConsumerThatWasLeftBehindHoldsNoHistory` is expected to fail. `TestAConsumerThatHasReadOnCanAcknowledgeAfterForceHasPassedItsHold` fails with the fix that was undone.
+**Fix.** Force records when it has passed a hold, and that hold lapses 90 minutes later, not counting outages. A consumer that has read on acknowledges by then, even if it is an hourly sink, and has its whole hold again.
+Control cannot tell sooner that a consumer has gone: one that reads on need have no feed open, and may be silent for as long as its interval. `consumer list` shows the time that is left.
+
+**Cost.** Collection still waits for those 90 minutes. That keeps no more history if the force went further than 90 minutes into the retention. Otherwise `consumer delete` ends the wait.
+A hold that an earlier build's force has passed gets its 90 minutes at the next force.
+
+**Tests.** `TestAConsumerThatWasLeftBehindHoldsNoHistory` and `TestAHoldThatForceHasPassedCountsForItsGrace`. `TestAConsumerThatHasReadOnCanAcknowledgeAfterForceHasPassedItsHold` fails with the fix that was undone.

@@ -8,6 +8,8 @@ With 32 stores in four racks, a rack that was killed, repaired and started again
 **Cause.** `sample` in `internal/control/placement/upkeep.go` moves its cursor on by 64 ranges, but `Balance` tries only the first eight of those as moves. So the same eighth of a store's list is tried for ever.
 Those places fill with ranges that already have a replica in the new rack, and that cannot move there again.
 
-**Fix, not yet made.** For balance, move the cursor on by only as many ranges as were tried as moves. In the planner's model that gave 729 to 757 replicas on four stores, and 92 to 95 on 32.
+**Fix.** While a store has too many replicas, balance moves its cursor on by only as many ranges as it has tried as moves.
 
-**Tests.** `TestAStoreInANewRackGetsItsShareOfReplicas` in `internal/control/placement` is expected to fail.
+**Cost.** Balance makes the moves that it used to miss, within the same budget. A cluster that had stopped short goes on after the upgrade.
+
+**Tests.** `TestAStoreInANewRackGetsItsShareOfReplicas` in `internal/control/placement`.

@@ -6,6 +6,8 @@
 
 **Cause.** `checkOrigin` relies on `Origin` and `Sec-Fetch-Site`. A browser sends the first with no image, and the second only to loopback and over TLS.
 
-**Fix, not yet made.** Refuse a browser's request that has neither header, unless it is for the page or has a `Referer` of the same origin. That would also refuse an address that an operator types, and programs whose user agent begins with `Mozilla/`, so they need a way forward first.
+**Fix.** In plaintext beyond loopback, a browser's request that has neither header is refused, unless it is for the page or `/healthz`, or has a `Referer` of the same origin.
 
-**Tests.** `TestAnImageOnAnotherSitesPageCannotCallAnInsecureNode` in `internal/node` is expected to fail.
+**Cost.** There an operator can no longer type an address such as `/metrics` into a browser, and a program whose user agent begins with `Mozilla/` must send a `Referer`. The refusal says so.
+
+**Tests.** `TestAnImageOnAnotherSitesPageCannotCallAnInsecureNode` and `TestAnInsecureNodeStillAnswersItsOwnPageAndPrograms` in `internal/node`.

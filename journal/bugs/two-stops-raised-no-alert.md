@@ -13,9 +13,11 @@
 1. The alert divides the free room by that plus the store's own data, so other files count for nothing. Control hears that a store is short of room or full, and uses that only for placement.
 2. Nothing checks that the capture nodes which are up cover all keys.
 
-**Fix.** These are proposals, and have not been made.
+**Fix.**
 
-1. Show a store that is short of room or full in `status` and in a metric, and alert on that.
-2. Have control name the shards that lack a node, in `status`, on the page and in a metric with an alert.
+1. `status` and the page name the stores that are full, and `status` those that are short of room, by their own word. `RangefeedStoreFull` and `RangefeedStoreShortOfRoom` alert on that. `ready` is unchanged, since the runbook's way to replace such a disk waits for it.
+2. `status` names each shard that lacks a node, even while an older set is whole, and so before the operator stops that. The page and `RangefeedShardMissing` say when no set is whole. A heartbeat's `held_by` still names only ranges.
 
-**Tests.** `TestStatusShowsAStoreThatRefusesValuesForWantOfRoom` and `TestStatusNamesAShardThatHasNoCaptureNode` are marked as expected to fail.
+**Cost.** Two more series for each store, on each control node.
+
+**Tests.** `TestStatusShowsAStoreThatRefusesValuesForWantOfRoom`, `TestStatusNamesAShardThatHasNoCaptureNode`, and a case in `deploy/prometheus/alerts_test.yml`.

@@ -34,6 +34,10 @@ const maxFamilyHolds = MaxHolds / 8
 // families get a count of their own, and all later ones share as many more.
 const deletionCounters = 1024
 
+// Grace is how long a hold that force has passed still counts. Its consumer may have read
+// on, and be about to acknowledge that, which an hourly sink does only once an hour.
+const Grace = 90 * time.Minute
+
 // ErrTooManyHolds refuses a new consumer.
 var ErrTooManyHolds = fmt.Errorf("there are %d named consumers already; delete one with `rangefeed consumer delete`", MaxHolds)
 
@@ -58,11 +62,19 @@ func (p Policy) Expires(ts timestamp.TS) timestamp.TS {
 	return p.Leaps.after(max(ts, p.Founded), p.MaxHold)
 }
 
-// lowestHold returns the lowest hold that has not lapsed, or nil. One that force has passed
-// counts too, since its consumer may have read on, and be about to acknowledge that.
+// lapses returns when a hold stops counting.
+func (p Policy) lapses(r *pb.HorizonRecord, h *pb.Hold) timestamp.TS {
+	at := p.Expires(timestamp.TS(h.HeldFrom()))
+	if h.Passed != 0 && h.HeldFrom() < r.Horizon {
+		return min(at, p.Leaps.after(timestamp.TS(h.Passed), Grace))
+	}
+	return at
+}
+
+// lowestHold returns the lowest hold that has not lapsed, or nil.
 func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Hold) {
 	for _, h := range r.Holds {
-		if p.Expires(timestamp.TS(h.HeldFrom())) >= now && (lowest == nil || h.HeldFrom() < lowest.HeldFrom()) {
+		if p.lapses(r, h) >= now && (lowest == nil || h.HeldFrom() < lowest.HeldFrom()) {
 			lowest = h
 		}
 	}
@@ -107,6 +119,11 @@ func (p Policy) Permit(r *pb.HorizonRecord, to, now timestamp.TS) error {
 func Raise(r *pb.HorizonRecord, to, resolved timestamp.TS) error {
 	if uint64(to) > r.Horizon && to > resolved {
 		return fmt.Errorf("horizon %s is past the resolved timestamp %s, which even force cannot override", to, resolved)
+	}
+	for _, h := range r.Holds {
+		if uint64(to) > max(r.Horizon, h.HeldFrom()) && (h.HeldFrom() >= r.Horizon || h.Passed == 0) {
+			h.Passed = uint64(resolved)
+		}
 	}
 	r.Horizon = max(r.Horizon, uint64(to))
 	return nil
@@ -195,12 +212,13 @@ func CountDeletion(r *pb.HorizonRecord, name string) {
 	r.Deletions[counterOf(r, name)]++
 }
 
-// Delete removes a hold, if it exists, and counts a deletion in any case.
-func Delete(r *pb.HorizonRecord, name string) {
+// Delete removes a hold, if it exists, and counts a deletion in any case. With it go some
+// others of its family, and so of the same count, unless they have become a reader's.
+func Delete(r *pb.HorizonRecord, name string, sinksOthers ...string) {
 	CountDeletion(r, name)
-	if i, found := search(r, name); found {
-		r.Holds = slices.Delete(r.Holds, i, i+1)
-	}
+	r.Holds = slices.DeleteFunc(r.Holds, func(h *pb.Hold) bool {
+		return h.Name == name || slices.Contains(sinksOthers, h.Name) && h.Admit(pb.SinkOwner) == nil
+	})
 }
 
 // List returns the hold with that name, or with "" all, each with its expiry.
@@ -210,7 +228,7 @@ func (p Policy) List(r *pb.HorizonRecord, name string) []*pb.Hold {
 		if name == "" || h.Name == name {
 			holds = append(holds, &pb.Hold{
 				Name: h.Name, Ts: h.Ts, Provisional: h.Provisional, Owner: h.Owner, Restarted: h.Restarted,
-				Expires: uint64(p.Expires(timestamp.TS(h.HeldFrom()))),
+				Expires: uint64(p.lapses(r, h)),
 			})
 		}
 	}

@@ -4,16 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 func TestAConsumerThatWasLeftBehindHoldsNoHistory(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A consumer that `gc --force` has left behind still stops the collection of garbage") {
-		return
-	}
 	policy, record := Policy{Retention: 4 * time.Hour, MaxHold: 72 * time.Hour}, &pb.HorizonRecord{}
 	acknowledged := timestamp.At(time.Unix(1e9, 0))
 	if _, ok, err := Ack(record, "old", acknowledged); !ok || err != nil {
@@ -27,5 +23,25 @@ func TestAConsumerThatWasLeftBehindHoldsNoHistory(t *testing.T) {
 	policy.Advance(record, Moment{Founded: acknowledged, Resolved: now, Now: now})
 	if kept := now.Sub(timestamp.TS(record.Horizon)); kept > policy.Retention {
 		t.Errorf("%s of history are kept for a consumer that cannot resume, and the retention is %s", kept, policy.Retention)
+	}
+}
+
+func TestAHoldThatForceHasPassedCountsForItsGrace(t *testing.T) {
+	t.Parallel()
+	// Timestamps skip the ten hours after the force, which are no part of the grace.
+	policy := Policy{Retention: time.Minute, MaxHold: 72 * time.Hour, Leaps: Leaps{}.Add(hour(113), 10*time.Hour)}
+	record := &pb.HorizonRecord{Holds: []*pb.Hold{{Name: "gone", Ts: uint64(hour(100))}, {Name: "hourly", Ts: uint64(hour(101))}}}
+	if err := Raise(record, hour(102), hour(103)); err != nil {
+		t.Fatal(err)
+	}
+	if shown := timestamp.TS(policy.List(record, "gone")[0].Expires); shown != hour(113).Add(Grace) {
+		t.Errorf("the hold is shown to lapse %s after the force", shown.Sub(hour(103)))
+	}
+	policy.Advance(record, Moment{Resolved: hour(114), Now: hour(114)})
+	if _, ok, err := Ack(record, "hourly", hour(103)); !ok || err != nil {
+		t.Fatalf("the horizon has gone on to %d within the grace: %v", record.Horizon, err)
+	}
+	if policy.Advance(record, Moment{Resolved: hour(120), Now: hour(120)}); record.Horizon != uint64(hour(103)) {
+		t.Errorf("the horizon is %d, and not at the one consumer that has read on", record.Horizon)
 	}
 }

@@ -150,6 +150,17 @@ func Uses(r *pb.SinksRecord, name string) bool {
 	return slices.ContainsFunc(r.Sinks, func(e *pb.SinkEntry) bool { return slices.Contains(Names(e.Report), name) })
 }
 
+// OnlyOf returns the consumers of a sink's family under which it acknowledges, and no other sink does.
+func OnlyOf(r *pb.SinksRecord, name string) []string {
+	i, found := search(r, name)
+	if !found {
+		return nil
+	}
+	family, _, _ := strings.Cut(name, ".")
+	others := &pb.SinksRecord{Sinks: slices.Concat(r.Sinks[:i], r.Sinks[i+1:])}
+	return slices.DeleteFunc(Names(r.Sinks[i].Report), func(c string) bool { return !strings.HasPrefix(c, family+".") || Uses(others, c) })
+}
+
 // Delete completes the deletion that found the name's count at deletions. It
 // forgets the sink, unless that has reported since.
 func Delete(r *pb.SinksRecord, name string, deletions uint64) {

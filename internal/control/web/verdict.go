@@ -3,6 +3,7 @@ package web
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
@@ -37,7 +38,15 @@ func (r Reading) judge() verdict {
 		return verdict{"bad", "There is no feed, because no capture node is serving.",
 			"The stores keep their history, so consumers can resume once one starts."}
 	}
+	if missing, whole := adminapi.MissingShards(r.Captures); !whole && len(missing) > 0 {
+		return verdict{"bad", fmt.Sprintf("No capture node is up for shard %s.", strings.Join(missing, ", ")),
+			"The feeds that need those keys stand still. The stores keep their history, so consumers can resume once one starts."}
+	}
 	lag := r.captureLag(*slowest)
+	if full, _ := r.StoresWithoutRoom(); len(full) > 0 && lag <= late {
+		return verdict{"bad", fmt.Sprintf("The disks of stores %v are full.", full),
+			"Nothing is holding the checkpoint, but the ranges that those stores lead refuse new values until there is room."}
+	}
 	if i := slices.IndexFunc(r.Sinks, adminapi.Sink.InTrouble); i >= 0 && lag <= late {
 		return verdict{stateTone(r.Sinks[i]), fmt.Sprintf("Sink %s is not copying.", r.Sinks[i].Name),
 			"Nothing is holding the checkpoint, so its other consumers go on. The sink's state and last error are at the foot of this page."}

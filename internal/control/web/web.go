@@ -127,6 +127,7 @@ func serveAsset(w http.ResponseWriter, r *http.Request, name string) error {
 	if _, err := fs.Stat(assets, file); err != nil || path.Base(name) != name {
 		return httpapi.NotFound("the page has no file %q", name)
 	}
+	w.Header().Set("Referrer-Policy", "same-origin") // Without certificates, a node knows its page's requests by that.
 	w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 	http.ServeFileFS(w, r, assets, file)
 	return nil

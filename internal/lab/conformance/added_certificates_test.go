@@ -8,14 +8,10 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestThreeControlNodesThatAreGivenCertificatesServeOrSayWhyNot(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A cluster of three control nodes hangs if certificates are added after its founding") {
-		return
-	}
 	cfg := cluster.Config{Binary: clustertest.Binary(t), Dir: t.TempDir(), Controls: 3}
 	if err := clustertest.Start(t, cfg).Close(); err != nil {
 		t.Fatal(err)
