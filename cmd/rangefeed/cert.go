@@ -104,6 +104,10 @@ func newCertIssue(role certs.Role, holder, example string) *cobra.Command {
 		if err := ca.Issue(*out, id, *validFor, hosts...); err != nil {
 			return err
 		}
+		if time.Until(ca.Expiry()) < *validFor {
+			fmt.Fprintf(cmd.ErrOrStderr(), "rangefeed: this certificate lasts only until its authority expires, at %s; "+
+				"change the authority before then, as docs/security.md says\n", ca.Expiry().Format(time.RFC3339))
+		}
 		fmt.Fprintln(cmd.OutOrStdout(), *out)
 		return nil
 	}
@@ -136,7 +140,11 @@ func newCertShow() *cobra.Command {
 			for _, name := range leaf.DNSNames {
 				fmt.Fprintf(out, "host     %s\n", name)
 			}
-			fmt.Fprintf(out, "expires  %s\n", leaf.NotAfter.Format(time.RFC3339))
+			var with string
+			if dir.Expiry().Before(leaf.NotAfter) {
+				with = ", with its authority"
+			}
+			fmt.Fprintf(out, "expires  %s%s\n", dir.Expiry().Format(time.RFC3339), with)
 			return nil
 		},
 	}

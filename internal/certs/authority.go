@@ -69,11 +69,18 @@ func OpenAuthority(dir string) (*Authority, error) {
 	return &Authority{cert: pair.Leaf, key: pair.PrivateKey, trusted: trusted}, err
 }
 
+// Expiry returns when the authority expires, and with it every certificate that it has signed.
+func (a *Authority) Expiry() time.Time { return a.cert.NotAfter }
+
 // Issue writes a holder's directory, replacing the files that are there. A
 // node's hosts are the names and IP addresses by which it is dialled.
 func (a *Authority) Issue(dir string, id Identity, validFor time.Duration, hosts ...string) error {
 	if err := id.Validate(); err != nil {
 		return err
+	}
+	if time.Now().After(a.Expiry()) {
+		return fmt.Errorf("the authority expired at %s, so nobody would accept this certificate: make a new one in another directory, "+
+			"renew every certificate from that, and restart the nodes and writers", a.Expiry().Format(time.RFC3339))
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{"rangefeed " + string(id.Role)}},

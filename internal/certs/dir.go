@@ -10,12 +10,14 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -32,6 +34,7 @@ type Dir struct {
 	seen  [][]byte // The files as last read, usable or not.
 	cert  tls.Certificate
 	roots *x509.CertPool
+	until time.Time
 }
 
 // Open loads the directory at path. It returns nil for an empty path.
@@ -55,6 +58,27 @@ func (d *Dir) Files() (ca, cert, key string) {
 func (d *Dir) Leaf() *x509.Certificate {
 	cert, _ := d.current()
 	return cert.Leaf
+}
+
+// Expiry returns when the holder's certificate stops being accepted, which is sooner if its authority expires first.
+func (d *Dir) Expiry() time.Time {
+	d.current()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.until
+}
+
+func expiry(leaf *x509.Certificate, trusted []byte) time.Time {
+	var signer time.Time
+	for block, rest := pem.Decode(trusted); block != nil; block, rest = pem.Decode(rest) {
+		if ca, err := x509.ParseCertificate(block.Bytes); err == nil && leaf.CheckSignatureFrom(ca) == nil && ca.NotAfter.After(signer) {
+			signer = ca.NotAfter
+		}
+	}
+	if signer.IsZero() || signer.After(leaf.NotAfter) {
+		return leaf.NotAfter
+	}
+	return signer
 }
 
 // ClientConfig returns the settings for dialling one connection.
@@ -122,6 +146,6 @@ func (d *Dir) reloadLocked() error {
 	if err != nil {
 		return err
 	}
-	d.cert, d.roots = cert, roots
+	d.cert, d.roots, d.until = cert, roots, expiry(cert.Leaf, files[0])
 	return nil
 }

@@ -39,7 +39,7 @@ func (n *Node) registerMetrics(role string) {
 	})
 	if n.Certs != nil {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "rangefeed_node_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires.",
-		}, func() float64 { return float64(n.Certs.Leaf().NotAfter.Unix()) })
+			Name: "rangefeed_node_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires, or its authority if that is sooner.",
+		}, func() float64 { return float64(n.Certs.Expiry().Unix()) })
 	}
 }

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
@@ -16,4 +17,17 @@ func TestAStoreThatNoCaptureNodeHearsGivesUpItsLeaders(t *testing.T) {
 	rig.Apply(fault.Rule{From: []string{store.Name}, To: []string{s.Captures[0].Name, s.Captures[1].Name}, Cut: true})
 	during := s.commit("invoice/2", "b")
 	s.same(s.feed("from=%d", from).past(during[0].TS), before, during)
+}
+
+// As when one machine runs both, and its link to the store's breaks.
+func TestAStoreThatNeitherCaptureNorTheOracleHearsGivesUpItsLeaders(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Controls: 3, Captures: 1})
+	from, store := s.now(), s.Stores[0]
+	s.place(`transfer {"key":"a","to":%d}`, s.storeID(store))
+	before := s.commit("invoice/1", "a")
+	address := s.status().Oracle
+	oracle := s.Controls[slices.IndexFunc(s.Controls, func(n *cluster.Node) bool { return n.Addr() == address })]
+	rig.Apply(fault.Rule{From: []string{store.Name}, To: []string{s.Captures[0].Name, oracle.Name}, Cut: true})
+	during := s.now()
+	s.same(s.feed("from=%d", from).past(during), before)
 }

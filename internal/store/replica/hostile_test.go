@@ -101,7 +101,7 @@ func FuzzAPeersMessagesAreTakenOrTripAnAssertion(f *testing.F) {
 		{raftType: raftpb.MsgAppResp, term: 7, index: 8, hint: 6, reject: true},
 		{raftType: raftpb.MsgPreVote, term: 9, logTerm: 8, index: 20, commit: 9, hint: 7},
 		{raftType: raftpb.MsgHeartbeat, term: 9, commit: 9, shared: 9},
-		{kind: kindFrozen, term: 1}, {kind: kindRemoved}, {kind: kindNotLeading, term: 7},
+		{kind: kindFrozen, term: 1}, {kind: kindThaw, index: 1, commit: 1}, {kind: kindRemoved}, {kind: kindNotLeading, term: 7},
 	} {
 		m.rangeID, m.from, m.to = 1, two, one
 		f.Add(encode(&Frame{grants: []grant{{1, two, 7}}, messages: []message{m}}))
