@@ -105,8 +105,11 @@ func NewTask(reason Reason, goal Goal, ranges ...*directory.Range) *Task {
 func (p *Planner) Running(rangeID uint64) *Task { return p.running[rangeID] }
 
 // Outdated reports whether a task would give a lead to a store that should no longer get one, or
-// is a move, which may take long, that keeps a repair of its range waiting.
+// is a move, which may take long, that keeps a repair of its range waiting or needs a link that is broken.
 func (p *Planner) Outdated(t *Task) bool {
+	if r := p.dir.ByID(t.Ranges[0].Id); r != nil && !p.canFill(r.Leader, r, t.Goal.Voters) {
+		return true
+	}
 	moves := t.Reason != Repair && slices.ContainsFunc(t.charges, func(c charge) bool { return c.move })
 	return t.Goal.Leader != 0 && !p.at(t.Goal.Leader).fit() || moves && slices.ContainsFunc(t.Goal.Voters[:], p.plan.unplanned)
 }

@@ -140,8 +140,8 @@ func (p *Planner) mend(r *directory.Range) *Task {
 	// A rest keeps three voters where they were put, but not joint consensus or a learner. A split
 	// during a move leaves those on one half, though the move succeeds on the other.
 	if urgent || !three || p.calm(r) {
-		if to, ok := p.nearest(r, reason, func(directory.Copyset) bool { return true }); ok {
-			return NewTask(reason, p.goal(r, to), r)
+		if t := p.mendTo(r, reason); t != nil {
+			return t
 		}
 	}
 	if three && len(r.Learners) > 0 && p.still(r) {
