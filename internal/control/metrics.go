@@ -56,7 +56,7 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 			out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, labels...)
 		}
 		is := map[bool]float64{true: 1}
-		gauge(oracle, is[s.oracle.Active() && s.oracle.Behind() == nil])
+		gauge(oracle, is[s.oracle.Active() && s.oracle.Behind() == nil && s.serving() == nil])
 		storeDelay, rate := s.oracle.Limit()
 		gauge(delay, storeDelay.Seconds())
 		gauge(limit, rate)
