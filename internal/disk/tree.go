@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -14,48 +13,40 @@ const (
 	syncsAtOnce  = 16
 )
 
-// SyncTree makes a directory durable, with all that is in it. A node syncs only what it writes itself, and
-// builds on files that it finds. Those may have just been unpacked or copied, and be only in memory.
-// It leaves out what it may not read, such as lost+found.
-func SyncTree(files vfs.FS, dir string) error {
+// SyncTree makes a node's directory durable: its files, the directory in it that is named data, and what has been retired.
+// A node syncs only what it writes itself, and builds on files that it finds. Those may have just been unpacked or copied, and be only in memory.
+//
+// Other directories are the operator's, and may lead anywhere. What cannot be opened is left out too,
+// since the node either has no use for it, or finds the damage itself and knows the way forward.
+func SyncTree(files vfs.FS, dir, data string) error {
 	var g errgroup.Group
 	g.SetLimit(syncsAtOnce)
-	sync := func(path string) {
-		g.Go(func() error {
-			f, err := files.Open(path)
-			if err != nil {
-				return unlessForeign(err)
+	var walk func(path string, depth int)
+	walk = func(path string, depth int) {
+		info, err := files.Stat(path)
+		if err != nil || depth > maxTreeDepth {
+			return
+		}
+		ours := depth != 1 || path == files.PathJoin(dir, data) || path == retiredDir(dir)
+		if info.IsDir() && ours {
+			names, _ := files.List(path)
+			for _, name := range names {
+				walk(files.PathJoin(path, name), depth+1)
 			}
-			return errors.Join(f.Sync(), f.Close())
+		} else if !info.Mode().IsRegular() {
+			return
+		}
+		g.Go(func() error {
+			if f, err := files.Open(path); err == nil {
+				return errors.Join(f.Sync(), f.Close())
+			}
+			return nil
 		})
 	}
-	var walk func(path string, depth int) error
-	walk = func(path string, depth int) error {
-		info, err := files.Stat(path)
-		if err != nil || depth > maxTreeDepth || !info.IsDir() && !info.Mode().IsRegular() {
-			return unlessForeign(err)
-		}
-		if sync(path); !info.IsDir() {
-			return nil
-		}
-		names, err := files.List(path)
-		err = unlessForeign(err)
-		for _, name := range names {
-			err = errors.Join(err, walk(files.PathJoin(path, name), depth+1))
-		}
-		return err
-	}
-	err := errors.Join(walk(dir, 0), g.Wait())
+	walk(dir, 0)
 	// The directory's own name may be new too. Its parent can be on a file system that cannot be synced, as a container's root.
-	if parent, openErr := files.OpenDir(files.PathDir(dir)); openErr == nil {
+	if parent, err := files.OpenDir(files.PathDir(dir)); err == nil {
 		_ = errors.Join(parent.Sync(), parent.Close())
 	}
-	return err
-}
-
-func unlessForeign(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		return nil
-	}
-	return err
+	return g.Wait()
 }

@@ -6,7 +6,7 @@
 
 **Cause.** `tar` syncs nothing, and a node synced only what it wrote itself. So confirmed writes rested on files that were only in memory.
 
-**Fix.** A store or control node syncs its whole directory before it reads it. That also covers any other copy, and data that is moved back from `retired/`. The page now syncs the backup's own file too.
+**Fix.** A store or control node syncs [its own files](a-file-of-no-use-stopped-a-node.md) in its directory before it reads them. That also covers any other copy, and data that is moved back from `retired/`. The page now syncs the backup's own file too.
 
 **Cost.** One sync for each file at each start, sixteen at a time. After a restore, a node starts only once its data is on the disk.
 

@@ -11,4 +11,4 @@ A call's length is therefore limited too, but to 128 times the first timeout, an
 
 **Cost.** A store that answers some calls and never others holds one of those for four minutes, where it was two seconds. A snapshot's turn still ends a call, and doubles until the answer fits in it, so such a value takes up to three times as long as the link needs.
 
-**Tests.** `TestRowsCrossALinkOnWhichOneAnswerOutlastsTheLongestTimeout`.
+**Tests.** `TestRowsCrossALinkOnWhichOneAnswerOutlastsTheLongestTimeout`. Its limit of five seconds is counted in the link's own time, so that a crowded machine does not use it up.

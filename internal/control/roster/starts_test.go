@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -44,6 +45,27 @@ func TestOnlyDisksFromTheGivenMomentAreAcceptedAsOld(t *testing.T) {
 		accepted := join(t, r, disk(1, 100), Known{})
 		if again := join(t, r, disk(accepted.Incarnation, 200), Known{}); accepted.Wipe+again.Wipe != "" {
 			t.Errorf("the old disk got %v, and at its next start %v", accepted, again)
+		}
+	}
+}
+
+func TestTheAdviceAfterAMomentThatWasTooEarlyAdmitsEveryStore(t *testing.T) {
+	const early, copied, present = 90, 100, 300
+	r := &pb.RosterRecord{}
+	join(t, r, &pb.JoinRequest{Address: "a", Token: 1}, Known{})
+	join(t, r, &pb.JoinRequest{Address: "b", Token: 2}, Known{})
+	disk := func(store, start, written uint64) *pb.JoinRequest {
+		return &pb.JoinRequest{StoreId: store, Address: Find(r, store).Address, LastIncarnation: start, DiskMemory: &pb.Memory{Timestamp: written}, Token: written}
+	}
+	ForgetDisks(r, early)
+	admitted := join(t, r, disk(1, 1, early), Known{})
+	if _, err := Join(r, disk(2, 1, copied), Known{}); err == nil || !strings.Contains(err.Error(), "with the present for both times") {
+		t.Fatalf("the store that stopped last is told: %v", err)
+	}
+	ForgetDisks(r, present)
+	for _, req := range []*pb.JoinRequest{disk(1, admitted.Incarnation, present-1), disk(2, 1, copied)} {
+		if got := join(t, r, req, Known{}); got.Wipe != "" {
+			t.Error(got.Wipe)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,15 +17,27 @@ import (
 )
 
 // A narrowConn is never silent for long, but receives only a few kilobytes a second.
-type narrowConn struct{ net.Conn }
+type narrowConn struct {
+	net.Conn
+	*linkClock
+}
+
+// A linkClock counts the time that a link has needed, without what a crowded machine adds.
+type linkClock struct{ ticks, stalls atomic.Int64 }
+
+const linkTick = 2 * time.Millisecond
 
 func (c narrowConn) Read(p []byte) (int, error) {
-	time.Sleep(2 * time.Millisecond)
+	began := time.Now()
+	if time.Sleep(linkTick); time.Since(began) > 5*linkTick {
+		c.stalls.Add(1)
+	}
+	c.ticks.Add(1)
 	return c.Conn.Read(p[:min(len(p), 8)])
 }
 
 // narrowLinkTo returns an address that leads to another, for one connection.
-func narrowLinkTo(t *testing.T, address string) string {
+func narrowLinkTo(t *testing.T, address string, clock *linkClock) string {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Error(err)
@@ -42,7 +55,7 @@ func narrowLinkTo(t *testing.T, address string) string {
 			return
 		}
 		defer far.Close()
-		go io.Copy(near, narrowConn{far}) //nolint:errcheck // The test sees any failure.
+		go io.Copy(near, narrowConn{far, clock}) //nolint:errcheck // The test sees any failure.
 		_, _ = io.Copy(far, near)
 	}()
 	return l.Addr().String()
@@ -57,11 +70,16 @@ func TestRowsCrossALinkOnWhichOneAnswerOutlastsTheLongestTimeout(t *testing.T) {
 		at = n.put(strings.Repeat("k", 4000))
 		n.watermarks()
 	})
+	var clock linkClock
 	c := backfill.New(backfill.Config{Directory: n, CallTimeout: 20 * time.Millisecond, Dial: func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
-		return dial(narrowLinkTo(t, address), opts...)
+		return dial(narrowLinkTo(t, address, &clock), opts...)
 	}})
 	defer c.Close()
 	if err := c.Rows(n.ctx, backfill.Keys{}, at, func(change.Block) error { return nil }); err != nil {
 		t.Errorf("the one row needs about a second, and has not come: %v", err)
+	}
+	// A stall of the machine is a true silence, after which the answer may be sent once more.
+	if took, stalls := time.Duration(clock.ticks.Load())*linkTick, time.Duration(clock.stalls.Load()); took > 5*time.Second+stalls*time.Second {
+		t.Errorf("the one row needs about a second, and has kept the link busy for %s", took)
 	}
 }
