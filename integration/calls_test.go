@@ -94,10 +94,23 @@ func (l *lab) javaCalls(kind, jars string) *exec.Cmd {
 
 // stockCallers are the tested releases of TiKV's Python and Java clients, and those that a new user gets.
 func (l *lab) stockCallers(t *testing.T) []caller {
-	python, java := map[string]string{"commit": "rangefeed.writer"}, map[string]string{"scan": "Transaction.java"}
+	return append(l.stockPython(t), l.stockJava(t)...)
+}
+
+func (l *lab) stockPython(t *testing.T) []caller {
+	python := map[string]string{}
+	for verb := range strings.FieldsSeq("get reread batch scan keys commit") {
+		python[verb] = "rangefeed.writer"
+	}
 	return []caller{
 		{"python-0.0.4", "get reread batch scan keys commit", python, drive(t, l.pythonCalls("stock", ""))},
 		{"python-0.0.3", "get reread batch scan keys commit", python, drive(t, l.pythonCalls("stock", outside.Fetched("python-old")))},
+	}
+}
+
+func (l *lab) stockJava(t *testing.T) []caller {
+	java := map[string]string{"scan": "Transaction.java"}
+	return []caller{
 		{"java-3.3.5", "get batch scan commit", java, drive(t, l.javaCalls("stock", "tikv"))},
 		{"java-3.3.0", "get batch scan commit", java, drive(t, l.javaCalls("stock", "tikv-old"))},
 	}
@@ -259,15 +272,17 @@ func TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal(t *testing.T) {
 		crossCalls(t, l, slices.Concat(callers, l.stockCallers(t), l.ourCallers(t)), true)
 	})
 	// The flag gives up what only a refusal can prevent, and none of the store's own answers.
-	t.Run("with unsafe clients allowed", func(t *testing.T) {
-		t.Parallel()
-		l := startLabOf(t, cluster.Config{Captures: 1, Args: allowUnsafeClients})
-		callers := l.stockCallers(t)
-		for i := range callers {
-			callers[i].refused = nil
-		}
-		crossCalls(t, l, callers, false)
-	})
+	for language, stock := range map[string]func(*lab, *testing.T) []caller{"Python": (*lab).stockPython, "Java": (*lab).stockJava} {
+		t.Run("with unsafe "+language+" allowed", func(t *testing.T) {
+			t.Parallel()
+			l := startLabOf(t, cluster.Config{Captures: 1, Args: allowUnsafeClients})
+			callers := stock(l, t)
+			for i := range callers {
+				callers[i].refused = nil
+			}
+			crossCalls(t, l, callers, language == "Python") // Its snapshots are right even then.
+		})
+	}
 }
 
 func crossCalls(t *testing.T, l *lab, callers []caller, safe bool) {

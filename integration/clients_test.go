@@ -24,7 +24,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
-// allowUnsafeClients has the stores take the writes of TiKV's Python client, and the scans of its Java client.
+// allowUnsafeClients has the stores take TiKV's Python client, and the scans and deletes of its Java client.
 var allowUnsafeClients = map[cluster.Role][]string{cluster.Store: {"--allow-unsafe-clients"}}
 
 // transactions reads what has been committed under a prefix since from.

@@ -17,7 +17,7 @@ import (
 // readsOnAfter requires that a client which has read a key soon reads it again, once harm has come to its leader's store.
 func readsOnAfter(t *testing.T, program func(*lab) *exec.Cmd, harm func(l *lab, leader *cluster.Node, id uint64)) {
 	const soon = 8 * time.Second
-	l := startLabOf(t, cluster.Config{Captures: 1})
+	l := startLabOf(t, cluster.Config{Captures: 1, Args: allowUnsafeClients})
 	must(t, l.commit(t.Context(), map[string]string{"a": "1"}))
 	cmd := program(l)
 	do, get := drive(t, cmd), storeCall{"get", l.now(t), "a", ""}

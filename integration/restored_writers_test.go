@@ -4,10 +4,14 @@ package integration
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 
@@ -19,7 +23,14 @@ import (
 func (l *lab) backUpWhole(t *testing.T) (restore func()) {
 	backup := t.TempDir()
 	l.restart(t, func(n *cluster.Node) error { return n.BackUp(backup) })
-	return func() { l.restart(t, func(n *cluster.Node) error { return n.Restore(backup) }) }
+	return func() {
+		// A restart leaves timestamps up to a second ahead of the clock, and no real restore is as quick as that.
+		lead := l.now(t).Time()
+		l.restart(t, func(n *cluster.Node) error {
+			time.Sleep(time.Until(lead))
+			return n.Restore(backup)
+		})
+	}
 }
 
 func (l *lab) splitAt(t *testing.T, key string) {
@@ -28,9 +39,6 @@ func (l *lab) splitAt(t *testing.T, key string) {
 
 func TestATransactionDoesNotCommitOnAReadThatARestoreHasLost(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A transaction that is open during a restore can still commit") {
-		return
-	}
 	l := startLab(t)
 	must(t, l.commit(t.Context(), map[string]string{"account/1": "100"}))
 	restore := l.backUpWhole(t)
@@ -47,9 +55,6 @@ func TestATransactionDoesNotCommitOnAReadThatARestoreHasLost(t *testing.T) {
 
 func TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A transaction that is open during a restore can still commit") {
-		return
-	}
 	const primary, secondary = "account/1", "account/9"
 	l := startLab(t)
 	l.splitAt(t, "account/5")
@@ -94,6 +99,96 @@ func TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost(t *testing.T) 
 	err = <-committed
 	if rows := l.scan(t, "account/", l.now(t)); (rows[primary] == "60") != (rows[secondary] == "140") {
 		t.Errorf("the commit returned %v, and the store has half of it: %v", err, rows)
+	}
+}
+
+// A plainTxn sends its requests one by one.
+type plainTxn struct {
+	*lab
+	t       *testing.T
+	start   uint64
+	primary string
+}
+
+func (h plainTxn) send(key string, cmd tikvrpc.CmdType, request any) (reply any) {
+	eventually(h.t, "a store answers", func() error {
+		backoff := tikv.NewBackoffer(h.t.Context(), 20_000)
+		place, err := h.db.GetRegionCache().LocateKey(backoff, []byte(key))
+		if err != nil {
+			return err
+		}
+		resp, err := h.db.SendReq(backoff, tikvrpc.NewRequest(cmd, request), place.Region, time.Minute)
+		if err != nil {
+			return err
+		}
+		if refusal, _ := resp.GetRegionError(); refusal != nil {
+			return errors.New(refusal.String())
+		}
+		reply = resp.Resp
+		return nil
+	})
+	return reply
+}
+
+func (h plainTxn) lock(key string) {
+	req := &kvrpcpb.PrewriteRequest{
+		Mutations:   []*kvrpcpb.Mutation{{Key: []byte(key), Value: []byte("new")}},
+		PrimaryLock: []byte(h.primary), StartVersion: h.start, MinCommitTs: h.start + 1, LockTtl: 3600_000,
+	}
+	if refusals := h.send(key, tikvrpc.CmdPrewrite, req).(*kvrpcpb.PrewriteResponse).Errors; refusals != nil {
+		h.t.Fatal(refusals)
+	}
+}
+
+func (h plainTxn) commit() (refusal *kvrpcpb.KeyError) {
+	for again := true; again; again = refusal.GetCommitTsExpired() != nil {
+		req := &kvrpcpb.CommitRequest{Keys: [][]byte{[]byte(h.primary)}, StartVersion: h.start, CommitVersion: uint64(h.now(h.t))}
+		refusal = h.send(h.primary, tikvrpc.CmdCommit, req).(*kvrpcpb.CommitResponse).Error
+	}
+	return refusal
+}
+
+func TestALockedTransactionOutlivesARestartOfEveryNode(t *testing.T) {
+	t.Parallel()
+	l := startLab(t)
+	txn := plainTxn{l, t, uint64(l.now(t)), "account/1"}
+	txn.lock("account/1")
+	txn.lock("account/9")
+	l.restart(t, func(*cluster.Node) error { return nil })
+	if refusal := txn.commit(); refusal != nil || len(l.scan(t, "account/", l.now(t))) != 2 {
+		t.Errorf("the commit got %v, and the store has %v", refusal, l.scan(t, "account/", l.now(t)))
+	}
+}
+
+func TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A transaction can commit in part if a running cluster is copied between two of its prewrites") {
+		return
+	}
+	l, backup := startLab(t), t.TempDir()
+	txn := plainTxn{l, t, uint64(l.now(t)), "account/1"}
+	txn.lock("account/1")
+	frozen := slices.Concat(l.Stores, l.Controls)
+	for _, n := range frozen {
+		n.Pause()
+	}
+	for _, n := range frozen {
+		must(t, n.BackUp(backup))
+	}
+	for _, n := range frozen {
+		n.Resume()
+	}
+	txn.lock("account/9")
+	l.restart(t, func(n *cluster.Node) error {
+		if n.Role == cluster.Capture {
+			return nil
+		}
+		return n.Restore(backup)
+	})
+	if txn.commit() == nil {
+		if rows := l.scan(t, "account/", l.now(t)); len(rows) != 2 {
+			t.Errorf("the commit succeeded, and the store has %v", rows)
+		}
 	}
 }
 

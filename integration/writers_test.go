@@ -20,7 +20,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestOurWritersAreToldTheTruthThroughKillsPausesMovesAndSplits(t *testing.T) {
@@ -189,23 +188,17 @@ func TestPythonWriterFollowsItsPageAndUsesCertificates(t *testing.T) {
 
 func TestStockPythonCommitFailsIfItReachesNoStore(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A commit of TiKV's Python client that reaches no store returns normally") {
-		return
-	}
 	l := startLabOf(t, cluster.Config{Captures: 1})
 	for _, n := range l.Stores {
 		n.Kill()
 	}
-	if _, err := drive(t, l.pythonCalls("stock", ""))(storeCall{"commit", 0, "a=1", ""}); err == nil {
-		t.Error("the commit succeeded with every store down")
+	if _, err := drive(t, l.pythonCalls("stock", ""))(storeCall{"commit", 0, "a=1", ""}); err == nil || !strings.Contains(err.Error(), "rangefeed.writer") {
+		t.Errorf("with every store down, the commit gave %v", err)
 	}
 }
 
 func TestStockPythonScanShowsItsTransactionsOwnInserts(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A scan of TiKV's Python client can be short after a write in the same transaction") {
-		return
-	}
 	l := startLabOf(t, cluster.Config{Captures: 1})
 	if got, err := drive(t, l.pythonCalls("stock", ""))(storeCall{"own", 0, "a", "b"}); err == nil && got != "a=own" {
 		t.Errorf("the scan gave %q", got)
@@ -214,12 +207,11 @@ func TestStockPythonScanShowsItsTransactionsOwnInserts(t *testing.T) {
 
 func TestStockJavaCommitsAnEmptyValue(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "The committer of TiKV's Java client deletes a key whose new value is empty") {
-		return
-	}
 	l := startLabOf(t, cluster.Config{Captures: 1})
 	_, err := drive(t, l.javaCalls("stock", "tikv"))(storeCall{"commit", 0, "a=", ""})
 	if got := l.scan(t, "a", l.now(t)); err == nil && !maps.Equal(got, map[string]string{"a": ""}) {
 		t.Errorf("the store has %q", got)
+	} else if err != nil && !strings.Contains(err.Error(), "Transaction.java") {
+		t.Errorf("the refusal names no way forward: %v", err)
 	}
 }

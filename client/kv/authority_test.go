@@ -11,14 +11,10 @@ import (
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestARunningClientFollowsAChangeOfAuthority(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "After a change of authority, a running Go writer never commits again") {
-		return
-	}
 	must := func(errs ...error) {
 		t.Helper()
 		if err := errors.Join(errs...); err != nil {

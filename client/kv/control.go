@@ -25,7 +25,7 @@ type control struct {
 	closed func() // The stock client's Close has no other hook.
 }
 
-func newControl(conn *pdconn.Conn, cfg Config, closed func()) (control, error) {
+func newControl(conn *pdconn.Conn, cfg Config, dialling grpc.DialOption, closed func()) (control, error) {
 	hedge := func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 		if r, ok := reply.(pdconn.Reply); ok {
 			return conn.Invoke(ctx, method, req, r)
@@ -33,8 +33,8 @@ func newControl(conn *pdconn.Conn, cfg Config, closed func()) (control, error) {
 		return invoke(ctx, method, req, reply, cc, opts...)
 	}
 	stock, err := pd.NewClient(cfg.Control, pd.SecurityOption{CAPath: cfg.CA, CertPath: cfg.Cert, KeyPath: cfg.Key},
-		opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hedge)), opt.WithMaxErrorRetry(10))
-	return control{&addresses{Client: stock}, conn, closed}, err
+		opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hedge), dialling), opt.WithMaxErrorRetry(10))
+	return control{newLookUps(&addresses{Client: stock}), conn, closed}, err
 }
 
 // GetTS implements pd.Client.

@@ -21,6 +21,8 @@
 // first Open changes them for the whole process. Its health checks read their
 // certificates from one too, so the clients that are open in a process at one time
 // must all trust the same authority, or all use plaintext. Open refuses any other.
+// Their time limit is another, which follows the round trip to the farthest store. The
+// client reads it without a lock, so the race detector may report that where one is over 100 ms.
 //
 // The protocol allows empty values, and the client cannot write them. Its Get and
 // BatchGet take one for a missing key, so read such keys with Iter. Give IterReverse an
@@ -32,7 +34,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/pingcap/log"
 	"github.com/tikv/client-go/v2/config"
@@ -65,19 +66,21 @@ func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := pdconn.Open(ctx, cfg.Control, tlsConfig)
+	dialling := currentFiles(security, tlsConfig)
+	conn, err := pdconn.Open(ctx, cfg.Control, nil, dialling)
 	if err != nil {
 		release()
 		return nil, err
 	}
-	control, err := newControl(conn, cfg, release)
+	control, err := newControl(conn, cfg, dialling, release)
 	if err != nil {
 		conn.Close()
 		release()
 		return nil, fmt.Errorf("connect to control: %w", err)
 	}
 	encoded := tikv.NewCodecPDClient(tikv.ModeTxn, control)
-	stores := newStores(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec())), tlsConfig)
+	stores := newStores(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec())), dialling)
+	stores.authority, stores.controlTrip = cfg.CA, controlTrip(ctx, conn)
 	store, err := tikv.NewKVStore(fmt.Sprintf("rangefeed-%d", conn.Header().GetClusterId()), encoded, horizon{tikv.NewMockSafePointKV(), conn}, stores)
 	if err != nil {
 		control.Close()
@@ -96,7 +99,7 @@ var tuneClient = sync.OnceFunc(func() {
 	} {
 		b.SetBackoffFnCfg(retry.NewBackoffFnCfg(baseMillis, capMillis, retry.EqualJitter))
 	}
-	tikv.SetStoreLivenessTimeout(500 * time.Millisecond)
+	tikv.SetStoreLivenessTimeout(probeTimeout)
 	config.UpdateGlobal(func(c *config.Config) { c.StoresRefreshInterval = storesRefreshSeconds })
 	// All that matters comes back as an error; the log narrates every retry.
 	log.ReplaceGlobals(zap.NewNop(), &log.ZapProperties{Level: zap.NewAtomicLevelAt(zap.FatalLevel)})

@@ -2,6 +2,7 @@
 
 Its arguments are "stock" or "ours", control's addresses, and perhaps a directory of certificates."""
 
+import functools
 import os
 import sys
 
@@ -26,12 +27,15 @@ def apply(txn, text):
 def stock(control):
     from tikv_client import TransactionClient
 
-    try:
-        client = TransactionClient.connect(control)
-    except TypeError:  # Release 0.0.3 takes one address.
-        client = TransactionClient.connect(control[0])
+    @functools.cache
+    def connect():
+        try:
+            return TransactionClient.connect(control)
+        except TypeError:  # Release 0.0.3 takes one address.
+            return TransactionClient.connect(control[0])
 
     def call(verb, ts, a, b):
+        client = connect()
         if verb in ("commit", "reread", "own"):
             txn = client.begin(pessimistic=False)
             if verb == "commit":

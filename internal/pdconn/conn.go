@@ -38,6 +38,7 @@ type Conn struct {
 	nodes     []*grpc.ClientConn
 	favourite atomic.Int32 // The node that answered last, be it a call or a request for timestamps.
 	header    *pdpb.RequestHeader
+	failure   atomic.Pointer[error] // Of the favourite's last request for timestamps, unless one has been granted since.
 
 	mu      sync.Mutex
 	waiting []request
@@ -50,13 +51,13 @@ type Conn struct {
 
 // Open waits until one of the control nodes has answered or ctx ends, and learns
 // of the others from it. A nil tlsConfig means plain text.
-func Open(ctx context.Context, addrs []string, tlsConfig *tls.Config) (*Conn, error) {
+func Open(ctx context.Context, addrs []string, tlsConfig *tls.Config, opts ...grpc.DialOption) (*Conn, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("no control address was given")
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	c := &Conn{wake: make(chan struct{}, 1), stop: stop, closed: life.Done()}
-	if err := c.meet(ctx, addrs, tlsConfig); err != nil {
+	if err := c.meet(ctx, addrs, tlsConfig, opts); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func Open(ctx context.Context, addrs []string, tlsConfig *tls.Config) (*Conn, er
 	return c, nil
 }
 
-func (c *Conn) meet(ctx context.Context, addrs []string, tlsConfig *tls.Config) error {
+func (c *Conn) meet(ctx context.Context, addrs []string, tlsConfig *tls.Config, opts []grpc.DialOption) error {
 	known := map[string]bool{}
 	add := func(addrs []string) error {
 		for _, addr := range addrs {
@@ -72,7 +73,7 @@ func (c *Conn) meet(ctx context.Context, addrs []string, tlsConfig *tls.Config) 
 				addr = rest
 			}
 			if !known[addr] {
-				node, err := Dial(addr, tlsConfig)
+				node, err := Dial(addr, tlsConfig, opts...)
 				if err != nil {
 					return err
 				}

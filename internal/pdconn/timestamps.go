@@ -44,6 +44,9 @@ func (c *Conn) Timestamp(ctx context.Context) (timestamp.TS, error) {
 	case ts := <-answer:
 		return ts, nil
 	case <-ctx.Done():
+		if failure := c.failure.Load(); failure != nil {
+			return 0, fmt.Errorf("wait for the oracle: %w; the last try gave: %s", ctx.Err(), (*failure).Error())
+		}
 		return 0, fmt.Errorf("wait for the oracle: %w", ctx.Err())
 	case <-c.closed:
 		return 0, errors.New("the connection to control is closed")
@@ -123,6 +126,7 @@ func (c *Conn) serveTimestamps(ctx context.Context) {
 		// A node that is cut off goes on answering look-ups from old news. The oracle has just shown that it is not.
 		oracle = g.node
 		c.favourite.Store(int32(oracle))
+		c.failure.Store(nil)
 		for _, r := range batch {
 			r.deliver(g.first)
 			g.first += timestamp.TS(r.count)
@@ -142,6 +146,9 @@ func (c *Conn) ask(ctx context.Context, node int, a *asker) {
 			a.busy.Store(false)
 			if err != nil {
 				s.close() // Most often this node is just not the oracle.
+				if int(c.favourite.Load()) == node {
+					c.failure.Store(new(err))
+				}
 				continue
 			}
 			select {

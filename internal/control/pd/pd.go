@@ -119,6 +119,9 @@ func (s *server) GetMembers(ctx context.Context, req *pdpb.GetMembersRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if s.barred(ctx) {
+		return noMembers(header), nil
+	}
 	// A client that is named a silent leader loses seconds on it. This node can
 	// forward to whichever becomes the oracle, if it is with the majority.
 	leader, alive := s.Oracle.Holder()
@@ -183,6 +186,9 @@ func (s *server) Tso(stream pdpb.PD_TsoServer) error {
 		header, err := s.admit(req.Header)
 		if err != nil {
 			return err
+		}
+		if s.barred(stream.Context()) { // It connected while the stores allowed it, or to an earlier build.
+			return status.Error(codes.FailedPrecondition, unsafeClientText)
 		}
 		if req.Count == 0 || req.Count > oracle.MaxCount {
 			return status.Errorf(codes.InvalidArgument, "ask for 1 to %d timestamps at a time, not %d", oracle.MaxCount, req.Count)

@@ -101,10 +101,23 @@ func TestOurWriterCommitsWithARoundTripOf300Milliseconds(t *testing.T) {
 	s.commitsOneValue(10)
 }
 
-func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
-	if knownbug.Expected(t, "From a distance, `client/kv` never again uses a store that has once failed it") {
-		return
+func TestOurWriterCommitsWithARoundTripOf600MillisecondsToEveryNode(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
+	rig.Apply(fault.Rule{From: namesOf(s.Nodes()), To: outside, Delay: 600 * time.Millisecond})
+	db := must(kv.Open(s.context(), kv.Config{Control: s.ControlAddrs()}))
+	defer db.Close()
+	// The first transaction can use up its time to live on look-ups and on dialling.
+	for ctx := s.withinSlowPatience(); ; {
+		txn := must(db.Begin())
+		if err := errors.Join(txn.Set([]byte("doc"), []byte("far")), txn.Commit(ctx)); err == nil {
+			return
+		} else if ctx.Err() != nil {
+			t.Fatalf("nothing has committed: %v", err)
+		}
 	}
+}
+
+func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	s.commit("doc", "near")
 	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: outside, Delay: 300 * time.Millisecond})
@@ -124,9 +137,6 @@ func TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted(t *testing.T) {
 }
 
 func TestOurWriterCommitsALargeValueOverANarrowLink(t *testing.T) {
-	if knownbug.Expected(t, "`client/kv` cannot commit a transaction that needs over a few seconds to send") {
-		return
-	}
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
 	rig.Apply(fault.Rule{From: outside, To: namesOf(s.Stores), BytesPerSec: narrowBytesPerSec})
 	s.commitsOneValue(largestValueBytes)

@@ -83,7 +83,7 @@ func (l *leader) collect(horizon timestamp.TS) {
 // is written in milliseconds, and "20+1" is the one after 20. A reply that a
 // deposed leader could also give is marked "certain".
 func TestScripts(t *testing.T) {
-	for _, name := range []string{"commit", "contention", "late", "liars", "push", "read"} {
+	for _, name := range []string{"commit", "contention", "late", "liars", "push", "read", "timeline"} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader(t)
 			datadriven.RunTest(t, "testdata/"+name+".txt", func(_ *testing.T, d *datadriven.TestData) string { return l.line(args{d}) })
@@ -163,6 +163,9 @@ func (l *leader) line(a args) string {
 	case "restart":
 		l.restart()
 		l.Table.Inherit(l.Fence)
+		return ""
+	case "timeline":
+		l.First = timestamp.TS(a.ts("first"))
 		return ""
 	case "prewrite":
 		c = a.prewrite()

@@ -1,0 +1,36 @@
+package pd
+
+import (
+	"context"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/rangefeed/rangefeed/internal/agent"
+)
+
+const unsafeClientText = "this cluster does not serve tikv-client for Python or Rust, which can lose writes and report success: " +
+	"read and write with rangefeed.writer of the Python package rangefeed[writer], or from Go or Java" + agent.AllowHint
+
+// barred reports whether a caller must get no timestamp. The commit of TiKV's Rust crate succeeds if it reaches
+// no store, so only control can stop it: without timestamps it can neither begin a transaction nor commit one.
+func (s *server) barred(ctx context.Context) bool {
+	if !agent.Of(ctx).IsRust() {
+		return false
+	}
+	allowed := false
+	for _, e := range s.Roster().GetStores() {
+		if !e.Info.Reachable() {
+			continue
+		}
+		if allowed = e.Info.AllowsUnsafeClients; !allowed {
+			break
+		}
+	}
+	return !allowed
+}
+
+// noMembers keeps a barred client from connecting. It drops the text of an error, but shows the members that it could not dial.
+func noMembers(header *pdpb.ResponseHeader) *pdpb.GetMembersResponse {
+	nobody := &pdpb.Member{Name: unsafeClientText}
+	return &pdpb.GetMembersResponse{Header: header, Leader: nobody, Members: []*pdpb.Member{nobody}}
+}
