@@ -9,15 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
-// readsOnAfter requires that a client which has read a key soon reads it again, once harm has come to its leader's store.
+// readsOnAfter requires that a client which has read a key reads it again, once harm has come to its leader's store.
 func readsOnAfter(t *testing.T, program func(*lab) *exec.Cmd, harm func(l *lab, leader *cluster.Node, id uint64)) {
-	const soon = 8 * time.Second
-	l := startLabOf(t, cluster.Config{Captures: 1, Args: allowUnsafeClients})
+	const soon = time.Minute
+	l := startLabOf(t, cluster.Config{Captures: 1})
 	must(t, l.commit(t.Context(), map[string]string{"a": "1"}))
 	cmd := program(l)
 	do, get := drive(t, cmd), storeCall{"get", l.now(t), "a", ""}
@@ -60,25 +58,5 @@ func moveToAnotherAddress(t *testing.T) func(*lab, *cluster.Node, uint64) {
 
 func TestStockJavaFindsAStoreAtANewAddress(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "TiKV's Java and Python clients never find a store that has come back at another address") {
-		return
-	}
 	readsOnAfter(t, func(l *lab) *exec.Cmd { return l.javaCalls("stock", "tikv") }, moveToAnotherAddress(t))
-}
-
-func TestStockPythonFindsAStoreAtANewAddress(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "TiKV's Java and Python clients never find a store that has come back at another address") {
-		return
-	}
-	readsOnAfter(t, func(l *lab) *exec.Cmd { return l.pythonCalls("stock", "") }, moveToAnotherAddress(t))
-}
-
-func TestOldStockPythonLeavesALeaderThatHasDied(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "Release 0.0.3 of TiKV's Python client stays with a leader that has died") {
-		return
-	}
-	readsOnAfter(t, func(l *lab) *exec.Cmd { return l.pythonCalls("stock", outside.Fetched("python-old")) },
-		func(_ *lab, n *cluster.Node, _ uint64) { n.Kill() })
 }

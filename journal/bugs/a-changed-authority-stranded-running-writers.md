@@ -6,6 +6,9 @@
 
 **Cause.** `kv.Open` and the stock client read the authorities once for connections that they dial again and again. `pdconn` hides the handshake's error behind the deadline.
 
-**Fix, not yet made.** Have `client/kv` read the authorities for each handshake, with stores as with control, and report the last error of dialling. The stock clients cannot be changed, so the first step now says to restart every writer.
+**Fix.** `client/kv` reads the authorities for each handshake with control, and for each of its own checks. When a request to a store fails and that file has changed, it has the stock client dial that store afresh.
+A wait for the oracle that times out gives the last try's error. The stock clients cannot be changed, so the first step says to restart those.
 
-**Tests.** `TestARunningClientFollowsAChangeOfAuthority` in `client/kv` is expected to fail.
+**Cost.** With TLS, each failed request reads that file. The first failure after a change ends the other requests to that store, which are repeated.
+
+**Tests.** `TestARunningClientFollowsAChangeOfAuthority` in `client/kv`.

@@ -7,8 +7,12 @@
 **Cause.** The Rust crate under it drops the keys of a range that it cannot look up or reach, and a request with no keys succeeds. Its newest release does the same. No answer of the cluster can cure a request that is never sent.
 
 **Fix.** Stores refuse that client's prewrites by its user agent, so a program fails at its first commit on a healthy cluster. The Python package has a writer of its own, `rangefeed.writer`.
-A patched build of the client worked, but would need a wheel for each platform, and has neither TLS nor typed errors. A commit that reaches no store at all still returns normally, and is a known issue.
+A patched build of the client worked, but would need a wheel for each platform, and has neither TLS nor typed errors.
 
-**Cost.** Python and Rust programs that write stop at the upgrade, until they are changed or the stores get `--allow-unsafe-clients`. The writer needs `grpcio`, has no inserts or locks of reads, and locks its ranges one after another.
+That left two faults which no store hears of: a commit that reaches none returned normally, and a scan was short after a write in the same transaction. But each transaction needs timestamps.
+So control now gives that client none, and does not let it connect, unless every store in service was started with `--allow-unsafe-clients`. The client drops the text of control's errors.
+It does show the members that it could not dial, so control names one member, which has no address, and whose name is the message.
 
-**Tests.** `TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal`, `TestOurWritersAreToldTheTruthThroughKillsPausesMovesAndSplits`, `TestOurWritersCommitWhatTheLimitsAllowAndNoMore` and `python/tests/test_writer.py`. `TestStockPythonCommitFailsIfItReachesNoStore` is expected to fail.
+**Cost.** Python and Rust programs stop at the upgrade, even those that only read, until they are changed or the stores get `--allow-unsafe-clients`. The writer needs `grpcio`, has no inserts or locks of reads, and locks its ranges one after another.
+
+**Tests.** `TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal`, `TestOurWritersAreToldTheTruthThroughKillsPausesMovesAndSplits`, `TestOurWritersCommitWhatTheLimitsAllowAndNoMore`, `python/tests/test_writer.py`, `TestStockPythonCommitFailsIfItReachesNoStore`, `TestStockPythonScanShowsItsTransactionsOwnInserts` and `TestTheRustClientIsServedOnlyIfEveryStoreAllowsIt`.

@@ -6,6 +6,9 @@
 
 **Cause.** The stock cache of ranges makes a look-up for each caller that misses it, and `pdconn` sends each late one to all three nodes. Every failed commit leaves a rollback that looks its ranges up too, and timestamps wait on the same connections.
 
-**Fix, not yet made.** Bound the look-ups that are under way, and let a waiting one take an answer whose range holds its key. Give timestamps a connection of their own.
+**Fix.** Look-ups take turns, 32 at a time. A caller whose turn has come takes any answer that came while it waited, if that range holds its key.
+A turn ends after 125 ms even without an answer, since control holds a look-up of keys that no store has reported.
 
-**Tests.** `TestCallersOfOurWriterThatMissTheSameRangeShareALookUp` in `internal/lab/conformance` is expected to fail. It shows the cause, since the collapse takes gigabytes and comes only in some runs.
+**Cost.** While control is slow, a client makes at most 256 look-ups a second. So each 256 callers that wait for an unreported range delay the look-ups of others by a second.
+
+**Tests.** `TestCallersThatMissTheSameRangeShareALookUp` in `client/kv`. It shows the cause, since the collapse takes gigabytes and comes only in some runs.

@@ -9,7 +9,20 @@ only one range has its half of a confirmed transaction. The feed and the audit a
 **Cause.** A transaction's reads, and its knowledge that its secondaries are locked, are in the client. The restored cluster has neither, and takes a prewrite and a commit for a start timestamp that it never gave out.
 A client that names the old timeline is only told to look the range up again. A prewrite finds no conflict, since the commit that the transaction read is gone. The primary's commit succeeds, and that of a secondary whose lock was lost fails unseen.
 
-**Fix,** not yet made. A store knows its timeline, and should learn the first timestamp of that too. It then refuses to lock or commit a primary whose transaction began earlier, unless that has committed already.
-That is a clean abort. It would also abort the transactions that are open during a plain restart of the whole cluster, which the guarantees must then list. Until then, stop every writer before a restore.
+**Fix.** Each timeline records its first timestamp. A store gives no new lock to a transaction that began before that, and tells it to begin again. It looks at the keys first, so one that has committed is never told otherwise.
+A primary whose time to live had passed when the timeline began is rolled back by its own commit or heartbeat. Any other may commit, so no transaction is rolled back within its time to live.
 
-**Tests.** `TestATransactionDoesNotCommitOnAReadThatARestoreHasLost` and `TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost`, both marked as expected to fail.
+That is enough for a backup of a stopped cluster. The start after the backup begins a timeline too, so a transaction whose primary is in the backup has taken no lock since.
+
+**Cost.** A restart cannot be told from a restore. So a transaction that has yet to lock all its keys is aborted, cleanly and as `retryable`, whenever all control nodes or two replicas of some range have been down together.
+To end a timeline takes one more timestamp.
+
+**Still open,** for a copy of a running cluster that is restored within a transaction's time to live, which is 3 s for most of Go's, 10 s for our writers' and an hour for Java's.
+The transaction locks its primary, the cluster is copied, it locks a secondary, and its commit reaches only the restored cluster. A transaction of one key across a power cut leaves the same disks and sends the same commit,
+and we promise to spare that one. So no store can be right in both.
+
+The rule also needs the restored oracle to begin above the timestamps that were lost. It does if the clocks are right and control was down for a second, since a failover puts timestamps that far ahead.
+Reads are not refused, because a timestamp from before a restart is a good one to read at. So a scan that runs through a restore can have rows from both sides of it.
+
+**Tests.** `TestATransactionDoesNotCommitOnAReadThatARestoreHasLost`, `TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost`, `TestALockedTransactionOutlivesARestartOfEveryNode` and `TestScripts/timeline`.
+`TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks` is expected to fail.

@@ -7,8 +7,8 @@
 **Cause.** After a short page the client goes on from the end of whatever range its cache then has. Each reply of the store is right, and none can say where it ended.
 
 **Fix.** Stores refuse a scan from Java that has no end, and that client's iterators never send one. `examples/java/Transaction.java` scans by the version of the range that the store has checked.
-It also commits, since the client's committer sends an empty value as a delete, which is a known issue.
+It also commits, since the client's committer [sends an empty value as a delete](javas-committer-deleted-on-an-empty-value.md).
 
 **Cost.** Java programs that scan stop at the upgrade, until they are changed or the stores get `--allow-unsafe-clients`.
 
-**Tests.** `TestOnlyTheCallsThatAClientGetsWrongAreRefused` and `TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal`. `TestStockJavaCommitsAnEmptyValue` is expected to fail.
+**Tests.** `TestOnlyTheCallsThatAClientGetsWrongAreRefused` and `TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal`.

@@ -6,6 +6,8 @@
 
 **Cause.** That release forgets a range only after a store's refusal, and never after a failed call.
 
-**Fix, not yet made.** The cluster cannot reach such a client, so a program must connect again or use another release. Release 0.0.4 passed the same test.
+**Fix.** The cluster cannot reach such a client. It is now [refused altogether](a-python-commit-succeeded-unwritten.md), with the way forward, and keeps this fault if an operator allows it.
 
-**Tests.** `TestOldStockPythonLeavesALeaderThatHasDied` in `integration` is expected to fail.
+**Cost.** That of the refusal.
+
+**Tests.** `TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal` in `integration`.

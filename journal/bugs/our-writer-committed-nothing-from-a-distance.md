@@ -11,7 +11,11 @@ The proxy did not delay TCP's handshake. On a real link we expect the trouble to
 
 **Fix.** Our check now allows 500 ms for each round trip, by taking any bytes for a sign of life. A silent store is given up as soon as before.
 
-**Still open.** A round trip of 500 ms fails as before. And the stock client's check keeps its limit, so a distant client never again uses a store that has really failed once.
-That limit is one unguarded variable for the whole process. The proposal is to set it at the first `Open` by a measured round trip, and to scale the other two limits with it.
+That left a round trip of 500 ms failing. And the stock client's check kept its limit, so a distant client never again used a store that had really failed once.
+So `client/kv` now measures the round trip: to control when it opens, and to a store whenever a check of it is slow, even after that check has been given up. Any quicker reply lowers the figure.
+Our own check and the limit on a write follow it for each store, and the stock client's limit is five times the farthest store's. A fixed longer limit would have delayed every failover from a silent store.
 
-**Tests.** `TestOurWriterCommitsWithARoundTripOf300Milliseconds` in `internal/lab/conformance`. Beside it, `TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted` is expected to fail.
+**Cost.** Nothing changes under 100 ms. Beyond that, a silent store is left later. The stock client's limit is one variable without a lock, so the race detector may report our change of it, in a distant client only.
+At 600 ms a client's first transaction can still use up its time to live on look-ups, and abort cleanly.
+
+**Tests.** `TestOurWriterCommitsWithARoundTripOf300Milliseconds`, `TestOurWriterCommitsWithARoundTripOf600MillisecondsToEveryNode` and `TestOurDistantWriterGoesOnAfterTheStoresHaveRestarted` in `internal/lab/conformance`.

@@ -8,6 +8,8 @@ With `txnkv.NewClient` the same transaction committed in 6 to 9 s, in three runs
 **Cause.** `send` in `client/kv/stores.go` gives each write two seconds, and one more for each MiB of its own size. A transaction's batches are sent together and wait for each other, so the later ones time out.
 They are then sent again, behind their first copies and with the same limit. In the end the transaction's locks outlive their time to live, and are rolled back.
 
-**Fix, not yet made.** Allow for all the bytes that are on their way to the store, and double the limit each time that a write is repeated.
+**Fix.** A write of 4 KiB or more also gets the time that all such writes under way need at 2 Mbit/s, up to the stock client's own limit. To repeat it with a longer limit would not do, since the copy waits behind the first while the locks age.
 
-**Tests.** `TestOurWriterCommitsALargeValueOverANarrowLink` in `internal/lab/conformance` is expected to fail.
+**Cost.** Such a write leaves a store that is cut off from its peers later, by 4 s for each MiB under way. A silent store is left as soon as before.
+
+**Tests.** `TestOurWriterCommitsALargeValueOverANarrowLink` in `internal/lab/conformance`.

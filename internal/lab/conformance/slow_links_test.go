@@ -107,7 +107,7 @@ func TestOurWriterCommitsWithARoundTripOf600MillisecondsToEveryNode(t *testing.T
 	db := must(kv.Open(s.context(), kv.Config{Control: s.ControlAddrs()}))
 	defer db.Close()
 	// The first transaction can use up its time to live on look-ups and on dialling.
-	for ctx := s.withinSlowPatience(); ; {
+	for ctx := s.context(); ; {
 		txn := must(db.Begin())
 		if err := errors.Join(txn.Set([]byte("doc"), []byte("far")), txn.Commit(ctx)); err == nil {
 			return
