@@ -5,10 +5,16 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A directory answers every look-up at once, as a node that is cut off does too. Its range's id is its own index.
@@ -50,4 +56,38 @@ func TestLookUpsLeaveANodeThatIsCutOffThoughItAnswersThem(t *testing.T) {
 		}
 	}
 	t.Error("every look-up went to the node that has lost its quorum")
+}
+
+// A forwarder is a node that grants what it may forward, and nothing else.
+type forwarder struct{ *member }
+
+func (f forwarder) Tso(stream pdpb.PD_TsoServer) error {
+	if len(metadata.ValueFromIncomingContext(stream.Context(), pb.OracleOnlyHeader)) > 0 {
+		return status.Error(codes.Unavailable, "not leader")
+	}
+	return f.member.Tso(stream)
+}
+
+func TestAClientThatCannotReachTheOracleHasItsRequestsForwarded(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	pdpb.RegisterPDServer(server, forwarder{&member{oracle: new(atomic.Int64), clock: new(atomic.Int64)}})
+	go func() { _ = server.Serve(l) }()
+	defer server.Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c, err := Open(ctx, []string{"127.0.0.1:1", l.Addr().String()}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for range 2 * time.Minute / forwardAfter { // Only the first may wait that long.
+		if _, err := c.Timestamp(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

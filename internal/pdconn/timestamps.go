@@ -18,6 +18,10 @@ import (
 // MaxTimestamps is the most that one request may ask for.
 const MaxTimestamps = 10_000
 
+// Other nodes are asked to forward a request that no oracle has granted for forwardAfter, since only the link to it may be broken.
+// That outlasts a failover, and a busy oracle's queue. While they forward, the oracle itself is tried once in returnEvery.
+const forwardAfter, returnEvery = 2 * time.Second, 250 * time.Millisecond
+
 type request struct {
 	count   int
 	deliver func(first timestamp.TS)
@@ -72,7 +76,7 @@ type question struct {
 }
 
 type grant struct {
-	node  int
+	asker int
 	first timestamp.TS
 }
 
@@ -89,12 +93,19 @@ func (a *asker) offer(q question) {
 }
 
 func (c *Conn) serveTimestamps(ctx context.Context) {
-	askers := make([]asker, len(c.nodes))
+	// Each node has one asker that only an oracle answers, and one whose requests it may forward.
+	askers := make([]asker, 2*len(c.nodes))
+	direct := askers[:len(c.nodes)]
+	offerTo := func(some []asker, q question) {
+		for i := range some {
+			some[i].offer(q)
+		}
+	}
 	for i := range askers {
 		askers[i].questions = make(chan question, 1)
 		c.workers.Go(func() { c.ask(ctx, i, &askers[i]) })
 	}
-	oracle := 0
+	oracle, triedDirectly := 0, time.Now()
 	late := time.NewTimer(hedgeDelay)
 	defer late.Stop()
 	for {
@@ -109,14 +120,21 @@ func (c *Conn) serveTimestamps(ctx context.Context) {
 		}
 		q := question{count, make(chan grant, 1)}
 		askers[oracle].offer(q)
+		began, forwarded := time.Now(), oracle >= len(direct)
+		if forwarded && began.Sub(triedDirectly) > returnEvery {
+			offerTo(direct, q)
+			triedDirectly = began
+		}
 		late.Reset(hedgeDelay)
 		var g grant
 		for g.first == 0 {
 			select {
 			case g = <-q.answers:
 			case <-late.C:
-				for i := range askers {
-					askers[i].offer(q)
+				if forwarded || time.Since(began) > forwardAfter {
+					offerTo(askers, q)
+				} else {
+					offerTo(direct, q)
 				}
 				late.Reset(hedgeDelay)
 			case <-ctx.Done():
@@ -124,8 +142,8 @@ func (c *Conn) serveTimestamps(ctx context.Context) {
 			}
 		}
 		// A node that is cut off goes on answering look-ups from old news. The oracle has just shown that it is not.
-		oracle = g.node
-		c.favourite.Store(int32(oracle))
+		oracle = g.asker
+		c.favourite.Store(int32(oracle % len(c.nodes)))
 		c.failure.Store(nil)
 		for _, r := range batch {
 			r.deliver(g.first)
@@ -134,8 +152,9 @@ func (c *Conn) serveTimestamps(ctx context.Context) {
 	}
 }
 
-func (c *Conn) ask(ctx context.Context, node int, a *asker) {
-	s := tsoStream{conn: c.nodes[node], header: c.header}
+func (c *Conn) ask(ctx context.Context, index int, a *asker) {
+	node := index % len(c.nodes)
+	s := tsoStream{conn: c.nodes[node], header: c.header, direct: index == node}
 	defer s.close()
 	for {
 		select {
@@ -152,7 +171,7 @@ func (c *Conn) ask(ctx context.Context, node int, a *asker) {
 				continue
 			}
 			select {
-			case q.answers <- grant{node, first}:
+			case q.answers <- grant{index, first}:
 			default:
 			}
 		}
@@ -163,6 +182,7 @@ func (c *Conn) ask(ctx context.Context, node int, a *asker) {
 type tsoStream struct {
 	conn   *grpc.ClientConn
 	header *pdpb.RequestHeader
+	direct bool
 	stream pdpb.PD_TsoClient
 	cancel context.CancelFunc
 }
@@ -173,7 +193,9 @@ func (s *tsoStream) take(ctx context.Context, count int) (_ timestamp.TS, err er
 	}
 	defer time.AfterFunc(callTimeout, s.cancel).Stop()
 	if s.stream == nil {
-		ctx = metadata.AppendToOutgoingContext(ctx, pb.OracleOnlyHeader, "1")
+		if s.direct {
+			ctx = metadata.AppendToOutgoingContext(ctx, pb.OracleOnlyHeader, "1")
+		}
 		if s.stream, err = pdpb.NewPDClient(s.conn).Tso(ctx); err != nil {
 			return 0, err
 		}
