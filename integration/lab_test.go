@@ -24,6 +24,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/span"
+	storetxn "github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 // A lab is a real cluster, with a client on each side of it.
@@ -97,7 +98,10 @@ func (l *lab) commit(ctx context.Context, writes map[string]string) error {
 	if err != nil {
 		return err
 	}
-	return txn.Commit(ctx)
+	if err = txn.Commit(ctx); storetxn.Restarted(err) {
+		return l.commit(ctx, writes)
+	}
+	return err
 }
 
 // scan reads the store itself, with no feed involved.

@@ -160,6 +160,18 @@ func TestALockedTransactionOutlivesARestartOfEveryNode(t *testing.T) {
 	}
 }
 
+func TestAPutWaitsOutARestartOfEveryStore(t *testing.T) {
+	t.Parallel()
+	l := startLab(t)
+	for _, n := range l.Stores {
+		n.Kill()
+	}
+	put := l.rangefeed(t, "kv", "put", "k", "v", "--timeout", "0", "--control", l.ControlAddrs()[0])
+	time.Sleep(time.Second) // If it has not begun by then, the test shows nothing.
+	must(t, l.Start())
+	put.expectExit(t, 0, "committed at")
+}
+
 func TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks(t *testing.T) {
 	t.Parallel()
 	if knownbug.Expected(t, "A transaction can commit in part if a running cluster is copied between two of its prewrites") {

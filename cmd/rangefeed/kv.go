@@ -25,6 +25,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/span"
+	storetxn "github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -129,7 +130,7 @@ func (f kvFlags) transact(do func(context.Context, *transaction.KVTxn) error) er
 	})
 }
 
-// attempts runs do in a transaction, and again if that conflicts with another.
+// attempts runs do in a transaction, and again if that conflicts with another, or the cluster restarts meanwhile.
 func (f kvFlags) attempts(ctx context.Context, do func(*transaction.KVTxn) error) error {
 	cfg := kv.Config{Control: *f.control}
 	if dir, err := certs.Open(*f.certs); err != nil {
@@ -153,7 +154,7 @@ func (f kvFlags) attempts(ctx context.Context, do func(*transaction.KVTxn) error
 			return err
 		}
 		txn.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { background.Add(1) }, Post: background.Done})
-		if err := do(txn); !tikverr.IsErrWriteConflict(err) || attempt == kvMaxAttempts {
+		if err := do(txn); !tikverr.IsErrWriteConflict(err) && !storetxn.Restarted(err) || attempt == kvMaxAttempts {
 			return err
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	storetxn "github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -52,7 +53,9 @@ func put(ctx context.Context, db *txnkv.Client, keys ...[]byte) (timestamp.TS, e
 	for _, key := range keys {
 		_ = txn.Set(key, key) // It fails only for an empty value.
 	}
-	err = txn.Commit(ctx)
+	if err = txn.Commit(ctx); storetxn.Restarted(err) {
+		return put(ctx, db, keys...)
+	}
 	return timestamp.TS(transaction.TxnProbe{KVTxn: txn}.GetCommitTS()), err
 }
 

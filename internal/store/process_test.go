@@ -18,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	storetxn "github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -62,6 +63,8 @@ func (s *site) put(key string, size int) error {
 	s.check(txn.Set([]byte(key), value))
 	if err = txn.Commit(s.ctx); err == nil {
 		s.written[key] = value
+	} else if storetxn.Restarted(err) {
+		return s.put(key, size)
 	}
 	return err
 }

@@ -15,7 +15,7 @@ A primary whose time to live had passed when the timeline began is rolled back b
 That is enough for a backup of a stopped cluster. The start after the backup begins a timeline too, so a transaction whose primary is in the backup has taken no lock since.
 
 **Cost.** A restart cannot be told from a restore. So a transaction that has yet to lock all its keys is aborted, cleanly and as `retryable`, whenever all control nodes or two replicas of some range have been down together.
-To end a timeline takes one more timestamp.
+`rangefeed kv` then begins again by itself. To end a timeline takes one more timestamp.
 
 **Still open,** for a copy of a running cluster that is restored within a transaction's time to live, which is 3 s for most of Go's, 10 s for our writers' and an hour for Java's.
 The transaction locks its primary, the cluster is copied, it locks a secondary, and its commit reaches only the restored cluster. A transaction of one key across a power cut leaves the same disks and sends the same commit,
@@ -24,5 +24,5 @@ and we promise to spare that one. So no store can be right in both.
 The rule also needs the restored oracle to begin above the timestamps that were lost. It does if the clocks are right and control was down for a second, since a failover puts timestamps that far ahead.
 Reads are not refused, because a timestamp from before a restart is a good one to read at. So a scan that runs through a restore can have rows from both sides of it.
 
-**Tests.** `TestATransactionDoesNotCommitOnAReadThatARestoreHasLost`, `TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost`, `TestALockedTransactionOutlivesARestartOfEveryNode` and `TestScripts/timeline`.
+**Tests.** `TestATransactionDoesNotCommitOnAReadThatARestoreHasLost`, `TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost`, `TestALockedTransactionOutlivesARestartOfEveryNode`, `TestAPutWaitsOutARestartOfEveryStore` and `TestScripts/timeline`.
 `TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks` is expected to fail.

@@ -22,6 +22,7 @@ import (
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	storetxn "github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
 // patience is how long a test waits for what must happen, on a slow machine.
@@ -103,7 +104,10 @@ func (s site) commit(pairs ...string) (changes []event) {
 			s.must(txn.Set([]byte(pair[0]), []byte(pair[1])))
 		}
 	}
-	s.must(txn.Commit(s.context()))
+	if err = txn.Commit(s.context()); storetxn.Restarted(err) {
+		return s.commit(pairs...)
+	}
+	s.must(err)
 	for pair := range slices.Chunk(pairs, 2) {
 		changes = append(changes, change(ts(transaction.TxnProbe{KVTxn: txn}.GetCommitTS()), pair[0], pair[1]))
 	}
