@@ -178,15 +178,15 @@ public final class Transaction {
     write(key, null);
   }
 
-  private void write(ByteString key, ByteString value) {
+  private synchronized void write(ByteString key, ByteString value) {
     if (readOnly || keys != null) {
       throw new IllegalStateException("a snapshot takes no writes, nor does a transaction whose commit has been called");
     }
     writes.put(key, value);
   }
 
-  /** Returns the commit timestamp, or that of the reads if there are no writes. It is safe to call again, whatever has happened. */
-  public long commit() throws Aborted, Unknown {
+  /** Returns the commit timestamp, or that of the reads if there are no writes. It is safe to call again, even while an earlier call runs on. */
+  public synchronized long commit() throws Aborted, Unknown {
     if (keys == null) {
       keys = new ArrayList<>(writes.keySet());
     }

@@ -5,6 +5,7 @@ The numbers of fields are those of TiKV's kvrpcpb.proto.
 
 import contextlib
 import heapq
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -168,6 +169,7 @@ class Transaction(Snapshot):
         self._sent = 0  # So many of them may be locked.
         self._commit_ts = 0  # Once it is set, all keys were locked, and a commit may have been sent.
         self._outcome: int | Aborted | None = None
+        self._turn = threading.Lock()  # A call that its caller has given up, as asyncio does at a deadline, runs on in its thread.
 
     def put(self, key: bytes | str, value: bytes | str) -> None:
         self._write(key, _bytes(value))
@@ -176,15 +178,20 @@ class Transaction(Snapshot):
         self._write(key, None)
 
     def _write(self, key: bytes | str, value: bytes | None) -> None:
-        if self._keys is not None:
-            raise Error("commit() has been called, so this transaction takes no more writes: begin another")
-        self._writes[_bytes(key)] = value
+        with self._turn:
+            if self._keys is not None:
+                raise Error("commit() has been called, so this transaction takes no more writes: begin another")
+            self._writes[_bytes(key)] = value
 
     def commit(self) -> int:
         """Returns the commit timestamp, or raises Aborted or Unknown. It is safe to call again, whatever has happened.
 
-        A transaction without writes returns the timestamp of its reads.
+        A call waits for any that is still running. A transaction without writes returns the timestamp of its reads.
         """
+        with self._turn:
+            return self._commit()
+
+    def _commit(self) -> int:
         if self._keys is None:
             self._keys = sorted(self._writes)
         if self._outcome is None:

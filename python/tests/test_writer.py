@@ -1,6 +1,8 @@
 """The writer against stores that answer from a script."""
 
+import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from rangefeed import Error, Refused, Unavailable
 from rangefeed.stores import Place
@@ -53,6 +55,25 @@ class Outcomes(unittest.TestCase):
             self.assertRaises(Error, txn.put, "b", "3")
             self.assertEqual((txn.commit(), txn.commit()), (101, 101))
             self.assertEqual(calls, ["Prewrite a", "Prewrite z", "Commit a 101", "Commit a 101", "Commit z 101"])
+
+    def test_a_commit_waits_for_one_that_is_still_running(self):
+        txn, calls = begin()
+        call, stalled, overtaken = txn._stores.call, threading.Event(), threading.Event()
+
+        def stall_the_first(*args):
+            if stalled.is_set():
+                overtaken.set()
+            else:
+                stalled.set()
+                overtaken.wait(0.2)
+            return call(*args)
+
+        txn._stores.call = stall_the_first
+        with ThreadPoolExecutor() as threads:
+            first = threads.submit(txn.commit)
+            stalled.wait()
+            self.assertEqual((txn.commit(), first.result()), (101, 101))
+        self.assertEqual(calls, ["Prewrite a", "Prewrite z", "Commit a 101", "Commit z 101"])
 
     def test_only_a_late_commit_gets_another_timestamp(self):
         txn, calls = begin(OK, OK, EXPIRED)
