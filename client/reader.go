@@ -15,8 +15,9 @@ import (
 const (
 	// readAheadBatches are received and checked while the caller is busy.
 	readAheadBatches = 4
-	// maxSilenceFactor bounds the doubling of Config.Silence.
-	maxSilenceFactor = 16
+	// maxSilenceFactor bounds the doubling of Config.Silence. If a node accepts the feed each time and only then
+	// seems silent, a message may be long for the link, and the doubling goes on to maxMessageFactor.
+	maxSilenceFactor, maxMessageFactor = 16, 1024
 )
 
 // A Reader hands out a feed, with each change once. Its methods other than
@@ -168,13 +169,14 @@ func (r *Reader) Close() {
 
 // A follower is the Reader's goroutine.
 type follower struct {
-	reader  *Reader
-	client  *Client
-	req     *pb.FeedRequest // The current connection's.
-	relay   *relay
-	lineage *lineage
-	retry   retrier
-	silence time.Duration
+	reader   *Reader
+	client   *Client
+	req      *pb.FeedRequest // The current connection's.
+	relay    *relay
+	lineage  *lineage
+	retry    retrier
+	silence  time.Duration
+	slowLink bool // See stream.connect.
 }
 
 // errAskAgain ends a healthy connection, because the request has to change.
@@ -185,7 +187,7 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 		err := f.drain(ctx, conn)
 		conn.close()
 		if !errors.Is(err, errAskAgain) {
-			if err := f.failed(ctx, err); err != nil {
+			if err := f.failed(ctx, err, maxMessageFactor); err != nil {
 				return err
 			}
 			f.reader.reconnects.Add(1)
@@ -209,20 +211,22 @@ func (f *follower) follow(ctx context.Context, conn *connection) error {
 
 func (f *follower) connect(ctx context.Context) (*connection, error) {
 	for {
-		conn, err := f.client.connect(ctx, f.req, f.relay, f.silence)
+		conn, err := f.client.connect(ctx, f.req, f.relay, f.silence, f.slowLink)
 		if err == nil {
 			f.reader.nodes.Store(&conn.addresses)
 			return conn, nil
 		}
-		if err := f.failed(ctx, err); err != nil {
+		if err := f.failed(ctx, err, maxSilenceFactor); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (f *follower) failed(ctx context.Context, err error) error {
+func (f *follower) failed(ctx context.Context, err error, maxFactor int) error {
+	// The next try may itself be silent, behind what is left of the long message.
+	f.slowLink = errors.Is(err, errSlow) || f.slowLink && errors.Is(err, errSilent)
 	if errors.Is(err, errSilent) {
-		f.silence = min(2*f.silence, maxSilenceFactor*f.client.cfg.Silence)
+		f.silence = max(f.silence, min(2*f.silence, time.Duration(maxFactor)*f.client.cfg.Silence))
 	}
 	return f.retry.failed(ctx, err)
 }
@@ -257,7 +261,7 @@ func (f *follower) drain(ctx context.Context, conn *connection) error {
 			return err
 		}
 		f.retry.succeeded()
-		if b.Checkpoint != nil {
+		if b.Checkpoint != nil || len(b.Rows) > 0 {
 			// Later connections need no more patience than the first had.
 			f.silence = f.client.cfg.Silence
 		}
