@@ -52,7 +52,23 @@ type SinkReport struct {
 	// Destination, of at most 64 bytes, tells this sink's destination from any
 	// other. With it and no Process, the report only asks whether Name is free.
 	Destination string
+	// Formerly is what Destination was before, if it has just changed. Name passes from that one to this.
+	Formerly string
+	// Started is when this run began, once it owns the destination. See [SinkSuperseded].
+	Started Timestamp
+	// Discarded is when the destination last recorded that it gave up a change, or zero. See [SinkDiscardsLost].
+	Discarded *Timestamp
+	// SetBack moves the holds of some consumers of Intervals back, as no Ack does, for a destination
+	// that was restored. It passes over one that would then be below the horizon, or have lapsed.
+	SetBack map[string]Timestamp
 }
+
+// These are the Codes of the [*RefusedError] for a report with an earlier Started
+// than its Destination has had, and for a question with an earlier Discarded.
+const (
+	SinkSuperseded   = pb.SinkSuperseded
+	SinkDiscardsLost = pb.SinkDiscardsLost
+)
 
 // SinkNameTaken is the Code of the [*RefusedError] for a report whose Name is
 // another destination's, until [Client.DeleteConsumer] releases it.
@@ -63,10 +79,14 @@ const SinkNameTaken = pb.SinkNameTaken
 func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	report := &pb.SinkReport{
 		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
-		DeadLetters: r.DeadLetters, Destination: r.Destination,
+		DeadLetters: r.DeadLetters, Destination: r.Destination, Formerly: r.Formerly, Started: uint64(r.Started), Discarded: (*uint64)(r.Discarded),
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
-		report.Consumers = append(report.Consumers, &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()})
+		consumer := &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()}
+		if ts, ok := r.SetBack[name]; ok {
+			consumer.SetBack = new(uint64(ts))
+		}
+		report.Consumers = append(report.Consumers, consumer)
 	}
 	if r.Error != "" {
 		// An error may quote a key's bytes, and protobuf refuses a string that is not UTF-8.

@@ -198,9 +198,6 @@ func (f *fadingPrimary) fallSilent() {
 // The server stands for the promoted standby too, under its own address.
 func TestPostgresSinkLeavesAPrimaryThatHasFallenSilent(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "The PostgreSQL sink stays with a primary that has fallen silent") {
-		return
-	}
 	const limit = 20 * time.Second
 	p, l := startPostgres(t), startLab(t)
 	server, err := url.Parse(p.URL)

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
-// These tests show the known issues of the PostgreSQL sink, and of its holds.
+// These tests are of what a restore, a copy or a lapsed hold does to the PostgreSQL sink.
 
 const stateTotal = `SELECT trim_scale(sum(amount)) FROM @_invoices_as_of($1)`
 
@@ -39,30 +39,37 @@ func (t billingTrial) trySync(flags ...string) (wentOn bool) {
 	return s.cmd.ProcessState.Success()
 }
 
+func (l *lab) forceHorizonTo(t testing.TB, ts client.Timestamp) {
+	eventually(t, "the horizon rises", func() error {
+		gc := l.rangefeed(t, "gc", "--control", l.ControlAddrs()[0], "--force", "--horizon", ts.String())
+		if <-gc.exited; !gc.cmd.ProcessState.Success() {
+			return errors.New(gc.output())
+		}
+		return nil
+	})
+}
+
 func TestRestoredDatabaseDoesNotBillADiscardedVersion(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A PostgreSQL database that is restored from before a discard can bill the discarded version") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "discarded")
 	t.begin()
-	restored := t.dumpInto("restored")
+	restored, backedUp := t.dumpInto("restored"), t.lab.now(t)
 	t.write(1, invoiceOf("9999.505"))
 	end := t.endPeriod()
 	t.write(1, invoiceOf("120"))
 	t.sync(0, "discarding", "--discard", t.invoice(1))
 	t.expectAnswer("100", stateTotal, end)
 	t.widen()
-	if restored.trySync("--discard", t.invoice(1)) {
-		restored.expectAnswer("100", stateTotal, end)
-	}
+	restored.sync(1, "--discards-repeated", "--discard", t.invoice(1))
+	restored.sync(1, "--discards-repeated", "--discards-repeated", backedUp.String())
+	version := t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_discards`)
+	restored.sync(0, "discarding", "--discard", version, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	restored.expectAnswer("100", stateTotal, end)
+	restored.sync(0, "")
 }
 
 func TestDroppedChangesOfASkippedPeriodShortenNoState(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "Dropping a partition of the history that has changes of a skipped period can leave earlier states short") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "skipped")
 	t.exec(t, `CREATE TABLE skipped_invoices_changes (ts bigint NOT NULL, committed_at timestamptz NOT NULL, op text NOT NULL, key text COLLATE "C" NOT NULL,
 			value json, before jsonb, before_ts bigint, replayed boolean NOT NULL) PARTITION BY RANGE (committed_at);
@@ -74,13 +81,7 @@ func TestDroppedChangesOfASkippedPeriodShortenNoState(test *testing.T) {
 	t.endPeriod()
 	t.write(1, invoiceOf("150"))
 	amidThePeriod := t.sync(0, "")
-	eventually(t, "the horizon rises", func() error {
-		gc := t.lab.rangefeed(t, "gc", "--control", t.lab.ControlAddrs()[0], "--force", "--horizon", amidThePeriod.String())
-		if <-gc.exited; !gc.cmd.ProcessState.Success() {
-			return errors.New(gc.output())
-		}
-		return nil
-	})
+	t.lab.forceHorizonTo(t, amidThePeriod)
 	t.exec(t, fmt.Sprintf(`CREATE TABLE newer PARTITION OF skipped_invoices_changes FOR VALUES FROM ('%s') TO (MAXVALUE)`, t.endPeriod().Format(time.RFC3339)))
 	t.write(3, invoiceOf("1"))
 	t.endPeriod()
@@ -97,16 +98,17 @@ func TestDroppedChangesOfASkippedPeriodShortenNoState(test *testing.T) {
 
 func TestHoldGoesBackWithARestoredDestination(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A destination that was restored has no hold until its sink has caught up") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "unheld")
 	t.write(1, invoiceOf("100"))
 	backedUp := t.sync(0, "")
 	restored := t.dumpInto("restored")
 	t.write(2, invoiceOf("20"))
-	t.sync(0, "")
+	t.closeOne()
 	restored.pause()
+	periods, err := t.lab.feed.Consumer(t.Context(), t.sink+".periods")
+	if must(t, err); periods.TS > backedUp.Add(time.Second) {
+		t.Errorf("the periods after %s are to be audited again, and are held only after %s", backedUp, periods.TS)
+	}
 	hold, err := t.lab.feed.Consumer(t.Context(), t.sink)
 	if must(t, err); hold.TS > backedUp {
 		t.Errorf("the sink has resumed from %s, and holds only the history after %s", backedUp, hold.TS)
@@ -115,92 +117,108 @@ func TestHoldGoesBackWithARestoredDestination(test *testing.T) {
 
 func TestSinksOfADestinationAndItsCopyDoNotBothRun(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A copy of a destination shares the original's name and hold") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "copied")
 	t.write(1, invoiceOf("100"))
 	t.sync(0, "")
-	staging := t.dumpInto("staging")
-	original, other := t.start(), staging.start()
-	past := t.lab.now(t).Add(7 * time.Second) // Each has made a regular report by then.
-	passed := func(in billingTrial) bool {
-		return in.answer(`SELECT checkpoint > `+past.String()+` FROM @_progress`) == "true"
-	}
-	for ; original.running() && other.running(); time.Sleep(50 * time.Millisecond) {
-		if passed(t) && passed(staging) {
-			t.Fatal("the sinks of two databases go on under one name")
-		}
-	}
+	original := t.start()
+	t.lab.waitForAck(t, t.sink, t.lab.now(t), original)
+	staging := t.dumpInto("staging") // It names the running sink as its owner.
+	staging.start().expectExit(t, 1, "another destination")
+	t.lab.waitForAck(t, t.sink, t.lab.now(t), original)
+	original.kill()
+	staging.sync(1, "another destination")
+	t.sync(0, "")
+
+	must(t, t.lab.feed.DeleteConsumer(t.Context(), t.sink))
+	staging.sync(0, "")
+	t.sync(1, "another destination")
 }
 
-func TestPeriodThatIsLongerThanTheHoldIsClosedOrRefused(test *testing.T) {
+// The horizon is forced where the hold would have lapsed, so that a slow machine cannot make the sink's own lapse.
+func TestPeriodThatIsLongerThanTheHoldIsClosed(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A billing period that is longer than control's `--max-hold` is never closed") {
-		return
-	}
-	const period = 5 * time.Second
-	l := startLabOf(test, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--gc-ttl", "1s", "--max-hold", "2s"}}})
+	const period = 4 * time.Second
+	l := startLabOf(test, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--max-hold", "3s"}}})
 	t := newLedger(test, l, startPostgres(test), "weekly")
-	t.write(1, invoiceOf("100"))
-	s := t.startWithoutHistory("--history", "--period", period.String(), "--interval", "50ms")
-	eventually(t, "the sink closes a period, or ends", func() error {
-		if strings.Contains(s.output(), "will never be closed") {
-			t.Fatal("a sink that has run all the time has skipped a period")
-		}
-		if !s.running() {
-			return nil
-		}
-		var closed int
-		return errors.Join(t.conn.QueryRow(t.Context(), `SELECT count(*) FROM weekly_closed_periods`).Scan(&closed), atLeast(closed, 1))
-	})
-	if !s.running() {
-		s.expectExit(t, 1, "--max-hold")
+	syncTo := func(at time.Time) {
+		t.startWithoutHistory("--history", "--period", period.String(), "--until", client.LastBefore(at).String()).expectExit(t, 0, "")
 	}
+	t.write(1, invoiceOf("100"))
+	start := l.now(t).Time().Truncate(period).Add(period)
+	syncTo(start)
+	t.write(1, invoiceOf("120"))
+	t.write(2, invoiceOf("3"))
+	written := l.now(t).Time()
+	if written.Truncate(period).After(start) {
+		start = written.Truncate(period)
+	}
+	end := start.Add(period)
+	through := start.Add(period / 2)
+	syncTo(through)
+	hold, err := l.feed.Consumer(t.Context(), "weekly.periods")
+	if must(t, err); hold.TS <= client.LastBefore(start) {
+		t.Fatalf("the sink is at %s, and the period's hold is at %s", client.LastBefore(through), hold.TS)
+	}
+	l.forceHorizonTo(t, hold.TS)
+	t.write(3, invoiceOf("4000"))
+	syncTo(end)
+	t.expectAnswer("1", `SELECT count(*) FROM @_closed_periods WHERE period_end = $1`, end)
+	t.expectAnswer("0", `SELECT count(*) FROM @_state_sums WHERE name = '.audit'`)
 }
 
 func TestResendThatCanNeverFinishLeavesClosedStates(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A `--resend` that stays interrupted until the sink's hold lapses turns a table's closed states into errors for good") {
-		return
+	l, p := startLab(test), startPostgres(test)
+	interrupted := func(name, damage string) (billingTrial, time.Time) {
+		t := newLedger(test, l, p, name)
+		t.write(1, invoiceOf("100"))
+		end := t.closeOne()
+		t.expectAnswer("100", stateTotal, end)
+		t.exec(t, t.named(damage))
+		gate := t.connect(t)
+		_, err := gate.Exec(t.Context(), t.named(`BEGIN; LOCK @_invoices IN SHARE MODE`))
+		must(t, err)
+		s := t.start("--resend", t.invoices)
+		t.waitsForALock(t.invoices)
+		s.kill()
+		must(t, gate.Close(t.Context()))
+		return t, end
 	}
-	t := newLedger(test, startLab(test), startPostgres(test), "lapsed")
-	t.write(1, invoiceOf("100"))
-	end := t.closeOne()
-	t.expectAnswer("100", stateTotal, end)
-	gate := t.connect(t)
-	_, err := gate.Exec(t.Context(), `BEGIN; LOCK lapsed_invoices IN SHARE MODE`)
-	must(t, err)
-	s := t.start("--resend", t.invoices)
-	t.waitsForALock("lapsed_invoices")
-	s.kill()
-	must(t, gate.Close(t.Context()))
-	t.lab.forceHorizon(t)
+	t, end := interrupted("lapsed", `SELECT`)
+	emptied, emptiedEnd := interrupted("emptied", `TRUNCATE @_invoices`)
+	l.forceHorizon(t)
 	t.sync(3, "")
 	t.expectAnswer("100", stateTotal, end)
+	emptied.sync(3, "")
+	emptied.expectNoState(emptiedEnd, "does not have all that the sink wrote")
 }
 
 func TestLetterBreaksNoDeferredConstraint(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A dead letter can break a deferred foreign key of yours") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "deferred")
-	t.addTable(`deferred_lines: {prefix: deferred/line/, columns: {invoice: text}}`)
+	const lines = `deferred_lines: {prefix: deferred/line/, columns: {invoice: text}}`
+	t.addTable(lines)
 	t.sync(0, "")
 	t.exec(t, `ALTER TABLE deferred_lines ADD FOREIGN KEY (invoice) REFERENCES deferred_invoices DEFERRABLE`)
-	if !t.trySync("--dead-letter") {
-		return // To refuse the constraint at the start is fair.
-	}
+	t.sync(1, "drop it, or leave that flag out", "--dead-letter")
+	t.sync(0, "")
+	t.exec(t, `ALTER TABLE deferred_lines DROP CONSTRAINT deferred_lines_invoice_fkey`)
 	must(t, t.lab.commit(t.Context(), map[string]string{t.invoice(1): invoiceOf("12.505"), "deferred/line/1": `{"invoice":"` + t.invoice(1) + `"}`}))
 	t.sync(0, "", "--dead-letter")
+
+	// Half of a swap breaks a constraint that the store has kept.
+	t.write(2, `{"carrier":"a"}`, 3, `{"carrier":"b"}`)
+	t.sync(0, "")
+	t.exec(t, `ALTER TABLE deferred_invoices ADD UNIQUE (carrier) DEFERRABLE`)
+	t.write(2, `{"carrier":"b"}`, 3, `{"carrier":"a","amount":0.125}`)
+	t.sync(1, "the tables lack 2 dead letters", "--dead-letter")
+	t.widen()
+	t.addTable(lines)
+	t.sync(0, "")
 }
 
 func TestPublishedHistoryTakesANewColumn(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A history that is published for logical replication stops the PostgreSQL sink at its next new column") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "published")
 	t.sync(0, "")
 	t.exec(t, `CREATE PUBLICATION copies FOR TABLE published_invoices, published_invoices_changes`)
@@ -213,4 +231,7 @@ func TestPublishedHistoryTakesANewColumn(test *testing.T) {
 			t.Fatal("the sink neither makes the edit nor exits")
 		}
 	}
+	s.expectExit(t, 1, "REPLICA IDENTITY USING INDEX")
+	t.exec(t, `CREATE UNIQUE INDEX versions ON published_invoices_changes (ts, key); ALTER TABLE published_invoices_changes REPLICA IDENTITY USING INDEX versions`)
+	t.sync(0, "")
 }

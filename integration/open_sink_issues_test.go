@@ -41,9 +41,6 @@ func TestPausedPartitionStoresNothingOfALostHistory(t *testing.T) {
 
 func TestFencedCopyDoesNotHideItsSuccessorsFailure(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A copy of a sink that has been replaced hides its successor's failure") {
-		return
-	}
 	t := lakeTrial{test, startLab(test), "hourly", test.TempDir(), filepath.Join(test.TempDir(), "tables.yaml")}
 	t.declare("")
 	t.write(0, 1, "1.5")

@@ -221,6 +221,10 @@ func (a *auditor) Ack(_ context.Context, _ string, ts client.Timestamp) error {
 	return nil
 }
 
+func (a *auditor) Consumer(context.Context, string) (client.Consumer, error) {
+	return client.Consumer{TS: a.hold, HoldLeft: 72 * time.Hour}, nil
+}
+
 func (a *auditor) Audit(_ context.Context, from, until client.Timestamp, _ client.Keys) (sum client.Sum, _ error) {
 	if from < a.horizon {
 		return sum, &client.ResumeTooOldError{Horizon: a.horizon}

@@ -64,6 +64,7 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 	corrected, err := r.isCorrected(ctx, w, l)
 	if corrected {
 		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "value", Escaped(value))
+		r.discarding.Store(true)
 		w.(Discarder).Discarded(l.change(value), r.firstNow)
 	} else if err == nil {
 		r.cfg.Log.Warn("a refused change is not discarded while the store has it, or another value that is refused; correct or delete the key there first", "key", l.Key)

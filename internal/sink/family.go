@@ -101,7 +101,7 @@ func (r *runner) meetFamily(ctx context.Context) error {
 			continue
 		}
 		name := fmt.Sprintf("%s.%d", r.cfg.Name, i)
-		if !r.reporter.isAnothers(ctx, name, f.found[i].Destination) {
+		if !r.reporter.isAnothers(ctx, name, f.found[i]) {
 			continue
 		}
 		if f.missed[i] == maxMisses {

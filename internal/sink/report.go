@@ -31,6 +31,8 @@ type reporter struct {
 
 	mu     sync.Mutex
 	report client.SinkReport
+	// supersededIn is the destination for which the cluster has last said that it knows a later owner.
+	supersededIn string
 }
 
 func newReporter(feed Feed, cfg Config, needs Needs, process string) *reporter {
@@ -79,12 +81,21 @@ func (r *reporter) noteProgress(p Progress) {
 	if r.report.DeadLetters == nil || *r.report.DeadLetters != uint64(len(p.Letters)) {
 		r.wake()
 	}
+	if r.report.Discarded == nil || *r.report.Discarded != p.Discarded || r.report.Destination != p.Destination {
+		r.named.Store(false) // The cluster must hear of it before a period is closed.
+	}
 	r.report.Destination, r.report.DeadLetters = p.Destination, new(uint64(len(p.Letters)))
+	r.report.Formerly, r.report.Started, r.report.Discarded = p.Formerly, p.OwnerStarted, &p.Discarded
 }
 
-// askForName fails if the cluster knows the sink's name as another destination's, or a reader's. That of a new destination is empty.
-func (r *reporter) askForName(ctx context.Context, destination string) error {
-	question := client.SinkReport{Name: r.cfg.Consumer(), State: client.SinkStarting, Destination: cmp.Or(destination, "new")}
+// questionOf asks whether a name is free for a progress. That of a new destination is empty.
+func questionOf(name string, p Progress) client.SinkReport {
+	return client.SinkReport{Name: name, State: client.SinkStarting, Destination: cmp.Or(p.Destination, "new"), Formerly: p.Formerly}
+}
+
+// askForName fails if the cluster knows the sink's name as another destination's, or a reader's.
+func (r *reporter) askForName(ctx context.Context, p Progress) error {
+	question := questionOf(r.cfg.Consumer(), p)
 	if !isNameTaken(r.feed.ReportSink(ctx, question)) {
 		return ctx.Err()
 	}
@@ -92,26 +103,58 @@ func (r *reporter) askForName(ctx context.Context, destination string) error {
 }
 
 // isAnothers reports whether the cluster knows another partition's name with other progress than this destination has for it, if any.
-func (r *reporter) isAnothers(ctx context.Context, name, destination string) bool {
-	return isNameTaken(r.feed.ReportSink(ctx, client.SinkReport{Name: name, State: client.SinkStarting, Destination: cmp.Or(destination, "new")}))
+func (r *reporter) isAnothers(ctx context.Context, name string, p Progress) bool {
+	return isNameTaken(r.feed.ReportSink(ctx, questionOf(name, p)))
+}
+
+// askAsOwner fails if the name has become another's, and notes whether this copy has been superseded. If neither, the cluster sets these holds back.
+func (r *reporter) askAsOwner(ctx context.Context, setBack map[string]client.Timestamp) error {
+	r.mu.Lock()
+	question := r.report
+	r.mu.Unlock()
+	question.Process, question.Discarded, question.SetBack = "", nil, setBack
+	if isNameTaken(r.deliver(ctx, question)) && r.isOf(question.Destination) {
+		return &nameTakenError{name: r.cfg.Name}
+	}
+	return ctx.Err()
+}
+
+// isOf reports whether an answer about a destination still concerns this sink, which may have changed its id meanwhile.
+func (r *reporter) isOf(destination string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.report.Destination == destination
+}
+
+// isSuperseded reports whether the cluster knows a later owner of this destination.
+func (r *reporter) isSuperseded() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.supersededIn != "" && r.supersededIn == r.report.Destination
 }
 
 // holdName comes before whatever moves a hold, once there is progress. Two new sinks may both have been
 // told that the name is free, and the name of a running one may be released and taken.
 func (r *reporter) holdName(ctx context.Context) error {
-	if r.named.Load() {
-		return nil
+	for !r.named.Load() && ctx.Err() == nil {
+		report := r.next()
+		taken := isNameTaken(r.deliver(ctx, report))
+		r.mu.Lock()
+		current := r.report.Destination == report.Destination && *r.report.Discarded == *report.Discarded
+		r.named.Store(current && !taken)
+		r.mu.Unlock()
+		if current && taken {
+			return &nameTakenError{name: r.cfg.Name}
+		}
 	}
-	if isNameTaken(r.send(ctx)) {
-		return &nameTakenError{name: r.cfg.Name}
-	}
-	r.named.Store(true)
 	return ctx.Err()
 }
 
-func isNameTaken(err error) bool {
+func isNameTaken(err error) bool { return hasCode(err, client.SinkNameTaken) }
+
+func hasCode(err error, code string) bool {
 	refused, _ := errors.AsType[*client.RefusedError](err)
-	return refused != nil && refused.Code == client.SinkNameTaken
+	return refused != nil && refused.Code == code
 }
 
 // A nameTakenError has the destination that asked for the name, unless the reports have it already.
@@ -178,14 +221,25 @@ func wait(ctx context.Context, d time.Duration, sooner <-chan struct{}) {
 	}
 }
 
-func (r *reporter) send(ctx context.Context) error {
+func (r *reporter) send(ctx context.Context) error { return r.deliver(ctx, r.next()) }
+
+func (r *reporter) next() client.SinkReport {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.report.Sequence++
-	report := r.report
-	r.mu.Unlock()
+	return r.report
+}
+
+func (r *reporter) deliver(ctx context.Context, report client.SinkReport) error {
 	err := r.feed.ReportSink(ctx, report)
-	if isNameTaken(err) {
+	switch {
+	case isNameTaken(err):
 		r.named.Store(false)
+	case hasCode(err, client.SinkSuperseded): // Status rightly shows the other copy.
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.supersededIn = report.Destination
+		return nil
 	}
 	return err
 }

@@ -120,6 +120,8 @@ type Load struct {
 	Again bool `json:"again,omitempty"`
 	// Adds lists the columns that the rows lacked then, and that this load is to bring.
 	Adds []string `json:"adds,omitempty"`
+	// Spare says that it is only on the user's order, and that the tables had been sent all of their rows.
+	Spare bool `json:"spare,omitempty"`
 }
 
 // firstLoad returns the index in p.Loads of the table's first snapshot, or -1 if that is in.
@@ -180,7 +182,7 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 			p = p.Without(table)
 		}
 	}
-	first, again := Load{}, Load{Again: true}
+	first, again := Load{}, Load{Again: true, Spare: true}
 	since := map[string]client.Timestamp{}
 	maps.Copy(since, p.Since)
 	for _, table := range slices.Sorted(maps.Keys(s.Tables)) {
@@ -206,6 +208,7 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 		reshaped := len(adds) > 0 || !fills && s.Columns.Lacks(p.Columns, table)
 		if reshaped && p.hasRows(table) || slices.Contains(resend, table) && !pending {
 			again.Tables, again.Adds = append(again.Tables, table), append(again.Adds, adds...)
+			again.Spare = again.Spare && !reshaped && !slices.Contains(p.Unloaded, table) && !slices.Contains(p.Unswept, table)
 		}
 	}
 	p.Schema, p.Since = s.After(p.Schema), since

@@ -41,6 +41,10 @@ func historyAt(ts client.Timestamp) string { return fmt.Sprint("history of ", ts
 
 func (*scriptedFeed) Now(context.Context) (client.Timestamp, error) { return first, nil }
 
+func (*scriptedFeed) Consumer(context.Context, string) (client.Consumer, error) {
+	return client.Consumer{}, client.ErrNoConsumer
+}
+
 func (*scriptedFeed) Audit(context.Context, client.Timestamp, client.Timestamp, client.Keys) (client.Sum, error) {
 	return client.Sum{}, errors.ErrUnsupported
 }

@@ -1,9 +1,11 @@
 package pb
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -24,6 +26,10 @@ const (
 
 	// SinkNameTaken is the code that refuses a report under the name of another destination's sink.
 	SinkNameTaken = "name_taken"
+	// SinkSuperseded refuses a process that started before its destination's latest owner.
+	SinkSuperseded = "superseded"
+	// SinkDiscardsLost refuses a destination that lacks a discard which it has reported.
+	SinkDiscardsLost = "discards_lost"
 
 	maxSinkConsumers  = 2
 	maxSinkLabelBytes = 64
@@ -40,7 +46,7 @@ func (r *SinkReport) Check() error {
 	if !r.Alive() && !slices.Contains([]string{SinkFailed, SinkStopped, SinkFinished}, r.GetState()) {
 		return fmt.Errorf("%.40q is not a state of a sink", r.GetState())
 	}
-	if len(r.Consumers) > maxSinkConsumers || max(len(r.Kind), len(r.Host), len(r.Process), len(r.Destination)) > maxSinkLabelBytes {
+	if len(r.Consumers) > maxSinkConsumers || max(len(r.Kind), len(r.Host), len(r.Process), len(r.Destination), len(r.Formerly)) > maxSinkLabelBytes {
 		return fmt.Errorf("a sink has at most %d consumers, and a kind, host, process and destination of at most %d bytes", maxSinkConsumers, maxSinkLabelBytes)
 	}
 	durations := []int64{r.ErrorAgeMs, r.GetDeadLetterAgeMs()}
@@ -54,4 +60,21 @@ func (r *SinkReport) Check() error {
 		return fmt.Errorf("a sink's ages and intervals are 0 to %d milliseconds", maxMillis)
 	}
 	return CheckConsumerName(r.Name)
+}
+
+// Control's refusals of a report that have codes of their own begin with these words.
+var (
+	ErrSuperseded   = errors.New("a later copy of this sink has reported")
+	ErrDiscardsLost = errors.New("the destination is from before a discard")
+)
+
+// SinkRefusalCode returns the code for the message with which control has turned a report away.
+func SinkRefusalCode(message string) string {
+	switch {
+	case strings.HasPrefix(message, ErrSuperseded.Error()):
+		return SinkSuperseded
+	case strings.HasPrefix(message, ErrDiscardsLost.Error()):
+		return SinkDiscardsLost
+	}
+	return SinkNameTaken
 }

@@ -55,7 +55,16 @@ type SinkReport struct {
 	// only asks whether the name is free, and is not kept.
 	Destination string `protobuf:"bytes,12,opt,name=destination,proto3" json:"destination,omitempty"`
 	// As in FeedAckRequest. Control takes its absence for 0.
-	Deletions     *uint64 `protobuf:"varint,13,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	Deletions *uint64 `protobuf:"varint,13,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	// When the process started, once it owns its destination's progress. Reports
+	// and questions of an earlier owner than the one on record are refused with
+	// the code "superseded".
+	Started uint64 `protobuf:"varint,90,opt,name=started,proto3" json:"started,omitempty"`
+	// What the destination was called before. The name passes from that one to this.
+	Formerly string `protobuf:"bytes,91,opt,name=formerly,proto3" json:"formerly,omitempty"`
+	// When the destination last recorded a discard, or 0. Control keeps the latest,
+	// and refuses a question that has an earlier one with the code "discards_lost".
+	Discarded     *uint64 `protobuf:"varint,92,opt,name=discarded,proto3,oneof" json:"discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,11 +190,34 @@ func (x *SinkReport) GetDeletions() uint64 {
 	return 0
 }
 
+func (x *SinkReport) GetStarted() uint64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *SinkReport) GetFormerly() string {
+	if x != nil {
+		return x.Formerly
+	}
+	return ""
+}
+
+func (x *SinkReport) GetDiscarded() uint64 {
+	if x != nil && x.Discarded != nil {
+		return *x.Discarded
+	}
+	return 0
+}
+
 type SinkConsumer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How far behind it falls, by design, between two acknowledgements.
-	IntervalMs    int64 `protobuf:"varint,2,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	IntervalMs int64 `protobuf:"varint,2,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	// Moves its hold back to here, unless that is below the horizon or would have lapsed.
+	SetBack       *uint64 `protobuf:"varint,90,opt,name=set_back,json=setBack,proto3,oneof" json:"set_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +262,13 @@ func (x *SinkConsumer) GetName() string {
 func (x *SinkConsumer) GetIntervalMs() int64 {
 	if x != nil {
 		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *SinkConsumer) GetSetBack() uint64 {
+	if x != nil && x.SetBack != nil {
+		return *x.SetBack
 	}
 	return 0
 }
@@ -284,7 +323,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xdb\x03\n" +
+	"sink.proto\x12\frangefeed.v1\"\xc2\x04\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -301,15 +340,22 @@ const file_sink_proto_rawDesc = "" +
 	" \x01(\x03H\x00R\x0fdeadLetterAgeMs\x88\x01\x01\x12&\n" +
 	"\fdead_letters\x18\v \x01(\x04H\x01R\vdeadLetters\x88\x01\x01\x12 \n" +
 	"\vdestination\x18\f \x01(\tR\vdestination\x12!\n" +
-	"\tdeletions\x18\r \x01(\x04H\x02R\tdeletions\x88\x01\x01B\x15\n" +
+	"\tdeletions\x18\r \x01(\x04H\x02R\tdeletions\x88\x01\x01\x12\x18\n" +
+	"\astarted\x18Z \x01(\x04R\astarted\x12\x1a\n" +
+	"\bformerly\x18[ \x01(\tR\bformerly\x12!\n" +
+	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01B\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
 	"\r_dead_lettersB\f\n" +
 	"\n" +
-	"_deletions\"C\n" +
+	"_deletionsB\f\n" +
+	"\n" +
+	"_discarded\"p\n" +
 	"\fSinkConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\x03R\n" +
-	"intervalMs\"2\n" +
+	"intervalMs\x12\x1e\n" +
+	"\bset_back\x18Z \x01(\x04H\x00R\asetBack\x88\x01\x01B\v\n" +
+	"\t_set_back\"2\n" +
 	"\x12SinkReportResponse\x12\x1c\n" +
 	"\tdeletions\x18\x01 \x01(\x04R\tdeletionsB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
@@ -346,6 +392,7 @@ func file_sink_proto_init() {
 		return
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

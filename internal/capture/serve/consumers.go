@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"errors"
+	"net/http"
 
 	"google.golang.org/grpc/codes"
 
@@ -94,7 +95,7 @@ func (s *Server) reportSink(ctx context.Context, report *pb.SinkReport) error {
 		err := s.cfg.Control.ReportSink(ctx, report)
 		refused, _ := errors.AsType[*uplink.RefusedError](err)
 		if refused != nil && refused.Code == codes.FailedPrecondition {
-			return nameTaken(refused.Message)
+			return httpapi.Errorf(http.StatusConflict, pb.SinkRefusalCode(refused.Message), "%s", refused.Message)
 		}
 		return err
 	})

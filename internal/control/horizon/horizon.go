@@ -125,6 +125,13 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner()})
 }
 
+// SetBack lowers a hold, for a sink whose destination has gone back. It leaves alone one that would then keep no history.
+func (p Policy) SetBack(r *pb.HorizonRecord, name string, ts, now timestamp.TS) {
+	if h := Find(r, name); h != nil && uint64(ts) < h.Ts && uint64(ts) >= r.Horizon && p.Expires(ts) >= now {
+		h.Ts, h.Restarted = uint64(ts), 0
+	}
+}
+
 // Start notes that a feed begins at ts under a name, and returns as Ack does.
 // Until the name is acknowledged it has a provisional hold at the earliest such
 // point, so a reader that restarts before its first acknowledgement misses nothing.

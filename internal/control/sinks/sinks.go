@@ -57,7 +57,16 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		return ErrNameTaken
 	}
 	onlyAsks := report.Process == "" && report.Destination != ""
-	if onlyAsks || found && stale(report, last) {
+	var started uint64 // Of this destination's latest owner.
+	if report.Destination == "" || report.Destination == last.GetDestination() {
+		started = last.GetStarted()
+	}
+	switch {
+	case report.Started != 0 && report.Started < started:
+		return pb.ErrSuperseded
+	case onlyAsks && report.Discarded != nil && *report.Discarded < last.GetDiscarded():
+		return fmt.Errorf("%w that its sink had stored by %d", pb.ErrDiscardsLost, last.GetDiscarded())
+	case onlyAsks, found && stale(report, last) && report.Started <= started && report.GetDiscarded() <= last.GetDiscarded():
 		return nil
 	}
 	// A sink that a supervisor restarts knows nothing of the error that ended
@@ -65,6 +74,8 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	entry := &pb.SinkEntry{Report: proto.CloneOf(report), Heard: uint64(now), ErrorAt: old.GetErrorAt(), DeadLetterAt: old.GetDeadLetterAt()}
 	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), last.GetError()
 	entry.Report.Destination = cmp.Or(report.Destination, last.GetDestination())
+	entry.Report.Formerly, entry.Report.Started = "", max(started, min(report.Started, uint64(now)))
+	entry.Report.Discarded = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now))))
 	if report.DeadLetters == nil {
 		entry.Report.DeadLetters = new(last.GetDeadLetters())
 	}
@@ -87,10 +98,10 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	return nil
 }
 
-// collide reports whether two reports are of different destinations under one name. A sink and
+// collide reports whether a stored report and a new one are of different destinations under one name. A sink and
 // another's partitions collide too, since they would share the consumer that closes periods.
 func collide(a, b *pb.SinkReport) bool {
-	if a.Destination == "" || a.Destination == b.Destination {
+	if a.Destination == "" || a.Destination == b.Destination || a.Destination == b.Formerly && a.Name == b.Name {
 		return false
 	}
 	return a.Name == b.Name || strings.HasPrefix(a.Name, b.Name+".") || strings.HasPrefix(b.Name, a.Name+".")

@@ -189,3 +189,28 @@ func TestUnknownFieldsOfAReportAreNotStored(t *testing.T) {
 		t.Errorf("the record takes %d bytes: %v", proto.Size(record), err)
 	}
 }
+
+func TestControlRemembersADestinationsLatestOwnerAndDiscard(t *testing.T) {
+	r := &pb.SinksRecord{}
+	for i, step := range []struct {
+		why    string
+		report *pb.SinkReport
+		want   error
+	}{
+		{"it runs", &pb.SinkReport{Process: "a", Destination: "x", Started: 10}, nil},
+		{"a later copy discards, and is stopped", &pb.SinkReport{Process: "b", Destination: "x", Started: 20, Discarded: new(uint64(25)), State: pb.SinkStopped}, nil},
+		{"a copy that owns nothing forgets neither", &pb.SinkReport{Process: "c"}, nil},
+		{"the first is not shown again", &pb.SinkReport{Process: "a", Destination: "x", Started: 10}, pb.ErrSuperseded},
+		{"a backup asks", &pb.SinkReport{Destination: "x", Discarded: new(uint64(0))}, pb.ErrDiscardsLost},
+		{"the latest asks", &pb.SinkReport{Destination: "x", Discarded: new(uint64(25))}, nil},
+		{"the first still has its destination", &pb.SinkReport{Process: "a", Destination: "y", Formerly: "x", Started: 10}, nil},
+		{"and goes on", &pb.SinkReport{Process: "a", Destination: "y", Started: 10}, nil},
+		{"the other is now another", &pb.SinkReport{Process: "d", Destination: "x", Started: 30}, ErrNameTaken},
+		{"and cannot do the same", &pb.SinkReport{Process: "d", Destination: "z", Formerly: "x", Started: 30}, ErrNameTaken},
+	} {
+		step.report.Name, step.report.Sequence = "n", uint64(i)
+		if err := Record(r, step.report, noon); !errors.Is(err, step.want) {
+			t.Errorf("%s: got %v, want %v", step.why, err, step.want)
+		}
+	}
+}

@@ -173,6 +173,8 @@ func (w *writer) objectTo(r rule) string {
 		return "the snapshot is loaded in several transactions, in the order of its keys; drop it, and add it once the snapshot is in"
 	case r.Foreign && !r.Deferrable:
 		return "it is checked row by row, and a transaction may write the two rows in either order; declare it DEFERRABLE, and without RESTRICT"
+	case r.Foreign && w.session.DeadLetters:
+		return "with --dead-letter, a row that is set aside would be missing for those that refer to it; drop it, or leave that flag out"
 	case !r.Deferrable:
 		return "it is checked row by row, and a transaction may swap the values of two rows; replace it with a constraint that is DEFERRABLE"
 	}
@@ -212,7 +214,7 @@ func (w *writer) checkPartitionUnused(ctx context.Context) error {
 
 // checkDeferred runs the deferred constraints while the transaction can still
 // be asked which rows break one. COMMIT would only fail, and take them along.
-func (w *writer) checkDeferred(ctx context.Context) error {
+func (w *writer) checkDeferred(ctx context.Context, letters []sink.Letter) error {
 	_, err := w.conn.Exec(ctx, `SAVEPOINT deferred; SET CONSTRAINTS ALL IMMEDIATE`)
 	violation, ok := asRefusal(err)
 	if !ok {
@@ -228,6 +230,11 @@ func (w *writer) checkDeferred(ctx context.Context) error {
 	culprit := "the store's rows"
 	if len(keys) > 0 {
 		culprit = fmt.Sprintf("the keys %q", keys)
+	}
+	if i := slices.IndexFunc(letters, func(l sink.Letter) bool { return l.Key != "" }); i >= 0 {
+		return sink.Fatal(fmt.Errorf("%s break a deferred constraint: %w; the store's may not, since the tables lack %d dead letters, such as that of %q, because %s: "+
+			"make those fit, or drop the constraint until the sink has passed the store's correction",
+			strings.Replace(culprit, "the store's", "the tables'", 1), detailed{violation}, len(letters), letters[i].Key, letters[i].Reason))
 	}
 	return sink.Fatal(fmt.Errorf("%s break a deferred constraint: %w; no single change is at fault, so none can be set aside: "+
 		"drop the constraint until the sink has passed the store's correction", culprit, detailed{violation}))

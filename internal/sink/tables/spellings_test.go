@@ -3,17 +3,15 @@ package tables
 import (
 	"strings"
 	"testing"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestTimeThatIsANumberInAKeyHasOneSpelling(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "Several keys can share one value of a `timestamp` column that is taken from the key") {
-		return
-	}
 	table := parse(t, `tables: {readings: {pattern: "reading/{at}", columns: {at: timestamp(s)}}}`).Tables[0]
-	for key, fits := range map[string]bool{"reading/1798761600": true, "reading/01798761600": false, "reading/1.7987616e9": false} {
+	for key, fits := range map[string]bool{
+		"reading/1798761600": true, "reading/01798761600": false, "reading/1.7987616e9": false, "reading/1798761600.0": false,
+		"reading/1798761600.5": true, "reading/1798761600.50": false, "reading/0": true, "reading/-0": false, "reading/-0.5": true, "reading/5e-1": false,
+	} {
 		if _, err := table.Row(nil, []byte(key), []byte(`{}`), false); (err == nil) != fits {
 			t.Errorf("%s fits: %t, want %t", key, err == nil, fits)
 		}
