@@ -55,6 +55,29 @@ func TestSinkStopsIfARestoreLosesTheCorrectionsThatItCountsOn(t *testing.T) {
 	sameRows(t, o.read(t, "kept").rows, want)
 }
 
+func TestSinkStopsIfARestoreLosesTheCorrectionOfADiscard(test *testing.T) {
+	test.Parallel()
+	l, p, backup := startLab(test), startPostgres(test), test.TempDir()
+	kept, lost := newLedger(test, l, p, "kept"), newLedger(test, l, p, "lost")
+	for _, t := range []billingTrial{kept, lost} {
+		t.write(1, invoiceOf("0.125"))
+		t.sync(0, "", "--dead-letter")
+	}
+	discard := func(t billingTrial) {
+		eventually(t, "the correction commits", func() error { return l.commit(t.Context(), map[string]string{t.invoice(1): invoiceOf("5")}) })
+		t.start("--discard", t.invoice(1), "--until", "0").expectExit(t, 0, "discarding")
+	}
+	discard(kept)
+	l.restart(test, func(n *cluster.Node) error { return n.BackUp(backup) })
+	discard(lost)
+	l.restart(test, func(n *cluster.Node) error { return n.Restore(backup) })
+	for range 2 { // A restart must not get past it either.
+		lost.sync(4, "corrections")
+	}
+	kept.sync(0, "")
+	kept.expectAnswer("5", `SELECT trim_scale(sum(amount)) FROM @_invoices`)
+}
+
 // An openedDestination calls opened after each connection.
 type openedDestination struct {
 	sink.Destination

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // These tests are of what a restore, a copy or a lapsed hold does to the PostgreSQL sink.
@@ -234,4 +236,47 @@ func TestPublishedHistoryTakesANewColumn(test *testing.T) {
 	s.expectExit(t, 1, "REPLICA IDENTITY USING INDEX")
 	t.exec(t, `CREATE UNIQUE INDEX versions ON published_invoices_changes (ts, key); ALTER TABLE published_invoices_changes REPLICA IDENTITY USING INDEX versions`)
 	t.sync(0, "")
+}
+
+func TestProgressWithAFieldOfALaterBuildIsTakenOver(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "later")
+	t.sync(0, "")
+	t.exec(t, `UPDATE later_progress SET progress = progress || '{"later": 1}'`)
+	s := t.start("--until", t.lab.now(t).String())
+	for ; s.running(); time.Sleep(50 * time.Millisecond) {
+		if strings.Count(s.output(), "the progress row has changed") > 3 {
+			t.Fatal("the sink neither goes on nor exits")
+		}
+	}
+	s.expectExit(t, 0, "")
+}
+
+func TestPausedPartitionStoresNothingOfALostHistoryInPostgres(t *testing.T) {
+	t.Parallel()
+	const name = "late"
+	p := startPostgres(t)
+	locker, watcher := p.connect(t), p.connect(t)
+	var locked sync.Once
+	late := pauseBeforeCommit(t, p, name, func(gate func(sink.Progress)) sink.Destination {
+		// A lock on its progress holds the partition up once it has made its last check.
+		return gatedDestination{p.destination(t, name), func(next sink.Progress) {
+			if next.Checkpoint == next.Start {
+				return
+			}
+			locked.Do(func() {
+				_, _ = locker.Exec(t.Context(), `BEGIN; SELECT FROM late_progress WHERE partition = 0 FOR UPDATE`)
+				go func() {
+					for waits := false; !waits && t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+						_ = watcher.QueryRow(t.Context(), `SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND locktype = 'transactionid')`).Scan(&waits)
+					}
+					gate(next)
+					_, _ = locker.Exec(t.Context(), `ROLLBACK`)
+				}()
+			})
+		}}
+	})
+	// Nothing of the lost history was stored, so neither has a reason to stop.
+	must(t, late.run(1, late.now(t), p.destination(t, name)), late.resume())
+	sameRows(t, p.read(t, name).rows, nil)
 }

@@ -61,6 +61,13 @@ func (o discardOrders) cover(l Letter) bool {
 
 // discard gives a change up, on the user's order, and reports whether it has.
 func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) (bool, error) {
+	if r.correctedIn.Load() == nil {
+		history, err := r.historyWithEvidence(ctx, r.firstNow, "")
+		if err != nil && !isBelowHorizon(err, r.firstNow) {
+			return false, Fatal(err)
+		}
+		r.correctedIn.CompareAndSwap(nil, &history)
+	}
 	corrected, err := r.isCorrected(ctx, w, l)
 	if corrected {
 		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "value", Escaped(value))
@@ -70,6 +77,35 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 		r.cfg.Log.Warn("a refused change is not discarded while the store has it, or another value that is refused; correct or delete the key there first", "key", l.Key)
 	}
 	return corrected, err
+}
+
+// noteDiscards returns p as the next commit must store it. It fails if the cluster has lost the corrections that earlier
+// discards count on, since the store would then keep a version that the destination has given up.
+func (r *runner) noteDiscards(ctx context.Context, p Progress) (_ Progress, err error) {
+	discarding := r.discarding.Swap(false)
+	check := func() error {
+		err := r.checkHistory(ctx, Progress{Checkpoint: p.CorrectedBy, History: p.CorrectedIn})
+		if err != nil {
+			return fmt.Errorf("check the corrections of what has been discarded: %w", err)
+		}
+		p.CorrectedBy, p.CorrectedIn = 0, ""
+		return nil
+	}
+	if discarding {
+		if p.CorrectedBy != r.firstNow {
+			if err := check(); err != nil {
+				return p, err
+			}
+		}
+		p.CorrectedBy, p.CorrectedIn = r.firstNow, *r.correctedIn.Load()
+		if p.Discarded, err = r.feed.Now(ctx); err != nil {
+			return p, Fatal(err)
+		}
+	}
+	if p.CorrectedBy <= p.Checkpoint {
+		err = check()
+	}
+	return p, err
 }
 
 // isCorrected reports whether the store had deleted the key when this copy started, or had a value that the destination

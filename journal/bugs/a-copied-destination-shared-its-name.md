@@ -6,6 +6,12 @@
 
 **Cause.** `Progress.Destination` is copied with the rest, so control takes the two for one.
 
-**Fix,** not yet made. Report `OwnerStarted` too, and have control turn away an owner that is older than the one on record. One of the two then stops, as it would in one destination.
+**Fix.** A sink reports when it started, once it owns its progress, and control turns away an owner that is older than the one on record. That one connects again. If the progress is no longer its own, it exits as any fenced copy does.
+If it still is, there are two destinations. It then stores a new id, takes the name along, and sets its holds back. The other exits within a second or two, and is refused from then on, as any other destination is.
+To stop the older one instead would have been simpler, but a sink for staging would then have stopped billing.
 
-**Tests.** `TestSinksOfADestinationAndItsCopyDoNotBothRun`, marked as expected to fail.
+A copy whose sink runs only while the original's is stopped cannot be told from a restore into a new database: the bytes and the calls are the same. It takes over as a restore does.
+
+**Cost.** Each acknowledgement follows a question to control. Once a copy has been found, the backups from before need `consumer delete NAME` when they are restored, which also forgets the record of discards.
+
+**Tests.** `TestSinksOfADestinationAndItsCopyDoNotBothRun` and `TestControlRemembersADestinationsLatestOwnerAndDiscard`.

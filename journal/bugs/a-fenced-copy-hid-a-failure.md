@@ -6,6 +6,8 @@
 
 **Cause.** A copy learns that it is fenced only as it commits, and control turns away only another process's `stopped`.
 
-**Fix,** not yet made. Report `OwnerStarted` too, and have control turn away the reports of an owner that is older than the one on record.
+**Fix.** Control turns away the reports of an owner that is older than the one on record. That one then looks at its destination at once, and exits. See [the copied destination](a-copied-destination-shared-its-name.md).
 
-**Tests.** `TestFencedCopyDoesNotHideItsSuccessorsFailure`, marked as expected to fail.
+**Cost.** None beyond that fix's.
+
+**Tests.** `TestFencedCopyDoesNotHideItsSuccessorsFailure`.

@@ -6,6 +6,9 @@
 
 **Cause.** `checkDeferred` does not know of letters.
 
-**Fix,** not yet made. Refuse such a constraint together with `--dead-letter`, as the sink starts.
+**Fix.** A foreign key between the sink's tables is refused together with `--dead-letter`, as the sink connects.
+Half of a swap can break a deferred `UNIQUE` in the same way, but rarely, so that stays allowed. The error then names a letter, and says to make it fit.
 
-**Tests.** `TestLetterBreaksNoDeferredConstraint`, marked as expected to fail.
+**Cost.** A sink that has both must drop the constraint or the flag.
+
+**Tests.** `TestLetterBreaksNoDeferredConstraint`.

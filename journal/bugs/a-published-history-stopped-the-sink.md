@@ -6,6 +6,9 @@
 
 **Cause.** The sink makes that table without a replica identity, so PostgreSQL refuses to update it.
 
-**Fix,** not yet made. Give the table a replica identity, or exit with that advice. `FULL` is the simplest, but must first be tried with a subscriber, since the table's `json` column has no equality.
+**Fix.** The sink exits with code 1, and says how to give the history a replica identity: a unique index on `(ts, key)`. It does not make one itself, since every sink would pay for that index with each change.
+`REPLICA IDENTITY FULL` would need none, but a subscriber would have to compare the `json` column, which has no equality.
 
-**Tests.** `TestPublishedHistoryTakesANewColumn`, marked as expected to fail.
+**Cost.** None.
+
+**Tests.** `TestPublishedHistoryTakesANewColumn`, which follows the advice.

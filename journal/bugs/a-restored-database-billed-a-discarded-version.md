@@ -7,6 +7,12 @@ The sink closed the period again without a word, and its bill went from 0 to 9,9
 
 **Cause.** The record of the discard is among the commits that the restore has lost, and `--discard KEY` acts only on what the present file refuses.
 
-**Fix,** not yet made. Keep the record of discards outside the database too, or at least refuse a `--discard KEY` that would pass a version which fits. `--discard KEY@TS` does repeat the decision, but nothing tells the operator to give it.
+**Fix.** A commit that gives a version up stores its time in the progress, and the sink reports that before it closes a period. Control keeps the latest. A start whose progress has an earlier one is refused before it writes.
+The way forward is `--discard KEY@TS` for each version, with `--discards-repeated TIME`. The flag covers no later discard, so it does no harm by staying on a command line.
 
-**Tests.** `TestRestoredDatabaseDoesNotBillADiscardedVersion`, marked as expected to fail.
+Control keeps a time and not the versions, of which there may be any number, since all sinks share one record. So it cannot check that the list is complete.
+The report follows the commit, or a kill between the two would look like a restore. A sink that is killed just then reports at its next start, and a restore before that goes unnoticed.
+
+**Cost.** One more flag, and one more call at each start with `--history`. A restore to before a discard now needs a person, even if the tables file is the same. `consumer delete` forgets the record.
+
+**Tests.** `TestRestoredDatabaseDoesNotBillADiscardedVersion`, which follows the refusal's advice, and `TestControlRemembersADestinationsLatestOwnerAndDiscard`.

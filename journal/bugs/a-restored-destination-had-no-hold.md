@@ -6,6 +6,9 @@
 
 **Cause.** `horizon.Ack` ignores a timestamp below the consumer's, and the sink never looks at where its hold is.
 
-**Fix,** not yet made. As it claims its progress, the owner should move its hold back to its checkpoint, and likewise `NAME.periods`.
+**Fix.** Once it owns the progress, a sink has control set its hold back to its checkpoint, and `NAME.periods` to where the stored audits end. It does so again if a connection finds an earlier checkpoint than the last.
+That is a request of its own, so a lower acknowledgement still changes nothing. Control passes over a timestamp that is below the horizon or older than `--max-hold`, since a hold there would keep nothing.
 
-**Tests.** `TestHoldGoesBackWithARestoredDestination`, marked as expected to fail.
+**Cost.** One more call at each start. Between the restore and that start, only the retention keeps the history.
+
+**Tests.** `TestHoldGoesBackWithARestoredDestination` and `TestHoldIsSetBackOnlyToWhereItStillHolds`.

@@ -6,6 +6,9 @@
 
 **Cause.** `Column.fromKeyPart` checks the spelling only for `bigint`, `decimal` and `double`.
 
-**Fix,** not yet made. Check a time that is given as a number too. That needs care, since it would stop sinks whose keys have a fixed number of decimals, such as `1798761600.500`, and an RFC 3339 time has many spellings as well.
+**Fix.** A time that is a number in a key must be in its shortest form: with no exponent, and no zero or sign that it does not need. A pattern such as `{at:012}` still takes padded ones.
+An RFC 3339 time is left as it is. It is no number, and programs differ in how they write one, so any single form would refuse ordinary keys.
 
-**Tests.** `TestTimeThatIsANumberInAKeyHasOneSpelling`, marked as expected to fail.
+**Cost.** Keys with a fixed number of decimals, such as `1798761600.500`, are now misfits. Read them into a `decimal` or `text` column under a new name, and `--drop` the old one.
+
+**Tests.** `TestTimeThatIsANumberInAKeyHasOneSpelling`.

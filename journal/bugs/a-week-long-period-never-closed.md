@@ -6,6 +6,8 @@
 
 **Cause.** `auditPeriods` keeps the consumer `NAME.periods` at the period's start, and audits the period in one piece.
 
-**Fix,** not yet made. Audit a period in pieces and add them up, or refuse such a period at the start.
+**Fix.** A period is audited in pieces of an hour, or of a quarter of `--max-hold` if that is less. Their sum is kept in `NAME_state_sums`, and the hold follows it. Any partition may store a piece, since each row says what it covers.
 
-**Tests.** `TestPeriodThatIsLongerThanTheHoldIsClosedOrRefused`, marked as expected to fail.
+**Cost.** One call for each period or piece, to learn how long a hold lasts. With the default period and hold there are no pieces.
+
+**Tests.** `TestPeriodThatIsLongerThanTheHoldIsClosed`.

@@ -6,6 +6,9 @@
 
 **Cause.** States are errors while a table is being sent again, and nothing gives up a load that can never finish.
 
-**Fix,** not yet made. Before exiting with 3, give up a pending resend of a table that lacks none of its marks.
+**Fix.** A load records that it is only on the user's order, and a table that it lacked none of its marks. If both hold and the checkpoint is below the horizon, the sink gives the load up before it exits with 3.
+A table that was emptied, or that is owed a load for another reason, keeps its errors, since it does lack rows.
 
-**Tests.** `TestResendThatCanNeverFinishLeavesClosedStates`, marked as expected to fail.
+**Cost.** One more call when a start finds such a load. A resend that an earlier release began has no such record.
+
+**Tests.** `TestResendThatCanNeverFinishLeavesClosedStates`, with a sound table and an emptied one.

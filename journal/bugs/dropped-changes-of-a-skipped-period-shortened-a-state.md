@@ -7,6 +7,8 @@ Once the sink had run, an earlier closed state lacked the invoice that had chang
 
 **Cause.** A state is worked out from all later changes, and those are counted against their closes. `checkChanges` stores no count for a period that was skipped.
 
-**Fix,** not yet made. Have the first close after a gap count the gap's changes too.
+**Fix.** The first close after a gap counts the gap's changes, in the transaction that balances the books across them. A state is held to those counts as to those of the closed periods. Until that close, the books of the last one show the loss.
 
-**Tests.** `TestDroppedChangesOfASkippedPeriodShortenNoState`, marked as expected to fail.
+**Cost.** One count for each table after a gap. A gap that an earlier release has already closed past has no count.
+
+**Tests.** `TestDroppedChangesOfASkippedPeriodShortenNoState`.

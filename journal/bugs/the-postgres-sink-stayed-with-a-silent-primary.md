@@ -8,7 +8,9 @@ Nothing is lost, but no period closes. A restart of the sink cures it.
 
 **Cause.** Only connecting has a time limit. A statement waits for its answer for as long as the kernel keeps the connection, which is some 15 minutes with data that is not acknowledged, and for ever if the other kernel still answers. The Kafka and OpenSearch sinks limit each request.
 
-**Fix,** not yet made. A statement may rightly take minutes, so a plain deadline will not do. While one has been waiting for some seconds, open a second connection by the same URL, and look for the first one's session in `pg_stat_activity`, by its process id and its start. If it is not there, close the first and connect again.
-The connection that closes periods needs the same.
+**Fix.** A statement may rightly take minutes, so a plain deadline will not do. While a connection has waited in silence for three seconds, the sink opens a second by the same URL. If that leads to a primary which does not have the first one's session, the sink closes the first and connects again.
+The connection that closes periods does the same. If the URL leads nowhere else, there is nothing to do but wait.
 
-**Tests.** `TestPostgresSinkLeavesAPrimaryThatHasFallenSilent`, marked as expected to fail.
+**Cost.** One query for each connection, and a short second connection every three seconds during a long statement.
+
+**Tests.** `TestPostgresSinkLeavesAPrimaryThatHasFallenSilent`.
