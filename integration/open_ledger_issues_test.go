@@ -280,3 +280,26 @@ func TestPausedPartitionStoresNothingOfALostHistoryInPostgres(t *testing.T) {
 	must(t, late.run(1, late.now(t), p.destination(t, name)), late.resume())
 	sameRows(t, p.read(t, name).rows, nil)
 }
+
+func TestTriggerAltersNoOtherRowOfTheSinks(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "nested")
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	t.exec(t, `ALTER TABLE nested_invoices ADD mine integer`)
+	for id, trigger := range map[int]string{
+		2: `TRIGGER mine AFTER INSERT ON nested_invoices`,
+		3: `CONSTRAINT TRIGGER mine AFTER INSERT ON nested_invoices DEFERRABLE INITIALLY DEFERRED`,
+	} {
+		setting := func(column string) string {
+			return `CREATE OR REPLACE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS
+				$$ BEGIN UPDATE nested_invoices SET ` + column + ` = 7 WHERE key = 'nested/invoice/1'; RETURN NULL; END $$;`
+		}
+		t.exec(t, setting("amount")+`DROP TRIGGER IF EXISTS mine ON nested_invoices; CREATE `+trigger+` FOR EACH ROW EXECUTE FUNCTION meddle()`)
+		t.write(id, invoiceOf("20"))
+		t.sync(1, "only its Rangefeed sink may change this row")
+		t.exec(t, setting("mine"))
+		t.sync(0, "")
+	}
+	t.expectAnswer("140", `SELECT trim_scale(sum(amount)) FROM @_invoices`)
+}

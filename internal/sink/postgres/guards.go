@@ -11,7 +11,11 @@ import (
 )
 
 // writingSetting is on in the sessions that may change the sink's tables: its own, and one that restores a backup.
+// What the user's triggers write in such a session is guarded all the same.
 const writingSetting = "rangefeed.writing"
+
+// triggerVersion is the guard's last argument. It changes with the guard's condition, so that an earlier one is replaced.
+const triggerVersion = "2"
 
 // refuseChange is the body of the trigger on each table. An answer cannot hash all that it reads, so nobody else may
 // alter that. Its arguments are a query that compares the sink's columns of two rows, and the kind of the table.
@@ -141,7 +145,7 @@ func (w *writer) guardPartitions(ctx context.Context, table name) error {
 func (w *writer) planTrigger(ctx context.Context, table, function name, unchanged, kind string) ([]string, error) {
 	var current bool
 	err := w.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1::text::regclass AND tgname = 'rangefeed' AND tgenabled IN ('O', 'A') AND tgargs = $2)`,
-		table.String(), []byte(unchanged+"\x00"+kind+"\x00")).Scan(&current)
+		table.String(), []byte(unchanged+"\x00"+kind+"\x00"+triggerVersion+"\x00")).Scan(&current)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +155,8 @@ func (w *writer) planTrigger(ctx context.Context, table, function name, unchange
 		return pgx.CollectRows(rows, pgx.RowTo[string])
 	}
 	return []string{fmt.Sprintf(`CREATE OR REPLACE TRIGGER rangefeed AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
-		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %s(%s, '%s')`, table, writingSetting, function, literal(unchanged), kind)}, nil
+		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0) EXECUTE FUNCTION %s(%s, '%s', '%s')`,
+		table, writingSetting, function, literal(unchanged), kind, triggerVersion)}, nil
 }
 
 func (w *writer) planStatistics(ctx context.Context, table name, called string, function name) ([]string, error) {
