@@ -24,9 +24,6 @@ import (
 // An old copy of the shard's files stands for a replica that was behind, and has been made the primary.
 func TestOpenSearchSinkStopsAtAShardThatWasSetBack(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "The OpenSearch sink does not notice a shard that has lost documents") {
-		return
-	}
 	o, l, file, old := startOpenSearch(t), startLab(t), filepath.Join(t.TempDir(), "tables.yaml"), t.TempDir()
 	must(t, os.WriteFile(file, []byte("tables: {bids: {prefix: bid/}, invoices: {prefix: invoice/}}"), 0o600))
 	run := func() *process {
@@ -63,12 +60,9 @@ func TestOpenSearchSinkStopsAtAShardThatWasSetBack(t *testing.T) {
 	}
 }
 
-// A sink that starts afterwards cannot know of the loss, but one that has run on has committed what is gone.
+// A sink that has run on has committed what is gone, and one that starts afterwards has acknowledged it.
 func TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A running Kafka sink repeats changes if its topics and its progress lose records together") {
-		return
-	}
 	k, l := startKafka(t, false), startLab(t)
 	admin, topics := k.admin(t), []string{"back", "back.progress.back.0"}
 	s := l.startSink(t, k, "back", "--topic-partitions=1")
@@ -112,27 +106,36 @@ func TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether(t *testin
 			t.Errorf("the sink has committed %s a second time", r.Value)
 		}
 	})
+	s.expectExit(t, 1, "has lost records")
+	l.startSink(t, k, "back", "--until", after.String()).expectExit(t, 1, "rangefeed consumer delete back")
+	must(t, l.feed.DeleteConsumer(t.Context(), "back"))
+	l.startSink(t, k, "back", "--until", after.String()).expectExit(t, 0, "")
+	seen := map[string]int{}
+	k.consume(t, "back", func(r *kgo.Record) { seen[string(r.Key)]++ })
+	if seen["back/1"] != 1 || seen["back/2"] != 1 {
+		t.Errorf("a reader that starts afresh gets %v", seen)
+	}
 }
 
 func TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "After partitions are added to a Kafka topic, its readers can end with old rows") {
-		return
-	}
 	const keys = 20
 	k, l := startKafka(t, false), startLab(t)
 	admin := k.admin(t)
-	run := func() *process {
+	run := func(flags ...string) *process {
 		must(t, l.commit(t.Context(), numbered("more/", 0, keys, 40)))
-		return l.startSink(t, k, "more", "--topic-partitions=1", "--until", l.now(t).String())
+		return l.startSink(t, k, "more", append(flags, "--until", l.now(t).String())...)
 	}
-	run().expectExit(t, 0, "")
+	run("--topic-partitions=1").expectExit(t, 0, "")
+	running := l.startSink(t, k, "more")
+	l.waitForAck(t, "more", l.now(t), running)
 	added, err := admin.UpdatePartitions(t.Context(), topicPartitions, "more")
 	must(t, err, added.Error())
 	eventually(t, "the broker has the new partitions", func() error {
 		ends, err := admin.ListEndOffsets(t.Context(), "more")
 		return errors.Join(err, ends.Error(), atLeast(len(ends["more"]), topicPartitions))
 	})
+	running.expectExit(t, 1, "was loaded with 1 partitions")
 	s := run()
 	<-s.exited
 
@@ -147,6 +150,18 @@ func TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded(t *testing.T) {
 	if moved > 0 {
 		t.Errorf("%d of %d keys have versions in two partitions, and the sink has ended with %s", moved, keys, s.cmd.ProcessState)
 	}
+
+	s.expectExit(t, 1, "--resend more")
+	_, err = admin.DeleteTopic(t.Context(), "more")
+	must(t, err)
+	eventually(t, "the topic is loaded again", func() error {
+		s := run("--resend", "more")
+		if <-s.exited; !s.cmd.ProcessState.Success() { // The broker may not have heard of the deletion yet.
+			return errors.New(s.output())
+		}
+		return nil
+	})
+	sameRows(t, k.read(t, "more").rows, l.scan(t, "more/", l.now(t)))
 }
 
 // A fadingPrimary passes connections on to a server until it falls silent. It then refuses new ones, and answers nothing on those that it has.

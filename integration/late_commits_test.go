@@ -192,8 +192,8 @@ func TestOpenSearchsPartitionStopsAtAnothersLostDocuments(t *testing.T) {
 	_ = late.resume() // It has reached its end, as it might have just before the restore.
 }
 
-// Nothing fences a partition in OpenSearch.
-func TestOpenSearchsPartitionsAllStopAfterALateCommit(t *testing.T) {
+// The other partition has taken away the aliases through which the commit would go.
+func TestOpenSearchsPartitionsGoOnWithoutALateCommit(t *testing.T) {
 	t.Parallel()
 	const name = "late"
 	o := startOpenSearch(t)
@@ -215,20 +215,28 @@ func TestOpenSearchsPartitionsAllStopAfterALateCommit(t *testing.T) {
 	late.waitForAck(t, name+".1", late.now(t), running)
 	sameRows(t, o.read(t, name).rows, want)
 
-	_ = late.resume() // It has reached its end, as it might have just before the restore.
-	running.expectExit(t, 4, "the position of partition 0")
-	for _, partition := range []string{"0/2", "1/2"} {
-		late.startSink(t, o, name, "--partition", partition).expectExit(t, 4, "another history")
-	}
-	sameRows(t, o.read(t, name).rows, want) // The late commit has changed no document.
-
+	must(t, late.resume()) // It has connected again, and reached its end in the new history.
+	sameRows(t, o.read(t, name).rows, want)
 	var stored struct {
 		Source struct{ Rangefeed sink.Progress } `json:"_source"`
 	}
 	must(t, o.call("GET", "/late-storage/_doc/~progress:late.0", nil, &stored))
-	if p := stored.Source.Rangefeed; p.Checkpoint != late.lost {
-		t.Errorf("partition 0 is at %s, and its late commit at %s", p.Checkpoint, late.lost)
-	}
-	// Each document is at least as new as both checkpoints, since the cluster had none of these keys by the lower one.
+	late.expectHeld(t, stored.Source.Rangefeed)
 	sameRows(t, late.scan(t, "late/", late.lost), nil)
+
+	now := late.now(t)
+	late.startSink(t, o, name, "--partition", "0/2", "--until", now.String()).expectExit(t, 0, "")
+	late.waitForAck(t, name+".1", late.now(t), running)
+	sameRows(t, o.read(t, name).rows, again)
+}
+
+// expectHeld fails unless the restored cluster holds a position of partition 0.
+func (late lateCommit) expectHeld(t *testing.T, p sink.Progress) {
+	t.Helper()
+	keys := client.Keys{Prefix: []byte("late/"), Partition: client.Partition{Of: 2}}
+	r, err := late.feed.Read(t.Context(), client.Options{From: &p.Checkpoint, History: p.History, Until: &p.Checkpoint, Keys: keys})
+	if err != nil {
+		t.Fatalf("partition 0 has stored a position that the restore lost, after partition 1 had read the new history: %v", err)
+	}
+	r.Close()
 }

@@ -19,9 +19,6 @@ import (
 
 func TestPausedPartitionStoresNothingOfALostHistory(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A sink's partition that is paused just before its commit can store it after a restore") {
-		return
-	}
 	const name = "late"
 	s := startDirectory(t)
 	late := pauseBeforeCommit(t, s, name, func(gate func(sink.Progress)) sink.Destination { return gatedDestination{s.destination(t, name), gate} })
@@ -34,9 +31,9 @@ func TestPausedPartitionStoresNothingOfALostHistory(t *testing.T) {
 	})
 	must(t, err)
 	defer w.Close()
-	if stored.Checkpoint == late.lost {
-		t.Error("partition 0 has stored a checkpoint that the restore lost, after partition 1 had read the new history")
-	}
+	// It has connected again, and may have reached the same time in the new history, which has no invoice by then.
+	late.expectHeld(t, stored)
+	sameRows(t, s.read(t, name).rows, nil)
 }
 
 func TestFencedCopyDoesNotHideItsSuccessorsFailure(test *testing.T) {
@@ -60,9 +57,6 @@ func TestFencedCopyDoesNotHideItsSuccessorsFailure(test *testing.T) {
 
 func TestEmptyTableOfTheFirstFileCanBeDropped(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "`--drop TABLE` can fail for a table of a sink's first file") {
-		return
-	}
 	t := lakeTrial{test, startLab(test), "misspelt", test.TempDir(), filepath.Join(test.TempDir(), "tables.yaml")}
 	must(t, t.lab.commit(t.Context(), map[string]string{"invoice/1": "{}", "load/1": "{}"}))
 	must(t, os.WriteFile(t.file, []byte(`tables: {invoices: {prefix: invoice/}, loads: {prefix: lod/}}`), 0o600))
@@ -82,9 +76,6 @@ func (l *lab) searchUntil(t *testing.T, o openSearchSystem, tables string, until
 
 func TestOpenSearchSinkDropsTheTableThatHasItsProgress(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "`--drop TABLE` can fail for a table of a sink's first file") {
-		return
-	}
 	o, l := startOpenSearch(t), startLab(t)
 	must(t, l.commit(t.Context(), map[string]string{"event/1": "not JSON", "load/1": "{}"}))
 	l.searchUntil(t, o, "notes: {prefix: event/, value: json}, loads: {prefix: load/}", l.now(t)).expectExit(t, 1, "event/1")
@@ -94,9 +85,6 @@ func TestOpenSearchSinkDropsTheTableThatHasItsProgress(t *testing.T) {
 // The last run ends between the put and the delete, where a search would otherwise have to be quick.
 func TestRestoreOfOneIndexRevivesNoKeyOfAnother(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "After the OpenSearch index with the progress is restored, deleted keys can come back in the sink's other indexes") {
-		return
-	}
 	const tables = "invoices: {prefix: invoice/}, loads: {prefix: load/}"
 	o, l := startOpenSearch(t), startLab(t)
 	l.searchUntil(t, o, tables, l.now(t)).expectExit(t, 0, "")
@@ -117,9 +105,6 @@ func TestRestoreOfOneIndexRevivesNoKeyOfAnother(t *testing.T) {
 
 func TestNumberWithAHugeExponentDoesNotHangOpenSearch(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A string such as `1e-400000000` in a field that OpenSearch has mapped as a whole number hangs its sink") {
-		return
-	}
 	h := takeOver(t, startOpenSearch(t).destination(t, "loads"), "only")
 	must(t, h.apply(10, put(10, "a", `{"weight":1}`), put(10, "b", `{"weight":"1e-4"}`)))
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)

@@ -8,15 +8,11 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // In key order, a refused version and its correction arrive together, and a commit's checkpoint falls between them.
 func TestCorrectionAboveTheCheckpointSettlesItsLetter(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "In OpenSearch, a value that is corrected at once can stay a dead letter") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		correction := change.Change{TS: first + 30, Key: []byte("x"), Value: []byte("good")}
 		f, d, cfg := &scriptedFeed{}, keyOrdered{&memory{fails: never, refuses: "x@101"}}, testConfig()

@@ -20,6 +20,10 @@ func (f *scriptedFeed) ReportSink(_ context.Context, r client.SinkReport) error 
 	return nil
 }
 
+func (f *scriptedFeed) Consumer(context.Context, string) (client.Consumer, error) {
+	return client.Consumer{}, client.ErrNoConsumer
+}
+
 func (f *scriptedFeed) states() string {
 	var states []client.SinkState
 	for _, r := range f.reports {

@@ -141,6 +141,7 @@ func (p Progress) Unanswered(table string) bool {
 func (p Progress) Without(table string) Progress {
 	loads, isTable := p.Loads, func(name string) bool { return name == table }
 	p.Since, p.Loads, p.Blank = maps.Clone(p.Since), nil, slices.DeleteFunc(slices.Clone(p.Blank), isTable)
+	p.Empty = slices.DeleteFunc(slices.Clone(p.Empty), isTable)
 	p.Unloaded = slices.DeleteFunc(slices.Clone(p.Unloaded), isTable)
 	p.Unswept = slices.DeleteFunc(slices.Clone(p.Unswept), isTable)
 	delete(p.Since, table)
@@ -166,6 +167,18 @@ func (p Progress) Anew(table string) Progress {
 	return next
 }
 
+// noteRecords takes the tables of some rows or changes off Blank and Empty.
+func (p *Progress) noteRecords(set *tables.Set, changes []client.Change) {
+	var last *tables.Table
+	for i := 0; i < len(changes) && len(p.Blank)+len(p.Empty) > 0; i++ {
+		t := set.Lookup(changes[i].Key)
+		if t != last && (slices.Contains(p.Blank, t.Name) || slices.Contains(p.Empty, t.Name)) {
+			p.Blank, p.Empty = except(p.Blank, []string{t.Name}), except(p.Empty, []string{t.Name})
+		}
+		last = t
+	}
+}
+
 // hasRows reports whether any of a table's rows may have been committed.
 func (p Progress) hasRows(table string) bool {
 	return !p.Unanswered(table) || p.firstLoad(table) == 0 && p.LoadedThrough != nil
@@ -188,6 +201,8 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 			since[table], first.Tables = p.Checkpoint, append(first.Tables, table)
 			if len(p.Since) > 0 {
 				p.Blank = append(slices.Clip(p.Blank), table)
+			} else {
+				p.Empty = append(slices.Clip(p.Empty), table)
 			}
 			continue
 		}

@@ -11,6 +11,13 @@ A reader that resumes from a bare offset would miss that change.
 **Cause.** The sink [compares each topic with its stored progress](a-topic-that-lost-records-went-unnoticed.md). A broker that was down lacks the same transactions in both, so they agree. The running sink knows that it has committed more, but `admit` does not look at that,
 since going on from an older progress is right in PostgreSQL.
 
-**Fix,** not yet made. The Kafka destination should remember the lengths of its last commit across connections, and check those too. A sink that starts afterwards cannot know from Kafka. It could compare the progress with its own acknowledgement in the cluster, which is never ahead of a sound progress.
+**Fix.** The Kafka destination remembers the lengths of its last commit across connections, and checks those too. That alone would last only until a supervisor restarted the sink.
+So before each connection the sink also reads its own acknowledgement from the cluster, which is never ahead of a sound progress, and refuses a progress that is behind it.
+The topics are still right for a reader that starts afresh, so the way forward is to stop the readers and delete the consumer. Topics that are all loaded anew need no such step.
 
-**Tests.** `TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether`, marked as expected to fail. It cuts both logs of one broker.
+A sink that is started after the loss cannot know of a commit that was never acknowledged, as one is for up to a second, nor of one within a snapshot or from the checkpoint at which it began, since acknowledgements say nothing of those.
+The reader's own check of the leader's epoch is all that is left there.
+
+**Cost.** One more call to the cluster for each connection to Kafka, and a new field in the progress. Kafka that is restored whole from a backup now stops the sink, and so does an acknowledgement that somebody makes under its name. `rangefeed consumer delete` ends both.
+
+**Tests.** `TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether` cuts both logs of one broker, restarts the sink, and follows its advice.

@@ -9,7 +9,9 @@ With 5,000 it was right, probably because the old partition fitted one fetch. Wi
 **Cause.** The sink picks a key's partition from the present count, so most keys have their old versions in one partition and their new ones in another. Kafka orders nothing across partitions, and a reader by key keeps what it reads last.
 Flink's hashes then differ, and Connect has none to compare. Neither `--resend` nor compaction removes a record from the old partition.
 
-**Fix,** not yet made. The progress already has a length for each partition, and so their count. Either go on placing keys by the count with which the topic was loaded, or stop at a topic whose count has changed, with the remedy for one that has lost records.
-A running sink should look at the count at each commit, since until it connects again the new partitions get no checkpoints.
+**Fix.** The progress already has a length for each partition, and so their count. The sink stops at a topic that has more, unless it has had no record of the table yet, and says how to load it anew. A running sink compares the count at each commit.
+We could have gone on placing keys by the old count. But then a key would not be where Kafka's own producer puts it, as we promise, and a join with another topic of the same count would miss rows in silence.
 
-**Tests.** `TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded`, marked as expected to fail.
+**Cost.** Adding partitions stops the sink until the topic has been deleted and sent again. If an earlier build has already written to the added partitions, the progress has the new count and the sink cannot tell. Load such a topic anew too.
+
+**Tests.** `TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded`, with a running sink, a new start, and the remedy.

@@ -59,6 +59,8 @@ type Destination struct {
 	cfg    Config
 	tables *tables.Set
 	fenced sync.Map // The last timeline in which each other partition was fenced.
+	// committed has the last progressRecord that this process has committed in each slot.
+	committed sync.Map
 }
 
 // New checks cfg. It does not connect.
@@ -92,7 +94,7 @@ func (d *Destination) Needs() sink.Needs {
 		settings += fmt.Sprintf(" schemas=%t", d.cfg.Schemas)
 	}
 	schema := sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Topic })
-	return sink.Needs{Tables: d.tables, Schema: schema, Before: d.cfg.Debezium, Settings: settings}
+	return sink.Needs{Tables: d.tables, Schema: schema, Before: d.cfg.Debezium, Appends: true, Settings: settings}
 }
 
 func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
@@ -121,6 +123,9 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	last, err := w.open(ctx)
 	if err == nil {
 		err = w.checkTails(ctx, last)
+	}
+	if err == nil {
+		err = w.checkCommitted(ctx)
 	}
 	if err != nil {
 		w.Close()
@@ -173,6 +178,9 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	}
 	if err == nil {
 		err = w.claimTopics(ctx, admin, stored.Progress)
+	}
+	if err == nil {
+		err = w.checkPartitions(stored)
 	}
 	if err == nil {
 		err = w.learnEnds(ctx, admin)

@@ -293,6 +293,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.producer.EndTransaction(ctx, kgo.TryCommit); err != nil {
 		return classify(err)
 	}
+	w.committed.Store(w.session.Slot(), record)
 	return classify(w.awaitMarkers(ctx, kadm.NewClient(w.producer)))
 }
 

@@ -48,8 +48,21 @@ func (d *Destination) checkAlias(ctx context.Context, s sink.Session, t *tables.
 }
 
 // aliasPrefix begins the alias of every copy that has written this partition to a table.
-func (w *writer) aliasPrefix(t *tables.Table) string {
-	return t.Index + StorageSuffix + "-" + w.session.Slot() + "-"
+func aliasPrefix(s sink.Session, t *tables.Table) string {
+	return t.Index + StorageSuffix + "-" + s.Slot() + "-"
+}
+
+// listAliases returns the actions that remove a partition's aliases of a table, all but own, and whether that one is there.
+func (d *Destination) listAliases(ctx context.Context, s sink.Session, t *tables.Table, own string) (evictions []object, found bool, _ error) {
+	var indexes map[string]struct{ Aliases map[string]json.RawMessage }
+	err := d.call(ctx, http.MethodGet, storage(t)+"/_alias", nil, &indexes)
+	index := t.Index + StorageSuffix
+	for alias := range indexes[index].Aliases {
+		if alias != own && strings.HasPrefix(alias, aliasPrefix(s, t)) {
+			evictions = append(evictions, object{"remove": object{"index": index, "alias": alias}})
+		}
+	}
+	return evictions, indexes[index].Aliases[own] != nil, err
 }
 
 // addAliases gives this copy its aliases, and returns the actions that remove those of all
@@ -58,18 +71,13 @@ func (w *writer) aliasPrefix(t *tables.Table) string {
 func (w *writer) addAliases(ctx context.Context) (evictions []object, _ error) {
 	var additions []object
 	for i, t := range w.d.set.Tables {
-		var indexes map[string]struct{ Aliases map[string]json.RawMessage }
-		if err := w.d.call(ctx, http.MethodGet, storage(t)+"/_alias", nil, &indexes); err != nil {
+		own := w.encoder.aliases[i]
+		others, found, err := w.d.listAliases(ctx, w.session, t, own)
+		if err != nil {
 			return nil, err
 		}
-		index, own := t.Index+StorageSuffix, w.encoder.aliases[i]
-		for alias := range indexes[index].Aliases {
-			if alias != own && strings.HasPrefix(alias, w.aliasPrefix(t)) {
-				evictions = append(evictions, object{"remove": object{"index": index, "alias": alias}})
-			}
-		}
-		if indexes[index].Aliases[own] == nil {
-			additions = append(additions, object{"add": object{"index": index, "alias": own}})
+		if evictions = append(evictions, others...); !found {
+			additions = append(additions, object{"add": object{"index": t.Index + StorageSuffix, "alias": own}})
 		}
 	}
 	return evictions, w.d.changeAliases(ctx, additions)

@@ -55,6 +55,9 @@ func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
 	if (t.Value == tables.JSON || t.Value == tables.Any) && isTooDeep(c.Value) {
 		return dst, errTooDeep
 	}
+	if (t.Value == tables.JSON || t.Value == tables.Any) && hasTinyNumber(c.Value) {
+		return dst, errTinyNumber
+	}
 	return e.appendRow(dst, t, c), nil
 }
 

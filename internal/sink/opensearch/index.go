@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -50,65 +51,83 @@ func (d *Destination) findAlias(ctx context.Context, t *tables.Table) error {
 	return d.call(ctx, http.MethodGet, storage(t)+"/_alias/"+url.PathEscape(t.Index), nil, nil)
 }
 
-// identify returns what tells a table's index from an earlier or later one of its name, and from
-// itself before it was restored. It also reports whether the index has a single shard.
-// It refuses one that acknowledges writes before they are durable, which an index can begin to do at any time.
-func (d *Destination) identify(ctx context.Context, t *tables.Table) (identity string, single bool, err error) {
+// An indexState tells a table's index from an earlier or later one of its name, and from itself before it was restored or set back.
+type indexState struct {
+	identity string
+	shards   []shard
+}
+
+// continues reports whether the index has all that it had.
+func (now indexState) continues(was indexState) bool {
+	return now.identity == was.identity && !lostWrites(was.shards, now.shards)
+}
+
+// identify returns an index's state. It refuses one that acknowledges writes before they are durable, which an index can begin to do at any time.
+func (d *Destination) identify(ctx context.Context, t *tables.Table) (state indexState, err error) {
 	var indexes map[string]struct{ Settings map[string]string }
 	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.number_of_shards,index.translog.durability?flat_settings=true", nil, &indexes)
 	settings := indexes[t.Index+StorageSuffix].Settings
 	if strings.EqualFold(settings["index.translog.durability"], "async") {
-		return "", false, sink.Fatal(fmt.Errorf("the index %s%s has index.translog.durability: async, so a crash could lose documents that the sink's progress covers; "+
+		return state, sink.Fatal(fmt.Errorf("the index %s%s has index.translog.durability: async, so a crash could lose documents that the sink's progress covers; "+
 			"set that to request, in your template too, and start the sink again; if OpenSearch has crashed since the index was loaded, load a new one", t.Index, StorageSuffix))
 	}
-	return settings["index.uuid"] + "/" + settings["index.history.uuid"], settings["index.number_of_shards"] == "1", err
+	if err != nil {
+		return state, err
+	}
+	count, err := strconv.Atoi(settings["index.number_of_shards"])
+	if err != nil {
+		return state, fmt.Errorf("read the number of shards of the index %s%s: %w", t.Index, StorageSuffix, err)
+	}
+	state.identity = settings["index.uuid"] + "/" + settings["index.history.uuid"]
+	state.shards, err = d.readShards(ctx, t, count)
+	return state, err
 }
 
-// openIndex returns the identity of a table's index, and whether that takes the place of one that was lost.
+// openIndex returns the state of a table's index, and whether that takes the place of one that was lost.
 // It refuses to go on into an index that may lack what the stored progress says that it has.
-func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.Table, stored progressRecord, home bool) (identity string, lost bool, err error) {
+func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.Table, stored progressRecord, home bool) (state indexState, lost bool, err error) {
 	if err := d.checkAlias(ctx, s, t); err != nil {
-		return "", false, err
+		return state, false, err
 	}
 	if stored.Tables[t.Name] == "" {
-		identity, err = d.setUp(ctx, s, t, stored)
-		return identity, false, err
+		state, err = d.setUp(ctx, s, t, stored)
+		return state, false, err
 	}
-	identity, single, err := d.identify(ctx, t)
+	state, err = d.identify(ctx, t)
 	if err == nil {
 		err = d.findAlias(ctx, t)
 	}
-	gone, was := status(err) == http.StatusNotFound, stored.Indexes[t.Name]
+	gone, was := status(err) == http.StatusNotFound, stored.index(t)
 	switch {
 	case err != nil && !gone:
-		return "", false, err
-	case !gone && (was == identity || was == "" || home && single): // One shard is restored as it was at one moment, with the progress in it.
+		return state, false, err
+	case !gone && (state.continues(was) || was.identity == "" || home && len(state.shards) == 1): // One shard is restored as it was at one moment, with the progress in it.
 		if err := d.checkSource(ctx, t); err != nil {
-			return "", false, err
+			return state, false, err
 		}
-		return identity, false, d.mapColumns(ctx, t, stored.Columns)
+		return state, false, d.mapColumns(ctx, t, stored.Columns)
 	case home && !gone:
-		return "", false, sink.Fatal(fmt.Errorf("the index %s%s has been restored, and some of its shards may be older than the progress in it; "+
+		return state, false, sink.Fatal(fmt.Errorf("the index %s%s has been restored or has had a shard set back, and some of its shards may be older than the progress in it; "+
 			"delete all of this sink's indexes and start it as a new one", t.Index, StorageSuffix))
 	case !slices.Contains(s.Resend, t.Name):
-		return "", false, sink.Fatal(fmt.Errorf("the index %s%s that this partition loaded is gone, has lost its alias, or has been replaced or restored; "+
+		return state, false, sink.Fatal(fmt.Errorf("the index %s%s that this partition loaded is gone, has lost its alias, or has been replaced or restored, or has a shard that was set back; "+
 			"delete it unless the sink has made it anew, and start each partition once with --resend %s to load it again", t.Index, StorageSuffix, t.Name))
 	}
-	identity, err = d.setUp(ctx, s, t, stored)
-	return identity, true, err
+	state, err = d.setUp(ctx, s, t, stored)
+	return state, true, err
 }
 
-// setUp prepares a table's index for a partition that has nothing in it, and returns its identity.
-func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table, before progressRecord) (string, error) {
+// setUp prepares a table's index for a partition that has nothing in it, and returns its state.
+func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table, before progressRecord) (indexState, error) {
 	if err := d.createIndex(ctx, s, t); err != nil {
-		return "", err
+		return indexState{}, err
 	}
-	identity, _, err := d.identify(ctx, t)
+	state, err := d.identify(ctx, t)
 	if err != nil {
-		return "", err
+		return indexState{}, err
 	}
 	if err := d.checkSource(ctx, t); err != nil {
-		return "", err
+		return indexState{}, err
 	}
 	remedy := "leave it as it is, and load a new one"
 	if before.Version != 0 && before.Tables[t.Name] == "" {
@@ -116,17 +135,17 @@ func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table
 	}
 	err = d.checkUnused(ctx, s, t, remedy)
 	if err == nil {
-		return identity, d.mapColumns(ctx, t, nil) // Another partition may have made it from an older file.
+		return state, d.mapColumns(ctx, t, nil) // Another partition may have made it from an older file.
 	}
 	// Another copy of this partition may have begun since we looked.
 	stored, _, again := d.readProgress(ctx, s)
 	if again != nil {
-		return "", again
+		return indexState{}, again
 	}
 	if stored.Owner != before.Owner || stored.Tables[t.Name] != before.Tables[t.Name] {
-		return "", errors.New("another copy of this sink has just started")
+		return indexState{}, errors.New("another copy of this sink has just started")
 	}
-	return "", err
+	return indexState{}, err
 }
 
 // createIndex leaves the mapping of whole values to OpenSearch, or to the user's index template.
@@ -186,7 +205,7 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 		switch {
 		case isProgress && !strings.HasPrefix(slot, s.Name+"."):
 			return refuse(fmt.Sprintf("is kept by the sink %q", slot))
-		case !isProgress && s.Partition.Contains(doc.change(t.Value).Key):
+		case !isProgress && !strings.HasPrefix(id, reachedPrefix) && s.Partition.Contains(doc.change(t.Value).Key):
 			return refuse(fmt.Sprintf("has documents such as %q, and no progress for them", id))
 		}
 		return nil

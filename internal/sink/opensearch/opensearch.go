@@ -15,7 +15,6 @@ package opensearch
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -28,6 +27,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/sink"
@@ -55,7 +55,8 @@ type Destination struct {
 	base string // The URL of the cluster.
 	http *http.Client
 	// token tells this copy's aliases from another's.
-	token string
+	token  string
+	fenced sync.Map // The last timeline in which each other partition was fenced.
 }
 
 // New checks cfg. It does not connect.
@@ -71,7 +72,9 @@ func New(cfg Config) (*Destination, error) {
 		}
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, MaxIdleConnsPerHost: maxBulksInFlight + 1}
-	return &Destination{set, strings.TrimSuffix(u.String(), "/"), &http.Client{Transport: transport, Timeout: requestTimeout}, strings.ToLower(rand.Text()[:12])}, nil
+	return &Destination{
+		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: strings.ToLower(rand.Text()[:12]),
+	}, nil
 }
 
 // storage returns the path of the index behind a table's alias.
@@ -99,6 +102,8 @@ type progressRecord struct {
 	sink.Progress
 	// Indexes gives the identity of each table's index, which is another once that has been deleted or restored.
 	Indexes map[string]string `json:"indexes,omitempty"`
+	// Shards has the primaries of each table's index, as they were once they had all that the progress covers.
+	Shards map[string][]shard `json:"shards,omitempty"`
 	// Rewriting lists the tables whose documents may have the columns of some other file than the stored one.
 	Rewriting []string `json:"rewriting,omitempty"`
 }
@@ -112,44 +117,41 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err := s.Admit(stored.Progress); err != nil {
 		return nil, sink.Progress{}, err
 	}
+	s.Schema = s.Schema.After(stored.Schema) // Another partition's progress may still be in the index of a table that this one has dropped.
 	if err := d.checkSiblings(ctx, s); err != nil {
 		return nil, sink.Progress{}, err
 	}
-	p, identities := stored.Progress, map[string]string{}
+	p, indexes := stored.Progress, map[string]indexState{}
 	for _, t := range d.set.Tables {
-		identity, lost, err := d.openIndex(ctx, s, t, stored, t == at.home)
+		state, lost, err := d.openIndex(ctx, s, t, stored, t == at.home && at.left.table == nil)
 		if err != nil {
 			return nil, sink.Progress{}, err
 		}
-		if identities[t.Name] = identity; lost {
+		if indexes[t.Name] = state; lost {
 			p = p.Anew(t.Name)
 		}
 	}
-	if was := stored.Indexes[at.home.Name]; was != "" && was != identities[at.home.Name] {
-		stored.Rewriting = slices.Sorted(maps.Keys(identities)) // The progress was restored, and the other indexes may have had a later file.
+	if was := stored.index(at.home); was.identity != "" && !indexes[at.home.Name].continues(was) {
+		stored.Rewriting = slices.Sorted(maps.Keys(indexes)) // The progress was restored, and the other indexes may have had a later file.
 	}
-	return newWriter(ctx, d, s, at, identities, stored.Rewriting), p, nil
+	w := newWriter(ctx, d, s, at, indexes, stored.Rewriting)
+	if err := w.readReached(ctx, stored.Start); err != nil {
+		w.Close()
+		return nil, sink.Progress{}, err
+	}
+	return w, p, nil
 }
 
-func (d *Destination) checkSiblings(ctx context.Context, s sink.Session) error {
-	for i := range s.Partition.Of {
-		if i == s.Partition.Index {
-			continue
-		}
-		sibling := s
-		sibling.Partition.Index = i
-		theirs, _, err := d.readProgress(ctx, sibling)
-		if err = cmp.Or(err, s.CheckSibling(i, theirs.Progress)); err != nil {
-			return err
-		}
-	}
-	return nil
+// index returns what the progress has recorded of a table's index.
+func (p progressRecord) index(t *tables.Table) indexState {
+	return indexState{p.Indexes[t.Name], p.Shards[t.Name]}
 }
 
 // A place is where a partition's progress is, or is to go.
 type place struct {
 	home *tables.Table // The one whose index has the document.
 	revision
+	left leftPlace // Where the document is instead, if it has a table.
 }
 
 func progressPath(s sink.Session) string { return "/_doc/" + url.PathEscape(progressPrefix+s.Slot()) }
@@ -159,17 +161,26 @@ func progressPath(s sink.Session) string { return "/_doc/" + url.PathEscape(prog
 func (d *Destination) readProgress(ctx context.Context, s sink.Session) (progressRecord, place, error) {
 	sorted := slices.SortedFunc(slices.Values(d.set.Tables), tables.Compare)
 	for _, t := range sorted {
-		var found struct {
-			revision
-			Source progressDocument `json:"_source"`
-		}
-		// A replica may be behind, and would fail the compare-and-set.
-		err := d.call(ctx, http.MethodGet, storage(t)+progressPath(s)+"?preference=_primary", nil, &found)
+		stored, revision, err := d.readProgressIn(ctx, s, t)
 		if status(err) != http.StatusNotFound {
-			return found.Source.Record, place{t, found.revision}, err
+			return stored, place{home: t, revision: revision}, err
 		}
 	}
-	return progressRecord{}, place{home: sorted[0]}, nil
+	if !slices.ContainsFunc(s.Schema.Dropped, func(name string) bool { return !isColumn(name) }) {
+		return progressRecord{}, place{home: sorted[0]}, nil
+	}
+	stored, left, err := d.readLeftProgress(ctx, s)
+	return stored, place{home: sorted[0], left: left}, err
+}
+
+func (d *Destination) readProgressIn(ctx context.Context, s sink.Session, t *tables.Table) (progressRecord, revision, error) {
+	var found struct {
+		revision
+		Source progressDocument `json:"_source"`
+	}
+	// A replica may be behind, and would fail the compare-and-set.
+	err := d.call(ctx, http.MethodGet, storage(t)+progressPath(s)+"?preference=_primary", nil, &found)
+	return found.Source.Record, found.revision, err
 }
 
 var errAnswerTooLarge = fmt.Errorf("OpenSearch's answer has over %d bytes", maxResponseBytes)

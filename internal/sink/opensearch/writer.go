@@ -56,9 +56,10 @@ type writer struct {
 	stop     context.CancelFunc
 	senders  sync.WaitGroup
 
-	identities map[string]string // Of the indexes, as Open found them.
-	rewriting  []string          // For the next commit to store.
-	sole       bool              // Whether this connection has its aliases, and has removed all others.
+	indexes   map[string]indexState       // As Open or the last commit found them.
+	reached   map[string]client.Timestamp // See reachedDocument.
+	rewriting []string                    // For the next commit to store.
+	sole      bool                        // Whether this connection has its aliases, and has removed all others.
 
 	mu       sync.Mutex
 	changed  *sync.Cond // Of any field below.
@@ -68,10 +69,10 @@ type writer struct {
 	err      error
 }
 
-func newWriter(ctx context.Context, d *Destination, s sink.Session, progress place, identities map[string]string, rewriting []string) *writer {
-	w := &writer{d: d, session: s, progress: progress, identities: identities, rewriting: rewriting, encoder: encoder{set: d.set}}
+func newWriter(ctx context.Context, d *Destination, s sink.Session, progress place, indexes map[string]indexState, rewriting []string) *writer {
+	w := &writer{d: d, session: s, progress: progress, indexes: indexes, rewriting: rewriting, encoder: encoder{set: d.set}}
 	for _, t := range d.set.Tables {
-		w.encoder.aliases = append(w.encoder.aliases, w.aliasPrefix(t)+d.token)
+		w.encoder.aliases = append(w.encoder.aliases, aliasPrefix(s, t)+d.token)
 	}
 	w.changed = sync.NewCond(&w.mu)
 	ctx, w.stop = context.WithCancel(ctx)
@@ -293,14 +294,16 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) (err error) {
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
+	record := progressRecord{Progress: p, Indexes: map[string]string{}, Shards: map[string][]shard{}, Rewriting: w.rewriting}
 	for _, t := range w.d.set.Tables {
-		identity, _, err := w.d.identify(ctx, t)
+		state, err := w.d.identify(ctx, t)
 		if err != nil {
 			return err
 		}
-		if identity != w.identities[t.Name] {
-			return fmt.Errorf("the index %s%s has been replaced or restored", t.Index, StorageSuffix) // The next Open says what to do.
+		if !state.continues(w.indexes[t.Name]) {
+			return fmt.Errorf("the index %s%s has been replaced or restored, or has a shard that was set back", t.Index, StorageSuffix) // The next Open says what to do.
 		}
+		w.indexes[t.Name], record.Indexes[t.Name], record.Shards[t.Name] = state, state.identity, state.shards
 	}
 	var evictions []object
 	if !w.sole {
@@ -308,17 +311,31 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) (err error) {
 			return err
 		}
 	}
-	condition := "op_type=create"
-	if w.progress.revision.Term != 0 {
-		condition = fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", w.progress.revision.SeqNo, w.progress.revision.Term)
+	body, _ := json.Marshal(progressDocument{record})
+	var stored bool
+	if w.progress.left.table != nil {
+		stored, err = w.storeLeft(ctx, record, body)
 	}
-	body, _ := json.Marshal(progressDocument{progressRecord{p, w.identities, w.rewriting}})
-	path := "/" + url.PathEscape(w.encoder.aliases[w.progress.home.Position]) + progressPath(w.session)
-	if err := w.d.call(ctx, http.MethodPut, path+"?require_alias=true&"+condition, body, &w.progress.revision); err != nil {
+	if err == nil && !stored {
+		err = w.store(ctx, w.encoder.aliases[w.progress.home.Position], &w.progress.revision, body)
+	}
+	if err != nil {
 		return err
 	}
 	w.sole = true
-	return w.d.changeAliases(ctx, evictions)
+	if err := w.d.changeAliases(ctx, evictions); err != nil {
+		return err
+	}
+	return w.writeReached(ctx, p)
+}
+
+// store replaces exactly this revision of the progress, and moves it on.
+func (w *writer) store(ctx context.Context, alias string, at *revision, body []byte) error {
+	condition := "op_type=create"
+	if at.Term != 0 {
+		condition = fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", at.SeqNo, at.Term)
+	}
+	return w.d.call(ctx, http.MethodPut, "/"+url.PathEscape(alias)+progressPath(w.session)+"?require_alias=true&"+condition, body, at)
 }
 
 func (w *writer) Close() {

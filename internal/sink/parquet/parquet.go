@@ -131,6 +131,8 @@ type Manifest struct {
 	// have. A table is absent while only some of its files have been rewritten.
 	Tables   map[string]string `json:"tables"`
 	Progress sink.Progress     `json:"progress"`
+	// Fence is set in a manifest that another partition has written, in this timeline. It only repeats the progress of the one before.
+	Fence string `json:"fence,omitempty"`
 }
 
 // A File is one Parquet file: a part of one table's snapshot, or of one hour's changes to it.
@@ -176,8 +178,9 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		err = d.checkLast(ctx, s.Slot(), number)
 	}
 	err = cmp.Or(err, s.Admit(last.Progress))
+	var siblings map[uint32]lastRead
 	if err == nil {
-		err = d.checkSiblings(ctx, s)
+		siblings, err = d.checkSiblings(ctx, s)
 	}
 	if err == nil {
 		err = d.checkStrays(ctx, s, number, last.Progress.Checkpoint)
@@ -189,6 +192,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		return nil, sink.Progress{}, err
 	}
 	w := &writer{Destination: d, session: s, number: number + 1, follows: last.ID, stored: last.Progress, uniform: map[string]string{}, open: make([]*openFile, len(d.layouts))}
+	w.siblings = siblings
 	maps.Copy(w.uniform, last.Tables)
 	if number > 0 {
 		if err := w.publish(ctx, number, last); err != nil {
@@ -210,21 +214,6 @@ func (d *Destination) checkLast(ctx context.Context, slot string, number uint64)
 		return sink.Fatal(fmt.Errorf("%s is missing, and there are later ones; put it back, or load a new location", next))
 	}
 	return err
-}
-
-func (d *Destination) checkSiblings(ctx context.Context, s sink.Session) error {
-	for i := range s.Partition.Of {
-		if i == s.Partition.Index {
-			continue
-		}
-		sibling := s
-		sibling.Partition.Index = i
-		_, theirs, err := d.readLast(ctx, sibling.Slot())
-		if err = cmp.Or(err, s.CheckSibling(i, theirs.Progress)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // readLast returns a partition's last manifest, which may still be staged, and its number, which is zero if there is none.

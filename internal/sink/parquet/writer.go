@@ -30,12 +30,13 @@ const (
 
 type writer struct {
 	*Destination
-	session sink.Session
-	number  uint64            // Of the next manifest.
-	follows string            // The last one's ID.
-	stored  sink.Progress     // In the last one.
-	uniform map[string]string // Its Manifest.Tables, or the next one's.
-	swept   bool
+	session  sink.Session
+	number   uint64            // Of the next manifest.
+	follows  string            // The last one's ID.
+	stored   sink.Progress     // In the last one.
+	uniform  map[string]string // Its Manifest.Tables, or the next one's.
+	swept    bool
+	siblings map[uint32]lastRead
 
 	files, rewritten []File     // Staged, and waiting for that manifest.
 	sum              client.Sum // Of the changes in files.
@@ -146,11 +147,16 @@ func (w *writer) Flush(ctx context.Context) error {
 	return nil
 }
 
-// CheckSiblings implements sink.SiblingChecker.
-func (w *writer) CheckSiblings(ctx context.Context) error { return w.checkSiblings(ctx, w.session) }
-
 func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
+	if p.Timeline == w.session.Timeline { // Otherwise the commit has nothing from the feed.
+		if err := w.fenceSiblings(ctx, p.Timeline); err != nil {
+			return err
+		}
+	}
 	if err := w.moveIn(ctx, p); err != nil {
+		return err
+	}
+	if err := w.moveOut(ctx, p); err != nil {
 		return err
 	}
 	if err := w.Flush(ctx); err != nil {
@@ -245,6 +251,27 @@ func (w *writer) moveIn(ctx context.Context, p sink.Progress) error {
 			continue
 		}
 		if err := w.beginFile(table, time.Time{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveOut ends the rows of keys that fitted no table, in the commit that adds one for them. Their later changes go
+// there, so a reader of the table that has kept them so far would otherwise find them for ever. Each has a letter.
+// These deletes are no changes of the store, and so lie with the snapshot, which no manifest's sum counts.
+func (w *writer) moveOut(ctx context.Context, p sink.Progress) error {
+	for _, l := range w.stored.Letters {
+		key := []byte(l.Key)
+		to := w.tables.Lookup(key)
+		from := slices.IndexFunc(w.layouts, func(of *layout) bool { return of.table.Name == l.Table })
+		if len(key) == 0 || l.Delete || from < 0 || to == nil || !to.Owns(key) || w.stored.Tables[to.Name] != "" || p.Tables[to.Name] == "" {
+			continue
+		}
+		if err := w.turnTo(ctx, from, client.Change{Row: true}); err != nil {
+			return err
+		}
+		if err := w.open[from].add(client.Change{TS: max(p.Checkpoint, l.TS+1), Key: key, Delete: true}, true); err != nil {
 			return err
 		}
 	}

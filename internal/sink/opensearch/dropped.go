@@ -1,0 +1,83 @@
+package opensearch
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/rangefeed/rangefeed/internal/sink"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// The progress may be in the index of a table that is being dropped. It stays there, where a copy with the old file looks for it, until
+// a commit there has recorded the drop, which fences such a copy. Only then is it stored in an index of the present file too, and found there first.
+
+// readLeftProgress looks for the progress in the sink's indexes that the file no longer names. It returns an empty record if there is none.
+func (d *Destination) readLeftProgress(ctx context.Context, s sink.Session) (latest progressRecord, at leftPlace, _ error) {
+	var indexes map[string]struct {
+		Mappings struct {
+			Meta struct {
+				Sink string `json:"rangefeed_sink"`
+			} `json:"_meta"`
+		}
+	}
+	err := d.call(ctx, http.MethodGet, "/*"+StorageSuffix+"/_mapping?filter_path=**._meta.rangefeed_sink", nil, &indexes)
+	if err != nil && status(err) != http.StatusForbidden { // A table's own name is the usual one for its index, and is tried in any case.
+		return latest, at, err
+	}
+	names := slices.DeleteFunc(slices.Clone(s.Schema.Dropped), isColumn)
+	for _, index := range slices.Sorted(maps.Keys(indexes)) {
+		if indexes[index].Mappings.Meta.Sink == s.Name {
+			names = append(names, strings.TrimSuffix(index, StorageSuffix))
+		}
+	}
+	for _, name := range names {
+		t := &tables.Table{Index: name}
+		stored, revision, err := d.readProgressIn(ctx, s, t)
+		if err == nil {
+			err = d.findAlias(ctx, t) // A copy that was restored under another name lacks its own.
+		}
+		if status(err) == http.StatusNotFound {
+			continue
+		} else if err != nil {
+			return latest, at, fmt.Errorf("look for the sink's progress in the index %s%s: %w", name, StorageSuffix, err)
+		}
+		// An earlier drop has left a record behind, which has dropped no more than this one and has lost its own table.
+		if latest.Version == 0 || len(stored.Dropped) > len(latest.Dropped) || len(stored.Dropped) == len(latest.Dropped) && stored.writesTo(t) {
+			latest, at = stored, leftPlace{t, revision}
+		}
+	}
+	return latest, at, nil
+}
+
+// A leftPlace is where the progress is in the index of a dropped table, of which only the index is known.
+type leftPlace struct {
+	table *tables.Table
+	revision
+}
+
+func isColumn(dropped string) bool { return strings.Contains(dropped, ".") }
+
+// writesTo reports whether one of the progress's tables has this index.
+func (p progressRecord) writesTo(t *tables.Table) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(p.Tables)), func(settings string) bool { return strings.HasSuffix(settings, " into="+t.Index) })
+}
+
+// storeLeft is a commit's first step while the progress is in the index of a dropped table. It reports whether that was also its last.
+func (w *writer) storeLeft(ctx context.Context, record progressRecord, body []byte) (stays bool, err error) {
+	left := &w.progress.left
+	alias := aliasPrefix(w.session, left.table) + w.d.token
+	if err := w.d.changeAliases(ctx, []object{{"add": object{"index": left.table.Index + StorageSuffix, "alias": alias}}}); err != nil {
+		return false, err
+	}
+	if err := w.store(ctx, alias, &left.revision, body); err != nil {
+		return false, err
+	}
+	if stays = record.writesTo(left.table); !stays {
+		left.table = nil
+	}
+	return stays, nil
+}

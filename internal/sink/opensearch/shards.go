@@ -1,0 +1,69 @@
+package opensearch
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// A shard is the state of one primary. An index keeps its identity when a shard is set back, or is replaced by an empty one.
+type shard struct {
+	// History changes when OpenSearch is told to accept a stale or an empty primary.
+	History string `json:"history"`
+	// Safe is its global checkpoint. Every copy that may become the primary has all writes up to there.
+	Safe int64 `json:"safe"`
+	// last is its highest sequence number. That is not stored, since a sound failover may drop writes that were never confirmed.
+	last int64
+}
+
+// readShards returns all of a table's primaries, in their order.
+func (d *Destination) readShards(ctx context.Context, t *tables.Table, count int) ([]shard, error) {
+	var stats struct {
+		Indices map[string]struct {
+			Shards map[string][]struct {
+				Routing struct {
+					State   string
+					Primary bool
+				}
+				Commit struct {
+					Data struct {
+						History string `json:"history_uuid"`
+					} `json:"user_data"`
+				}
+				SeqNo struct {
+					Last int64 `json:"max_seq_no"`
+					Safe int64 `json:"global_checkpoint"`
+				} `json:"seq_no"`
+			}
+		}
+	}
+	const fields = "indices.**.routing,indices.**.history_uuid,indices.**.seq_no"
+	if err := d.call(ctx, http.MethodGet, storage(t)+"/_stats/flush?level=shards&filter_path="+fields, nil, &stats); err != nil {
+		return nil, fmt.Errorf("read the statistics of the index %s%s: %w", t.Index, StorageSuffix, err)
+	}
+	shards := make([]shard, count)
+	for i := range shards {
+		for _, c := range stats.Indices[t.Index+StorageSuffix].Shards[strconv.Itoa(i)] {
+			if c.Routing.Primary && (c.Routing.State == "STARTED" || c.Routing.State == "RELOCATING") {
+				shards[i] = shard{c.Commit.Data.History, c.SeqNo.Safe, c.SeqNo.Last}
+			}
+		}
+		if shards[i].History == "" {
+			return nil, fmt.Errorf("shard %d of the index %s%s has no primary that answers", i, t.Index, StorageSuffix)
+		}
+	}
+	return shards, nil
+}
+
+// lostWrites reports whether any shard may lack what it had. Nothing is known of those of the earlier format.
+func lostWrites(had, has []shard) bool {
+	for i := range min(len(had), len(has)) {
+		if has[i].History != had[i].History || has[i].last < had[i].Safe {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,91 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// A destination that loses its latest data together with its progress looks sound. Most are: they are as they
+// once were, and the sink fills them again. But the readers of one with Needs.Appends have had what it lost.
+// The sink acknowledges only checkpoints that it has stored, so the cluster can tell.
+
+// acknowledged returns the sink's last acknowledgement, if the destination must be held to it.
+// It comes before the progress is read, or it might be that of a copy which has gone on since.
+func (r *runner) acknowledged(ctx context.Context) (client.Timestamp, error) {
+	if !r.needs.Appends {
+		return 0, nil
+	}
+	c, err := r.feed.Consumer(ctx, r.cfg.Consumer())
+	if err != nil && !errors.Is(err, client.ErrNoConsumer) {
+		return 0, Fatal(fmt.Errorf("read the acknowledgement of consumer %q: %w", r.cfg.Consumer(), err))
+	}
+	return c.TS, nil
+}
+
+// checkAcknowledged refuses progress that is older than an acknowledgement, unless that cannot be for anything
+// which the destination is about to be given again. A copy that begins acknowledges its start before it
+// knows that another has begun, the earlier format excused nothing, and tables that are begun anew have new readers.
+func (r *runner) checkAcknowledged(p Progress, acknowledged client.Timestamp) (Progress, error) {
+	switch {
+	case acknowledged <= max(p.Checkpoint, p.Excused):
+	case p.Checkpoint == p.Start || p.Version == earlierVersion || len(p.Since) == 0:
+		p.Excused = acknowledged
+	default:
+		return p, Fatal(fmt.Errorf("the destination has lost records together with the progress for them, since it is at %s and this sink has acknowledged %s; "+
+			"its readers could get changes twice, and miss others: stop them all, run `rangefeed consumer delete %s`, start the sink again, and then start the readers afresh",
+			p.Checkpoint, acknowledged, r.cfg.Consumer()))
+	}
+	return p, nil
+}
+
+// restoreTombstones comes before a connection's first row or change. If the progress has been set back and some tables have not, the sink
+// is about to write their old puts again, and only tombstones turn those away. Those may have been removed, so it first writes the deletes again.
+func (r *runner) restoreTombstones(ctx context.Context, w Writer, p Progress) error {
+	f, ok := w.(Forgetter)
+	if !ok {
+		return nil
+	}
+	reached, until := maps.Clone(f.Reached()), p.Checkpoint
+	for _, ts := range reached {
+		until = max(until, ts)
+	}
+	if until == p.Checkpoint {
+		return nil
+	}
+	r.cfg.Log.Info("the progress has been set back, so deletes are written again first", "from", p.Checkpoint, "until", until)
+	feed, err := r.read(ctx, client.Options{From: &p.Checkpoint, History: p.History, Until: &until, Keys: r.cfg.Keys})
+	if err != nil {
+		return Fatal(err)
+	}
+	defer feed.Close()
+	var deletes []client.Change
+	for reported := time.Now(); ; {
+		b, err := feed.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return w.Flush(ctx)
+		} else if err != nil {
+			return Fatal(err)
+		}
+		deletes = deletes[:0]
+		for c := range b.All() {
+			if t := r.needs.Tables.Lookup(c.Key); c.Delete && c.TS <= reached[t.Name] {
+				if _, misfit := t.Row(nil, c.Key, nil, true); misfit == nil { // Such a key has never had a document.
+					deletes = append(deletes, c)
+				}
+			}
+		}
+		if err := w.Write(ctx, deletes); err != nil {
+			return err
+		}
+		if b.Heartbeat != nil && time.Since(reported) >= waitReportInterval {
+			r.cfg.Log.Warn("waiting for the feed", "held_by", b.Heartbeat.String())
+			reported = time.Now()
+		}
+	}
+}
