@@ -80,6 +80,7 @@ func TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether(t *testin
 			return nil
 		})
 	}
+	l.waitForAck(t, "back", l.now(t), s) // So that the first key is a change, and no row of the snapshot.
 	writeAndPause("back/1")
 	sizes := map[string]int64{}
 	for _, topic := range topics {

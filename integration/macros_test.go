@@ -93,7 +93,8 @@ func straysLeaveTheirParent(t lakeTrial) {
 	must(t, t.lab.commit(t.Context(), map[string]string{"strays/1/line/1": ""}))
 	t.load("0/1")
 	guide := strings.ReplaceAll(strings.TrimSuffix(guideSQL(t)[1], ";\n"), "FROM invoices", "FROM 'tables/invoices/**/*.parquet'")
-	for _, rows := range []string{"state('invoices')", "changes('invoices')", "(" + guide + ")"} {
+	unaware, _, _ := strings.Cut(guide, " AND coalesce(misfit") // As the guide once had it.
+	for _, rows := range []string{"state('invoices')", "changes('invoices')", "(" + guide + ")", "(" + unaware + ")"} {
 		t.gives(`SELECT decode(key_bytes) FROM `+rows, "strays/1")
 	}
 	t.gives(`SELECT key FROM state('lines')`, "strays/1/line/2")

@@ -110,6 +110,16 @@ func TestOpenSearch(t *testing.T) {
 		sameRows(t, o.read(t, "revive").rows, nil)
 	})
 
+	t.Run("PipelineThatRemovesTheTimestampStopsTheSink", func(t *testing.T) {
+		h := takeOver(t, o.destination(t, "stripped"), "only")
+		must(t, o.call("PUT", "/_ingest/pipeline/strip", []byte(`{"processors":[{"remove":{"field":"ts","ignore_missing":true}}]}`), nil),
+			o.call("PUT", "/stripped-storage/_settings", []byte(`{"index.default_pipeline":"strip"}`), nil))
+		must(t, h.apply(5, put(20, "a", `{"n":2}`)))
+		if err := h.apply(20, put(10, "a", `{"n":1}`)); err == nil || !strings.Contains(err.Error(), "ingest pipelines") {
+			t.Errorf("an older version has replaced a newer, and the commit ended with %v", err)
+		}
+	})
+
 	// A request has passed its alias by the time that it waits for a shard. Here that is a replica, which one node cannot have.
 	t.Run("RequestOfAnEarlierCopyThatIsAlreadyInsideOverwritesNothing", func(t *testing.T) {
 		var bulks atomic.Int32

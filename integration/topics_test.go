@@ -227,6 +227,10 @@ func TestKafkaNoticesThatAllButItsSideTopicsWereSetBack(t *testing.T) {
 		index int
 	}
 	ahead, sizes := map[string]string{"checkpoints": ".checkpoints", "boundaries": ".transaction", "whole": "nothing"}, map[partition]int64{}
+	alone := takeOver(t, k.destination(t, "alone"), "first") // Here it is the other way round.
+	must(t, alone.apply(1, put(1, "a", "1")))
+	sizes[partition{"alone.transaction", 0}] = k.Size("alone.transaction", 0)
+	must(t, alone.apply(2, put(2, "a", "2")))
 	for name := range ahead {
 		h := takeOver(t, k.destination(t, name), "first")
 		must(t, h.apply(1, put(1, "a", "1")))
@@ -253,6 +257,11 @@ func TestKafkaNoticesThatAllButItsSideTopicsWereSetBack(t *testing.T) {
 			must(t, err, takeOver(t, k.destination(t, name), "second").apply(2, put(2, "a", "2")))
 		}
 	}
+	if _, refused := openUnlessLost(t, k.destination(t, "alone")); !refused {
+		t.Error("the sink goes on though its topic of transactions alone has been set back")
+	}
+	_, err = kadm.NewClient(c).DeleteTopic(t.Context(), "alone.transaction")
+	must(t, err, takeOver(t, k.destination(t, "alone"), "second").apply(3, put(3, "a", "3")))
 }
 
 // Each sink has two partitions, and only what the first one has committed may count against it.

@@ -6,6 +6,8 @@
 
 **Cause.** This is what remains of [an earlier bug](a-corrected-value-stayed-a-dead-letter.md). `runner.settle` asks the store once, as of the checkpoint. In key order, the correction may have been written before the refusal came, and yet lie above that checkpoint.
 
-**Fix,** not yet made. With `Needs.KeyOrder`, keep a letter unchecked until the checkpoint has passed the newest change that had been written when it was made.
+**Fix.** A new letter notes the newest change that had been written when it was made. The store is asked about it at each commit until the checkpoint has passed that.
 
-**Tests.** `TestCorrectionAboveTheCheckpointSettlesItsLetter`, marked as expected to fail.
+**Cost.** A letter may be looked up a few times, and not once.
+
+**Tests.** `TestCorrectionAboveTheCheckpointSettlesItsLetter`.

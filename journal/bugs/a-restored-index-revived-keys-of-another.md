@@ -6,6 +6,9 @@
 
 **Cause.** The sink goes on from the restored progress for all of its indexes, and only tombstones turn old puts away.
 
-**Fix,** not yet made. Keep a checkpoint in each index, and write nothing at or below it there.
+**Fix.** Each index that lacks the progress has a hidden document with the highest checkpoint that each partition has stored. If that lies above the progress, the sink first reads the feed up to there and writes only its deletes, which brings the tombstones back. Then it goes on as before.
+To write nothing at or below that checkpoint would not do. The restored progress has lost the dead letters of that time, and only the same writes make them again.
 
-**Tests.** `TestRestoreOfOneIndexRevivesNoKeyOfAnother`, marked as expected to fail.
+**Cost.** With several tables, one more request for each commit. After such a restore that part of the feed is read twice, and again by each connection until the sink has caught up.
+
+**Tests.** `TestRestoreOfOneIndexRevivesNoKeyOfAnother`.

@@ -15,7 +15,7 @@ since going on from an older progress is right in PostgreSQL.
 So before each connection the sink also reads its own acknowledgement from the cluster, which is never ahead of a sound progress, and refuses a progress that is behind it.
 The topics are still right for a reader that starts afresh, so the way forward is to stop the readers and delete the consumer. Topics that are all loaded anew need no such step.
 
-A sink that is started after the loss cannot know of a commit that was never acknowledged, as one is for up to a second, nor of one within a snapshot or from the checkpoint at which it began, since acknowledgements say nothing of those.
+A sink that is started after the loss cannot know of a commit that was never acknowledged, as one is for up to a second, nor of one within a snapshot, where the checkpoint stands still. Nor does it refuse a progress that is still at its start, since a rival copy acknowledges its own start before it learns that it has lost.
 The reader's own check of the leader's epoch is all that is left there.
 
 **Cost.** One more call to the cluster for each connection to Kafka, and a new field in the progress. Kafka that is restored whole from a backup now stops the sink, and so does an acknowledgement that somebody makes under its name. `rangefeed consumer delete` ends both.

@@ -6,6 +6,9 @@
 
 **Cause.** OpenSearch works out such a number in full, and the sink guards only against depth.
 
-**Fix,** not yet made. Send the documents of a request that has timed out one by one, so that the key can be named. To refuse every such string would also refuse ids in hexadecimal that happen to look like one.
+**Fix.** The sink refuses a JSON value with a string that is wholly a number with a negative exponent of five digits or more. Ids in hexadecimal have no minus sign, and OpenSearch refuses a large positive exponent at once.
+To send the documents of a request that has timed out one by one would name the key, but only after it had taken more of OpenSearch's threads for good.
 
-**Tests.** `TestNumberWithAHugeExponentDoesNotHangOpenSearch`, marked as expected to fail.
+**Cost.** Such a string is refused in a text field too, since a field that is not mapped yet may be a number by the time that the document arrives.
+
+**Tests.** `TestNumberWithAHugeExponentDoesNotHangOpenSearch` and `TestOnlyStringsThatSpellATinyNumberAreRefused`.

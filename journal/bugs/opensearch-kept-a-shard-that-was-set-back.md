@@ -11,7 +11,9 @@ The operator has told OpenSearch to accept a loss. But we promise that every doc
 **Cause.** `identify` knows an index by the settings `index.uuid` and `index.history.uuid`, and only a restore from a snapshot changes the second. A shard that is set back leaves both as they were. Only the one shard that holds the progress takes that along,
 so any other shard of the same index is open to this too. By the code, so is one that is replaced by `allocate_empty_primary`.
 
-**Fix,** not yet made. Store each primary shard's highest sequence number and the `history_uuid` of its last Lucene commit with the progress. Both are in `_stats?level=shards`, and a forced allocation should change the second.
-Refuse an index in which one has fallen or changed, with the remedy for one that was restored: delete it, and use `--resend`.
+**Fix.** Each commit stores every primary's `history_uuid` and global checkpoint with the progress. A forced allocation changes the first, and old files have a highest sequence number below the second.
+Each start and commit checks both, and treats such an index as one that was restored. The highest sequence number itself is not stored, since a sound failover may drop writes that were never confirmed.
 
-**Tests.** `TestOpenSearchSinkStopsAtAShardThatWasSetBack`, marked as expected to fail. It has one node, and puts back an old copy of the shard's files.
+**Cost.** One more request for each index at each commit, which needs the right to read its statistics. No commit is made while any index lacks a primary. Progress of the earlier format knows no shards, so a loss before the first start of this build goes unnoticed.
+
+**Tests.** `TestOpenSearchSinkStopsAtAShardThatWasSetBack` has one node, and puts back an old copy of the shard's files. `TestShardHasLostWritesOnlyIfItLacksWhatEveryCopyHad` has the other cases.

@@ -12,10 +12,9 @@ The feed's own checkpoints would not do for telling the timeline. While a feed c
 
 A partition can still be paused between that check and its commit, while the cluster is restored and another goes on. No destination but PostgreSQL could make the two one step.
 So the progress also records the timeline, and up to where that held all partitions, and DuckDB's macros refuse an answer that neither covers. PostgreSQL closes a period only if it matches the audit.
-Kafka's partitions fence each other, as told below. OpenSearch stores such a late commit, and then every partition exits with 4. It promises no whole transactions, and keeps whatever it was sent of a lost history in any case.
+The partitions of Kafka, Parquet and OpenSearch also fence each other, as told below.
 
 **Tests.** `TestContract/*/RestoreLosesOnePartitionsPosition`, for all four kinds, and `TestDuckDBGivesNoStateOfTwoHistories` for the late commit.
-`TestPausedPartitionStoresNothingOfALostHistory`, marked as expected to fail, shows that such a commit is still stored.
 
 **Cost.** With several partitions, each commit waits for two more calls to a capture node, and so for the cluster. A restart of the cluster makes each connect to its destination again, and read what it had not committed once more.
 A partition that has fallen below the horizon ends the others, with 3, at the cluster's next restart. The progress has two new fields.
@@ -54,5 +53,11 @@ The topics are as if the commit had come just before the restore, and must be lo
 We tried aborting instead. Both partitions then went on, but a transaction that the coordinator had committed was aborted too, in `TestKafkaSinkFinishesAHangingCommitThoughItsOutcomeIsForgotten/everywhere`.
 By our reading that is unsafe: a copy that had heard of the commit could be writing its markers at the same time, and readers would get a part of the transaction. So we kept the commit.
 
-**The late commit in OpenSearch.** `TestOpenSearchsPartitionsAllStopAfterALateCommit` shows it. The commit changes the progress and no document, since documents are written before their commit. None goes back or revives, and each is at least as new as its checkpoint.
-The other partition exits with 4 at its next look, and both do at every start. Until the commit arrives, that one cannot tell that the index has documents of a lost history, and goes on. The guide says so.
+**The late commit in Parquet.** Before its own commit, a partition takes the next manifest of each sibling whose last is from another timeline. That manifest has no files, repeats the progress that the cluster has just been found to hold, and names the timeline in `fence`.
+Either the late commit has the number first, and is then read and presented, or it can never be stored. The sibling is still the owner, and connects again. That costs one manifest for each partition and restart of the cluster.
+
+The test is `TestPausedPartitionStoresNothingOfALostHistory`. It used to ask that the paused partition's checkpoint be another than the lost one, but a fenced partition rightly reaches that same time in the new history. It now asks that the cluster holds the stored position, and that the files have no lost row.
+
+**The late commit in OpenSearch.** A partition that finds a sibling's progress to be from another timeline removes that sibling's aliases, once in a timeline, and only then reads its progress and its documents. The sibling can then send neither documents nor a checkpoint until it has connected again.
+Only a request that has already passed its alias, and waits inside OpenSearch, can still arrive. Every partition then exits with 4, as all did before. After a restart of the cluster, each partition may connect again once for each sibling.
+The test is `TestOpenSearchsPartitionsGoOnWithoutALateCommit`, which takes the place of one that expected the commit to be stored.

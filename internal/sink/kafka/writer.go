@@ -271,8 +271,10 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
 	record.Owed, record.Starts = owed, w.starts
-	for _, t := range w.topics {
+	for _, t := range w.written() {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
+	}
+	for _, t := range w.topics {
 		if t.rows.known {
 			record.RowHashes[t.table.Name] = t.rows.sum
 		}

@@ -33,6 +33,8 @@ type bulk struct {
 	body    []byte
 	changes []client.Change
 	starts  []int // Of each change's lines in body.
+	// untimed are those that replace a document without a ts. See checkTimed.
+	untimed []client.Change
 }
 
 // add notes a change, given the body with its lines appended.
@@ -144,11 +146,16 @@ func (w *writer) finish(bulks int, err error) {
 
 // send returns once each change is in the index, superseded there, or refused.
 func (w *writer) send(ctx context.Context, b bulk) error {
+	var untimed []client.Change
 	for try := range maxBulkTries {
 		again, busy, err := w.sendOnce(ctx, b)
-		if err != nil || len(again.changes) == 0 {
+		if err != nil {
 			return err
 		}
+		if len(again.changes) == 0 {
+			return w.checkTimed(ctx, untimed)
+		}
+		untimed = append(untimed, again.untimed...)
 		if b = again; !busy {
 			continue
 		}
@@ -214,37 +221,22 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 		return nil
 	}
 	address := func(dst, key []byte) []byte { return w.encoder.appendAddress(dst, w.d.set.Lookup(key), key) }
-	request := []byte(`{"docs":[`)
-	for _, c := range conflicts.changes {
-		request = append(address(append(request, '{'), c.Key), "},"...)
-	}
-	request = append(request[:len(request)-1], "]}"...)
-	var answer struct {
-		Docs []struct {
-			revision
-			Found   bool
-			Version uint64   `json:"_version"`
-			Source  document `json:"_source"`
-			Error   json.RawMessage
-		}
-	}
-	if err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_mget?preference=_primary&_source_includes=ts", request, &answer); err != nil {
+	docs, err := w.readTimes(ctx, conflicts.changes)
+	if err != nil {
 		return err
-	}
-	if len(answer.Docs) != len(conflicts.changes) {
-		return fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Docs), len(conflicts.changes))
 	}
 	var standIns []byte
 	for _, i := range latestFirst(conflicts.changes) {
-		c, doc := conflicts.changes[i], answer.Docs[i]
+		c, doc := conflicts.changes[i], docs[i]
 		_, source, _ := bytes.Cut(conflicts.lines(i), []byte("\n"))
 		switch {
-		case doc.Error != nil:
-			return fmt.Errorf("read the document of key %q: %.500s", c.Key, doc.Error)
 		case doc.Source.TS > c.TS:
 		case doc.Found && doc.Version >= uint64(c.TS):
 			action := address(append(again.body, `{"index":{`...), c.Key)
 			again.add(c, fmt.Appendf(action, `,"if_seq_no":%d,"if_primary_term":%d}}`+"\n%s", doc.SeqNo, doc.Term, source))
+			if doc.Source.TS == 0 {
+				again.untimed = append(again.untimed, c)
+			}
 		default:
 			if !doc.Found {
 				standIns = append(address(append(standIns, `{"create":{`...), c.Key), "}}\n{}\n"...)
@@ -257,6 +249,53 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 	}
 	// The next try shows whether each was made.
 	return w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true&filter_path=errors", standIns, nil)
+}
+
+// A timedDocument has only the ts of its source.
+type timedDocument struct {
+	revision
+	Found   bool
+	Version uint64   `json:"_version"`
+	Source  document `json:"_source"`
+	Error   json.RawMessage
+}
+
+// readTimes returns the document of each change's key.
+func (w *writer) readTimes(ctx context.Context, changes []client.Change) ([]timedDocument, error) {
+	request := []byte(`{"docs":[`)
+	for _, c := range changes {
+		request = append(w.encoder.appendAddress(append(request, '{'), w.d.set.Lookup(c.Key), c.Key), "},"...)
+	}
+	request = append(request[:len(request)-1], "]}"...)
+	var answer struct{ Docs []timedDocument }
+	if err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_mget?preference=_primary&_source_includes=ts", request, &answer); err != nil {
+		return nil, err
+	}
+	if len(answer.Docs) != len(changes) {
+		return nil, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Docs), len(changes))
+	}
+	for i, doc := range answer.Docs {
+		if doc.Error != nil {
+			return nil, fmt.Errorf("read the document of key %q: %.500s", changes[i].Key, doc.Error)
+		}
+	}
+	return answer.Docs, nil
+}
+
+// checkTimed fails if the sink's own writes lose their ts, as through an ingest pipeline. What they have replaced may then have been
+// a later version, and not somebody else's document. That version lies above the checkpoint, so the next start writes it again.
+func (w *writer) checkTimed(ctx context.Context, written []client.Change) error {
+	if len(written) == 0 {
+		return nil
+	}
+	docs, err := w.readTimes(ctx, written)
+	for i, doc := range docs {
+		if t := w.d.set.Lookup(written[i].Key); doc.Found && doc.Source.TS == 0 {
+			return sink.Fatal(fmt.Errorf("the document of key %q has no ts although the sink has just written it, so an older version could replace a newer; "+
+				"let the ingest pipelines of the index %s%s keep that field, and start each partition once with --resend %s", written[i].Key, t.Index, StorageSuffix, t.Name))
+		}
+	}
+	return err
 }
 
 // latestFirst returns the indexes of changes in that order. Only one write can replace the document that was
