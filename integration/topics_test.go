@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -423,5 +424,25 @@ func TestKafkasCheckpointsSayWhatTheTopicLacks(test *testing.T) {
 			t.Errorf("after %v, the checkpoints say that %d were refused and %d are outstanding", step.amounts, total, outstanding)
 		}
 		seen = len(refused)
+	}
+
+	// A key that is reserved for checkpoints is a letter only until it is deleted.
+	const reserved = "rangefeed:checkpoint:0/2"
+	partition := client.Partition{Of: 2}
+	if !partition.Contains([]byte(reserved)) {
+		partition.Index = 1
+	}
+	for i, value := range []string{"mine", ""} {
+		must(t, t.lab.commit(t.Context(), map[string]string{reserved: value}))
+		t.lab.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--topic", "reserved", "--prefix", "rangefeed:", "--dead-letter", "--capture", t.lab.CaptureAddrs()[0],
+			"--partition", fmt.Sprintf("%d/2", partition.Index), "--until", t.lab.now(t).String()).expectExit(t, 0, "")
+		var last sink.Progress
+		k.consume(t, fmt.Sprint("reserved.progress.reserved.", partition.Index), func(r *kgo.Record) {
+			last = sink.Progress{}
+			must(t, json.Unmarshal(r.Value, &last))
+		})
+		if len(last.Letters) != 1-i {
+			t.Errorf("after the value %q, the letters are %v", value, last.Letters)
+		}
 	}
 }

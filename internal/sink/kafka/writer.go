@@ -126,8 +126,11 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 		if reason == nil {
 			continue
 		}
-		if err := w.session.Refuse(c, reason); err != nil {
-			return err
+		// The topic has never taken such a key, so it is right without the delete, whose letter nothing could settle.
+		if !c.Delete || !w.isCheckpointKey(c.Key) {
+			if err := w.session.Refuse(c, reason); err != nil {
+				return err
+			}
 		}
 		if !c.Row && !w.stored.Covers(c) {
 			w.topicOf(c.Key).lacks.Refused++
@@ -138,6 +141,11 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 
 func (w *writer) topicOf(key []byte) *topic { return w.topics[w.tables.Lookup(key).Position] }
 
+// isCheckpointKey reports whether a key of the store could pass for a checkpoint's in its topic.
+func (w *writer) isCheckpointKey(key []byte) bool {
+	return !w.cfg.Debezium && w.session.Partition.Of > 1 && bytes.HasPrefix(key, []byte(checkpointKeyPrefix))
+}
+
 // send produces a change's records, or returns why its topic cannot take them.
 func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error) {
 	t := w.topicOf(c.Key)
@@ -145,7 +153,7 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	if reason != nil {
 		return reason
 	}
-	if !w.cfg.Debezium && w.session.Partition.Of > 1 && bytes.HasPrefix(c.Key, []byte(checkpointKeyPrefix)) {
+	if w.isCheckpointKey(c.Key) {
 		return fmt.Errorf("keys that begin with %s are those of checkpoints in topic %s", checkpointKeyPrefix, t.name)
 	}
 	e := entry{Change: c, row: w.row, replayed: w.stored.Covers(c)}
