@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -110,10 +111,31 @@ func TestOpenSearch(t *testing.T) {
 		sameRows(t, o.read(t, "revive").rows, nil)
 	})
 
+	t.Run("SlowNumeralIsRefusedOnlyInAFieldThatWouldParseIt", func(t *testing.T) {
+		h := takeOver(t, o.destination(t, "numerals"), "only")
+		must(t, o.call("PUT", "/numerals-storage/_mapping", []byte(`{"properties":{"value":{"properties":{"size":{"type":"unsigned_long"}}}}}`), nil))
+		digits := `"0.` + strings.Repeat("1", 20_000) + `"`
+		want := map[string]string{"a": `{"in":{"n":1}}`, "d": `{"text":` + digits + `,"in":{"n":1e-20000}}`}
+		h.setAside = true
+		must(t, h.apply(10, put(10, "a", want["a"]), put(10, "b", `{"in":[{"n":`+digits+`}]}`), put(10, "c", `{"size":1e-20000}`), put(10, "d", want["d"])))
+		sameRows(t, o.read(t, "numerals").rows, want)
+	})
+
+	// A proxy stands for the pipeline, since this OpenSearch has no processors.
 	t.Run("PipelineThatRemovesTheTimestampStopsTheSink", func(t *testing.T) {
-		h := takeOver(t, o.destination(t, "stripped"), "only")
-		must(t, o.call("PUT", "/_ingest/pipeline/strip", []byte(`{"processors":[{"remove":{"field":"ts","ignore_missing":true}}]}`), nil),
-			o.call("PUT", "/stripped-storage/_settings", []byte(`{"index.default_pipeline":"strip"}`), nil))
+		target, err := url.Parse(o.URL)
+		must(t, err)
+		direct := httputil.NewSingleHostReverseProxy(target)
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			body = regexp.MustCompile(`"ts":"\d+",`).ReplaceAll(body, nil)
+			r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+			direct.ServeHTTP(w, r)
+		}))
+		defer proxy.Close()
+		d, err := opensearch.New(opensearch.Config{URL: proxy.URL, Tables: tables.Default("stripped")})
+		must(t, err)
+		h := takeOver(t, d, "only")
 		must(t, h.apply(5, put(20, "a", `{"n":2}`)))
 		if err := h.apply(20, put(10, "a", `{"n":1}`)); err == nil || !strings.Contains(err.Error(), "ingest pipelines") {
 			t.Errorf("an older version has replaced a newer, and the commit ended with %v", err)

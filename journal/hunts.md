@@ -41,7 +41,7 @@ These come from reading, or were seen once. Nobody has shown them.
 
 - **Sinks.** `--discard` may rely on a correction that a restore then loses. A progress with an unknown field may make the PostgreSQL sink retry for ever. A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another.
   A sink can take a name that only an acknowledgement or an earlier build has made, and its reader is then refused. Deferred triggers, and triggers that alter other rows, escape the reading back.
-- **Destinations.** A string of millions of digits may be as slow in OpenSearch as a tiny number was. Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes.
+- **Destinations.** Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes.
 - **Writers.** The Go client's memory of outcomes may outlive a restore. A locked empty value beyond a page stops that page. Python's `Aborted.retryable` is false below the horizon. Java and our Python writer are barely tried across a restore.
 - **The feed.** A recovery snapshot's hold ages from an earlier one that was abandoned. While a large value crosses to capture, `no_quorum` is blamed. A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other. Python's `audit` probably [stays with a node that is cut off](bugs/no-period-closed-beside-a-cut-off-capture-node.md), and meanwhile the hold of the periods ages.
 - **Control and disks.** A node that rejoins with under 64 MB free adds to `retired/` at each start. Nothing warns of different `--gc-ttl`s. An `--accept-old-stores` that is over an hour off is ignored in silence. Data that is set aside at the first start after an upgrade may never be deleted. A cut between a store and a control node that is not the one asked goes unseen.

@@ -12,7 +12,7 @@ The feed's own checkpoints would not do for telling the timeline. While a feed c
 
 A partition can still be paused between that check and its commit, while the cluster is restored and another goes on. No destination but PostgreSQL could make the two one step.
 So the progress also records the timeline, and up to where that held all partitions, and DuckDB's macros refuse an answer that neither covers. PostgreSQL closes a period only if it matches the audit.
-The partitions of Kafka, Parquet and OpenSearch also fence each other, as told below.
+The partitions also fence each other. How those of Kafka, Parquet and OpenSearch do so is told below.
 
 **Tests.** `TestContract/*/RestoreLosesOnePartitionsPosition`, for all four kinds, and `TestDuckDBGivesNoStateOfTwoHistories` for the late commit.
 

@@ -2,10 +2,16 @@ package opensearch
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"net/http"
 	"regexp"
+	"slices"
+	"strings"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -45,4 +51,93 @@ func hasTinyNumber(value []byte) bool {
 		}
 	}
 	return false
+}
+
+// Other numerals are slow only in a field that is mapped for them, and are too common elsewhere to refuse: a long parses
+// a string's digits in quadratic time, and an unsigned_long writes out the exponent of a bare number too.
+const maxNumeralBytes = 10_000
+
+var (
+	numeral      = regexp.MustCompile(`^[+-]?[\p{Nd}.]+([eE][+-]?\p{Nd}+)?$`)
+	longExponent = regexp.MustCompile(fmt.Sprintf(`[eE][+-]?0*[1-9][0-9]{%d,}$`, maxExponentDigits))
+)
+
+// mayHaveSlowNumeral is a quick test. It looks for a long run of digits, or a long exponent that ends a bare number.
+func mayHaveSlowNumeral(value []byte) bool {
+	for i := 0; i < len(value); i++ {
+		start := i
+		for i < len(value) && '0' <= value[i] && value[i] <= '9' {
+			i++
+		}
+		if i-start <= maxExponentDigits {
+			continue
+		}
+		before := bytes.TrimRight(value[:start], "+-")
+		isExponent := bytes.HasSuffix(before, []byte("e")) || bytes.HasSuffix(before, []byte("E"))
+		if i-start >= maxNumeralBytes/2 || isExponent && (i == len(value) || bytes.IndexByte([]byte(",]} \t\r\n"), value[i]) >= 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// slowFields adds to slow the path of each such numeral in the next value of a document, with the types of field that it would hang.
+func slowFields(d *json.Decoder, path string, slow map[string][]string) {
+	token, _ := d.Token() // The value is known to be JSON.
+	switch token := token.(type) {
+	case json.Delim:
+		for d.More() {
+			inner := path
+			if token == '{' {
+				name, _ := d.Token()
+				inner = fmt.Sprint(path, ".", name)
+			}
+			slowFields(d, inner, slow)
+		}
+		_, _ = d.Token()
+	case string:
+		if len(token) > maxNumeralBytes && numeral.MatchString(token) {
+			slow[path] = []string{"long", "unsigned_long"}
+		}
+	case json.Number:
+		if slow[path] == nil && longExponent.MatchString(string(token)) {
+			slow[path] = []string{"unsigned_long"}
+		}
+	}
+}
+
+// checkNumerals returns a refusal if a change would hang OpenSearch under the present mapping.
+func (w *writer) checkNumerals(ctx context.Context, c client.Change) (refusal, err error) {
+	t := w.d.set.Lookup(c.Key)
+	if t.Value != tables.JSON && t.Value != tables.Any || !tables.IsJSON(c.Value) || isTooDeep(c.Value) {
+		return nil, nil
+	}
+	decoder, slow := json.NewDecoder(bytes.NewReader(c.Value)), map[string][]string{}
+	decoder.UseNumber()
+	if slowFields(decoder, "value", slow); len(slow) == 0 {
+		return nil, nil
+	}
+	if err := w.Flush(ctx); err != nil { // An earlier document may be about to map the field.
+		return nil, err
+	}
+	var indexes map[string]struct{ Mappings fieldTree }
+	if err := w.d.call(ctx, http.MethodGet, storage(t)+"/_mapping", nil, &indexes); err != nil {
+		return nil, err
+	}
+	for _, path := range slices.Sorted(maps.Keys(slow)) {
+		field := indexes[t.Index+StorageSuffix].Mappings
+		for name := range strings.SplitSeq(path, ".") {
+			field = field.Properties[name]
+		}
+		if slices.Contains(slow[path], field.Type) {
+			return fmt.Errorf("its field %.100s is mapped as %s, and has a number that would take OpenSearch too long to read", path, field.Type), nil
+		}
+	}
+	return nil, nil
+}
+
+// A fieldTree is a part of an index's mapping.
+type fieldTree struct {
+	Type       string
+	Properties map[string]fieldTree
 }

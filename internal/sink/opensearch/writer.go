@@ -89,8 +89,24 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progress pla
 	return w
 }
 
-func (w *writer) Write(_ context.Context, changes []client.Change) error {
-	return w.enqueue(changes, (*encoder).appendAction)
+func (w *writer) Write(ctx context.Context, changes []client.Change) error {
+	first := 0
+	for i, c := range changes {
+		if !mayHaveSlowNumeral(c.Value) {
+			continue
+		}
+		if err := w.enqueue(changes[first:i], (*encoder).appendAction); err != nil {
+			return err
+		}
+		refusal, err := w.checkNumerals(ctx, c)
+		if first = i; refusal != nil {
+			first, err = i+1, w.session.Refuse(c, refusal)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.enqueue(changes[first:], (*encoder).appendAction)
 }
 
 // enqueue hands changes to the senders. It refuses those for which encode returns an error.
