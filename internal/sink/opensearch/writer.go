@@ -33,6 +33,8 @@ type bulk struct {
 	body    []byte
 	changes []client.Change
 	starts  []int // Of each change's lines in body.
+	// untimed are those that replace a document without a ts. See checkTimed.
+	untimed []client.Change
 }
 
 // add notes a change, given the body with its lines appended.
@@ -56,9 +58,10 @@ type writer struct {
 	stop     context.CancelFunc
 	senders  sync.WaitGroup
 
-	identities map[string]string // Of the indexes, as Open found them.
-	rewriting  []string          // For the next commit to store.
-	sole       bool              // Whether this connection has its aliases, and has removed all others.
+	indexes   map[string]indexState       // As Open or the last commit found them.
+	reached   map[string]client.Timestamp // See reachedDocument.
+	rewriting []string                    // For the next commit to store.
+	sole      bool                        // Whether this connection has its aliases, and has removed all others.
 
 	mu       sync.Mutex
 	changed  *sync.Cond // Of any field below.
@@ -68,10 +71,10 @@ type writer struct {
 	err      error
 }
 
-func newWriter(ctx context.Context, d *Destination, s sink.Session, progress place, identities map[string]string, rewriting []string) *writer {
-	w := &writer{d: d, session: s, progress: progress, identities: identities, rewriting: rewriting, encoder: encoder{set: d.set}}
+func newWriter(ctx context.Context, d *Destination, s sink.Session, progress place, indexes map[string]indexState, rewriting []string) *writer {
+	w := &writer{d: d, session: s, progress: progress, indexes: indexes, rewriting: rewriting, encoder: encoder{set: d.set}}
 	for _, t := range d.set.Tables {
-		w.encoder.aliases = append(w.encoder.aliases, w.aliasPrefix(t)+d.token)
+		w.encoder.aliases = append(w.encoder.aliases, aliasPrefix(s, t)+d.token)
 	}
 	w.changed = sync.NewCond(&w.mu)
 	ctx, w.stop = context.WithCancel(ctx)
@@ -86,8 +89,24 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progress pla
 	return w
 }
 
-func (w *writer) Write(_ context.Context, changes []client.Change) error {
-	return w.enqueue(changes, (*encoder).appendAction)
+func (w *writer) Write(ctx context.Context, changes []client.Change) error {
+	first := 0
+	for i, c := range changes {
+		if !mayHaveSlowNumeral(c.Value) {
+			continue
+		}
+		if err := w.enqueue(changes[first:i], (*encoder).appendAction); err != nil {
+			return err
+		}
+		refusal, err := w.checkNumerals(ctx, c)
+		if first = i; refusal != nil {
+			first, err = i+1, w.session.Refuse(c, refusal)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.enqueue(changes[first:], (*encoder).appendAction)
 }
 
 // enqueue hands changes to the senders. It refuses those for which encode returns an error.
@@ -143,11 +162,16 @@ func (w *writer) finish(bulks int, err error) {
 
 // send returns once each change is in the index, superseded there, or refused.
 func (w *writer) send(ctx context.Context, b bulk) error {
+	var untimed []client.Change
 	for try := range maxBulkTries {
 		again, busy, err := w.sendOnce(ctx, b)
-		if err != nil || len(again.changes) == 0 {
+		if err != nil {
 			return err
 		}
+		if len(again.changes) == 0 {
+			return w.checkTimed(ctx, untimed)
+		}
+		untimed = append(untimed, again.untimed...)
 		if b = again; !busy {
 			continue
 		}
@@ -213,37 +237,22 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 		return nil
 	}
 	address := func(dst, key []byte) []byte { return w.encoder.appendAddress(dst, w.d.set.Lookup(key), key) }
-	request := []byte(`{"docs":[`)
-	for _, c := range conflicts.changes {
-		request = append(address(append(request, '{'), c.Key), "},"...)
-	}
-	request = append(request[:len(request)-1], "]}"...)
-	var answer struct {
-		Docs []struct {
-			revision
-			Found   bool
-			Version uint64   `json:"_version"`
-			Source  document `json:"_source"`
-			Error   json.RawMessage
-		}
-	}
-	if err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_mget?preference=_primary&_source_includes=ts", request, &answer); err != nil {
+	docs, err := w.readTimes(ctx, conflicts.changes)
+	if err != nil {
 		return err
-	}
-	if len(answer.Docs) != len(conflicts.changes) {
-		return fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Docs), len(conflicts.changes))
 	}
 	var standIns []byte
 	for _, i := range latestFirst(conflicts.changes) {
-		c, doc := conflicts.changes[i], answer.Docs[i]
+		c, doc := conflicts.changes[i], docs[i]
 		_, source, _ := bytes.Cut(conflicts.lines(i), []byte("\n"))
 		switch {
-		case doc.Error != nil:
-			return fmt.Errorf("read the document of key %q: %.500s", c.Key, doc.Error)
 		case doc.Source.TS > c.TS:
 		case doc.Found && doc.Version >= uint64(c.TS):
 			action := address(append(again.body, `{"index":{`...), c.Key)
 			again.add(c, fmt.Appendf(action, `,"if_seq_no":%d,"if_primary_term":%d}}`+"\n%s", doc.SeqNo, doc.Term, source))
+			if doc.Source.TS == 0 {
+				again.untimed = append(again.untimed, c)
+			}
 		default:
 			if !doc.Found {
 				standIns = append(address(append(standIns, `{"create":{`...), c.Key), "}}\n{}\n"...)
@@ -256,6 +265,53 @@ func (w *writer) overwrite(ctx context.Context, conflicts bulk, again *bulk) err
 	}
 	// The next try shows whether each was made.
 	return w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true&filter_path=errors", standIns, nil)
+}
+
+// A timedDocument has only the ts of its source.
+type timedDocument struct {
+	revision
+	Found   bool
+	Version uint64   `json:"_version"`
+	Source  document `json:"_source"`
+	Error   json.RawMessage
+}
+
+// readTimes returns the document of each change's key.
+func (w *writer) readTimes(ctx context.Context, changes []client.Change) ([]timedDocument, error) {
+	request := []byte(`{"docs":[`)
+	for _, c := range changes {
+		request = append(w.encoder.appendAddress(append(request, '{'), w.d.set.Lookup(c.Key), c.Key), "},"...)
+	}
+	request = append(request[:len(request)-1], "]}"...)
+	var answer struct{ Docs []timedDocument }
+	if err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_mget?preference=_primary&_source_includes=ts", request, &answer); err != nil {
+		return nil, err
+	}
+	if len(answer.Docs) != len(changes) {
+		return nil, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Docs), len(changes))
+	}
+	for i, doc := range answer.Docs {
+		if doc.Error != nil {
+			return nil, fmt.Errorf("read the document of key %q: %.500s", changes[i].Key, doc.Error)
+		}
+	}
+	return answer.Docs, nil
+}
+
+// checkTimed fails if the sink's own writes lose their ts, as through an ingest pipeline. What they have replaced may then have been
+// a later version, and not somebody else's document. That version lies above the checkpoint, so the next start writes it again.
+func (w *writer) checkTimed(ctx context.Context, written []client.Change) error {
+	if len(written) == 0 {
+		return nil
+	}
+	docs, err := w.readTimes(ctx, written)
+	for i, doc := range docs {
+		if t := w.d.set.Lookup(written[i].Key); doc.Found && doc.Source.TS == 0 {
+			return sink.Fatal(fmt.Errorf("the document of key %q has no ts although the sink has just written it, so an older version could replace a newer; "+
+				"let the ingest pipelines of the index %s%s keep that field, and start each partition once with --resend %s", written[i].Key, t.Index, StorageSuffix, t.Name))
+		}
+	}
+	return err
 }
 
 // latestFirst returns the indexes of changes in that order. Only one write can replace the document that was
@@ -293,14 +349,16 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) (err error) {
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
+	record := progressRecord{Progress: p, Indexes: map[string]string{}, Shards: map[string][]shard{}, Rewriting: w.rewriting}
 	for _, t := range w.d.set.Tables {
-		identity, _, err := w.d.identify(ctx, t)
+		state, err := w.d.identify(ctx, t)
 		if err != nil {
 			return err
 		}
-		if identity != w.identities[t.Name] {
-			return fmt.Errorf("the index %s%s has been replaced or restored", t.Index, StorageSuffix) // The next Open says what to do.
+		if !state.continues(w.indexes[t.Name]) {
+			return fmt.Errorf("the index %s%s has been replaced or restored, or has a shard that was set back", t.Index, StorageSuffix) // The next Open says what to do.
 		}
+		w.indexes[t.Name], record.Indexes[t.Name], record.Shards[t.Name] = state, state.identity, state.shards
 	}
 	var evictions []object
 	if !w.sole {
@@ -308,17 +366,31 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) (err error) {
 			return err
 		}
 	}
-	condition := "op_type=create"
-	if w.progress.revision.Term != 0 {
-		condition = fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", w.progress.revision.SeqNo, w.progress.revision.Term)
+	body, _ := json.Marshal(progressDocument{record})
+	var stored bool
+	if w.progress.left.table != nil {
+		stored, err = w.storeLeft(ctx, record, body)
 	}
-	body, _ := json.Marshal(progressDocument{progressRecord{p, w.identities, w.rewriting}})
-	path := "/" + url.PathEscape(w.encoder.aliases[w.progress.home.Position]) + progressPath(w.session)
-	if err := w.d.call(ctx, http.MethodPut, path+"?require_alias=true&"+condition, body, &w.progress.revision); err != nil {
+	if err == nil && !stored {
+		err = w.store(ctx, w.encoder.aliases[w.progress.home.Position], &w.progress.revision, body)
+	}
+	if err != nil {
 		return err
 	}
 	w.sole = true
-	return w.d.changeAliases(ctx, evictions)
+	if err := w.d.changeAliases(ctx, evictions); err != nil {
+		return err
+	}
+	return w.writeReached(ctx, p)
+}
+
+// store replaces exactly this revision of the progress, and moves it on.
+func (w *writer) store(ctx context.Context, alias string, at *revision, body []byte) error {
+	condition := "op_type=create"
+	if at.Term != 0 {
+		condition = fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", at.SeqNo, at.Term)
+	}
+	return w.d.call(ctx, http.MethodPut, "/"+url.PathEscape(alias)+progressPath(w.session)+"?require_alias=true&"+condition, body, at)
 }
 
 func (w *writer) Close() {
