@@ -32,6 +32,8 @@ type family struct {
 	isNew, met bool
 	// differs is the refusal of a new partition that would begin otherwise than one that is there.
 	differs error
+	// dropped is what this partition's progress had dropped as it was read. doubtfulDrops are the tables to drop of which some partition has records.
+	dropped, doubtfulDrops []string
 }
 
 func (f *family) note(partition uint32, theirs Progress) {
@@ -116,4 +118,31 @@ func (r *runner) meetFamily(ctx context.Context) error {
 		return errNewSibling
 	}
 	return ctx.Err()
+}
+
+// putOffDrop reports whether checkDrops will judge the drop of a table that has records, once all partitions have been read.
+func (r *runner) putOffDrop(table string) bool {
+	if r.needs.SharedSchema || r.cfg.Keys.Partition.Of == 1 {
+		return false
+	}
+	if !slices.Contains(r.family.doubtfulDrops, table) {
+		r.family.doubtfulDrops = append(r.family.doubtfulDrops, table)
+	}
+	return true
+}
+
+// checkDrops lets a table that has records go only if some partition has dropped it. That one found
+// none, and cannot take it back, so no file would start the sink again if the others could not follow.
+func (r *runner) checkDrops() error {
+	dropped := slices.Clone(r.family.dropped)
+	if own := r.stored.Load(); own != nil {
+		dropped = append(dropped, own.Dropped...)
+	}
+	for _, theirs := range r.family.found {
+		dropped = append(dropped, theirs.Dropped...)
+	}
+	if kept := except(r.family.doubtfulDrops, dropped); len(kept) > 0 {
+		return Fatal(fmt.Errorf("the destination has the table %s, which this sink lacks and would leave stale; %s; otherwise put it back; %s", kept[0], olderFile, DropRemedy(kept[0])))
+	}
+	return nil
 }

@@ -2,12 +2,14 @@ package sink
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // A share is one partition of a destination whose commits take a second.
@@ -66,6 +68,53 @@ func TestPartitionsThatFinishTogetherAfterARestartVouchForAll(t *testing.T) {
 		both.Wait()
 		if got := max(all[1].progress.AllHeld, all[2].progress.AllHeld); got != last {
 			t.Errorf("all have stored %d, and are vouched for up to %d", last, got)
+		}
+	})
+}
+
+// A besideSibling is a memory that has one other partition.
+type besideSibling struct {
+	*memory
+	theirs Progress
+}
+
+func (d besideSibling) Open(ctx context.Context, s Session) (Writer, Progress, error) {
+	w, p, err := d.memory.Open(ctx, s)
+	if err == nil {
+		err = s.CheckSibling(1-s.Partition.Index, d.theirs)
+	}
+	return w, p, err
+}
+
+// One partition has stored the table's first record at the moment at which the other dropped the table.
+func TestTableThatOnePartitionHasDroppedCanBeDroppedByAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := func(m *memory, partition uint32, theirs Progress, file string, drop ...string) (err error) {
+			if m.tables, err = tables.Parse([]byte("tables: {" + file + "}")); err != nil {
+				t.Fatal(err)
+			}
+			f, cfg := &scriptedFeed{}, testConfig()
+			cfg.Keys.Partition, cfg.Tables, cfg.Drop = client.Partition{Index: partition, Of: 2}, m.tables, drop
+			return run(t.Context(), f, f.read, besideSibling{m, theirs}, cfg)
+		}
+		const one, both = `rest: {pattern: "{k}"}`, `rest: {pattern: "{k}"}, rows: {pattern: "row/{n}"}`
+		early, late := &memory{fails: never}, &memory{fails: never}
+		if err := errors.Join(start(early, 0, Progress{}, both), start(late, 1, Progress{}, both)); err != nil {
+			t.Fatal(err)
+		}
+		early.progress.Blank = []string{"rows"}
+		for partition, m := range []*memory{early, late} {
+			if commits := m.commits; start(m, uint32(partition), []*memory{late, early}[partition].progress, one, "rows") == nil || m.commits != commits {
+				t.Fatalf("partition %d has dropped a table that has records", partition)
+			}
+		}
+		blank := late.progress
+		blank.Blank = []string{"rows"}
+		if err := start(early, 0, blank, one, "rows"); err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(start(early, 0, late.progress, one, "rows"), start(late, 1, early.progress, one, "rows")); err != nil {
+			t.Error(err)
 		}
 	})
 }
