@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-
 )
 
 // An old copy of the shard's files stands for a replica that was behind, and has been made the primary.
