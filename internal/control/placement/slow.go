@@ -136,20 +136,22 @@ func suspectedByMost(stats map[uint64]*pb.StoreStats) map[uint64]bool {
 	return most
 }
 
-// unheardByAShard returns the stores that no capture node of some shard hears. Every feed of
-// their ranges waits. A node that hears no more than half of the stores is itself at fault, and has no say.
+// unheardByAShard returns the stores that some shard's best capture node does not hear. A checkpoint
+// needs one node that hears every leader, so every feed waits. A node that hears no more than half of the stores is itself at fault, and has no say.
 func unheardByAShard(stats map[uint64]*pb.StoreStats, captures []*pb.CaptureState) map[uint64]bool {
 	type shard struct{ index, of uint32 }
 	heard, unheard := map[shard]map[uint64]bool{}, map[uint64]bool{}
-	for _, c := range captures {
+	byAddress := func(a, b *pb.CaptureState) int {
+		return cmp.Compare(a.GetInfo().GetAddress(), b.GetInfo().GetAddress())
+	}
+	for _, c := range slices.SortedStableFunc(slices.Values(captures), byAddress) {
 		stores := map[uint64]bool{}
 		for _, id := range c.HeardStores {
 			if stats[id] != nil {
 				stores[id] = true
 			}
 		}
-		if s := (shard{c.GetInfo().GetShard(), c.GetInfo().GetShards()}); 2*len(stores) > len(stats) {
-			maps.Copy(stores, heard[s])
+		if s := (shard{c.GetInfo().GetShard(), c.GetInfo().GetShards()}); 2*len(stores) > len(stats) && len(stores) > len(heard[s]) {
 			heard[s] = stores
 		}
 	}
