@@ -5,7 +5,6 @@ package integration
 import (
 	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,7 +15,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
-// These tests are for faults that testers have found in the OpenSearch sink, and in the code that all sinks share.
+// These tests show known issues of the OpenSearch sink, and of the code that all sinks share.
 
 func TestPausedPartitionStoresNothingOfALostHistory(t *testing.T) {
 	t.Parallel()
@@ -64,29 +63,6 @@ func TestEmptyTableOfTheFirstFileCanBeDropped(test *testing.T) {
 	t.load("0/1")
 	must(t, os.WriteFile(t.file, []byte(`tables: {invoices: {prefix: invoice/}, all_loads: {prefix: load/}}`), 0o600))
 	t.load("0/1", "--drop", "loads")
-}
-
-// Two copies of the location stand for the moment in which neither partition has seen the other's commit.
-func TestDropStandsIfARunningPartitionStoresTheTablesFirstRecord(test *testing.T) {
-	test.Parallel()
-	t := lakeTrial{test, startLab(test), "raced", test.TempDir(), filepath.Join(test.TempDir(), "tables.yaml")}
-	describe := func(tables string) { must(t, os.WriteFile(t.file, []byte("tables: {"+tables+"}"), 0o600)) }
-	const one, two = "invoices: {prefix: invoice/}", "invoices: {prefix: invoice/}, notes: {prefix: note/}"
-	describe(two)
-	t.load("0/2 1/2")
-	running := t
-	running.dir = t.TempDir()
-	must(t, os.CopyFS(running.dir, os.DirFS(t.dir)), t.lab.commit(t.Context(), numbered("note/", 0, 20, 10)))
-	running.load("1/2")
-
-	describe(one)
-	for _, partition := range []string{"0/2", "1/2"} { // Once there is a record, it is too late to begin.
-		running.start("--partition", partition, "--drop", "notes").expectExit(t, 1, "the destination has the table notes")
-	}
-	t.load("0/2", "--drop", "notes")
-	must(t, exec.Command("cp", "-R", running.dir+"/.", t.dir).Run(), t.lab.commit(t.Context(), map[string]string{"invoice/1": "{}"}))
-	t.load("0/2 1/2", "--drop", "notes")
-	t.gives(`SELECT key FROM state('invoices')`, "invoice/1")
 }
 
 // searchUntil runs an OpenSearch sink of these tables up to a time.

@@ -26,7 +26,6 @@ var errNewSibling = errors.New("another partition has begun")
 
 // A family is what a copy knows of its sink's other partitions.
 type family struct {
-	own    Progress            // This partition's, as it was last admitted.
 	found  map[uint32]Progress // Those that this connection has read.
 	missed map[uint32]int      // How many connections have not found one that the cluster knows.
 	// isNew says that this copy begins its partition, and met that it has seen the others since it stored its progress.

@@ -83,7 +83,7 @@ func storage(t *tables.Table) string { return "/" + url.PathEscape(t.Index+Stora
 // Needs implements sink.Destination. In key order, search stays fresh while
 // some other range holds the checkpoint back.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{Tables: d.set, Schema: sink.SchemaOf(d.set, func(t *tables.Table) string { return t.Index }), KeyOrder: true, CommitsAlone: true}
+	return sink.Needs{Tables: d.set, Schema: sink.SchemaOf(d.set, func(t *tables.Table) string { return t.Index }), KeyOrder: true}
 }
 
 // A revision is OpenSearch's token for compare-and-set.

@@ -111,7 +111,7 @@ func newDestination(o objects, set *tables.Set) *Destination {
 
 // Needs implements sink.Destination.
 func (d *Destination) Needs() sink.Needs {
-	return sink.Needs{Tables: d.tables, Schema: sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Name }), KeepsRefused: true, CommitsAlone: true}
+	return sink.Needs{Tables: d.tables, Schema: sink.SchemaOf(d.tables, func(t *tables.Table) string { return t.Name }), KeepsRefused: true}
 }
 
 // A Manifest adds files to the destination, and moves the sink's progress.
