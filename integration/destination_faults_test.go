@@ -18,7 +18,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // An old copy of the shard's files stands for a replica that was behind, and has been made the primary.
@@ -214,9 +213,6 @@ func (f *fadingPrimary) fallSilent() {
 // The server stands for the promoted standby too, under its own address.
 func TestPostgresSinkLeavesAPrimaryThatHasFallenSilent(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "The PostgreSQL sink stays with a primary that has fallen silent") {
-		return
-	}
 	const limit = 20 * time.Second
 	p, l := startPostgres(t), startLab(t)
 	server, err := url.Parse(p.URL)

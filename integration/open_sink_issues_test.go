@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -38,9 +37,6 @@ func TestPausedPartitionStoresNothingOfALostHistory(t *testing.T) {
 
 func TestFencedCopyDoesNotHideItsSuccessorsFailure(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A copy of a sink that has been replaced hides its successor's failure") {
-		return
-	}
 	t := lakeTrial{test, startLab(test), "hourly", test.TempDir(), filepath.Join(test.TempDir(), "tables.yaml")}
 	t.declare("")
 	t.write(0, 1, "1.5")
