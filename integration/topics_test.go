@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -227,6 +228,10 @@ func TestKafkaNoticesThatAllButItsSideTopicsWereSetBack(t *testing.T) {
 		index int
 	}
 	ahead, sizes := map[string]string{"checkpoints": ".checkpoints", "boundaries": ".transaction", "whole": "nothing"}, map[partition]int64{}
+	alone := takeOver(t, k.destination(t, "alone"), "first") // Here it is the other way round.
+	must(t, alone.apply(1, put(1, "a", "1")))
+	sizes[partition{"alone.transaction", 0}] = k.Size("alone.transaction", 0)
+	must(t, alone.apply(2, put(2, "a", "2")))
 	for name := range ahead {
 		h := takeOver(t, k.destination(t, name), "first")
 		must(t, h.apply(1, put(1, "a", "1")))
@@ -253,6 +258,11 @@ func TestKafkaNoticesThatAllButItsSideTopicsWereSetBack(t *testing.T) {
 			must(t, err, takeOver(t, k.destination(t, name), "second").apply(2, put(2, "a", "2")))
 		}
 	}
+	if _, refused := openUnlessLost(t, k.destination(t, "alone")); !refused {
+		t.Error("the sink goes on though its topic of transactions alone has been set back")
+	}
+	_, err = kadm.NewClient(c).DeleteTopic(t.Context(), "alone.transaction")
+	must(t, err, takeOver(t, k.destination(t, "alone"), "second").apply(3, put(3, "a", "3")))
 }
 
 // Each sink has two partitions, and only what the first one has committed may count against it.
@@ -414,5 +424,25 @@ func TestKafkasCheckpointsSayWhatTheTopicLacks(test *testing.T) {
 			t.Errorf("after %v, the checkpoints say that %d were refused and %d are outstanding", step.amounts, total, outstanding)
 		}
 		seen = len(refused)
+	}
+
+	// A key that is reserved for checkpoints is a letter only until it is deleted.
+	const reserved = "rangefeed:checkpoint:0/2"
+	partition := client.Partition{Of: 2}
+	if !partition.Contains([]byte(reserved)) {
+		partition.Index = 1
+	}
+	for i, value := range []string{"mine", ""} {
+		must(t, t.lab.commit(t.Context(), map[string]string{reserved: value}))
+		t.lab.rangefeed(t, "sink", "kafka", "--brokers", k.Addr, "--topic", "reserved", "--prefix", "rangefeed:", "--dead-letter", "--capture", t.lab.CaptureAddrs()[0],
+			"--partition", fmt.Sprintf("%d/2", partition.Index), "--until", t.lab.now(t).String()).expectExit(t, 0, "")
+		var last sink.Progress
+		k.consume(t, fmt.Sprint("reserved.progress.reserved.", partition.Index), func(r *kgo.Record) {
+			last = sink.Progress{}
+			must(t, json.Unmarshal(r.Value, &last))
+		})
+		if len(last.Letters) != 1-i {
+			t.Errorf("after the value %q, the letters are %v", value, last.Letters)
+		}
 	}
 }
