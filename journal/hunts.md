@@ -18,8 +18,12 @@ Before these, fifteen hunts of under an hour each had made 177 finds at `f9a35a2
 | The core, with certificates and wrong clocks | After the fixes below | 27 | 0 | 1 | 2 |
 | Clients and connectors, with faults of the outside systems and restores | `f9a35a2` | 55 | 0 | 4 | 2 |
 | The operator's tools, with full and hanging disks | `f9a35a2`, and one find in a fix | 57 | 0 | 2 | 8 |
+| The core, with links that are broken in part | `561c312` | 58 | 0 | 7 | 5 |
+| Clients and connectors, with random procedures and kills | `561c312` | 54 | 0 | 1 | 2 |
+| The operator's tools, with backups, restores and upgrades in a row | `561c312` | 56 | 0 | 4 | 5 |
 
 The testers of the core and of the operator's tools both found [one of these](bugs/a-forced-gc-stopped-collection.md). Those of the core recorded about 160,000 commits under faults, and held every feed, snapshot, scan and audit to that record. None was wrong.
+At `561c312`, about 50,000 more commits under faults, 141 random sequences of the sinks' procedures and 680 random steps of an operator gave no wrong answer either.
 
 ## Attacks on the fixes
 
@@ -40,8 +44,11 @@ Each tester read a change that somebody else had written, attacked it, checked t
 These come from reading, or were seen once. Nobody has shown them.
 
 - **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another.
-  A sink can take a name that only an acknowledgement or an earlier build has made, and its reader is then refused.
+  A sink can take a name that only an acknowledgement or an earlier build has made, and its reader is then refused. Two partitions whose first loads end together may keep different types of a column. Two PostgreSQL partitions once reported SQLSTATE 40001 while closing a period. Nobody has tried a pooler.
 - **Destinations.** Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes.
-- **Writers.** The Go client's memory of outcomes may outlive a restore, though stores take no client's word for one. A locked empty value beyond a page stops that page. Java and our Python writer are barely tried across a restore.
+- **Writers.** The Go client's memory of outcomes may outlive a restore, though stores take no client's word for one. A locked empty value beyond a page stops that page. Java and our Python writer are barely tried across a restore. Java calls a refusal of permission retryable during a prewrite.
+  A fresh read that meets a lock from below the horizon can fail with "outcome is no longer known", as was seen with `--gc-ttl 5s`. The time to live that `inTurn` adds may be lost when the leader changes.
 - **The feed.** A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
 - **Control and disks.** Data that is set aside at the first start after an upgrade may never be deleted. A cut between a store and a control node that is not the one asked goes unseen.
+  With a lasting cut between two control nodes beside other faults, one run committed only 255 transactions. A store that is cut off from all its peers, but not from control, may never be repaired. Three damaged stores may raise no alert.
+  `clock confirm` once failed straight after a restore, rather than waiting. If one control node is missed in a restore, the message is not the one that the page on backups names. A quick second `rsync` could skip a changed log.
