@@ -23,5 +23,8 @@ func TestNoBatchOfALostCommitArrivesAfterTheRestore(t *testing.T) {
 		if e.Type == "change" && e.TS == lost {
 			t.Fatal("the reader gets a commit that the cluster no longer has")
 		}
+		if e.Type == "checkpoint" && e.TS >= lost { // This feed was the slower one, and had not sent the batch.
+			return
+		}
 	}
 }

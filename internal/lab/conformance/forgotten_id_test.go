@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
@@ -15,7 +14,7 @@ func TestOldStoresAreAcceptedThoughOneWasReplacedSinceTheBackup(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
 	s.Stop()
-	backup, copied := s.backUp(), time.Now()
+	backup, copied := s.backUp(), afterTimestamps()
 	s.restart(nil, intact)
 	s.restart(s.Stores[:1], func(n *cluster.Node) error { return os.RemoveAll(n.Dir) })
 	s.commit("invoice/1", "lost")
@@ -45,7 +44,7 @@ func testALaterStoreBesideOldOnes(t *testing.T, running bool) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
 	s.Stop()
-	backup, copied, old := s.backUp(), time.Now(), s.Stores
+	backup, copied, old := s.backUp(), afterTimestamps(), s.Stores
 	later, err := s.Add(cluster.Store)
 	s.must(err)
 	s.restart(nil, intact)

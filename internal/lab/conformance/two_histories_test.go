@@ -181,6 +181,15 @@ func TestAnOperatorLiftsTheStopThatAStoreOfAGivenUpHistoryHasCaused(t *testing.T
 	s.holds("invoice/1", "a")
 }
 
+// oracleLead is how far timestamps can be ahead of the clock after an election, which a crowded machine may cause.
+const oracleLead = time.Second
+
+// afterTimestamps returns a time that is past every timestamp of a cluster that has stopped, once that time has come.
+func afterTimestamps() time.Time {
+	time.Sleep(oracleLead)
+	return time.Now()
+}
+
 // orderOldStores gives control the order to accept the disks of a moment, from its next start on.
 func (s *site) orderOldStores(copied time.Time) {
 	s.Controls[0].Args = []string{"--accept-old-stores", time.Now().Format(time.RFC3339), "--old-stores-from", copied.Format(time.RFC3339Nano)}
@@ -196,14 +205,14 @@ func (s *site) acceptOldStores(copied time.Time) {
 func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
-	copies, copied := s.backUpFrozen(), time.Now()
+	copies, copied := s.backUpFrozen(), time.Now().Add(oracleLead)
 	for i := range 100 {
 		s.commit("invoice/1", fmt.Sprint(i))
 	}
 	lost := s.feed("from=0").position(s.commit("invoice/1", "last"))
 	s.settles()
 	s.Stop()
-	before, stopped := s.backUp(), time.Now()
+	before, stopped := s.backUp(), afterTimestamps()
 	for _, n := range s.Stores {
 		s.must(n.Restore(copies))
 	}
@@ -248,7 +257,7 @@ func TestStoresDisksFromBeforeARestoreAreAdmittedOnlyOnAnOperatorsOrder(t *testi
 func TestADiskFromBeforeARestoreIsRefusedThoughTheRestoredStoresRanOnlyForAMoment(t *testing.T) {
 	s := startSite(t, cluster.Config{Captures: 1})
 	s.commit("invoice/1", "a")
-	copies, copied := s.backUpFrozen(), time.Now()
+	copies, copied := s.backUpFrozen(), time.Now().Add(oracleLead)
 	for i := range 100 {
 		s.commit("invoice/1", fmt.Sprint(i))
 	}
