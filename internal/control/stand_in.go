@@ -34,15 +34,18 @@ func (s *server) standIn(ctx context.Context) {
 // evacuateMissed does nothing if the oracle misses over a third of the stores, since the others could not carry their leaders.
 func (s *server) evacuateMissed(stores []placement.Store, missed []uint64) {
 	stores = slices.DeleteFunc(stores, func(store placement.Store) bool { return !store.Up })
-	up := len(stores)
-	if stores = slices.DeleteFunc(stores, func(store placement.Store) bool { return !slices.Contains(missed, store.Id) }); 3*len(stores) > up {
+	missed = slices.DeleteFunc(missed, func(id uint64) bool {
+		return !slices.ContainsFunc(stores, func(store placement.Store) bool { return store.Id == id })
+	})
+	if len(missed) == 0 || 3*len(missed) > len(stores) {
 		return
 	}
 	for _, store := range stores {
 		var leads bool
 		s.live.Directory(func(d *directory.Directory) { leads = d.Store(store.Id).Leaders > 0 })
-		if leads && time.Since(store.Since) >= standInAfter {
-			s.node.Log.Debug("the oracle does not hear a store, which is told to hand over its leaders", "store", store.Id)
+		// Those leaders may go to a store that capture does not hear, and the oracle may hear too few stores to find that one slow.
+		if due := slices.Contains(missed, store.Id) || store.Slow && store.Unheard; due && leads && time.Since(store.Since) >= standInAfter {
+			s.node.Log.Debug("the oracle does not hear every store, so this node tells one to hand over its leaders", "store", store.Id)
 			s.live.Evacuate(store.Id)
 		}
 	}

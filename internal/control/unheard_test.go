@@ -2,7 +2,9 @@ package control_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -89,4 +91,25 @@ func TestAControlNodeThatIsCutOffFromAStoreSendsAnAuditElsewhere(t *testing.T) {
 	if tryAgain(t, "audit", err); err != nil && !strings.Contains(err.Error(), "cut off from store") {
 		t.Errorf("the audit's error does not name the cause: %v", err)
 	}
+}
+
+// An oracle that resigns for another reason tries its peers in the order of their addresses.
+func TestTheOracleGoesToTheOnlyNodeThatTheStoresReach(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	last := slices.MaxFunc(c.Nodes, func(a, b *controltest.Node) int { return strings.Compare(a.Config.PeerListen, b.Config.PeerListen) })
+	if last.Status().Oracle == last.Address {
+		if err := last.Stop(); err != nil {
+			t.Fatal(err)
+		}
+		last.Start()
+		last.Status()
+	}
+	controltest.NewStores(t, []string{last.Address}).Add(3, 3)
+	controltest.Eventually(t, func() error {
+		if oracle := last.Status().Oracle; oracle != last.Address {
+			return fmt.Errorf("the oracle is %s, which hears no store", oracle)
+		}
+		return nil
+	})
 }

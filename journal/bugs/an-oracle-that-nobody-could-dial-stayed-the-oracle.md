@@ -6,7 +6,7 @@
 
 **Cause.** The oracle sends its rounds over connections of its own, so they were confirmed, and its peers heard it. Nothing asked whether anybody could reach it.
 
-**Fix.** An oracle that hears under half of the stores asks its peers which they hear. If it has under half of those four times in a row, a second apart, it resigns and passes on the lead of etcd.
+**Fix.** An oracle that hears under half of the stores asks its peers which they hear. If it has under half as many as one of them four times in a row, a second apart, it resigns and passes that one the lead of etcd.
 
 **Cost.** The cluster still stands for about eight seconds. An oracle that is cut off from most stores is now replaced, where they used to go on by way of its peers.
 

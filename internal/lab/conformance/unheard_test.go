@@ -31,3 +31,17 @@ func TestAStoreThatNeitherCaptureNorTheOracleHearsGivesUpItsLeaders(t *testing.T
 	during := s.now()
 	s.same(s.feed("from=%d", from).past(during), before)
 }
+
+// The oracle hears two stores, which are too few to find one of them slow.
+func TestAStoreThatCaptureDoesNotHearGivesUpItsLeadersWhileTheOracleMissesAnother(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Controls: 3, Captures: 1})
+	from, missed, unheard := s.now(), s.Stores[0], s.Stores[1]
+	s.place(`transfer {"key":"a","to":%d}`, s.storeID(unheard))
+	before := s.commit("invoice/1", "a")
+	address := s.status().Oracle
+	oracle := s.Controls[slices.IndexFunc(s.Controls, func(n *cluster.Node) bool { return n.Addr() == address })]
+	rig.Apply(fault.Rule{From: []string{missed.Name}, To: []string{oracle.Name}, Cut: true})
+	rig.Apply(fault.Rule{From: []string{unheard.Name}, To: []string{s.Captures[0].Name}, Cut: true})
+	during := s.now()
+	s.same(s.feed("from=%d", from).past(during), before)
+}
