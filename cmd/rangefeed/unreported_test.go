@@ -32,7 +32,15 @@ func TestStatusShowsAStoreThatRefusesValuesForWantOfRoom(t *testing.T) {
 func TestStatusNamesAShardThatHasNoCaptureNode(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Captures: 1, Shards: 2})
-	if _, shown, _ := runLine(t, "status --control "+c.Controls[0].Listen); !strings.Contains(shown, "1/2") {
+	// A capture node can serve before control has heard it.
+	var shown string
+	controltest.Eventually(t, func() error {
+		if _, shown, _ = runLine(t, "status --control "+c.Controls[0].Listen); !strings.Contains(shown, "0/2") || strings.Contains(shown, "DOWN") {
+			return fmt.Errorf("control has yet to hear the capture node:\n%s", shown)
+		}
+		return nil
+	})
+	if !strings.Contains(shown, "1/2") {
 		t.Errorf("no feed of all keys can be served, and status says:\n%s", shown)
 	}
 }

@@ -97,13 +97,15 @@ func (f *follower) stream(ctx context.Context, address string) (frames int, err 
 	defer f.close()
 	defer f.takePrevious(&pb.StreamPrevious{}) // A stream that has ended owes nothing.
 	helpers.Go(func() { f.send(ctx, call, out) })
-	for provenAt := time.Now().Add(f.cfg.RedialAfter / 3); ; frames++ {
+	for provenAt := (time.Time{}); ; frames++ {
 		frame, err := call.Recv()
 		if err != nil {
 			return frames, cmp.Or(context.Cause(ctx), err)
 		}
 		quiet.busy()
-		if !provenAt.IsZero() && time.Now().After(provenAt) {
+		if frames == 0 { // One frame proves nothing, however late it comes.
+			provenAt = time.Now().Add(f.cfg.RedialAfter / 3)
+		} else if !provenAt.IsZero() && time.Now().After(provenAt) {
 			provenAt = time.Time{}
 			f.setStalled(false)
 		}

@@ -59,3 +59,13 @@ func TestTheRollNamesANodeThatCouldNotGoOnWithEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatCouldHaveNoRoundConfirmedIsNoSuccessor(t *testing.T) {
+	peers, answers := []string{"a:1", "b:1"}, []attendance{
+		{Member: 1, Stores: []uint64{1, 2, 3}, Finds: []uint64{0, 0}},
+		{Member: 2, Stores: []uint64{1, 2}, Finds: []uint64{0, 3}},
+	}
+	if peer, stores := bestHearing(peers, answers); peer != "b:1" || stores != 2 {
+		t.Errorf("the successor is %q, with %d stores", peer, stores)
+	}
+}
