@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
@@ -35,6 +36,8 @@ const (
 	// maxAddresses bounds the nodes that a client learns of. Beyond it, it
 	// forgets those that it learned of first.
 	maxAddresses = 256
+	// maxOwnConns bounds the streams that have connections of their own, since a node allows a consumer only so many.
+	maxOwnConns = 4
 	// warnEvery paces the warnings of a call or a Reader that no node serves.
 	warnEvery = 10 * time.Second
 )
@@ -64,7 +67,7 @@ type Config struct {
 	// Dial, if set, makes the connections, and Certs is not used.
 	Dial func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error)
 	// Silence is how long a node may send nothing before the client leaves it.
-	// It doubles while that keeps happening, as on a very slow link. Default 1s.
+	// It doubles while that keeps happening. Part of a message counts too, unless Dial is set. Default 1s.
 	Silence time.Duration
 	// GiveUpAfter ends a call or a Reader with ErrUnavailable when no node has
 	// served it for this long. Zero means trying until the context ends.
@@ -79,12 +82,16 @@ type Config struct {
 
 // A Client talks to a cluster's capture nodes. It is safe for concurrent use.
 type Client struct {
-	cfg Config
+	cfg       Config
+	plainDial bool     // cfg.Dial is ours.
+	traffic   sync.Map // A *traffic for each address.
+	ownConns  *semaphore.Weighted
 	// cluster is the id of the first that answered. No other is read after that.
 	cluster atomic.Uint64
 
 	// The watch for new nodes begins when the first node has answered.
 	startWatch, stopWatch func()
+	open                  context.Context // Ends with Close.
 
 	mu       sync.Mutex
 	conns    map[string]*grpc.ClientConn // Nil once closed.
@@ -98,7 +105,8 @@ func New(cfg Config) (*Client, error) {
 		cfg.Addresses = []string{DefaultAddress}
 	}
 	cfg.Silence = cmp.Or(cfg.Silence, defaultSilence)
-	if cfg.Dial == nil {
+	plainDial := cfg.Dial == nil
+	if plainDial {
 		dir, err := certs.Open(cfg.Certs)
 		if err != nil {
 			return nil, err
@@ -109,8 +117,9 @@ func New(cfg Config) (*Client, error) {
 	}
 	cfg.MaxEarlyChanges = cmp.Or(cfg.MaxEarlyChanges, defaultMaxEarlyChanges)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Client{cfg: cfg, conns: map[string]*grpc.ClientConn{}, failedAt: map[string]time.Time{}}
+	c := &Client{cfg: cfg, plainDial: plainDial, ownConns: semaphore.NewWeighted(maxOwnConns), conns: map[string]*grpc.ClientConn{}, failedAt: map[string]time.Time{}}
 	watching, stop := context.WithCancel(context.Background())
+	c.open = watching
 	var once sync.Once
 	var watch sync.WaitGroup
 	c.startWatch = func() { once.Do(func() { watch.Go(func() { c.watchPeers(watching) }) }) }
@@ -149,12 +158,54 @@ func (c *Client) conn(address string) (*grpc.ClientConn, error) {
 	if conn := c.conns[address]; conn != nil {
 		return conn, nil
 	}
-	conn, err := c.cfg.Dial(address, grpc.WithReadBufferSize(readBufferBytes))
+	conn, err := c.dialToShare(address)
+	if err == nil {
+		c.conns[address] = conn
+	}
+	return conn, err
+}
+
+// dialToShare notes when bytes come, unless that could replace a dialer of the caller's.
+func (c *Client) dialToShare(address string) (*grpc.ClientConn, error) {
+	if !c.plainDial {
+		return c.dial(address)
+	}
+	t := c.trafficOf(address)
+	return c.dial(address, rpc.WhenHeard(func() { t.heard.Store(new(time.Now())) }))
+}
+
+// traffic is what passes over the shared connection to one address.
+type traffic struct {
+	heard   atomic.Pointer[time.Time] // When bytes last came.
+	streams atomic.Int64
+}
+
+func (c *Client) trafficOf(address string) *traffic {
+	t, _ := c.traffic.LoadOrStore(address, &traffic{})
+	return t.(*traffic)
+}
+
+func (t *traffic) heardWithin(d time.Duration) bool {
+	at := t.heard.Load()
+	return at != nil && time.Since(*at) < d
+}
+
+func (c *Client) dial(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
+	conn, err := c.cfg.Dial(address, append(opts, grpc.WithReadBufferSize(readBufferBytes))...)
 	if err != nil {
 		return nil, fmt.Errorf("capture address %q: %w", address, err)
 	}
-	c.conns[address] = conn
 	return conn, nil
+}
+
+// adopt has later calls to an address use conn, and closes the connection that they had. The Readers on that one reconnect.
+func (c *Client) adopt(address string, conn *grpc.ClientConn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if old := c.conns[address]; old != nil {
+		c.conns[address], conn = conn, old
+	}
+	_ = conn.Close()
 }
 
 // meet binds the client to the cluster of the first node that describes itself, and refuses those of any other.
@@ -206,6 +257,7 @@ func (c *Client) learn(peers []string) {
 		if conn := c.conns[c.learned[0]]; conn != nil {
 			_ = conn.Close() // A Reader on it reconnects.
 			delete(c.conns, c.learned[0])
+			c.traffic.Delete(c.learned[0])
 		}
 	}
 }

@@ -120,6 +120,8 @@ type Load struct {
 	Again bool `json:"again,omitempty"`
 	// Adds lists the columns that the rows lacked then, and that this load is to bring.
 	Adds []string `json:"adds,omitempty"`
+	// Spare says that it is only on the user's order, and that the tables had been sent all of their rows.
+	Spare bool `json:"spare,omitempty"`
 }
 
 // firstLoad returns the index in p.Loads of the table's first snapshot, or -1 if that is in.
@@ -141,6 +143,7 @@ func (p Progress) Unanswered(table string) bool {
 func (p Progress) Without(table string) Progress {
 	loads, isTable := p.Loads, func(name string) bool { return name == table }
 	p.Since, p.Loads, p.Blank = maps.Clone(p.Since), nil, slices.DeleteFunc(slices.Clone(p.Blank), isTable)
+	p.Empty = slices.DeleteFunc(slices.Clone(p.Empty), isTable)
 	p.Unloaded = slices.DeleteFunc(slices.Clone(p.Unloaded), isTable)
 	p.Unswept = slices.DeleteFunc(slices.Clone(p.Unswept), isTable)
 	delete(p.Since, table)
@@ -166,6 +169,18 @@ func (p Progress) Anew(table string) Progress {
 	return next
 }
 
+// noteRecords takes the tables of some rows or changes off Blank and Empty.
+func (p *Progress) noteRecords(set *tables.Set, changes []client.Change) {
+	var last *tables.Table
+	for i := 0; i < len(changes) && len(p.Blank)+len(p.Empty) > 0; i++ {
+		t := set.Lookup(changes[i].Key)
+		if t != last && (slices.Contains(p.Blank, t.Name) || slices.Contains(p.Empty, t.Name)) {
+			p.Blank, p.Empty = except(p.Blank, []string{t.Name}), except(p.Empty, []string{t.Name})
+		}
+		last = t
+	}
+}
+
 // hasRows reports whether any of a table's rows may have been committed.
 func (p Progress) hasRows(table string) bool {
 	return !p.Unanswered(table) || p.firstLoad(table) == 0 && p.LoadedThrough != nil
@@ -180,7 +195,7 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 			p = p.Without(table)
 		}
 	}
-	first, again := Load{}, Load{Again: true}
+	first, again := Load{}, Load{Again: true, Spare: true}
 	since := map[string]client.Timestamp{}
 	maps.Copy(since, p.Since)
 	for _, table := range slices.Sorted(maps.Keys(s.Tables)) {
@@ -188,6 +203,8 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 			since[table], first.Tables = p.Checkpoint, append(first.Tables, table)
 			if len(p.Since) > 0 {
 				p.Blank = append(slices.Clip(p.Blank), table)
+			} else {
+				p.Empty = append(slices.Clip(p.Empty), table)
 			}
 			continue
 		}
@@ -206,6 +223,7 @@ func (p Progress) adopt(s Schema, fills bool, resend []string) Progress {
 		reshaped := len(adds) > 0 || !fills && s.Columns.Lacks(p.Columns, table)
 		if reshaped && p.hasRows(table) || slices.Contains(resend, table) && !pending {
 			again.Tables, again.Adds = append(again.Tables, table), append(again.Adds, adds...)
+			again.Spare = again.Spare && !reshaped && !slices.Contains(p.Unloaded, table) && !slices.Contains(p.Unswept, table)
 		}
 	}
 	p.Schema, p.Since = s.After(p.Schema), since
