@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/control"
@@ -112,4 +114,16 @@ func TestTheOracleGoesToTheOnlyNodeThatTheStoresReach(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAnAuditGoesOnWaitingBesideAnEmptyStoreThatNobodyCanDial(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	c.Stores().AddTo("r0").ShutPort() // One store gets no range, so the audit has to wait.
+	until := c.Nodes[0].Status().Now
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if _, err := c.Nodes[0].Admin().Audit(ctx, 0, until, client.Keys{}); err != nil && strings.Contains(err.Error(), "cut off") {
+		t.Errorf("no other node would do better, and the audit gave %v", err)
+	}
 }
