@@ -1,11 +1,15 @@
 package control_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/control"
@@ -88,5 +92,38 @@ func TestAControlNodeThatIsCutOffFromAStoreSendsAnAuditElsewhere(t *testing.T) {
 	_, err := c.Nodes[0].Admin().Audit(bounded(t), 0, c.Nodes[1].Status().Now, client.Keys{})
 	if tryAgain(t, "audit", err); err != nil && !strings.Contains(err.Error(), "cut off from store") {
 		t.Errorf("the audit's error does not name the cause: %v", err)
+	}
+}
+
+// An oracle that resigns for another reason tries its peers in the order of their addresses.
+func TestTheOracleGoesToTheOnlyNodeThatTheStoresReach(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	last := slices.MaxFunc(c.Nodes, func(a, b *controltest.Node) int { return strings.Compare(a.Config.PeerListen, b.Config.PeerListen) })
+	if last.Status().Oracle == last.Address {
+		if err := last.Stop(); err != nil {
+			t.Fatal(err)
+		}
+		last.Start()
+		last.Status()
+	}
+	controltest.NewStores(t, []string{last.Address}).Add(3, 3)
+	controltest.Eventually(t, func() error {
+		if oracle := last.Status().Oracle; oracle != last.Address {
+			return fmt.Errorf("the oracle is %s, which hears no store", oracle)
+		}
+		return nil
+	})
+}
+
+func TestAnAuditGoesOnWaitingBesideAnEmptyStoreThatNobodyCanDial(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	c.Stores().AddTo("r0").ShutPort() // One store gets no range, so the audit has to wait.
+	until := c.Nodes[0].Status().Now
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if _, err := c.Nodes[0].Admin().Audit(ctx, 0, until, client.Keys{}); err != nil && strings.Contains(err.Error(), "cut off") {
+		t.Errorf("no other node would do better, and the audit gave %v", err)
 	}
 }
