@@ -9,6 +9,9 @@ Without certificates a new process can write again. With them it cannot, since a
 **Cause.** Each failed transaction has its primary in the dead range, and leaves a secondary in the sound one. Its client rolls back the primary first, and so never gets to the secondary, and no push can learn its fate.
 Those locks make the store crowded at 4,096, and `Crowd.Admit` then lets each writer open 64 more. The writer's next failures take all of those, and none ends until the range is back.
 
-**Fix, not yet made.** Count against a writer's share only the transactions whose primaries answer pushes. Once a store is crowded, refuse instead a prewrite whose primary lies in a range that has answered no push for some seconds, which bounds the others.
+**Fix.** The pusher notes the ranges that it has had to locate for three seconds without an answer to any push. Up to 1,024 of a writer's transactions whose primaries lie in those do not count against its share.
+A crowded store refuses new ones with such a primary, so that they do not pile up. A range that control cannot locate is not noted, so its transactions count as before.
 
-**Tests.** `TestARangeWithoutAQuorumStopsNoWritesToOtherRanges` in `internal/lab/conformance` is expected to fail.
+**Cost.** A writer that has used up its share is refused for those three seconds. In a crowded store, a transaction whose primary's range has no quorum gets a `retryable` error, and does not wait for the range.
+
+**Tests.** `TestARangeWithoutAQuorumStopsNoWritesToOtherRanges` in `internal/lab/conformance`, and `TestARangeIsSilentOnlyWhileItsPushesKeepFailing`.

@@ -8,6 +8,10 @@ Nobody gets a timestamp until the link is mended, although two control nodes are
 **Cause.** etcd's heartbeats are small and have a connection of their own, so they pass, and the followers never campaign. Its entries hang behind the first large one.
 `StepDown` asks for a transfer, which waits for a follower to catch up, and none can. So the node goes on leading etcd, and only the leader claims an epoch.
 
-**Fix, not yet made.** If a leader has committed nothing for some seconds, and cannot pass on its lead, it should stop its member and join again as after a restart. Its peers then elect one of themselves. It should do so only while both of them answer its hellos.
+**Fix.** A leader that has committed nothing for four seconds sends no message of Raft until a peer leads, or for two seconds at most. Its peers then elect one of themselves.
+It does so only if all nodes serve, and each has saved its identity eight times meanwhile. So it never does with a node down, and waits longer on a slow machine.
+To stop the member would have worked too, but it could then come back only with the leave of both peers.
 
-**Tests.** `TestAnOracleWhoseLargePacketsAreLostGetsASuccessor` in `internal/lab/conformance` is expected to fail.
+**Cost.** Such a fault still stops timestamps for about five seconds.
+
+**Tests.** `TestAnOracleWhoseLargePacketsAreLostGetsASuccessor` in `internal/lab/conformance`, and `TestALeaderYieldsOnlyIfItCommitsNothingWhileAllNodesAreAtWork`.

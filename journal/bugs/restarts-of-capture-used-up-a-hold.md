@@ -7,7 +7,10 @@ The consumer gets `resume_too_old`, although it could read nothing meanwhile, an
 
 **Cause.** Until its checkpoint has moved, a capture node reports its starting point or the settled timestamp in its place, so that `status` shows a sensible lag (`countLagFrom`). Both rise with each start.
 Control takes any rise for progress, and lets history age for two seconds after it.
+A control node that had just started made the same mistake with the first checkpoint that it heard, however long that had stood.
 
-**Fix, not yet made.** Have the report say whether the checkpoint has moved since the node started, and count only such nodes in `Captured`.
+**Fix.** The report says whether the checkpoint has moved since the node began to read, and `Captured` counts only the nodes whose has. The first value that a control node hears is only what it compares later ones with.
 
-**Tests.** `TestRestartsOfACaptureNodeThatReachesNoStoreUseUpNoHold` in `internal/lab/conformance` is expected to fail.
+**Cost.** After a start of control or capture, history begins to age up to a second later.
+
+**Tests.** `TestRestartsOfACaptureNodeThatReachesNoStoreUseUpNoHold` in `internal/lab/conformance`, and `TestTheFirstCheckpointThatANodeHearsIsNoProgress`.

@@ -42,12 +42,13 @@ func (s *State) capturesLocked() []Capture {
 }
 
 // Captured returns the latest checkpoint that the capture nodes which are up have for all keys between them, or 0.
+// Where a node has merely started does not count, since that rises with each restart even if nothing can be read.
 func (s *State) Captured() (captured timestamp.TS) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	best := map[uint32]map[uint32]uint64{} // By the number of shards, and then by shard.
 	for _, c := range s.captures {
-		if shards := max(c.Info.Shards, 1); c.Up {
+		if shards := max(c.Info.Shards, 1); c.Up && !c.Unmoved {
 			if best[shards] == nil {
 				best[shards] = map[uint32]uint64{}
 			}

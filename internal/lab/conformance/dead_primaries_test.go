@@ -11,13 +11,9 @@ import (
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestARangeWithoutAQuorumStopsNoWritesToOtherRanges(t *testing.T) {
-	if knownbug.Expected(t, "A range without a quorum soon stops its writers in other ranges too") {
-		return
-	}
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
 	s.killUntilNamed(2)
 	// A commit over a key below "m" and one above leaves just this behind when it fails.

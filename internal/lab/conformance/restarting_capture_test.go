@@ -6,13 +6,9 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestRestartsOfACaptureNodeThatReachesNoStoreUseUpNoHold(t *testing.T) {
-	if knownbug.Expected(t, "Restarts of capture nodes that reach no store use up every consumer's hold") {
-		return
-	}
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--gc-ttl", "1s", "--max-hold", "5s"}}})
 	held, capture := s.now(), s.Captures[0]
 	s.call(s.capture, `POST /v1/consumers/billing/ack {"ts":"%d"}`, held).is(200)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // mtuPatience is four times as long as an oracle tries to write its mark.
@@ -63,9 +62,6 @@ func passPackets(to, from net.Conn, losesLarge *atomic.Bool) {
 }
 
 func TestAnOracleWhoseLargePacketsAreLostGetsASuccessor(t *testing.T) {
-	if knownbug.Expected(t, "A wrong MTU on the oracle's machine stops the whole cluster") {
-		return
-	}
 	proxies := map[*cluster.Node]*mtuProxy{}
 	s := startSite(t, cluster.Config{Controls: 3, Captures: 1, Customize: func(n *cluster.Node) {
 		if n.Role == cluster.Control {

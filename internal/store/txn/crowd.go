@@ -16,6 +16,8 @@ const (
 	// A store is crowded with crowdedTxns, or with one for every keysPerTxn of the limit on a
 	// transaction if that is more. Each writer may then open writerTxns.
 	crowdedTxns, keysPerTxn, writerTxns = 4096, 8, 64
+	// Up to strandedTxns more do not count while their primaries' ranges are silent, since nobody can end those.
+	strandedTxns = 16 * writerTxns
 	// A writer's share of refusals is over about so many of its prewrites, and fades in about fadeTime.
 	shareMemory, fadeTime = 32, 200 * time.Millisecond
 	// A writer that has nothing open is forgotten after writerMemory, and its weight fades in about that time.
@@ -25,7 +27,10 @@ const (
 	settleTime = 10 * time.Second
 )
 
-var errCrowded = errors.New("the store has too many open transactions, and this writer has its share of them")
+var (
+	errCrowded = errors.New("the store has too many open transactions, and this writer has its share of them")
+	errSilent  = errors.New("the store has too many open transactions, and the range of this one's primary key does not answer")
+)
 
 // A Crowd bounds the transactions that are open on a store.
 //
@@ -36,6 +41,8 @@ var errCrowded = errors.New("the store has too many open transactions, and this 
 type Crowd struct {
 	// Open counts the holders in all the store's tables. The caller keeps it up to date.
 	Open int
+	// Silent, unless nil, reports whether a primary's range has long answered no push.
+	Silent func(primary string) bool
 
 	// settled counts those that had settled in at the last call of Review, if there were many.
 	settled int
@@ -45,17 +52,19 @@ type Crowd struct {
 
 // A share is what one writer has opened in a crowd. Some of it may have ended since.
 type share struct {
-	opened  []*opening
-	refused float64 // The part of its latest prewrites.
-	weight  float64 // How many transactions it has opened of late.
+	opened   []*opening
+	stranded int     // How many of them were found not to count.
+	refused  float64 // The part of its latest prewrites.
+	weight   float64 // How many transactions it has opened of late.
 	// These are when it last sent a prewrite, and when opened was last gone through.
 	askedAt, countedAt time.Duration
 }
 
 // An opening is a transaction, with the ranges in which it was let in and may not have ended.
 type opening struct {
-	start  timestamp.TS
-	claims []claim
+	start   timestamp.TS
+	claims  []claim
+	primary string
 }
 
 // takes adds a claim, unless that is of another transaction. A range keeps each primary's locks apart, so each counts as one there.
@@ -116,19 +125,28 @@ func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(ran
 			return nil
 		}
 	}
-	if len(s.opened) >= writerTxns && s.countedAt != c.now {
-		s.countedAt = c.now
-		s.dropEnded(q, tableOf)
+	primary := string(e.primary)
+	if c.silent(primary) { // This is no sign of an overload, so it has nobody shed.
+		return BeginAgain(errSilent)
 	}
-	if len(s.opened) >= writerTxns {
+	if s.usedUp() && s.countedAt != c.now {
+		s.countedAt = c.now
+		c.recount(s, q, tableOf)
+	}
+	if s.usedUp() {
 		s.refused += 1.0 / shareMemory
 		return BeginAgain(errCrowded)
 	}
-	s.opened, s.weight = append(s.opened, &opening{e.start, []claim{next}}), s.weight+1
+	s.opened, s.weight = append(s.opened, &opening{e.start, []claim{next}, primary}), s.weight+1
 	return nil
 }
 
-func (s *share) dropEnded(q *Quota, tableOf func(rangeID uint64) *Table) {
+func (c *Crowd) silent(primary string) bool { return c.Silent != nil && c.Silent(primary) }
+
+func (s *share) usedUp() bool { return len(s.opened)-s.stranded >= writerTxns }
+
+// recount drops the transactions that have ended, and counts those that are stranded.
+func (c *Crowd) recount(s *share, q *Quota, tableOf func(rangeID uint64) *Table) {
 	s.opened = slices.DeleteFunc(s.opened, func(o *opening) bool {
 		for ; len(o.claims) > 0; o.claims = o.claims[1:] {
 			if q.stands(o.claims[0], tableOf) {
@@ -137,6 +155,12 @@ func (s *share) dropEnded(q *Quota, tableOf func(rangeID uint64) *Table) {
 		}
 		return true
 	})
+	s.stranded = 0
+	for _, o := range s.opened {
+		if s.stranded < strandedTxns && c.silent(o.primary) {
+			s.stranded++
+		}
+	}
 }
 
 // Tick returns the part of their prewrites that most writers are being refused. Each counts by the transactions
@@ -156,7 +180,7 @@ func (c *Crowd) Tick(q *Quota, now time.Duration, tableOf func(rangeID uint64) *
 		}
 		if now-s.countedAt >= writerMemory {
 			s.countedAt = now
-			s.dropEnded(q, tableOf)
+			c.recount(s, q, tableOf)
 		}
 		return len(s.opened) == 0
 	})

@@ -11,7 +11,7 @@ import (
 func TestTheTransactionsOfAnIdleWriterAreNotLookedAtInEveryTick(t *testing.T) {
 	id := ID{Start: 1, Primary: "k"}
 	table := &Table{byStart: map[timestamp.TS]*Holder{id.Start: {ID: id}}}
-	left := &opening{id.Start, []claim{{start: id.Start, mark: id.mark()}}}
+	left := &opening{start: id.Start, claims: []claim{{start: id.Start, mark: id.mark()}}}
 	c := Crowd{writers: map[Writer]*share{1: {opened: []*opening{left}}}}
 	looks := 0
 	run := func(d time.Duration) {
