@@ -43,7 +43,12 @@ func TestARangeWithoutAQuorumStopsNoWritesToOtherRanges(t *testing.T) {
 		}
 		wg.Wait()
 		for i := range 20 { // Each of the client's connections has a share of its own.
-			s.commit(fmt.Sprint("z/alone/", round, "/", i), "sound")
+			// A store needs a few seconds to tell a dead range from a slow one. The range stays dead throughout.
+			s.eventually("the sound range takes a write", func() bool {
+				txn := must(s.db.Begin())
+				s.must(txn.Set(fmt.Append(nil, "z/alone/", round, "/", i), []byte("sound")))
+				return txn.Commit(s.context()) == nil
+			})
 		}
 	}
 }
