@@ -12,8 +12,7 @@ Those locks make the store crowded at 4,096, and `Crowd.Admit` then lets each wr
 **Fix.** The pusher notes the ranges that it has had to locate for three seconds without an answer to any push. Up to 1,024 of a writer's transactions whose primaries lie in those do not count against its share.
 A crowded store refuses new ones with such a primary, so that they do not pile up. A range that control cannot locate is not noted, so its transactions count as before.
 
-**What remains.** The store refuses the writer no more, but the writer's own process can still be slow. With two threads on a machine with a load of 250 to 430, it committed 17, 14 and 8 of 20 transactions within their two seconds.
-The others timed out at all stages, even in asking for a timestamp, while other processes committed at once. It still had 8,900 goroutines and was busy, probably with the rollbacks that it retries in the dead range.
+The writer's own process was then still slow, for [a reason of its own](rollbacks-in-a-dead-range-starved-their-writer.md).
 
 **Cost.** A writer that has used up its share is refused for those three seconds. In a crowded store, a transaction whose primary's range has no quorum gets a `retryable` error, and does not wait for the range.
 

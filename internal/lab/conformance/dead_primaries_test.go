@@ -13,6 +13,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
+// silencePatience is ten times as long as a store needs to tell a dead range from a slow one.
+const silencePatience = 30 * time.Second
+
 func TestARangeWithoutAQuorumStopsNoWritesToOtherRanges(t *testing.T) {
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
 	s.killUntilNamed(2)
@@ -42,13 +45,18 @@ func TestARangeWithoutAQuorumStopsNoWritesToOtherRanges(t *testing.T) {
 			})
 		}
 		wg.Wait()
-		for i := range 20 { // Each of the client's connections has a share of its own.
-			// A store needs a few seconds to tell a dead range from a slow one. The range stays dead throughout.
-			s.eventually("the sound range takes a write", func() bool {
-				txn := must(s.db.Begin())
-				s.must(txn.Set(fmt.Append(nil, "z/alone/", round, "/", i), []byte("sound")))
-				return txn.Commit(s.context()) == nil
-			})
+		began := time.Now()
+		for i := 0; i < 20; { // Each of the client's connections has a share of its own.
+			txn := must(s.db.Begin())
+			s.must(txn.Set(fmt.Append(nil, "z/alone/", round, "/", i), []byte("sound")))
+			switch err := txn.Commit(s.context()); {
+			case err == nil:
+				i++
+			case strings.Contains(err.Error(), "begin the transaction again") && time.Since(began) < silencePatience:
+				time.Sleep(50 * time.Millisecond)
+			default:
+				t.Fatalf("in round %d, the sound range takes no write after %s: %v", round, time.Since(began), err)
+			}
 		}
 	}
 }
