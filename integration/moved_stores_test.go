@@ -12,9 +12,9 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
-// readsOnAfter requires that a client which has read a key reads it again, once harm has come to its leader's store.
+// readsOnAfter requires that a client which has read a key soon reads it again, once harm has come to its leader's store.
 func readsOnAfter(t *testing.T, program func(*lab) *exec.Cmd, harm func(l *lab, leader *cluster.Node, id uint64)) {
-	const soon = time.Minute
+	const soon = 8 * time.Second
 	l := startLabOf(t, cluster.Config{Captures: 1})
 	must(t, l.commit(t.Context(), map[string]string{"a": "1"}))
 	cmd := program(l)

@@ -15,6 +15,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
@@ -24,7 +25,7 @@ func (l *lab) backUpWhole(t *testing.T) (restore func()) {
 	backup := t.TempDir()
 	l.restart(t, func(n *cluster.Node) error { return n.BackUp(backup) })
 	return func() {
-		// A restart leaves timestamps up to a second ahead of the clock, and no real restore is as quick as that.
+		// A restart leaves timestamps ahead of the clock. A restore that is quicker than that lead has a test of its own.
 		lead := l.now(t).Time()
 		l.restart(t, func(n *cluster.Node) error {
 			time.Sleep(time.Until(lead))
@@ -48,6 +49,32 @@ func TestATransactionDoesNotCommitOnAReadThatARestoreHasLost(t *testing.T) {
 	read, err := txn.Get(t.Context(), []byte("account/1"))
 	must(t, err, txn.Set([]byte("account/copy"), read.Value))
 	restore()
+	if txn.Commit(t.Context()) == nil {
+		t.Errorf("the transaction has committed the value %s, which this cluster never had: %v", read.Value, l.scan(t, "account/", l.now(t)))
+	}
+}
+
+func TestATransactionDoesNotCommitOnAReadThatAQuickRestoreHasLost(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A transaction can commit across a restore that takes only seconds") {
+		return
+	}
+	l, backup := startLab(t), t.TempDir()
+	must(t, l.commit(t.Context(), map[string]string{"account/1": "100"}))
+	l.restart(t, func(n *cluster.Node) error { return n.BackUp(backup) })
+	// Each new oracle puts timestamps further ahead of the clock.
+	for i := 0; i < 20 && time.Until(l.now(t).Time()) < 3*time.Second; i++ {
+		l.Controls[0].Kill()
+		must(t, l.Start())
+	}
+	must(t, l.WaitReady(t.Context()))
+	eventually(t, "the deposit commits", func() error { return l.commit(t.Context(), map[string]string{"account/1": "5000"}) })
+	txn, err := l.db.Begin()
+	must(t, err)
+	read, err := txn.Get(t.Context(), []byte("account/1"))
+	must(t, err, txn.Set([]byte("account/copy"), read.Value))
+	l.restart(t, func(n *cluster.Node) error { return n.Restore(backup) })
+	time.Sleep(time.Until(client.Timestamp(txn.StartTS()).Time()))
 	if txn.Commit(t.Context()) == nil {
 		t.Errorf("the transaction has committed the value %s, which this cluster never had: %v", read.Value, l.scan(t, "account/", l.now(t)))
 	}

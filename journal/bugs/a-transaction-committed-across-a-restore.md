@@ -21,7 +21,7 @@ That is enough for a backup of a stopped cluster. The start after the backup beg
 The transaction locks its primary, the cluster is copied, it locks a secondary, and its commit reaches only the restored cluster. A transaction of one key across a power cut leaves the same disks and sends the same commit,
 and we promise to spare that one. So no store can be right in both.
 
-The rule also needs the restored oracle to begin above the timestamps that were lost. It does if the clocks are right and control was down for a second, since a failover puts timestamps that far ahead.
+The rule also needs the restored oracle to begin above the timestamps that were lost. It does if the clocks are right and control was down for [as long as those were ahead of them](a-quick-restore-admitted-an-open-transaction.md).
 Reads are not refused, because a timestamp from before a restart is a good one to read at. So a scan that runs through a restore can have rows from both sides of it.
 
 **Tests.** `TestATransactionDoesNotCommitOnAReadThatARestoreHasLost`, `TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost`, `TestALockedTransactionOutlivesARestartOfEveryNode`, `TestAPutWaitsOutARestartOfEveryStore` and `TestScripts/timeline`.
