@@ -10,6 +10,9 @@ import (
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/router"
 	"github.com/tikv/pd/client/opt"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 const (
@@ -25,7 +28,8 @@ const (
 // The stock client asks control once for each caller that misses its cache, however many want the same range.
 type lookUps struct {
 	pd.Client
-	turns chan struct{}
+	// The look-ups that control may hold have turns of their own, or the callers of one dead range would take them all.
+	turns, heldTurns chan struct{}
 
 	mu      sync.Mutex
 	count   int
@@ -33,17 +37,25 @@ type lookUps struct {
 }
 
 func newLookUps(stock pd.Client) *lookUps {
-	return &lookUps{Client: stock, turns: make(chan struct{}, maxLookUps)}
+	return &lookUps{Client: stock, turns: make(chan struct{}, maxLookUps), heldTurns: make(chan struct{}, maxLookUps)}
 }
 
 // GetRegion implements pd.Client.
 func (l *lookUps) GetRegion(ctx context.Context, key []byte, opts ...opt.GetRegionOption) (*router.Region, error) {
+	found, err := l.inTurn(metadata.AppendToOutgoingContext(ctx, pb.AtOnceHeader, "1"), l.turns, key, opts)
+	if err == nil && (found == nil || found.Meta == nil) {
+		return l.inTurn(ctx, l.heldTurns, key, opts)
+	}
+	return found, err
+}
+
+func (l *lookUps) inTurn(ctx context.Context, turns chan struct{}, key []byte, opts []opt.GetRegionOption) (*router.Region, error) {
 	l.mu.Lock()
 	came := l.count
 	l.mu.Unlock()
 	select {
-	case l.turns <- struct{}{}:
-		endTurn := sync.OnceFunc(func() { <-l.turns })
+	case turns <- struct{}{}:
+		endTurn := sync.OnceFunc(func() { <-turns })
 		defer endTurn()
 		defer time.AfterFunc(maxTurn, endTurn).Stop()
 	case <-ctx.Done():

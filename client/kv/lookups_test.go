@@ -14,6 +14,9 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 	"github.com/tikv/pd/client/clients/router"
 	"github.com/tikv/pd/client/opt"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A slowControl has two ranges, which meet at "m", and takes half a second over each look-up.
@@ -59,6 +62,41 @@ func TestCallersThatMissTheSameRangeShareALookUp(t *testing.T) {
 		}
 		if _, err := shared.GetRegion(t.Context(), []byte("load/1")); err != nil || control.lookUps.Load() != made+1 {
 			t.Errorf("a later caller was given an old answer: %v", err)
+		}
+	})
+}
+
+// A holedControl holds each look-up of a key below "m" for a second, unless it is asked not to, and then names no range.
+type holedControl struct{ listing }
+
+func (*holedControl) GetRegion(ctx context.Context, key []byte, _ ...opt.GetRegionOption) (*router.Region, error) {
+	time.Sleep(time.Millisecond)
+	if string(key) >= "m" {
+		return &router.Region{Meta: &metapb.Region{StartKey: []byte("m")}}, nil
+	}
+	if sent, _ := metadata.FromOutgoingContext(ctx); sent.Get(pb.AtOnceHeader) == nil {
+		time.Sleep(time.Second)
+	}
+	return nil, nil
+}
+
+func TestCallersOfAnUnreportedRangeDelayNoOtherLookUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := newLookUps(new(holedControl))
+		var pile sync.WaitGroup
+		defer pile.Wait()
+		for i := range 3000 {
+			pile.Go(func() {
+				began := time.Now()
+				if found, err := shared.GetRegion(t.Context(), fmt.Append(nil, "a/", i)); found != nil || err != nil || time.Since(began) < time.Second {
+					t.Errorf("after %s an unreported range gave %v, %v", time.Since(began), found, err)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		if found, err := shared.GetRegion(t.Context(), []byte("z")); found == nil || time.Since(began) > 10*time.Millisecond {
+			t.Errorf("after %s a sound range gave %v, %v", time.Since(began), found, err)
 		}
 	})
 }

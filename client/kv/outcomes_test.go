@@ -19,12 +19,14 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // A site is a cluster with ranges that begin at "m" and "t".
@@ -312,5 +314,26 @@ func TestAControlNodeThatKnowsLittleGivesNeitherAnOldHorizonNorRangesWithHoles(t
 	}
 	if got, err := control.BatchScanRegions(t.Context(), &pdpb.BatchScanRegionsRequest{Ranges: []*pdpb.KeyRange{{}}, ContainAllKeyRange: true}); err == nil {
 		t.Errorf("with no store up, a scan of all ranges gave %v", got)
+	}
+}
+
+func TestControlHoldsALookUpOfAnUnreportedRangeUnlessAskedNotTo(t *testing.T) {
+	s := startSite(t, cluster.Config{})
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	succeed(t, s.Controls[0].Start())
+	conn, err := rpc.Dial(s.Controls[0].Listen, nil)
+	succeed(t, err)
+	defer conn.Close()
+	for ctx, held := range map[context.Context]bool{t.Context(): true, metadata.AppendToOutgoingContext(t.Context(), pb.AtOnceHeader, "1"): false} {
+		await(t, func() error {
+			began := time.Now()
+			got, err := pdpb.NewPDClient(conn).GetRegion(ctx, &pdpb.GetRegionRequest{})
+			if took := time.Since(began); err != nil || got.Region != nil || (took >= time.Second) != held {
+				return errors.Join(fmt.Errorf("after %s control answered %v", took, got), err)
+			}
+			return nil
+		})
 	}
 }

@@ -9,6 +9,6 @@
 **Fix.** Look-ups take turns, 32 at a time. A caller whose turn has come takes any answer that came while it waited, if that range holds its key.
 A turn ends after 125 ms even without an answer, since control holds a look-up of keys that no store has reported.
 
-**Cost.** While control is slow, a client makes at most 256 look-ups a second. So each 256 callers that wait for an unreported range delay the look-ups of others by a second.
+**Cost.** While control is slow, a client makes at most 256 look-ups a second. Those of an unreported range [have turns of their own](a-dead-range-starved-our-writers-look-ups.md).
 
 **Tests.** `TestCallersThatMissTheSameRangeShareALookUp` in `client/kv`. It shows the cause, since the collapse takes gigabytes and comes only in some runs.
