@@ -336,4 +336,18 @@ func TestControlHoldsALookUpOfAnUnreportedRangeUnlessAskedNotTo(t *testing.T) {
 			return nil
 		})
 	}
+
+	// Ten rounds of look-ups take over two seconds only if a client that Open returns has them take turns.
+	control := s.open(t).GetPDClient()
+	await(t, func() error {
+		began := time.Now()
+		var callers sync.WaitGroup
+		for range 10 * 32 {
+			callers.Go(func() { _, _ = control.GetRegion(t.Context(), []byte("a")) })
+		}
+		if callers.Wait(); time.Since(began) < 2*time.Second {
+			return fmt.Errorf("the look-ups took only %s", time.Since(began))
+		}
+		return nil
+	})
 }
