@@ -18,6 +18,18 @@ func TestTimeThatIsANumberInAKeyHasOneSpelling(t *testing.T) {
 	}
 }
 
+// An earlier release has stored such rows. Closed states are worked out from their deletes, and Debezium's readers take back the previous row.
+func TestMisspeltTimeInAKeyKeepsItsValue(t *testing.T) {
+	t.Parallel()
+	table := parse(t, `tables: {readings: {pattern: "reading/{at}", columns: {at: timestamp(s)}}}`).Tables[0]
+	for _, deleted := range []bool{false, true} {
+		row, err := table.Row(nil, []byte("reading/1798761600.250"), []byte(`{}`), deleted)
+		if got := show(table, row); got != `"2027-01-01T00:00:00.25Z"` || (err == nil) != deleted {
+			t.Errorf("deleted %t: got %s, %v", deleted, got, err)
+		}
+	}
+}
+
 func TestTimesMayHaveSmallLettersOrALeapSecond(t *testing.T) {
 	table := parse(t, `tables: {t: {prefix: "", columns: {at: timestamp}}}`).Tables[0]
 	for text, want := range map[string]string{
