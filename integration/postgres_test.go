@@ -283,6 +283,31 @@ func TestPostgresClosesAnHourAtItsLastTimestampAndNoSooner(t *testing.T) {
 	}
 }
 
+// The sink runs all day, and the horizon follows its hold.
+func TestPostgresAuditsADayInPiecesAsItPasses(t *testing.T) {
+	t.Parallel()
+	p := startPostgres(t)
+	d, err := postgres.New(postgres.Config{URL: p.URL, Name: "days", Tables: oneTable(t, "days", "json"), Period: 24 * time.Hour})
+	must(t, err)
+	before := func(hour int) client.Timestamp {
+		return client.LastBefore(time.Date(2027, 1, 1, hour, 0, 0, 0, time.UTC))
+	}
+	h, stores := takeOver(t, d, "only"), &auditor{}
+	h.progress.Start = before(0)
+	cfg := sink.Config{Name: "byhand", Keys: client.Keys{Partition: client.Partition{Of: 1}}, Log: slog.New(slog.DiscardHandler)}
+	for hour := 4; hour <= 24; hour += 4 {
+		stores.changes = append(stores.changes, put(before(hour), "a", `1`))
+		must(t, h.apply(before(hour), stores.changes[len(stores.changes)-1]), d.Follow(t.Context(), stores, cfg, before(hour)))
+		if stores.horizon = stores.hold; stores.hold != before(hour) {
+			t.Fatalf("after %d hours it holds %s, want %s", hour, stores.hold, before(hour))
+		}
+	}
+	var count int
+	if must(t, p.connect(t).QueryRow(t.Context(), `SELECT count FROM days_closed_periods`).Scan(&count)); count != len(stores.changes) {
+		t.Errorf("the day was closed with %d changes, want %d", count, len(stores.changes))
+	}
+}
+
 func TestPostgresShowsOnlyWholeTransactions(t *testing.T) {
 	t.Parallel()
 	p, l := startPostgres(t), startLab(t)

@@ -49,6 +49,9 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 			return p, err
 		}
 	}
+	if err := r.reporter.holdName(ctx); err != nil { // First, so that an earlier copy no longer moves them.
+		return p, Fatal(err)
+	}
 	if err := r.reporter.askAsOwner(ctx, holds); err != nil {
 		return p, Fatal(err)
 	}
@@ -56,10 +59,11 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 	return p, nil
 }
 
-// hold acknowledges a stored checkpoint, unless the name has become another's.
+// hold acknowledges a stored checkpoint, unless the name has become another's, or a later copy's. That
+// one may have set the hold back for a backup, while this one is still trying to reach what was lost.
 func (r *runner) hold(ctx context.Context, ts client.Timestamp) error {
 	err := r.reporter.askAsOwner(ctx, nil)
-	if err == nil {
+	if err == nil && !r.reporter.isSuperseded() {
 		err = r.ack(ctx, ts)
 	}
 	if stored := r.stored.Load().Checkpoint; err == nil && stored < ts { // The destination has gone back meanwhile.
