@@ -56,7 +56,8 @@ type SinkReport struct {
 	Formerly string
 	// Started is when this run began, once it owns the destination. See [SinkSuperseded].
 	Started Timestamp
-	// Discarded is when the destination last recorded that it gave up a change, or zero. See [SinkDiscardsLost].
+	// Discarded is when the destination last recorded that it gave up a change, or zero.
+	// The cluster keeps the latest, even from a question. See [SinkDiscardsLost].
 	Discarded *Timestamp
 	// SetBack moves the holds of some consumers of Intervals back, as no Ack does, for a destination
 	// that was restored. It passes over one that would then be below the horizon, or have lapsed.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -68,6 +69,23 @@ func TestRestoredDatabaseDoesNotBillADiscardedVersion(test *testing.T) {
 	restored.sync(0, "discarding", "--discard", version, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
 	restored.expectAnswer("100", stateTotal, end)
 	restored.sync(0, "")
+}
+
+// The edited progress stands for a partition that was killed between the commit of a discard and its report.
+func TestClusterHearsOfEveryPartitionsDiscardBeforeAPeriodCloses(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "unreported")
+	t.sync(0, "", "--partition", "0/2")
+	t.sync(0, "", "--partition", "1/2")
+	restored := t.dumpInto("restored")
+	t.endPeriod()
+	end := t.endPeriod()
+	discarded := t.sync(0, "", "--partition", "1/2")
+	t.exec(t, t.named(`UPDATE @_progress SET progress = progress || '{"discarded": "`+discarded.String()+`"}' WHERE partition = 1`))
+	t.sync(0, "", "--partition", "0/2")
+	t.expectAnswer("1", `SELECT count(*) FROM @_closed_periods WHERE period_end = $1`, end)
+	restored.sync(1, "from before a discard", "--partition", "1/2")
+	t.sync(0, "", "--partition", "1/2")
 }
 
 func TestDroppedChangesOfASkippedPeriodShortenNoState(test *testing.T) {
@@ -136,6 +154,20 @@ func TestSinksOfADestinationAndItsCopyDoNotBothRun(test *testing.T) {
 	t.sync(1, "another destination")
 }
 
+func TestCopyOfADestinationLeavesTheHoldOfAStoppedSink(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A sink for a copy of a destination takes the original's hold if that one's sink is stopped") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "resting")
+	stopped := t.sync(0, "")
+	t.dumpInto("staging").trySync()
+	hold, err := t.lab.feed.Consumer(t.Context(), t.sink)
+	if must(t, err); hold.TS > stopped {
+		t.Errorf("the original has stopped at %s, and only the history after %s is held", stopped, hold.TS)
+	}
+}
+
 // The horizon is forced where the hold would have lapsed, so that a slow machine cannot make the sink's own lapse.
 func TestPeriodThatIsLongerThanTheHoldIsClosed(test *testing.T) {
 	test.Parallel()
@@ -193,6 +225,29 @@ func TestResendThatCanNeverFinishLeavesClosedStates(test *testing.T) {
 	t.expectAnswer("100", stateTotal, end)
 	emptied.sync(3, "")
 	emptied.expectNoState(emptiedEnd, "does not have all that the sink wrote")
+}
+
+func TestResendThatCanNeverFinishLeavesTheStatesOfATableWithALetter(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A `--resend` that stays interrupted until the sink's hold lapses turns closed states into errors if the table has a dead letter") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "lettered")
+	t.write(1, invoiceOf("100"))
+	end := t.closeOne()
+	t.write(2, invoiceOf("0.125"))
+	t.sync(0, "", "--dead-letter")
+	t.expectAnswer("100", stateTotal, end)
+	gate := t.connect(t)
+	_, err := gate.Exec(t.Context(), t.named(`BEGIN; LOCK @_invoices IN SHARE MODE`))
+	must(t, err)
+	s := t.start("--dead-letter", "--resend", t.invoices)
+	t.waitsForALock(t.invoices)
+	s.kill()
+	must(t, gate.Close(t.Context()))
+	t.lab.forceHorizon(t)
+	t.sync(3, "", "--dead-letter")
+	t.expectAnswer("100", stateTotal, end)
 }
 
 func TestLetterBreaksNoDeferredConstraint(test *testing.T) {

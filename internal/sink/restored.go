@@ -98,6 +98,19 @@ func (r *runner) checkDiscardsKept(ctx context.Context, p Progress) (client.Time
 	return *question.Discarded, ctx.Err()
 }
 
+// ReportDiscards tells the cluster of the last discard in a partition's stored progress. It must come before an
+// answer that counts on that discard, since the partition may have been killed between its commit and its report.
+func ReportDiscards(ctx context.Context, feed Feed, cfg Config, partition uint32, p Progress) error {
+	if p.Discarded == 0 {
+		return nil
+	}
+	cfg.Keys.Partition.Index = partition
+	question := questionOf(cfg.Consumer(), p)
+	question.Discarded = &p.Discarded
+	_ = feed.ReportSink(ctx, question) // The client rides out all but a refusal, and that is for the partition itself to act on.
+	return ctx.Err()
+}
+
 // abandonResends gives up loads that can never be done, if their tables were complete without them, so that those answer again. It then fails.
 func (r *runner) abandonResends(ctx context.Context, w Writer, p Progress) error {
 	needed := func(l Load) bool {

@@ -11,6 +11,8 @@ If it still is, there are two destinations. It then stores a new id, takes the n
 To stop the older one instead would have been simpler, but a sink for staging would then have stopped billing.
 
 A copy whose sink runs only while the original's is stopped cannot be told from a restore into a new database: the bytes and the calls are the same. It takes over as a restore does.
+That is still open, and `TestCopyOfADestinationLeavesTheHoldOfAStoppedSink` shows it as an expected failure.
+The same goes for a sink that is restarted in the second before it has noticed the copy. Each partition is judged alone, so the two destinations can then share the names between them, and both are refused until `consumer delete`.
 
 **Cost.** Each acknowledgement follows a question to control. Once a copy has been found, the backups from before need `consumer delete NAME` when they are restored, which also forgets the record of discards.
 

@@ -11,7 +11,7 @@ The sink closed the period again without a word, and its bill went from 0 to 9,9
 The way forward is `--discard KEY@TS` for each version, with `--discards-repeated TIME`. The flag covers no later discard, so it does no harm by staying on a command line.
 
 Control keeps a time and not the versions, of which there may be any number, since all sinks share one record. So it cannot check that the list is complete.
-The report follows the commit, or a kill between the two would look like a restore. A sink that is killed just then reports at its next start, and a restore before that goes unnoticed.
+The report follows the commit, or a kill between the two would look like a restore. A sink that is killed just then reports at its next start, and [whoever closes a period reports for all partitions first](an-unreported-discard-was-billed-after-a-restore.md).
 
 **Cost.** One more flag, and one more call at each start with `--history`. A restore to before a discard now needs a person, even if the tables file is the same. `consumer delete` forgets the record.
 

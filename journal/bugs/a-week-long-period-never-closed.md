@@ -10,4 +10,4 @@
 
 **Cost.** One call for each period or piece, to learn how long a hold lasts. With the default period and hold there are no pieces.
 
-**Tests.** `TestPeriodThatIsLongerThanTheHoldIsClosed`.
+**Tests.** `TestPostgresAuditsADayInPiecesAsItPasses` has a sink that goes on running. `TestPeriodThatIsLongerThanTheHoldIsClosed`.

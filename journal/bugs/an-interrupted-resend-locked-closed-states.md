@@ -9,6 +9,7 @@
 **Fix.** A load records that it is only on the user's order, and a table that it lacked none of its marks. If both hold and the checkpoint is below the horizon, the sink gives the load up before it exits with 3.
 A table that was emptied, or that is owed a load for another reason, keeps its errors, since it does lack rows.
 So does one that had a dead letter or failed a close, whose states would have waited for the next close even if the resend had finished.
+That is still open, and `TestResendThatCanNeverFinishLeavesTheStatesOfATableWithALetter` shows it as an expected failure. For an emptied table no fix is possible, since its rows are gone from the database and from the stores' history.
 
 **Cost.** One more call when a start finds such a load. A resend that an earlier release began has no such record.
 

@@ -66,6 +66,9 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		return pb.ErrSuperseded
 	case onlyAsks && report.Discarded != nil && *report.Discarded < last.GetDiscarded():
 		return fmt.Errorf("%w that its sink had stored by %d", pb.ErrDiscardsLost, last.GetDiscarded())
+	case onlyAsks && found && report.GetDiscarded() > last.GetDiscarded(): // Its partition may have ended before it could report that.
+		last.Discarded = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now))))
+		return nil
 	case onlyAsks, found && stale(report, last) && report.Started <= started && report.GetDiscarded() <= last.GetDiscarded():
 		return nil
 	}

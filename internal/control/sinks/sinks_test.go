@@ -203,6 +203,8 @@ func TestControlRemembersADestinationsLatestOwnerAndDiscard(t *testing.T) {
 		{"the first is not shown again", &pb.SinkReport{Process: "a", Destination: "x", Started: 10}, pb.ErrSuperseded},
 		{"a backup asks", &pb.SinkReport{Destination: "x", Discarded: new(uint64(0))}, pb.ErrDiscardsLost},
 		{"the latest asks", &pb.SinkReport{Destination: "x", Discarded: new(uint64(25))}, nil},
+		{"another partition tells of a later one", &pb.SinkReport{Destination: "x", Discarded: new(uint64(27))}, nil},
+		{"which is remembered too", &pb.SinkReport{Destination: "x", Discarded: new(uint64(25))}, pb.ErrDiscardsLost},
 		{"the first still has its destination", &pb.SinkReport{Process: "a", Destination: "y", Formerly: "x", Started: 10}, nil},
 		{"and goes on", &pb.SinkReport{Process: "a", Destination: "y", Started: 10}, nil},
 		{"the other is now another", &pb.SinkReport{Process: "d", Destination: "x", Started: 30}, ErrNameTaken},

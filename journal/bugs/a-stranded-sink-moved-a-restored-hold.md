@@ -1,0 +1,14 @@
+# A stranded sink moved the hold of a restored destination
+
+**Found by** a tester of the fixes.
+
+**Symptom.** A database died, and its sink went on trying to reach it. A backup was restored at another address, and a new sink set the hold back. A second later the hold was where it had been, and once the retention had passed, the new sink exited with 3.
+
+**Cause.** A sink acknowledges its stored checkpoint every second. It did so even when control had just told it of a later owner, and it could not reach its destination to find out more.
+
+**Fix.** A sink that has heard of a later owner acknowledges nothing, until it has found that its destination is still its own. A new owner reports itself before it sets the holds back.
+An acknowledgement that is already on its way at that moment can still arrive, so the guide says to stop the old sink.
+
+**Cost.** The first report of a start now comes before its first row.
+
+**Tests.** `TestStrandedSinkLeavesTheHoldOfARestoredDestination`.
