@@ -2,6 +2,7 @@ package sink
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -72,6 +73,8 @@ func TestStrandedSinkLeavesTheHoldOfARestoredDestination(t *testing.T) {
 			t.Errorf("the hold is at %d, and the backup at %d; it was set back too early: %t", hold, backup.Checkpoint, f.unfenced)
 		}
 		stop()
-		<-ended
+		if err := <-ended; !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
 	})
 }
