@@ -49,6 +49,9 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 			return p, err
 		}
 	}
+	if err := r.reporter.holdName(ctx); err != nil { // First, so that an earlier copy no longer moves them.
+		return p, Fatal(err)
+	}
 	if err := r.reporter.askAsOwner(ctx, holds); err != nil {
 		return p, Fatal(err)
 	}
@@ -56,10 +59,11 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 	return p, nil
 }
 
-// hold acknowledges a stored checkpoint, unless the name has become another's.
+// hold acknowledges a stored checkpoint, unless the name has become another's, or a later copy's. That
+// one may have set the hold back for a backup, while this one is still trying to reach what was lost.
 func (r *runner) hold(ctx context.Context, ts client.Timestamp) error {
 	err := r.reporter.askAsOwner(ctx, nil)
-	if err == nil {
+	if err == nil && !r.reporter.isSuperseded() {
 		err = r.ack(ctx, ts)
 	}
 	if stored := r.stored.Load().Checkpoint; err == nil && stored < ts { // The destination has gone back meanwhile.
@@ -92,6 +96,19 @@ func (r *runner) checkDiscardsKept(ctx context.Context, p Progress) (client.Time
 			"as the sink's log has them, and --discards-repeated with that timestamp", err)
 	}
 	return *question.Discarded, ctx.Err()
+}
+
+// ReportDiscards tells the cluster of the last discard in a partition's stored progress. It must come before an
+// answer that counts on that discard, since the partition may have been killed between its commit and its report.
+func ReportDiscards(ctx context.Context, feed Feed, cfg Config, partition uint32, p Progress) error {
+	if p.Discarded == 0 {
+		return nil
+	}
+	cfg.Keys.Partition.Index = partition
+	question := questionOf(cfg.Consumer(), p)
+	question.Discarded = &p.Discarded
+	_ = feed.ReportSink(ctx, question) // The client rides out all but a refusal, and that is for the partition itself to act on.
+	return ctx.Err()
 }
 
 // abandonResends gives up loads that can never be done, if their tables were complete without them, so that those answer again. It then fails.
