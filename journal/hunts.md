@@ -38,6 +38,10 @@ Each tester read a change that somebody else had written, attacked it, checked t
 | Control | 30 | 1 | 0 |
 | Disks and restores | 31 | 3 | 1 |
 | The smaller fixes, and those that the tester of readers had made | 27 | 4 | 1 |
+| Control, after the second hunts | 30 | 4 | 0 |
+| Disks and readers, after the second hunts | 30 | 2 | 0 |
+| Writers, after the second hunts | 30 | 2 | 1 |
+| The sinks' shared code and PostgreSQL, after the second hunts | 30 | 3 | 0 |
 
 ## Leads
 
@@ -45,10 +49,14 @@ These come from reading, or were seen once. Nobody has shown them.
 
 - **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another.
   A sink can take a name that only an acknowledgement or an earlier build has made, and its reader is then refused. Two partitions whose first loads end together may keep different types of a column. Two PostgreSQL partitions once reported SQLSTATE 40001 while closing a period. Nobody has tried a pooler.
+  Kills while a restored destination changes its id split the partitions' names between two databases in 3 rounds of 12, and both were then refused until `consumer delete`. A running sink may not check the discards again after a failover.
 - **Destinations.** Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes.
 - **Writers.** The Go client's memory of outcomes may outlive a restore, though stores take no client's word for one. A locked empty value beyond a page stops that page. Java and our Python writer are barely tried across a restore. Java calls a refusal of permission retryable during a prewrite.
   A fresh read that meets a lock from below the horizon can fail with "outcome is no longer known", as was seen with `--gc-ttl 5s`. The time to live that `inTurn` adds may be lost when the leader changes.
+  If `nowOrZero` times out, a timeline's first timestamp can lie a second ahead, and `lapsed` may then end a living primary early. A stock Python client that connected before the refusal may be told no way forward.
 - **The feed.** A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
+  After three failures in `backfill.ask`, pings may hide a hung store from a replay for half an hour. A Go reader behind a proxy waits about 17 s on a paused node.
 - **Control and disks.** Data that is set aside at the first start after an upgrade may never be deleted. A cut between a store and a control node that is not the one asked goes unseen.
   With a lasting cut between two control nodes beside other faults, one run committed only 255 transactions. A store that is cut off from all its peers, but not from control, may never be repaired. Three damaged stores may raise no alert.
   `clock confirm` once failed straight after a restore, rather than waiting. If one control node is missed in a restore, the message is not the one that the page on backups names. A quick second `rsync` could skip a changed log.
+  A waiting audit may still fail if each control node misses some store. A store whose `MANIFEST` has a broken inode exits, and does not set its data aside. Moves for balance, and merges, fail now and then beside a broken link.
