@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // An old copy of the shard's files stands for a replica that was behind, and has been made the primary.
@@ -114,6 +116,29 @@ func TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether(t *testin
 	if seen["back/1"] != 1 || seen["back/2"] != 1 {
 		t.Errorf("a reader that starts afresh gets %v", seen)
 	}
+}
+
+// An acknowledgement above a progress that is at its start could be a rival copy's, so it proves no loss.
+func TestKafkaSinkStopsIfItsTopicAndProgressAreSetBackToItsStart(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A Kafka sink that is started after its topics and its progress have lost records together can repeat them") {
+		return
+	}
+	k, l := startKafka(t, false), startLab(t)
+	from := l.now(t).String()
+	run := func(until string) *process {
+		return l.startSink(t, k, "anew", "--topic-partitions=1", "--from", from, "--until", until)
+	}
+	run(from).expectExit(t, 0, "")
+	sizes := map[string]int64{"anew": k.Size("anew", 0), "anew.progress.anew.0": k.Size("anew.progress.anew.0", 0)}
+	must(t, l.commit(t.Context(), map[string]string{"anew/1": "due"}))
+	run(l.now(t).String()).expectExit(t, 0, "")
+	k.Crash()
+	for topic, size := range sizes {
+		k.SetBack(topic, 0, size)
+	}
+	k.Start()
+	run(l.now(t).String()).expectExit(t, 1, "has lost records")
 }
 
 func TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded(t *testing.T) {

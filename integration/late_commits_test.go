@@ -230,6 +230,52 @@ func TestOpenSearchsPartitionsGoOnWithoutALateCommit(t *testing.T) {
 	sameRows(t, o.read(t, name).rows, again)
 }
 
+// A request that already waits inside OpenSearch has passed its alias. Here the alias is put back for it instead.
+func TestOpenSearchsPartitionsAllStopAfterALateCommit(t *testing.T) {
+	t.Parallel()
+	const name = "late"
+	o := startOpenSearch(t)
+	late := pauseBeforeCommit(t, o, name, func(gate func(sink.Progress)) sink.Destination { return gatedDestination{o.destination(t, name), gate} })
+	must(t, atLeast(len(o.read(t, name).rows), 1))
+	// With its documents taken away, nothing shows the other partition what this one is about to commit.
+	for key := range o.read(t, name).rows {
+		must(t, o.call("DELETE", "/late/_doc/"+url.PathEscape(key), nil, nil))
+	}
+	want := map[string]string{}
+	again := numbered("late/", 0, 40, 50)
+	eventually(t, "the invoices commit again", func() error { return late.commit(t.Context(), again) })
+	for key, value := range again {
+		if (client.Partition{Index: 1, Of: 2}).Contains([]byte(key)) {
+			want[key] = value
+		}
+	}
+	var indexes map[string]struct{ Aliases map[string]any }
+	must(t, o.call("GET", "/late-storage/_alias/late-storage-late.0-*", nil, &indexes))
+	running := late.startSink(t, o, name, "--partition", "1/2")
+	late.waitForAck(t, name+".1", late.now(t), running)
+	sameRows(t, o.read(t, name).rows, want)
+
+	for alias := range indexes["late-storage"].Aliases {
+		must(t, o.call("PUT", "/late-storage/_alias/"+alias, nil, nil))
+	}
+	_ = late.resume() // It has reached its end, as it might have just before the restore.
+	running.expectExit(t, 4, "the position of partition 0")
+	for _, partition := range []string{"0/2", "1/2"} {
+		late.startSink(t, o, name, "--partition", partition).expectExit(t, 4, "another history")
+	}
+	sameRows(t, o.read(t, name).rows, want) // The late commit has changed no document.
+
+	var stored struct {
+		Source struct{ Rangefeed sink.Progress } `json:"_source"`
+	}
+	must(t, o.call("GET", "/late-storage/_doc/~progress:late.0", nil, &stored))
+	if p := stored.Source.Rangefeed; p.Checkpoint != late.lost {
+		t.Errorf("partition 0 is at %s, and its late commit at %s", p.Checkpoint, late.lost)
+	}
+	// Each document is at least as new as both checkpoints, since the cluster had none of these keys by the lower one.
+	sameRows(t, late.scan(t, "late/", late.lost), nil)
+}
+
 // expectHeld fails unless the restored cluster holds a position of partition 0.
 func (late lateCommit) expectHeld(t *testing.T, p sink.Progress) {
 	t.Helper()

@@ -76,6 +76,15 @@ func TestOpenSearchSinkDropsTheTableThatHasItsProgress(t *testing.T) {
 	must(t, l.commit(t.Context(), map[string]string{"event/1": "not JSON", "load/1": "{}"}))
 	l.searchUntil(t, o, "notes: {prefix: event/, value: json}, loads: {prefix: load/}", l.now(t)).expectExit(t, 1, "event/1")
 	l.searchUntil(t, o, "texts: {prefix: event/, value: text}, loads: {prefix: load/}", l.now(t), "--drop", "notes").expectExit(t, 0, "")
+
+	// A later table is given the dropped one's index, which still has the progress as it was at the drop.
+	const later = "texts: {prefix: event/, value: text}, loads: {prefix: load/}, trips: {prefix: trip/}"
+	must(t, l.commit(t.Context(), map[string]string{"bid/1": "{}", "trip/1": "{}"}))
+	l.searchUntil(t, o, later, l.now(t)).expectExit(t, 0, "")
+	for range 2 {
+		l.searchUntil(t, o, "bids: {prefix: bid/, index: notes}, "+later, l.now(t)).expectExit(t, 0, "")
+	}
+	sameRows(t, o.read(t, "notes").rows, l.scan(t, "bid/", l.now(t)))
 }
 
 // The last run ends between the put and the delete, where a search would otherwise have to be quick.

@@ -21,3 +21,4 @@ The reader's own check of the leader's epoch is all that is left there.
 **Cost.** One more call to the cluster for each connection to Kafka, and a new field in the progress. Kafka that is restored whole from a backup now stops the sink, and so does an acknowledgement that somebody makes under its name. `rangefeed consumer delete` ends both.
 
 **Tests.** `TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether` cuts both logs of one broker, restarts the sink, and follows its advice.
+`TestKafkaSinkStopsIfItsTopicAndProgressAreSetBackToItsStart` shows what is left, and is marked as expected to fail.

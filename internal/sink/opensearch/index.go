@@ -98,6 +98,9 @@ func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.T
 		err = d.findAlias(ctx, t)
 	}
 	gone, was := status(err) == http.StatusNotFound, stored.index(t)
+	if err == nil && state.identity == was.identity && !state.continues(was) {
+		err = d.confirmPrimaries(ctx, t, state.shards)
+	}
 	switch {
 	case err != nil && !gone:
 		return state, false, err

@@ -160,17 +160,34 @@ func progressPath(s sink.Session) string { return "/_doc/" + url.PathEscape(prog
 // prefix, and stays there though a table with a lower one is added.
 func (d *Destination) readProgress(ctx context.Context, s sink.Session) (progressRecord, place, error) {
 	sorted := slices.SortedFunc(slices.Values(d.set.Tables), tables.Compare)
+	// An index that a dropped table had may have been given to a new one. The record that the drop left there counts only if there is no other.
+	var remnant progressRecord
+	remnantAt, first := place{home: sorted[0]}, place{home: sorted[0]}
 	for _, t := range sorted {
 		stored, revision, err := d.readProgressIn(ctx, s, t)
-		if status(err) != http.StatusNotFound {
-			return stored, place{home: t, revision: revision}, err
+		if status(err) == http.StatusNotFound {
+			continue
+		}
+		at := place{home: t, revision: revision}
+		if err != nil || stored.writesTo(t) {
+			return stored, at, err
+		}
+		if t == first.home {
+			first = at
+		}
+		if remnant.Version == 0 || len(stored.Dropped) > len(remnant.Dropped) {
+			remnant, remnantAt = stored, at
 		}
 	}
 	if !slices.ContainsFunc(s.Schema.Dropped, func(name string) bool { return !isColumn(name) }) {
-		return progressRecord{}, place{home: sorted[0]}, nil
+		return remnant, remnantAt, nil
 	}
 	stored, left, err := d.readLeftProgress(ctx, s)
-	return stored, place{home: sorted[0], left: left}, err
+	if err == nil && (left.table == nil || remnant.Version != 0 && left.table.Index == remnantAt.home.Index) {
+		return remnant, remnantAt, nil
+	}
+	first.left = left
+	return stored, first, err
 }
 
 func (d *Destination) readProgressIn(ctx context.Context, s sink.Session, t *tables.Table) (progressRecord, revision, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -17,6 +18,18 @@ type shard struct {
 	Safe int64 `json:"safe"`
 	// last is its highest sequence number. That is not stored, since a sound failover may drop writes that were never confirmed.
 	last int64
+	node string // The one that has answered for it.
+}
+
+// A routing says where one copy of a shard is, and in which role.
+type routing struct {
+	State, Node string
+	Primary     bool
+	Shard       int
+}
+
+func (r routing) isActivePrimary() bool {
+	return r.Primary && (r.State == "STARTED" || r.State == "RELOCATING")
 }
 
 // readShards returns all of a table's primaries, in their order.
@@ -24,11 +37,8 @@ func (d *Destination) readShards(ctx context.Context, t *tables.Table, count int
 	var stats struct {
 		Indices map[string]struct {
 			Shards map[string][]struct {
-				Routing struct {
-					State   string
-					Primary bool
-				}
-				Commit struct {
+				Routing routing
+				Commit  struct {
 					Data struct {
 						History string `json:"history_uuid"`
 					} `json:"user_data"`
@@ -47,8 +57,8 @@ func (d *Destination) readShards(ctx context.Context, t *tables.Table, count int
 	shards := make([]shard, count)
 	for i := range shards {
 		for _, c := range stats.Indices[t.Index+StorageSuffix].Shards[strconv.Itoa(i)] {
-			if c.Routing.Primary && (c.Routing.State == "STARTED" || c.Routing.State == "RELOCATING") {
-				shards[i] = shard{c.Commit.Data.History, c.SeqNo.Safe, c.SeqNo.Last}
+			if c.Routing.isActivePrimary() {
+				shards[i] = shard{c.Commit.Data.History, c.SeqNo.Safe, c.SeqNo.Last, c.Routing.Node}
 			}
 		}
 		if shards[i].History == "" {
@@ -56,6 +66,22 @@ func (d *Destination) readShards(ctx context.Context, t *tables.Table, count int
 		}
 	}
 	return shards, nil
+}
+
+// confirmPrimaries fails unless the cluster's manager has the primaries where readShards found them. A node that
+// was cut off or paused still answers for those that it had, and they lack what their successors have been given.
+func (d *Destination) confirmPrimaries(ctx context.Context, t *tables.Table, shards []shard) error {
+	var answer struct{ Shards [][]routing }
+	if err := d.call(ctx, http.MethodGet, storage(t)+"/_search_shards?filter_path=shards", nil, &answer); err != nil {
+		return fmt.Errorf("a shard of the index %s%s seems to have been set back; ask where its primary is: %w", t.Index, StorageSuffix, err)
+	}
+	copies := slices.Concat(answer.Shards...)
+	for i, s := range shards {
+		if !slices.ContainsFunc(copies, func(r routing) bool { return r.Shard == i && r.Node == s.node && r.isActivePrimary() }) {
+			return fmt.Errorf("the node %s has answered for shard %d of the index %s%s, and no longer has its primary", s.node, i, t.Index, StorageSuffix)
+		}
+	}
+	return nil
 }
 
 // lostWrites reports whether any shard may lack what it had. Nothing is known of those of the earlier format.
