@@ -118,12 +118,17 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		return nil, sink.Progress{}, err
 	}
 	s.Schema = s.Schema.After(stored.Schema) // Another partition's progress may still be in the index of a table that this one has dropped.
-	if err := d.checkSiblings(ctx, s); err != nil {
+	siblings, err := d.checkSiblings(ctx, s)
+	if err != nil {
 		return nil, sink.Progress{}, err
 	}
 	p, indexes := stored.Progress, map[string]indexState{}
 	for _, t := range d.set.Tables {
-		state, lost, err := d.openIndex(ctx, s, t, stored, t == at.home && at.left.table == nil)
+		home := t == at.home && at.left.table == nil
+		state, lost, err := d.openIndex(ctx, s, t, stored, home)
+		if err == nil {
+			err = d.checkSiblingsShards(ctx, t, state, siblings, home)
+		}
 		if err != nil {
 			return nil, sink.Progress{}, err
 		}

@@ -343,7 +343,10 @@ func (w *writer) Flush(context.Context) error {
 }
 
 // CheckSiblings implements sink.SiblingChecker.
-func (w *writer) CheckSiblings(ctx context.Context) error { return w.d.checkSiblings(ctx, w.session) }
+func (w *writer) CheckSiblings(ctx context.Context) error {
+	_, err := w.d.checkSiblings(ctx, w.session)
+	return err
+}
 
 func (w *writer) Commit(ctx context.Context, p sink.Progress) (err error) {
 	if err := w.Flush(ctx); err != nil {
