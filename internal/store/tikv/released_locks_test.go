@@ -3,6 +3,8 @@ package tikv
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"testing"
@@ -14,10 +16,19 @@ import (
 
 // A read that is yet to run may be all that keeps a lock's key and value, once the lock has been released.
 func TestAWaitingReadKeepsNoMoreOfReleasedLocksThanItIsChargedFor(t *testing.T) {
+	// It measures the whole heap, so what earlier tests let go meanwhile would count as the reads'.
+	if alone := "RANGEFEED_TEST_ALONE"; os.Getenv(alone) == "" {
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		cmd.Env = append(os.Environ(), alone+"=1")
+		if out, err := cmd.CombinedOutput(); err != nil || !bytes.Contains(out, []byte("--- PASS: "+t.Name()+" ")) {
+			t.Fatalf("%v:\n%s", err, out)
+		}
+		return
+	}
 	const reads, locks, slackBytes = 20, 500, 8 << 20
 	live := func() int {
 		var m runtime.MemStats
-		runtime.GC() // What earlier tests have left in pools outlives one collection.
+		runtime.GC() // What is left in pools outlives one collection.
 		runtime.GC()
 		runtime.ReadMemStats(&m)
 		return int(m.HeapAlloc)
