@@ -27,7 +27,7 @@ At `561c312`, about 50,000 more commits under faults, 141 random sequences of th
 
 ## Attacks on the fixes
 
-Each tester read a change that somebody else had written, attacked it, checked the tests that it had altered, and mended what they found. Their finds were not ranked, and only the first row's mends have had a tester of their own.
+Each tester read a change that somebody else had written, attacked it, checked the tests that it had altered, and mended what they found. Their finds were not ranked, and few of their mends have had a tester of their own.
 
 | Fixes | Minutes | Finds | Of those, still open |
 |---|---|---|---|
@@ -43,6 +43,7 @@ Each tester read a change that somebody else had written, attacked it, checked t
 | Writers, after the second hunts | 30 | 2 | 1 |
 | The sinks' shared code and PostgreSQL, after the second hunts | 30 | 3 | 0 |
 | Parquet, Kafka and OpenSearch, after the second hunts | 31 | 3 | 0 |
+| Holds through restarts, a wrong MTU, and a dead range's writers | 22 | 1 | 0 |
 
 ## Leads
 
@@ -61,3 +62,4 @@ These come from reading, or were seen once. Nobody has shown them.
   With a lasting cut between two control nodes beside other faults, one run committed only 255 transactions. A store that is cut off from all its peers, but not from control, may never be repaired. Three damaged stores may raise no alert.
   `clock confirm` once failed straight after a restore, rather than waiting. If one control node is missed in a restore, the message is not the one that the page on backups names. A quick second `rsync` could skip a changed log.
   A waiting audit may still fail if each control node misses some store. A store whose `MANIFEST` has a broken inode exits, and does not set its data aside. Moves for balance, and merges, fail now and then beside a broken link.
+  Two control nodes with a wrong MTU both ways stop timestamps until it is mended. Sparse pushes in an overload might make a sound range pass for silent.
