@@ -29,6 +29,10 @@ const (
 	crowdOfConsumers = "Thousands of consumers that keep coming can stop a reader of a capture node with one core"
 )
 
+// ordinary stands for a load that the stores can carry: 3,000 a second, or 60% of their peak on cores that carry under 5,000.
+// A higher one would be an overload of its own, which never ends.
+const ordinary = "ORDINARY"
+
 type overload struct {
 	name, issue string
 	storeCores  int
@@ -47,7 +51,7 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 		{"twelve stores to a core", slowCheckpoint, 2, 50, "-writers 4 -stores 24 -ranges 240 -phases 3s=1000,12s=8000,5s=1000"},
 		{"our own client", slowCheckpoint, 1, 50, ownClient},
 		// The mark on the last would also hide a client that never recovers.
-		{"our own client recovers", "", 1, 50, ownClient + " -allowed 1m"},
+		{"our own client recovers", "", 1, 80, "-writers 5 -phases 1s=" + ordinary + ",10s=15000,22s=" + ordinary + " -carry -kv -allowed 1m"},
 		{"a stall of every store", "After a stall of every store, TiKV's Go client can be slow to calm", 1, 95, "-writers 5 -phases 1s=3000,8s=3000,20s=3000 -carry -fault stall-all -allowed 1m"},
 	}
 	waves := slices.Collect(slices.Chunk(overloads, max(runtime.NumCPU()/coresEach, 1)))
@@ -85,8 +89,21 @@ func (o overload) run(t *testing.T, first int) {
 	if out, err := exec.Command("go", "build", "-o", surge, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	args := append([]string{"-quiet", "-binary", clustertest.Binary(t), "-cores", cores}, strings.Fields(o.args)...)
-	cmd := exec.CommandContext(t.Context(), surge, args...)
+	command := func(args string) *exec.Cmd {
+		return exec.CommandContext(t.Context(), surge, append([]string{"-quiet", "-binary", clustertest.Binary(t), "-cores", cores}, strings.Fields(args)...)...)
+	}
+	if strings.Contains(o.args, ordinary) {
+		// Through the stock client, so that a fault of ours cannot lower its own bar.
+		out, err := command("-writers 5 -phases 2s=5000 -allowed 1m").CombinedOutput()
+		rates := lastPhase.FindSubmatch(out)
+		if err != nil || rates == nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		peak := must(strconv.Atoi(string(rates[2])))
+		t.Logf("the stores carry %d a second", peak)
+		o.args = strings.ReplaceAll(o.args, ordinary, strconv.Itoa(min(max(peak*3/5, 500), 3000)))
+	}
+	cmd := command(o.args)
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		out = fmt.Appendln(out, err)

@@ -1,0 +1,15 @@
+# A test of recovery offered more than the stores could carry
+
+**Found by** CI, in which the row "our own client recovers" committed 1,395 a second at its end, where it needed 1,500.
+
+**Symptom.** On that day's cores the row failed in about half of its runs, at `f9a35a2` as well.
+
+**Cause.** The test was wrong. It offered 3,000 a second after the surge, which was chosen for stores that carry 5,000. These carried about 2,000, so the overload had no end to recover from.
+With no surge at all, `f9a35a2` committed 1,439 of the 3,000.
+
+**Fix.** The row first measures the stores' peak through the stock client. Its ordinary load is 60% of that, as it was meant to be, and still 3,000 on cores that carry 5,000. The surge and the times are unchanged, and 80% must now commit, where it was 50%.
+At 1,100 a second, `client/kv` committed all of it in five runs of five, and the stock client a quarter.
+
+**Cost.** The row takes a few seconds more. On slow cores it no longer measures an overload that never ends. There, the present `client/kv` ended below 700 a second in three runs of five, and earlier ones in two of seven, which is too few runs to tell them apart.
+
+**Tests.** `TestAnOverloadOfRealProcessesKeepsThePromises`.
