@@ -7,8 +7,9 @@
 **Cause.** The test was wrong. It offered 3,000 a second after the surge, which was chosen for stores that carry 5,000. These carried about 2,000, so the overload had no end to recover from.
 With no surge at all, `f9a35a2` committed 1,439 of the 3,000.
 
-**Fix.** The row first measures the stores' peak through the stock client. Its ordinary load is 60% of that, as it was meant to be, and still 3,000 on cores that carry 5,000. The surge and the times are unchanged, and 80% must now commit, where it was 50%.
-At 1,100 a second, `client/kv` committed all of it in five runs of five, and the stock client a quarter.
+**Fix.** The row first measures the stores' peak through the stock client. Its ordinary load is still 3,000 on cores that carry 4,500, and otherwise 1,100. The surge and the times are unchanged, and 80% must now commit, where it was 50%.
+At about 1,100 a second, `client/kv` recovered in every run. With its cure disabled, wholly or in part, it ended below 430 in seven runs of seven.
+Somebody else checked this, and turned down a first version whose load was 60% of the peak: the readings vary so much that it could both miss the bug and fail without it. Nobody has run the new row on cores that carry 4,500.
 
 **Cost.** The row takes a few seconds more. On slow cores it no longer measures an overload that never ends. There, the present `client/kv` ended below 700 a second in three runs of five, and earlier ones in two of seven, which is too few runs to tell them apart.
 

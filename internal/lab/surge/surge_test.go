@@ -29,8 +29,8 @@ const (
 	crowdOfConsumers = "Thousands of consumers that keep coming can stop a reader of a capture node with one core"
 )
 
-// ordinary stands for a load that the stores can carry: 3,000 a second, or 60% of their peak on cores that carry under 5,000.
-// A higher one would be an overload of its own, which never ends.
+// ordinary stands for a load that the stores can carry: 3,000 a second, or 1,100 on cores that carry under 4,500.
+// A higher one would be an overload of its own, which never ends. Under a lower one, even a client without our cure recovers.
 const ordinary = "ORDINARY"
 
 type overload struct {
@@ -101,7 +101,11 @@ func (o overload) run(t *testing.T, first int) {
 		}
 		peak := must(strconv.Atoi(string(rates[2])))
 		t.Logf("the stores carry %d a second", peak)
-		o.args = strings.ReplaceAll(o.args, ordinary, strconv.Itoa(min(max(peak*3/5, 500), 3000)))
+		load := "1100"
+		if peak >= 4500 {
+			load = "3000"
+		}
+		o.args = strings.ReplaceAll(o.args, ordinary, load)
 	}
 	cmd := command(o.args)
 	out, err := cmd.CombinedOutput()
