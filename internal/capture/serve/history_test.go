@@ -749,6 +749,12 @@ func TestOnlyADoubtfulPositionCostsTheStoresAndOnlyOnce(t *testing.T) {
 	if status := resume(); status != http.StatusOK || stores.begun.Load() != 0 {
 		t.Fatalf("within its timeline: status %d after %d sums", status, stores.begun.Load())
 	}
+	// A feed whose end the node had yet to notice would have its own, later position checked.
+	for ctx := testContext(t); len(f.server.Readers(1)) > 0; time.Sleep(time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatal("a feed has outlived its reader")
+		}
+	}
 	w.restart(0)
 	for range 3 {
 		if status := resume(); status != http.StatusServiceUnavailable {
