@@ -92,6 +92,7 @@ type Client struct {
 	// The watch for new nodes begins when the first node has answered.
 	startWatch, stopWatch func()
 	open                  context.Context // Ends with Close.
+	redials               sync.WaitGroup  // Added to under mu, while conns is not nil.
 
 	mu       sync.Mutex
 	conns    map[string]*grpc.ClientConn // Nil once closed.
@@ -139,6 +140,7 @@ func New(cfg Config) (*Client, error) {
 // Close ends the client's connections, and with them its Readers.
 func (c *Client) Close() error {
 	c.stopWatch()
+	defer c.redials.Wait()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var err error
@@ -178,6 +180,9 @@ func (c *Client) dialToShare(address string) (*grpc.ClientConn, error) {
 type traffic struct {
 	heard   atomic.Pointer[time.Time] // When bytes last came.
 	streams atomic.Int64
+	// advertised is the own address of the node that last described itself over it.
+	advertised atomic.Pointer[string]
+	redialling atomic.Bool
 }
 
 func (c *Client) trafficOf(address string) *traffic {
@@ -206,6 +211,43 @@ func (c *Client) adopt(address string, conn *grpc.ClientConn) {
 		c.conns[address], conn = conn, old
 	}
 	_ = conn.Close()
+}
+
+// redial looks for another node at a listed address that has fallen silent, since a proxy or a name may lead to several.
+// The connection to a paused node would otherwise be kept until its pings time out. It does not wait.
+func (c *Client) redial(address string) {
+	t := c.trafficOf(address)
+	silent := *cmp.Or(t.advertised.Load(), new(string))
+	mayBeProxy := silent != address || c.cfg.Route == RouteListed
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conns == nil || !mayBeProxy || !slices.Contains(c.cfg.Addresses, address) || t.heardWithin(c.cfg.Silence/2) || t.redialling.Swap(true) {
+		return
+	}
+	c.redials.Go(func() {
+		defer t.redialling.Store(false)
+		c.adoptAnother(c.open, address, nil, c.cfg.Silence, func(n captureNode) bool {
+			return n.advertised != *cmp.Or(t.advertised.Load(), &silent) // A node that was only slow may have answered by now.
+		})
+	})
+}
+
+// adoptAnother dials an address again, and keeps the new connection if it leads to a better node.
+func (c *Client) adoptAnother(ctx context.Context, address string, keys *pb.FeedKeys, limit time.Duration, better func(captureNode) bool) (found bool) {
+	conn, err := c.dialToShare(address)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	node, err := c.describeOver(ctx, conn, address, keys)
+	if err != nil || !better(node) {
+		_ = conn.Close()
+		return false
+	}
+	c.trafficOf(address).advertised.Store(&node.advertised)
+	c.adopt(address, conn)
+	return true
 }
 
 // meet binds the client to the cluster of the first node that describes itself, and refuses those of any other.
@@ -296,6 +338,9 @@ func (r *retrier) failed(ctx context.Context, err error) error {
 	c.mu.Lock()
 	c.failedAt[node.address] = now
 	c.mu.Unlock()
+	if errors.Is(node.err, errSilent) {
+		c.redial(node.address)
+	}
 	if r.failing.IsZero() {
 		r.failing, r.warned = now, now
 		c.cfg.Log.Warn("capture node failed; trying again", "node", node.address, "error", node.err)

@@ -173,7 +173,11 @@ func (c *Client) describe(ctx context.Context, address string, keys *pb.FeedKeys
 	if err != nil {
 		return captureNode{}, err
 	}
-	return c.describeOver(ctx, conn, address, keys)
+	node, err := c.describeOver(ctx, conn, address, keys)
+	if err == nil {
+		c.trafficOf(address).advertised.Store(&node.advertised)
+	}
+	return node, err
 }
 
 func (c *Client) describeOver(ctx context.Context, conn *grpc.ClientConn, address string, keys *pb.FeedKeys) (captureNode, error) {

@@ -206,18 +206,7 @@ func (s *stream) leaveIfBehind(checkpoint Timestamp) {
 // findAnother dials the stream's address again, since a proxy or a name may lead to other nodes too.
 // If the one that answers is further on than checkpoint, the client takes it for that address.
 func (s *stream) findAnother(checkpoint Timestamp) (found bool) {
-	c := s.conn.client
-	conn, err := c.dialToShare(s.address)
-	if err != nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, s.conn.silence)
-	defer cancel()
-	node, err := c.describeOver(ctx, conn, s.address, s.conn.keys)
-	if err != nil || node.advertised == s.advertised || node.checkpoint <= checkpoint.Add(behindBy) {
-		_ = conn.Close()
-		return false
-	}
-	c.adopt(s.address, conn)
-	return true
+	return s.conn.client.adoptAnother(s.ctx, s.address, s.conn.keys, s.conn.silence, func(node captureNode) bool {
+		return node.advertised != s.advertised && node.checkpoint > checkpoint.Add(behindBy)
+	})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,8 @@ their word alone. Use this if they are right: after all control nodes were down 
 over an hour, or after clocks that were behind have been corrected.
 
 TIME is the present, in RFC 3339, by a clock that you trust. Control refuses unless
-its own are within five minutes of it. This cannot be undone. It ages no history.`,
+its own are within five minutes of it. This cannot be undone. It ages no history.
+It waits for up to half a minute for control nodes that are still starting.`,
 		Example: "  rangefeed clock confirm 2027-01-09T14:30:00Z",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -35,7 +37,7 @@ its own are within five minutes of it. This cannot be undone. It ages no history
 			return usageErrorf("%q is not an RFC 3339 time, such as 2027-01-09T14:30:00Z", args[0])
 		}
 		return flags.run(func(admin *client.Admin) error {
-			if err := admin.ConfirmClock(cmd.Context(), now); err != nil {
+			if err := onceControlServes(cmd.Context(), func(ctx context.Context) error { return admin.ConfirmClock(ctx, now) }); err != nil {
 				return err
 			}
 			return flags.print(cmd, map[string]any{"confirmed": true}, "timestamps follow control's clocks")

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -137,5 +138,54 @@ func TestNoReportOutlivesADeletionThatItRaces(t *testing.T) {
 	}
 	if count == 0 {
 		t.Error("no deletion succeeded")
+	}
+}
+
+// The acknowledgement names the count after a deletion that the restore loses. The consumer is then deleted again.
+func TestARequestThatIsDelayedThroughARestoreRevivesNoConsumer(t *testing.T) {
+	t.Parallel()
+	n, ctx := controltest.Start(t, controltest.Options{}).Nodes[0], bounded(t)
+	conn := must(controltest.Dial(n.Address))(t)
+	defer conn.Close()
+	control, now := pb.NewControlClient(conn), uint64(n.Status().Now)
+	acknowledge := func(named uint64) (found uint64) {
+		controltest.Eventually(t, func() error {
+			resp, err := control.AckHold(ctx, &pb.AckHoldRequest{Name: "billing", Ts: now, Deletions: named})
+			found = resp.GetDeletions()
+			return err
+		})
+		return found
+	}
+	startAndDelete := func() (count uint64) {
+		n.Start()
+		n.Status()
+		controltest.Eventually(t, func() error { return second(control.DeleteHold(ctx, &pb.DeleteHoldRequest{Name: "billing"})) })
+		return acknowledge(0)
+	}
+	acknowledge(0)
+	restore := stopAndBackUp(t, n)
+	late := startAndDelete()
+	// Timelines are told apart by the second in which they begin, and a real restore takes longer than that.
+	passed := n.Status().Now.Time().Add(2 * time.Second)
+	restore()
+	time.Sleep(time.Until(passed))
+	if startAndDelete(); acknowledge(late) == late {
+		t.Error("a request from before the restore has brought the consumer back")
+	}
+}
+
+// A new request is the same bytes, and must make the consumer.
+func TestALateRequestThatNamesNoCountRevivesNoConsumer(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A request of your own that got no answer can take effect after you have deleted its consumer") {
+		return
+	}
+	link, ctx := controltest.Start(t, controltest.Options{}).Link(), bounded(t)
+	now := must(link.Timestamp(ctx))(t)
+	request := func() error { return second(link.Ack(ctx, "billing", now, nil)) }
+	check(t, request())
+	check(t, link.DeleteConsumer(ctx, "billing", nil))
+	if request() == nil {
+		t.Error("a copy of the first request has brought the consumer back")
 	}
 }

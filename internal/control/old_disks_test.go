@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -20,6 +22,12 @@ func stopAndBackUp(t *testing.T, n *controltest.Node) (restore func()) {
 		check(t, n.Stop())
 		putBack()
 	}
+}
+
+func acceptOldStores(t *testing.T, n *controltest.Node) {
+	t.Helper()
+	admin, ctx := n.Admin(), bounded(t)
+	controltest.Eventually(t, func() error { return admin.AcceptOldStores(ctx) })
 }
 
 func TestAnOrderToAcceptOldStoresAtALaterTimeIsRefused(t *testing.T) {
@@ -34,9 +42,6 @@ func TestAnOrderToAcceptOldStoresAtALaterTimeIsRefused(t *testing.T) {
 
 func TestAnOrderToAcceptOldStoresIsNotCarriedOutAgainAfterARestoreOfControl(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "An `--accept-old-stores` that is left on the command line is carried out again if control is restored within the hour") {
-		return
-	}
 	c := controltest.Start(t, controltest.Options{})
 	n, ctx := c.Nodes[0], bounded(t)
 	joined := must(c.Link().Join(ctx, &pb.JoinRequest{Address: "store:1"}))(t)
@@ -54,10 +59,48 @@ func TestAnOrderToAcceptOldStoresIsNotCarriedOutAgainAfterARestoreOfControl(t *t
 	restore := stopAndBackUp(t, n)
 	n.Config.AcceptOldStores = time.Now()
 	n.Start()
-	restart(5)
+	acceptOldStores(t, n)
+	if restart(5).Wipe != "" {
+		t.Fatal("the order was not carried out")
+	}
 	restore()
+	n.Start()
+	first := n.Status().Now
+	conn := must(controltest.Dial(n.Address))(t)
+	defer conn.Close()
+	for n.Status().Now < first.Add(time.Second) { // The oracle looks for orders five times meanwhile.
+		_, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{StoreId: joined.StoreId, Address: "store:1", Counter: 4, Token: 4})
+		if err == nil || !strings.Contains(err.Error(), "restart control without them") {
+			t.Fatalf("an old disk got %v", err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	check(t, n.Stop())
+	n.Config.AcceptOldStores = time.Time{}
 	if n.Start(); restart(4).Wipe == "" {
 		t.Error("the restored control has forgotten the stores' counts, and with them all that it had settled")
+	}
+	if err := n.Admin().AcceptOldStores(ctx); err == nil || !strings.Contains(err.Error(), "--old-stores-from") {
+		t.Errorf("a confirmation without an order got %v", err)
+	}
+}
+
+// No store has heard of what control did after the copy, so all disks are as a power cut at that moment would have left them.
+func TestOldDisksOfControlThatNoStoreHasOutlivedLoseNoConsumerInSilence(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "Control's old disks go unnoticed until a store tells it of later ones") {
+		return
+	}
+	c, ctx := controltest.Start(t, controltest.Options{}), bounded(t)
+	n := c.Nodes[0]
+	now := n.Status().Now
+	restore := stopAndBackUp(t, n)
+	n.Start()
+	must(c.Link().Ack(ctx, "billing", now, nil))(t)
+	restore()
+	n.Start()
+	if _, err := c.Link().Consumer(ctx, "billing"); errors.Is(err, uplink.ErrNoConsumer) {
+		t.Error("control says that there is no such consumer")
 	}
 }
 

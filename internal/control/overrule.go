@@ -3,14 +3,17 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -18,9 +21,15 @@ import (
 
 // Where two histories mirror each other, only an operator knows which is wanted. These are the orders
 // by which one can say so. Each names its occasion, so a flag that is left on a command line does nothing more.
+//
+// A restore of control brings the occasion of an order back, with the same disks and the same command line.
+// So the one order that gives data up is carried out only when an operator confirms it, with a call.
 
 // The time of Config.AcceptOldStores may be orderLifetime behind the clock, or orderLead ahead of it.
 const orderLifetime, orderLead = time.Hour, time.Minute
+
+// reminderInterval is how often a node logs that its order has yet to be carried out.
+const reminderInterval = 5 * time.Second
 
 // checkOrder refuses an order for later, which would be carried out on a running cluster once its time came.
 func checkOrder(cfg Config, log *slog.Logger) error {
@@ -47,7 +56,46 @@ func (s *server) abandonTimeline(ctx context.Context) {
 }
 
 // errOrderPending keeps nodes away until Config.AcceptOldStores is carried out. They would never unlearn that an id is gone.
-var errOrderPending = status.Error(codes.Unavailable, "control has yet to carry out --accept-old-stores: if that lasts, give every control node the same time")
+var errOrderPending = status.Error(codes.Unavailable, orderPending)
+
+const orderPending = "control has yet to carry out --accept-old-stores, and admits no node until then: give every control node the same flags, " +
+	"and run `rangefeed store accept-old`. If the flags are left over from before a restore, restart control without them"
+
+func (s *server) remindOfOrder(ctx context.Context) {
+	for !s.cfg.AcceptOldStores.IsZero() && sleep.For(ctx, reminderInterval) {
+		if s.serving() == nil && s.mustAcceptOldStores() {
+			s.node.Log.Warn(orderPending)
+		}
+	}
+}
+
+// postAcceptOldStores confirms Config.AcceptOldStores, and waits until the oracle has carried it out.
+func (s *server) postAcceptOldStores(w http.ResponseWriter, r *http.Request) error {
+	if err := httpapi.Body(w, r, maxBodyBytes).Err(); err != nil {
+		return err
+	}
+	if err := s.serving(); err != nil {
+		return answer(w, nil, err)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 2*quorumWait)
+	defer cancel()
+	given, now := s.cfg.AcceptOldStores, s.cfg.Clock()
+	if given.IsZero() || now.Sub(given) >= orderLifetime {
+		return httpapi.Conflict("start every control node with --accept-old-stores and --old-stores-from first, no more than an hour before this; see docs/backup.md")
+	}
+	err := s.roster.Update(ctx, func(r *pb.RosterRecord) error {
+		if given.Unix() > r.AcceptedOldStores { // The oracle may have been given a later present than this node.
+			r.ConfirmedOldStores = max(r.ConfirmedOldStores, given.Unix(), now.Unix())
+		}
+		return nil
+	})
+	for err == nil && s.mustAcceptOldStores() {
+		if !sleep.For(ctx, watchInterval) {
+			err = errors.New("the oracle has yet to carry out the order: if that lasts, give every control node the same flags")
+		}
+	}
+	return answer(w, struct{}{}, err)
+}
 
 func (s *server) mustAcceptOldStores() bool {
 	given := s.cfg.AcceptOldStores
@@ -56,7 +104,7 @@ func (s *server) mustAcceptOldStores() bool {
 
 // acceptOldStores carries out Config.AcceptOldStores. The counts are what makes a timestamp settled, so they go only after that.
 func (s *server) acceptOldStores(ctx context.Context) error {
-	if !s.mustAcceptOldStores() {
+	if !s.mustAcceptOldStores() || s.roster.Local().ConfirmedOldStores < s.cfg.AcceptOldStores.Unix() {
 		return nil
 	}
 	if err := s.oracle.Unsettle(ctx); err != nil {
@@ -72,7 +120,7 @@ func (s *server) acceptOldStores(ctx context.Context) error {
 		roster.ForgetDisks(r, timestamp.At(cmp.Or(s.cfg.OldStoresFrom, s.cfg.Clock())))
 		roster.Recall(r)
 		// The other nodes may have been given a later present, and must not take that for a second order.
-		r.AcceptedOldStores = max(r.AcceptedOldStores, s.cfg.AcceptOldStores.Unix(), s.cfg.Clock().Unix())
+		r.AcceptedOldStores = max(r.AcceptedOldStores, r.ConfirmedOldStores, s.cfg.Clock().Unix())
 		return nil
 	})
 	if err == nil {

@@ -72,6 +72,7 @@ func TestAnOrderToAcceptOldStoresIsCarriedOutOnceThoughItsTimesDiffer(t *testing
 	n, ctx, given := c.Nodes[0], bounded(t), time.Now().Add(-time.Minute)
 	n.Config.AcceptOldStores = given
 	n.Start()
+	acceptOldStores(t, n)
 	link := c.Link()
 	joined := must(link.Join(ctx, &pb.JoinRequest{Address: "store:1"}))(t)
 	restart := func(writes uint64) *pb.JoinResponse {
@@ -81,6 +82,7 @@ func TestAnOrderToAcceptOldStoresIsCarriedOutOnceThoughItsTimesDiffer(t *testing
 	check(t, n.Stop())
 	n.Config.AcceptOldStores = given.Add(2 * time.Second)
 	n.Start()
+	acceptOldStores(t, n)
 	if restart(5).Wipe == "" {
 		t.Error("an old disk is admitted for a second time")
 	}

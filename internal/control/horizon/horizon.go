@@ -227,6 +227,14 @@ func CountDeletion(r *pb.HorizonRecord, name string) {
 	r.Deletions[counterOf(r, name)]++
 }
 
+// SkipLostDeletions follows a deletion in any timeline but the first. It raises the name's count past those
+// that a restore may have lost, one of which a late request may name. The result is exact in a JSON number.
+func SkipLostDeletions(r *pb.HorizonRecord, name string, timeline uint64) {
+	const deletionsPerSecond = 1 << 16
+	counter, began := counterOf(r, name), timeline>>32
+	r.Deletions[counter] = max(r.Deletions[counter], began*deletionsPerSecond)
+}
+
 // Delete removes a hold, if it exists, and counts a deletion in any case. With it go some
 // others of its family, and so of the same count, unless they have become a reader's.
 func Delete(r *pb.HorizonRecord, name string, sinksOthers ...string) {

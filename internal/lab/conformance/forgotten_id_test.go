@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,7 +58,8 @@ func testALaterStoreBesideOldOnes(t *testing.T, running bool) {
 		s.must(n.Restore(backup))
 	}
 	s.orderOldStores(copied)
-	s.must(errors.Join(s.Start(), s.Controls[0].WaitHealthy(s.context())))
+	s.must(s.Start())
+	s.confirmOldStores()
 	s.eventually("the later store is turned away", func() bool { return !later.Running() })
 	if log := later.LogTail(); !strings.Contains(log, "give the store its old directory, or an empty one") {
 		t.Fatalf("its last words were:\n%s", log)

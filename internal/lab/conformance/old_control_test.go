@@ -12,7 +12,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -61,14 +60,12 @@ func TestOldDisksOfControlThatHaveOutgrownTheLatestAdmitNoStore(t *testing.T) {
 	}
 	for _, n := range s.Stores {
 		s.must(n.Start())
-		s.eventually("the store is turned away", func() bool { return !n.Running() })
-		if log := n.LogTail(); !strings.Contains(log, "If control's disks were set back, restore the latest") {
-			t.Fatalf("the store's last words were:\n%s", log)
-		}
+		s.eventually("the store is turned away", func() bool { return strings.Contains(n.LogTail(), "disks were set back") })
 	}
-	if answers() {
-		knownbug.Excuse(t, "Control's old disks can go unnoticed, or go on answering", "control still answers, though it has turned every store away")
-	}
+	s.eventually("control says that it was set back", func() bool {
+		_, err := admin.Status(s.context())
+		return err != nil && strings.Contains(err.Error(), "disks were set back")
+	})
 
 	s.restart(s.Controls, from(latest))
 	s.eventually("the consumer is back", func() bool { return s.call(s.capture, "GET /v1/consumers/billing").status == 200 })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
@@ -198,7 +200,22 @@ func (s *site) orderOldStores(copied time.Time) {
 // acceptOldStores restarts control with that order, and starts the stores, which must be stopped.
 func (s *site) acceptOldStores(copied time.Time) {
 	s.orderOldStores(copied)
-	s.restart(s.Controls, intact)
+	each(s.Controls, (*cluster.Node).Pause)
+	each(s.Controls, (*cluster.Node).Kill)
+	s.confirmOldStores()
+	s.restart(nil, intact)
+}
+
+// confirmOldStores starts control, and has it carry out its order. The command has to wait for control, as in a script.
+func (s *site) confirmOldStores() {
+	s.Helper()
+	for _, n := range s.Controls {
+		s.must(n.Start())
+	}
+	confirm := exec.CommandContext(s.context(), clustertest.Binary(s), "store", "accept-old", "--control", strings.Join(s.ControlAddrs(), ","))
+	if out, err := confirm.CombinedOutput(); err != nil {
+		s.Fatalf("%v: %s", err, out)
+	}
 }
 
 // The earlier disks have counted more writes than the restored ones, and lack what those have confirmed since.
