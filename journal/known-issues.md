@@ -6,7 +6,7 @@ Each later one has its figures in its own file in [bugs/](bugs).
 **Data that can be lost, and answers that can be wrong**
 
 - **Without certificates, a writer can commit part of another's transaction before that one has locked all its keys,** by committing its primary. The victim is never told that it succeeded. [No store can prevent that](bugs/a-writer-tore-anothers-commit.md), so give each writer a certificate of its own.
-- **Control's old disks can go unnoticed, or go on answering,** if all of them are set back together, which is outside the fault model. Only a store can tell, and what it has saved trails control by some three seconds. So if the stores stopped that soon after the copy, what control acknowledged meanwhile, such as a new consumer, is lost in silence. Otherwise no store that has heard more works with those disks. But if they have [run for longer than they are old](bugs/old-control-disks-outgrew-the-stores-memory.md), control goes on answering, with its old list of consumers, until you put the latest back.
+- **Control's old disks go unnoticed until a store tells it of later ones,** if all of them are set back together, which is outside the fault model. Only a store can tell, and what it has saved trails control by some three seconds. So if the stores stopped that soon after the copy, what control acknowledged meanwhile, such as a new consumer, is [lost in silence](bugs/old-control-disks-outgrew-the-stores-memory.md). Otherwise the first store that comes stops those disks.
 - **A client takes a restored copy for its cluster if the copy has a control node's address,** and writes there. So may a consumer, if the copy has a capture node's address and the consumer has no position from after the copy. To them that is a restart, so [no fix is possible](bugs/stores-answered-another-cluster.md). Give a copy other addresses for control and capture.
 
 **Writers and readers that can be stopped or refused**
@@ -16,7 +16,6 @@ Each later one has its figures in its own file in [bugs/](bugs).
 - **A writer with thousands of connections can hold the checkpoint for over two seconds.** With 64 transactions open on each, [135,000 held it for 5.3 s](bugs/many-connections-open-too-many-transactions.md), and over 200,000 for 6.2 s. Since a partial fix, and with a core for each store, 119,000 have held it for 2.6 s. With certificates it needs as many names or hosts. Other hosts' small transactions go on.
 - **A writer that stays, and passes for many, can keep a store full of young locks,** and so stop other writers to it. It needs eight hosts, or else [stops only those on its own](bugs/one-host-stopped-the-writers-of-all-others.md). It also needs 64 names, or 8 if it works through several leaders; in plaintext each connection is one. The feed goes on.
 - **A writer that has gone keeps a store full for as long as its locks were granted,** since [a time to live is honoured](bugs/old-locks-kept-large-transactions-out.md), and TiKV's Java client asks for an hour. Large transactions that ask to live for over half a minute can be refused for that hour. Other large ones get in after a minute, unless the writer stayed to take their room too. Small ones are refused only if it passed for many, as above: for the hour if they ask for over half a minute, and otherwise for that half minute. The feed goes on.
-- **A position from just before a restart of the whole cluster can be refused if its prefixes come to over 2 KiB, and are no longer yours to read.** They must have changed in its last seconds. [Such a history has only their hashes](bugs/a-position-that-could-not-be-checked-was-served.md), which could be made to match keys that were never yours. Read the old keys a little further first.
 - **A position from the middle of a loop of over 1,024 restarts can be refused.** Control forgets the shortest runs between them. If no disk was set back, resume without `history`.
 
 **Promises of time and progress.** None of these has given a wrong answer.

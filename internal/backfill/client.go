@@ -148,6 +148,14 @@ func WithIdle(ctx context.Context, idle func(wait func() error) error) context.C
 	return context.WithValue(ctx, idleKey{}, idle)
 }
 
+type turnKey struct{}
+
+// WithTurns returns a context whose scans and sums also call its idle function once they have worked for a turn.
+// They then hold nothing, and go on from where they were.
+func WithTurns(ctx context.Context, turn time.Duration) context.Context {
+	return context.WithValue(ctx, turnKey{}, turn)
+}
+
 // Pause waits before a retry of a read that has no store at work, and tells the idle function of ctx, if it has one.
 func Pause(ctx context.Context, retries int) error {
 	if idle, ok := ctx.Value(idleKey{}).(func(func() error) error); ok {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -87,7 +88,8 @@ type query struct {
 type reading struct {
 	*Client
 	query
-	failures int // Rounds in a row in which a store failed to answer.
+	began    time.Time // The present round.
+	failures int       // Rounds in a row in which a store failed to answer.
 	// large has a token for each call of full size, until its answer has been taken.
 	large chan struct{}
 
@@ -117,7 +119,7 @@ func (c *Client) read(ctx context.Context, q query, keys span.Set, storesAtOnce 
 		if err != nil {
 			return err
 		}
-		r.later, r.failed = shares[0], false
+		r.later, r.failed, r.began = shares[0], false, time.Now()
 		delete(shares, 0)
 		g, ctx2 := errgroup.WithContext(ctx)
 		g.SetLimit(storesAtOnce)
@@ -183,6 +185,11 @@ func (r *reading) readShare(ctx context.Context, s *share) (err error) {
 		before := len(s.parts)
 		err = r.readSome(ctx, s, min(n, before))
 		n = min(max(2*(before-len(s.parts)), minPartsPerCall), maxPartsPerCall)
+		if turn, ok := ctx.Value(turnKey{}).(time.Duration); ok && time.Since(r.began) > turn {
+			r.mu.Lock()
+			r.later, s.parts = append(r.later, s.parts...), nil
+			r.mu.Unlock()
+		}
 	}
 	return err
 }

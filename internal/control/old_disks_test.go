@@ -2,9 +2,14 @@ package control_test
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/rangefeed/rangefeed/internal/control"
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
@@ -142,4 +147,24 @@ func TestAStoreOfAnotherHistoryDoesNotMakeTheOracleWaitForItsTimestamps(t *testi
 	check(t, n.Stop())
 	n.Start()
 	n.Status()
+}
+
+func TestALoneNodeMarksAnEarlierReleasesDirectoryAsItsOwn(t *testing.T) {
+	t.Parallel()
+	n := controltest.Start(t, controltest.Options{}).Nodes[0]
+	n.Status()
+	check(t, n.Stop())
+	const present, earlier = `"format":3`, `"format":2`
+	path := filepath.Join(n.Dir, "member.json")
+	saved := func() string { return string(must(os.ReadFile(path))(t)) }
+	line, _, _ := strings.Cut(saved(), "\n")
+	if line = strings.Replace(line, present, earlier, 1); !strings.Contains(line, earlier) {
+		t.Fatalf("the file has %s", line)
+	}
+	check(t, os.WriteFile(path, fmt.Appendf(nil, "%s\n%d\n", line, xxhash.Sum64String(line)), 0o600))
+	n.Start()
+	n.Status()
+	if check(t, n.Stop()); !strings.Contains(saved(), present) {
+		t.Errorf("the earlier release would serve from %s", saved())
+	}
 }

@@ -1,6 +1,8 @@
 package timeline
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -24,14 +26,18 @@ const (
 	maxKeysBytes = 2*boundBytes + 32
 )
 
-// headBytes of each abridged prefix are spelled out, which lets the most prefixes fit.
+// headBytes of each abridged prefix are spelled out.
 const headBytes = 19
+
+// digestBytes of its SHA-256 stand for the rest.
+const digestBytes = 16
 
 // The first byte of a Keys says what follows it.
 const (
 	keysBetween  = 'b' // The partition, a start and an end.
 	keysPrefixed = 'p' // The partition, and prefixes.
-	keysAbridged = 'a' // The partition, and each prefix's first bytes, length and hash.
+	keysDigested = 'd' // The partition, and each prefix's first bytes, length and digest.
+	keysAbridged = 'a' // The same as earlier builds wrote it, with a hash that another prefix can be made to have.
 )
 
 // KeysOf names the keys that are in both set and partition. A set of several
@@ -56,12 +62,17 @@ func KeysOf(set span.Set, partition change.Partition) Keys {
 	if len(b) <= maxPrefixedBytes || len(spans) == 1 && !isPrefix(spans[0]) {
 		return Keys(b)
 	}
-	b[0], b = keysAbridged, b[:partitionEnd]
+	b[0], b = keysDigested, b[:partitionEnd]
 	for _, sp := range spans {
 		b = appendCounted(b, sp.Start[:min(len(sp.Start), headBytes)])
-		b = binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(len(sp.Start))), xxhash.Sum64(sp.Start))
+		b = appendCounted(binary.AppendUvarint(b, uint64(len(sp.Start))), digestOf(sp.Start))
 	}
 	return Keys(b)
+}
+
+func digestOf(prefix []byte) []byte {
+	sum := sha256.Sum256(prefix)
+	return sum[:digestBytes]
 }
 
 func isPrefix(sp span.Span) bool { return sp.Equal(span.Prefix(sp.Start)) }
@@ -102,21 +113,35 @@ type Abridgement struct {
 	// Cover has all of those keys, and may have others.
 	Cover     span.Set
 	Partition change.Partition
-	prefixes  []hashedPrefix
+	// Binding says that nobody can find other prefixes with the same abridgement.
+	Binding  bool
+	prefixes []hashedPrefix
 }
 
-type hashedPrefix struct{ length, hash uint64 }
+type hashedPrefix struct {
+	head   []byte
+	length uint64
+	digest []byte // If the abridgement is binding.
+	hash   uint64 // If not.
+}
 
 // Abridgement returns false unless the keys are abridged.
 func (k Keys) Abridgement() (a Abridgement, ok bool) {
-	if k == "" || k[0] != keysAbridged {
+	if k == "" || k[0] != keysDigested && k[0] != keysAbridged {
 		return a, false
 	}
 	d := decoder{rest: []byte(k[1:])}
 	a.Partition = change.Partition{Index: uint32(d.varying()), Of: uint32(d.varying())}
+	a.Binding = k[0] == keysDigested
 	var heads [][]byte
 	for len(d.rest) > 0 && !d.failed {
-		heads, a.prefixes = append(heads, d.counted()), append(a.prefixes, hashedPrefix{d.varying(), d.fixed()})
+		p := hashedPrefix{head: d.counted(), length: d.varying()}
+		if a.Binding {
+			p.digest = d.counted()
+		} else {
+			p.hash = d.fixed()
+		}
+		heads, a.prefixes = append(heads, p.head), append(a.prefixes, p)
 	}
 	a.Cover = span.Prefixes(heads...)
 	return a, !d.failed && len(heads) <= span.MaxPrefixes && a.Partition.Index < max(a.Partition.Of, 1)
@@ -125,6 +150,12 @@ func (k Keys) Abridgement() (a Abridgement, ok bool) {
 // Has reports whether a key begins with one of the prefixes.
 func (a Abridgement) Has(key []byte) bool {
 	return slices.ContainsFunc(a.prefixes, func(p hashedPrefix) bool {
-		return p.length <= uint64(len(key)) && xxhash.Sum64(key[:p.length]) == p.hash
+		switch {
+		case p.length > uint64(len(key)) || !bytes.HasPrefix(key, p.head):
+			return false
+		case a.Binding:
+			return bytes.Equal(digestOf(key[:p.length]), p.digest)
+		}
+		return xxhash.Sum64(key[:p.length]) == p.hash
 	})
 }

@@ -1,12 +1,15 @@
 package timeline
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/rangefeed/rangefeed/internal/change"
 	"github.com/rangefeed/rangefeed/internal/span"
@@ -371,6 +374,15 @@ func TestKeysAreSpelledOutIfShort(t *testing.T) {
 	}
 	if _, _, ok := KeysOf(span.Prefixes(tooMany...), odd).Decode(); ok {
 		t.Error("a made-up history may have more prefixes counted than a feed may have")
+	}
+}
+
+func TestPrefixesThatAnEarlierBuildHasAbridgedAreStillKnown(t *testing.T) {
+	prefix := strings.Repeat("k", 3000)
+	saved := binary.AppendUvarint(appendCounted([]byte("a\x00\x00"), []byte(prefix[:19])), 3000)
+	a, ok := Keys(binary.BigEndian.AppendUint64(saved, xxhash.Sum64String(prefix))).Abridgement()
+	if !ok || a.Binding || !a.Has([]byte(prefix+"1")) || a.Has([]byte(prefix[1:]+"1")) {
+		t.Errorf("it was read as %+v: %t", a, ok)
 	}
 }
 

@@ -9,6 +9,8 @@ A plain count that took the stores over ten minutes was begun again for ever too
 **Fix.** A check has no deadline. It is given up once nobody has asked for it for ten minutes. A scan still ends if it keeps a slot for ten minutes at a stretch, so that made-up positions cannot keep the others out.
 
 **Cost.** A consumer that goes on asking can keep a count going for longer. It could already begin one again at once.
-A position whose one scan needs over ten minutes is still not checked with other keys. With its own keys it is counted, and needs no scan.
+
+**A second fix.** A position whose one scan needed over ten minutes was still begun again for ever. Now a scan gives up its slot after each minute, when it holds no answer, and queues to go on from where it was. Only one that the stores do not answer is ended.
+`TestAScanGivesWayAfterEachTurnAndGoesOnFromThere` shows it.
 
 **Tests.** `TestEveryOneOfManyConsumersHasTheirSharedPositionChecked`, `TestAPositionIsCheckedHoweverLongTheStoresTakeToCount` and `TestConsumersThatKeepAskingForEndlessScansCannotKeepTheSlots`.

@@ -40,7 +40,11 @@ of one family without a pause, its slowest acknowledgement took 0.03, 0.3 and 1.
 Two gaps were closed later: [a merged feed](a-merged-feed-brought-its-consumer-back.md) and [a deletion that found nothing](a-deletion-found-nothing-and-left-a-consumer.md).
 
 **What is left.** A request without the field behaves as before, since nothing tells its late copy from a new request. [The API's page](../../docs/api.md#requests-that-arrive-late) says so.
-A restore sets the counts back with the consumers, so a request that stays on its way through a whole restore may find its count again.
+An acknowledgement of a name that does not exist must make it, so to refuse the one is to refuse the other. `TestALateRequestThatNamesNoCountRevivesNoConsumer` is marked as expected to fail.
+
+**Across a restore.** A restore sets the counts back with the consumers. A request that stayed on its way through it found its count again after the next deletion, and brought the consumer back.
+Now a deletion in any timeline but the first raises the count to at least 65,536 times the second in which that timeline began, which is past every count that was lost unless the clocks were set back too.
+Counts are then large numbers, though below 2^53. `TestARequestThatIsDelayedThroughARestoreRevivesNoConsumer` shows it.
 
 **Tests.** `TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer`, `TestOneFamilysDeletionsMoveNoOthersCount` and `TestCountsOfDeletionsNeverFallAndAreBounded`.
 For the clients: `TestARequestThatWasRepeatedElsewhereHasNoLateEffect`, `TestADeletionOfUnknownOutcomeHasNoEffectOnceItHasBeenRepeated`, `TestNoCopyOfAClientsRequestUndoesADeletionOrWhatFollowed`,

@@ -46,9 +46,12 @@ The cost is about 23 characters in such a consumer's history, which earlier buil
 `TestAPositionIsCheckedThoughItsKeysAreNoLongerItsConsumersToRead` takes the place of a marked test that made its own history up, and so could not be told from a guess. The others are
 `TestAPermitIsGoodOnlyForItsConsumerItsKeysAndItsPast`, `TestAllCaptureNodesSignAlikeThroughARestartOfTheWholeCluster` and `TestControlKeepsItsSecretWhileAnybodyMayAttend`.
 
+**Permits for long prefixes.** These were not honoured, since a consumer could choose a prefix of its own whose first bytes, length and hash match a forbidden one. Prefixes are now abridged with 16 bytes of SHA-256, and their permits count.
+Such a history can have 3,600 characters. One that an earlier build wrote is still checked, by a scan.
+
 **What is left.** Each of these refusals would otherwise be a guess.
 
-- Changes to abridged prefixes that the caller may no longer read. A consumer could choose a prefix of its own whose first bytes, length and hash match a forbidden one, so its permit is not honoured.
+- Changes to prefixes that an earlier build has abridged, and that the caller may no longer read.
 - A timeline that has been forgotten. A restored cluster must draw another id than the lost one did, so no bounded record can recognize every id.
 
 We tried the short way out of each. Both made their marked tests pass, and both were undone.
@@ -60,7 +63,8 @@ We tried the short way out of each. Both made their marked tests pass, and both 
   Recognizing those takes some bits for each, however they are stored.
 
 `TestAPositionOfManyPrefixesIsCheckedThoughTheKeysHaveChanged`, `TestAPositionOfVeryLongPrefixesIsCheckedWithAnyOtherKeys`, `TestAPositionOfVeryLongBoundsIsCheckedWithAnyOtherKeys`, `TestBoundsOfAnyLengthNameExactlyTheirKeys` and `TestALoopOfRestartsForgetsOnlyItsOwnTimelines` show the fixes.
-`TestAPositionOfVeryLongPrefixesIsAcceptedThoughTheyAreNoLongerItsConsumersToRead` and `TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts` are expected to fail.
+So do `TestAPositionOfVeryLongPrefixesIsAcceptedThoughTheyAreNoLongerItsConsumersToRead` and `TestPrefixesThatAnEarlierBuildHasAbridgedAreStillKnown`.
+`TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts` is expected to fail.
 
 **Tests.** `TestAClusterThatWasNeverSetBackAcceptsAPositionWhoseEvidenceWouldBeLong`, `TestTheEvidenceOfACheckpointThatCoversALongTimeIsShort`,
 `TestASnapshotsHeaderVouchesForItsRowsThoughTheStoresWereSlowToCount`, `TestAPositionIsCheckedThoughTheHorizonIsForcedUpToIt`, `TestAFeedFromTheHorizonVouchesForTheChangesBelowIt`,

@@ -10,4 +10,4 @@
 
 **Cost.** One sync for each file at each start, sixteen at a time. After a restore, a node starts only once its data is on the disk.
 
-**Tests.** `TestFilesThatWereJustUnpackedSurviveAPowerCutOnceTheirTreeIsSynced`.
+**Tests.** `TestFilesThatWereJustUnpackedSurviveAPowerCutOnceTheirTreeIsSynced` and `TestANodeSyncsTheFilesThatItFindsBeforeItServes`.

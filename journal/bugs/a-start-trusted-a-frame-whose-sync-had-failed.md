@@ -8,7 +8,7 @@
 
 **Siblings.** A table, a staged snapshot or a small file of state is named only after its sync has succeeded, and Pebble writes a new manifest as it opens.
 A flipped bit in the log's very last frame cannot be told from a tear, so the disk then looks older than it is. [The wait for witnesses](an-old-disk-voted.md) covers that as it does any old disk.
-`TestDamageIsReportedUnlessItIsInTheLastFrame` tests what the log does, and no test follows that case through a cluster.
+`TestDamageIsReportedUnlessItIsInTheLastFrame` tests what the log does, and `TestAFlippedBitInTheLogsLastFrameLosesNoCommitThoughItsWitnessIsDown` follows that case through a cluster.
 
 **Cost.** A start checks each frame's checksum twice, and writes a frame for each file.
 

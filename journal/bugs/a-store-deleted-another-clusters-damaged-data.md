@@ -8,6 +8,6 @@
 
 **Fix.** The data holds an empty file whose name has its cluster's id. A store retires data under that id, or under 0 if there is none, and exits if it is another cluster's.
 
-**Cost.** Data that this build has never opened, and cannot open, must be deleted by hand.
+**Cost.** Data that this build has never opened, and cannot open, must be deleted by hand. Other data that is set aside at the first start after an upgrade is deleted as usual: we saw that with a store's old disk, a marked one, and a control node's old disk.
 
 **Tests.** `TestAStoreLeavesAnotherClustersDamagedDataAlone`.

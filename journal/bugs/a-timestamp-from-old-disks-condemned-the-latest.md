@@ -20,3 +20,7 @@ and `TestAnOracleThatWaitsForATimestampCountsAsNoneAndGoesOnOnceItsClocksAreConf
 A setback that only a timestamp shows now begins a new timeline, and does not stop control for good. It did that before too, if the oracle had claimed its place before the node came.
 Until a node has told it, and for a quarter of a second more, control may still hand out timestamps below one that the node has heard.
 `TestOldDisksWithASlowClockRepeatNoTimestamp` shows that, and is marked as expected to fail. To wait for a store would not close it, since what a store has saved trails by seconds, and it may have been restored too.
+
+**Why no fix is possible.** Take a cluster that is stopped and copied, and is started from those disks with its clocks at some time. In one world that is its first start, and it must hand out timestamps, or no store could join. In another, the originals ran first, with later clocks.
+The disks, the clocks and every message are the same in both, so the timestamps are. Recorded histories change nothing in that, since the record of the later run is on the disks that were put away.
+They do limit the harm. A store that has heard of that run never works with the old disks, and a position from it names a timeline which they lack.

@@ -7,6 +7,8 @@ gone, and across restarts.
 store that had just been drained has none, and if it stopped first the keys stayed for good. No reader could see
 them, but nothing would ever collect them.
 
-**Fix.** The deletion is committed at once. A power cut between the two groups can still leave the keys.
+**Fix.** The deletion is committed at once. A power cut between the two groups could still leave the keys. So the group that gives keys up, in a removal, a split or a snapshot, now notes their span, and a start clears what is noted, unless a replica holds some of it.
 
-**Test.** `TestARemovedReplicaLeavesNoKeysEvenIfItsStoreNeverWritesAgain` in `internal/store/replica`.
+**Cost.** One more small write for each removal.
+
+**Test.** `TestARemovedReplicaLeavesNoKeysEvenIfItsStoreNeverWritesAgain` in `internal/store/replica`, and beside it `TestARemovedReplicaLeavesNoKeysWheneverThePowerIsCut` and `TestANoteOfVacantKeysDeletesNoneThatAReplicaHolds`.

@@ -18,5 +18,12 @@ even months later. `TestARestoredCopyDoesNotAdmitAStoreOfItsOriginal` forbids th
 **Cost.** In a backup of a running cluster, a store whose saved memory is later than control's copy is now always refused. Such a backup cannot be told from the fault.
 Before, it came up if control had outgrown the difference, and otherwise stopped control for good. Copies of a stopped or frozen cluster are not affected.
 
-**Still open.** Such disks go on answering from their old records, though no store that has heard more works with them. The first test marks that part as expected to fail.
-And a store hears of the mark at least every 0.8 s, and saves it every 2 s. If all stores stop sooner than that after the copy, their disks may be just what a power cut at the copy would have left, so no check can tell.
+**A second fix.** Such disks turned the stores away, but went on answering from their old records. The settled timestamp now tells the two cases apart that were "not taken" above, and `--abandon-timeline` lifts a wrong stop.
+A store of another history stops control, whatever its revision, if it has heard at least as late a settled timestamp as control has, and no range has worked in control's current timeline. A copy that is in use is therefore not stopped.
+Nor does a settled timestamp count that lies in control's future, since a history may have been given up for its wrong clocks. So old disks whose own clocks are that far behind still only turn the stores away.
+The cost is that a stray store of a later history, which comes while a whole cluster is starting, now stops it with any revision, as it did with a higher one. The first test above now requires the stop.
+
+**Still open, and why no fix is possible.** Until a store comes, old disks answer from their records. They are, byte for byte, what a stop or a power cut at the moment of the copy would have left, and after that control must serve: no store can join otherwise.
+And a store hears of the mark at least every 0.8 s, and saves it every 2 s. If all stores stop sooner than that after the copy, their disks may be just what that power cut would have left too, so no check can ever tell.
+Histories and timelines do not help, since every record of what followed was on the disks that are gone. Only an acknowledgement that waited for the stores' disks would leave a trace elsewhere, and none could then be made while the stores are down.
+`TestOldDisksOfControlThatNoStoreHasOutlivedLoseNoConsumerInSilence` is marked as expected to fail.

@@ -21,6 +21,7 @@ That left clients that name no cluster, and restored copies, which have the orig
 **What cannot be fixed.** Suppose that a copy's control node has an address that a client, or a capture node, dials for control. Compare that with a power cut at the moment of the copy, and a restart on the same addresses.
 The disks are the same byte for byte, and a TiKV client sends nothing but the cluster's id and what it has just looked up, so every message is the same. The cluster must serve that client after the power cut,
 and so the copy serves it too. Only consumers carry evidence, in their positions. `TestAClientDoesNotFollowItsControlAddressToARestoredCopy` is an expected failure.
+Disks' records of their histories do not help: the copy begins a timeline of its own, but so does the restart. Nor could our own writers carry evidence, since they must also go on after a restore in place, which is the same copy at the same address.
 For the same reason a copy admits a store that stopped when it was copied, and machines that are cloned with their memory are not told apart.
 A request that names neither a cluster nor a peer is served, since it has nothing to check. None of TiKV's clients sends one.
 

@@ -53,6 +53,7 @@ type scanSlots struct {
 	perCaller int64
 	shared    *semaphore.Weighted
 	// maxHold, unless it is zero, ends a read that has kept its slots for that long at a stretch.
+	// One that the stores answer gives them up long before, and queues again.
 	maxHold time.Duration
 
 	mu      sync.Mutex
@@ -127,6 +128,10 @@ func (s *scanSlots) during(ctx context.Context, who caller, shared bool, read fu
 		return err
 	}
 	defer func() { release() }()
+	if s.maxHold != 0 {
+		const turnsPerHold = 10
+		ctx = backfill.WithTurns(ctx, s.maxHold/turnsPerHold)
+	}
 	return read(backfill.WithIdle(ctx, func(wait func() error) error {
 		release()
 		release = func() {}

@@ -9,7 +9,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/certs/certstest"
 	"github.com/rangefeed/rangefeed/internal/change"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -128,13 +127,17 @@ func TestAPermitIsGoodOnlyForItsConsumerItsKeysAndItsPast(t *testing.T) {
 }
 
 func TestAPositionOfVeryLongPrefixesIsAcceptedThoughTheyAreNoLongerItsConsumersToRead(t *testing.T) {
-	if knownbug.Expected(t, "A position from just before a restart of the whole cluster can be refused if its prefixes come to over 2 KiB, and are no longer yours to read") {
-		return
-	}
 	w := newCertifiedWorld(t, 1, client.RouteAny)
-	o, _ := w.payroll("pay/"+strings.Repeat("k", 3000), false)
+	o, commit := w.payroll("pay/"+strings.Repeat("k", 3000), false)
 	w.restart(0)
 	if _, err := w.resumeWithLoads("x", o); err != nil {
 		t.Error(err)
+	}
+	if _, err := w.resumeWithLoads("y", o); err == nil {
+		t.Error("another consumer has had the keys counted")
+	}
+	w.restart(commit)
+	if _, err := w.resumeWithLoads("x", o); !isDiverged(err) {
+		t.Error("a cluster that has lost the commit said: ", err)
 	}
 }

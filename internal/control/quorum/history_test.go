@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +37,22 @@ func TestADiskOfAnotherHistoryNeitherRunsWithItsPeersNorCondemnsThem(t *testing.
 	} {
 		if c.got.action != c.action || c.got.behind != c.behind {
 			t.Errorf("%s: got %+v", name, c.got)
+		}
+	}
+}
+
+// The node has stopped since the backup, so its history merely continues that of the others.
+func TestANodeThatARestoreHasMissedIsNamedAsACause(t *testing.T) {
+	backup := timeline.Chain{}.Begin(1, 10).Raise(20, 30)
+	node := func(history timeline.Chain, ticks uint64) hello {
+		seen := map[string]age{"a": {Ticks: ticks}}
+		return hello{State: intact, Founders: []uint64{1, 2, 3}, Age: age{Ticks: ticks}, Seen: seen, History: history, Waiting: &logEnd{Term: 1}}
+	}
+	missed, restored, found := node(backup.Begin(2, 30).Raise(50, 60), 900), node(backup, 100), node(backup, 100)
+	found.State = behind
+	for _, d := range []decision{decideAmong(restored, found, missed), decideAmong(missed, found, found)} {
+		if d.action != wait || !strings.Contains(d.why, "you have missed a node") {
+			t.Errorf("got %+v", d)
 		}
 	}
 }

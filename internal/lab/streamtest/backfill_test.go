@@ -342,3 +342,33 @@ func TestAWideScanAsksEveryStoreAtOnceAndGetsValuesLargerThanItsCalls(t *testing
 		t.Errorf("got %v (%v), want %v (%v) of %d changes", got, err, want, sumErr, 3*stores)
 	}
 }
+
+// Otherwise a caller that limits how long it may work at a stretch would begin it again for ever.
+func TestAScanGivesWayAfterEachTurnAndGoesOnFromThere(t *testing.T) {
+	n := newNetwork(t, 1, publisher.Limits{})
+	var until timestamp.TS
+	var want answers
+	n.do(func() {
+		for range 20 {
+			for _, key := range keys {
+				until = n.put(key)
+			}
+		}
+		n.watermarks()
+		want = n.answers(shard{}, 0, until)
+	})
+	var got change.Sum
+	answered, mostInATurn := 0, 0
+	ctx := backfill.WithIdle(backfill.WithTurns(n.ctx, time.Nanosecond), func(func() error) error { answered = 0; return nil })
+	err := n.backfill(200).Scan(ctx, backfill.Keys{}, 0, until, func(changes change.Block) error {
+		answered++
+		mostInATurn = max(mostInATurn, answered)
+		for r := range changes.Records() {
+			got.Add(r)
+		}
+		return nil
+	})
+	if err != nil || got != want.sum || mostInATurn > len(n.stores) {
+		t.Errorf("got %v and %v, with up to %d answers in a turn, want %v", got, err, mostInATurn, want.sum)
+	}
+}

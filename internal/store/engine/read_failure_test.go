@@ -100,6 +100,22 @@ func TestAFailureOfAnyReadIsFatalAndIsNotTakenForDamage(t *testing.T) {
 	}
 }
 
+func TestAFileWithABrokenInodeIsDamaged(t *testing.T) {
+	saved := savedDisk(t)
+	for part, stops := range map[string]bool{"MANIFEST-": true, ".log": true, ".sst": false, ".blob": false} {
+		disk := saved.CrashClone(vfs.CrashCloneCfg{})
+		err := openAndRead(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.Contains(op.Path, part) {
+				return syscall.EBADMSG
+			}
+			return nil
+		})))
+		if IsDamage(err) != stops || errors.Is(err, ErrDamagedTable) == stops {
+			t.Errorf("with %s broken, it ended with %v", part, err)
+		}
+	}
+}
+
 func TestADamagedTableOrFileOfValuesMarksItsDirectory(t *testing.T) {
 	saved := savedDisk(t)
 	names, err := saved.List("data")

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
@@ -45,18 +48,55 @@ func (h *Host) destroy(r *replica, goneBelow uint64) {
 	h.unload(r)
 	h.write(tombstone(r.rangeID, goneBelow))
 	if r.desc != nil {
+		h.write(vacancy(r.desc.Span()))
 		h.clear(r.desc.Span())
 	}
 	h.counts.Destroyed++
 }
 
-// clear deletes keys that no replica holds any longer. A power cut may leave them,
-// which is harmless: a snapshot replaces all that is in its span.
+const vacancyPrefix = string(engine.MetaPrefix) + "v"
+
+// vacancy notes keys that are about to be cleared. It is written in the group that gives them up, since clearing takes more groups.
+func vacancy(sp span.Span) engine.Pair {
+	return pairOf(append([]byte(vacancyPrefix), sp.Start...), &pb.Range{Start: sp.Start, End: sp.End})
+}
+
+// clear deletes keys that no replica holds any longer, and then their vacancy.
 func (h *Host) clear(sp span.Span) {
 	for _, b := range boundsOf(sp) {
 		engine.Clear(h.disk, b)
 	}
+	h.disk.Delete(vacancy(sp).Key)
 	h.disk.Commit() // A store that has nothing else to write would keep them.
+}
+
+// clearVacancies finishes what a power cut has interrupted. Nothing else would ever collect those keys.
+func (h *Host) clearVacancies() error {
+	var spans []span.Span
+	it := h.disk.Iter(engine.Bounds{Lower: []byte(vacancyPrefix), Upper: span.Prefix([]byte(vacancyPrefix)).End})
+	for ok := it.First(); ok; ok = it.Next() {
+		var vacant pb.Range
+		if err := proto.Unmarshal(it.Value(), &vacant); err != nil {
+			return errors.Join(err, it.Close())
+		}
+		spans = append(spans, vacant.Span())
+	}
+	if err := it.Close(); err != nil {
+		return err
+	}
+	for _, sp := range spans {
+		held := false // An earlier build may have taken the keys again, and left the note.
+		h.ordered.Ascend(func(r *replica) bool {
+			held = r.desc.Span().Overlaps(sp)
+			return !held
+		})
+		if held {
+			h.disk.Delete(vacancy(sp).Key)
+		} else {
+			h.clear(sp)
+		}
+	}
+	return nil
 }
 
 // boundsOf returns where the engine keeps a span, in ascending order.

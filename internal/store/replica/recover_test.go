@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -387,6 +389,44 @@ func TestARemovedReplicaLeavesNoKeysEvenIfItsStoreNeverWritesAgain(t *testing.T)
 	n.losePower(n.disk.Unsynced())
 	if n.start(); n.replica("k") != nil || n.versions("k") != nil {
 		t.Fatalf("the store still has %v", n.versions("k"))
+	}
+}
+
+// eachPowerCut restarts a node on each disk that a power cut could now leave.
+func (n *node) eachPowerCut(check func(kept int)) {
+	whole := n.disk
+	for kept := range whole.Unsynced() + 1 {
+		n.disk = whole
+		n.losePower(kept)
+		n.start()
+		check(kept)
+	}
+}
+
+func TestARemovedReplicaLeavesNoKeysWheneverThePowerIsCut(t *testing.T) {
+	c := newRig(t, 4)
+	c.put("k")
+	c.run(2 * saveInterval)
+	n := c.nodes[3]
+	n.host.destroy(n.replica("k"), math.MaxUint64)
+	n.eachPowerCut(func(kept int) {
+		if n.replica("k") == nil && n.versions("k") != nil {
+			t.Errorf("with %d groups kept, the store still has %v", kept, n.versions("k"))
+		}
+	})
+}
+
+// An earlier build knows nothing of the note, and may have been given the keys again.
+func TestANoteOfVacantKeysDeletesNoneThatAReplicaHolds(t *testing.T) {
+	c := newRig(t, 3)
+	c.put("k")
+	c.run(2 * saveInterval)
+	n := c.nodes[3]
+	n.host.write(vacancy(span.Span{Start: []byte("j"), End: []byte("l")}))
+	n.host.disk.Commit()
+	n.losePower(n.disk.Unsynced())
+	if n.start(); n.versions("k") == nil {
+		t.Error("the key is gone")
 	}
 }
 
