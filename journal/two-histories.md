@@ -24,7 +24,7 @@ The settled timestamp measures the last of these. Unlike a revision or a term, i
 Two stops cannot be told from the faults that they guard against, so each has a flag. Each flag names its occasion, and does nothing if it is left on the command line.
 
 - `--abandon-timeline` says that a node which looks later than control is of a history that was given up.
-- `--accept-old-stores`, once [a command has confirmed it](bugs/a-left-over-order-was-carried-out-after-a-restore.md), forgets the stores' counts. Those are what makes a timestamp settled, so it first unsettles every timeline, and all earlier positions are refused. `--old-stores-from` names the moment of the disks, and [a later one is refused](bugs/accepted-old-stores-included-a-later-one.md).
+- `--accept-old-stores`, once [a command has confirmed it](bugs/a-left-over-order-was-carried-out-again.md), forgets the stores' counts. Those are what makes a timestamp settled, so it first unsettles every timeline, and all earlier positions are refused. `--old-stores-from` names the moment of the disks, and [a later one is refused](bugs/accepted-old-stores-included-a-later-one.md).
 
 ## What is left
 

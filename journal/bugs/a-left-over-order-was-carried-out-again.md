@@ -11,9 +11,11 @@
 
 **Fix.** A node refuses to start with a time that is over a minute ahead, and warns of one that is too old.
 
-The second case is open. Those disks with that command line are exactly what an operator has who means to give the order to a restored control. To skip the order if control has not run since `--old-stores-from` would
-depend on a time that the operator need only give roughly, and would then make stores set their only data aside. To carry it out costs a reload, and gives no wrong answer. The page now says to take the flags off.
+In the second case the disks and the command line are exactly what an operator has who means to give the order to a restored control, so nothing in them can decide.
+The flags now only keep the nodes away. The order is carried out when an operator runs `rangefeed store accept-old`, which leaves nothing behind that could run again.
 
-**Cost.** None.
+To skip the order if control has not run since `--old-stores-from` would depend on a time that the operator need only give roughly, and would then make stores set their only data aside. Nor are the times of control's files evidence, since a snapshot of the file system puts those back too.
 
-**Tests.** `TestAnOrderToAcceptOldStoresAtALaterTimeIsRefused`. `TestAnOrderToAcceptOldStoresIsNotCarriedOutAgainAfterARestoreOfControl` is marked as expected to fail.
+**Cost.** One more command, and one more field in the roster. A control that is restored with the flags admits no node until it is restarted without them, or the hour is over. Its log and the nodes' say so.
+
+**Tests.** `TestAnOrderToAcceptOldStoresAtALaterTimeIsRefused` and `TestAnOrderToAcceptOldStoresIsNotCarriedOutAgainAfterARestoreOfControl`.
