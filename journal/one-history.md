@@ -94,8 +94,8 @@ So is one that [two stores lost out of reach of the third](bugs/two-old-disks-be
 
 3,000 simulated restores, with copies taken at once or up to four seconds apart in the middle of a storm, presented over 110,000
 positions (three restores in ten did not come up). None was accepted wrongly, and none from before the copies was refused. In one seed a store that was copied last had a version
-that its range had lost. The simulation's audit of watermarks objects to that, so such a run is counted and not judged. With copies taken at
-once it is still a failure.
+that its range had lost. Such copies are several old disks at once, which is outside the fault model. The run is counted, and its positions are judged like any others. With copies taken at
+once it is still a failure. Since stores have waited for their witnesses, 1,500 more restores have not shown it.
 
 Of twelve real clusters that were copied while running under load, on a very busy machine, all six with one control node and three stores came
 up, and three of the six with three and five. In the others the checks for [old disks](control-disks.md) found too many copies behind

@@ -30,7 +30,7 @@ func TestAWholeClusterIsSetBack(t *testing.T) {
 		})
 	}
 	_ = g.Wait() // None fails.
-	// Neither of these presents any position, so they must stay the exception.
+	// The first is excused from one audit, and the second presents no position, so they must stay the exception.
 	disagree, down := reached["restores whose stores disagree"], reached["restores that did not come up"]
 	t.Logf("%12d restores whose stores disagree", disagree)
 	if count >= 100 && (disagree > int(count)/50 || down > int(count)/3) {
