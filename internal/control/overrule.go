@@ -71,7 +71,11 @@ func (s *server) remindOfOrder(ctx context.Context) {
 
 // postAcceptOldStores confirms Config.AcceptOldStores, and waits until the oracle has carried it out.
 func (s *server) postAcceptOldStores(w http.ResponseWriter, r *http.Request) error {
-	if err := httpapi.Body(w, r, maxBodyBytes).Err(); err != nil {
+	p := httpapi.Body(w, r, maxBodyBytes)
+	if p.Require("confirm"); !p.Bool("confirm") {
+		p.Fail(`"confirm" must be true, since this gives up commits`)
+	}
+	if err := p.Err(); err != nil {
 		return err
 	}
 	if err := s.serving(); err != nil {
