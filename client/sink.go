@@ -59,16 +59,19 @@ type SinkReport struct {
 	// Discarded is when the destination last recorded that it gave up a change, or zero.
 	// The cluster keeps the latest, even from a question. See [SinkDiscardsLost].
 	Discarded *Timestamp
+	// Length is that of the destination's log of progress, if it has one. Nil leaves the last that was reported. See [SinkRecordsLost].
+	Length *uint64
 	// SetBack moves the holds of some consumers of Intervals back, as no Ack does, for a destination
 	// that was restored. It passes over one that would then be below the horizon, or have lapsed.
 	SetBack map[string]Timestamp
 }
 
 // These are the Codes of the [*RefusedError] for a report with an earlier Started
-// than its Destination has had, and for a question with an earlier Discarded.
+// than its Destination has had, and for a question with an earlier Discarded or a lesser Length.
 const (
 	SinkSuperseded   = pb.SinkSuperseded
 	SinkDiscardsLost = pb.SinkDiscardsLost
+	SinkRecordsLost  = pb.SinkRecordsLost
 )
 
 // SinkNameTaken is the Code of the [*RefusedError] for a report whose Name is
@@ -81,6 +84,7 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	report := &pb.SinkReport{
 		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
 		DeadLetters: r.DeadLetters, Destination: r.Destination, Formerly: r.Formerly, Started: uint64(r.Started), Discarded: (*uint64)(r.Discarded),
+		Length: r.Length,
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
 		consumer := &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()}

@@ -3,6 +3,8 @@
 package integration
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +20,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // An old copy of the shard's files stands for a replica that was behind, and has been made the primary.
@@ -121,9 +124,6 @@ func TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether(t *testin
 // An acknowledgement above a progress that is at its start could be a rival copy's, so it proves no loss.
 func TestKafkaSinkStopsIfItsTopicAndProgressAreSetBackToItsStart(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A Kafka sink that is started after its topics and its progress have lost records together can repeat them") {
-		return
-	}
 	k, l := startKafka(t, false), startLab(t)
 	from := l.now(t).String()
 	run := func(until string) *process {
@@ -139,6 +139,87 @@ func TestKafkaSinkStopsIfItsTopicAndProgressAreSetBackToItsStart(t *testing.T) {
 	}
 	k.Start()
 	run(l.now(t).String()).expectExit(t, 1, "has lost records")
+}
+
+// Neither loss leaves an acknowledgement above the progress. A load keeps the checkpoint where it is, and a sink may die before it acknowledges.
+func TestKafkaSinkStopsAtALossThatNoAcknowledgementShows(t *testing.T) {
+	t.Parallel()
+	k, l := startKafka(t, false), startLab(t)
+	run := func(name string, flags ...string) *process {
+		return l.startSink(t, k, name, overriding([]string{"--topic-partitions=1", "--until", l.now(t).String()}, flags)...)
+	}
+	sizes, stored := map[string]int64{}, map[string]client.Timestamp{}
+	for _, name := range []string{"loading", "hasty"} {
+		must(t, l.commit(t.Context(), map[string]string{name + "/1": "due"}))
+		run(name).expectExit(t, 0, "")
+		stored[name] = l.now(t)
+		run(name, "--until", stored[name].String()).expectExit(t, 0, "")
+		for _, topic := range []string{name, name + ".progress." + name + ".0"} {
+			sizes[topic] = k.Size(topic, 0)
+		}
+	}
+	run("loading", "--until", "0", "--resend", "loading").expectExit(t, 0, "")
+	must(t, l.commit(t.Context(), map[string]string{"hasty/2": "due"}))
+	run("hasty").expectExit(t, 0, "")
+	must(t, l.feed.ReportSink(t.Context(), client.SinkReport{ // This takes its acknowledgement back.
+		Name: "hasty", Process: "test", State: client.SinkFinished,
+		Intervals: map[string]time.Duration{"hasty": 0}, SetBack: map[string]client.Timestamp{"hasty": stored["hasty"]},
+	}))
+	k.Crash()
+	for topic, size := range sizes {
+		k.SetBack(topic, 0, size)
+	}
+	k.Start()
+	for name := range stored {
+		run(name).expectExit(t, 1, "rangefeed consumer delete "+name)
+		must(t, l.feed.DeleteConsumer(t.Context(), name))
+		run(name).expectExit(t, 0, "")
+	}
+
+	t.Run("ACommitThatWasAnnouncedAndNeverEndedIsNoLoss", func(t *testing.T) {
+		var announced uint64
+		d, session := k.destination(t, "announced"), sink.Session{
+			Name: "byhand", Partition: client.Partition{Of: 1}, Admit: func(sink.Progress) error { return nil },
+			Announce: func(_ context.Context, length uint64) error { announced = length; return errors.New("it dies here") },
+		}
+		var w sink.Writer
+		eventually(t, "the destination opens", func() (err error) { w, _, err = d.Open(t.Context(), session); return err })
+		defer w.Close()
+		if err := w.Commit(t.Context(), sink.Progress{Version: sink.ProgressVersion}); announced == 0 || err == nil {
+			t.Fatalf("the commit has announced %d, and ended with %v", announced, err)
+		}
+		var next sink.Writer
+		eventually(t, "it opens again", func() (err error) { next, _, err = d.Open(t.Context(), session); return err })
+		defer next.Close()
+		if length, err := next.(sink.Appender).Length(t.Context()); err != nil || length != announced {
+			t.Errorf("the length is %d (%v), and %d was announced", length, err, announced)
+		}
+	})
+
+	// The first release went on, and stored the new count.
+	t.Run("PartitionsThatWereAddedUnderTheFirstReleaseAreFound", func(t *testing.T) {
+		for name, loadedWith := range map[string]int{"grown": 1, "sound": topicPartitions} {
+			must(t, l.commit(t.Context(), numbered(name+"/", 0, 20, 40)))
+			run(name, fmt.Sprint("--topic-partitions=", loadedWith)).expectExit(t, 0, "")
+			admin, progress, fields := k.admin(t), name+".progress."+name+".0", map[string]json.RawMessage{}
+			_, err := admin.UpdatePartitions(t.Context(), topicPartitions, name) // It does nothing to the sound one.
+			must(t, err)
+			eventually(t, "the broker has all partitions", func() error {
+				ends, err := admin.ListEndOffsets(t.Context(), name)
+				return errors.Join(err, ends.Error(), atLeast(len(ends[name]), topicPartitions))
+			})
+			k.consume(t, progress, func(r *kgo.Record) { must(t, json.Unmarshal(r.Value, &fields)) })
+			delete(fields, "placed")
+			delete(fields, "topic_lengths")
+			text, _ := json.Marshal(fields)
+			producer, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+			must(t, err)
+			must(t, producer.ProduceSync(t.Context(), &kgo.Record{Topic: progress, Key: []byte("progress"), Value: text}).FirstErr())
+			producer.Close()
+		}
+		run("grown").expectExit(t, 1, "was loaded with fewer partitions")
+		run("sound").expectExit(t, 0, "")
+	})
 }
 
 func TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded(t *testing.T) {

@@ -75,6 +75,12 @@ func (r *reporter) noteDeadLetter() {
 	r.report.DeadLetterAt = time.Now()
 }
 
+func (r *reporter) noteLength(length uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Length = &length
+}
+
 func (r *reporter) noteProgress(p Progress) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -112,7 +118,7 @@ func (r *reporter) askAsOwner(ctx context.Context, setBack map[string]client.Tim
 	r.mu.Lock()
 	question := r.report
 	r.mu.Unlock()
-	question.Process, question.Discarded, question.SetBack = "", nil, setBack
+	question.Process, question.Discarded, question.Length, question.SetBack = "", nil, nil, setBack
 	if isNameTaken(r.deliver(ctx, question)) && r.isOf(question.Destination) {
 		return &nameTakenError{name: r.cfg.Name}
 	}

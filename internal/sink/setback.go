@@ -13,7 +13,51 @@ import (
 
 // A destination that loses its latest data together with its progress looks sound. Most are: they are as they
 // once were, and the sink fills them again. But the readers of one with Needs.Appends have had what it lost.
-// The sink acknowledges only checkpoints that it has stored, so the cluster can tell.
+// So the cluster is told of each commit before any reader can see it. Earlier builds left only their acknowledgements to go by.
+
+// announce is Session.Announce. A copy's first commit has no records, and comes before it may speak for the destination.
+func (r *runner) announce(ctx context.Context, length uint64) error {
+	if !r.claimed {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
+	defer cancel()
+	r.reporter.noteLength(length)
+	err := r.reporter.send(ctx)
+	if _, refused := errors.AsType[*client.RefusedError](err); err != nil && !refused { // Holding the name deals with a refusal.
+		return fmt.Errorf("tell the cluster of a commit: %w", err)
+	}
+	return nil
+}
+
+// checkLength refuses a destination that is shorter than an earlier copy has announced, unless all its tables are begun anew.
+func (r *runner) checkLength(ctx context.Context, w Writer, p Progress) error {
+	a, ok := w.(Appender)
+	if !ok || len(p.Since) == 0 {
+		return nil
+	}
+	length, err := a.Length(ctx)
+	if err != nil {
+		return err
+	}
+	question := questionOf(r.cfg.Consumer(), p)
+	question.Length = &length
+	if !hasCode(r.feed.ReportSink(ctx, question), client.SinkRecordsLost) {
+		return ctx.Err()
+	}
+	// Another copy may have committed since the length was read. If so, it will have grown by the next connection.
+	if r.refusedLength == nil || *r.refusedLength != length {
+		r.refusedLength = &length
+		return errors.New("the cluster knows of a commit that the destination did not have")
+	}
+	return r.lostTogether("the cluster knows of a later commit")
+}
+
+func (r *runner) lostTogether(evidence string) error {
+	return Fatal(fmt.Errorf("the destination has lost records together with the progress for them, since %s; "+
+		"its readers could get changes twice, and miss others: stop them all, run `rangefeed consumer delete %s`, start the sink again, and then start the readers afresh",
+		evidence, r.cfg.Consumer()))
+}
 
 // acknowledged returns the sink's last acknowledgement, if the destination must be held to it.
 // It comes before the progress is read, or it might be that of a copy which has gone on since.
@@ -37,9 +81,7 @@ func (r *runner) checkAcknowledged(p Progress, acknowledged client.Timestamp) (P
 	case p.Checkpoint == p.Start || p.Version == earlierVersion || len(p.Since) == 0:
 		p.Excused = acknowledged
 	default:
-		return p, Fatal(fmt.Errorf("the destination has lost records together with the progress for them, since it is at %s and this sink has acknowledged %s; "+
-			"its readers could get changes twice, and miss others: stop them all, run `rangefeed consumer delete %s`, start the sink again, and then start the readers afresh",
-			p.Checkpoint, acknowledged, r.cfg.Consumer()))
+		return p, r.lostTogether(fmt.Sprintf("it is at %s and this sink has acknowledged %s", p.Checkpoint, acknowledged))
 	}
 	return p, nil
 }

@@ -30,6 +30,8 @@ const (
 	SinkSuperseded = "superseded"
 	// SinkDiscardsLost refuses a destination that lacks a discard which it has reported.
 	SinkDiscardsLost = "discards_lost"
+	// SinkRecordsLost refuses a destination that is shorter than its sink has reported.
+	SinkRecordsLost = "records_lost"
 
 	maxSinkConsumers  = 2
 	maxSinkLabelBytes = 64
@@ -66,6 +68,7 @@ func (r *SinkReport) Check() error {
 var (
 	ErrSuperseded   = errors.New("a later copy of this sink has reported")
 	ErrDiscardsLost = errors.New("the destination is from before a discard")
+	ErrRecordsLost  = errors.New("the destination is shorter than it was")
 )
 
 // SinkRefusalCode returns the code for the message with which control has turned a report away.
@@ -75,6 +78,8 @@ func SinkRefusalCode(message string) string {
 		return SinkSuperseded
 	case strings.HasPrefix(message, ErrDiscardsLost.Error()):
 		return SinkDiscardsLost
+	case strings.HasPrefix(message, ErrRecordsLost.Error()):
+		return SinkRecordsLost
 	}
 	return SinkNameTaken
 }

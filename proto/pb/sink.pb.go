@@ -64,7 +64,10 @@ type SinkReport struct {
 	Formerly string `protobuf:"bytes,91,opt,name=formerly,proto3" json:"formerly,omitempty"`
 	// When the destination last recorded a discard, or 0. Control keeps the latest,
 	// and refuses a question that has an earlier one with the code "discards_lost".
-	Discarded     *uint64 `protobuf:"varint,92,opt,name=discarded,proto3,oneof" json:"discarded,omitempty"`
+	Discarded *uint64 `protobuf:"varint,92,opt,name=discarded,proto3,oneof" json:"discarded,omitempty"`
+	// How long the destination's log of progress is, with the commit that is under way. Control keeps
+	// the last that was reported, and refuses a question that has less with the code "records_lost".
+	Length        *uint64 `protobuf:"varint,150,opt,name=length,proto3,oneof" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +214,13 @@ func (x *SinkReport) GetDiscarded() uint64 {
 	return 0
 }
 
+func (x *SinkReport) GetLength() uint64 {
+	if x != nil && x.Length != nil {
+		return *x.Length
+	}
+	return 0
+}
+
 type SinkConsumer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -323,7 +333,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xc2\x04\n" +
+	"sink.proto\x12\frangefeed.v1\"\xeb\x04\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -343,13 +353,15 @@ const file_sink_proto_rawDesc = "" +
 	"\tdeletions\x18\r \x01(\x04H\x02R\tdeletions\x88\x01\x01\x12\x18\n" +
 	"\astarted\x18Z \x01(\x04R\astarted\x12\x1a\n" +
 	"\bformerly\x18[ \x01(\tR\bformerly\x12!\n" +
-	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01B\x15\n" +
+	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01\x12\x1c\n" +
+	"\x06length\x18\x96\x01 \x01(\x04H\x04R\x06length\x88\x01\x01B\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
 	"\r_dead_lettersB\f\n" +
 	"\n" +
 	"_deletionsB\f\n" +
 	"\n" +
-	"_discarded\"p\n" +
+	"_discardedB\t\n" +
+	"\a_length\"p\n" +
 	"\fSinkConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\x03R\n" +

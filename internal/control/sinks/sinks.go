@@ -66,6 +66,8 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 		return pb.ErrSuperseded
 	case onlyAsks && report.Discarded != nil && *report.Discarded < last.GetDiscarded():
 		return fmt.Errorf("%w that its sink had stored by %d", pb.ErrDiscardsLost, last.GetDiscarded())
+	case onlyAsks && report.Length != nil && *report.Length < last.GetLength():
+		return pb.ErrRecordsLost
 	case onlyAsks && found && report.GetDiscarded() > last.GetDiscarded(): // Its partition may have ended before it could report that.
 		last.Discarded = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now))))
 		return nil
@@ -79,6 +81,9 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	entry.Report.Destination = cmp.Or(report.Destination, last.GetDestination())
 	entry.Report.Formerly, entry.Report.Started = "", max(started, min(report.Started, uint64(now)))
 	entry.Report.Discarded = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now))))
+	if report.Length == nil && found {
+		entry.Report.Length = last.Length
+	}
 	if report.DeadLetters == nil {
 		entry.Report.DeadLetters = new(last.GetDeadLetters())
 	}

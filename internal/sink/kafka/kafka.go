@@ -127,6 +127,9 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err == nil {
 		err = w.checkCommitted(ctx)
 	}
+	if err == nil {
+		err = w.checkPlaces(ctx, last)
+	}
 	if err != nil {
 		w.Close()
 		return nil, sink.Progress{}, classify(err)

@@ -278,7 +278,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
-	record.Owed, record.Starts = owed, w.starts
+	record.Owed, record.Starts, record.Placed = owed, w.starts, true
 	for _, t := range w.written() {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
 	}
@@ -288,13 +288,20 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		}
 	}
 	progress, _ := json.Marshal(record)
-	produce(&kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress})
+	last := &kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress}
+	produce(last)
 	if err := w.awaitAcks(ctx); errors.Is(err, kerr.MessageTooLarge) {
 		return sink.Fatal(fmt.Errorf("the sink's progress has %d bytes, with %d columns and %d dead letters, which is too much for topic %s; "+
 			"raise that topic's max.message.bytes if it is below %d, and otherwise share the tables among several sinks: %w",
 			len(progress), len(p.Columns), len(p.Letters), w.progressTopic(w.session.Partition.Index), smallBatchBytes, err))
 	} else if err != nil {
 		return err
+	}
+	if w.session.Announce != nil {
+		// The record stays in the log even if it is aborted, and either way a marker follows it.
+		if err := w.session.Announce(ctx, uint64(last.Offset)+2); err != nil {
+			return err
+		}
 	}
 	w.inTransaction, w.stored, w.owed = false, p, owed
 	for _, t := range w.written() {
