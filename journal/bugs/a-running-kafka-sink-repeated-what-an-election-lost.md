@@ -15,10 +15,16 @@ since going on from an older progress is right in PostgreSQL.
 So before each connection the sink also reads its own acknowledgement from the cluster, which is never ahead of a sound progress, and refuses a progress that is behind it.
 The topics are still right for a reader that starts afresh, so the way forward is to stop the readers and delete the consumer. Topics that are all loaded anew need no such step.
 
-A sink that is started after the loss cannot know of a commit that was never acknowledged, as one is for up to a second, nor of one within a snapshot, where the checkpoint stands still. Nor does it refuse a progress that is still at its start, since a rival copy acknowledges its own start before it learns that it has lost.
-The reader's own check of the leader's epoch is all that is left there.
+That left three losses which no acknowledgement shows: of a commit that had not been acknowledged yet, of one within a load, where the checkpoint stands still, and of all since the start, which a rival copy may acknowledge too.
+Now the sink tells the cluster of **every commit before it ends the transaction**, so no reader has seen a commit of which the cluster has not heard. What it tells is the length that the progress topic will have.
+That does not depend on the outcome, since an aborted record keeps its offset and gets a marker too. So a sink that dies between the two steps is not taken for one that has lost records, as it would be with a count of commits or a checkpoint.
+A new copy that finds the topic shorter than that is refused, with the same way forward. It looks on two connections, because another copy may commit just after it has read the length.
+The check of acknowledgements stays, for what an earlier build has committed.
 
-**Cost.** One more call to the cluster for each connection to Kafka, and a new field in the progress. Kafka that is restored whole from a backup now stops the sink, and so does an acknowledgement that somebody makes under its name. `rangefeed consumer delete` ends both.
+A broker that loses the end of a transaction together with the coordinator's decision, and none of its records, makes an abort of it. Nothing outside Kafka can tell that from a real one until the sink has acknowledged the commit or announced the next. That is Kafka taking back its own commit, and we have not produced it.
+
+**Cost.** Two more calls to the cluster at a start, and one durable write in control for each commit, during which the Kafka transaction stays open. Writes that wait together are one. A Kafka sink now commits only while control answers, within a snapshot too.
+The progress and the sinks' reports each have a new field. Kafka that is restored whole from a backup stops the sink, and so does an acknowledgement that somebody makes under its name. `rangefeed consumer delete` ends both.
 
 **Tests.** `TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether` cuts both logs of one broker, restarts the sink, and follows its advice.
-`TestKafkaSinkStopsIfItsTopicAndProgressAreSetBackToItsStart` shows what is left, and is marked as expected to fail.
+`TestKafkaSinkStopsIfItsTopicAndProgressAreSetBackToItsStart` and `TestKafkaSinkStopsAtALossThatNoAcknowledgementShows` have the three later cases, and a commit that is announced and never made.

@@ -12,6 +12,9 @@ Flink's hashes then differ, and Connect has none to compare. Neither `--resend` 
 **Fix.** The progress already has a length for each partition, and so their count. The sink stops at a topic that has more, unless it has had no record of the table yet, and says how to load it anew. A running sink compares the count at each commit.
 We could have gone on placing keys by the old count. But then a key would not be where Kafka's own producer puts it, as we promise, and a join with another topic of the same count would miss rows in silence.
 
-**Cost.** Adding partitions stops the sink until the topic has been deleted and sent again. If an earlier build has already written to the added partitions, the progress has the new count and the sink cannot tell. Load such a topic anew too.
+If `f9a35a2` has already written to the added partitions, the progress has the new count. But each partition's oldest records were placed by the old one, and at least half of all keys move when the count grows.
+So a start whose progress does not record this check reads up to 64 of its keys in each partition, or 100,000 records, and refuses a topic in which one is not where it would go now.
 
-**Tests.** `TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded`, with a running sink, a new start, and the remedy.
+**Cost.** Adding partitions stops the sink until the topic has been deleted and sent again. The first start after an upgrade reads the beginning of each partition, one after another.
+
+**Tests.** `TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded`, with a running sink, a new start, and the remedy. `TestKafkaSinkStopsAtALossThatNoAcknowledgementShows/PartitionsThatWereAddedUnderTheFirstReleaseAreFound`.
