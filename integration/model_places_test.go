@@ -25,7 +25,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
-	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
 // A modelPlace is the destination of a story. It reads as the guides say, and with none of the sink's code.
@@ -46,8 +45,6 @@ type modelPlace interface {
 }
 
 type modelKinds map[string]func(*story) modelPlace
-
-var modelCluster = cluster.Config{Captures: 1}
 
 var modelServers = map[string]func(*testing.T) modelKinds{
 	"PostgreSQL": func(t *testing.T) modelKinds {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -19,11 +20,14 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/chance"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
 
 var (
 	modelSeeds  = flag.Int("model-seeds", 0, "give TestModel this many random seeds for each destination, in place of its fixed ones")
 	modelSeed   = flag.Uint64("model-seed", 0, "give TestModel only this seed")
+	modelBinary = flag.String("model-binary", "", "have TestModel run the sinks of this build, such as an earlier one")
 	modelRounds = flag.Int("model-rounds", 6, "how often the operator acts and then runs the sink, in each story of TestModel")
 )
 
@@ -34,7 +38,7 @@ var (
 //	go test -tags integration ./integration -run TestModel/Kafka -model-seeds 100 -model-rounds 12 -timeout 1h
 func TestModel(t *testing.T) {
 	t.Parallel()
-	l := startLabOf(t, modelCluster)
+	l := startLabOf(t, cluster.Config{Captures: 1})
 	for server, start := range modelServers {
 		t.Run(server, func(t *testing.T) {
 			t.Parallel()
@@ -131,7 +135,7 @@ func pick[T any](s *story, from ...T) T { return from[s.random.IntN(len(from))] 
 
 func (s *story) tell() {
 	defer func() {
-		if s.Failed() {
+		if s.Failed() || testing.Verbose() {
 			s.Logf("the story, with @ for %s:\n%s", s.name, strings.Join(s.steps, "\n"))
 		}
 	}()
@@ -294,7 +298,11 @@ func (s *story) start(part int, until client.Timestamp) *process {
 	s.note("run %s, with the tables %v, the further columns %v and wide=%t", strings.Join(flags, " "), s.tables, s.fees, s.wide)
 	s.noteDiscards()
 	common := []string{"--name", s.name, "--tables", file, "--interval", "1ms", "--capture", s.lab.CaptureAddrs()[0]}
-	return s.lab.rangefeed(s, slices.Concat([]string{"sink"}, s.place.flags(), common, flags)...)
+	binary := *modelBinary
+	if binary == "" {
+		binary = clustertest.Binary(s)
+	}
+	return start(s, exec.Command(binary, slices.Concat([]string{"sink"}, s.place.flags(), common, flags)...))
 }
 
 // await returns the error with which a partition has exited, if any.

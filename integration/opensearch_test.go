@@ -142,6 +142,32 @@ func TestOpenSearch(t *testing.T) {
 		}
 	})
 
+	// A proxy stands for a final pipeline, which no request can turn off, that takes only documents with a key.
+	t.Run("PipelineThatRejectsTheSinksOwnDocumentSaysWhatToDo", func(t *testing.T) {
+		target, err := url.Parse(o.URL)
+		must(t, err)
+		direct := httputil.NewSingleHostReverseProxy(target)
+		var rejecting atomic.Bool
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			if r.Body = io.NopCloser(bytes.NewReader(body)); rejecting.Load() && bytes.Contains(body, []byte("~reached:")) {
+				_, _ = io.WriteString(w, `{"items":[{"index":{"error":{"type":"illegal_argument_exception","reason":"field [key] not present as part of path [key]"}}}]}`)
+				return
+			}
+			direct.ServeHTTP(w, r)
+		}))
+		defer proxy.Close()
+		d := o.table(t, proxy.URL, "piped_a: {prefix: a/}, piped_b: {prefix: b/}")
+		h := takeOver(t, d, "first")
+		rejecting.Store(true)
+		if err := h.apply(10, put(10, "b/1", `{}`)); err == nil || !strings.Contains(err.Error(), "piped_b-storage") || !strings.Contains(err.Error(), "whose id begins with ~") {
+			t.Errorf("the commit has ended with %v", err)
+		}
+		rejecting.Store(false)
+		must(t, takeOver(t, d, "second").apply(20))
+		sameRows(t, o.read(t, "piped_b").rows, map[string]string{"b/1": `{}`})
+	})
+
 	// A request has passed its alias by the time that it waits for a shard. Here that is a replica, which one node cannot have.
 	t.Run("RequestOfAnEarlierCopyThatIsAlreadyInsideOverwritesNothing", func(t *testing.T) {
 		var bulks atomic.Int32

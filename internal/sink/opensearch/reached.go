@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
@@ -50,10 +51,12 @@ func (w *writer) writeReached(ctx context.Context, p sink.Progress) error {
 	doc.Record.Start, doc.Record.Checkpoint = p.Start, p.Checkpoint
 	source, _ := json.Marshal(doc)
 	var body []byte
+	var indexes []string
 	for _, t := range w.d.set.Tables {
 		if t != w.progress.home && p.Tables[t.Name] != "" && w.reached[t.Name] < p.Checkpoint {
 			action, _ := json.Marshal(object{"index": object{"_index": w.encoder.aliases[t.Position], "_id": reachedPrefix + w.session.Slot()}})
 			body = fmt.Appendf(body, "%s\n%s\n", action, source)
+			indexes = append(indexes, t.Index+StorageSuffix)
 			w.reached[t.Name] = p.Checkpoint // After an error the writer is only closed.
 		}
 	}
@@ -63,7 +66,8 @@ func (w *writer) writeReached(ctx context.Context, p sink.Progress) error {
 	var answer struct{ Items []json.RawMessage }
 	err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true&pipeline=_none&filter_path=items.*.error", body, &answer)
 	if err == nil && len(answer.Items) > 0 {
-		return fmt.Errorf("note the checkpoint in the indexes that lack the progress: %.500s", answer.Items[0])
+		return fmt.Errorf("note the checkpoint in %.200s (if a final pipeline rejects that, have it pass over each document whose id begins with %s): %.500s",
+			strings.Join(indexes, ", "), reachedPrefix, answer.Items[0])
 	}
 	return err
 }
