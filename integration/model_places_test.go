@@ -180,7 +180,7 @@ func (d *modelDatabase) try(statements string) bool {
 
 func (d *modelDatabase) steps() []func() {
 	if d.history {
-		return []func(){d.constrain, d.backUpOrRestore, d.discard, d.discard, d.prune}
+		return []func(){d.constrain, d.constrain, d.backUpOrRestore, d.discard, d.discard, d.prune, d.prune}
 	}
 	return []func(){d.constrain, d.backUpOrRestore, d.empty}
 }
@@ -197,7 +197,7 @@ func (d *modelDatabase) constrain() {
 		d.s.unconstrain()
 	} else if !d.s.constrained && !slices.ContainsFunc(d.s.versions, d.s.breaksConstraint) {
 		if d.s.constrained = d.try(fmt.Sprintf(`ALTER TABLE @_invoices ADD CONSTRAINT small CHECK (amount < %d)`, forbiddenAmount)); d.s.constrained {
-			d.s.amounts = append(d.s.amounts, "10000#")
+			d.s.amounts = append(d.s.amounts, "10000#", "10000#")
 		}
 	}
 }
@@ -520,7 +520,7 @@ func (o *modelIndexes) progressIn(indexes string) []string {
 
 // deleteIndex spares the one with the progress, without which the sink is a new one.
 func (o *modelIndexes) deleteIndex() {
-	if index := o.s.table(pick(o.s, o.s.tables...)) + "-storage"; len(o.progressIn(index+"*")) == 0 {
+	if index := o.s.table(pick(o.s, o.s.tables...)) + "-storage"; !o.s.killed && len(o.progressIn(index+"*")) == 0 {
 		o.s.note("delete index %s: %v", index, o.server.call("DELETE", "/"+index, nil, nil))
 	}
 }
@@ -605,6 +605,9 @@ func (f *modelFiles) letters() (keys []string) {
 
 // past asks the guide's macros, which may fail.
 func (f *modelFiles) past() (answers []modelAnswer) {
+	if f.bucket != nil && f.s.killed { // An object could vanish amid the download.
+		return nil
+	}
 	macros, err := os.ReadFile(outside.Root("examples", "warehouse", "macros.sql"))
 	must(f.s, err)
 	cmd := exec.Command(outside.Fetched("python", "bin", "python"), outside.Root("integration", "python", "answers.py"), string(macros))

@@ -28,7 +28,7 @@ var (
 	modelSeeds  = flag.Int("model-seeds", 0, "give TestModel this many random seeds for each destination, in place of its fixed ones")
 	modelSeed   = flag.Uint64("model-seed", 0, "give TestModel only this seed")
 	modelBinary = flag.String("model-binary", "", "have TestModel run the sinks of this build, such as an earlier one")
-	modelRounds = flag.Int("model-rounds", 6, "how often the operator acts and then runs the sink, in each story of TestModel")
+	modelRounds = flag.Int("model-rounds", 8, "how often the operator acts and then runs the sink, in each story of TestModel")
 )
 
 // TestModel has an operator take random steps with a few keys and a real sink, some of whose runs are killed. Each answer that
@@ -43,7 +43,7 @@ func TestModel(t *testing.T) {
 		t.Run(server, func(t *testing.T) {
 			t.Parallel()
 			for kind, open := range start(t) {
-				for _, seed := range seedsOfModel(t) {
+				for _, seed := range seedsOfModel(t, kind) {
 					t.Run(fmt.Sprint(kind, "-", seed), func(t *testing.T) {
 						t.Parallel()
 						s := &story{T: t, lab: l, random: rand.New(rand.NewPCG(seed, 0)), name: fmt.Sprint(kind, seed), given: map[string]string{}}
@@ -56,7 +56,13 @@ func TestModel(t *testing.T) {
 	}
 }
 
-func seedsOfModel(t *testing.T) (seeds []uint64) {
+// fixedSeeds has, where one is known, a story that the first release's sink fails.
+var fixedSeeds = map[string][]uint64{
+	"ledger": {895611296, 397238868}, "journal": {324254241}, "mirror": {451484944},
+	"plain": {472580365}, "debezium": {1}, "search": {1}, "directory": {1}, "bucket": {2},
+}
+
+func seedsOfModel(t *testing.T, kind string) (seeds []uint64) {
 	for range *modelSeeds {
 		seeds = append(seeds, 1+chance.Of(t).Uint64N(1e9))
 	}
@@ -64,7 +70,7 @@ func seedsOfModel(t *testing.T) (seeds []uint64) {
 	case *modelSeed != 0:
 		return []uint64{*modelSeed}
 	case seeds == nil:
-		return []uint64{1, 2}
+		return fixedSeeds[kind]
 	}
 	return seeds
 }
@@ -101,14 +107,15 @@ type story struct {
 	resends     [2][]string // For each partition, until it has exited with 0.
 
 	constrained bool // Whether the user's constraint is on the invoices.
+	killed      bool // Whether a dead sink's last request may still be under way.
 	historyCut  bool // Whether letters may have lost their place in the history, so that they can only be discarded.
 }
 
 var (
 	// One key has an id that fits no column.
 	modelKeys = []string{"invoice/1", "invoice/2", "invoice/3", "invoice/04", "invoice/1/line/1", "invoice/2/line/1", "note/1", "note/2"}
-	// Beside those that always fit and deletes, these fit after a widening, never, not the user's constraint, and are always the same. # is the commit's number.
-	modelAmounts = []string{"#.005", "none", "10000#", "7"}
+	// Beside those that always fit and deletes, these fit after a widening, never, and are always the same. # is the commit's number.
+	modelAmounts = []string{"#.005", "#.005", "none", "7"}
 )
 
 func (s *story) pattern(table string) string {
@@ -140,12 +147,13 @@ func (s *story) tell() {
 		}
 	}()
 	// Each story has only some of the keys, amounts and steps, so that those meet often.
-	s.keys, s.amounts = append(someOf(s, modelKeys), pick(s, modelKeys[:3]...)), append(someOf(s, modelAmounts), "#", "")
+	s.keys, s.amounts = append(someOf(s, modelKeys), pick(s, modelKeys[:3]...), pick(s, modelKeys[:6]...)), append(someOf(s, modelAmounts), "#", "")
 	steps := append(someOf(s, append([]func(){
-		s.widen, s.addColumn, s.dropColumn, s.addTable, s.addOrDropLines, s.addOrDropLines, s.addOrDropTypo, s.reorder, s.resend, s.toggleDeadLetters,
-	}, s.place.steps()...)), s.write, s.write)
+		s.widen, s.addColumn, s.dropColumn, s.addTable, s.addOrDropLines, s.addOrDropLines, s.addOrDropTypo, s.reorder, s.resend,
+	}, s.place.steps()...)), s.write)
 	s.parts, s.lines, s.tables, s.lastKey = pick(s, 1, 2), "lines", []string{pick(s, "invoices", "invoices", "invoices", "lines")}, pick(s, s.keys...)
-	s.deadLetters, s.loadedBy = !s.sometimes(3), map[string]client.Timestamp{}
+	habit := !s.sometimes(3)
+	s.deadLetters, s.loadedBy = habit, map[string]client.Timestamp{}
 	if s.sometimes(3) {
 		s.padding = 70 << 10 // A snapshot then takes several commits.
 	}
@@ -156,11 +164,15 @@ func (s *story) tell() {
 	}
 	s.runOne()
 	for range *modelRounds {
-		for range pick(s, 1, 2, 3, 4) {
+		for range pick(s, 1, 2, 3) {
 			pick(s, steps...)()
+		}
+		if !s.sometimes(3) {
+			s.write()
 		}
 		s.place.passTime()
 		pick(s, s.runOne, s.settle)()
+		s.deadLetters = habit != s.sometimes(6)
 	}
 	s.settle()
 	s.cure()
@@ -205,8 +217,6 @@ func (s *story) commit(key, amount string) {
 }
 
 func (s *story) widen() { s.wide = true }
-
-func (s *story) toggleDeadLetters() { s.deadLetters = !s.deadLetters }
 
 func (s *story) reorder() {
 	slices.Reverse(s.tables)
@@ -317,7 +327,7 @@ func (s *story) await(part int, p *process) string {
 	case 0:
 		s.resends[part], out = nil, ""
 	case -1:
-		out = "killed"
+		out, s.killed = "killed", true
 	case 1:
 		out = out[strings.LastIndex(out, "\n")+1:]
 	default:
@@ -364,6 +374,7 @@ func (s *story) settle() {
 			}
 		}
 		if refusal == "" {
+			s.killed = false
 			s.judgeExit(until)
 			return
 		}

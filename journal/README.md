@@ -70,6 +70,7 @@ describes the system as it stands. Some speak of *Harborline*, the freight marke
 - [parquet-readers](parquet-readers.md): why files are staged until they are committed, and what DuckDB's `state()` checks.
 - [changing-tables](changing-tables.md): why a tables file may only grow, how a table is loaded in place, and where dead letters live.
 - [sink-rates](sink-rates.md): how fast each sink is, and what limited it.
+- [sink-model](sink-model.md): a model of an operator, run against every sink, and what it has found.
 
 ## Operating
 

@@ -1,0 +1,30 @@
+# A model of an operator, against every sink
+
+Most bugs of the sinks needed three to five documented steps on one key, which tests with thousands of keys and kills by the clock almost never give.
+[`TestModel`](../integration/model_test.go) tells short random stories instead, with real processes and real destinations.
+
+**A story** has up to eight keys, two nested tables and one other, and one or two partitions. It takes only about half of the keys, values and steps, so that those meet often.
+The steps write values that fit, fit after a widening or never fit, delete, add, widen, reorder and drop columns and tables, resend, and discard. They also add a constraint, prune, back up, restore, and destroy a table, topic or index.
+Between them one partition runs ahead, or is killed soon after it begins a load, a fill or its copying, or all run to one time.
+
+**The oracle** has only the writer's own commits, and reads as the guides say.
+
+1. Every closed period, every checkpoint that vouches, and whatever DuckDB's macros answer, is the store's as of its time. Only a version that an order covered while it did not fit may be missing.
+2. Each of those is asked again after later steps, and is the same or an error.
+3. After exit code 0 each key is right with all its columns, or is a dead letter for a reason.
+4. Doing what each error says leads to exit code 0. An error whose advice the operator does not know fails the test. At the end all is cured, and no letter or withheld answer may be left.
+
+`make test-integration` runs ten fixed seeds. For more:
+
+```
+go test -tags integration ./integration -run TestModel -model-seeds 100 -model-rounds 12 -timeout 2h
+go test -tags integration ./integration -run TestModel/PostgreSQL/ledger -model-seed 895611296 -model-binary OLD/rangefeed
+```
+
+A failure prints its story. The seed fixes the steps, but not where a kill lands, and nothing shrinks a story.
+
+## What it has found
+
+RESULTS
+
+It has no lapsed hold, no restore of the cluster or of a part of a destination, no value that is too large, and no edit of a key's columns. Its sinks all end at an `--until`, so none runs during an edit.
