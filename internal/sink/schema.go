@@ -165,6 +165,7 @@ func (p Progress) Anew(table string) Progress {
 	next := p.Without(table)
 	if !p.Unanswered(table) {
 		next.Since, next.Loading, next.Loads = p.Since, true, append(next.Loads, Load{Tables: []string{table}, Again: true})
+		next.Blank, next.Empty = p.Blank, p.Empty // A table that has had no record may still be dropped.
 	}
 	return next
 }
