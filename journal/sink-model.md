@@ -25,6 +25,16 @@ A failure prints its story. The seed fixes the steps, but not where a kill lands
 
 ## What it has found
 
-RESULTS
+With the sinks of `f9a35a2`, about one random story in ten fails. Unaided, some 160 of them found these:
+
+- A period closed without changes that had fitted no table, and that nobody had discarded.
+- A version that the user's constraint refuses was billed.
+- A key that did not fit was in no table and no letter, after exit code 0.
+- An empty table of the first file could not be dropped.
+- DuckDB's macros went on failing for keys of no table, once no letter was left.
+
+They did not find the replay over a pruned history, or Kafka's checkpoint for half a column, though the steps for both are there.
+
+In the present sinks it found that [an empty index which had been made again could not be dropped](bugs/an-empty-index-that-was-made-again-could-not-be-dropped.md). Over 200 other random stories passed.
 
 It has no lapsed hold, no restore of the cluster or of a part of a destination, no value that is too large, and no edit of a key's columns. Its sinks all end at an `--until`, so none runs during an edit.
