@@ -68,8 +68,12 @@ func (c *Client) Audit(ctx context.Context, from, until Timestamp, keys Keys) (S
 // and creates it if it is new. The history above ts is kept for it, up to
 // control's --max-hold. An Ack below an earlier one changes nothing.
 func (c *Client) Ack(ctx context.Context, name string, ts Timestamp) error {
+	return c.ack(ctx, name, ts, nil)
+}
+
+func (c *Client) ack(ctx context.Context, name string, ts Timestamp, by *pb.SinkRun) error {
 	return counted(func(deletions uint64) error {
-		_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts), Deletions: &deletions})
+		_, err := call(ctx, c, pb.FeedClient.Ack, &pb.FeedAckRequest{Name: name, Ts: uint64(ts), Deletions: &deletions, By: by})
 		return err
 	})
 }

@@ -62,6 +62,9 @@ type SinkReport struct {
 	// SetBack moves the holds of some consumers of Intervals back, as no Ack does, for a destination
 	// that was restored. It passes over one that would then be below the horizon, or have lapsed.
 	SetBack map[string]Timestamp
+	// Place is a hash of where the destination is, or zero. If the hold of Name was for another place, this destination may
+	// be a copy. The cluster then keeps that hold as the consumer NAME.at-PLACE, until a sink acknowledges from there again.
+	Place uint32
 }
 
 // These are the Codes of the [*RefusedError] for a report with an earlier Started
@@ -75,12 +78,19 @@ const (
 // another destination's, until [Client.DeleteConsumer] releases it.
 const SinkNameTaken = pb.SinkNameTaken
 
+// AckAsSink is [Client.Ack] for a sink that has reported itself as the owner of its destination.
+// It has no effect once a later owner has reported, however long it was on its way.
+func (c *Client) AckAsSink(ctx context.Context, name string, ts Timestamp, as SinkReport) error {
+	return c.ack(ctx, name, ts, &pb.SinkRun{Name: as.Name, Destination: as.Destination, Started: uint64(as.Started), Place: as.Place})
+}
+
 // ReportSink shows a sink's state in the cluster's status, web page and
 // metrics. DeleteConsumer removes it.
 func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	report := &pb.SinkReport{
 		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
 		DeadLetters: r.DeadLetters, Destination: r.Destination, Formerly: r.Formerly, Started: uint64(r.Started), Discarded: (*uint64)(r.Discarded),
+		Place: r.Place,
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
 		consumer := &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()}

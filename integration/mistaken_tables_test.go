@@ -5,7 +5,9 @@ package integration
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
+	"time"
 )
 
 // The second key would take the first one's row.
@@ -28,6 +30,19 @@ func TestCollationThatConfusesKeysIsRefused(t *testing.T) {
 			mirror("a").expectExit(t, 0, "")
 			t.exec(t, alteration)
 			mirror("A").expectExit(t, 1, "two keys can be equal")
+		})
+		t.Run(name+" under a running sink", func(test *testing.T) {
+			test.Parallel()
+			name := "live" + name
+			t := newLedger(test, l, p, name)
+			must(t, os.WriteFile(t.file, fmt.Appendf(nil, `tables: {%s_invoices: {prefix: %[1]s/invoice/}}`, name), 0o600))
+			t.commit("@/invoice/a", "1")
+			s := t.startWithoutHistory()
+			t.lab.waitForAck(t, t.sink, t.lab.now(t).Add(time.Second), s)
+			t.exec(t, strings.Replace(alteration, name[len("live"):]+"_", name+"_", 1))
+			t.commit("@/invoice/A", "2")
+			t.expectStop(s, "two keys can be equal")
+			t.expectAnswer("1", `SELECT value FROM @_invoices`)
 		})
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -156,16 +158,138 @@ func TestSinksOfADestinationAndItsCopyDoNotBothRun(test *testing.T) {
 
 func TestCopyOfADestinationLeavesTheHoldOfAStoppedSink(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A sink for a copy of a destination takes the original's hold if that one's sink is stopped") {
+	t := newLedger(test, startLab(test), startPostgres(test), "resting")
+	expectHeld := func(stopped client.Timestamp) {
+		t.Helper()
+		holds, err := t.lab.feed.Consumers(t.Context())
+		if must(t, err); !slices.ContainsFunc(holds, func(c client.Consumer) bool { return c.TS <= stopped && c.HoldLeft > 0 }) {
+			t.Errorf("the original has stopped at %s, and the holds are %v", stopped, holds)
+		}
+	}
+	stopped := t.sync(0, "")
+	staging := t.dumpInto("staging")
+	for range 2 { // The copy is no longer new the second time.
+		staging.closeOne()
+		expectHeld(stopped)
+		must(t, t.lab.feed.DeleteConsumer(t.Context(), t.sink)) // That is the way forward for an original that is refused.
+		expectHeld(stopped)
+		earlier := stopped
+		stopped = t.sync(0, "")
+		holds, err := t.lab.feed.Consumers(t.Context())
+		if must(t, err); slices.ContainsFunc(holds, func(c client.Consumer) bool { return c.TS <= earlier }) {
+			t.Errorf("the original has gone on from %s, and the holds are %v", earlier, holds)
+		}
+	}
+}
+
+// The copy's second partition has run for longer than the original's, which is restarted after the first has won its name.
+func TestPartitionsOfADestinationAndItsCopyDoNotShareTheNames(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "split")
+	t.sync(0, "", "--partition", "1/2")
+	first := t.start("--partition", "0/2")
+	t.lab.waitForAck(t, t.sink+".0", t.lab.now(t), first)
+	staging := t.dumpInto("staging")
+	copied := staging.start("--partition", "1/2")
+	t.lab.waitForAck(t, t.sink+".1", t.lab.now(t), copied)
+	staging.start("--partition", "0/2").expectExit(t, 1, "another destination")
+	second := t.start("--partition", "1/2")
+	select {
+	case <-second.exited:
+		t.Fatalf("each database has one of the names: %s", second.output())
+	case <-copied.exited:
+	}
+	t.lab.waitForAck(t, t.sink+".1", t.lab.now(t), second)
+}
+
+// The standby lacks the discard, and the constraint that refused its version.
+func TestRunningSinkDiscardsAgainWhatAFailoverHasLost(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "promoted")
+	t.begin()
+	t.exec(t, `ALTER TABLE promoted_invoices ADD CONSTRAINT small CHECK (amount < 1000)`)
+	t.write(1, invoiceOf("9999"))
+	end := t.endPeriod()
+	t.write(1, invoiceOf("120"))
+	t.exec(t, `CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END';
+		CREATE TRIGGER gate BEFORE INSERT ON promoted_discards EXECUTE FUNCTION gate(); SELECT pg_advisory_lock(7)`)
+	s := t.start("--discard-until", t.lab.now(t).String())
+	t.waitsForALock("promoted_discards")
+	data, standby := t.answer(`SHOW data_directory`), t.answer(`SHOW data_directory`)+".standby"
+	backUp(t, t.URL, standby)
+	t.exec(t, `SELECT pg_advisory_unlock(7)`)
+	closes := func() {
+		eventually(t, "the period closes", func() error {
+			var n int
+			must(t, t.conn.QueryRow(t.Context(), `SELECT count(*) FROM promoted_closed_periods WHERE period_end = $1`, end).Scan(&n))
+			return atLeast(n, 1)
+		})
+		t.expectAnswer("100", stateTotal, end)
+	}
+	closes()
+	must(t, s.cmd.Process.Signal(syscall.SIGSTOP))
+	t.failOver(data, standby)
+	t.conn = t.connect(t)
+	t.exec(t, `ALTER TABLE promoted_invoices DROP CONSTRAINT small`)
+	must(t, s.cmd.Process.Signal(syscall.SIGCONT))
+	closes()
+}
+
+// The open transaction stands for another partition's close.
+func TestCloseThatLosesARaceIsNoError(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "raced")
+	t.begin()
+	t.write(2, invoiceOf("0.125"))
+	end := t.endPeriod()
+	t.sync(0, "", "--dead-letter")
+	other := t.connect(t)
+	_, err := other.Exec(t.Context(), `BEGIN; UPDATE raced_audits SET count = count`)
+	must(t, err)
+	t.write(2, "")
+	s := t.start("--discard", t.invoice(2), "--until", t.lab.now(t).String())
+	t.waitsForALock("raced_audits")
+	_, err = other.Exec(t.Context(), `COMMIT`)
+	must(t, err)
+	if s.expectExit(t, 0, ""); strings.Contains(s.output(), "40001") {
+		t.Error(s.output())
+	}
+	t.expectAnswer("100", stateTotal, end)
+}
+
+func TestPeriodsThatWereClosedWithoutCountsGetThem(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "uncounted")
+	t.begin()
+	t.write(2, invoiceOf("20"))
+	t.write(2, invoiceOf("3"))
+	t.closeOne()
+	end := t.lastChangesPeriodEnd()
+	const forget = `DELETE FROM uncounted_state_sums WHERE name LIKE '%.changes'`
+	t.exec(t, forget)
+	t.sync(0, "")
+	t.tamper(t, `DELETE FROM uncounted_invoices_changes WHERE amount = 20`)
+	var count int
+	err := t.conn.QueryRow(t.Context(), `SELECT count(*) FROM uncounted_closed_periods, uncounted_invoices_in_period(period_end) WHERE period_end <= $1`, end).Scan(&count)
+	if err == nil || !strings.Contains(err.Error(), "does not have the changes") {
+		t.Errorf("the bills have %d of 2 changes, with %v", count, err)
+	}
+	t.exec(t, forget)
+	t.sync(1, "prune it")
+	t.exec(t, `DELETE FROM uncounted_closed_periods WHERE period_end < (SELECT max(period_end) FROM uncounted_closed_periods)`)
+	t.sync(0, "")
+}
+
+func TestValueThatATrustedSessionAltersStopsASinkWithoutHistory(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A PostgreSQL sink that closes no books misses a value that is altered under `rangefeed.writing`") {
 		return
 	}
-	t := newLedger(test, startLab(test), startPostgres(test), "resting")
-	stopped := t.sync(0, "")
-	t.dumpInto("staging").trySync()
-	hold, err := t.lab.feed.Consumer(t.Context(), t.sink)
-	if must(t, err); hold.TS > stopped {
-		t.Errorf("the original has stopped at %s, and only the history after %s is held", stopped, hold.TS)
-	}
+	t := newLedger(test, startLab(test), startPostgres(test), "trusting")
+	t.write(1, invoiceOf("100"))
+	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 0, "")
+	t.tamper(t, `UPDATE trusting_invoices SET value = '{"amount": 7}', amount = 7`)
+	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 1, "")
 }
 
 // The horizon is forced where the hold would have lapsed, so that a slow machine cannot make the sink's own lapse.
@@ -229,9 +353,6 @@ func TestResendThatCanNeverFinishLeavesClosedStates(test *testing.T) {
 
 func TestResendThatCanNeverFinishLeavesTheStatesOfATableWithALetter(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A `--resend` that stays interrupted until the sink's hold lapses turns closed states into errors if the table has a dead letter") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "lettered")
 	t.write(1, invoiceOf("100"))
 	end := t.closeOne()

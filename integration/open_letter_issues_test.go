@@ -2,17 +2,10 @@
 
 package integration
 
-import (
-	"testing"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
-)
+import "testing"
 
 func TestCuredLettersLeaveRoomForThoseOfALoad(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "Dead letters that have come to fit still fill the sink's room during a load") {
-		return
-	}
 	const mostLetters = 1000
 	t := newLedger(test, startLab(test), startPostgres(test), "crowded")
 	must(t, t.lab.commit(t.Context(), map[string]string{"crowded/trip/1": `{"miles":"far"}`}))

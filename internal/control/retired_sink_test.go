@@ -45,3 +45,35 @@ func TestPartitionsKeepTheirSharedHoldUntilTheLastIsDeleted(t *testing.T) {
 		}
 	}
 }
+
+// The acknowledgement was sent before the backup's sink started, and arrives after that has set the holds back.
+func TestLateAcknowledgementOfASupersededSinkMovesNoHold(t *testing.T) {
+	t.Parallel()
+	ctx, link := t.Context(), controltest.Start(t, controltest.Options{}).Link()
+	backup := must(link.Timestamp(ctx))(t)
+	names := []string{"billing", "billing.periods"}
+	start := func(process string, setBack *uint64) *pb.SinkRun {
+		report := &pb.SinkReport{Name: "billing", Process: process, State: pb.SinkRunning, Destination: "d", Started: uint64(must(link.Timestamp(ctx))(t))}
+		for _, name := range names {
+			report.Consumers = append(report.Consumers, &pb.SinkConsumer{Name: name, SetBack: setBack})
+		}
+		check(t, link.ReportSink(ctx, report))
+		return report.Run()
+	}
+	expect := func(by *pb.SinkRun, moves bool) {
+		t.Helper()
+		now := must(link.Timestamp(ctx))(t)
+		for _, name := range names {
+			must(link.AckBy(ctx, name, now, by, nil))(t)
+			if at := must(link.Consumer(ctx, name))(t).Ts; moves && at != uint64(now) || !moves && at != uint64(backup) {
+				t.Errorf("after %v acknowledged %d, %s is at %d, and the backup at %d", by, now, name, at, backup)
+			}
+		}
+	}
+	stranded := start("a", nil)
+	expect(stranded, true)
+	restored := start("b", new(uint64(backup)))
+	expect(stranded, false)
+	expect(&pb.SinkRun{Name: "billing", Destination: "another", Started: restored.Started}, false)
+	expect(restored, true)
+}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // runThroughKills runs a sink to its end, and kills it again and again on the way.
@@ -275,4 +277,31 @@ func TestLetterAboveTheCheckpointStaysUntilItsChangeComesAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The destination cannot fill in a column, so the table is sent again for it.
+func TestCuredLettersLeaveRoomForThoseOfANewColumn(t *testing.T) {
+	if knownbug.Expected(t, "Dead letters that have come to fit still fill the sink's room while their own table is loaded") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f, m, held := &scriptedFeed{}, &memory{fails: never}, &letters{}
+		start := func(columns string) (err error) {
+			if m.tables, err = tables.Parse([]byte(`tables: {all: {pattern: "{k}", columns: {` + columns + `}}}`)); err != nil {
+				t.Fatal(err)
+			}
+			cfg := testConfig()
+			cfg.Tables, cfg.DeadLetters = m.tables, true
+			return f.run(t.Context(), m, cfg)
+		}
+		err := start("a: text")
+		held.reset(nil)
+		for i := range maxLetters {
+			err = errors.Join(err, held.add("all", client.Change{TS: last, Key: fmt.Append(nil, "cured", i)}, errDown))
+		}
+		m.progress.Letters, m.refuses = held.list(), fmt.Sprint("row/3@", last)
+		if err = errors.Join(err, start("a: text, b: text")); err != nil || len(m.progress.Letters) != 1 {
+			t.Errorf("there are %d letters, with %v", len(m.progress.Letters), err)
+		}
+	})
 }

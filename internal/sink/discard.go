@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/rangefeed/rangefeed/client"
 )
@@ -44,6 +45,37 @@ func discardOrdersOf(cfg Config) discardOrders {
 	return o
 }
 
+// maxGivenUpBytes bounds what a copy remembers of its own discards.
+const maxGivenUpBytes = 16 << 20
+
+// givenUp has the versions that this copy has discarded. If a failover loses
+// that, they must not count, even if they have come to fit. It is safe for concurrent use.
+type givenUp struct {
+	mu       sync.Mutex
+	versions []Version
+	bytes    int // Of all that were added.
+}
+
+func (g *givenUp) add(v Version) {
+	const fixedBytes = 64
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.bytes += len(v.Key) + fixedBytes; g.bytes <= maxGivenUpBytes {
+		g.versions = append(g.versions, v)
+	}
+}
+
+// moveTo comes between two connections, and reports whether the orders then name every version.
+func (g *givenUp) moveTo(o discardOrders) (all bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, v := range g.versions {
+		o.versions[v] = true
+	}
+	g.versions = nil
+	return g.bytes <= maxGivenUpBytes
+}
+
 // keyNamed returns the key that the letters show as text. Any other text is the key itself.
 func keyNamed(text string) Escaped {
 	var key Escaped
@@ -72,6 +104,9 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 	if corrected {
 		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "value", Escaped(value))
 		r.discarding.Store(true)
+		if !r.stored.Load().Resending() {
+			r.givenUp.add(l.version())
+		}
 		w.(Discarder).Discarded(l.change(value), r.firstNow)
 	} else if err == nil {
 		r.cfg.Log.Warn("a refused change is not discarded while the store has it, or another value that is refused; correct or delete the key there first", "key", l.Key)
@@ -122,14 +157,14 @@ func (r *runner) isCorrected(ctx context.Context, w Writer, l Letter) (bool, err
 
 // checkNoneBilledAgainstOrders comes before a replay's commit. If the destination has taken a letter whose key is to be
 // discarded, the order may be meant for it, or be left over from an earlier one. Neither guess could be taken back.
-func (r *runner) checkNoneBilledAgainstOrders(ctx context.Context, w Writer, p Progress) error {
+func (r *runner) checkNoneBilledAgainstOrders(ctx context.Context, w Writer, offered []Letter) error {
 	if len(r.discards.keys) == 0 {
 		return nil
 	}
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
-	for _, l := range p.Letters {
+	for _, l := range offered {
 		if _, refused := r.refusedAgain.Load(l.version()); refused || !r.discards.keys[l.Key] || l.Delete || r.needs.Tables.Lookup([]byte(l.Key)) == nil {
 			continue
 		}

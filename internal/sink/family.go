@@ -95,7 +95,7 @@ func (r *runner) joinFamily(ctx context.Context, w Writer) error {
 // meetFamily fails if the cluster knows a partition of this sink that is not in this destination.
 func (r *runner) meetFamily(ctx context.Context) error {
 	f := &r.family
-	if f.isNew && f.differs != nil {
+	if f.isNew && !f.met && f.differs != nil {
 		return Fatal(f.differs)
 	}
 	for i := range r.cfg.Keys.Partition.Of {
@@ -117,6 +117,7 @@ func (r *runner) meetFamily(ctx context.Context) error {
 		f.missed[i]++
 		return errNewSibling
 	}
+	clear(f.missed)
 	return ctx.Err()
 }
 

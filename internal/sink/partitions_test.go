@@ -118,3 +118,42 @@ func TestTableThatOnePartitionHasDroppedCanBeDroppedByAll(t *testing.T) {
 		}
 	})
 }
+
+// A pausedShare stands still before the commit that ends its load.
+type pausedShare struct {
+	share
+	shareWriter
+}
+
+func (s *pausedShare) Open(ctx context.Context, session Session) (Writer, Progress, error) {
+	w, p, err := s.share.Open(ctx, session)
+	s.shareWriter, _ = w.(shareWriter)
+	return s, p, err
+}
+
+func (s *pausedShare) Commit(ctx context.Context, p Progress) error {
+	if !p.Loading {
+		time.Sleep(time.Hour)
+	}
+	return s.shareWriter.Commit(ctx, p)
+}
+
+func TestPartitionsWhoseFirstLoadsEndWithDifferentTypesDoNotBothSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := []*memory{{fails: never}, {fails: never}}
+		load := func(i uint32, column string, d Destination) (err error) {
+			if all[i].tables, err = tables.Parse([]byte(`tables: {rows: {pattern: "row/{n}", columns: {amount: ` + column + `}}}`)); err != nil {
+				t.Error(err)
+			}
+			f, cfg := &scriptedFeed{}, testConfig()
+			cfg.Keys.Partition, cfg.Tables, cfg.Until = client.Partition{Index: i, Of: 2}, all[i].tables, new(first)
+			return run(t.Context(), f, f.read, d, cfg)
+		}
+		paused := make(chan error)
+		go func() { paused <- load(0, "text", &pausedShare{share: share{all[0], all}}) }()
+		time.Sleep(time.Minute)
+		if errors.Join(load(1, "bigint", share{all[1], all}), <-paused) == nil {
+			t.Errorf("both have succeeded, with %v and %v", all[0].progress.Columns, all[1].progress.Columns)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -88,6 +89,18 @@ func (r *reporter) noteProgress(p Progress) {
 	r.report.Formerly, r.report.Started, r.report.Discarded = p.Formerly, p.OwnerStarted, &p.Discarded
 }
 
+func (r *reporter) notePlace(place string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Place = max(1, crc32.ChecksumIEEE([]byte(place)))
+}
+
+func (r *reporter) current() client.SinkReport {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.report
+}
+
 // questionOf asks whether a name is free for a progress. That of a new destination is empty.
 func questionOf(name string, p Progress) client.SinkReport {
 	return client.SinkReport{Name: name, State: client.SinkStarting, Destination: cmp.Or(p.Destination, "new"), Formerly: p.Formerly}
@@ -109,9 +122,7 @@ func (r *reporter) isAnothers(ctx context.Context, name string, p Progress) bool
 
 // askAsOwner fails if the name has become another's, and notes whether this copy has been superseded. If neither, the cluster sets these holds back.
 func (r *reporter) askAsOwner(ctx context.Context, setBack map[string]client.Timestamp) error {
-	r.mu.Lock()
-	question := r.report
-	r.mu.Unlock()
+	question := r.current()
 	question.Process, question.Discarded, question.SetBack = "", nil, setBack
 	if isNameTaken(r.deliver(ctx, question)) && r.isOf(question.Destination) {
 		return &nameTakenError{name: r.cfg.Name}

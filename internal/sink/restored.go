@@ -22,6 +22,9 @@ var errSuperseded = errors.New("the cluster knows a later copy of this sink")
 // its own, there are two. This one then takes a new id, and the name with it, so the other is refused for good.
 func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Progress, superseded bool) (_ Progress, err error) {
 	if superseded && p.Destination == last.Destination {
+		if err := r.meetFamily(ctx); err != nil { // If the other has won some partition's name, it must have all.
+			return p, err
+		}
 		r.cfg.Log.Warn("a later sink of this name writes to a copy of this destination; this one keeps the name, and that one will be refused")
 		p.Formerly, p.Destination = p.Destination, rand.Text()
 		if p, err = r.commit(ctx, w, p); err != nil {
@@ -124,7 +127,7 @@ func (r *runner) abandonResends(ctx context.Context, w Writer, p Progress) error
 		return nil
 	}
 	p.Loading, p.Loads, p.LoadedThrough = false, nil, nil
-	r.abandoned = true
+	p.Abandons, r.abandoned = true, true
 	if _, err := r.commit(ctx, w, p); err != nil {
 		r.cfg.Log.Warn("the resend may not have been given up; start the sink again", "error", err)
 		return Fatal(refusal)

@@ -78,3 +78,57 @@ func TestStrandedSinkLeavesTheHoldOfARestoredDestination(t *testing.T) {
 		}
 	})
 }
+
+// A slowAcks feed holds up its acknowledgements while it is told to, and judges each as it arrives.
+type slowAcks struct {
+	*ownedFeed
+	held *atomic.Bool
+}
+
+func (f slowAcks) Ack(ctx context.Context, name string, ts client.Timestamp) error {
+	return f.AckAsSink(ctx, name, ts, client.SinkReport{})
+}
+
+func (f slowAcks) AckAsSink(ctx context.Context, name string, ts client.Timestamp, as client.SinkReport) error {
+	for f.held.Load() {
+		time.Sleep(time.Second)
+	}
+	f.mu.Lock()
+	superseded := as.Started != 0 && as.Started < f.started
+	f.mu.Unlock()
+	if superseded {
+		return nil
+	}
+	return f.ownedFeed.Ack(ctx, name, ts)
+}
+
+func TestAcknowledgementThatIsOnItsWayLeavesTheHoldOfARestoredDestination(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dead atomic.Bool
+		f, original, cfg := &ownedFeed{scriptedFeed: &scriptedFeed{}}, &memory{fails: dead.Load}, testConfig()
+		f.now.Store(uint64(first))
+		cfg.Snapshot, cfg.Until = false, nil
+		ctx, stop := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() { ended <- run(ctx, slowAcks{f, &dead}, f.read, original, cfg) }()
+		time.Sleep(5 * time.Second)
+		original.mu.Lock()
+		backup := original.progress
+		original.mu.Unlock()
+		time.Sleep(10 * time.Second)
+		dead.Store(true)
+		time.Sleep(5 * time.Second)
+
+		f.now.Store(uint64(last))
+		once := testConfig()
+		once.Snapshot, once.Until = false, new(client.Timestamp(0))
+		if err := run(t.Context(), f, f.read, &memory{fails: never, progress: backup}, once); err != nil {
+			t.Error(err)
+		}
+		stop()
+		dead.Store(false)
+		if <-ended; f.acked != backup.Checkpoint {
+			t.Errorf("the hold is at %d, and the backup at %d", f.acked, backup.Checkpoint)
+		}
+	})
+}

@@ -52,6 +52,10 @@ func (f *scriptedFeed) Ack(_ context.Context, _ string, ts client.Timestamp) err
 	return nil
 }
 
+func (f *scriptedFeed) AckAsSink(ctx context.Context, name string, ts client.Timestamp, _ client.SinkReport) error {
+	return f.Ack(ctx, name, ts)
+}
+
 func block(ts client.Timestamp, key string) client.Block {
 	return client.Block(nil).Append(change.Change{TS: ts, Key: []byte(key)})
 }

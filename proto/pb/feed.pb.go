@@ -1127,7 +1127,9 @@ type FeedAckRequest struct {
 	// With this, the call has no effect unless it is the name's count of deletions.
 	// Begin with 0, and ask again with the count that a refusal gives. A copy that
 	// arrives late can then undo no deletion, nor anything that followed one.
-	Deletions     *uint64 `protobuf:"varint,3,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	Deletions *uint64 `protobuf:"varint,3,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
+	// Set by a sink that owns its destination.
+	By            *SinkRun `protobuf:"bytes,140,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,6 +1183,13 @@ func (x *FeedAckRequest) GetDeletions() uint64 {
 		return *x.Deletions
 	}
 	return 0
+}
+
+func (x *FeedAckRequest) GetBy() *SinkRun {
+	if x != nil {
+		return x.By
+	}
+	return nil
 }
 
 type FeedConsumerName struct {
@@ -1521,11 +1530,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12*\n" +
 	"\x04keys\x18\x03 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\x121\n" +
 	"\x05shard\x18\x04 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"e\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"\x8d\x01\n" +
 	"\x0eFeedAckRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12!\n" +
-	"\tdeletions\x18\x03 \x01(\x04H\x00R\tdeletions\x88\x01\x01B\f\n" +
+	"\tdeletions\x18\x03 \x01(\x04H\x00R\tdeletions\x88\x01\x01\x12&\n" +
+	"\x02by\x18\x8c\x01 \x01(\v2\x15.rangefeed.v1.SinkRunR\x02byB\f\n" +
 	"\n" +
 	"_deletions\"W\n" +
 	"\x10FeedConsumerName\x12\x12\n" +
@@ -1590,8 +1600,9 @@ var file_feed_proto_goTypes = []any{
 	(*FeedListConsumersRequest)(nil),   // 18: rangefeed.v1.FeedListConsumersRequest
 	(*FeedConsumers)(nil),              // 19: rangefeed.v1.FeedConsumers
 	(*FeedDeleteConsumerResponse)(nil), // 20: rangefeed.v1.FeedDeleteConsumerResponse
-	(*SinkReport)(nil),                 // 21: rangefeed.v1.SinkReport
-	(*SinkReportResponse)(nil),         // 22: rangefeed.v1.SinkReportResponse
+	(*SinkRun)(nil),                    // 21: rangefeed.v1.SinkRun
+	(*SinkReport)(nil),                 // 22: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),         // 23: rangefeed.v1.SinkReportResponse
 }
 var file_feed_proto_depIdxs = []int32{
 	0,  // 0: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
@@ -1606,30 +1617,31 @@ var file_feed_proto_depIdxs = []int32{
 	0,  // 9: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
 	1,  // 10: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
 	0,  // 11: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	17, // 12: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
-	2,  // 13: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	10, // 14: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	12, // 15: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	14, // 16: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	15, // 17: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	18, // 18: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	16, // 19: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	16, // 20: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	21, // 21: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
-	3,  // 22: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	11, // 23: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	13, // 24: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	5,  // 25: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	17, // 26: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	19, // 27: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	17, // 28: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	20, // 29: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	22, // 30: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	21, // 12: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
+	17, // 13: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	2,  // 14: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
+	10, // 15: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	12, // 16: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	14, // 17: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	15, // 18: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	18, // 19: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	16, // 20: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	16, // 21: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	22, // 22: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	3,  // 23: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	11, // 24: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	13, // 25: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	5,  // 26: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	17, // 27: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	19, // 28: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	17, // 29: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	20, // 30: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	23, // 31: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }

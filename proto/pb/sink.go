@@ -41,6 +41,11 @@ func (r *SinkReport) Alive() bool {
 	return slices.Contains([]string{SinkStarting, SinkLoading, SinkRunning, SinkRetrying}, r.GetState())
 }
 
+// Run returns the process that has sent the report.
+func (r *SinkReport) Run() *SinkRun {
+	return &SinkRun{Name: r.Name, Destination: r.Destination, Started: r.Started, Place: r.Place}
+}
+
 // Check refuses a report that control could not keep or show.
 func (r *SinkReport) Check() error {
 	if !r.Alive() && !slices.Contains([]string{SinkFailed, SinkStopped, SinkFinished}, r.GetState()) {

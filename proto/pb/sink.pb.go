@@ -64,7 +64,9 @@ type SinkReport struct {
 	Formerly string `protobuf:"bytes,91,opt,name=formerly,proto3" json:"formerly,omitempty"`
 	// When the destination last recorded a discard, or 0. Control keeps the latest,
 	// and refuses a question that has an earlier one with the code "discards_lost".
-	Discarded     *uint64 `protobuf:"varint,92,opt,name=discarded,proto3,oneof" json:"discarded,omitempty"`
+	Discarded *uint64 `protobuf:"varint,92,opt,name=discarded,proto3,oneof" json:"discarded,omitempty"`
+	// A hash of where the destination is, which a copy of it does not share, or 0.
+	Place         uint32 `protobuf:"fixed32,140,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,83 @@ func (x *SinkReport) GetDiscarded() uint64 {
 	return 0
 }
 
+func (x *SinkReport) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+// A SinkRun is the process that acknowledges, as its SinkReport describes it.
+// Control moves no hold for one that a later owner has superseded.
+type SinkRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Destination   string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	Started       uint64                 `protobuf:"varint,3,opt,name=started,proto3" json:"started,omitempty"`
+	Place         uint32                 `protobuf:"fixed32,4,opt,name=place,proto3" json:"place,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkRun) Reset() {
+	*x = SinkRun{}
+	mi := &file_sink_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkRun) ProtoMessage() {}
+
+func (x *SinkRun) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkRun.ProtoReflect.Descriptor instead.
+func (*SinkRun) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SinkRun) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SinkRun) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *SinkRun) GetStarted() uint64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *SinkRun) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
 type SinkConsumer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -224,7 +303,7 @@ type SinkConsumer struct {
 
 func (x *SinkConsumer) Reset() {
 	*x = SinkConsumer{}
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +315,7 @@ func (x *SinkConsumer) String() string {
 func (*SinkConsumer) ProtoMessage() {}
 
 func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +328,7 @@ func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkConsumer.ProtoReflect.Descriptor instead.
 func (*SinkConsumer) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{1}
+	return file_sink_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SinkConsumer) GetName() string {
@@ -283,7 +362,7 @@ type SinkReportResponse struct {
 
 func (x *SinkReportResponse) Reset() {
 	*x = SinkReportResponse{}
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +374,7 @@ func (x *SinkReportResponse) String() string {
 func (*SinkReportResponse) ProtoMessage() {}
 
 func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +387,7 @@ func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReportResponse.ProtoReflect.Descriptor instead.
 func (*SinkReportResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{2}
+	return file_sink_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SinkReportResponse) GetDeletions() uint64 {
@@ -323,7 +402,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\xc2\x04\n" +
+	"sink.proto\x12\frangefeed.v1\"\xd9\x04\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -343,13 +422,19 @@ const file_sink_proto_rawDesc = "" +
 	"\tdeletions\x18\r \x01(\x04H\x02R\tdeletions\x88\x01\x01\x12\x18\n" +
 	"\astarted\x18Z \x01(\x04R\astarted\x12\x1a\n" +
 	"\bformerly\x18[ \x01(\tR\bformerly\x12!\n" +
-	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01B\x15\n" +
+	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01\x12\x15\n" +
+	"\x05place\x18\x8c\x01 \x01(\aR\x05placeB\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
 	"\r_dead_lettersB\f\n" +
 	"\n" +
 	"_deletionsB\f\n" +
 	"\n" +
-	"_discarded\"p\n" +
+	"_discarded\"o\n" +
+	"\aSinkRun\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x18\n" +
+	"\astarted\x18\x03 \x01(\x04R\astarted\x12\x14\n" +
+	"\x05place\x18\x04 \x01(\aR\x05place\"p\n" +
 	"\fSinkConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\x03R\n" +
@@ -371,14 +456,15 @@ func file_sink_proto_rawDescGZIP() []byte {
 	return file_sink_proto_rawDescData
 }
 
-var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_sink_proto_goTypes = []any{
 	(*SinkReport)(nil),         // 0: rangefeed.v1.SinkReport
-	(*SinkConsumer)(nil),       // 1: rangefeed.v1.SinkConsumer
-	(*SinkReportResponse)(nil), // 2: rangefeed.v1.SinkReportResponse
+	(*SinkRun)(nil),            // 1: rangefeed.v1.SinkRun
+	(*SinkConsumer)(nil),       // 2: rangefeed.v1.SinkConsumer
+	(*SinkReportResponse)(nil), // 3: rangefeed.v1.SinkReportResponse
 }
 var file_sink_proto_depIdxs = []int32{
-	1, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
+	2, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -392,14 +478,14 @@ func file_sink_proto_init() {
 		return
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[1].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sink_proto_rawDesc), len(file_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

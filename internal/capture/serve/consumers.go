@@ -47,7 +47,12 @@ func (s *Server) askAbout(ctx context.Context, name string, ask func(context.Con
 	})
 }
 
-func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS, deletions *uint64) (c *pb.FeedConsumer, err error) {
+func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS, by *pb.SinkRun, deletions *uint64) (c *pb.FeedConsumer, err error) {
+	if by != nil {
+		if err := node.CheckConsumer(ctx, by.Name); err != nil {
+			return nil, err
+		}
+	}
 	err = s.askAbout(ctx, name, func(ctx context.Context) error {
 		now, err := s.nowAtLeast(ctx, ts)
 		if err != nil {
@@ -56,7 +61,7 @@ func (s *Server) ack(ctx context.Context, name string, ts timestamp.TS, deletion
 		if ts > now {
 			return httpapi.BadRequest("ts (%s) is ahead of the oracle (%s)", ts, now)
 		}
-		hold, err := s.cfg.Control.Ack(ctx, name, ts, deletions)
+		hold, err := s.cfg.Control.AckBy(ctx, name, ts, by, deletions)
 		c = describeConsumer(hold, now)
 		return err
 	})

@@ -242,7 +242,7 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 }
 
 func (s service) Ack(ctx context.Context, m *pb.FeedAckRequest) (*pb.FeedConsumer, error) {
-	c, err := s.ack(ctx, m.GetName(), timestamp.TS(m.GetTs()), m.Deletions)
+	c, err := s.ack(ctx, m.GetName(), timestamp.TS(m.GetTs()), m.By, m.Deletions)
 	return c, grpcError(err)
 }
 

@@ -194,7 +194,7 @@ func (s *Server) postAck(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	c, err := s.ack(r.Context(), r.PathValue("name"), ts, deletions)
+	c, err := s.ack(r.Context(), r.PathValue("name"), ts, nil, deletions)
 	if err == nil {
 		httpapi.WriteJSON(w, consumerJSON(c))
 	}

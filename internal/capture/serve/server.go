@@ -42,7 +42,7 @@ type Control interface {
 	backfill.Directory
 	Timestamp(context.Context) (timestamp.TS, error)
 	Horizon(context.Context) (timestamp.TS, error)
-	Ack(ctx context.Context, name string, ts timestamp.TS, deletions *uint64) (*pb.Hold, error)
+	AckBy(ctx context.Context, name string, ts timestamp.TS, by *pb.SinkRun, deletions *uint64) (*pb.Hold, error)
 	StartConsumer(ctx context.Context, name string, ts timestamp.TS, claim *pb.Claim, deletions *uint64) (*pb.Hold, error)
 	Consumer(ctx context.Context, name string) (*pb.Hold, error)
 	Consumers(context.Context) ([]*pb.Hold, error)

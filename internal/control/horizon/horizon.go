@@ -145,11 +145,12 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 	if old != nil && !old.Provisional {
 		ts = max(ts, timestamp.TS(old.Ts))
 	}
-	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner()})
+	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace()})
 }
 
 // SetBack lowers a hold, for a sink whose destination has gone back. It leaves alone one that would then keep no history.
 func (p Policy) SetBack(r *pb.HorizonRecord, name string, ts, now timestamp.TS) {
+	r.SetBacks++
 	if h := Find(r, name); h != nil && uint64(ts) < h.Ts && uint64(ts) >= r.Horizon && p.Expires(ts) >= now {
 		h.Ts, h.Restarted = uint64(ts), 0
 	}
@@ -170,7 +171,7 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 		return 0, false, err
 	}
 	if h == nil || h.Provisional && uint64(ts) < h.Ts {
-		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner})
+		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner, Place: h.GetPlace()})
 	}
 	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon {
 		if h.RestartedLast = max(h.RestartedLast, h.Restarted, uint64(ts)); h.Restarted < r.Horizon || uint64(ts) < h.Restarted {

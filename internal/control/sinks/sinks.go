@@ -150,6 +150,17 @@ func Has(r *pb.SinksRecord, name string) bool {
 	return found
 }
 
+// Judge reports whether a process may move its sink's holds, which it may not once the name has passed
+// to a later owner or to another destination. It also returns the sink's consumers.
+func Judge(r *pb.SinksRecord, run *pb.SinkRun) (consumers []string, may bool) {
+	i, found := search(r, run.Name)
+	if !found {
+		return nil, true
+	}
+	last := r.Sinks[i].Report
+	return Names(last), last.Destination == "" || last.Destination == run.Destination && last.Started <= run.Started
+}
+
 // Names returns the consumers as which a report's sink acknowledges.
 func Names(report *pb.SinkReport) []string {
 	names := []string{report.Name}

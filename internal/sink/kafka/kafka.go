@@ -163,6 +163,11 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	if err := w.describeTopics(ctx, admin); err != nil {
 		return stored, err
 	}
+	brokers, err := admin.BrokerMetadata(ctx)
+	if err != nil {
+		return stored, err
+	}
+	w.cluster = brokers.Cluster
 	if err := w.takeID(ctx, admin); err != nil {
 		return stored, err
 	}
@@ -193,6 +198,9 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	}
 	return stored, w.checkLengths(ctx, admin, stored)
 }
+
+// Place implements sink.Placed.
+func (w *writer) Place() string { return w.cluster }
 
 func (w *writer) transactionalID() string { return "rangefeed." + w.cfg.Name + "." + w.session.Slot() }
 

@@ -55,6 +55,7 @@ type topic struct {
 
 type writer struct {
 	*Destination
+	cluster  string // Its id.
 	session  sink.Session
 	topics   []*topic // For each table.
 	sides    []*topic
@@ -119,7 +120,7 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	}
 	produce := w.producing(ctx)
 	for _, c := range changes {
-		if !w.stored.Covers(c) { // A letter was counted when it first came.
+		if !w.replays(c) { // A letter was counted when it first came.
 			w.Witness(c)
 		}
 		reason := w.send(c, produce)
@@ -132,12 +133,14 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 				return err
 			}
 		}
-		if !c.Row && !w.stored.Covers(c) {
+		if !c.Row && !w.replays(c) {
 			w.topicOf(c.Key).lacks.Refused++
 		}
 	}
 	return nil
 }
+
+func (w *writer) replays(c client.Change) bool { return w.stored.Covers(w.tables, c) }
 
 func (w *writer) topicOf(key []byte) *topic { return w.topics[w.tables.Lookup(key).Position] }
 
@@ -156,7 +159,7 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	if w.isCheckpointKey(c.Key) {
 		return fmt.Errorf("keys that begin with %s are those of checkpoints in topic %s", checkpointKeyPrefix, t.name)
 	}
-	e := entry{Change: c, row: w.row, replayed: w.stored.Covers(c)}
+	e := entry{Change: c, row: w.row, replayed: w.replays(c)}
 	if w.stored.Loading {
 		// Each column reaches a row once, by the load that adds it. Readers that
 		// take a previous row off their sums then take off exactly what they had added.

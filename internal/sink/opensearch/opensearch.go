@@ -54,6 +54,8 @@ type Destination struct {
 	set  *tables.Set
 	base string // The URL of the cluster.
 	http *http.Client
+	// place is base without the user and password.
+	place string
 	// token tells this copy's aliases from another's.
 	token  string
 	fenced sync.Map // The last timeline in which each other partition was fenced.
@@ -74,6 +76,7 @@ func New(cfg Config) (*Destination, error) {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, MaxIdleConnsPerHost: maxBulksInFlight + 1}
 	return &Destination{
 		set: set, base: strings.TrimSuffix(u.String(), "/"), http: &http.Client{Transport: transport, Timeout: requestTimeout}, token: strings.ToLower(rand.Text()[:12]),
+		place: u.Host + strings.TrimSuffix(u.Path, "/"),
 	}, nil
 }
 

@@ -342,6 +342,9 @@ func (w *writer) Flush(context.Context) error {
 	return w.err
 }
 
+// Place implements sink.Placed.
+func (w *writer) Place() string { return w.d.place }
+
 // CheckSiblings implements sink.SiblingChecker.
 func (w *writer) CheckSiblings(ctx context.Context) error {
 	_, err := w.d.checkSiblings(ctx, w.session)

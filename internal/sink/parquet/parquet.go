@@ -30,6 +30,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -52,6 +53,7 @@ var validTable = regexp.MustCompile(`^[\w-]+$`)
 // A Destination is a directory, or a prefix in a bucket.
 type Destination struct {
 	objects objects
+	place   string
 	tables  *tables.Set
 	layouts []*layout // For each table.
 
@@ -93,13 +95,21 @@ func New(cfg Config) (*Destination, error) {
 	}
 	if rest, ok := strings.CutPrefix(cfg.Location, "s3://"); ok {
 		b, err := newBucket(rest, cfg.S3Endpoint)
-		return newDestination(b, cfg.Tables), err
+		d := newDestination(b, cfg.Tables)
+		d.place = cfg.S3Endpoint + " " + path.Clean(rest)
+		return d, err
 	}
 	if cfg.Location == "" || strings.Contains(cfg.Location, "://") || cfg.S3Endpoint != "" {
 		return nil, errors.New("the location must be a directory, or s3://BUCKET/PREFIX; only the latter takes an endpoint")
 	}
-	return newDestination(directory(cfg.Location), cfg.Tables), nil
+	d := newDestination(directory(cfg.Location), cfg.Tables)
+	place, err := filepath.Abs(cfg.Location)
+	d.place = place
+	return d, err
 }
+
+// Place implements sink.Placed.
+func (w *writer) Place() string { return w.place }
 
 func newDestination(o objects, set *tables.Set) *Destination {
 	d := &Destination{objects: o, tables: set, backfillFiles: backfillCommitFiles}

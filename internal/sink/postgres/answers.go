@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -92,6 +93,34 @@ func (w *writer) checkBills(ctx context.Context, t *table) error {
 	}
 	return sink.Fatal(fmt.Errorf("%s has been replaced, and does not have the changes with which the period that ends at %s was closed; "+
 		"restore all of the sink's tables from one backup, or if that period is to go, prune it", t.changes, end.UTC().Format(time.RFC3339)))
+}
+
+// countOldPeriods counts each table's changes in the periods that were closed before closes did so. Those must add up to the period's own count.
+func (w *writer) countOldPeriods(ctx context.Context) error {
+	if !w.d.balances() {
+		return nil
+	}
+	var names, counts []string
+	for _, t := range w.d.tables {
+		name := literal(t.Name + changesSuffix)
+		names = append(names, name)
+		counts = append(counts, fmt.Sprintf(`SELECT %s, count(*) FROM %s WHERE ts > c.from_ts AND ts <= c.until_ts`, name, t.changes))
+	}
+	uncounted := w.d.sql(`SELECT * FROM {closed} WHERE NOT EXISTS (SELECT FROM {states} s WHERE s.ts = until_ts AND s.name IN (`) + strings.Join(names, ", ") + `))`
+	var due bool
+	if err := w.conn.QueryRow(ctx, `SELECT EXISTS (`+uncounted+`)`).Scan(&due); !due || err != nil {
+		return err
+	}
+	var end *time.Time
+	err := w.conn.QueryRow(ctx, fmt.Sprintf(`WITH found AS (SELECT c.*, t.* FROM (%s) c, LATERAL (%s) t (name, changes)),
+		stored AS (INSERT INTO %s SELECT name, until_ts, 0, 0, changes, 0, 0 FROM found ON CONFLICT DO NOTHING)
+		SELECT min(period_end) FROM (SELECT period_end FROM found GROUP BY period_end HAVING sum(changes) <> min(count - refused)) short`,
+		uncounted, strings.Join(counts, " UNION ALL "), w.d.sql("{states}"))).Scan(&end)
+	if err != nil || end == nil {
+		return err
+	}
+	return sink.Fatal(fmt.Errorf("the history does not have the changes with which the period that ends at %s was closed; "+
+		"restore all of the sink's tables from one backup, or if that period is to go, prune it", end.UTC().Format(time.RFC3339)))
 }
 
 // checkUnlessPassed checks a table's typed columns unless some partition has done so in

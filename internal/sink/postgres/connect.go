@@ -1,9 +1,12 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -72,6 +75,26 @@ func (d *Destination) connect(ctx context.Context) (*pgx.Conn, error) {
 		go d.watch(ctx, conn.PgConn().CleanupDone(), socket, s)
 	}
 	return conn, err
+}
+
+// Place implements sink.Placed.
+func (w *writer) Place() string { return w.place }
+
+// findPlace takes the URL's hosts, since a copy of the files has the server's identifier, and that too, since a staging
+// machine may have the same URL. A standby that the URL leads to is then the same place as its primary.
+func (w *writer) findPlace(ctx context.Context) error {
+	cfg := w.d.conn
+	hosts := []string{fmt.Sprint(cfg.Host, ":", cfg.Port)}
+	for _, other := range cfg.Fallbacks {
+		hosts = append(hosts, fmt.Sprint(other.Host, ":", other.Port))
+	}
+	var server int64
+	err := w.conn.QueryRow(ctx, `SELECT system_identifier FROM pg_control_system()`).Scan(&server)
+	if inClass(err, "42", "0A") { // A provider may keep that function to itself.
+		err = nil
+	}
+	w.place = fmt.Sprint(slices.Compact(slices.Sorted(slices.Values(hosts))), server, " ", cmp.Or(cfg.Database, cfg.User))
+	return err
 }
 
 // A session is a process of a server that was started at some time.

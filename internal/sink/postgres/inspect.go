@@ -101,6 +101,28 @@ type rule struct {
 	Deferrable  bool
 }
 
+// collationsSQL objects to each of the tables in $1 that could take two keys for one.
+const collationsSQL = `SELECT format('table %s compares keys by the collation %I, to which two keys can be equal; give key and its indexes the collation "C"', attrelid::regclass, collname)
+	FROM pg_attribute, LATERAL (SELECT attcollation UNION SELECT indcollation[0] FROM pg_index WHERE indrelid = attrelid AND indisunique AND indkey[0] = attnum) used (id)
+	JOIN pg_collation l ON l.oid = used.id
+	WHERE attrelid = ANY($1::text[]::regclass[]) AND attname = 'key' AND NOT collisdeterministic`
+
+// checkCollations comes before a commit, since one may have been changed under the running sink.
+func (w *writer) checkCollations(ctx context.Context) error {
+	var names []string
+	for _, r := range w.d.relations() {
+		names = append(names, r.String())
+	}
+	var objection string
+	switch err := w.conn.QueryRow(ctx, collationsSQL, names).Scan(&objection); {
+	case errors.Is(err, pgx.ErrNoRows):
+		return nil
+	case err != nil:
+		return err
+	}
+	return sink.Fatal(errors.New(objection))
+}
+
 // checkConstraints leaves alone what judges one row at a time, such as CHECK,
 // or a foreign key to a table of the user's. Those refuse a row with its key.
 func (w *writer) checkConstraints(ctx context.Context) error {
@@ -129,10 +151,7 @@ func (w *writer) checkConstraints(ctx context.Context) error {
 				conname, conrelid::regclass)
 			FROM pg_constraint WHERE conrelid = ANY($1::text[]::regclass[]) AND contype = 'f' AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
 			UNION ALL
-			SELECT format('table %s compares keys by the collation %I, to which two keys can be equal; give key and its indexes the collation "C"', attrelid::regclass, collname)
-			FROM pg_attribute JOIN pg_collation l ON l.oid = attcollation
-				OR l.oid IN (SELECT indcollation[0] FROM pg_index WHERE indrelid = attrelid AND indisunique AND indkey[0] = attnum)
-			WHERE attrelid = ANY($1::text[]::regclass[]) AND attname = 'key' AND NOT collisdeterministic
+			`+collationsSQL+`
 			UNION ALL
 			SELECT format('table %s inherits from %s, whose guard does not reach it; move its rows there and drop it, or use declarative partitions', inhrelid::regclass, inhparent::regclass)
 			FROM pg_inherits JOIN pg_class c ON c.oid = inhparent WHERE inhparent = ANY($1::text[]::regclass[]) AND relkind = 'r'
