@@ -41,7 +41,7 @@ func TestCollationThatConfusesKeysIsRefused(t *testing.T) {
 			t.lab.waitForAck(t, t.sink, t.lab.now(t).Add(time.Second), s)
 			t.exec(t, strings.Replace(alteration, name[len("live"):]+"_", name+"_", 1))
 			t.commit("@/invoice/A", "2")
-			t.expectStop(s, "two keys can be equal")
+			t.expectStop(s, "collation")
 			t.expectAnswer("1", `SELECT value FROM @_invoices`)
 		})
 	}

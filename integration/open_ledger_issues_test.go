@@ -212,12 +212,14 @@ func TestRunningSinkDiscardsAgainWhatAFailoverHasLost(test *testing.T) {
 	end := t.endPeriod()
 	t.write(1, invoiceOf("120"))
 	t.exec(t, `CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END';
-		CREATE TRIGGER gate BEFORE INSERT ON promoted_discards EXECUTE FUNCTION gate(); SELECT pg_advisory_lock(7)`)
+		CREATE TRIGGER gate BEFORE INSERT ON promoted_discards EXECUTE FUNCTION gate()`)
+	t.answer(`SELECT pg_advisory_lock(7)::text`)
 	s := t.start("--discard-until", t.lab.now(t).String())
 	t.waitsForALock("promoted_discards")
-	data, standby := t.answer(`SHOW data_directory`), t.answer(`SHOW data_directory`)+".standby"
+	data := t.answer(`SELECT current_setting('data_directory')`)
+	standby := data + ".standby"
 	backUp(t, t.URL, standby)
-	t.exec(t, `SELECT pg_advisory_unlock(7)`)
+	t.answer(`SELECT pg_advisory_unlock(7)::text`)
 	closes := func() {
 		eventually(t, "the period closes", func() error {
 			var n int
