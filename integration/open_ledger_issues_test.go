@@ -202,6 +202,32 @@ func TestPartitionsOfADestinationAndItsCopyDoNotShareTheNames(test *testing.T) {
 	t.lab.waitForAck(t, t.sink+".1", t.lab.now(t), second)
 }
 
+// The original's first partition is held up in the commit of its new id, while the copy's second takes its name.
+func TestPartitionsThatFindACopyAtOnceDoNotShareTheNames(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "Two partitions that find a copy of their destination at the same moment can leave each destination with some of the names") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "torn")
+	t.sync(0, "", "--partition", "1/2")
+	first := t.start("--partition", "0/2")
+	t.lab.waitForAck(t, t.sink+".0", t.lab.now(t), first)
+	staging := t.dumpInto("staging")
+	t.exec(t, `CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END';
+		CREATE TRIGGER gate AFTER UPDATE ON torn_progress FOR EACH ROW WHEN (NEW.progress ? 'formerly') EXECUTE FUNCTION gate()`)
+	t.answer(`SELECT pg_advisory_lock(7)::text`)
+	copies := []*process{staging.start("--partition", "0/2"), staging.start("--partition", "1/2")}
+	t.waitsForALock("torn_progress")
+	t.lab.waitForAck(t, t.sink+".1", t.lab.now(t), copies[1])
+	t.start("--partition", "1/2").expectExit(t, 1, "another destination")
+	t.answer(`SELECT pg_advisory_unlock(7)::text`)
+	select {
+	case <-first.exited:
+	case <-copies[0].exited:
+		t.Error("each database has one of the names")
+	}
+}
+
 // The standby lacks the discard, and the constraint that refused its version.
 func TestRunningSinkDiscardsAgainWhatAFailoverHasLost(test *testing.T) {
 	test.Parallel()
@@ -256,6 +282,25 @@ func TestCloseThatLosesARaceIsNoError(test *testing.T) {
 	if s.expectExit(t, 0, ""); strings.Contains(s.output(), "40001") {
 		t.Error(s.output())
 	}
+	t.expectAnswer("100", stateTotal, end)
+}
+
+func TestPeriodsCloseAfterTheOnlyTableIsDescribedAnew(test *testing.T) {
+	test.Parallel()
+	const period = 3 * time.Second
+	t := newLedger(test, startLab(test), startPostgres(test), "misspelt")
+	syncTo := func(at time.Time, flags ...string) {
+		t.startWithoutHistory(append(flags, "--history", "--period", period.String(), "--until", client.LastBefore(at).String())...).expectExit(t, 0, "")
+	}
+	t.describe(`@_bills: {pattern: "@/invoices/{id}"}`)
+	start := t.lab.now(t).Time().Truncate(period).Add(period)
+	syncTo(start)
+	t.write(1, invoiceOf("100"))
+	written := t.lab.now(t).Time().Add(time.Millisecond)
+	syncTo(written)
+	t.describe(onlyInvoices)
+	end := written.Truncate(period).Add(period)
+	syncTo(end, "--drop", "misspelt_bills")
 	t.expectAnswer("100", stateTotal, end)
 }
 

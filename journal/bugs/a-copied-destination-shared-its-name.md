@@ -10,10 +10,18 @@
 If it still is, there are two destinations. It then stores a new id, takes the name along, and sets its holds back. The other exits within a second or two, and is refused from then on, as any other destination is.
 To stop the older one instead would have been simpler, but a sink for staging would then have stopped billing.
 
-A copy whose sink runs only while the original's is stopped cannot be told from a restore into a new database: the bytes and the calls are the same. It takes over as a restore does.
-That is still open, and `TestCopyOfADestinationLeavesTheHoldOfAStoppedSink` shows it as an expected failure.
-The same goes for a sink that is restarted in the second before it has noticed the copy. Each partition is judged alone, so the two destinations can then share the names between them, and both are refused until `consumer delete`.
+A copy whose sink runs only while the original's is stopped cannot be told from a restore into a new database, and at first it took the hold as a restore does.
+To refuse it would have refused every such restore too. So it still takes the name, but a hold now records the place of its destination.
+When a sink in another place first moves it, control keeps the lowest of that sink's holds as the consumer `NAME.at-PLACE`, in the same write. That goes once a sink in that place has its own hold there again.
+It outlasts `consumer delete NAME`, which is the way forward for an original that is refused.
+
+Each partition used to be judged alone, so a restart in the second before a sink had noticed the copy could leave each destination with some of the names. A partition now takes its name back only if no other's has gone to the other destination.
 
 **Cost.** Each acknowledgement follows a question to control. Once a copy has been found, the backups from before need `consumer delete NAME` when they are restored, which also forgets the record of discards.
+After a restore, a move or a change of the address, the old place's hold keeps history and raises alerts until it is deleted. Each connection to PostgreSQL or Kafka asks one more question.
 
-**Tests.** `TestSinksOfADestinationAndItsCopyDoNotBothRun` and `TestControlRemembersADestinationsLatestOwnerAndDiscard`.
+**Limits.** A copy with the same address and the same identifier of its server is the same place, and nothing could tell it from the original. A hold from an earlier build has no place until its sink has run on this one.
+Two partitions that take their names for different destinations within one commit of each other are both refused, until `consumer delete`.
+That is open, and `TestPartitionsThatFindACopyAtOnceDoNotShareTheNames` shows it as an expected failure. Control would have to judge all of a sink's names in one write.
+
+**Tests.** `TestSinksOfADestinationAndItsCopyDoNotBothRun`, `TestControlRemembersADestinationsLatestOwnerAndDiscard`, `TestCopyOfADestinationLeavesTheHoldOfAStoppedSink` and `TestPartitionsOfADestinationAndItsCopyDoNotShareTheNames`.

@@ -11,7 +11,8 @@ The sink counts again on each connection, and whenever the table is in another f
 On four crowded cores, a backlog of 500,000 changes went in at 59,000 to 75,000 a second, and at 87,000 to 100,000 before, in three runs of each.
 The progress has two more fields for each table. One that lacks them takes its table as it finds it.
 
-**Limits.** The tally is of which versions are there, and not of their values, which a session that says `rangefeed.writing` may still alter. Rows that it replaces under a running sink without `TRUNCATE` are noticed at the next connection.
+**Limits.** The tally is of which versions are there, and not of their values, which a session that says `rangefeed.writing` may still alter. That is open, and `TestValueThatATrustedSessionAltersStopsASinkWithoutHistory` shows it as an expected failure.
+A tally of values would have to read each replaced value back for every change, and the whole table's for every connection. That has not been tried. Rows that it replaces under a running sink without `TRUNCATE` are noticed at the next connection.
 With `--period 0` anybody may prune the table of changes as they like, so that is not checked.
 
 **Test.** `TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory` and `TestTallies`.

@@ -7,8 +7,9 @@
 **Cause.** A sink acknowledges its stored checkpoint every second. It did so even when control had just told it of a later owner, and it could not reach its destination to find out more.
 
 **Fix.** A sink that has heard of a later owner acknowledges nothing, until it has found that its destination is still its own. A new owner reports itself before it sets the holds back.
-An acknowledgement that is already on its way at that moment can still arrive, so the guide says to stop the old sink.
+An acknowledgement that was already on its way could still arrive afterwards. So each now names its sink's destination and start, and control passes over one that has been superseded.
+It judges that within the write of the holds, and setting them back always changes their record, so the two cannot cross.
 
-**Cost.** The first report of a start now comes before its first row.
+**Cost.** The first report of a start now comes before its first row. A cluster of an earlier build ignores what an acknowledgement names.
 
-**Tests.** `TestStrandedSinkLeavesTheHoldOfARestoredDestination`.
+**Tests.** `TestStrandedSinkLeavesTheHoldOfARestoredDestination`, `TestAcknowledgementThatIsOnItsWayLeavesTheHoldOfARestoredDestination` and `TestLateAcknowledgementOfASupersededSinkMovesNoHold`.

@@ -8,9 +8,11 @@
 
 **Fix.** A load records that it is only on the user's order, and a table that it lacked none of its marks. If both hold and the checkpoint is below the horizon, the sink gives the load up before it exits with 3.
 A table that was emptied, or that is owed a load for another reason, keeps its errors, since it does lack rows.
-So does one that had a dead letter or failed a close, whose states would have waited for the next close even if the resend had finished.
-That is still open, and `TestResendThatCanNeverFinishLeavesTheStatesOfATableWithALetter` shows it as an expected failure. For an emptied table no fix is possible, since its rows are gone from the database and from the stores' history.
+No fix is possible for that, since its rows are gone from the database and from the stores' history. One that had failed a close keeps the errors that it had before the resend.
 
-**Cost.** One more call when a start finds such a load. A resend that an earlier release began has no such record.
+At first a table with a dead letter kept its errors too. Every commit of its resend marked it as doubted until the next close, even the commit that gave the resend up.
+Now those commits only record that a key was left out, and the one that finishes the table's last load makes that a doubt.
 
-**Tests.** `TestResendThatCanNeverFinishLeavesClosedStates`, with a sound table and an emptied one.
+**Cost.** One more call when a start finds such a load. A resend that an earlier release began has no such record, and a doubt that an earlier build has stored stays.
+
+**Tests.** `TestResendThatCanNeverFinishLeavesClosedStates`, with a sound table and an emptied one, and `TestResendThatCanNeverFinishLeavesTheStatesOfATableWithALetter`.

@@ -8,7 +8,12 @@ With a start between the two edits, the letters are replayed and the row becomes
 
 **Cause.** `copy` replays the letters only once no load is left, and until then those that would fit count against the limit.
 
-**Fix,** not yet made. Before a load that has not begun, replay the letters of the tables that have no load. `Progress.Covers` is false while there is a load, so the writers need another way to tell a replay.
-Until then, cure the letters in a start of their own. A sink that is stuck goes on once the row fits, or once it is started with `--drop TABLE`.
+**Fix.** Before a connection begins or resumes a first load, it replays the letters of the tables that have no load. Those tables are at the checkpoint, so `Progress.Covers` now judges by the table.
 
-**Tests.** `TestCuredLettersLeaveRoomForThoseOfALoad`, marked as expected to fail.
+The letters of a table that has a load still wait for it, and all wait while a table is being sent again. With `--history` a resend makes no letters, so this matters where a new column is brought by a load, in Kafka and OpenSearch.
+A replay before that load would give the row its new column, and the load would then give it again, so a reader's sum would count it twice. That is still open.
+Cure the letters in a start of their own. A sink that is stuck goes on once the row fits, or its key has been corrected.
+
+**Cost.** A start that loads an added table offers the letters that still do not fit twice.
+
+**Tests.** `TestCuredLettersLeaveRoomForThoseOfALoad`, and `TestCuredLettersLeaveRoomForThoseOfANewColumn`, which is marked as expected to fail.

@@ -6,6 +6,6 @@
 
 **Fix.** The close stores each table's number of changes, and every answer counts again those that it reads. The period's own count would not do, since it covers all tables, and a bill would then wait for another table's edit.
 
-**Cost.** One more scan of those changes for each answer, and one row for each table and period. Periods that an earlier version closed have no number, and are not checked.
+**Cost.** One more scan of those changes for each answer, and one row for each table and period. Periods that an earlier version closed had no number, and were not checked. Each start now counts those, and is refused unless its tables' counts add up to the period's own.
 
-**Test.** `TestAlteredTables/HistoryThatLacksOrRepeatsChangesGivesNoAnswer`.
+**Test.** `TestAlteredTables/HistoryThatLacksOrRepeatsChangesGivesNoAnswer` and `TestPeriodsThatWereClosedWithoutCountsGetThem`.

@@ -10,6 +10,6 @@ And a tables file that named both `loads` and `public.loads` had the keys of bot
 
 **Cost.** Each connection looks for both in PostgreSQL's catalog, and a table with such a collation can no longer be used.
 
-**Limits.** A collation that is changed under a running sink is noticed when that next connects.
+At first an index that was made under a running sink merged keys until that next connected. Now each commit looks for such a collation too, which costs one query.
 
 **Test.** `TestCollationThatConfusesKeysIsRefused` and `TestTwoNamesOfOneTableAreRefused`.
