@@ -127,8 +127,8 @@ func TestAcknowledgementThatIsOnItsWayLeavesTheHoldOfARestoredDestination(t *tes
 		}
 		stop()
 		dead.Store(false)
-		if <-ended; f.acked != backup.Checkpoint {
-			t.Errorf("the hold is at %d, and the backup at %d", f.acked, backup.Checkpoint)
+		if err := <-ended; !errors.Is(err, context.Canceled) || f.acked != backup.Checkpoint {
+			t.Errorf("the hold is at %d, and the backup at %d; it ended with %v", f.acked, backup.Checkpoint, err)
 		}
 	})
 }
