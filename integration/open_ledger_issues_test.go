@@ -304,6 +304,46 @@ func TestPeriodsCloseAfterTheOnlyTableIsDescribedAnew(test *testing.T) {
 	t.expectAnswer("100", stateTotal, end)
 }
 
+func TestFirstTableCanBeDroppedFromASchemaOfItsOwn(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "parted")
+	const invoices = `@_invoices: {prefix: "@/invoice/", table: money.invoices}`
+	t.describe(`@_loads: {prefix: "@/laod/", table: freight.loads}`, invoices)
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	t.describe(invoices)
+	t.sync(0, "", "--drop", "parted_loads")
+	t.write(2, invoiceOf("20"))
+	t.sync(0, "")
+	t.expectAnswer("2", `SELECT count(*) FROM money.invoices`)
+}
+
+// After the restore, one discarded row comes as a row of an earlier snapshot, and the other as two changes.
+func TestRestoredDatabaseDoesNotBillTheDiscardedRowsOfAnAddedTable(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "added")
+	const loads = `@_loads: {prefix: "@/load/"}`
+	t.describe(loads)
+	t.write(1, invoiceOf("1.005"))
+	t.sync(0, "")
+	restored := t.dumpInto("restored")
+	t.write(2, invoiceOf("7"))
+	t.write(2, invoiceOf("20.005"))
+	added := t.sync(0, "")
+	t.describe(loads, onlyInvoices)
+	t.sync(0, "", "--dead-letter")
+	t.endPeriod()
+	end := t.endPeriod()
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	t.sync(0, "discarding", "--discard", t.invoice(1), "--discard", t.invoice(2))
+	t.expectAnswer("null", stateTotal, end)
+	t.describe(loads, strings.Replace(onlyInvoices, "12,2", "13,3", 1))
+	restored.sync(0, "", "--discard", t.invoice(1)+"@"+added.String(), "--discard", t.invoice(2)+"@"+added.String(),
+		"--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	restored.expectAnswer("null", stateTotal, end)
+	restored.expectAnswer("21", `SELECT trim_scale(sum(amount)) FROM @_invoices`)
+}
+
 func TestPeriodsThatWereClosedWithoutCountsGetThem(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "uncounted")

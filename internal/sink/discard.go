@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -89,6 +91,52 @@ func keyNamed(text string) Escaped {
 // cover reports whether an order applies to a change that has been refused.
 func (o discardOrders) cover(l Letter) bool {
 	return o.keys[l.Key] || o.versions[l.version()] || o.until != nil && l.TS <= *o.until
+}
+
+// traceOrders is for a destination that was restored. A snapshot's row has the snapshot's timestamp, and a table that was added
+// since the backup is loaded at another. An order for such a row covers the key's versions up to then, none of which had counted.
+func (r *runner) traceOrders(ctx context.Context, p Progress) error {
+	for _, v := range slices.Collect(maps.Keys(r.discards.versions)) {
+		if v.TS == p.Checkpoint || v.TS > r.firstNow {
+			continue
+		}
+		changes, err := r.changesOf(ctx, v.Key, min(v.TS, p.Checkpoint), max(v.TS, p.Checkpoint))
+		switch {
+		case isBelowHorizon(err, min(v.TS, p.Checkpoint)):
+			continue
+		case err != nil:
+			return fmt.Errorf("look up the versions of key %q: %w", v.Key, err)
+		case len(changes) > 0 && changes[len(changes)-1].TS >= v.TS: // The order is for a change, or the checkpoint has passed its correction.
+			continue
+		}
+		r.discards.versions[Version{v.Key, p.Checkpoint}] = true
+		for _, c := range changes {
+			if !c.Delete {
+				r.discards.versions[Version{v.Key, c.TS}] = true
+			}
+		}
+	}
+	return nil
+}
+
+// changesOf returns a key's changes after from and up to until, without their values.
+func (r *runner) changesOf(ctx context.Context, key string, from, until client.Timestamp) (changes []client.Change, _ error) {
+	feed, err := r.read(ctx, client.Options{From: &from, Until: &until, Keys: client.Keys{Start: []byte(key), End: []byte(key + "\x00")}})
+	if err != nil {
+		return nil, err
+	}
+	defer feed.Close()
+	for {
+		b, err := feed.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return changes, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for c := range b.All() {
+			changes = append(changes, client.Change{TS: c.TS, Delete: c.Delete})
+		}
+	}
 }
 
 // discard gives a change up, on the user's order, and reports whether it has.
