@@ -37,6 +37,7 @@ func TestCollationThatConfusesKeysIsRefused(t *testing.T) {
 			t := newLedger(test, l, p, name)
 			must(t, os.WriteFile(t.file, fmt.Appendf(nil, `tables: {%s_invoices: {prefix: %[1]s/invoice/}}`, name), 0o600))
 			t.commit("@/invoice/a", "1")
+			t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 0, "")
 			s := t.startWithoutHistory()
 			t.lab.waitForAck(t, t.sink, t.lab.now(t).Add(time.Second), s)
 			t.exec(t, strings.Replace(alteration, name[len("live"):]+"_", name+"_", 1))

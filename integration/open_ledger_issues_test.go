@@ -344,6 +344,16 @@ func TestRestoredDatabaseDoesNotBillTheDiscardedRowsOfAnAddedTable(test *testing
 	restored.expectAnswer("21", `SELECT trim_scale(sum(amount)) FROM @_invoices`)
 }
 
+func TestSinkFromZeroHoldsThePeriodOfItsFirstChange(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "zero")
+	reached := t.sync(0, "", "--from", "0")
+	hold, err := t.lab.feed.Consumer(t.Context(), "zero.periods")
+	if must(t, err); hold.TS != client.LastBefore(reached.Time().Truncate(time.Second)) {
+		t.Errorf("the sink is at %s, and the period's hold at %s", reached, hold.TS)
+	}
+}
+
 func TestPeriodsThatWereClosedWithoutCountsGetThem(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "uncounted")
