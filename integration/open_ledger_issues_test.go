@@ -187,6 +187,7 @@ func TestPartitionsOfADestinationAndItsCopyDoNotShareTheNames(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "split")
 	t.sync(0, "", "--partition", "1/2")
+	t.sync(0, "", "--partition", "0/2")
 	first := t.start("--partition", "0/2")
 	t.lab.waitForAck(t, t.sink+".0", t.lab.now(t), first)
 	staging := t.dumpInto("staging")
@@ -210,6 +211,7 @@ func TestPartitionsThatFindACopyAtOnceDoNotShareTheNames(test *testing.T) {
 	}
 	t := newLedger(test, startLab(test), startPostgres(test), "torn")
 	t.sync(0, "", "--partition", "1/2")
+	t.sync(0, "", "--partition", "0/2")
 	first := t.start("--partition", "0/2")
 	t.lab.waitForAck(t, t.sink+".0", t.lab.now(t), first)
 	staging := t.dumpInto("staging")
