@@ -361,10 +361,13 @@ func talliesSurvive(t billingTrial, flags []string) {
 		must(t, t.bill(id))
 		t.exec(t, `VACUUM FULL `+t.invoices)
 	}
-	sync() // It takes over.
+	for _, s := range start("--until", "0") { // They take over. The running ones might have passed any other time by then.
+		s.expectExit(t, 0, "")
+	}
 	for _, s := range running {
 		s.expectExit(t, 1, "has taken over")
 	}
+	sync()
 	t.exec(t, `TRUNCATE `+t.invoices)
 	for _, s := range start("--resend", t.invoices, "--until", t.lab.now(t).String()) {
 		s.expectExit(t, 0, "")

@@ -185,3 +185,42 @@ func TestOfPartitionsThatBeginTogetherWithDifferentTypesTheEarlierGivesWay(t *te
 		}
 	})
 }
+
+// A fillingShare takes a minute to fill in its columns.
+type fillingShare struct {
+	share
+	shareWriter
+}
+
+func (s *fillingShare) Open(ctx context.Context, session Session) (Writer, Progress, error) {
+	w, p, err := s.share.Open(ctx, session)
+	s.shareWriter, _ = w.(shareWriter)
+	return s, p, err
+}
+
+func (*fillingShare) Backfill(context.Context, tables.Definitions, func() error) error {
+	time.Sleep(time.Minute)
+	return nil
+}
+
+func TestPartitionsThatAddAColumnWithDifferentTypesDoNotBothSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := []*memory{{fails: never}, {fails: never}}
+		load := func(i uint32, columns string) (err error) {
+			if all[i].tables, err = tables.Parse([]byte(`tables: {rows: {pattern: "row/{n}", columns: {n: text` + columns + `}}}`)); err != nil {
+				t.Error(err)
+			}
+			f, cfg := &scriptedFeed{}, testConfig()
+			cfg.Keys.Partition, cfg.Tables, cfg.Until = client.Partition{Index: i, Of: 2}, all[i].tables, new(first)
+			return run(t.Context(), f, f.read, &fillingShare{share: share{all[i], all}}, cfg)
+		}
+		if err := errors.Join(load(0, ""), load(1, "")); err != nil {
+			t.Fatal(err)
+		}
+		other := make(chan error)
+		go func() { other <- load(0, ", amount: text") }()
+		if errors.Join(load(1, ", amount: bigint"), <-other) == nil {
+			t.Errorf("both have succeeded, with %v and %v", all[0].progress.Columns, all[1].progress.Columns)
+		}
+	})
+}

@@ -8,6 +8,8 @@
 
 **Fix.** A partition looks before the commit that ends a load, and again after it. So at least one of them is refused. Of two that begin together, the earlier no longer takes its own file for a correction of the later one's, so it is usually refused while its types can still be changed. If both have stored their types by then, the column needs a new name, as after any other change of its meaning.
 
-**Cost.** One more read of the other partitions' progress for each load.
+Two partitions that added one column with different sources both exited with 0 too, since each stores its file only once the column is filled in. So a partition also looks after it has stored an edit.
 
-**Tests.** `TestPartitionsWhoseFirstLoadsEndWithDifferentTypesDoNotBothSucceed` and `TestOfPartitionsThatBeginTogetherWithDifferentTypesTheEarlierGivesWay`.
+**Cost.** One more read of the other partitions' progress for each load and each edit.
+
+**Tests.** `TestPartitionsWhoseFirstLoadsEndWithDifferentTypesDoNotBothSucceed`, `TestPartitionsThatAddAColumnWithDifferentTypesDoNotBothSucceed` and `TestOfPartitionsThatBeginTogetherWithDifferentTypesTheEarlierGivesWay`.
