@@ -65,3 +65,24 @@ func (k reckoning) succeed(r *pb.OracleRecord, witness bool, wall time.Time, ela
 	c.gained = c.base.Sub(floor.Time()) + window
 	return c, nil
 }
+
+// boundLead keeps a successor's timestamps within maxLead of the wall clock, by having it wait for the rest
+// of its jump. After a cold start they begin that far ahead, and so above all that a restore may have lost.
+func (c *clock) boundLead(wall time.Time, cold bool) {
+	shift := wall.Add(maxLead).Sub(c.base)
+	switch {
+	case shift < -2*window: // Failovers cannot cause that. The wall clock is behind, and no short wait would help.
+		return
+	case shift < 0:
+		shift, c.opens = max(shift, -window), timestamp.At(c.base)
+	case !cold:
+		return
+	}
+	c.base, c.gained, c.unproven = c.base.Add(shift), max(c.gained+shift, 0), max(c.unproven+shift, 0)
+}
+
+// firstMark returns the mark that goes with a successor's claim.
+func (c *clock) firstMark(wall time.Time) timestamp.TS {
+	start := timestamp.At(c.base)
+	return max(c.last, start.Add(window/2), min(timestamp.At(wall), start).Add(window))
+}
