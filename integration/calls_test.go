@@ -37,6 +37,8 @@ import (
 //	scan, keys, reverse  from a up to b, which may be empty
 //	own                  a scan after a write of a in the same transaction
 //	commit               a is writes, as "key=value,key=#size,deleted"
+//	lock, finish         the two halves of a commit, for our own writers
+//	race                 a commit from several threads, for Java
 //
 // A read is answered with its rows in that form, and a commit with its timestamp.
 type storeCall struct {

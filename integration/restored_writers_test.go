@@ -5,7 +5,9 @@ package integration
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,8 +16,10 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/tikvrpc/interceptor"
+	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
@@ -24,14 +28,7 @@ import (
 func (l *lab) backUpWhole(t *testing.T) (restore func()) {
 	backup := t.TempDir()
 	l.restart(t, func(n *cluster.Node) error { return n.BackUp(backup) })
-	return func() {
-		// A restart leaves timestamps ahead of the clock. A restore that is quicker than that lead has a test of its own.
-		lead := l.now(t).Time()
-		l.restart(t, func(n *cluster.Node) error {
-			time.Sleep(time.Until(lead))
-			return n.Restore(backup)
-		})
-	}
+	return func() { l.restart(t, func(n *cluster.Node) error { return n.Restore(backup) }) }
 }
 
 func (l *lab) splitAt(t *testing.T, key string) {
@@ -56,9 +53,6 @@ func TestATransactionDoesNotCommitOnAReadThatARestoreHasLost(t *testing.T) {
 
 func TestATransactionDoesNotCommitOnAReadThatAQuickRestoreHasLost(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A transaction can commit across a restore that takes only seconds") {
-		return
-	}
 	l, backup := startLab(t), t.TempDir()
 	must(t, l.commit(t.Context(), map[string]string{"account/1": "100"}))
 	l.restart(t, func(n *cluster.Node) error { return n.BackUp(backup) })
@@ -199,15 +193,9 @@ func TestAPutWaitsOutARestartOfEveryStore(t *testing.T) {
 	put.expectExit(t, 0, "committed at")
 }
 
-func TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A transaction can commit in part if a running cluster is copied between two of its prewrites") {
-		return
-	}
-	l, backup := startLab(t), t.TempDir()
-	txn := plainTxn{l, t, uint64(l.now(t)), "account/1"}
-	txn.lock("account/1")
-	frozen := slices.Concat(l.Stores, l.Controls)
+// backUpFrozen is backUpWhole for a cluster that runs on.
+func (l *lab) backUpFrozen(t *testing.T) (restore func()) {
+	backup, frozen := t.TempDir(), slices.Concat(l.Stores, l.Controls)
 	for _, n := range frozen {
 		n.Pause()
 	}
@@ -217,16 +205,92 @@ func TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks(t *testing.T
 	for _, n := range frozen {
 		n.Resume()
 	}
+	return func() {
+		l.restart(t, func(n *cluster.Node) error {
+			if n.Role == cluster.Capture {
+				return nil
+			}
+			return n.Restore(backup)
+		})
+	}
+}
+
+func (l *lab) commitAcrossARunningCopy(t *testing.T) {
+	txn := plainTxn{l, t, uint64(l.now(t)), "account/1"}
+	txn.lock("account/1")
+	restore := l.backUpFrozen(t)
 	txn.lock("account/9")
-	l.restart(t, func(n *cluster.Node) error {
-		if n.Role == cluster.Capture {
-			return nil
-		}
-		return n.Restore(backup)
+	restore()
+	refusal := txn.commit()
+	if rows := l.scan(t, "account/", l.now(t)); refusal == nil && len(rows) != 2 || refusal != nil && len(rows) != 0 {
+		t.Errorf("the commit got %v, and the store has %v", refusal, rows)
+	}
+}
+
+func TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks(t *testing.T) {
+	t.Parallel()
+	startLab(t).commitAcrossARunningCopy(t)
+}
+
+func TestAStockClientDoesNotCommitWithoutALockThatARunningCopyLacks(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A transaction of TiKV's own clients can commit in part if a running cluster is copied between two of its prewrites") {
+		return
+	}
+	l := startLab(t)
+	stock, err := txnkv.NewClient(l.ControlAddrs())
+	must(t, err)
+	defer stock.Close()
+	l.db = stock
+	l.commitAcrossARunningCopy(t)
+}
+
+// Each writer has two transactions. The copy has all the locks of one, and only the primary of the other.
+func TestOurWritersCommitAcrossARunningCopyOnlyIfItHasAllTheirLocks(t *testing.T) {
+	t.Parallel()
+	l := startLab(t)
+	l.splitAt(t, "m")
+	var callers []caller
+	for _, copied := range []string{"whole", "part"} {
+		callers = append(callers,
+			caller{name: "python/" + copied, do: drive(t, l.pythonCalls("ours", outside.Root("python")))},
+			caller{name: "java/" + copied, do: drive(t, l.javaCalls("ours", "tikv"))})
+	}
+	for _, who := range callers { // None may be slow to start while another's time to live runs.
+		_, err := who.do(storeCall{"scan", l.now(t), "a", "zz"})
+		must(t, err)
+	}
+	// Their second prewrites wait for an older transaction.
+	older := plainTxn{l, t, uint64(l.now(t)), "z/older"}
+	for _, key := range []string{older.primary, "z/python/part", "z/java/part"} {
+		older.lock(key)
+	}
+	began, locked := l.now(t), make(chan error, len(callers))
+	for _, who := range callers {
+		go func() {
+			_, err := who.do(storeCall{"lock", 0, fmt.Sprintf("a/%s=new,z/%[1]s=new", who.name), ""})
+			locked <- err
+		}()
+	}
+	must(t, <-locked, <-locked)
+	eventually(t, "the primaries are locked", func() error {
+		listed := older.send("a", tikvrpc.CmdScanLock, &kvrpcpb.ScanLockRequest{MaxVersion: uint64(l.now(t))})
+		return atLeast(len(listed.(*kvrpcpb.ScanLockResponse).Locks), len(callers))
 	})
-	if txn.commit() == nil {
-		if rows := l.scan(t, "account/", l.now(t)); len(rows) != 2 {
-			t.Errorf("the commit succeeded, and the store has %v", rows)
+	restore := l.backUpFrozen(t)
+	older.send(older.primary, tikvrpc.CmdBatchRollback, &kvrpcpb.BatchRollbackRequest{
+		StartVersion: older.start, Keys: [][]byte{[]byte(older.primary), []byte("z/python/part"), []byte("z/java/part")},
+	})
+	must(t, <-locked, <-locked)
+	restore()
+	for _, who := range callers {
+		told, err := who.do(storeCall{"finish", 0, "", ""})
+		must(t, err)
+		now, aborted := l.now(t), strings.HasPrefix(told, "aborted")
+		rows := len(l.scan(t, "a/"+who.name, now)) + len(l.scan(t, "z/"+who.name, now))
+		alive := now.Time().Sub(began.Time()) < 10*time.Second
+		if aborted && rows != 0 || !aborted && rows != 2 || aborted && alive && strings.HasSuffix(who.name, "whole") {
+			t.Errorf("%s was told %q, and the store has %d of its 2 rows", who.name, told, rows)
 		}
 	}
 }

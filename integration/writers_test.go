@@ -215,3 +215,14 @@ func TestStockJavaCommitsAnEmptyValue(t *testing.T) {
 		t.Errorf("the refusal names no way forward: %v", err)
 	}
 }
+
+func TestThreadsThatCommitOneJavaTransactionAreToldTheSame(t *testing.T) {
+	t.Parallel()
+	l := startLabOf(t, cluster.Config{Captures: 1})
+	do := drive(t, l.javaCalls("ours", "tikv"))
+	for i := range 30 {
+		if got, err := do(storeCall{"race", 0, fmt.Sprintf("%d/a=#300000,%[1]d/z=2", i), ""}); err != nil || strings.Contains(got, " and ") {
+			t.Fatalf("the threads were told %s: %v", got, err)
+		}
+	}
+}

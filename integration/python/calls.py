@@ -66,7 +66,11 @@ def ours(control, certs=None):
 
     db = Database(control, certs=certs, give_up_after=float(os.environ.get("GIVE_UP_AFTER", 60)))
 
+    locked = []
+
     def call(verb, ts, a, b):
+        if verb == "finish":
+            return outcome(locked.pop())
         if verb == "get":
             return show((a, value) for value in [db.snapshot(ts).get(a)] if value is not None)
         if verb == "scan":
@@ -76,6 +80,13 @@ def ours(control, certs=None):
             txn.put(a, b"own")
             return show(txn.scan(start=a, end=b))
         apply(txn, a)
+        if verb == "lock":
+            txn._prepare(sorted(txn._writes))
+            locked.append(txn)
+            return ""
+        return outcome(txn)
+
+    def outcome(txn):
         while True:
             try:
                 first = txn.commit()

@@ -42,9 +42,12 @@ func era(timeline uint64) uint64 { return timeline >> 32 << versionBits }
 // Version returns the range's own version in an epoch.
 func Version(epoch *metapb.RegionEpoch) uint64 { return epoch.GetVersion() & (1<<versionBits - 1) }
 
+// Era returns the part of an epoch that stands for its timeline, and rises with that. It is zero if the epoch names none.
+func Era(epoch *metapb.RegionEpoch) uint64 { return epoch.GetVersion() - Version(epoch) }
+
 // Outdated reports whether an epoch was described in another timeline. One that names none is not.
 func Outdated(epoch *metapb.RegionEpoch, timeline uint64) bool {
-	described := epoch.GetVersion() - Version(epoch)
+	described := Era(epoch)
 	return described != 0 && described != era(timeline)
 }
 

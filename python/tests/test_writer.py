@@ -1,5 +1,6 @@
 """The writer against stores that answer from a script."""
 
+import contextlib
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,7 @@ EXPIRED = pack([(2, pack([(7, b"")]))])
 ROLLED_BACK = pack([(2, pack([(2, b"TxnLockNotFound")]))])
 REFUSED = pack([(2, pack([(3, b"no")]))])
 CONFLICT = pack([(2, pack([(4, pack([(3, b"z")]))]))])
+HELD = pack([(2, pack([(11, b"")]))])
 LOST = Unavailable("the reply was lost")
 
 
@@ -21,14 +23,14 @@ class Scripted:
     """Two ranges that meet at "m". Calls beyond the script succeed."""
 
     def __init__(self, *replies):
-        self.replies, self.calls, self.now = list(replies), [], 100
+        self.replies, self.calls, self.now, self.era = list(replies), [], 100, 1
 
     def timestamp(self, patience):
         self.now += 1
         return self.now
 
     def call(self, method, key, fields, patience, passing=()):
-        place = Place(b"", b"m", b"", "") if key < b"m" else Place(b"m", b"", b"", "")
+        place = Place(b"", b"m", b"", "", era=self.era) if key < b"m" else Place(b"m", b"", b"", "", era=self.era)
         request = Message(pack(fields(place)))
         if method == "KvTxnHeartBeat":
             return place, Message(OK)
@@ -74,6 +76,15 @@ class Outcomes(unittest.TestCase):
             stalled.wait()
             self.assertEqual((txn.commit(), first.result()), (101, 101))
         self.assertEqual(calls, ["Prewrite a", "Prewrite z", "Commit a 101", "Commit z 101"])
+
+    def test_after_a_new_timeline_the_primary_commits_only_if_the_other_locks_are_there(self):
+        for replies, ending in ([HELD], ["Commit a 101", "Commit z 101"]), ([OK, OK, ROLLED_BACK], ["BatchRollback a", "Commit a 101"]):
+            txn, calls = begin(OK, OK, LOST, *replies)
+            self.assertRaises(Unknown, txn.commit)
+            txn._stores.era += 1
+            with contextlib.suppress(Aborted):
+                txn.commit()
+            self.assertEqual(calls[3:6], ["CheckTxnStatus z", *ending])
 
     def test_only_a_late_commit_gets_another_timestamp(self):
         txn, calls = begin(OK, OK, EXPIRED)

@@ -1,8 +1,14 @@
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tikv.common.TiConfiguration;
@@ -17,6 +23,8 @@ import org.tikv.txn.KVClient;
  * Its arguments are "stock" or "ours", and control's addresses.
  */
 public final class Calls {
+  private static Transaction locked;
+
   public static void main(String[] args) throws Exception {
     TiSession session = TiSession.create(TiConfiguration.createDefault(args[1]));
     BufferedReader in = new BufferedReader(new InputStreamReader(System.in));
@@ -55,8 +63,10 @@ public final class Calls {
     }
   }
 
-  private static String ours(TiSession session, String verb, long ts, String a, String b) {
-    if (verb.equals("get")) {
+  private static String ours(TiSession session, String verb, long ts, String a, String b) throws Exception {
+    if (verb.equals("finish")) {
+      return outcome(locked);
+    } else if (verb.equals("get")) {
       return show(Stream.ofNullable(Transaction.snapshot(session, ts).get(bytes(a))).map(value -> Map.entry(bytes(a), value)));
     } else if (verb.equals("scan")) {
       return show(Transaction.snapshot(session, ts).scan(bytes(a), bytes(b)).entrySet().stream());
@@ -74,6 +84,34 @@ public final class Calls {
         txn.put(bytes(pair[0]), bytes(pair[1].startsWith("#") ? "x".repeat(Integer.parseInt(pair[1].substring(1))) : pair[1]));
       }
     }
+    switch (verb) {
+      case "lock" -> {
+        Field keys = Transaction.class.getDeclaredField("keys"), writes = Transaction.class.getDeclaredField("writes");
+        Method prepare = Transaction.class.getDeclaredMethod("prepare");
+        AccessibleObject.setAccessible(new AccessibleObject[] {keys, writes, prepare}, true);
+        keys.set(txn, List.copyOf(((Map<?, ?>) writes.get(txn)).keySet()));
+        prepare.invoke(locked = txn);
+        return "";
+      }
+      case "race" -> {
+        List<FutureTask<String>> calls = Stream.generate(() -> new FutureTask<>(() -> outcome(txn))).limit(4).toList();
+        for (FutureTask<String> call : calls) {
+          new Thread(call).start();
+          Thread.sleep(1);
+        }
+        Set<String> answers = new TreeSet<>();
+        for (FutureTask<String> call : calls) {
+          answers.add(call.get());
+        }
+        return String.join(" and ", answers);
+      }
+      default -> {
+        return outcome(txn);
+      }
+    }
+  }
+
+  private static String outcome(Transaction txn) {
     while (true) {
       try {
         long first = txn.commit();
