@@ -2,8 +2,12 @@ package kv_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"runtime/pprof"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,4 +121,46 @@ func TestAClientThatTheHealthChecksCouldNotServeIsRefused(t *testing.T) {
 		store.Resume()
 	}
 	must(commit(3 * limit))
+}
+
+// It counts the goroutines of the whole process, so it runs alone.
+func TestRollbacksDoNotPileUpBesideARangeWithNoStoreUp(t *testing.T) {
+	const transactions, fewEnough = 600, 300
+	c := clustertest.Start(t, cluster.Config{})
+	db, err := kv.Open(t.Context(), kv.Config{Control: c.ControlAddrs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	put := func(key int, patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		txn, err := db.Begin()
+		if err != nil {
+			return err
+		}
+		return errors.Join(txn.Set(fmt.Append(nil, key), []byte("v")), txn.Commit(ctx))
+	}
+	if err := put(0, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range c.Stores {
+		n.Kill()
+	}
+	var writers sync.WaitGroup
+	for i := range transactions {
+		writers.Go(func() { _ = put(i, 500*time.Millisecond) })
+	}
+	writers.Wait()
+	// Left to itself, the stock client gives up only once it has slept for twenty seconds or more.
+	for deadline := time.Now().Add(18 * time.Second); ; time.Sleep(250 * time.Millisecond) {
+		var stacks strings.Builder
+		_ = pprof.Lookup("goroutine").WriteTo(&stacks, 2)
+		left := strings.Count(stacks.String(), "(*twoPhaseCommitter).cleanup.func")
+		if left < fewEnough {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%d rollbacks are still being tried", left)
+		}
+	}
 }

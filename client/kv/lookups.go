@@ -30,6 +30,7 @@ type lookUps struct {
 	pd.Client
 	// The look-ups that control may hold have turns of their own, or the callers of one dead range would take them all.
 	turns, heldTurns chan struct{}
+	strays           strays
 
 	mu      sync.Mutex
 	count   int
@@ -43,10 +44,21 @@ func newLookUps(stock pd.Client) *lookUps {
 // GetRegion implements pd.Client.
 func (l *lookUps) GetRegion(ctx context.Context, key []byte, opts ...opt.GetRegionOption) (*router.Region, error) {
 	found, err := l.inTurn(metadata.AppendToOutgoingContext(ctx, pb.AtOnceHeader, "1"), l.turns, key, opts)
-	if err == nil && (found == nil || found.Meta == nil) {
+	if err != nil {
+		return found, err
+	}
+	var meta *metapb.Region
+	if found != nil {
+		meta = found.Meta
+	}
+	switch {
+	case rollingBack() && l.strays.tooMany(meta.GetId()):
+		// The stock client would try again after an error, but gives up on a range that has no replicas.
+		return &router.Region{Meta: &metapb.Region{}}, nil
+	case meta == nil:
 		return l.inTurn(ctx, l.heldTurns, key, opts)
 	}
-	return found, err
+	return found, nil
 }
 
 func (l *lookUps) inTurn(ctx context.Context, turns chan struct{}, key []byte, opts []opt.GetRegionOption) (*router.Region, error) {

@@ -3,6 +3,8 @@ package kv
 import (
 	"context"
 	"maps"
+	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,4 +66,47 @@ func (r *rollbacks) screen(start uint64, reply *kvrpcpb.BatchRollbackResponse) e
 		r.leaderless[start] = search{s.first, now}
 	}
 	return nil
+}
+
+// strays bounds the rollbacks in a range that has no store up. The stock client sends those nowhere, and only looks the range up again.
+type strays struct {
+	mu     sync.Mutex
+	ranges map[uint64]search // By id, which is zero for the keys that no store has reported.
+	second time.Time         // When counts began.
+	counts map[uint64]int
+}
+
+// tooMany counts a rollback's look-up. It reports whether those of its range have gone on
+// for rollbackPatience, and there have been over maxLeaderless in this second.
+func (s *strays) tooMany(rangeID uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if s.ranges == nil {
+		s.ranges = map[uint64]search{}
+	}
+	if now.Sub(s.second) > time.Second {
+		s.second, s.counts = now, map[uint64]int{}
+		maps.DeleteFunc(s.ranges, func(_ uint64, r search) bool { return now.Sub(r.last) > rollbackPatience/2 })
+	}
+	r, known := s.ranges[rangeID]
+	if !known {
+		r.first = now
+	}
+	s.ranges[rangeID] = search{r.first, now}
+	s.counts[rangeID]++
+	return s.counts[rangeID] > maxLeaderless && now.Sub(r.first) > rollbackPatience
+}
+
+// rollingBack reports whether the stock client is looking a range up for a rollback. Nothing in the call or its context says so.
+func rollingBack() bool {
+	var calls [16]uintptr
+	frames := runtime.CallersFrames(calls[:runtime.Callers(2, calls[:])])
+	for more := true; more; {
+		var frame runtime.Frame
+		if frame, more = frames.Next(); strings.HasSuffix(frame.Function, "(*twoPhaseCommitter).cleanupMutations") {
+			return true
+		}
+	}
+	return false
 }

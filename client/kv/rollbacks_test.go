@@ -62,3 +62,22 @@ func TestRollbacksAreGivenUpOnlyIfManyHaveLongFoundNoLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestARollbacksLookUpIsGivenUpOnlyIfManyHaveLongAskedForItsRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s strays
+		givenUp := func(rangeID uint64, perSecond int, lasts time.Duration) (n int) {
+			for began := time.Now(); time.Since(began) < lasts; time.Sleep(time.Second / time.Duration(perSecond)) {
+				if s.tooMany(rangeID) {
+					n++
+				}
+			}
+			return n
+		}
+		few, brief, many := givenUp(1, maxLeaderless/2, time.Minute), givenUp(2, 10_000, rollbackPatience), givenUp(2, 10_000, time.Second)
+		time.Sleep(rollbackPatience)
+		if again := givenUp(2, 10_000, time.Second); few+brief+again > 0 || many < 9_000 {
+			t.Errorf("it gave up %d of a few, %d in an election, %d after that, and %d in the next election", few, brief, many, again)
+		}
+	})
+}
