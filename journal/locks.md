@@ -37,7 +37,8 @@ locks finished. Nothing that is alive is aborted.
    The second was meant to cure the first, and made overload feed itself instead: a rack-loss run that was disturbed
    for a few seconds stayed at half its rate to its end.
 
-**What we cannot defend.** A client that takes its commit timestamp *before* its prewrites have finished breaks
+**What we could not defend.** A client that takes its commit timestamp *before* its prewrites have finished breaks
 the protocol. The primary refuses a timestamp at or below its own stamp or its range's resolved timestamp, which
-catches nearly all such clients. If a secondary's store was one fence further on, the change arrives below a
-watermark, and capture stops and says so.
+catches nearly all such clients. If a secondary's store was one fence further on, the change at first arrived below a
+watermark, and capture stopped. Now that store refuses the secondary's commit and rolls the lock back, so such a client tears only its own
+transaction. `TestScripts/liars` in `internal/store/txn` shows that.

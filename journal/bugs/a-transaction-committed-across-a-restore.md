@@ -17,12 +17,17 @@ That is enough for a backup of a stopped cluster. The start after the backup beg
 **Cost.** A restart cannot be told from a restore. So a transaction that has yet to lock all its keys is aborted, cleanly and as `retryable`, whenever all control nodes or two replicas of some range have been down together.
 `rangefeed kv` then begins again by itself. To end a timeline takes one more timestamp.
 
-**Still open,** for a copy of a running cluster that is restored within a transaction's time to live, which is 3 s for most of Go's, 10 s for our writers' and an hour for Java's.
-The transaction locks its primary, the cluster is copied, it locks a secondary, and its commit reaches only the restored cluster. A transaction of one key across a power cut leaves the same disks and sends the same commit,
-and we promise to spare that one. So no store can be right in both.
+**A copy of a running cluster** can have a primary and lack a lock that was taken a moment later. Only the client knows of that lock, so `client/kv`, `rangefeed.writer` and `Transaction.java` remember one key of each prewrite, and its timeline.
+Before they send the primary's commit to another timeline, they ask for each of those locks. If one is gone they roll the primary back, and send the commit all the same, since only its answer can tell whether an earlier try has committed.
+That costs no request unless a timeline has begun. `client/kv` remembers at least the latest 32,768 open transactions, and aborts one if a range does not answer it for 20 s.
 
-The rule also needs the restored oracle to begin above the timestamps that were lost. It does if the clocks are right and control was down for [as long as those were ahead of them](a-quick-restore-admitted-an-open-transaction.md).
+**Still open** for TiKV's own clients, if such a copy is restored within a transaction's time to live, which is 3 s for most of Go's and an hour for Java's.
+The transaction locks its primary, the cluster is copied, it locks a secondary, and its commit reaches only the restored cluster. A transaction of one key across a power cut leaves the same disks and sends the same commit,
+and we promise to spare that one. So no store can be right in both. No request tells the two apart: a prewrite lists its secondaries only for an asynchronous commit, which is off by default, and its `txn_size` counts only its own range's keys.
+
+The rule also needs the restored oracle to begin above the timestamps that were lost. [It does](a-quick-restore-admitted-an-open-transaction.md) if the clocks are right.
 Reads are not refused, because a timestamp from before a restart is a good one to read at. So a scan that runs through a restore can have rows from both sides of it.
 
 **Tests.** `TestATransactionDoesNotCommitOnAReadThatARestoreHasLost`, `TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost`, `TestALockedTransactionOutlivesARestartOfEveryNode`, `TestAPutWaitsOutARestartOfEveryStore` and `TestScripts/timeline`.
-`TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks` is expected to fail.
+For a running copy they are `TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks`, `TestOurWritersCommitAcrossARunningCopyOnlyIfItHasAllTheirLocks` and `python/tests/test_writer.py`.
+`TestAStockClientDoesNotCommitWithoutALockThatARunningCopyLacks` is expected to fail.

@@ -11,6 +11,6 @@ commits. It then gave the same number as its answer. A leader whose inbound fram
 
 A refusal must hold for successors too, or a late copy of the refused request could commit. It waits for a round of probes, which passes the
 fence on. A request that waited through an election could have counted a round from before the inheritance, so it now takes a new one. That
-we found by reading, and no test reaches it.
+we found by reading.
 
-**Test.** `TestALeaderThatBeginsToServeOnceDeposedSaysNothingThatItsSuccessorCouldContradict`, and a plot of the simulation.
+**Test.** `TestALeaderThatBeginsToServeOnceDeposedSaysNothingThatItsSuccessorCouldContradict`, `TestARefusalIsNotGivenOnARoundOlderThanTheLeadership`, and a plot of the simulation.

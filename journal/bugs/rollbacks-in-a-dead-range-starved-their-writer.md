@@ -11,7 +11,7 @@ The process had 11,000 goroutines, and the rollbacks took all of its CPU.
 **Fix.** Once the rollbacks of over 256 transactions are being told that their range has no leader, `client/kv` gives up those that have been told so for three seconds. The stores end the locks, as for a client that has gone.
 In the same case the writer then had under 2,700 goroutines, and 600 once it had stopped. None of its transactions in the sound range failed.
 
-**What remains.** If all of a range's stores are down, TiKV's client sends no rollback that could be given up, and only asks control again. That kept two cores busy, but none of 480 transactions in a sound range failed.
+If all of a range's stores are down, TiKV's client sends no rollback that could be given up. That took [a fix of its own](rollbacks-beside-a-range-with-no-store-kept-a-writer-busy.md).
 
 **Cost.** The locks of a rollback that was given up stay until their time to live has passed, even if the range is back sooner.
 

@@ -1,0 +1,13 @@
+# A fresh read failed at a lock from below the horizon
+
+**Found by** a tester of the writers, with `--gc-ttl 5s`.
+
+**Symptom.** A read at a new timestamp failed with "outcome is no longer known". The same read succeeded a moment later.
+
+**Cause.** It met a secondary of a transaction that began below the horizon, and its client asked the primary. A store that has no record of such a transaction cannot say that it was rolled back, and the Go client gives that error to its caller.
+
+**Fix.** The store that has the lock asks the primary itself, as it does for a lock that a reader has named. The read then passes the lock, or waits until the feed has ended it.
+
+**Cost.** Such a read waits for up to 1.5 s before it is told of the lock. It can still get the error after that, or if the horizon passes the transaction between the read and the question. So can a write, and a read of the latest value.
+
+**Test.** `TestScripts/read` in `internal/store/txn`.
