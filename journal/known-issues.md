@@ -11,7 +11,7 @@ Each later one has its figures in its own file in [bugs/](bugs).
 
 **Writers and readers that can be stopped or refused**
 
-- **A writer that gives one start timestamp two primaries can crash TiKV's Go client in other processes.** That client [panics if two of its calls learn different outcomes](bugs/two-fates-of-one-start-crashed-the-go-client.md) for one start. Open it with our `client/kv`, which prevents that. No node stops, and nothing wrong is read.
+- **A writer that gives one start timestamp two primaries can crash TiKV's Go client in other processes.** That client [panics if two of its calls learn different outcomes](bugs/two-fates-of-one-start-crashed-the-go-client.md) for one start. Open it with our `client/kv`, which prevents that. No node stops, and nothing wrong is read. Stores can prevent it only by hiding fates from honest clients, which we tried and did not keep.
 - **A writer that crowds the stores can have everybody's transactions shed.** It must keep 4,096 open on over a third of the stores, half of them under ten seconds old, and go on opening more there than all other writers together. That is a surge, and the oracle then [allows 1,000 timestamps a second](bugs/a-crowd-of-one-client-stopped-others.md). Each client is sure of half an equal share of those, but without certificates each connection counts as a client. The feed goes on.
 - **A writer with thousands of connections can hold the checkpoint for over two seconds.** With 64 transactions open on each, [135,000 held it for 5.3 s](bugs/many-connections-open-too-many-transactions.md), and over 200,000 for 6.2 s. Since a partial fix, and with a core for each store, 119,000 have held it for 2.6 s. With certificates it needs as many names or hosts. Other hosts' small transactions go on.
 - **A writer that stays, and passes for many, can keep a store full of young locks,** and so stop other writers to it. It needs eight hosts, or else [stops only those on its own](bugs/one-host-stopped-the-writers-of-all-others.md). It also needs 64 names, or 8 if it works through several leaders; in plaintext each connection is one. The feed goes on.

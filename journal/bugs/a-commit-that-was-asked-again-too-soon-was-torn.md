@@ -11,4 +11,4 @@ Of 24 bookings, 13 had their two keys at different timestamps, four were told th
 
 **Cost.** None.
 
-**Tests.** `test_a_commit_waits_for_one_that_is_still_running` in `python/tests/test_writer.py`.
+**Tests.** `test_a_commit_waits_for_one_that_is_still_running` in `python/tests/test_writer.py`, and `TestThreadsThatCommitOneJavaTransactionAreToldTheSame`.

@@ -1,6 +1,6 @@
 # A fresh read failed at a lock from below the horizon
 
-**Found by** a tester of the writers, with `--gc-ttl 5s`.
+**Found by** a tester, with `--gc-ttl 5s`.
 
 **Symptom.** A read at a new timestamp failed with "outcome is no longer known". The same read succeeded a moment later.
 

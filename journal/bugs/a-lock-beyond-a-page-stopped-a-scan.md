@@ -1,6 +1,6 @@
 # A lock beyond a page stopped a scan
 
-**Found by** a tester of the fixes, by reading. We have shown it only on one range's logic.
+**Found by** reading the code. We have shown it only on one range's logic.
 
 **Symptom.** A scan was told of a lock on a key that its page did not reach, and got no rows until its client had dealt with that lock. No answer was wrong.
 

@@ -13,4 +13,7 @@ Somebody else checked this, and turned down a first version whose load was 60% o
 
 **Cost.** The row takes a few seconds more. On slow cores it no longer measures an overload that never ends. There, the present `client/kv` ended below 700 a second in three runs of five, and earlier ones in two of seven, which is too few runs to tell them apart.
 
+**No regression showed** in eleven later pairs of alternating runs, with the stores on one core, three writers on three, and a surge to 9,000 a second that fell to 3,000 or 1,800. The machine's other work starved both sides.
+In the last five seconds the client of `f9a35a2` committed nothing in every run, and the present one 4 to 521 a second. Over a whole run it committed 1.9 to 12 times as much. Five pairs shared the present nodes, and in six each client had its own release's.
+
 **Tests.** `TestAnOverloadOfRealProcessesKeepsThePromises`.

@@ -1,6 +1,6 @@
 # A new timeline could end a primary a second before its time to live
 
-**Found by** a tester of the fixes, by reading. We have shown it only on one range's logic, and not on real processes.
+**Found by** reading the code. We have shown it only on one range's logic, and not on real processes.
 
 **Symptom.** A commit or a heartbeat rolled its primary back, though up to a second of its time to live was left. The abort was clean.
 

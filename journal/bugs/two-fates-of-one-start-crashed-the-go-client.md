@@ -13,6 +13,13 @@ that one was still locked, and failed every run with such writers. Now only the 
 **Cost.** About half a megabyte for each client that meets many locks. A write that meets such a lock after the first fate is saved can fail with the store's refusal to resolve it, as before.
 
 **Still open** for `txnkv.NewClient`. The primaries may be on different stores, and neither knows of the other. A rollback could be reported in a way that the client does not remember, but a commit cannot, and two commits panic too.
-So a store would have to tell no client of any commit, which is what `CheckTxnStatus` is for. We have not tried that.
+So a store must keep every fate from that client's resolver of locks.
+
+**What we tried.** Stores answered each question that has `verify_is_primary` and lacks `rollback_if_not_exist`, as the resolver's have, with "pushed, and locked for 5 ms more" in place of a fate. A reader then names the transaction in its next try,
+and the lock's store asks the primary itself. A writer waits until the feed has ended the lock. The marked test passed three times of three, and we did not keep the change, for two reasons.
+A store cannot tell that resolver from any other program that asks the same question, which would be told for ever that a committed transaction is still locked. That is a wrong answer to honest clients, in place of a crash that takes a broken one.
+And no writer could end a finished transaction's lock any more, so each would wait for the feed, which in an overload looks at a lock only after 3.2 s. We did not measure that.
+
+To refuse the second primary instead, the stores would have to agree on one place for each start, and ask there before every transaction's first lock.
 
 **Tests.** `TestTwoFatesOfOneStartDoNotCrashAReaderFromOurPackage`, `TestOnlyASecondFateOfOneStartIsHeldBack`, `TestACallersOwnQuestionsGetTheStoresAnswersAndHoldBackNoOthers`, and the marked `TestTwoFatesOfOneStartDoNotCrashTheStockClient`.
