@@ -53,10 +53,8 @@ These come from reading, or were seen once. Nobody has shown them.
   A sink can take a name that only an acknowledgement or an earlier build has made, and its reader is then refused. Two partitions whose first loads end together may keep different types of a column. Two PostgreSQL partitions once reported SQLSTATE 40001 while closing a period. Nobody has tried a pooler.
   Kills while a restored destination changes its id split the partitions' names between two databases in 3 rounds of 12, and both were then refused until `consumer delete`. A running sink may not check the discards again after a failover.
 - **Destinations.** Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes. In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. A `final_pipeline` that rejects the `~reached` document would probably stall commits.
-- **Writers.** The Go client's memory of outcomes may outlive a restore, though stores take no client's word for one. A locked empty value beyond a page stops that page. Java and our Python writer are barely tried across a restore. Java calls a refusal of permission retryable during a prewrite.
-  A fresh read that meets a lock from below the horizon can fail with "outcome is no longer known", as was seen with `--gc-ttl 5s`. The time to live that `inTurn` adds may be lost when the leader changes.
-  If `nowOrZero` times out, a timeline's first timestamp can lie a second ahead, and `lapsed` may then end a living primary early. A stock Python client that connected before the refusal may be told no way forward.
-  In an overload that never ends, `client/kv` [may commit less than it did](bugs/a-test-of-recovery-offered-more-than-the-stores-carried.md), perhaps because it takes slow checks for distance.
+- **Writers.** The time to live that `inTurn` adds may be lost when the leader changes, which would abort its transaction cleanly. A stock Python client that connected before the refusal may be told no way forward until it connects again.
+  A write, or a read of the latest value, that meets a lock from below the horizon [may still fail](bugs/a-fresh-read-failed-at-a-lock-from-below-the-horizon.md) with "outcome is no longer known".
 - **The feed.** A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
   After three failures in `backfill.ask`, pings may hide a hung store from a replay for half an hour. A Go reader behind a proxy waits about 17 s on a paused node.
 - **Control and disks.** Data that is set aside at the first start after an upgrade may never be deleted. A cut between a store and a control node that is not the one asked goes unseen.

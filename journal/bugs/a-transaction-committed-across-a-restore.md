@@ -27,6 +27,7 @@ and we promise to spare that one. So no store can be right in both. No request t
 
 The rule also needs the restored oracle to begin above the timestamps that were lost. [It does](a-quick-restore-admitted-an-open-transaction.md) if the clocks are right.
 Reads are not refused, because a timestamp from before a restart is a good one to read at. So a scan that runs through a restore can have rows from both sides of it.
+A Go client may remember a commit that the restore has lost. We tried that: its reads were right, and its write of a key that was still locked failed with an error until the lock had gone.
 
 **Tests.** `TestATransactionDoesNotCommitOnAReadThatARestoreHasLost`, `TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost`, `TestALockedTransactionOutlivesARestartOfEveryNode`, `TestAPutWaitsOutARestartOfEveryStore` and `TestScripts/timeline`.
 For a running copy they are `TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks`, `TestOurWritersCommitAcrossARunningCopyOnlyIfItHasAllTheirLocks` and `python/tests/test_writer.py`.
