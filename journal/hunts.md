@@ -52,13 +52,12 @@ These come from reading, or were seen once. Nobody has shown them.
 - **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another.
   A sink can take a name that only an acknowledgement or an earlier build has made, and its reader is then refused. Two partitions whose first loads end together may keep different types of a column. Two PostgreSQL partitions once reported SQLSTATE 40001 while closing a period. Nobody has tried a pooler.
   Kills while a restored destination changes its id split the partitions' names between two databases in 3 rounds of 12, and both were then refused until `consumer delete`. A running sink may not check the discards again after a failover.
-- **Destinations.** Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes. In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. A `final_pipeline` that rejects the `~reached` document would probably stall commits.
+- **Destinations.** In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. The code has no such exit, and another storm did not repeat it. Nobody has run OpenSearch with real ingest processors.
 - **Writers.** The time to live that `inTurn` adds may be lost when the leader changes, which would abort its transaction cleanly. A stock Python client that connected before the refusal may be told no way forward until it connects again.
   A write, or a read of the latest value, that meets a lock from below the horizon [may still fail](bugs/a-fresh-read-failed-at-a-lock-from-below-the-horizon.md) with "outcome is no longer known".
 - **The feed.** A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
-  After three failures in `backfill.ask`, pings may hide a hung store from a replay for half an hour. A Go reader behind a proxy waits about 17 s on a paused node.
-- **Control and disks.** Data that is set aside at the first start after an upgrade may never be deleted. A cut between a store and a control node that is not the one asked goes unseen.
+  After three failures in `backfill.ask`, pings may hide a hung store from a replay for half an hour.
+- **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
   With a lasting cut between two control nodes beside other faults, one run committed only 255 transactions. A store that is cut off from all its peers, but not from control, may never be repaired. Three damaged stores may raise no alert.
-  `clock confirm` once failed straight after a restore, rather than waiting. If one control node is missed in a restore, the message is not the one that the page on backups names. A quick second `rsync` could skip a changed log.
-  A waiting audit may still fail if each control node misses some store. A store whose `MANIFEST` has a broken inode exits, and does not set its data aside. Moves for balance, and merges, fail now and then beside a broken link.
+  A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
   Two control nodes with a wrong MTU both ways stop timestamps until it is mended. Sparse pushes in an overload might make a sound range pass for silent.
