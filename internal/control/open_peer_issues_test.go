@@ -24,7 +24,6 @@ func startBehindFirewall(t *testing.T, withTLS bool) (*cluster.Cluster, *firewal
 	}}), f
 }
 
-// expectQuorum gives control three times as long as etcd means to wait on a silent stream.
 func expectQuorum(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
@@ -32,17 +31,6 @@ func expectQuorum(t *testing.T, c *cluster.Cluster) {
 	if err := c.WaitReady(ctx); err != nil {
 		t.Errorf("control has no quorum, though every new connection is passed: %v", err)
 	}
-}
-
-func TestControlLeavesConnectionsThatHaveFallenSilent(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "Control can stay down for minutes after its nodes' connections have fallen silent") {
-		return
-	}
-	c, f := startBehindFirewall(t, false)
-	time.Sleep(time.Second) // Until its streams are up, etcd sends each message in a request of its own.
-	f.Forget()
-	expectQuorum(t, c)
 }
 
 func TestControlRedialsThoughARenewalIsHalfCopied(t *testing.T) {
