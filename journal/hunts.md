@@ -58,9 +58,8 @@ These come from reading, or were seen once. Nobody has shown them.
   If `nowOrZero` times out, a timeline's first timestamp can lie a second ahead, and `lapsed` may then end a living primary early. A stock Python client that connected before the refusal may be told no way forward.
   In an overload that never ends, `client/kv` [may commit less than it did](bugs/a-test-of-recovery-offered-more-than-the-stores-carried.md), perhaps because it takes slow checks for distance.
 - **The feed.** A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
-  After three failures in `backfill.ask`, pings may hide a hung store from a replay for half an hour. A Go reader behind a proxy waits about 17 s on a paused node.
+  A Go reader behind a proxy waits about 17 s on a paused node.
 - **Control and disks.** Data that is set aside at the first start after an upgrade may never be deleted. A cut between a store and a control node that is not the one asked goes unseen.
-  With a lasting cut between two control nodes beside other faults, one run committed only 255 transactions. A store that is cut off from all its peers, but not from control, may never be repaired. Three damaged stores may raise no alert.
   `clock confirm` once failed straight after a restore, rather than waiting. If one control node is missed in a restore, the message is not the one that the page on backups names. A quick second `rsync` could skip a changed log.
   A waiting audit may still fail if each control node misses some store. A store whose `MANIFEST` has a broken inode exits, and does not set its data aside. Moves for balance, and merges, fail now and then beside a broken link.
-  Two control nodes with a wrong MTU both ways stop timestamps until it is mended. Sparse pushes in an overload might make a sound range pass for silent.
+  Sparse pushes in an overload might make a sound range pass for silent.

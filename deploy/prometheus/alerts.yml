@@ -138,6 +138,23 @@ groups:
           summary: "{{ $value }} ranges have had fewer than three replicas for half an hour."
           runbook: docs/runbook.md#rangefeedrangesunderreplicated
 
+      # A damaged store ends and starts again whenever it meets the damage, which would reset the ten minutes.
+      - alert: RangefeedStoreDamaged
+        expr: max by (store) (max_over_time(rangefeed_control_store_damaged[2m])) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "Store {{ $labels.store }} cannot read some of its data, and has not been replaced."
+          runbook: docs/runbook.md#rangefeedstoredamaged
+
+      - alert: RangefeedStoreIsolated
+        expr: max by (store) (rangefeed_control_store_isolated) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.store }} reaches control and no other store, so its replicas are of no use."
+          runbook: docs/runbook.md#rangefeedstoreisolated
+
       - alert: RangefeedNodeDown
         expr: up{job="rangefeed"} == 0 or rangefeed_node_ready == 0
         for: 5m

@@ -47,6 +47,20 @@ tests:
           - {labels: '{alertname="RangefeedStoreShortOfRoom",store="2"}', value: 1}
           - {labels: '{alertname="RangefeedShardMissing"}', value: 1}
 
+  - name: stores that are up, and damaged or cut off from their peers
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_control_store_damaged{instance="c1", store="1"}', values: 1+0x6 stale 1+0x7}
+      - {series: 'rangefeed_control_store_damaged{instance="c1", store="2"}', values: 0+0x12 1 0 0}
+      - {series: 'rangefeed_control_store_isolated{instance="c1", store="3"}', values: 1+0x15}
+    promql_expr_test:
+      - expr: count by (alertname, store) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RangefeedStoreDamaged",store="1"}', value: 1}
+          - {labels: '{alertname="RangefeedStoreIsolated",store="3"}', value: 1}
+
   - name: a control node that is cut off speaks only for itself
     interval: 1m
     input_series:

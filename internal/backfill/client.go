@@ -89,7 +89,7 @@ func New(cfg Config) *Client {
 				c.heard.Delete(known)
 			}
 		}
-		return cfg.Dial(address, append(opts, rpc.WhenHeard(func() { c.heard.Store(address, time.Now()) }))...)
+		return cfg.Dial(address, append(opts, rpc.WhenAnswering(func() { c.heard.Store(address, time.Now()) }))...)
 	}, members)
 	return c
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/internal/control/sinks"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -35,6 +36,8 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		free       = describe("store_disk_free_bytes", "Disk that is left to a store.", "store")
 		cramped    = describe("store_short_of_room", "1 if a store has too little room to be given replicas.", "store")
 		full       = describe("store_full", "1 if a store refuses new values for want of room.", "store")
+		damaged    = describe("store_damaged", "1 if a store cannot read some of its data, and keeps the rest until it has been replaced.", "store")
+		isolated   = describe("store_isolated", "1 if a store reaches control and none of the stores with which it shares ranges.", "store")
 		whole      = describe("capture_has_all_keys", "1 if some set of shards has a capture node that is up for each.")
 		captures   = describe("captures_up", "Capture nodes that are up.")
 		resolved   = describe("resolved_age_seconds", "Age of the resolved timestamp of all ranges, as reported about once a second.")
@@ -88,6 +91,13 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 		}
 		for _, store := range census.Stores {
 			gauge(waiting, float64(awaited[store.ID]), fmt.Sprint(store.ID))
+		}
+		health := s.live.Stores(s.roster.Local())
+		for _, store := range health {
+			if id := fmt.Sprint(store.Id); store.Up {
+				gauge(damaged, is[store.Damaged], id)
+				gauge(isolated, is[placement.Isolated(health, store)], id)
+			}
 		}
 		for state, n := range states {
 			gauge(stores, float64(n), state)

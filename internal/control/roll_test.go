@@ -140,3 +140,26 @@ func TestACaptureNodeThatTheOracleDoesNotHearIsNamedAndHistoryStillAges(t *testi
 	})
 	awaitWhy(t, f.Cluster, oracle, "does not hear capture node 127.0.0.1:1")
 }
+
+func TestStoresThatAreDamagedOrIsolatedShowInTheMetrics(t *testing.T) {
+	f := start(t, 1, 3, control.Config{})
+	a, b, c := f.stores[0], f.stores[1], f.stores[2]
+	a.SetStats(&pb.StoreStats{Peers: []*pb.PeerStats{{StoreId: b.ID, Suspected: true}, {StoreId: c.ID, Suspected: true}}})
+	b.SetStats(&pb.StoreStats{Peers: []*pb.PeerStats{{StoreId: a.ID, Suspected: true}, {StoreId: c.ID}}, Damaged: true})
+	c.SetStats(&pb.StoreStats{Peers: []*pb.PeerStats{{StoreId: a.ID, Suspected: true}, {StoreId: b.ID}}})
+	controltest.Eventually(t, func() error {
+		resp := must(http.Get("http://" + f.Nodes[0].Address + "/metrics"))(t)
+		defer resp.Body.Close()
+		text := string(must(io.ReadAll(resp.Body))(t))
+		const line = "rangefeed_control_store_%s{store=\"%d\"} %d\n"
+		for _, want := range []string{
+			fmt.Sprintf(line, "isolated", a.ID, 1), fmt.Sprintf(line, "isolated", b.ID, 0),
+			fmt.Sprintf(line, "damaged", a.ID, 0), fmt.Sprintf(line, "damaged", b.ID, 1),
+		} {
+			if !strings.Contains(text, want) {
+				return fmt.Errorf("the metrics lack %s", want)
+			}
+		}
+		return nil
+	})
+}

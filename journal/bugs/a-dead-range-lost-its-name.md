@@ -10,7 +10,7 @@ so each capture node subscribes anew and forgets the names that it had. If its c
 The null has another cause. A cursor named a range only if it had come as far as the node's own checkpoint. A snapshot, or a feed from before the node's start, waits for the stores further back than that.
 
 **Fix.** Each store's report lists the ranges whose replicas there know of no leader: at most 256, and 64 KiB of keys. Control leaves them in the report, and out of the directory and its frontier, since a follower may be out of date.
-The page and a new call, `NameRanges`, read them from there. They leave out a range if a later one is known at its keys, and give one of its stores that is down. A capture node makes that call until every range has been claimed.
+A leader lists its range too until its first commit, since it may lose its quorum before that. The page and a new call, `NameRanges`, read them from there. They leave out a range if a later one is known at its keys, and give one of its stores that is down. A capture node makes that call until every range has been claimed.
 It too keeps the names out of its frontier, and puts one in only where it would have shown range 0. A heartbeat that would have been null now names the feed's oldest range, if that has no quorum.
 If no name is known, `status`, the page and the Go client say that no store has reported the range.
 
@@ -28,12 +28,12 @@ For its first 0.7 s, a node that starts beside a range that has long been stuck 
 **Still open.**
 
 - A range whose stores are all down is not named. Only a directory on control's disk could do that. Keeping a capture node's old names would not do: they would not outlast its own restart, and might be wrong after a restore.
-- Past the limits above, some ranges are not listed. `status`, the page and a feed of all keys need only one that is. Nor is a range listed if its leader lost the quorum between its election and its first commit; we have only read that in the code.
+- Past the limits above, some ranges are not listed. `status`, the page and a feed of all keys need only one that is.
 - The `age` in a capture node's log line, `the checkpoint is behind`, still counts from where the node started.
 
 **Tests.** `TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl` fails without either part of the fix, and also if the capture node first asks for names after 3.5 s.
 It allows two heartbeats from when control has heard the stores and finds the checkpoint late. The parts have `TestFollowersNameRangesAndChangeNothingElse`, `TestNamesAreBounded`, `TestFollowersNameOnlyKeysThatNoStoreHasClaimed`,
-`TestAStoreListsABoundedNumberOfRangesWithoutALeader`, `TestARangeThatNoStoreHasReportedIsGivenNoNumber` and `TestVerdictNamesTheCause`.
+`TestAStoreListsABoundedNumberOfRangesWithoutALeader`, `TestALeaderThatLosesItsQuorumBeforeItsFirstCommitListsItsRange`, `TestARangeThatNoStoreHasReportedIsGivenNoNumber` and `TestVerdictNamesTheCause`.
 The case that first showed it now names range 2 on store 1 after each of its three restarts.
 The lag has `TestTheLagOfACaptureNodeOutlastsItsRestart` and `TestLagCountsFromWhatIsSettledUntilTheCheckpointMoves`.
 `TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl` is marked as expected to fail.

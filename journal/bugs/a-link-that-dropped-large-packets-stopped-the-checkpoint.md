@@ -8,6 +8,9 @@
 
 **Fix.** After a stream has ended in silence, the store counts as heard only once another still brings frames a second after its first.
 
-**Cost.** The store gets leaders again after 30 s, since its stream works while it has none. So feeds wait for about five seconds again and again until the link is mended.
+**A second fix.** The store got leaders again after 30 s, since its frames are small while it has none. So feeds waited for five seconds in every forty. And if only the capture node's packets were lost, the stream never fell silent.
+Now a stream that breaks counts as well, and the store is not heard again until it has echoed 16 KiB over a connection of its own. In 90 s of a wrong MTU feeds waited once, where they had three times.
 
-**Tests.** `TestAStoreWhoseStreamsAllHangAfterTheirFirstFrameIsNotHeard`.
+**Cost.** A new call to stores. Feeds still wait once: for about five seconds, or for twenty if only the capture node's packets are lost. After any broken stream the store is unheard for a second, which moves nothing.
+
+**Tests.** `TestAStoreWhoseStreamsAllHangAfterTheirFirstFrameIsNotHeard` and `TestAStoreWhoseStreamHasFailedIsNotHeardUntilLargePacketsPass`.

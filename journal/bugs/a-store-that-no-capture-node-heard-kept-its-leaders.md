@@ -10,6 +10,6 @@ A capture node that hears no more than half of the stores has no say. A stream e
 
 **Cost.** A capture node's report has a new field. The store leads nothing until 30 s after the cut has ended.
 
-**Limits.** At most a third of the stores are ever slow, so feeds still wait if more are cut off, or if that many are slow already. A cut from only some of a shard's nodes moves nothing [if another hears every store](each-capture-node-lacked-another-store.md).
+**Limits.** At first no more than a third of the stores were ever slow, so feeds waited if two of five were cut off, or if a third were slow already. Now any minority may be slow for this reason. Feeds still wait if capture misses half of the stores, or all three of some range. A cut from only some of a shard's nodes moves nothing [if another hears every store](each-capture-node-lacked-another-store.md).
 
-**Tests.** `TestAStoreThatNoCaptureNodeHearsGivesUpItsLeaders`, whose feed had nothing after 90 s without the fix, and `TestAStoreIsSlowOnlyIfNoSoundCaptureNodeOfAShardHearsIt`.
+**Tests.** `TestAStoreThatNoCaptureNodeHearsGivesUpItsLeaders`, whose feed had nothing after 90 s without the fix, `TestAStoreIsSlowOnlyIfNoSoundCaptureNodeOfAShardHearsIt` and `TestAnyMinorityOfTheStoresIsSlowIfCaptureDoesNotHearIt`.

@@ -102,7 +102,7 @@ func (x StreamEvent_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamEvent_Kind.Descriptor instead.
 func (StreamEvent_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{6, 0}
+	return file_stream_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type HistoryRequest_Kind int32
@@ -165,7 +165,7 @@ func (x HistoryRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryRequest_Kind.Descriptor instead.
 func (HistoryRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{8, 0}
+	return file_stream_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type PreviousResponse_Outcome int32
@@ -215,7 +215,51 @@ func (x PreviousResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PreviousResponse_Outcome.Descriptor instead.
 func (PreviousResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{11, 0}
+	return file_stream_proto_rawDescGZIP(), []int{12, 0}
+}
+
+type Padding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Filler        []byte                 `protobuf:"bytes,1,opt,name=filler,proto3" json:"filler,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Padding) Reset() {
+	*x = Padding{}
+	mi := &file_stream_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Padding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Padding) ProtoMessage() {}
+
+func (x *Padding) ProtoReflect() protoreflect.Message {
+	mi := &file_stream_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Padding.ProtoReflect.Descriptor instead.
+func (*Padding) Descriptor() ([]byte, []int) {
+	return file_stream_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Padding) GetFiller() []byte {
+	if x != nil {
+		return x.Filler
+	}
+	return nil
 }
 
 // A StreamTarget names the store that the caller means to reach. Addresses
@@ -235,7 +279,7 @@ type StreamTarget struct {
 
 func (x *StreamTarget) Reset() {
 	*x = StreamTarget{}
-	mi := &file_stream_proto_msgTypes[0]
+	mi := &file_stream_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +291,7 @@ func (x *StreamTarget) String() string {
 func (*StreamTarget) ProtoMessage() {}
 
 func (x *StreamTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[0]
+	mi := &file_stream_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +304,7 @@ func (x *StreamTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamTarget.ProtoReflect.Descriptor instead.
 func (*StreamTarget) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{0}
+	return file_stream_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *StreamTarget) GetVersion() uint32 {
@@ -307,7 +351,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_stream_proto_msgTypes[1]
+	mi := &file_stream_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +363,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[1]
+	mi := &file_stream_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +376,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{1}
+	return file_stream_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StreamRequest) GetHello() *StreamHello {
@@ -377,7 +421,7 @@ type StreamHello struct {
 
 func (x *StreamHello) Reset() {
 	*x = StreamHello{}
-	mi := &file_stream_proto_msgTypes[2]
+	mi := &file_stream_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +433,7 @@ func (x *StreamHello) String() string {
 func (*StreamHello) ProtoMessage() {}
 
 func (x *StreamHello) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[2]
+	mi := &file_stream_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +446,7 @@ func (x *StreamHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHello.ProtoReflect.Descriptor instead.
 func (*StreamHello) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{2}
+	return file_stream_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StreamHello) GetTarget() *StreamTarget {
@@ -454,7 +498,7 @@ type StreamSubscribe struct {
 
 func (x *StreamSubscribe) Reset() {
 	*x = StreamSubscribe{}
-	mi := &file_stream_proto_msgTypes[3]
+	mi := &file_stream_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +510,7 @@ func (x *StreamSubscribe) String() string {
 func (*StreamSubscribe) ProtoMessage() {}
 
 func (x *StreamSubscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[3]
+	mi := &file_stream_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +523,7 @@ func (x *StreamSubscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSubscribe.ProtoReflect.Descriptor instead.
 func (*StreamSubscribe) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{3}
+	return file_stream_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StreamSubscribe) GetStart() []byte {
@@ -531,7 +575,7 @@ type StreamFrame struct {
 
 func (x *StreamFrame) Reset() {
 	*x = StreamFrame{}
-	mi := &file_stream_proto_msgTypes[4]
+	mi := &file_stream_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +587,7 @@ func (x *StreamFrame) String() string {
 func (*StreamFrame) ProtoMessage() {}
 
 func (x *StreamFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[4]
+	mi := &file_stream_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +600,7 @@ func (x *StreamFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFrame.ProtoReflect.Descriptor instead.
 func (*StreamFrame) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{4}
+	return file_stream_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamFrame) GetSequence() uint64 {
@@ -609,7 +653,7 @@ type StreamPrevious struct {
 
 func (x *StreamPrevious) Reset() {
 	*x = StreamPrevious{}
-	mi := &file_stream_proto_msgTypes[5]
+	mi := &file_stream_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +665,7 @@ func (x *StreamPrevious) String() string {
 func (*StreamPrevious) ProtoMessage() {}
 
 func (x *StreamPrevious) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[5]
+	mi := &file_stream_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +678,7 @@ func (x *StreamPrevious) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPrevious.ProtoReflect.Descriptor instead.
 func (*StreamPrevious) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{5}
+	return file_stream_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamPrevious) GetValues() []byte {
@@ -673,7 +717,7 @@ type StreamEvent struct {
 
 func (x *StreamEvent) Reset() {
 	*x = StreamEvent{}
-	mi := &file_stream_proto_msgTypes[6]
+	mi := &file_stream_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +729,7 @@ func (x *StreamEvent) String() string {
 func (*StreamEvent) ProtoMessage() {}
 
 func (x *StreamEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[6]
+	mi := &file_stream_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +742,7 @@ func (x *StreamEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvent.ProtoReflect.Descriptor instead.
 func (*StreamEvent) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{6}
+	return file_stream_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamEvent) GetKind() StreamEvent_Kind {
@@ -784,7 +828,7 @@ type HistoryPart struct {
 
 func (x *HistoryPart) Reset() {
 	*x = HistoryPart{}
-	mi := &file_stream_proto_msgTypes[7]
+	mi := &file_stream_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +840,7 @@ func (x *HistoryPart) String() string {
 func (*HistoryPart) ProtoMessage() {}
 
 func (x *HistoryPart) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[7]
+	mi := &file_stream_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +853,7 @@ func (x *HistoryPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPart.ProtoReflect.Descriptor instead.
 func (*HistoryPart) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{7}
+	return file_stream_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryPart) GetStart() []byte {
@@ -853,7 +897,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_stream_proto_msgTypes[8]
+	mi := &file_stream_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +909,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[8]
+	mi := &file_stream_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +922,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{8}
+	return file_stream_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryRequest) GetTarget() *StreamTarget {
@@ -967,7 +1011,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_stream_proto_msgTypes[9]
+	mi := &file_stream_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1023,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[9]
+	mi := &file_stream_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1036,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{9}
+	return file_stream_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryResponse) GetChanges() []byte {
@@ -1063,7 +1107,7 @@ type PreviousRequest struct {
 
 func (x *PreviousRequest) Reset() {
 	*x = PreviousRequest{}
-	mi := &file_stream_proto_msgTypes[10]
+	mi := &file_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1119,7 @@ func (x *PreviousRequest) String() string {
 func (*PreviousRequest) ProtoMessage() {}
 
 func (x *PreviousRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[10]
+	mi := &file_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1132,7 @@ func (x *PreviousRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousRequest.ProtoReflect.Descriptor instead.
 func (*PreviousRequest) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{10}
+	return file_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PreviousRequest) GetTarget() *StreamTarget {
@@ -1125,7 +1169,7 @@ type PreviousResponse struct {
 
 func (x *PreviousResponse) Reset() {
 	*x = PreviousResponse{}
-	mi := &file_stream_proto_msgTypes[11]
+	mi := &file_stream_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1181,7 @@ func (x *PreviousResponse) String() string {
 func (*PreviousResponse) ProtoMessage() {}
 
 func (x *PreviousResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stream_proto_msgTypes[11]
+	mi := &file_stream_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1194,7 @@ func (x *PreviousResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousResponse.ProtoReflect.Descriptor instead.
 func (*PreviousResponse) Descriptor() ([]byte, []int) {
-	return file_stream_proto_rawDescGZIP(), []int{11}
+	return file_stream_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PreviousResponse) GetOutcomes() []PreviousResponse_Outcome {
@@ -1178,7 +1222,9 @@ var File_stream_proto protoreflect.FileDescriptor
 
 const file_stream_proto_rawDesc = "" +
 	"\n" +
-	"\fstream.proto\x12\frangefeed.v1\x1a\vrange.proto\"t\n" +
+	"\fstream.proto\x12\frangefeed.v1\x1a\vrange.proto\"!\n" +
+	"\aPadding\x12\x16\n" +
+	"\x06filler\x18\x01 \x01(\fR\x06filler\"t\n" +
 	"\fStreamTarget\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x04R\acluster\x12\x14\n" +
@@ -1286,9 +1332,10 @@ const file_stream_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_ABSENT\x10\x01\x12\x11\n" +
-	"\rOUTCOME_FOUND\x10\x022Q\n" +
+	"\rOUTCOME_FOUND\x10\x022\x87\x01\n" +
 	"\tPublisher\x12D\n" +
-	"\x06Stream\x12\x1b.rangefeed.v1.StreamRequest\x1a\x19.rangefeed.v1.StreamFrame(\x010\x012\x99\x01\n" +
+	"\x06Stream\x12\x1b.rangefeed.v1.StreamRequest\x1a\x19.rangefeed.v1.StreamFrame(\x010\x01\x124\n" +
+	"\x04Echo\x12\x15.rangefeed.v1.Padding\x1a\x15.rangefeed.v1.Padding2\x99\x01\n" +
 	"\aHistory\x12C\n" +
 	"\x04Read\x12\x1c.rangefeed.v1.HistoryRequest\x1a\x1d.rangefeed.v1.HistoryResponse\x12I\n" +
 	"\bPrevious\x12\x1d.rangefeed.v1.PreviousRequest\x1a\x1e.rangefeed.v1.PreviousResponseB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
@@ -1306,51 +1353,54 @@ func file_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_stream_proto_goTypes = []any{
 	(StreamEvent_Kind)(0),         // 0: rangefeed.v1.StreamEvent.Kind
 	(HistoryRequest_Kind)(0),      // 1: rangefeed.v1.HistoryRequest.Kind
 	(PreviousResponse_Outcome)(0), // 2: rangefeed.v1.PreviousResponse.Outcome
-	(*StreamTarget)(nil),          // 3: rangefeed.v1.StreamTarget
-	(*StreamRequest)(nil),         // 4: rangefeed.v1.StreamRequest
-	(*StreamHello)(nil),           // 5: rangefeed.v1.StreamHello
-	(*StreamSubscribe)(nil),       // 6: rangefeed.v1.StreamSubscribe
-	(*StreamFrame)(nil),           // 7: rangefeed.v1.StreamFrame
-	(*StreamPrevious)(nil),        // 8: rangefeed.v1.StreamPrevious
-	(*StreamEvent)(nil),           // 9: rangefeed.v1.StreamEvent
-	(*HistoryPart)(nil),           // 10: rangefeed.v1.HistoryPart
-	(*HistoryRequest)(nil),        // 11: rangefeed.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 12: rangefeed.v1.HistoryResponse
-	(*PreviousRequest)(nil),       // 13: rangefeed.v1.PreviousRequest
-	(*PreviousResponse)(nil),      // 14: rangefeed.v1.PreviousResponse
-	(*Watermark)(nil),             // 15: rangefeed.v1.Watermark
-	(*Laggard)(nil),               // 16: rangefeed.v1.Laggard
+	(*Padding)(nil),               // 3: rangefeed.v1.Padding
+	(*StreamTarget)(nil),          // 4: rangefeed.v1.StreamTarget
+	(*StreamRequest)(nil),         // 5: rangefeed.v1.StreamRequest
+	(*StreamHello)(nil),           // 6: rangefeed.v1.StreamHello
+	(*StreamSubscribe)(nil),       // 7: rangefeed.v1.StreamSubscribe
+	(*StreamFrame)(nil),           // 8: rangefeed.v1.StreamFrame
+	(*StreamPrevious)(nil),        // 9: rangefeed.v1.StreamPrevious
+	(*StreamEvent)(nil),           // 10: rangefeed.v1.StreamEvent
+	(*HistoryPart)(nil),           // 11: rangefeed.v1.HistoryPart
+	(*HistoryRequest)(nil),        // 12: rangefeed.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 13: rangefeed.v1.HistoryResponse
+	(*PreviousRequest)(nil),       // 14: rangefeed.v1.PreviousRequest
+	(*PreviousResponse)(nil),      // 15: rangefeed.v1.PreviousResponse
+	(*Watermark)(nil),             // 16: rangefeed.v1.Watermark
+	(*Laggard)(nil),               // 17: rangefeed.v1.Laggard
 }
 var file_stream_proto_depIdxs = []int32{
-	5,  // 0: rangefeed.v1.StreamRequest.hello:type_name -> rangefeed.v1.StreamHello
-	6,  // 1: rangefeed.v1.StreamRequest.subscribe:type_name -> rangefeed.v1.StreamSubscribe
-	3,  // 2: rangefeed.v1.StreamHello.target:type_name -> rangefeed.v1.StreamTarget
-	9,  // 3: rangefeed.v1.StreamFrame.events:type_name -> rangefeed.v1.StreamEvent
-	15, // 4: rangefeed.v1.StreamFrame.watermark:type_name -> rangefeed.v1.Watermark
-	8,  // 5: rangefeed.v1.StreamFrame.previous:type_name -> rangefeed.v1.StreamPrevious
+	6,  // 0: rangefeed.v1.StreamRequest.hello:type_name -> rangefeed.v1.StreamHello
+	7,  // 1: rangefeed.v1.StreamRequest.subscribe:type_name -> rangefeed.v1.StreamSubscribe
+	4,  // 2: rangefeed.v1.StreamHello.target:type_name -> rangefeed.v1.StreamTarget
+	10, // 3: rangefeed.v1.StreamFrame.events:type_name -> rangefeed.v1.StreamEvent
+	16, // 4: rangefeed.v1.StreamFrame.watermark:type_name -> rangefeed.v1.Watermark
+	9,  // 5: rangefeed.v1.StreamFrame.previous:type_name -> rangefeed.v1.StreamPrevious
 	0,  // 6: rangefeed.v1.StreamEvent.kind:type_name -> rangefeed.v1.StreamEvent.Kind
-	16, // 7: rangefeed.v1.StreamEvent.laggard:type_name -> rangefeed.v1.Laggard
-	3,  // 8: rangefeed.v1.HistoryRequest.target:type_name -> rangefeed.v1.StreamTarget
+	17, // 7: rangefeed.v1.StreamEvent.laggard:type_name -> rangefeed.v1.Laggard
+	4,  // 8: rangefeed.v1.HistoryRequest.target:type_name -> rangefeed.v1.StreamTarget
 	1,  // 9: rangefeed.v1.HistoryRequest.kind:type_name -> rangefeed.v1.HistoryRequest.Kind
-	10, // 10: rangefeed.v1.HistoryRequest.parts:type_name -> rangefeed.v1.HistoryPart
-	10, // 11: rangefeed.v1.HistoryResponse.unread:type_name -> rangefeed.v1.HistoryPart
-	10, // 12: rangefeed.v1.HistoryResponse.unresolved:type_name -> rangefeed.v1.HistoryPart
-	10, // 13: rangefeed.v1.HistoryResponse.elsewhere:type_name -> rangefeed.v1.HistoryPart
-	3,  // 14: rangefeed.v1.PreviousRequest.target:type_name -> rangefeed.v1.StreamTarget
+	11, // 10: rangefeed.v1.HistoryRequest.parts:type_name -> rangefeed.v1.HistoryPart
+	11, // 11: rangefeed.v1.HistoryResponse.unread:type_name -> rangefeed.v1.HistoryPart
+	11, // 12: rangefeed.v1.HistoryResponse.unresolved:type_name -> rangefeed.v1.HistoryPart
+	11, // 13: rangefeed.v1.HistoryResponse.elsewhere:type_name -> rangefeed.v1.HistoryPart
+	4,  // 14: rangefeed.v1.PreviousRequest.target:type_name -> rangefeed.v1.StreamTarget
 	2,  // 15: rangefeed.v1.PreviousResponse.outcomes:type_name -> rangefeed.v1.PreviousResponse.Outcome
-	4,  // 16: rangefeed.v1.Publisher.Stream:input_type -> rangefeed.v1.StreamRequest
-	11, // 17: rangefeed.v1.History.Read:input_type -> rangefeed.v1.HistoryRequest
-	13, // 18: rangefeed.v1.History.Previous:input_type -> rangefeed.v1.PreviousRequest
-	7,  // 19: rangefeed.v1.Publisher.Stream:output_type -> rangefeed.v1.StreamFrame
-	12, // 20: rangefeed.v1.History.Read:output_type -> rangefeed.v1.HistoryResponse
-	14, // 21: rangefeed.v1.History.Previous:output_type -> rangefeed.v1.PreviousResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
+	5,  // 16: rangefeed.v1.Publisher.Stream:input_type -> rangefeed.v1.StreamRequest
+	3,  // 17: rangefeed.v1.Publisher.Echo:input_type -> rangefeed.v1.Padding
+	12, // 18: rangefeed.v1.History.Read:input_type -> rangefeed.v1.HistoryRequest
+	14, // 19: rangefeed.v1.History.Previous:input_type -> rangefeed.v1.PreviousRequest
+	8,  // 20: rangefeed.v1.Publisher.Stream:output_type -> rangefeed.v1.StreamFrame
+	3,  // 21: rangefeed.v1.Publisher.Echo:output_type -> rangefeed.v1.Padding
+	13, // 22: rangefeed.v1.History.Read:output_type -> rangefeed.v1.HistoryResponse
+	15, // 23: rangefeed.v1.History.Previous:output_type -> rangefeed.v1.PreviousResponse
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1368,7 +1418,7 @@ func file_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stream_proto_rawDesc), len(file_stream_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

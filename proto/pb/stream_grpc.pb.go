@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Publisher_Stream_FullMethodName = "/rangefeed.v1.Publisher/Stream"
+	Publisher_Echo_FullMethodName   = "/rangefeed.v1.Publisher/Echo"
 )
 
 // PublisherClient is the client API for Publisher service.
@@ -31,6 +32,8 @@ const (
 // Publisher streams the changes of the ranges that a store leads.
 type PublisherClient interface {
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamRequest, StreamFrame], error)
+	// Echo returns what it is sent, which shows that large packets pass both ways.
+	Echo(ctx context.Context, in *Padding, opts ...grpc.CallOption) (*Padding, error)
 }
 
 type publisherClient struct {
@@ -54,6 +57,16 @@ func (c *publisherClient) Stream(ctx context.Context, opts ...grpc.CallOption) (
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Publisher_StreamClient = grpc.BidiStreamingClient[StreamRequest, StreamFrame]
 
+func (c *publisherClient) Echo(ctx context.Context, in *Padding, opts ...grpc.CallOption) (*Padding, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Padding)
+	err := c.cc.Invoke(ctx, Publisher_Echo_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PublisherServer is the server API for Publisher service.
 // All implementations must embed UnimplementedPublisherServer
 // for forward compatibility.
@@ -61,6 +74,8 @@ type Publisher_StreamClient = grpc.BidiStreamingClient[StreamRequest, StreamFram
 // Publisher streams the changes of the ranges that a store leads.
 type PublisherServer interface {
 	Stream(grpc.BidiStreamingServer[StreamRequest, StreamFrame]) error
+	// Echo returns what it is sent, which shows that large packets pass both ways.
+	Echo(context.Context, *Padding) (*Padding, error)
 	mustEmbedUnimplementedPublisherServer()
 }
 
@@ -73,6 +88,9 @@ type UnimplementedPublisherServer struct{}
 
 func (UnimplementedPublisherServer) Stream(grpc.BidiStreamingServer[StreamRequest, StreamFrame]) error {
 	return status.Errorf(codes.Unimplemented, "method Stream not implemented")
+}
+func (UnimplementedPublisherServer) Echo(context.Context, *Padding) (*Padding, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method Echo not implemented")
 }
 func (UnimplementedPublisherServer) mustEmbedUnimplementedPublisherServer() {}
 func (UnimplementedPublisherServer) testEmbeddedByValue()                   {}
@@ -102,13 +120,36 @@ func _Publisher_Stream_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Publisher_StreamServer = grpc.BidiStreamingServer[StreamRequest, StreamFrame]
 
+func _Publisher_Echo_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Padding)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PublisherServer).Echo(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Publisher_Echo_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PublisherServer).Echo(ctx, req.(*Padding))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Publisher_ServiceDesc is the grpc.ServiceDesc for Publisher service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Publisher_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "rangefeed.v1.Publisher",
 	HandlerType: (*PublisherServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Echo",
+			Handler:    _Publisher_Echo_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Stream",

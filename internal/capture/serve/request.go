@@ -192,6 +192,10 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	case r.Until < r.From:
 		return httpapi.BadRequest("until (%s) is below from, which defaults to %s; give a from to read the past", r.Until, r.From)
 	case r.From < horizon && !r.kept:
+		if timestamp.TS(hold.GetExpires()) > now && !r.headOnly && !r.forMerge {
+			// Control keeps history in case this consumer had read on. If it is not told otherwise, that ends by itself.
+			_, _ = s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, &pb.Claim{Refused: true}, r.deletions)
+		}
 		return tooOld(r.From, horizon)
 	}
 	return s.startConsumer(ctx, r, hold, horizon)

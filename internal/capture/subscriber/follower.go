@@ -22,6 +22,8 @@ const (
 	maxRedialPause = 500 * time.Millisecond
 	// maxSubscribesPerRequest keeps a request with the longest keys under 10 MB.
 	maxSubscribesPerRequest = 1024
+	// echoBytes fill a packet of any network. They are waited for through echoSilences times the silence that ends a stream.
+	echoBytes, echoSilences = 16 << 10, 5
 )
 
 // A follower keeps a stream open to one start of one store.
@@ -55,7 +57,8 @@ func (f *follower) run(ctx context.Context, address string, previous *follower, 
 			fail(fatal.error)
 			return
 		}
-		if errors.Is(err, errSilent) {
+		// A stream that cannot send a large packet goes on receiving, until the kernel gives it up.
+		if errors.Is(err, errSilent) || frames > 0 && status.Code(err) == codes.Unavailable {
 			f.setStalled(true)
 		}
 		if frames > 0 {
@@ -117,13 +120,44 @@ func (f *follower) stream(ctx context.Context, address string) (frames int, err 
 			provenAt = time.Now().Add(f.cfg.RedialAfter / 3)
 		} else if !provenAt.IsZero() && time.Now().After(provenAt) {
 			provenAt = time.Time{}
-			f.setStalled(false)
+			helpers.Go(func() { f.awaitEcho(ctx, address) })
 		}
 		if err := f.take(frame, out); err != nil {
 			return frames, err
 		}
 		quiet.listen()
 	}
+}
+
+// awaitEcho ends a stall once large packets pass both ways. A store that has lost its
+// leaders sends only small ones, so its stream cannot show that they would be safe there again.
+func (f *follower) awaitEcho(ctx context.Context, address string) {
+	for f.isStalled() {
+		if f.echoes(ctx, address) {
+			f.setStalled(false)
+		} else if !sleep.For(ctx, maxRedialPause) {
+			return
+		}
+	}
+}
+
+// echoes has a connection of its own, since a lost packet holds up all that follows it.
+func (f *follower) echoes(ctx context.Context, address string) bool {
+	conn, err := f.cfg.Dial(address)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, echoSilences*f.cfg.RedialAfter)
+	defer cancel()
+	_, err = pb.NewPublisherClient(conn).Echo(ctx, &pb.Padding{Filler: make([]byte, echoBytes)})
+	return err == nil || status.Code(err) == codes.Unimplemented // An earlier build cannot show more than its stream does.
+}
+
+func (f *follower) isStalled() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.stalled[f.target.GetStore()]
 }
 
 func (f *follower) setStalled(stalled bool) {

@@ -180,6 +180,14 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 	return timestamp.TS(h.Ts), true, nil
 }
 
+// LeaveBehind ends the grace of a hold that force has passed, because its consumer has come back with a position
+// that is below the horizon too. One below the hold is not where that consumer has read to, and shows nothing.
+func (p Policy) LeaveBehind(r *pb.HorizonRecord, name string, position, now timestamp.TS) {
+	if h := Find(r, name); h != nil && h.HeldFrom() <= uint64(position) && uint64(position) < r.Horizon && p.lapses(r, h) > now {
+		h.Passed = uint64(p.Leaps.before(now, Grace))
+	}
+}
+
 // Find returns the hold with that name, or nil.
 func Find(r *pb.HorizonRecord, name string) *pb.Hold {
 	if i, found := search(r, name); found {

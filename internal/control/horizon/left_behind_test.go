@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -43,5 +44,43 @@ func TestAHoldThatForceHasPassedCountsForItsGrace(t *testing.T) {
 	}
 	if policy.Advance(record, Moment{Resolved: hour(120), Now: hour(120)}); record.Horizon != uint64(hour(103)) {
 		t.Errorf("the horizon is %d, and not at the one consumer that has read on", record.Horizon)
+	}
+}
+
+func TestOnlyARefusalOfWhereItsConsumerHasReadToEndsTheGraceOfAHold(t *testing.T) {
+	t.Parallel()
+	policy := Policy{Retention: time.Minute, MaxHold: 72 * time.Hour}
+	for name, c := range map[string]struct {
+		restarted, position, horizon timestamp.TS
+	}{
+		"from its name":            {0, hour(100), hour(104).Add(-time.Minute)},
+		"from further on":          {0, hour(101), hour(104).Add(-time.Minute)},
+		"from before its hold":     {0, hour(99), hour(102)},
+		"from the horizon":         {0, hour(102), hour(102)},
+		"while it takes a new one": {hour(103), hour(100), hour(103)},
+	} {
+		record := &pb.HorizonRecord{Holds: []*pb.Hold{{Name: "c", Ts: uint64(hour(100)), Restarted: uint64(c.restarted)}}}
+		if err := Raise(record, hour(102), hour(103)); err != nil {
+			t.Fatal(err)
+		}
+		policy.LeaveBehind(record, "c", c.position, hour(103))
+		if policy.Advance(record, Moment{Resolved: hour(104), Now: hour(104)}); timestamp.TS(record.Horizon) != c.horizon {
+			t.Errorf("after a feed %s, the horizon is %d, want %d", name, record.Horizon, c.horizon)
+		}
+	}
+}
+
+func TestCollectionGoesOnAtOnceAfterForceHasPassedAConsumerThatIsGone(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "After `gc --force` has passed a consumer that stays away, collection waits for 90 minutes") {
+		return
+	}
+	policy := Policy{Retention: time.Minute, MaxHold: 72 * time.Hour}
+	record := &pb.HorizonRecord{Holds: []*pb.Hold{{Name: "gone", Ts: uint64(hour(100))}}}
+	if err := Raise(record, hour(102), hour(102)); err != nil {
+		t.Fatal(err)
+	}
+	if policy.Advance(record, Moment{Resolved: hour(103), Now: hour(103)}); record.Horizon == uint64(hour(102)) {
+		t.Error("an hour of history is kept for a consumer that cannot resume, and the retention is a minute")
 	}
 }

@@ -16,6 +16,23 @@ const brokenAfter, brokenFor = 10 * time.Second, 5 * time.Minute
 // A link is from one store to a peer that it listens for.
 type link struct{ store, peer uint64 }
 
+// Isolated reports whether a store that is up hears none of its peers, though several of those are up and hear others.
+// Its replicas are then of no more use than if it were down. It never learns of their removal, so it stays isolated until
+// its links are mended. Store n is at index n-1.
+func Isolated(stores []Store, s Store) bool {
+	hears := func(peer *pb.PeerStats) bool { return !peer.Suspected }
+	if !s.Up || slices.ContainsFunc(s.Peers, hears) {
+		return false
+	}
+	sound := 0
+	for _, peer := range s.Peers {
+		if i := peer.StoreId - 1; i < uint64(len(stores)) && stores[i].Up && slices.ContainsFunc(stores[i].Peers, hears) {
+			sound++
+		}
+	}
+	return sound >= directory.Replicas-1
+}
+
 // observeLinks follows Observe's update of the stores.
 func (p *Planner) observeLinks() {
 	for id := range p.stores {

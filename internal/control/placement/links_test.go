@@ -71,3 +71,41 @@ func TestALinkIsBrokenOnlyAfterALastingSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatIsCutOffFromAllItsPeersIsReplacedUntilItHearsOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 100, 1, 1, 1, 1, 1)
+	w.settle()
+	cut := func(suspected func(a, b uint64) bool, lasts time.Duration) (replicas int) {
+		for i := range w.stores {
+			s := &w.stores[i]
+			s.Peers = nil
+			for peer := uint64(1); peer <= 5; peer++ {
+				if peer != s.Id {
+					s.Peers = append(s.Peers, &pb.PeerStats{StoreId: peer, Suspected: suspected(s.Id, peer)})
+				}
+			}
+		}
+		for range lasts / time.Second {
+			w.tick()
+		}
+		return w.dir.Store(1).Replicas()
+	}
+	alone := func(a, b uint64) bool { return a == 1 || b == 1 }
+	had := w.dir.Store(1).Replicas()
+	if cut(func(uint64, uint64) bool { return true }, time.Minute) != had {
+		t.Error("no store heard any other, and one was blamed")
+	}
+	if cut(func(a, b uint64) bool { return alone(a, b) && a+b > 3 }, time.Minute) != had {
+		t.Error("a store that hears a peer was replaced")
+	}
+	if cut(alone, DefaultRepairAfter/2) != had {
+		t.Error("the store was replaced before its time")
+	}
+	if left := cut(alone, 2*brokenFor); left > 0 {
+		t.Errorf("%d ranges count on a store that none of their others can reach", left)
+	}
+	if cut(func(uint64, uint64) bool { return false }, 5*time.Minute) == 0 {
+		t.Error("the store is given nothing after its links are mended")
+	}
+}

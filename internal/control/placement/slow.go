@@ -78,14 +78,26 @@ func (j *Judge) Accuse(id uint64, stats func(store uint64) *pb.StoreStats, now t
 }
 
 // mark reports whether a spell has only now begun. The others must be able to
-// carry the leaders, so a third of the stores at most are slow.
+// carry the leaders, so a third of the stores at most are slow. But one that capture does not hear stops
+// every feed, which is worse than any load, so up to half of them may be slow for that.
 func (j *Judge) mark(id uint64, now time.Time) bool {
-	if !j.Slow(id) && len(j.spells) >= j.stores/3 {
+	if exempt := j.Slow(id) || j.Unheard(id, now) && j.mostAreHeard(); !exempt && len(j.spells) >= j.stores/3 {
 		return false
 	}
 	since := j.SlowSince(id, now)
 	j.spells[id] = spell{cmp.Or(since, now), now}
 	return since.IsZero()
+}
+
+// mostAreHeard reports whether every shard hears the same majority of the stores.
+func (j *Judge) mostAreHeard() bool {
+	missed := 0
+	for _, unheard := range j.unheard {
+		if unheard {
+			missed++
+		}
+	}
+	return 2*missed < j.stores
 }
 
 // Observe takes the latest stats of each store that is up, and the state of each capture node that is.

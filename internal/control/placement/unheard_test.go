@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +38,29 @@ func TestAStoreThatCaptureDoesNotHearKeepsNoRangeForALargeCommit(t *testing.T) {
 		}
 		if left := w.dir.Store(3).Leaders; led == 0 || c.keeps && left != led || !c.keeps && left != 0 {
 			t.Errorf("%s: a second after its order it leads %d ranges of %d", name, left, led)
+		}
+	}
+}
+
+func TestAnyMinorityOfTheStoresIsSlowIfCaptureDoesNotHearIt(t *testing.T) {
+	hears := func(shard uint32, stores ...uint64) *pb.CaptureState {
+		return &pb.CaptureState{Info: &pb.CaptureInfo{Shard: shard, Shards: 2}, HeardStores: stores}
+	}
+	for name, c := range map[string]struct {
+		captures []*pb.CaptureState
+		want     []uint64
+	}{
+		"two are unheard":                   {[]*pb.CaptureState{hears(0, 1, 2, 3)}, []uint64{1, 4, 5}},
+		"one is, and a third are slow":      {[]*pb.CaptureState{hears(0, 1, 2, 3, 4)}, []uint64{1, 5}},
+		"two shards miss most between them": {[]*pb.CaptureState{hears(0, 1, 2, 3), hears(1, 1, 4, 5)}, []uint64{1}},
+	} {
+		var j Judge
+		stats := map[uint64]*pb.StoreStats{1: {SyncDelayMicros: 1e6}, 2: {}, 3: {}, 4: {}, 5: {}}
+		for second := range int64(5) {
+			j.Observe(time.Unix(second, 0), stats, c.captures...)
+		}
+		if got := slices.Sorted(maps.Keys(j.spells)); !slices.Equal(got, c.want) {
+			t.Errorf("%s: slow are %v, want %v", name, got, c.want)
 		}
 	}
 }

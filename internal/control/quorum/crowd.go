@@ -40,6 +40,18 @@ func (p *porter) connState(c net.Conn, state http.ConnState) {
 	}
 }
 
+// resetAll ends every connection. An orderly close would wait behind a packet that cannot pass.
+func (p *porter) resetAll() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, v := range slices.Concat(p.strangers, p.callers) {
+		if tcp, ok := v.Conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0) // It fails only if already closed.
+		}
+		v.Close()
+	}
+}
+
 // A crowd is some connections, oldest first.
 type crowd []visitor
 

@@ -138,3 +138,28 @@ func TestAStoreListsABoundedNumberOfRangesWithoutALeader(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatLosesItsQuorumBeforeItsFirstCommitListsItsRange(t *testing.T) {
+	c := newRig(t, 3)
+	c.run(time.Second)
+	c.isolate(1)
+	var elected *node
+	c.until("another store is elected", func() bool {
+		for _, n := range c.nodes[2:] {
+			if n.replica("a").leader != nil {
+				elected = n
+			}
+		}
+		return elected != nil
+	})
+	c.isolate(elected.id)
+	c.run(5 * time.Second)
+	if listed := elected.host.Stats().Leaderless; len(listed) != 1 {
+		t.Errorf("it has never served its range, and lists %v", listed)
+	}
+	c.heal()
+	c.run(5 * time.Second)
+	if listed := elected.host.Stats().Leaderless; len(listed) != 0 {
+		t.Errorf("the range has a quorum again, and it lists %v", listed)
+	}
+}
