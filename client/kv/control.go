@@ -33,7 +33,7 @@ func newControl(conn *pdconn.Conn, cfg Config, dialling grpc.DialOption, closed 
 		return invoke(ctx, method, req, reply, cc, opts...)
 	}
 	stock, err := pd.NewClient(cfg.Control, pd.SecurityOption{CAPath: cfg.CA, CertPath: cfg.Cert, KeyPath: cfg.Key},
-		opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hedge), dialling), opt.WithMaxErrorRetry(10))
+		opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(hedge), grpc.WithNoProxy(), dialling), opt.WithMaxErrorRetry(10))
 	return control{newLookUps(&addresses{Client: stock}), conn, closed}, err
 }
 

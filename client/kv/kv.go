@@ -80,7 +80,7 @@ func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
 		return nil, fmt.Errorf("connect to control: %w", err)
 	}
 	encoded := tikv.NewCodecPDClient(tikv.ModeTxn, control)
-	stores := newStores(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec())), dialling)
+	stores := newStores(dialDirectly(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec()))), dialling)
 	stores.authority, stores.controlTrip = cfg.CA, controlTrip(ctx, conn)
 	store, err := tikv.NewKVStore(fmt.Sprintf("rangefeed-%d", conn.Header().GetClusterId()), encoded, horizon{tikv.NewMockSafePointKV(), conn}, stores)
 	if err != nil {

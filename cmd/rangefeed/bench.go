@@ -100,7 +100,8 @@ func benchFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	annotate(f.Lookup("control"), ignoresTwin)
 	f.Var((*addressList)(&cfg.Existing.Capture), "capture", "its capture nodes (default: those that control knows)")
 	f.StringVar(&cfg.Existing.Certs, "certs", "", "`DIR` with an admin's certificate, if it uses TLS")
-	f.StringVar(&cfg.Local.Dir, "data", "", "`DIR` in which to keep the local cluster and its logs (default: a temporary one)")
+	f.StringVar(&cfg.Local.Dir, "data", "", "empty `DIR` in which to keep the local cluster and its logs (default: a temporary one); it has no twin")
+	annotate(f.Lookup("data"), ignoresTwin)
 	f.IntVar(&cfg.Local.Stores, "stores", cfg.Local.Stores, "stores of the local cluster")
 	f.IntVar(&cfg.Local.Racks, "racks", cfg.Local.Racks, "racks that they are in")
 	f.IntVar(&cfg.Local.Captures, "captures", cfg.Local.Captures, "its capture nodes; 0 also means no consumers")
@@ -148,7 +149,11 @@ func checkBenchConfig(cfg *bench.Config) error {
 	if err := checkWriting(cfg.Writing); err != nil {
 		return err
 	}
+	kept, _ := os.ReadDir(cfg.Local.Dir) // One that is missing is made.
+	kept = slices.DeleteFunc(kept, func(e os.DirEntry) bool { return e.Name() == "lost+found" })
 	switch local := cfg.Local; {
+	case len(kept) > 0 && len(cfg.Existing.Control) == 0:
+		return usageErrorf("%s is not empty, and bench would overwrite a cluster that is kept there: give --data another directory", local.Dir)
 	case cfg.Peak < 1 || cfg.HotRate < 1 || cfg.HotWriters < 1 || cfg.Transactions < 1 || cfg.LargeBytes < 1 || cfg.Patience <= 0:
 		return usageErrorf("--peak, --hot-rate, --hot-writers, --transactions, --size and --give-up must be above 0")
 	case cfg.HeldBytes > 0 && len(cfg.Existing.Control) > 0:

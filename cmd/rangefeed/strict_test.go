@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -159,5 +161,20 @@ func TestTheWarningOfAnIgnoredTwinIsLoggedLikeAnyOther(t *testing.T) {
 	t.Setenv("RANGEFEED_CONTROL", "10.0.0.1:7400")
 	if _, _, stderr := runLine(t, "bench --scenario none --log-json"); !strings.Contains(stderr, `"msg":"RANGEFEED_CONTROL is ignored here`) {
 		t.Errorf("there is no warning in JSON in:\n%s", stderr)
+	}
+}
+
+func TestBenchLeavesAKeptClusterAlone(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Mkdir(filepath.Join(dir, "store0"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	// With too few stores, nothing is started in any case.
+	if _, _, stderr := runLine(t, "bench --stores 2 --data "+dir); !strings.Contains(stderr, "is not empty") {
+		t.Errorf("bench would use the directory:\n%s", stderr)
+	}
+	t.Setenv("RANGEFEED_DATA", dir)
+	if _, _, stderr := runLine(t, "bench --stores 2"); !strings.Contains(stderr, "RANGEFEED_DATA is ignored") {
+		t.Errorf("bench would use the directory of another verb:\n%s", stderr)
 	}
 }

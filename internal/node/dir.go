@@ -37,6 +37,20 @@ func newMarker(role string, format int) marker {
 	return marker{role, format, crc32.ChecksumIEEE(fmt.Append(nil, role, format))}
 }
 
+// CheckDir returns an error if the data directory has been deleted, moved or covered since the node opened it.
+// Writes to the files that are open then go on succeeding, and are gone at the next start.
+func (n *Node) CheckDir() error {
+	held, err := n.lock.Stat()
+	if err != nil {
+		return err
+	}
+	found, err := os.Stat(n.lock.Path())
+	if err == nil && !os.SameFile(held, found) {
+		return fmt.Errorf("%s is no longer the file that this node has locked", n.lock.Path())
+	}
+	return err
+}
+
 // claimDir locks dir, and marks it as role's unless it is already.
 func claimDir(dir, role string) (*flock.Flock, error) {
 	if dir == "" {

@@ -104,6 +104,12 @@ func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
 	if target >= m.Founded {
 		r.Horizon = max(r.Horizon, uint64(target))
 	}
+	// A hold that has lapsed and been passed is over for good, even if MaxHold is raised.
+	for _, h := range r.Holds {
+		if h.HeldFrom() < r.Horizon && p.lapses(r, h) < m.Now && (h.Passed == 0 || p.Leaps.after(timestamp.TS(h.Passed), Grace) > m.Now) {
+			h.Passed = uint64(p.Leaps.before(m.Now, Grace))
+		}
+	}
 }
 
 // Permit returns why the retention or a hold forbids an operator's horizon.

@@ -84,3 +84,14 @@ func TestCollectionGoesOnAtOnceAfterForceHasPassedAConsumerThatIsGone(t *testing
 		t.Error("an hour of history is kept for a consumer that cannot resume, and the retention is a minute")
 	}
 }
+
+func TestALongerMaxHoldDoesNotReviveAHoldThatTheHorizonHasPassed(t *testing.T) {
+	t.Parallel()
+	policy := Policy{Retention: time.Hour, MaxHold: 2 * time.Hour}
+	record := &pb.HorizonRecord{Holds: []*pb.Hold{{Name: "gone", Ts: uint64(hour(100))}, {Name: "late", Ts: uint64(hour(103))}}}
+	policy.Advance(record, Moment{Resolved: hour(102), Now: hour(106)})
+	policy.MaxHold = 100 * time.Hour
+	if policy.Advance(record, Moment{Resolved: hour(107), Now: hour(107)}); record.Horizon != uint64(hour(103)) {
+		t.Errorf("the horizon is %d, and not at the one consumer that can still resume", record.Horizon)
+	}
+}
