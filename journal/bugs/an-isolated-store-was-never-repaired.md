@@ -7,7 +7,7 @@
 **Cause.** Only a store that control did not hear was replaced.
 
 **Fix.** A store is *isolated* if it hears none of its peers, while two of those are up and hear others. After `--repair-after`, and no sooner than ten seconds, its replicas are replaced.
-It does not learn of their removal, so it goes on listening for its old peers, and is given replicas again once it hears one. `RangefeedStoreIsolated` fires after five minutes, also where there is no store to move to.
+Once it is empty it has no peers, and placement avoids its links for five minutes, like any that were broken. `RangefeedStoreIsolated` fires if it still has replicas after five minutes, as where there is no store to move to.
 
 **Cost.** A cut that outlasts `--repair-after` now copies the store's ranges.
 

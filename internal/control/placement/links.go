@@ -17,8 +17,7 @@ const brokenAfter, brokenFor = 10 * time.Second, 5 * time.Minute
 type link struct{ store, peer uint64 }
 
 // Isolated reports whether a store that is up hears none of its peers, though several of those are up and hear others.
-// Its replicas are then of no more use than if it were down. It never learns of their removal, so it stays isolated until
-// its links are mended. Store n is at index n-1.
+// Its replicas are then of no more use than if it were down. Store n is at index n-1.
 func Isolated(stores []Store, s Store) bool {
 	hears := func(peer *pb.PeerStats) bool { return !peer.Suspected }
 	if !s.Up || slices.ContainsFunc(s.Peers, hears) {
