@@ -68,15 +68,29 @@ func (d *Dir) Expiry() time.Time {
 	return d.until
 }
 
-func expiry(leaf *x509.Certificate, trusted []byte) time.Time {
-	var signer time.Time
-	for block, rest := pem.Decode(trusted); block != nil; block, rest = pem.Decode(rest) {
-		if ca, err := x509.ParseCertificate(block.Bytes); err == nil && leaf.CheckSignatureFrom(ca) == nil && ca.NotAfter.After(signer) {
-			signer = ca.NotAfter
+// expiry follows a chain, leaf first, up to a trusted signer, and returns the earliest end on the way.
+func expiry(chain [][]byte, trusted []byte) (until time.Time) {
+	for _, der := range chain {
+		cert, err := x509.ParseCertificate(der)
+		if err != nil {
+			break
+		}
+		if until.IsZero() || cert.NotAfter.Before(until) {
+			until = cert.NotAfter
+		}
+		if signer := signerExpiry(cert, trusted); !signer.IsZero() {
+			return slices.MinFunc([]time.Time{until, signer}, time.Time.Compare)
 		}
 	}
-	if signer.IsZero() || signer.After(leaf.NotAfter) {
-		return leaf.NotAfter
+	return until
+}
+
+// signerExpiry returns the latest end among the trusted authorities that have signed cert, or zero.
+func signerExpiry(cert *x509.Certificate, trusted []byte) (signer time.Time) {
+	for block, rest := pem.Decode(trusted); block != nil; block, rest = pem.Decode(rest) {
+		if ca, err := x509.ParseCertificate(block.Bytes); err == nil && cert.CheckSignatureFrom(ca) == nil && ca.NotAfter.After(signer) {
+			signer = ca.NotAfter
+		}
 	}
 	return signer
 }
@@ -146,6 +160,6 @@ func (d *Dir) reloadLocked() error {
 	if err != nil {
 		return err
 	}
-	d.cert, d.roots, d.until = cert, roots, expiry(cert.Leaf, files[0])
+	d.cert, d.roots, d.until = cert, roots, expiry(cert.Certificate, files[0])
 	return nil
 }

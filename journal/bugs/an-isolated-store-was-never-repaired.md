@@ -1,6 +1,6 @@
 # A store that was cut off from all other stores was never repaired
 
-**Found by** a tester of the core, as a lead.
+**Found by** two testers of the core.
 
 **Symptom.** One store of five reached control and capture, but no other store. Its ranges went on with two replicas for as long as that lasted, and no alert fired. `status` did say that they were not ready.
 
