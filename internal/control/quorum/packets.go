@@ -35,6 +35,8 @@ func (q *Quorum) redialWhenStuck(ctx context.Context, committed func() uint64) {
 // so little that there is no need ever to go back. A system that refuses it is no worse off.
 func (q *Quorum) shrinkPackets() {
 	if socket, err := q.port.SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, smallSegmentBytes) })
+		_ = socket.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, smallSegmentBytes)
+		})
 	}
 }
