@@ -56,6 +56,6 @@ These come from reading, or were seen once. Nobody has shown them.
 - **The feed.** A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
   After three failures in `backfill.ask`, pings may hide a hung store from a replay for half an hour.
 - **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
-  With a lasting cut between two control nodes beside other faults, one run committed only 255 transactions. A store that is cut off from all its peers, but not from control, may never be repaired. Three damaged stores may raise no alert.
   A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
-  Two control nodes with a wrong MTU both ways stop timestamps until it is mended. Sparse pushes in an overload might make a sound range pass for silent.
+  A Go reader behind a proxy waits about 17 s on a paused node.
+  Sparse pushes in an overload might make a sound range pass for silent.

@@ -104,6 +104,12 @@ func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
 	if target >= m.Founded {
 		r.Horizon = max(r.Horizon, uint64(target))
 	}
+	// A hold that has lapsed and been passed is over for good, even if MaxHold is raised.
+	for _, h := range r.Holds {
+		if h.HeldFrom() < r.Horizon && p.lapses(r, h) < m.Now && (h.Passed == 0 || p.Leaps.after(timestamp.TS(h.Passed), Grace) > m.Now) {
+			h.Passed = uint64(p.Leaps.before(m.Now, Grace))
+		}
+	}
 }
 
 // Permit returns why the retention or a hold forbids an operator's horizon.
@@ -179,6 +185,14 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 		}
 	}
 	return timestamp.TS(h.Ts), true, nil
+}
+
+// LeaveBehind ends the grace of a hold that force has passed, because its consumer has come back with a position
+// that is below the horizon too. One below the hold is not where that consumer has read to, and shows nothing.
+func (p Policy) LeaveBehind(r *pb.HorizonRecord, name string, position, now timestamp.TS) {
+	if h := Find(r, name); h != nil && h.HeldFrom() <= uint64(position) && uint64(position) < r.Horizon && p.lapses(r, h) > now {
+		h.Passed = uint64(p.Leaps.before(now, Grace))
+	}
 }
 
 // Find returns the hold with that name, or nil.
