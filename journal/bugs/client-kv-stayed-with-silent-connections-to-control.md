@@ -7,6 +7,8 @@ If the packets are answered with a reset, commits resume in 2 s. If only its con
 
 **Cause.** `pdconn.Dial` sets no keepalive. A request for timestamps that is late ends its stream, but the next stream opens on the same dead connection. Only the kernel ends that, which by default takes some 15 minutes.
 
-**Fix.** None has been made yet. `pdconn.Dial` should have the keepalive that `rpc.Dial` has.
+**Fix.** `pdconn.Dial` pings a connection that has been silent for ten seconds, as `rpc.Dial` does, and gives it up after five more.
 
-**Tests.** `TestAWriterLeavesAConnectionToControlThatHasFallenSilent` is expected to fail. It passes if the connections are closed instead.
+**Cost.** None that we could see.
+
+**Tests.** `TestAWriterLeavesAConnectionToControlThatHasFallenSilent`.

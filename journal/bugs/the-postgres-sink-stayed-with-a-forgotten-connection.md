@@ -7,6 +7,9 @@ It logged nothing, and `status` showed it as `running`, with no error and a grow
 
 **Cause.** The sink leaves a silent connection only if the server that its URL leads to lacks that session. Here the server has it, and waits for a statement that never comes. So the sink waits for the kernel, which by default takes some 15 minutes.
 
-**Fix.** None has been made yet. `isGone` could also give up a session that `pg_stat_activity` shows as idle, and unchanged through several probes, while the sink waits for its answer.
+**Fix.** The probe also asks what the session waits for. If three probes in a row find it waiting for the sink, while the sink waits for it and no byte moves, the sink closes the connection, ends that session and connects again.
 
-**Tests.** `TestPostgresSinkLeavesAConnectionThatAFirewallHasForgotten` is expected to fail. It passes if the connections are closed instead.
+**Cost.** A statement that takes over nine seconds to cross a slow link looks the same, and is sent again. The patience doubles each time, so it gets through.
+If the silence begins in the middle of a short reply, it is still left to TCP's keepalive, which takes under three minutes.
+
+**Tests.** `TestPostgresSinkLeavesAConnectionThatAFirewallHasForgotten`.

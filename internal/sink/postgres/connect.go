@@ -16,34 +16,54 @@ import (
 
 // A statement may rightly take minutes, so no deadline can tell it from a primary that has fallen silent. But the
 // URL can: if it leads to a primary which does not have this session, then the answer is not worth waiting for.
+// Nor is it if the session goes on waiting for this end, as it does once a firewall has forgotten the connection.
 
 // probeInterval is how long a connection waits in silence before that is asked, and between two questions.
 const probeInterval = 3 * time.Second
 
-var errSessionGone = errors.New("the server has fallen silent, and the primary that the URL now leads to does not have this session")
+// deadlockProbes in a row must find each end waiting for the other.
+const deadlockProbes = 3
+
+var (
+	errSessionGone    = errors.New("the server has fallen silent, and the primary that the URL now leads to does not have this session")
+	errCarriesNothing = errors.New("the connection carries nothing, though the server waits for it and answers others")
+)
 
 // A watchedConn notes whether somebody is waiting for it.
 type watchedConn struct {
 	net.Conn
 	waiting, done atomic.Int64 // Calls of Read and Write.
-	gone          atomic.Bool
+	asked         atomic.Bool  // Whether nothing has been read since the last Write began. The driver may read when idle too.
+	givenUp       atomic.Pointer[error]
 }
 
-func (c *watchedConn) Read(b []byte) (int, error)  { return c.note(c.Conn.Read, b) }
-func (c *watchedConn) Write(b []byte) (int, error) { return c.note(c.Conn.Write, b) }
+func (c *watchedConn) Read(b []byte) (int, error) {
+	defer c.asked.Store(false)
+	return c.note(c.Conn.Read, b)
+}
+
+func (c *watchedConn) Write(b []byte) (int, error) {
+	c.asked.Store(true)
+	return c.note(c.Conn.Write, b)
+}
+
+func (c *watchedConn) giveUp(why error) {
+	c.givenUp.Store(&why)
+	_ = c.Close()
+}
 
 func (c *watchedConn) note(call func([]byte) (int, error), b []byte) (int, error) {
 	c.waiting.Add(1)
 	n, err := call(b)
 	c.waiting.Add(-1)
 	c.done.Add(1)
-	if err != nil && c.gone.Load() {
-		err = errSessionGone
+	if why := c.givenUp.Load(); err != nil && why != nil {
+		err = *why
 	}
 	return n, err
 }
 
-// connect opens a connection that fails once another server has taken the place of a silent one.
+// connect opens a connection that fails once it is silent and a new one would do better.
 func (d *Destination) connect(ctx context.Context) (*pgx.Conn, error) {
 	var last atomic.Pointer[watchedConn]
 	cfg := d.conn.Copy()
@@ -102,33 +122,60 @@ type session struct{ pid, serverStarted string }
 
 // watch ends with its connection, or with the probe that is then under way.
 func (d *Destination) watch(ctx context.Context, closed <-chan struct{}, socket *watchedConn, s session) {
-	for {
+	opened := time.Now()
+	for deadlocked := 0; ; { // Probes in a row in which each end waited for the other.
 		done := socket.done.Load()
 		select {
 		case <-time.After(probeInterval):
 		case <-closed:
 			return
 		}
-		if socket.waiting.Load() > 0 && socket.done.Load() == done && d.isGone(ctx, s) {
-			socket.gone.Store(true)
-			_ = socket.Close()
+		silent := func() bool { return socket.waiting.Load() > 0 && socket.done.Load() == done }
+		var gone, waits bool
+		if silent() {
+			gone, waits = d.probe(ctx, s, socket.asked.Load())
+		}
+		if deadlocked++; !waits || !silent() {
+			deadlocked = 0
+		}
+		switch {
+		case gone:
+			socket.giveUp(errSessionGone)
+			return
+		case deadlocked >= deadlockProbes<<d.deadlocks.Load():
+			// A slow link looks the same while a large statement crosses it, so the next try gets longer.
+			if time.Since(opened) < time.Hour {
+				d.deadlocks.Add(1)
+			} else {
+				d.deadlocks.Store(0)
+			}
+			socket.giveUp(errCarriesNothing)
+			d.aboutSession(ctx, s, `SELECT pg_terminate_backend(pid) `+ofSession, new(bool)) // It may hold locks.
 			return
 		}
 	}
 }
 
-// isGone reports false if it cannot tell.
-func (d *Destination) isGone(ctx context.Context, s session) (gone bool) {
+const ofSession = `FROM pg_stat_activity WHERE pid::text = $1 AND extract(epoch FROM pg_postmaster_start_time())::text = $2`
+
+// probe tells whether the primary lacks a session, or else whether that waits to send, or to
+// receive what it has been asked. Both are false if it cannot tell.
+func (d *Destination) probe(ctx context.Context, s session, asked bool) (gone, waits bool) {
+	var event string
+	d.aboutSession(ctx, s, `SELECT NOT pg_is_in_recovery() AND count(*) = 0, coalesce(min(wait_event), '') `+ofSession, &gone, &event)
+	return gone, event == "ClientWrite" || event == "ClientRead" && asked
+}
+
+// aboutSession runs a query on a connection of its own. If that fails, it leaves results alone.
+func (d *Destination) aboutSession(ctx context.Context, s session, query string, results ...any) {
 	cfg := d.conn.Copy()
 	cfg.AfterConnect, cfg.RuntimeParams["application_name"] = nil, "rangefeed probe"
 	conn, err := pgx.ConnectConfig(ctx, cfg)
 	if err != nil {
-		return false
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, cfg.ConnectTimeout)
 	defer cancel()
 	defer conn.Close(ctx)
-	err = conn.QueryRow(ctx, `SELECT NOT pg_is_in_recovery() AND NOT EXISTS (
-		SELECT FROM pg_stat_activity WHERE pid::text = $1 AND extract(epoch FROM pg_postmaster_start_time())::text = $2)`, s.pid, s.serverStarted).Scan(&gone)
-	return gone && err == nil
+	_ = conn.QueryRow(ctx, query, s.pid, s.serverStarted).Scan(results...)
 }

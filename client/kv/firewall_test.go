@@ -9,14 +9,10 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/firewall"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAWriterLeavesAConnectionToControlThatHasFallenSilent(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "`client/kv` commits nothing while its connections to control are silent") {
-		return
-	}
 	var f firewall.Firewall
 	var control *cluster.Node
 	clustertest.Start(t, cluster.Config{Customize: func(n *cluster.Node) {

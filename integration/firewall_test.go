@@ -8,14 +8,10 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/firewall"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestPostgresSinkLeavesAConnectionThatAFirewallHasForgotten(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "The PostgreSQL sink stays with a connection that a firewall has forgotten") {
-		return
-	}
 	const limit = 20 * time.Second
 	p, l := startPostgres(t), startLab(t)
 	server, err := url.Parse(p.URL)
