@@ -54,8 +54,6 @@ These come from reading, or were seen once. Nobody has shown them.
 - **Writers.** The time to live that `inTurn` adds may be lost when the leader changes, which would abort its transaction cleanly. A stock Python client that connected before the refusal may be told no way forward until it connects again.
   A write, or a read of the latest value, that meets a lock from below the horizon [may still fail](bugs/a-fresh-read-failed-at-a-lock-from-below-the-horizon.md) with "outcome is no longer known".
 - **The feed.** A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
-  After three failures in `backfill.ask`, pings may hide a hung store from a replay for half an hour.
 - **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
   A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
-  A Go reader behind a proxy waits about 17 s on a paused node.
   Sparse pushes in an overload might make a sound range pass for silent.
