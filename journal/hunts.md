@@ -21,9 +21,13 @@ Before these, fifteen hunts of under an hour each had made 177 finds at `f9a35a2
 | The core, with links that are broken in part | `561c312` | 58 | 0 | 7 | 5 |
 | Clients and connectors, with random procedures and kills | `561c312` | 54 | 0 | 1 | 2 |
 | The operator's tools, with backups, restores and upgrades in a row | `561c312` | 56 | 0 | 4 | 5 |
+| The core, with odd keys, large transactions and random reads | `b49c201` | 58 | 0 | 0 | 1 |
+| Clients and connectors, with odd names, settings and edits | `b49c201` | 52 | 0 | 3 | 5 |
+| The operator's tools, with odd environments and firewalls | `b49c201` | 55 | 0 | 5 | 6 |
 
 The testers of the core and of the operator's tools both found [one of these](bugs/a-forced-gc-stopped-collection.md). Those of the core recorded about 160,000 commits under faults, and held every feed, snapshot, scan and audit to that record. None was wrong.
 At `561c312`, about 50,000 more commits under faults, 141 random sequences of the sinks' procedures and 680 random steps of an operator gave no wrong answer either.
+At `b49c201`, nor did 65,800 more commits, 17,000 random reads and 110 steps of an operator. Two of that hunt's finds in the sinks were wrong bills, after a restore and after partitions had begun with different files.
 
 ## Attacks on the fixes
 
@@ -53,7 +57,10 @@ These come from reading, or were seen once. Nobody has shown them.
 - **Destinations.** In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. The code has no such exit, and another storm did not repeat it. Nobody has run OpenSearch with real ingest processors.
 - **Writers.** The time to live that `inTurn` adds may be lost when the leader changes, which would abort its transaction cleanly. A stock Python client that connected before the refusal may be told no way forward until it connects again.
   A write, or a read of the latest value, that meets a lock from below the horizon [may still fail](bugs/a-fresh-read-failed-at-a-lock-from-below-the-horizon.md) with "outcome is no longer known".
-- **The feed.** A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
+- **The feed.** With `--disk 8MiB`, large values and faults, readers with `before` had not caught up a minute after one load.
+  A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
 - **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
   A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
+  A store that is in a crash loop, or always behind, may never be replaced. An oracle that is frozen most of the time, in short spells, keeps its place. Nobody has restored from a truncated archive.
+  `status` shows an absurd lag for a capture node that has no checkpoint, and the `kv put` that `up` suggests goes to an exported `RANGEFEED_CONTROL`.
   Sparse pushes in an overload might make a sound range pass for silent.
