@@ -62,5 +62,4 @@ These come from reading, or were seen once. Nobody has shown them.
 - **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
   A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
   A store that is in a crash loop, or always behind, may never be replaced. An oracle that is frozen most of the time, in short spells, keeps its place. Nobody has restored from a truncated archive.
-  `status` shows an absurd lag for a capture node that has no checkpoint, and the `kv put` that `up` suggests goes to an exported `RANGEFEED_CONTROL`.
   Sparse pushes in an overload might make a sound range pass for silent.

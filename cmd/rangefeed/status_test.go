@@ -39,6 +39,14 @@ func TestStatusFitsOneScreenAt400StoresAndShowsTheTrouble(t *testing.T) {
 	}
 }
 
+func TestStatusGivesNoLagForACaptureNodeWithoutACheckpoint(t *testing.T) {
+	var screen bytes.Buffer
+	statusView{ClusterStatus: &client.ClusterStatus{Now: 1 << 58, Captures: []client.CaptureStatus{{Address: "c", Up: true, Shard: "0/1"}}}}.write(&screen)
+	if text := strings.Join(strings.Fields(screen.String()), " "); !strings.Contains(text, "c 0/1 no checkpoint yet") {
+		t.Errorf("status says:\n%s", &screen)
+	}
+}
+
 func TestStatusWarnsWhenFewerThanThreeRacksAreUp(t *testing.T) {
 	for racks, want := range map[int]bool{1: true, 2: true, 3: false, 50: false} {
 		var screen bytes.Buffer

@@ -145,7 +145,7 @@ func describeCluster(out io.Writer, c *cluster.Cluster) {
 		fmt.Fprintf(out, "  Read it:     curl -sN http://%s/v1/feed | grep -v '\"count\":0'\n", c.Captures[0].Listen)
 	}
 	fmt.Fprintf(out, "  Write to it: %s kv put load/17 booked", os.Args[0])
-	if control := c.Controls[0].Listen; control != defaultControl {
+	if control := c.Controls[0].Listen; control != defaultControl || os.Getenv(twinPrefix+"CONTROL") != "" {
 		fmt.Fprintf(out, " --control %s", control)
 	}
 	fmt.Fprintf(out, "\n  PD endpoints for TiKV clients: %s\n", strings.Join(c.ControlAddrs(), ","))
