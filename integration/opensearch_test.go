@@ -118,6 +118,9 @@ func TestOpenSearch(t *testing.T) {
 		want := map[string]string{"a": `{"in":{"n":1}}`, "d": `{"text":` + digits + `,"in":{"n":1e-20000}}`}
 		h.setAside = true
 		must(t, h.apply(10, put(10, "a", want["a"]), put(10, "b", `{"in":[{"n":`+digits+`}]}`), put(10, "c", `{"size":1e-20000}`), put(10, "d", want["d"])))
+		for _, digit := range []string{"\u0661", `\u0661`, `\u0031`} {
+			must(t, h.apply(20, put(20, digit, `{"in":{"n":"0.`+strings.Repeat(digit, 20_000)+`"}}`)))
+		}
 		sameRows(t, o.read(t, "numerals").rows, want)
 	})
 

@@ -50,7 +50,7 @@ Each tester read a change that somebody else had written, attacked it, checked t
 These come from reading, or were seen once. Nobody has shown them.
 
 - **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another.
-  A sink can take a name that only an acknowledgement or an earlier build has made, and its reader is then refused. Nobody has tried a pooler.
+  Nobody has tried a pooler.
 - **Destinations.** Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes. In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. A `final_pipeline` that rejects the `~reached` document would probably stall commits.
 - **Writers.** The Go client's memory of outcomes may outlive a restore, though stores take no client's word for one. A locked empty value beyond a page stops that page. Java and our Python writer are barely tried across a restore. Java calls a refusal of permission retryable during a prewrite.
   A fresh read that meets a lock from below the horizon can fail with "outcome is no longer known", as was seen with `--gc-ttl 5s`. The time to live that `inTurn` adds may be lost when the leader changes.

@@ -47,9 +47,6 @@ func TestControlLeavesConnectionsThatHaveFallenSilent(t *testing.T) {
 
 func TestControlRedialsThoughARenewalIsHalfCopied(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A renewal that is half copied stops control once its nodes' connections break") {
-		return
-	}
 	c, f := startBehindFirewall(t, true)
 	renewed, err := c.Issue(certs.Identity{Role: certs.Node, Name: "renewed"})
 	if err != nil {

@@ -239,7 +239,7 @@ func TestSinkPassesTheLimitOnLettersOnlyForWhatTheStoreHasCorrected(t *testing.T
 }
 
 func TestKeyIsNamedAsTheLettersShowIt(t *testing.T) {
-	for text, want := range map[string]Escaped{"a/1": "a/1", "a%00": "a\x00", "a%2500": "a%00", "100%": "100%", "a%20b": "a%20b"} {
+	for text, want := range map[string]Escaped{"a/1": "a/1", "a%00": "a\x00", "a%2500": "a%00", "100%": "100%", "a%20b": "a%20b", "a%E2%80%A8": "a\u2028", "a\u2029": "a\u2029"} {
 		if got := keyNamed(text); got != want {
 			t.Errorf("%q names %q, want %q", text, got, want)
 		}

@@ -103,7 +103,7 @@ func (r *reporter) current() client.SinkReport {
 
 // questionOf asks whether a name is free for a progress. That of a new destination is empty.
 func questionOf(name string, p Progress) client.SinkReport {
-	return client.SinkReport{Name: name, State: client.SinkStarting, Destination: cmp.Or(p.Destination, "new"), Formerly: p.Formerly}
+	return client.SinkReport{Name: name, State: client.SinkStarting, Destination: cmp.Or(p.Destination, client.SinkNewDestination), Formerly: p.Formerly}
 }
 
 // askForName fails if the cluster knows the sink's name as another destination's, or a reader's.

@@ -8,6 +8,9 @@ Then reset the connections between the control nodes, as `ss -K` or a firewall d
 
 **Cause.** Our own connections do, since `certs.Dir` keeps the last set that fitted. But `Quorum.peerTLS` gives etcd the paths, and etcd reads the files for each connection that it dials. The roll call uses only our connections, so it notices nothing.
 
-**Fix.** None has been made yet. The node could give etcd copies of its own, which it replaces only with a set that fits. Failing that, the roll call should show the node as down while `checkCerts` fails.
+**Fix.** etcd takes the certificate for each connection from `certs.Dir`, as our own connections do. Its hook for that is not exported, so `peerTLS` sets it by reflection, and every test of control with certificates fails if a release of etcd changes it.
+To give etcd copies of the files would have put the node's key into its data directory, and so into backups.
 
-**Tests.** `TestControlRedialsThoughARenewalIsHalfCopied` is expected to fail.
+**Cost.** None. A node that must start etcd amid a renewal still waits until the files fit together, and says so.
+
+**Tests.** `TestControlRedialsThoughARenewalIsHalfCopied`.

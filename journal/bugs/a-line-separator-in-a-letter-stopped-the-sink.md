@@ -7,6 +7,8 @@ Every start then ends with "conversion between UTF8 and SQL_ASCII is not support
 
 **Cause.** The letters are a part of the progress, which is stored as `jsonb`. Go's encoder always writes U+2028 and U+2029 as escapes, and in such a database `jsonb` refuses every escape beyond ASCII.
 
-**Fix,** not yet made. Have `Escaped` write those two characters as `%XX`, which it already reads back. `--discard` must then take a key in that form.
+**Fix.** `Escaped` writes the bytes of those two characters as `%XX`, which earlier builds read back too. `--discard` takes such a key in that form, or as it is.
 
-**Tests.** `TestLetterWithALineSeparatorIsStoredInASCII`, marked as expected to fail.
+**Cost.** A letter shows the two characters as `%E2%80%A8` and `%E2%80%A9`, in every destination.
+
+**Tests.** `TestLetterWithALineSeparatorIsStoredInASCII` and `TestKeyIsNamedAsTheLettersShowIt`.

@@ -9,7 +9,8 @@ Without the load, or without the deletion, the period is closed. With the defaul
 **Cause.** During a load the column `checkpoint` is null, so `auditPeriods` acknowledges the sink's very beginning as `NAME.periods`. A hold that is there absorbs that, but a new one is refused as too old.
 The sink then skips every period that began below the horizon, without asking whether the stored pieces reach past it.
 
-**Fix,** not yet made. Take the checkpoint for the hold from the progress itself, which has one during a load too. Skip a period only if the horizon lies above its last piece.
-Until then, start the sink once without a load after `consumer delete`.
+**Fix.** The hold's checkpoint is taken from the progress itself, which has one during a load too, so the hold is placed again at the last piece. A refused acknowledgement skips a period only if the horizon lies above its last piece.
 
-**Tests.** `TestLoadAfterItsNameWasReleasedSkipsNoPeriod`, marked as expected to fail.
+**Cost.** None.
+
+**Tests.** `TestLoadAfterItsNameWasReleasedSkipsNoPeriod`.

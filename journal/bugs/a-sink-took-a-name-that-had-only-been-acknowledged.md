@@ -8,7 +8,9 @@ A reader that brings its own `from`, and uses its name only to acknowledge, is o
 
 **Cause.** [A name's owner](readers-shared-a-name-and-missed-changes.md) is set by its first feed, and an acknowledgement sets none. `Hold.Admit` lets anybody take a hold without an owner, since those of an earlier build's sinks have none either.
 
-**Fix,** not yet made. When a destination without progress asks for a name, refuse it if that name has an acknowledged hold without an owner, and no sink has reported under it. An earlier build's sink has progress, so it would still pass.
-Until then, read once under each name that you create.
+**Fix.** Control refuses every report of a sink without progress, and so its question for the name, if that name has a hold without an owner and no sink has reported under it.
+That covers the report of its start and of its failure, which would otherwise have made the name a sink's. An earlier build's sink has progress, and passes. The names of readers of an earlier build are protected too.
 
-**Tests.** `TestASinkLeavesANameAloneThatHasOnlyBeenAcknowledged`, marked as expected to fail.
+**Cost.** A name cannot be prepared for a new sink with `consumer ack`. To keep history for one, acknowledge another name, and delete that once the sink has started.
+
+**Tests.** `TestASinkLeavesANameAloneThatHasOnlyBeenAcknowledged`.

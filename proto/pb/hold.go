@@ -23,11 +23,16 @@ func (h *Hold) Admit(owner uint64) error {
 	case h.Owner == SinkOwner:
 		return NameOfSink(h.Name)
 	case owner == SinkOwner:
-		return fmt.Errorf("%w: %q is a reader's, which would miss whatever a sink acknowledged; give the sink another name, "+
-			"or if that reader is retired, release the name with `rangefeed consumer delete`", ErrNameTaken, h.Name)
+		return NameOfReader(h.Name)
 	}
 	return fmt.Errorf("%w: consumer %q reads other keys, or another partition, and each would miss what the other acknowledged; give each a name of its own. "+
 		"To change a reader's keys, start it under a new name from %d, where this one is, and then delete this one", ErrNameTaken, h.Name, h.Ts)
+}
+
+// NameOfReader refuses a sink the name of a reader.
+func NameOfReader(name string) error {
+	return fmt.Errorf("%w: %q is a reader's, which would miss whatever a sink acknowledged; give the sink another name, "+
+		"or if that reader is retired, release the name with `rangefeed consumer delete`", ErrNameTaken, name)
 }
 
 // NameOfSink refuses a reader the name of a sink.

@@ -31,6 +31,9 @@ const (
 	// SinkDiscardsLost refuses a destination that lacks a discard which it has reported.
 	SinkDiscardsLost = "discards_lost"
 
+	// NewDestination stands for the id of a destination that has no progress yet, when its sink asks for a name.
+	NewDestination = "new"
+
 	maxSinkConsumers  = 2
 	maxSinkLabelBytes = 64
 	maxMillis         = math.MaxInt64 / int64(time.Millisecond)
@@ -39,6 +42,11 @@ const (
 // Alive reports whether the process meant to send more reports.
 func (r *SinkReport) Alive() bool {
 	return slices.Contains([]string{SinkStarting, SinkLoading, SinkRunning, SinkRetrying}, r.GetState())
+}
+
+// HasProgress reports whether the sink has found progress in its destination, or stored some.
+func (r *SinkReport) HasProgress() bool {
+	return r.Destination != "" && r.Destination != NewDestination
 }
 
 // Run returns the process that has sent the report.

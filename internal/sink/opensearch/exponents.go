@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
@@ -62,8 +63,23 @@ var (
 	longExponent = regexp.MustCompile(fmt.Sprintf(`[eE][+-]?0*[1-9][0-9]{%d,}$`, maxExponentDigits))
 )
 
-// mayHaveSlowNumeral is a quick test. It looks for a long run of digits, or a long exponent that ends a bare number.
+// mayHaveSlowNumeral is a quick test. It looks for a long run of what may be digits, or a long exponent that ends a bare number.
 func mayHaveSlowNumeral(value []byte) bool {
+	return mayHaveLongNumeral(value) || hasLongExponent(value)
+}
+
+// mayHaveLongNumeral allows for the digits of any script, and for their escapes.
+func mayHaveLongNumeral(value []byte) bool {
+	run := 0
+	for i := 0; run+len(value)-i > maxNumeralBytes && run <= maxNumeralBytes; i++ {
+		if run++; value[i] < utf8.RuneSelf && strings.IndexByte(`0123456789abcdefABCDEF\u.+-`, value[i]) < 0 {
+			run = 0
+		}
+	}
+	return run > maxNumeralBytes
+}
+
+func hasLongExponent(value []byte) bool {
 	for i := 0; i < len(value); i++ {
 		start := i
 		for i < len(value) && '0' <= value[i] && value[i] <= '9' {
@@ -74,7 +90,7 @@ func mayHaveSlowNumeral(value []byte) bool {
 		}
 		before := bytes.TrimRight(value[:start], "+-")
 		isExponent := bytes.HasSuffix(before, []byte("e")) || bytes.HasSuffix(before, []byte("E"))
-		if i-start >= maxNumeralBytes/2 || isExponent && (i == len(value) || bytes.IndexByte([]byte(",]} \t\r\n"), value[i]) >= 0) {
+		if isExponent && (i == len(value) || bytes.IndexByte([]byte(",]} \t\r\n"), value[i]) >= 0) {
 			return true
 		}
 	}

@@ -5,15 +5,10 @@ package integration
 import (
 	"path/filepath"
 	"testing"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestASinkLeavesANameAloneThatHasOnlyBeenAcknowledged(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A new sink takes a reader's name if no feed has been read under it") {
-		return
-	}
 	l := startLab(t)
 	run := func(args ...string) *process {
 		return l.rangefeed(t, append(args, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String())...)

@@ -5,15 +5,10 @@ package integration
 import (
 	"strings"
 	"testing"
-
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestLetterWithALineSeparatorIsStoredInASCII(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "In a database in `SQL_ASCII`, a refused value with the character U+2028 or U+2029 stops a sink with `--history`") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "ascii")
 	t.exec(t, `CREATE DATABASE unencoded TEMPLATE template0 ENCODING 'SQL_ASCII' LOCALE 'C'`)
 	t.write(1, "{\"carrier\":\"acme\",\"amount\":1.005,\"note\":\"two\u2028lines\"}")

@@ -8,15 +8,11 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // The horizon is forced to the hold, which is where a retention shorter than the period would take it.
 func TestLoadAfterItsNameWasReleasedSkipsNoPeriod(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A load after `consumer delete` can make the PostgreSQL sink skip a period that is longer than the retention") {
-		return
-	}
 	const period = 4 * time.Second
 	l := startLabOf(test, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--max-hold", "3s"}}})
 	t := newLedger(test, l, startPostgres(test), "daily")
