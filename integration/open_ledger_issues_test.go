@@ -67,10 +67,21 @@ func TestRestoredDatabaseDoesNotBillADiscardedVersion(test *testing.T) {
 	t.widen()
 	restored.sync(1, "--discards-repeated", "--discard", t.invoice(1))
 	restored.sync(1, "--discards-repeated", "--discards-repeated", backedUp.String())
+	heldForBackup := func() bool {
+		holds, err := t.lab.feed.Consumers(t.Context())
+		must(t, err)
+		return slices.ContainsFunc(holds, func(c client.Consumer) bool { return strings.HasPrefix(c.Name, t.sink+".") && c.TS <= backedUp })
+	}
+	if !heldForBackup() {
+		t.Error("nothing keeps the backup's history while its discards are being looked up")
+	}
 	version := t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_discards`)
 	restored.sync(0, "discarding", "--discard", version, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
 	restored.expectAnswer("100", stateTotal, end)
 	restored.sync(0, "")
+	if heldForBackup() {
+		t.Error("the backup's history is still held, though its sink has passed it")
+	}
 }
 
 // The edited progress stands for a partition that was killed between the commit of a discard and its report.

@@ -46,11 +46,9 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 	if r.holdsSetBack = r.holdsSetBack || last == nil && r.family.isNew; r.holdsSetBack {
 		return p, nil
 	}
-	holds := map[string]client.Timestamp{r.cfg.Consumer(): p.Checkpoint}
-	if f, ok := w.(FollowerKeeper); ok {
-		if holds[r.cfg.Name+r.needs.FollowerSuffix], err = f.Followed(ctx); err != nil {
-			return p, err
-		}
+	holds, err := r.neededHolds(ctx, w, p)
+	if err != nil {
+		return p, err
 	}
 	if err := r.reporter.holdName(ctx); err != nil { // First, so that an earlier copy no longer moves them.
 		return p, Fatal(err)
@@ -60,6 +58,15 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 	}
 	r.holdsSetBack = true
 	return p, nil
+}
+
+// neededHolds says, for each of the sink's consumers, from when the destination needs history.
+func (r *runner) neededHolds(ctx context.Context, w Writer, p Progress) (holds map[string]client.Timestamp, err error) {
+	holds = map[string]client.Timestamp{r.cfg.Consumer(): p.Checkpoint}
+	if f, ok := w.(FollowerKeeper); ok {
+		holds[r.cfg.Name+r.needs.FollowerSuffix], err = f.Followed(ctx)
+	}
+	return holds, err
 }
 
 // hold acknowledges a stored checkpoint, unless the name has become another's, or a later copy's. That
@@ -80,7 +87,7 @@ func (r *runner) hold(ctx context.Context, ts client.Timestamp) error {
 
 // checkDiscardsKept fails if the destination is from before a discard, whose version might fit now, and change an
 // answer that has been given. It returns the time of the last discard that the destination, or the user, accounts for.
-func (r *runner) checkDiscardsKept(ctx context.Context, p Progress) (client.Timestamp, error) {
+func (r *runner) checkDiscardsKept(ctx context.Context, w Writer, p Progress) (client.Timestamp, error) {
 	if !r.needs.EveryVersion {
 		return p.Discarded, nil
 	}
@@ -95,6 +102,14 @@ func (r *runner) checkDiscardsKept(ctx context.Context, p Progress) (client.Time
 		err = r.feed.ReportSink(ctx, question)
 	}
 	if hasCode(err, client.SinkDiscardsLost) {
+		// The cluster refuses this too, but keeps the history for this place while the user looks up the discards.
+		holds, failed := r.neededHolds(ctx, w, p)
+		if failed != nil {
+			delete(holds, r.cfg.Name+r.needs.FollowerSuffix)
+		}
+		own := r.reporter.current()
+		question.Place, question.Intervals, question.SetBack = own.Place, own.Intervals, holds
+		_ = r.feed.ReportSink(ctx, question)
 		return 0, fmt.Errorf("%w, and could bill what was given up; nothing has been changed: give --discard KEY@TS for each version that was discarded since the backup, "+
 			"as the sink's log has them, and --discards-repeated with that timestamp", err)
 	}

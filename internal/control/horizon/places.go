@@ -35,6 +35,16 @@ func (p Policy) Pass(r *pb.HorizonRecord, sink string, consumers []string, to ui
 	}
 }
 
+// Keep holds history from ts for a place whose sink may not have the name yet. It leaves the sink's own holds alone.
+func (p Policy) Keep(r *pb.HorizonRecord, sink string, at uint32, ts, now timestamp.TS) {
+	name := keptName(sink, at)
+	old := Find(r, name)
+	suffices := old != nil && old.Ts <= uint64(ts) && old.Ts >= r.Horizon && p.Expires(timestamp.TS(old.Ts)) >= now
+	if at != 0 && !suffices && p.Expires(ts) >= now && pb.CheckConsumerName(name) == nil && old.Admit(pb.SinkOwner) == nil {
+		_, _, _ = place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: pb.SinkOwner}) // The sink learns later if its history is gone.
+	}
+}
+
 // Settle follows a sink's acknowledgement of ts. Once its own hold is there, the one that was kept for its place is needless.
 func Settle(r *pb.HorizonRecord, sink string, at uint32, ts timestamp.TS) {
 	own := Find(r, sink)
