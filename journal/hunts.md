@@ -49,16 +49,11 @@ Each tester read a change that somebody else had written, attacked it, checked t
 
 These come from reading, or were seen once. Nobody has shown them.
 
-- **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another.
-  Nobody has tried a pooler.
-- **Destinations.** Nobody has tried Parquet's rewrite on S3, or a reader that compares a tombstone's key as bytes. In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. A `final_pipeline` that rejects the `~reached` document would probably stall commits.
-- **Writers.** The Go client's memory of outcomes may outlive a restore, though stores take no client's word for one. A locked empty value beyond a page stops that page. Java and our Python writer are barely tried across a restore. Java calls a refusal of permission retryable during a prewrite.
-  A fresh read that meets a lock from below the horizon can fail with "outcome is no longer known", as was seen with `--gc-ttl 5s`. The time to live that `inTurn` adds may be lost when the leader changes.
-  If `nowOrZero` times out, a timeline's first timestamp can lie a second ahead, and `lapsed` may then end a living primary early. A stock Python client that connected before the refusal may be told no way forward.
-  In an overload that never ends, `client/kv` [may commit less than it did](bugs/a-test-of-recovery-offered-more-than-the-stores-carried.md), perhaps because it takes slow checks for distance.
+- **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another. Nobody has tried a pooler.
+- **Destinations.** In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. The code has no such exit, and another storm did not repeat it. Nobody has run OpenSearch with real ingest processors.
+- **Writers.** The time to live that `inTurn` adds may be lost when the leader changes, which would abort its transaction cleanly. A stock Python client that connected before the refusal may be told no way forward until it connects again.
+  A write, or a read of the latest value, that meets a lock from below the horizon [may still fail](bugs/a-fresh-read-failed-at-a-lock-from-below-the-horizon.md) with "outcome is no longer known".
 - **The feed.** A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
-  After three failures in `backfill.ask`, pings may hide a hung store from a replay for half an hour.
 - **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
-  With a lasting cut between two control nodes beside other faults, one run committed only 255 transactions. A store that is cut off from all its peers, but not from control, may never be repaired. Three damaged stores may raise no alert.
   A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
-  Two control nodes with a wrong MTU both ways stop timestamps until it is mended. Sparse pushes in an overload might make a sound range pass for silent.
+  Sparse pushes in an overload might make a sound range pass for silent.

@@ -6,7 +6,8 @@
 // It also recovers from an overload, where the client alone may commit nothing
 // for as long as its callers go on trying. For that, a Commit that an overloaded
 // cluster refuses takes from half a second to ten, the longer the more others wait.
-// While a range has no quorum, the rollbacks of its failed transactions do not pile up.
+// While a range has no quorum, or no store up, the rollbacks of its failed transactions do not pile up.
+// A transaction does not commit in part if a copy of the running cluster is restored under it.
 // And a writer that gives one start timestamp two primaries cannot make it panic.
 // Test for a deadline with errors.Is, since errors.Cause may give a cancellation.
 //
@@ -80,7 +81,7 @@ func Open(ctx context.Context, cfg Config) (*txnkv.Client, error) {
 		return nil, fmt.Errorf("connect to control: %w", err)
 	}
 	encoded := tikv.NewCodecPDClient(tikv.ModeTxn, control)
-	stores := newStores(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec())), dialling)
+	stores := newStores(dialDirectly(tikv.NewRPCClient(tikv.WithSecurity(security), tikv.WithCodec(encoded.GetCodec()))), dialling)
 	stores.authority, stores.controlTrip = cfg.CA, controlTrip(ctx, conn)
 	store, err := tikv.NewKVStore(fmt.Sprintf("rangefeed-%d", conn.Header().GetClusterId()), encoded, horizon{tikv.NewMockSafePointKV(), conn}, stores)
 	if err != nil {

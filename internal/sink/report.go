@@ -76,6 +76,12 @@ func (r *reporter) noteDeadLetter() {
 	r.report.DeadLetterAt = time.Now()
 }
 
+func (r *reporter) noteLength(length uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Length = &length
+}
+
 func (r *reporter) noteProgress(p Progress) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -123,7 +129,7 @@ func (r *reporter) isAnothers(ctx context.Context, name string, p Progress) bool
 // askAsOwner fails if the name has become another's, and notes whether this copy has been superseded. If neither, the cluster sets these holds back.
 func (r *reporter) askAsOwner(ctx context.Context, setBack map[string]client.Timestamp) error {
 	question := r.current()
-	question.Process, question.Discarded, question.SetBack = "", nil, setBack
+	question.Process, question.Discarded, question.Length, question.SetBack = "", nil, nil, setBack
 	if isNameTaken(r.deliver(ctx, question)) && r.isOf(question.Destination) {
 		return &nameTakenError{name: r.cfg.Name}
 	}
