@@ -81,8 +81,8 @@ const (
 // another destination's, until [Client.DeleteConsumer] releases it.
 const SinkNameTaken = pb.SinkNameTaken
 
-// SinkNewDestination is the Destination with which a sink that has no progress yet asks for a name. Such a sink, like
-// one that gives no Destination, is also refused a name that has been acknowledged before any sink reported under it.
+// SinkNewDestination is the Destination with which a sink that has no progress yet asks for a name. Such a sink, like one that gives no
+// Destination and is not loading, running or finished, is also refused a name that has been acknowledged before any sink reported under it.
 const SinkNewDestination = pb.NewDestination
 
 // AckAsSink is [Client.Ack] for a sink that has reported itself as the owner of its destination.

@@ -11,7 +11,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/firewall"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // startBehindFirewall returns a ready cluster whose control nodes reach each other only through the firewall.

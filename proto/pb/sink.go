@@ -48,7 +48,10 @@ func (r *SinkReport) Alive() bool {
 
 // HasProgress reports whether the sink has found progress in its destination, or stored some.
 func (r *SinkReport) HasProgress() bool {
-	return r.Destination != "" && r.Destination != NewDestination
+	if r.Destination == "" { // A program of the user's need not give one.
+		return slices.Contains([]string{SinkLoading, SinkRunning, SinkFinished}, r.State)
+	}
+	return r.Destination != NewDestination
 }
 
 // Run returns the process that has sent the report.

@@ -72,7 +72,7 @@ func TestARequestThatWasRepeatedElsewhereHasNoLateEffect(t *testing.T) {
 	}
 
 	s.must(feed.Ack(ctx, "old-archive", early))
-	s.must(sink.ReportSink(ctx, client.SinkReport{Name: "old-archive", Kind: "kafka", Process: "only", Sequence: 1, State: client.SinkStopped}))
+	s.must(sink.ReportSink(ctx, client.SinkReport{Name: "old-archive", Kind: "kafka", Destination: "d", Process: "only", Sequence: 1, State: client.SinkStopped}))
 	s.must(feed.DeleteConsumer(ctx, "old-archive"))
 	report()
 	if shown := string(s.rangefeed(0, "status")); strings.Contains(shown, "old-archive") {
