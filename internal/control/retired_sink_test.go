@@ -12,7 +12,7 @@ func TestDeletingARetiredSinkReleasesAllThatItHeld(t *testing.T) {
 	t.Parallel()
 	ctx, link := t.Context(), controltest.Start(t, controltest.Options{}).Link()
 	now, err := link.Timestamp(ctx)
-	report := &pb.SinkReport{Name: "billing", Kind: "postgres", State: pb.SinkStopped, Destination: "d"}
+	report := &pb.SinkReport{Name: "billing", Kind: "postgres", State: pb.SinkStopped, Process: "only", Destination: "d"}
 	for _, name := range []string{"billing", "billing.periods"} {
 		_, failed := link.Ack(ctx, name, now, nil)
 		err, report.Consumers = errors.Join(err, failed), append(report.Consumers, &pb.SinkConsumer{Name: name})
