@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/node"
 )
 
@@ -41,7 +42,12 @@ func nodeFlags(cmd *cobra.Command) *node.Config {
 }
 
 // runNode opens a node and runs its role until the process is told to stop.
-func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *node.Node) error) error {
+func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *node.Node) error) (err error) {
+	defer func() {
+		if disk.BrokenInode(err) { // Such a file can be neither deleted nor replaced.
+			err = fmt.Errorf("%w; the file system calls that file corrupt: unmount it, repair it with fsck, and start the node again", err)
+		}
+	}()
 	if err := cfg.CheckListen(cfg.Listen); err != nil {
 		return exitError{err, exitUsage}
 	}

@@ -101,7 +101,10 @@ func TestOldDisksOfControlThatNoStoreHasOutlivedLoseNoConsumerInSilence(t *testi
 	now := n.Status().Now
 	restore := stopAndBackUp(t, n)
 	n.Start()
-	must(c.Link().Ack(ctx, "billing", now, nil))(t)
+	conn := must(controltest.Dial(n.Address))(t) // A link would outlive the restore, and tell control of it.
+	defer conn.Close()
+	n.Status()
+	must(pb.NewControlClient(conn).AckHold(ctx, &pb.AckHoldRequest{Name: "billing", Ts: uint64(now)}))(t)
 	restore()
 	n.Start()
 	if _, err := c.Link().Consumer(ctx, "billing"); errors.Is(err, uplink.ErrNoConsumer) {

@@ -9,16 +9,15 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"runtime"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rangefeed/rangefeed/internal/disk"
 	"github.com/rangefeed/rangefeed/internal/store/raftlog"
 )
 
@@ -32,14 +31,7 @@ var ErrDamagedTable = errors.New("a table or a file of values is damaged")
 
 // IsDamage reports whether OpenPebble failed because files are damaged or missing, without which it cannot open.
 func IsDamage(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || brokenInode(err)
-}
-
-// brokenInode reports whether the file system has read its own records of a file, and found them wrong.
-// Unlike a read that fails, that does not pass. Linux has these two numbers for it, of which only the first is portable.
-func brokenInode(err error) bool {
-	const needsCleaning = syscall.Errno(117)
-	return errors.Is(err, syscall.EBADMSG) || runtime.GOOS == "linux" && errors.Is(err, needsCleaning)
+	return pebble.IsCorruptionError(err) || errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || disk.BrokenInode(err)
 }
 
 // Marked reports whether an engine in dir has found a damaged table.
@@ -92,7 +84,7 @@ func (e *Pebble) mark(damage string) error {
 
 // must makes a failure fatal. Only bytes that were read and are wrong count as damage. A read that fails may work again.
 func (e *Pebble) must(err error) {
-	if pebble.IsCorruptionError(err) || brokenInode(err) {
+	if pebble.IsCorruptionError(err) || disk.BrokenInode(err) {
 		err = e.mark(err.Error())
 	}
 	if err != nil {
@@ -138,7 +130,7 @@ func (e *Pebble) checkSizes(db *pebble.DB) error {
 		switch info, err := e.cfg.FS.Stat(e.cfg.FS.PathJoin(e.cfg.Dir, name)); {
 		case errors.Is(err, fs.ErrNotExist):
 			return e.mark(name + " is missing")
-		case brokenInode(err):
+		case disk.BrokenInode(err):
 			return e.mark(err.Error())
 		case err != nil:
 			return err
