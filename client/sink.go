@@ -59,21 +59,37 @@ type SinkReport struct {
 	// Discarded is when the destination last recorded that it gave up a change, or zero.
 	// The cluster keeps the latest, even from a question. See [SinkDiscardsLost].
 	Discarded *Timestamp
+	// Length is that of the destination's log of progress, if it has one. Nil leaves the last that was reported. See [SinkRecordsLost].
+	Length *uint64
 	// SetBack moves the holds of some consumers of Intervals back, as no Ack does, for a destination
 	// that was restored. It passes over one that would then be below the horizon, or have lapsed.
 	SetBack map[string]Timestamp
+	// Place is a hash of where the destination is, or zero. If the hold of Name was for another place, this destination may
+	// be a copy. The cluster then keeps that hold as the consumer NAME.at-PLACE, until a sink acknowledges from there again.
+	Place uint32
 }
 
 // These are the Codes of the [*RefusedError] for a report with an earlier Started
-// than its Destination has had, and for a question with an earlier Discarded.
+// than its Destination has had, and for a question with an earlier Discarded or a lesser Length.
 const (
 	SinkSuperseded   = pb.SinkSuperseded
 	SinkDiscardsLost = pb.SinkDiscardsLost
+	SinkRecordsLost  = pb.SinkRecordsLost
 )
 
 // SinkNameTaken is the Code of the [*RefusedError] for a report whose Name is
 // another destination's, until [Client.DeleteConsumer] releases it.
 const SinkNameTaken = pb.SinkNameTaken
+
+// SinkNewDestination is the Destination with which a sink that has no progress yet asks for a name. Such a sink, like one that gives no
+// Destination and is not loading, running or finished, is also refused a name that has been acknowledged before any sink reported under it.
+const SinkNewDestination = pb.NewDestination
+
+// AckAsSink is [Client.Ack] for a sink that has reported itself as the owner of its destination.
+// It has no effect once a later owner has reported, however long it was on its way.
+func (c *Client) AckAsSink(ctx context.Context, name string, ts Timestamp, as SinkReport) error {
+	return c.ack(ctx, name, ts, &pb.SinkRun{Name: as.Name, Destination: as.Destination, Started: uint64(as.Started), Place: as.Place})
+}
 
 // ReportSink shows a sink's state in the cluster's status, web page and
 // metrics. DeleteConsumer removes it.
@@ -81,6 +97,8 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 	report := &pb.SinkReport{
 		Name: r.Name, Kind: r.Kind, Host: r.Host, Process: r.Process, Sequence: r.Sequence, State: string(r.State),
 		DeadLetters: r.DeadLetters, Destination: r.Destination, Formerly: r.Formerly, Started: uint64(r.Started), Discarded: (*uint64)(r.Discarded),
+		Length: r.Length,
+		Place:  r.Place,
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Intervals)) {
 		consumer := &pb.SinkConsumer{Name: name, IntervalMs: r.Intervals[name].Milliseconds()}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -65,10 +67,21 @@ func TestRestoredDatabaseDoesNotBillADiscardedVersion(test *testing.T) {
 	t.widen()
 	restored.sync(1, "--discards-repeated", "--discard", t.invoice(1))
 	restored.sync(1, "--discards-repeated", "--discards-repeated", backedUp.String())
+	heldForBackup := func() bool {
+		holds, err := t.lab.feed.Consumers(t.Context())
+		must(t, err)
+		return slices.ContainsFunc(holds, func(c client.Consumer) bool { return strings.HasPrefix(c.Name, t.sink+".") && c.TS <= backedUp })
+	}
+	if !heldForBackup() {
+		t.Error("nothing keeps the backup's history while its discards are being looked up")
+	}
 	version := t.invoice(1) + "@" + t.answer(`SELECT ts FROM @_discards`)
 	restored.sync(0, "discarding", "--discard", version, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
 	restored.expectAnswer("100", stateTotal, end)
 	restored.sync(0, "")
+	if heldForBackup() {
+		t.Error("the backup's history is still held, though its sink has passed it")
+	}
 }
 
 // The edited progress stands for a partition that was killed between the commit of a discard and its report.
@@ -156,16 +169,237 @@ func TestSinksOfADestinationAndItsCopyDoNotBothRun(test *testing.T) {
 
 func TestCopyOfADestinationLeavesTheHoldOfAStoppedSink(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A sink for a copy of a destination takes the original's hold if that one's sink is stopped") {
+	t := newLedger(test, startLab(test), startPostgres(test), "resting")
+	expectHeld := func(stopped client.Timestamp) {
+		t.Helper()
+		holds, err := t.lab.feed.Consumers(t.Context())
+		if must(t, err); !slices.ContainsFunc(holds, func(c client.Consumer) bool { return c.TS <= stopped && c.HoldLeft > 0 }) {
+			t.Errorf("the original has stopped at %s, and the holds are %v", stopped, holds)
+		}
+	}
+	stopped := t.sync(0, "")
+	staging := t.dumpInto("staging")
+	for range 2 { // The copy is no longer new the second time.
+		staging.closeOne()
+		expectHeld(stopped)
+		must(t, t.lab.feed.DeleteConsumer(t.Context(), t.sink)) // That is the way forward for an original that is refused.
+		expectHeld(stopped)
+		earlier := stopped
+		stopped = t.sync(0, "")
+		holds, err := t.lab.feed.Consumers(t.Context())
+		if must(t, err); slices.ContainsFunc(holds, func(c client.Consumer) bool { return c.TS <= earlier }) {
+			t.Errorf("the original has gone on from %s, and the holds are %v", earlier, holds)
+		}
+	}
+}
+
+// The copy's second partition has run for longer than the original's, which is restarted after the first has won its name.
+func TestPartitionsOfADestinationAndItsCopyDoNotShareTheNames(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "split")
+	t.sync(0, "", "--partition", "1/2")
+	t.sync(0, "", "--partition", "0/2")
+	first := t.start("--partition", "0/2")
+	t.lab.waitForAck(t, t.sink+".0", t.lab.now(t), first)
+	staging := t.dumpInto("staging")
+	copied := staging.start("--partition", "1/2")
+	t.lab.waitForAck(t, t.sink+".1", t.lab.now(t), copied)
+	staging.start("--partition", "0/2").expectExit(t, 1, "another destination")
+	second := t.start("--partition", "1/2")
+	select {
+	case <-second.exited:
+		t.Fatalf("each database has one of the names: %s", second.output())
+	case <-copied.exited:
+	}
+	t.lab.waitForAck(t, t.sink+".1", t.lab.now(t), second)
+}
+
+// The original's first partition is held up in the commit of its new id, while the copy's second takes its name.
+func TestPartitionsThatFindACopyAtOnceDoNotShareTheNames(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "Two partitions that find a copy of their destination at the same moment can leave each destination with some of the names") {
 		return
 	}
-	t := newLedger(test, startLab(test), startPostgres(test), "resting")
-	stopped := t.sync(0, "")
-	t.dumpInto("staging").trySync()
-	hold, err := t.lab.feed.Consumer(t.Context(), t.sink)
-	if must(t, err); hold.TS > stopped {
-		t.Errorf("the original has stopped at %s, and only the history after %s is held", stopped, hold.TS)
+	t := newLedger(test, startLab(test), startPostgres(test), "torn")
+	t.sync(0, "", "--partition", "1/2")
+	t.sync(0, "", "--partition", "0/2")
+	first := t.start("--partition", "0/2")
+	t.lab.waitForAck(t, t.sink+".0", t.lab.now(t), first)
+	staging := t.dumpInto("staging")
+	t.exec(t, `CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END';
+		CREATE TRIGGER gate AFTER UPDATE ON torn_progress FOR EACH ROW WHEN (NEW.progress ? 'formerly') EXECUTE FUNCTION gate()`)
+	t.answer(`SELECT pg_advisory_lock(7)::text`)
+	copies := []*process{staging.start("--partition", "0/2"), staging.start("--partition", "1/2")}
+	t.waitsForALock("torn_progress")
+	t.lab.waitForAck(t, t.sink+".1", t.lab.now(t), copies[1])
+	t.start("--partition", "1/2").expectExit(t, 1, "another destination")
+	t.answer(`SELECT pg_advisory_unlock(7)::text`)
+	select {
+	case <-first.exited:
+	case <-copies[0].exited:
+		t.Error("each database has one of the names")
 	}
+}
+
+// The standby lacks the discard, and the constraint that refused its version.
+func TestRunningSinkDiscardsAgainWhatAFailoverHasLost(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "promoted")
+	t.begin()
+	t.exec(t, `ALTER TABLE promoted_invoices ADD CONSTRAINT small CHECK (amount < 1000)`)
+	t.write(1, invoiceOf("9999"))
+	end := t.endPeriod()
+	t.write(1, invoiceOf("120"))
+	t.exec(t, `CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END';
+		CREATE TRIGGER gate BEFORE INSERT ON promoted_discards EXECUTE FUNCTION gate()`)
+	t.answer(`SELECT pg_advisory_lock(7)::text`)
+	s := t.start("--discard-until", t.lab.now(t).String())
+	t.waitsForALock("promoted_discards")
+	data := t.answer(`SELECT current_setting('data_directory')`)
+	standby := data + ".standby"
+	backUp(t, t.URL, standby)
+	t.answer(`SELECT pg_advisory_unlock(7)::text`)
+	closes := func() {
+		eventually(t, "the period closes", func() error {
+			var n int
+			must(t, t.conn.QueryRow(t.Context(), `SELECT count(*) FROM promoted_closed_periods WHERE period_end = $1`, end).Scan(&n))
+			return atLeast(n, 1)
+		})
+		t.expectAnswer("100", stateTotal, end)
+	}
+	closes()
+	must(t, s.cmd.Process.Signal(syscall.SIGSTOP))
+	t.failOver(data, standby)
+	t.conn = t.connect(t)
+	t.exec(t, `ALTER TABLE promoted_invoices DROP CONSTRAINT small`)
+	must(t, s.cmd.Process.Signal(syscall.SIGCONT))
+	closes()
+}
+
+// The open transaction stands for another partition's close.
+func TestCloseThatLosesARaceIsNoError(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "raced")
+	t.begin()
+	t.write(2, invoiceOf("0.125"))
+	end := t.endPeriod()
+	t.sync(0, "", "--dead-letter")
+	other := t.connect(t)
+	_, err := other.Exec(t.Context(), `BEGIN; UPDATE raced_audits SET count = count`)
+	must(t, err)
+	t.write(2, "")
+	s := t.start("--discard", t.invoice(2), "--until", t.lab.now(t).String())
+	t.waitsForALock("raced_audits")
+	_, err = other.Exec(t.Context(), `COMMIT`)
+	must(t, err)
+	if s.expectExit(t, 0, ""); strings.Contains(s.output(), "40001") {
+		t.Error(s.output())
+	}
+	t.expectAnswer("100", stateTotal, end)
+}
+
+func TestPeriodsCloseAfterTheOnlyTableIsDescribedAnew(test *testing.T) {
+	test.Parallel()
+	const period = 3 * time.Second
+	t := newLedger(test, startLab(test), startPostgres(test), "misspelt")
+	syncTo := func(at time.Time, flags ...string) {
+		t.startWithoutHistory(append(flags, "--history", "--period", period.String(), "--until", client.LastBefore(at).String())...).expectExit(t, 0, "")
+	}
+	t.describe(`@_bills: {pattern: "@/invoices/{id}"}`)
+	start := t.lab.now(t).Time().Truncate(period).Add(period)
+	syncTo(start)
+	t.write(1, invoiceOf("100"))
+	written := t.lab.now(t).Time().Add(time.Millisecond)
+	syncTo(written)
+	t.describe(onlyInvoices)
+	end := written.Truncate(period).Add(period)
+	syncTo(end, "--drop", "misspelt_bills")
+	t.expectAnswer("100", stateTotal, end)
+}
+
+func TestFirstTableCanBeDroppedFromASchemaOfItsOwn(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "parted")
+	const invoices = `@_invoices: {prefix: "@/invoice/", table: money.invoices}`
+	t.describe(`@_loads: {prefix: "@/laod/", table: freight.loads}`, invoices)
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	t.describe(invoices)
+	t.sync(0, "", "--drop", "parted_loads")
+	t.write(2, invoiceOf("20"))
+	t.sync(0, "")
+	t.expectAnswer("2", `SELECT count(*) FROM money.invoices`)
+}
+
+// After the restore, one discarded row comes as a row of an earlier snapshot, and the other as two changes.
+func TestRestoredDatabaseDoesNotBillTheDiscardedRowsOfAnAddedTable(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "added")
+	const loads = `@_loads: {prefix: "@/load/"}`
+	t.describe(loads)
+	t.write(1, invoiceOf("1.005"))
+	t.sync(0, "")
+	restored := t.dumpInto("restored")
+	t.write(2, invoiceOf("7"))
+	t.write(2, invoiceOf("20.005"))
+	added := t.sync(0, "")
+	t.describe(loads, onlyInvoices)
+	t.sync(0, "", "--dead-letter")
+	t.endPeriod()
+	end := t.endPeriod()
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	t.sync(0, "discarding", "--discard", t.invoice(1), "--discard", t.invoice(2))
+	t.expectAnswer("null", stateTotal, end)
+	t.describe(loads, strings.Replace(onlyInvoices, "12,2", "13,3", 1))
+	restored.sync(0, "", "--discard", t.invoice(1)+"@"+added.String(), "--discard", t.invoice(2)+"@"+added.String(),
+		"--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	restored.expectAnswer("null", stateTotal, end)
+	restored.expectAnswer("21", `SELECT trim_scale(sum(amount)) FROM @_invoices`)
+}
+
+func TestSinkFromZeroHoldsThePeriodOfItsFirstChange(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "zero")
+	reached := t.sync(0, "", "--from", "0")
+	hold, err := t.lab.feed.Consumer(t.Context(), "zero.periods")
+	if must(t, err); hold.TS != client.LastBefore(reached.Time().Truncate(time.Second)) {
+		t.Errorf("the sink is at %s, and the period's hold at %s", reached, hold.TS)
+	}
+}
+
+func TestPeriodsThatWereClosedWithoutCountsGetThem(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "uncounted")
+	t.begin()
+	t.write(2, invoiceOf("20"))
+	t.write(2, invoiceOf("3"))
+	t.closeOne()
+	end := t.lastChangesPeriodEnd()
+	const forget = `DELETE FROM uncounted_state_sums WHERE name LIKE '%.changes'`
+	t.exec(t, forget)
+	t.sync(0, "")
+	t.tamper(t, `DELETE FROM uncounted_invoices_changes WHERE amount = 20`)
+	var count int
+	err := t.conn.QueryRow(t.Context(), `SELECT count(*) FROM uncounted_closed_periods, uncounted_invoices_in_period(period_end) WHERE period_end <= $1`, end).Scan(&count)
+	if err == nil || !strings.Contains(err.Error(), "does not have the changes") {
+		t.Errorf("the bills have %d of 2 changes, with %v", count, err)
+	}
+	t.exec(t, forget)
+	t.sync(1, "prune it")
+	t.exec(t, `DELETE FROM uncounted_closed_periods WHERE period_end < (SELECT max(period_end) FROM uncounted_closed_periods)`)
+	t.sync(0, "")
+}
+
+func TestValueThatATrustedSessionAltersStopsASinkWithoutHistory(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A PostgreSQL sink that closes no books misses a value that is altered under `rangefeed.writing`") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "trusting")
+	t.write(1, invoiceOf("100"))
+	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 0, "")
+	t.tamper(t, `UPDATE trusting_invoices SET value = '{"amount": 7}', amount = 7`)
+	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 1, "")
 }
 
 // The horizon is forced where the hold would have lapsed, so that a slow machine cannot make the sink's own lapse.
@@ -229,9 +463,6 @@ func TestResendThatCanNeverFinishLeavesClosedStates(test *testing.T) {
 
 func TestResendThatCanNeverFinishLeavesTheStatesOfATableWithALetter(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A `--resend` that stays interrupted until the sink's hold lapses turns closed states into errors if the table has a dead letter") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "lettered")
 	t.write(1, invoiceOf("100"))
 	end := t.closeOne()

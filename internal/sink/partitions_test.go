@@ -118,3 +118,109 @@ func TestTableThatOnePartitionHasDroppedCanBeDroppedByAll(t *testing.T) {
 		}
 	})
 }
+
+// A pausedShare stands still before the commit that ends its load.
+type pausedShare struct {
+	share
+	shareWriter
+}
+
+func (s *pausedShare) Open(ctx context.Context, session Session) (Writer, Progress, error) {
+	w, p, err := s.share.Open(ctx, session)
+	s.shareWriter, _ = w.(shareWriter)
+	return s, p, err
+}
+
+func (s *pausedShare) Commit(ctx context.Context, p Progress) error {
+	if !p.Loading {
+		time.Sleep(time.Hour)
+	}
+	return s.shareWriter.Commit(ctx, p)
+}
+
+func TestPartitionsWhoseFirstLoadsEndWithDifferentTypesDoNotBothSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := []*memory{{fails: never}, {fails: never}}
+		load := func(i uint32, column string, d Destination) (err error) {
+			if all[i].tables, err = tables.Parse([]byte(`tables: {rows: {pattern: "row/{n}", columns: {amount: ` + column + `}}}`)); err != nil {
+				t.Error(err)
+			}
+			f, cfg := &scriptedFeed{}, testConfig()
+			cfg.Keys.Partition, cfg.Tables, cfg.Until = client.Partition{Index: i, Of: 2}, all[i].tables, new(first)
+			return run(t.Context(), f, f.read, d, cfg)
+		}
+		paused := make(chan error)
+		go func() { paused <- load(0, "text", &pausedShare{share: share{all[0], all}}) }()
+		time.Sleep(time.Minute)
+		if errors.Join(load(1, "bigint", share{all[1], all}), <-paused) == nil {
+			t.Errorf("both have succeeded, with %v and %v", all[0].progress.Columns, all[1].progress.Columns)
+		}
+	})
+}
+
+// A begunTogether feed gives each copy a later start than the one before.
+type begunTogether struct {
+	*scriptedFeed
+	now client.Timestamp
+}
+
+func (f begunTogether) Now(context.Context) (client.Timestamp, error) { return f.now, nil }
+
+func TestOfPartitionsThatBeginTogetherWithDifferentTypesTheEarlierGivesWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all, errs := []*memory{{fails: never}, {fails: never}}, make([]error, 2)
+		var both sync.WaitGroup
+		for i, column := range []string{"text", "bigint"} {
+			var err error
+			if all[i].tables, err = tables.Parse([]byte(`tables: {rows: {pattern: "row/{n}", columns: {amount: ` + column + `}}}`)); err != nil {
+				t.Fatal(err)
+			}
+			f, cfg := begunTogether{&scriptedFeed{}, first + client.Timestamp(i)}, testConfig()
+			cfg.Keys.Partition, cfg.Tables, cfg.Until = client.Partition{Index: uint32(i), Of: 2}, all[i].tables, new(first)
+			both.Go(func() { errs[i] = run(t.Context(), f, f.read, share{all[i], all}, cfg) })
+		}
+		both.Wait()
+		if errs[0] == nil || errs[1] != nil || !all[0].progress.Loading {
+			t.Errorf("they ended with %v, and the earlier has stored %v", errs, all[0].log)
+		}
+	})
+}
+
+// A fillingShare takes a minute to fill in its columns.
+type fillingShare struct {
+	share
+	shareWriter
+}
+
+func (s *fillingShare) Open(ctx context.Context, session Session) (Writer, Progress, error) {
+	w, p, err := s.share.Open(ctx, session)
+	s.shareWriter, _ = w.(shareWriter)
+	return s, p, err
+}
+
+func (*fillingShare) Backfill(context.Context, tables.Definitions, func() error) error {
+	time.Sleep(time.Minute)
+	return nil
+}
+
+func TestPartitionsThatAddAColumnWithDifferentTypesDoNotBothSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := []*memory{{fails: never}, {fails: never}}
+		load := func(i uint32, columns string) (err error) {
+			if all[i].tables, err = tables.Parse([]byte(`tables: {rows: {pattern: "row/{n}", columns: {n: text` + columns + `}}}`)); err != nil {
+				t.Error(err)
+			}
+			f, cfg := &scriptedFeed{}, testConfig()
+			cfg.Keys.Partition, cfg.Tables, cfg.Until = client.Partition{Index: i, Of: 2}, all[i].tables, new(first)
+			return run(t.Context(), f, f.read, &fillingShare{share: share{all[i], all}}, cfg)
+		}
+		if err := errors.Join(load(0, ""), load(1, "")); err != nil {
+			t.Fatal(err)
+		}
+		other := make(chan error)
+		go func() { other <- load(0, ", amount: text") }()
+		if errors.Join(load(1, ", amount: bigint"), <-other) == nil {
+			t.Errorf("both have succeeded, with %v and %v", all[0].progress.Columns, all[1].progress.Columns)
+		}
+	})
+}

@@ -22,6 +22,9 @@ var errSuperseded = errors.New("the cluster knows a later copy of this sink")
 // its own, there are two. This one then takes a new id, and the name with it, so the other is refused for good.
 func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Progress, superseded bool) (_ Progress, err error) {
 	if superseded && p.Destination == last.Destination {
+		if err := r.meetFamily(ctx); err != nil { // If the other has won some partition's name, it must have all.
+			return p, err
+		}
 		r.cfg.Log.Warn("a later sink of this name writes to a copy of this destination; this one keeps the name, and that one will be refused")
 		p.Formerly, p.Destination = p.Destination, rand.Text()
 		if p, err = r.commit(ctx, w, p); err != nil {
@@ -43,11 +46,9 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 	if r.holdsSetBack = r.holdsSetBack || last == nil && r.family.isNew; r.holdsSetBack {
 		return p, nil
 	}
-	holds := map[string]client.Timestamp{r.cfg.Consumer(): p.Checkpoint}
-	if f, ok := w.(FollowerKeeper); ok {
-		if holds[r.cfg.Name+r.needs.FollowerSuffix], err = f.Followed(ctx); err != nil {
-			return p, err
-		}
+	holds, err := r.neededHolds(ctx, w, p)
+	if err != nil {
+		return p, err
 	}
 	if err := r.reporter.holdName(ctx); err != nil { // First, so that an earlier copy no longer moves them.
 		return p, Fatal(err)
@@ -57,6 +58,15 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 	}
 	r.holdsSetBack = true
 	return p, nil
+}
+
+// neededHolds says, for each of the sink's consumers, from when the destination needs history.
+func (r *runner) neededHolds(ctx context.Context, w Writer, p Progress) (holds map[string]client.Timestamp, err error) {
+	holds = map[string]client.Timestamp{r.cfg.Consumer(): p.Checkpoint}
+	if f, ok := w.(FollowerKeeper); ok {
+		holds[r.cfg.Name+r.needs.FollowerSuffix], err = f.Followed(ctx)
+	}
+	return holds, err
 }
 
 // hold acknowledges a stored checkpoint, unless the name has become another's, or a later copy's. That
@@ -77,7 +87,7 @@ func (r *runner) hold(ctx context.Context, ts client.Timestamp) error {
 
 // checkDiscardsKept fails if the destination is from before a discard, whose version might fit now, and change an
 // answer that has been given. It returns the time of the last discard that the destination, or the user, accounts for.
-func (r *runner) checkDiscardsKept(ctx context.Context, p Progress) (client.Timestamp, error) {
+func (r *runner) checkDiscardsKept(ctx context.Context, w Writer, p Progress) (client.Timestamp, error) {
 	if !r.needs.EveryVersion {
 		return p.Discarded, nil
 	}
@@ -92,6 +102,14 @@ func (r *runner) checkDiscardsKept(ctx context.Context, p Progress) (client.Time
 		err = r.feed.ReportSink(ctx, question)
 	}
 	if hasCode(err, client.SinkDiscardsLost) {
+		// The cluster refuses this too, but keeps the history for this place while the user looks up the discards.
+		holds, failed := r.neededHolds(ctx, w, p)
+		if failed != nil {
+			delete(holds, r.cfg.Name+r.needs.FollowerSuffix)
+		}
+		own := r.reporter.current()
+		question.Place, question.Intervals, question.SetBack = own.Place, own.Intervals, holds
+		_ = r.feed.ReportSink(ctx, question)
 		return 0, fmt.Errorf("%w, and could bill what was given up; nothing has been changed: give --discard KEY@TS for each version that was discarded since the backup, "+
 			"as the sink's log has them, and --discards-repeated with that timestamp", err)
 	}
@@ -124,7 +142,7 @@ func (r *runner) abandonResends(ctx context.Context, w Writer, p Progress) error
 		return nil
 	}
 	p.Loading, p.Loads, p.LoadedThrough = false, nil, nil
-	r.abandoned = true
+	p.Abandons, r.abandoned = true, true
 	if _, err := r.commit(ctx, w, p); err != nil {
 		r.cfg.Log.Warn("the resend may not have been given up; start the sink again", "error", err)
 		return Fatal(refusal)

@@ -30,6 +30,11 @@ const (
 	SinkSuperseded = "superseded"
 	// SinkDiscardsLost refuses a destination that lacks a discard which it has reported.
 	SinkDiscardsLost = "discards_lost"
+	// SinkRecordsLost refuses a destination that is shorter than its sink has reported.
+	SinkRecordsLost = "records_lost"
+
+	// NewDestination stands for the id of a destination that has no progress yet, when its sink asks for a name.
+	NewDestination = "new"
 
 	maxSinkConsumers  = 2
 	maxSinkLabelBytes = 64
@@ -39,6 +44,19 @@ const (
 // Alive reports whether the process meant to send more reports.
 func (r *SinkReport) Alive() bool {
 	return slices.Contains([]string{SinkStarting, SinkLoading, SinkRunning, SinkRetrying}, r.GetState())
+}
+
+// HasProgress reports whether the sink has found progress in its destination, or stored some.
+func (r *SinkReport) HasProgress() bool {
+	if r.Destination == "" { // A program of the user's need not give one.
+		return slices.Contains([]string{SinkLoading, SinkRunning, SinkFinished}, r.State)
+	}
+	return r.Destination != NewDestination
+}
+
+// Run returns the process that has sent the report.
+func (r *SinkReport) Run() *SinkRun {
+	return &SinkRun{Name: r.Name, Destination: r.Destination, Started: r.Started, Place: r.Place}
 }
 
 // Check refuses a report that control could not keep or show.
@@ -66,6 +84,7 @@ func (r *SinkReport) Check() error {
 var (
 	ErrSuperseded   = errors.New("a later copy of this sink has reported")
 	ErrDiscardsLost = errors.New("the destination is from before a discard")
+	ErrRecordsLost  = errors.New("the destination is shorter than it was")
 )
 
 // SinkRefusalCode returns the code for the message with which control has turned a report away.
@@ -75,6 +94,8 @@ func SinkRefusalCode(message string) string {
 		return SinkSuperseded
 	case strings.HasPrefix(message, ErrDiscardsLost.Error()):
 		return SinkDiscardsLost
+	case strings.HasPrefix(message, ErrRecordsLost.Error()):
+		return SinkRecordsLost
 	}
 	return SinkNameTaken
 }

@@ -104,6 +104,12 @@ func (p Policy) Advance(r *pb.HorizonRecord, m Moment) {
 	if target >= m.Founded {
 		r.Horizon = max(r.Horizon, uint64(target))
 	}
+	// A hold that has lapsed and been passed is over for good, even if MaxHold is raised.
+	for _, h := range r.Holds {
+		if h.HeldFrom() < r.Horizon && p.lapses(r, h) < m.Now && (h.Passed == 0 || p.Leaps.after(timestamp.TS(h.Passed), Grace) > m.Now) {
+			h.Passed = uint64(p.Leaps.before(m.Now, Grace))
+		}
+	}
 }
 
 // Permit returns why the retention or a hold forbids an operator's horizon.
@@ -145,11 +151,12 @@ func Ack(r *pb.HorizonRecord, name string, ts timestamp.TS) (at timestamp.TS, ok
 	if old != nil && !old.Provisional {
 		ts = max(ts, timestamp.TS(old.Ts))
 	}
-	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner()})
+	return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Owner: old.GetOwner(), Place: old.GetPlace()})
 }
 
 // SetBack lowers a hold, for a sink whose destination has gone back. It leaves alone one that would then keep no history.
 func (p Policy) SetBack(r *pb.HorizonRecord, name string, ts, now timestamp.TS) {
+	r.SetBacks++
 	if h := Find(r, name); h != nil && uint64(ts) < h.Ts && uint64(ts) >= r.Horizon && p.Expires(ts) >= now {
 		h.Ts, h.Restarted = uint64(ts), 0
 	}
@@ -170,7 +177,7 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 		return 0, false, err
 	}
 	if h == nil || h.Provisional && uint64(ts) < h.Ts {
-		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner})
+		return place(r, &pb.Hold{Name: name, Ts: uint64(ts), Provisional: true, Owner: owner, Place: h.GetPlace()})
 	}
 	if h.Owner = owner; h.Ts < r.Horizon && uint64(ts) >= r.Horizon {
 		if h.RestartedLast = max(h.RestartedLast, h.Restarted, uint64(ts)); h.Restarted < r.Horizon || uint64(ts) < h.Restarted {
@@ -178,6 +185,14 @@ func Start(r *pb.HorizonRecord, name string, ts timestamp.TS, owner uint64) (at 
 		}
 	}
 	return timestamp.TS(h.Ts), true, nil
+}
+
+// LeaveBehind ends the grace of a hold that force has passed, because its consumer has come back with a position
+// that is below the horizon too. One below the hold is not where that consumer has read to, and shows nothing.
+func (p Policy) LeaveBehind(r *pb.HorizonRecord, name string, position, now timestamp.TS) {
+	if h := Find(r, name); h != nil && h.HeldFrom() <= uint64(position) && uint64(position) < r.Horizon && p.lapses(r, h) > now {
+		h.Passed = uint64(p.Leaps.before(now, Grace))
+	}
 }
 
 // Find returns the hold with that name, or nil.

@@ -55,6 +55,7 @@ type topic struct {
 
 type writer struct {
 	*Destination
+	cluster  string // Its id.
 	session  sink.Session
 	topics   []*topic // For each table.
 	sides    []*topic
@@ -119,7 +120,7 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	}
 	produce := w.producing(ctx)
 	for _, c := range changes {
-		if !w.stored.Covers(c) { // A letter was counted when it first came.
+		if !w.replays(c) { // A letter was counted when it first came.
 			w.Witness(c)
 		}
 		reason := w.send(c, produce)
@@ -132,12 +133,14 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 				return err
 			}
 		}
-		if !c.Row && !w.stored.Covers(c) {
+		if !c.Row && !w.replays(c) {
 			w.topicOf(c.Key).lacks.Refused++
 		}
 	}
 	return nil
 }
+
+func (w *writer) replays(c client.Change) bool { return w.stored.Covers(w.tables, c) }
 
 func (w *writer) topicOf(key []byte) *topic { return w.topics[w.tables.Lookup(key).Position] }
 
@@ -156,7 +159,7 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	if w.isCheckpointKey(c.Key) {
 		return fmt.Errorf("keys that begin with %s are those of checkpoints in topic %s", checkpointKeyPrefix, t.name)
 	}
-	e := entry{Change: c, row: w.row, replayed: w.stored.Covers(c)}
+	e := entry{Change: c, row: w.row, replayed: w.replays(c)}
 	if w.stored.Loading {
 		// Each column reaches a row once, by the load that adds it. Readers that
 		// take a previous row off their sums then take off exactly what they had added.
@@ -278,7 +281,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
-	record.Owed, record.Starts = owed, w.starts
+	record.Owed, record.Starts, record.Placed = owed, w.starts, true
 	for _, t := range w.written() {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
 	}
@@ -288,13 +291,20 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		}
 	}
 	progress, _ := json.Marshal(record)
-	produce(&kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress})
+	last := &kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress}
+	produce(last)
 	if err := w.awaitAcks(ctx); errors.Is(err, kerr.MessageTooLarge) {
 		return sink.Fatal(fmt.Errorf("the sink's progress has %d bytes, with %d columns and %d dead letters, which is too much for topic %s; "+
 			"raise that topic's max.message.bytes if it is below %d, and otherwise share the tables among several sinks: %w",
 			len(progress), len(p.Columns), len(p.Letters), w.progressTopic(w.session.Partition.Index), smallBatchBytes, err))
 	} else if err != nil {
 		return err
+	}
+	if w.session.Announce != nil {
+		// The record stays in the log even if it is aborted, and either way a marker follows it.
+		if err := w.session.Announce(ctx, uint64(last.Offset)+2); err != nil {
+			return err
+		}
 	}
 	w.inTransaction, w.stored, w.owed = false, p, owed
 	for _, t := range w.written() {
