@@ -135,3 +135,11 @@ func TestOpenAPIFileListsWhatIsServed(t *testing.T) {
 		}
 	}
 }
+
+// A client that is generated from the file would otherwise keep the count in 32 bits.
+func TestOpenAPIFileSaysThatACountOfDeletionsIsLong(t *testing.T) {
+	body := operations()["POST /v1/consumers/{name}/ack"].RequestBody.Value.Content.Get("application/json")
+	if format := body.Schema.Value.Properties["deletions"].Value.Format; format != "int64" {
+		t.Errorf("its format is %q", format)
+	}
+}
