@@ -45,7 +45,7 @@ func nodeFlags(cmd *cobra.Command) *node.Config {
 func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *node.Node) error) (err error) {
 	defer func() {
 		if disk.BrokenInode(err) { // Such a file can be neither deleted nor replaced.
-			err = fmt.Errorf("%w; the file system calls that file corrupt: unmount it, repair it with fsck, and start the node again", err)
+			err = fmt.Errorf("%w; the file system calls that file corrupt: unmount the disk, repair it with fsck, and start the node again", err)
 		}
 	}()
 	if err := cfg.CheckListen(cfg.Listen); err != nil {
