@@ -59,7 +59,7 @@ type SinkReport struct {
 	// Discarded is when the destination last recorded that it gave up a change, or zero.
 	// The cluster keeps the latest, even from a question. See [SinkDiscardsLost].
 	Discarded *Timestamp
-	// Length is that of the destination's log of progress, if it has one. Nil leaves the last that was reported. See [SinkRecordsLost].
+	// Length measures the destination's log of progress, if it has one, and only a loss makes it fall. Nil leaves the last that was reported. See [SinkRecordsLost].
 	Length *uint64
 	// SetBack moves the holds of some consumers of Intervals back, as no Ack does, for a destination
 	// that was restored. It passes over one that would then be below the horizon, or have lapsed.

@@ -24,16 +24,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
-// An old copy of the shard's files stands for a replica that was behind, and has been made the primary.
-func TestOpenSearchSinkStopsAtAShardThatWasSetBack(t *testing.T) {
-	t.Parallel()
-	o, l, file, old := startOpenSearch(t), startLab(t), filepath.Join(t.TempDir(), "tables.yaml"), t.TempDir()
-	must(t, os.WriteFile(file, []byte("tables: {bids: {prefix: bid/}, invoices: {prefix: invoice/}}"), 0o600))
-	run := func() *process {
-		return l.rangefeed(t, "sink", "opensearch", "--url", o.URL, "--name", "search", "--tables", file, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String())
-	}
-	must(t, l.commit(t.Context(), map[string]string{"invoice/1": `{"n":1}`, "invoice/2": `{"n":2}`}))
-	run().expectExit(t, 0, "")
+// firstShard returns the folder of an index's first shard.
+func (o openSearchSystem) firstShard(t *testing.T, name string) string {
 	var stats struct {
 		Indices map[string]struct {
 			UUID   string
@@ -44,9 +36,22 @@ func TestOpenSearchSinkStopsAtAShardThatWasSetBack(t *testing.T) {
 			}
 		}
 	}
-	must(t, o.call("GET", "/invoices-storage/_stats?level=shards", nil, &stats))
-	index := stats.Indices["invoices-storage"]
-	shard := filepath.Join(index.Shards["0"][0].Path.Data, "indices", index.UUID, "0")
+	must(t, o.call("GET", "/"+name+"/_stats?level=shards", nil, &stats))
+	index := stats.Indices[name]
+	return filepath.Join(index.Shards["0"][0].Path.Data, "indices", index.UUID, "0")
+}
+
+// An old copy of the shard's files stands for a replica that was behind, and has been made the primary.
+func TestOpenSearchSinkStopsAtAShardThatWasSetBack(t *testing.T) {
+	t.Parallel()
+	o, l, file, old := startOpenSearch(t), startLab(t), filepath.Join(t.TempDir(), "tables.yaml"), t.TempDir()
+	must(t, os.WriteFile(file, []byte("tables: {bids: {prefix: bid/}, invoices: {prefix: invoice/}}"), 0o600))
+	run := func() *process {
+		return l.rangefeed(t, "sink", "opensearch", "--url", o.URL, "--name", "search", "--tables", file, "--capture", l.CaptureAddrs()[0], "--until", l.now(t).String())
+	}
+	must(t, l.commit(t.Context(), map[string]string{"invoice/1": `{"n":1}`, "invoice/2": `{"n":2}`}))
+	run().expectExit(t, 0, "")
+	shard := o.firstShard(t, "invoices-storage")
 	o.Crash()
 	must(t, os.CopyFS(old, os.DirFS(shard)))
 	o.Start()
@@ -191,7 +196,7 @@ func TestKafkaSinkStopsAtALossThatNoAcknowledgementShows(t *testing.T) {
 		var next sink.Writer
 		eventually(t, "it opens again", func() (err error) { next, _, err = d.Open(t.Context(), session); return err })
 		defer next.Close()
-		if length, err := next.(sink.Appender).Length(t.Context()); err != nil || length != announced {
+		if length, committed, err := next.(sink.Appender).Length(t.Context()); err != nil || length != announced || committed {
 			t.Errorf("the length is %d (%v), and %d was announced", length, err, announced)
 		}
 	})

@@ -4,6 +4,7 @@ package outside
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
@@ -93,6 +94,22 @@ func (k *Kafka) SetBack(topic string, partition int, size int64) {
 func (k *Kafka) LoseMarker(topic string, partition int) {
 	const markerBytes = 78
 	k.SetBack(topic, partition, k.Size(topic, partition)-markerBytes)
+}
+
+// LoseDecision cuts the end of its last transaction off the coordinator's log, while the broker is down. It must have had only one producer.
+func (k *Kafka) LoseDecision() {
+	const topic, headerBytes, decisionBatches = "__transaction_state", 12, 2 // One prepares the end, and one completes it.
+	for partition := range 2 {
+		log, err := os.ReadFile(k.segment(topic, partition))
+		must(k.t, err)
+		var starts []int64
+		for at := 0; at < len(log); at += headerBytes + int(binary.BigEndian.Uint32(log[at+headerBytes-4:])) {
+			starts = append(starts, int64(at))
+		}
+		if len(starts) > 0 {
+			k.SetBack(topic, partition, starts[len(starts)-decisionBatches])
+		}
+	}
 }
 
 // A SecuredKafka has two listeners with TLS beside its open one.

@@ -15,6 +15,15 @@ import (
 // once were, and the sink fills them again. But the readers of one with Needs.Appends have had what it lost.
 // So the cluster is told of each commit before any reader can see it. Earlier builds left only their acknowledgements to go by.
 
+// measure is what the cluster is told of a log. It rises when a commit is announced, and again when that is
+// known to have succeeded, since a destination that loses only the end of a transaction makes an abort of it.
+func measure(length uint64, committed bool) uint64 {
+	if committed {
+		return 2*length + 1
+	}
+	return 2 * length
+}
+
 // announce is Session.Announce. A copy's first commit has no records, and comes before it may speak for the destination.
 func (r *runner) announce(ctx context.Context, length uint64) error {
 	if !r.claimed {
@@ -22,7 +31,8 @@ func (r *runner) announce(ctx context.Context, length uint64) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
-	r.reporter.noteLength(length)
+	r.announcedLength = length
+	r.reporter.noteLength(measure(length, false))
 	err := r.reporter.send(ctx)
 	if _, refused := errors.AsType[*client.RefusedError](err); err != nil && !refused { // Holding the name deals with a refusal.
 		return fmt.Errorf("tell the cluster of a commit: %w", err)
@@ -30,19 +40,28 @@ func (r *runner) announce(ctx context.Context, length uint64) error {
 	return nil
 }
 
-// checkLength refuses a destination that is shorter than an earlier copy has announced, unless all its tables are begun anew.
+// noteCommitted follows a commit that has succeeded. The next report has that, which is the last one at the latest.
+func (r *runner) noteCommitted() {
+	if r.announcedLength > 0 {
+		r.committedMeasure = measure(r.announcedLength, true)
+		r.reporter.noteLength(r.committedMeasure)
+	}
+}
+
+// checkLength refuses a destination that has less than this copy has committed, or an earlier one has reported, unless all its tables are begun anew.
 func (r *runner) checkLength(ctx context.Context, w Writer, p Progress) error {
 	a, ok := w.(Appender)
 	if !ok || len(p.Since) == 0 {
 		return nil
 	}
-	length, err := a.Length(ctx)
+	length, committed, err := a.Length(ctx)
 	if err != nil {
 		return err
 	}
+	length = measure(length, committed)
 	question := questionOf(r.cfg.Consumer(), p)
 	question.Length = &length
-	if !hasCode(r.feed.ReportSink(ctx, question), client.SinkRecordsLost) {
+	if length >= r.committedMeasure && (r.claimed || !hasCode(r.feed.ReportSink(ctx, question), client.SinkRecordsLost)) {
 		return ctx.Err()
 	}
 	// Another copy may have committed since the length was read. If so, it will have grown by the next connection.

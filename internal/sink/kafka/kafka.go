@@ -134,7 +134,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		w.Close()
 		return nil, sink.Progress{}, classify(err)
 	}
-	w.stored, w.owed = last.Progress, last.Owed
+	w.stored, w.owed, w.openedAt = last.Progress, last.Owed, last.offset
 	w.resumeDigests(last)
 	return w, w.stored, nil
 }

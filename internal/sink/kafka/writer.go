@@ -69,6 +69,7 @@ type writer struct {
 	ownProducers map[int64]bool
 
 	stored        sink.Progress
+	openedAt      int64    // The offset of the progress that Open found. Its marker has the next.
 	owed          []string // As in progressRecord.
 	starts        map[string][]int64
 	startsChecked time.Time
