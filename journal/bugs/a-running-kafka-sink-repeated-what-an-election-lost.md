@@ -21,9 +21,9 @@ That does not depend on the outcome, since an aborted record keeps its offset an
 A new copy that finds the topic shorter than that is refused, with the same way forward. It looks on two connections, because another copy may commit just after it has read the length.
 The check of acknowledgements stays, for what an earlier build has committed.
 
-A broker that loses the end of a transaction together with the coordinator's decision, and none of its records, makes an abort of it. Nothing outside Kafka can tell that from a real one until the sink has acknowledged the commit or announced the next. That is Kafka taking back its own commit, and we have not produced it.
+A broker that loses the end of a transaction together with the coordinator's decision, and none of its records, makes an abort of it. That has [a file of its own](the-brokers-took-back-a-commit.md).
 
-**Cost.** Two more calls to the cluster at a start, and one durable write in control for each commit, during which the Kafka transaction stays open. Writes that wait together are one. A Kafka sink now commits only while control answers, within a snapshot too.
+**Cost.** Two more calls to the cluster at a start, and one durable write in control for each commit, during which the Kafka transaction stays open. Writes that wait together are one. On a crowded machine, a change reached a reader 9 to 17 ms later at the median than through the sink without this, which ran beside it and took 28 to 125 ms. A Kafka sink now commits only while control answers, within a snapshot too.
 The progress and the sinks' reports each have a new field. Kafka that is restored whole from a backup stops the sink, and so does an acknowledgement that somebody makes under its name. `rangefeed consumer delete` ends both.
 
 **Tests.** `TestARunningKafkaSinkStopsIfItsTopicAndProgressAreSetBackTogether` cuts both logs of one broker, restarts the sink, and follows its advice.
