@@ -11,7 +11,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/firewall"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // startBehindFirewall returns a ready cluster whose control nodes reach each other only through the firewall.
@@ -35,9 +34,6 @@ func expectQuorum(t *testing.T, c *cluster.Cluster) {
 
 func TestControlRedialsThoughARenewalIsHalfCopied(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A renewal that is half copied stops control once its nodes' connections break") {
-		return
-	}
 	c, f := startBehindFirewall(t, true)
 	renewed, err := c.Issue(certs.Identity{Role: certs.Node, Name: "renewed"})
 	if err != nil {
