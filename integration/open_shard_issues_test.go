@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
@@ -39,7 +38,10 @@ func TestARunningOpenSearchSinkDoesNotWriteOverAShardThatWasSetBack(t *testing.T
 	run("--until", l.now(t).String()).expectExit(t, 0, "")
 
 	s := run("--interval", "1h")
-	eventually(t, "the sink has connected", func() error { return atLeast(strings.Count(s.output(), "copying"), 1) })
+	for i, bid := range []string{"bid/1", "bid/2"} { // Its start makes requests too.
+		must(t, l.commit(t.Context(), map[string]string{bid: `{"n":1}`}))
+		eventually(t, "the sink copies", func() error { return atLeast(len(o.read(t, "bids").rows), i+1) })
+	}
 	o.Crash()
 	must(t, os.RemoveAll(shard), os.CopyFS(shard, os.DirFS(old)))
 	o.Start()
