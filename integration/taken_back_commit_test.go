@@ -18,7 +18,8 @@ import (
 // afterLoad calls a function once the commit that ends a load has succeeded. Its result is the commit's.
 type afterLoad struct {
 	sink.Destination
-	ended func() error
+	ended    func() error
+	reopened func(sink.Appender, sink.Progress)
 }
 
 type afterLoadWriter struct {
@@ -32,6 +33,9 @@ func (d afterLoad) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.
 	w, p, err := d.Destination.Open(ctx, s)
 	if err != nil {
 		return nil, p, err
+	}
+	if s.Returning {
+		d.reopened(w.(sink.Appender), p)
 	}
 	return &afterLoadWriter{Writer: w, Appender: w.(sink.Appender), ended: d.ended}, p, nil
 }
@@ -63,6 +67,13 @@ func takeBackACommit(t *testing.T, answer error) error {
 		close(committed)
 		<-restarted
 		return answer
+	}, func(log sink.Appender, p sink.Progress) {
+		// The report at an exit is given up soon, so the sink is held here until a regular one has arrived.
+		length, _, err := log.Length(t.Context())
+		question := client.SinkReport{Name: name, State: client.SinkStarting, Destination: p.Destination, Length: new(2 * length)}
+		for deadline := time.Now().Add(patience); err == nil && p.Loading && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			err = l.feed.ReportSink(t.Context(), question)
+		}
 	}}
 	cfg := sink.Config{
 		Name: name, Kind: "kafka", Keys: client.Keys{Prefix: []byte(name + "/")}, Resend: []string{name}, Until: new(l.now(t)), Interval: time.Hour, Log: slog.New(slog.DiscardHandler),
