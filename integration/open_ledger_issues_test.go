@@ -320,6 +320,62 @@ func TestFirstTableCanBeDroppedFromASchemaOfItsOwn(test *testing.T) {
 	t.expectAnswer("2", `SELECT count(*) FROM money.invoices`)
 }
 
+func TestOnlyTableCanBeDescribedAnewInAnotherSchema(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "moving")
+	t.describe(`@_bills: {prefix: "@/bill/"}`)
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	t.describe(`@_invoices: {prefix: "@/invoice/", table: money.invoices}`)
+	t.sync(0, "", "--drop", "moving_bills")
+	t.write(2, invoiceOf("20"))
+	t.sync(0, "")
+	t.expectAnswer("2", `SELECT count(*) FROM money.invoices`)
+}
+
+// The restored sink is started twice, and the second start finds the added table in its progress.
+func TestDiscardOfAnAddedTablesRowIsRepeatedThoughItsCorrectionIsAnEarlierValue(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "undone")
+	const loads = `@_loads: {prefix: "@/load/"}`
+	t.describe(loads)
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	restored := t.dumpInto("restored")
+	t.write(1, invoiceOf("7"))
+	t.write(1, invoiceOf("1.005"))
+	added := t.sync(0, "")
+	t.describe(loads, onlyInvoices)
+	t.sync(0, "", "--dead-letter")
+	t.endPeriod()
+	t.write(1, invoiceOf("100"))
+	t.endPeriod()
+	t.sync(0, "discarding", "--discard", t.invoice(1))
+	end := t.lastChangesPeriodEnd()
+	t.expectBill("100", "invoices", end)
+	orders := []string{"--discard", t.invoice(1) + "@" + added.String(), "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)}
+	restored.start(append(orders, "--until", "0")...).expectExit(t, 0, "")
+	restored.sync(0, "", orders...)
+	restored.expectBill("100", "invoices", end)
+}
+
+func TestRepeatedDiscardWithAWrongTimestampGivesNothingUp(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "mistyped")
+	t.begin()
+	restored := t.dumpInto("restored")
+	t.write(1, invoiceOf("150"))
+	t.write(1, invoiceOf("1.005"))
+	wrong, end := t.lab.now(t), t.endPeriod()
+	t.write(1, invoiceOf("120"))
+	t.sync(0, "discarding", "--discard", t.invoice(1))
+	t.expectAnswer("150", stateTotal, end)
+	repeated := t.answer(`SELECT progress->>'discarded' FROM @_progress`)
+	restored.sync(1, "no such version", "--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", repeated)
+	restored.sync(0, "", "--discard", t.invoice(1)+"@"+t.answer(`SELECT ts FROM @_discards`), "--discards-repeated", repeated)
+	restored.expectAnswer("150", stateTotal, end)
+}
+
 // After the restore, one discarded row comes as a row of an earlier snapshot, and the other as two changes.
 func TestRestoredDatabaseDoesNotBillTheDiscardedRowsOfAnAddedTable(test *testing.T) {
 	test.Parallel()

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,13 +30,15 @@ type discardOrders struct {
 	keys     map[Escaped]bool
 	versions map[Version]bool
 	until    *client.Timestamp
+	// rows has the row that was ordered, for each version that traceOrders has added. A correction is one of that row, and may well repeat such a version.
+	rows map[Version]Letter
 }
 
 func discardOrdersOf(cfg Config) discardOrders {
 	if len(cfg.Discard) == 0 && cfg.DiscardUntil == nil {
 		return discardOrders{}
 	}
-	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, until: cfg.DiscardUntil}
+	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, rows: map[Version]Letter{}, until: cfg.DiscardUntil}
 	for _, text := range cfg.Discard {
 		o.keys[keyNamed(text)] = true // A key may itself end as a timestamp does.
 		at := strings.LastIndexByte(text, '@')
@@ -93,27 +96,48 @@ func (o discardOrders) cover(l Letter) bool {
 	return o.keys[l.Key] || o.versions[l.version()] || o.until != nil && l.TS <= *o.until
 }
 
-// traceOrders is for a destination that was restored. A snapshot's row has the snapshot's timestamp, and a table that was added
-// since the backup is loaded at another. An order for such a row covers the key's versions up to then, none of which had counted.
-func (r *runner) traceOrders(ctx context.Context, p Progress) error {
+// traceOrders is for a destination that was restored, and returns its Readded. A snapshot's row has the snapshot's timestamp, and a table that
+// was added since the backup is loaded at another. An order for such a row covers the key's versions up to then, none of which had counted.
+func (r *runner) traceOrders(ctx context.Context, p Progress) (readded []string, _ error) {
+	for _, t := range r.needs.Tables.Tables {
+		if _, begun := p.Since[t.Name]; !begun || slices.Contains(p.Readded, t.Name) {
+			readded = append(readded, t.Name)
+		}
+	}
 	for _, v := range slices.Collect(maps.Keys(r.discards.versions)) {
-		if v.TS == p.Checkpoint || v.TS > r.firstNow {
+		t := r.needs.Tables.Lookup([]byte(v.Key))
+		if t == nil || !r.cfg.Keys.Partition.Contains([]byte(v.Key)) || v.TS == p.Checkpoint || v.TS > r.firstNow {
 			continue
 		}
-		changes, err := r.changesOf(ctx, v.Key, min(v.TS, p.Checkpoint), max(v.TS, p.Checkpoint))
-		switch {
-		case isBelowHorizon(err, min(v.TS, p.Checkpoint)):
-			continue
-		case err != nil:
-			return fmt.Errorf("look up the versions of key %q: %w", v.Key, err)
-		case len(changes) > 0 && changes[len(changes)-1].TS >= v.TS: // The order is for a change, or the checkpoint has passed its correction.
+		mayBeRow := slices.Contains(readded, t.Name)
+		if !mayBeRow && v.TS < p.Checkpoint {
 			continue
 		}
-		r.discards.versions[Version{v.Key, p.Checkpoint}] = true
-		for _, c := range changes {
-			if !c.Delete {
-				r.discards.versions[Version{v.Key, c.TS}] = true
-			}
+		if err := r.traceOrder(ctx, v, p.Checkpoint, mayBeRow); err != nil && !isBelowHorizon(err, min(v.TS, p.Checkpoint)) {
+			return nil, fmt.Errorf("check --discard for the key %q at %s: %w", v.Key, v.TS, err)
+		}
+	}
+	return readded, nil
+}
+
+func (r *runner) traceOrder(ctx context.Context, v Version, checkpoint client.Timestamp, mayBeRow bool) error {
+	changes, err := r.changesOf(ctx, v.Key, min(v.TS, checkpoint), max(v.TS, checkpoint))
+	switch {
+	case err != nil:
+		return err
+	case len(changes) > 0 && changes[len(changes)-1].TS >= v.TS: // The order is for a change, or the checkpoint has passed its correction.
+		return nil
+	case !mayBeRow:
+		return errors.New("the key has no such version; nothing has been changed: give the ts that the sink's log has, to the last digit, or leave that order out")
+	}
+	value, found, err := r.lookUp(ctx, []byte(v.Key), client.Options{From: &v.TS})
+	if !found {
+		return err
+	}
+	row := Letter{Key: Escaped(v.Key), TS: v.TS, ValueHash: hashValue(value)}
+	for _, c := range append(changes, client.Change{TS: checkpoint}) {
+		if earlier := (Version{v.Key, c.TS}); !c.Delete {
+			r.discards.versions[earlier], r.discards.rows[earlier] = true, row
 		}
 	}
 	return nil
@@ -148,7 +172,7 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 		}
 		r.correctedIn.CompareAndSwap(nil, &history)
 	}
-	corrected, err := r.isCorrected(ctx, w, l)
+	corrected, err := r.isCorrected(ctx, w, cmp.Or(r.discards.rows[l.version()], l))
 	if corrected {
 		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "value", Escaped(value))
 		r.discarding.Store(true)
