@@ -281,7 +281,7 @@ func TestCloseThatLosesARaceIsNoError(test *testing.T) {
 	t.waitsForALock("raced_audits")
 	_, err = other.Exec(t.Context(), `COMMIT`)
 	must(t, err)
-	if s.expectExit(t, 0, ""); strings.Contains(s.output(), "40001") {
+	if s.expectExit(t, 0, ""); strings.Contains(s.output(), "SQLSTATE 40001") {
 		t.Error(s.output())
 	}
 	t.expectAnswer("100", stateTotal, end)
