@@ -423,6 +423,20 @@ func TestSinkFromZeroHoldsThePeriodOfItsFirstChange(test *testing.T) {
 	}
 }
 
+// The period began long before any hold could, so a hold of its start would have lapsed. The horizon is forced to where the retention would take it.
+func TestSinkFromZeroAuditsALongPeriodBeforeItsFirstChange(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "lengthy")
+	runToNow := func() client.Timestamp {
+		now := t.lab.now(t)
+		t.startWithoutHistory("--history", "--period", "87600h", "--from", "0", "--until", now.String()).expectExit(t, 0, "")
+		return now
+	}
+	t.lab.forceHorizonTo(t, runToNow())
+	t.write(1, invoiceOf("100"))
+	runToNow()
+}
+
 func TestPeriodsThatWereClosedWithoutCountsGetThem(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "uncounted")
