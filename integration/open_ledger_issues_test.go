@@ -389,6 +389,30 @@ func TestRepeatedDiscardWithAWrongTimestampGivesNothingUp(test *testing.T) {
 	restored.expectAnswer("150", stateTotal, end)
 }
 
+func TestRepeatedDiscardWithAWrongTimestampGivesNothingUpInAnAddedTable(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "A repeated `--discard` with a wrong timestamp gives up its key's earlier versions too, in a table that the backup lacks") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "misadded")
+	const loads = `@_loads: {prefix: "@/load/"}`
+	t.describe(loads)
+	t.sync(0, "")
+	restored := t.dumpInto("restored")
+	t.describe(loads, onlyInvoices)
+	t.sync(0, "")
+	t.write(1, invoiceOf("150"))
+	t.write(1, invoiceOf("1.005"))
+	t.endPeriod()
+	wrong, end := t.lab.now(t), t.endPeriod()
+	t.write(1, invoiceOf("120"))
+	t.sync(0, "discarding", "--discard", t.invoice(1))
+	t.expectAnswer("150", stateTotal, end)
+	if restored.trySync("--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)) {
+		restored.expectAnswer("150", stateTotal, end)
+	}
+}
+
 // After the restore, one discarded row comes as a row of an earlier snapshot, and the other as two changes.
 func TestRestoredDatabaseDoesNotBillTheDiscardedRowsOfAnAddedTable(test *testing.T) {
 	test.Parallel()

@@ -8,6 +8,8 @@
 
 **Fix.** A start with `--discards-repeated` records in the progress which tables the backup lacks, and only their orders are traced. For another table, an order above the checkpoint that names no change is refused before anything is stored.
 
-**Cost.** The field `readded` in the progress. In a table that the backup lacks, nothing tells a wrong timestamp from that of a snapshot.
+**Cost.** The field `readded` in the progress.
 
-**Tests.** `TestRepeatedDiscardWithAWrongTimestampGivesNothingUp`.
+**Still open** in a table that the backup lacks. The timestamp of its snapshot was lost with the database, so a wrong one reads as a true order for a row of that snapshot.
+
+**Tests.** `TestRepeatedDiscardWithAWrongTimestampGivesNothingUp`. The one that ends in `InAnAddedTable` is marked as expected to fail.
