@@ -138,6 +138,14 @@ groups:
           summary: "{{ $value }} ranges have had fewer than three replicas for half an hour."
           runbook: docs/runbook.md#rangefeedrangesunderreplicated
 
+      - alert: RangefeedRangesSharingRacks
+        expr: min(rangefeed_control_ranges_sharing_racks) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges have had two replicas in one rack for half an hour, though three racks are up."
+          runbook: docs/runbook.md#rangefeedrangessharingracks
+
       # A damaged store ends and starts again whenever it meets the damage, which would reset the ten minutes.
       - alert: RangefeedStoreDamaged
         expr: max by (store) (max_over_time(rangefeed_control_store_damaged[2m])) > 0

@@ -61,6 +61,18 @@ tests:
           - {labels: '{alertname="RangefeedStoreDamaged",store="1"}', value: 1}
           - {labels: '{alertname="RangefeedStoreIsolated",store="3"}', value: 1}
 
+  - name: a rack that is cut off from the others is emptied, and its stores then have no peers to miss
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'rangefeed_control_store_isolated{instance="c1", store="3"}', values: 1 0+0x39}
+      - {series: 'rangefeed_control_ranges_sharing_racks{instance="c1"}', values: 0 21+0x39}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="RangefeedRangesSharingRacks"}', value: 1}
+
   - name: a control node that is cut off speaks only for itself
     interval: 1m
     input_series:

@@ -67,9 +67,9 @@ func (s *server) registerMetrics() *prometheus.CounterVec {
 
 		census := s.census()
 		gauge(ready, is[census.Ready && s.readyAtOnce()])
-		gauge(sharing, float64(census.SharingRacks))
 		gauge(ranges, float64(census.Ranges))
 		if s.serving() == nil { // Alerts take the least of all nodes, and one that waits knows of no range.
+			gauge(sharing, float64(census.SharingRacks))
 			gauge(leaderless, float64(census.Leaderless))
 			gauge(short, float64(census.UnderReplicated))
 		}

@@ -13,6 +13,7 @@ import (
 type hearsAll struct{ *Quorum }
 
 func (hearsAll) HearsOracle() bool                                   { return true }
+func (hearsAll) CheckDir() error                                     { return nil }
 func (hearsAll) HearsStores() []uint64                               { return nil }
 func (hearsAll) HearsCaptures() []string                             { return nil }
 func (h hearsAll) MemberAt(_ context.Context, address string) uint64 { return h.memberOf(address) }

@@ -3,9 +3,11 @@ package conformance
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
@@ -38,4 +40,23 @@ func TestTheRangesAreNotReadyWhileAStoreRunsWithoutItsDirectory(t *testing.T) {
 		s.must(os.Rename(file+".aside", file))
 		s.eventually("the ranges are ready again", func() bool { return s.status().Ready })
 	}
+}
+
+func TestAControlNodeThatRunsWithoutItsDirectoryIsNotUp(t *testing.T) {
+	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
+	allUp := func() bool {
+		controls := decode[struct{ Controls []adminapi.Control }](s.call(s.control, "GET /v1/status")).Controls
+		return !slices.ContainsFunc(controls, func(c adminapi.Control) bool { return !c.Up })
+	}
+	dir := s.Controls[1].Dir
+	// The node opens neither again while it runs, so it cannot end for want of them.
+	for _, file := range []string{filepath.Join(dir, "rangefeed.lock"), filepath.Join(dir, "etcd", "member", "snap", "db")} {
+		s.eventually("all control nodes are up", allUp)
+		s.must(os.Rename(file, file+".aside"))
+		if allUp() {
+			t.Errorf("%s is gone, and status says that another control node can go", file)
+		}
+		s.must(os.Rename(file+".aside", file))
+	}
+	s.eventually("all control nodes are up again", allUp)
 }
