@@ -11,4 +11,4 @@ Commits then resumed within 5 s of cuts of 10 to 60 s, and 11 s after the firewa
 
 **Cost.** As there.
 
-**Tests.** `TestANodeThatSeesNothingCommittedHasItsPeersSendSmallPackets` shows the reset.
+**Tests.** `TestANodeThatSeesNothingCommittedHasItsPeersSendSmallPackets` shows the reset, and `TestControlLeavesConnectionsThatHaveFallenSilent` the cure.

@@ -44,3 +44,29 @@ func TestANodeThatSeesNothingCommittedHasItsPeersSendSmallPackets(t *testing.T) 
 		t.Errorf("a new connection has segments of %d bytes", size)
 	}
 }
+
+func TestANodeThatSeesNothingCommittedHangsUpOnPeersWhoseResetsAreLost(t *testing.T) {
+	t.Parallel()
+	nodes := startThree(t)
+	nodes[2].stop()
+	// Neither listener ever accepts, answers or resets.
+	dialSilent := func(address string) net.Conn {
+		silent, err := net.Listen("tcp", address)
+		check(t, err)
+		t.Cleanup(func() { _ = silent.Close() })
+		conn, err := net.Dial("tcp", silent.Addr().String())
+		check(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	toPeer, toOther := dialSilent(nodes[2].cfg.PeerListen), dialSilent("127.0.0.1:0")
+	nodes[0].writeHold() // So the standstill begins after those were made.
+	nodes[1].stop()
+	check(t, toPeer.SetDeadline(time.Now().Add(time.Minute)))
+	if _, err := toPeer.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("a connection to a peer, which may hang, was not ended: %v", err)
+	}
+	if _, err := toOther.Write([]byte("x")); err != nil {
+		t.Errorf("a connection to another port was ended: %v", err)
+	}
+}

@@ -2,7 +2,9 @@ package conformance
 
 import (
 	"testing"
+	"time"
 
+	"github.com/rangefeed/rangefeed/internal/adminapi"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 )
 
@@ -18,4 +20,24 @@ func TestCollectionGoesOnOnceAConsumerThatForceLeftBehindHasBeenRefused(t *testi
 	s.call(s.capture, "GET /v1/feed?consumer=old").is(410)
 	s.eventually("the horizon follows the retention again", func() bool { return s.status().Horizon > forced })
 	s.call(s.capture, "GET /v1/feed?consumer=old").is(410)
+}
+
+func TestALookUnderItsNameDoesNotEndTheGraceOfAConsumerThatIsReadingOn(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.eventually("the consumer exists", func() bool {
+		return s.call(s.capture, `POST /v1/consumers/c/ack {"ts":"%d"}`, s.now()).status == 200
+	})
+	forced := s.now()
+	s.feed("consumer=c")
+	s.eventually("control knows that it has read on", func() bool {
+		captures := decode[struct{ Captures []adminapi.Capture }](s.call(s.control, "GET /v1/status")).Captures
+		return len(captures) == 1 && len(captures[0].Readers) == 1 && uint64(captures[0].Readers[0].Checkpoint) > uint64(forced)
+	})
+	s.eventually("force passes its hold", func() bool {
+		return s.call(s.control, `POST /v1/gc {"horizon":"%d","force":true}`, forced).status == 200
+	})
+	s.call(s.capture, "GET /v1/feed?consumer=c").is(410)
+	if hold := decode[map[string]any](s.call(s.capture, "GET /v1/consumers/c")); hold["hold_left_seconds"].(float64) < time.Hour.Seconds() {
+		t.Errorf("the history that it has yet to acknowledge is no longer held: %v", hold)
+	}
 }

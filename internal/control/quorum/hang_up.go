@@ -1,0 +1,59 @@
+package quorum
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// hangUp ends the connections that this process has made to its peers' ports, since their resets may be lost.
+// etcd dials with no timeout and no hook, so those can be found only among the open files.
+func (q *Quorum) hangUp(ctx context.Context) {
+	peers := q.resolveOthers(ctx)
+	files, _ := os.ReadDir("/dev/fd") // Without the list, the peers' resets must do.
+	for _, file := range files {
+		fd, err := strconv.Atoi(file.Name())
+		if err != nil || !slices.Contains(peers, remoteOf(fd)) {
+			continue
+		}
+		// Its owner may close it meanwhile, and the number go to another. A copy stays what it is.
+		if fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			if slices.Contains(peers, remoteOf(fd)) {
+				_ = unix.Shutdown(fd, unix.SHUT_RDWR) // It fails only if already ended.
+			}
+			_ = unix.Close(fd)
+		}
+	}
+}
+
+// resolveOthers leaves out a peer whose name cannot be looked up, and so could not be dialled again.
+func (q *Quorum) resolveOthers(ctx context.Context) (peers []netip.AddrPort) {
+	for _, peer := range q.others {
+		host, service, _ := net.SplitHostPort(peer)
+		port, _ := strconv.ParseUint(service, 10, 16)
+		ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+		ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		cancel()
+		for _, ip := range ips {
+			peers = append(peers, netip.AddrPortFrom(ip.Unmap().WithZone(""), uint16(port)))
+		}
+	}
+	return peers
+}
+
+// remoteOf returns the zero address for a file that is no connection.
+func remoteOf(fd int) netip.AddrPort {
+	address, _ := unix.Getpeername(fd)
+	switch a := address.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
+	}
+	return netip.AddrPort{}
+}
