@@ -15,7 +15,7 @@ import (
 // etcd dials with no timeout and no hook, so those can be found only among the open files.
 func (q *Quorum) hangUp(ctx context.Context) {
 	peers := q.resolveOthers(ctx)
-	files, _ := os.ReadDir("/dev/fd") // Without the list, the peers' resets must do.
+	files, _ := os.ReadDir("/proc/self/fd") // Without the list, the peers' resets must do.
 	for _, file := range files {
 		fd, err := strconv.Atoi(file.Name())
 		if err != nil || !slices.Contains(peers, remoteOf(fd)) {
