@@ -33,6 +33,9 @@ const (
 	// SinkRecordsLost refuses a destination that is shorter than its sink has reported.
 	SinkRecordsLost = "records_lost"
 
+	// NewDestination stands for the id of a destination that has no progress yet, when its sink asks for a name.
+	NewDestination = "new"
+
 	maxSinkConsumers  = 2
 	maxSinkLabelBytes = 64
 	maxMillis         = math.MaxInt64 / int64(time.Millisecond)
@@ -41,6 +44,14 @@ const (
 // Alive reports whether the process meant to send more reports.
 func (r *SinkReport) Alive() bool {
 	return slices.Contains([]string{SinkStarting, SinkLoading, SinkRunning, SinkRetrying}, r.GetState())
+}
+
+// HasProgress reports whether the sink has found progress in its destination, or stored some.
+func (r *SinkReport) HasProgress() bool {
+	if r.Destination == "" { // A program of the user's need not give one.
+		return slices.Contains([]string{SinkLoading, SinkRunning, SinkFinished}, r.State)
+	}
+	return r.Destination != NewDestination
 }
 
 // Run returns the process that has sent the report.
