@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"fmt"
 	"net/url"
 	"testing"
 	"time"
@@ -30,4 +31,39 @@ func TestPostgresSinkLeavesAConnectionThatAFirewallHasForgotten(t *testing.T) {
 		}
 	}
 	t.Errorf("the sink has written nothing for %s, though every new connection is passed", limit)
+}
+
+// A pooler lends the session of a client that it has dropped to the next. Here a function of the same name as
+// PostgreSQL's own stands in for that: it tells the sink, and perhaps its probe, that another program's session is theirs.
+func TestPostgresSinkLeavesASessionThatAPoolerHasLentAndDoesNotEndIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ told, statement string }{
+		"to another program": {"rangefeed sink", "BEGIN"},
+		"to the probe":       {"rangefeed %", "SELECT pg_advisory_lock(1)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, l := startPostgres(t), startLab(t)
+			holder, other := p.connect(t), p.connect(t)
+			_, err := holder.Exec(t.Context(), fmt.Sprintf(`CREATE FUNCTION public.pg_backend_pid() RETURNS int LANGUAGE sql AS $$
+				SELECT CASE WHEN current_setting('application_name') LIKE '%s' THEN %d ELSE pg_catalog.pg_backend_pid() END $$;
+				SELECT pg_advisory_lock(1)`, c.told, other.PgConn().PID()))
+			must(t, err)
+			running := other.PgConn().Exec(t.Context(), c.statement)
+			server, err := url.Parse(p.URL + "?search_path=public,pg_catalog")
+			must(t, err)
+			var f firewall.Firewall
+			server.Host = f.Before(t, server.Host)
+			s := l.startSink(t, p, "loads", "--url", server.String())
+			l.waitForAck(t, "loads", l.now(t), s)
+			f.Forget()
+			must(t, l.commit(t.Context(), map[string]string{"loads/1": "{}"}))
+			l.waitForAck(t, "loads", l.now(t), s)
+			must(t, holder.Close(t.Context()))
+			must(t, running.Close())
+			if err := other.Ping(t.Context()); err != nil {
+				t.Errorf("the sink has ended another program's session: %v", err)
+			}
+		})
+	}
 }

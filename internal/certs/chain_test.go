@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,16 +49,18 @@ func TestAChainExpiresWithItsEarliestCertificate(t *testing.T) {
 		}
 		key, err := x509.MarshalPKCS8PrivateKey(signersKey)
 		failOn(err)
-		path := t.TempDir()
-		for file, data := range map[string][]byte{
-			"ca.crt": chain[0], "tls.crt": append(chain[2], chain[1]...), "tls.key": pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
-		} {
-			failOn(os.WriteFile(filepath.Join(path, file), data, 0o600))
-		}
-		dir, err := certs.Open(path)
-		failOn(err)
-		if got := dir.Expiry(); !got.Equal(soon) {
-			t.Errorf("the %s ends at %s, and the set is said to last until %s", name, soon, got)
+		for order, rest := range map[string][]byte{"in order": chain[1], "with the root first": slices.Concat(chain[0], chain[1])} {
+			path := t.TempDir()
+			for file, data := range map[string][]byte{
+				"ca.crt": chain[0], "tls.crt": slices.Concat(chain[2], rest), "tls.key": pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
+			} {
+				failOn(os.WriteFile(filepath.Join(path, file), data, 0o600))
+			}
+			dir, err := certs.Open(path)
+			failOn(err)
+			if got := dir.Expiry(); !got.Equal(soon) {
+				t.Errorf("the %s ends at %s, and a chain %s is said to last until %s", name, soon, order, got)
+			}
 		}
 	}
 }

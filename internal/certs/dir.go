@@ -68,21 +68,31 @@ func (d *Dir) Expiry() time.Time {
 	return d.until
 }
 
-// expiry follows a chain, leaf first, up to a trusted signer, and returns the earliest end on the way.
-func expiry(chain [][]byte, trusted []byte) (until time.Time) {
+// expiry returns when the leaf, which is first in chain, has no way left to a trusted signer. The rest may be in any order.
+func expiry(chain [][]byte, trusted []byte) time.Time {
+	var all []*x509.Certificate
 	for _, der := range chain {
-		cert, err := x509.ParseCertificate(der)
-		if err != nil {
-			break
-		}
-		if until.IsZero() || cert.NotAfter.Before(until) {
-			until = cert.NotAfter
-		}
-		if signer := signerExpiry(cert, trusted); !signer.IsZero() {
-			return slices.MinFunc([]time.Time{until, signer}, time.Time.Compare)
+		if cert, err := x509.ParseCertificate(der); err == nil {
+			all = append(all, cert)
 		}
 	}
-	return until
+	// Each round finds the ways that are one certificate longer.
+	until := make([]time.Time, len(all))
+	for range all {
+		for i, cert := range all {
+			signer := signerExpiry(cert, trusted)
+			for j, other := range all {
+				if until[j].After(signer) && cert.CheckSignatureFrom(other) == nil {
+					signer = until[j]
+				}
+			}
+			until[i] = slices.MinFunc([]time.Time{cert.NotAfter, signer}, time.Time.Compare)
+		}
+	}
+	if until[0].IsZero() { // Its peers may trust a signer that it does not.
+		return slices.MinFunc(all, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+	}
+	return until[0]
 }
 
 // signerExpiry returns the latest end among the trusted authorities that have signed cert, or zero.

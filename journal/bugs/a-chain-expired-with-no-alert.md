@@ -8,6 +8,8 @@
 
 **Fix.** The metric follows the chain up to a trusted signer, and gives the earliest end on the way.
 
+**A second fix.** A tester of the fixes put the root before the intermediate in `tls.crt`, which TLS accepts, and the metric passed over the intermediate again. It now follows the signatures, and not the file's order.
+
 **Cost.** None.
 
 **Tests.** `TestAChainExpiresWithItsEarliestCertificate`.

@@ -9,7 +9,7 @@ It logged nothing, and `status` showed it as `running`, with no error and a grow
 
 **Fix.** The probe also asks what the session waits for. If three probes in a row find it waiting for the sink, while the sink waits for it and no byte moves, the sink closes the connection, ends that session and connects again.
 
-**Cost.** A statement that takes over nine seconds to cross a slow link looks the same, and is sent again. The patience doubles each time, so it gets through.
+**Cost.** A statement that spends over nine seconds in the buffers of a slow link looks the same, and is sent again. The patience for [long ones](the-postgres-sink-misjudged-silent-connections.md) doubles each time, so it gets through.
 If the silence begins in the middle of a short reply, it is still left to TCP's keepalive, which takes under three minutes.
 
 **Tests.** `TestPostgresSinkLeavesAConnectionThatAFirewallHasForgotten`.

@@ -20,7 +20,7 @@ from .calls import Call, Key, Query, T, Timestamp
 from .core import READ_BYTES, BaseClient, BaseFeed
 from .errors import DeletionsDiffer, Refused
 from .events import Change, Checkpoint, Consumer, Event, Sum, Transaction
-from .nodes import TRANSIENT, Nodes, Tries, failure
+from .nodes import TRANSIENT, Nodes, Tries, failure, keep_alive
 
 __all__ = ["Client", "Feed"]
 
@@ -202,6 +202,8 @@ class _Connection:
         """Returns the headers of a 200 reply."""
         node = urlsplit("//" + self._address)
         self._reader, self._writer = await asyncio.open_connection(node.hostname, node.port, ssl=self._tls, limit=READ_BYTES)
+        if (stream := self._writer.get_extra_info("socket")) is not None:
+            keep_alive(stream)
         headers = [("Host", self._address), ("Connection", "close"), ("Content-Length", str(len(body)))]
         self._writer.write(self._http.send(h11.Request(method=method, target=path, headers=headers)) + body)
         reply = await self._event()

@@ -4,9 +4,11 @@ import http.client
 import json
 import logging
 import random
+import socket
 import ssl
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from .errors import Unavailable, refusal
@@ -19,6 +21,8 @@ TRANSIENT = (OSError, http.client.HTTPException)
 _MAX_PAUSE = 0.5
 _MAX_SILENCE_FACTOR = 16
 _SECONDS_BETWEEN_WARNINGS = 10
+# The first probe goes after five idle seconds, which macOS sets by another name. Five that are lost end the connection.
+_KEEP_ALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 
 
 class Nodes:
@@ -81,6 +85,15 @@ class Tries:
         self._at = nodes.preferred = (self._at + 1) % len(nodes.addresses)
         self.pause = self._backoff * random.uniform(0.5, 1)
         self._backoff = min(max(2 * self._backoff, 0.01), _MAX_PAUSE)
+
+
+def keep_alive(stream: socket.socket) -> None:
+    """Has the system break a connection that a firewall has forgotten, which a wait without a limit would never notice."""
+    with suppress(OSError):  # It may be broken already.
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for name, value in _KEEP_ALIVE.items():
+            if hasattr(socket, name):
+                stream.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 def failure(status: int, body: bytes) -> Exception:

@@ -5,10 +5,12 @@ import inspect
 import itertools
 import json
 import logging
+import socket
 import threading
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
+from unittest import mock
 from urllib.parse import parse_qs, parse_qsl, urlsplit
 
 from rangefeed import BrokenFeed, Change, Checkpoint, Client, HistoryDiverged, Refused, ResumeTooOld, Row, Sum, Transaction, Unavailable, aio
@@ -148,6 +150,13 @@ class FeedTest(unittest.TestCase):
         reply = {"count": 3, "digest": "00000000000000ff"}
         self.assertEqual(self.serve([1.2, reply], silence=0.5).audit(1, 2), Sum(3, 255))
         self.assertEqual(self.serve([60.0, {}], [reply], healthy=False, silence=0.3).audit(1, 2), Sum(3, 255))
+
+    def test_an_audit_has_the_system_probe_its_connection(self) -> None:
+        client = self.serve([{"count": 3, "digest": "ff"}])
+        options: list[tuple[int, ...]] = []
+        with mock.patch.object(socket.socket, "setsockopt", lambda _, *option: options.append(option)):
+            self.assertEqual(client.audit(1, 2), Sum(3, 255))
+        self.assertIn((socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1), options)
 
     def test_a_feed_acknowledges_first_last_after_changes_and_every_five_seconds(self) -> None:
         consumer, later = {"name": "c", "ts": "12", "lag_seconds": 0, "hold_left_seconds": 0}, 13 + (5000 << 18)

@@ -151,7 +151,9 @@ func (f *follower) echoes(ctx context.Context, address string) bool {
 	ctx, cancel := context.WithTimeout(ctx, echoSilences*f.cfg.RedialAfter)
 	defer cancel()
 	_, err = pb.NewPublisherClient(conn).Echo(ctx, &pb.Padding{Filler: make([]byte, echoBytes)})
-	return err == nil || status.Code(err) == codes.Unimplemented // An earlier build cannot show more than its stream does.
+	// An earlier build cannot show more than its stream does. With certificates, it denies a call that it does not know.
+	code := status.Code(err)
+	return code == codes.OK || code == codes.Unimplemented || code == codes.PermissionDenied
 }
 
 func (f *follower) isStalled() bool {

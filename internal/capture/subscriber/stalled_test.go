@@ -120,3 +120,25 @@ func TestAStoreWhoseStreamHasFailedIsNotHeardUntilLargePacketsPass(t *testing.T)
 	store.mended.Store(true)
 	await("the store is heard again", func() bool { return len(s.Heard()) > 0 })
 }
+
+// An earlierStore is an idleStore that refuses to echo.
+type earlierStore struct {
+	idleStore
+	refusal codes.Code
+}
+
+func (s *earlierStore) Echo(context.Context, *pb.Padding) (*pb.Padding, error) {
+	return nil, status.Error(s.refusal, "this build has no such call")
+}
+
+func TestAStoreOfAnEarlierBuildIsHeardAgainAfterItsStreamHasFailed(t *testing.T) {
+	t.Parallel()
+	for name, refusal := range map[string]codes.Code{"plaintext": codes.Unimplemented, "certificates": codes.PermissionDenied} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store := &earlierStore{refusal: refusal}
+			s, await := follow(t, store)
+			await("the store is heard on its second stream", func() bool { return store.frames.Load() > 0 && len(s.Heard()) > 0 })
+		})
+	}
+}

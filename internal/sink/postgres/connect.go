@@ -24,6 +24,13 @@ const probeInterval = 3 * time.Second
 // deadlockProbes in a row must find each end waiting for the other.
 const deadlockProbes = 3
 
+const (
+	// A write is made in steps of stepBytes, so that a slow link shows its progress.
+	stepBytes = 32 << 10
+	// A request of up to shortBytes needs about as long as a probe, so no slow link explains its delay.
+	shortBytes = 8 << 10
+)
+
 var (
 	errSessionGone    = errors.New("the server has fallen silent, and the primary that the URL now leads to does not have this session")
 	errCarriesNothing = errors.New("the connection carries nothing, though the server waits for it and answers others")
@@ -33,18 +40,24 @@ var (
 type watchedConn struct {
 	net.Conn
 	waiting, done atomic.Int64 // Calls of Read and Write.
-	asked         atomic.Bool  // Whether nothing has been read since the last Write began. The driver may read when idle too.
+	asked         atomic.Int64 // Bytes to write since the last Read ended. The driver may read when idle too.
 	givenUp       atomic.Pointer[error]
 }
 
 func (c *watchedConn) Read(b []byte) (int, error) {
-	defer c.asked.Store(false)
+	defer c.asked.Store(0)
 	return c.note(c.Conn.Read, b)
 }
 
-func (c *watchedConn) Write(b []byte) (int, error) {
-	c.asked.Store(true)
-	return c.note(c.Conn.Write, b)
+func (c *watchedConn) Write(b []byte) (written int, err error) {
+	for step := range slices.Chunk(b, stepBytes) {
+		c.asked.Add(int64(len(step)))
+		n, err := c.note(c.Conn.Write, step)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func (c *watchedConn) giveUp(why error) {
@@ -133,7 +146,7 @@ func (d *Destination) watch(ctx context.Context, closed <-chan struct{}, socket 
 		silent := func() bool { return socket.waiting.Load() > 0 && socket.done.Load() == done }
 		var gone, waits bool
 		if silent() {
-			gone, waits = d.probe(ctx, s, socket.asked.Load())
+			gone, waits = d.probe(ctx, s, socket.asked.Load() > 0)
 		}
 		if deadlocked++; !waits || !silent() {
 			deadlocked = 0
@@ -142,21 +155,35 @@ func (d *Destination) watch(ctx context.Context, closed <-chan struct{}, socket 
 		case gone:
 			socket.giveUp(errSessionGone)
 			return
-		case deadlocked >= deadlockProbes<<d.deadlocks.Load():
-			// A slow link looks the same while a large statement crosses it, so the next try gets longer.
-			if time.Since(opened) < time.Hour {
-				d.deadlocks.Add(1)
-			} else {
-				d.deadlocks.Store(0)
-			}
+		case d.losesPatience(deadlocked, socket.asked.Load(), time.Since(opened)):
 			socket.giveUp(errCarriesNothing)
-			d.aboutSession(ctx, s, `SELECT pg_terminate_backend(pid) `+ofSession, new(bool)) // It may hold locks.
+			// It may hold locks, unless a pooler has lent it to another program.
+			d.aboutSession(ctx, s, `SELECT pg_terminate_backend(pid) `+ofSession+` AND application_name LIKE 'rangefeed sink%'`, new(bool))
 			return
 		}
 	}
 }
 
-const ofSession = `FROM pg_stat_activity WHERE pid::text = $1 AND extract(epoch FROM pg_postmaster_start_time())::text = $2`
+// losesPatience reports whether to give up a connection of some age, whose request has waited through so many probes.
+func (d *Destination) losesPatience(probes int, requestBytes int64, age time.Duration) bool {
+	if requestBytes <= shortBytes {
+		return probes >= deadlockProbes
+	}
+	if probes < deadlockProbes<<d.deadlocks.Load() {
+		return false
+	}
+	// A long request may be in the buffers of a slow link, so the next one gets longer.
+	if age < time.Hour {
+		d.deadlocks.Add(1)
+	} else {
+		d.deadlocks.Store(0)
+	}
+	return true
+}
+
+// A pooler that has dropped the connection may lend its session to the very probe that looks for it.
+const ofSession = `FROM pg_stat_activity
+	WHERE pid::text = $1 AND pid <> pg_backend_pid() AND extract(epoch FROM pg_postmaster_start_time())::text = $2`
 
 // probe tells whether the primary lacks a session, or else whether that waits to send, or to
 // receive what it has been asked. Both are false if it cannot tell.
