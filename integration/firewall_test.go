@@ -5,11 +5,20 @@ package integration
 import (
 	"fmt"
 	"net/url"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/firewall"
 )
+
+// waitForACommit waits twice, since a sink's first acknowledgement comes before it has stored anything.
+func (l *lab) waitForACommit(t *testing.T, sink *process) {
+	t.Helper()
+	for range 2 {
+		l.waitForAck(t, "loads", l.now(t), sink)
+	}
+}
 
 func TestPostgresSinkLeavesAConnectionThatAFirewallHasForgotten(t *testing.T) {
 	t.Parallel()
@@ -21,7 +30,7 @@ func TestPostgresSinkLeavesAConnectionThatAFirewallHasForgotten(t *testing.T) {
 	server.Host = f.Before(t, server.Host)
 	s := l.startSink(t, p, "loads", "--url", server.String())
 	must(t, l.commit(t.Context(), map[string]string{"loads/1": "{}"}))
-	l.waitForAck(t, "loads", l.now(t), s)
+	l.waitForACommit(t, s)
 	f.Forget()
 	must(t, l.commit(t.Context(), map[string]string{"loads/2": "{}"}))
 	after := l.now(t)
@@ -55,7 +64,7 @@ func TestPostgresSinkLeavesASessionThatAPoolerHasLentAndDoesNotEndIt(t *testing.
 			var f firewall.Firewall
 			server.Host = f.Before(t, server.Host)
 			s := l.startSink(t, p, "loads", "--url", server.String())
-			l.waitForAck(t, "loads", l.now(t), s)
+			l.waitForACommit(t, s)
 			f.Forget()
 			must(t, l.commit(t.Context(), map[string]string{"loads/1": "{}"}))
 			l.waitForAck(t, "loads", l.now(t), s)
@@ -66,4 +75,31 @@ func TestPostgresSinkLeavesASessionThatAPoolerHasLentAndDoesNotEndIt(t *testing.
 			}
 		})
 	}
+}
+
+func TestAPostgresSinkThatFallsSilentInItsFirstCommitDoesNotHoldUpTheNextCopy(t *testing.T) {
+	t.Parallel()
+	const lock = `SELECT pg_advisory_lock(hashtext('rangefeed'), 0)`
+	p, l := startPostgres(t), startLab(t)
+	beforeSetUp, beforeCommit, observer := p.connect(t), p.connect(t), p.connect(t)
+	awaitQueue := func(want int, query string) {
+		eventually(t, "the lock on the schema is waited for", func() error {
+			var waiting int
+			err := observer.QueryRow(t.Context(), `SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND query LIKE $1`, query).Scan(&waiting)
+			if err == nil && waiting < want {
+				err = fmt.Errorf("%d sessions wait for it", waiting)
+			}
+			return err
+		})
+	}
+	must(t, beforeSetUp.PgConn().Exec(t.Context(), lock).Close())
+	first := l.startSink(t, p, "loads")
+	awaitQueue(1, "%hashtext%")
+	queued := beforeCommit.PgConn().Exec(t.Context(), lock)
+	awaitQueue(2, "%hashtext%")
+	must(t, beforeSetUp.Close(t.Context()), queued.Close())
+	awaitQueue(1, "%pg_advisory_xact_lock(hashtext%")
+	first.signal(syscall.SIGSTOP)
+	must(t, beforeCommit.Close(t.Context()))
+	l.waitForACommit(t, l.startSink(t, p, "loads"))
 }
