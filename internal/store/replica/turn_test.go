@@ -287,3 +287,18 @@ func TestCommitsThatTheFeedHasOvertakenReadNothing(t *testing.T) {
 		t.Errorf("a commit at another timestamp got %v, %v", apart.reply, apart.err)
 	}
 }
+
+func TestANewLeaderKnowsThatALargeTransactionHasBeenWaitingForItsTurn(t *testing.T) {
+	c := newRig(t, 3)
+	honest := c.client()
+	honest.ttl = 3 * time.Second
+	honest.lockMany("a")
+	if honest.commitSoon(4*time.Second, c.keepTurn()) {
+		t.Fatal("it has not had to wait")
+	}
+	c.lead("a", 2)
+	check := &kvrpcpb.CheckTxnStatusRequest{PrimaryKey: []byte("a"), LockTs: uint64(honest.start), CurrentTs: uint64(c.now())}
+	if status := c.call(txn.CheckStatus(check)).(*kvrpcpb.CheckTxnStatusResponse); status.LockTtl == 0 {
+		t.Fatalf("it has been rolled back: %v", status)
+	}
+}

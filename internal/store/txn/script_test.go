@@ -106,6 +106,9 @@ func (a args) key(name string) []byte { return append(a.keys(name), nil)[0] }
 func (a args) number(name string) uint64 { return a.ts(name) >> timestamp.LogicalBits }
 
 func (a args) ts(name string) uint64 {
+	if string(a.key(name)) == "latest" {
+		return uint64(timestamp.Max)
+	}
 	millis, logical, _ := strings.Cut(string(a.key(name)), "+")
 	m, _ := strconv.ParseUint(millis, 10, 64) // What is absent is 0.
 	l, _ := strconv.ParseUint(logical, 10, 64)

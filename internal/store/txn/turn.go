@@ -20,6 +20,8 @@ const (
 	restShare = 3
 	// amidTime is about how long a starved store takes to pass on a large transaction's last changes.
 	amidTime = time.Second
+	// turnRenewal is how often a commit that waits for its turn has its time to live replicated.
+	turnRenewal = 500 * time.Millisecond
 	// turnPoll is how often a commit that waits for its turn looks again.
 	turnPoll = 20 * time.Millisecond
 )
@@ -95,10 +97,14 @@ func (r *Range) inTurn(l *lock, commit timestamp.TS, granted Outcome) Outcome {
 		return granted
 	}
 	// Clients send no heartbeats for a transaction that they expect to be quick, so the commit stands for one.
-	h.ttlMillis = max(h.ttlMillis, uint64((max(r.Fence.Sub(h.Start), 0) + maxSilence).Milliseconds()))
+	ttl := uint64((max(r.Fence.Sub(h.Start), 0) + maxSilence).Milliseconds())
+	h.ttlMillis = max(h.ttlMillis, ttl)
 	r.push(l)
 	// It is not the client that is slow, so it earns no leeway when this timestamp is refused.
 	h.heardAt, h.refusedBelow = r.Now, max(h.refusedBelow, commit+1)
+	if ttl > l.ttlMillis+uint64(turnRenewal.Milliseconds()) { // The next leader must know of it too.
+		return Outcome{Effects: &Effects{op: opExtend, start: h.Start, ttlMillis: ttl, Writes: []Write{{Key: l.Key}}}, Again: true}
+	}
 	if refusal := r.checkPrimary(l, commit); refusal != nil {
 		return Outcome{Reply: &kvrpcpb.CommitResponse{Error: refusal}}
 	}
