@@ -381,9 +381,6 @@ func TestPeriodsThatWereClosedWithoutCountsGetThem(test *testing.T) {
 
 func TestValueThatATrustedSessionAltersStopsASinkWithoutHistory(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A PostgreSQL sink that closes no books misses a value that is altered under `rangefeed.writing`") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "trusting")
 	t.write(1, invoiceOf("100"))
 	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 0, "")

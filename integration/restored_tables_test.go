@@ -201,6 +201,17 @@ func tallies(t billingTrial, partitions [][]string) {
 	must(t, atLeast(stopped("--resend TABLE mends"), 1))
 	sync("--resend", t.invoices)
 
+	for _, alteration := range []string{`value = '{"amount": 7}', amount = 7`, `amount = 7`} {
+		t.tamper(t, `UPDATE `+t.invoices+` SET `+alteration+` WHERE id = 2`)
+		must(t, atLeast(stopped("--resend"), 1))
+		sync("--resend", t.invoices)
+		sync()
+	}
+
+	// The progress of the last release has no sums of the values.
+	t.exec(t, fmt.Sprintf(`UPDATE %s_progress SET progress = progress #- '{marks,%s,values}' #- '{marks,%[2]s,has_values}' #- '{marks,%[2]s,typed}'`, t.sink, t.invoices))
+	sync()
+
 	// The progress of an earlier release has no tallies.
 	t.exec(t, fmt.Sprintf(`UPDATE %s_progress SET progress = progress #- '{marks,%s,tally}' #- '{marks,%[2]s,files}'`, t.sink, t.invoices))
 	t.write(1, invoiceOf("4000"))

@@ -55,12 +55,11 @@ These come from reading, or were seen once. Nobody has shown them.
 
 - **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another. Nobody has tried a pooler.
 - **Destinations.** In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. The code has no such exit, and another storm did not repeat it. Nobody has run OpenSearch with real ingest processors.
-- **Writers.** The time to live that `inTurn` adds may be lost when the leader changes, which would abort its transaction cleanly. A stock Python client that connected before the refusal may be told no way forward until it connects again.
-  A write, or a read of the latest value, that meets a lock from below the horizon [may still fail](bugs/a-fresh-read-failed-at-a-lock-from-below-the-horizon.md) with "outcome is no longer known".
+- **Writers.** A stock Python client that connected before the refusal may be told no way forward until it connects again.
 - **The feed.** With `--disk 8MiB`, large values and faults, readers with `before` had not caught up a minute after one load.
   A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
 - **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
   A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
-  A store that is in a crash loop, or always behind, may never be replaced. An oracle that is frozen most of the time, in short spells, keeps its place. Nobody has restored from a truncated archive.
+  An oracle that is frozen most of the time, in short spells, keeps its place. Nobody has restored from a truncated archive.
   `status` shows an absurd lag for a capture node that has no checkpoint, and the `kv put` that `up` suggests goes to an exported `RANGEFEED_CONTROL`.
   Sparse pushes in an overload might make a sound range pass for silent.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
@@ -42,5 +43,15 @@ func TestStatusNamesAShardThatHasNoCaptureNode(t *testing.T) {
 	})
 	if !strings.Contains(shown, "1/2") {
 		t.Errorf("no feed of all keys can be served, and status says:\n%s", shown)
+	}
+}
+
+func TestStatusNamesAStoreThatKeepsRestarting(t *testing.T) {
+	t.Parallel()
+	s := client.Status{Stores: []client.StoreStatus{{ID: 1, Address: "calm:1", Restarts: 3}, {ID: 2, Address: "looping:1", Restarts: 4}}}
+	var shown strings.Builder
+	statusView{Status: &s}.writeRestarts(&shown)
+	if !strings.Contains(shown.String(), "looping:1") || strings.Contains(shown.String(), "calm:1") {
+		t.Errorf("status says:\n%s", &shown)
 	}
 }

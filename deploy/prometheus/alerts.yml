@@ -163,6 +163,22 @@ groups:
           summary: "Node {{ $labels.instance }} is not serving."
           runbook: docs/runbook.md#rangefeednodedown
 
+      # Each start resets the wait of RangefeedNodeDown, and control's wait before it replaces a store.
+      - alert: RangefeedNodeRestarting
+        expr: changes(process_start_time_seconds{job="rangefeed"}[15m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} has restarted at least {{ $value }} times in a quarter of an hour."
+          runbook: docs/runbook.md#rangefeednoderestarting
+
+      # It counts minutes, since a store that is pardoned now and then would reset a wait.
+      - alert: RangefeedStoreSlow
+        expr: sum_over_time((max(rangefeed_control_stores{state="slow"}) > bool 0)[15m:1m]) >= 12
+        labels: {severity: warning}
+        annotations:
+          summary: "A store has been slow for most of a quarter of an hour, so its replicas may be behind."
+          runbook: docs/runbook.md#rangefeedstoreslow
+
       - alert: RangefeedDiskSlow
         expr: histogram_quantile(0.99, rate(rangefeed_store_sync_seconds_bucket[5m])) > 0.25
         for: 10m

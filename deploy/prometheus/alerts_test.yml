@@ -61,6 +61,24 @@ tests:
           - {labels: '{alertname="RangefeedStoreDamaged",store="1"}', value: 1}
           - {labels: '{alertname="RangefeedStoreIsolated",store="3"}', value: 1}
 
+  - name: a store that keeps restarting, one that restarts twice, and one that stays slow
+    interval: 1m
+    input_series:
+      - *oracle
+      - {series: 'process_start_time_seconds{job="rangefeed",instance="s1"}', values: 0 60 stale 180 240 stale 360+60x9}
+      - {series: 'process_start_time_seconds{job="rangefeed",instance="s2"}', values: 0 0 120 180+0x12}
+      - {series: 'rangefeed_control_stores{instance="c1",state="slow"}', values: 1+0x6 0 1+0x7}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="RangefeedNodeRestarting",instance="s1"}', value: 1}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RangefeedNodeRestarting",instance="s1"}', value: 1}
+          - {labels: '{alertname="RangefeedStoreSlow"}', value: 1}
+
   - name: a control node that is cut off speaks only for itself
     interval: 1m
     input_series:

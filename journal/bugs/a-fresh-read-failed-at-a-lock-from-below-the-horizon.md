@@ -7,7 +7,8 @@
 **Cause.** It met a secondary of a transaction that began below the horizon, and its client asked the primary. A store that has no record of such a transaction cannot say that it was rolled back, and the Go client gives that error to its caller.
 
 **Fix.** The store that has the lock asks the primary itself, as it does for a lock that a reader has named. The read then passes the lock, or waits until the feed has ended it.
+At first that left out writes and reads of the latest value. On real processes, 34 of 40 of those failed just after the primary had been rolled back. They now wait in the same way, and a write is never told of such a lock.
 
-**Cost.** Such a read waits for up to 1.5 s before it is told of the lock. It can still get the error after that, or if the horizon passes the transaction between the read and the question. So can a write, and a read of the latest value.
+**Cost.** Such a read waits for up to 1.5 s before it is told of the lock. It can still get the error after that, or if the horizon passes the transaction between the read and the question. A write has a conflict after 1.5 s, where it used to go on waiting for a transaction that was alive.
 
 **Test.** `TestScripts/read` in `internal/store/txn`.

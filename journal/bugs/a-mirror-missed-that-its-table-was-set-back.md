@@ -11,8 +11,12 @@ The sink counts again on each connection, and whenever the table is in another f
 On four crowded cores, a backlog of 500,000 changes went in at 59,000 to 75,000 a second, and at 87,000 to 100,000 before, in three runs of each.
 The progress has two more fields for each table. One that lacks them takes its table as it finds it.
 
-**Limits.** The tally is of which versions are there, and not of their values, which a session that says `rangefeed.writing` may still alter. That is open, and `TestValueThatATrustedSessionAltersStopsASinkWithoutHistory` shows it as an expected failure.
-A tally of values would have to read each replaced value back for every change, and the whole table's for every connection. That has not been tried. Rows that it replaces under a running sink without `TRUNCATE` are noticed at the next connection.
+**Altered values.** The first tally was of which versions are there, so it missed a value that a session which says `rangefeed.writing` had altered. The same statements now keep two more sums.
+One is of each key with its value, and stops the sink as the tally does. The other is of the typed columns. An edit of the file changes those too, so if it differs the sink
+compares the columns with the values, and stops only if they disagree. `--resend` mends both. A progress that lacks the sums takes its values as it finds them.
+The server now reads and hashes each changed row twice, and the whole table for each connection. The sink reads the table once after an upgrade, an edit of its columns, or a mending. That cost has not been measured.
+
+**Limits.** Rows that such a session alters or replaces under a running sink without `TRUNCATE` are noticed at the next connection.
 With `--period 0` anybody may prune the table of changes as they like, so that is not checked.
 
-**Test.** `TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory` and `TestTallies`.
+**Test.** `TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory`, `TestValueThatATrustedSessionAltersStopsASinkWithoutHistory` and `TestTallies`.

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 // A table that was set back may have every row that the marks name. A sink that balances its books finds that out by
 // them. Any other keeps a tally among its marks: the sum of a hash of the timestamp of each of its partition's rows.
 // Every put and every delete moves it, so two versions of a table have different tallies unless they have the same rows.
+// Two more sums, of the values and of the typed columns, show a row that has been altered and has kept its timestamp.
 
 // balances reports whether each close balances the books.
 func (d *Destination) balances() bool { return d.cfg.History && d.cfg.Period != 0 }
@@ -21,12 +23,25 @@ func (d *Destination) balances() bool { return d.cfg.History && d.cfg.Period != 
 // tallyField names the first column of a result that adds to a tally. The second has the table's Position.
 const tallyField = "tally"
 
+// sharesSQL returns a row's share in each of the three sums. Those of its value must be the same on any server. The
+// text of its typed columns may depend on the settings, but that sum only says when to compare them with the values.
+func (t *table) sharesSQL(typed []column) string {
+	key := "key"
+	if t.key.sqlType == textType {
+		key = "convert_to(key, 'UTF8')"
+	}
+	return fmt.Sprintf(`hashint8(ts) AS tally, ('x' || left(md5(%s || %s), 8))::bit(32)::int AS of_value, hashtext(ROW(%s)::text COLLATE "C") AS typed`,
+		key, t.valueBytes(ownName), names(slices.Concat([]column{t.key}, typed)))
+}
+
 // tallying returns a statement that gives the share of some keys in a table's tally, with
 // a sign. The LIMIT keeps the planner from joining by a scan of the table.
 func tallying(t *table, sign int) statement {
 	keys := []column{t.key}
-	return statement{fmt.Sprintf(`SELECT %d * coalesce(sum(hashint8(r.ts)), 0) AS %s, %d FROM %s, LATERAL (SELECT ts FROM %s WHERE key = c.key LIMIT 1) r`,
-		sign, tallyField, t.Position, input(keys), t.rows), keys}
+	return statement{fmt.Sprintf(`
+		SELECT %[1]d * coalesce(sum(r.tally), 0) AS %[2]s, %[3]d, %[1]d * coalesce(sum(r.of_value), 0), %[1]d * coalesce(sum(r.typed), 0)
+		FROM %[4]s, LATERAL (SELECT %[5]s FROM %[6]s WHERE key = c.key LIMIT 1) r`,
+		sign, tallyField, t.Position, input(keys), t.sharesSQL(t.typed), t.rows), keys}
 }
 
 // moveTallies takes the results of a chunk that has been applied.
@@ -35,30 +50,33 @@ func (w *writer) moveTallies(results []*pgconn.Result) error {
 		if len(r.Rows) == 0 || r.FieldDescriptions[0].Name != tallyField {
 			continue
 		}
-		var share int64
+		var share census
 		var position int
-		if _, err := fmt.Sscanf(string(r.Rows[0][0])+" "+string(r.Rows[0][1]), "%d %d", &share, &position); err != nil {
+		if _, err := fmt.Sscanf(string(bytes.Join(r.Rows[0], []byte(" "))), "%d %d %d %d", &share.tally, &position, &share.values, &share.typed); err != nil {
 			return err
 		}
-		w.marks[position].Tally += share
+		m := &w.marks[position]
+		m.Tally, m.Values, m.Typed = m.Tally+share.tally, m.Values+share.values, m.Typed+share.typed
 	}
 	return nil
 }
 
 // A census is what a scan has found of a partition's rows.
-type census struct{ rows, tally int64 }
+type census struct{ rows, tally, values, typed int64 }
 
-func (w *writer) takeCensus(ctx context.Context, t *table) (c census, err error) {
+// takeCensus is told the typed columns to sum, since the table may not have all of the file's yet.
+func (w *writer) takeCensus(ctx context.Context, t *table, typed []column) (c census, err error) {
 	if w.session.Partition.Of == 1 { // The keys need not be sent.
-		err = w.conn.QueryRow(ctx, `SELECT count(*), coalesce(sum(hashint8(ts)), 0) FROM `+t.rows.String()).Scan(&c.rows, &c.tally)
+		err = w.conn.QueryRow(ctx, fmt.Sprintf(`SELECT count(*), coalesce(sum(tally), 0), coalesce(sum(of_value), 0), coalesce(sum(typed), 0) FROM (SELECT %s FROM %s) r`,
+			t.sharesSQL(typed), t.rows)).Scan(&c.rows, &c.tally, &c.values, &c.typed)
 		return c, err
 	}
 	var key []byte
-	var share int64
-	rows, _ := w.conn.Query(ctx, `SELECT key, hashint8(ts) FROM `+t.rows.String())
-	_, err = pgx.ForEachRow(rows, []any{&key, &share}, func() error {
+	var share census
+	rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key, %s FROM %s`, t.sharesSQL(typed), t.rows))
+	_, err = pgx.ForEachRow(rows, []any{&key, &share.tally, &share.values, &share.typed}, func() error {
 		if w.session.Partition.Contains(t.decodeKey(key)) {
-			c.rows, c.tally = c.rows+1, c.tally+share
+			c = census{c.rows + 1, c.tally + share.tally, c.values + share.values, c.typed + share.typed}
 		}
 		return nil
 	})
@@ -66,13 +84,15 @@ func (w *writer) takeCensus(ctx context.Context, t *table) (c census, err error)
 }
 
 // contradicts reports whether the rows are not those that the marks have a tally of, if they have one yet.
-func (c census) contradicts(m sink.Mark) bool { return m.Files != "" && c.tally != m.Tally }
+func (c census) contradicts(m sink.Mark) bool {
+	return m.Files != "" && (c.tally != m.Tally || m.HasValues && c.values != m.Values)
+}
 
 // checkTally fails unless the table has its tally, or is about to be sent again. A load deletes no
 // row, so one that has been replaced, and may have keys that were deleted since, must first be emptied.
 func (w *writer) checkTally(ctx context.Context, t *table, replaced bool) error {
 	m := &w.marks[t.Position]
-	c, err := w.takeCensus(ctx, t)
+	c, err := w.takeCensus(ctx, t, t.typed)
 	switch {
 	case err != nil:
 		return err
@@ -84,6 +104,18 @@ func (w *writer) checkTally(ctx context.Context, t *table, replaced bool) error 
 		return sink.Fatal(fmt.Errorf("the rows of %s are not those that the sink wrote; undo whatever has altered it; "+
 			"or --resend TABLE mends its rows, but empty it first if it was set back, since it may have keys that were deleted since", t.rows))
 	}
-	m.Tally = c.tally
-	return nil
+	m.Tally, m.Values, m.HasValues = c.tally, c.values, true
+	switch {
+	case c.typed == m.Typed, replaced, m.Files == "": // The caller has compared the last two.
+	case slices.Contains(w.mending, t.Name), loadsOf(w.stored, t) > 0: // They are compared once the load has had its turn to mend them.
+		return nil
+	default:
+		err = w.compareDerived(ctx, w.d.relationsOf([]*table{t})[0], func(fault error) error {
+			return sink.Fatal(fmt.Errorf("%s has been altered, and %w; undo that, or start each partition once with --resend %s", t.rows, fault, t.Name))
+		})
+	}
+	if err == nil {
+		m.Typed = c.typed
+	}
+	return err
 }
