@@ -48,9 +48,9 @@ func TestStatusNamesAShardThatHasNoCaptureNode(t *testing.T) {
 
 func TestStatusNamesAStoreThatKeepsRestarting(t *testing.T) {
 	t.Parallel()
-	s := client.Status{Stores: []client.StoreStatus{{ID: 1, Address: "calm:1", Restarts: 3}, {ID: 2, Address: "looping:1", Restarts: 4}}}
+	s := client.ClusterStatus{Stores: []client.StoreStatus{{ID: 1, Address: "calm:1", Restarts: 3}, {ID: 2, Address: "looping:1", Restarts: 4}}}
 	var shown strings.Builder
-	statusView{Status: &s}.writeRestarts(&shown)
+	statusView{ClusterStatus: &s}.writeRestarts(&shown)
 	if !strings.Contains(shown.String(), "looping:1") || strings.Contains(shown.String(), "calm:1") {
 		t.Errorf("status says:\n%s", &shown)
 	}
