@@ -13,8 +13,8 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 )
 
+// It is not parallel, since a process cannot have clients with TLS and without it at once.
 func TestARunningClientFollowsAChangeOfAuthority(t *testing.T) {
-	t.Parallel()
 	must := func(errs ...error) {
 		t.Helper()
 		if err := errors.Join(errs...); err != nil {
