@@ -48,6 +48,13 @@ Each tester read a change that somebody else had written, attacked it, checked t
 | The sinks' shared code and PostgreSQL, after the second hunts | 30 | 3 | 0 |
 | Parquet, Kafka and OpenSearch, after the second hunts | 31 | 3 | 0 |
 | Holds through restarts, a wrong MTU, and a dead range's writers | 22 | 1 | 0 |
+| Disks and readers, after the third hunts | 30 | 3 | 0 |
+| Kafka and OpenSearch, after the third hunts | 32 | 2 | 1, and a part of the other |
+| The sinks' shared code and PostgreSQL, after the third hunts | 30 | 4 | A part of one |
+| Writers and the oracle's lead, after the third hunts | 32 | 0 | 0 |
+| Control, after the third hunts | 29 | 4 | 0 |
+| Wrong MTUs, proxies and forgotten connections | 31 | 8 | 0 |
+| Sinks' names, refused backups and renewals | 26 | 0 | 0 |
 
 ## Leads
 
