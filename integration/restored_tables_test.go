@@ -208,6 +208,12 @@ func tallies(t billingTrial, partitions [][]string) {
 		sync()
 	}
 
+	// A row without any value has a share in the sums too, or no partition could get as far as to mend it.
+	t.exec(t, `ALTER TABLE `+t.invoices+` ALTER value DROP NOT NULL`)
+	t.tamper(t, `UPDATE `+t.invoices+` SET value = NULL WHERE id = 2`)
+	sync("--resend", t.invoices)
+	sync()
+
 	// The progress of the last release has no sums of the values.
 	t.exec(t, fmt.Sprintf(`UPDATE %s_progress SET progress = progress #- '{marks,%s,values}' #- '{marks,%[2]s,has_values}' #- '{marks,%[2]s,typed}'`, t.sink, t.invoices))
 	sync()

@@ -9,6 +9,8 @@
 **Fix.** The store that has the lock asks the primary itself, as it does for a lock that a reader has named. The read then passes the lock, or waits until the feed has ended it.
 At first that left out writes and reads of the latest value. On real processes, 34 of 40 of those failed just after the primary had been rolled back. They now wait in the same way, and a write is never told of such a lock.
 
-**Cost.** Such a read waits for up to 1.5 s before it is told of the lock. It can still get the error after that, or if the horizon passes the transaction between the read and the question. A write has a conflict after 1.5 s, where it used to go on waiting for a transaction that was alive.
+**Cost.** Such a read waits for up to 1.5 s before it is told of the lock. A write has a conflict after 1.5 s, where it used to go on waiting for a transaction that was alive.
 
-**Test.** `TestScripts/read` in `internal/store/txn`.
+**Still open.** A read that has been told of the lock after those 1.5 s can get the error. So can a read or a write if the horizon passes the transaction between its request and its client's question to the primary.
+
+**Tests.** `TestScripts/read` in `internal/store/txn`. `TestAReaderThatIsToldOfALockLearnsItsOutcome` shows what is open, as an expected failure.

@@ -14,7 +14,9 @@ The progress has two more fields for each table. One that lacks them takes its t
 **Altered values.** The first tally was of which versions are there, so it missed a value that a session which says `rangefeed.writing` had altered. The same statements now keep two more sums.
 One is of each key with its value, and stops the sink as the tally does. The other is of the typed columns. An edit of the file changes those too, so if it differs the sink
 compares the columns with the values, and stops only if they disagree. `--resend` mends both. A progress that lacks the sums takes its values as it finds them.
-The server now reads and hashes each changed row twice, and the whole table for each connection. The sink reads the table once after an upgrade, an edit of its columns, or a mending. That cost has not been measured.
+The server now reads and hashes each changed row twice, and the whole table for each connection. The sink reads the table once after an upgrade, an edit of its columns, or a mending.
+We measured that on a crowded machine, with 300,000 rows of 200 bytes and four typed columns. Replacing every row took 12.0 s in both of two runs, where it was 7.7 and 9.8 s. The snapshot took 8.9 s, where it was 7.1.
+A start with nothing to do took 0.8 to 0.9 s, where it was 0.3 to 0.4, and five times the server's CPU. One that compares the columns took 4.7 s. Each partition does both for the whole table.
 
 **Limits.** Rows that such a session alters or replaces under a running sink without `TRUNCATE` are noticed at the next connection.
 With `--period 0` anybody may prune the table of changes as they like, so that is not checked.

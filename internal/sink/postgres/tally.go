@@ -30,7 +30,7 @@ func (t *table) sharesSQL(typed []column) string {
 	if t.key.sqlType == textType {
 		key = "convert_to(key, 'UTF8')"
 	}
-	return fmt.Sprintf(`hashint8(ts) AS tally, ('x' || left(md5(%s || %s), 8))::bit(32)::int AS of_value, hashtext(ROW(%s)::text COLLATE "C") AS typed`,
+	return fmt.Sprintf(`hashint8(ts) AS tally, coalesce(('x' || left(md5(%s || %s), 8))::bit(32)::int, 0) AS of_value, hashtext(ROW(%s)::text COLLATE "C") AS typed`,
 		key, t.valueBytes(ownName), names(slices.Concat([]column{t.key}, typed)))
 }
 
