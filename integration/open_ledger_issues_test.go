@@ -495,6 +495,28 @@ func TestValueThatATrustedSessionAltersStopsASinkWithoutHistory(test *testing.T)
 	t.startWithoutHistory("--until", t.lab.now(t).String()).expectExit(t, 1, "")
 }
 
+func TestResendMendsAnAlteredRowWhoseKeyHasALetter(test *testing.T) {
+	test.Parallel()
+	if knownbug.Expected(test, "`--resend` leaves an altered row as it is if its key has a dead letter") {
+		return
+	}
+	t := newLedger(test, startLab(test), startPostgres(test), "unmended")
+	succeeds := func(flags ...string) bool {
+		s := t.startWithoutHistory(append(flags, "--dead-letter", "--until", t.lab.now(t).String())...)
+		<-s.exited
+		return s.cmd.ProcessState.Success()
+	}
+	for _, amount := range []string{"100", "1.005"} {
+		if t.write(1, invoiceOf(amount)); !succeeds() {
+			t.Fatalf("the sink has stopped at %s", amount)
+		}
+	}
+	t.tamper(t, `UPDATE unmended_invoices SET value = '{"amount": 7}', amount = 7`)
+	if succeeds("--resend", t.invoices) && succeeds() {
+		t.expectAnswer("0", `SELECT count(*) FROM @_invoices WHERE amount = 7`)
+	}
+}
+
 // The horizon is forced where the hold would have lapsed, so that a slow machine cannot make the sink's own lapse.
 func TestPeriodThatIsLongerThanTheHoldIsClosed(test *testing.T) {
 	test.Parallel()

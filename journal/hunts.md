@@ -55,17 +55,23 @@ Each tester read a change that somebody else had written, attacked it, checked t
 | Control, after the third hunts | 29 | 4 | 0 |
 | Wrong MTUs, proxies and forgotten connections | 31 | 8 | 0 |
 | Sinks' names, refused backups and renewals | 26 | 0 | 0 |
+| The sums of a table's values, and locks from below the horizon | 17 | 2 | 1 |
 
 ## Leads
 
 These come from reading, or were seen once. Nobody has shown them.
 
-- **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another. Nobody has tried a pooler.
-- **Destinations.** In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. The code has no such exit, and another storm did not repeat it. Nobody has run OpenSearch with real ingest processors.
+- **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another. A hold of an earlier build has no place, so a copy that is upgraded first would take it.
+  A tight `statement_timeout` may fail the scan at each connection. The PostgreSQL sink often logs "conn closed" instead of the reason.
+- **Destinations.** In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. The code has no such exit, and another storm did not repeat it. Nobody has run OpenSearch with real ingest processors, where a `drop` probably passes for a write.
+  Kafka's check for added partitions stops after 100,000 records. A large upload to S3 on a forgotten connection may wait out its ten minutes.
 - **Writers.** A stock Python client that connected before the refusal may be told no way forward until it connects again.
+  After a new timeline, writers look for their locks one range at a time, so a distant one may outlive its time to live. Nobody has aimed at rollbacks that are given up during an election.
 - **The feed.** With `--disk 8MiB`, large values and faults, readers with `before` had not caught up a minute after one load.
+  The Python reader behind a proxy once paused for 14 s. A Go client that only makes calls may keep a stale address for a node, and reject a sound redial.
   A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
 - **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
   A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
   An oracle that is frozen most of the time, in short spells, keeps its place. Nobody has restored from a truncated archive.
+  In one run nothing committed while the stores reached only one control node, and that one was cut off from the oracle. Nobody has tried slow disks under the reset of control's peers, or sinks after a forced `gc`.
   Sparse pushes in an overload might make a sound range pass for silent.

@@ -14,7 +14,7 @@ Between them one partition runs ahead, or is killed soon after it begins a load,
 3. After exit code 0 each key is right with all its columns, or is a dead letter for a reason.
 4. Doing what each error says leads to exit code 0. An error whose advice the operator does not know fails the test. At the end all is cured, and no letter or withheld answer may be left.
 
-`make test-integration` runs ten fixed seeds. For more:
+`make test-integration` runs nine fixed seeds. For more:
 
 ```
 go test -tags integration ./integration -run TestModel -model-seeds 100 -model-rounds 12 -timeout 2h
