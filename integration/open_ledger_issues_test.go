@@ -511,7 +511,7 @@ func TestResendMendsAnAlteredRowWhoseKeyHasALetter(test *testing.T) {
 			t.Fatalf("the sink has stopped at %s", amount)
 		}
 	}
-	t.tamper(t, `UPDATE unmended_invoices SET value = '{"amount": 7}', amount = 7`)
+	t.tamper(t, `UPDATE unmended_invoices SET value = '`+invoiceOf("7")+`', amount = 7`)
 	if succeeds("--resend", t.invoices) && succeeds() {
 		t.expectAnswer("0", `SELECT count(*) FROM @_invoices WHERE amount = 7`)
 	}

@@ -4,6 +4,7 @@ package integration
 
 import (
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"testing"
@@ -271,7 +272,15 @@ func TestValueThatJSONBCannotWriteOutStopsNoLedger(test *testing.T) {
 	t.sync(0, "", "--dead-letter")
 	sameLines(test, t.deadLetters(t, t.sink, t.invoices), t.invoice(1), "vast/note/1")
 	t.sync(0, "discarding", "--discard-until", t.lab.now(t).String())
-	t.expectExact(end)
+	// If a period ended between the two commits, the store had the discarded value then. So the bill is of all that it has now.
+	var corrected time.Time
+	must(t, t.conn.QueryRow(t.Context(), `SELECT max(committed_at) FROM vast_invoices_changes`).Scan(&corrected))
+	totals := map[string]*big.Rat{}
+	t.addTotals(totals, end, 1)
+	bill, _ := documentedQueries(t, t.sink, t.invoices, corrected.Truncate(time.Second).Add(time.Second))
+	_, state := documentedQueries(t, t.sink, t.invoices, end)
+	t.expectTotals(bill, totals)
+	t.expectTotals(state, totals)
 }
 
 // The load that is under way meets the order, so the order adds none that would have to be stored.
