@@ -262,7 +262,7 @@ func TestValueThatJSONBCannotWriteOutStopsNoLedger(test *testing.T) {
 	t := newLedger(test, startLab(test), startPostgres(test), "vast")
 	vast := `{"amount":1,"doc":[` + strings.Repeat("1e131000,", 9000) + `0]}`
 	t.addTable(`vast_notes: {prefix: vast/note/, value: any, columns: {doc: json}}`)
-	t.closeOne()
+	start := t.closeOne()
 	for _, value := range []string{vast, invoiceOf("20")} {
 		must(t, t.lab.commit(t.Context(), map[string]string{t.invoice(1): value, "vast/note/1": value}))
 	}
@@ -272,15 +272,17 @@ func TestValueThatJSONBCannotWriteOutStopsNoLedger(test *testing.T) {
 	t.sync(0, "", "--dead-letter")
 	sameLines(test, t.deadLetters(t, t.sink, t.invoices), t.invoice(1), "vast/note/1")
 	t.sync(0, "discarding", "--discard-until", t.lab.now(t).String())
-	// If a period ended between the two commits, the store had the discarded value then. So the bill is of all that it has now.
-	var corrected time.Time
-	must(t, t.conn.QueryRow(t.Context(), `SELECT max(committed_at) FROM vast_invoices_changes`).Scan(&corrected))
-	totals := map[string]*big.Rat{}
-	t.addTotals(totals, end, 1)
-	bill, _ := documentedQueries(t, t.sink, t.invoices, corrected.Truncate(time.Second).Add(time.Second))
-	_, state := documentedQueries(t, t.sink, t.invoices, end)
-	t.expectTotals(bill, totals)
-	t.expectTotals(state, totals)
+	// A period may end between the two commits. The store then has the discarded value, the only one without a carrier, and no bill has.
+	for at := start.Add(time.Second); !at.After(end); at = at.Add(time.Second) {
+		bill, state := documentedQueries(t, t.sink, t.invoices, at)
+		totals := map[string]*big.Rat{}
+		t.addTotals(totals, at, 1)
+		delete(totals, "")
+		t.expectTotals(state, totals)
+		t.addTotals(totals, at.Add(-time.Second), -1)
+		delete(totals, "")
+		t.expectTotals(bill, totals)
+	}
 }
 
 // The load that is under way meets the order, so the order adds none that would have to be stored.
