@@ -203,7 +203,18 @@ func TestKafkaSinkStopsAtALossThatNoAcknowledgementShows(t *testing.T) {
 
 	// The first release went on, and stored the new count.
 	t.Run("PartitionsThatWereAddedUnderTheFirstReleaseAreFound", func(t *testing.T) {
-		for name, loadedWith := range map[string]int{"grown": 1, "sound": topicPartitions} {
+		for name, loadedWith := range map[string]int{"grown": 1, "idle": 1, "sound": topicPartitions} {
+			if name == "idle" { // Its first keys come after the checkpoints of some days.
+				run(name).expectExit(t, 0, "")
+				producer, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))
+				must(t, err)
+				checkpoints := make([]*kgo.Record, 150_000)
+				for i := range checkpoints {
+					checkpoints[i] = &kgo.Record{Topic: name, Key: []byte{}, Value: []byte("{}")}
+				}
+				must(t, producer.ProduceSync(t.Context(), checkpoints...).FirstErr())
+				producer.Close()
+			}
 			must(t, l.commit(t.Context(), numbered(name+"/", 0, 20, 40)))
 			run(name, fmt.Sprint("--topic-partitions=", loadedWith)).expectExit(t, 0, "")
 			admin, progress, fields := k.admin(t), name+".progress."+name+".0", map[string]json.RawMessage{}
@@ -223,6 +234,7 @@ func TestKafkaSinkStopsAtALossThatNoAcknowledgementShows(t *testing.T) {
 			producer.Close()
 		}
 		run("grown").expectExit(t, 1, "was loaded with fewer partitions")
+		run("idle").expectExit(t, 1, "was loaded with fewer partitions")
 		run("sound").expectExit(t, 0, "")
 	})
 }

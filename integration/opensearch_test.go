@@ -94,6 +94,11 @@ func (o openSearchSystem) read(t testing.TB, name string) contents {
 	}
 }
 
+// isBulkOfChanges tells those from the bulks of the sink's own documents.
+func isBulkOfChanges(r *http.Request) bool {
+	return strings.HasSuffix(r.URL.Path, "/_bulk") && !r.URL.Query().Has("pipeline")
+}
+
 func TestOpenSearch(t *testing.T) {
 	t.Parallel()
 	o := startOpenSearch(t)
@@ -154,7 +159,9 @@ func TestOpenSearch(t *testing.T) {
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			if r.Body = io.NopCloser(bytes.NewReader(body)); rejecting.Load() && bytes.Contains(body, []byte("~reached:")) {
-				_, _ = io.WriteString(w, `{"items":[{"index":{"error":{"type":"illegal_argument_exception","reason":"field [key] not present as part of path [key]"}}}]}`)
+				const stored = `{"index":{"_index":"piped_a-storage","status":200,"result":"updated"}},`
+				_, _ = io.WriteString(w, `{"items":[`+strings.Repeat(stored, bytes.Count(body, []byte("piped_a")))+
+					`{"index":{"_index":"piped_b-storage","status":400,"error":{"type":"illegal_argument_exception","reason":"field [key] not present as part of path [key]"}}}]}`)
 				return
 			}
 			direct.ServeHTTP(w, r)
@@ -179,7 +186,7 @@ func TestOpenSearch(t *testing.T) {
 		must(t, err)
 		direct := httputil.NewSingleHostReverseProxy(target)
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasSuffix(r.URL.Path, "/_bulk") && bulks.Add(1) == 3 { // The second try of the replay.
+			if isBulkOfChanges(r) && bulks.Add(1) == 3 { // The second try of the replay.
 				r.URL.RawQuery += "&wait_for_active_shards=all"
 				defer close(answered)
 			}
@@ -248,6 +255,7 @@ func TestOpenSearch(t *testing.T) {
 		"AsynchronousTranslogIsRefused":                     asynchronousTranslog,
 		"NewColumnIsFilledFromThePrimaries":                 laggingReplica,
 		"ProgressFromBeforeATableHasAWayForward":            progressFromBeforeATable,
+		"ChangeThatAPipelineKeepsFromItsDocumentIsNoWrite":  divertingPipelines,
 		"TextThatLooksLikeADateFixesNoType":                 textLikeADate,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })

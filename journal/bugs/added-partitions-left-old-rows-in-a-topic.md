@@ -13,8 +13,9 @@ Flink's hashes then differ, and Connect has none to compare. Neither `--resend` 
 We could have gone on placing keys by the old count. But then a key would not be where Kafka's own producer puts it, as we promise, and a join with another topic of the same count would miss rows in silence.
 
 If `f9a35a2` has already written to the added partitions, the progress has the new count. But each partition's oldest records were placed by the old one, and at least half of all keys move when the count grows.
-So a start whose progress does not record this check reads up to 64 of its keys in each partition, or 100,000 records, and refuses a topic in which one is not where it would go now.
+So a start whose progress does not record this check reads up to 64 of its keys in each partition, and refuses a topic in which one is not where it would go now.
+At first it also gave up after 100,000 records. A tester of the fixes pointed out that an idle sink's checkpoints come to that within a day, and such a topic did pass. Now only a wait for the next record is bounded.
 
-**Cost.** Adding partitions stops the sink until the topic has been deleted and sent again. The first start after an upgrade reads the beginning of each partition, one after another.
+**Cost.** Adding partitions stops the sink until the topic has been deleted and sent again. The first start after an upgrade reads the beginning of each partition, one after another, and the whole of one that has fewer than 64 of the sink's keys.
 
 **Tests.** `TestKafkaKeepsEachKeyInOrderAfterPartitionsAreAdded`, with a running sink, a new start, and the remedy. `TestKafkaSinkStopsAtALossThatNoAcknowledgementShows/PartitionsThatWereAddedUnderTheFirstReleaseAreFound`.

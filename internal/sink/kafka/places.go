@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -12,10 +13,7 @@ import (
 )
 
 // A partition's oldest records were placed by the first count. At least half of all keys move when that grows, so a few show it.
-const (
-	sampledKeys       = 64
-	maxSampledRecords = 100_000
-)
+const sampledKeys = 64
 
 // checkPlaces refuses a topic that gained partitions under a release which went on writing to it. The
 // progress then has the new count, so only the records can tell. Each is looked at once, by the first start that knows to.
@@ -39,23 +37,27 @@ func (w *writer) checkPlaces(ctx context.Context, stored progressRecord) error {
 }
 
 func (w *writer) hasMovedKey(ctx context.Context, t *topic, partition int32) (moved bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	// Any number of checkpoints, or of changes to a few keys, may come first. So only a wait for the next record is timed.
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	stalled := time.AfterFunc(openTimeout, cancel)
+	defer stalled.Stop()
 	first := func(end kadm.ListedOffset) int64 {
 		if end.Partition != partition {
 			return math.MaxInt64
 		}
 		return 0
 	}
-	keys, records := map[string]bool{}, 0
+	keys := map[string]bool{}
 	// Uncommitted, or a sibling's open transaction would hold this up.
 	err = w.scanWithMarkers(ctx, kadm.NewClient(w.producer), kgo.ReadUncommitted(), []string{t.name}, first, func(r *kgo.Record) bool {
+		stalled.Reset(openTimeout)
 		// Checkpoints go to every partition, and a tombstone follows its envelope.
 		isChange := !r.Attrs.IsControl() && r.Value != nil && len(r.Key) > 0 && !w.isCheckpointKey(r.Key)
-		if records++; isChange && w.format.owns(r) {
+		if isChange && w.format.owns(r) {
 			keys[string(r.Key)], moved = true, t.byKey.Partition(r, len(t.ends)) != int(partition)
 		}
-		return !moved && len(keys) < sampledKeys && records < maxSampledRecords
+		return !moved && len(keys) < sampledKeys
 	})
 	return moved, err
 }

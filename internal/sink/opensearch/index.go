@@ -55,17 +55,22 @@ func (d *Destination) findAlias(ctx context.Context, t *tables.Table) error {
 type indexState struct {
 	identity string
 	shards   []shard
+	// witnesses is nil until this partition has written them.
+	witnesses []witness
+	setBack   bool // Whether Open has found that a shard has lost its witness.
+	// mayReroute says that it has an ingest pipeline, and other shards to which that could send a document.
+	mayReroute bool
 }
 
 // continues reports whether the index has all that it had.
 func (now indexState) continues(was indexState) bool {
-	return now.identity == was.identity && !lostWrites(was.shards, now.shards)
+	return now.identity == was.identity && !now.setBack && !lostWrites(was.shards, now.shards)
 }
 
 // identify returns an index's state. It refuses one that acknowledges writes before they are durable, which an index can begin to do at any time.
 func (d *Destination) identify(ctx context.Context, t *tables.Table) (state indexState, err error) {
 	var indexes map[string]struct{ Settings map[string]string }
-	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.number_of_shards,index.translog.durability?flat_settings=true", nil, &indexes)
+	err = d.call(ctx, http.MethodGet, storage(t)+"/_settings/index.uuid,index.history.uuid,index.number_of_shards,index.translog.durability,index.*_pipeline?flat_settings=true", nil, &indexes)
 	settings := indexes[t.Index+StorageSuffix].Settings
 	if strings.EqualFold(settings["index.translog.durability"], "async") {
 		return state, sink.Fatal(fmt.Errorf("the index %s%s has index.translog.durability: async, so a crash could lose documents that the sink's progress covers; "+
@@ -79,6 +84,9 @@ func (d *Destination) identify(ctx context.Context, t *tables.Table) (state inde
 		return state, fmt.Errorf("read the number of shards of the index %s%s: %w", t.Index, StorageSuffix, err)
 	}
 	state.identity = settings["index.uuid"] + "/" + settings["index.history.uuid"]
+	for _, name := range []string{"index.default_pipeline", "index.final_pipeline"} {
+		state.mayReroute = state.mayReroute || count > 1 && settings[name] != "" && settings[name] != "_none"
+	}
 	state.shards, err = d.readShards(ctx, t, count)
 	return state, err
 }
@@ -98,6 +106,9 @@ func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.T
 		err = d.findAlias(ctx, t)
 	}
 	gone, was := status(err) == http.StatusNotFound, stored.index(t)
+	if err == nil && state.continues(was) {
+		err = d.readWitnesses(ctx, s, t, &state, was.witnesses)
+	}
 	if err == nil && state.identity == was.identity && !state.continues(was) {
 		err = d.confirmPrimaries(ctx, t, state.shards)
 	}

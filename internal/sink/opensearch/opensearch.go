@@ -107,6 +107,8 @@ type progressRecord struct {
 	Indexes map[string]string `json:"indexes,omitempty"`
 	// Shards has the primaries of each table's index, as they were once they had all that the progress covers.
 	Shards map[string][]shard `json:"shards,omitempty"`
+	// Witnesses has one for each of those shards.
+	Witnesses map[string][]witness `json:"witnesses,omitempty"`
 	// Rewriting lists the tables whose documents may have the columns of some other file than the stored one.
 	Rewriting []string `json:"rewriting,omitempty"`
 }
@@ -152,7 +154,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 
 // index returns what the progress has recorded of a table's index.
 func (p progressRecord) index(t *tables.Table) indexState {
-	return indexState{p.Indexes[t.Name], p.Shards[t.Name]}
+	return indexState{identity: p.Indexes[t.Name], shards: p.Shards[t.Name], witnesses: p.Witnesses[t.Name]}
 }
 
 // A place is where a partition's progress is, or is to go.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/sink"
@@ -51,23 +50,33 @@ func (w *writer) writeReached(ctx context.Context, p sink.Progress) error {
 	doc.Record.Start, doc.Record.Checkpoint = p.Start, p.Checkpoint
 	source, _ := json.Marshal(doc)
 	var body []byte
-	var indexes []string
+	var count int
 	for _, t := range w.d.set.Tables {
 		if t != w.progress.home && p.Tables[t.Name] != "" && w.reached[t.Name] < p.Checkpoint {
 			action, _ := json.Marshal(object{"index": object{"_index": w.encoder.aliases[t.Position], "_id": reachedPrefix + w.session.Slot()}})
 			body = fmt.Appendf(body, "%s\n%s\n", action, source)
-			indexes = append(indexes, t.Index+StorageSuffix)
+			count++
 			w.reached[t.Name] = p.Checkpoint // After an error the writer is only closed.
 		}
 	}
 	if body == nil {
 		return nil
 	}
-	var answer struct{ Items []json.RawMessage }
-	err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true&pipeline=_none&filter_path=items.*.error", body, &answer)
-	if err == nil && len(answer.Items) > 0 {
-		return fmt.Errorf("note the checkpoint in %.200s (if a final pipeline rejects that, have it pass over each document whose id begins with %s): %.500s",
-			strings.Join(indexes, ", "), reachedPrefix, answer.Items[0])
-	}
+	_, err := w.writeOwn(ctx, body, count)
 	return err
+}
+
+// writeOwn sends a bulk of so many documents whose ids begin with reachedPrefix. It leaves only conflicts to the caller.
+func (w *writer) writeOwn(ctx context.Context, body []byte, count int) ([]outcome, error) {
+	items, err := w.sendBulk(ctx, body, count, "&pipeline=_none", "_index", "_seq_no", "_primary_term")
+	for _, item := range items {
+		if item.Result == dropped {
+			item.Error = []byte("it was dropped")
+		}
+		if item.Error != nil && item.Status != http.StatusConflict {
+			return nil, fmt.Errorf("note the commit in %s (if a final pipeline rejects that, have it pass over each document whose id begins with %s): %.500s",
+				item.Index, reachedPrefix, item.Error)
+		}
+	}
+	return items, err
 }

@@ -62,6 +62,10 @@ type writer struct {
 	reached   map[string]client.Timestamp // See reachedDocument.
 	rewriting []string                    // For the next commit to store.
 	sole      bool                        // Whether this connection has its aliases, and has removed all others.
+	// unwitnessed says that changes have been sent since the witnesses were written.
+	unwitnessed bool
+	// readsBack says for each table whether Open found that its index mayReroute.
+	readsBack []bool
 
 	mu       sync.Mutex
 	changed  *sync.Cond // Of any field below.
@@ -75,6 +79,7 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progress pla
 	w := &writer{d: d, session: s, progress: progress, indexes: indexes, rewriting: rewriting, encoder: encoder{set: d.set}}
 	for _, t := range d.set.Tables {
 		w.encoder.aliases = append(w.encoder.aliases, aliasPrefix(s, t)+d.token)
+		w.readsBack = append(w.readsBack, indexes[t.Name].mayReroute)
 	}
 	w.changed = sync.NewCond(&w.mu)
 	ctx, w.stop = context.WithCancel(ctx)
@@ -125,6 +130,7 @@ func (w *writer) enqueue(changes []client.Change, encode func(*encoder, []byte, 
 		body, refusal := encode(&w.encoder, w.waiting.body, c)
 		if len(body) > len(w.waiting.body) {
 			w.waiting.add(c, body)
+			w.unwitnessed = true
 		}
 		if refusal != nil {
 			if err := w.session.Refuse(c, refusal); err != nil {
@@ -184,44 +190,73 @@ func (w *writer) send(ctx context.Context, b bulk) error {
 	return errors.New("OpenSearch keeps answering that it is too busy or out of disk, or that documents have just changed")
 }
 
+// An outcome is OpenSearch's answer to the write of one document.
+type outcome struct {
+	revision
+	Index  string `json:"_index"`
+	ID     string `json:"_id"`
+	Status int
+	Result string
+	Error  json.RawMessage
+}
+
+// sendBulk returns the outcomes of a bulk of so many documents, each with its status, result and error, and with these fields.
+func (w *writer) sendBulk(ctx context.Context, body []byte, count int, parameters string, fields ...string) ([]outcome, error) {
+	var answer struct{ Items []struct{ Index outcome } }
+	parameters += "&filter_path=items.*.status,items.*.result,items.*.error,items.*." + strings.Join(fields, ",items.*.")
+	if err := w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true"+parameters, body, &answer); err != nil {
+		return nil, err
+	}
+	if len(answer.Items) != count {
+		return nil, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Items), count)
+	}
+	items := make([]outcome, count)
+	for i, item := range answer.Items {
+		items[i] = item.Index
+	}
+	return items, nil
+}
+
 // sendOnce returns what must be sent again, and whether that is because OpenSearch is busy.
 func (w *writer) sendOnce(ctx context.Context, b bulk) (again bulk, busy bool, err error) {
-	var answer struct {
-		Items []struct {
-			Index struct {
-				Status int
-				Error  json.RawMessage
-			}
-		}
-	}
-	err = w.d.call(ctx, http.MethodPost, "/"+url.PathEscape(w.encoder.aliases[0])+"/_bulk?require_alias=true&filter_path=items.*.status,items.*.error", b.body, &answer)
-	switch {
-	case status(err) == http.StatusTooManyRequests:
+	items, err := w.sendBulk(ctx, b.body, len(b.changes), "", "_index", "_id")
+	if status(err) == http.StatusTooManyRequests {
 		return b, true, nil
-	case err != nil:
+	} else if err != nil {
 		return bulk{}, false, err
-	case len(answer.Items) != len(b.changes):
-		return bulk{}, false, fmt.Errorf("OpenSearch answered for %d of %d documents", len(answer.Items), len(b.changes))
 	}
 	var conflicts bulk
-	for i, item := range answer.Items {
-		switch item.Index.Status {
+	var unsure []client.Change
+	for i, item := range items {
+		switch item.Status {
 		case http.StatusOK, http.StatusCreated:
+			if item.Result == dropped {
+				err = w.session.Refuse(b.changes[i], errDropped)
+				break
+			}
+			t := w.d.set.Lookup(b.changes[i].Key)
+			if err = checkAddress(t, b.changes[i].Key, item); w.readsBack[t.Position] {
+				unsure = append(unsure, b.changes[i])
+			}
 		case http.StatusConflict:
+			err = checkAddress(w.d.set.Lookup(b.changes[i].Key), b.changes[i].Key, item)
 			conflicts.add(b.changes[i], append(conflicts.body, b.lines(i)...))
 		case http.StatusTooManyRequests:
 			again.add(b.changes[i], append(again.body, b.lines(i)...))
 			busy = true
 		case http.StatusBadRequest:
-			if isAboutIndex(item.Index.Error) {
-				return bulk{}, false, &statusError{item.Index.Status, item.Index.Error}
-			}
-			if err := w.session.Refuse(b.changes[i], &statusError{item.Index.Status, item.Index.Error}); err != nil {
-				return bulk{}, false, err
+			if err = (&statusError{item.Status, item.Error}); !isAboutIndex(item.Error) {
+				err = w.session.Refuse(b.changes[i], err)
 			}
 		default:
-			return bulk{}, false, &statusError{item.Index.Status, item.Index.Error}
+			err = &statusError{item.Status, item.Error}
 		}
+		if err != nil {
+			return bulk{}, false, err
+		}
+	}
+	if err := w.checkRouted(ctx, unsure); err != nil {
+		return bulk{}, false, err
 	}
 	return again, busy, w.overwrite(ctx, conflicts, &again)
 }
@@ -351,11 +386,25 @@ func (w *writer) CheckSiblings(ctx context.Context) error {
 	return err
 }
 
-func (w *writer) Commit(ctx context.Context, p sink.Progress) (err error) {
+func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
-	record := progressRecord{Progress: p, Indexes: map[string]string{}, Shards: map[string][]shard{}, Rewriting: w.rewriting}
+	// A connection's first commit covers no change of its own, and only that shows that the witnesses are this copy's to write.
+	if !w.sole {
+		if err := w.storeProgress(ctx, p); err != nil {
+			return err
+		}
+	}
+	if err := w.storeProgress(ctx, p); err != nil {
+		return err
+	}
+	return w.writeReached(ctx, p)
+}
+
+// storeProgress makes this connection the sole one, or else writes the witnesses first.
+func (w *writer) storeProgress(ctx context.Context, p sink.Progress) (err error) {
+	record := progressRecord{Progress: p, Indexes: map[string]string{}, Shards: map[string][]shard{}, Witnesses: map[string][]witness{}, Rewriting: w.rewriting}
 	for _, t := range w.d.set.Tables {
 		state, err := w.d.identify(ctx, t)
 		if err != nil {
@@ -364,13 +413,23 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) (err error) {
 		if !state.continues(w.indexes[t.Name]) {
 			return fmt.Errorf("the index %s%s has been replaced or restored, or has a shard that was set back", t.Index, StorageSuffix) // The next Open says what to do.
 		}
+		if state.mayReroute && !w.readsBack[t.Position] {
+			return fmt.Errorf("the index %s%s has been given an ingest pipeline, so the changes since the last commit are sent again", t.Index, StorageSuffix)
+		}
+		state.witnesses = w.indexes[t.Name].witnesses
 		w.indexes[t.Name], record.Indexes[t.Name], record.Shards[t.Name] = state, state.identity, state.shards
 	}
 	var evictions []object
-	if !w.sole {
-		if evictions, err = w.addAliases(ctx); err != nil {
-			return err
-		}
+	if w.sole {
+		err = w.writeWitnesses(ctx)
+	} else {
+		evictions, err = w.addAliases(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for name, state := range w.indexes {
+		record.Witnesses[name] = state.witnesses
 	}
 	body, _ := json.Marshal(progressDocument{record})
 	var stored bool
@@ -384,10 +443,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) (err error) {
 		return err
 	}
 	w.sole = true
-	if err := w.d.changeAliases(ctx, evictions); err != nil {
-		return err
-	}
-	return w.writeReached(ctx, p)
+	return w.d.changeAliases(ctx, evictions)
 }
 
 // store replaces exactly this revision of the progress, and moves it on.
@@ -396,7 +452,15 @@ func (w *writer) store(ctx context.Context, alias string, at *revision, body []b
 	if at.Term != 0 {
 		condition = fmt.Sprintf("if_seq_no=%d&if_primary_term=%d", at.SeqNo, at.Term)
 	}
-	return w.d.call(ctx, http.MethodPut, "/"+url.PathEscape(alias)+progressPath(w.session)+"?require_alias=true&"+condition, body, at)
+	var answer outcome
+	if err := w.d.call(ctx, http.MethodPut, "/"+url.PathEscape(alias)+progressPath(w.session)+"?require_alias=true&"+condition, body, &answer); err != nil {
+		return err
+	}
+	if answer.Result == dropped {
+		return fmt.Errorf("an ingest pipeline of the index %s has dropped the sink's progress; have it pass over each document whose id begins with %s", alias, progressPrefix)
+	}
+	*at = answer.revision
+	return nil
 }
 
 func (w *writer) Close() {

@@ -22,12 +22,17 @@ const (
 	maxManifestBytes = 64 << 20
 	readTimeout      = time.Minute
 	transferTimeout  = 10 * time.Minute
+	// stallTimeout ends an upload of which the connection takes no more. The client's own minute begins only once all has been sent.
+	stallTimeout = 90 * time.Second
 )
+
+var errStalled = errors.New("an upload to S3 has stalled")
 
 // A bucket keeps objects in S3, or in a service like it that honours If-None-Match and If-Match.
 type bucket struct {
 	client       *minio.Client
 	name, prefix string
+	stallTimeout time.Duration
 }
 
 func newBucket(location, endpoint string) (*bucket, error) {
@@ -44,7 +49,7 @@ func newBucket(location, endpoint string) (*bucket, error) {
 		Region: os.Getenv("AWS_REGION"),
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
 	})
-	return &bucket{client, name, prefix}, err
+	return &bucket{client, name, prefix, stallTimeout}, err
 }
 
 func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
@@ -129,15 +134,30 @@ func (b *bucket) put(ctx context.Context, name string, spooled *os.File, tag str
 	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	stalled := time.AfterFunc(b.stallTimeout, func() { giveUp(errStalled) })
+	defer stalled.Stop()
 	// In one part: files are small enough, and a crash leaves no upload to abort.
-	options := minio.PutObjectOptions{DisableMultipart: true}
+	options := minio.PutObjectOptions{DisableMultipart: true, Progress: onProgress(func() { stalled.Reset(b.stallTimeout) })}
 	if tag == "" {
 		options.SetMatchETagExcept("*")
 	} else {
 		options.SetMatchETag(tag)
 	}
 	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), io.NewSectionReader(spooled, 0, info.Size()), info.Size(), options)
+	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+		return errStalled
+	}
 	return classify(err)
+}
+
+// onProgress is called for each piece of an upload, which the client reports as a read.
+type onProgress func()
+
+func (f onProgress) Read(piece []byte) (int, error) {
+	f()
+	return len(piece), nil
 }
 
 // move uploads the file again, since S3 cannot rename, and not every service can make a copy

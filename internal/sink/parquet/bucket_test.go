@@ -1,12 +1,16 @@
 package parquet
 
 import (
+	"context"
+	"errors"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
@@ -73,5 +77,28 @@ func TestMoveThatLandsLateInS3ReplacesNothing(t *testing.T) {
 		if string(got) != later {
 			t.Errorf("the file is %s, want %s", got, later)
 		}
+	}
+}
+
+// The service never reads the upload, which is how a connection looks that a firewall has forgotten.
+func TestUploadToS3IsGivenUpOnceItHasStalled(t *testing.T) {
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_REGION": "us-east-1"} {
+		t.Setenv(name, value)
+	}
+	ended := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-ended }))
+	defer server.Close()
+	defer close(ended)
+	b, err := newBucket("lake/kv", server.URL)
+	must(t, err)
+	b.stallTimeout = 200 * time.Millisecond
+	spooled, err := b.spool("test")
+	must(t, err)
+	defer spooled.Close()
+	must(t, spooled.Truncate(64<<20))
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := b.create(ctx, "file", spooled); !errors.Is(err, errStalled) {
+		t.Errorf("the upload has ended with %v", err)
 	}
 }
