@@ -187,7 +187,11 @@ func (w *writer) send(ctx context.Context, b bulk) error {
 			return ctx.Err()
 		}
 	}
-	return errors.New("OpenSearch keeps answering that it is too busy or out of disk, or that documents have just changed")
+	err := errors.New("OpenSearch keeps answering that it is too busy or out of disk, or that documents have just changed")
+	if t := w.d.set.Lookup(b.changes[0].Key); w.readsBack[t.Position] { // A document in another shard conflicts with its own replay for ever.
+		return fmt.Errorf("%w; if none of that is so, "+movedRemedy, err, t.Index, StorageSuffix, t.Name)
+	}
+	return err
 }
 
 // An outcome is OpenSearch's answer to the write of one document.
