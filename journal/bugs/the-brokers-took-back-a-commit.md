@@ -9,6 +9,7 @@ The next sink exits with 0, and the reader gets the same records again. That hap
 
 **Fix.** The sink now reports twice the length as it announces a commit, and one more once that has succeeded. A topic counts for that one more only if it ends with a committed progress. A running sink holds the topic to its own last commit in the same way.
 The success goes with the next report, which is the next announcement, the report of an error, or the one at the exit.
+At first the sink noted it only once it had also seen the markers. A tester of the clients cut it off in between, and it repeated a commit whose success it had heard. It now notes that with the coordinator's answer.
 
 **Still open** is a sink that dies before that report, or never hears of the success. A second developer has checked that no fix is possible, as follows.
 
@@ -30,4 +31,4 @@ if the predecessor is alive and has gone on, it would commit half of that one's 
 
 **Cost.** One more request to the brokers each time a running sink connects again.
 
-**Tests.** `TestKafkaSinkStopsIfTheBrokerTakesBackItsLastCommit`. `TestKafkaSinkStopsIfTheBrokerTakesBackACommitThatItNeverHeardOf` is marked as expected to fail.
+**Tests.** `TestKafkaSinkStopsIfTheBrokerTakesBackItsLastCommit` and `TestKafkaSinkRemembersASuccessThoughItsCommitThenFails`. `TestKafkaSinkStopsIfTheBrokerTakesBackACommitThatItNeverHeardOf` is marked as expected to fail.

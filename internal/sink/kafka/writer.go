@@ -315,6 +315,9 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 		return classify(err)
 	}
 	w.committed.Store(w.session.Slot(), record)
+	if w.session.Committed != nil {
+		w.session.Committed()
+	}
 	return classify(w.awaitMarkers(ctx, kadm.NewClient(w.producer)))
 }
 
