@@ -44,6 +44,7 @@ if [ "${1:-}" != peers ]; then
   command -v chromium >/dev/null || missing+=(chromium)
   command -v kcat >/dev/null || missing+=(kcat)
   command -v promtool >/dev/null || missing+=(prometheus)
+  command -v rsync >/dev/null || missing+=(rsync)
   python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 fi
 if [ ${#missing[@]} -gt 0 ]; then

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 )
@@ -29,6 +30,16 @@ type modelVersion struct {
 // A modelRow has the typed columns of a key, as text. A null is left out.
 type modelRow map[string]string
 
+// wrongID is the name under which a row has its id, if that is null or not its key's. A row that is right has no such column.
+const wrongID = "wrong id"
+
+// A modelRun is one start of a partition, with the further columns of its file.
+type modelRun struct {
+	part  int
+	began time.Time
+	fees  []string
+}
+
 // A modelAnswer is what a reader has been told of one table.
 type modelAnswer struct {
 	table string
@@ -43,6 +54,7 @@ type modelAnswer struct {
 type modelChange struct {
 	ts          client.Timestamp
 	key, amount string
+	wrongID     string
 }
 
 func (s *story) tableOf(key string) string {
@@ -64,7 +76,7 @@ func (s *story) reads(key string) bool {
 func (s *story) fits(v *modelVersion) bool {
 	amount, isNumber := new(big.Rat).SetString(v.amount)
 	switch table := s.tableOf(v.key); {
-	case !slices.Contains(s.tables, table) || v.key == "invoice/04":
+	case !slices.Contains(s.tables, table) || v.key == "invoice/04" || v.key == longKey && !s.wide:
 		return false
 	case v.amount == "":
 		return true
@@ -147,6 +159,9 @@ func (s *story) judgeState(a modelAnswer, letters []string) {
 		if slices.Contains(letters, key) {
 			continue
 		}
+		if id, wrong := row[wrongID]; wrong {
+			s.Fatalf("%s at %s has the id %s for %s", a.table, a.at, id, key)
+		}
 		has := slices.Sorted(maps.Keys(row))
 		if columns != nil && !slices.Equal(columns, has) {
 			s.Fatalf("%s at %s has a column in only some rows: %v", a.table, a.at, a.rows)
@@ -180,6 +195,21 @@ func (s *story) judgeState(a modelAnswer, letters []string) {
 	}
 }
 
+// judgeColumns wants an answer to have all the columns of the run that vouched for it, at a time by the machine's clock.
+func (s *story) judgeColumns(a modelAnswer, vouched time.Time) {
+	var fees []string
+	for _, run := range s.runs {
+		if run.part == int(a.of.Index) && run.began.Before(vouched) {
+			fees = run.fees
+		}
+	}
+	for key, row := range a.rows {
+		if slices.ContainsFunc(fees, func(fee string) bool { return row[fee] == "" }) {
+			s.Fatalf("%s at %s has the row %v for %s, though the sink that vouched for it had the columns %v", a.table, a.at, row, key, fees)
+		}
+	}
+}
+
 // judgeChanges wants each version once. It can do without those that were to be discarded, and the delete of a key that has no row.
 func (s *story) judgeChanges(a modelAnswer) {
 	// The delete of a key that fitted no table may be kept by the one whose prefix it has, where it changes nothing.
@@ -190,11 +220,14 @@ func (s *story) judgeChanges(a modelAnswer) {
 		}
 		i := slices.IndexFunc(left, func(c modelChange) bool { return c.ts == v.ts && c.key == v.key && exact(c.amount) == exact(v.amount) })
 		before := s.latest(v.key, v.ts-1)
+		hadRow := before != nil && before.amount != "" && !before.unwanted
 		if i >= 0 && v.barred {
 			s.Fatalf("the changes of %s have %+v, which the user's constraint forbids", a.table, *v)
+		} else if i >= 0 && left[i].wrongID != "" && (v.amount != "" || hadRow) {
+			s.Fatalf("the changes of %s have the id %s for %+v", a.table, left[i].wrongID, *v)
 		} else if i >= 0 {
 			left = slices.Delete(left, i, i+1)
-		} else if !v.unwanted && (v.amount != "" || before != nil && before.amount != "" && !before.unwanted) {
+		} else if !v.unwanted && (v.amount != "" || hadRow) {
 			s.Fatalf("the changes of %s from %s to %s lack %+v: %v", a.table, a.from, a.at, *v, a.changes)
 		}
 	}

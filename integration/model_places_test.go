@@ -92,6 +92,9 @@ func (s *story) rowOf(object []byte) (key string, row modelRow) {
 			row[name] = text
 		}
 	}
+	if id, parts := strings.Trim(string(fields["id"]), `"`), strings.Split(key, "/"); id != "" && len(parts) > 1 && exact(id) != exact(parts[1]) {
+		row[wrongID] = id
+	}
 	return key, row
 }
 
@@ -112,7 +115,7 @@ func (s *story) changesOf(objects []string) (changes []modelChange) {
 		var at struct{ TS uint64 }
 		must(s, json.Unmarshal([]byte(object), &at))
 		key, row := s.rowOf([]byte(object))
-		changes = append(changes, modelChange{client.Timestamp(at.TS), key, row["amount"]})
+		changes = append(changes, modelChange{client.Timestamp(at.TS), key, row["amount"], row[wrongID]})
 	}
 	return changes
 }
@@ -419,6 +422,7 @@ type modelRecord struct {
 	DeadLetters int    `json:"dead_letters"`
 	Marks       []mark `json:"topic_partitions"`
 	offset      int64
+	written     time.Time
 }
 
 func (k *modelTopics) present(until client.Timestamp) (tables map[string]map[string]modelRow, past []modelAnswer) {
@@ -426,7 +430,7 @@ func (k *modelTopics) present(until client.Timestamp) (tables map[string]map[str
 	for _, table := range k.s.tables {
 		var records, checkpoints []modelRecord
 		sort := func(r *kgo.Record) {
-			m := modelRecord{offset: r.Offset}
+			m := modelRecord{offset: r.Offset, written: r.Timestamp}
 			if r.Value == nil {
 				return // Readers act on the envelope before a tombstone.
 			}
@@ -458,6 +462,7 @@ func (k *modelTopics) present(until client.Timestamp) (tables map[string]map[str
 			}
 			if c.Refused+c.DeadLetters == 0 {
 				past = append(past, modelAnswer{table: table, at: c.TS, of: of, rows: k.rowsBelow(records, c.offset, of)})
+				k.s.judgeColumns(past[len(past)-1], c.written)
 			}
 		}
 		if reached != k.s.parts {
@@ -613,7 +618,7 @@ func (f *modelFiles) past() (answers []modelAnswer) {
 	cmd := exec.Command(outside.Fetched("python", "bin", "python"), outside.Root("integration", "python", "answers.py"), string(macros))
 	for _, table := range f.s.tables {
 		cmd.Args = append(cmd.Args, strings.ReplaceAll(`SELECT concat_ws(' ', getvariable('as_of'), rangefeed_start('@'))`, "@", f.s.table(table)),
-			`SELECT to_json(r)::TEXT FROM (SELECT COLUMNS('^(key|amount|fee.*)$') FROM state('`+f.s.table(table)+`')) r`,
+			`SELECT to_json(r)::TEXT FROM (SELECT COLUMNS('^(key|id|amount|fee.*)$') FROM state('`+f.s.table(table)+`')) r`,
 			`SELECT to_json(r)::TEXT FROM (SELECT ts, key, amount FROM changes('`+f.s.table(table)+`') WHERE op <> 'row' AND ts > rangefeed_start('`+f.s.table(table)+`')) r`)
 	}
 	cmd.Dir = f.local()

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -91,6 +93,8 @@ type story struct {
 	lastKey       string
 	given         map[string]string // Each answer about the past, by its question.
 	loadedBy      map[string]client.Timestamp
+	settled       client.Timestamp // Where all partitions last exited with 0.
+	runs          []modelRun
 
 	// The tables file.
 	tables []string
@@ -111,9 +115,11 @@ type story struct {
 	historyCut  bool // Whether letters may have lost their place in the history, so that they can only be discarded.
 }
 
+const longKey = "invoice/300"
+
 var (
-	// One key has an id that fits no column.
-	modelKeys = []string{"invoice/1", "invoice/2", "invoice/3", "invoice/04", "invoice/1/line/1", "invoice/2/line/1", "note/1", "note/2"}
+	// One key has an id that fits only after a widening, and one an id that fits no column.
+	modelKeys = []string{"invoice/1", "invoice/2", longKey, "invoice/04", "invoice/1/line/1", "invoice/2/line/1", "note/1", "note/2"}
 	// Beside those that always fit and deletes, these fit after a widening, never, and are always the same. # is the commit's number.
 	modelAmounts = []string{"#.005", "#.005", "none", "7"}
 )
@@ -149,7 +155,7 @@ func (s *story) tell() {
 	// Each story has only some of the keys, amounts and steps, so that those meet often.
 	s.keys, s.amounts = append(someOf(s, modelKeys), pick(s, modelKeys[:3]...), pick(s, modelKeys[:6]...)), append(someOf(s, modelAmounts), "#", "")
 	steps := append(someOf(s, append([]func(){
-		s.widen, s.addColumn, s.dropColumn, s.addTable, s.addOrDropLines, s.addOrDropLines, s.addOrDropTypo, s.reorder, s.resend,
+		s.widen, s.addColumn, s.dropColumn, s.addTable, s.addOrDropLines, s.addOrDropLines, s.addOrDropTypo, s.reorder, s.resend, s.editAmidALoad,
 	}, s.place.steps()...)), s.write)
 	s.parts, s.lines, s.tables, s.lastKey = pick(s, 1, 2), "lines", []string{pick(s, "invoices", "invoices", "invoices", "lines")}, pick(s, s.keys...)
 	habit := !s.sometimes(3)
@@ -162,7 +168,11 @@ func (s *story) tell() {
 			s.commit(key, pick(s, "#", pick(s, s.amounts...)))
 		}
 	}
-	s.runOne()
+	if s.padding > 0 && !s.sometimes(3) {
+		s.editAmidALoad()
+	} else {
+		s.runOne()
+	}
 	for range *modelRounds {
 		for range pick(s, 1, 2, 3) {
 			pick(s, steps...)()
@@ -216,7 +226,12 @@ func (s *story) commit(key, amount string) {
 	s.note("write %s = %q at %s", key, amount, v.ts)
 }
 
-func (s *story) widen() { s.wide = true }
+// widen can be done only once, so it waits until the sink has passed something that it cures.
+func (s *story) widen() {
+	s.wide = s.wide || slices.ContainsFunc(s.versions, func(v *modelVersion) bool {
+		return v.ts <= s.settled && (v.key == longKey || strings.HasSuffix(v.amount, ".005"))
+	})
+}
 
 func (s *story) reorder() {
 	slices.Reverse(s.tables)
@@ -283,10 +298,10 @@ func (s *story) orderResend(table string) {
 }
 
 // start runs one partition with the file and the flags as they are.
-func (s *story) start(part int, until client.Timestamp) *process {
-	columns := "id: bigint, amount: 'decimal(12,2)'"
+func (s *story) start(part int, until client.Timestamp, more ...string) *process {
+	columns := "id: 'decimal(2,0)', amount: 'decimal(12,2)'"
 	if s.wide {
-		columns = "id: bigint, amount: 'decimal(13,3)'"
+		columns = "id: 'decimal(3,0)', amount: 'decimal(13,3)'"
 	}
 	for _, fee := range s.fees {
 		columns += ", " + fee + ": text from value.amount"
@@ -307,12 +322,13 @@ func (s *story) start(part int, until client.Timestamp) *process {
 	}
 	s.note("run %s, with the tables %v, the further columns %v and wide=%t", strings.Join(flags, " "), s.tables, s.fees, s.wide)
 	s.noteDiscards()
+	s.runs = append(s.runs, modelRun{part, time.Now(), slices.Clone(s.fees)})
 	common := []string{"--name", s.name, "--tables", file, "--interval", "1ms", "--capture", s.lab.CaptureAddrs()[0]}
 	binary := *modelBinary
 	if binary == "" {
 		binary = clustertest.Binary(s)
 	}
-	return start(s, exec.Command(binary, slices.Concat([]string{"sink"}, s.place.flags(), common, flags)...))
+	return start(s, exec.Command(binary, slices.Concat([]string{"sink"}, s.place.flags(), common, flags, more)...))
 }
 
 // await returns the error with which a partition has exited, if any.
@@ -358,6 +374,38 @@ func (s *story) runOne() {
 	s.judge(s.place.past())
 }
 
+// editAmidALoad kills a sink as soon as it has committed some rows, of the first snapshot or of a table that it adds, and adds a column.
+func (s *story) editAmidALoad() {
+	if len(s.loadedBy) > 0 {
+		s.addTable()
+	}
+	metrics, release, err := cluster.ReserveAddress()
+	must(s, err)
+	defer release()
+	part := s.random.IntN(s.parts)
+	p := s.start(part, s.lab.now(s), "--metrics-listen", metrics)
+	for deadline := time.Now().Add(patience); p.running() && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if hasCommitted(metrics) {
+			p.kill()
+		}
+	}
+	s.await(part, p)
+	s.judge(s.place.past())
+	s.addColumn()
+}
+
+var someChanges = regexp.MustCompile(`(?m)^rangefeed_sink_changes_total [1-9]`)
+
+func hasCommitted(metrics string) bool {
+	resp, err := (&http.Client{Timeout: patience}).Get("http://" + metrics + "/metrics")
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	page, _ := io.ReadAll(resp.Body) // The sink may have exited.
+	return someChanges.Match(page)
+}
+
 // settle takes all partitions to one time, and does what their errors say.
 func (s *story) settle() {
 	const maxErrors = 10
@@ -374,7 +422,7 @@ func (s *story) settle() {
 			}
 		}
 		if refusal == "" {
-			s.killed = false
+			s.killed, s.settled = false, until
 			s.judgeExit(until)
 			return
 		}
@@ -432,6 +480,7 @@ func (s *story) release(names ...string) {
 func (s *story) cure() {
 	s.note("the cure")
 	s.wide, s.deadLetters, s.discards = true, true, nil
+	s.settle() // The letters that fit now are replayed before a correction or a discard could hide a wrong replay.
 	s.correctAll()
 	s.place.cure()
 	s.settle()

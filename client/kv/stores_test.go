@@ -59,6 +59,36 @@ func TestAStoreThatRepliesIsNotSilentThoughItsChecksTimeOut(t *testing.T) {
 	})
 }
 
+func TestALargeWriteOutlastsAShortSilenceOfItsStore(t *testing.T) {
+	for _, c := range []struct {
+		size      int
+		silence   time.Duration
+		givenUpBy time.Duration // Since the silence began. Zero is never.
+	}{
+		{4 << 20, 1500 * time.Millisecond, 0},
+		{4 << 20, time.Hour, 2200 * time.Millisecond},
+		{16 << 10, 1500 * time.Millisecond, 700 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			silentFrom := time.Now().Add(time.Second)
+			store := &slowStore{takes: map[tikvrpc.CmdType]time.Duration{tikvrpc.CmdPrewrite: 8 * time.Second}}
+			s := &stores{Client: store, check: func(string) error {
+				if since := time.Since(silentFrom); since < 0 || since >= c.silence {
+					return nil
+				}
+				time.Sleep(probeTimeout)
+				return errSilent
+			}}
+			write := &kvrpcpb.PrewriteRequest{Mutations: []*kvrpcpb.Mutation{{Value: make([]byte, c.size)}}}
+			_, err := s.SendRequest(t.Context(), "store", tikvrpc.NewRequest(tikvrpc.CmdPrewrite, write), time.Hour)
+			if took := time.Since(silentFrom); c.givenUpBy == 0 && err != nil || c.givenUpBy > 0 && (!errors.Is(err, errSilent) || took > c.givenUpBy) {
+				t.Errorf("%+v: %v after the silence began, it got %v", c, took, err)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func TestAnAsynchronousGetGivesUpOnASilentStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &slowStore{takes: map[tikvrpc.CmdType]time.Duration{tikvrpc.CmdBatchGet: time.Hour}}

@@ -54,6 +54,41 @@ func TestDeadLetterIsKeptAndReplayedOnceWhateverFailsOrIsKilled(t *testing.T) {
 	}
 }
 
+// A refilling destination works a row's columns out again, and meets one that it has refused before.
+type refilling struct {
+	*memory
+	row client.Change
+}
+
+type refillingWriter struct {
+	Writer
+	refuse func() error
+}
+
+func (d refilling) Open(ctx context.Context, s Session) (Writer, Progress, error) {
+	w, p, err := d.memory.Open(ctx, s)
+	return refillingWriter{w, func() error { return s.Refuse(d.row, errors.New("unfit")) }}, p, err
+}
+
+func (w refillingWriter) Backfill(context.Context, tables.Definitions, func() error) error {
+	return w.refuse()
+}
+
+func TestLetterThatAFillRefusesAgainStopsNoEdit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m, cfg := &scriptedFeed{}, &memory{fails: never, refuses: "row/3@100"}, testConfig()
+		cfg.DeadLetters = true
+		if err := f.run(t.Context(), m, cfg); err != nil || len(m.progress.Letters) != 1 {
+			t.Fatalf("got %v, with the letters %v", err, m.progress.Letters)
+		}
+		cfg.DeadLetters = false
+		row := client.Change{Key: []byte("row/3"), TS: first}
+		if err := run(t.Context(), f, f.read, refilling{m, row}, cfg); err != nil || len(m.progress.Letters) != 1 {
+			t.Errorf("got %v, with the letters %v", err, m.progress.Letters)
+		}
+	})
+}
+
 func TestReplayLeavesOutWhatTheDestinationMustNotGet(t *testing.T) {
 	for name, c := range map[string]struct {
 		table  string

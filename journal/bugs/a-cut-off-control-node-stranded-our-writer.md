@@ -6,6 +6,8 @@
 
 **Cause.** That node answered look-ups promptly from its old directory, and `pdconn` kept to whichever node had last answered a call.
 
-**Fix.** Each timestamp makes the node that gave it the first to be asked. The oracle has just shown that it has a quorum, and the client takes a timestamp at least every two seconds. The cost is that the oracle's node gets the look-ups, as it does from the stock client.
+**Fix.** Each timestamp makes the node that gave it the first to be asked. The oracle has just shown that it has a quorum, and the client takes a timestamp at least every two seconds.
+
+**Cost.** The oracle's node gets the look-ups, as it does from the stock client.
 
 **Tests.** `TestLookUpsLeaveANodeThatIsCutOffThoughItAnswersThem` in `internal/pdconn`.

@@ -12,4 +12,6 @@ When 32 stores shared 40 Mbit/s after a pause of capture, 39 streams were broken
 
 **Fix.** Any bytes that are read from the connection are a sign of life. Each stream has a connection of its own, and gRPC's pings come too seldom to hide a silence.
 
+**Cost.** Capture stays with a store whose bytes still come, however slowly.
+
 **Tests.** `TestALargeValueReachesCaptureOverANarrowLink` in `internal/lab/conformance`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestScripts/read` in `internal/store/txn`.
+**Tests.** `TestScripts/read` in `internal/store/txn`.

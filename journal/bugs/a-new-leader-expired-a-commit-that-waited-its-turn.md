@@ -10,4 +10,4 @@
 
 **Cost.** One small entry every half second, for a commit that waits near the end of its time to live.
 
-**Test.** `TestANewLeaderKnowsThatALargeTransactionHasBeenWaitingForItsTurn`.
+**Tests.** `TestANewLeaderKnowsThatALargeTransactionHasBeenWaitingForItsTurn`.

@@ -13,6 +13,8 @@ That left two faults which no store hears of: a commit that reaches none returne
 So control now gives that client none, and does not let it connect, unless every store in service was started with `--allow-unsafe-clients`. The client drops the text of control's errors.
 It does show the members that it could not dial, so control names one member, which has no address, and whose name is the message.
 
+The refusal also covers two lesser faults of that client: some large transactions were refused though they were within the limits, and one whose first write was an insert that it deleted again could never commit.
+
 **Cost.** Python and Rust programs stop at the upgrade, even those that only read, until they are changed or the stores get `--allow-unsafe-clients`. The writer needs `grpcio`, has no inserts or locks of reads, and locks its ranges one after another.
 
 **Tests.** `TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal`, `TestOurWritersAreToldTheTruthThroughKillsPausesMovesAndSplits`, `TestOurWritersCommitWhatTheLimitsAllowAndNoMore`, `python/tests/test_writer.py`, `TestStockPythonCommitFailsIfItReachesNoStore`, `TestStockPythonScanShowsItsTransactionsOwnInserts` and `TestTheRustClientIsServedOnlyIfEveryStoreAllowsIt`.

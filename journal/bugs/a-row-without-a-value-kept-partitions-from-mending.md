@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestTallies`.
+**Tests.** `TestTallies`.

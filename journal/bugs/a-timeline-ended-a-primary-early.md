@@ -11,4 +11,4 @@ it takes the oracle's mark for the first, and that can be a second ahead.
 
 **Cost.** None.
 
-**Test.** `TestScripts/timeline` in `internal/store/txn`.
+**Tests.** `TestScripts/timeline` in `internal/store/txn`.

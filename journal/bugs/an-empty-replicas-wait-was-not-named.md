@@ -8,4 +8,6 @@
 
 **Fix.** An empty replica counts while it is unproven and a voter among the latest members that it knows.
 
+**Cost.** None.
+
 **Tests.** `TestAStoreSaysWhomItsEmptyReplicaWaitsFor`.

@@ -8,4 +8,6 @@
 
 **Fix.** The error names a key only if the session's role may read the letters. Others learn only their number.
 
+**Cost.** A role that may not read the letters must ask one that may which key keeps a period open.
+
 **Tests.** `TestStrangerLearnsNoLettersKey`.

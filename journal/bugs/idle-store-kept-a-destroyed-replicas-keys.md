@@ -12,3 +12,4 @@ them, but nothing would ever collect them.
 **Cost.** One more small write for each removal.
 
 **Test.** `TestARemovedReplicaLeavesNoKeysEvenIfItsStoreNeverWritesAgain` in `internal/store/replica`, and beside it `TestARemovedReplicaLeavesNoKeysWheneverThePowerIsCut` and `TestANoteOfVacantKeysDeletesNoneThatAReplicaHolds`.
+`TestAPartOfASplitThatHasMovedOnLeavesNoKeysWheneverThePowerIsCut` and `TestASnapshotThatIsNarrowerThanItsReplicaLeavesNoKeysWheneverThePowerIsCut` show the other two ways of giving keys up.

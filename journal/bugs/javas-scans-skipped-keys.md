@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Symptom.** Amid splits and merges a scan of 3,000 keys gave 2,634 or 3,579. One without an end left out the last range. Release 3.3.0 also showed aborted keys, and was short after any split.
+**Symptom.** Amid splits and merges a scan of 3,000 keys gave 2,634 or 3,579. One without an end left out the last range. Release 3.3.0 also showed aborted keys, and was short after any split. After a split and a change of leader, a scan could also ask the wrong store for 40 s, and then fail.
 
 **Cause.** After a short page the client goes on from the end of whatever range its cache then has. Each reply of the store is right, and none can say where it ended.
 

@@ -10,6 +10,6 @@ They are then sent again, behind their first copies and with the same limit. In 
 
 **Fix.** A write of 4 KiB or more also gets the time that all such writes under way need at 2 Mbit/s, up to the stock client's own limit. To repeat it with a longer limit would not do, since the copy waits behind the first while the locks age.
 
-**Cost.** Such a write leaves a store that is cut off from its peers later, by 4 s for each MiB under way. A silent store is left as soon as before.
+**Cost.** Such a write leaves a store that is cut off from its peers later, by 4 s for each MiB under way.
 
 **Tests.** `TestOurWriterCommitsALargeValueOverANarrowLink` in `internal/lab/conformance`.

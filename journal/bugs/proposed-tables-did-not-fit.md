@@ -8,4 +8,6 @@
 
 **Fix.** The known members are still looked at, and a comment in the file says that there are more. The command reads its own file as a sink would, and fails if that does.
 
+**Cost.** The command now fails where it wrote a file that no sink takes.
+
 **Tests.** `TestProposalLooksAtEveryRowOfWideValues` and `TestProposalOfTooManyTablesIsAFailure`.

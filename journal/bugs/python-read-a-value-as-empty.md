@@ -6,8 +6,8 @@
 
 **Cause.** That release remembers the empty values of a scan of keys as the keys' own. The short scans come from the client's buffer, which ignores inserts, and adds the deletes to a limit that wraps round.
 
-**Fix.** Stores send that release the values in a scan of keys too. The short scans are still open: the store's reply is right, and it cannot tell such a scan from a snapshot's. But they need a write in the same transaction, which can no longer commit.
+**Fix.** Stores send that release the values in a scan of keys too. No store can mend the short scans, since its reply is right, and it cannot tell such a scan from a snapshot's. But control now [turns that client away](a-python-commit-succeeded-unwritten.md), unless an operator allows it.
 
 **Cost.** That release's scans of keys carry their values.
 
-**Tests.** `TestTheOldPythonClientGetsValuesInAScanOfKeys` and `TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal`. `TestStockPythonScanShowsItsTransactionsOwnInserts` is expected to fail.
+**Tests.** `TestTheOldPythonClientGetsValuesInAScanOfKeys` and `TestEveryCallOfEveryClientIsRightOrFailsUnderEveryRefusal`. `TestStockPythonScanShowsItsTransactionsOwnInserts` accepts only the right rows or an error.

@@ -8,4 +8,6 @@
 
 **Fix.** It passes over a gap that it may not read.
 
+**Cost.** The report has no note of the keys in such a gap.
+
 **Tests.** `TestTablesCheckNeedsNoMoreThanTheSinksCertificate`.

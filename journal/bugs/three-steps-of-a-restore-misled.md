@@ -10,4 +10,4 @@
 
 **Cost.** With a wrong `--control`, the command takes half a minute to say so.
 
-**Tests.** `TestVerbsThatFollowAStartOfControlWaitForIt` and `TestANodeThatARestoreHasMissedIsNamedAsACause`.
+**Tests.** `TestVerbsThatFollowAStartOfControlWaitForIt`, `TestANodeThatARestoreHasMissedIsNamedAsACause` and `TestABackupThatRsyncKeepsUpAsThePageSaysHasTheLastCommit`.

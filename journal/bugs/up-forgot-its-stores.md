@@ -8,4 +8,6 @@
 
 **Fix.** Without `--stores`, `up` starts every store that the directory has. With a smaller number, it says at once that ranges will wait.
 
+**Cost.** None.
+
 **Tests.** `TestUpStartsEveryStoreOfAKeptClusterOrSaysThatItDoesNot`.

@@ -8,4 +8,6 @@
 
 **Fix.** `up` also names its address if that variable is set. `status` says "no checkpoint yet".
 
+**Cost.** None.
+
 **Tests.** `TestTheWriteThatUpSuggestsGoesToItsOwnCluster` and `TestStatusGivesNoLagForACaptureNodeWithoutACheckpoint`.

@@ -8,4 +8,6 @@
 
 **Fix.** `parseTime` takes both. A leap second counts as the first second of the next day in UTC.
 
+**Cost.** A column cannot tell a leap second from the second after it.
+
 **Tests.** `TestTimesMayHaveSmallLettersOrALeapSecond`.

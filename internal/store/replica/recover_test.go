@@ -416,6 +416,40 @@ func TestARemovedReplicaLeavesNoKeysWheneverThePowerIsCut(t *testing.T) {
 	})
 }
 
+func TestASnapshotThatIsNarrowerThanItsReplicaLeavesNoKeysWheneverThePowerIsCut(t *testing.T) {
+	c := newRig(t, 3)
+	c.put("z")
+	c.run(2 * saveInterval)
+	c.isolate(3)
+	c.split("m")
+	c.leaveBehind()
+	n, leader := c.nodes[3], c.leader("a")
+	c.must(n.install(leader.host.OpenSnapshot(c.transferOf(leader, "a", 3))))
+	n.expectNoVacantKey(t, "z")
+}
+
+func TestAPartOfASplitThatHasMovedOnLeavesNoKeysWheneverThePowerIsCut(t *testing.T) {
+	c := newRig(t, 3)
+	c.put("z")
+	c.run(2 * saveInterval)
+	n := c.nodes[3]
+	n.host.write(tombstone(2, math.MaxUint64))
+	n.host.applySplit(n.replica("a"), &pb.Split{Keys: [][]byte{[]byte("m")}, RangeIds: []uint64{2}})
+	n.expectNoVacantKey(t, "z")
+}
+
+// expectNoVacantKey follows a step in which the store has given a key up.
+func (n *node) expectNoVacantKey(t *testing.T, key string) {
+	if n.replica(key) != nil {
+		t.Fatal("the store still has a replica for the key")
+	}
+	n.eachPowerCut(func(kept int) {
+		if n.replica(key) == nil && n.versions(key) != nil {
+			t.Errorf("with %d groups kept, the store still has %v", kept, n.versions(key))
+		}
+	})
+}
+
 // An earlier build knows nothing of the note, and may have been given the keys again.
 func TestANoteOfVacantKeysDeletesNoneThatAReplicaHolds(t *testing.T) {
 	c := newRig(t, 3)
