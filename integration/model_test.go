@@ -58,10 +58,10 @@ func TestModel(t *testing.T) {
 	}
 }
 
-// fixedSeeds has, where one is known, a story that the first release's sink fails.
+// fixedSeeds has, where one is known, a story that the first release's sink fails, if its kills land where they did.
 var fixedSeeds = map[string][]uint64{
-	"ledger": {895611296, 397238868}, "journal": {324254241}, "mirror": {451484944},
-	"plain": {472580365}, "debezium": {1}, "search": {1}, "directory": {1}, "bucket": {2},
+	"ledger": {333441357, 813906346, 719890428}, "journal": {501298056}, "mirror": {277411188},
+	"plain": {333949244, 304884582}, "debezium": {611584215}, "search": {1}, "directory": {1}, "bucket": {2},
 }
 
 func seedsOfModel(t *testing.T, kind string) (seeds []uint64) {

@@ -167,23 +167,30 @@ type begunTogether struct {
 func (f begunTogether) Now(context.Context) (client.Timestamp, error) { return f.now, nil }
 
 func TestOfPartitionsThatBeginTogetherWithDifferentTypesTheEarlierGivesWay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		all, errs := []*memory{{fails: never}, {fails: never}}, make([]error, 2)
-		var both sync.WaitGroup
-		for i, column := range []string{"text", "bigint"} {
-			var err error
-			if all[i].tables, err = tables.Parse([]byte(`tables: {rows: {pattern: "row/{n}", columns: {amount: ` + column + `}}}`)); err != nil {
-				t.Fatal(err)
+	for slower := range 2 { // Either may see the other first.
+		synctest.Test(t, func(t *testing.T) {
+			all, errs := []*memory{{fails: never}, {fails: never}}, make([]error, 2)
+			var both sync.WaitGroup
+			for i, column := range []string{"text", "bigint"} {
+				var err error
+				if all[i].tables, err = tables.Parse([]byte(`tables: {rows: {pattern: "row/{n}", columns: {amount: ` + column + `}}}`)); err != nil {
+					t.Fatal(err)
+				}
+				f, cfg := begunTogether{&scriptedFeed{}, first + client.Timestamp(i)}, testConfig()
+				cfg.Keys.Partition, cfg.Tables, cfg.Until = client.Partition{Index: uint32(i), Of: 2}, all[i].tables, new(first)
+				both.Go(func() {
+					if i == slower {
+						time.Sleep(time.Millisecond)
+					}
+					errs[i] = run(t.Context(), f, f.read, share{all[i], all}, cfg)
+				})
 			}
-			f, cfg := begunTogether{&scriptedFeed{}, first + client.Timestamp(i)}, testConfig()
-			cfg.Keys.Partition, cfg.Tables, cfg.Until = client.Partition{Index: uint32(i), Of: 2}, all[i].tables, new(first)
-			both.Go(func() { errs[i] = run(t.Context(), f, f.read, share{all[i], all}, cfg) })
-		}
-		both.Wait()
-		if errs[0] == nil || errs[1] != nil || !all[0].progress.Loading {
-			t.Errorf("they ended with %v, and the earlier has stored %v", errs, all[0].log)
-		}
-	})
+			both.Wait()
+			if errs[0] == nil || errs[1] != nil || !all[0].progress.Loading {
+				t.Errorf("with %d the slower, they ended with %v, and the earlier has stored %v", slower, errs, all[0].log)
+			}
+		})
+	}
 }
 
 // A fillingShare takes a minute to fill in its columns.

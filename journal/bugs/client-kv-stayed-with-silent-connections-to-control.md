@@ -11,4 +11,4 @@ If the packets are answered with a reset, commits resume in 2 s. If only its con
 
 **Cost.** None that we could see.
 
-**Tests.** `TestAWriterLeavesAConnectionToControlThatHasFallenSilent`.
+**Tests.** `TestAWriterLeavesAConnectionToControlThatHasFallenSilent`. It allows twenty seconds, and fifteen of those are the two timers, which a crowded machine does not stretch: on one core beside twenty busy loops it needed 15.1.

@@ -174,11 +174,18 @@ func (n *Network) pump(ctx context.Context, src, dst net.Conn, from, to string) 
 			}
 		}
 	})
+	// carried is when a link with a limit has carried the last chunk. To go by that makes up for
+	// waking late, which on a crowded machine would leave the link far narrower than its rule says.
+	var carried time.Time
 	for c := range chunks {
 		link, _ := n.link(from, to)
 		wait := link.Delay - time.Since(c.read)
 		if link.BytesPerSec > 0 {
-			wait = max(wait, time.Duration(len(c.bytes))*time.Second/time.Duration(link.BytesPerSec))
+			if c.read.After(carried) {
+				carried = c.read
+			}
+			carried = carried.Add(time.Duration(len(c.bytes)) * time.Second / time.Duration(link.BytesPerSec))
+			wait = max(wait, time.Until(carried))
 		}
 		time.Sleep(wait)
 		if !n.passable(ctx, from, to) {
