@@ -60,7 +60,7 @@ func TestModel(t *testing.T) {
 
 // fixedSeeds has, where one is known, a story that the first release's sink fails, if its kills land where they did.
 var fixedSeeds = map[string][]uint64{
-	"ledger": {333441357, 813906346, 719890428}, "journal": {501298056}, "mirror": {277411188},
+	"ledger": {333441357, 813906346, 216115561}, "journal": {501298056}, "mirror": {277411188},
 	"plain": {333949244, 304884582}, "debezium": {611584215}, "search": {1}, "directory": {1}, "bucket": {2},
 }
 

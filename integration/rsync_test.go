@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -50,6 +51,8 @@ func TestABackupThatRsyncKeepsUpAsThePageSaysHasTheLastCommit(t *testing.T) {
 		rsync(n)
 		must(t, os.RemoveAll(n.Dir), os.Rename(backup, n.Dir))
 	}
-	must(t, l.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	must(t, l.Start(), l.WaitReady(ctx))
 	l.rangefeed(t, "kv", "get", "invoice/1", "--control", control).expectExit(t, 0, "paid")
 }
