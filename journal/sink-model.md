@@ -45,7 +45,7 @@ With those mended, 180 random stories of PostgreSQL and Kafka found all four:
 | Keys that had been letters never got a column that was added amid their load | `plain-304884582` |
 | Kafka's first checkpoint vouched for rows without a column that was added amid the first snapshot | `plain-333949244`, if its kill comes in time |
 
-Those stories found the first, second and fourth bugs of the list above again. Neither they nor 290 more found its third, the key in no table and no letter, so that one is left to `TestVerdicts/KeysOfADroppedTableAreOfferedAgain`.
+Those stories found the first, second and fourth bugs of the list above again. Neither they nor 260 more found its third, the key in no table and no letter, so that one is left to `TestVerdicts/KeysOfADroppedTableAreOfferedAgain`.
 
 In the present sinks it found that [an empty index which had been made again could not be dropped](bugs/an-empty-index-that-was-made-again-could-not-be-dropped.md). Over 200 other random stories passed, and so have 176 with the new steps.
 
