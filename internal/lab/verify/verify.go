@@ -153,6 +153,22 @@ func emptyDir(dir string) (string, error) {
 	return dir, nil
 }
 
+// beginStorm returns a context for the load and the faults. It lasts for cfg.Duration, and then until a rack has been lost, if one
+// is to be. That fault first waits for every range to be on three racks, which on a crowded machine can take the whole run.
+func beginStorm(ctx context.Context, cfg Config) (stormy context.Context, calm context.CancelFunc, noteFault func(kind string)) {
+	if !slices.Contains(cfg.Faults, fault.RackLoss) {
+		stormy, calm = context.WithTimeout(ctx, cfg.Duration)
+		return stormy, calm, func(string) {}
+	}
+	end := time.Now().Add(cfg.Duration)
+	stormy, calm = context.WithDeadline(ctx, end.Add(cfg.Patience))
+	return stormy, calm, func(kind string) {
+		if kind == fault.RackLoss {
+			time.AfterFunc(time.Until(end), calm)
+		}
+	}
+}
+
 func record(ctx context.Context, cfg Config, dir string) (*history.History, []Usage, error) {
 	rig, err := startRig(ctx, cfg, dir)
 	if err != nil {
@@ -167,7 +183,7 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 	if err != nil {
 		return nil, nil, errors.Join(err, rig.Crashed())
 	}
-	stormy, calm := context.WithTimeout(ctx, cfg.Duration)
+	stormy, calm, noteFault := beginStorm(ctx, cfg)
 	defer calm()
 	loadEnded := w.Load(stormy)
 	var usage []Usage
@@ -179,6 +195,7 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 		Exited: func(err error) { w.Expect(history.NoExit, err) },
 		Injected: func(kind, detail string, lasted time.Duration) {
 			w.Note(kind, detail, lasted)
+			noteFault(kind)
 			fmt.Fprintf(cfg.Progress, "%s %7.1fs  %s: %s, for %.1fs\n",
 				time.Now().Add(-lasted).Format("15:04:05.000"), (w.Now() - lasted).Seconds(), kind, detail, lasted.Seconds())
 		}}
