@@ -70,8 +70,7 @@ These come from reading, or were seen once. Nobody has shown them.
 - **The feed.** With `--disk 8MiB`, large values and faults, readers with `before` had not caught up a minute after one load.
   The Python reader behind a proxy once paused for 14 s. A Go client that only makes calls may keep a stale address for a node, and reject a sound redial.
   A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
-- **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
-  A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
-  An oracle that is frozen most of the time, in short spells, keeps its place. Nobody has restored from a truncated archive.
-  In one run nothing committed while the stores reached only one control node, and that one was cut off from the oracle. Nobody has tried slow disks under the reset of control's peers, or sinks after a forced `gc`.
+- **Control and disks.** A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
+  Nobody has restored from a truncated archive.
+  Nobody has tried slow disks under the reset of control's peers, or sinks after a forced `gc`.
   Sparse pushes in an overload might make a sound range pass for silent.

@@ -93,6 +93,31 @@ func TestStatusNamesAControlNodeWithAWrongAddress(t *testing.T) {
 	}
 }
 
+func TestStatusNamesAnotherControlNodeThatCannotDialAStore(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	store, cutOff := c.Stores().Add(3, 3)[0], c.Nodes[2]
+	for _, n := range c.Nodes[:2] {
+		must(n.Admin().WaitReady(bounded(t), 3, 0))(t) // So it has a connection.
+	}
+	check(t, cutOff.Stop())
+	store.RefuseDials()
+	cutOff.Start()
+	asked := c.Nodes[0].Admin()
+	controltest.Eventually(t, func() error {
+		s, err := asked.Status(t.Context())
+		if err != nil {
+			return err
+		}
+		for _, n := range s.Controls {
+			if n.Address == cutOff.Address && !n.Up && strings.Contains(n.Why, fmt.Sprint("no answer from store ", store.ID)) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the control nodes are %+v", s.Controls)
+	})
+}
+
 func TestAStoreThatTheOracleDoesNotHearIsNamedAndItsRangesAreFound(t *testing.T) {
 	f := start(t, 3, 3, control.Config{})
 	link, oracle := f.Link(), f.Nodes[0].Status().Oracle

@@ -28,6 +28,7 @@ func (s *server) standIn(ctx context.Context) {
 			s.evacuateMissed(stores, s.quorum.Missed())
 		}
 		s.quorum.ShowMissed(missed)
+		s.quorum.ShowHeard(len(listener{s}.HearsStores()))
 	})
 }
 

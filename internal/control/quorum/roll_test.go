@@ -15,6 +15,7 @@ type hearsAll struct{ *Quorum }
 func (hearsAll) HearsOracle() bool                                   { return true }
 func (hearsAll) CheckDir() error                                     { return nil }
 func (hearsAll) HearsStores() []uint64                               { return nil }
+func (hearsAll) CallStores(context.Context) []uint64                 { return nil }
 func (hearsAll) HearsCaptures() []string                             { return nil }
 func (h hearsAll) MemberAt(_ context.Context, address string) uint64 { return h.memberOf(address) }
 
@@ -45,6 +46,7 @@ func TestTheRollNamesANodeThatCouldNotGoOnWithEachOther(t *testing.T) {
 		"the oracle does not reach it":       func(_ []string, a []attendance) { a[0].HearsOracle = false },
 		"does not keep up":                   func(_ []string, a []attendance) { a[0].Behind = true },
 		"does not hear store 2":              func(_ []string, a []attendance) { a[0].Stores = []uint64{1, 3} },
+		"no answer from store 3":             func(_ []string, a []attendance) { a[1].Called, a[2].Called = []uint64{3}, []uint64{3} },
 		"does not hear capture node d:0":     func(_ []string, a []attendance) { a[1].Captures, a[2].Captures = []string{"d:0"}, []string{"d:0"} },
 		"same --advertise":                   func(addresses []string, _ []attendance) { addresses[1] = addresses[0] },
 		"no node with the same --peers has ": func(addresses []string, a []attendance) { addresses[0], a[0] = "", attendance{} },
@@ -68,5 +70,17 @@ func TestANodeThatCouldHaveNoRoundConfirmedIsNoSuccessor(t *testing.T) {
 	}
 	if peer, stores := bestHearing(peers, answers); peer != "b:1" || stores != 2 {
 		t.Errorf("the successor is %q, with %d stores", peer, stores)
+	}
+}
+
+// Hearsay about a node that has answered could send the oracle to and fro.
+func TestAPeerStandsForAnotherOnlyIfThatOneIsSilent(t *testing.T) {
+	peers, answers := []string{"a:1", "b:1"}, []attendance{{}, {Member: 2, Finds: []uint64{1, 3}, Beyond: map[string]int{"a:1": 3, "self:1": 4}}}
+	if peer, stores := bestHearing(peers, answers); peer != "b:1" || stores != 3 {
+		t.Errorf("the successor is %q, with %d stores", peer, stores)
+	}
+	answers[0] = attendance{Member: 1, Stores: []uint64{1, 2, 3}, Finds: []uint64{0, 0}}
+	if peer, stores := bestHearing(peers, answers); peer != "" {
+		t.Errorf("the successor is %q, with %d stores, and could pass the place on to nobody", peer, stores)
 	}
 }

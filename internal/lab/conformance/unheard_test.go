@@ -45,3 +45,22 @@ func TestAStoreThatCaptureDoesNotHearGivesUpItsLeadersWhileTheOracleMissesAnothe
 	during := s.now()
 	s.same(s.feed("from=%d", from).past(during), before)
 }
+
+// The third control node hears no store either, but it can pass the place on.
+func TestCommitsGoOnWhileTheStoresReachOnlyANodeThatIsCutOffFromTheOracle(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Controls: 3, Captures: 1})
+	from, address := s.now(), s.status().Oracle
+	before := s.commit("invoice/1", "a")
+	i := slices.IndexFunc(s.Controls, func(n *cluster.Node) bool { return n.Addr() == address })
+	oracle, reached, third := s.Controls[i], s.Controls[(i+1)%3], s.Controls[(i+2)%3]
+	apart := []string{oracle.Name, reached.Name}
+	rig.Apply(fault.Rule{From: apart, To: apart, Cut: true})
+	rig.Apply(fault.Rule{From: namesOf(s.Stores), To: []string{oracle.Name, third.Name}, Cut: true})
+	admin := s.admin(third.Addr())
+	s.eventually("the oracle is the node that the stores reach", func() bool {
+		status, err := admin.Status(s.context())
+		return err == nil && status.Oracle == reached.Addr()
+	})
+	during := s.commit("invoice/2", "b")
+	s.same(s.feed("from=%d", from).past(during[0].TS), before, during)
+}
