@@ -81,11 +81,15 @@ func (p Policy) lowestHold(r *pb.HorizonRecord, now timestamp.TS) (lowest *pb.Ho
 	return lowest
 }
 
-// Holds reports whether some consumer's hold has neither lapsed nor been passed by force.
-func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool {
-	return slices.ContainsFunc(r.Holds, func(h *pb.Hold) bool {
-		return h.HeldFrom() >= r.Horizon && p.Expires(timestamp.TS(h.HeldFrom())) >= now
-	})
+// Holds reports whether some consumer's hold has not lapsed. One that force has passed counts for its grace.
+func (p Policy) Holds(r *pb.HorizonRecord, now timestamp.TS) bool { return p.lowestHold(r, now) != nil }
+
+// LeapsMatterFrom returns the timestamp below which no leap bears on the age of history, or of a hold that has not lapsed.
+func (p Policy) LeapsMatterFrom(r *pb.HorizonRecord, now timestamp.TS) timestamp.TS {
+	if h := p.lowestHold(r, now); h != nil {
+		return timestamp.TS(min(r.Horizon, h.HeldFrom()))
+	}
+	return timestamp.TS(r.Horizon)
 }
 
 // Advance raises the horizon as far as the policy allows. It stays at 0 while all

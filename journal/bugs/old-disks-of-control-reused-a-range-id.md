@@ -1,0 +1,17 @@
+# Old disks of control could give a range the id of another
+
+**Found by** a fuzz test, as [a case that a store cannot tell](bad-step-broke-a-range-for-good.md).
+
+**Symptom.** With simulated stores, control asked for a split into an id that was in use. A real leader refuses that only if it has a replica of that range itself, and otherwise keys are left with no leader.
+It takes disks of control that were set back past a reservation of ids, [and that no store notices](old-control-disks-outgrew-the-stores-memory.md). On real processes the stores noticed in each of our six tries, although they were stopped within half a second of the copy.
+
+**Cause.** Control trusted its record of reserved ids alone.
+
+**Fix.** Before each split, and once a second, the oracle compares the highest id that it has heard of with that record. If the id is beyond it, the record moves past that id and a whole reservation more.
+
+**Still open.** A split can come before any range of the lost reservation has been reported. Splits would have to wait until every key has a leader, so one dead range would stop them everywhere, for the sake of a fault that is outside the model.
+`TestOldDisksOfControlGiveNoRangeTheIDOfOneThatIsAway` is marked as expected to fail.
+
+**Cost.** None.
+
+**Tests.** `TestOldDisksOfControlGiveNoRangeTheIDOfAnother`.
