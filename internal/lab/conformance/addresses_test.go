@@ -8,7 +8,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestAStoreWhoseAddressAnotherHasAdvertisedReturnsOnceThatIsMended(t *testing.T) {
@@ -86,9 +85,6 @@ func TestAStoreGetsItsAddressBackFromOneThatIsGivenUp(t *testing.T) {
 }
 
 func TestAStoreGetsItsAddressBackFromADeadOneUnasked(t *testing.T) {
-	if knownbug.Expected(t, "A store whose address another has advertised goes on waiting if that one dies") {
-		return
-	}
 	s := startSite(t, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--repair-after=4s"}}})
 	mistaken, owner := s.Stores[1], s.Stores[2]
 	s.commit("invoice/1", "a")
