@@ -48,10 +48,13 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 resume point too old,
 		if err := readEnvironment(cmd.Flags()); err != nil {
 			return err
 		}
-		opts := &slog.HandlerOptions{Level: level}
-		var logs slog.Handler = slog.NewTextHandler(cmd.ErrOrStderr(), opts)
+		opts, stderr := &slog.HandlerOptions{Level: level}, cmd.ErrOrStderr()
+		if name := cmd.Name(); cmd.Runnable() && cmd.Parent() == root && (name == "control" || name == "store" || name == "capture") {
+			stderr = &logWriter{to: stderr, wait: maxLogWait} // A sink's log may be a record, so that waits.
+		}
+		var logs slog.Handler = slog.NewTextHandler(stderr, opts)
 		if *logJSON {
-			logs = slog.NewJSONHandler(cmd.ErrOrStderr(), opts)
+			logs = slog.NewJSONHandler(stderr, opts)
 		}
 		slog.SetDefault(slog.New(logs))
 		warnOfIgnoredTwins(cmd.Flags())

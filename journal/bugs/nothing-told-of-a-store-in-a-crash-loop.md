@@ -8,8 +8,9 @@ One behind a link of 800 kbit/s stayed behind for the 90 s that it was watched. 
 **Cause.** Each start resets the wait for a repair, and that of `RangefeedNodeDown`. No alert looked at slow stores.
 
 **Fix.** `status` names a store that has restarted more than three times in a quarter of an hour. The alerts `RangefeedNodeRestarting` and `RangefeedStoreSlow` are new.
-Placement is as it was, so it is the operator who stops or drains such a store.
+Placement later came to take a store off its plan once that has restarted at least every 30 s for two minutes. It does not while another store restarts too, since a range that crashes its stores would be taken to the rest.
+The store that first showed it now had no replica after two minutes, and had its share again within a minute of its last restart.
 
-**Cost.** None. A control node counts only the restarts that it has seen since its own start.
+**Cost.** Those moves. A control node counts only the restarts that it has seen since its own start.
 
-**Tests.** `TestOnlyALaterStartCountsAsARestartAndOnlyForAWhile`, `TestStatusNamesAStoreThatKeepsRestarting` and `TestEveryAlertIsTestedAndInTheRunbook`.
+**Tests.** `TestOnlyALaterStartCountsAsARestartAndOnlyForAWhile`, `TestACrashLoopIsAnUnbrokenRunOfRestarts`, `TestAStoreThatKeepsRestartingIsReplacedUnlessAnotherDoesToo`, `TestStatusNamesAStoreThatKeepsRestarting` and `TestEveryAlertIsTestedAndInTheRunbook`.

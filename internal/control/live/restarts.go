@@ -8,6 +8,22 @@ import (
 // restartsKeptFor is how long a store's restart is counted.
 const restartsKeptFor = 15 * time.Minute
 
+// loopGap is the most time between the restarts of a crash loop.
+const loopGap = 30 * time.Second
+
+// loopingSince returns when a run of several restarts began that has yet to end, or zero.
+func (st *store) loopingSince(now time.Time) (since time.Time) {
+	for i, at := range slices.Backward(st.restarts) {
+		if now.Sub(at) > loopGap {
+			break
+		}
+		if now = at; i < len(st.restarts)-1 {
+			since = at
+		}
+	}
+	return since
+}
+
 func (st *store) noteStart(incarnation uint64, now time.Time) {
 	if st.incarnation != 0 && incarnation > st.incarnation {
 		st.restarts = append(st.recentRestarts(now), now)

@@ -109,3 +109,30 @@ func TestAStoreThatIsCutOffFromAllItsPeersIsReplacedUntilItHearsOne(t *testing.T
 		t.Error("the store is given nothing after its links are mended")
 	}
 }
+
+func TestAStoreThatKeepsRestartingIsReplacedUnlessAnotherDoesToo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 100, 1, 1, 1, 1, 1)
+	w.settle()
+	after := func(d time.Duration) (replicas int) {
+		for range d / time.Second {
+			w.tick()
+		}
+		return w.dir.Store(1).Replicas()
+	}
+	had := w.dir.Store(1).Replicas()
+	w.stores[0].LoopingSince, w.stores[1].LoopingSince = w.now, w.now
+	if after(2*minCrashLoop) != had {
+		t.Error("a range that may be crashing its stores was moved to others")
+	}
+	w.stores[0].LoopingSince, w.stores[1].LoopingSince = w.now, time.Time{}
+	if after(minCrashLoop/2) != had {
+		t.Error("the store was replaced before its time")
+	}
+	if left := after(minCrashLoop); left > 0 {
+		t.Errorf("%d ranges count on a store that keeps restarting", left)
+	}
+	if w.stores[0].LoopingSince = (time.Time{}); after(5*time.Minute) == 0 {
+		t.Error("the store is given nothing once it stays up")
+	}
+}

@@ -58,3 +58,13 @@ func TestLeadersLeaveDamagedStoresUnlessAllAreDamaged(t *testing.T) {
 		t.Errorf("with all damaged, there were %d moves and %d transfers", w.moves, w.transfers)
 	}
 }
+
+// The runbook's cure for three damaged stores is to move each of their ranges to a fourth.
+func TestBalanceMovesNoRangeToADamagedStore(t *testing.T) {
+	w := newWorld(t, 30, 1, 1, 1)
+	w.add(1, "spare")
+	w.stores[3].Damaged = true
+	if w.settle(); w.dir.Store(4).Replicas() > 0 {
+		t.Errorf("a damaged store was given %d ranges", w.dir.Store(4).Replicas())
+	}
+}

@@ -140,7 +140,7 @@ func (p *Planner) mend(r *directory.Range) *Task {
 	// A rest keeps three voters where they were put, but not joint consensus or a learner. A split
 	// during a move leaves those on one half, though the move succeeds on the other.
 	if urgent || !three || p.calm(r) {
-		if t := p.mendTo(r, reason); t != nil {
+		if t := p.mendTo(r, reason); t != nil && (urgent || !three || !p.addsDamaged(r, t.Goal.Voters)) {
 			return t
 		}
 	}
@@ -148,6 +148,11 @@ func (p *Planner) mend(r *directory.Range) *Task {
 		return NewTask(Tidy, Goal{Voters: now}, r)
 	}
 	return nil
+}
+
+// addsDamaged reports whether a move would give r to a damaged store. That retires only once its ranges have undamaged leaders.
+func (p *Planner) addsDamaged(r *directory.Range, to directory.Copyset) bool {
+	return slices.ContainsFunc(to[:], func(id uint64) bool { return p.at(id).Damaged && !r.VoterOn(id) })
 }
 
 // sharesARack reports whether some voters are on fewer racks than they could be.

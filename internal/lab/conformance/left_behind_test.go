@@ -41,3 +41,29 @@ func TestALookUnderItsNameDoesNotEndTheGraceOfAConsumerThatIsReadingOn(t *testin
 		t.Errorf("the history that it has yet to acknowledge is no longer held: %v", hold)
 	}
 }
+
+func TestTheFeedOfADeadCaptureNodeDoesNotKeepTheGraceOfAConsumer(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--gc-ttl=5s"}}})
+	captures := func() []adminapi.Capture {
+		return decode[struct{ Captures []adminapi.Capture }](s.call(s.control, "GET /v1/status")).Captures
+	}
+	s.eventually("the consumer exists", func() bool {
+		return s.call(s.capture, `POST /v1/consumers/c/ack {"ts":"%d"}`, s.now()).status == 200
+	})
+	forced := s.now()
+	s.request(s.capture, "GET /v1/feed?consumer=c", "")
+	s.eventually("control knows that it has read on", func() bool {
+		c := captures()
+		return len(c) == 1 && len(c[0].Readers) == 1 && uint64(c[0].Readers[0].Checkpoint) > uint64(forced)
+	})
+	s.eventually("force passes its hold", func() bool {
+		return s.call(s.control, `POST /v1/gc {"horizon":"%d","force":true}`, forced).status == 200
+	})
+	s.Captures[0].Kill()
+	other := must(s.Add(cluster.Capture))
+	s.must(other.Start())
+	s.must(other.WaitHealthy(s.context()))
+	s.eventually("it is refused, and the horizon follows the retention again", func() bool {
+		return s.call(other.Addr(), "GET /v1/feed?consumer=c").status == 410 && s.status().Horizon > forced
+	})
+}

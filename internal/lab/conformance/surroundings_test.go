@@ -42,6 +42,19 @@ func TestTheRangesAreNotReadyWhileAStoreRunsWithoutItsDirectory(t *testing.T) {
 	}
 }
 
+func TestTheRangesAreNotReadyWhileAStoreRunsWithoutItsRaftLog(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.commit("invoice/1", "a")
+	for _, file := range must(filepath.Glob(filepath.Join(s.Stores[0].Dir, "data", "raftlog", "*.log"))) {
+		s.must(os.Remove(file))
+	}
+	for range 5 { // A sound cluster is now and then not ready either.
+		if s.status().Ready {
+			t.Fatal("a store has lost its log, and status says that another can go")
+		}
+	}
+}
+
 func TestAControlNodeThatRunsWithoutItsDirectoryIsNotUp(t *testing.T) {
 	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
 	allUp := func() bool {

@@ -18,6 +18,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -151,6 +152,21 @@ func (l *Log) Buffered() int {
 
 // Bytes returns the size of the log's files.
 func (l *Log) Bytes() uint64 { return uint64(l.bytes.Load()) }
+
+// CheckNames returns an error if a file that the log counts on is no longer at its path. Writes to such a file go on succeeding.
+func (l *Log) CheckNames() error {
+	inUse := func() []*file {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return slices.DeleteFunc(append(slices.Clone(l.full), l.current, l.next), func(f *file) bool { return f == nil })
+	}
+	for _, f := range inUse() {
+		if _, err := l.cfg.FS.Stat(l.path(f)); err != nil && slices.Contains(inUse(), f) { // Tidy may have given it up meanwhile.
+			return err
+		}
+	}
+	return nil
+}
 
 // Sync returns once the records up to number n are durable.
 func (l *Log) Sync(n uint64) error {
