@@ -225,3 +225,16 @@ func TestAReaderLeavesACaptureNodeWhoseDiskHangs(t *testing.T) {
 	s.release(n, reopen)
 	s.under(100, "it is up", up)
 }
+
+// Only the file that an idle store writes hangs, so that no chance write of the engine's can give the disk away.
+func TestAnIdleStoreWhoseDiskHangsIsNotReady(t *testing.T) {
+	s := start(t, cluster.Config{Stores: 3, Captures: 1})
+	store := s.Stores[0]
+	reopen := s.gates[store].Shut("cluster.tmp")
+	s.eventually("the store is down", func() bool {
+		status, err := s.admin.Status(s.ctx)
+		return err == nil && !status.Ready && strings.Contains(store.LogTail(), "stuck")
+	})
+	reopen()
+	s.check(s.WaitReady(s.ctx))
+}
