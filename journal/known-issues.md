@@ -21,7 +21,7 @@ Each later one has its figures in its own file in [bugs/](bugs).
 **Promises of time and progress.** None of these has given a wrong answer.
 
 - **A store that is lost for good while another of its range restarts is not replaced** after `--repair-after`. The range and the checkpoint wait until you run [`rangefeed store lost`](../docs/runbook.md#rangefeedstoreawaited). That is [the price of never trusting a disk that may be old](bugs/a-lost-store-was-not-replaced-while-another-restarted.md). The same goes for a store whose disk is replaced by a fresh copy of a peer's, which restarts that peer.
-- **After control restarts, a range whose stores are all down is not named,** since [control learns of ranges only from their stores](bugs/a-dead-range-lost-its-name.md). Heartbeats then give 0 for its `range` and `store`, and `status` and the page say that no store has reported it. So may the heartbeats of a feed of a few keys, if a store has over 256 ranges without a leader, or fewer with long keys. Bring back the stores that `status` shows as down.
+- **A range whose stores all went down together with control is not named,** since [control learns of ranges only from their stores](bugs/a-dead-range-lost-its-name.md). Heartbeats then give 0 for its `range` and `store`, and `status` and the page say that no store has reported it. So may the heartbeats of a feed of a few keys, if a store has over 256 ranges without a leader, or fewer with long keys. Bring back the stores that `status` shows as down.
 - **A control node can take 12 s to stop while its peers are silent,** since [etcd waits for their answers](bugs/a-control-node-was-slow-to-stop.md). It serves nobody by then, and it is safe to kill it.
 - **After an overload from TiKV's Go client, little or nothing may commit** until the clients exit, if their contexts have deadlines. [The cause is in that client](bugs/an-overload-outlasted-its-cause-in-the-client.md). Open it with our `client/kv`, or keep to about 500 open transactions for each of its cores, or cancel contexts rather than set deadlines.
 - **After a stall of every store, TiKV's Go client can be slow to calm,** even without deadlines. Under a load near the peak it lost up to two fifths of its commits for over 24 s. `client/kv` made up its backlog in 15.

@@ -36,7 +36,7 @@ func (p *pageSource) read(ctx context.Context, stretches int) web.Reading {
 	}
 	r.Oldest = p.live.Oldest()
 	if stretches > 0 && r.Oldest.Range == 0 { // Only a viewer needs a name, and finding it visits every store's list.
-		names := p.live.Names()
+		names := p.live.Names(p.stranded.Local().Ranges...)
 		if i := slices.IndexFunc(names, func(n *pb.RangeName) bool { return p.live.Locate(n.Start) == nil }); i >= 0 {
 			r.Unled = names[i]
 		}

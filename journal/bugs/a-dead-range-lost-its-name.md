@@ -19,7 +19,9 @@ So that a sound start does not look late, the ranges first get a second to answe
 The node's old checkpoint would not have done, since its log skips to each start. Nor would its readers' positions: there may be none, or one may be replaying last week.
 The short lag had silenced no alert. `RangefeedCheckpointStuck` goes by control, which counts from the cluster's founding while it has not heard of some range.
 
-**Cost.** A field and a call in control's protocol. While ranges have no leader, a store sends each control node up to about 80 KiB twice a second. A capture node that has started meanwhile fetches up to 2,048 names every 0.7 s.
+Once a second, the oracle also records up to 256 ranges whose stores are all down. Those are named in the same way, until something is reported at their keys.
+
+**Cost.** A write of up to 64 KiB whenever that list changes. A field and a call in control's protocol. While ranges have no leader, a store sends each control node up to about 80 KiB twice a second. A capture node that has started meanwhile fetches up to 2,048 names every 0.7 s.
 With 300 stores that each list 256 ranges, a call takes control 56 ms of CPU. The page at first did the same work four times a second, and now does so only for a viewer.
 After a restart the lag may be a few seconds too long, and the checkpoint in `status` may step back by as much: 15.0 s before a restart of three control nodes became 19.2 s just after it.
 After a stop of the whole cluster, the lag covers that stop until the ranges answer, which took about a second in three runs. The alert waits two minutes.
@@ -27,7 +29,7 @@ For its first 0.7 s, a node that starts beside a range that has long been stuck 
 
 **Still open.**
 
-- A range whose stores are all down is not named. Only a directory on control's disk could do that. Keeping a capture node's old names would not do: they would not outlast its own restart, and might be wrong after a restore.
+- A range whose stores all went down together with control is not named. Only a whole directory on control's disk could do that. Keeping a capture node's old names would not do: they would not outlast its own restart, and might be wrong after a restore.
 - Past the limits above, some ranges are not listed. `status`, the page and a feed of all keys need only one that is.
 - The `age` in a capture node's log line, `the checkpoint is behind`, still counts from where the node started.
 
@@ -36,4 +38,4 @@ It allows two heartbeats from when control has heard the stores and finds the ch
 `TestAStoreListsABoundedNumberOfRangesWithoutALeader`, `TestALeaderThatLosesItsQuorumBeforeItsFirstCommitListsItsRange`, `TestARangeThatNoStoreHasReportedIsGivenNoNumber` and `TestVerdictNamesTheCause`.
 The case that first showed it now names range 2 on store 1 after each of its three restarts.
 The lag has `TestTheLagOfACaptureNodeOutlastsItsRestart` and `TestLagCountsFromWhatIsSettledUntilTheCheckpointMoves`.
-`TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl` is marked as expected to fail.
+The record has `TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl`. `TestARangeWhoseStoresWentDownWithControlIsNamed` is marked as expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** Placement kept leaders off damaged stores, but not replicas.
 
-**Fix.** Neither balance nor tidying that can wait moves a replica to a damaged store. Repair still may, since a third copy is better than none.
+**Fix.** Neither balance nor tidying that can wait moves a replica to a damaged store. Repair still may, since a third copy is better than none. Nor does balance move a range whose leader is damaged, since that may end at the snapshot.
 
 **Cost.** None.
 
-**Tests.** `TestBalanceMovesNoRangeToADamagedStore`.
+**Tests.** `TestBalanceMovesNoRangeToADamagedStore` and `TestBalanceAsksNoDamagedLeaderForASnapshot`.

@@ -3,6 +3,7 @@ package live
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
@@ -17,8 +18,10 @@ const (
 
 // Names returns ranges that followers say have no leader, in key order and with no overlap.
 // A follower may be out of date, so nothing may be decided by them: they are only to be shown.
-func (s *State) Names() (names []*pb.RangeName) {
+// It adds those of the stranded ranges that nobody has reported since.
+func (s *State) Names(stranded ...*pb.Range) (names []*pb.RangeName) {
 	ranges, up := s.leaderless()
+	ranges = append(ranges, s.unreported(stranded)...)
 	ranges = slices.DeleteFunc(ranges, func(r *pb.Range) bool { return !wellFormed(r) || len(r.Voters) == 0 || s.superseded(r) })
 	keyBytes := 0
 	for _, r := range latest(ranges) {
@@ -29,6 +32,41 @@ func (s *State) Names() (names []*pb.RangeName) {
 		names = append(names, &pb.RangeName{RangeId: r.Id, Start: r.Start, End: r.End, Store: pb.StoreOf(r.Voters[max(down, 0)])})
 	}
 	return names
+}
+
+// Stranded returns some ranges whose stores are all down, in key order. It keeps those of the earlier ones that are unknown here.
+func (s *State) Stranded(earlier []*pb.Range) []*pb.Range {
+	const maxRanges, maxKeyBytes = 256, 64 << 10
+	down := map[uint64]bool{}
+	s.mu.Lock()
+	for id, st := range s.stores {
+		if !st.up {
+			down[id] = true
+		}
+	}
+	s.mu.Unlock()
+	ranges := s.unreported(earlier)
+	s.Directory(func(d *directory.Directory) {
+		for _, id := range slices.Sorted(maps.Keys(down)) {
+			for _, r := range d.Store(id).Ranges {
+				if len(ranges) >= maxRanges {
+					return
+				}
+				if pb.StoreOf(r.Voters[0]) == id && r.VotersThat(func(id uint64) bool { return !down[id] }) == 0 {
+					ranges = append(ranges, r.Range)
+				}
+			}
+		}
+	})
+	keyBytes := 0
+	return slices.DeleteFunc(latest(ranges), func(r *pb.Range) bool {
+		keyBytes += len(r.Start) + len(r.End)
+		return keyBytes > maxKeyBytes
+	})
+}
+
+func (s *State) unreported(ranges []*pb.Range) []*pb.Range {
+	return slices.DeleteFunc(slices.Clone(ranges), func(r *pb.Range) bool { return s.Locate(r.Start) != nil })
 }
 
 // leaderless returns what the stores that are up have listed, and those stores.

@@ -68,3 +68,14 @@ func TestBalanceMovesNoRangeToADamagedStore(t *testing.T) {
 		t.Errorf("a damaged store was given %d ranges", w.dir.Store(4).Replicas())
 	}
 }
+
+func TestBalanceAsksNoDamagedLeaderForASnapshot(t *testing.T) {
+	w := newWorld(t, 30, 1, 1, 1)
+	for i := range w.stores {
+		w.stores[i].Damaged = true
+	}
+	w.add(1, "spare")
+	if w.settle(); w.moves > 0 {
+		t.Errorf("there were %d moves", w.moves)
+	}
+}

@@ -131,11 +131,28 @@ func TestARangeWithoutAQuorumIsStillNamedAfterARestartOfControl(t *testing.T) {
 }
 
 func TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl(t *testing.T) {
-	if knownbug.Expected(t, "After control restarts, a range whose stores are all down is not named") {
+	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
+	stuck := s.killUntilNamed(3)
+	s.eventually("the oracle has had several turns to record that", s.after(s.now(), 5*time.Second))
+	s.restartAfresh(s.Controls[0], s.Captures[0])
+	s.eventually("status names the range", func() bool {
+		c := s.status().Captures
+		return len(c) > 0 && c[0].HeldBy != nil && c[0].HeldBy.Range == stuck
+	})
+	s.requireName("the checkpoint in status", s.status().Captures[0].HeldBy, stuck)
+}
+
+func TestARangeWhoseStoresWentDownWithControlIsNamed(t *testing.T) {
+	if knownbug.Expected(t, "A range whose stores all went down together with control is not named") {
 		return
 	}
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
-	stuck := s.killUntilNamed(3)
+	s.setApartKeysBelowM()
+	stuck, stores := s.rangeOf("a").ID, s.status().Stores
+	s.Controls[0].Kill()
+	for _, store := range stores[:3] {
+		s.NodeAt(store.Address).Kill()
+	}
 	s.restartAfresh(s.Controls[0], s.Captures[0])
 	s.eventually("the checkpoint is late", func() bool { c := s.status().Captures; return len(c) > 0 && c[0].HeldBy != nil })
 	time.Sleep(2 * time.Second) // The capture node asks control for names after 0.7 s.
