@@ -8,6 +8,6 @@
 
 **Fix.** Each control node empties its directory and its frontier at a new timeline. A report counts only in the timeline that it names.
 
-**Cost.** A range whose stores are all down loses its name at any new timeline. While the directory has a hole, a store's restart can wait 1.5 s and begin a timeline.
+**Cost.** A range whose stores are all down loses its name at a new timeline, unless the oracle has recorded it. While the directory has a hole, a store's restart can wait 1.5 s and begin a timeline.
 
 **Tests.** `TestControlForgetsTheRangesThatARestoreOfTheStoresHasLost`.
