@@ -10,4 +10,4 @@
 
 **Cost.** None, unless the run would have failed.
 
-**Tests.** `TestARunThatIsToLoseARackDoesNotEndBeforeItHas`. `rangefeed verify --faults rack-loss,reshape --stores 6 --racks 3 --duration 100ms` now loses one.
+**Tests.** `TestARunThatIsToLoseARackDoesNotEndBeforeItHas`. `rangefeed verify --faults rack-loss,reshape --stores 6 --racks 3 --duration 1s` now loses one.
