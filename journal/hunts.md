@@ -73,5 +73,5 @@ These come from reading, or were seen once. Nobody has shown them.
 - **Control and disks.** A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
   Nobody has restored from a truncated archive.
   Nobody has tried slow disks under the reset of control's peers, or sinks after a forced `gc`.
-  With three damaged stores, a move by hand once left a learner whose snapshot ended two of them by turns, for minutes. A file of values that is missing ends a store by a panic of Pebble's, and not by our message.
+  A file of values that is missing ends a store by a panic of Pebble's, and not by our message.
   Sparse pushes in an overload might make a sound range pass for silent.

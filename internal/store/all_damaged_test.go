@@ -3,6 +3,7 @@
 package store_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func damageMark(n *cluster.Node) string { return filepath.Join(n.Dir, "data", "DAMAGED") }
@@ -87,4 +89,34 @@ func TestADamagedStoreKeepsARangeWhoseOtherStoresAreDamagedToo(t *testing.T) {
 func TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet(t *testing.T) {
 	t.Parallel()
 	restartTheLastGoodCopy(t, false)
+}
+
+// The move leaves a learner, and each leader ends as it reads the snapshot for that.
+func TestAMoveOfARangeThatNoStoreCanReadDoesNotKeepEndingThem(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A move of a range that none of its stores can read keeps ending them") {
+		return
+	}
+	s := startWithTables(t)
+	s.ctx = t.Context()
+	damaged := slices.Clone(s.Stores)
+	s.stopAndMark(damaged...)
+	s.spoilValue(damaged...)
+	spare, err := s.Add(cluster.Store)
+	s.check(err)
+	s.startNodes(append(damaged, spare)...)
+	s.lead("a", 1)
+	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+	defer cancel()
+	_, _ = s.admin.Move(ctx, []byte("a"), 0, s.storeAt(spare).ID) // It cannot succeed.
+	for ends, until := 0, time.Now().Add(time.Minute); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		for _, n := range damaged {
+			if !n.Running() {
+				if ends++; ends > len(damaged) {
+					t.Fatalf("the stores have ended %d times", ends)
+				}
+				s.check(n.Start())
+			}
+		}
+	}
 }
