@@ -20,7 +20,10 @@ import (
 // runQuorum runs one control node's etcd until the test ends.
 func runQuorum(t *testing.T, cfg quorum.Config) *quorum.Quorum {
 	cfg.Dir, cfg.Log, cfg.Clock = t.TempDir(), slog.New(slog.DiscardHandler), time.Now
-	cfg.WatchDisk, cfg.Stuck = func() func() { return func() {} }, func() error { return nil }
+	cfg.Stuck = func() error { return nil }
+	if cfg.WatchDisk == nil {
+		cfg.WatchDisk = func() func() { return func() {} }
+	}
 	q, err := quorum.Open(cfg)
 	if err != nil {
 		t.Fatal(err)

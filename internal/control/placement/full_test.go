@@ -1,0 +1,72 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
+)
+
+func (w *world) fill(ids ...int) {
+	for _, id := range ids {
+		w.stores[id-1].ShortOfRoom, w.stores[id-1].Full = true, true
+	}
+}
+
+func TestStoresThatAreAddedRelieveFullOnes(t *testing.T) {
+	t.Parallel()
+	for _, perRack := range []int{1, 10} { // The larger cluster may not use every copyset.
+		w := newWorld(t, 30*perRack, perRack, perRack, perRack)
+		w.settle()
+		old := len(w.stores)
+		for id := range old {
+			w.fill(id + 1)
+		}
+		for _, rack := range []string{"0", "1", "2"} {
+			w.add(perRack, rack)
+		}
+		w.settle()
+		for id := range uint64(old) {
+			if left := w.dir.Store(id + 1).Replicas(); left > 24 {
+				t.Errorf("full store %d of %d still has %d of its 30 replicas", id+1, old, left)
+			}
+		}
+	}
+}
+
+func TestAStoreThatIsAddedRelievesTheOnlyFullOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30, 1, 1, 1)
+	w.fill(1)
+	w.add(1, "0")
+	if w.settle(); w.moves != 15 || w.dir.Store(1).Replicas() != 15 || w.dir.Store(1).Leaders > 0 {
+		t.Errorf("after %d moves it has %d replicas and %d leaders", w.moves, w.dir.Store(1).Replicas(), w.dir.Store(1).Leaders)
+	}
+}
+
+// The new store would lead, and take writes until the other two had ended.
+func TestFullStoresGoOnRefusingWritesUntilEachCanBeRelieved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30, 1, 1, 1)
+	w.fill(1, 2, 3)
+	w.add(1, "0")
+	if w.settle(); w.moves > 0 {
+		t.Errorf("with room in only one of three racks, there were %d moves", w.moves)
+	}
+	w.add(1, "new")
+	if w.settle(); max(w.dir.Store(1).Replicas(), w.dir.Store(2).Replicas(), w.dir.Store(3).Replicas()) > 23 {
+		t.Errorf("a fourth rack can relieve all, and there were %d moves", w.moves)
+	}
+}
+
+func TestAFullStoreWithNoMoreReplicasThanOthersIsRelieved(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "A full store sheds replicas only while it has more than others") {
+		return
+	}
+	w := newWorld(t, 30, 2, 2, 2)
+	w.settle()
+	w.fill(1)
+	if w.settle(); w.moves == 0 {
+		t.Error("it keeps all of its replicas, although its rack has room")
+	}
+}
