@@ -497,9 +497,6 @@ func TestValueThatATrustedSessionAltersStopsASinkWithoutHistory(test *testing.T)
 
 func TestResendMendsAnAlteredRowWhoseKeyHasALetter(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "`--resend` leaves an altered row as it is if its key has a dead letter") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "unmended")
 	succeeds := func(flags ...string) bool {
 		s := t.startWithoutHistory(append(flags, "--dead-letter", "--until", t.lab.now(t).String())...)
@@ -514,6 +511,45 @@ func TestResendMendsAnAlteredRowWhoseKeyHasALetter(test *testing.T) {
 	t.tamper(t, `UPDATE unmended_invoices SET value = '`+invoiceOf("7")+`', amount = 7`)
 	if succeeds("--resend", t.invoices) && succeeds() {
 		t.expectAnswer("0", `SELECT count(*) FROM @_invoices WHERE amount = 7`)
+	}
+}
+
+func TestResendVouchesForTheRowsThatItCannotSend(test *testing.T) {
+	test.Parallel()
+	l, p := startLab(test), startPostgres(test)
+	for name, kind := range map[string][]string{"unsent": nil, "unbooked": {"--history", "--period", "0"}} {
+		test.Run(name, func(test *testing.T) {
+			test.Parallel()
+			t := newLedger(test, l, p, name)
+			sync := func(code int, saying string, flags ...string) {
+				t.Helper()
+				t.startWithoutHistory(slices.Concat(kind, flags, []string{"--dead-letter", "--until", l.now(t).String()})...).expectExit(t, code, saying)
+			}
+			alter := func(id int, to string) { t.tamper(t, fmt.Sprintf(`UPDATE %s SET %s WHERE id = %d`, t.invoices, to, id)) }
+			both := func(amount string) string { return `value = '` + invoiceOf(amount) + `', amount = ` + amount }
+			resend := []string{"--resend", t.invoices}
+			t.write(1, invoiceOf("100"), 2, invoiceOf("20"))
+			sync(0, "")
+			t.write(1, invoiceOf("1.005"))
+			sync(0, "")
+			alter(2, both("7"))
+			sync(0, "", resend...)
+			for _, alteration := range []string{both("7"), "amount = 7"} {
+				alter(1, alteration)
+				sync(1, "cannot mend", resend...)
+				sync(1, "cannot mend")
+				alter(1, both("100"))
+				sync(0, "", resend...)
+			}
+			t.expect("amount", 1, "100.00", 2, "20.00")
+			alter(1, both("7"))
+			sync(1, "or delete them", resend...)
+			t.tamper(t, `DELETE FROM `+t.invoices+` WHERE id = 1`)
+			sync(0, "", resend...)
+			t.write(1, invoiceOf("3"))
+			sync(0, "")
+			t.expect("amount", 1, "3.00", 2, "20.00")
+		})
 	}
 }
 

@@ -18,9 +18,11 @@ The server now reads and hashes each changed row twice, and the whole table for 
 We measured that on a crowded machine, with 300,000 rows of 200 bytes and four typed columns. Replacing every row took 12.0 s in both of two runs, where it was 7.7 and 9.8 s. The snapshot took 8.9 s, where it was 7.1.
 A start with nothing to do took 0.8 to 0.9 s, where it was 0.3 to 0.4, and five times the server's CPU. One that compares the columns took 4.7 s. Each partition does both for the whole table.
 
-**Still open.** `--resend` sends no row for a key that has a dead letter, and takes the sums as it finds them, so an altered row of that key stays. `TestResendMendsAnAlteredRowWhoseKeyHasALetter` is marked as expected to fail.
+**Rows that cannot be sent.** A tester of the fixes found that `--resend` left an altered row as it was if its key had a dead letter, and that the sink then accepted it. The store no longer has that row's version, and the resend took the sums as it found them.
+The progress now keeps the earlier sum of the values, as `sound`, until the load is in. If keys that were not sent have rows, the load ends only if that sum is back, and if those rows' typed columns agree with their values.
+Otherwise the sink stops and names such keys. Put their rows back or delete them, and run `--resend` again. A sum cannot say which row differs, so a row that somebody has added is refused in the same way while such keys have rows.
 
 **Limits.** Rows that such a session alters or replaces under a running sink without `TRUNCATE` are noticed at the next connection.
 With `--period 0` anybody may prune the table of changes as they like, so that is not checked.
 
-**Test.** `TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory`, `TestValueThatATrustedSessionAltersStopsASinkWithoutHistory` and `TestTallies`.
+**Test.** `TestTableThatIsSetBackWithItsMarksStopsASinkWithoutHistory`, `TestValueThatATrustedSessionAltersStopsASinkWithoutHistory`, `TestResendMendsAnAlteredRowWhoseKeyHasALetter`, `TestResendVouchesForTheRowsThatItCannotSend` and `TestTallies`.

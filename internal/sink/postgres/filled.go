@@ -47,13 +47,17 @@ func (w *writer) checkFilled(ctx context.Context, r relation) error {
 // compareDerived fails, with what explain says, unless each typed column has what the values give for it. A delete
 // that removed no row is left out: it is in no answer, and its key may be one that no column can hold.
 func (w *writer) compareDerived(ctx context.Context, r relation, explain func(fault error) error) error {
-	r.columns = slices.DeleteFunc(slices.Clone(r.columns), func(c column) bool { return c.typed == nil })
-	if len(r.columns) == 0 {
-		return nil
-	}
 	filter := "true"
 	if r.isHistory() {
 		filter = "op = 'put' OR before_ts IS NOT NULL"
+	}
+	return w.compareDerivedWhere(ctx, r, filter, explain)
+}
+
+func (w *writer) compareDerivedWhere(ctx context.Context, r relation, filter string, explain func(fault error) error) error {
+	r.columns = slices.DeleteFunc(slices.Clone(r.columns), func(c column) bool { return c.typed == nil })
+	if len(r.columns) == 0 {
+		return nil
 	}
 	differing := list(r.columns, func(c column) string {
 		return fmt.Sprintf(`CASE WHEN t.%[1]s IS DISTINCT FROM c.%[1]s THEN %s END`, quote(c.name), literal(c.name))

@@ -3,8 +3,10 @@ package postgres
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -103,6 +105,8 @@ func (w *writer) checkTally(ctx context.Context, t *table, replaced bool) error 
 	case !slices.Contains(w.mending, t.Name):
 		return sink.Fatal(fmt.Errorf("the rows of %s are not those that the sink wrote; undo whatever has altered it; "+
 			"or --resend TABLE mends its rows, but empty it first if it was set back, since it may have keys that were deleted since", t.rows))
+	case m.Sound == nil:
+		m.Sound = new(m.Values)
 	}
 	m.Tally, m.Values, m.HasValues = c.tally, c.values, true
 	switch {
@@ -118,4 +122,63 @@ func (w *writer) checkTally(ctx context.Context, t *table, replaced bool) error 
 		m.Typed = c.typed
 	}
 	return err
+}
+
+// checkMended comes before the commit that ends a table's last load. That has not sent the keys whose versions in the store are dead letters,
+// or were discarded. Their rows are believed only if the load has brought back the sum that the table had before it was altered.
+func (w *writer) checkMended(ctx context.Context, t *table, p sink.Progress) error {
+	m := &w.marks[t.Position]
+	unsent, err := w.unsentRows(ctx, t, p)
+	if err != nil || len(unsent) == 0 {
+		return err
+	}
+	refuse := func(fault error) error {
+		return sink.Fatal(fmt.Errorf("%s has been altered, and %w; --resend cannot mend the row of a key whose version in the store is a dead letter or was discarded, such as %q; "+
+			"in a session that says SET %s = on, put the rows of all such keys back as they were, or delete them, and then start this partition again with --resend %s",
+			t.rows, fault, unsent[:min(len(unsent), 5)], writingSetting, t.Name))
+	}
+	if m.Sound != nil && *m.Sound != m.Values {
+		return refuse(errors.New("still does not have the values that the sink wrote"))
+	}
+	var keys []string
+	for _, key := range unsent {
+		keys = append(keys, t.keySQL(fmt.Sprintf(`decode('%x', 'hex')`, key)))
+	}
+	return w.compareDerivedWhere(ctx, w.d.relationsOf([]*table{t})[0], "key IN ("+strings.Join(keys, ", ")+")", refuse)
+}
+
+// unsentRows returns the keys of this partition's rows that a load at p's checkpoint has had no version for.
+func (w *writer) unsentRows(ctx context.Context, t *table, p sink.Progress) ([][]byte, error) {
+	var keys [][]byte
+	if w.d.cfg.History {
+		rows, _ := w.conn.Query(ctx, w.d.sql(`SELECT key FROM {discards} WHERE ts <= $1 AND corrected_by > $1`), int64(p.Checkpoint))
+		var err error
+		if keys, err = pgx.CollectRows(rows, pgx.RowTo[[]byte]); err != nil {
+			return nil, err
+		}
+	}
+	for _, l := range p.Letters {
+		if l.Key != "" && l.Next == 0 {
+			keys = append(keys, []byte(l.Key))
+		}
+	}
+	var encoded [][]byte
+	for _, key := range keys {
+		if w.session.Partition.Contains(key) {
+			encoded = append(encoded, t.encodeKey(key))
+		}
+	}
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key FROM %s WHERE key = ANY(ARRAY(SELECT %s FROM unnest($1::bytea[]) k)) ORDER BY key`, t.rows, t.keySQL("k")), encoded)
+	return pgx.CollectRows(rows, pgx.RowTo[[]byte])
+}
+
+// keySQL turns an expression for the bytes of an encoded key into one of the key column's type.
+func (t *table) keySQL(encoded string) string {
+	if t.key.sqlType == textType {
+		return fmt.Sprintf(`convert_from(%s, 'UTF8')`, encoded)
+	}
+	return encoded
 }
