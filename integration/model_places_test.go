@@ -220,9 +220,11 @@ func (d *modelDatabase) backUpOrRestore() {
 		return
 	}
 	d.s.note("restore")
-	versions, _ := d.ask(`SELECT convert_from(key, 'UTF8') || chr(64) || ts FROM @_discards`)
-	for _, version := range versions {
-		d.discarded = append(d.discarded, "--discard", version)
+	for _, order := range [][2]string{{"--discard", "NOT snapshot"}, {"--discard-row", "snapshot"}} {
+		versions, _ := d.ask(`SELECT convert_from(key, 'UTF8') || chr(64) || ts FROM @_discards WHERE ` + order[1])
+		for _, version := range versions {
+			d.discarded = append(d.discarded, order[0], version)
+		}
 	}
 	d.administer("DROP DATABASE @", "ALTER DATABASE @_backup RENAME TO @")
 	d.s.unconstrain()

@@ -366,7 +366,7 @@ func TestDiscardOfAnAddedTablesRowIsRepeatedThoughItsCorrectionIsAnEarlierValue(
 	t.sync(0, "discarding", "--discard", t.invoice(1))
 	end := t.lastChangesPeriodEnd()
 	t.expectBill("100", "invoices", end)
-	orders := []string{"--discard", t.invoice(1) + "@" + added.String(), "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)}
+	orders := []string{"--discard-row", t.invoice(1) + "@" + added.String(), "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)}
 	restored.start(append(orders, "--until", "0")...).expectExit(t, 0, "")
 	restored.sync(0, "", orders...)
 	restored.expectBill("100", "invoices", end)
@@ -385,15 +385,13 @@ func TestRepeatedDiscardWithAWrongTimestampGivesNothingUp(test *testing.T) {
 	t.expectAnswer("150", stateTotal, end)
 	repeated := t.answer(`SELECT progress->>'discarded' FROM @_progress`)
 	restored.sync(1, "no such version", "--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", repeated)
+	restored.sync(1, "no such version", "--discard", t.invoice(1)+"@"+wrong.Add(time.Hour).String(), "--discards-repeated", repeated)
 	restored.sync(0, "", "--discard", t.invoice(1)+"@"+t.answer(`SELECT ts FROM @_discards`), "--discards-repeated", repeated)
 	restored.expectAnswer("150", stateTotal, end)
 }
 
 func TestRepeatedDiscardWithAWrongTimestampGivesNothingUpInAnAddedTable(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A repeated `--discard` with a wrong timestamp gives up its key's earlier versions too, in a table that the backup lacks") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "misadded")
 	const loads = `@_loads: {prefix: "@/load/"}`
 	t.describe(loads)
@@ -408,9 +406,10 @@ func TestRepeatedDiscardWithAWrongTimestampGivesNothingUpInAnAddedTable(test *te
 	t.write(1, invoiceOf("120"))
 	t.sync(0, "discarding", "--discard", t.invoice(1))
 	t.expectAnswer("150", stateTotal, end)
-	if restored.trySync("--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)) {
-		restored.expectAnswer("150", stateTotal, end)
-	}
+	repeated := t.answer(`SELECT progress->>'discarded' FROM @_progress`)
+	restored.sync(1, "no such version", "--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", repeated)
+	restored.sync(0, "", "--discard", t.invoice(1)+"@"+t.answer(`SELECT ts FROM @_discards`), "--discards-repeated", repeated)
+	restored.expectAnswer("150", stateTotal, end)
 }
 
 // After the restore, one discarded row comes as a row of an earlier snapshot, and the other as two changes.
@@ -430,11 +429,15 @@ func TestRestoredDatabaseDoesNotBillTheDiscardedRowsOfAnAddedTable(test *testing
 	t.endPeriod()
 	end := t.endPeriod()
 	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
-	t.sync(0, "discarding", "--discard", t.invoice(1), "--discard", t.invoice(2))
+	t.sync(0, "row=true", "--discard", t.invoice(1), "--discard", t.invoice(2))
 	t.expectAnswer("null", stateTotal, end)
 	t.describe(loads, strings.Replace(onlyInvoices, "12,2", "13,3", 1))
-	restored.sync(0, "", "--discard", t.invoice(1)+"@"+added.String(), "--discard", t.invoice(2)+"@"+added.String(),
-		"--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	repeatAs := func(flag string) []string {
+		return []string{flag, t.invoice(1) + "@" + added.String(), flag, t.invoice(2) + "@" + added.String(),
+			"--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)}
+	}
+	restored.sync(1, "make it --discard-row", repeatAs("--discard")...)
+	restored.sync(0, "", repeatAs("--discard-row")...)
 	restored.expectAnswer("null", stateTotal, end)
 	restored.expectAnswer("21", `SELECT trim_scale(sum(amount)) FROM @_invoices`)
 }

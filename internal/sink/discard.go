@@ -30,24 +30,39 @@ type discardOrders struct {
 	keys     map[Escaped]bool
 	versions map[Version]bool
 	until    *client.Timestamp
+	// ofSnapshots has those of the versions that the user has said to be rows of snapshots.
+	ofSnapshots map[Version]bool
 	// rows has the row that was ordered, for each version that traceOrders has added. A correction is one of that row, and may well repeat such a version.
 	rows map[Version]Letter
 }
 
 func discardOrdersOf(cfg Config) discardOrders {
-	if len(cfg.Discard) == 0 && cfg.DiscardUntil == nil {
+	if len(cfg.Discard)+len(cfg.DiscardRows) == 0 && cfg.DiscardUntil == nil {
 		return discardOrders{}
 	}
-	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, rows: map[Version]Letter{}, until: cfg.DiscardUntil}
+	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, ofSnapshots: map[Version]bool{}, rows: map[Version]Letter{}, until: cfg.DiscardUntil}
 	for _, text := range cfg.Discard {
 		o.keys[keyNamed(text)] = true // A key may itself end as a timestamp does.
-		at := strings.LastIndexByte(text, '@')
-		var ts client.Timestamp
-		if at > 0 && ts.UnmarshalText([]byte(text[at+1:])) == nil {
-			o.versions[Version{string(keyNamed(text[:at])), ts}] = true
+		if v, ok := versionNamed(text); ok {
+			o.versions[v] = true
+		}
+	}
+	for _, text := range cfg.DiscardRows {
+		if v, ok := versionNamed(text); ok {
+			o.versions[v], o.ofSnapshots[v] = true, true
 		}
 	}
 	return o
+}
+
+// versionNamed reads KEY@TS.
+func versionNamed(text string) (v Version, ok bool) {
+	at := strings.LastIndexByte(text, '@')
+	if at <= 0 || v.TS.UnmarshalText([]byte(text[at+1:])) != nil {
+		return v, false
+	}
+	v.Key = string(keyNamed(text[:at]))
+	return v, true
 }
 
 // maxGivenUpBytes bounds what a copy remembers of its own discards.
@@ -96,6 +111,8 @@ func (o discardOrders) cover(l Letter) bool {
 	return o.keys[l.Key] || o.versions[l.version()] || o.until != nil && l.TS <= *o.until
 }
 
+const noSuchVersion = "the key has no such version; nothing has been changed: give the ts that the sink's log has, to the last digit, or leave that order out"
+
 // traceOrders is for a destination that was restored, and returns its Readded. A snapshot's row has the snapshot's timestamp, and a table that
 // was added since the backup is loaded at another. An order for such a row covers the key's versions up to then, none of which had counted.
 func (r *runner) traceOrders(ctx context.Context, p Progress) (readded []string, _ error) {
@@ -106,29 +123,47 @@ func (r *runner) traceOrders(ctx context.Context, p Progress) (readded []string,
 	}
 	for _, v := range slices.Collect(maps.Keys(r.discards.versions)) {
 		t := r.needs.Tables.Lookup([]byte(v.Key))
-		if t == nil || !r.cfg.Keys.Partition.Contains([]byte(v.Key)) || v.TS == p.Checkpoint || v.TS > r.firstNow {
+		if t == nil || !r.cfg.Keys.Partition.Contains([]byte(v.Key)) || v.TS == p.Checkpoint {
 			continue
 		}
-		mayBeRow := slices.Contains(readded, t.Name)
-		if !mayBeRow && v.TS < p.Checkpoint {
+		if v.TS > r.firstNow {
+			return nil, fmt.Errorf("the order to discard the key %q at %s lies in the future, so %s", v.Key, v.TS, noSuchVersion)
+		}
+		// The progress knows the timestamps of its own snapshots. That of one which it has lost cannot be told from a mistyped one.
+		isRow := r.discards.ofSnapshots[v] || slices.Contains(slices.Collect(maps.Values(p.Since)), v.TS) ||
+			slices.ContainsFunc(p.Letters, func(l Letter) bool { return l.version() == v })
+		since, begun := p.Since[t.Name]
+		isReadded := slices.Contains(readded, t.Name)
+		if v.TS < p.Checkpoint && (!isReadded || begun && since != p.Checkpoint) { // No snapshot will bring that version.
 			continue
 		}
-		if err := r.traceOrder(ctx, v, p.Checkpoint, mayBeRow); err != nil && !isBelowHorizon(err, min(v.TS, p.Checkpoint)) {
-			return nil, fmt.Errorf("check --discard for the key %q at %s: %w", v.Key, v.TS, err)
+		from := min(max(v.TS, 1)-1, p.Checkpoint)
+		if err := r.traceOrder(ctx, v, from, p.Checkpoint, isReadded, isRow); err != nil && !isBelowHorizon(err, from) {
+			return nil, fmt.Errorf("check the order to discard the key %q at %s: %w", v.Key, v.TS, err)
 		}
 	}
 	return readded, nil
 }
 
-func (r *runner) traceOrder(ctx context.Context, v Version, checkpoint client.Timestamp, mayBeRow bool) error {
-	changes, err := r.changesOf(ctx, v.Key, min(v.TS, checkpoint), max(v.TS, checkpoint))
-	switch {
-	case err != nil:
+func (r *runner) traceOrder(ctx context.Context, v Version, from, checkpoint client.Timestamp, isReadded, isRow bool) error {
+	changes, err := r.changesOf(ctx, v.Key, from, max(v.TS, checkpoint))
+	if err != nil {
 		return err
-	case len(changes) > 0 && changes[len(changes)-1].TS >= v.TS: // The order is for a change, or the checkpoint has passed its correction.
+	}
+	var last client.Timestamp
+	if len(changes) > 0 {
+		last = changes[len(changes)-1].TS
+	}
+	switch {
+	case last > v.TS: // The checkpoint has passed its correction.
 		return nil
-	case !mayBeRow:
-		return errors.New("the key has no such version; nothing has been changed: give the ts that the sink's log has, to the last digit, or leave that order out")
+	case isReadded && (isRow || last == v.TS && v.TS < checkpoint): // The new snapshot has the key's version at the checkpoint.
+	case last == v.TS:
+		return nil
+	case isReadded:
+		return errors.New(noSuchVersion + "; only if it was a row of its table's snapshot, as row=true says there, make it --discard-row, which gives up the key's earlier versions too")
+	default:
+		return errors.New(noSuchVersion)
 	}
 	value, found, err := r.lookUp(ctx, []byte(v.Key), client.Options{From: &v.TS})
 	if !found {
@@ -174,7 +209,7 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 	}
 	corrected, err := r.isCorrected(ctx, w, cmp.Or(r.discards.rows[l.version()], l))
 	if corrected {
-		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "value", Escaped(value))
+		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "row", l.Row, "value", Escaped(value))
 		r.discarding.Store(true)
 		if !r.stored.Load().Resending() {
 			r.givenUp.add(l.version())

@@ -8,8 +8,11 @@
 
 **Fix.** A start with `--discards-repeated` records in the progress which tables the backup lacks, and only their orders are traced. For another table, an order above the checkpoint that names no change is refused before anything is stored.
 
-**Cost.** The field `readded` in the progress.
+That left the tables that the backup lacks, where a wrong timestamp still read as a true order for a row. So the order now says which it is, and the sink infers nothing from a timestamp that matches no change.
+`--discard KEY@TS` gives up exactly one version in any table, and is refused if there is none. Only `--discard-row KEY@TS` covers earlier versions. One that lies in the future, which was passed over in silence, is refused too. The log's line for each discard says `row=true` or `row=false`.
 
-**Still open** in a table that the backup lacks. The timestamp of its snapshot was lost with the database, so a wrong one reads as a true order for a row of that snapshot.
+**Cost.** The field `readded` in the progress, and one more flag. A row of an added table's snapshot that is repeated with `--discard` is refused, and the error names the other flag.
 
-**Tests.** `TestRepeatedDiscardWithAWrongTimestampGivesNothingUp`. The one that ends in `InAnAddedTable` is marked as expected to fail.
+**Limits.** `--discard-row` is an order for all of a key's versions up to a time, and like `--discard-until` it is obeyed if that time is wrong. The snapshot's timestamp was lost with the database.
+
+**Tests.** `TestRepeatedDiscardWithAWrongTimestampGivesNothingUp`, and the one that ends in `InAnAddedTable`.

@@ -6,7 +6,7 @@
 
 **Cause.** A snapshot's row has the snapshot's timestamp. After the restore the table was loaded at the backup's checkpoint, so that version came under another timestamp, and the order matched nothing.
 
-**Fix.** With `--discards-repeated`, a start reads the changes of each ordered key between its checkpoint and the order's timestamp. If none has that timestamp, the order was for a row. It then covers the key's row in the new snapshot, and its puts up to then, since none of those had counted.
+**Fix.** With `--discards-repeated`, a start reads the changes of each ordered key between its checkpoint and the order's timestamp. An order for a row, which [must now say so](a-mistyped-discard-gave-up-billed-versions.md) with `--discard-row`, covers the key's row in the new snapshot, and its puts up to then, since none of those had counted.
 
 **Cost.** One read for each order, at each start with that flag.
 
