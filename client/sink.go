@@ -54,6 +54,8 @@ type SinkReport struct {
 	Destination string
 	// Formerly is what Destination was before, if it has just changed. Name passes from that one to this.
 	Formerly string
+	// Siblings has, with Formerly, the Name, Destination and Formerly of the sink's other partitions, as this destination has them. See [SinkSiblingDiffers].
+	Siblings []SinkReport
 	// Started is when this run began, once it owns the destination. See [SinkSuperseded].
 	Started Timestamp
 	// Discarded is when the destination last recorded that it gave up a change, or zero.
@@ -81,6 +83,9 @@ const (
 // another destination's, until [Client.DeleteConsumer] releases it.
 const SinkNameTaken = pb.SinkNameTaken
 
+// SinkSiblingDiffers is the Code of the [*RefusedError] for a report that would take its Name from Formerly, while that of one of its Siblings is another destination's.
+const SinkSiblingDiffers = pb.SinkSiblingDiffers
+
 // SinkNewDestination is the Destination with which a sink that has no progress yet asks for a name. Such a sink, like one that gives no
 // Destination and is not loading, running or finished, is also refused a name that has been acknowledged before any sink reported under it.
 const SinkNewDestination = pb.NewDestination
@@ -106,6 +111,9 @@ func (c *Client) ReportSink(ctx context.Context, r SinkReport) error {
 			consumer.SetBack = new(uint64(ts))
 		}
 		report.Consumers = append(report.Consumers, consumer)
+	}
+	for _, s := range r.Siblings {
+		report.Siblings = append(report.Siblings, &pb.SinkSibling{Name: s.Name, Destination: s.Destination, Formerly: s.Formerly})
 	}
 	if r.Error != "" {
 		// An error may quote a key's bytes, and protobuf refuses a string that is not UTF-8.

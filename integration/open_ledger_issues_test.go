@@ -15,7 +15,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -217,9 +216,6 @@ func TestPartitionsOfADestinationAndItsCopyDoNotShareTheNames(test *testing.T) {
 // The original's first partition is held up in the commit of its new id, while the copy's second takes its name.
 func TestPartitionsThatFindACopyAtOnceDoNotShareTheNames(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "Two partitions that find a copy of their destination at the same moment can leave each destination with some of the names") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "torn")
 	t.sync(0, "", "--partition", "1/2")
 	t.sync(0, "", "--partition", "0/2")
@@ -239,6 +235,36 @@ func TestPartitionsThatFindACopyAtOnceDoNotShareTheNames(test *testing.T) {
 	case <-copies[0].exited:
 		t.Error("each database has one of the names")
 	}
+}
+
+// Each partition is held up in the commit of its new id, so neither has read the other's.
+func TestPartitionsThatFindACopyTogetherBothKeepTheirNames(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "paired")
+	t.sync(0, "", "--partition", "1/2")
+	t.sync(0, "", "--partition", "0/2")
+	sinks := []*process{t.start("--partition", "0/2"), t.start("--partition", "1/2")}
+	bothRun := func() {
+		for i, s := range sinks {
+			t.lab.waitForAck(t, fmt.Sprint(t.sink, ".", i), t.lab.now(t), s)
+		}
+	}
+	bothRun()
+	staging := t.dumpInto("staging")
+	t.exec(t, `CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN NULL; END';
+		CREATE TRIGGER gate AFTER UPDATE ON paired_progress FOR EACH ROW WHEN (NEW.progress ? 'formerly') EXECUTE FUNCTION gate()`)
+	t.answer(`SELECT pg_advisory_lock(7)::text`)
+	copies := []*process{staging.start("--partition", "0/2"), staging.start("--partition", "1/2")}
+	eventually(t, "both have found the copy", func() error {
+		var n int
+		must(t, t.conn.QueryRow(t.Context(), `SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND NOT granted`).Scan(&n))
+		return atLeast(n, 2)
+	})
+	t.answer(`SELECT pg_advisory_unlock(7)::text`)
+	for _, s := range copies {
+		s.expectExit(t, 1, "")
+	}
+	bothRun()
 }
 
 // The standby lacks the discard, and the constraint that refused its version.

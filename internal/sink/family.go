@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/rangefeed/rangefeed/client"
 )
 
 // A destination cannot show that it has only some of a sink's partitions, but the cluster knows each that has stored progress.
@@ -23,6 +25,9 @@ const (
 
 // errNewSibling ends a connection to the destination, so that the next one reads the other partitions' progress afresh.
 var errNewSibling = errors.New("another partition has begun")
+
+// errSiblingDiffers does so too. The other partition may have taken a new id in this destination, or in a copy of it.
+var errSiblingDiffers = errors.New("the name of another partition has just passed to a new id")
 
 // A family is what a copy knows of its sink's other partitions.
 type family struct {
@@ -119,6 +124,16 @@ func (r *runner) meetFamily(ctx context.Context) error {
 	}
 	clear(f.missed)
 	return ctx.Err()
+}
+
+// siblingsFor returns what the cluster must know of the other partitions, if a name is to pass to p's new id.
+func (r *runner) siblingsFor(p Progress) (siblings []client.SinkReport) {
+	for i := range r.cfg.Keys.Partition.Of {
+		if p.Formerly != "" && i != r.cfg.Keys.Partition.Index {
+			siblings = append(siblings, questionOf(fmt.Sprintf("%s.%d", r.cfg.Name, i), r.family.found[i]))
+		}
+	}
+	return siblings
 }
 
 // putOffDrop reports whether checkDrops will judge the drop of a table that has records, once all partitions have been read.

@@ -82,7 +82,7 @@ func (r *reporter) noteLength(length uint64) {
 	r.report.Length = &length
 }
 
-func (r *reporter) noteProgress(p Progress) {
+func (r *reporter) noteProgress(p Progress, siblings []client.SinkReport) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.report.DeadLetters == nil || *r.report.DeadLetters != uint64(len(p.Letters)) {
@@ -93,6 +93,7 @@ func (r *reporter) noteProgress(p Progress) {
 	}
 	r.report.Destination, r.report.DeadLetters = p.Destination, new(uint64(len(p.Letters)))
 	r.report.Formerly, r.report.Started, r.report.Discarded = p.Formerly, p.OwnerStarted, &p.Discarded
+	r.report.Siblings = siblings
 }
 
 func (r *reporter) notePlace(place string) {
@@ -155,7 +156,11 @@ func (r *reporter) isSuperseded() bool {
 func (r *reporter) holdName(ctx context.Context) error {
 	for !r.named.Load() && ctx.Err() == nil {
 		report := r.next()
-		taken := isNameTaken(r.deliver(ctx, report))
+		err := r.deliver(ctx, report)
+		if hasCode(err, client.SinkSiblingDiffers) {
+			return errSiblingDiffers
+		}
+		taken := isNameTaken(err)
 		r.mu.Lock()
 		current := r.report.Destination == report.Destination && *r.report.Discarded == *report.Discarded
 		r.named.Store(current && !taken)

@@ -21,10 +21,14 @@ var errSuperseded = errors.New("the cluster knows a later copy of this sink")
 // A later copy reports only once it owns its destination. If this one heard of that, and then still owns
 // its own, there are two. This one then takes a new id, and the name with it, so the other is refused for good.
 func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Progress, superseded bool) (_ Progress, err error) {
-	if superseded && p.Destination == last.Destination {
-		if err := r.meetFamily(ctx); err != nil { // If the other has won some partition's name, it must have all.
+	copied := superseded && p.Destination == last.Destination
+	if copied || p.Formerly != "" {
+		// If the other has won some partition's name, it must have all. The cluster checks that again as it passes this one.
+		if err := r.meetFamily(ctx); err != nil {
 			return p, err
 		}
+	}
+	if copied {
 		r.cfg.Log.Warn("a later sink of this name writes to a copy of this destination; this one keeps the name, and that one will be refused")
 		p.Formerly, p.Destination = p.Destination, rand.Text()
 		if p, err = r.commit(ctx, w, p); err != nil {
@@ -32,7 +36,9 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 		}
 	}
 	if p.Formerly != "" {
-		if err := r.reporter.holdName(ctx); err != nil {
+		if err := r.reporter.holdName(ctx); errors.Is(err, errSiblingDiffers) {
+			return p, err
+		} else if err != nil {
 			return p, Fatal(err)
 		}
 		p.Formerly, r.holdsSetBack = "", false // The other has moved them.

@@ -16,12 +16,14 @@ When a sink in another place first moves it, control keeps the lowest of that si
 It outlasts `consumer delete NAME`, which is the way forward for an original that is refused.
 
 Each partition used to be judged alone, so a restart in the second before a sink had noticed the copy could leave each destination with some of the names. A partition now takes its name back only if no other's has gone to the other destination.
+Two that asked within one commit of each other could still both hear that none had. So the report that takes a name now carries the other partitions' ids as its destination has them, and control compares those in the write that passes the name.
+A partition that is turned away connects again and reads them anew, since its own sibling may just have taken a new id too. The report has the new field `siblings`.
 
 **Cost.** Each acknowledgement follows a question to control. Once a copy has been found, the backups from before need `consumer delete NAME` when they are restored, which also forgets the record of discards.
 After a restore, a move or a change of the address, the old place's hold keeps history and raises alerts until it is deleted. Each connection to PostgreSQL or Kafka asks one more question.
 
 **Limits.** A copy with the same address and the same identifier of its server is the same place, and nothing could tell it from the original. A hold from an earlier build has no place until its sink has run on this one.
-Two partitions that take their names for different destinations within one commit of each other are both refused, until `consumer delete`.
-That is open, and `TestPartitionsThatFindACopyAtOnceDoNotShareTheNames` shows it as an expected failure. Control would have to judge all of a sink's names in one write.
+Of two sinks that start together, either may keep the name, the copy's too. The other is refused, and its history is held.
 
-**Tests.** `TestSinksOfADestinationAndItsCopyDoNotBothRun`, `TestControlRemembersADestinationsLatestOwnerAndDiscard`, `TestCopyOfADestinationLeavesTheHoldOfAStoppedSink` and `TestPartitionsOfADestinationAndItsCopyDoNotShareTheNames`.
+**Tests.** `TestSinksOfADestinationAndItsCopyDoNotBothRun`, `TestControlRemembersADestinationsLatestOwnerAndDiscard`, `TestCopyOfADestinationLeavesTheHoldOfAStoppedSink`, `TestPartitionsOfADestinationAndItsCopyDoNotShareTheNames`,
+`TestPartitionsThatFindACopyAtOnceDoNotShareTheNames`, `TestPartitionsThatFindACopyTogetherBothKeepTheirNames` and `TestNamesOfASinksPartitionsPassToOneCopyOfItsDestination`.

@@ -32,6 +32,8 @@ const (
 	SinkDiscardsLost = "discards_lost"
 	// SinkRecordsLost refuses a destination that is shorter than its sink has reported.
 	SinkRecordsLost = "records_lost"
+	// SinkSiblingDiffers refuses to pass a name to a destination that does not have those of the sink's other partitions.
+	SinkSiblingDiffers = "sibling_differs"
 
 	// NewDestination stands for the id of a destination that has no progress yet, when its sink asks for a name.
 	NewDestination = "new"
@@ -82,9 +84,10 @@ func (r *SinkReport) Check() error {
 
 // Control's refusals of a report that have codes of their own begin with these words.
 var (
-	ErrSuperseded   = errors.New("a later copy of this sink has reported")
-	ErrDiscardsLost = errors.New("the destination is from before a discard")
-	ErrRecordsLost  = errors.New("the destination is shorter than it was")
+	ErrSuperseded     = errors.New("a later copy of this sink has reported")
+	ErrDiscardsLost   = errors.New("the destination is from before a discard")
+	ErrRecordsLost    = errors.New("the destination is shorter than it was")
+	ErrSiblingDiffers = errors.New("the name of another partition is not this destination's")
 )
 
 // SinkRefusalCode returns the code for the message with which control has turned a report away.
@@ -96,6 +99,8 @@ func SinkRefusalCode(message string) string {
 		return SinkDiscardsLost
 	case strings.HasPrefix(message, ErrRecordsLost.Error()):
 		return SinkRecordsLost
+	case strings.HasPrefix(message, ErrSiblingDiffers.Error()):
+		return SinkSiblingDiffers
 	}
 	return SinkNameTaken
 }

@@ -69,7 +69,10 @@ type SinkReport struct {
 	// the last that was reported, and refuses a question that has less with the code "records_lost".
 	Length *uint64 `protobuf:"varint,150,opt,name=length,proto3,oneof" json:"length,omitempty"`
 	// A hash of where the destination is, which a copy of it does not share, or 0.
-	Place         uint32 `protobuf:"fixed32,140,opt,name=place,proto3" json:"place,omitempty"`
+	Place uint32 `protobuf:"fixed32,140,opt,name=place,proto3" json:"place,omitempty"`
+	// With formerly, the sink's other partitions as this destination has them. If one of their
+	// names is another destination's, the name does not pass, and the code is "sibling_differs".
+	Siblings      []*SinkSibling `protobuf:"bytes,180,rep,name=siblings,proto3" json:"siblings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +233,74 @@ func (x *SinkReport) GetPlace() uint32 {
 	return 0
 }
 
+func (x *SinkReport) GetSiblings() []*SinkSibling {
+	if x != nil {
+		return x.Siblings
+	}
+	return nil
+}
+
+// A SinkSibling is another partition of a sink. Its fields are those of its own SinkReport.
+type SinkSibling struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Destination   string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	Formerly      string                 `protobuf:"bytes,3,opt,name=formerly,proto3" json:"formerly,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SinkSibling) Reset() {
+	*x = SinkSibling{}
+	mi := &file_sink_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SinkSibling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SinkSibling) ProtoMessage() {}
+
+func (x *SinkSibling) ProtoReflect() protoreflect.Message {
+	mi := &file_sink_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SinkSibling.ProtoReflect.Descriptor instead.
+func (*SinkSibling) Descriptor() ([]byte, []int) {
+	return file_sink_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SinkSibling) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SinkSibling) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *SinkSibling) GetFormerly() string {
+	if x != nil {
+		return x.Formerly
+	}
+	return ""
+}
+
 // A SinkRun is the process that acknowledges, as its SinkReport describes it.
 // Control moves no hold for one that a later owner has superseded.
 type SinkRun struct {
@@ -244,7 +315,7 @@ type SinkRun struct {
 
 func (x *SinkRun) Reset() {
 	*x = SinkRun{}
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +327,7 @@ func (x *SinkRun) String() string {
 func (*SinkRun) ProtoMessage() {}
 
 func (x *SinkRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[1]
+	mi := &file_sink_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +340,7 @@ func (x *SinkRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkRun.ProtoReflect.Descriptor instead.
 func (*SinkRun) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{1}
+	return file_sink_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SinkRun) GetName() string {
@@ -313,7 +384,7 @@ type SinkConsumer struct {
 
 func (x *SinkConsumer) Reset() {
 	*x = SinkConsumer{}
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +396,7 @@ func (x *SinkConsumer) String() string {
 func (*SinkConsumer) ProtoMessage() {}
 
 func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[2]
+	mi := &file_sink_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +409,7 @@ func (x *SinkConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkConsumer.ProtoReflect.Descriptor instead.
 func (*SinkConsumer) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{2}
+	return file_sink_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SinkConsumer) GetName() string {
@@ -372,7 +443,7 @@ type SinkReportResponse struct {
 
 func (x *SinkReportResponse) Reset() {
 	*x = SinkReportResponse{}
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +455,7 @@ func (x *SinkReportResponse) String() string {
 func (*SinkReportResponse) ProtoMessage() {}
 
 func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sink_proto_msgTypes[3]
+	mi := &file_sink_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +468,7 @@ func (x *SinkReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReportResponse.ProtoReflect.Descriptor instead.
 func (*SinkReportResponse) Descriptor() ([]byte, []int) {
-	return file_sink_proto_rawDescGZIP(), []int{3}
+	return file_sink_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SinkReportResponse) GetDeletions() uint64 {
@@ -412,7 +483,7 @@ var File_sink_proto protoreflect.FileDescriptor
 const file_sink_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"sink.proto\x12\frangefeed.v1\"\x82\x05\n" +
+	"sink.proto\x12\frangefeed.v1\"\xba\x05\n" +
 	"\n" +
 	"SinkReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -434,14 +505,19 @@ const file_sink_proto_rawDesc = "" +
 	"\bformerly\x18[ \x01(\tR\bformerly\x12!\n" +
 	"\tdiscarded\x18\\ \x01(\x04H\x03R\tdiscarded\x88\x01\x01\x12\x1c\n" +
 	"\x06length\x18\x96\x01 \x01(\x04H\x04R\x06length\x88\x01\x01\x12\x15\n" +
-	"\x05place\x18\x8c\x01 \x01(\aR\x05placeB\x15\n" +
+	"\x05place\x18\x8c\x01 \x01(\aR\x05place\x126\n" +
+	"\bsiblings\x18\xb4\x01 \x03(\v2\x19.rangefeed.v1.SinkSiblingR\bsiblingsB\x15\n" +
 	"\x13_dead_letter_age_msB\x0f\n" +
 	"\r_dead_lettersB\f\n" +
 	"\n" +
 	"_deletionsB\f\n" +
 	"\n" +
 	"_discardedB\t\n" +
-	"\a_length\"o\n" +
+	"\a_length\"_\n" +
+	"\vSinkSibling\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x1a\n" +
+	"\bformerly\x18\x03 \x01(\tR\bformerly\"o\n" +
 	"\aSinkRun\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x18\n" +
@@ -468,20 +544,22 @@ func file_sink_proto_rawDescGZIP() []byte {
 	return file_sink_proto_rawDescData
 }
 
-var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_sink_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_sink_proto_goTypes = []any{
 	(*SinkReport)(nil),         // 0: rangefeed.v1.SinkReport
-	(*SinkRun)(nil),            // 1: rangefeed.v1.SinkRun
-	(*SinkConsumer)(nil),       // 2: rangefeed.v1.SinkConsumer
-	(*SinkReportResponse)(nil), // 3: rangefeed.v1.SinkReportResponse
+	(*SinkSibling)(nil),        // 1: rangefeed.v1.SinkSibling
+	(*SinkRun)(nil),            // 2: rangefeed.v1.SinkRun
+	(*SinkConsumer)(nil),       // 3: rangefeed.v1.SinkConsumer
+	(*SinkReportResponse)(nil), // 4: rangefeed.v1.SinkReportResponse
 }
 var file_sink_proto_depIdxs = []int32{
-	2, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: rangefeed.v1.SinkReport.consumers:type_name -> rangefeed.v1.SinkConsumer
+	1, // 1: rangefeed.v1.SinkReport.siblings:type_name -> rangefeed.v1.SinkSibling
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_sink_proto_init() }
@@ -490,14 +568,14 @@ func file_sink_proto_init() {
 		return
 	}
 	file_sink_proto_msgTypes[0].OneofWrappers = []any{}
-	file_sink_proto_msgTypes[2].OneofWrappers = []any{}
+	file_sink_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sink_proto_rawDesc), len(file_sink_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

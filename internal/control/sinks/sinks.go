@@ -64,6 +64,8 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	switch {
 	case report.Started != 0 && report.Started < started:
 		return pb.ErrSuperseded
+	case !onlyAsks && report.Destination != last.GetDestination() && !hasSiblings(r, report):
+		return pb.ErrSiblingDiffers
 	case onlyAsks && report.Discarded != nil && *report.Discarded < last.GetDiscarded():
 		return fmt.Errorf("%w that its sink had stored by %d", pb.ErrDiscardsLost, last.GetDiscarded())
 	case onlyAsks && report.Length != nil && *report.Length < last.GetLength():
@@ -80,6 +82,7 @@ func Record(r *pb.SinksRecord, report *pb.SinkReport, now timestamp.TS) error {
 	entry.Report.Kind, entry.Report.Host, entry.Report.Error = printable(report.Kind), printable(report.Host), last.GetError()
 	entry.Report.Destination = cmp.Or(report.Destination, last.GetDestination())
 	entry.Report.Formerly, entry.Report.Started = "", max(started, min(report.Started, uint64(now)))
+	entry.Report.Siblings = nil
 	entry.Report.Discarded = new(max(last.GetDiscarded(), min(report.GetDiscarded(), uint64(now))))
 	if report.Length == nil && found {
 		entry.Report.Length = last.Length
@@ -113,6 +116,15 @@ func collide(a, b *pb.SinkReport) bool {
 		return false
 	}
 	return a.Name == b.Name || strings.HasPrefix(a.Name, b.Name+".") || strings.HasPrefix(b.Name, a.Name+".")
+}
+
+// hasSiblings reports whether the names of a report's siblings are its destination's, or nobody's. That is judged in the
+// write that passes a name, so of two copies of a destination only the first to win a partition's name can win the others.
+func hasSiblings(r *pb.SinksRecord, report *pb.SinkReport) bool {
+	return !slices.ContainsFunc(report.Siblings, func(s *pb.SinkSibling) bool {
+		i, found := search(r, s.GetName())
+		return found && collide(r.Sinks[i].Report, &pb.SinkReport{Name: s.Name, Destination: s.Destination, Formerly: s.Formerly})
+	})
 }
 
 // stale reports whether a report would hide a more important one. A call that

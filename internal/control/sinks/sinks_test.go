@@ -190,6 +190,31 @@ func TestUnknownFieldsOfAReportAreNotStored(t *testing.T) {
 	}
 }
 
+func TestNamesOfASinksPartitionsPassToOneCopyOfItsDestination(t *testing.T) {
+	r := &pb.SinksRecord{}
+	beside := func(name, destination, formerly string) []*pb.SinkSibling {
+		return []*pb.SinkSibling{{Name: name, Destination: destination, Formerly: formerly}, {Name: "n.2", Destination: pb.NewDestination}}
+	}
+	for i, step := range []struct {
+		why    string
+		report *pb.SinkReport
+		want   error
+	}{
+		{"the first runs", &pb.SinkReport{Name: "n.0", Destination: "a"}, nil},
+		{"so does the second", &pb.SinkReport{Name: "n.1", Destination: "b"}, nil},
+		{"the first finds a copy", &pb.SinkReport{Name: "n.0", Destination: "a1", Formerly: "a", Siblings: beside("n.1", "b1", "b")}, nil},
+		{"the copy's second is too late", &pb.SinkReport{Name: "n.1", Destination: "b2", Formerly: "b", Siblings: beside("n.0", "a", "")}, pb.ErrSiblingDiffers},
+		{"even beside a new id of its own", &pb.SinkReport{Name: "n.1", Destination: "b2", Formerly: "b", Siblings: beside("n.0", "a2", "a")}, pb.ErrSiblingDiffers},
+		{"the second follows the first", &pb.SinkReport{Name: "n.1", Destination: "b1", Formerly: "b", Siblings: beside("n.0", "a1", "")}, nil},
+		{"a name that has passed stays", &pb.SinkReport{Name: "n.0", Destination: "a1", Formerly: "a", Siblings: beside("n.1", "b", "")}, nil},
+	} {
+		step.report.Process, step.report.Sequence = "p", uint64(i)
+		if err := Record(r, step.report, noon); !errors.Is(err, step.want) {
+			t.Errorf("%s: got %v, want %v", step.why, err, step.want)
+		}
+	}
+}
+
 func TestControlRemembersADestinationsLatestOwnerAndDiscard(t *testing.T) {
 	r := &pb.SinksRecord{}
 	for i, step := range []struct {
