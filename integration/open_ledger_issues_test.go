@@ -438,6 +438,44 @@ func TestRepeatedDiscardWithAWrongTimestampGivesNothingUpInAnAddedTable(test *te
 	restored.expectAnswer("150", stateTotal, end)
 }
 
+func TestRepeatedDiscardHoldsWhateverTheKeyHasNow(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "relapsed")
+	t.begin()
+	restored := t.dumpInto("restored")
+	t.write(1, invoiceOf("1.005"), 2, invoiceOf("20.005"))
+	end := t.endPeriod()
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	t.sync(0, "discarding", "--discard", t.invoice(1), "--discard", t.invoice(2))
+	t.expectAnswer("100", stateTotal, end)
+	t.widen()
+	t.write(1, invoiceOf("1.005"), 2, invoiceOf("0.12345"))
+	ts := "@" + t.answer(`SELECT min(ts) FROM @_discards`)
+	restored.sync(0, "", "--dead-letter", "--discard", t.invoice(1)+ts, "--discard", t.invoice(2)+ts, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	restored.sync(0, "")
+	restored.expectAnswer("100", stateTotal, end)
+	restored.expectAnswer("1", `SELECT count(*) FROM @_dead_letters`)
+}
+
+func TestRowThatIsLeftOutOfAResendIsNoDiscardToRepeat(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "omitted")
+	t.begin()
+	restored := t.dumpInto("restored")
+	t.write(1, invoiceOf("5000"))
+	end := t.closeOne()
+	t.exec(t, `ALTER TABLE omitted_invoices ADD CHECK (amount < 1000) NOT VALID`)
+	t.sync(1, "cannot be sent again", "--resend", t.invoices)
+	t.write(1, invoiceOf("500"))
+	s := t.start("--discard", t.invoice(1), "--until", t.lab.now(t).String())
+	if s.expectExit(t, 0, "leaving a refused row out"); strings.Contains(s.output(), "discarding") {
+		t.Errorf("the log names a version that has counted: %s", s.output())
+	}
+	t.expectAnswer("0", `SELECT max(ts) FROM @_discards`)
+	restored.sync(0, "")
+	restored.expectAnswer("5000", stateTotal, end)
+}
+
 // After the restore, one discarded row comes as a row of an earlier snapshot, and the other as two changes.
 func TestRestoredDatabaseDoesNotBillTheDiscardedRowsOfAnAddedTable(test *testing.T) {
 	test.Parallel()

@@ -207,11 +207,19 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 		}
 		r.correctedIn.CompareAndSwap(nil, &history)
 	}
-	corrected, err := r.isCorrected(ctx, w, cmp.Or(r.discards.rows[l.version()], l))
+	ordered, resending := cmp.Or(r.discards.rows[l.version()], l), r.stored.Load().Resending()
+	corrected, err := r.isCorrected(ctx, w, ordered)
+	if !corrected && err == nil && !resending && r.cfg.DiscardsRepeated != nil && r.discards.versions[l.version()] {
+		corrected, err = r.wasCorrected(ctx, ordered)
+	}
 	if corrected {
-		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "row", l.Row, "value", Escaped(value))
 		r.discarding.Store(true)
-		if !r.stored.Load().Resending() {
+		if resending { // Its version has counted, and the row does not have that one's timestamp.
+			r.cfg.Log.Warn("leaving a refused row out of the resend; no version is given up, so this is not to be repeated after a restore", "key", l.Key, "value", Escaped(value))
+			l.TS = 0
+		} else {
+			r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "row", l.Row, "value", Escaped(value))
+			r.givingUp.Store(true)
 			r.givenUp.add(l.version())
 		}
 		w.(Discarder).Discarded(l.change(value), r.firstNow)
@@ -240,6 +248,8 @@ func (r *runner) noteDiscards(ctx context.Context, p Progress) (_ Progress, err 
 			}
 		}
 		p.CorrectedBy, p.CorrectedIn = r.firstNow, *r.correctedIn.Load()
+	}
+	if r.givingUp.Swap(false) {
 		if p.Discarded, err = r.feed.Now(ctx); err != nil {
 			return p, Fatal(err)
 		}
@@ -260,6 +270,19 @@ func (r *runner) isCorrected(ctx context.Context, w Writer, l Letter) (bool, err
 		}
 		return w.(Discarder).WouldTake(ctx, client.Change{TS: r.firstNow, Key: []byte(l.Key), Value: value})
 	})
+}
+
+// wasCorrected is isCorrected for a discard that is repeated. That has been decided, so any later version of the key will do, whatever the store has now.
+func (r *runner) wasCorrected(ctx context.Context, l Letter) (bool, error) {
+	from := max(l.TS, r.stored.Load().Checkpoint)
+	if replaced, err := r.isReplaced(ctx, l, r.firstNow, anyValue); replaced || err != nil || from >= r.firstNow {
+		return replaced, err
+	}
+	later, err := r.changesOf(ctx, string(l.Key), from, r.firstNow)
+	if err != nil {
+		return false, Fatal(fmt.Errorf("look for the correction of the key %q: %w", l.Key, err))
+	}
+	return len(later) > 0, nil
 }
 
 // checkNoneBilledAgainstOrders comes before a replay's commit. If the destination has taken a letter whose key is to be
