@@ -2,7 +2,15 @@
 
 package integration
 
-import "testing"
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
 
 func TestCuredLettersLeaveRoomForThoseOfALoad(test *testing.T) {
 	test.Parallel()
@@ -21,4 +29,58 @@ func TestCuredLettersLeaveRoomForThoseOfALoad(test *testing.T) {
 	t.addTable(`crowded_trips: {prefix: crowded/trip/, columns: {miles: bigint}}`)
 	t.sync(0, "", "--dead-letter")
 	t.expectAnswer("1", `SELECT count(*) FROM @_dead_letters`)
+}
+
+// The long rows part the last misfit from the others, so that those are committed before the first start stops.
+func TestCuredLettersOfASnapshotLeaveRoomForItsRest(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "halted")
+	var misfits []any
+	for id := 1000; id < 2000; id++ {
+		misfits = append(misfits, id, invoiceOf("1.005"))
+	}
+	t.write(misfits...)
+	for id := 20; id < 28; id++ {
+		t.write(id, `{"amount":1,"notes":"`+strings.Repeat("x", 400<<10)+`"}`)
+	}
+	t.write(3, invoiceOf("0.12345"))
+	t.sync(1, "as many dead letters as it may", "--dead-letter")
+	t.widen()
+	t.sync(0, "", "--dead-letter")
+	t.expectAnswer("1", `SELECT count(*) FROM @_dead_letters`)
+	t.write(3, "")
+	t.sync(0, "discarding", "--discard", t.invoice(3))
+	t.expectAnswer("1013", stateTotal, t.closeOne())
+}
+
+func TestCuredLettersGetANewColumnOnceInKafka(test *testing.T) {
+	test.Parallel()
+	k := startKafka(test, true)
+	t := &typedTrial{T: test, lab: startLab(test), system: k, name: "cured", file: filepath.Join(test.TempDir(), "tables.yaml")}
+	sync := func() { t.start("--dead-letter", "--until", t.lab.now(t).String()).expectExit(t, 0, "") }
+	t.declare(`amount: "decimal(12,2)"`)
+	writes := map[string]string{"cured/invoice/15": `{"amount":1,"miles":"far"}`}
+	for id := 1000; id < 2000; id++ {
+		writes[fmt.Sprint("cured/invoice/", id)] = `{"amount":1.005,"miles":1}`
+	}
+	must(t, t.lab.commit(t.Context(), writes))
+	t.from = t.lab.now(t)
+	sync()
+	t.declare(`amount: "decimal(13,3)", miles: bigint`)
+	sync()
+	sameLines(test, k.deadLetters(t, t.name, ""), "cured/invoice/15")
+	var rows, miles int
+	k.consume(t, "cured-invoices", func(r *kgo.Record) {
+		var envelope struct {
+			Payload struct{ Before, After *struct{ Miles int } }
+		}
+		must(t, json.Unmarshal(r.Value, &envelope))
+		if before := envelope.Payload.Before; before != nil {
+			rows, miles = rows-1, miles-before.Miles
+		}
+		rows, miles = rows+1, miles+envelope.Payload.After.Miles
+	})
+	if rows != 1001 || miles != 1000 {
+		t.Errorf("a reader counts %d rows of 1001, and %d miles of 1000", rows, miles)
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -281,9 +280,6 @@ func TestLetterAboveTheCheckpointStaysUntilItsChangeComesAgain(t *testing.T) {
 
 // The destination cannot fill in a column, so the table is sent again for it.
 func TestCuredLettersLeaveRoomForThoseOfANewColumn(t *testing.T) {
-	if knownbug.Expected(t, "Dead letters that have come to fit still fill the sink's room while their own table is loaded") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		f, m, held := &scriptedFeed{}, &memory{fails: never}, &letters{}
 		start := func(columns string) (err error) {

@@ -141,7 +141,7 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	return nil
 }
 
-func (w *writer) replays(c client.Change) bool { return w.stored.Covers(w.tables, c) }
+func (w *writer) replays(c client.Change) bool { return w.session.Replays(w.stored, w.tables, c) }
 
 func (w *writer) topicOf(key []byte) *topic { return w.topics[w.tables.Lookup(key).Position] }
 
@@ -161,12 +161,16 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 		return fmt.Errorf("keys that begin with %s are those of checkpoints in topic %s", checkpointKeyPrefix, t.name)
 	}
 	e := entry{Change: c, row: w.row, replayed: w.replays(c)}
-	if w.stored.Loading {
-		// Each column reaches a row once, by the load that adds it. Readers that
-		// take a previous row off their sums then take off exactly what they had added.
-		hideAdded(e.row, t.table, w.stored.Loads[1:])
+	// Each column reaches a row once, by the load that adds it. Readers that
+	// take a previous row off their sums then take off exactly what they had added.
+	var ahead []sink.Load
+	if e.replayed {
+		ahead = w.stored.LoadsAhead(c.Key)
+	} else if w.stored.Loading {
+		ahead = w.stored.Loads[1:]
 	}
-	if w.stored.Resending() {
+	hideAdded(e.row, t.table, ahead)
+	if w.stored.Resending() && !e.replayed {
 		w.sentRow = append(w.sentRow[:0], e.row...)
 		hideAdded(w.sentRow, t.table, w.stored.Loads[:1])
 		e.resent, e.sentRow = true, w.sentRow
@@ -191,7 +195,9 @@ func (w *writer) send(c client.Change, produce func(*kgo.Record)) (reason error)
 	} else if !c.Row {
 		t.sums[record.Partition] = t.sums[record.Partition].Plus(c.Sum())
 	}
-	t.rows.label(c, record)
+	if !e.replayed || !hasLoad(sink.Progress{Loads: ahead}, t.table.Name) { // A row that a load will send again may not be whole yet.
+		t.rows.label(c, record)
+	}
 	w.format.send(t, record, e, produce)
 	return nil
 }
