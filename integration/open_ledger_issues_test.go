@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -455,6 +456,51 @@ func TestRepeatedDiscardHoldsWhateverTheKeyHasNow(test *testing.T) {
 	restored.sync(0, "")
 	restored.expectAnswer("100", stateTotal, end)
 	restored.expectAnswer("1", `SELECT count(*) FROM @_dead_letters`)
+}
+
+// The edited progress stands for a sink that was killed between the commit of a discard and its line in the log.
+func TestLogNamesExactlyTheDiscardsThatWereStored(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "logged")
+	expectLines := func(want, code int, flags ...string) {
+		t.Helper()
+		s := t.start(append(flags, "--until", t.lab.now(t).String())...)
+		if s.expectExit(t, code, ""); strings.Count(s.output(), `"discarding a refused change" key=`+t.invoice(1)) != want {
+			t.Errorf("the log should name %d discards: %s", want, s.output())
+		}
+	}
+	t.begin()
+	t.write(1, invoiceOf("1.005"), 2, invoiceOf("20.005"))
+	t.write(1, invoiceOf("1"))
+	expectLines(0, 1, "--discard", t.invoice(1))
+	expectLines(1, 0, "--discard", t.invoice(1), "--dead-letter")
+	expectLines(0, 0)
+	t.exec(t, `UPDATE logged_progress SET progress = progress || jsonb_build_object('unlogged', (SELECT corrected_by::text FROM logged_discards))`)
+	expectLines(1, 0)
+	expectLines(0, 0)
+}
+
+// The table is added at a checkpoint that is the very timestamp of the row's last change.
+func TestDiscardOfARowIsRepeatedThoughAChangeHasItsTimestamp(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "coincident")
+	const loads = `@_loads: {prefix: "@/load/"}`
+	t.describe(loads)
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	restored := t.dumpInto("restored")
+	put := t.lab.rangefeed(t, "kv", "put", "--control", t.lab.ControlAddrs()[0], t.invoice(1), invoiceOf("1.005"))
+	put.expectExit(t, 0, "")
+	added := regexp.MustCompile(`\d{18,}`).FindString(put.output())
+	t.start("--until", added).expectExit(t, 0, "")
+	t.describe(loads, onlyInvoices)
+	t.endPeriod()
+	end := t.endPeriod()
+	t.write(1, invoiceOf("20"))
+	t.sync(0, "ts="+added+" row=true", "--discard", t.invoice(1))
+	t.expectAnswer("null", stateTotal, end)
+	restored.sync(0, "", "--discard-row", t.invoice(1)+"@"+added, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	restored.expectAnswer("null", stateTotal, end)
 }
 
 func TestRowThatIsLeftOutOfAResendIsNoDiscardToRepeat(test *testing.T) {

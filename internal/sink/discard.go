@@ -96,6 +96,30 @@ func (g *givenUp) moveTo(o discardOrders) (all bool) {
 	return g.bytes <= maxGivenUpBytes
 }
 
+// givingUp has the versions that the next commit gives up. It is safe for concurrent use.
+type givingUp struct {
+	mu       sync.Mutex
+	versions []Letter
+}
+
+func (g *givingUp) add(l Letter) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.versions = append(g.versions, l)
+}
+
+func (g *givingUp) take() (versions []Letter) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	versions, g.versions = g.versions, nil
+	return versions
+}
+
+// logDiscard writes the line that a restore asks for. So it must name no version that may yet count, and follows the commit.
+func (r *runner) logDiscard(l Letter) {
+	r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "row", l.Row)
+}
+
 // keyNamed returns the key that the letters show as text. Any other text is the key itself.
 func keyNamed(text string) Escaped {
 	var key Escaped
@@ -218,8 +242,8 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 			r.cfg.Log.Warn("leaving a refused row out of the resend; no version is given up, so this is not to be repeated after a restore", "key", l.Key, "value", Escaped(value))
 			l.TS = 0
 		} else {
-			r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "row", l.Row, "value", Escaped(value))
-			r.givingUp.Store(true)
+			r.cfg.Log.Warn("a refused change will be given up if the next commit succeeds", "key", l.Key, "ts", l.TS, "row", l.Row, "value", Escaped(value))
+			r.givingUp.add(Letter{Key: l.Key, TS: l.TS, Row: l.Row})
 			r.givenUp.add(l.version())
 		}
 		w.(Discarder).Discarded(l.change(value), r.firstNow)
@@ -231,7 +255,7 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 
 // noteDiscards returns p as the next commit must store it. It fails if the cluster has lost the corrections that earlier
 // discards count on, since the store would then keep a version that the destination has given up.
-func (r *runner) noteDiscards(ctx context.Context, p Progress) (_ Progress, err error) {
+func (r *runner) noteDiscards(ctx context.Context, p Progress, givesUp bool) (_ Progress, err error) {
 	discarding := r.discarding.Swap(false)
 	check := func() error {
 		err := r.checkHistory(ctx, Progress{Checkpoint: p.CorrectedBy, History: p.CorrectedIn})
@@ -249,7 +273,8 @@ func (r *runner) noteDiscards(ctx context.Context, p Progress) (_ Progress, err 
 		}
 		p.CorrectedBy, p.CorrectedIn = r.firstNow, *r.correctedIn.Load()
 	}
-	if r.givingUp.Swap(false) {
+	if givesUp {
+		p.Unlogged = r.firstNow
 		if p.Discarded, err = r.feed.Now(ctx); err != nil {
 			return p, Fatal(err)
 		}

@@ -180,6 +180,21 @@ func (w *writer) Discarded(c client.Change, correctedBy client.Timestamp) {
 	w.discards = append(w.discards, discard{string(c.Key), c.TS, correctedBy, c.Row, c.Sum().Digest, valueHash(c)})
 }
 
+// Discards implements sink.Discarder.
+func (w *writer) Discards(ctx context.Context, correctedBy client.Timestamp, visit func(sink.Letter)) error {
+	var key []byte
+	var ts int64
+	var snapshot bool
+	rows, _ := w.conn.Query(ctx, w.d.sql(`SELECT key, ts, snapshot FROM {discards} WHERE corrected_by = $1 AND ts > 0 ORDER BY ts, key`), int64(correctedBy))
+	_, err := pgx.ForEachRow(rows, []any{&key, &ts, &snapshot}, func() error {
+		if w.session.Partition.Contains(key) {
+			visit(sink.Letter{Key: sink.Escaped(key), TS: client.Timestamp(ts), Row: snapshot})
+		}
+		return nil
+	})
+	return classify(err)
+}
+
 // admit returns the entry of a change, or the reason to refuse it. It keeps a delete behind its key's letter if that key has never
 // fitted. The key has no row then, and the delete would have no columns, or be in the history of a table that is not the key's.
 func (w *writer) admit(t *table, c client.Change) (entry, error) {
