@@ -40,6 +40,7 @@ func TestVerdicts(t *testing.T) {
 	run("TriggerThatSkipsJudgesALetterAndACorrection", "capped", skippingTriggerJudgesEveryVersion)
 	run("KeysThatTheEarlierFormatPassedOverReachTheirTable", "passed", passedOverInTheEarlierFormat)
 	run("LettersOfTheEarlierFormatAreBilledAfterAResend", "swept", straysAfterAnEarlierDrop)
+	run("DropWaitsForAPartitionOfTheEarlierFormatWithLettersOfNoTable", "behind", straysOfAPartitionThatIsLeftBehind)
 	run("DeletedKeyOfNoTableIsBilledAfterATakeover", "moved", deletedStrayOfTheEarlierFormat)
 	run("NewColumnThatIsNotFilledInIsRefused", "unfilled", meddledFill)
 	run("PartitionInAnotherDatabaseIsRefused", "apart", partitionsInTwoDatabases)
@@ -371,6 +372,34 @@ func straysAfterAnEarlierDrop(t billingTrial) {
 	t.describe(onlyInvoices, theirLines)
 	t.sync(0, "")
 	t.expectAnswer("20", `SELECT sum(amount) FROM @_closed_periods, @_lines_in_period(period_end)`)
+}
+
+// The drop is stored for all partitions, and in the earlier format it would read as one that has passed over keys.
+func straysOfAPartitionThatIsLeftBehind(t billingTrial) {
+	sync := func(partition string, code int, saying string, flags ...string) {
+		t.sync(code, saying, append(flags, "--dead-letter", "--partition", partition)...)
+	}
+	t.describe(onlyInvoices)
+	sync("0/2", 0, "")
+	sync("1/2", 0, "")
+	for n := range 20 {
+		t.commit(fmt.Sprint("@/invoice/1/line/", n), `{"amount":1}`)
+	}
+	sync("0/2", 0, "a dead letter")
+	sync("1/2", 0, "a dead letter")
+	t.toEarlierFormat()
+	const mistake = `@_laods: {prefix: "@/laod/"}`
+	t.describe(onlyInvoices, theirLines, mistake)
+	sync("0/2", 0, "")
+	t.describe(onlyInvoices, theirLines)
+	drop := []string{"--drop", t.named("@_laods")}
+	sync("0/2", 1, "start partition 1 once", drop...)
+	t.describe(onlyInvoices, theirLines, mistake)
+	sync("1/2", 0, "")
+	t.describe(onlyInvoices, theirLines)
+	sync("0/2", 0, "", drop...)
+	sync("1/2", 0, "", drop...)
+	t.expectAnswer("20", `SELECT sum(amount) FROM @_lines`)
 }
 
 // The earlier format wrote the delete of a key that fitted no table to the history of the first with its prefix.

@@ -61,8 +61,6 @@ Each tester read a change that somebody else had written, attacked it, checked t
 
 These come from reading, or were seen once. Nobody has shown them.
 
-- **Sinks.** A partition that is left in the earlier format, with letters of no table, may be refused after a sibling has added their table and dropped another. A hold of an earlier build has no place, so a copy that is upgraded first would take it.
-  A tight `statement_timeout` may fail the scan at each connection. The PostgreSQL sink often logs "conn closed" instead of the reason.
 - **Destinations.** In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. The code has no such exit, and another storm did not repeat it. Nobody has run OpenSearch with real ingest processors, where a `drop` probably passes for a write.
   Kafka's check for added partitions stops after 100,000 records. A large upload to S3 on a forgotten connection may wait out its ten minutes.
 - **Writers.** A stock Python client that connected before the refusal may be told no way forward until it connects again.

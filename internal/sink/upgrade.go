@@ -50,6 +50,19 @@ func (r *runner) unswept(p Progress) []string {
 	return p.Unswept
 }
 
+// checkLeftBehind refuses a drop that another partition, which still has the earlier format, would take for
+// one of that format's. Its letters of no table could then never reach the table that has been added for them.
+func (r *runner) checkLeftBehind(partition uint32, theirs Progress) error {
+	if theirs.Version != earlierVersion || partition == r.cfg.Keys.Partition.Index {
+		return nil
+	}
+	if theirs.Schema = r.schema.After(theirs.Schema); r.checkStrays(theirs) == nil {
+		return nil
+	}
+	return Fatal(fmt.Errorf("partition %d was last run by an earlier release, and has dead letters for a table that it has yet to take on; nothing has been changed: "+
+		"start partition %[1]d once before you drop a table, with that table still in the file", partition))
+}
+
 // wasLoaded reports whether the snapshot of a table that was added for a letter's key has
 // brought that version. The earlier format kept the letter until the next replay.
 func (r *runner) wasLoaded(p Progress, l Letter) bool {

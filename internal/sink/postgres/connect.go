@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ type watchedConn struct {
 	waiting, done atomic.Int64 // Calls of Read and Write.
 	asked         atomic.Int64 // Bytes to write since the last Read ended. The driver may read when idle too.
 	givenUp       atomic.Pointer[error]
+	lost          atomic.Pointer[error] // The first failure that was no deadline of the driver's.
 }
 
 func (c *watchedConn) Read(b []byte) (int, error) {
@@ -73,8 +75,27 @@ func (c *watchedConn) note(call func([]byte) (int, error), b []byte) (int, error
 	if why := c.givenUp.Load(); err != nil && why != nil {
 		err = *why
 	}
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.lost.CompareAndSwap(nil, new(err))
+	}
 	return n, err
 }
+
+// socketKey finds a connection's watchedConn among its custom data.
+const socketKey = "socket"
+
+// withCause adds why a connection was closed, which the driver forgets if it finds that out while it looks ahead.
+func withCause(conn *pgx.Conn, err error) error {
+	if !errors.Is(err, pgconn.ErrConnClosed) {
+		return err
+	}
+	if socket, ok := conn.PgConn().CustomData()[socketKey].(*watchedConn); ok && socket.lost.Load() != nil {
+		return fmt.Errorf("%w: %w", err, *socket.lost.Load())
+	}
+	return err
+}
+
+func (w *writer) classify(err error) error { return classify(withCause(w.conn, err)) }
 
 // connect opens a connection that fails once it is silent and a new one would do better.
 func (d *Destination) connect(ctx context.Context) (*pgx.Conn, error) {
@@ -105,6 +126,7 @@ func (d *Destination) connect(ctx context.Context) (*pgx.Conn, error) {
 	}
 	conn, err := pgx.ConnectConfig(ctx, cfg)
 	if err == nil {
+		conn.PgConn().CustomData()[socketKey] = socket
 		go d.watch(ctx, conn.PgConn().CleanupDone(), socket, s)
 	}
 	return conn, err

@@ -192,7 +192,7 @@ func (w *writer) Discards(ctx context.Context, correctedBy client.Timestamp, vis
 		}
 		return nil
 	})
-	return classify(err)
+	return w.classify(err)
 }
 
 // admit returns the entry of a change, or the reason to refuse it. It keeps a delete behind its key's letter if that key has never
