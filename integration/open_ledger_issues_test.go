@@ -638,7 +638,9 @@ func TestResendVouchesForTheRowsThatItCannotSend(test *testing.T) {
 				t.Helper()
 				t.startWithoutHistory(slices.Concat(kind, flags, []string{"--dead-letter", "--until", l.now(t).String()})...).expectExit(t, code, saying)
 			}
-			alter := func(id int, to string) { t.tamper(t, fmt.Sprintf(`UPDATE %s SET %s WHERE id = %d`, t.invoices, to, id)) }
+			alter := func(id int, to string) {
+				t.tamper(t, fmt.Sprintf(`UPDATE %s SET %s WHERE id = %d`, t.invoices, to, id))
+			}
 			both := func(amount string) string { return `value = '` + invoiceOf(amount) + `', amount = ` + amount }
 			resend := []string{"--resend", t.invoices}
 			t.write(1, invoiceOf("100"), 2, invoiceOf("20"))
