@@ -503,6 +503,28 @@ func TestDiscardOfARowIsRepeatedThoughAChangeHasItsTimestamp(test *testing.T) {
 	restored.expectAnswer("null", stateTotal, end)
 }
 
+// The restored sink is first run with the backup's file, so it takes the table on later than the lost one did.
+func TestRepeatedDiscardOfAChangeTakesNoRowOutOfALaterSnapshot(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "belated")
+	const loads = `@_loads: {prefix: "@/load/"}`
+	t.describe(loads)
+	t.sync(0, "")
+	restored := t.dumpInto("restored")
+	t.describe(loads, onlyInvoices)
+	t.begin()
+	t.write(1, invoiceOf("1.005"))
+	between := t.lab.now(t).String()
+	t.write(1, invoiceOf("120"))
+	t.sync(0, "discarding", "--discard", t.invoice(1))
+	version, repeated := t.invoice(1)+"@"+t.answer(`SELECT ts FROM @_discards`), t.answer(`SELECT progress->>'discarded' FROM @_progress`)
+	t.describe(loads)
+	restored.start("--discards-repeated", repeated, "--until", between).expectExit(t, 0, "")
+	t.describe(loads, onlyInvoices)
+	restored.sync(1, "restore the backup again", "--discard", version, "--discards-repeated", repeated)
+	restored.sync(0, "discarding", "--discard-row", version, "--discards-repeated", repeated)
+}
+
 func TestRowThatIsLeftOutOfAResendIsNoDiscardToRepeat(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "omitted")

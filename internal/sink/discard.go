@@ -162,14 +162,16 @@ func (r *runner) traceOrders(ctx context.Context, p Progress) (readded []string,
 			continue
 		}
 		from := min(max(v.TS, 1)-1, p.Checkpoint)
-		if err := r.traceOrder(ctx, v, from, p.Checkpoint, isReadded, isRow); err != nil && !isBelowHorizon(err, from) {
+		if err := r.traceOrder(ctx, v, from, p, isReadded, isRow); err != nil && !isBelowHorizon(err, from) {
 			return nil, fmt.Errorf("check the order to discard the key %q at %s: %w", v.Key, v.TS, err)
 		}
 	}
 	return readded, nil
 }
 
-func (r *runner) traceOrder(ctx context.Context, v Version, from, checkpoint client.Timestamp, isReadded, isRow bool) error {
+func (r *runner) traceOrder(ctx context.Context, v Version, from client.Timestamp, p Progress, isReadded, isRow bool) error {
+	checkpoint := p.Checkpoint
+	wasRead := slices.ContainsFunc(slices.Collect(maps.Values(p.Prefixes)), func(prefix Escaped) bool { return strings.HasPrefix(v.Key, string(prefix)) })
 	changes, err := r.changesOf(ctx, v.Key, from, max(v.TS, checkpoint))
 	if err != nil {
 		return err
@@ -181,6 +183,9 @@ func (r *runner) traceOrder(ctx context.Context, v Version, from, checkpoint cli
 	switch {
 	case last > v.TS: // The checkpoint has passed its correction.
 		return nil
+	case isReadded && !isRow && !wasRead && last == v.TS && v.TS < checkpoint:
+		return errors.New("the destination has passed that change without its table, whose snapshot would lack the key's version before it; nothing has been changed: " +
+			"restore the backup again, and give its first start the newest tables file; or make the order --discard-row, if the key may have no row until its correction")
 	case isReadded && (isRow || last == v.TS && v.TS < checkpoint): // The new snapshot has the key's version at the checkpoint.
 	case last == v.TS:
 		return nil
