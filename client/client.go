@@ -173,14 +173,20 @@ func (c *Client) dialToShare(address string) (*grpc.ClientConn, error) {
 		return c.dial(address)
 	}
 	t := c.trafficOf(address)
-	return c.dial(address, rpc.WhenHeard(func() { t.heard.Store(new(time.Now())) }))
+	heard := func() { t.heard.Store(new(time.Now())) }
+	var made atomic.Bool
+	return c.dial(address, rpc.WhenDialledOrHeard(func() {
+		if heard(); made.Swap(true) { // It had broken, and may now lead to another node.
+			t.advertised.Store(nil)
+		}
+	}, heard))
 }
 
 // traffic is what passes over the shared connection to one address.
 type traffic struct {
 	heard   atomic.Pointer[time.Time] // When bytes last came.
 	streams atomic.Int64
-	// advertised is the own address of the node that last described itself over it.
+	// advertised is the own address of the node that last described itself over it, unless it has broken since.
 	advertised atomic.Pointer[string]
 	redialling atomic.Bool
 }

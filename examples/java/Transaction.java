@@ -232,10 +232,8 @@ public final class Transaction {
     for (Patience patience = new Patience(GIVE_UP_MS); ; ) {
       if (first == 0) {
         spoke = millis();
-      } else if (millis() > spoke + HEARTBEAT_MS) {
-        spoke = millis();
-        call(primary, patience, TxnHeartBeatResponse::getRegionError, to -> to.stub.kvTxnHeartBeat(
-            TxnHeartBeatRequest.newBuilder().setContext(to.context).setPrimaryLock(primary).setStartVersion(start).setAdviseLockTtl(ttl()).build()));
+      } else {
+        keepAlive(patience);
       }
       Locked locked = call(keys.get(first), patience, l -> l.reply.getRegionError(), to -> {
         // A min_commit_ts above the start says that we repeat a commit that came too late, and end the primary first.
@@ -265,6 +263,15 @@ public final class Transaction {
   private Mutation mutation(ByteString key) {
     ByteString value = writes.get(key);
     return (value == null ? Mutation.newBuilder().setOp(Op.Del) : Mutation.newBuilder().setOp(Op.Put).setValue(value)).setKey(key).build();
+  }
+
+  private void keepAlive(Patience patience) {
+    if (millis() > spoke + HEARTBEAT_MS) {
+      spoke = millis();
+      ByteString primary = keys.get(0);
+      call(primary, patience, TxnHeartBeatResponse::getRegionError, to -> to.stub.kvTxnHeartBeat(
+          TxnHeartBeatRequest.newBuilder().setContext(to.context).setPrimaryLock(primary).setStartVersion(start).setAdviseLockTtl(ttl()).build()));
+    }
   }
 
   private long ttl() {
@@ -303,6 +310,7 @@ public final class Transaction {
   private boolean stillLocked(long era, Patience patience) {
     for (Map.Entry<ByteString, Long> batch : seen.entrySet()) {
       if (batch.getValue() != era) {
+        keepAlive(patience);
         ByteString key = batch.getKey();
         ScanLockResponse reply = call(key, patience, ScanLockResponse::getRegionError, to -> to.stub.kvScanLock(ScanLockRequest.newBuilder()
             .setContext(to.context).setStartKey(key).setMaxVersion(start).setLimit(1).build()));

@@ -19,13 +19,18 @@ const (
 
 type progressKey struct{}
 
+// WithProgress returns a context whose reads set progressed whenever a store has read something for them, though it found no change.
+func WithProgress(ctx context.Context, progressed *atomic.Bool) context.Context {
+	return context.WithValue(ctx, progressKey{}, progressed)
+}
+
 // UnlessCutOff runs sum, and ends it with the error of cutOff if it stalls while that keeps giving one.
 // cutOff should give one only if another node could do better, since all that has been counted is lost.
 func UnlessCutOff(ctx context.Context, cutOff func(context.Context) error, sum func(context.Context) (change.Sum, error)) (change.Sum, error) {
 	var progressed atomic.Bool
 	var verdict error
 	var watch sync.WaitGroup
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, progressKey{}, &progressed))
+	ctx, cancel := context.WithCancel(WithProgress(ctx, &progressed))
 	watch.Go(func() {
 		for verdicts := 0; sleep.For(ctx, stallInterval); {
 			var err error

@@ -64,6 +64,10 @@ func (s *server) postConfirmClock(w http.ResponseWriter, r *http.Request) error 
 	if err := s.oracle.ConfirmClock(ctx, wall); err != nil {
 		return answer(w, nil, err)
 	}
+	if awaited := s.oracle.Awaited().Time(); awaited.Sub(wall) > oracle.MaxStep {
+		return httpapi.Conflict("control's clocks are confirmed at %s, but a node has heard a timestamp of %s, and the oracle hands out none until then: "+
+			"if control's disks were set back, restore the latest; otherwise wait", wall.UTC().Format(time.RFC3339), awaited.Format(time.RFC3339))
+	}
 	for {
 		now, err := s.now(ctx)
 		switch lead := now.Time().Sub(wall); {

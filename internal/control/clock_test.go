@@ -232,3 +232,24 @@ func TestAnOracleThatWaitsForATimestampCountsAsNoneAndGoesOnOnceItsClocksAreConf
 	}
 	controltest.Eventually(t, func() error { return measures("1") })
 }
+
+// Confirming the clocks once more would not help, so the answer must say what the oracle is waiting for.
+func TestAConfirmationThatFallsShortOfAnAwaitedTimestampSaysSo(t *testing.T) {
+	t.Parallel()
+	n, ctx := controltest.Start(t, controltest.Options{}).Nodes[0], bounded(t)
+	before := n.Status()
+	conn := must(controltest.Dial(n.Address))(t)
+	defer conn.Close()
+	admin, awaited := n.Admin(), before.Now.Add(week)
+	controltest.Eventually(t, func() error {
+		memory := &pb.Memory{ClusterId: before.ClusterID, Timestamp: uint64(awaited)}
+		if _, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Address: "127.0.0.1:1", Token: 1, Memory: memory}); err == nil {
+			t.Fatal("a node that is ahead of the oracle has joined")
+		}
+		err := admin.ConfirmClock(ctx, time.Now())
+		if refusal, ok := errors.AsType[*client.AdminError](err); !ok || refusal.Status != http.StatusConflict || !strings.Contains(refusal.Message, awaited.Time().Format(time.RFC3339)) {
+			return fmt.Errorf("the confirmation ends with %w", err)
+		}
+		return nil
+	})
+}

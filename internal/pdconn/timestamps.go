@@ -210,7 +210,11 @@ func (s *tsoStream) take(ctx context.Context, count int) (_ timestamp.TS, err er
 	if int(reply.GetCount()) != count {
 		return 0, fmt.Errorf("asked the oracle for %d timestamps and got %d", count, reply.GetCount())
 	}
-	last := timestamp.TS(reply.GetTimestamp().GetPhysical()<<timestamp.LogicalBits + reply.GetTimestamp().GetLogical())
+	physical, logical := reply.GetTimestamp().GetPhysical(), reply.GetTimestamp().GetLogical()
+	last := timestamp.TS(physical<<timestamp.LogicalBits + logical)
+	if last < timestamp.TS(count) || last.Time().UnixMilli() != physical || int64(last.Logical()) != logical {
+		return 0, fmt.Errorf("the oracle's answer %v is not the last of %d timestamps", reply.GetTimestamp(), count)
+	}
 	return last - timestamp.TS(count-1), nil
 }
 

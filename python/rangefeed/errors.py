@@ -2,6 +2,9 @@
 
 from typing import Any
 
+UNREADABLE = (ValueError, KeyError, TypeError, AttributeError, OverflowError, RecursionError)
+"""What the decoding of JSON raises, if that is not what the API says."""
+
 
 class Error(Exception):
     """The base of this package's exceptions."""

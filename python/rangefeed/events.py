@@ -109,13 +109,13 @@ def decode(line: dict[str, Any]) -> Event | None:
         case "change":
             value = _bytes(line, "value") if line["op"] == "put" else None
             before = _bytes(line, "before") if "before" in line or "before_base64" in line else None
-            return Change(int(line["ts"]), _bytes(line, "key"), value, before)
+            return Change(_timestamp(line), _bytes(line, "key"), value, before)
         case "checkpoint":
-            return Checkpoint(int(line["ts"]), line["count"], int(line["digest"], 16), line.get("history", ""))
+            return Checkpoint(_timestamp(line), int(line["count"]), int(line["digest"], 16), _history(line))
         case "row":
             return Row(_bytes(line, "key"), _bytes(line, "value"))
         case "progress":
-            return Progress(_bytes(line, "after"), line["ranges_done"], line["ranges"], line.get("history", ""))
+            return Progress(_bytes(line, "after"), line["ranges_done"], line["ranges"], _history(line))
         case "heartbeat":
             held = line.get("held_by") or {}
             txn = int(held["txn"]) if "txn" in held else None
@@ -126,6 +126,18 @@ def decode(line: dict[str, Any]) -> Event | None:
 def decode_consumer(body: dict[str, Any]) -> Consumer:
     lag, hold_left = timedelta(seconds=body["lag_seconds"]), timedelta(seconds=body["hold_left_seconds"])
     return Consumer(body["name"], int(body["ts"]), lag, hold_left)
+
+
+def _timestamp(line: dict[str, Any]) -> int:
+    if not 0 <= (ts := int(line["ts"])) < 2**64:
+        raise ValueError(f"{ts} is not a timestamp")
+    return ts
+
+
+def _history(line: dict[str, Any]) -> str:
+    if not isinstance(history := line.get("history", ""), str):
+        raise TypeError("the history is not text")
+    return history
 
 
 def _bytes(line: dict[str, Any], name: str) -> bytes:

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from .errors import Unavailable, refusal
+from .errors import UNREADABLE, Refused, Unavailable, refusal
 
 log = logging.getLogger("rangefeed")
 
@@ -99,7 +99,8 @@ def keep_alive(stream: socket.socket) -> None:
 def failure(status: int, body: bytes) -> Exception:
     """Returns the error for a reply other than 200: a refusal, or a transient one."""
     try:
-        error = dict(json.loads(body)["error"])
-    except (ValueError, KeyError, TypeError):
-        error = {"code": "unknown", "message": body[:200].decode(errors="replace")}
-    return refusal(error) if status < 500 else http.client.HTTPException(error["message"])
+        error = json.loads(body)["error"]
+        return refusal(error) if status < 500 else http.client.HTTPException(error["message"])
+    except UNREADABLE:  # It may be a proxy's.
+        text = body[:200].decode(errors="replace")
+        return Refused("unknown", text) if status < 500 else http.client.HTTPException(text)

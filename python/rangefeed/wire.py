@@ -2,10 +2,13 @@
 
 from collections.abc import Iterable
 
+from .errors import Unavailable
+
 Field = tuple[int, int | bytes]
 
 _VARINT, _FIXED64, _BYTES, _FIXED32 = 0, 1, 2, 5
 _GROUP = 8
+_MALFORMED = "a reply is not a protocol buffer; is that address a node's?"
 
 
 def _varint(n: int) -> bytes:
@@ -38,18 +41,21 @@ class Message:
         def varint() -> int:
             nonlocal at
             n = shift = 0
-            while True:
+            while at < len(data):
                 byte = data[at]
                 at, n, shift = at + 1, n | (byte & 0x7F) << shift, shift + 7
                 if byte < 0x80:
                     return n
+            raise Unavailable(_MALFORMED)
 
         while at < len(data):
             number, kind = divmod(varint(), 8)
             if kind == _VARINT:
                 self._numbers[number] = varint()
                 continue
-            size = varint() if kind == _BYTES else {_FIXED64: 8, _FIXED32: 4}[kind]
+            size = varint() if kind == _BYTES else {_FIXED64: 8, _FIXED32: 4}.get(kind)
+            if size is None or at + size > len(data):
+                raise Unavailable(_MALFORMED)
             self._strings.setdefault(number, []).append(data[at : at + size])
             at += size
 

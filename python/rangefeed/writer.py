@@ -238,9 +238,8 @@ class Transaction(Snapshot):
         while True:
             if first == 0:
                 self._spoke = time.monotonic()
-            elif time.monotonic() > self._spoke + _HEARTBEAT_SECONDS:
-                self._spoke = time.monotonic()
-                self._stores.call("KvTxnHeartBeat", keys[0], lambda _: [(2, keys[0]), (3, self.ts), (4, self._ttl_millis())], patience)
+            else:
+                self._keep_alive(keys[0], patience)
             place, reply = self._stores.call("KvPrewrite", keys[first], fields, patience)
             errors = reply.messages(2)
             if not errors:
@@ -254,6 +253,11 @@ class Transaction(Snapshot):
                     raise Aborted(_describe(error), retryable=not error.has(_ABORT))
             patience.wait(_describe(errors[0]))
 
+    def _keep_alive(self, primary: bytes, patience: Patience) -> None:
+        if time.monotonic() > self._spoke + _HEARTBEAT_SECONDS:
+            self._spoke = time.monotonic()
+            self._stores.call("KvTxnHeartBeat", primary, lambda _: [(2, primary), (3, self.ts), (4, self._ttl_millis())], patience)
+
     def _ttl_millis(self) -> int:
         return int(1000 * (time.monotonic() - self._began + _LIFE_SECONDS))
 
@@ -262,7 +266,7 @@ class Transaction(Snapshot):
         patience = Patience(self._seconds)
 
         def fields(place: Place) -> list[Field]:
-            if not self._still_locked(place.era, patience):
+            if not self._still_locked(primary, place.era, patience):
                 self._roll_back(primary, patience)  # The commit's answer then says whether an earlier try came first.
             return [(2, self.ts), (3, primary), (4, self._commit_ts)]
 
@@ -283,9 +287,10 @@ class Transaction(Snapshot):
             raise Unknown(f"transaction {self.ts} may have committed at {self._commit_ts}: {failure}") from failure
         raise Aborted(_describe(error))
 
-    def _still_locked(self, era: int, patience: Patience) -> bool:
+    def _still_locked(self, primary: bytes, era: int, patience: Patience) -> bool:
         """Looks for the secondaries of an earlier timeline. A restored copy of a running cluster may have the primary and lack those."""
         for key in [key for key, seen in self._seen.items() if seen != era]:
+            self._keep_alive(primary, patience)
             # A store answers this question of a secondary with its lock, and changes nothing.
             _, reply = self._stores.call("KvCheckTxnStatus", key, partial(self._question, key), patience)
             if not reply.message(2).has(_PRIMARY_MISMATCH):

@@ -4,6 +4,7 @@ import contextlib
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 from rangefeed import Error, Refused, Unavailable
 from rangefeed.stores import Place
@@ -85,6 +86,28 @@ class Outcomes(unittest.TestCase):
             with contextlib.suppress(Aborted):
                 txn.commit()
             self.assertEqual(calls[3:6], ["CheckTxnStatus z", *ending])
+
+    def test_a_long_search_for_the_other_locks_keeps_the_primary_alive(self):
+        txn, calls = begin()
+        for key in range(20):
+            txn.put(f"z{key}", bytes(256 << 10))  # Each is a batch of its own.
+        call, now, beats = txn._stores.call, [txn._began], [txn._began]
+
+        def slow_after_a_restart(method, *args):
+            txn._stores.era = 2 if method == "KvCommit" else txn._stores.era
+            if method == "KvTxnHeartBeat":
+                beats.append(now[0])
+            elif method == "KvCheckTxnStatus":
+                now[0] += 1
+                txn._stores.replies.append(HELD)
+            return call(method, *args)
+
+        txn._stores.call = slow_after_a_restart
+        with mock.patch("rangefeed.writer.time") as clock:
+            clock.monotonic = lambda: now[0]
+            txn.commit()
+        self.assertGreaterEqual(sum(c.startswith("CheckTxnStatus") for c in calls), 20)
+        self.assertLess(max(later - earlier for earlier, later in zip(beats, beats[1:] + now)), 5)
 
     def test_only_a_late_commit_gets_another_timestamp(self):
         txn, calls = begin(OK, OK, EXPIRED)

@@ -23,7 +23,7 @@ const (
 	// maxOvershoot is how many slices' worth a scan may bring before it starts
 	// again over less time.
 	maxOvershoot = 4
-	// A scan that has brought nothing for this many times ReplayPatience yields
+	// A scan for which the stores have read nothing for this many times ReplayPatience yields
 	// to those that wait. It is likely waiting for a range with no quorum.
 	scanPatience = 10
 	// A slice waits this many times ReplayPatience for its spool to fill.
@@ -176,7 +176,7 @@ func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, stop context.Cancel
 // scan narrows the slice of time until a scan of it comes to its end.
 func (sl *slice) scan(ctx context.Context, s *Source, q query) (changes change.Block) {
 	defer s.yieldIfSilent(&s.replayMemory, &sl.heard, sl.stop)()
-	ctx = backfill.WithIdle(ctx, func(wait func() error) error {
+	ctx = backfill.WithIdle(backfill.WithProgress(ctx, &sl.heard), func(wait func() error) error {
 		sl.stalled.Store(true)
 		return wait()
 	})

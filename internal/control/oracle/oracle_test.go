@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/control/horizon"
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -243,5 +244,28 @@ func TestTheWaitForATimestampAgesNoHistory(t *testing.T) {
 	}
 	if lasts := (horizon.Policy{MaxHold: time.Hour, Leaps: o.Leaps()}).Expires(held).Sub(held); lasts != 51*time.Hour {
 		t.Errorf("a hold of an hour lasts %s, of which the oracle waits for 50 hours", lasts)
+	}
+}
+
+// The awaited timestamp and a request's count once wrapped round when they were added, which ended the wait.
+func TestTheWaitForOneOfTheLargestTimestampsDoesNotEnd(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel()
+	o := New(Config{Quorum: startQuorum(t), Address: "127.0.0.1:1", Log: slog.New(slog.DiscardHandler)})
+	if err := o.Await(ctx, timestamp.Max-1); err != nil {
+		t.Fatal(err)
+	}
+	wg.Go(func() { o.Run(ctx, func(context.Context) {}) })
+	for _, count := range []uint32{1, 2, smallCount} {
+		ts, err := o.NextHere(ctx, count)
+		for errors.Is(err, errDeposed) && sleep.For(ctx, watchInterval) {
+			ts, err = o.NextHere(ctx, count)
+		}
+		if err == nil || err.Error() != behindError(timestamp.Max-1).Error() {
+			t.Errorf("a request for %d timestamps got %s, %v", count, ts, err)
+		}
 	}
 }

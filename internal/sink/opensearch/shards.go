@@ -54,8 +54,9 @@ func (d *Destination) readShards(ctx context.Context, t *tables.Table, count int
 	if err := d.call(ctx, http.MethodGet, storage(t)+"/_stats/flush?level=shards&filter_path="+fields, nil, &stats); err != nil {
 		return nil, fmt.Errorf("read the statistics of the index %s%s: %w", t.Index, StorageSuffix, err)
 	}
-	shards := make([]shard, count)
-	for i := range shards {
+	var shards []shard
+	for i := range max(count, 1) {
+		shards = append(shards, shard{})
 		for _, c := range stats.Indices[t.Index+StorageSuffix].Shards[strconv.Itoa(i)] {
 			if c.Routing.isActivePrimary() {
 				shards[i] = shard{c.Commit.Data.History, c.SeqNo.Safe, c.SeqNo.Last, c.Routing.Node}
