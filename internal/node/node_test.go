@@ -111,6 +111,23 @@ func TestOnePortServesBothProtocols(t *testing.T) {
 	}
 }
 
+func TestHealthTellsOneProcessFromAnother(t *testing.T) {
+	t.Parallel()
+	name := func(n *Node) string {
+		resp, err := rpc.HTTPClient(nil).Get(rpc.BaseURL(n.Addr, nil) + "/healthz")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer resp.Body.Close()
+		return resp.Header.Get("Rangefeed-Node")
+	}
+	a, b := start(t, Config{}), start(t, Config{})
+	ready := name(a)
+	if a.SetReady(false); ready == "" || name(a) != ready || name(b) == ready {
+		t.Errorf("one node is %q and then %q, and another is %q", ready, name(a), name(b))
+	}
+}
+
 func TestHealthFollowsReadiness(t *testing.T) {
 	n := start(t, Config{})
 	n.SetReady(false)

@@ -191,7 +191,7 @@ class _Only(AsyncIterator[T]):
 
 
 class _Connection:
-    """Carries one request to the node whose turn it is."""
+    """Carries one request to the node whose turn it is, and perhaps a greeting before that."""
 
     def __init__(self, tries: Tries) -> None:
         self._address, self._tls = tries.address, tries.nodes.tls()
@@ -200,18 +200,33 @@ class _Connection:
 
     async def request(self, method: str, path: str, body: bytes = b"") -> dict[str, str]:
         """Returns the headers of a 200 reply."""
-        node = urlsplit("//" + self._address)
-        self._reader, self._writer = await asyncio.open_connection(node.hostname, node.port, ssl=self._tls, limit=READ_BYTES)
-        if (stream := self._writer.get_extra_info("socket")) is not None:
-            keep_alive(stream)
-        headers = [("Host", self._address), ("Connection", "close"), ("Content-Length", str(len(body)))]
+        status, headers = await self._exchange(method, path, body, "close")
+        if status != 200:
+            raise failure(status, await self.read_all())
+        return headers
+
+    async def greet(self) -> str | None:
+        """Returns which node the connection has led to."""
+        _, headers = await self._exchange("GET", calls.HEALTH, b"", "keep-alive")
+        await self.read_all()
+        if self._http.their_state is not h11.DONE:  # The other end keeps no connection open.
+            self.close()
+            self._writer = None
+        self._http = h11.Connection(h11.CLIENT)
+        return headers.get(calls.NODE_HEADER)
+
+    async def _exchange(self, method: str, path: str, body: bytes, afterwards: str) -> tuple[int, dict[str, str]]:
+        if self._writer is None:
+            node = urlsplit("//" + self._address)
+            self._reader, self._writer = await asyncio.open_connection(node.hostname, node.port, ssl=self._tls, limit=READ_BYTES)
+            if (stream := self._writer.get_extra_info("socket")) is not None:
+                keep_alive(stream)
+        headers = [("Host", self._address), ("Connection", afterwards), ("Content-Length", str(len(body)))]
         self._writer.write(self._http.send(h11.Request(method=method, target=path, headers=headers)) + body)
         reply = await self._event()
         while not isinstance(reply, h11.Response):
             reply = await self._event()
-        if reply.status_code != 200:
-            raise failure(reply.status_code, await self.read_all())
-        return {name.decode(): value.decode("latin-1") for name, value in reply.headers}
+        return reply.status_code, {name.decode(): value.decode("latin-1") for name, value in reply.headers}
 
     async def read(self) -> bytes:
         """Returns some of the reply's body, or nothing at its end."""
@@ -242,8 +257,11 @@ async def _call(nodes: Nodes, call: Call[T]) -> T:
     while True:
         await asyncio.sleep(tries.pause)
         try:
-            reply = _fetch(tries, call.method, call.path, call.body)
-            return call.result(await (_while_alive(tries, reply) if call.lengthy else _within(tries.silence, reply)))
+            with closing(_Connection(tries)) as connection:
+                if not call.lengthy:
+                    return call.result(await _within(tries.silence, _fetch(connection, call)))
+                node = await _within(tries.silence, connection.greet())
+                return call.result(await _while_alive(tries, node, _fetch(connection, call)))
         except Refused as error:
             if (again := call.refused(error)) is None:
                 return call.decode(None)
@@ -254,10 +272,9 @@ async def _call(nodes: Nodes, call: Call[T]) -> T:
             tries.failed(error)
 
 
-async def _fetch(tries: Tries, method: str, path: str, body: bytes = b"") -> bytes:
-    with closing(_Connection(tries)) as connection:
-        await connection.request(method, path, body)
-        return await connection.read_all()
+async def _fetch(connection: _Connection, call: Call[T]) -> bytes:
+    await connection.request(call.method, call.path, call.body)
+    return await connection.read_all()
 
 
 async def _within(seconds: float, work: Awaitable[T]) -> T:
@@ -272,7 +289,7 @@ async def _within(seconds: float, work: Awaitable[T]) -> T:
         task.cancel()
 
 
-async def _while_alive(tries: Tries, work: Awaitable[T]) -> T:
+async def _while_alive(tries: Tries, node: str | None, work: Awaitable[T]) -> T:
     """Waits for work for as long as the node answers other requests."""
     task = asyncio.ensure_future(work)
     try:
@@ -280,6 +297,8 @@ async def _while_alive(tries: Tries, work: Awaitable[T]) -> T:
             await asyncio.wait([task], timeout=tries.silence)
             if task.done():
                 return task.result()
-            await _within(tries.silence, _fetch(tries, "GET", calls.HEALTH))
+            with closing(_Connection(tries)) as probe:
+                headers = await _within(tries.silence, probe.request("GET", calls.HEALTH))
+            tries.probed(headers.get(calls.NODE_HEADER) == node)
     finally:
         task.cancel()

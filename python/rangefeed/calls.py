@@ -58,6 +58,8 @@ class Call(Generic[T]):
 
 
 HEALTH = "/healthz"
+NODE_HEADER = "rangefeed-node"
+"""In a reply to HEALTH, it tells one node from another."""
 
 
 def now() -> Call[int]:

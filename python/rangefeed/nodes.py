@@ -20,6 +20,7 @@ TRANSIENT = (OSError, http.client.HTTPException)
 
 _MAX_PAUSE = 0.5
 _MAX_SILENCE_FACTOR = 16
+_PROBES_BEFORE_LEAVING = 5
 _SECONDS_BETWEEN_WARNINGS = 10
 # The first probe goes after five idle seconds, which macOS sets by another name. Five that are lost end the connection.
 _KEEP_ALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
@@ -58,6 +59,7 @@ class Tries:
         self._backoff = 0.0
         self._failing_since: float | None = None
         self._warned_at = 0.0
+        self._strangers, self._strangers_borne = 0, _PROBES_BEFORE_LEAVING
 
     @property
     def address(self) -> str:
@@ -68,6 +70,17 @@ class Tries:
 
     def advanced(self) -> None:
         self.silence = self.nodes.silence
+
+    def probed(self, same_node: bool) -> None:
+        """Takes a reply to HEALTH, while a lengthy call waits. It raises ConnectionError if the call's own node has long given none.
+
+        A proxy passes over a node that is paused. But it may pass over a sound one too, so each try gets twice as long as the last.
+        """
+        self._strangers = 0 if same_node else self._strangers + 1
+        if self._strangers >= self._strangers_borne:
+            self._strangers, self._strangers_borne = 0, 2 * self._strangers_borne
+            self.served()
+            raise ConnectionError("only other nodes answer at its address")
 
     def failed(self, error: Exception) -> None:
         """Turns to the next node, or raises Unavailable."""

@@ -48,16 +48,18 @@ class FeedTest(unittest.TestCase):
         script, done = list(connections), threading.Event()
         queries: list[dict[str, str]] = []
         paths: list[str] = []
+        hung: list[str] = []
         bodies: list[Any] = []
         self.queries, self.paths, self.bodies = queries, paths, bodies
 
         class Node(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 if self.path == "/healthz":
-                    if healthy:
+                    if healthy or not paths or hung:
                         self.send_response(200)
                         self.end_headers()
-                    else:
+                    else:  # The node of the first request has stopped, and the next is sound.
+                        hung.append(self.path)
                         done.wait()
                     return
                 paths.append(self.path)
@@ -89,7 +91,7 @@ class FeedTest(unittest.TestCase):
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         for cleanup in (server.server_close, server.shutdown, done.set):
             self.addCleanup(cleanup)
-        return self.client([f"127.0.0.1:{server.server_port}"] * 2, give_up_after=1, **options)
+        return self.client([f"127.0.0.1:{server.server_port}"] * 2, **{"give_up_after": 1, **options})
 
     def test_a_stream_that_breaks_in_mid_line_resumes_without_repeats(self) -> None:
         client = self.serve([A, B, b'{"type":"cha'], [A, checkpoint(12, A), B, {"type": "new"}, C, checkpoint(14, B, C), END])
@@ -149,7 +151,7 @@ class FeedTest(unittest.TestCase):
     def test_an_audit_is_awaited_only_while_its_node_lives(self) -> None:
         reply = {"count": 3, "digest": "00000000000000ff"}
         self.assertEqual(self.serve([1.2, reply], silence=0.5).audit(1, 2), Sum(3, 255))
-        self.assertEqual(self.serve([60.0, {}], [reply], healthy=False, silence=0.3).audit(1, 2), Sum(3, 255))
+        self.assertEqual(self.serve([60.0, {}], [reply], healthy=False, silence=0.3, give_up_after=30).audit(1, 2), Sum(3, 255))
 
     def test_an_audit_has_the_system_probe_its_connection(self) -> None:
         client = self.serve([{"count": 3, "digest": "ff"}])

@@ -4,6 +4,9 @@ import (
 	"context"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/agent"
 )
@@ -27,6 +30,16 @@ func (s *server) barred(ctx context.Context) bool {
 		}
 	}
 	return !allowed
+}
+
+// refuseConnected refuses a barred client that has connected already. That one shows only the members that it was first
+// told of, as if none answered, so the way forward is logged too.
+func (s *server) refuseConnected(ctx context.Context) error {
+	s.refusals.Do(func() {
+		from, _ := peer.FromContext(ctx)
+		s.Log.Warn("a client that had connected earlier is refused, and will say that it has failed to connect: "+unsafeClientText, "from", from.Addr)
+	})
+	return status.Error(codes.FailedPrecondition, unsafeClientText)
 }
 
 // noMembers keeps a barred client from connecting. It drops the text of an error, but shows the members that it could not dial.

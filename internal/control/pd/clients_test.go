@@ -1,9 +1,14 @@
 package pd
 
 import (
+	"bytes"
+	"log/slog"
+	"net"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -29,5 +34,19 @@ func TestTheRustClientIsServedOnlyIfEveryStoreAllowsIt(t *testing.T) {
 		if got := s.barred(metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", c.agent))); got != c.barred {
 			t.Errorf("with the stores %v, %s is barred: %v", c.stores, c.agent, got)
 		}
+	}
+}
+
+func TestTheWayForwardIsLoggedForAClientThatHadConnectedBeforeItWasBarred(t *testing.T) {
+	var log bytes.Buffer
+	s := newServer(Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
+	ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{IP: net.IPv4(10, 0, 0, 7), Port: 1}})
+	for range 3 {
+		if s.refuseConnected(ctx) == nil {
+			t.Fatal("it is served")
+		}
+	}
+	if text := log.String(); strings.Count(text, "rangefeed.writer") != 1 || !strings.Contains(text, "10.0.0.7") {
+		t.Errorf("the log has %s", text)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -50,6 +52,7 @@ type Config struct {
 	Timeline func() uint64
 	// Serving returns why the node must not answer, or nil.
 	Serving func() error
+	Log     *slog.Logger
 }
 
 type server struct {
@@ -59,10 +62,14 @@ type server struct {
 	// turnstile makes clients queue among themselves, and not on the locks that the
 	// stores' requests for timestamps need too.
 	turnstile sync.Mutex
+	refusals  rate.Sometimes // Paces what is logged of barred clients.
 }
 
 func newServer(cfg Config) *server {
-	return &server{Config: cfg, largeScan: semaphore.NewWeighted(1), smallScans: semaphore.NewWeighted(smallScansRanges)}
+	return &server{
+		Config: cfg, largeScan: semaphore.NewWeighted(1), smallScans: semaphore.NewWeighted(smallScansRanges),
+		refusals: rate.Sometimes{Interval: time.Minute},
+	}
 }
 
 // Register adds the service, and the little of etcd's protocol that client-go uses.
@@ -188,7 +195,7 @@ func (s *server) Tso(stream pdpb.PD_TsoServer) error {
 			return err
 		}
 		if s.barred(stream.Context()) { // It connected while the stores allowed it, or to an earlier build.
-			return status.Error(codes.FailedPrecondition, unsafeClientText)
+			return s.refuseConnected(stream.Context())
 		}
 		if req.Count == 0 || req.Count > oracle.MaxCount {
 			return status.Errorf(codes.InvalidArgument, "ask for 1 to %d timestamps at a time, not %d", oracle.MaxCount, req.Count)
