@@ -22,9 +22,13 @@ wrote ourselves. But most messages are protobuf, which decodes anything, and the
 | Capture's disk: segments, frames, spilled runs | `capture/log`, `capture/pending` |
 | Other files: the directory's marker, the memory of the cluster, control's identity, the end of etcd's log | `node`, `uplink`, `control/quorum` |
 | A sink's progress, and Parquet's manifest | `sink`, `sink/parquet` |
+| Control's records of the oracle, the horizon, the sinks and the stores, through the cores that use them | `control` |
+| Control's answers to `client/kv`: timestamps, ranges and stores | `pdconn`, `client/kv` |
+| OpenSearch's replies, through a start, a change, a commit and a search | `sink/opensearch` |
+| The bounds of PostgreSQL's periods, and the keys that a close reads back | `sink/postgres` |
+| Python's lines of a feed, errors, saved positions and protocol buffers | `python/tests/test_fuzz.py`, which mutates samples at random, and is not run by `make fuzz` |
 
-Not covered: control's own records once etcd has checked them, a store's identity (one protobuf of three numbers), control's answers to
-`client/kv`, OpenSearch's replies, PostgreSQL's rows of periods, and the Python client.
+Not covered: a store's identity (one protobuf of three numbers), and the SQL that reads PostgreSQL's rows of periods, whose types the server checks.
 
 ## What is asked of a node
 
@@ -40,7 +44,8 @@ A step from control must do better, because it goes into the log, where it would
 - A forged snapshot makes a follower and its leader argue without end. That is a lie which no store can tell from the truth, so it was the test that
   changed: it no longer waits for them to fall quiet. The input is kept. The test of a peer's messages had been loosened with it, without need.
   It demands quiet again, and passed 575,000 inputs so.
+- [Malformed replies](bugs/malformed-replies-crashed-a-sink-and-fooled-a-client.md) to a sink and two clients. The tests of the last five rows came later. Each Go one ran for a minute, and Python's for a minute together.
 
-All 47 tests ran for a minute each, with two workers on a busy machine. Those of `lab/hostile` and the four that put a store through a peer's or
+All 47 earlier tests ran for a minute each, with two workers on a busy machine. Those of `lab/hostile` and the four that put a store through a peer's or
 control's messages then ran for 150 s more. A test with a whole cluster or several stores manages only 20 to 1,500 inputs a second, so this is a
 shallow search. Go's driver once reported "context deadline exceeded" as its time ran out, with no failing input; `make fuzz` counts that as a failure.

@@ -58,4 +58,6 @@ The first version still let 500 stalled readers take 1,218 MiB. They all read th
 - The charges are estimates. A node at its limit of 256 MiB for clients was resident at up to 820 MiB, with 30,000 open streams.
 - CPU is not shared out among clients, so a flood of small calls slows the others. At control it [takes turns](bugs/a-flood-of-lookups-stopped-the-oracle.md) with the oracle.
 - A crowd of small connections can get a larger honest one closed.
+  Neither this nor the first breaks a promise. [The limit](../docs/security.md) is on the charges, and that page gives the resident size too. With certificates a crowd loses its own
+  connections, as `TestAClientCannotHaveOthersDroppedBySpreadingItsCallsOverConnections` shows. In plaintext nothing tells a crowd from many honest clients, and its owner may do everything anyway.
 - An audit or a snapshot of all keys holds a route for every range. Only the limits on their number bound that, and it was not measured at 150,000 ranges.

@@ -130,5 +130,7 @@ So no option costs anything live. What remains:
   contended that the load collapsed during the stall. With `--disk 256MiB`, which holds two or three spools, sharing gained nothing, in a run that was also overloaded.
 - **A snapshot reads one large range at a time,** because it is in key order. At that rate, 30 TB take about a week. Read parts of the keys in parallel.
 - **A feed that starts without a history first counts the few seconds before its start.** On 60 stores, fourteen of them began just after a bulk load that a `--disk` of
-  32 MiB could not hold, and lagged by 15 to 19 s. We believe that each read those seconds from the stores, with no room for a spool, but have not confirmed it.
+  32 MiB could not hold, and lagged by 15 to 19 s. We believe that each read those seconds from the stores, with no room for a spool, and a smaller trial bears that out.
+  On four stores, fourteen feeds began just after 130 MiB had been loaded in 12 s. With that `--disk` they read 282 MiB from the stores, and had their first checkpoints after 1.1 to 2.1 s. With the default they read nothing, and took 0.2 s.
+  So it is a case of [the cramped capture node](bugs/a-cramped-capture-node-keeps-its-readers-waiting.md), which is a known issue.
 - **Capture needs its default memory at 37,500 ranges.** With `--memory 160MiB` it took 238, and readers waited up to 19 s for a checkpoint.

@@ -38,6 +38,9 @@ frames for each commit fall from 17 to 8.4 and there are no pushes once the age 
 take a new commit timestamp. One run of five on 100 stores, on a contended host, fell into that state and stayed there: 17 pushes and 5.2 calls for each commit,
 at half the offered rate. So did two of three at a load that the machine cannot carry. See [size](size.md).
 
+We have not reproduced that on the present code, nor run 100 stores again. In the simulation, six stores were slowed until a commit took 1.9 s, which drew 2.9 pushes for each transaction. Once commits were back at 0.3 s the pushes
+stopped within five seconds, and none had turned a commit back. But pushes cost no time there, so that shows only that the age does not stick.
+
 A writer whose slow commits outnumber all others on a store can raise its age to the full second. In a test with no network delay it then held the checkpoint for 1.7 s of the 2 that we promise.
 
 A store keeps a connection to every store that it has ever pushed to. With 400 stores that is about 4,000 goroutines each.

@@ -104,3 +104,4 @@ Long surges, and the holding of refusals for longer, [have since been dealt with
 
 - A new oracle knows nothing of the old one's limit, and lets the whole backlog in. The stores have since [bounded what they take](bugs/nothing-bounded-the-open-transactions.md), and the rest is part of the [known issue](../README.md#known-issues) on overloads.
 - Reads wait in the same queue and use timestamps, but are never shed. So a flood of reads on many stores can hold the oracle at its least rate. [What it does to the checkpoint](bugs/cheap-requests-held-the-checkpoint.md) has been dealt with.
+  What it does to the writers is [a known issue](bugs/a-flood-of-reads-had-writers-shed.md).

@@ -50,3 +50,6 @@ An error, unlike a panic, was already safe everywhere: each role's goroutines ar
 - A request already inside a stuck store waits out the 10 s, and so does a reader on a stuck capture node.
 - Capture is watched only at its disk, and control at its disk and records. A deadlock elsewhere in them would go unnoticed.
 - A panic in an HTTP handler is logged by `net/http`, and does not end the node.
+
+We know of no way to reach either of the last two. No hunt has seen a deadlock, and `FuzzNoHTTPRequestCrashesANodeOrIsItsFault` fails at any such panic.
+We leave the panic as it is, since to end the node would let any client that found one stop every node in turn.

@@ -35,3 +35,6 @@ A leap that was believed also cut short the wait before a timeline is called set
 **Tests.** `TestAClockLeapDoesNotTakeANamedConsumersHistory` and `TestOneWrongClockChangesNothingAfterALongPause` in `internal/lab/hostile`, and those of
 `internal/control/clock_test.go`, `oracle/clock_test.go` and `horizon/leaps_test.go`, and `TestALeapOfTheTimestampsDoesNotEndTheWaitForTheCounts`. `TestTimestampsSurviveWrongClocks` used to expect that timestamps
 follow three clocks five hours ahead. It now expects that they do not, confirms the clocks, and goes on as before.
+
+**A founding on wrong clocks is a limit, and not a bug that could be fixed.** If every clock is wrong by the same amount, each disk and message is the same as in a sound founding at that other time, so no test can tell the two apart.
+No change is lost or reordered, and only the times of commits are wrong. If the clocks were behind, correct them and confirm them, as in `TestAClusterThatWasFoundedInThePastCatchesUpWhenItsClockIsConfirmed`. If they were ahead, timestamps cannot go back, so found the cluster again.

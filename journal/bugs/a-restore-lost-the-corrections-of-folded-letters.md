@@ -7,7 +7,7 @@ The sink went on and exited with code 0. The destination lacked those records, a
 
 **Fix.** The letter keeps the history of that time. The sink has it checked before the letter goes, and before it counts on a later time instead. If the cluster refuses it, the sink exits with code 4.
 
-**Cost.** One more field in that letter, and a request each time that it is set or checked. A letter from a build before `f9a35a2` has none, and is not checked. No cluster of such a build can be upgraded, and nothing could say afterwards what history the letter had. The sink cannot tell whether the corrections were made again after the restore, so it stops then too.
+**Cost.** One more field in that letter, and a request each time that it is set or checked. A letter from a build before `f9a35a2` has none, and is not checked. We support no upgrade from such a build, and `f9a35a2` gives each of these letters its history, as its source shows. Nothing could say afterwards what history the letter had. The sink cannot tell whether the corrections were made again after the restore, so it stops then too.
 
 **Test.** `TestSinkStopsIfARestoreLosesTheCorrectionsThatItCountsOn`, whose second sink has its corrections in the backup, and goes on.
 

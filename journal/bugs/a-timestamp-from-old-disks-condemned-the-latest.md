@@ -24,3 +24,9 @@ Until a node has told it, and for a quarter of a second more, control may still 
 **Why no fix is possible.** Take a cluster that is stopped and copied, and is started from those disks with its clocks at some time. In one world that is its first start, and it must hand out timestamps, or no store could join. In another, the originals ran first, with later clocks.
 The disks, the clocks and every message are the same in both, so the timestamps are. Recorded histories change nothing in that, since the record of the later run is on the disks that were put away.
 They do limit the harm. A store that has heard of that run never works with the old disks, and a position from it names a timeline which they lack.
+
+**An overflow.** The same review found that the wait added a request's count to the awaited timestamp. Just below the largest timestamp that sum wrapped round, and the oracle served on.
+It subtracts instead. `TestTheWaitForOneOfTheLargestTimestampsDoesNotEnd` fails with the sum put back.
+
+**A confirmation that fell short.** If the clocks were confirmed and the awaited timestamp still lay ahead, `rangefeed clock confirm` waited, and then said that timestamps had not reached the clocks' time yet. That was untrue, and invited another try.
+If that timestamp is over 30 s ahead, the answer is now a 409 which gives both times, and says what to do. The confirmation is recorded all the same. The test is `TestAConfirmationThatFallsShortOfAnAwaitedTimestampSaysSo`.

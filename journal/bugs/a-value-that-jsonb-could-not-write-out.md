@@ -8,5 +8,6 @@ reads each value and previous value as text. So does an edit of the columns, and
 **Fix.** The sink refuses JSON for a `jsonb` column if its exponents add up to more than 8,388,608. It can be set aside and discarded like any other misfit.
 
 **Cost.** The sink reads each such value's bytes once more. One of over a gigabyte that a build before `f9a35a2` has stored would stop an upgrade, which reads all values. But no cluster of such a build can be upgraded, and `f9a35a2` already refuses the value.
+So no upgrade that we support can meet it, which we have checked in that build's source. The builds before it were never released. Their last few have its formats, so it is only the documents that rule those out.
 
 **Test.** `TestValueThatJSONBCannotWriteOutStopsNoLedger` and `TestOnlyExponentsThatAddUpToTooManyDigitsAreRefused`.

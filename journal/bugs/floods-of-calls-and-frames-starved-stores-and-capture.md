@@ -49,7 +49,18 @@ Turns that waited only for the loop did harm to stores with one core each: check
 While a store read 32 KiB at a time, the calls that waited in its buffers were charged, so 1,000 connections were dropped again and again. What each had left in its buffer then took no turns, and the age was 12 s.
 
 **Left.** Floods that write still use up the stores' cores, so locks are pushed, and the age is over a second. On shared cores the row "unary calls" therefore keeps its mark.
-Under floods of reads or of abandoned locks, only a half to two thirds of the honest load commits. TLS handshakes are paced only as they are accepted. With 3,000 at once and no certificate, at a node with one core, the age was 0.3 to 0.9 s, and a new connection waited for up to 1.8 s. We have tried no other flood under TLS.
+Under floods of reads or of abandoned locks, only a half to two thirds of the honest load commits. TLS handshakes are paced only as they are accepted. With 3,000 at once and no certificate, at a node with one core, the age was 0.3 to 0.9 s, and a new connection waited for up to 1.8 s.
 In plaintext, a connection that has made one of a node's calls takes no turns.
 
 **Tests.** `turns_test.go` in `internal/node` and in `internal/store/tikv`. On real processes, the rows "calls that are reset" and "pings of a capture node" of `internal/lab/surge`.
+
+**Under TLS.** We later gave a copy of that program certificates, with a writer's for the attacker, and ran each flood once for 6 s on 32 connections. The honest writer used `client/kv`, and the machine was busy. Every history was right, and no flood caused an election.
+
+| `-attack` | The checkpoint's greatest age, s |
+|---|---|
+| `status`, `reads` and `unary` | 1.5, 1.3 and 1.1 |
+| `health`, `refused`, `resets`, `pings`, `settings`, `http` and `connections` | 0.2 to 0.5 |
+| `health` and `pings` at a capture node, and `http` at control | 0.1 to 0.3 |
+
+The honest load committed in full, except [under the reads](a-flood-of-reads-had-writers-shed.md). In two runs the timestamps began ahead of the clock, which can have hidden up to a second.
+The exemption in plaintext is [documented](../../docs/security.md), and gives an attacker nothing: there anybody may act as a node or an admin, and could remove the stores.

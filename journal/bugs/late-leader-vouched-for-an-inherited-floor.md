@@ -14,3 +14,5 @@ fence on. A request that waited through an election could have counted a round f
 we found by reading.
 
 **Test.** `TestALeaderThatBeginsToServeOnceDeposedSaysNothingThatItsSuccessorCouldContradict`, `TestARefusalIsNotGivenOnARoundOlderThanTheLeadership`, and a plot of the simulation.
+
+Another fix that long had no test, [an overflow near the largest timestamp](a-timestamp-from-old-disks-condemned-the-latest.md), was the oracle's, and now has one too.

@@ -8,7 +8,8 @@ It also did while four other such positions waited for a range without a leader,
 **Fix.** These scans queue as snapshots do. A consumer has one at a time, and queues for that before it queues for one of the four. A scan gives up both while it waits for a range.
 At first two consumers with the same position still shared one scan, in the queue of whichever had asked first, so the other got 503 for as long as that one's slot was busy. Each now has a scan of its own.
 
-**Cost.** One consumer's positions of that kind are checked one after another. In plaintext that is one address's. Consumers with the same position have it scanned once each. Four certificates that act together can still fill the slots, each for ten minutes at a time, and the others then wait their turn.
+**Cost.** One consumer's positions of that kind are checked one after another. In plaintext that is one address's. Consumers with the same position have it scanned once each. Four certificates that acted together could still fill the slots, each for ten minutes at a time.
+That has [since become a minute](a-crowd-of-position-checks-timed-out-for-ever.md), after which a scan goes to the end of the queue, so the others wait only for their turn. `TestConsumersThatKeepAskingForEndlessScansCannotKeepTheSlots` has those four consumers, and a fifth that is served.
 
 **Test.** `TestPositionsOfVeryLongPrefixesThatAreSlowToCheckKeepNoOtherConsumerWaiting`.
 
