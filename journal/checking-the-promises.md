@@ -58,6 +58,7 @@ They also showed that OpenSearch [wrote before it found a lost document](bugs/op
 
 **The two wrong rows of [an earlier trial](#where-the-harness-was-wrong) were reproduced as the harness's error.** Some commits were recorded as of unknown outcome while their true outcomes were kept aside, and the horizon was forced while no capture node ran.
 In three such runs the old rule reported wrong rows, and in one for exactly two keys, which the new rule passed. Under the true outcomes, all three records had no violation. The first record is gone, so this explains it and does not prove it.
+Later, another tester's checker judged two runs in which the horizon was forced about a dozen times, amid kills and pauses. It held 2,763 feeds and snapshots, 620 scans and 361 audits to its record of 3,370 commits, and found no wrong row.
 
 The new rule took 135 transactions for committed, and each truly was. It caught all 95 faults that were planted in the record that it passed: lost commits, torn and aborted transactions in snapshots, and changes that feeds skipped.
 It still raised false alarms in the other two runs, since a delete or an empty value tells no transaction apart. In one of those it added no report for one of 47 planted faults, perhaps because it stops at a feed's first error.

@@ -57,6 +57,14 @@ Each tester read a change that somebody else had written, attacked it, checked t
 | Sinks' names, refused backups and renewals | 26 | 0 | 0 |
 | The sums of a table's values, and locks from below the horizon | 17 | 2 | 1 |
 
+## Leads of the writers and the feed that were not bugs
+
+- **Rollbacks that are given up.** That takes three seconds without a leader, which is longer than an election. With two of a range's stores killed under 6,500 transactions, the checkpoint moved a second after their return, and the locks that we looked for were gone.
+- **Readers with `before` and `--disk 8MiB`** had once not caught up a minute after a load. We could not repeat that. Under faults and with values of up to 4 MiB, all of 206 feeds ended, and were right.
+  Three readers that began 685 MiB behind took 33 s, and without `before` they took 18 s for 830 MiB. So it was probably [the cramped capture node](bugs/a-cramped-capture-node-keeps-its-readers-waiting.md).
+- **The Python reader's pause of 14 s behind a proxy** fits three bad connections in a row, since it waits for 2, 4 and 8 s so that a stuck cluster is not flooded. Under repeated cuts and pauses its longest pause was 10 s, and it missed nothing.
+- **An HTTP feed waits while two shards are cut off from each other,** with heartbeats, because one node must merge it. [The API's page](../docs/api.md#shards) now says so.
+
 ## Leads
 
 These come from reading, or were seen once. Nobody has shown them.
@@ -65,11 +73,6 @@ These come from reading, or were seen once. Nobody has shown them.
   A tight `statement_timeout` may fail the scan at each connection. The PostgreSQL sink often logs "conn closed" instead of the reason.
 - **Destinations.** In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. The code has no such exit, and another storm did not repeat it. Nobody has run OpenSearch with real ingest processors, where a `drop` probably passes for a write.
   Kafka's check for added partitions stops after 100,000 records. A large upload to S3 on a forgotten connection may wait out its ten minutes.
-- **Writers.** A stock Python client that connected before the refusal may be told no way forward until it connects again.
-  After a new timeline, writers look for their locks one range at a time, so a distant one may outlive its time to live. Nobody has aimed at rollbacks that are given up during an election.
-- **The feed.** With `--disk 8MiB`, large values and faults, readers with `before` had not caught up a minute after one load.
-  The Python reader behind a proxy once paused for 14 s. A Go client that only makes calls may keep a stale address for a node, and reject a sound redial.
-  A replay of a quiet prefix may starve behind others. An HTTP feed waits while two shards are cut off from each other.
 - **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
   A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
   An oracle that is frozen most of the time, in short spells, keeps its place. Nobody has restored from a truncated archive.
