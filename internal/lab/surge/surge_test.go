@@ -54,7 +54,7 @@ func TestAnOverloadOfRealProcessesKeepsThePromises(t *testing.T) {
 		{"our own client recovers", "", 1, 80, "-writers 5 -phases 1s=" + ordinary + ",10s=15000,22s=" + ordinary + " -carry -kv -allowed 1m"},
 		{"a stall of every store", "After a stall of every store, TiKV's Go client can be slow to calm", 1, 95, "-writers 5 -phases 1s=3000,8s=3000,20s=3000 -carry -fault stall-all -allowed 1m"},
 		// The flood lasts to the end. Without it, the stores carry this load.
-		{"a flood of reads", "A flood of reads can have everybody's transactions shed", 1, 90, "-writers 1 -phases 1s=500,8s=500 -attack reads -conns 32 -allowed 1m"},
+		{"a flood of reads", "A flood of reads can have everybody's transactions shed", 1, 90, "-writers 1 -phases 1s=500,8s=500 -attack reads -conns 32 -patience 0 -allowed 1m"},
 	}
 	waves := slices.Collect(slices.Chunk(overloads, max(runtime.NumCPU()/coresEach, 1)))
 	// These are alone and last, so that their calls cannot disturb another row.
