@@ -11,3 +11,7 @@
 **Cost.** Such a scan keeps its turn until it ends, as one that finds a few changes always did.
 
 **Test.** `TestAScanOfQuietKeysKeepsItsTurnOnlyWhileTheStoresWorkOnIt`.
+
+**The same behind audits.** A tester of the core then showed a second way on real processes. With 160 audits at once, a store's queue of scans was so long that none was answered in five seconds.
+Sixteen replays each gave way before their answers came, lost their places in that queue, and got nothing. Now a reader's scans bear twice as long a silence after each that has given way, up to 64 times as long, unless a range is known to be without a leader.
+So they are slow while the queue is long, but they go on. The cost is that such a reader keeps its turn for longer at a store that has just fallen silent, until its call fails. The test is `TestACrowdOfReplaysGoesOnThoughEachScanWaitsLongInTheStores`.

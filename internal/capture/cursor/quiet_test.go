@@ -13,7 +13,9 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/backfill"
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/span"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -63,4 +65,39 @@ func TestAScanOfQuietKeysKeepsItsTurnOnlyWhileTheStoresWorkOnIt(t *testing.T) {
 			other.Wait()
 		})
 	}
+}
+
+// queuedScans are stores that have a long queue, so that a scan which is given up loses its place.
+type queuedScans struct {
+	*world
+	wait time.Duration
+}
+
+func (q queuedScans) Scan(ctx context.Context, keys backfill.Keys, from, until timestamp.TS, emit func(change.Block) error) error {
+	if !sleep.For(ctx, q.wait) {
+		return ctx.Err()
+	}
+	return q.world.Scan(ctx, keys, from, until, emit)
+}
+
+func TestACrowdOfReplaysGoesOnThoughEachScanWaitsLongInTheStores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4<<10)
+		from := w.now
+		w.traffic(500, 0, 1, 2, 3)
+		wait := 5 * scanPatience * w.source.cfg.ReplayPatience
+		w.source.cfg.History = queuedScans{w, wait}
+		ctx, cancel := context.WithTimeout(t.Context(), 100*wait)
+		defer cancel()
+		var readers sync.WaitGroup
+		for range 2 * scanShare {
+			r := w.read(Request{From: from})
+			readers.Go(func() {
+				if _, err := r.Next(ctx); err != nil {
+					t.Errorf("a reader has got nothing: %v", err)
+				}
+			})
+		}
+		readers.Wait()
+	})
 }

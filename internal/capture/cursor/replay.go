@@ -37,6 +37,7 @@ type replay struct {
 
 	maxBytes int
 	width    timestamp.TS
+	yields   int // See maxYields.
 	// bounds cut the rest of a transaction that is larger than a slice, at
 	// boundsTS, into spans that are not.
 	bounds   [][]byte
@@ -140,7 +141,7 @@ func (c *cursor) startSlice(until timestamp.TS) {
 	until = r.spool.clip(c.at, until)
 	q := query{
 		reader: r.standing, keys: c.storeKeys(),
-		after: c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants,
+		after: c.at, through: change.Position{TS: until}, maxBytes: r.maxBytes, keep: c.wants, yields: r.yields,
 	}
 	if r.spool.covers(c.at) {
 		q.spool = r.spool
@@ -192,6 +193,9 @@ func (c *cursor) readSlice() (batch Batch, more bool) {
 			c.err = &timestamp.TooOldError{TS: c.checkpoint, Horizon: tooOld.Horizon}
 		} else if errors.Is(s.err, errYielded) {
 			r.width = max((s.query.through.TS-s.query.after.TS)/2, 1)
+			if !s.stalled.Load() {
+				r.yields = min(r.yields+1, maxYields)
+			}
 		} else {
 			c.err = s.err
 		}

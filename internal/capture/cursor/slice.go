@@ -26,6 +26,9 @@ const (
 	// A scan for which the stores have read nothing for this many times ReplayPatience yields
 	// to those that wait. It is likely waiting for a range with no quorum.
 	scanPatience = 10
+	// It may also be waiting in a store's queue, where it would lose its place each time. So a reader's
+	// scans bear twice as long after each that has yielded with no sign of such a range, up to maxYields times.
+	maxYields = 6
 	// A slice waits this many times ReplayPatience for its spool to fill.
 	fillPatience = 2
 )
@@ -49,6 +52,8 @@ type query struct {
 	sample bool
 	// spool, if set, covers the query.
 	spool *spool
+	// yields is how often the scan's patience is doubled.
+	yields int
 }
 
 // A slice is changes from the stores, in the feed's order. Its goroutine fetches
@@ -152,19 +157,21 @@ func (sl *slice) answer(ctx context.Context, s *Source) (changes change.Block) {
 }
 
 // yieldIfSilent stops a scan that brings nothing while others wait for its turn.
-// The caller must call the returned function when the scan has ended.
-func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, stop context.CancelCauseFunc) (ended func()) {
+// It bears so many spells of silence in a row. The caller must call the returned function when the scan has ended.
+func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, spells func() int, stop context.CancelCauseFunc) (ended func()) {
 	quit, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
 		patience := time.NewTicker(scanPatience * s.cfg.ReplayPatience)
 		defer patience.Stop()
-		for {
+		for silent := 0; ; {
 			select {
 			case <-quit:
 				return
 			case <-patience.C:
-				if !heard.Swap(false) && t.waiting() > 0 {
+				if silent++; heard.Swap(false) {
+					silent = 0
+				} else if silent >= spells() && t.waiting() > 0 {
 					stop(errYielded)
 				}
 			}
@@ -175,7 +182,13 @@ func (s *Source) yieldIfSilent(t *turns, heard *atomic.Bool, stop context.Cancel
 
 // scan narrows the slice of time until a scan of it comes to its end.
 func (sl *slice) scan(ctx context.Context, s *Source, q query) (changes change.Block) {
-	defer s.yieldIfSilent(&s.replayMemory, &sl.heard, sl.stop)()
+	spells := func() int {
+		if sl.stalled.Load() {
+			return 1
+		}
+		return 1 << q.yields
+	}
+	defer s.yieldIfSilent(&s.replayMemory, &sl.heard, spells, sl.stop)()
 	ctx = backfill.WithIdle(backfill.WithProgress(ctx, &sl.heard), func(wait func() error) error {
 		sl.stalled.Store(true)
 		return wait()
