@@ -73,6 +73,7 @@ These come from reading, or were seen once. Nobody has shown them.
   A tight `statement_timeout` may fail the scan at each connection. The PostgreSQL sink often logs "conn closed" instead of the reason.
 - **Destinations.** In one Parquet storm of five, on a very crowded machine, a sink's process ended with no message. The code has no such exit, and another storm did not repeat it. Nobody has run OpenSearch with real ingest processors, where a `drop` probably passes for a write.
   Kafka's check for added partitions stops after 100,000 records. A large upload to S3 on a forgotten connection may wait out its ten minutes.
+- **The feed.** Sixteen replays [waited for 86 s behind 160 audits](bugs/a-replay-of-quiet-keys-kept-losing-its-turn.md) on a very crowded machine, and then went on. Beside 60 audits none waited for 15 s.
 - **Control and disks.** A cut between a store and a control node that is not the one asked goes unseen.
   A waiting audit may still fail if each control node misses some store. Moves for balance, and merges, fail now and then beside a broken link.
   An oracle that is frozen most of the time, in short spells, keeps its place. Nobody has restored from a truncated archive.

@@ -12,6 +12,9 @@
 
 **Test.** `TestAScanOfQuietKeysKeepsItsTurnOnlyWhileTheStoresWorkOnIt`.
 
-**The same behind audits.** A tester of the core then showed a second way on real processes. With 160 audits at once, a store's queue of scans was so long that none was answered in five seconds.
-Sixteen replays each gave way before their answers came, lost their places in that queue, and got nothing. Now a reader's scans bear twice as long a silence after each that has given way, up to 64 times as long, unless a range is known to be without a leader.
-So they are slow while the queue is long, but they go on. The cost is that such a reader keeps its turn for longer at a store that has just fallen silent, until its call fails. The test is `TestACrowdOfReplaysGoesOnThoughEachScanWaitsLongInTheStores`.
+**A long queue in a store.** A tester of the core suspected a second way. If a store answers no scan within five seconds, each of a crowd of replays gives way before its answer comes, and loses its place in that store's queue.
+With scripted stores, none of 24 readers ever got anything. Now a reader's scans bear twice as long a silence after each that has given way, up to 64 times as long, unless they are known to wait for a range.
+The cost is that such a reader keeps its turn for longer at a store that has just fallen silent, until its call fails. The test is `TestACrowdOfReplaysGoesOnThoughEachScanWaitsLongInTheStores`.
+
+That made no difference in the tester's own case. Beside 160 audits of 100 MB, on a very crowded machine, sixteen replays got nothing until the first audits had ended after 86 s, and then went on, with this change and without it.
+So that wait has another cause, which is probably the audits' share of the stores' budget for scans.
