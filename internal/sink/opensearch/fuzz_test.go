@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,7 +21,8 @@ import (
 
 // soundReplies are those of an index with one shard. A request gets the first whose part is in its URL.
 var soundReplies = []struct{ part, body string }{
-	{"_bulk", `{"items":[{"index":{"status":409}}]}`},
+	{"items.*._id", `{"items":[{"index":{"status":409,"_index":"kv-storage","_id":"k"}}]}`},
+	{"_bulk", `{"items":[{"index":{"status":201,"_seq_no":1,"_primary_term":1}}]}`}, // The witness.
 	{"_source_includes=ts", `{"docs":[{"found":true,"_version":9,"_seq_no":1,"_primary_term":1,"_source":{"ts":"9"}}]}`},
 	{"_mget", `{"docs":[{"found":true,"_source":{"key":"k","ts":"2","value":{"a":1}}}]}`},
 	{"?require_alias", `{"_seq_no":2,"_primary_term":1}`},
@@ -58,7 +60,7 @@ func FuzzNoReplyOfOpenSearchCrashesOrHangsTheSink(f *testing.F) {
 		f.Add(uint8(kind), uint16(http.StatusOK), sound(kind))
 	}
 	for _, shards := range []string{`"-1"`, `"999999999999999999"`} {
-		const settings = 5
+		settings := slices.IndexFunc(soundReplies, func(r struct{ part, body string }) bool { return r.part == "/_settings/" })
 		f.Add(uint8(settings), uint16(http.StatusOK), bytes.Replace(sound(settings), []byte(`"1"`), []byte(shards), 1))
 	}
 	f.Fuzz(func(t *testing.T, replaced uint8, code uint16, body []byte) {
@@ -91,7 +93,7 @@ func FuzzNoReplyOfOpenSearchCrashesOrHangsTheSink(f *testing.F) {
 			if err == nil {
 				w := opened.(*writer)
 				defer w.Close()
-				err = errors.Join(w.Write(ctx, []client.Change{{TS: 3, Key: []byte("k"), Value: []byte(`{"a":1e-99999999}`)}}), w.Commit(ctx, p),
+				err = errors.Join(w.Commit(ctx, p), w.Write(ctx, []client.Change{{TS: 3, Key: []byte("k"), Value: []byte(`{"a":1e-99999999}`)}}), w.Commit(ctx, p),
 					w.Held(ctx, all, 1, 2, true, func(client.Change) error { return nil }))
 			}
 			unchanged := int(replaced) >= len(soundReplies) || code == http.StatusOK && bytes.Equal(body, sound(int(replaced)))
