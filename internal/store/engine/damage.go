@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 
@@ -139,6 +141,46 @@ func (e *Pebble) checkSizes(db *pebble.DB) error {
 		}
 	}
 	return nil
+}
+
+// CheckTables returns an error if the manifest, a table or a file of values has been deleted or moved.
+// Reads of such a file go on succeeding for as long as it is open.
+func (e *Pebble) CheckTables() error {
+	missing, err := e.missingFiles()
+	if len(missing) == 0 {
+		return err
+	}
+	again, err := e.missingFiles() // Pebble may have given a file up meanwhile.
+	for _, name := range again {
+		if slices.Contains(missing, name) {
+			return fmt.Errorf("%s is missing", name)
+		}
+	}
+	return err
+}
+
+func (e *Pebble) missingFiles() ([]string, error) {
+	needed, err := liveFiles(e.db)
+	if err != nil {
+		return nil, err
+	}
+	found, err := pebble.Peek(e.cfg.Dir, e.cfg.FS)
+	if err != nil {
+		return nil, err
+	}
+	manifest := "the manifest's marker"
+	if found.Exists {
+		manifest = e.cfg.FS.PathBase(found.ManifestFilename)
+	}
+	needed[manifest] = 0
+	names, err := e.cfg.FS.List(e.cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		delete(needed, name)
+	}
+	return slices.Collect(maps.Keys(needed)), nil
 }
 
 // liveFiles returns the sizes of the tables and the files of values, by name.
