@@ -12,4 +12,4 @@ One full follower alone stops nothing. It may still fill its disk and stop, and 
 
 **Cost.** One byte in each frame, and new numbers for both protocols between nodes, so that earlier builds are refused. A range with one store full and another away refuses values, where it took them until the full one stopped.
 
-**Tests.** `TestALeaderWithRoomDoesNotFillAQuorumOfItsFollowers`.
+**Tests.** `TestALeaderWithRoomDoesNotFillAQuorumOfItsFollowers`, and `TestALeaderRefusesValuesWhileBothOfItsFollowersAreFull`, which its finder wrote.

@@ -30,6 +30,11 @@ var errDamaged = errors.New("damaged")
 // isDiskFailure reports whether the system refused a call on a file. That says nothing of the
 // data, which may be the best that there is, so the node must end rather than give it up.
 func isDiskFailure(err error) bool {
+	// etcd looks for its log twice, and takes a failed open for the absence of one. It reads the list of
+	// peers, which always has this node, unless it has seen a log. So it says this only if the second open has failed.
+	if err != nil && strings.Contains(err.Error(), "couldn't find local name") {
+		return true
+	}
 	_, isSystem := errors.AsType[syscall.Errno](err)
 	_, isNetwork := errors.AsType[*net.OpError](err)
 	return isSystem && !isNetwork && !errors.Is(err, fs.ErrNotExist)
