@@ -6,13 +6,12 @@
 
 **Cause.** Balance took both its sources and its targets from the stores that may be given a lead, which a full one may not.
 
-**Fix.** A store that is full, and otherwise sound, is a source too. A range whose leader is full moves only if each of its full stores could be replaced by one with room.
-Otherwise one added store would lead and take writes until the other two had filled their reserves and ended, which would stop reads too.
+**Fix.** A store that is full, and otherwise sound, is a source too. A new store that comes to lead two full followers [takes no values](a-leader-with-room-filled-both-followers.md).
 
-**Cost.** With three full racks, a store that is added to only one of them gets nothing until the others have room too. Writes resume while replicas are still moving, and a full follower takes them from its reserve.
+**Cost.** Writes resume while replicas are still moving, and a full follower takes them from its reserve.
 
 **Still open.** Balance goes by counts, so a full store that has no more replicas than the others keeps them. We considered moving them whatever the counts, and did not build it. A store stays full until it has compacted,
 so it would shed too many, and balance would bring them back. A range that is larger than a small disk's reserve could then go to and fro for ever. A cure needs balance by bytes. Draining the store works.
 
-**Tests.** `TestStoresThatAreAddedRelieveFullOnes`, `TestAStoreThatIsAddedRelievesTheOnlyFullOne` and `TestFullStoresGoOnRefusingWritesUntilEachCanBeRelieved`.
+**Tests.** `TestStoresThatAreAddedRelieveFullOnes`, `TestAStoreThatIsAddedRelievesTheOnlyFullOne` and `TestAStoreInAFourthRackRelievesThreeFullOnes`.
 `TestAFullStoreWithNoMoreReplicasThanOthersIsRelieved` is marked as expected to fail.

@@ -43,18 +43,13 @@ func TestAStoreThatIsAddedRelievesTheOnlyFullOne(t *testing.T) {
 	}
 }
 
-// The new store would lead, and take writes until the other two had ended.
-func TestFullStoresGoOnRefusingWritesUntilEachCanBeRelieved(t *testing.T) {
+func TestAStoreInAFourthRackRelievesThreeFullOnes(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 30, 1, 1, 1)
 	w.fill(1, 2, 3)
-	w.add(1, "0")
-	if w.settle(); w.moves > 0 {
-		t.Errorf("with room in only one of three racks, there were %d moves", w.moves)
-	}
 	w.add(1, "new")
 	if w.settle(); max(w.dir.Store(1).Replicas(), w.dir.Store(2).Replicas(), w.dir.Store(3).Replicas()) > 23 {
-		t.Errorf("a fourth rack can relieve all, and there were %d moves", w.moves)
+		t.Errorf("there were only %d moves", w.moves)
 	}
 }
 
