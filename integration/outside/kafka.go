@@ -112,6 +112,17 @@ func (k *Kafka) LoseDecision() {
 	}
 }
 
+// SaveMetadata copies the controller's log while the broker is down, and returns a function that puts it back while it is down again.
+// The next start then gives out the leader epochs that the last one did.
+func (k *Kafka) SaveMetadata() (restore func()) {
+	log, saved := filepath.Dir(k.segment("__cluster_metadata", 0)), k.t.TempDir()
+	must(k.t, os.CopyFS(saved, os.DirFS(log)))
+	return func() {
+		must(k.t, os.RemoveAll(log))
+		must(k.t, os.CopyFS(log, os.DirFS(saved)))
+	}
+}
+
 // A SecuredKafka has two listeners with TLS beside its open one.
 type SecuredKafka struct {
 	*Kafka

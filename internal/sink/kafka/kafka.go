@@ -222,7 +222,7 @@ func (w *writer) takeID(ctx context.Context, admin *kadm.Client) error {
 func (w *writer) fence(ctx context.Context) (err error) {
 	w.producer, err = w.connect(
 		kgo.TransactionalID(w.transactionalID()), kgo.TransactionTimeout(w.cfg.TransactionTimeout),
-		kgo.RecordPartitioner(kgo.ManualPartitioner()),
+		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.WithHooks(&w.disconnects),
 		kgo.ProducerBatchMaxBytesFn(func(name string) int32 {
 			if t := w.byName[name]; t != nil {
 				return int32(t.maxBatchBytes)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -17,7 +16,7 @@ import (
 const commitMarkerKey = "\x00\x00\x00\x01"
 
 // checkTails refuses a topic in which the sink's last committed record is not the one that the progress names.
-// Records are lost only under a new leader or with their whole topic, so most starts need not read anything.
+// Every start reads, since a leader epoch that has stayed the same does not show that nothing was lost.
 func (w *writer) checkTails(ctx context.Context, stored progressRecord) error {
 	// There is no bound on what siblings have written since, so only a wait for the next record is timed.
 	ctx, cancel := context.WithCancel(ctx)
@@ -25,30 +24,19 @@ func (w *writer) checkTails(ctx context.Context, stored progressRecord) error {
 	stalled := time.AfterFunc(openTimeout, cancel)
 	defer stalled.Stop()
 
-	admin, progress := kadm.NewClient(w.producer), w.progressTopic(w.session.Partition.Index)
-	ends, err := admin.ListEndOffsets(ctx, progress)
-	if err := errors.Join(err, ends.Error()); err != nil {
+	advanced := func() { stalled.Reset(openTimeout) }
+	if err := w.checkWitnesses(ctx, stored, advanced); err != nil {
 		return err
 	}
-	end, ok := ends.Lookup(progress, 0)
-	intact := ok && stored.Version != 0 && end.LeaderEpoch == stored.leaderEpoch
 	for _, t := range w.written() {
 		// Progress from an earlier release has no lengths, or none for the side topics.
-		switch {
-		case t.table == nil:
-			if intact || stored.Version != 0 && stored.SideIDs == nil {
-				continue
-			}
-		case stored.TopicIDs[t.name] == t.id:
-			if stored.Lengths[t.name] == nil || intact && slices.Equal(stored.LeaderEpochs[t.name], t.leaderEpochs) {
-				continue
-			}
-		case intact:
+		if t.table == nil && stored.Version != 0 && stored.SideIDs == nil || stored.TopicIDs[t.name] == t.id && stored.Lengths[t.name] == nil {
 			continue
 		}
-		if err := w.checkTail(ctx, admin, t, stored, func() { stalled.Reset(openTimeout) }); err != nil {
+		if err := w.checkTail(ctx, kadm.NewClient(w.producer), t, stored, advanced); err != nil {
 			return fmt.Errorf("compare the end of topic %s with the sink's progress: %w", t.name, err)
 		}
+		advanced()
 	}
 	return nil
 }

@@ -294,7 +294,7 @@ func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation
 	for _, tail := range []int64{progressTailOffsets, math.MaxInt64} {
 		err = w.scan(ctx, admin, isolation, []string{w.progressTopic(partition)}, tail, func(r *kgo.Record) bool {
 			last, stored.producer, stored.epoch = r.Value, r.ProducerID, r.ProducerEpoch
-			stored.offset, stored.leaderEpoch = r.Offset, r.LeaderEpoch
+			stored.offset = r.Offset
 			return true
 		})
 		if err != nil || last != nil {
@@ -319,6 +319,27 @@ func (w *writer) scan(ctx context.Context, admin *kadm.Client, isolation kgo.Iso
 // scanWithMarkers is scan from any first offset of each partition. It yields the ends of transactions too.
 func (w *writer) scanWithMarkers(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, topics []string,
 	first func(end kadm.ListedOffset) int64, yield func(*kgo.Record) bool,
+) error {
+	return w.scanSome(ctx, admin, isolation, topics, first, func(r *kgo.Record) reading {
+		if yield(r) {
+			return readOn
+		}
+		return stopReading
+	})
+}
+
+// A reading says how a scan goes on after a record.
+type reading int
+
+const (
+	readOn reading = iota
+	leavePartition
+	stopReading
+)
+
+// scanSome is scanWithMarkers for a reader that may be done with one partition before the others.
+func (w *writer) scanSome(ctx context.Context, admin *kadm.Client, isolation kgo.IsolationLevel, topics []string,
+	first func(end kadm.ListedOffset) int64, yield func(*kgo.Record) reading,
 ) error {
 	starts, startsErr := admin.ListStartOffsets(ctx, topics...)
 	ends, err := admin.ListEndOffsets(ctx, topics...)
@@ -354,16 +375,26 @@ func (w *writer) scanWithMarkers(ctx context.Context, admin *kadm.Client, isolat
 		return err
 	}
 	defer c.Close()
+	left := map[partition]bool{}
 	for len(unread) > 0 {
 		fetches := c.PollFetches(ctx)
 		if err := fetches.Err(); err != nil {
 			return err
 		}
 		for r := range fetches.RecordsAll() {
-			if !yield(r) {
+			p := partition{r.Topic, r.Partition}
+			if left[p] {
+				continue
+			}
+			next := yield(r)
+			if next == stopReading {
 				return nil
 			}
-			if p := (partition{r.Topic, r.Partition}); r.Offset+1 >= unread[p] {
+			if next == leavePartition {
+				left[p] = true
+				c.PauseFetchPartitions(map[string][]int32{r.Topic: {r.Partition}})
+			}
+			if left[p] || r.Offset+1 >= unread[p] {
 				delete(unread, p)
 			}
 		}

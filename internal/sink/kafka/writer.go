@@ -45,6 +45,7 @@ type topic struct {
 	settled []int64
 	// leaderEpochs are the partitions' as this connection found them.
 	leaderEpochs []int32
+	witnesses    witnesses
 
 	// keepsAll says that the topic's settings delete no record.
 	keepsAll bool
@@ -64,6 +65,8 @@ type writer struct {
 	sideIDs  map[string]string
 	format   format
 	producer *kgo.Client
+
+	disconnects disconnects // The producer's, since the last look at the witnesses.
 
 	// ownProducers says of each producer that has been met whether it is, or was, this partition's.
 	ownProducers map[int64]bool
@@ -99,6 +102,7 @@ func (w *writer) producing(ctx context.Context) func(*kgo.Record) {
 			w.failed.CompareAndSwap(nil, new(err))
 		} else if t := w.byName[r.Topic]; t != nil {
 			t.ends[r.Partition].Store(r.Offset + 1)
+			t.witnesses.acknowledged(r)
 		}
 	}
 	return func(r *kgo.Record) { w.producer.Produce(ctx, r, done) }
@@ -282,9 +286,10 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
-	record.Owed, record.Starts, record.Placed = owed, w.starts, true
+	record.Owed, record.Starts, record.Placed, record.Witnesses = owed, w.starts, true, map[string][]witness{}
 	for _, t := range w.written() {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
+		_, _, record.Witnesses[t.name] = t.witnesses.now()
 	}
 	for _, t := range w.topics {
 		if t.rows.known {
@@ -310,6 +315,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	w.inTransaction, w.stored, w.owed = false, p, owed
 	for _, t := range w.written() {
 		t.settled = t.lengths()
+		t.witnesses.resume(record.Witnesses[t.name], len(t.ends))
 	}
 	if err := w.producer.EndTransaction(ctx, kgo.TryCommit); err != nil {
 		return classify(err)
