@@ -3,6 +3,7 @@
 package integration
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -23,25 +24,31 @@ func TestKafkaNoticesLostRecordsUnderTheSameLeaderEpoch(t *testing.T) {
 	restore := k.SaveMetadata()
 	k.Start()
 
-	var written int // Every topic has the key in the same partition.
+	written := map[string]int{}
 	var size int64
-	for name := range hands {
+	for _, name := range []string{"open", "stopped", "running", "progress", "sound"} {
 		h := takeOver(t, k.destination(t, name), "second")
 		if hands[name] = h; name == "progress" {
 			size = k.Size(name+progress, 0)
 		}
+		must(t, h.Write(t.Context(), []client.Change{put(1, "a", "1")}))
 		if name != "open" {
-			must(t, h.apply(1, put(1, "a", "1")), h.apply(2))
-			k.consume(t, name, func(r *kgo.Record) { written = int(r.Partition) })
+			must(t, h.apply(1), h.apply(2))
 		}
+		eventually(t, "the broker has the record", func() error {
+			for partition := range topicPartitions {
+				if k.Size(name, partition) > 0 {
+					written[name] = partition
+					return nil
+				}
+			}
+			return errors.New("the topic is empty")
+		})
 	}
-	must(t, hands["open"].Write(t.Context(), []client.Change{put(1, "a", "1")}))
-	eventually(t, "the broker has the record", func() error { return atLeast(int(k.Size("open", written)), 1) })
-	must(t, hands["sound"].apply(3)) // Meanwhile the answer for that record arrives.
 	k.Crash()
 	restore()
 	for _, name := range []string{"stopped", "running", "open"} {
-		k.LoseRecords(name, written)
+		k.LoseRecords(name, written[name])
 	}
 	k.SetBack("progress"+progress, 0, size)
 	k.Start()
@@ -51,7 +58,7 @@ func TestKafkaNoticesLostRecordsUnderTheSameLeaderEpoch(t *testing.T) {
 	defer c.Close()
 	for name := range hands {
 		for range 5 { // Another writer makes up for the loss.
-			must(t, c.ProduceSync(t.Context(), &kgo.Record{Topic: name, Partition: int32(written)}).FirstErr())
+			must(t, c.ProduceSync(t.Context(), &kgo.Record{Topic: name, Partition: int32(written[name])}).FirstErr())
 		}
 	}
 	if hands["running"].apply(3) == nil {
