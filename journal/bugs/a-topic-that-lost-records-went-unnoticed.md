@@ -8,6 +8,6 @@ and the sink asks the brokers where that epoch ended. A running sink that finds 
 
 The cost is that each commit waits for two more answers, a change of leader makes the sink send its open transaction again, and a sink's topics may have 4,096 partitions in all, to bound the progress.
 
-[Lost progress and lost markers](lost-progress-made-a-kafka-sink-repeat-changes.md) needed more.
+[Lost progress and lost markers](lost-progress-made-a-kafka-sink-repeat-changes.md) needed more, and so did [a restart under the same leader epoch](a-broker-lost-records-under-the-same-leader-epoch.md).
 
 Tests: `TestKafkaRefusesATopicThatHasLostRecords` and `TestKafkaRefusesATopicWhoseLostRecordsHaveBeenMadeUpFor`.

@@ -7,6 +7,6 @@ When one of these partitions has a new leader, or there is no progress, the sink
 or if a later change of its own keys was committed. It reads the markers itself, so a sibling's open transaction does not hold it up. A partition that a commit does not write to is counted to its end, markers included.
 The remedy is that of a deleted topic.
 
-Such a start reads all that the siblings have written since this partition last committed, which for a new partition is all that they have written. Other starts cost one more request.
+Such a start reads all that the siblings have written since this partition last committed, which for a new partition is all that they have written. [Every start now does so](a-broker-lost-records-under-the-same-leader-epoch.md), since a loss need not bring a new leader.
 
 Tests: `TestKafkaNoticesThatItsProgressAloneWasSetBack`, `TestKafkaTellsLostProgressFromAbortsAndSiblings` and `TestKafkaNoticesThatALostMarkerHasUndoneACommit`.
