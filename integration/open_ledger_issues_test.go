@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -217,9 +217,6 @@ func TestPartitionsOfADestinationAndItsCopyDoNotShareTheNames(test *testing.T) {
 // The original's first partition is held up in the commit of its new id, while the copy's second takes its name.
 func TestPartitionsThatFindACopyAtOnceDoNotShareTheNames(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "Two partitions that find a copy of their destination at the same moment can leave each destination with some of the names") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "torn")
 	t.sync(0, "", "--partition", "1/2")
 	t.sync(0, "", "--partition", "0/2")
@@ -239,6 +236,36 @@ func TestPartitionsThatFindACopyAtOnceDoNotShareTheNames(test *testing.T) {
 	case <-copies[0].exited:
 		t.Error("each database has one of the names")
 	}
+}
+
+// Each partition is held up in the commit of its new id, so neither has read the other's.
+func TestPartitionsThatFindACopyTogetherBothKeepTheirNames(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "paired")
+	t.sync(0, "", "--partition", "1/2")
+	t.sync(0, "", "--partition", "0/2")
+	sinks := []*process{t.start("--partition", "0/2"), t.start("--partition", "1/2")}
+	bothRun := func() {
+		for i, s := range sinks {
+			t.lab.waitForAck(t, fmt.Sprint(t.sink, ".", i), t.lab.now(t), s)
+		}
+	}
+	bothRun()
+	staging := t.dumpInto("staging")
+	t.exec(t, `CREATE FUNCTION gate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN NULL; END';
+		CREATE TRIGGER gate AFTER UPDATE ON paired_progress FOR EACH ROW WHEN (NEW.progress ? 'formerly') EXECUTE FUNCTION gate()`)
+	t.answer(`SELECT pg_advisory_lock(7)::text`)
+	copies := []*process{staging.start("--partition", "0/2"), staging.start("--partition", "1/2")}
+	eventually(t, "both have found the copy", func() error {
+		var n int
+		must(t, t.conn.QueryRow(t.Context(), `SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND NOT granted`).Scan(&n))
+		return atLeast(n, 2)
+	})
+	t.answer(`SELECT pg_advisory_unlock(7)::text`)
+	for _, s := range copies {
+		s.expectExit(t, 1, "")
+	}
+	bothRun()
 }
 
 // The standby lacks the discard, and the constraint that refused its version.
@@ -366,7 +393,7 @@ func TestDiscardOfAnAddedTablesRowIsRepeatedThoughItsCorrectionIsAnEarlierValue(
 	t.sync(0, "discarding", "--discard", t.invoice(1))
 	end := t.lastChangesPeriodEnd()
 	t.expectBill("100", "invoices", end)
-	orders := []string{"--discard", t.invoice(1) + "@" + added.String(), "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)}
+	orders := []string{"--discard-row", t.invoice(1) + "@" + added.String(), "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)}
 	restored.start(append(orders, "--until", "0")...).expectExit(t, 0, "")
 	restored.sync(0, "", orders...)
 	restored.expectBill("100", "invoices", end)
@@ -385,15 +412,13 @@ func TestRepeatedDiscardWithAWrongTimestampGivesNothingUp(test *testing.T) {
 	t.expectAnswer("150", stateTotal, end)
 	repeated := t.answer(`SELECT progress->>'discarded' FROM @_progress`)
 	restored.sync(1, "no such version", "--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", repeated)
+	restored.sync(1, "no such version", "--discard", t.invoice(1)+"@"+wrong.Add(time.Hour).String(), "--discards-repeated", repeated)
 	restored.sync(0, "", "--discard", t.invoice(1)+"@"+t.answer(`SELECT ts FROM @_discards`), "--discards-repeated", repeated)
 	restored.expectAnswer("150", stateTotal, end)
 }
 
 func TestRepeatedDiscardWithAWrongTimestampGivesNothingUpInAnAddedTable(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "A repeated `--discard` with a wrong timestamp gives up its key's earlier versions too, in a table that the backup lacks") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "misadded")
 	const loads = `@_loads: {prefix: "@/load/"}`
 	t.describe(loads)
@@ -408,9 +433,115 @@ func TestRepeatedDiscardWithAWrongTimestampGivesNothingUpInAnAddedTable(test *te
 	t.write(1, invoiceOf("120"))
 	t.sync(0, "discarding", "--discard", t.invoice(1))
 	t.expectAnswer("150", stateTotal, end)
-	if restored.trySync("--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)) {
-		restored.expectAnswer("150", stateTotal, end)
+	repeated := t.answer(`SELECT progress->>'discarded' FROM @_progress`)
+	restored.sync(1, "no such version", "--discard", t.invoice(1)+"@"+wrong.String(), "--discards-repeated", repeated)
+	restored.sync(0, "", "--discard", t.invoice(1)+"@"+t.answer(`SELECT ts FROM @_discards`), "--discards-repeated", repeated)
+	restored.expectAnswer("150", stateTotal, end)
+}
+
+func TestRepeatedDiscardHoldsWhateverTheKeyHasNow(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "relapsed")
+	t.begin()
+	restored := t.dumpInto("restored")
+	t.write(1, invoiceOf("1.005"), 2, invoiceOf("20.005"))
+	end := t.endPeriod()
+	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
+	t.sync(0, "discarding", "--discard", t.invoice(1), "--discard", t.invoice(2))
+	t.expectAnswer("100", stateTotal, end)
+	t.widen()
+	t.write(1, invoiceOf("1.005"), 2, invoiceOf("0.12345"))
+	ts := "@" + t.answer(`SELECT min(ts) FROM @_discards`)
+	restored.sync(0, "", "--dead-letter", "--discard", t.invoice(1)+ts, "--discard", t.invoice(2)+ts, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	restored.sync(0, "")
+	restored.expectAnswer("100", stateTotal, end)
+	restored.expectAnswer("1", `SELECT count(*) FROM @_dead_letters`)
+}
+
+// The edited progress stands for a sink that was killed between the commit of a discard and its line in the log.
+func TestLogNamesExactlyTheDiscardsThatWereStored(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "logged")
+	expectLines := func(want, code int, flags ...string) {
+		t.Helper()
+		s := t.start(append(flags, "--until", t.lab.now(t).String())...)
+		if s.expectExit(t, code, ""); strings.Count(s.output(), `"discarding a refused change" key=`+t.invoice(1)) != want {
+			t.Errorf("the log should name %d discards: %s", want, s.output())
+		}
 	}
+	t.begin()
+	t.write(1, invoiceOf("1.005"), 2, invoiceOf("20.005"))
+	t.write(1, invoiceOf("1"))
+	expectLines(0, 1, "--discard", t.invoice(1))
+	expectLines(1, 0, "--discard", t.invoice(1), "--dead-letter")
+	expectLines(0, 0)
+	t.exec(t, `UPDATE logged_progress SET progress = progress || jsonb_build_object('unlogged', (SELECT corrected_by::text FROM logged_discards))`)
+	expectLines(1, 0)
+	expectLines(0, 0)
+}
+
+// The table is added at a checkpoint that is the very timestamp of the row's last change.
+func TestDiscardOfARowIsRepeatedThoughAChangeHasItsTimestamp(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "coincident")
+	const loads = `@_loads: {prefix: "@/load/"}`
+	t.describe(loads)
+	t.write(1, invoiceOf("100"))
+	t.sync(0, "")
+	restored := t.dumpInto("restored")
+	put := t.lab.rangefeed(t, "kv", "put", "--control", t.lab.ControlAddrs()[0], t.invoice(1), invoiceOf("1.005"))
+	put.expectExit(t, 0, "")
+	added := regexp.MustCompile(`\d{18,}`).FindString(put.output())
+	t.start("--until", added).expectExit(t, 0, "")
+	t.describe(loads, onlyInvoices)
+	t.endPeriod()
+	end := t.endPeriod()
+	t.write(1, invoiceOf("20"))
+	t.sync(0, "ts="+added+" row=true", "--discard", t.invoice(1))
+	t.expectAnswer("null", stateTotal, end)
+	restored.sync(0, "", "--discard-row", t.invoice(1)+"@"+added, "--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	restored.expectAnswer("null", stateTotal, end)
+}
+
+// The restored sink is first run with the backup's file, so it takes the table on later than the lost one did.
+func TestRepeatedDiscardOfAChangeTakesNoRowOutOfALaterSnapshot(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "belated")
+	const loads = `@_loads: {prefix: "@/load/"}`
+	t.describe(loads)
+	t.sync(0, "")
+	restored := t.dumpInto("restored")
+	t.describe(loads, onlyInvoices)
+	t.begin()
+	t.write(1, invoiceOf("1.005"))
+	between := t.lab.now(t).String()
+	t.write(1, invoiceOf("120"))
+	t.sync(0, "discarding", "--discard", t.invoice(1))
+	version, repeated := t.invoice(1)+"@"+t.answer(`SELECT ts FROM @_discards`), t.answer(`SELECT progress->>'discarded' FROM @_progress`)
+	t.describe(loads)
+	restored.start("--discards-repeated", repeated, "--until", between).expectExit(t, 0, "")
+	t.describe(loads, onlyInvoices)
+	restored.sync(1, "restore the backup again", "--discard", version, "--discards-repeated", repeated)
+	restored.sync(0, "discarding", "--discard-row", version, "--discards-repeated", repeated)
+}
+
+func TestRowThatIsLeftOutOfAResendIsNoDiscardToRepeat(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "omitted")
+	t.begin()
+	restored := t.dumpInto("restored")
+	t.write(1, invoiceOf("5000"))
+	end := t.closeOne()
+	t.exec(t, `ALTER TABLE omitted_invoices ADD CHECK (amount < 1000) NOT VALID`)
+	t.sync(1, "cannot be sent again", "--resend", t.invoices)
+	t.write(1, invoiceOf("500"))
+	s := t.start("--discard", t.invoice(1), "--until", t.lab.now(t).String())
+	if s.expectExit(t, 0, "leaving a refused row out"); strings.Contains(s.output(), "discarding") {
+		t.Errorf("the log names a version that has counted: %s", s.output())
+	}
+	t.expectAnswer("0", `SELECT max(ts) FROM @_discards`)
+	restored.sync(0, "")
+	restored.expectAnswer("5000", stateTotal, end)
 }
 
 // After the restore, one discarded row comes as a row of an earlier snapshot, and the other as two changes.
@@ -430,11 +561,15 @@ func TestRestoredDatabaseDoesNotBillTheDiscardedRowsOfAnAddedTable(test *testing
 	t.endPeriod()
 	end := t.endPeriod()
 	t.write(1, invoiceOf("1"), 2, invoiceOf("20"))
-	t.sync(0, "discarding", "--discard", t.invoice(1), "--discard", t.invoice(2))
+	t.sync(0, "row=true", "--discard", t.invoice(1), "--discard", t.invoice(2))
 	t.expectAnswer("null", stateTotal, end)
 	t.describe(loads, strings.Replace(onlyInvoices, "12,2", "13,3", 1))
-	restored.sync(0, "", "--discard", t.invoice(1)+"@"+added.String(), "--discard", t.invoice(2)+"@"+added.String(),
-		"--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`))
+	repeatAs := func(flag string) []string {
+		return []string{flag, t.invoice(1) + "@" + added.String(), flag, t.invoice(2) + "@" + added.String(),
+			"--discards-repeated", t.answer(`SELECT progress->>'discarded' FROM @_progress`)}
+	}
+	restored.sync(1, "make it --discard-row", repeatAs("--discard")...)
+	restored.sync(0, "", repeatAs("--discard-row")...)
 	restored.expectAnswer("null", stateTotal, end)
 	restored.expectAnswer("21", `SELECT trim_scale(sum(amount)) FROM @_invoices`)
 }
@@ -497,9 +632,6 @@ func TestValueThatATrustedSessionAltersStopsASinkWithoutHistory(test *testing.T)
 
 func TestResendMendsAnAlteredRowWhoseKeyHasALetter(test *testing.T) {
 	test.Parallel()
-	if knownbug.Expected(test, "`--resend` leaves an altered row as it is if its key has a dead letter") {
-		return
-	}
 	t := newLedger(test, startLab(test), startPostgres(test), "unmended")
 	succeeds := func(flags ...string) bool {
 		s := t.startWithoutHistory(append(flags, "--dead-letter", "--until", t.lab.now(t).String())...)
@@ -514,6 +646,47 @@ func TestResendMendsAnAlteredRowWhoseKeyHasALetter(test *testing.T) {
 	t.tamper(t, `UPDATE unmended_invoices SET value = '`+invoiceOf("7")+`', amount = 7`)
 	if succeeds("--resend", t.invoices) && succeeds() {
 		t.expectAnswer("0", `SELECT count(*) FROM @_invoices WHERE amount = 7`)
+	}
+}
+
+func TestResendVouchesForTheRowsThatItCannotSend(test *testing.T) {
+	test.Parallel()
+	l, p := startLab(test), startPostgres(test)
+	for name, kind := range map[string][]string{"unsent": nil, "unbooked": {"--history", "--period", "0"}} {
+		test.Run(name, func(test *testing.T) {
+			test.Parallel()
+			t := newLedger(test, l, p, name)
+			sync := func(code int, saying string, flags ...string) {
+				t.Helper()
+				t.startWithoutHistory(slices.Concat(kind, flags, []string{"--dead-letter", "--until", l.now(t).String()})...).expectExit(t, code, saying)
+			}
+			alter := func(id int, to string) {
+				t.tamper(t, fmt.Sprintf(`UPDATE %s SET %s WHERE id = %d`, t.invoices, to, id))
+			}
+			both := func(amount string) string { return `value = '` + invoiceOf(amount) + `', amount = ` + amount }
+			resend := []string{"--resend", t.invoices}
+			t.write(1, invoiceOf("100"), 2, invoiceOf("20"))
+			sync(0, "")
+			t.write(1, invoiceOf("1.005"))
+			sync(0, "")
+			alter(2, both("7"))
+			sync(0, "", resend...)
+			for _, alteration := range []string{both("7"), "amount = 7"} {
+				alter(1, alteration)
+				sync(1, "cannot mend", resend...)
+				sync(1, "cannot mend")
+				alter(1, both("100"))
+				sync(0, "", resend...)
+			}
+			t.expect("amount", 1, "100.00", 2, "20.00")
+			alter(1, both("7"))
+			sync(1, "or delete them", resend...)
+			t.tamper(t, `DELETE FROM `+t.invoices+` WHERE id = 1`)
+			sync(0, "", resend...)
+			t.write(1, invoiceOf("3"))
+			sync(0, "")
+			t.expect("amount", 1, "3.00", 2, "20.00")
+		})
 	}
 }
 

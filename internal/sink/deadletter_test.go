@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
@@ -52,6 +51,41 @@ func TestDeadLetterIsKeptAndReplayedOnceWhateverFailsOrIsKilled(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A refilling destination works a row's columns out again, and meets one that it has refused before.
+type refilling struct {
+	*memory
+	row client.Change
+}
+
+type refillingWriter struct {
+	Writer
+	refuse func() error
+}
+
+func (d refilling) Open(ctx context.Context, s Session) (Writer, Progress, error) {
+	w, p, err := d.memory.Open(ctx, s)
+	return refillingWriter{w, func() error { return s.Refuse(d.row, errors.New("unfit")) }}, p, err
+}
+
+func (w refillingWriter) Backfill(context.Context, tables.Definitions, func() error) error {
+	return w.refuse()
+}
+
+func TestLetterThatAFillRefusesAgainStopsNoEdit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, m, cfg := &scriptedFeed{}, &memory{fails: never, refuses: "row/3@100"}, testConfig()
+		cfg.DeadLetters = true
+		if err := f.run(t.Context(), m, cfg); err != nil || len(m.progress.Letters) != 1 {
+			t.Fatalf("got %v, with the letters %v", err, m.progress.Letters)
+		}
+		cfg.DeadLetters = false
+		row := client.Change{Key: []byte("row/3"), TS: first}
+		if err := run(t.Context(), f, f.read, refilling{m, row}, cfg); err != nil || len(m.progress.Letters) != 1 {
+			t.Errorf("got %v, with the letters %v", err, m.progress.Letters)
+		}
+	})
 }
 
 func TestReplayLeavesOutWhatTheDestinationMustNotGet(t *testing.T) {
@@ -281,9 +315,6 @@ func TestLetterAboveTheCheckpointStaysUntilItsChangeComesAgain(t *testing.T) {
 
 // The destination cannot fill in a column, so the table is sent again for it.
 func TestCuredLettersLeaveRoomForThoseOfANewColumn(t *testing.T) {
-	if knownbug.Expected(t, "Dead letters that have come to fit still fill the sink's room while their own table is loaded") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		f, m, held := &scriptedFeed{}, &memory{fails: never}, &letters{}
 		start := func(columns string) (err error) {

@@ -30,24 +30,39 @@ type discardOrders struct {
 	keys     map[Escaped]bool
 	versions map[Version]bool
 	until    *client.Timestamp
+	// ofSnapshots has those of the versions that the user has said to be rows of snapshots.
+	ofSnapshots map[Version]bool
 	// rows has the row that was ordered, for each version that traceOrders has added. A correction is one of that row, and may well repeat such a version.
 	rows map[Version]Letter
 }
 
 func discardOrdersOf(cfg Config) discardOrders {
-	if len(cfg.Discard) == 0 && cfg.DiscardUntil == nil {
+	if len(cfg.Discard)+len(cfg.DiscardRows) == 0 && cfg.DiscardUntil == nil {
 		return discardOrders{}
 	}
-	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, rows: map[Version]Letter{}, until: cfg.DiscardUntil}
+	o := discardOrders{keys: map[Escaped]bool{}, versions: map[Version]bool{}, ofSnapshots: map[Version]bool{}, rows: map[Version]Letter{}, until: cfg.DiscardUntil}
 	for _, text := range cfg.Discard {
 		o.keys[keyNamed(text)] = true // A key may itself end as a timestamp does.
-		at := strings.LastIndexByte(text, '@')
-		var ts client.Timestamp
-		if at > 0 && ts.UnmarshalText([]byte(text[at+1:])) == nil {
-			o.versions[Version{string(keyNamed(text[:at])), ts}] = true
+		if v, ok := versionNamed(text); ok {
+			o.versions[v] = true
+		}
+	}
+	for _, text := range cfg.DiscardRows {
+		if v, ok := versionNamed(text); ok {
+			o.versions[v], o.ofSnapshots[v] = true, true
 		}
 	}
 	return o
+}
+
+// versionNamed reads KEY@TS.
+func versionNamed(text string) (v Version, ok bool) {
+	at := strings.LastIndexByte(text, '@')
+	if at <= 0 || v.TS.UnmarshalText([]byte(text[at+1:])) != nil {
+		return v, false
+	}
+	v.Key = string(keyNamed(text[:at]))
+	return v, true
 }
 
 // maxGivenUpBytes bounds what a copy remembers of its own discards.
@@ -81,6 +96,30 @@ func (g *givenUp) moveTo(o discardOrders) (all bool) {
 	return g.bytes <= maxGivenUpBytes
 }
 
+// givingUp has the versions that the next commit gives up. It is safe for concurrent use.
+type givingUp struct {
+	mu       sync.Mutex
+	versions []Letter
+}
+
+func (g *givingUp) add(l Letter) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.versions = append(g.versions, l)
+}
+
+func (g *givingUp) take() (versions []Letter) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	versions, g.versions = g.versions, nil
+	return versions
+}
+
+// logDiscard writes the line that a restore asks for. So it must name no version that may yet count, and follows the commit.
+func (r *runner) logDiscard(l Letter) {
+	r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "row", l.Row)
+}
+
 // keyNamed returns the key that the letters show as text. Any other text is the key itself.
 func keyNamed(text string) Escaped {
 	var key Escaped
@@ -96,6 +135,8 @@ func (o discardOrders) cover(l Letter) bool {
 	return o.keys[l.Key] || o.versions[l.version()] || o.until != nil && l.TS <= *o.until
 }
 
+const noSuchVersion = "the key has no such version; nothing has been changed: give the ts that the sink's log has, to the last digit, or leave that order out"
+
 // traceOrders is for a destination that was restored, and returns its Readded. A snapshot's row has the snapshot's timestamp, and a table that
 // was added since the backup is loaded at another. An order for such a row covers the key's versions up to then, none of which had counted.
 func (r *runner) traceOrders(ctx context.Context, p Progress) (readded []string, _ error) {
@@ -106,29 +147,52 @@ func (r *runner) traceOrders(ctx context.Context, p Progress) (readded []string,
 	}
 	for _, v := range slices.Collect(maps.Keys(r.discards.versions)) {
 		t := r.needs.Tables.Lookup([]byte(v.Key))
-		if t == nil || !r.cfg.Keys.Partition.Contains([]byte(v.Key)) || v.TS == p.Checkpoint || v.TS > r.firstNow {
+		if t == nil || !r.cfg.Keys.Partition.Contains([]byte(v.Key)) || v.TS == p.Checkpoint {
 			continue
 		}
-		mayBeRow := slices.Contains(readded, t.Name)
-		if !mayBeRow && v.TS < p.Checkpoint {
+		if v.TS > r.firstNow {
+			return nil, fmt.Errorf("the order to discard the key %q at %s lies in the future, so %s", v.Key, v.TS, noSuchVersion)
+		}
+		// The progress knows the timestamps of its own snapshots. That of one which it has lost cannot be told from a mistyped one.
+		isRow := r.discards.ofSnapshots[v] || slices.Contains(slices.Collect(maps.Values(p.Since)), v.TS) ||
+			slices.ContainsFunc(p.Letters, func(l Letter) bool { return l.version() == v })
+		since, begun := p.Since[t.Name]
+		isReadded := slices.Contains(readded, t.Name)
+		if v.TS < p.Checkpoint && (!isReadded || begun && since != p.Checkpoint) { // No snapshot will bring that version.
 			continue
 		}
-		if err := r.traceOrder(ctx, v, p.Checkpoint, mayBeRow); err != nil && !isBelowHorizon(err, min(v.TS, p.Checkpoint)) {
-			return nil, fmt.Errorf("check --discard for the key %q at %s: %w", v.Key, v.TS, err)
+		from := min(max(v.TS, 1)-1, p.Checkpoint)
+		if err := r.traceOrder(ctx, v, from, p, isReadded, isRow); err != nil && !isBelowHorizon(err, from) {
+			return nil, fmt.Errorf("check the order to discard the key %q at %s: %w", v.Key, v.TS, err)
 		}
 	}
 	return readded, nil
 }
 
-func (r *runner) traceOrder(ctx context.Context, v Version, checkpoint client.Timestamp, mayBeRow bool) error {
-	changes, err := r.changesOf(ctx, v.Key, min(v.TS, checkpoint), max(v.TS, checkpoint))
-	switch {
-	case err != nil:
+func (r *runner) traceOrder(ctx context.Context, v Version, from client.Timestamp, p Progress, isReadded, isRow bool) error {
+	checkpoint := p.Checkpoint
+	wasRead := slices.ContainsFunc(slices.Collect(maps.Values(p.Prefixes)), func(prefix Escaped) bool { return strings.HasPrefix(v.Key, string(prefix)) })
+	changes, err := r.changesOf(ctx, v.Key, from, max(v.TS, checkpoint))
+	if err != nil {
 		return err
-	case len(changes) > 0 && changes[len(changes)-1].TS >= v.TS: // The order is for a change, or the checkpoint has passed its correction.
+	}
+	var last client.Timestamp
+	if len(changes) > 0 {
+		last = changes[len(changes)-1].TS
+	}
+	switch {
+	case last > v.TS: // The checkpoint has passed its correction.
 		return nil
-	case !mayBeRow:
-		return errors.New("the key has no such version; nothing has been changed: give the ts that the sink's log has, to the last digit, or leave that order out")
+	case isReadded && !isRow && !wasRead && last == v.TS && v.TS < checkpoint:
+		return errors.New("the destination has passed that change without its table, whose snapshot would lack the key's version before it; nothing has been changed: " +
+			"restore the backup again, and give its first start the newest tables file; or make the order --discard-row, if the key may have no row until its correction")
+	case isReadded && (isRow || last == v.TS && v.TS < checkpoint): // The new snapshot has the key's version at the checkpoint.
+	case last == v.TS:
+		return nil
+	case isReadded:
+		return errors.New(noSuchVersion + "; only if it was a row of its table's snapshot, as row=true says there, make it --discard-row, which gives up the key's earlier versions too")
+	default:
+		return errors.New(noSuchVersion)
 	}
 	value, found, err := r.lookUp(ctx, []byte(v.Key), client.Options{From: &v.TS})
 	if !found {
@@ -172,11 +236,19 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 		}
 		r.correctedIn.CompareAndSwap(nil, &history)
 	}
-	corrected, err := r.isCorrected(ctx, w, cmp.Or(r.discards.rows[l.version()], l))
+	ordered, resending := cmp.Or(r.discards.rows[l.version()], l), r.stored.Load().Resending()
+	corrected, err := r.isCorrected(ctx, w, ordered)
+	if !corrected && err == nil && !resending && r.cfg.DiscardsRepeated != nil && r.discards.versions[l.version()] {
+		corrected, err = r.wasCorrected(ctx, ordered)
+	}
 	if corrected {
-		r.cfg.Log.Warn("discarding a refused change", "key", l.Key, "ts", l.TS, "value", Escaped(value))
 		r.discarding.Store(true)
-		if !r.stored.Load().Resending() {
+		if resending { // Its version has counted, and the row does not have that one's timestamp.
+			r.cfg.Log.Warn("leaving a refused row out of the resend; no version is given up, so this is not to be repeated after a restore", "key", l.Key, "value", Escaped(value))
+			l.TS = 0
+		} else {
+			r.cfg.Log.Warn("a refused change will be given up if the next commit succeeds", "key", l.Key, "ts", l.TS, "row", l.Row, "value", Escaped(value))
+			r.givingUp.add(Letter{Key: l.Key, TS: l.TS, Row: l.Row})
 			r.givenUp.add(l.version())
 		}
 		w.(Discarder).Discarded(l.change(value), r.firstNow)
@@ -188,7 +260,7 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 
 // noteDiscards returns p as the next commit must store it. It fails if the cluster has lost the corrections that earlier
 // discards count on, since the store would then keep a version that the destination has given up.
-func (r *runner) noteDiscards(ctx context.Context, p Progress) (_ Progress, err error) {
+func (r *runner) noteDiscards(ctx context.Context, p Progress, givesUp bool) (_ Progress, err error) {
 	discarding := r.discarding.Swap(false)
 	check := func() error {
 		err := r.checkHistory(ctx, Progress{Checkpoint: p.CorrectedBy, History: p.CorrectedIn})
@@ -205,6 +277,9 @@ func (r *runner) noteDiscards(ctx context.Context, p Progress) (_ Progress, err 
 			}
 		}
 		p.CorrectedBy, p.CorrectedIn = r.firstNow, *r.correctedIn.Load()
+	}
+	if givesUp {
+		p.Unlogged = r.firstNow
 		if p.Discarded, err = r.feed.Now(ctx); err != nil {
 			return p, Fatal(err)
 		}
@@ -225,6 +300,19 @@ func (r *runner) isCorrected(ctx context.Context, w Writer, l Letter) (bool, err
 		}
 		return w.(Discarder).WouldTake(ctx, client.Change{TS: r.firstNow, Key: []byte(l.Key), Value: value})
 	})
+}
+
+// wasCorrected is isCorrected for a discard that is repeated. That has been decided, so any later version of the key will do, whatever the store has now.
+func (r *runner) wasCorrected(ctx context.Context, l Letter) (bool, error) {
+	from := max(l.TS, r.stored.Load().Checkpoint)
+	if replaced, err := r.isReplaced(ctx, l, r.firstNow, anyValue); replaced || err != nil || from >= r.firstNow {
+		return replaced, err
+	}
+	later, err := r.changesOf(ctx, string(l.Key), from, r.firstNow)
+	if err != nil {
+		return false, Fatal(fmt.Errorf("look for the correction of the key %q: %w", l.Key, err))
+	}
+	return len(later) > 0, nil
 }
 
 // checkNoneBilledAgainstOrders comes before a replay's commit. If the destination has taken a letter whose key is to be
