@@ -22,3 +22,5 @@ A commit after a connection has ended, even an idle one, makes up to three short
 Only the epoch shows a loss in a partition that the sink has not written to since the upgrade, or where the records that made up for it have been compacted away at that very offset.
 
 **Tests.** `TestKafkaNoticesLostRecordsUnderTheSameLeaderEpoch` sets the broker's metadata back, so it needs no second release of Kafka. It has a stopped sink, a running one, an open transaction, lost progress, and a topic that has lost nothing.
+It passes on 3.9.1 too, as do the three earlier tests that failed there for this cause. `TestKafkaSinkStopsIfTheBrokerTakesBackItsLastCommit` still fails on 3.9.1, without harm:
+the running sink's next commit ends the transaction that had lost its markers, so nothing is taken back, and a reader finds each record once.
