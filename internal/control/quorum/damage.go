@@ -30,8 +30,8 @@ var errDamaged = errors.New("damaged")
 // isDiskFailure reports whether the system refused a call on a file. That says nothing of the
 // data, which may be the best that there is, so the node must end rather than give it up.
 func isDiskFailure(err error) bool {
-	// etcd looks for its log twice, and takes a failed open for the absence of one. It reads the list of
-	// peers, which always has this node, unless it has seen a log. So it says this only if the second open has failed.
+	// etcd takes a failed open for the absence of a log, and then looks for itself in the list of peers.
+	// startEtcd leaves it out of that list only if there is a log. So it says this only if an open has failed.
 	if err != nil && strings.Contains(err.Error(), "couldn't find local name") {
 		return true
 	}

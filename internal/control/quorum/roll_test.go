@@ -84,3 +84,18 @@ func TestAPeerStandsForAnotherOnlyIfThatOneIsSilent(t *testing.T) {
 		t.Errorf("the successor is %q, with %d stores, and could pass the place on to nobody", peer, stores)
 	}
 }
+
+func TestANodeWithASlowDiskIsBlamedForThePeersThatItDoesNotFind(t *testing.T) {
+	peers := []string{"a:1", "b:1", "c:1"}
+	var answers []attendance
+	for member := range uint64(3) {
+		answers = append(answers, attendance{Member: member + 1, HearsOracle: true, Reaches: peers, Finds: []uint64{1, 2, 3}})
+	}
+	if answers[0].Slow = true; !judgeRoll(peers, peers, answers)[0].Up {
+		t.Error("a slow node that is in touch with both others is down")
+	}
+	answers[0].Finds = nil
+	if roll := judgeRoll(peers, peers, answers); roll[0].Up || !strings.Contains(roll[0].Why, "check its disk") || !roll[1].Up || !roll[2].Up {
+		t.Errorf("the roll is %+v", roll)
+	}
+}
