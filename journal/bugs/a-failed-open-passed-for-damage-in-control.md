@@ -8,8 +8,11 @@ A call that the system refuses should end the node instead. Nothing was lost, si
 
 **Cause.** etcd looks for its log twice, and its `wal.Exist` takes any error for the absence of one. If only the second look fails, it tries to join as a new member, with no list of peers. The error of that attempt has no number of the system's, so `cannotRun` took it for damage.
 
-**Fix.** That error counts as a failure of the system, and ends the node. Nothing else causes it, since the list of peers always has the node itself.
+**Fix.** That error counts as a failure of the system, and ends the node.
+
+A tester of the fixes then had both looks fail. etcd read the list of peers, and joined as the member that it had been. If a third open failed too, it replaced its log with an empty one, and otherwise the node gave up its data.
+So a node that has a log now gives etcd a list without itself, which leads to the same error. Nothing else causes that, since the list otherwise has the node.
 
 **Cost.** It rests on the wording of one of etcd's errors, which the test takes from etcd.
 
-**Tests.** `TestAnOpenThatFailsWithinEtcdIsNoDamage`. It does not make the open fail, since `strace` counts calls for each thread, and so does not hit that one every time.
+**Tests.** `TestAnOpenThatFailsWithinEtcdIsNoDamage` and `TestAMemberThatHasALogIsGivenNothingToJoinWith`. They do not make the open fail, since `strace` counts calls for each thread, and so does not hit that one every time.
