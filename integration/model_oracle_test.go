@@ -153,7 +153,7 @@ func (s *story) judge(answers []modelAnswer) {
 func (s *story) judgeState(a modelAnswer, letters []string) {
 	var columns []string
 	for key, row := range a.rows {
-		if !slices.Contains(modelKeys, key) || s.tableOf(key) != a.table {
+		if !slices.Contains(s.allKeys(), key) || s.tableOf(key) != a.table {
 			s.Fatalf("%s at %s has the key %s", a.table, a.at, key)
 		}
 		if slices.Contains(letters, key) {
@@ -173,7 +173,7 @@ func (s *story) judgeState(a modelAnswer, letters []string) {
 			}
 		}
 	}
-	for _, key := range modelKeys {
+	for _, key := range s.allKeys() {
 		if s.tableOf(key) != a.table || slices.Contains(letters, key) || a.of.Of > 1 && !a.of.Contains([]byte(s.name+"/"+key)) {
 			continue
 		}
@@ -244,7 +244,7 @@ func (s *story) judgeExit(until client.Timestamp) {
 			s.Fatalf("%s is a dead letter, though all its versions fit", key)
 		}
 	}
-	for _, key := range modelKeys {
+	for _, key := range s.allKeys() {
 		if v := s.latest(key, until); v != nil && v.amount != "" && s.reads(key) && !s.fits(v) && !slices.Contains(letters, key) {
 			s.Fatalf("%+v does not fit, and is no dead letter", *v)
 		}

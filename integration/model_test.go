@@ -45,13 +45,19 @@ func TestModel(t *testing.T) {
 		t.Run(server, func(t *testing.T) {
 			t.Parallel()
 			for kind, open := range start(t) {
-				for _, seed := range seedsOfModel(t, kind) {
-					t.Run(fmt.Sprint(kind, "-", seed), func(t *testing.T) {
+				tell := func(name string, seed uint64, simple bool) {
+					t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
 						t.Parallel()
-						s := &story{T: t, lab: l, random: rand.New(rand.NewPCG(seed, 0)), name: fmt.Sprint(kind, seed), given: map[string]string{}}
+						s := &story{T: t, lab: l, random: rand.New(rand.NewPCG(seed, 0)), name: fmt.Sprint(name, seed), simple: simple, given: map[string]string{}}
 						s.place = open(s)
 						s.tell()
 					})
+				}
+				for _, seed := range seedsOfModel(t, kind, fixedSeeds) {
+					tell(kind, seed, false)
+				}
+				for _, seed := range seedsOfModel(t, kind, simpleSeeds) {
+					tell("simple"+kind, seed, true)
 				}
 			}
 		})
@@ -64,7 +70,13 @@ var fixedSeeds = map[string][]uint64{
 	"plain": {333949244, 304884582}, "debezium": {611584215}, "search": {1}, "directory": {1}, "bucket": {2},
 }
 
-func seedsOfModel(t *testing.T, kind string) (seeds []uint64) {
+// simpleSeeds is the same for simple stories. Some of those reach bugs that no seed is known to reach otherwise.
+var simpleSeeds = map[string][]uint64{
+	"ledger": {895611296, 397238868}, "journal": {324254241}, "mirror": {451484944},
+	"plain": {472580365}, "debezium": {1}, "search": {1}, "directory": {1}, "bucket": {2},
+}
+
+func seedsOfModel(t *testing.T, kind string, fixed map[string][]uint64) (seeds []uint64) {
 	for range *modelSeeds {
 		seeds = append(seeds, 1+chance.Of(t).Uint64N(1e9))
 	}
@@ -72,7 +84,7 @@ func seedsOfModel(t *testing.T, kind string) (seeds []uint64) {
 	case *modelSeed != 0:
 		return []uint64{*modelSeed}
 	case seeds == nil:
-		return fixedSeeds[kind]
+		return fixed[kind]
 	}
 	return seeds
 }
@@ -86,6 +98,8 @@ type story struct {
 	place  modelPlace
 	parts  int
 	steps  []string
+	// A simple story has no longKey and no editAmidALoad, may widen at any time, and has its cure all in one start.
+	simple bool
 
 	versions      []*modelVersion // All that was committed, in order.
 	keys, amounts []string        // Those that this story uses.
@@ -124,6 +138,13 @@ var (
 	modelAmounts = []string{"#.005", "#.005", "none", "7"}
 )
 
+func (s *story) allKeys() []string {
+	if s.simple {
+		return slices.Replace(slices.Clone(modelKeys), 2, 3, "invoice/3")
+	}
+	return modelKeys
+}
+
 func (s *story) pattern(table string) string {
 	switch table {
 	case "invoices":
@@ -153,10 +174,13 @@ func (s *story) tell() {
 		}
 	}()
 	// Each story has only some of the keys, amounts and steps, so that those meet often.
-	s.keys, s.amounts = append(someOf(s, modelKeys), pick(s, modelKeys[:3]...), pick(s, modelKeys[:6]...)), append(someOf(s, modelAmounts), "#", "")
-	steps := append(someOf(s, append([]func(){
-		s.widen, s.addColumn, s.dropColumn, s.addTable, s.addOrDropLines, s.addOrDropLines, s.addOrDropTypo, s.reorder, s.resend, s.editAmidALoad,
-	}, s.place.steps()...)), s.write)
+	keys := s.allKeys()
+	s.keys, s.amounts = append(someOf(s, keys), pick(s, keys[:3]...), pick(s, keys[:6]...)), append(someOf(s, modelAmounts), "#", "")
+	steps := []func(){s.widen, s.addColumn, s.dropColumn, s.addTable, s.addOrDropLines, s.addOrDropLines, s.addOrDropTypo, s.reorder, s.resend}
+	if !s.simple {
+		steps = append(steps, s.editAmidALoad)
+	}
+	steps = append(someOf(s, append(steps, s.place.steps()...)), s.write)
 	s.parts, s.lines, s.tables, s.lastKey = pick(s, 1, 2), "lines", []string{pick(s, "invoices", "invoices", "invoices", "lines")}, pick(s, s.keys...)
 	habit := !s.sometimes(3)
 	s.deadLetters, s.loadedBy = habit, map[string]client.Timestamp{}
@@ -168,7 +192,7 @@ func (s *story) tell() {
 			s.commit(key, pick(s, "#", pick(s, s.amounts...)))
 		}
 	}
-	if s.padding > 0 && !s.sometimes(3) {
+	if !s.simple && s.padding > 0 && !s.sometimes(3) {
 		s.editAmidALoad()
 	} else {
 		s.runOne()
@@ -228,7 +252,7 @@ func (s *story) commit(key, amount string) {
 
 // widen can be done only once, so it waits until the sink has passed something that it cures.
 func (s *story) widen() {
-	s.wide = s.wide || slices.ContainsFunc(s.versions, func(v *modelVersion) bool {
+	s.wide = s.wide || s.simple || slices.ContainsFunc(s.versions, func(v *modelVersion) bool {
 		return v.ts <= s.settled && (v.key == longKey || strings.HasSuffix(v.amount, ".005"))
 	})
 }
@@ -299,10 +323,14 @@ func (s *story) orderResend(table string) {
 
 // start runs one partition with the file and the flags as they are.
 func (s *story) start(part int, until client.Timestamp, more ...string) *process {
-	columns := "id: 'decimal(2,0)', amount: 'decimal(12,2)'"
+	id, amount := "decimal(2,0)", "decimal(12,2)"
 	if s.wide {
-		columns = "id: 'decimal(3,0)', amount: 'decimal(13,3)'"
+		id, amount = "decimal(3,0)", "decimal(13,3)"
 	}
+	if s.simple {
+		id = "bigint"
+	}
+	columns := fmt.Sprintf("id: '%s', amount: '%s'", id, amount)
 	for _, fee := range s.fees {
 		columns += ", " + fee + ": text from value.amount"
 	}
@@ -480,7 +508,9 @@ func (s *story) release(names ...string) {
 func (s *story) cure() {
 	s.note("the cure")
 	s.wide, s.deadLetters, s.discards = true, true, nil
-	s.settle() // The letters that fit now are replayed before a correction or a discard could hide a wrong replay.
+	if !s.simple {
+		s.settle() // The letters that fit now are replayed before a correction or a discard could hide a wrong replay.
+	}
 	s.correctAll()
 	s.place.cure()
 	s.settle()
@@ -490,7 +520,7 @@ func (s *story) cure() {
 }
 
 func (s *story) correctAll() {
-	for _, key := range modelKeys {
+	for _, key := range s.allKeys() {
 		if v := s.latest(key, s.lab.now(s)); v != nil && v.amount != "" && s.reads(key) && !s.fits(v) {
 			s.commit(key, "")
 		}

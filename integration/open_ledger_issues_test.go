@@ -525,6 +525,30 @@ func TestRepeatedDiscardOfAChangeTakesNoRowOutOfALaterSnapshot(test *testing.T) 
 	restored.sync(0, "discarding", "--discard-row", version, "--discards-repeated", repeated)
 }
 
+// The restore of the older backup gives up the row's version as a change, and its log then has that line too.
+func TestOrdersFromTheLogOfAnEarlierRestoreAreAccepted(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "twice")
+	const loads = `@_loads: {prefix: "@/load/"}`
+	t.describe(loads)
+	t.sync(0, "")
+	older := t.dumpInto("older")
+	t.write(1, invoiceOf("1.005"))
+	t.sync(0, "")
+	newer := t.dumpInto("newer")
+	t.sync(0, "")
+	t.describe(loads, onlyInvoices)
+	t.endPeriod()
+	end := t.endPeriod()
+	t.write(1, invoiceOf("20"))
+	t.sync(0, "row=true", "--discard", t.invoice(1))
+	t.describe(loads, strings.Replace(onlyInvoices, "12,2", "13,3", 1))
+	const version, repeated = `SELECT convert_from(key, 'UTF8') || chr(64) || ts FROM @_discards`, `SELECT progress->>'discarded' FROM @_progress`
+	older.sync(0, "row=false", "--discard-row", t.answer(version), "--discards-repeated", t.answer(repeated))
+	newer.sync(0, "", "--discard-row", t.answer(version), "--discard", older.answer(version), "--discards-repeated", older.answer(repeated))
+	newer.expectAnswer("null", stateTotal, end)
+}
+
 func TestRowThatIsLeftOutOfAResendIsNoDiscardToRepeat(test *testing.T) {
 	test.Parallel()
 	t := newLedger(test, startLab(test), startPostgres(test), "omitted")

@@ -5,11 +5,14 @@ package integration
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestCuredLettersLeaveRoomForThoseOfALoad(test *testing.T) {
@@ -83,4 +86,25 @@ func TestCuredLettersGetANewColumnOnceInKafka(test *testing.T) {
 	if rows != 1001 || miles != 1000 {
 		t.Errorf("a reader counts %d rows of 1001, and %d miles of 1000", rows, miles)
 	}
+}
+
+func TestCuredLettersLeaveRoomForThoseOfAFillInParquet(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expected(t, "In Parquet, dead letters that have come to fit still fill the sink's room while a new column is filled in") {
+		return
+	}
+	l, dir := startLab(t), t.TempDir()
+	sync := func(columns string) {
+		file := filepath.Join(dir, "tables.yaml")
+		must(t, os.WriteFile(file, []byte(`tables: {invoices: {prefix: filled/invoice/, columns: {`+columns+`}}}`), 0o600))
+		l.rangefeed(t, "sink", "parquet", "--name", "filled", "--to", filepath.Join(dir, "files"), "--tables", file, "--dead-letter",
+			"--capture", l.CaptureAddrs()[0], "--until", l.now(t).String()).expectExit(t, 0, "")
+	}
+	writes := map[string]string{"filled/invoice/15": `{"amount":1,"miles":"far"}`}
+	for id := 1000; id < 2000; id++ {
+		writes[fmt.Sprint("filled/invoice/", id)] = `{"amount":1.005,"miles":1}`
+	}
+	must(t, l.commit(t.Context(), writes))
+	sync(`amount: "decimal(12,2)"`)
+	sync(`amount: "decimal(13,3)", miles: bigint`)
 }

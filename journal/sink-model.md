@@ -16,7 +16,7 @@ One step kills a sink as soon as its metrics show that it has committed some row
 3. After exit code 0 each key is right with all its columns, or is a dead letter for a reason.
 4. Doing what each error says leads to exit code 0. An error whose advice the operator does not know fails the test. At the end all is cured, and no letter or withheld answer may be left.
 
-`make test-integration` runs eleven fixed seeds. For more:
+`make test-integration` runs twenty fixed seeds. Nine are for *simple* stories, which lack the key that a widening cures and the kill at a commit, so that the first seeds still tell what they told. For more:
 
 ```
 go test -tags integration ./integration -run TestModel -model-seeds 100 -model-rounds 12 -timeout 2h

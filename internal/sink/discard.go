@@ -145,6 +145,10 @@ func (r *runner) traceOrders(ctx context.Context, p Progress) (readded []string,
 			readded = append(readded, t.Name)
 		}
 	}
+	lastRow := map[string]client.Timestamp{}
+	for v := range r.discards.ofSnapshots {
+		lastRow[v.Key] = max(lastRow[v.Key], v.TS)
+	}
 	for _, v := range slices.Collect(maps.Keys(r.discards.versions)) {
 		t := r.needs.Tables.Lookup([]byte(v.Key))
 		if t == nil || !r.cfg.Keys.Partition.Contains([]byte(v.Key)) || v.TS == p.Checkpoint {
@@ -159,6 +163,9 @@ func (r *runner) traceOrders(ctx context.Context, p Progress) (readded []string,
 		since, begun := p.Since[t.Name]
 		isReadded := slices.Contains(readded, t.Name)
 		if v.TS < p.Checkpoint && (!isReadded || begun && since != p.Checkpoint) { // No snapshot will bring that version.
+			continue
+		}
+		if isReadded && !isRow && v.TS < lastRow[v.Key] { // The row's order covers it. An earlier restore has logged it by itself.
 			continue
 		}
 		from := min(max(v.TS, 1)-1, p.Checkpoint)

@@ -117,7 +117,8 @@ func (r *runner) checkDiscardsKept(ctx context.Context, w Writer, p Progress) (c
 		question.Place, question.Intervals, question.SetBack = own.Place, own.Intervals, holds
 		_ = r.feed.ReportSink(ctx, question)
 		return 0, fmt.Errorf("%w, and could bill what was given up; nothing has been changed: give --discard KEY@TS for each version that was discarded since the backup, "+
-			"as the sink's log has them, or --discard-row KEY@TS where that says row=true, and --discards-repeated with that timestamp", err)
+			"as the sink's log has them, or --discard-row KEY@TS where that says row=true, and --discards-repeated with that timestamp; "+
+			"an earlier release's log does not mark its rows, so for that see \"Restoring\" in docs/sinks/postgres.md", err)
 	}
 	return *question.Discarded, ctx.Err()
 }
