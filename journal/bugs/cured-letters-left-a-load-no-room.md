@@ -10,12 +10,12 @@ With a start between the two edits, the letters are replayed and the row becomes
 
 **Fix.** Before a connection begins or resumes a first load, it replays the letters of the tables that have no load. Those tables are at the checkpoint, so `Progress.Covers` now judges by the table.
 
-That left the letters of a table that has a load, and all of them during a resend. It mattered where a new column is brought by a load, in Kafka and OpenSearch, and for a first snapshot that had stopped at too many letters.
+That left the letters of a table that has a load, and all of them during a resend. It mattered where a new column is brought by a load, in Kafka, and for a first snapshot that had stopped at too many letters.
 Now a load that has no room for a letter connects again, and replays those first. Only if there is still no room does the sink stop.
 `Session.Replays` tells a writer such a letter from a row of the load. Kafka sends it without the columns that a load has yet to bring to its key, so a reader's sum counts each once.
 
 **Cost.** A start that loads an added table offers the letters that still do not fit twice. A load that stops for too many letters connects once more before it does.
 
-**Limits.** A letter whose key a first snapshot has yet to reach keeps its room until that writes it, since a letter leaves in no other way. So add the table for 1,000 keys that fitted none in a start of its own.
+**Limits.** A letter whose key a first snapshot has yet to reach keeps its room until that writes it, since a letter leaves in no other way. So add the table for 1,000 keys that fitted none in a start of its own. OpenSearch and Parquet fill in a new column without a load, and [there the letters still keep their room](cured-letters-left-a-fill-no-room.md).
 
 **Tests.** `TestCuredLettersLeaveRoomForThoseOfALoad`, `TestCuredLettersLeaveRoomForThoseOfANewColumn`, `TestCuredLettersOfASnapshotLeaveRoomForItsRest` and `TestCuredLettersGetANewColumnOnceInKafka`.
