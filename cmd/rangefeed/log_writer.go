@@ -11,6 +11,8 @@ import (
 const (
 	// maxLogWait is how long a line may hold up its writer. A node that waits for its log goes on answering its peers, and does no work.
 	maxLogWait = time.Second
+	// maxLastLogWait is how long a node that has failed waits to say why. Its supervisor starts it again only once it has ended.
+	maxLastLogWait = 10 * time.Second
 	// maxLogBacklogBytes bounds the lines that are kept meanwhile. Later ones are counted and dropped.
 	maxLogBacklogBytes = 1 << 20
 )

@@ -40,3 +40,19 @@ func TestALogThatNobodyReadsHoldsNothingUpAndKeepsItsFirstLines(t *testing.T) {
 		t.Errorf("the log begins with %.40q, and the error is %v", got, err)
 	}
 }
+
+func TestANodeThatFailsEndsThoughNobodyReadsItsLog(t *testing.T) {
+	t.Parallel()
+	reader, pipe := io.Pipe()
+	defer reader.Close()
+	ended := make(chan int, 1)
+	go func() { ended <- Run(t.Context(), []string{"store", "--no-such-flag"}, nil, io.Discard, pipe) }()
+	select {
+	case code := <-ended:
+		if code != exitUsage {
+			t.Errorf("the exit code is %d", code)
+		}
+	case <-time.After(time.Minute):
+		t.Error("it waits for its log, so its supervisor would never start it again")
+	}
+}

@@ -56,6 +56,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if began {
 		code = exitCode(err)
 	}
+	if runsNode(cmd) {
+		stderr = &logWriter{to: stderr, wait: maxLastLogWait}
+	}
 	fmt.Fprintf(stderr, "%s: %v\n", cmd.CommandPath(), err)
 	if code == exitUsage {
 		fmt.Fprintf(stderr, "See '%s --help'.\n", cmd.CommandPath())

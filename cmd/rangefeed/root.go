@@ -49,7 +49,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 resume point too old,
 			return err
 		}
 		opts, stderr := &slog.HandlerOptions{Level: level}, cmd.ErrOrStderr()
-		if name := cmd.Name(); cmd.Runnable() && cmd.Parent() == root && (name == "control" || name == "store" || name == "capture") {
+		if runsNode(cmd) {
 			stderr = &logWriter{to: stderr, wait: maxLogWait} // A sink's log may be a record, so that waits.
 		}
 		var logs slog.Handler = slog.NewTextHandler(stderr, opts)
@@ -70,6 +70,12 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 resume point too old,
 	}
 	makeStrict(root, began)
 	return root
+}
+
+// runsNode reports whether a command runs a control, store or capture node.
+func runsNode(cmd *cobra.Command) bool {
+	name := cmd.Name()
+	return cmd.Runnable() && cmd.Parent() == cmd.Root() && (name == "control" || name == "store" || name == "capture")
 }
 
 // execute runs one command line on the tree.
