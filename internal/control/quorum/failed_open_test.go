@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/config"
-	"go.etcd.io/etcd/server/v3/embed"
 )
 
 // This is what etcd does when it has seen its log, and then fails to open the log's directory.
@@ -20,12 +19,8 @@ func TestAMemberThatHasALogIsGivenNothingToJoinWith(t *testing.T) {
 	t.Parallel()
 	nodes := startThree(t)
 	stopAll(nodes...)
-	n := nodes[0]
-	m, err := n.startEtcd(embed.ClusterStateFlagExisting, 0, logEnd{})
-	check(t, err)
-	defer m.Close()
-	defer m.Server.HardStop()
-	cfg := m.Config()
+	startAll(nodes...)
+	cfg := nodes[0].member.Load().Config()
 	peers, _, err := cfg.PeerURLsMapAndToken("etcd")
 	check(t, err)
 	if err := (&config.ServerConfig{Name: cfg.Name, InitialPeerURLsMap: peers}).VerifyJoinExisting(); !isDiskFailure(err) {
