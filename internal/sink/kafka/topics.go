@@ -26,6 +26,8 @@ import (
 const (
 	// newTopicPause spaces the looks at topics that were just created.
 	newTopicPause = 50 * time.Millisecond
+	// scanWait bounds a fetch from the partitions that a scan has finished, behind which the others wait. The default is five seconds.
+	scanWait = 100 * time.Millisecond
 	// progressTailOffsets nearly always include the last progress, which only markers and aborted records follow.
 	progressTailOffsets = 4
 )
@@ -370,7 +372,7 @@ func (w *writer) scanSome(ctx context.Context, admin *kadm.Client, isolation kgo
 		return nil
 	}
 	// Transaction markers are kept because the last offset is usually one.
-	c, err := w.connect(kgo.FetchIsolationLevel(isolation), kgo.KeepControlRecords(), kgo.ConsumePartitions(from))
+	c, err := w.connect(kgo.FetchIsolationLevel(isolation), kgo.KeepControlRecords(), kgo.ConsumePartitions(from), kgo.FetchMaxWait(scanWait))
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -18,15 +19,21 @@ import (
 // A broker can lose records and come back under the leader epoch that it had: Kafka 3 does if it is its own controller, and any
 // does whose metadata was set back too. Other writers can then make the partition as long as it was, so only the records can tell.
 
-// A witness names a record of the sink's by the offset after it, and a checksum. A log loses only its end,
+// A witness names a record of the sink's by the offset after it, and a checksum, which is negative for a tombstone. A log loses only its end,
 // so one that has the record has all before it. The zero value names none.
 type witness [2]int64
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func witnessOf(r *kgo.Record) witness {
-	return witness{r.Offset + 1, int64(crc32.Update(crc32.Checksum(r.Key, castagnoli), castagnoli, r.Value))}
+	sum := int64(crc32.Update(crc32.Checksum(r.Key, castagnoli), castagnoli, r.Value))
+	if len(r.Value) == 0 {
+		sum = ^sum
+	}
+	return witness{r.Offset + 1, sum}
 }
+
+func (w witness) isTombstone() bool { return w[1] < 0 }
 
 func (w witness) offset() int64 { return w[0] - 1 }
 
@@ -105,7 +112,7 @@ func (w *writer) stillHasWitnesses(ctx context.Context) error {
 }
 
 // findLoss returns a topic that ends before a witness, or has another record in its place. If their transactions have ended, a table's must
-// not have been aborted either. An offset with no record has been compacted or has expired, since a log that loses its end uses the offsets again.
+// not have been aborted either. Nor may it have been compacted away, unless it is a tombstone: it is the last of its key, so what went was another record.
 func (w *writer) findLoss(ctx context.Context, wanted map[string][]witness, ended bool, advanced func()) (lost *topic, _ error) {
 	if len(wanted) == 0 {
 		return nil, nil // Asking for no topic would list them all.
@@ -115,6 +122,7 @@ func (w *writer) findLoss(ctx context.Context, wanted map[string][]witness, ende
 		partition int32
 	}
 	sought, producers := map[place]witness{}, map[place]int64{}
+	var absent []place
 	first := func(end kadm.ListedOffset) int64 {
 		all := wanted[end.Topic]
 		if int(end.Partition) >= len(all) || all[end.Partition] == (witness{}) {
@@ -126,7 +134,8 @@ func (w *writer) findLoss(ctx context.Context, wanted map[string][]witness, ende
 		}
 		return want.offset()
 	}
-	err := w.scanSome(ctx, kadm.NewClient(w.producer), kgo.ReadUncommitted(), slices.Collect(maps.Keys(wanted)), first, func(r *kgo.Record) reading {
+	admin, names := kadm.NewClient(w.producer), slices.Collect(maps.Keys(wanted))
+	err := w.scanSome(ctx, admin, kgo.ReadUncommitted(), names, first, func(r *kgo.Record) reading {
 		advanced()
 		at, t := place{r.Topic, r.Partition}, w.byName[r.Topic]
 		switch producer, found := producers[at]; {
@@ -138,8 +147,23 @@ func (w *writer) findLoss(ctx context.Context, wanted map[string][]witness, ende
 		case r.Offset == sought[at].offset() && ended && t.table != nil:
 			producers[at] = r.ProducerID
 			return readOn
+		case !found && r.Offset > sought[at].offset() && t.table != nil && !sought[at].isTombstone():
+			absent = append(absent, at)
 		}
 		return leavePartition
 	})
-	return lost, err
+	if lost != nil || err != nil || len(absent) == 0 {
+		return lost, err
+	}
+	// Only now, since a record may have expired during the scan.
+	starts, err := admin.ListStartOffsets(ctx, names...)
+	if err := errors.Join(err, starts.Error()); err != nil {
+		return nil, err
+	}
+	for _, at := range absent {
+		if start, ok := starts.Lookup(at.topic, at.partition); ok && start.Offset <= sought[at].offset() {
+			return w.byName[at.topic], nil
+		}
+	}
+	return nil, nil
 }
