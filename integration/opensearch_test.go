@@ -256,6 +256,7 @@ func TestOpenSearch(t *testing.T) {
 		"NewColumnIsFilledFromThePrimaries":                 laggingReplica,
 		"ProgressFromBeforeATableHasAWayForward":            progressFromBeforeATable,
 		"ChangeThatAPipelineKeepsFromItsDocumentIsNoWrite":  divertingPipelines,
+		"ReplicaThatHasJustBeenPromotedIsNotSetBack":        promotedReplica,
 		"TextThatLooksLikeADateFixesNoType":                 textLikeADate,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })

@@ -6,9 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
@@ -59,9 +64,32 @@ func TestARunningOpenSearchSinkDoesNotWriteOverAShardThatWasSetBack(t *testing.T
 	}
 }
 
-// copyShard copies the files of a running shard, which stay as they are once it has been refreshed.
+// copyShard copies the files of a running shard that nobody writes to. It begins again if one goes meanwhile, as that of the retention leases does.
 func (o openSearchSystem) copyShard(t *testing.T, index, shard, to string) {
-	must(t, o.call("POST", "/"+index+"/_refresh", nil, nil), os.CopyFS(to, os.DirFS(shard)))
+	must(t, o.call("POST", "/"+index+"/_refresh", nil, nil))
+	eventually(t, "the shard has been copied", func() error { return errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(shard))) })
+}
+
+// A proxy stands for a replica that copies segments, and has just become the primary. It finds no witness until it has been refreshed.
+func promotedReplica(t *testing.T, o openSearchSystem) {
+	target, err := url.Parse(o.URL)
+	must(t, err)
+	direct := httputil.NewSingleHostReverseProxy(target)
+	var refreshed atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/promoted-storage/_refresh" {
+			refreshed.Store(true)
+		} else if r.URL.Path == "/promoted-storage/_mget" && !refreshed.Load() {
+			fmt.Fprint(w, `{"docs":[{"found":false}]}`)
+			return
+		}
+		direct.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	const file = `steady: {prefix: a/}, promoted: {prefix: b/}`
+	must(t, takeOver(t, o.table(t, o.URL, file), "first").apply(10, put(10, "b/1", `{}`)))
+	must(t, takeOver(t, o.table(t, proxy.URL, file), "second").apply(20, put(20, "b/2", `{}`)))
+	sameRows(t, o.read(t, "promoted").rows, map[string]string{"b/1": `{}`, "b/2": `{}`})
 }
 
 // Each index has three shards, and a writer that stays connected while OpenSearch restarts. The shard without the progress loses changes.

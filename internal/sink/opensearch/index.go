@@ -110,7 +110,7 @@ func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.T
 		err = d.readWitnesses(ctx, s, t, &state, was.witnesses)
 	}
 	if err == nil && state.identity == was.identity && !state.continues(was) {
-		err = d.confirmPrimaries(ctx, t, state.shards)
+		state, err = d.lookAgain(ctx, s, t, was)
 	}
 	switch {
 	case err != nil && !gone:
@@ -129,6 +129,22 @@ func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.T
 	}
 	state, err = d.setUp(ctx, s, t, stored)
 	return state, true, err
+}
+
+// lookAgain returns the state of an index that seems to have been set back. A replica that copies segments answers from its old ones
+// for a while after it has become the primary. A refresh, unlike a read, waits until it has caught up with its translog.
+func (d *Destination) lookAgain(ctx context.Context, s sink.Session, t *tables.Table, was indexState) (indexState, error) {
+	if err := d.refresh(ctx, t); err != nil {
+		return indexState{}, err
+	}
+	state, err := d.identify(ctx, t)
+	if err == nil && state.continues(was) {
+		err = d.readWitnesses(ctx, s, t, &state, was.witnesses)
+	}
+	if err == nil && !state.continues(was) {
+		err = d.confirmPrimaries(ctx, t, state.shards)
+	}
+	return state, err
 }
 
 // setUp prepares a table's index for a partition that has nothing in it, and returns its state.
@@ -390,16 +406,23 @@ func (d *Destination) fetch(ctx context.Context, t *tables.Table, ids []string, 
 	return size, nil
 }
 
-// scroll visits every document that a search finds in a table's index by now. The search must leave their values out.
-func (d *Destination) scroll(ctx context.Context, t *tables.Table, search object, visit func(id string, doc document) error) error {
+func (d *Destination) refresh(ctx context.Context, t *tables.Table) error {
 	var refresh struct {
 		Shards struct{ Failed int } `json:"_shards"`
 	}
 	if err := d.call(ctx, http.MethodPost, storage(t)+"/_refresh", nil, &refresh); err != nil {
 		return err
 	}
-	if refresh.Shards.Failed > 0 { // The status is 200 all the same, and the search would miss their latest documents.
+	if refresh.Shards.Failed > 0 { // The status is 200 all the same, and a search would miss their latest documents.
 		return fmt.Errorf("%d shards of %s could not be refreshed", refresh.Shards.Failed, t.Index)
+	}
+	return nil
+}
+
+// scroll visits every document that a search finds in a table's index by now. The search must leave their values out.
+func (d *Destination) scroll(ctx context.Context, t *tables.Table, search object, visit func(id string, doc document) error) error {
+	if err := d.refresh(ctx, t); err != nil {
+		return err
 	}
 	request := object{"size": scrollDocuments, "sort": []string{"_doc"}}
 	maps.Copy(request, search)
