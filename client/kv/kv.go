@@ -3,6 +3,7 @@
 // The client is unmodified, and txnkv.NewClient works as well. What Open adds
 // is speed in failures: with its defaults the client needs 14 to 31 seconds to
 // get past a store that has fallen silent, and from here about a second.
+// A write of over 128 KiB, which would have to begin again, takes up to three.
 // It also recovers from an overload, where the client alone may commit nothing
 // for as long as its callers go on trying. For that, a Commit that an overloaded
 // cluster refuses takes from half a second to ten, the longer the more others wait.

@@ -11,4 +11,7 @@ A proxy may pass over a sound node too, so each try bears twice as many as the l
 
 **Cost.** One more round trip for each audit. Behind a proxy, a long one may be begun again a few times. Nodes of earlier builds have no such header, and are waited for as before.
 
-**Tests.** `python/tests/test_proxy.py` and `TestHealthTellsOneProcessFromAnother`.
+**Still open.** A tester of the fixes used a proxy that balances each request. The first question and the audit then reach different nodes, so the client watches the wrong one, and one audit of six never ended.
+The client cannot learn who has its audit before the reply begins.
+
+**Tests.** `python/tests/test_proxy.py` and `TestHealthTellsOneProcessFromAnother`. `TestAPythonAuditLeavesAPausedNodeBehindAProxyThatBalancesRequests` is marked as expected to fail.
