@@ -8,6 +8,40 @@ The first thirteen are those of [the guarantees](../docs/guarantees.md), and the
 what was committed from the writers' records, and compares every change, checkpoint, snapshot, audit, read and sink with that. It is not part of the project.
 In an earlier check, with one write taken out of the record on purpose, the bills, states, periods, files, manifests, topics and indexes were all reported wrong.
 
+## The check of `b3843b7`
+
+This check is later and smaller than [the last full one](#the-last-check). Somebody who wrote none of the code made it with a new recorder and checker, and ran it twice on four cores of a shared machine.
+**No record had a lost commit or a wrong answer, and no promise that it was held to was broken.**
+
+**The faults.** Three control nodes, five stores and three capture nodes in two shards went through 128 faults and 478 splits, merges, moves and transfers. Nodes were killed singly, by role and all together.
+They were paused, isolated, cut off one way, and restarted on empty disks, and stores also on old ones. Writers died with their locks in place. All four kinds of sink were killed, or frozen and replaced, and PostgreSQL, Kafka and OpenSearch crashed.
+Each run ended with a forced horizon and the restore of a stopped cluster. The earlier harness added 73 power cuts over 44,940 more commits, and 103,704 requests from writers that keep no rule, and it found nothing wrong either.
+
+| What the record was held to | How much of it was checked |
+|---|---|
+| Commits are kept, aborts never appear, no update is lost, reads see their snapshot, and timestamps follow real time | TiKV's Go client, `client/kv` and `rangefeed.writer` made 18,259 commits, 30,236 reads and 1,677 scans |
+| In both orders the feed is complete, ordered and filtered, with final checkpoints and right digests, previous values, snapshots and audits. It resumes exactly, and recovers unaided | Readers over HTTP, Go and Python got 540,181 changes, 314,270 checkpoints, 315 snapshots and 514 audits, and those over HTTP resumed 375 times |
+| The horizon never falls or passes a hold unless it is forced, and only what lies below it is refused | The horizon was within a second of an idle consumer's hold in 409 of 647 readings, and 1,223 requests were refused |
+| A restored cluster accepts only positions that it holds, and a stale copy of a sink ends | All 18 positions got the right answer. All 12 sinks exited with 4 after the restore, and all 36 stale copies with 1 |
+| PostgreSQL's tables, bills and past states are exact, and its periods close without a gap | It closed 78 periods, and gave 154 bills |
+| Kafka and Parquet have each change once, under right checkpoints and manifests. OpenSearch never goes back or trails its checkpoint | The first two each had 43,974 changes, and the third was read 233 times |
+
+In each run the record was then spoiled in 23 ways, and the checker reported every one. A transaction of unknown outcome was settled by a key of its own in the store, and only its timestamp was taken from the feed.
+The checker raised one false alarm, in the first run. The horizon had been forced past the start of an open period, so the PostgreSQL sink named that period and exited with 1, [as it should](../docs/sinks/postgres.md#what-a-closed-period-vouches-for). The checker was corrected before the second run, in which the case did not arise.
+
+**What was not checked.** These runs say nothing of certificates and roles, Java, overloads and limits, wrong clocks, lost racks, full or hanging disks, copies of running clusters, upgrades, or Harborline's scale.
+Nor do they cover dead letters, edits of the tables file, Debezium's envelope, S3, DuckDB's macros, or restores of a destination. The checkpoint's age was judged only under the writers that keep no rule. The [known issues](../README.md#known-issues) were not tried, and still count against their promises.
+
+**What the documents have weakened since `f9a35a2`.** The table of promises in the guarantees is unchanged, but these things around it are narrower:
+
+- TiKV's Python client could write, and [is now refused](../docs/clients.md). So are the Java client's own scans and deletes, a reverse scan without a bound from Go, and a reply of over 192 MiB.
+- A live transaction now aborts if a timeline begins while it still has keys to lock. A crowded store also refuses one whose primary's range does not answer.
+- Copies of a running cluster could be taken in any order, and now come up only if control's is the last, by half a second at most. Two more cases of a transaction that is open across a restore [cannot be detected](../docs/guarantees.md#one-history), and one of them can commit in part.
+- A consumer's name now belongs to one sink or one set of keys.
+- Adding partitions to a topic now stops the Kafka sink, PostgreSQL refuses a foreign key between its tables with `--dead-letter`, and OpenSearch refuses more values.
+- Recovery has new exceptions: three control nodes that restart while two are cut off from each other, one directory from a history that was given up, and a store whose disk has no byte left.
+- The known issues have grown. Among the new ones, a Kafka sink can repeat its last commit or miss a loss if the brokers lose records, and a flood of reads can have writers shed.
+
 ## The last check
 
 `0dc1fa5` was checked on an idle machine with 32 cores. Each run was made once, on two to eight cores of its own. **No record had a lost commit or a wrong answer.**
@@ -151,7 +185,7 @@ Large ranges split, and nine that were moved by hand stayed through a change of 
 The run that had first condemned control's disks got past that point twice, and then did not end. Control alone had been put back from a copy of another branch. It handed out timestamps, so the harness
 never brought the latest disks back, while the stores refused to work with it and said why. That run gave no verdict, and was not repeated.
 
-Later commits are covered only by [the last check](#the-last-check).
+Later commits are covered only by [the last check](#the-last-check) and [that of `b3843b7`](#the-check-of-b3843b7).
 
 ## The trials
 
