@@ -12,4 +12,4 @@ the restart that began the timeline may use up anyway, as [the guarantees](../..
 
 **Cost.** One request a second during the search.
 
-**Test.** `python/tests/test_writer.py`, with scripted stores. No test makes the search that long in Java.
+**Test.** `python/tests/test_writer.py`, with scripted stores, which `TestPythonPackageIsTypedAndPassesItsOwnTests` runs. No test makes the search that long in Java.

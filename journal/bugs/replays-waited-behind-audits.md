@@ -10,4 +10,6 @@ It cannot tell that from a place in the store's queue. It loses that place, and 
 
 **Fix.** A reader's patience [doubles each time that it has made way](a-replay-of-quiet-keys-kept-losing-its-turn.md). That ends the wait without an end. It did not shorten the wait on real processes, which lasted until the first audits had ended.
 
+**Cost.** It has none of its own.
+
 **Tests.** `TestManyReplaysAllGoOnBehindALongQueueOfScans`.
