@@ -2,13 +2,27 @@ export CGO_ENABLED = 0
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo test test-integration test-asleep test-awake fuzz mutants compare lint proto
+.PHONY: build demo quick test-in-process test test-integration test-asleep test-awake fuzz mutants compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
 
 demo: build
 	bin/rangefeed demo
+
+# These packages start clusters, or wait on real time. Every other package is in the quick tier, so a new one is too.
+SLOW := client client/kv cmd/rangefeed docs integration.* \
+	$(addprefix internal/,capture capture/serve control control/oracle control/quorum node store store/tikv) \
+	$(addprefix internal/lab/,bench cluster conformance demo fault hostile oddreaders streamtest surge verify)
+IN_PROCESS = $(shell go list ./... | grep -vx $(patsubst %,-e 'github.com/rangefeed/rangefeed/%',$(SLOW)))
+
+# What to run before each merge.
+quick:
+	$(MAKE) -j2 lint test-in-process
+	$(MAKE) demo
+
+test-in-process:
+	@go test -timeout 30m $(IN_PROCESS)
 
 test:
 	go test -timeout 30m ./...
