@@ -16,6 +16,11 @@ func TestEachKnownIssueHasAMarkedTestAndEachMarkAKnownIssue(t *testing.T) {
 	}
 	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
+	page, err := os.ReadFile("docs/known-issues.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	section += string(page)
 	var marked strings.Builder
 	err = filepath.WalkDir(".", func(file string, d fs.DirEntry, err error) error {
 		switch {
@@ -43,7 +48,7 @@ func TestEachKnownIssueHasAMarkedTestAndEachMarkAKnownIssue(t *testing.T) {
 	}
 	for _, mark := range regexp.MustCompile(`knownbug\.Expected\([\w.]+, "(.+)"\)`).FindAllStringSubmatch(marked.String(), -1) {
 		if !listed[mark[1]] {
-			t.Errorf("the README's known issues lack %q", mark[1])
+			t.Errorf("the known issues lack %q", mark[1])
 		}
 	}
 }
