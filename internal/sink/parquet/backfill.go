@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -60,7 +61,7 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 			if err := w.rewrite(ctx, l.table.Position, old); err != nil {
 				// No manifest lists these, and a lasting fault would have each attempt add as many again.
 				for _, f := range w.rewritten {
-					_ = w.objects.remove(ctx, f.Staged) // The next commit sweeps what is left.
+					_ = w.objects.Remove(ctx, f.Staged) // The next commit sweeps what is left.
 				}
 				return err
 			}
@@ -103,11 +104,11 @@ func (w *writer) rewrite(ctx context.Context, table int, old File) error {
 // currentFiles returns the files that a partition's manifests list, up to the
 // one numbered last, in their order and with each rewritten one in its original's place.
 // If it is lenient it passes over manifests that are missing or damaged, and all says whether there were none.
-func currentFiles(ctx context.Context, from objects, slot string, last uint64, lenient bool) (files []File, all bool, _ error) {
+func currentFiles(ctx context.Context, from objects.Store, slot string, last uint64, lenient bool) (files []File, all bool, _ error) {
 	all = true
 	place := map[string]int{}
 	for number := uint64(1); number <= last; number++ {
-		data, err := from.read(ctx, manifestPath(slot, number))
+		data, err := from.Read(ctx, manifestPath(slot, number))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, false, err
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -27,7 +28,7 @@ func openWith(t *testing.T, dir, settings string, refuse func(client.Change, err
 	must(t, err)
 	s := session
 	s.Refuse = refuse
-	d := newDestination(directory(dir), set)
+	d := newDestination(objects.Directory(dir), set)
 	d.backfillFiles = backfillFiles
 	w, _, err := d.Open(t.Context(), s)
 	must(t, err)
@@ -110,7 +111,7 @@ func TestOfTwoSinksThatFindALocationEmptyOnlyOneMovesIn(t *testing.T) {
 	dir := t.TempDir()
 	other := session
 	other.Name = "other"
-	late, _, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), other)
+	late, _, err := newDestination(objects.Directory(dir), tables.Default("kv")).Open(t.Context(), other)
 	must(t, err, apply(t, open(t, dir), 1, "a"))
 	defer late.Close()
 	if err := apply(t, late, 1, "b"); err == nil || !strings.Contains(err.Error(), `another sink, "test"`) {

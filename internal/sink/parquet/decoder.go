@@ -11,17 +11,18 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 // readFile visits the changes that a listed file was made from, in order, and says which were misfits.
 // Their bytes last until visit returns. It fails for good unless they add up to the
 // manifest's count and digest, which it knows only after the last visit.
-func readFile(ctx context.Context, from objects, f File, visit func(c client.Change, misfit bool) error) error {
+func readFile(ctx context.Context, from objects.Store, f File, visit func(c client.Change, misfit bool) error) error {
 	damaged := func(err error) error {
 		return sink.Fatal(fmt.Errorf("%s is not the file that its manifest lists; put it back, or load a new location: %w", f.Path, err))
 	}
-	local, err := from.open(ctx, f.Path)
+	local, err := from.Open(ctx, f.Path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return damaged(err)
 	} else if err != nil {

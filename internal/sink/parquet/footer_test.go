@@ -9,6 +9,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -40,7 +41,7 @@ func TestFilesWithAFalsePageIndexAreMendedAtTheNextStart(t *testing.T) {
 	must(t, err)
 	s := session
 	s.Refuse = stop
-	w, _, err := newDestination(directory(dir), set).Open(t.Context(), s)
+	w, _, err := newDestination(objects.Directory(dir), set).Open(t.Context(), s)
 	must(t, err)
 	defer w.Close()
 	if pageIndexes(t, dir) == 0 {
@@ -63,7 +64,7 @@ func TestMendingWaitsForNoFileThatIsMissing(t *testing.T) {
 		dir, kept := t.TempDir(), filepath.Join(t.TempDir(), "kept")
 		must(t, os.CopyFS(dir, os.DirFS("testdata/page-index")), os.Rename(filepath.Join(dir, lost), kept))
 		start := func() (uniform bool, report error) {
-			d := newDestination(directory(dir), set)
+			d := newDestination(objects.Directory(dir), set)
 			opened, p, err := d.Open(t.Context(), session)
 			must(t, err)
 			w := opened.(*writer)

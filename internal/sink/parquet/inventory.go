@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -31,10 +32,10 @@ type listing struct {
 type listings map[string]listing
 
 // sizeOf reports whether a file is there, and how large it is.
-func (ls listings) sizeOf(ctx context.Context, from objects, f File) (size int64, found bool, _ error) {
+func (ls listings) sizeOf(ctx context.Context, from objects.Store, f File) (size int64, found bool, _ error) {
 	directory, name := path.Split(f.Path)
 	if ls[f.Table].directory != directory {
-		sizes, err := from.sizes(ctx, directory)
+		sizes, err := from.Sizes(ctx, directory)
 		if err != nil {
 			return 0, false, fmt.Errorf("list %s: %w", directory, err)
 		}
@@ -49,7 +50,7 @@ func (ls listings) sizeOf(ctx context.Context, from objects, f File) (size int64
 func (d *Destination) Follow(ctx context.Context, _ sink.Feed, cfg sink.Config, _ client.Timestamp) (err error) {
 	slot, at := sink.Session{Name: cfg.Name, Partition: cfg.Keys.Partition}.Slot(), &d.inventory
 	if !at.begun {
-		at.next, _, err = lastManifest(func(n uint64) ([]byte, error) { return d.objects.read(ctx, manifestPath(slot, n)) })
+		at.next, _, err = lastManifest(func(n uint64) ([]byte, error) { return d.objects.Read(ctx, manifestPath(slot, n)) })
 		at.begun, at.rewritten = err == nil, map[string]int64{}
 	}
 	for seen := (listings{}); err == nil && at.next > 0; {
@@ -71,7 +72,7 @@ func (d *Destination) checkManifest(ctx context.Context, manifest string, seen l
 		return &sink.SkippedError{Reason: path + " was published and is missing or damaged, as others may be, so a reader may lack rows; " +
 			"put it back and restart the sink, or load a new location"}
 	}
-	data, err := d.objects.read(ctx, manifest)
+	data, err := d.objects.Read(ctx, manifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return missing(manifest)
 	} else if err != nil {

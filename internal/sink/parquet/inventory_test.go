@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -20,7 +21,7 @@ func TestEachFileThatIsMissingIsReportedOnceAfterAStart(t *testing.T) {
 		must(t, apply(t, w, 30*hour+i*hour/2, "key"))
 	}
 	start := func(table string) func() error {
-		d := newDestination(directory(dir), tables.Default(table))
+		d := newDestination(objects.Directory(dir), tables.Default(table))
 		return func() error { return d.Follow(t.Context(), nil, sink.Config{Name: session.Name}, 0) }
 	}
 	files, _ := filepath.Glob(filepath.Join(dir, "tables/kv/changes/*/*/*"))
@@ -50,7 +51,7 @@ func TestEarlierManifestThatIsDamagedIsReportedAndDoesNotStopTheSink(t *testing.
 	}
 	manifest := manifestPath(session.Slot(), 2)
 	must(t, os.Truncate(filepath.Join(dir, manifest), 10))
-	err := newDestination(directory(dir), tables.Default("kv")).Follow(t.Context(), nil, sink.Config{Name: session.Name}, 0)
+	err := newDestination(objects.Directory(dir), tables.Default("kv")).Follow(t.Context(), nil, sink.Config{Name: session.Name}, 0)
 	if !errors.As(err, new(*sink.SkippedError)) || !strings.Contains(err.Error(), manifest) {
 		t.Errorf("the start found %v", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -21,7 +22,7 @@ func TestUploadThatLandsLateInS3BringsNoOldColumnsBack(t *testing.T) {
 	service := s3mem.New()
 	server := httptest.NewServer(gofakes3.New(service).Server())
 	defer server.Close()
-	b, err := newBucket("lake/kv", server.URL)
+	b, _, err := objects.Open("s3://lake/kv", server.URL)
 	must(t, err, service.CreateBucket("lake"))
 	start := func(settings string) *writer {
 		set, err := tables.Parse([]byte(`tables: {t: {prefix: "", ` + settings + `}}`))
@@ -37,18 +38,18 @@ func TestUploadThatLandsLateInS3BringsNoOldColumnsBack(t *testing.T) {
 	// The stale copy is paused after its commit. Its first try at staging the file lands only after the successor has added a column.
 	stale.objects = mover{b, func() error {
 		staged := stagingDirectory(session.Slot())
-		names, err := b.list(t.Context(), staged, "")
+		names, err := b.List(t.Context(), staged, "")
 		must(t, err)
-		late, err := b.open(t.Context(), staged+names[0])
+		late, err := b.Open(t.Context(), staged+names[0])
 		must(t, err)
 		defer late.Close()
 		successor = start("columns: {n: bigint}")
 		must(t, successor.backfill(t))
-		return b.create(t.Context(), staged+names[0], late)
+		return b.Create(t.Context(), staged+names[0], late)
 	}}
 	must(t, stale.Commit(t.Context(), sink.Progress{Version: sink.ProgressVersion, Checkpoint: 1}))
 	file := successor.current(t)[0]
-	data, err := b.read(t.Context(), file.Path)
+	data, err := b.Read(t.Context(), file.Path)
 	if must(t, err); int64(len(data)) != file.Bytes {
 		t.Errorf("the file has %d bytes, and the one with the new column had %d", len(data), file.Bytes)
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"strings"
 
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -23,8 +24,8 @@ type owner struct {
 }
 
 // checkLocation refuses a location where a sink of another name has manifests.
-func checkLocation(ctx context.Context, o objects, name string) error {
-	slots, err := o.list(ctx, "manifests", "")
+func checkLocation(ctx context.Context, o objects.Store, name string) error {
+	slots, err := o.List(ctx, "manifests", "")
 	for _, slot := range slots {
 		if other, _, _ := strings.Cut(slot, "."); other != name && other != "" { // A file manager may leave hidden files.
 			return takenError(other)
@@ -37,7 +38,7 @@ func checkLocation(ctx context.Context, o objects, name string) error {
 // empty, and holds all partitions of the winner to the same settings.
 func (w *writer) claimLocation(ctx context.Context, p sink.Progress) error {
 	want := owner{Name: w.session.Name, Partitions: w.session.Partition.Of, Settings: p.Settings}
-	data, err := w.objects.read(ctx, ownerPath)
+	data, err := w.objects.Read(ctx, ownerPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return w.createJSON(ctx, ownerPath, want) // If another comes first this fails, and the next attempt reads its file.
 	} else if err != nil {

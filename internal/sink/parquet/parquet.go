@@ -28,14 +28,12 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path"
-	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -52,7 +50,7 @@ var validTable = regexp.MustCompile(`^[\w-]+$`)
 
 // A Destination is a directory, or a prefix in a bucket.
 type Destination struct {
-	objects objects
+	objects objects.Store
 	place   string
 	tables  *tables.Set
 	layouts []*layout // For each table.
@@ -62,30 +60,6 @@ type Destination struct {
 	inventory inventory
 }
 
-// objects is a store of files, each of which appears all at once. Paths use slashes.
-type objects interface {
-	// read returns an error that is fs.ErrNotExist if there is no such file.
-	read(ctx context.Context, path string) ([]byte, error)
-	// open is read for a file of any size. The caller closes it.
-	open(ctx context.Context, path string) (*os.File, error)
-	// list returns the names in a directory, which need not exist, that sort after some name.
-	list(ctx context.Context, path, after string) ([]string, error)
-	// sizes is list, with the size of each file.
-	sizes(ctx context.Context, path string) (map[string]int64, error)
-	// spool returns a local file to fill and then create or discard. A crash may leave it
-	// behind, until sweep is called with the same slot.
-	spool(slot string) (*os.File, error)
-	sweep(slot string) error
-	// create makes a spooled file durable at path, all at once. If one is there, the error is fs.ErrExist.
-	create(ctx context.Context, path string, spooled *os.File) error
-	// move durably puts a file in the place of any that is there. It does nothing if
-	// another copy of the sink has done so, however late it takes effect. If there is
-	// a file at neither path, the error is fs.ErrNotExist. Manifest is the path of the one that lists it.
-	move(ctx context.Context, from, to, manifest string) error
-	// remove does nothing if there is no such file.
-	remove(ctx context.Context, path string) error
-}
-
 // New checks cfg. It does not connect.
 func New(cfg Config) (*Destination, error) {
 	for _, t := range cfg.Tables.Tables {
@@ -93,25 +67,19 @@ func New(cfg Config) (*Destination, error) {
 			return nil, fmt.Errorf("the table's name %q must be letters, digits, dashes or underscores", t.Name)
 		}
 	}
-	if rest, ok := strings.CutPrefix(cfg.Location, "s3://"); ok {
-		b, err := newBucket(rest, cfg.S3Endpoint)
-		d := newDestination(b, cfg.Tables)
-		d.place = cfg.S3Endpoint + " " + path.Clean(rest)
-		return d, err
+	store, place, err := objects.Open(cfg.Location, cfg.S3Endpoint)
+	if err != nil {
+		return nil, err
 	}
-	if cfg.Location == "" || strings.Contains(cfg.Location, "://") || cfg.S3Endpoint != "" {
-		return nil, errors.New("the location must be a directory, or s3://BUCKET/PREFIX; only the latter takes an endpoint")
-	}
-	d := newDestination(directory(cfg.Location), cfg.Tables)
-	place, err := filepath.Abs(cfg.Location)
+	d := newDestination(store, cfg.Tables)
 	d.place = place
-	return d, err
+	return d, nil
 }
 
 // Place implements sink.Placed.
 func (w *writer) Place() string { return w.place }
 
-func newDestination(o objects, set *tables.Set) *Destination {
+func newDestination(o objects.Store, set *tables.Set) *Destination {
 	d := &Destination{objects: o, tables: set, backfillFiles: backfillCommitFiles}
 	for _, t := range set.Tables {
 		d.layouts = append(d.layouts, newLayout(t))
@@ -198,7 +166,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err != nil {
 		return nil, sink.Progress{}, err
 	}
-	if err := d.objects.sweep(s.Slot()); err != nil {
+	if err := d.objects.Sweep(s.Slot()); err != nil {
 		return nil, sink.Progress{}, err
 	}
 	w := &writer{Destination: d, session: s, number: number + 1, follows: last.ID, stored: last.Progress, uniform: map[string]string{}, open: make([]*openFile, len(d.layouts))}
@@ -215,12 +183,12 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 // checkLast refuses a number that only seems the last, because the next manifest is missing. The sink would write another in its place.
 func (d *Destination) checkLast(ctx context.Context, slot string, number uint64) error {
 	directory, name := path.Split(manifestPath(slot, number))
-	later, err := d.objects.list(ctx, directory, name)
+	later, err := d.objects.List(ctx, directory, name)
 	if err != nil || !slices.ContainsFunc(later, manifestName.MatchString) {
 		return err
 	}
 	next := manifestPath(slot, number+1)
-	if _, err = d.objects.read(ctx, next); errors.Is(err, fs.ErrNotExist) { // Otherwise another copy is running.
+	if _, err = d.objects.Read(ctx, next); errors.Is(err, fs.ErrNotExist) { // Otherwise another copy is running.
 		return sink.Fatal(fmt.Errorf("%s is missing, and there are later ones; put it back, or load a new location", next))
 	}
 	return err
@@ -228,13 +196,13 @@ func (d *Destination) checkLast(ctx context.Context, slot string, number uint64)
 
 // readLast returns a partition's last manifest, which may still be staged, and its number, which is zero if there is none.
 func (d *Destination) readLast(ctx context.Context, slot string) (uint64, Manifest, error) {
-	read := func(n uint64) ([]byte, error) { return d.objects.read(ctx, manifestPath(slot, n)) }
+	read := func(n uint64) ([]byte, error) { return d.objects.Read(ctx, manifestPath(slot, n)) }
 	number, data, err := lastManifest(read)
 	if err != nil {
 		return 0, Manifest{}, err
 	}
 	path := manifestPath(slot, number)
-	switch staged, err := d.objects.read(ctx, stagedManifestPath(slot, number+1)); {
+	switch staged, err := d.objects.Read(ctx, stagedManifestPath(slot, number+1)); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return 0, Manifest{}, err

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -20,7 +21,7 @@ import (
 var session = sink.Session{Name: "test", Admit: func(sink.Progress) error { return nil }}
 
 func open(t *testing.T, dir string) sink.Writer {
-	w, _, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), session)
+	w, _, err := newDestination(objects.Directory(dir), tables.Default("kv")).Open(t.Context(), session)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,7 +46,7 @@ func visible(t *testing.T, dir string) (keys []string) {
 			t.Fatal(err)
 		}
 		for _, f := range m.Files {
-			err := readFile(t.Context(), directory(dir), f, func(c client.Change, _ bool) error {
+			err := readFile(t.Context(), objects.Directory(dir), f, func(c client.Change, _ bool) error {
 				keys = append(keys, string(c.Key))
 				return nil
 			})
@@ -74,15 +75,15 @@ func TestStaleCopyNeitherReplacesAFileNorAddsOne(t *testing.T) {
 
 // A mover fails or delays the step that follows a commit.
 type mover struct {
-	objects
+	objects.Store
 	before func() error
 }
 
-func (m mover) move(ctx context.Context, from, to, manifest string) error {
+func (m mover) Move(ctx context.Context, from, to, manifest string) error {
 	if err := m.before(); err != nil {
 		return err
 	}
-	return m.objects.move(ctx, from, to, manifest)
+	return m.Store.Move(ctx, from, to, manifest)
 }
 
 func TestSuccessorMovesWhatWasCommittedAndRemovesWhatWasNot(t *testing.T) {
@@ -130,7 +131,7 @@ func TestManifestAppearsOnlyOnceItsFilesAreInPlace(t *testing.T) {
 	// Nor may the next copy publish it, if a staged file has been lost meanwhile.
 	staged, _ := filepath.Glob(filepath.Join(dir, "_staged", "*", "2-[^m]*"))
 	must(t, os.Remove(staged[0]))
-	if _, _, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), session); err == nil || !slices.Equal(visible(t, dir), []string{"first"}) {
+	if _, _, err := newDestination(objects.Directory(dir), tables.Default("kv")).Open(t.Context(), session); err == nil || !slices.Equal(visible(t, dir), []string{"first"}) {
 		t.Errorf("without the file, Open gave %v", err)
 	}
 }
@@ -203,7 +204,7 @@ func FuzzDamagedManifestIsNeverTakenForAFreshStart(f *testing.F) {
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if _, p, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), session); err == nil && p.Version == 0 {
+		if _, p, err := newDestination(objects.Directory(dir), tables.Default("kv")).Open(t.Context(), session); err == nil && p.Version == 0 {
 			t.Fatalf("%q was read as no progress", data)
 		}
 	})

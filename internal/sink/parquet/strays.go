@@ -28,7 +28,7 @@ func (d *Destination) checkStrays(ctx context.Context, s sink.Session, last uint
 			return err
 		}
 		for _, directory := range append(directories, l.directory+snapshotDirectory) {
-			names, err := d.objects.list(ctx, directory, "")
+			names, err := d.objects.List(ctx, directory, "")
 			if err != nil {
 				return err
 			}
@@ -52,13 +52,13 @@ func (d *Destination) checkStrays(ctx context.Context, s sink.Session, last uint
 // hoursSince returns those of a table's directories that may have changes above a checkpoint.
 func (d *Destination) hoursSince(ctx context.Context, l *layout, checkpoint client.Timestamp) (directories []string, _ error) {
 	first := l.directory + checkpoint.Time().Format(hourDirectory)
-	days, err := d.objects.list(ctx, l.directory+changesDirectory, "")
+	days, err := d.objects.List(ctx, l.directory+changesDirectory, "")
 	for _, day := range days {
 		parent := l.directory + changesDirectory + day + "/"
 		if !dayName.MatchString(day) || parent+"23/" < first {
 			continue
 		}
-		hours, err := d.objects.list(ctx, parent, "")
+		hours, err := d.objects.List(ctx, parent, "")
 		if err != nil {
 			return nil, err
 		}
@@ -75,7 +75,7 @@ func (d *Destination) hoursSince(ctx context.Context, l *layout, checkpoint clie
 func (d *Destination) checkOvertaken(ctx context.Context, slot string, last uint64, file string) error {
 	// In this order, since a manifest is in place before it leaves staging.
 	for _, next := range []string{stagedManifestPath(slot, last+1), manifestPath(slot, last+1)} {
-		if _, err := d.objects.read(ctx, next); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := d.objects.Read(ctx, next); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

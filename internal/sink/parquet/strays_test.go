@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/objects"
 	"github.com/rangefeed/rangefeed/internal/sink"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
@@ -36,7 +37,7 @@ func TestFilesWhoseManifestsAreLostAreNotWrittenAgain(t *testing.T) {
 			}
 			// Each refusal names a file, and the sink goes on once they have all been deleted.
 			for deleted := c.kept; deleted < 2; deleted++ {
-				_, _, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), session)
+				_, _, err := newDestination(objects.Directory(dir), tables.Default("kv")).Open(t.Context(), session)
 				if err == nil {
 					t.Fatal("the sink would write the same rows again")
 				}
@@ -55,7 +56,7 @@ func TestAnotherSinksFilesAreRefusedWithoutItsManifests(t *testing.T) {
 	dir, other := t.TempDir(), session
 	must(t, apply(t, open(t, dir), 1, "first"), os.RemoveAll(filepath.Join(dir, "manifests")), os.Remove(filepath.Join(dir, ownerPath)))
 	other.Name = "other"
-	if _, _, err := newDestination(directory(dir), tables.Default("kv")).Open(t.Context(), other); err == nil || !strings.Contains(err.Error(), "belongs to another sink") {
+	if _, _, err := newDestination(objects.Directory(dir), tables.Default("kv")).Open(t.Context(), other); err == nil || !strings.Contains(err.Error(), "belongs to another sink") {
 		t.Errorf("Open gave %v", err)
 	}
 }
@@ -64,7 +65,7 @@ func TestFilesOfARunningCopyOrOfASiblingAreNoStrays(t *testing.T) {
 	dir, sibling := t.TempDir(), session
 	w := open(t, dir)
 	must(t, apply(t, w, 1, "first"), apply(t, w, 2, "second"))
-	d := newDestination(directory(dir), tables.Default("kv"))
+	d := newDestination(objects.Directory(dir), tables.Default("kv"))
 	sibling.Partition.Index = 1
 	must(t, d.checkStrays(t.Context(), sibling, 0, 0), d.checkStrays(t.Context(), session, 1, 1))
 	must(t, os.Rename(filepath.Join(dir, manifestPath(session.Slot(), 2)), filepath.Join(dir, stagedManifestPath(session.Slot(), 2))))

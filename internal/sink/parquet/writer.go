@@ -93,7 +93,7 @@ func (w *writer) turnTo(ctx context.Context, table int, c client.Change) error {
 }
 
 func (w *writer) beginFile(table int, hour time.Time) error {
-	spooled, err := w.objects.spool(w.session.Slot())
+	spooled, err := w.objects.Spool(w.session.Slot())
 	if err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func (w *writer) finishFile(ctx context.Context, table int) error {
 	default:
 		w.files, w.sum = append(w.files, f.File), w.sum.Plus(f.sum)
 	}
-	return w.objects.create(ctx, f.Staged, f.spooled)
+	return w.objects.Create(ctx, f.Staged, f.spooled)
 }
 
 func (w *writer) Flush(ctx context.Context) error {
@@ -184,14 +184,14 @@ func (w *writer) decide(ctx context.Context, m Manifest) error {
 	slot := w.session.Slot()
 	if w.number > 1 {
 		// Writing on into a location that was deleted or set back would leave a gap.
-		if _, err := w.objects.read(ctx, manifestPath(slot, w.number-1)); err != nil {
+		if _, err := w.objects.Read(ctx, manifestPath(slot, w.number-1)); err != nil {
 			return fmt.Errorf("read the one before: %w", err)
 		}
 	}
 	if err := w.createJSON(ctx, stagedManifestPath(slot, w.number), m); err != nil {
 		return err
 	}
-	_, err := w.objects.read(ctx, manifestPath(slot, w.number))
+	_, err := w.objects.Read(ctx, manifestPath(slot, w.number))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -202,9 +202,9 @@ func (w *writer) decide(ctx context.Context, m Manifest) error {
 // may do so at once. One that gets here late finds that the staged files have gone.
 func (w *writer) publish(ctx context.Context, number uint64, m Manifest) error {
 	for _, f := range slices.Concat(m.Files, m.Rewritten) {
-		err := w.objects.move(ctx, f.Staged, f.Path, manifestPath(w.session.Slot(), number))
+		err := w.objects.Move(ctx, f.Staged, f.Path, manifestPath(w.session.Slot(), number))
 		if errors.Is(err, fs.ErrNotExist) { // If the manifest is in place then so was the file, and it is readers who will miss it.
-			_, err = w.objects.read(ctx, manifestPath(w.session.Slot(), number))
+			_, err = w.objects.Read(ctx, manifestPath(w.session.Slot(), number))
 		}
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
@@ -216,18 +216,18 @@ func (w *writer) publish(ctx context.Context, number uint64, m Manifest) error {
 	if err := w.createJSON(ctx, manifestPath(w.session.Slot(), number), m); err != nil && !errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("publish manifest %d: %w", number, err)
 	}
-	return w.objects.remove(ctx, stagedManifestPath(w.session.Slot(), number))
+	return w.objects.Remove(ctx, stagedManifestPath(w.session.Slot(), number))
 }
 
 // sweepStaged removes what earlier copies staged and never committed. It spares
 // the files for manifests above this copy's last, which may be a successor's.
 func (w *writer) sweepStaged(ctx context.Context) error {
 	directory := stagingDirectory(w.session.Slot())
-	names, err := w.objects.list(ctx, directory, "")
+	names, err := w.objects.List(ctx, directory, "")
 	for _, name := range names {
 		digits, _, _ := strings.Cut(name, "-")
 		if number, malformed := strconv.ParseUint(digits, 10, 64); malformed == nil && number < w.number {
-			err = errors.Join(err, w.objects.remove(ctx, directory+name))
+			err = errors.Join(err, w.objects.Remove(ctx, directory+name))
 		}
 	}
 	return err
@@ -279,7 +279,7 @@ func (w *writer) moveOut(ctx context.Context, p sink.Progress) error {
 }
 
 func (w *writer) createJSON(ctx context.Context, path string, value any) error {
-	spooled, err := w.objects.spool(w.session.Slot())
+	spooled, err := w.objects.Spool(w.session.Slot())
 	if err != nil {
 		return err
 	}
@@ -287,7 +287,7 @@ func (w *writer) createJSON(ctx context.Context, path string, value any) error {
 	if err := json.NewEncoder(spooled).Encode(value); err != nil {
 		return err
 	}
-	return w.objects.create(ctx, path, spooled)
+	return w.objects.Create(ctx, path, spooled)
 }
 
 func (w *writer) Close() {

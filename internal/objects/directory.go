@@ -1,4 +1,4 @@
-package parquet
+package objects
 
 import (
 	"context"
@@ -12,15 +12,15 @@ import (
 // A directory keeps objects on a file system that has hard links.
 type directory string
 
-func (d directory) read(_ context.Context, path string) ([]byte, error) {
+func (d directory) Read(_ context.Context, path string) ([]byte, error) {
 	return os.ReadFile(filepath.Join(string(d), path))
 }
 
-func (d directory) open(_ context.Context, path string) (*os.File, error) {
+func (d directory) Open(_ context.Context, path string) (*os.File, error) {
 	return os.Open(filepath.Join(string(d), path))
 }
 
-func (d directory) list(_ context.Context, path, after string) (names []string, err error) {
+func (d directory) List(_ context.Context, path, after string) (names []string, err error) {
 	entries, err := os.ReadDir(filepath.Join(string(d), path))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -33,8 +33,8 @@ func (d directory) list(_ context.Context, path, after string) (names []string, 
 	return names, err
 }
 
-func (d directory) sizes(ctx context.Context, path string) (map[string]int64, error) {
-	names, err := d.list(ctx, path, "")
+func (d directory) Sizes(ctx context.Context, path string) (map[string]int64, error) {
+	names, err := d.List(ctx, path, "")
 	sizes := map[string]int64{}
 	for _, name := range names {
 		if info, err := os.Stat(filepath.Join(string(d), path, name)); err == nil {
@@ -48,18 +48,21 @@ func (d directory) sizes(ctx context.Context, path string) (map[string]int64, er
 
 func (d directory) spoolDir(slot string) string { return filepath.Join(string(d), ".spool", slot) }
 
-func (d directory) spool(slot string) (*os.File, error) {
-	if err := makeDir(d.spoolDir(slot)); err != nil {
+func (d directory) Spool(slot string) (*os.File, error) { return createIn(d.spoolDir(slot), "") }
+
+// createIn makes a file with a random name.
+func createIn(dir, prefix string) (*os.File, error) {
+	if err := makeDir(dir); err != nil {
 		return nil, err
 	}
 	// Not os.CreateTemp, whose files only their owner may read.
-	return os.OpenFile(filepath.Join(d.spoolDir(slot), rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+	return os.OpenFile(filepath.Join(dir, prefix+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
 }
 
-func (d directory) sweep(slot string) error { return os.RemoveAll(d.spoolDir(slot)) }
+func (d directory) Sweep(slot string) error { return os.RemoveAll(d.spoolDir(slot)) }
 
-// create links, because a rename would replace what is there.
-func (d directory) create(_ context.Context, path string, spooled *os.File) error {
+// Create links, because a rename would replace what is there.
+func (d directory) Create(_ context.Context, path string, spooled *os.File) error {
 	path = filepath.Join(string(d), path)
 	if err := makeDir(filepath.Dir(path)); err != nil {
 		return err
@@ -73,7 +76,21 @@ func (d directory) create(_ context.Context, path string, spooled *os.File) erro
 	return syncDir(filepath.Dir(path))
 }
 
-func (d directory) move(_ context.Context, from, to, _ string) error {
+// Write spools beside the file, so that what a crash leaves goes when that directory is removed.
+func (d directory) Write(ctx context.Context, path string, data []byte) error {
+	spooled, err := createIn(filepath.Dir(filepath.Join(string(d), path)), ".")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(spooled.Name())
+	defer spooled.Close()
+	if _, err := spooled.Write(data); err != nil {
+		return err
+	}
+	return d.Create(ctx, path, spooled)
+}
+
+func (d directory) Move(_ context.Context, from, to, _ string) error {
 	from, to = filepath.Join(string(d), from), filepath.Join(string(d), to)
 	if err := makeDir(filepath.Dir(to)); err != nil {
 		return err
@@ -88,7 +105,7 @@ func (d directory) move(_ context.Context, from, to, _ string) error {
 	return syncDir(filepath.Dir(to)) // Even if another copy moved it, since that may have died before its sync.
 }
 
-func (d directory) remove(_ context.Context, path string) error {
+func (d directory) Remove(_ context.Context, path string) error {
 	return os.RemoveAll(filepath.Join(string(d), path))
 }
 

@@ -1,4 +1,4 @@
-package parquet
+package objects
 
 import (
 	"context"
@@ -34,7 +34,7 @@ func (s *slowService) CopyObject(fromBucket, from, toBucket, to string, meta map
 }
 
 func TestTheImageHasADirectoryToSpoolIn(t *testing.T) {
-	recipe, err := os.ReadFile("../../../deploy/Dockerfile")
+	recipe, err := os.ReadFile("../../deploy/Dockerfile")
 	must(t, err)
 	found := regexp.MustCompile(`(?s)FROM scratch\n.*--chown=(\S+) \S+ /tmp\n.*USER (\S+)`).FindSubmatch(recipe)
 	if found == nil || string(found[1]) != string(found[2]) {
@@ -52,11 +52,11 @@ func TestMoveThatLandsLateInS3ReplacesNothing(t *testing.T) {
 	b, err := newBucket("lake/kv", server.URL)
 	must(t, err, service.CreateBucket("lake"))
 	stage := func(name string) {
-		spooled, err := b.spool("test")
+		spooled, err := b.Spool("test")
 		must(t, err)
 		defer spooled.Close()
 		_, err = spooled.WriteString(name)
-		must(t, err, b.create(t.Context(), name, spooled))
+		must(t, err, b.Create(t.Context(), name, spooled))
 	}
 	// The first round's stale move is of a new file, and the second's of a rewritten one.
 	for _, round := range []string{"1", "2"} {
@@ -65,14 +65,14 @@ func TestMoveThatLandsLateInS3ReplacesNothing(t *testing.T) {
 		stage(later)
 		successor := make(chan error, 2)
 		service.during.Store(new(func() {
-			successor <- b.move(t.Context(), stale, "file", "manifest")
-			successor <- b.move(t.Context(), later, "file", "manifest")
+			successor <- b.Move(t.Context(), stale, "file", "manifest")
+			successor <- b.Move(t.Context(), later, "file", "manifest")
 		}))
 		// It may fail, since that copy has been replaced.
-		if err := b.move(t.Context(), stale, "file", "manifest"); len(successor) < 2 {
+		if err := b.Move(t.Context(), stale, "file", "manifest"); len(successor) < 2 {
 			t.Fatalf("the move stored nothing: %v", err)
 		}
-		got, err := b.read(t.Context(), "file")
+		got, err := b.Read(t.Context(), "file")
 		must(t, <-successor, <-successor, err)
 		if string(got) != later {
 			t.Errorf("the file is %s, want %s", got, later)
@@ -92,13 +92,20 @@ func TestUploadToS3IsGivenUpOnceItHasStalled(t *testing.T) {
 	b, err := newBucket("lake/kv", server.URL)
 	must(t, err)
 	b.stallTimeout = 200 * time.Millisecond
-	spooled, err := b.spool("test")
+	spooled, err := b.Spool("test")
 	must(t, err)
 	defer spooled.Close()
 	must(t, spooled.Truncate(64<<20))
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	if err := b.create(ctx, "file", spooled); !errors.Is(err, errStalled) {
+	if err := b.Create(ctx, "file", spooled); !errors.Is(err, errStalled) {
 		t.Errorf("the upload has ended with %v", err)
+	}
+}
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -1,6 +1,7 @@
-package parquet
+package objects
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,14 +15,11 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-
-	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
 const (
-	maxManifestBytes = 64 << 20
-	readTimeout      = time.Minute
-	transferTimeout  = 10 * time.Minute
+	readTimeout     = time.Minute
+	transferTimeout = 10 * time.Minute
 	// stallTimeout ends an upload of which the connection takes no more. The client's own minute begins only once all has been sent.
 	stallTimeout = 90 * time.Second
 )
@@ -52,7 +50,7 @@ func newBucket(location, endpoint string) (*bucket, error) {
 	return &bucket{client, name, prefix, stallTimeout}, err
 }
 
-func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
+func (b *bucket) Read(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	object, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
@@ -60,12 +58,12 @@ func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
 		return nil, classify(err)
 	}
 	defer object.Close()
-	data, err := io.ReadAll(io.LimitReader(object, maxManifestBytes))
+	data, err := io.ReadAll(io.LimitReader(object, MaxReadBytes))
 	return data, classify(err)
 }
 
-// open downloads the object, since a Parquet reader seeks about in small steps.
-func (b *bucket) open(ctx context.Context, name string) (*os.File, error) {
+// Open downloads the object, since a Parquet reader seeks about in small steps.
+func (b *bucket) Open(ctx context.Context, name string) (*os.File, error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	object, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
@@ -73,7 +71,7 @@ func (b *bucket) open(ctx context.Context, name string) (*os.File, error) {
 		return nil, classify(err)
 	}
 	defer object.Close()
-	local, err := b.spool("download")
+	local, err := b.Spool("download")
 	if err != nil {
 		return nil, err
 	}
@@ -84,12 +82,12 @@ func (b *bucket) open(ctx context.Context, name string) (*os.File, error) {
 	return local, nil
 }
 
-func (b *bucket) list(ctx context.Context, name, after string) (names []string, err error) {
+func (b *bucket) List(ctx context.Context, name, after string) (names []string, err error) {
 	err = b.visit(ctx, name, after, func(name string, _ int64) { names = append(names, name) })
 	return names, err
 }
 
-func (b *bucket) sizes(ctx context.Context, name string) (map[string]int64, error) {
+func (b *bucket) Sizes(ctx context.Context, name string) (map[string]int64, error) {
 	sizes := map[string]int64{}
 	return sizes, b.visit(ctx, name, "", func(name string, size int64) { sizes[name] = size })
 }
@@ -110,28 +108,36 @@ func (b *bucket) visit(ctx context.Context, name, after string, found func(name 
 	return ctx.Err()
 }
 
-// spool unlinks the file at once, so that a crash leaves nothing to sweep.
-func (b *bucket) spool(slot string) (*os.File, error) {
+// Spool unlinks the file at once, so that a crash leaves nothing to sweep.
+func (b *bucket) Spool(slot string) (*os.File, error) {
 	file, err := os.CreateTemp("", "rangefeed-"+slot+"-")
 	if err != nil {
 		// Only the reason is kept, since a missing directory must not pass for a missing object.
-		return nil, errors.New("make a file under $TMPDIR, which must be a directory that the sink can write to: " + err.Error())
+		return nil, errors.New("make a file under $TMPDIR, which must be a directory that this process can write to: " + err.Error())
 	}
 	return file, os.Remove(file.Name())
 }
 
-func (b *bucket) sweep(string) error { return nil }
+func (b *bucket) Sweep(string) error { return nil }
 
-func (b *bucket) create(ctx context.Context, name string, spooled *os.File) error {
-	return b.put(ctx, name, spooled, "")
+func (b *bucket) Create(ctx context.Context, name string, spooled *os.File) error {
+	return b.putFile(ctx, name, spooled, "")
 }
 
-// put replaces only the object with this tag, or with no tag only creates one.
-func (b *bucket) put(ctx context.Context, name string, spooled *os.File, tag string) error {
+func (b *bucket) Write(ctx context.Context, name string, data []byte) error {
+	return b.put(ctx, name, bytes.NewReader(data), int64(len(data)), "")
+}
+
+func (b *bucket) putFile(ctx context.Context, name string, spooled *os.File, tag string) error {
 	info, err := spooled.Stat()
 	if err != nil {
 		return err
 	}
+	return b.put(ctx, name, spooled, info.Size(), tag)
+}
+
+// put replaces only the object with this tag, or with no tag only creates one.
+func (b *bucket) put(ctx context.Context, name string, content io.ReaderAt, size int64, tag string) error {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
@@ -145,7 +151,7 @@ func (b *bucket) put(ctx context.Context, name string, spooled *os.File, tag str
 	} else {
 		options.SetMatchETag(tag)
 	}
-	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), io.NewSectionReader(spooled, 0, info.Size()), info.Size(), options)
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), io.NewSectionReader(content, 0, size), size, options)
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		return errStalled
 	}
@@ -160,10 +166,10 @@ func (f onProgress) Read(piece []byte) (int, error) {
 	return len(piece), nil
 }
 
-// move uploads the file again, since S3 cannot rename, and not every service can make a copy
+// Move uploads the file again, since S3 cannot rename, and not every service can make a copy
 // conditional. The condition is what was in its place before its manifest was. No later
 // version can have been there then, so a request that lands late replaces nothing.
-func (b *bucket) move(ctx context.Context, from, to, manifest string) error {
+func (b *bucket) Move(ctx context.Context, from, to, manifest string) error {
 	tag, err := b.tag(ctx, to)
 	if err == nil {
 		// That the file is staged proves nothing, since a late upload can stage it again.
@@ -172,7 +178,7 @@ func (b *bucket) move(ctx context.Context, from, to, manifest string) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	staged, err := b.open(ctx, from)
+	staged, err := b.Open(ctx, from)
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = b.tag(ctx, to)
 		return err
@@ -180,10 +186,10 @@ func (b *bucket) move(ctx context.Context, from, to, manifest string) error {
 		return err
 	}
 	defer staged.Close()
-	if err := b.put(ctx, to, staged, tag); err != nil {
+	if err := b.putFile(ctx, to, staged, tag); err != nil {
 		return err
 	}
-	return b.remove(ctx, from)
+	return b.Remove(ctx, from)
 }
 
 func (b *bucket) tag(ctx context.Context, name string) (string, error) {
@@ -193,7 +199,7 @@ func (b *bucket) tag(ctx context.Context, name string) (string, error) {
 	return info.ETag, classify(err)
 }
 
-func (b *bucket) remove(ctx context.Context, name string) error {
+func (b *bucket) Remove(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	return classify(b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
@@ -206,7 +212,7 @@ func classify(err error) error {
 	case minio.PreconditionFailed:
 		return fs.ErrExist
 	case minio.NoSuchBucket, minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch:
-		return sink.Fatal(err)
+		return RefusedError{err}
 	}
 	return err
 }
