@@ -12,6 +12,7 @@ import (
 // Store 1 took the lock, and knows its writer. But it gets the key back by a merge, and not by an
 // election, and does not know what store 2 has promised the feed meanwhile.
 func TestALeaderThatAbsorbsALockThatItOnceTookDoesNotTakeItsWritersWord(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	first, second, liar := c.nodes[1], c.nodes[2], c.client().lock("a")

@@ -36,6 +36,7 @@ func (t *client) commitOnAnswer(a *answer, minCommit timestamp.TS, keys ...strin
 }
 
 func TestAPrewriteIsAnsweredOnlyOnceTheOracleHasReachedItsMinCommitTS(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	txn := c.client().lock("a")
@@ -45,6 +46,7 @@ func TestAPrewriteIsAnsweredOnlyOnceTheOracleHasReachedItsMinCommitTS(t *testing
 
 // The new leader has learned nothing of how far ahead to lock, so only the lock can tell it how long to wait.
 func TestACopyOfAPrewriteWaitsAsLongAtTheNextLeaderAndTheFirstIsStillAnswered(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	txn := c.client().lock("a")

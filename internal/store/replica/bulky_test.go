@@ -10,6 +10,7 @@ import (
 )
 
 func TestABulkyEntryIsNotSentAgainWhileItIsOnItsWayAndIsOnceItIsLost(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	slow, writer := c.link(1, 3), c.client()
 	slow.held = true

@@ -16,6 +16,7 @@ type stalledSender struct {
 func (s *stalledSender) SendSnapshot(t Transfer) { s.transfers = append(s.transfers, t) }
 
 func TestAStepTellsALearnerThatIsBeingSentItsSnapshotFromOneThatIsStuck(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	leader := c.nodes[1]
 	sender := &stalledSender{node: leader}

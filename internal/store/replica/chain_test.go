@@ -29,6 +29,7 @@ var (
 //	go test ./internal/store/replica -run RandomChains -chain-seeds 100000 -chain-seed 1000
 //	go test ./internal/store/replica -run RandomChains -chain-seeds 1 -chain-seed 1234 -v
 func TestRandomChainsOfMovesLoseNothingAndEndWithLeaders(t *testing.T) {
+	t.Parallel()
 	for i := range *chainSeeds {
 		t.Run(fmt.Sprint(*chainSeed+i), func(t *testing.T) { runChain(t, *chainSeed+i) })
 	}
@@ -36,6 +37,7 @@ func TestRandomChainsOfMovesLoseNothingAndEndWithLeaders(t *testing.T) {
 
 // Each of these failed when the rule that it names was taken out. A change to the store or the chain may move that to other seeds.
 func TestTheChainsThatNeedRareRules(t *testing.T) {
+	t.Parallel()
 	for rule, seed := range map[string]uint64{
 		"a replaced replica hears all the new voters":         238,
 		"the log of a move's learner is not waited for":       303,

@@ -16,6 +16,7 @@ func (t *client) cleanUp(key string) *kvrpcpb.CleanupResponse {
 }
 
 func TestACleanupEndsNeitherALivePrimaryNorASecondary(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	tx := c.client().lock("a", "z")
 	a := c.nodes[1].submit(txn.Cleanup(&kvrpcpb.CleanupRequest{Key: []byte("a"), StartVersion: uint64(tx.start)}))
@@ -33,6 +34,7 @@ func TestACleanupEndsNeitherALivePrimaryNorASecondary(t *testing.T) {
 }
 
 func TestACleanupRollsBackAPrimaryOnceItHasExpired(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.nodes[1].mute = true // Or the feed would do it.
 	tx := c.client()
@@ -46,6 +48,7 @@ func TestACleanupRollsBackAPrimaryOnceItHasExpired(t *testing.T) {
 }
 
 func TestACleanupBarsAPrimaryThatIsNotLockedYet(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	tx := c.client()
 	if reply := tx.cleanUp("a"); reply.Error != nil || reply.CommitVersion != 0 {

@@ -35,6 +35,7 @@ func (c *rig) open(w txn.Writer, count int) (opened []*client) {
 const greedy, modest txn.Writer = 1, 2
 
 func TestAWriterThatEndsNothingCanOpenOnlySoManyTransactionsAndStopsNoOther(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	opened := c.open(greedy, 5000)
 	if len(opened) != 4096+64 {
@@ -73,6 +74,7 @@ func TestAWriterThatEndsNothingCanOpenOnlySoManyTransactionsAndStopsNoOther(t *t
 
 // Stores that each refused by themselves would refuse different transactions, and few would get all their locks.
 func TestAStoreThatRefusesMostWritersForItsCrowdHasTheOracleShed(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.open(greedy, 4096)
 	for range 3 {
@@ -90,6 +92,7 @@ func TestAStoreThatRefusesMostWritersForItsCrowdHasTheOracleShed(t *testing.T) {
 }
 
 func TestRequestsThatEndNoLockDoNotComeBeforeTheCommitsOfOthers(t *testing.T) {
+	t.Parallel()
 	floods := map[string]func(tx *client, key []byte) txn.Command{
 		"checks that write a rollback": func(tx *client, key []byte) txn.Command {
 			return txn.CheckStatus(&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: key, LockTs: uint64(tx.start), RollbackIfNotExist: true})
@@ -126,6 +129,7 @@ func TestRequestsThatEndNoLockDoNotComeBeforeTheCommitsOfOthers(t *testing.T) {
 }
 
 func TestACrowdedStoreTakesASmallTransactionHoweverItsKeysAreSpread(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	var keys []string
 	for i := range 100 {
@@ -137,6 +141,7 @@ func TestACrowdedStoreTakesASmallTransactionHoweverItsKeysAreSpread(t *testing.T
 }
 
 func TestATransactionCountsAgainstItsWriterUntilItHasEndedInEveryRange(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.open(greedy, 4096)
@@ -187,6 +192,7 @@ func (c *rig) mustShedNobody(others int, meanwhile func()) {
 }
 
 func TestAClientThatEndsNothingHasNobodyShed(t *testing.T) {
+	t.Parallel()
 	for _, others := range []int{0, 1} {
 		t.Run(fmt.Sprint(others, " other writers"), func(t *testing.T) {
 			c := newRig(t, 3)
@@ -198,6 +204,7 @@ func TestAClientThatEndsNothingHasNobodyShed(t *testing.T) {
 }
 
 func TestAClientThatEndsLittleHasNobodyShed(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	shares := c.hoard()
 	c.run(4 * time.Second)
@@ -205,6 +212,7 @@ func TestAClientThatEndsLittleHasNobodyShed(t *testing.T) {
 }
 
 func TestAClientThatEndsLittleHasNobodyShedThoughItsLocksDoNotLast(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	shares := c.hoard()
 	c.oracle = c.oracle.Add(time.Hour - 50*time.Second)
@@ -225,6 +233,7 @@ func (c *rig) endLittle(shares [hoarders][]*client) {
 
 // To the store this is a surge: the whole crowd is new, and most writers are refused.
 func TestAClientWhoseCrowdIsNewHasNobodyShed(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expected(t, "A writer that crowds the stores can have everybody's transactions shed") {
 		return
 	}
@@ -235,6 +244,7 @@ func TestAClientWhoseCrowdIsNewHasNobodyShed(t *testing.T) {
 
 // TiKV's Java client asks for an hour to live. Here 500 transactions begin each second, and take eight to end.
 func TestASurgeOfLastingTransactionsIsShedLikeAnyOther(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	for range 82 {
 		c.open(greedy, 50)
@@ -252,6 +262,7 @@ func TestASurgeOfLastingTransactionsIsShedLikeAnyOther(t *testing.T) {
 
 // On real processes, 135,000 open transactions took all of a store's core, and held the checkpoint for 5 s.
 func TestNewConnectionsCannotOpenEverMoreTransactions(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expected(t, "A writer with thousands of connections can hold the checkpoint for over two seconds") {
 		return
 	}

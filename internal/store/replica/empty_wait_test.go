@@ -7,6 +7,7 @@ import (
 
 // Store 2 missed the split, so its replica of the new range is empty, and takes nothing until store 3 has spoken.
 func TestAStoreSaysWhomItsEmptyReplicaWaitsFor(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[2]
 	n.losePower(0)

@@ -28,6 +28,7 @@ func (c *rig) timeToReplace(old *node, keys ...string) time.Duration {
 }
 
 func TestASteadyPeerIsMissedSoonAndOneThatStuttersIsGivenTime(t *testing.T) {
+	t.Parallel()
 	for _, stutters := range []bool{false, true} {
 		c := newRig(t, 3)
 		c.run(2 * silenceMemory)
@@ -46,6 +47,7 @@ func TestASteadyPeerIsMissedSoonAndOneThatStuttersIsGivenTime(t *testing.T) {
 
 // The vote brings the news of a commit, which Raft takes only as a follower.
 func TestACandidateThatLearnsOfACommitFromAVoterStillWinsAtOnce(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	keys := c.manyRanges(20)
 	for _, key := range keys {
@@ -62,6 +64,7 @@ func TestACandidateThatLearnsOfACommitFromAVoterStillWinsAtOnce(t *testing.T) {
 }
 
 func TestTwoCandidatesAtOnceDoNotSplitTheVote(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.run(time.Second)
 	c.nodes[1].losePower(0)
@@ -75,6 +78,7 @@ func TestTwoCandidatesAtOnceDoNotSplitTheVote(t *testing.T) {
 }
 
 func TestACandidateThatWasIgnoredWinsAsSoonAsItsRivalStands(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.run(time.Second)
 	c.nodes[1].losePower(0)
@@ -88,6 +92,7 @@ func TestACandidateThatWasIgnoredWinsAsSoonAsItsRivalStands(t *testing.T) {
 }
 
 func TestATransferRightAfterAChangeOfMembersDoesNotTimeOut(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	leader := c.nodes[1]
 	before := leader.replica("k").log.last()
@@ -129,6 +134,7 @@ func (c *rig) away() []string {
 }
 
 func TestAPeerThatReturnsHearsAtOnceWhoLeadsAndCatchesUpByDegrees(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	keys, n := c.away(), c.nodes[3]
 	c.run(10 * TickInterval)
@@ -150,6 +156,7 @@ func TestAPeerThatReturnsHearsAtOnceWhoLeadsAndCatchesUpByDegrees(t *testing.T) 
 }
 
 func TestARangeThatNeedsAReturningPeerDoesNotWaitItsTurn(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	keys := c.away()
 	c.run(2 * TickInterval)

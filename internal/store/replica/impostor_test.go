@@ -32,6 +32,7 @@ func (t *client) mustHave(commit timestamp.TS, keys ...string) {
 }
 
 func TestAnothersSecondaryEndsOnlyAsItsPrimaryDoes(t *testing.T) {
+	t.Parallel()
 	z := [][]byte{[]byte("z")}
 	for name, attack := range map[string]func(start, now uint64) txn.Command{
 		"a rollback": func(start, _ uint64) txn.Command { return rollbackOf("z", timestamp.TS(start)) },
@@ -75,6 +76,7 @@ func TestAnothersSecondaryEndsOnlyAsItsPrimaryDoes(t *testing.T) {
 
 // The impostor takes the lock first, so that it would pass for the lock's own writer.
 func TestALockThatAnImpostorTookFirstIsNotItsToEnd(t *testing.T) {
+	t.Parallel()
 	for _, leaderMoves := range []bool{false, true} {
 		c := newRig(t, 3)
 		c.split("m")
@@ -92,6 +94,7 @@ func TestALockThatAnImpostorTookFirstIsNotItsToEnd(t *testing.T) {
 }
 
 func TestAPrewriteIsNotTakenForACopyOfAnImpostors(t *testing.T) {
+	t.Parallel()
 	for name, forge := range map[string]func(forged *client){
 		"another value":   func(forged *client) { forged.deletes = true; forged.lock("z") },
 		"another primary": func(forged *client) { forged.lockUnder("z", "z") },
@@ -108,6 +111,7 @@ func TestAPrewriteIsNotTakenForACopyOfAnImpostors(t *testing.T) {
 
 // TiKV's Go client does so without certificates, and so does any client after a change of leader.
 func TestASecondaryThatIsEndedOnAnotherConnectionWaitsForOnePush(t *testing.T) {
+	t.Parallel()
 	for _, commits := range []bool{false, true} {
 		c := newRig(t, 3)
 		c.split("m")
@@ -150,6 +154,7 @@ var upheavals = map[string]func(c *rig){
 }
 
 func TestOnlyTheCertificateThatLockedAPrimaryCanCommitIt(t *testing.T) {
+	t.Parallel()
 	for name, upheaval := range upheavals {
 		t.Run(name, func(t *testing.T) {
 			c := newRig(t, 4)
@@ -175,6 +180,7 @@ func TestOnlyTheCertificateThatLockedAPrimaryCanCommitIt(t *testing.T) {
 
 // The impostor has met a secondary, and takes the primary before the victim does.
 func TestALockDoesNotFollowAPrimaryThatAnotherCertificateTook(t *testing.T) {
+	t.Parallel()
 	for name, upheaval := range upheavals {
 		for _, pushed := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " with a push before the commit: ", pushed), func(t *testing.T) {
@@ -203,6 +209,7 @@ func TestALockDoesNotFollowAPrimaryThatAnotherCertificateTook(t *testing.T) {
 }
 
 func TestAnotherCertificateCannotAddAKeyToACommit(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	victim, forger := c.certified("a")
@@ -212,6 +219,7 @@ func TestAnotherCertificateCannotAddAKeyToACommit(t *testing.T) {
 }
 
 func TestACommitThatAnImpostorForestalledIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	for _, early := range []bool{false, true} {
 		c := newRig(t, 3)
 		c.split("m")
@@ -232,6 +240,7 @@ func TestACommitThatAnImpostorForestalledIsNotAcknowledged(t *testing.T) {
 
 // Without certificates, a store cannot tell this from a client that has one key, and has connected again.
 func TestAWriterCannotCommitAnothersPrimaryBeforeItsLastPrewrite(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expected(t, "Without certificates, a writer can commit part of another's transaction before that one has locked all its keys") {
 		return
 	}
@@ -259,6 +268,7 @@ func (t *client) readKnowing(key string, ts timestamp.TS, committed bool) *kvrpc
 }
 
 func TestAReaderThatWasMisledAboutAFateReadsNothingWrong(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	committed := c.client().lock("a", "z")
@@ -277,6 +287,7 @@ func TestAReaderThatWasMisledAboutAFateReadsNothingWrong(t *testing.T) {
 }
 
 func TestAReaderOfTheLatestValueThatWasMisledAboutAFateReadsNothingWrong(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	committed := c.client().lock("a", "z")
@@ -288,6 +299,7 @@ func TestAReaderOfTheLatestValueThatWasMisledAboutAFateReadsNothingWrong(t *test
 
 // The answer to a push may be from before a commit that was acknowledged before the read came.
 func TestAReaderOfTheLatestValuePassesALockOnlyOnANewerWordOfItsPrimary(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.lead("z", 2)

@@ -68,6 +68,7 @@ func (u *upheaval) ask() {
 
 // Several tries of the commit are under way at once, each with a timestamp of its own.
 func TestNoPushOvertakesACommitInFlightWhateverBecomesOfIt(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := newRig(t, 3)

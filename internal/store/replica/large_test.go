@@ -23,6 +23,7 @@ func (n *node) locks() (locks int) {
 
 // Half of the clients die after their prewrites, and half after their primary's commit.
 func TestInterleavedLargeTransactionsHaveOneHolderEachAndEveryTurnIsBounded(t *testing.T) {
+	t.Parallel()
 	const writers, keys, batch = 8, 20_000, 250
 	c := newRig(t, 3)
 	n := c.nodes[1]

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAVoterThatTakesItselfForALearnerLearnsBetterFromACandidate(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.order("k", addLearner(4))
 	c.put("k")
@@ -30,6 +31,7 @@ func TestAVoterThatTakesItselfForALearnerLearnsBetterFromACandidate(t *testing.T
 }
 
 func TestASnapshotDoesNotSkipASplitThatIsInTheLog(t *testing.T) {
+	t.Parallel()
 	for _, missed := range []struct{ terms, splitsInEach int }{{0, 0}, {1, 20}, {20, 1}} {
 		c := newRig(t, 3)
 		kept := c.put("z")
@@ -66,6 +68,7 @@ func (c *rig) transferOf(leader *node, key string, store uint64) Transfer {
 }
 
 func TestAMergeEmptiesTheListOfSplits(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.order("a", c.mergeWith("z"))
@@ -75,6 +78,7 @@ func TestAMergeEmptiesTheListOfSplits(t *testing.T) {
 }
 
 func TestADeposedLeaderStepsDownForACandidateThatItHasNeverHeardOf(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 5)
 	c.move("k", 3, 4)
 	c.isolate(1)
@@ -90,6 +94,7 @@ func TestADeposedLeaderStepsDownForACandidateThatItHasNeverHeardOf(t *testing.T)
 }
 
 func TestALateSnapshotDoesNotMakeAReplicaFollowADeadLeader(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	leader, follower := c.nodes[1], c.nodes[2]
 	r := follower.replica("k")
@@ -106,6 +111,7 @@ func TestALateSnapshotDoesNotMakeAReplicaFollowADeadLeader(t *testing.T) {
 }
 
 func TestALateAppendDoesNotMakeAReplicaFollowALeaderThatItHasGivenUpOn(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	leader := c.nodes[1]
 	for _, l := range []*link{c.link(2, 1), c.link(3, 1), c.link(2, 3), c.link(3, 2)} {
@@ -122,6 +128,7 @@ func TestALateAppendDoesNotMakeAReplicaFollowALeaderThatItHasGivenUpOn(t *testin
 }
 
 func TestAStoreListsABoundedNumberOfRangesWithoutALeader(t *testing.T) {
+	t.Parallel()
 	for _, row := range []struct{ padding, splits, least, most int }{{0, maxListedLeaderless, maxListedLeaderless, maxListedLeaderless}, {2000, 20, 16, 17}} {
 		c := newRig(t, 3)
 		for i := row.splits; i > 0; i-- {
@@ -140,6 +147,7 @@ func TestAStoreListsABoundedNumberOfRangesWithoutALeader(t *testing.T) {
 }
 
 func TestALeaderThatLosesItsQuorumBeforeItsFirstCommitListsItsRange(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.run(time.Second)
 	c.isolate(1)

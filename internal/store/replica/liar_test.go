@@ -40,6 +40,7 @@ func (c *rig) runBusy(d time.Duration, act func()) {
 }
 
 func TestASecondaryCommittedOutOfTurnChangesNoClosedInterval(t *testing.T) {
+	t.Parallel()
 	for _, newLeader := range []bool{false, true} {
 		c := newRig(t, 3)
 		c.split("m")
@@ -67,6 +68,7 @@ func TestASecondaryCommittedOutOfTurnChangesNoClosedInterval(t *testing.T) {
 }
 
 func TestANewLeaderTakesAnHonestSecondaryOnceThePrimaryHasVouchedForIt(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	honest := c.client().lock("a", "z")
@@ -82,6 +84,7 @@ func TestANewLeaderTakesAnHonestSecondaryOnceThePrimaryHasVouchedForIt(t *testin
 }
 
 func TestACommitTimestampTakenWhileALockIsInFlightIsStillToCome(t *testing.T) {
+	t.Parallel()
 	for _, late := range []string{"a", "z"} { // The primary, or the secondary.
 		c := newRig(t, 3)
 		c.split("m")
@@ -104,6 +107,7 @@ func TestACommitTimestampTakenWhileALockIsInFlightIsStillToCome(t *testing.T) {
 }
 
 func TestACommitThatIsNotYetReplicatedIsNeitherPushedNorPassed(t *testing.T) {
+	t.Parallel()
 	for _, key := range []string{"a", "z"} {
 		c := newRig(t, 3)
 		c.split("m")
@@ -129,6 +133,7 @@ func TestACommitThatIsNotYetReplicatedIsNeitherPushedNorPassed(t *testing.T) {
 
 // Its primary is alive, so pushes go on raising the lock while the commit is in flight.
 func TestASecondaryCommittedOutOfTurnHoldsItsRangeWhileInFlight(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	n, liar := c.nodes[1], c.client().lock("a", "z")
@@ -143,6 +148,7 @@ func TestASecondaryCommittedOutOfTurnHoldsItsRangeWhileInFlight(t *testing.T) {
 }
 
 func TestAnEndedTransactionThatKeepsTakingLocksDoesNotHoldTheFeed(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*client){
 		"committed":   func(t *client) { t.commit("a", t.now()) },
 		"rolled back": func(t *client) { t.call(rollbackOf("a", t.start)) },
@@ -164,6 +170,7 @@ func TestAnEndedTransactionThatKeepsTakingLocksDoesNotHoldTheFeed(t *testing.T) 
 }
 
 func TestFloodsOnALockDelayNeitherPushesNorItsOwnCommit(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n, owner := c.nodes[1], c.client().lock("k")
 	ttl := uint64(owner.ttl.Milliseconds())
@@ -187,6 +194,7 @@ func TestFloodsOnALockDelayNeitherPushesNorItsOwnCommit(t *testing.T) {
 }
 
 func TestATimestampFromTheFutureIsRefusedButNotOneAfterALeapOfTheOracle(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n, tx := c.nodes[1], c.client().lock("k")
 	early := c.client()
@@ -219,6 +227,7 @@ func TestATimestampFromTheFutureIsRefusedButNotOneAfterALeapOfTheOracle(t *testi
 // A new leader refuses by the fence that it has inherited. Its successor is bound by that
 // fence only once a quorum has echoed a later probe.
 func TestARefusalIsNotGivenOnARoundOlderThanTheLeadership(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n, slow := c.nodes[1], c.client().lock("k")
 	stale, answers := c.now(), 0
@@ -241,6 +250,7 @@ func TestARefusalIsNotGivenOnARoundOlderThanTheLeadership(t *testing.T) {
 
 // The frozen range's quorum goes on confirming its leader, which has not heard of the merge.
 func TestAFrozenRangeSaysNothingOfAPrimary(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	left, right := c.nodes[1], c.nodes[3]

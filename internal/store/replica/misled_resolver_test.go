@@ -25,6 +25,7 @@ func (t *client) resolveAsTold(key, primary string) {
 }
 
 func TestAMisledReaderDoesNotRollBackASecondaryOfItsOwnWritersCommit(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	victim, forger := c.certified("a")
@@ -36,6 +37,7 @@ func TestAMisledReaderDoesNotRollBackASecondaryOfItsOwnWritersCommit(t *testing.
 }
 
 func TestAMisledReaderDoesNotCommitItsOwnWritersPrimary(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	victim, forger := c.certified("a")
@@ -48,6 +50,7 @@ func TestAMisledReaderDoesNotCommitItsOwnWritersPrimary(t *testing.T) {
 }
 
 func TestAMisledReaderDoesNotCommitItsOwnWritersLockWithAnImpostorsPrimary(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	victim, forger := c.certified("a")

@@ -16,6 +16,7 @@ func (t *client) lockUnder(primary, key string) {
 }
 
 func TestLocksThatNameEachOtherAsPrimaryDoNotHoldTheFeed(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.lead("z", 2)
@@ -28,6 +29,7 @@ func TestLocksThatNameEachOtherAsPrimaryDoNotHoldTheFeed(t *testing.T) {
 }
 
 func TestALockThatNamesASecondaryGoesAlone(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n, chain := c.nodes[1], c.client().lock("a", "b")
 	chain.lockUnder("b", "c")
@@ -39,6 +41,7 @@ func TestALockThatNamesASecondaryGoesAlone(t *testing.T) {
 }
 
 func TestTwoTransactionsWithOneStartEachFollowTheirOwnPrimary(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n, twins := c.nodes[1], c.client().lock("a", "b")
 	twins.lockUnder("x", "x")
@@ -52,6 +55,7 @@ func TestTwoTransactionsWithOneStartEachFollowTheirOwnPrimary(t *testing.T) {
 }
 
 func TestAClientThatKeepsRetryingWithStaleTimestampsDoesNotHoldTheFeed(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n, stubborn, stale := c.nodes[1], c.client().lock("k"), c.now()
 	for range 100 {

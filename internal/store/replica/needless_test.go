@@ -15,6 +15,7 @@ import (
 
 // A rollback writes a record for each of its keys, whether or not they were locked.
 func TestLargeRollbacksThatFreeNoLockKeepToThePaceOfBulkWrites(t *testing.T) {
+	t.Parallel()
 	const keys, keyBytes = 64, 4000
 	c := newRig(t, 3)
 	c.put("k")
@@ -36,6 +37,7 @@ func TestLargeRollbacksThatFreeNoLockKeepToThePaceOfBulkWrites(t *testing.T) {
 }
 
 func TestNoEntryIsProposedThatAFrameCouldNotCarry(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[1]
 	before := n.host.Stats().Proposals

@@ -3,6 +3,7 @@ package replica
 import "testing"
 
 func TestABusyStoreStillTellsFollowersOfItsLastCommit(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.nodes[1].host.limits.PromptRanges = 0
 	for range 3 {
@@ -15,6 +16,7 @@ func TestABusyStoreStillTellsFollowersOfItsLastCommit(t *testing.T) {
 }
 
 func TestAnOldDiskIgnoresANoticeOfEntriesThatItHasLost(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[2]
 	old := n.disk.Crash(0)

@@ -24,6 +24,7 @@ func (c *rig) shadow(tx *client, w txn.Writer, origin txn.Origin) {
 }
 
 func TestALockWithAnothersStartKeepsNoLoanFromTheLastReserve(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.limitLocks(1024)
 	c.fill(longTTL)
@@ -42,6 +43,7 @@ func TestALockWithAnothersStartKeepsNoLoanFromTheLastReserve(t *testing.T) {
 }
 
 func TestALockWithAnothersStartKeepsNoneOfThatWritersShare(t *testing.T) {
+	t.Parallel()
 	for name, fill := range map[string]func(*rig){
 		"of the reserve": func(c *rig) {
 			c.limitLocks(1024)
@@ -69,6 +71,7 @@ func TestALockWithAnothersStartKeepsNoneOfThatWritersShare(t *testing.T) {
 }
 
 func TestInACrowdEachPrimaryOfOneStartInARangeCountsAgainstItsWriter(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.open(greedy, 4096)
 	opened := 0

@@ -49,6 +49,7 @@ func (c *rig) putFrom(origin txn.Origin, ttl time.Duration) bool {
 }
 
 func TestAWriterOnSevenHostsStopsNoSmallTransactionOfAnotherHost(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.limitLocks(1024)
 	// In time the other host uses several times its share. TiKV's Java client asks for an hour.
@@ -70,6 +71,7 @@ func TestAWriterOnSevenHostsStopsNoSmallTransactionOfAnotherHost(t *testing.T) {
 
 // It needs only one name, and its locks need not last.
 func TestAWriterThatOverfillsAStoreThroughOtherLeadersStopsNoOtherOnItsHost(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.lead("z", 2)
@@ -85,6 +87,7 @@ func TestAWriterThatOverfillsAStoreThroughOtherLeadersStopsNoOtherOnItsHost(t *t
 }
 
 func TestASplitRepaysNoLoanFromTheLastReserve(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.limitLocks(1024)
 	c.fill(longTTL)
@@ -100,6 +103,7 @@ func TestASplitRepaysNoLoanFromTheLastReserve(t *testing.T) {
 }
 
 func TestAStoreThatLeadsTwelveTimesItsLimitHasNoLastReserve(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	for range 13 {
 		c.hogFor(ordinaryTTL, greedy, 1, 1024, 0)

@@ -14,10 +14,12 @@ import (
 const outlastsItsWriter = "A writer that has gone keeps a store full for as long as its locks were granted"
 
 func TestAMinutesLocksKeepALargeTransactionOutForAtMostSeventySeconds(t *testing.T) {
+	t.Parallel()
 	awaitRoomForALargeTransaction(t, time.Minute)
 }
 
 func TestAnHoursLocksKeepALargeTransactionOutForAtMostSeventySeconds(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expected(t, outlastsItsWriter) {
 		return
 	}
@@ -43,10 +45,12 @@ func awaitRoomForALargeTransaction(t *testing.T, ttl time.Duration) {
 }
 
 func TestLocksOfFiveSecondsKeepTheReserveForAtMostEight(t *testing.T) {
+	t.Parallel()
 	awaitTheReserve(t, 5*time.Second)
 }
 
 func TestOrdinaryLocksKeepTheReserveForAtMostEightSeconds(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expected(t, outlastsItsWriter) {
 		return
 	}
@@ -69,6 +73,7 @@ func awaitTheReserve(t *testing.T, ttl time.Duration) {
 }
 
 func TestAFullStoreTakesASmallTransactionOfAnHour(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.limitLocks(1024)
 	for _, keys := range []int{1024, 4, 1} {
@@ -80,6 +85,7 @@ func TestAFullStoreTakesASmallTransactionOfAnHour(t *testing.T) {
 }
 
 func TestAWriterThatPassedForManyKeepsASmallTransactionOfAnHourOutForAtMostEightSeconds(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expected(t, outlastsItsWriter) {
 		return
 	}
@@ -100,6 +106,7 @@ func TestAWriterThatPassedForManyKeepsASmallTransactionOfAnHourOutForAtMostEight
 }
 
 func TestAnHoursLocksKeepABriefLargeTransactionOutForAtMostSeventySeconds(t *testing.T) {
+	t.Parallel()
 	const limit = 1024
 	c := newRig(t, 3)
 	c.limitLocks(limit)
@@ -119,6 +126,7 @@ func TestAnHoursLocksKeepABriefLargeTransactionOutForAtMostSeventySeconds(t *tes
 }
 
 func TestTheRoomBesideOldLocksIsBoundedAndLeavesTheReserve(t *testing.T) {
+	t.Parallel()
 	const limit = 1024
 	c := newRig(t, 3)
 	c.limitLocks(limit)

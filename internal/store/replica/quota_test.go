@@ -44,6 +44,7 @@ func (c *rig) hogFor(ttl time.Duration, connection txn.Writer, batches, batchKey
 }
 
 func TestATransactionIsRefusedAtItsLimitAndToldWhichThatIs(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.nodes[1].host.quota.Limit = txn.Size{Keys: 1000, Bytes: 1 << 20}
 	if locked, refusal := c.hog(0, 101, 10, 0); locked != 1000 || !strings.Contains(refusal.GetAbort(), "1000 keys") || !strings.Contains(refusal.GetAbort(), "--max-txn-keys") {
@@ -55,6 +56,7 @@ func TestATransactionIsRefusedAtItsLimitAndToldWhichThatIs(t *testing.T) {
 }
 
 func TestTheDefaultsTakeEightTransactionsOfTenThousandKilobyteRows(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	for range 8 {
 		if _, refusal := c.hog(0, 40, 250, 1024); refusal != nil {
@@ -64,6 +66,7 @@ func TestTheDefaultsTakeEightTransactionsOfTenThousandKilobyteRows(t *testing.T)
 }
 
 func TestAClientThatFillsTheStoreLocksOutNoOrdinaryWriter(t *testing.T) {
+	t.Parallel()
 	const limit = 1024
 	c := newRig(t, 3)
 	host, greedy, ordinary := c.nodes[1].host, txn.Writer(1), txn.Writer(2)
@@ -136,6 +139,7 @@ func (c *rig) awaitRoom(key string, patience time.Duration) {
 }
 
 func TestAWriterThatPassesForManyDoesNotKeepTheReserve(t *testing.T) {
+	t.Parallel()
 	// The store that serves the others may lead the greedy writer's locks, or only follow them.
 	for _, store := range []uint64{1, 2} {
 		c := newRig(t, 3)
@@ -163,6 +167,7 @@ func TestAWriterThatPassesForManyDoesNotKeepTheReserve(t *testing.T) {
 
 // Several leaders can together give a follower more than its limit, as one with a higher limit does here.
 func TestLastingLocksThatAStoreOnlyFollowsLeaveItSomeReserve(t *testing.T) {
+	t.Parallel()
 	const limit = 1024
 	c := newRig(t, 3)
 	c.split("m")
@@ -201,6 +206,7 @@ func (t *client) beat(life time.Duration) time.Duration {
 }
 
 func TestAHeartbeatInACrowdedStoreIsToldThatItGetsOnlyHalfAMinute(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.limitLocks(1024)
 	early, late := c.client(), c.client()
@@ -219,6 +225,7 @@ func TestAHeartbeatInACrowdedStoreIsToldThatItGetsOnlyHalfAMinute(t *testing.T) 
 }
 
 func TestAWriterThatHasGoneDoesNotKeepAStoreFullButALiveOneIsSpared(t *testing.T) {
+	t.Parallel()
 	const limit = 1024
 	for name, fill := range map[string]func(*rig){
 		"by prewrites": func(c *rig) {
@@ -260,6 +267,7 @@ func TestAWriterThatHasGoneDoesNotKeepAStoreFullButALiveOneIsSpared(t *testing.T
 }
 
 func TestAClientIsToldThatItCannotHaveAnEndlessTimeToLive(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	tx := c.client()
 	tx.ttl = endlessTTL
@@ -278,6 +286,7 @@ func TestAClientIsToldThatItCannotHaveAnEndlessTimeToLive(t *testing.T) {
 
 // A merge puts brief secondaries and their lasting primary into one holder.
 func TestMergesDoNotMakeAFullStoreTakeEverMoreLocks(t *testing.T) {
+	t.Parallel()
 	const limit, rounds = 1024, 4
 	c := newRig(t, 3)
 	c.limitLocks(limit)
@@ -304,6 +313,7 @@ func TestMergesDoNotMakeAFullStoreTakeEverMoreLocks(t *testing.T) {
 }
 
 func TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expected(t, "A writer that stays, and passes for many, can keep a store full of young locks") {
 		return
 	}
@@ -322,6 +332,7 @@ func TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers(t *testing.T) {
 }
 
 func TestASmallTransactionDoesNotCostOneOfTheLargestItsLastPrewrite(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.nodes[1].host.quota.Limit = txn.Size{Keys: 1024, Bytes: 1 << 20}
 	c.client().lock("k")
@@ -362,6 +373,7 @@ func (c *rig) crowd(eachSecond func()) {
 }
 
 func TestAStoreThatMakesRoomHonoursAnOrdinaryTimeToLive(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"by its prewrite", "by heartbeats", "before its primary is locked"} {
 		t.Run(how, func(t *testing.T) {
 			c := newRig(t, 3)
@@ -390,6 +402,7 @@ func TestAStoreThatMakesRoomHonoursAnOrdinaryTimeToLive(t *testing.T) {
 }
 
 func TestAStoreThatMakesRoomHonoursALongTimeToLive(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.limitLocks(1024)
@@ -407,6 +420,7 @@ func TestAStoreThatMakesRoomHonoursALongTimeToLive(t *testing.T) {
 
 // Older transactions take the reserve only later, and must not push a newer one's locks into it.
 func TestAStoreThatMakesRoomSparesALockThatWasTakenWhileItHadRoom(t *testing.T) {
+	t.Parallel()
 	for name, secondary := range map[string]string{"beside its primary": "x", "in another range": "k"} {
 		t.Run(name, func(t *testing.T) {
 			c := newRig(t, 3)
@@ -441,6 +455,7 @@ func TestAStoreThatMakesRoomSparesALockThatWasTakenWhileItHadRoom(t *testing.T) 
 
 // A store that only follows cannot refuse lasting locks, so those can fill the first half of its reserve.
 func TestAStoreThatOtherLeadersOverfillSparesALockThatWasTakenWhileItHadRoom(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	honest := c.client()
@@ -460,6 +475,7 @@ func TestAStoreThatOtherLeadersOverfillSparesALockThatWasTakenWhileItHadRoom(t *
 
 // The primary's store acknowledges a time to live of which the secondary's knows nothing.
 func TestAStoreThatMakesRoomHonoursThePrimaryOfABriefLockInItsReserve(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.limitLocks(1024)
@@ -502,6 +518,7 @@ func (c *rig) primaries() (hogs []*client) {
 }
 
 func TestAStoreThatMustEvictSparesALockThatWasTakenBeforeOtherLeadersOverfilledIt(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	honest := c.client()
@@ -518,6 +535,7 @@ func TestAStoreThatMustEvictSparesALockThatWasTakenBeforeOtherLeadersOverfilledI
 }
 
 func TestAStoreThatMustEvictHonoursThePrimaryOfABriefLockInItsReserve(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expected(t, "A store whose reserve of locks is used up may not honour a primary's long time to live") {
 		return
 	}

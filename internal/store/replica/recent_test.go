@@ -6,6 +6,7 @@ import (
 )
 
 func TestAFollowerThatTakesOverNeedsNoScanUnlessItHasLoadedTheChanges(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	from := c.put("old")
 	var want []string

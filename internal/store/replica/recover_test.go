@@ -16,6 +16,7 @@ import (
 )
 
 func TestAWriteIsAnsweredOnlyOnceAQuorumHasSyncedIt(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.nodes[1].diskHeld, c.nodes[2].diskHeld = true, true
 	txn := c.client()
@@ -39,6 +40,7 @@ func TestAWriteIsAnsweredOnlyOnceAQuorumHasSyncedIt(t *testing.T) {
 // With both followers' votes a candidate needs none of its own. If it could then
 // forget the term, it could win it again and give its entries other contents.
 func TestACandidateDoesNotLeadATermThatItsDiskHasNotSeen(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[2]
 	n.diskHeld = true
@@ -55,6 +57,7 @@ func TestACandidateDoesNotLeadATermThatItsDiskHasNotSeen(t *testing.T) {
 }
 
 func TestAStoreThatReturnsWithAnOldDiskIsToldSoAndNotListenedTo(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[2]
 	old := n.disk.Crash(0)
@@ -80,6 +83,7 @@ func (c *rig) leaveBehind() {
 }
 
 func TestWhatArrivedInASnapshotIsInTheFeedOfItsNewLeader(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	from := c.put("a")
 	c.run(TickInterval)
@@ -105,6 +109,7 @@ func TestWhatArrivedInASnapshotIsInTheFeedOfItsNewLeader(t *testing.T) {
 }
 
 func TestASnapshotBringsItsSendersHorizon(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.isolate(3)
 	first := c.put("k")
@@ -119,6 +124,7 @@ func TestASnapshotBringsItsSendersHorizon(t *testing.T) {
 }
 
 func TestAProposalThatASnapshotSkipsHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	old := c.nodes[1]
 	c.link(2, 1).cut, c.link(3, 1).cut = true, true
@@ -134,6 +140,7 @@ func TestAProposalThatASnapshotSkipsHasAnUnknownOutcome(t *testing.T) {
 }
 
 func TestADeleteAtTheHorizonSurvivesACrashAtAnyPointOfCollecting(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []int{-1, 0, 1} {
 		for kept, unsynced := 0, 1; kept <= unsynced; kept++ {
 			c := newRig(t, 3)
@@ -174,6 +181,7 @@ func TestADeleteAtTheHorizonSurvivesACrashAtAnyPointOfCollecting(t *testing.T) {
 // A restarted leader's engine may be ahead of what it has applied again, and so
 // may a snapshot of it.
 func TestNothingIsSweptWhileEntriesMayBeAppliedOverTheirOwnVersions(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.isolate(3)
 	c.put("k")
@@ -197,6 +205,7 @@ func TestNothingIsSweptWhileEntriesMayBeAppliedOverTheirOwnVersions(t *testing.T
 }
 
 func TestASplitOrAMergeIsWholeOrAbsentAfterAPowerCutInAnyTurn(t *testing.T) {
+	t.Parallel()
 	for turns, finished := 0, false; !finished; turns++ {
 		c := newRig(t, 3)
 		c.split("m")
@@ -231,6 +240,7 @@ func TestASplitOrAMergeIsWholeOrAbsentAfterAPowerCutInAnyTurn(t *testing.T) {
 }
 
 func TestALeaderSendsTheSnapshotThatItNeedsInOrderToCommit(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.isolate(3)
 	c.put("k")
@@ -241,6 +251,7 @@ func TestALeaderSendsTheSnapshotThatItNeedsInOrderToCommit(t *testing.T) {
 }
 
 func TestAFollowerOfAnIdleRangeLearnsItsCommitIndexAgainAfterARestart(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	commit := c.put("k")
 	c.run(time.Second)
@@ -251,6 +262,7 @@ func TestAFollowerOfAnIdleRangeLearnsItsCommitIndexAgainAfterARestart(t *testing
 }
 
 func TestARemovedReplicaThatMissedItsDismissalGoesAllTheSame(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.beginMove("k", 3, 4)
 	c.link(1, 3).cut, c.nodes[3].clockStopped = true, true
@@ -260,6 +272,7 @@ func TestARemovedReplicaThatMissedItsDismissalGoesAllTheSame(t *testing.T) {
 }
 
 func TestALeaderThatInheritsItsOwnDemotionStepsDown(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.beginMove("k", 3, 4)
 	for id := range uint64(3) {
@@ -283,6 +296,7 @@ func TestALeaderThatInheritsItsOwnDemotionStepsDown(t *testing.T) {
 
 // The outgoing replica hears nothing from its peers, and believes whatever control has been told.
 func TestARangeOutlivesItsLeaderInAnyTurnOfARemoval(t *testing.T) {
+	t.Parallel()
 	for turns, ended := 0, false; !ended; turns++ {
 		c := newRig(t, 4)
 		c.beginMove("k", 3, 4)
@@ -309,6 +323,7 @@ func TestARangeOutlivesItsLeaderInAnyTurnOfARemoval(t *testing.T) {
 
 // Until they know that joint consensus has ended, the others need the outgoing voter.
 func TestControlHearsOfARemovalOnlyOnceTheRangeCanElectWithoutTheReplica(t *testing.T) {
+	t.Parallel()
 	for _, inherited := range []bool{false, true} {
 		c := newRig(t, 4)
 		c.beginMove("k", 3, 4)
@@ -343,6 +358,7 @@ func TestControlHearsOfARemovalOnlyOnceTheRangeCanElectWithoutTheReplica(t *test
 }
 
 func TestARangeInJointConsensusOutlivesTheRackOfBothMovingVoters(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.beginMove("k", 3, 4)
 	c.nodes[3].losePower(0)
@@ -353,6 +369,7 @@ func TestARangeInJointConsensusOutlivesTheRackOfBothMovingVoters(t *testing.T) {
 
 // The leader and its followers among the old voters could be outvoted by the new ones.
 func TestALeaderInJointConsensusNeedsTheSupportOfBothMajorities(t *testing.T) {
+	t.Parallel()
 	for _, cutOff := range [][]uint64{{2, 3}, {4, 5}} {
 		c := newRig(t, 6)
 		for store := uint64(4); store <= 6; store++ {
@@ -369,6 +386,7 @@ func TestALeaderInJointConsensusNeedsTheSupportOfBothMajorities(t *testing.T) {
 }
 
 func TestARemovedReplicaThatMissedItsLeadersResignationDoesNotFollowItForEver(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.split("m") // The other range keeps the stores in touch.
 	c.beginMove("z", 3, 4)
@@ -382,6 +400,7 @@ func TestARemovedReplicaThatMissedItsLeadersResignationDoesNotFollowItForEver(t 
 }
 
 func TestARemovedReplicaLeavesNoKeysEvenIfItsStoreNeverWritesAgain(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.put("k")
 	c.move("k", 3, 4)
@@ -404,6 +423,7 @@ func (n *node) eachPowerCut(check func(kept int)) {
 }
 
 func TestARemovedReplicaLeavesNoKeysWheneverThePowerIsCut(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.put("k")
 	c.run(2 * saveInterval)
@@ -417,6 +437,7 @@ func TestARemovedReplicaLeavesNoKeysWheneverThePowerIsCut(t *testing.T) {
 }
 
 func TestASnapshotThatIsNarrowerThanItsReplicaLeavesNoKeysWheneverThePowerIsCut(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.put("z")
 	c.run(2 * saveInterval)
@@ -429,6 +450,7 @@ func TestASnapshotThatIsNarrowerThanItsReplicaLeavesNoKeysWheneverThePowerIsCut(
 }
 
 func TestAPartOfASplitThatHasMovedOnLeavesNoKeysWheneverThePowerIsCut(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.put("z")
 	c.run(2 * saveInterval)
@@ -452,6 +474,7 @@ func (n *node) expectNoVacantKey(t *testing.T, key string) {
 
 // An earlier build knows nothing of the note, and may have been given the keys again.
 func TestANoteOfVacantKeysDeletesNoneThatAReplicaHolds(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.put("k")
 	c.run(2 * saveInterval)
@@ -466,6 +489,7 @@ func TestANoteOfVacantKeysDeletesNoneThatAReplicaHolds(t *testing.T) {
 
 // Control believes whoever speaks for the highest term.
 func TestAStepThatASnapshotCutsShortNamesTheNewLeader(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.beginMove("k", 3, 4)
 	old := c.nodes[1]
@@ -485,6 +509,7 @@ func TestAStepThatASnapshotCutsShortNamesTheNewLeader(t *testing.T) {
 // A store that finds no right range takes it to have thawed and moved on, and ends
 // the merge. That must not be the doing of a power cut.
 func TestAMergeBeginsOnlyOnceItsLeaderHasTheRightRangeOnDisk(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[1]
 	n.diskHeld = true
@@ -499,6 +524,7 @@ func TestAMergeBeginsOnlyOnceItsLeaderHasTheRightRangeOnDisk(t *testing.T) {
 
 // The right range's log ends with the merge, so a store that lost the freeze could get it from nobody.
 func TestAMergeCommitsOnlyOnceEveryStoreHasTheFreezeOnDisk(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []uint64{1, 3} { // The leader, and a follower.
 		c := newRig(t, 3)
 		c.split("m")

@@ -43,6 +43,7 @@ func (c *rig) checkRead(read *answer, ts timestamp.TS) {
 }
 
 func TestACommitTimestampTakenDuringItsPrewriteChangesNoRead(t *testing.T) {
+	t.Parallel()
 	for name, command := range map[string]func(timestamp.TS) txn.Command{
 		"get": func(ts timestamp.TS) txn.Command { return get("z", ts) },
 		"scan": func(ts timestamp.TS) txn.Command {
@@ -69,6 +70,7 @@ func TestACommitTimestampTakenDuringItsPrewriteChangesNoRead(t *testing.T) {
 }
 
 func TestAReadWaitsForNoPrewriteOfOtherKeysOrOfLaterCommits(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n, before := c.nodes[1], c.now()
 	c.run(TickInterval)
@@ -82,6 +84,7 @@ func TestAReadWaitsForNoPrewriteOfOtherKeysOrOfLaterCommits(t *testing.T) {
 }
 
 func TestASecondaryDoesNotCommitBelowAReaderThatHasPushedItsPrimary(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[1]
 	n.mute = true
@@ -100,6 +103,7 @@ func TestASecondaryDoesNotCommitBelowAReaderThatHasPushedItsPrimary(t *testing.T
 
 // The primary's answer may come while the writer's own word, which contradicts it, is being replicated.
 func TestAReadDoesNotPassASecondaryThatIsEndingAgainstItsPrimary(t *testing.T) {
+	t.Parallel()
 	for name, lie := range map[string]func(liar *client, commit timestamp.TS) txn.Command{
 		"committed below a push": func(liar *client, commit timestamp.TS) txn.Command { return liar.commitOf("z", commit) },
 		"rolled back after the commit": func(liar *client, commit timestamp.TS) txn.Command {
@@ -129,6 +133,7 @@ func TestAReadDoesNotPassASecondaryThatIsEndingAgainstItsPrimary(t *testing.T) {
 
 // While the key that z names as its primary is a secondary, z is disowned. Once that key has committed, it no longer is.
 func TestAReadDoesNotPassALockThatOnlyThisLeaderTakesToBeDisowned(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	n := c.nodes[1]
@@ -153,6 +158,7 @@ func TestAReadDoesNotPassALockThatOnlyThisLeaderTakesToBeDisowned(t *testing.T) 
 
 // A new lock lowers the bound of its holder, which must not undo what a reader was told of the others.
 func TestALatePrewriteDoesNotLetASecondaryCommitBelowAReader(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	n := c.nodes[1]

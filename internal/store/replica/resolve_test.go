@@ -36,6 +36,7 @@ func (n *node) sent(key string, ts timestamp.TS) bool {
 }
 
 func TestADeposedLeaderThatStillGetsFencesNeitherAdvancesNorReads(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	old := c.nodes[1]
 	old.clockStopped = true
@@ -55,6 +56,7 @@ func TestADeposedLeaderThatStillGetsFencesNeitherAdvancesNorReads(t *testing.T) 
 
 // The peers go on echoing the old leader's probes, for its other range.
 func TestSupportIsWithdrawnRangeByRange(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []bool{false, true} {
 		c := newRig(t, 3)
 		c.split("m")
@@ -87,6 +89,7 @@ func TestSupportIsWithdrawnRangeByRange(t *testing.T) {
 }
 
 func TestANewLeaderResolvesNothingUntilItHasAppliedItsPredecessorsLocks(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	txn := c.client()
 	txn.old = true
@@ -112,6 +115,7 @@ func TestANewLeaderResolvesNothingUntilItHasAppliedItsPredecessorsLocks(t *testi
 }
 
 func TestACommitExactlyAtThePushedTimestampIsStillToCome(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n, txn := c.nodes[1], c.client().lock("k")
 	stamped := c.leastCommit("k")
@@ -132,6 +136,7 @@ func TestACommitExactlyAtThePushedTimestampIsStillToCome(t *testing.T) {
 }
 
 func TestALongTransactionNeitherHoldsTheWatermarkNorIsAborted(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.lead("z", 2)
@@ -149,6 +154,7 @@ func TestALongTransactionNeitherHoldsTheWatermarkNorIsAborted(t *testing.T) {
 }
 
 func TestATimestampTakenBeforeATransferCannotCommitAfterIt(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	txn, cached := c.client(), c.now()
 	c.nodes[1].passes("k", cached)
@@ -159,6 +165,7 @@ func TestATimestampTakenBeforeATransferCannotCommitAfterIt(t *testing.T) {
 }
 
 func TestAMergedRangeTakesOnTheRightHalfsLocksAndItsLowerTimestamp(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.lead("z", 2)
@@ -180,6 +187,7 @@ func TestAMergedRangeTakesOnTheRightHalfsLocksAndItsLowerTimestamp(t *testing.T)
 }
 
 func TestAFrozenRangeStandsStillEvenUnderANewLeader(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	left, right := c.nodes[1], c.nodes[3]
@@ -207,6 +215,7 @@ func TestAFrozenRangeStandsStillEvenUnderANewLeader(t *testing.T) {
 }
 
 func TestAReplicaThatAppliesASplitLateGivesTheRightHalfNoLaterTimestamp(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	slow := c.nodes[1]
 	slow.clockStopped = true
@@ -235,6 +244,7 @@ func TestAReplicaThatAppliesASplitLateGivesTheRightHalfNoLaterTimestamp(t *testi
 }
 
 func TestASecondaryLeftLockedThroughASplitIsSentByItsNewRange(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n, txn := c.nodes[1], c.client().lock("a", "z")
 	commit := txn.commit("a", c.now())
@@ -251,6 +261,7 @@ func TestASecondaryLeftLockedThroughASplitIsSentByItsNewRange(t *testing.T) {
 // The horizon is at most the least resolved timestamp, so this is as far as
 // anyone can force it.
 func TestAPrimarysRecordOutlivesItsSecondarysLock(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.lead("z", 2)
@@ -269,6 +280,7 @@ func TestAPrimarysRecordOutlivesItsSecondarysLock(t *testing.T) {
 
 // Its lock was finished elsewhere, and the primary's record collected since.
 func TestADeposedLeaderDoesNotPassALockThatReadsAsRolledBack(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.lead("a", 2)
@@ -290,6 +302,7 @@ func TestADeposedLeaderDoesNotPassALockThatReadsAsRolledBack(t *testing.T) {
 }
 
 func TestASilentPeerHoldsBackOnlyTheRangeThatNeedsIt(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.split("m")
 	c.move("z", 2, 4)
@@ -307,6 +320,7 @@ func TestASilentPeerHoldsBackOnlyTheRangeThatNeedsIt(t *testing.T) {
 }
 
 func TestAnOrphansLocksInHundredsOfRangesGoTogether(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	var keys []string
 	for i := range 300 {
@@ -331,6 +345,7 @@ func TestAnOrphansLocksInHundredsOfRangesGoTogether(t *testing.T) {
 }
 
 func TestIdleRangesCostNoMessages(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("a", "b", "c", "d", "e", "f")
 	c.put("c")
@@ -352,6 +367,7 @@ func TestIdleRangesCostNoMessages(t *testing.T) {
 
 // Those who want a hot key keep their other locks while they wait, and nearly all of them then roll back.
 func TestTheLosersOfAHotKeyDoNotPutOffPushes(t *testing.T) {
+	t.Parallel()
 	const waitTicks = 40
 	c := newRig(t, 3)
 	n := c.nodes[1]

@@ -8,6 +8,7 @@ import (
 // A client that may not know to retry its commit is not pushed for a second. That must
 // not begin again on each store that gets the range.
 func TestALockWhoseRangeKeepsMovingDoesNotHoldTheFeed(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.run(2 * time.Second)
 	dead := c.client()

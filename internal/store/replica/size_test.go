@@ -8,6 +8,7 @@ import (
 )
 
 func TestTheSizesThatASplitHasGuessedAreMeasuredAfterARestartOrAMove(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 4)
 	c.lead("k", 1)
 	for i := 0; c.nodes[1].replica("k").table.Bytes < minRemeasuredBytes; i++ {
@@ -30,6 +31,7 @@ func TestTheSizesThatASplitHasGuessedAreMeasuredAfterARestartOrAMove(t *testing.
 }
 
 func TestWhatIsWrittenWhileARangeIsMeasuredIsCounted(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.lead("k", 1)
 	c.put("k")

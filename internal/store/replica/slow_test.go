@@ -61,6 +61,7 @@ func (c *judged) delay(d time.Duration, stores ...uint64) {
 }
 
 func TestOnlyAStoreThatKeepsLosingTimeWhileItsPeersDoNotHandsOver(t *testing.T) {
+	t.Parallel()
 	for name, s := range map[string]struct {
 		trouble   func(c *judged)
 		handsOver bool
@@ -125,6 +126,7 @@ func TestOnlyAStoreThatKeepsLosingTimeWhileItsPeersDoNotHandsOver(t *testing.T) 
 }
 
 func TestASlowStoreIsGivenNoLeadUntilItIsWell(t *testing.T) {
+	t.Parallel()
 	c := &judged{rig: newRig(t, 3)}
 	response := c.begin("k", transferTo(1))
 	for c.stall(400*time.Millisecond, 2); c.nodes[1].host.now < 5*time.Second; c.stall(150*time.Millisecond, 2) {
@@ -143,6 +145,7 @@ func TestASlowStoreIsGivenNoLeadUntilItIsWell(t *testing.T) {
 }
 
 func TestAnEvacuationPassesOverSlowPeersAndEnds(t *testing.T) {
+	t.Parallel()
 	c := &judged{rig: newRig(t, 3)}
 	keys := c.manyRanges(10)
 	for range 3 {
@@ -161,6 +164,7 @@ func TestAnEvacuationPassesOverSlowPeersAndEnds(t *testing.T) {
 
 // The delays grow until they are far longer than the silence for which a quick store is suspected.
 func TestWhenAllStoresAreSlowNoneCampaignsOrHandsOver(t *testing.T) {
+	t.Parallel()
 	c := &judged{rig: newRig(t, 3)}
 	c.manyRanges(10)
 	c.run(3 * silenceMemory)
@@ -180,6 +184,7 @@ func TestWhenAllStoresAreSlowNoneCampaignsOrHandsOver(t *testing.T) {
 }
 
 func TestATransferDoesNotWaitForAcknowledgements(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.link(2, 1).held, c.link(3, 1).held = true, true
 	c.nodes[1].submit(c.client().prewrite("k"))
@@ -191,6 +196,7 @@ func TestATransferDoesNotWaitForAcknowledgements(t *testing.T) {
 }
 
 func TestALeapOfTheOraclesClockDoesNotProlongAFailedTransfer(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.link(2, 1).held = true
 	c.run(TickInterval)
@@ -226,6 +232,7 @@ func (c *rig) lagBehind(store uint64, ticks int, d time.Duration) {
 }
 
 func TestALeaderWhoseFramesComeSecondsLateIsReplacedWithoutControl(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	keys := c.manyRanges(10)
 	c.nodes[1].clockStopped = true // So it hands nothing over, whatever it is told.
@@ -241,6 +248,7 @@ func TestALeaderWhoseFramesComeSecondsLateIsReplacedWithoutControl(t *testing.T)
 }
 
 func TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) {
+	t.Parallel()
 	const late = 4 * echoJitter
 	// worstDelay returns the most that store 1 reports while all that some peers send it comes late, but steadily.
 	worstDelay := func(c *rig, d time.Duration, queues map[uint64][][][]byte) (worst time.Duration) {

@@ -8,6 +8,7 @@ import (
 
 // Its heartbeats wait behind its own prewrites, as those of TiKV's Go client do.
 func TestATransactionThatStillTakesLocksInAnotherRangeIsNotRolledBack(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.lead("z", 2)
@@ -22,6 +23,7 @@ func TestATransactionThatStillTakesLocksInAnotherRangeIsNotRolledBack(t *testing
 }
 
 func TestATransactionThatHasStoppedTakingLocksElsewhereIsRolledBack(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	c.lead("z", 2)

@@ -16,6 +16,7 @@ func (c *rig) restartAll() {
 }
 
 func TestNoReplicaTakesPartBeforeControlHasItsStartAndThoseOfItsWitnesses(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.restartAll()
 	for _, n := range c.running() {
@@ -31,6 +32,7 @@ func TestNoReplicaTakesPartBeforeControlHasItsStartAndThoseOfItsWitnesses(t *tes
 
 // The second start of store 3 may be from a later disk than the first, which had vouched for the others.
 func TestAWitnessThatRestartsBeforeItIsOnRecordIsAskedAgain(t *testing.T) {
+	t.Parallel()
 	for _, heardFirst := range []bool{true, false} {
 		c := newRig(t, 3)
 		c.restartAll()
@@ -50,6 +52,7 @@ func TestAWitnessThatRestartsBeforeItIsOnRecordIsAskedAgain(t *testing.T) {
 }
 
 func TestAStartThatProvesNothingIsNotRecorded(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.run(time.Second)
 	c.nodes[1].losePower(0)

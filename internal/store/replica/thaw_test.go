@@ -6,6 +6,7 @@ import (
 )
 
 func TestAFrozenRangeThawsThoughItsLeaderIsCutOffFromTheLeftOnes(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	left, right := c.nodes[1], c.nodes[3]
@@ -29,6 +30,7 @@ func TestAFrozenRangeThawsThoughItsLeaderIsCutOffFromTheLeftOnes(t *testing.T) {
 
 // The range may since have been frozen for another merge, which can commit at any moment.
 func TestALateNoteThawsNoOtherEpoch(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.split("m")
 	n := c.nodes[1]

@@ -43,6 +43,7 @@ func (n *node) slowDown(each time.Duration) {
 }
 
 func TestLargeTransactionsThatCommitTogetherHoldTheFeedOneAtATime(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[1]
 	waiting := []*client{c.client().lockMany("a"), c.client().lockMany("b"), c.client().lockMany("c")}
@@ -66,6 +67,7 @@ func TestLargeTransactionsThatCommitTogetherHoldTheFeedOneAtATime(t *testing.T) 
 }
 
 func TestWhoWaitsForALargeTransactionsTurn(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[1]
 	old := c.client()
@@ -128,6 +130,7 @@ func (c *rig) keepTurn() (keep func()) {
 }
 
 func TestNoWriterKeepsALargeTransactionWaitingForEver(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	honest := c.client().lockMany("a")
 	if !honest.commitSoon(12*time.Second, c.keepTurn()) {
@@ -137,6 +140,7 @@ func TestNoWriterKeepsALargeTransactionWaitingForEver(t *testing.T) {
 
 // TiKV's Go client gives a few thousand small rows three seconds, and sends no heartbeats for them.
 func TestALargeTransactionDoesNotExpireWhileItWaitsForItsTurn(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	c.keepTurn()
 	honest := c.client()
@@ -151,6 +155,7 @@ func TestALargeTransactionDoesNotExpireWhileItWaitsForItsTurn(t *testing.T) {
 }
 
 func TestANewLeaderLetsNoLargeTransactionCommitBesideOneThatItInherits(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	first, second := c.client().lockMany("a"), c.client().lockMany("b")
 	c.nodes[1].slowDown(time.Minute)
@@ -174,6 +179,7 @@ func amidLargeCommit(t *testing.T, takes time.Duration) (*client, *node, timesta
 }
 
 func TestASlowStoreDoesNotHandARangeOverAmidALargeCommit(t *testing.T) {
+	t.Parallel()
 	t.Run("it hands over the others, and that one afterwards", func(t *testing.T) {
 		c, n, _ := amidLargeCommit(t, 3*time.Second)
 		n.host.Evacuate()
@@ -216,6 +222,7 @@ func TestASlowStoreDoesNotHandARangeOverAmidALargeCommit(t *testing.T) {
 }
 
 func TestFollowersApplyALargeCommitWhileItsLeaderDoes(t *testing.T) {
+	t.Parallel()
 	c, n, _ := amidLargeCommit(t, 3*time.Second)
 	for n.locks() > 0 {
 		if c.run(TickInterval); min(c.nodes[2].locks(), c.nodes[3].locks()) > n.locks() {
@@ -225,6 +232,7 @@ func TestFollowersApplyALargeCommitWhileItsLeaderDoes(t *testing.T) {
 }
 
 func TestAClientsCommitsWriteNothingOnceTheFeedIsEndingItsLargeTransaction(t *testing.T) {
+	t.Parallel()
 	tx, n, ts := amidLargeCommit(t, time.Minute)
 	last, locks := fmt.Sprintf("a%05d", largeKeys-1), n.locks()
 	if tx.commit(last, ts); n.locks() != locks {
@@ -241,6 +249,7 @@ func TestAClientsCommitsWriteNothingOnceTheFeedIsEndingItsLargeTransaction(t *te
 }
 
 func TestATurnOutlastsItsLocksByAThirdOfTheirTime(t *testing.T) {
+	t.Parallel()
 	first, n, _ := amidLargeCommit(t, 3*time.Second)
 	began, second := first.now(), first.client().lockMany("n")
 	var ended timestamp.TS
@@ -263,6 +272,7 @@ type iterCounter struct {
 func (c *iterCounter) Iter(b engine.Bounds) engine.Iterator { c.iters++; return c.Engine.Iter(b) }
 
 func TestCommitsThatTheFeedHasOvertakenReadNothing(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	n := c.nodes[1]
 	tx, other := c.client().lockMany("a"), c.client()
@@ -289,6 +299,7 @@ func TestCommitsThatTheFeedHasOvertakenReadNothing(t *testing.T) {
 }
 
 func TestANewLeaderKnowsThatALargeTransactionHasBeenWaitingForItsTurn(t *testing.T) {
+	t.Parallel()
 	c := newRig(t, 3)
 	honest := c.client()
 	honest.ttl = 3 * time.Second
