@@ -258,7 +258,7 @@ func (r *runner) discard(ctx context.Context, w Writer, l Letter, value []byte) 
 			r.givingUp.add(Letter{Key: l.Key, TS: l.TS, Row: l.Row})
 			r.givenUp.add(l.version())
 		}
-		w.(Discarder).Discarded(l.change(value), r.firstNow)
+		w.(Ledger).Discarded(l.change(value), r.firstNow)
 	} else if err == nil {
 		r.cfg.Log.Warn("a refused change is not discarded while the store has it, or another value that is refused; correct or delete the key there first", "key", l.Key)
 	}
@@ -305,7 +305,7 @@ func (r *runner) isCorrected(ctx context.Context, w Writer, l Letter) (bool, err
 		if slices.ContainsFunc(r.stored.Load().Letters, isLetter) || slices.ContainsFunc(r.letters.of(l.Key), isLetter) {
 			return false, nil
 		}
-		return w.(Discarder).WouldTake(ctx, client.Change{TS: r.firstNow, Key: []byte(l.Key), Value: value})
+		return w.(Ledger).WouldTake(ctx, client.Change{TS: r.firstNow, Key: []byte(l.Key), Value: value})
 	})
 }
 

@@ -34,6 +34,8 @@ func (w indexWriter) Write(ctx context.Context, changes []client.Change) error {
 	return w.Writer.Write(ctx, changes)
 }
 
+func (indexWriter) Reached() map[string]client.Timestamp { return nil }
+
 func (w indexWriter) Held(_ context.Context, _ client.Partition, from, until client.Timestamp, whole bool, visit func(client.Change) error) error {
 	var found int
 	for _, c := range w.documents {

@@ -87,8 +87,8 @@ func (r *runner) joinFamily(ctx context.Context, w Writer) error {
 	if err := r.reporter.holdName(ctx); err != nil {
 		return Fatal(err)
 	}
-	if s, ok := w.(SiblingChecker); ok && r.family.isNew {
-		if err := s.CheckSiblings(ctx); err != nil {
+	if r.family.isNew {
+		if err := w.CheckSiblings(ctx); err != nil {
 			return err
 		}
 	}

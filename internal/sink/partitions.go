@@ -87,11 +87,10 @@ func (r *runner) slowest(own client.Timestamp) client.Timestamp {
 // vouchOnceMore follows the last commit. Readers need AllHeld if the partitions end in different timelines, and
 // of two that finish together neither has seen the other's last position. Afterwards, at least one of them does.
 func (r *runner) vouchOnceMore(ctx context.Context, w Writer, p Progress) error {
-	s, ok := w.(SiblingChecker)
-	if !ok || !r.metOtherTimeline {
+	if !r.metOtherTimeline {
 		return nil
 	}
-	err := s.CheckSiblings(ctx)
+	err := w.CheckSiblings(ctx)
 	if err == nil && r.slowest(p.Checkpoint) > p.AllHeld {
 		_, err = r.commit(ctx, w, p)
 	}

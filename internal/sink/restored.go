@@ -69,7 +69,7 @@ func (r *runner) secureName(ctx context.Context, w Writer, p Progress, last *Pro
 // neededHolds says, for each of the sink's consumers, from when the destination needs history.
 func (r *runner) neededHolds(ctx context.Context, w Writer, p Progress) (holds map[string]client.Timestamp, err error) {
 	holds = map[string]client.Timestamp{r.cfg.Consumer(): p.Checkpoint}
-	if f, ok := w.(FollowerKeeper); ok {
+	if f, ok := w.(Ledger); ok {
 		holds[r.cfg.Name+r.needs.FollowerSuffix], err = f.Followed(ctx)
 	}
 	return holds, err
@@ -138,10 +138,11 @@ func ReportDiscards(ctx context.Context, feed Feed, cfg Config, partition uint32
 
 // abandonResends gives up loads that can never be done, if their tables were complete without them, so that those answer again. It then fails.
 func (r *runner) abandonResends(ctx context.Context, w Writer, p Progress) error {
+	ledger, ok := w.(Ledger)
 	needed := func(l Load) bool {
-		return !l.Spare || slices.ContainsFunc(l.Tables, func(table string) bool { return !p.Marks[table].Whole })
+		return !l.Spare || slices.ContainsFunc(l.Tables, func(table string) bool { return !ledger.Intact(table) })
 	}
-	if !p.Loading || slices.ContainsFunc(p.Loads, needed) {
+	if !ok || !p.Loading || slices.ContainsFunc(p.Loads, needed) {
 		return nil
 	}
 	refusal := r.present(ctx, p.Checkpoint, p.History)

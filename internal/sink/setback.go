@@ -108,7 +108,7 @@ func (r *runner) checkAcknowledged(p Progress, acknowledged client.Timestamp) (P
 // restoreTombstones comes before a connection's first row or change. If the progress has been set back and some tables have not, the sink
 // is about to write their old puts again, and only tombstones turn those away. Those may have been removed, so it first writes the deletes again.
 func (r *runner) restoreTombstones(ctx context.Context, w Writer, p Progress) error {
-	f, ok := w.(Forgetter)
+	f, ok := w.(EarlyWriter)
 	if !ok {
 		return nil
 	}

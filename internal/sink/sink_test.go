@@ -195,6 +195,10 @@ func (w *memoryWriter) Commit(_ context.Context, p Progress) error {
 	return nil
 }
 
+func (*memoryWriter) CheckSiblings(context.Context) error { return nil }
+
+func (*memoryWriter) Place() string { return "memory" }
+
 func (*memoryWriter) Close() {}
 
 func never() bool { return false }

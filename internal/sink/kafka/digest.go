@@ -55,8 +55,8 @@ func (d *rowsDigest) hash(key, value []byte) int64 {
 	return int64(client.Change{TS: client.Timestamp(d.salt), Key: key, Value: value}.Sum().Digest)
 }
 
-// Witness implements sink.Witness. Write calls it too. A key that fits no table can never be a row of this one.
-func (w *writer) Witness(c client.Change) {
+// CountRow implements sink.Appender. Write calls it too. A key that fits no table can never be a row of this one.
+func (w *writer) CountRow(c client.Change) {
 	t := w.topicOf(c.Key)
 	if !t.rows.known || !t.table.Owns(c.Key) {
 		return

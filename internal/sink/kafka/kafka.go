@@ -202,7 +202,7 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	return stored, w.checkLengths(ctx, admin, stored)
 }
 
-// Place implements sink.Placed.
+// Place implements sink.Writer.
 func (w *writer) Place() string { return w.cluster }
 
 func (w *writer) transactionalID() string { return "rangefeed." + w.cfg.Name + "." + w.session.Slot() }

@@ -282,7 +282,7 @@ func (w *writer) readSiblings(ctx context.Context, admin *kadm.Client) (known []
 	return known, nil
 }
 
-// CheckSiblings implements sink.SiblingChecker.
+// CheckSiblings implements sink.Writer.
 func (w *writer) CheckSiblings(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()

@@ -126,7 +126,7 @@ func (w *writer) Write(ctx context.Context, changes []client.Change) error {
 	produce := w.producing(ctx)
 	for _, c := range changes {
 		if !w.replays(c) { // A letter was counted when it first came.
-			w.Witness(c)
+			w.CountRow(c)
 		}
 		reason := w.send(c, produce)
 		if reason == nil {

@@ -23,7 +23,7 @@ type reachedDocument struct {
 	} `json:"rangefeed"`
 }
 
-// Reached implements sink.Forgetter.
+// Reached implements sink.EarlyWriter.
 func (w *writer) Reached() map[string]client.Timestamp { return w.reached }
 
 func (w *writer) readReached(ctx context.Context, start client.Timestamp) error {

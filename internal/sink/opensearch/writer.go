@@ -381,10 +381,10 @@ func (w *writer) Flush(context.Context) error {
 	return w.err
 }
 
-// Place implements sink.Placed.
+// Place implements sink.Writer.
 func (w *writer) Place() string { return w.d.place }
 
-// CheckSiblings implements sink.SiblingChecker.
+// CheckSiblings implements sink.Writer.
 func (w *writer) CheckSiblings(ctx context.Context) error {
 	_, err := w.d.checkSiblings(ctx, w.session)
 	return err

@@ -76,7 +76,7 @@ func New(cfg Config) (*Destination, error) {
 	return d, nil
 }
 
-// Place implements sink.Placed.
+// Place implements sink.Writer.
 func (w *writer) Place() string { return w.place }
 
 func newDestination(o objects.Store, set *tables.Set) *Destination {

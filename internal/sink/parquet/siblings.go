@@ -37,7 +37,7 @@ func (d *Destination) checkSiblings(ctx context.Context, s sink.Session) (map[ui
 	return all, nil
 }
 
-// CheckSiblings implements sink.SiblingChecker.
+// CheckSiblings implements sink.Writer.
 func (w *writer) CheckSiblings(ctx context.Context) (err error) {
 	w.siblings, err = w.checkSiblings(ctx, w.session)
 	return err

@@ -130,7 +130,7 @@ func (w *writer) checkUnlessPassed(ctx context.Context, t *table) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(w.partitions, func(p partitionRow) bool { return p.Progress.Marks[t.Name].Files == string(results[1].Rows[0][0]) }) {
+	if slices.ContainsFunc(w.partitions, func(p partitionRow) bool { return p.Marks[t.Name].Files == string(results[1].Rows[0][0]) }) {
 		return nil
 	}
 	for _, r := range w.d.relationsOf([]*table{t}) {

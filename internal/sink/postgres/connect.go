@@ -132,7 +132,7 @@ func (d *Destination) connect(ctx context.Context) (*pgx.Conn, error) {
 	return conn, err
 }
 
-// Place implements sink.Placed.
+// Place implements sink.Writer.
 func (w *writer) Place() string { return w.place }
 
 // findPlace takes the URL's hosts, since a copy of the files has the server's identifier, and that too, since a staging

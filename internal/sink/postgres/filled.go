@@ -95,11 +95,11 @@ func (w *writer) filesOf(ctx context.Context, t *table) (files string, err error
 
 // hasPassed reports whether this partition has found a table sound in the files that it is in.
 func (w *writer) hasPassed(ctx context.Context, t *table) (bool, error) {
-	if w.stored.Marks[t.Name].Files == "" {
+	if w.storedMarks[t.Name].Files == "" {
 		return false, nil
 	}
 	files, err := w.filesOf(ctx, t)
-	return files == w.stored.Marks[t.Name].Files, err
+	return files == w.storedMarks[t.Name].Files, err
 }
 
 const setBackAlone = "the sink's progress has been set back without it; restore all of the sink's tables from one backup"

@@ -153,7 +153,7 @@ func (w *writer) noteWritten(entries []entry) {
 	}
 }
 
-// WouldTake implements sink.Discarder. Whoever refuses a change while there are orders to discard has the connection.
+// WouldTake implements sink.Ledger. Whoever refuses a change while there are orders to discard has the connection.
 func (w *writer) WouldTake(ctx context.Context, c client.Change) (bool, error) {
 	t := w.tableOf(c.Key)
 	e, misfit := new(encoder).encode(t, c)
@@ -170,7 +170,7 @@ func (w *writer) WouldTake(ctx context.Context, c client.Change) (bool, error) {
 	return !refused && err == nil && !slices.ContainsFunc(results, isAmiss), err
 }
 
-// Discarded implements sink.Discarder.
+// Discarded implements sink.Ledger.
 func (w *writer) Discarded(c client.Change, correctedBy client.Timestamp) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -180,7 +180,7 @@ func (w *writer) Discarded(c client.Change, correctedBy client.Timestamp) {
 	w.discards = append(w.discards, discard{string(c.Key), c.TS, correctedBy, c.Row, c.Sum().Digest, valueHash(c)})
 }
 
-// Discards implements sink.Discarder.
+// Discards implements sink.Ledger.
 func (w *writer) Discards(ctx context.Context, correctedBy client.Timestamp, visit func(sink.Letter)) error {
 	var key []byte
 	var ts int64

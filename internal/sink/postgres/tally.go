@@ -86,7 +86,7 @@ func (w *writer) takeCensus(ctx context.Context, t *table, typed []column) (c ce
 }
 
 // contradicts reports whether the rows are not those that the marks have a tally of, if they have one yet.
-func (c census) contradicts(m sink.Mark) bool {
+func (c census) contradicts(m tableMarks) bool {
 	return m.Files != "" && (c.tally != m.Tally || m.HasValues && c.values != m.Values)
 }
 
