@@ -81,7 +81,7 @@ func New(cfg Config) *Client {
 		view, _ := cfg.Directory.View()
 		return view.StoreAddresses()
 	}
-	c := &Client{cfg: cfg, routes: routes{directory: cfg.Directory, known: newRouteTree()}, largeRows: make(chan struct{}, maxLargeRows)}
+	c := &Client{cfg: cfg, routes: newRoutes(cfg.Directory), largeRows: make(chan struct{}, maxLargeRows)}
 	c.conns = rpc.NewPool(func(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
 		present := members()
 		for known := range c.heard.Range {

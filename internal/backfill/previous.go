@@ -98,7 +98,7 @@ func (l *lookup) route(ctx context.Context) (map[uint64][]int, error) {
 	found, err := l.routes.find(ctx, spans)
 	shares := map[uint64][]int{}
 	for n, routes := range found {
-		shares[routes[0].store] = append(shares[routes[0].store], l.later[n])
+		shares[routes[0].Target] = append(shares[routes[0].Target], l.later[n])
 	}
 	return shares, err
 }

@@ -156,7 +156,7 @@ func (c *Client) route(ctx context.Context, parts []*pb.HistoryPart) (map[uint64
 	for i, routes := range found {
 		after := parts[i].GetAfter()
 		for _, r := range routes {
-			shares[r.store] = append(shares[r.store], &pb.HistoryPart{Start: r.span.Start, End: r.span.End, After: after})
+			shares[r.Target] = append(shares[r.Target], &pb.HistoryPart{Start: r.Span.Start, End: r.Span.End, After: after})
 			after = 0 // It speaks of the first key only.
 		}
 	}

@@ -5,8 +5,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/google/btree"
-
+	"github.com/rangefeed/rangefeed/internal/routecache"
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -15,11 +14,8 @@ import (
 // the directory is asked again. One that was deposed unawares would say so for ever.
 const doubtAfterRetries = 4
 
-// A route is the store last known to lead some keys, or 0.
-type route struct {
-	span  span.Span
-	store uint64
-}
+// A route leads to the store last known to lead some keys, or to 0 if none is known.
+type route = routecache.Route[uint64]
 
 // routes caches the directory, since a replay reads the same ranges for slice
 // after slice. A route is forgotten when its store fails to serve it.
@@ -27,12 +23,11 @@ type routes struct {
 	directory Directory
 
 	mu    sync.Mutex
-	known *btree.BTreeG[route] // Without overlaps.
+	known *routecache.Cache[uint64] // Without overlaps.
 }
 
-func newRouteTree() *btree.BTreeG[route] {
-	const degree = 16
-	return btree.NewG(degree, func(a, b route) bool { return bytes.Compare(a.span.Start, b.span.Start) < 0 })
+func newRoutes(directory Directory) routes {
+	return routes{directory: directory, known: routecache.New[uint64]()}
 }
 
 // find tiles spans, which must ascend, with routes. It asks the directory at
@@ -62,15 +57,15 @@ func (r *routes) cached(spans []span.Span) (found [][]route, unknown span.Span, 
 				unknown.Start, missed = sp.Start, true
 			}
 			unknown.End = sp.End
-			found[i] = append(found[i], route{span: sp})
+			found[i] = append(found[i], route{Span: sp})
 		}
 		finished := false
-		for _, known := range r.overlapping(rest) {
-			sp := known.span.Intersect(rest)
+		for _, known := range r.known.Overlapping(rest) {
+			sp := known.Span.Intersect(rest)
 			if !bytes.Equal(sp.Start, rest.Start) {
 				gap(span.Span{Start: rest.Start, End: sp.Start})
 			}
-			found[i] = append(found[i], route{sp, known.store})
+			found[i] = append(found[i], route{Span: sp, Target: known.Target})
 			rest.Start, finished = sp.End, bytes.Equal(sp.End, rest.End)
 		}
 		if !finished {
@@ -80,25 +75,13 @@ func (r *routes) cached(spans []span.Span) (found [][]route, unknown span.Span, 
 	return found, unknown, missed
 }
 
-func (r *routes) overlapping(sp span.Span) (out []route) {
-	first := route{span: sp}
-	r.known.DescendLessOrEqual(first, func(known route) bool { first = known; return false })
-	r.known.AscendGreaterOrEqual(first, func(known route) bool {
-		if known.span.Overlaps(sp) {
-			out = append(out, known)
-		}
-		return sp.EndsAfter(known.span.Start)
-	})
-	return out
-}
-
 func (r *routes) learn(states []*pb.RangeState) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range states {
 		sp := s.GetRange().Span()
-		if r.forgetLocked(sp); s.GetLeader() != 0 {
-			r.known.ReplaceOrInsert(route{sp, s.GetLeader()})
+		if r.known.Evict(sp); s.GetLeader() != 0 {
+			r.known.Put(sp, s.GetLeader())
 		}
 	}
 }
@@ -106,11 +89,5 @@ func (r *routes) learn(states []*pb.RangeState) {
 func (r *routes) forget(sp span.Span) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.forgetLocked(sp)
-}
-
-func (r *routes) forgetLocked(sp span.Span) {
-	for _, known := range r.overlapping(sp) {
-		r.known.Delete(known)
-	}
+	r.known.Evict(sp)
 }

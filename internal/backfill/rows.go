@@ -64,7 +64,7 @@ func (c *Client) Rows(ctx context.Context, keys Keys, at timestamp.TS, emit func
 	var lanes []*lane
 	for routes := slices.Concat(found...); len(routes)+len(lanes) > 0; lanes = lanes[1:] {
 		for ; len(routes) > 0 && len(lanes) < rangesAhead; routes = routes[1:] {
-			l := &lane{Client: c, query: q, rest: routes[0].span, answers: make(chan answer), turn: make(chan struct{})}
+			l := &lane{Client: c, query: q, rest: routes[0].Span, answers: make(chan answer), turn: make(chan struct{})}
 			lanes = append(lanes, l)
 			wg.Go(func() {
 				defer close(l.answers)
@@ -97,12 +97,12 @@ func (l *lane) read(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		resp, err := l.call(ctx, first.store, l.query, []*pb.HistoryPart{{Start: first.span.Start, End: first.span.End}}, failures, l.cfg.CallBytes)
+		resp, err := l.call(ctx, first.Target, l.query, []*pb.HistoryPart{{Start: first.Span.Start, End: first.Span.End}}, failures, l.cfg.CallBytes)
 		if horizon := timestamp.TS(resp.GetHorizon()); horizon != 0 {
 			return &timestamp.TooOldError{TS: l.from, Horizon: horizon}
 		}
 		if err != nil || len(resp.GetElsewhere()) > 0 || len(resp.GetUnresolved()) > 0 && retries >= doubtAfterRetries {
-			l.routes.forget(first.span)
+			l.routes.forget(first.Span)
 		}
 		if err != nil || len(resp.GetElsewhere())+len(resp.GetUnresolved()) > 0 {
 			// Whatever came lies around a hole, so it cannot be given out in order.
@@ -138,8 +138,8 @@ func (l *lane) read(ctx context.Context) error {
 		switch unread := resp.GetUnread(); {
 		case len(unread) > 0:
 			l.rest.Start = unread[0].GetStart()
-		case span.CompareEnds(first.span.End, l.rest.End) < 0:
-			l.rest.Start = first.span.End
+		case span.CompareEnds(first.Span.End, l.rest.End) < 0:
+			l.rest.Start = first.Span.End
 		default:
 			return nil
 		}

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/google/btree"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/rangefeed/rangefeed/internal/routecache"
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
@@ -29,48 +29,35 @@ type route struct {
 
 func (r *route) pause() time.Duration { return min(firstRetryPause<<min(r.tries, 16), maxScoutPause) }
 
-// A routeTable tiles the keyspace with routes.
-type routeTable struct{ byStart *btree.BTreeG[tile] }
-
-type tile struct {
-	start []byte
-	route *route
-}
+// A routeTable tiles the keyspace with routes. Keys of unknown ranges have a route too, where their calls are parked.
+type routeTable struct{ cache *routecache.Cache[*route] }
 
 func newRouteTable() routeTable {
-	t := routeTable{btree.NewG(32, func(a, b tile) bool { return bytes.Compare(a.start, b.start) < 0 })}
+	t := routeTable{routecache.New[*route]()}
 	t.put(&route{})
 	return t
 }
 
-func (t routeTable) put(r *route) { t.byStart.ReplaceOrInsert(tile{r.Start, r}) }
+func (t routeTable) put(r *route) { t.cache.Put(r.Span, r) }
 
-func (t routeTable) find(key []byte) (r *route) {
-	t.byStart.DescendLessOrEqual(tile{start: key}, func(found tile) bool {
-		r = found.route
-		return false
-	})
-	return r
+func (t routeTable) find(key []byte) *route {
+	r, _ := t.cache.Find(key)
+	return r.Target
 }
 
 // insert adds r unless the table knows as much or more, and returns the routes that it retired.
 func (t routeTable) insert(r *route) (retired []*route) {
-	t.byStart.AscendGreaterOrEqual(tile{start: t.find(r.Start).Start}, func(next tile) bool {
-		if !r.EndsAfter(next.start) {
-			return false
-		}
-		retired = append(retired, next.route)
-		return true
-	})
-	for _, old := range retired {
+	for _, overlap := range t.cache.Overlapping(r.Span) {
+		old := overlap.Target
 		if old.region != nil && !newer(r.region.GetRegionEpoch(), old.region.GetRegionEpoch()) {
 			return nil
 		}
+		retired = append(retired, old)
 	}
 	for _, old := range retired {
 		old.retired = true
-		t.byStart.Delete(tile{start: old.Start})
 	}
+	t.cache.Evict(r.Span)
 	t.put(r)
 	if first := retired[0]; bytes.Compare(first.Start, r.Start) < 0 {
 		t.put(&route{Span: span.Span{Start: first.Start, End: r.Start}})

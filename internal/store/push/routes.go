@@ -1,60 +1,36 @@
 package push
 
 import (
-	"bytes"
-
-	"github.com/google/btree"
-
+	"github.com/rangefeed/rangefeed/internal/routecache"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// maxRoutes bounds the memory of leaders. It then starts afresh.
+// maxRoutes bounds the cache of leaders. A full cache is emptied.
 const maxRoutes = 16384
 
 // routes remembers which stores lead the ranges of recent primaries.
 type routes struct {
-	byStart *btree.BTreeG[*pb.RangeState]
+	*routecache.Cache[*pb.RangeState]
 }
 
-func newRoutes() routes {
-	return routes{btree.NewG(16, func(a, b *pb.RangeState) bool { return bytes.Compare(a.Range.Start, b.Range.Start) < 0 })}
-}
-
-func (rs routes) find(key []byte) (found *pb.RangeState) {
-	rs.byStart.DescendLessOrEqual(&pb.RangeState{Range: &pb.Range{Start: key}}, func(r *pb.RangeState) bool {
-		if r.Range.Span().Contains(key) {
-			found = r
-		}
-		return false
-	})
-	return found
-}
+func newRoutes() routes { return routes{routecache.New[*pb.RangeState]()} }
 
 // leader returns 0 if none is known.
-func (rs routes) leader(key []byte) uint64 { return rs.find(key).GetLeader() }
+func (rs routes) leader(key []byte) uint64 {
+	r, _ := rs.Find(key)
+	return r.Target.GetLeader()
+}
 
 // forget drops key's route, unless it has changed since it led to store.
 func (rs routes) forget(key []byte, store uint64) {
-	if r := rs.find(key); r.GetLeader() == store {
-		rs.byStart.Delete(r)
+	if r, ok := rs.Find(key); ok && r.Target.GetLeader() == store {
+		rs.Delete(r)
 	}
 }
 
 func (rs routes) learn(known *pb.RangeState) {
-	if rs.byStart.Len() >= maxRoutes {
-		rs.byStart.Clear(false)
+	if rs.Len() >= maxRoutes {
+		rs.Clear()
 	}
-	// A range that it has absorbed would hide the keys after its own.
-	var absorbed []*pb.RangeState
-	rs.byStart.AscendGreaterOrEqual(known, func(r *pb.RangeState) bool {
-		inside := known.Range.Span().Contains(r.Range.Start)
-		if inside {
-			absorbed = append(absorbed, r)
-		}
-		return inside
-	})
-	for _, r := range absorbed {
-		rs.byStart.Delete(r)
-	}
-	rs.byStart.ReplaceOrInsert(known)
+	rs.Put(known.Range.Span(), known)
 }

@@ -42,8 +42,8 @@ func TestRoutesAreBounded(t *testing.T) {
 	rs := newRoutes()
 	for i := range 2*maxRoutes + 1 {
 		key := fmt.Sprintf("%06d", i)
-		if rs.learn(route(key, key+"z", 1)); rs.byStart.Len() > maxRoutes || rs.leader([]byte(key)) != 1 {
-			t.Fatalf("%d routes are kept, and the last leads to %d", rs.byStart.Len(), rs.leader([]byte(key)))
+		if rs.learn(route(key, key+"z", 1)); rs.Len() > maxRoutes || rs.leader([]byte(key)) != 1 {
+			t.Fatalf("%d routes are kept, and the last leads to %d", rs.Len(), rs.leader([]byte(key)))
 		}
 	}
 }

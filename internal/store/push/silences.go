@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/routecache"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -27,30 +28,31 @@ func newSilences() silences {
 }
 
 func (s *silences) sought(r *pb.RangeState, now time.Duration) {
-	if known := s.ranges.find(r.Range.Start); known != nil && known.Range.Span().Equal(r.Range.Span()) {
-		s.of[known] = silence{s.of[known].first, now}
+	if known, ok := s.ranges.Find(r.Range.Start); ok && known.Span.Equal(r.Range.Span()) {
+		s.of[known.Target] = silence{s.of[known.Target].first, now}
 		return
 	}
 	s.ranges.learn(r)
 	s.of[r] = silence{now, now}
 }
 
-func (s *silences) find(primary string) *pb.RangeState {
+func (s *silences) find(primary string) (r routecache.Route[*pb.RangeState], ok bool) {
 	if len(s.of) == 0 {
-		return nil
+		return r, false
 	}
-	return s.ranges.find([]byte(primary))
+	return s.ranges.Find([]byte(primary))
 }
 
 func (s *silences) answered(primary string) {
-	if r := s.find(primary); r != nil {
-		s.ranges.byStart.Delete(r)
-		delete(s.of, r)
+	if r, ok := s.find(primary); ok {
+		s.ranges.Delete(r)
+		delete(s.of, r.Target)
 	}
 }
 
 func (s *silences) covers(primary string) bool {
-	silence := s.of[s.find(primary)]
+	r, _ := s.find(primary)
+	silence := s.of[r.Target]
 	return silence.last-silence.first >= silentAfter
 }
 
@@ -60,10 +62,12 @@ func (s *silences) tick(now time.Duration) {
 	}
 	s.swept = now
 	maps.DeleteFunc(s.of, func(r *pb.RangeState, silence silence) bool {
-		over := now-silence.last > silentAfter
-		if over && s.ranges.find(r.Range.Start) == r {
-			s.ranges.byStart.Delete(r)
+		if now-silence.last <= silentAfter {
+			return false
 		}
-		return over
+		if known, _ := s.ranges.Find(r.Range.Start); known.Target == r {
+			s.ranges.Delete(known)
+		}
+		return true
 	})
 }
