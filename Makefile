@@ -2,7 +2,7 @@ export CGO_ENABLED = 0
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo quick test-in-process test test-integration test-asleep test-awake fuzz mutants compare lint proto
+.PHONY: build demo quick test-in-process test-some-seeds test test-integration test-asleep test-awake fuzz mutants compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
@@ -10,19 +10,25 @@ build:
 demo: build
 	bin/rangefeed demo
 
-# These packages start clusters, or wait on real time. Every other package is in the quick tier, so a new one is too.
+# These packages start clusters, wait on real time, or run thousands of seeds. Every other package is in the quick tier, so a new one is too.
 SLOW := client client/kv cmd/rangefeed docs integration.* \
 	$(addprefix internal/,capture capture/serve control control/oracle control/quorum node store store/tikv) \
-	$(addprefix internal/lab/,bench cluster conformance demo fault hostile oddreaders streamtest surge verify)
+	$(addprefix internal/lab/,bench cluster conformance demo fault hostile oddreaders sim streamtest surge verify)
 IN_PROCESS = $(shell go list ./... | grep -vx $(patsubst %,-e 'github.com/rangefeed/rangefeed/%',$(SLOW)))
 
 # What to run before each merge.
 quick:
-	$(MAKE) -j2 lint test-in-process
+	$(MAKE) -j3 lint test-in-process test-some-seeds
 	$(MAKE) demo
 
 test-in-process:
 	@go test -timeout 30m $(IN_PROCESS)
+
+# The simulation's first seeds. Each core takes a thirty-second of what "make test" runs.
+per-core = $(shell echo $$(($(1) * $$(nproc) / 32)))
+test-some-seeds:
+	go test -timeout 30m ./internal/lab/sim -seeds $(call per-core,2000) -pebble-seeds $(call per-core,200) \
+		-churn-seeds $(call per-core,200) -swap-seeds $(call per-core,100) -plaintext-seeds $(call per-core,250)
 
 test:
 	go test -timeout 30m ./...
