@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rangefeed/rangefeed/internal/disk"
-	"github.com/rangefeed/rangefeed/internal/store/raftlog"
+	"github.com/rangefeed/rangefeed/internal/store/wal"
 )
 
 // Damage to the manifest or the log leaves nothing to serve. Damage to a table or a file of
@@ -33,7 +33,7 @@ var ErrDamagedTable = errors.New("a table or a file of values is damaged")
 
 // IsDamage reports whether OpenPebble failed because files are damaged or missing, without which it cannot open.
 func IsDamage(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || disk.BrokenInode(err)
+	return pebble.IsCorruptionError(err) || errors.Is(err, wal.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || disk.BrokenInode(err)
 }
 
 // Marked reports whether an engine in dir has found a damaged table.
@@ -114,7 +114,7 @@ func (e *Pebble) inspect() (err error) {
 	if err != nil {
 		return err
 	}
-	last, err := raftlog.Check(e.cfg.FS, e.logDir(), flushed.keepFrom)
+	last, err := wal.Check(e.cfg.FS, e.logDir(), flushed.keepFrom)
 	if errors.Is(err, fs.ErrNotExist) && flushed.applied == 0 {
 		return nil // The first start has ended before it made a log.
 	}

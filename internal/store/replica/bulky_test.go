@@ -29,5 +29,5 @@ func TestABulkyEntryIsNotSentAgainWhileItIsOnItsWayAndIsOnceItIsLost(t *testing.
 		t.Fatalf("%d copies of the entry are on the link", copies)
 	}
 	slow.frames, slow.held = nil, false
-	c.until("the follower has the entry", func() bool { return c.nodes[3].replica("k").log.last() == c.nodes[1].replica("k").log.last() })
+	c.until("the follower has the entry", func() bool { return c.nodes[3].replica("k").log.Last() == c.nodes[1].replica("k").log.Last() })
 }

@@ -201,9 +201,9 @@ func (c *chain) boot(n *node) {
 	}
 	c.note("store %d starts", n.id)
 	n.start()
-	fate.incarnation, fate.lost = n.host.self.Incarnation, false
+	fate.incarnation, fate.lost = n.host.peers.Self.Incarnation, false
 	if c.forgetful {
-		for _, p := range n.host.peers {
+		for _, p := range n.host.peers.All() {
 			p.Synced = 0
 		}
 	}
@@ -288,10 +288,10 @@ func (c *chain) tend(n *node) {
 		c.giveUp(n, true)
 		return
 	}
-	if last := len(fate.copies) - 1; last < 0 || fate.copies[last].count < n.host.synced || fate.copies[last].incarnation != fate.incarnation {
-		fate.copies = append(fate.copies, diskCopy{n.disk.Crash(0), fate.incarnation, n.host.synced})
+	if last := len(fate.copies) - 1; last < 0 || fate.copies[last].count < n.host.peers.Self.Synced || fate.copies[last].incarnation != fate.incarnation {
+		fate.copies = append(fate.copies, diskCopy{n.disk.Crash(0), fate.incarnation, n.host.peers.Self.Synced})
 	}
-	if fate.old && n.host.self.WholeSince == fate.incarnation &&
+	if fate.old && n.host.peers.Self.WholeSince == fate.incarnation &&
 		!slices.ContainsFunc(c.keys, func(key string) bool { return c.applied[key].ReplicaOn(n.id) != 0 && !c.current(n, key) }) {
 		c.note("store %d has caught up", n.id)
 		fate.old = false

@@ -112,7 +112,7 @@ func newChain(t *testing.T, seed uint64) *chain {
 	c.splitOdds, c.mergeOdds, c.quitOdds = pick(c, 2, 8), pick(c, 1, 4, 1000), pick(c, 2, 8)
 	c.limits.LogBytes = pick(c, 1, c.limits.LogBytes)
 	for _, n := range c.running() {
-		n.host.limits, n.mute, c.stores[n.id] = c.limits, true, &storeFate{incarnation: n.host.self.Incarnation}
+		n.host.limits, n.mute, c.stores[n.id] = c.limits, true, &storeFate{incarnation: n.host.peers.Self.Incarnation}
 	}
 	c.observe()
 	return c
@@ -242,7 +242,7 @@ func (c *chain) observe() {
 				}
 				c.leaders[at] = r
 			}
-			for index := r.commit; index >= r.log.base && index+8 > r.commit; index-- {
+			for index := r.commit; index >= r.log.Base && index+8 > r.commit; index-- {
 				term, _ := r.log.Term(index)
 				at := [2]uint64{r.rangeID, index}
 				if c.terms[at] != 0 && c.terms[at] != term {
@@ -293,7 +293,7 @@ func (c *chain) recover() {
 // current reports whether a store has caught up on a key's range, as far as anyone has committed.
 func (c *chain) current(n *node, key string) bool {
 	r := n.replica(key)
-	if r == nil || !r.desc.SameEpoch(c.applied[key]) || !r.proof.caughtUp || r.lead == 0 || r.frozen || n.sync != nil || len(n.host.held) > 0 {
+	if r == nil || !r.desc.SameEpoch(c.applied[key]) || !r.rejoin.CaughtUp || r.lead == 0 || r.frozen || n.sync != nil || len(n.host.held) > 0 {
 		return false
 	}
 	leader := c.leader(key)
@@ -327,13 +327,9 @@ func (c *chain) state() (s string) {
 				continue
 			}
 			r := n.host.replicas[id]
-			s += fmt.Sprintf("  %d@%d of %d: %s, term %d, follows %d, applied %d, log %v, proven %t, caught up %t, through %v, knows of %s, proposed %s, tails",
-				n.id, r.id>>32, id, sketch(r.desc), r.term, pb.StoreOf(r.lead), r.applied, r.log.end(), r.proof.proven, r.proof.caughtUp, r.proof.through,
-				sketch(r.proof.members), sketch(n.host.proposedJoint(r)))
-			for _, t := range r.proof.tails {
-				s += fmt.Sprintf(" %d@%d:%v", pb.StoreOf(t.witness), t.witness>>32, position{t.term % 1e4, t.index % 1e4})
-			}
-			s += "\n"
+			s += fmt.Sprintf("  %d@%d of %d: %s, term %d, follows %d, applied %d, log %v, proposed %s, rejoin %+v\n",
+				n.id, r.id>>32, id, sketch(r.desc), r.term, pb.StoreOf(r.lead), r.applied, r.log.End(),
+				sketch(n.host.proposedJoint(r)), r.rejoin)
 		}
 	}
 	return s

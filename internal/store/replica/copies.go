@@ -48,7 +48,7 @@ func (h *Host) copySent(t Transfer, installed bool) {
 	if !installed {
 		h.endCopy(t)
 	} else if i := slices.IndexFunc(h.copies, func(c *rangeCopy) bool { return c.Transfer == t }); i >= 0 {
-		h.copies[i].installed, h.copies[i].movedAt = true, h.now
+		h.copies[i].installed, h.copies[i].movedAt = true, h.clock.Now
 	}
 }
 
@@ -60,25 +60,25 @@ func (h *Host) copyIsOver(c *rangeCopy) bool {
 	}
 	match := r.progress(c.To).Match
 	if match > c.has {
-		c.has, c.movedAt = match, h.now
+		c.has, c.movedAt = match, h.clock.Now
 	}
-	if c.holding && h.now >= c.dueAt {
+	if c.holding && h.clock.Now >= c.dueAt {
 		if c.dueAt != 0 && match >= c.goal {
 			return true
 		}
-		c.goal, c.dueAt = r.applied, h.now+maxCopyLag
+		c.goal, c.dueAt = r.applied, h.clock.Now+maxCopyLag
 	}
-	return match >= r.applied || c.installed && h.now-c.movedAt > copyPatience
+	return match >= r.applied || c.installed && h.clock.Now-c.movedAt > copyPatience
 }
 
 // copied returns the ranges that are being copied, the longest log first, and the size of their logs.
 func (h *Host) copied() (ranges []*replica, bytes int) {
 	for _, c := range h.copies {
 		if !slices.Contains(ranges, c.r) {
-			ranges, bytes = append(ranges, c.r), bytes+c.r.log.bytes
+			ranges, bytes = append(ranges, c.r), bytes+c.r.log.Bytes
 		}
 	}
-	slices.SortStableFunc(ranges, func(a, b *replica) int { return cmp.Compare(b.log.bytes, a.log.bytes) })
+	slices.SortStableFunc(ranges, func(a, b *replica) int { return cmp.Compare(b.log.Bytes, a.log.Bytes) })
 	return ranges, bytes
 }
 
@@ -98,7 +98,7 @@ func (h *Host) tendCopies() {
 			}
 		}
 		if !r.gone {
-			h.logBytes -= r.log.forget(unwanted)
+			h.logBytes -= r.log.Forget(unwanted)
 		}
 	}
 	ranges, bytes = h.copied()
@@ -107,7 +107,7 @@ func (h *Host) tendCopies() {
 		h.copies = slices.DeleteFunc(h.copies, func(c *rangeCopy) bool { return c.r == ranges[0] })
 	} else if bytes > h.limits.CopyBytes {
 		for _, c := range h.copies {
-			c.holding = c.holding || c.r.log.bytes >= bytes/len(ranges)
+			c.holding = c.holding || c.r.log.Bytes >= bytes/len(ranges)
 		}
 	}
 }

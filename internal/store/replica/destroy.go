@@ -35,7 +35,7 @@ func (h *Host) unload(r *replica) {
 	if r.desc != nil {
 		h.ordered.Delete(r)
 	}
-	h.logBytes -= r.log.bytes
+	h.logBytes -= r.log.Bytes
 	h.dropProposals(r, unknown)
 	h.wake(&r.parked)
 	if r.step != nil {
@@ -109,21 +109,21 @@ func boundsOf(sp span.Span) []engine.Bounds {
 func (h *Host) Doubts() (keys [][]byte) {
 	h.each(func(r *replica) {
 		// A leader is out of touch if it has had no support since the last call.
-		leads := r.serving() && r.leader.resolved.Quorum().Confirmed(h.probe).Round >= h.doubtRound
+		leads := r.serving() && r.leader.resolved.Quorum().Confirmed(h.peers.Probe).Round >= h.doubtRound
 		follows := r.leader == nil && r.lead != 0 && r.member()
 		switch {
 		case (leads || follows) && !r.frozen && r.reprieve == nil:
-			r.doubtAt = h.now + doubtAfter
-		case h.now < r.doubtAt || len(keys) >= maxDoubts:
+			r.doubtAt = h.clock.Now + doubtAfter
+		case h.clock.Now < r.doubtAt || len(keys) >= maxDoubts:
 		case r.reprieve != nil:
 			// Its own key too: if the split has been applied meanwhile, the others no longer lead here.
 			keys = append(keys, r.reprieve.keys...)
 			fallthrough
 		default:
-			r.doubtAt, keys = h.now+doubtAfter, append(keys, r.desc.Start)
+			r.doubtAt, keys = h.clock.Now+doubtAfter, append(keys, r.desc.Start)
 		}
 	})
-	h.doubtRound = h.probe.Round
+	h.doubtRound = h.peers.Probe.Round
 	return keys
 }
 

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -14,7 +15,7 @@ import (
 // ranges, and they have dismissed nobody. Control is asked what became of their keys.
 type reprieve struct {
 	goneBelow uint64
-	at        position
+	at        logstore.Position
 	rangeIDs  []uint64
 	keys      [][]byte // Those not yet accounted for.
 }
@@ -30,22 +31,22 @@ func (h *Host) dismiss(r *replica, goneBelow uint64) {
 	case r.reprieve != nil && r.reprieve.at == at:
 		r.reprieve.goneBelow = max(r.reprieve.goneBelow, goneBelow)
 	default:
-		r.reprieve, r.doubtAt = &reprieve{goneBelow, at, split.RangeIds, split.Keys}, h.now
+		r.reprieve, r.doubtAt = &reprieve{goneBelow, at, split.RangeIds, split.Keys}, h.clock.Now
 	}
 }
 
 // pendingSplit returns the split that r has yet to apply, or nil. If a leader has
 // one, only a successor can have committed it, and that took two other disks.
-func (h *Host) pendingSplit(r *replica) (position, *pb.Split) {
-	for _, e := range r.log.after(r.applied) {
+func (h *Host) pendingSplit(r *replica) (logstore.Position, *pb.Split) {
+	for _, e := range r.log.After(r.applied) {
 		if r.leader == nil && e.GetType() == raftpb.EntryNormal && len(e.Data) > 0 && e.Data[0] == entryCommand {
 			var c pb.RangeCommand
 			if h.must(proto.Unmarshal(e.Data[1:], &c)); len(c.Split.GetKeys()) > 0 {
-				return position{e.GetTerm(), e.GetIndex()}, c.Split
+				return logstore.Position{Term: e.GetTerm(), Index: e.GetIndex()}, c.Split
 			}
 		}
 	}
-	return position{}, nil
+	return logstore.Position{}, nil
 }
 
 // learnBirth applies the split that made a range, if that is still to be done here. A
@@ -54,7 +55,7 @@ func (h *Host) learnBirth(born *pb.Range) {
 	h.drainAll()
 	if parent := h.holding(born.Start); parent != nil {
 		if at, split := h.pendingSplit(parent); slices.Contains(split.GetRangeIds(), born.Id) {
-			h.learnCommit(parent, at.index, at.term)
+			h.learnCommit(parent, at.Index, at.Term)
 		}
 	}
 }
@@ -64,7 +65,7 @@ func (h *Host) learnBirth(born *pb.Range) {
 func (h *Host) reviewReprieve(r *replica, known *pb.Range) {
 	stay := r.reprieve
 	if slices.Contains(stay.rangeIDs, known.Id) {
-		h.learnCommit(r, stay.at.index, stay.at.term)
+		h.learnCommit(r, stay.at.Index, stay.at.Term)
 	} else if known.Version > r.desc.Version || known.Id == r.rangeID && known.ConfVersion > r.desc.ConfVersion {
 		stay.keys = slices.DeleteFunc(stay.keys, known.Span().Contains)
 	}

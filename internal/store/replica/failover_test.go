@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -31,15 +32,15 @@ func TestASteadyPeerIsMissedSoonAndOneThatStuttersIsGivenTime(t *testing.T) {
 	t.Parallel()
 	for _, stutters := range []bool{false, true} {
 		c := newRig(t, 3)
-		c.run(2 * silenceMemory)
+		c.run(2 * peers.SilenceMemory)
 		if stutters {
 			c.link(1, 2).held, c.link(1, 3).held = true, true
-			c.run(minSuspectAfter - TickInterval)
+			c.run(peers.MinSuspectAfter - TickInterval)
 			c.heal()
 			c.run(time.Second)
 		}
 		c.isolate(1)
-		if took := c.timeToReplace(c.nodes[1], "k"); took < minSuspectAfter || stutters != (took >= suspectAfter) || took > suspectAfter+2*TickInterval {
+		if took := c.timeToReplace(c.nodes[1], "k"); took < peers.MinSuspectAfter || stutters != (took >= peers.SuspectAfter) || took > peers.SuspectAfter+2*TickInterval {
 			t.Errorf("with stutters=%v the leader was replaced after %s", stutters, took)
 		}
 	}
@@ -70,7 +71,7 @@ func TestTwoCandidatesAtOnceDoNotSplitTheVote(t *testing.T) {
 	c.nodes[1].losePower(0)
 	for _, n := range c.running() {
 		n.host.Suspect(1)
-		n.replica("k").campaignAt = n.host.now
+		n.replica("k").campaignAt = n.host.clock.Now
 	}
 	if took := c.timeToReplace(c.nodes[1], "k"); took > 2*TickInterval {
 		t.Fatalf("the election took %s", took)
@@ -95,9 +96,9 @@ func TestATransferRightAfterAChangeOfMembersDoesNotTimeOut(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 4)
 	leader := c.nodes[1]
-	before := leader.replica("k").log.last()
+	before := leader.replica("k").log.Last()
 	added := c.begin("k", &pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: 4}})
-	c.until("store 2 has the entry", func() bool { return c.nodes[2].replica("k").log.last() > before })
+	c.until("store 2 has the entry", func() bool { return c.nodes[2].replica("k").log.Last() > before })
 	c.link(1, 2).held = true // So it hears of the commit and of the transfer in one turn.
 	c.until("it is committed", func() bool { return *added != nil })
 	c.begin("k", transferTo(2))
@@ -122,8 +123,8 @@ func (c *rig) away() []string {
 	}
 	appends := 0
 	for _, encoded := range c.link(1, 3).frames {
-		frame, _ := DecodeFrame(encoded)
-		appends += len(frame.messages)
+		frame, _ := peers.DecodeFrame(encoded)
+		appends += len(frame.Messages)
 	}
 	if appends > len(keys) {
 		c.Fatalf("a suspected peer was sent %d messages for %d ranges", appends, len(keys))

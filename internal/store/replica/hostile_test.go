@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -96,29 +97,29 @@ func (c *rig) runDeceived() {
 
 func FuzzAPeersMessagesAreTakenOrTripAnAssertion(f *testing.F) {
 	one, two := pb.ReplicaID(1, 1), pb.ReplicaID(1, 2)
-	for _, m := range []message{
-		{raftType: raftpb.MsgApp, term: 9, logTerm: firstTerm, index: firstIndex, commit: 7, entries: someEntries(firstIndex)},
-		{raftType: raftpb.MsgAppResp, term: 7, index: 8, hint: 6, reject: true},
-		{raftType: raftpb.MsgPreVote, term: 9, logTerm: 8, index: 20, commit: 9, hint: 7},
-		{raftType: raftpb.MsgHeartbeat, term: 9, commit: 9, shared: 9},
-		{kind: kindFrozen, term: 1}, {kind: kindThaw, index: 1, commit: 1}, {kind: kindRemoved}, {kind: kindNotLeading, term: 7},
+	for _, m := range []peers.Message{
+		{RaftType: raftpb.MsgApp, Term: 9, LogTerm: firstTerm, Index: firstIndex, Commit: 7, Entries: someEntries(firstIndex)},
+		{RaftType: raftpb.MsgAppResp, Term: 7, Index: 8, Hint: 6, Reject: true},
+		{RaftType: raftpb.MsgPreVote, Term: 9, LogTerm: 8, Index: 20, Commit: 9, Hint: 7},
+		{RaftType: raftpb.MsgHeartbeat, Term: 9, Commit: 9, Shared: 9},
+		{Kind: peers.KindFrozen, Term: 1}, {Kind: peers.KindThaw, Index: 1, Commit: 1}, {Kind: peers.KindRemoved}, {Kind: peers.KindNotLeading, Term: 7},
 	} {
-		m.rangeID, m.from, m.to = 1, two, one
-		f.Add(encode(&Frame{grants: []grant{{1, two, 7}}, messages: []message{m}}))
+		m.Range, m.From, m.To = 1, two, one
+		f.Add((&peers.Frame{Grants: []peers.Grant{{Range: 1, From: two, Term: 7}}, Messages: []peers.Message{m}}).Encode())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		frame, err := DecodeFrame(encoded)
+		frame, err := peers.DecodeFrame(encoded)
 		if err != nil {
 			return
 		}
 		c := busyRig(t)
 		// The header has a test of its own, and would turn nearly every frame away.
-		for _, g := range frame.grants {
+		for _, g := range frame.Grants {
 			c.nodes[1].host.receiveGrant(g)
 		}
 		defer mayAssert(t)
-		for i := range frame.messages {
-			c.nodes[1].host.receive(&frame.messages[i])
+		for i := range frame.Messages {
+			c.nodes[1].host.receive(&frame.Messages[i])
 		}
 		c.run(time.Second)
 	})

@@ -75,7 +75,7 @@ func TestInterleavedLargeTransactionsHaveOneHolderEachAndEveryTurnIsBounded(t *t
 		}
 		return n.locks() == 0
 	})
-	if stats := n.host.Stats(); len(n.changes) != writers/2*keys || stats.Pushes > writers*uint64(n.host.now/TickInterval) {
-		t.Fatalf("%d changes were sent, after %d pushes in %s", len(n.changes), stats.Pushes, n.host.now)
+	if stats := n.host.Stats(); len(n.changes) != writers/2*keys || stats.Pushes > writers*uint64(n.host.clock.Now/TickInterval) {
+		t.Fatalf("%d changes were sent, after %d pushes in %s", len(n.changes), stats.Pushes, n.host.clock.Now)
 	}
 }

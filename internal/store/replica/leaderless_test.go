@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/peers"
 )
 
 func TestAVoterThatTakesItselfForALearnerLearnsBetterFromACandidate(t *testing.T) {
@@ -24,7 +26,7 @@ func TestAVoterThatTakesItselfForALearnerLearnsBetterFromACandidate(t *testing.T
 	c.nodes[1].submit(c.client().prewrite("other"))
 	c.settle()
 	r := c.nodes[2].replica("k")
-	c.nodes[2].host.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.lead), Term: new(r.term), Commit: new(r.log.last())})
+	c.nodes[2].host.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.lead), Term: new(r.term), Commit: new(r.log.Last())})
 	c.nodes[1].losePower(0) // For good.
 	c.heal()
 	c.put("k")
@@ -38,9 +40,9 @@ func TestASnapshotDoesNotSkipASplitThatIsInTheLog(t *testing.T) {
 		c.run(time.Second)
 		follower := c.nodes[2]
 		r := follower.replica("a")
-		before := r.log.last()
+		before := r.log.Last()
 		c.begin("y", c.splitAt("y"))
-		c.until("the split is in its log", func() bool { return r.log.last() > before })
+		c.until("the split is in its log", func() bool { return r.log.Last() > before })
 		c.isolate(2)
 		c.put("a")
 		for term := range missed.terms {
@@ -63,7 +65,7 @@ func TestASnapshotDoesNotSkipASplitThatIsInTheLog(t *testing.T) {
 // transferOf lets a leader open a snapshot for a store, even one that it has given up on.
 func (c *rig) transferOf(leader *node, key string, store uint64) Transfer {
 	r := leader.replica(key)
-	leader.host.peer(store).suspected = false
+	leader.host.peers.Get(store).Suspected = false
 	return Transfer{Range: r.rangeID, To: r.desc.ReplicaOn(store), term: r.term}
 }
 
@@ -103,7 +105,7 @@ func TestALateSnapshotDoesNotMakeAReplicaFollowADeadLeader(t *testing.T) {
 	late := leader.host.OpenSnapshot(Transfer{Range: r.rangeID, To: r.id, term: r.term})
 	leader.losePower(0)
 	c.isolate(3)
-	c.run(2 * suspectAfter)
+	c.run(2 * peers.SuspectAfter)
 	c.must(follower.install(late))
 	if r.lead != 0 {
 		t.Fatal("it follows a store that it has given up on, and will never suspect again")
@@ -117,9 +119,9 @@ func TestALateAppendDoesNotMakeAReplicaFollowALeaderThatItHasGivenUpOn(t *testin
 	for _, l := range []*link{c.link(2, 1), c.link(3, 1), c.link(2, 3), c.link(3, 2)} {
 		l.cut = true
 	}
-	c.run(suspectAfter/2 + 2*TickInterval) // Its frames now say that it is deaf, and do not count as life.
+	c.run(peers.SuspectAfter/2 + 2*TickInterval) // Its frames now say that it is deaf, and do not count as life.
 	leader.clockStopped = true
-	c.until("both give up on it", func() bool { return c.nodes[2].host.peer(1).suspected && c.nodes[3].host.peer(1).suspected })
+	c.until("both give up on it", func() bool { return c.nodes[2].host.peers.Get(1).Suspected && c.nodes[3].host.peers.Get(1).Suspected })
 	leader.submit(c.client().prewrite("other"))
 	c.settle()
 	leader.losePower(0) // For good.

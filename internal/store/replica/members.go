@@ -36,7 +36,7 @@ func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_
 			return h.awaitLearner(r, id), "a learner has not caught up"
 		}
 	}
-	if !next.HasQuorum(h.alive) {
+	if !next.HasQuorum(h.peers.Alive) {
 		return busy, "the range would be left without a quorum"
 	}
 	if before.Joint() && !r.step.Recorded {
@@ -62,9 +62,9 @@ func (h *Host) countsOfOldVoters(r *replica) (counts []*pb.Count) {
 		switch {
 		case r.progress(id).Match < max(r.applied, firstIndex+1):
 		case id == r.id:
-			counts = append(counts, &pb.Count{Store: h.self.Store, Incarnation: h.self.Incarnation, Synced: h.synced})
-		case h.alive(id) && slices.Contains(r.leader.supporters, id):
-			p := h.peerOf(id)
+			counts = append(counts, &pb.Count{Store: h.peers.Self.Store, Incarnation: h.peers.Self.Incarnation, Synced: h.peers.Self.Synced})
+		case h.peers.Alive(id) && slices.Contains(r.leader.supporters, id):
+			p := h.peers.Of(id)
 			counts = append(counts, &pb.Count{Store: p.Store, Incarnation: p.Incarnation, Synced: p.Synced})
 		}
 	}
@@ -79,10 +79,10 @@ func (h *Host) awaitLearner(r *replica, id uint64) pb.StepResponse_Refusal {
 		s.awaited, s.match, s.copying = id, p.Match, true
 	}
 	s.copying = s.copying && p.State == tracker.StateSnapshot
-	if !h.alive(id) && p.State != tracker.StateSnapshot {
-		s.deadline = h.now
+	if !h.peers.Alive(id) && p.State != tracker.StateSnapshot {
+		s.deadline = h.clock.Now
 	}
-	if h.now >= s.deadline && (s.copying || p.Match > s.match) {
+	if h.clock.Now >= s.deadline && (s.copying || p.Match > s.match) {
 		return catchingUp
 	}
 	return busy
@@ -120,7 +120,7 @@ func (h *Host) decodeMembers(data []byte) (*raftpb.ConfChangeV2, *pb.RangeComman
 
 // proposedJoint returns the joint state that r has in its log and has yet to apply, or nil.
 func (h *Host) proposedJoint(r *replica) *pb.Range {
-	for _, e := range slices.Backward(r.log.after(r.applied)) {
+	for _, e := range slices.Backward(r.log.After(r.applied)) {
 		if e.GetType() == raftpb.EntryConfChangeV2 {
 			if _, c := h.decodeMembers(e.Data); c.Other.Joint() {
 				return c.Other
@@ -137,7 +137,7 @@ func (h *Host) applyMembers(r *replica, data []byte) bool {
 		return false
 	}
 	r.raft.ApplyConfChange(change)
-	h.meet(c.Other)
+	h.peers.Meet(c.Other)
 	h.redescribe(r, c.Other)
 	for _, id := range c.Other.Learners {
 		if r.leader != nil && !slices.Contains(c.Expect.Replicas(), id) {

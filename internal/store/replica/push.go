@@ -11,7 +11,7 @@ import (
 
 // takeOverLocks follows a leader's coming by locks that it did not propose itself.
 func (h *Host) takeOverLocks(r *replica) {
-	r.leader.firstRound = h.probe.Round + 1
+	r.leader.firstRound = h.peers.NextRound()
 	h.pusher.Inherit(r.table.Holders())
 }
 
@@ -23,7 +23,7 @@ type notedHorizon struct {
 
 func (h *Host) noteHorizon() {
 	if h.horizon > h.noted.horizon {
-		h.noted = notedHorizon{h.horizon, h.probe.Round + 1}
+		h.noted = notedHorizon{h.horizon, h.peers.NextRound()}
 	}
 }
 
@@ -37,7 +37,7 @@ func (h *Host) settled(rangeID uint64) timestamp.TS {
 		return 0
 	}
 	l := r.leader
-	if l.settled < h.noted.horizon && l.resolved.Quorum().Confirmed(h.probe).Round >= max(h.noted.round, l.firstRound) {
+	if l.settled < h.noted.horizon && l.resolved.Quorum().Confirmed(h.peers.Probe).Round >= max(h.noted.round, l.firstRound) {
 		l.settled = h.noted.horizon
 	}
 	return l.settled
@@ -45,10 +45,11 @@ func (h *Host) settled(rangeID uint64) timestamp.TS {
 
 // makeRoom has transactions rolled back that overstay in the reserve of locks, if others have been refused for it.
 func (h *Host) makeRoom() {
-	h.pusher.Evict(h.quota.Review(h.tableOf, h.holders, h.stamp, h.now))
+	h.pusher.Evict(h.quota.Review(h.clock.HighestFence, h.clock.Now))
 }
 
-func (h *Host) holders() (all []*txn.Holder) {
+// Holders implements lockquota.Tables.
+func (h *Host) Holders() (all []*txn.Holder) {
 	h.each(func(r *replica) { all = append(all, r.table.Holders()...) })
 	return all
 }
@@ -59,7 +60,8 @@ func (h *Host) locked(start timestamp.TS) (locked bool) {
 	return locked
 }
 
-func (h *Host) tableOf(rangeID uint64) *txn.Table {
+// Table implements lockquota.Tables.
+func (h *Host) Table(rangeID uint64) *txn.Table {
 	if r := h.replicas[rangeID]; r != nil {
 		return r.table
 	}
@@ -106,7 +108,7 @@ func (h *Host) Push(pushes []txn.Push, done func([]txn.Status)) {
 	for i, p := range pushes {
 		// A frozen range's keys may already be led elsewhere, though its quorum still confirms it.
 		r := h.holding([]byte(p.Primary))
-		if r == nil || !r.serving() || r.frozen || !r.desc.HasQuorum(h.alive) {
+		if r == nil || !r.serving() || r.frozen || !r.desc.HasQuorum(h.peers.Alive) {
 			continue
 		}
 		pushed := h.viewOf(r).Push(p)

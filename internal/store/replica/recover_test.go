@@ -499,7 +499,7 @@ func TestAStepThatASnapshotCutsShortNamesTheNewLeader(t *testing.T) {
 	c.put("k")
 	c.leaveBehind()
 	reports := len(old.reports)
-	next.host.peer(1).suspected = false // The snapshot is the first that it hears of its successor.
+	next.host.peers.Get(1).Suspected = false // The snapshot is the first that it hears of its successor.
 	c.must(old.install(next.host.OpenSnapshot(Transfer{Range: 1, To: old.replica("k").id, term: next.replica("k").term})))
 	if state := (*step).GetRanges()[0]; state.Leader != next.id || len(old.reports) > reports {
 		t.Fatalf("the deposed leader answered %v, and reported %v", state, old.reports[reports:])

@@ -17,21 +17,21 @@ func (h *Host) SetClusterSize(stores int) { h.watermarkStep = time.Duration(stor
 // fence only after it has got the one before, and submit no request that came after a fence
 // that it has yet to pass on.
 func (h *Host) Fence(fence timestamp.TS) {
-	h.nextFence, h.stamp = max(h.nextFence, fence), max(h.stamp, fence)
-	h.fences++
+	h.clock.OwnFence = max(h.clock.OwnFence, fence)
+	h.clock.Observe(fence)
+	h.clock.Fences++
 }
 
 // resolve yields a watermark as soon as it can rise by a step, whether it was a quorum or a
 // lock that held it. Failing that, it yields one when the next fence comes.
 func (h *Host) resolve() {
-	fresh := h.nextFence > h.probe.Fence
-	if fresh && h.watermarkOwed || h.resolver.CanRise(h.probe, h.watermarkStep) {
+	fresh := h.clock.OwnFence > h.peers.Probe.Fence
+	if fresh && h.watermarkOwed || h.resolver.CanRise(h.peers.Probe, h.watermarkStep) {
 		h.watermarkOwed = false
-		h.observer.Watermark(h.resolver.Advance(h.probe, h.pusher.Age()))
+		h.observer.Watermark(h.resolver.Advance(h.peers.Probe, h.pusher.Age()))
 	}
 	if fresh {
-		h.probe.Round++
-		h.probe.Fence, h.watermarkOwed = h.nextFence, true
-		h.probeAll()
+		h.watermarkOwed = true
+		h.peers.ProbeFence(h.clock.OwnFence)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -72,9 +73,9 @@ func TestSupportIsWithdrawnRangeByRange(t *testing.T) {
 		// where the withdrawal was.
 		c.until("the left range advances", func() bool {
 			for _, encoded := range c.link(2, 1).frames {
-				frame, err := DecodeFrame(encoded)
+				frame, err := peers.DecodeFrame(encoded)
 				c.must(err)
-				if frame.messages = nil; !lost || !slices.ContainsFunc(frame.grants, func(g grant) bool { return g.term == 0 }) {
+				if frame.Messages = nil; !lost || !slices.ContainsFunc(frame.Grants, func(g peers.Grant) bool { return g.Term == 0 }) {
 					old.host.Receive(&frame)
 				}
 			}
@@ -230,7 +231,7 @@ func TestAReplicaThatAppliesASplitLateGivesTheRightHalfNoLaterTimestamp(t *testi
 	// The acknowledgements of the split arrive, and nothing later.
 	l := c.link(2, 1)
 	for len(slow.host.replicas) == 1 {
-		frame, err := DecodeFrame(l.frames[0])
+		frame, err := peers.DecodeFrame(l.frames[0])
 		c.must(err)
 		l.frames = l.frames[1:]
 		slow.host.Receive(&frame)
@@ -313,7 +314,7 @@ func TestASilentPeerHoldsBackOnlyTheRangeThatNeedsIt(t *testing.T) {
 		if lag := c.oracle.Sub(n.resolved("a")); lag > TickInterval {
 			t.Fatalf("the range that has a quorum is %s behind", lag)
 		}
-		if n.host.now > time.Minute {
+		if n.host.clock.Now > time.Minute {
 			t.Fatal("the range without a quorum keeps advancing")
 		}
 	}
@@ -354,7 +355,7 @@ func TestIdleRangesCostNoMessages(t *testing.T) {
 		c.tick()
 		c.nodes[1].host.Flush()
 		for _, encoded := range c.link(1, 2).frames {
-			if frame, _ := DecodeFrame(encoded); len(frame.messages)+len(frame.grants) > 0 {
+			if frame, _ := peers.DecodeFrame(encoded); len(frame.Messages)+len(frame.Grants) > 0 {
 				t.Fatalf("an idle store sent %+v", frame)
 			}
 		}

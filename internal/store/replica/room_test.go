@@ -15,7 +15,7 @@ func TestALeaderWithRoomDoesNotFillAQuorumOfItsFollowers(t *testing.T) {
 	c.lead("k", 1)
 	setFull := func(store uint64, full bool) {
 		for _, n := range c.running() {
-			if n.host.self.Store == store {
+			if n.host.peers.Self.Store == store {
 				n.host.SetFull(full)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -129,7 +130,7 @@ func TestASlowStoreIsGivenNoLeadUntilItIsWell(t *testing.T) {
 	t.Parallel()
 	c := &judged{rig: newRig(t, 3)}
 	response := c.begin("k", transferTo(1))
-	for c.stall(400*time.Millisecond, 2); c.nodes[1].host.now < 5*time.Second; c.stall(150*time.Millisecond, 2) {
+	for c.stall(400*time.Millisecond, 2); c.nodes[1].host.clock.Now < 5*time.Second; c.stall(150*time.Millisecond, 2) {
 		if *response != nil {
 			response = c.begin("k", transferTo(2))
 		}
@@ -137,7 +138,7 @@ func TestASlowStoreIsGivenNoLeadUntilItIsWell(t *testing.T) {
 			t.Fatal("the lead was passed to a store that stalls")
 		}
 	}
-	c.run(scoreDrain*(maxScore-slowScore) + lateAfter)
+	c.run(peers.ScoreDrain*(peers.MaxScore-peers.SlowScore) + peers.LateAfter)
 	c.lead("k", 2)
 	if c.run(time.Second); !c.nodes[2].leads("k") {
 		t.Fatal("it did not keep the lead")
@@ -167,7 +168,7 @@ func TestWhenAllStoresAreSlowNoneCampaignsOrHandsOver(t *testing.T) {
 	t.Parallel()
 	c := &judged{rig: newRig(t, 3)}
 	c.manyRanges(10)
-	c.run(3 * silenceMemory)
+	c.run(3 * peers.SilenceMemory)
 	upheavals := func() (n uint64) {
 		for _, node := range c.running() {
 			s := node.host.Stats()
@@ -176,7 +177,7 @@ func TestWhenAllStoresAreSlowNoneCampaignsOrHandsOver(t *testing.T) {
 		return n
 	}
 	before := upheavals()
-	for d := 60 * time.Millisecond; d < 2*suspectAfter; d += TickInterval {
+	for d := 60 * time.Millisecond; d < 2*peers.SuspectAfter; d += TickInterval {
 		if c.delay(d, 1, 2, 3); upheavals() != before {
 			t.Fatalf("delays of %s led to %d suspicions, campaigns and hand-overs", d, upheavals()-before)
 		}
@@ -236,7 +237,7 @@ func TestALeaderWhoseFramesComeSecondsLateIsReplacedWithoutControl(t *testing.T)
 	c := newRig(t, 3)
 	keys := c.manyRanges(10)
 	c.nodes[1].clockStopped = true // So it hands nothing over, whatever it is told.
-	c.lagBehind(1, 250, 2*outOfReachAfter)
+	c.lagBehind(1, 250, 2*peers.OutOfReachAfter)
 	for _, key := range keys {
 		if !c.nodes[2].leads(key) && !c.nodes[3].leads(key) {
 			t.Fatalf("nobody has taken over %s", key)
@@ -249,7 +250,7 @@ func TestALeaderWhoseFramesComeSecondsLateIsReplacedWithoutControl(t *testing.T)
 
 func TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) {
 	t.Parallel()
-	const late = 4 * echoJitter
+	const late = 4 * peers.EchoJitter
 	// worstDelay returns the most that store 1 reports while all that some peers send it comes late, but steadily.
 	worstDelay := func(c *rig, d time.Duration, queues map[uint64][][][]byte) (worst time.Duration) {
 		for tick := 0; d > 0; tick, d = tick+1, d-TickInterval {
@@ -283,8 +284,8 @@ func TestAStoresDelayIsWhatMostPeersEchoesTakeBeyondTheirBest(t *testing.T) {
 	if d := worstDelay(c, 2*time.Second, both); d < late/2 || d > late {
 		t.Errorf("echoes that all came %s late made a delay of %s", late, d)
 	}
-	worstDelay(c, 3*silenceMemory, both)
-	if d := worstDelay(c, silenceMemory, both); d > 0 {
+	worstDelay(c, 3*peers.SilenceMemory, both)
+	if d := worstDelay(c, peers.SilenceMemory, both); d > 0 {
 		t.Errorf("a round trip that has long been the same made a delay of %s", d)
 	}
 }

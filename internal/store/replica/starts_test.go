@@ -20,7 +20,7 @@ func TestNoReplicaTakesPartBeforeControlHasItsStartAndThoseOfItsWitnesses(t *tes
 	c := newRig(t, 3)
 	c.restartAll()
 	for _, n := range c.running() {
-		if n.replica("k").proof.proven || !n.host.Stats().Recording {
+		if n.replica("k").rejoin.Rejoined || !n.host.Stats().Recording {
 			t.Fatalf("store %d does not wait for control", n.id)
 		}
 	}
@@ -43,7 +43,7 @@ func TestAWitnessThatRestartsBeforeItIsOnRecordIsAskedAgain(t *testing.T) {
 			c.run(time.Second)
 		}
 		c.nodes[1].controlHeld, c.nodes[2].controlHeld = false, false
-		if c.run(2 * time.Second); c.nodes[1].replica("k").proof.proven || c.nodes[2].replica("k").proof.proven {
+		if c.run(2 * time.Second); c.nodes[1].replica("k").rejoin.Rejoined || c.nodes[2].replica("k").rejoin.Rejoined {
 			t.Fatal("a replica has gone on, on the word of a start that control does not have")
 		}
 		c.heal()

@@ -51,9 +51,9 @@ func (h *Host) Step(req *pb.StepRequest, done func(*pb.StepResponse)) {
 	case r.step != nil:
 		done(&pb.StepResponse{Refusal: busy, Reason: "another step is under way"})
 	default:
-		r.step = &step{StepRequest: req, done: done, deadline: h.now + stepTime}
+		r.step = &step{StepRequest: req, done: done, deadline: h.clock.Now + stepTime}
 		if req.GetEnterJoint() != nil {
-			r.step.deadline = h.now + catchUpTime
+			r.step.deadline = h.clock.Now + catchUpTime
 		}
 		h.waiting.add(r)
 		h.advanceStep(r)
@@ -84,14 +84,14 @@ func (h *Host) advanceStep(r *replica) {
 		h.finishStep(r, notLeader, "this store does not lead the range")
 	case r.serving() && !r.desc.SameEpoch(s.Range):
 		h.finishStep(r, stale, "the range has changed")
-	case !r.desc.HasQuorum(h.alive):
+	case !r.desc.HasQuorum(h.peers.Alive):
 		h.finishStep(r, busy, "the range has no quorum")
 	default:
 		refusal, reason := busy, "the range is in the middle of another change"
 		if r.mayReshape() && !r.frozen && r.merge == nil {
 			refusal, reason = h.beginStep(r)
 		}
-		if s.begun = refusal == stepDone; !s.begun && (refusal != busy || h.now >= s.deadline) {
+		if s.begun = refusal == stepDone; !s.begun && (refusal != busy || h.clock.Now >= s.deadline) {
 			h.finishStep(r, refusal, reason)
 		}
 	}
@@ -101,7 +101,7 @@ func (h *Host) advanceStep(r *replica) {
 func (h *Host) awaitStep(r *replica) {
 	s := r.step
 	switch {
-	case s.GetTransfer() != 0 && r.leader == nil && (r.lead != 0 || h.now >= s.deadline):
+	case s.GetTransfer() != 0 && r.leader == nil && (r.lead != 0 || h.clock.Now >= s.deadline):
 		h.finishStep(r, stepDone, "")
 	case s.GetTransfer() != 0 && r.leader != nil && r.leader.transferUntil == 0:
 		h.finishStep(r, busy, "the successor did not take over")
@@ -146,11 +146,11 @@ func (h *Host) beginStep(r *replica) (pb.StepResponse_Refusal, string) {
 		if !slices.Contains(r.desc.Voters, to) || to == r.id {
 			return invalid, "leadership can pass only to another voter"
 		}
-		if !h.caughtUp(r, to) || h.peerOf(to).echoes.slow() {
+		if !h.caughtUp(r, to) || h.peers.Of(to).Slow() {
 			return busy, "the successor is down, slow or behind"
 		}
 		h.transfer(r, to)
-		s.deadline = h.now + stepTime
+		s.deadline = h.clock.Now + stepTime
 		return stepDone, ""
 	default:
 		return h.beginMembersStep(r, finish)

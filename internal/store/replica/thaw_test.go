@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/peers"
 )
 
 func TestAFrozenRangeThawsThoughItsLeaderIsCutOffFromTheLeftOnes(t *testing.T) {
@@ -38,8 +40,8 @@ func TestALateNoteThawsNoOtherEpoch(t *testing.T) {
 	c.begin("a", c.mergeWith("z"))
 	c.until("the right range is frozen", func() bool { return n.replica("z").frozen })
 	r := n.replica("z")
-	n.host.receive(&message{kind: kindThaw, rangeID: r.rangeID, to: r.id, index: r.desc.Version - 1, commit: r.desc.ConfVersion})
-	n.host.receive(&message{kind: kindThaw, rangeID: r.rangeID, to: r.id, index: r.desc.Version, commit: r.desc.ConfVersion - 1})
+	n.host.receive(&peers.Message{Kind: peers.KindThaw, Range: r.rangeID, To: r.id, Index: r.desc.Version - 1, Commit: r.desc.ConfVersion})
+	n.host.receive(&peers.Message{Kind: peers.KindThaw, Range: r.rangeID, To: r.id, Index: r.desc.Version, Commit: r.desc.ConfVersion - 1})
 	if c.run(3 * TickInterval); !r.frozen {
 		t.Fatal("it has thawed")
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/rangefeed/rangefeed/internal/store/engine"
+	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/internal/store/publisher"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -169,13 +170,15 @@ func (fs unsyncedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCatego
 func TestAStoreForgetsAPeerThatIsGoneOnceTheyShareNoRange(t *testing.T) {
 	c := newRig(t, 4)
 	n := c.nodes[1]
-	knows := func() bool { return slices.ContainsFunc(n.host.peers, func(p *peer) bool { return p.Store == 3 }) }
+	knows := func() bool {
+		return slices.ContainsFunc(n.host.peers.All(), func(p *peers.Peer) bool { return p.Store == 3 })
+	}
 	gone := func(store uint64) bool { return store == 3 }
 	c.link(3, 1).held = true // Some of its frames are still on their way when it ends.
 	c.run(2 * TickInterval)
 	c.nodes[3].losePower(0)
 	n.host.SetGoneStores(gone)
-	if c.run(2 * upkeepInterval); !knows() || n.host.alive(pb.ReplicaID(1, 3)) {
+	if c.run(2 * upkeepInterval); !knows() || n.host.peers.Alive(pb.ReplicaID(1, 3)) {
 		t.Fatal("a voter's store must stay suspected")
 	}
 	c.move("", 3, 4)

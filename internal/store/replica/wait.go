@@ -18,9 +18,9 @@ var nextStamp = latch.ID{}.For(timestamp.Max)
 
 // wakeForStamp follows any rise of the highest fence.
 func (h *Host) wakeForStamp() {
-	if h.stamp != h.wokenAt {
-		h.wokenAt = h.stamp
-		h.ahead.release(h.stamp)
+	if h.clock.HighestFence != h.wokenAt {
+		h.wokenAt = h.clock.HighestFence
+		h.ahead.release(h.clock.HighestFence)
 		h.latches.Release(nextStamp, h.enqueue)
 	}
 }
@@ -28,9 +28,9 @@ func (h *Host) wakeForStamp() {
 // overdue notes that req has to wait, and reports whether it has waited long enough.
 func (h *Host) overdue(req *Request) bool {
 	if !req.waited {
-		req.waited, req.waitingSince = true, h.now
+		req.waited, req.waitingSince = true, h.clock.Now
 	}
-	return h.now >= req.waitingSince+maxParkedTime
+	return h.clock.Now >= req.waitingSince+maxParkedTime
 }
 
 func (h *Host) awaitLatch(req *Request, id latch.ID) {
@@ -47,7 +47,7 @@ func (h *Host) awaitTick(req *Request) {
 		req.Done(nil, ErrBusy)
 		return
 	}
-	h.latches.Wait(req, latch.ID{}, h.now+1)
+	h.latches.Wait(req, latch.ID{}, h.clock.Now+1)
 }
 
 // awaitLock does what a command asked for. One that still asks when it is impatient has
@@ -61,23 +61,23 @@ func (h *Host) awaitLock(req *Request, w *txn.Wait, impatient bool) {
 		h.pusher.Hurry(w.Push)
 	}
 	h.overdue(req)
-	h.latches.Wait(req, latch.On(w.Key, w.Owner), min(h.now+max(w.AtMost, 1), req.waitingSince+maxLockedTime))
+	h.latches.Wait(req, latch.On(w.Key, w.Owner), min(h.clock.Now+max(w.AtMost, 1), req.waitingSince+maxLockedTime))
 }
 
 // fencedSince reports whether the latest fence is above all that the oracle had handed out when this was
 // first asked for req. The next one may have been asked for before then, but the one after that was not.
 func (h *Host) fencedSince(req *Request) bool {
 	if req.judgeAt == 0 {
-		req.judgeAt = h.fences + 2
+		req.judgeAt = h.clock.Fences + 2
 	}
-	return h.fences >= req.judgeAt
+	return h.clock.Fences >= req.judgeAt
 }
 
 // awaitFence holds a request whose timestamp lies well ahead of the latest fence. Perhaps
 // it is the fence that is old.
 func (h *Host) awaitFence(req *Request) {
 	if h.fencedSince(req) {
-		req.Done(nil, &FutureError{TS: req.Command.Latest, Now: h.stamp})
+		req.Done(nil, &FutureError{TS: req.Command.Latest, Now: h.clock.HighestFence})
 		return
 	}
 	h.awaitTick(req)
@@ -86,23 +86,19 @@ func (h *Host) awaitFence(req *Request) {
 // confirmed reports whether r's leader is known to have led at some time after req came.
 func (h *Host) confirmed(r *replica, req *Request) bool {
 	l := r.leader
-	return req.round >= l.firstRound && req.round <= l.resolved.Quorum().Confirmed(h.probe).Round
+	return req.round >= l.firstRound && req.round <= l.resolved.Quorum().Confirmed(h.peers.Probe).Round
 }
 
 func (h *Host) awaitConfirmation(r *replica, req *Request) {
-	req.round, h.roundWanted = h.probe.Round+1, true
-	for _, id := range r.desc.Voters {
-		if id != r.id {
-			h.peerOf(id).urgent = true
-		}
-	}
+	req.round = h.peers.NextRound()
+	h.peers.ProbeVoters(r.desc)
 	h.confirming.add(r)
 	h.park(r, &r.unconfirmed, req, ErrBusy)
 }
 
 // wakeConfirmed reports whether any of r's requests are still unconfirmed.
 func (h *Host) wakeConfirmed(r *replica) bool {
-	for len(r.unconfirmed) > 0 && r.unconfirmed[0].round <= r.leader.resolved.Quorum().Confirmed(h.probe).Round {
+	for len(r.unconfirmed) > 0 && r.unconfirmed[0].round <= r.leader.resolved.Quorum().Confirmed(h.peers.Probe).Round {
 		h.enqueue(r.unconfirmed[0])
 		r.unconfirmed[0], r.unconfirmed = nil, r.unconfirmed[1:]
 	}

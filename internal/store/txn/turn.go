@@ -65,7 +65,7 @@ func (t *Turn) follow(start timestamp.TS, now time.Duration) {
 }
 
 // large counts the locks that have committed too.
-func (h *Holder) large() bool { return !h.size.Plus(h.committed).within(Size{turnKeys, turnBytes}) }
+func (h *Holder) large() bool { return !h.size.Plus(h.committed).Within(Size{turnKeys, turnBytes}) }
 
 // AmidLargeCommit reports whether a large transaction is committing in the table, or has so lately that
 // the feed may not have passed it. A new leader would have to send all of it again.

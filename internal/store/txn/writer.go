@@ -21,6 +21,9 @@ import (
 // Zero is a sender that is like no other, and not even like itself.
 type Writer uint64
 
+// An Origin names the host from which a request came. Zero is one that is not known, and is lent nothing.
+type Origin uint64
+
 // An Owner names the certificate that took a lock, alike on every store and at all times. Without
 // certificates it is zero.
 //

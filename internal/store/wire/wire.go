@@ -83,3 +83,6 @@ func (r *Reader) Bytes() []byte {
 	r.rest = r.rest[n:]
 	return s
 }
+
+// MaxKeptBufferBytes is the largest buffer worth using again. Otherwise one huge turn would pin its memory for ever.
+const MaxKeptBufferBytes = 4 << 20

@@ -1,4 +1,4 @@
-// Package raftlog is the log that all of a store's ranges share: numbered records in
+// Package wal is the log that all of a store's ranges share: numbered records in
 // append-only files, which are reused once their records are no longer needed.
 //
 // After a crash the log holds a prefix of the records, with all that were synced.
@@ -12,7 +12,7 @@
 //
 // Damage to the very last frame cannot be told from a tear. The log then looks older than it
 // was, which a store's peers notice. The package starts no goroutines.
-package raftlog
+package wal
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package txn
+package lockquota
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -32,21 +33,19 @@ var (
 	errSilent  = errors.New("the store has too many open transactions, and the range of this one's primary key does not answer")
 )
 
-// A Crowd bounds the transactions that are open on a store.
+// An openLimit bounds the transactions that are open on a store.
 //
 // Each that grows old must be pushed again and again. Clients that are too busy to end their transactions
 // begin more all the same, and their prewrites wait in no queue, so nothing else would refuse them
 // before pushing had taken all of the store's time. In a crowded store each writer may therefore open only
 // a few more. There is no bound on all together but the [Quota], so no writer can use up another's share.
-type Crowd struct {
-	// Open counts the holders in all the store's tables. The caller keeps it up to date.
-	Open int
-	// Silent, unless nil, reports whether a primary's range has long answered no push.
-	Silent func(primary string) bool
+type openLimit struct {
+	// silent reports whether a primary's range has long answered no push.
+	silent func(primary string) bool
 
 	// settled counts those that had settled in at the last call of Review, if there were many.
 	settled int
-	writers map[Writer]*share
+	writers map[txn.Writer]*share
 	now     time.Duration
 }
 
@@ -81,19 +80,20 @@ func (o *opening) takes(next claim) bool {
 
 func (q *Quota) crowdSize() int { return max(crowdedTxns, q.Limit.Keys/keysPerTxn) }
 
-// Review must be called every few seconds. holders is as for [Quota.Admit].
-func (c *Crowd) Review(q *Quota, holders func() []*Holder, fence timestamp.TS, now time.Duration) {
-	if c.settled = 0; c.Open < q.crowdSize()/2 {
+// reviewOpen counts the transactions that have settled in.
+func (q *Quota) reviewOpen(fence timestamp.TS, now time.Duration) {
+	c := &q.open
+	if c.settled = 0; q.Open < q.crowdSize()/2 {
 		return
 	}
 	var young, lasting int
-	for _, h := range holders() {
-		switch age := now - h.since; {
+	for _, h := range q.tables.Holders() {
+		switch age := now - h.Since(); {
 		case age >= settleTime:
 			c.settled++
 		case age < writerMemory:
 			young++
-		case h.lasting(fence):
+		case h.Lasting(fence):
 			lasting++
 		}
 	}
@@ -102,19 +102,19 @@ func (c *Crowd) Review(q *Quota, holders func() []*Holder, fence timestamp.TS, n
 	}
 }
 
-// Admit is like [Quota.Admit].
-func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(rangeID uint64) *Table) *kvrpcpb.PrewriteResponse {
-	if w == 0 || c.Open+len(q.inFlightOf) < q.crowdSize() {
+// AdmitOpen is like [Quota.AdmitSize], for the number of open transactions. It must be asked first.
+func (q *Quota) AdmitOpen(e *txn.Effects, t *txn.Table, w txn.Writer) *kvrpcpb.PrewriteResponse {
+	if w == 0 || q.Open+len(q.inFlightOf) < q.crowdSize() {
 		return nil
 	}
-	next := claimOf(e, t)
+	c, next := &q.open, claimOf(e, t)
 	if next.heldIn(t) {
 		return nil
 	}
 	s := c.writers[w]
 	if s == nil {
 		if c.writers == nil {
-			c.writers = map[Writer]*share{}
+			c.writers = map[txn.Writer]*share{}
 		}
 		s = &share{}
 		c.writers[w] = s
@@ -125,31 +125,29 @@ func (c *Crowd) Admit(q *Quota, e *Effects, t *Table, w Writer, tableOf func(ran
 			return nil
 		}
 	}
-	primary := string(e.primary)
+	primary := e.ID().Primary
 	if c.silent(primary) { // This is no sign of an overload, so it has nobody shed.
-		return BeginAgain(errSilent)
+		return txn.BeginAgain(errSilent)
 	}
 	if s.usedUp() && s.countedAt != c.now {
 		s.countedAt = c.now
-		c.recount(s, q, tableOf)
+		q.recount(s)
 	}
 	if s.usedUp() {
 		s.refused += 1.0 / shareMemory
-		return BeginAgain(errCrowded)
+		return txn.BeginAgain(errCrowded)
 	}
-	s.opened, s.weight = append(s.opened, &opening{e.start, []claim{next}, primary}), s.weight+1
+	s.opened, s.weight = append(s.opened, &opening{e.Start(), []claim{next}, primary}), s.weight+1
 	return nil
 }
-
-func (c *Crowd) silent(primary string) bool { return c.Silent != nil && c.Silent(primary) }
 
 func (s *share) usedUp() bool { return len(s.opened)-s.stranded >= writerTxns }
 
 // recount drops the transactions that have ended, and counts those that are stranded.
-func (c *Crowd) recount(s *share, q *Quota, tableOf func(rangeID uint64) *Table) {
+func (q *Quota) recount(s *share) {
 	s.opened = slices.DeleteFunc(s.opened, func(o *opening) bool {
 		for ; len(o.claims) > 0; o.claims = o.claims[1:] {
-			if q.stands(o.claims[0], tableOf) {
+			if q.stands(o.claims[0]) {
 				return false
 			}
 		}
@@ -157,7 +155,7 @@ func (c *Crowd) recount(s *share, q *Quota, tableOf func(rangeID uint64) *Table)
 	})
 	s.stranded = 0
 	for _, o := range s.opened {
-		if s.stranded < strandedTxns && c.silent(o.primary) {
+		if s.stranded < strandedTxns && q.open.silent(o.primary) {
 			s.stranded++
 		}
 	}
@@ -168,11 +166,12 @@ func (c *Crowd) recount(s *share, q *Quota, tableOf func(rangeID uint64) *Table)
 // so that a client that only sits on its locks has nobody shed, even while no other writes.
 //
 // To shed new transactions does not thin a crowd that has settled in. So the part is zero unless the others make half a crowd.
-func (c *Crowd) Tick(q *Quota, now time.Duration, tableOf func(rangeID uint64) *Table) (refused float64) {
+func (q *Quota) Tick(now time.Duration) (refused float64) {
+	c := &q.open
 	fade := func(in time.Duration) float64 { return float64(in) / float64(in+now-c.now) }
 	var shares []*share
 	total := float64(writerTxns)
-	maps.DeleteFunc(c.writers, func(_ Writer, s *share) bool {
+	maps.DeleteFunc(c.writers, func(_ txn.Writer, s *share) bool {
 		s.refused, s.weight = s.refused*fade(fadeTime), s.weight*fade(writerMemory)
 		if now-s.askedAt < writerMemory {
 			shares, total = append(shares, s), total+s.weight
@@ -180,11 +179,11 @@ func (c *Crowd) Tick(q *Quota, now time.Duration, tableOf func(rangeID uint64) *
 		}
 		if now-s.countedAt >= writerMemory {
 			s.countedAt = now
-			c.recount(s, q, tableOf)
+			q.recount(s)
 		}
 		return len(s.opened) == 0
 	})
-	if c.now = now; c.settled > 0 && c.Open-c.settled < q.crowdSize()/2 {
+	if c.now = now; c.settled > 0 && q.Open-c.settled < q.crowdSize()/2 {
 		return 0
 	}
 	slices.SortFunc(shares, func(a, b *share) int { return cmp.Compare(b.refused, a.refused) })

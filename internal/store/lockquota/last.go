@@ -1,9 +1,10 @@
-package txn
+package lockquota
 
 import (
 	"slices"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
 
@@ -17,22 +18,19 @@ const (
 	mostLimits = 12
 )
 
-// An Origin names the host from which a request came. Zero is one that is not known, and is lent nothing.
-type Origin uint64
-
 // A lastReserve is for the small transactions that the reserve has no room for.
 //
 // Connections cost a writer nothing, and through other leaders it can give a store any amount of locks. So
 // this one is shared out by origin, and only the store's own loans count against it.
 type lastReserve struct {
 	loans     []loan
-	lent      Size
-	lentTo    map[Origin]Size
+	lent      txn.Size
+	lentTo    map[txn.Origin]txn.Size
 	countedAt time.Duration
 }
 
-func (r *lastReserve) fits(origin Origin, size, limit Size) bool {
-	return r.lent.Plus(size).within(limit) && r.lentTo[origin].Plus(size).within(limit.scaled(1, originShare))
+func (r *lastReserve) fits(origin txn.Origin, size, limit txn.Size) bool {
+	return r.lent.Plus(size).Within(limit) && r.lentTo[origin].Plus(size).Within(limit.Scaled(1, originShare))
 }
 
 func (r *lastReserve) lend(l loan) {
@@ -42,37 +40,37 @@ func (r *lastReserve) lend(l loan) {
 
 func (r *lastReserve) count(l loan) {
 	if r.lentTo == nil {
-		r.lentTo = map[Origin]Size{}
+		r.lentTo = map[txn.Origin]txn.Size{}
 	}
 	r.lent, r.lentTo[l.origin] = r.lent.Plus(l.size), r.lentTo[l.origin].Plus(l.size)
 }
 
 // lastHasRoom reports whether the last reserve can make a loan.
-func (q *Quota) lastHasRoom(origin Origin, size Size, now time.Duration, tableOf func(rangeID uint64) *Table, holders func() []*Holder) bool {
-	if origin == 0 || !q.led.within(q.Limit.scaled(mostLimits, 1)) {
+func (q *Quota) lastHasRoom(origin txn.Origin, size txn.Size, now time.Duration) bool {
+	if origin == 0 || !q.led.Within(q.Limit.Scaled(mostLimits, 1)) {
 		return false
 	}
 	if !q.last.fits(origin, size, q.Limit) && now-q.last.countedAt >= recountInterval {
-		q.recountLast(now, tableOf, holders)
+		q.recountLast(now)
 	}
 	return q.last.fits(origin, size, q.Limit)
 }
 
 // recountLast drops the loans of transactions that have no lock left in any range, so a split repays nothing.
-func (q *Quota) recountLast(now time.Duration, tableOf func(rangeID uint64) *Table, holders func() []*Holder) {
+func (q *Quota) recountLast(now time.Duration) {
 	if len(q.last.loans) == 0 {
 		return
 	}
 	sought, gone := map[timestamp.TS]bool{}, map[uint64]bool{}
 	for _, l := range q.last.loans {
-		if !q.stands(l.claim, tableOf) {
+		if !q.stands(l.claim) {
 			sought[l.start], gone[l.mark] = true, true
 		}
 	}
 	if len(gone) > 0 {
-		for _, h := range holders() {
+		for _, h := range q.tables.Holders() {
 			if sought[h.Start] {
-				delete(gone, h.mark())
+				delete(gone, markOf(h.ID))
 			}
 		}
 	}

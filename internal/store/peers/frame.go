@@ -1,0 +1,164 @@
+package peers
+
+import (
+	"bytes"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rangefeed/rangefeed/internal/store/logstore"
+	"github.com/rangefeed/rangefeed/internal/store/support"
+	"github.com/rangefeed/rangefeed/internal/store/wire"
+)
+
+// A Frame is all that one store has for another in one turn. Its grants come
+// first, so that nothing is done on the word of its header before they are read.
+type Frame struct {
+	Header   support.Header
+	Grants   []Grant
+	Messages []Message
+}
+
+// A Grant says which term of a range a replica supports. Term 0 withdraws.
+type Grant struct{ Range, From, Term uint64 }
+
+func (g Grant) append(b []byte) []byte { return wire.AppendUints(b, g.Range, g.From, g.Term) }
+
+// A Kind says what a message is for.
+type Kind uint64
+
+const (
+	KindRaft Kind = iota
+	// KindNotLeading tells a supporter that term has no leader here.
+	KindNotLeading
+	// KindRemoved tells a replica that its range no longer needs it.
+	KindRemoved
+	// KindFrozen tells the left of a merge that the sender's store is ready. Its
+	// term is the left's conf_version.
+	KindFrozen
+	// KindRejoinAnswer and KindRejoinQuery belong to package rejoin, which says what their fields hold.
+	KindRejoinAnswer
+	KindRejoinQuery
+	// KindThaw tells the right of a merge that the left has called it off. Its index and commit are the right's version and conf_version in that merge.
+	KindThaw
+)
+
+// short reports whether a message of this kind ends with its term.
+func (k Kind) short() bool {
+	return k != KindRaft && k != KindRejoinAnswer && k != KindRejoinQuery && k != KindThaw
+}
+
+// A Message is from one replica of a range to another.
+type Message struct {
+	Kind                  Kind
+	Range, To, From, Term uint64
+
+	// The rest is for Raft's messages, those of rejoin, and thaws.
+	RaftType                     raftpb.MessageType
+	LogTerm, Index, Commit, Hint uint64
+	Shared                       uint64 // The last entry that every replica is known to have.
+	AppliedTerm                  uint64 // Only in KindRejoinAnswer.
+	Reject                       bool
+	Context                      []byte
+	Entries                      []*raftpb.Entry
+}
+
+// ToRaft returns a message that points into m.
+func (m *Message) ToRaft() *raftpb.Message {
+	return &raftpb.Message{
+		Type: &m.RaftType, To: &m.To, From: &m.From, Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index,
+		Commit: &m.Commit, RejectHint: &m.Hint, Reject: &m.Reject, Context: m.Context, Entries: m.Entries,
+	}
+}
+
+// LogEnd returns the end of the sender's log, for a request for a vote.
+func (m *Message) LogEnd() logstore.Position {
+	return logstore.Position{Term: m.LogTerm, Index: m.Index}
+}
+
+func (m *Message) append(b []byte) []byte {
+	b = wire.AppendUints(b, uint64(m.Kind), m.Range, m.To, m.From, m.Term)
+	if m.Kind.short() {
+		return b
+	}
+	b = wire.AppendUints(b, uint64(m.RaftType), m.LogTerm, m.Index, m.Commit, m.Hint, m.Shared, wire.Flag(m.Reject))
+	if m.Kind == KindRejoinAnswer {
+		b = wire.AppendUints(b, m.AppliedTerm)
+	}
+	return logstore.AppendEntries(wire.AppendBytes(b, m.Context), m.Entries)
+}
+
+// DecodeFrame reads what Config.Send was given, and keeps none of b. It may be called from any goroutine.
+func DecodeFrame(b []byte) (Frame, error) {
+	in := wire.NewReader(b)
+	f := Frame{Header: support.ReadHeader(&in)}
+	f.Grants = make([]Grant, in.Count())
+	for i := range f.Grants {
+		f.Grants[i] = Grant{in.Uint(), in.Uint(), in.Uint()}
+	}
+	f.Messages = make([]Message, in.Count())
+	for i := range f.Messages {
+		m := &f.Messages[i]
+		m.Kind, m.Range, m.To, m.From, m.Term = Kind(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint()
+		if m.Kind.short() {
+			continue
+		}
+		m.RaftType, m.LogTerm, m.Index, m.Commit = raftpb.MessageType(in.Uint()), in.Uint(), in.Uint(), in.Uint()
+		m.Hint, m.Shared, m.Reject = in.Uint(), in.Uint(), in.Flag()
+		if m.Kind == KindRejoinAnswer {
+			m.AppliedTerm = in.Uint()
+		}
+		m.Context = bytes.Clone(in.Bytes())
+		m.Entries = logstore.ReadEntries(&in, m.Index)
+	}
+	if in.More() {
+		in.Fail()
+	}
+	return f, in.Err()
+}
+
+// Encode is the inverse of DecodeFrame.
+func (f *Frame) Encode() []byte {
+	var o outbox
+	for _, g := range f.Grants {
+		o.addGrant(g)
+	}
+	for i := range f.Messages {
+		o.add(&f.Messages[i])
+	}
+	return o.seal(&f.Header)
+}
+
+// An outbox gathers the next frame for one peer.
+type outbox struct {
+	grants, messages         []byte
+	grantCount, messageCount uint64
+	due                      bool // Send a frame in this turn.
+	urgent                   bool // Ask for an echo at once.
+}
+
+func (o *outbox) addGrant(g Grant) {
+	o.grants, o.due = g.append(o.grants), true
+	o.grantCount++
+}
+
+func (o *outbox) add(m *Message) {
+	o.addUnhurried(m)
+	o.due = true
+}
+
+func (o *outbox) addUnhurried(m *Message) {
+	o.messages = m.append(o.messages)
+	o.messageCount++
+}
+
+// seal returns the frame, and empties the outbox.
+func (o *outbox) seal(header *support.Header) []byte {
+	const headerRoom = 128
+	b := header.Append(make([]byte, 0, headerRoom+len(o.grants)+len(o.messages)))
+	b = append(wire.AppendUints(b, o.grantCount), o.grants...)
+	b = append(wire.AppendUints(b, o.messageCount), o.messages...)
+	if *o = (outbox{grants: o.grants[:0], messages: o.messages[:0]}); cap(o.messages) > wire.MaxKeptBufferBytes {
+		o.messages = nil
+	}
+	return b
+}

@@ -1,0 +1,134 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/clock"
+)
+
+// The checkpoint follows the worst leader, and a store that stutters or is behind a slow link
+// is never silent for long enough to be replaced. Each store times its peers' echoes, and tells
+// control of a peer that is much slower than its others. When all are slow, none stands out.
+// Whether it is to hand its ranges over is control's decision alone.
+
+const (
+	// An echo is late after LateAfter, and after lateFactor times as long as the quicker peers' take.
+	LateAfter  = 100 * time.Millisecond
+	lateFactor = 4
+	// A peer's slow score is the time spent waiting for its late echoes, less a ScoreDrain-th
+	// of all time. From SlowScore on it is slow. One short stall does not make it so.
+	ScoreDrain          = 10
+	SlowScore, MaxScore = 250 * time.Millisecond, 500 * time.Millisecond
+	// A peer is out of reach once its echoes are OutOfReachAfter old, and lateFactor times as
+	// old as the quicker peers'. It could not hand its ranges over in any useful time.
+	OutOfReachAfter = time.Second
+	// EchoJitter is how much echoes may vary in a cluster that is busy but not overloaded.
+	EchoJitter = 100 * time.Millisecond
+)
+
+// Slow reports whether the peer's echoes have lately been much later than the others'.
+func (p *Peer) Slow() bool { return p.echoes.score >= SlowScore }
+
+// LongestEcho returns the longest that the peer has lately taken to echo a probe.
+func (p *Peer) LongestEcho() time.Duration { return p.echoes.longest.get() }
+
+// An echoTimer times one probe of a peer after another.
+type echoTimer struct {
+	round uint64
+	// waited is for this probe so far, and scored is how much of that the slow score has.
+	waited, scored time.Duration
+	// These are of the waits that have ended. shortest is since the last period of SilenceMemory began.
+	longest                          recentMax
+	last, shortest, shortestInPeriod time.Duration
+	score                            time.Duration
+}
+
+func (t *echoTimer) end() {
+	t.longest.add(t.waited)
+	t.last, t.shortest, t.shortestInPeriod = t.waited, min(t.shortest, t.waited), min(t.shortestInPeriod, t.waited)
+}
+
+func (t *echoTimer) nextPeriod() {
+	t.longest.nextPeriod()
+	t.shortest, t.shortestInPeriod = t.shortestInPeriod, t.last
+}
+
+// A recentMax is the longest of some times, in this period of SilenceMemory and in the last.
+type recentMax [2]time.Duration
+
+func (m *recentMax) add(d time.Duration) { m[0] = max(m[0], d) }
+
+func (m *recentMax) get() time.Duration { return max(m[0], m[1]) }
+
+func (m *recentMax) nextPeriod() { *m = recentMax{0, m[0]} }
+
+// ofQuickerPeers returns the lower quartile of some time over the peers. That is still
+// a healthy peer's when a whole rack has failed.
+func (s *Set) ofQuickerPeers(of func(*Peer) time.Duration) time.Duration {
+	var all []time.Duration
+	for _, p := range s.all {
+		if p.Active && !p.Suspected {
+			all = append(all, of(p))
+		}
+	}
+	if len(all) == 0 {
+		return 0
+	}
+	slices.Sort(all)
+	return all[(len(all)-1)/4]
+}
+
+// TimeEchoes brings the peers' slow scores up to date.
+func (s *Set) TimeEchoes(elapsed time.Duration) {
+	for _, p := range s.all {
+		t := &p.echoes
+		if p.Echoed.Round >= t.round {
+			t.end()
+		}
+		if p.Suspected { // An outage is not slowness, and has cost the peer its leaders already.
+			t.score = max(t.score-t.scored, 0)
+		}
+		if p.Echoed.Round >= t.round || p.Suspected || !p.Active {
+			t.round, t.waited, t.scored = s.probedAll, 0, 0
+		} else {
+			t.waited += elapsed
+		}
+	}
+	s.usualEcho = s.ofQuickerPeers(func(p *Peer) time.Duration { return p.echoes.longest.get() })
+	late := max(LateAfter, lateFactor*s.ofQuickerPeers(func(p *Peer) time.Duration { return max(p.echoes.longest.get(), p.echoes.waited) }))
+	for _, p := range s.all {
+		t := &p.echoes
+		was := p.Slow()
+		t.score = max(t.score-elapsed/ScoreDrain, 0)
+		if t.waited >= late {
+			lost := t.waited + clock.TickInterval // The count began at the tick after the probe.
+			t.score, t.scored = min(t.score+lost-t.scored, MaxScore), lost
+		}
+		if p.Slow() && !was {
+			s.cfg.BecameSlow()
+		}
+	}
+}
+
+// EchoDelay returns how much longer than their best the quicker peers now take to echo, beyond
+// EchoJitter. It sees what a queue in the store does not: a wait for a core, or in the network.
+func (s *Set) EchoDelay() time.Duration {
+	excess := s.ofQuickerPeers(func(p *Peer) time.Duration { return max(p.echoes.last, p.echoes.waited) - p.echoes.shortest })
+	return max(excess-EchoJitter, 0)
+}
+
+// FindOutOfReach reports each peer whose frames have begun to come far too late.
+// Its followers elect as if it were dead. It is not suspected, since a range may need its vote.
+func (s *Set) FindOutOfReach(found func(*Peer)) {
+	age := func(p *Peer) time.Duration { return s.Probe.Fence.Sub(p.Echoed.Fence) }
+	limit := max(OutOfReachAfter, lateFactor*s.ofQuickerPeers(age))
+	for _, p := range slices.Clone(s.all) {
+		// A leap of the oracle's clock ages every echo for a moment, so it must be slow by ours too.
+		was := p.OutOfReach
+		p.OutOfReach = p.Slow() && age(p) >= limit
+		if p.OutOfReach && !was {
+			found(p)
+		}
+	}
+}
