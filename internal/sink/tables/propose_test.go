@@ -1,9 +1,14 @@
 package tables
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
+	"math/big"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func sample(prefix string, rows ...string) *Sample {
@@ -67,10 +72,10 @@ func TestProposalKeepsChildrenApartAndMoneyExact(t *testing.T) {
       created_at: timestamp(ms) from value.createdAt
       phone: bigint
   invoice_line: # From a sample of 2.
-    pattern: invoice/{part_1}/line/{id:03}
+    pattern: invoice/{part_1}/line/{id}
     columns:
       part_1: bigint
-      id: bigint
+      id: text
 `
 	if string(got) != want {
 		t.Errorf("got\n%s", got)
@@ -86,6 +91,91 @@ func TestProposalLooksAtEveryRowOfWideValues(t *testing.T) {
 	if parse(t, got); !strings.Contains(got, "amount: decimal(18,2)") || !strings.Contains(got, "get no column") {
 		t.Errorf("got\n%s", got)
 	}
+}
+
+// The fields are JSON, with a space between those of two rows.
+var proposedTypes = map[string]string{
+	`"1500.123456789012345678" "0.987654321098765432"`: "decimal(38,18)",
+	`1500.123456789012345678 0.987654321098765432`:     "decimal(38,18)",
+	`"36.7378123" "-119.7871247"`:                      "decimal(18,7)",
+	`36.7378123 -119.7871247`:                          "double",
+	`36.7378123 0.1234567 9007199254740993`:            "decimal(38,7)",
+	`36.7378123 0.1234567 1e-400`:                      "text",
+	`"12.50" "3.00" 7.5`:                               "decimal(18,2)",
+	`"12.50" 7.125`:                                    "text",
+	`"1.1" "1.2"`:                                      "decimal(18,1)",
+	`"1.1" "1.10"`:                                     "text",
+	`"008.45" "8.45"`:                                  "text",
+	`"007" 7`:                                          "text",
+	`"17" 18`:                                          "bigint",
+	`"17" 18.5`:                                        "text",
+	`"12e3" 7`:                                         "text",
+	`"-0.00" "1.00"`:                                   "text",
+	`9223372036854775808`:                              "decimal(38,0)",
+	`1e99999 1`:                                        "json",
+	`1798761600 "1798761601"`:                          "timestamp(s)",
+	`"0798761600"`:                                     "text",
+	`1798761600123456000`:                              "timestamp(ns)",
+	`1798761600123456789`:                              "bigint",
+	`"2027-01-01T04:00:00.123456000+01:00"`:            "timestamp",
+	`"2027-01-01T04:00:00.123456789Z"`:                 "text",
+	`"2016-12-31T23:59:60Z"`:                           "text",
+}
+
+// proposeFor returns the type that some fields get, and fails if it alters one of them.
+func proposeFor(t *testing.T, fields []string) Type {
+	var s shape
+	for _, field := range fields {
+		s.add([]byte(field), 0)
+	}
+	proposed := s.propose("created")
+	for _, field := range fields {
+		v, err := proposed.fromJSON([]byte(field))
+		if err != nil {
+			t.Fatalf("%s refuses %s: %v", proposed, field, err)
+		}
+		var text string
+		isString := json.Unmarshal([]byte(field), &text) == nil
+		got, same := string(proposed.AppendText(nil, v)), false
+		switch {
+		case v.Null || got == field:
+			same = true
+		case proposed.Epoch != "":
+			want, _ := new(big.Rat).SetString(cmp.Or(text, field))
+			kept, _ := new(big.Rat).SetString(fmt.Sprintf("%de%d", v.Int, -microDigits[proposed.Epoch]))
+			same = want.Cmp(kept) == 0
+		case proposed.Kind == TimestampKind:
+			want, err := time.Parse(time.RFC3339Nano, strings.ToUpper(text))
+			same = err == nil && want.Equal(time.UnixMicro(v.Int))
+		case isString:
+			same = got == text
+		default:
+			want, _ := new(big.Rat).SetString(field)
+			kept, _ := new(big.Rat).SetString(got)
+			same = want.Cmp(kept) == 0
+		}
+		if !same {
+			t.Errorf("%s makes %s of %s", proposed, got, field)
+		}
+	}
+	return proposed
+}
+
+func TestProposalAltersNoSampledValue(t *testing.T) {
+	for fields, want := range proposedTypes {
+		if got := proposeFor(t, strings.Fields(fields)); got.String() != want {
+			t.Errorf("%s are %s, want %s", fields, got, want)
+		}
+	}
+}
+
+func FuzzProposalAltersNoSampledValue(f *testing.F) {
+	for fields := range proposedTypes {
+		f.Add(fields)
+	}
+	f.Fuzz(func(t *testing.T, fields string) {
+		proposeFor(t, slices.DeleteFunc(strings.Fields(fields), func(field string) bool { return !IsJSON([]byte(field)) }))
+	})
 }
 
 func FuzzSampledRowsFitTheirProposal(f *testing.F) {
