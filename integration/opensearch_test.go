@@ -118,7 +118,7 @@ func TestOpenSearch(t *testing.T) {
 
 	t.Run("SlowNumeralIsRefusedOnlyInAFieldThatWouldParseIt", func(t *testing.T) {
 		h := takeOver(t, o.destination(t, "numerals"), "only")
-		must(t, o.call("PUT", "/numerals-storage/_mapping", []byte(`{"properties":{"value":{"properties":{"size":{"type":"unsigned_long"}}}}}`), nil))
+		must(t, o.call("PUT", "/numerals-storage/_mapping", []byte(`{"properties":{"value":{"properties":{"size":{"type":"unsigned_long"},"in.n":{"type":"long"}}}}}`), nil))
 		digits := `"0.` + strings.Repeat("1", 20_000) + `"`
 		want := map[string]string{"a": `{"in":{"n":1}}`, "d": `{"text":` + digits + `,"in":{"n":1e-20000}}`}
 		h.setAside = true
@@ -258,6 +258,10 @@ func TestOpenSearch(t *testing.T) {
 		"ChangeThatAPipelineKeepsFromItsDocumentIsNoWrite":  divertingPipelines,
 		"ReplicaThatHasJustBeenPromotedIsNotSetBack":        promotedReplica,
 		"TextThatLooksLikeADateFixesNoType":                 textLikeADate,
+		"SearchesOfValuesDoNotDependOnWhichCameFirst":       searchesOfValues,
+		"BulksThatRaceForAMappingLoseNoDocument":            racingBulks,
+		"UsersTemplateChoosesTypesFirst":                    usersTemplate,
+		"IndexWithGuessedNumbersIsNeverSilentlyWrong":       guessedNumbers,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })
 	}

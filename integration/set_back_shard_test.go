@@ -70,7 +70,7 @@ func (o openSearchSystem) copyShard(t *testing.T, index, shard, to string) {
 	eventually(t, "the shard has been copied", func() error { return errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(shard))) })
 }
 
-// A proxy stands for a replica that copies segments, and has just become the primary. It finds no witness until it has been refreshed.
+// A proxy stands for a replica that copies segments, and has just become the primary. It finds no marker until it has been refreshed.
 func promotedReplica(t *testing.T, o openSearchSystem) {
 	target, err := url.Parse(o.URL)
 	must(t, err)

@@ -36,9 +36,10 @@ func DocumentID(key []byte) []byte {
 
 // An encoder turns changes into the lines of a bulk request.
 type encoder struct {
-	set     *tables.Set
-	aliases []string // To write through, for each table.
-	row     []tables.Value
+	set      *tables.Set
+	aliases  []string           // To write through, for each table.
+	mappings map[string]mapping // By table. Each may lack the latest fields.
+	row      []tables.Value
 }
 
 // appendAction appends a change's two lines. If the change does not fit its
@@ -57,6 +58,9 @@ func (e *encoder) appendAction(dst []byte, c client.Change) ([]byte, error) {
 	}
 	if (t.Value == tables.JSON || t.Value == tables.Any) && hasTinyNumber(c.Value) {
 		return dst, errTinyNumber
+	}
+	if err := e.mappings[t.Name].checkExact(t, c); err != nil {
+		return dst, err
 	}
 	return e.appendRow(dst, t, c), nil
 }
@@ -136,11 +140,14 @@ func (e *encoder) appendRow(dst []byte, t *tables.Table, c client.Change) []byte
 	return append(dst, "}\n"...)
 }
 
+// isIndexedAsJSON reports whether a value goes under "value" as JSON. A field has one type in an index, so among mixed values only objects do.
+func isIndexedAsJSON(format tables.Format, value []byte) bool {
+	return (format == tables.JSON || format == tables.Any && bytes.HasPrefix(bytes.TrimSpace(value), []byte("{"))) && tables.IsJSON(value)
+}
+
 func appendValue(dst []byte, format tables.Format, value []byte) []byte {
-	// A field has one type in an index, so among mixed values only objects go under "value".
-	isObject := format == tables.Any && tables.IsJSON(value) && bytes.TrimSpace(value)[0] == '{'
 	switch {
-	case format == tables.JSON || isObject:
+	case format == tables.JSON || isIndexedAsJSON(format, value):
 		line := bytes.NewBuffer(append(dst, `"value":`...))
 		_ = json.Compact(line, value) // It is known to be JSON.
 		return line.Bytes()

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -97,63 +96,32 @@ func hasLongExponent(value []byte) bool {
 	return false
 }
 
-// slowFields adds to slow the path of each such numeral in the next value of a document, with the types of field that it would hang.
-func slowFields(d *json.Decoder, path string, slow map[string][]string) {
-	token, _ := d.Token() // The value is known to be JSON.
-	switch token := token.(type) {
-	case json.Delim:
-		for d.More() {
-			inner := path
-			if token == '{' {
-				name, _ := d.Token()
-				inner = fmt.Sprint(path, ".", name)
-			}
-			slowFields(d, inner, slow)
-		}
-		_, _ = d.Token()
-	case string:
-		if len(token) > maxNumeralBytes && numeral.MatchString(token) {
-			slow[path] = []string{"long", "unsigned_long"}
-		}
-	case json.Number:
-		if slow[path] == nil && longExponent.MatchString(string(token)) {
-			slow[path] = []string{"unsigned_long"}
-		}
-	}
-}
-
 // checkNumerals returns a refusal if a change would hang OpenSearch under the present mapping.
 func (w *writer) checkNumerals(ctx context.Context, c client.Change) (refusal, err error) {
 	t := w.d.set.Lookup(c.Key)
-	if t.Value != tables.JSON && t.Value != tables.Any || !tables.IsJSON(c.Value) || isTooDeep(c.Value) {
-		return nil, nil
-	}
-	decoder, slow := json.NewDecoder(bytes.NewReader(c.Value)), map[string][]string{}
-	decoder.UseNumber()
-	if slowFields(decoder, "value", slow); len(slow) == 0 {
+	slow := map[string][]string{} // The path of each such numeral, with the types of field that it would hang.
+	eachScalar(t, c.Value, func(path, text string, quoted bool) {
+		switch {
+		case quoted && len(text) > maxNumeralBytes && numeral.MatchString(text):
+			slow[path] = []string{"long", "unsigned_long"}
+		case !quoted && slow[path] == nil && longExponent.MatchString(text):
+			slow[path] = []string{"unsigned_long"}
+		}
+	})
+	if len(slow) == 0 {
 		return nil, nil
 	}
 	if err := w.Flush(ctx); err != nil { // An earlier document may be about to map the field.
 		return nil, err
 	}
-	var indexes map[string]struct{ Mappings fieldTree }
-	if err := w.d.call(ctx, http.MethodGet, storage(t)+"/_mapping", nil, &indexes); err != nil {
+	m, err := w.d.readMapping(ctx, t)
+	if err != nil {
 		return nil, err
 	}
 	for _, path := range slices.Sorted(maps.Keys(slow)) {
-		field := indexes[t.Index+StorageSuffix].Mappings
-		for name := range strings.SplitSeq(path, ".") {
-			field = field.Properties[name]
-		}
-		if slices.Contains(slow[path], field.Type) {
-			return fmt.Errorf("its field %.100s is mapped as %s, and has a number that would take OpenSearch too long to read", path, field.Type), nil
+		if kind := m.inValue[path].Type; slices.Contains(slow[path], kind) {
+			return fmt.Errorf("its field %.100s is mapped as %s, and has a number that would take OpenSearch too long to read", path, kind), nil
 		}
 	}
 	return nil, nil
-}
-
-// A fieldTree is a part of an index's mapping.
-type fieldTree struct {
-	Type       string
-	Properties map[string]fieldTree
 }

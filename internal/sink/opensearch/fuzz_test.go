@@ -22,7 +22,7 @@ import (
 // soundReplies are those of an index with one shard. A request gets the first whose part is in its URL.
 var soundReplies = []struct{ part, body string }{
 	{"items.*._id", `{"items":[{"index":{"status":409,"_index":"kv-storage","_id":"k"}}]}`},
-	{"_bulk", `{"items":[{"index":{"status":201,"_seq_no":1,"_primary_term":1}}]}`}, // The witness.
+	{"_bulk", `{"items":[{"index":{"status":201,"_seq_no":1,"_primary_term":1}}]}`}, // The marker.
 	{"_source_includes=ts", `{"docs":[{"found":true,"_version":9,"_seq_no":1,"_primary_term":1,"_source":{"ts":"9"}}]}`},
 	{"_mget", `{"docs":[{"found":true,"_source":{"key":"k","ts":"2","value":{"a":1}}}]}`},
 	{"?require_alias", `{"_seq_no":2,"_primary_term":1}`},

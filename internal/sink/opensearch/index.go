@@ -55,9 +55,9 @@ func (d *Destination) findAlias(ctx context.Context, t *tables.Table) error {
 type indexState struct {
 	identity string
 	shards   []shard
-	// witnesses is nil until this partition has written them.
-	witnesses []witness
-	setBack   bool // Whether Open has found that a shard has lost its witness.
+	// markers is nil until this partition has written them.
+	markers []shardMarker
+	setBack bool // Whether Open has found that a shard has lost its marker.
 	// mayReroute says that it has an ingest pipeline, and other shards to which that could send a document.
 	mayReroute bool
 }
@@ -107,7 +107,7 @@ func (d *Destination) openIndex(ctx context.Context, s sink.Session, t *tables.T
 	}
 	gone, was := status(err) == http.StatusNotFound, stored.index(t)
 	if err == nil && state.continues(was) {
-		err = d.readWitnesses(ctx, s, t, &state, was.witnesses)
+		err = d.readMarkers(ctx, s, t, &state, was.markers)
 	}
 	if err == nil && state.identity == was.identity && !state.continues(was) {
 		state, err = d.lookAgain(ctx, s, t, was)
@@ -139,7 +139,7 @@ func (d *Destination) lookAgain(ctx context.Context, s sink.Session, t *tables.T
 	}
 	state, err := d.identify(ctx, t)
 	if err == nil && state.continues(was) {
-		err = d.readWitnesses(ctx, s, t, &state, was.witnesses)
+		err = d.readMarkers(ctx, s, t, &state, was.markers)
 	}
 	if err == nil && !state.continues(was) {
 		err = d.confirmPrimaries(ctx, t, state.shards)
@@ -178,7 +178,7 @@ func (d *Destination) setUp(ctx context.Context, s sink.Session, t *tables.Table
 	return indexState{}, err
 }
 
-// createIndex leaves the mapping of whole values to OpenSearch, or to the user's index template.
+// createIndex leaves the mapping of whole values to the user's index template, and to mapValues.
 func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables.Table) error {
 	if err := d.findAlias(ctx, t); status(err) != http.StatusNotFound {
 		return err
@@ -217,17 +217,11 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 		return sink.Fatal(fmt.Errorf("the index %s%s %s; a snapshot cannot say which of its documents were deleted, so they could stay for ever: %s",
 			t.Index, StorageSuffix, finding, remedy))
 	}
-	var indexes map[string]struct {
-		Mappings struct {
-			Meta struct {
-				Sink string `json:"rangefeed_sink"`
-			} `json:"_meta"`
-		}
-	}
-	if err := d.call(ctx, http.MethodGet, storage(t)+"/_mapping", nil, &indexes); err != nil {
+	m, err := d.readMapping(ctx, t)
+	if err != nil {
 		return err
 	}
-	if owner := indexes[t.Index+StorageSuffix].Mappings.Meta.Sink; owner != "" && owner != s.Name {
+	if owner := m.Owner.Sink; owner != "" && owner != s.Name {
 		return refuse(fmt.Sprintf("is kept by the sink %q", owner))
 	}
 	return d.scroll(ctx, t, object{"_source": []string{"key", "key_base64"}}, func(id string, doc document) error {
@@ -244,15 +238,11 @@ func (d *Destination) checkUnused(ctx context.Context, s sink.Session, t *tables
 
 // checkSource refuses an index that keeps only parts of its documents. So one that lacks its ts is not the sink's.
 func (d *Destination) checkSource(ctx context.Context, t *tables.Table) error {
-	var indexes map[string]struct {
-		Mappings struct {
-			Source object `json:"_source"`
-		}
-	}
-	if err := d.call(ctx, http.MethodGet, storage(t)+"/_mapping", nil, &indexes); err != nil {
+	m, err := d.readMapping(ctx, t)
+	if err != nil {
 		return err
 	}
-	if len(indexes[t.Index+StorageSuffix].Mappings.Source) > 0 {
+	if len(m.Source) > 0 {
 		return sink.Fatal(fmt.Errorf("the mapping of the index %s%s restricts _source, from which the sink reads timestamps and fills in new columns; "+
 			"take that out of your template, and delete the index if it is empty or load a new one", t.Index, StorageSuffix))
 	}
@@ -269,8 +259,7 @@ func (d *Destination) mapColumns(ctx context.Context, t *tables.Table, mapped ta
 	for _, i := range changed {
 		fields[t.Columns[i].Name] = fieldMapping(t.Columns[i].Type)
 	}
-	body, _ := json.Marshal(object{"properties": fields})
-	err := d.call(ctx, http.MethodPut, storage(t)+"/_mapping", body, nil)
+	err := d.updateMapping(ctx, t, object{"properties": fields})
 	if status(err) == http.StatusBadRequest {
 		return sink.Fatal(fmt.Errorf("map the new columns of %s; a field cannot change its type, so give the column a new name: %w", t.Index, err))
 	}
@@ -294,6 +283,9 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 			return err
 		}
 	}
+	if err := w.checkStoredNumbers(ctx); err != nil { // Only now can no earlier copy write any more.
+		return err
+	}
 	for _, t := range w.d.set.Tables {
 		if !slices.Contains(w.rewriting, t.Name) {
 			continue
@@ -303,19 +295,24 @@ func (w *writer) Backfill(ctx context.Context, filled tables.Definitions, commit
 			e.row, misfit = t.Row(e.row, c.Key, c.Value, c.Delete)
 			return e.appendRow(dst, t, c), misfit
 		}
-		err := w.d.scrollWhole(ctx, t, object{}, func(_ string, doc document) error {
-			c := doc.change(t.Value)
-			if c.Key == nil || c.Delete || !w.session.Partition.Contains(c.Key) || w.d.set.Lookup(c.Key) != t {
-				return nil
-			}
-			return w.enqueue([]client.Change{c}, encode)
-		})
+		err := w.eachStored(ctx, t, func(c client.Change) error { return w.enqueue([]client.Change{c}, encode) })
 		if err != nil {
 			return err
 		}
 	}
 	w.rewriting = nil // The next commit has the file that the documents now follow.
 	return w.Flush(ctx)
+}
+
+// eachStored visits this partition's rows in a table's index.
+func (w *writer) eachStored(ctx context.Context, t *tables.Table, visit func(client.Change) error) error {
+	return w.d.scrollWhole(ctx, t, object{}, func(_ string, doc document) error {
+		c := doc.change(t.Value)
+		if c.Key == nil || c.Delete || !w.session.Partition.Contains(c.Key) || w.d.set.Lookup(c.Key) != t {
+			return nil
+		}
+		return visit(c)
+	})
 }
 
 // Held implements sink.EarlyWriter.

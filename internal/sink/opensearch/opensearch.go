@@ -107,10 +107,12 @@ type progressRecord struct {
 	Indexes map[string]string `json:"indexes,omitempty"`
 	// Shards has the primaries of each table's index, as they were once they had all that the progress covers.
 	Shards map[string][]shard `json:"shards,omitempty"`
-	// Witnesses has one for each of those shards.
-	Witnesses map[string][]witness `json:"witnesses,omitempty"`
+	// Markers has one for each of those shards.
+	Markers map[string][]shardMarker `json:"witnesses,omitempty"`
 	// Rewriting lists the tables whose documents may have the columns of some other file than the stored one.
 	Rewriting []string `json:"rewriting,omitempty"`
+	// NumbersChecked says that no marked field has rounded a number of this partition. An earlier release drops it.
+	NumbersChecked bool `json:"numbers_checked,omitempty"`
 }
 
 // Open implements sink.Destination.
@@ -127,12 +129,15 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	if err != nil {
 		return nil, sink.Progress{}, err
 	}
-	p, indexes := stored.Progress, map[string]indexState{}
+	p, indexes, mappings := stored.Progress, map[string]indexState{}, map[string]mapping{}
 	for _, t := range d.set.Tables {
 		home := t == at.home && at.left.table == nil
 		state, lost, err := d.openIndex(ctx, s, t, stored, home)
 		if err == nil {
 			err = d.checkSiblingsShards(ctx, t, state, siblings, home)
+		}
+		if err == nil {
+			mappings[t.Name], err = d.mapValues(ctx, t, state)
 		}
 		if err != nil {
 			return nil, sink.Progress{}, err
@@ -145,6 +150,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 		stored.Rewriting = slices.Sorted(maps.Keys(indexes)) // The progress was restored, and the other indexes may have had a later file.
 	}
 	w := newWriter(ctx, d, s, at, indexes, stored.Rewriting)
+	w.encoder.mappings, w.numbersChecked = mappings, stored.NumbersChecked
 	if err := w.readReached(ctx, stored.Start); err != nil {
 		w.Close()
 		return nil, sink.Progress{}, err
@@ -154,7 +160,7 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 
 // index returns what the progress has recorded of a table's index.
 func (p progressRecord) index(t *tables.Table) indexState {
-	return indexState{identity: p.Indexes[t.Name], shards: p.Shards[t.Name], witnesses: p.Witnesses[t.Name]}
+	return indexState{identity: p.Indexes[t.Name], shards: p.Shards[t.Name], markers: p.Markers[t.Name]}
 }
 
 // A place is where a partition's progress is, or is to go.

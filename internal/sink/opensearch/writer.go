@@ -58,12 +58,13 @@ type writer struct {
 	stop     context.CancelFunc
 	senders  sync.WaitGroup
 
-	indexes   map[string]indexState       // As Open or the last commit found them.
-	reached   map[string]client.Timestamp // See reachedDocument.
-	rewriting []string                    // For the next commit to store.
-	sole      bool                        // Whether this connection has its aliases, and has removed all others.
-	// unwitnessed says that changes have been sent since the witnesses were written.
-	unwitnessed bool
+	indexes        map[string]indexState       // As Open or the last commit found them.
+	reached        map[string]client.Timestamp // See reachedDocument.
+	rewriting      []string                    // For the next commit to store.
+	sole           bool                        // Whether this connection has its aliases, and has removed all others.
+	numbersChecked bool                        // As in progressRecord.
+	// unmarked says that changes have been sent since the markers were written.
+	unmarked bool
 	// readsBack says for each table whether Open found that its index mayReroute.
 	readsBack []bool
 
@@ -95,6 +96,9 @@ func newWriter(ctx context.Context, d *Destination, s sink.Session, progress pla
 }
 
 func (w *writer) Write(ctx context.Context, changes []client.Change) error {
+	if err := w.mapLargeIntegers(ctx, changes); err != nil {
+		return err
+	}
 	first := 0
 	for i, c := range changes {
 		if !mayHaveSlowNumeral(c.Value) {
@@ -130,7 +134,7 @@ func (w *writer) enqueue(changes []client.Change, encode func(*encoder, []byte, 
 		body, refusal := encode(&w.encoder, w.waiting.body, c)
 		if len(body) > len(w.waiting.body) {
 			w.waiting.add(c, body)
-			w.unwitnessed = true
+			w.unmarked = true
 		}
 		if refusal != nil {
 			if err := w.session.Refuse(c, refusal); err != nil {
@@ -169,8 +173,9 @@ func (w *writer) finish(bulks int, err error) {
 // send returns once each change is in the index, superseded there, or refused.
 func (w *writer) send(ctx context.Context, b bulk) error {
 	var untimed []client.Change
+	rejected := map[rejection]bool{}
 	for try := range maxBulkTries {
-		again, busy, err := w.sendOnce(ctx, b)
+		again, busy, err := w.sendOnce(ctx, b, rejected)
 		if err != nil {
 			return err
 		}
@@ -221,8 +226,21 @@ func (w *writer) sendBulk(ctx context.Context, body []byte, count int, parameter
 	return items, nil
 }
 
-// sendOnce returns what must be sent again, and whether that is because OpenSearch is busy.
-func (w *writer) sendOnce(ctx context.Context, b bulk) (again bulk, busy bool, err error) {
+// A rejection is a 400 that a change has had.
+type rejection struct {
+	key, reason string
+	ts          client.Timestamp
+}
+
+// mayBeRace recognises the 400 that a sound document gets if another has just mapped one of its new fields otherwise.
+// A document that contradicts itself gets the same, so only a second try tells them apart.
+func mayBeRace(reason json.RawMessage) bool {
+	var e struct{ Type string }
+	return json.Unmarshal(reason, &e) == nil && e.Type == "illegal_argument_exception"
+}
+
+// sendOnce returns what must be sent again, and whether to pause first. It adds to the bulk's earlier rejections.
+func (w *writer) sendOnce(ctx context.Context, b bulk, rejected map[rejection]bool) (again bulk, busy bool, err error) {
 	items, err := w.sendBulk(ctx, b.body, len(b.changes), "", "_index", "_id")
 	if status(err) == http.StatusTooManyRequests {
 		return b, true, nil
@@ -249,8 +267,14 @@ func (w *writer) sendOnce(ctx context.Context, b bulk) (again bulk, busy bool, e
 			again.add(b.changes[i], append(again.body, b.lines(i)...))
 			busy = true
 		case http.StatusBadRequest:
-			if err = (&statusError{item.Status, item.Error}); !isAboutIndex(item.Error) {
-				err = w.session.Refuse(b.changes[i], err)
+			switch r := (rejection{string(b.changes[i].Key), string(item.Error), b.changes[i].TS}); {
+			case isAboutIndex(item.Error):
+				err = &statusError{item.Status, item.Error}
+			case mayBeRace(item.Error) && !rejected[r]:
+				again.add(b.changes[i], append(again.body, b.lines(i)...))
+				rejected[r], busy = true, true
+			default:
+				err = w.session.Refuse(b.changes[i], &statusError{item.Status, item.Error})
 			}
 		default:
 			err = &statusError{item.Status, item.Error}
@@ -394,7 +418,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	if err := w.Flush(ctx); err != nil {
 		return err
 	}
-	// A connection's first commit covers no change of its own, and only that shows that the witnesses are this copy's to write.
+	// A connection's first commit covers no change of its own, and only that shows that the markers are this copy's to write.
 	if !w.sole {
 		if err := w.storeProgress(ctx, p); err != nil {
 			return err
@@ -406,9 +430,10 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	return w.writeReached(ctx, p)
 }
 
-// storeProgress makes this connection the sole one, or else writes the witnesses first.
+// storeProgress makes this connection the sole one, or else writes the markers first.
 func (w *writer) storeProgress(ctx context.Context, p sink.Progress) (err error) {
-	record := progressRecord{Progress: p, Indexes: map[string]string{}, Shards: map[string][]shard{}, Witnesses: map[string][]witness{}, Rewriting: w.rewriting}
+	record := progressRecord{Progress: p, Indexes: map[string]string{}, Shards: map[string][]shard{}, Markers: map[string][]shardMarker{}, Rewriting: w.rewriting}
+	record.NumbersChecked = w.numbersChecked
 	for _, t := range w.d.set.Tables {
 		state, err := w.d.identify(ctx, t)
 		if err != nil {
@@ -420,12 +445,12 @@ func (w *writer) storeProgress(ctx context.Context, p sink.Progress) (err error)
 		if state.mayReroute && !w.readsBack[t.Position] {
 			return fmt.Errorf("the index %s%s has been given an ingest pipeline, so the changes since the last commit are sent again", t.Index, StorageSuffix)
 		}
-		state.witnesses = w.indexes[t.Name].witnesses
+		state.markers = w.indexes[t.Name].markers
 		w.indexes[t.Name], record.Indexes[t.Name], record.Shards[t.Name] = state, state.identity, state.shards
 	}
 	var evictions []object
 	if w.sole {
-		err = w.writeWitnesses(ctx)
+		err = w.writeMarkers(ctx)
 	} else {
 		evictions, err = w.addAliases(ctx)
 	}
@@ -433,7 +458,7 @@ func (w *writer) storeProgress(ctx context.Context, p sink.Progress) (err error)
 		return err
 	}
 	for name, state := range w.indexes {
-		record.Witnesses[name] = state.witnesses
+		record.Markers[name] = state.markers
 	}
 	body, _ := json.Marshal(progressDocument{record})
 	var stored bool

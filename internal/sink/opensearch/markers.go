@@ -15,9 +15,9 @@ import (
 // triesPerShard bounds the search for an id in each shard. The odds that it misses a given one are e to the minus this.
 const triesPerShard = 64
 
-// A witness is a partition's document in one shard. Only a commit writes it, after the changes that it covers, and only in place of
+// A shardMarker is a partition's document in one shard. Only a commit writes it, after the changes that it covers, and only in place of
 // the revision that was there. So a shard that has been set back has an earlier one for good, whatever else is written to it.
-type witness struct {
+type shardMarker struct {
 	// Number ends its id, and was chosen so that the id belongs to the shard.
 	Number int `json:"number"`
 	// revision is the last that OpenSearch has confirmed.
@@ -26,13 +26,13 @@ type witness struct {
 	found revision
 }
 
-// witnessID begins like that of a reachedDocument, which pipelines and earlier builds already pass over.
-func witnessID(s sink.Session, number int) string {
+// markerID begins like that of a reachedDocument, which pipelines and earlier builds already pass over.
+func markerID(s sink.Session, number int) string {
 	return fmt.Sprintf("%s%s:%d", reachedPrefix, s.Slot(), number)
 }
 
-// readWitnesses gives state the witnesses that the progress has stored for this very index, unless a shard has lost its own.
-func (d *Destination) readWitnesses(ctx context.Context, s sink.Session, t *tables.Table, state *indexState, stored []witness) error {
+// readMarkers gives state the markers that the progress has stored for this very index, unless a shard has lost its own.
+func (d *Destination) readMarkers(ctx context.Context, s sink.Session, t *tables.Table, state *indexState, stored []shardMarker) error {
 	if len(stored) != len(state.shards) {
 		return nil // The progress is from before the first of them.
 	}
@@ -41,11 +41,11 @@ func (d *Destination) readWitnesses(ctx context.Context, s sink.Session, t *tabl
 	for i, shard := range state.shards {
 		byNode[shard.node] = append(byNode[shard.node], i)
 	}
-	witnesses := slices.Clone(stored)
+	markers := slices.Clone(stored)
 	for node, shards := range byNode {
 		var ids []string
 		for _, i := range shards {
-			ids = append(ids, witnessID(s, stored[i].Number))
+			ids = append(ids, markerID(s, stored[i].Number))
 		}
 		body, _ := json.Marshal(object{"ids": ids})
 		var answer struct{ Docs []timedDocument }
@@ -59,26 +59,26 @@ func (d *Destination) readWitnesses(ctx context.Context, s sink.Session, t *tabl
 			if doc.Error != nil {
 				return fmt.Errorf("read the document %q: %.500s", ids[j], doc.Error)
 			}
-			witnesses[shards[j]].found = doc.revision
+			markers[shards[j]].found = doc.revision
 		}
 	}
-	state.setBack = slices.ContainsFunc(witnesses, func(w witness) bool { return w.found.Term < w.Term || w.found.SeqNo < w.SeqNo })
+	state.setBack = slices.ContainsFunc(markers, func(w shardMarker) bool { return w.found.Term < w.Term || w.found.SeqNo < w.SeqNo })
 	if !state.setBack {
-		state.witnesses = witnesses
+		state.markers = markers
 	}
 	return nil
 }
 
-// placeWitnesses returns a new witness for each of an index's shards.
-func (w *writer) placeWitnesses(ctx context.Context, t *tables.Table, count int) ([]witness, error) {
-	witnesses := make([]witness, count)
+// placeMarkers returns a new shardMarker for each of an index's shards.
+func (w *writer) placeMarkers(ctx context.Context, t *tables.Table, count int) ([]shardMarker, error) {
+	markers := make([]shardMarker, count)
 	if count == 1 {
-		return witnesses, nil
+		return markers, nil
 	}
 	placed := map[int]bool{}
 	for number := range triesPerShard * count {
 		var answer struct{ Shards [][]routing }
-		path := storage(t) + "/_search_shards?filter_path=shards&routing=" + url.QueryEscape(witnessID(w.session, number))
+		path := storage(t) + "/_search_shards?filter_path=shards&routing=" + url.QueryEscape(markerID(w.session, number))
 		if err := w.d.call(ctx, http.MethodGet, path, nil, &answer); err != nil {
 			return nil, fmt.Errorf("ask for the shards of the index %s%s: %w", t.Index, StorageSuffix, err)
 		}
@@ -86,30 +86,30 @@ func (w *writer) placeWitnesses(ctx context.Context, t *tables.Table, count int)
 			break
 		}
 		if i := answer.Shards[0][0].Shard; !placed[i] {
-			placed[i], witnesses[i].Number = true, number
+			placed[i], markers[i].Number = true, number
 		}
 		if len(placed) == count {
-			return witnesses, nil
+			return markers, nil
 		}
 	}
 	return nil, fmt.Errorf("found no id for %d of the shards of the index %s%s", count-len(placed), t.Index, StorageSuffix)
 }
 
-// writeWitnesses fails if a shard has lost its witness, or may have lost changes that were sent since that was written.
+// writeMarkers fails if a shard has lost its marker, or may have lost changes that were sent since that was written.
 // Files can be put back only while a primary is down, so the latter is ruled out if the primary's term is the same.
-func (w *writer) writeWitnesses(ctx context.Context) (err error) {
+func (w *writer) writeMarkers(ctx context.Context) (err error) {
 	var body []byte
 	var count int
 	for _, t := range w.d.set.Tables {
 		state := w.indexes[t.Name]
-		if state.witnesses == nil {
-			if state.witnesses, err = w.placeWitnesses(ctx, t, len(state.shards)); err != nil {
+		if state.markers == nil {
+			if state.markers, err = w.placeMarkers(ctx, t, len(state.shards)); err != nil {
 				return err
 			}
 			w.indexes[t.Name] = state
 		}
-		for i, one := range state.witnesses {
-			address := object{"_index": w.encoder.aliases[t.Position], "_id": witnessID(w.session, one.Number)}
+		for i, one := range state.markers {
+			address := object{"_index": w.encoder.aliases[t.Position], "_id": markerID(w.session, one.Number)}
 			if one.found.Term != 0 {
 				address["if_seq_no"], address["if_primary_term"] = one.found.SeqNo, one.found.Term
 			}
@@ -123,18 +123,18 @@ func (w *writer) writeWitnesses(ctx context.Context) (err error) {
 		return err
 	}
 	for _, t := range w.d.set.Tables {
-		witnesses := w.indexes[t.Name].witnesses
-		for i, item := range items[:len(witnesses)] {
+		markers := w.indexes[t.Name].markers
+		for i, item := range items[:len(markers)] {
 			switch {
 			case item.Status == http.StatusConflict: // The next Open says which.
 				return fmt.Errorf("shard %d of the index %s%s has been set back, or another copy of the sink has written to it", i, t.Index, StorageSuffix)
-			case w.unwitnessed && item.Term != witnesses[i].found.Term:
+			case w.unmarked && item.Term != markers[i].found.Term:
 				return fmt.Errorf("shard %d of the index %s%s has a new primary, so the changes since the last commit are sent again", i, t.Index, StorageSuffix)
 			}
-			witnesses[i].revision, witnesses[i].found = item.revision, item.revision
+			markers[i].revision, markers[i].found = item.revision, item.revision
 		}
-		items = items[len(witnesses):]
+		items = items[len(markers):]
 	}
-	w.unwitnessed = false
+	w.unmarked = false
 	return nil
 }

@@ -1,0 +1,117 @@
+//go:build integration
+
+package integration
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// These are stories of TestOpenSearch.
+
+// expectCounts checks how many documents each query finds.
+func (o openSearchSystem) expectCounts(t *testing.T, alias string, want map[string]int) {
+	t.Helper()
+	must(t, o.call("POST", "/"+alias+"/_refresh", nil, nil))
+	for query, count := range want {
+		var found struct{ Count int }
+		if must(t, o.call("GET", "/"+alias+"/_count?q="+url.QueryEscape(query), nil, &found)); found.Count != count {
+			t.Errorf("%s finds %d documents in %s, want %d", query, found.Count, alias, count)
+		}
+	}
+}
+
+func searchesOfValues(t *testing.T, o openSearchSystem) {
+	h := takeOver(t, o.destination(t, "searched"), "only")
+	for i, value := range []string{
+		`{"price":12,"total":0.5,"id":9007199254740993,"due":"2027-01-31","note":"2027-01-04","stops":[1,2.5],"origin":"Fresno"}`,
+		`{"price":12.75,"total":16777217.01,"id":9007199254740992,"due":"2027-02-01","note":"reefer, Fresno to Reno"}`,
+		`{"price":"0.5","total":16777217.02,"id":7,"due":"2027-03-30"}`,
+	} {
+		must(t, h.apply(10, put(10, fmt.Sprint(i), value)))
+	}
+	h.setAside = true
+	must(t, h.apply(20, put(20, "large", `{"price":9007199254740993}`), put(20, "fraction", `{"id":7.5}`), put(20, "mixed", `{"list":[1,"a"]}`)))
+	o.expectCounts(t, "searched", map[string]int{
+		"*:*": 3, "value.origin:Fresno": 1, "value.price:>12": 1, "value.price:>0": 3, "value.price:12": 1, "value.total:>16777217.01": 1, "value.stops:>2": 1,
+		"value.id:9007199254740993": 1, "value.id:7": 1, "value.due:>=2027-02-01": 2, "value.due:2027-02-01": 1, "value.note:reefer": 1,
+	})
+
+	h = takeOver(t, o.table(t, o.URL, `scalars: {prefix: ""}`), "only")
+	must(t, h.apply(10, put(10, "a", "12")), h.apply(20, put(20, "b", "12.75")))
+	o.expectCounts(t, "scalars", map[string]int{"value:>12": 1})
+}
+
+// Each field is a number in some bulks and a string in others. Either type takes both.
+func racingBulks(t *testing.T, o openSearchSystem) {
+	h := takeOver(t, o.destination(t, "raced"), "only")
+	const rounds, documents = 10, 40
+	for round := range rounds {
+		for i := range documents {
+			value := fmt.Sprintf(`{"n%d":%s,"pad":%q}`, round, []string{"2", `"2"`, "2.5"}[i%3], strings.Repeat("x ", 5000))
+			must(t, h.Write(t.Context(), []client.Change{put(10, fmt.Sprint(round, "/", i), value)}))
+		}
+		must(t, h.Flush(t.Context()))
+	}
+	o.expectCounts(t, "raced", map[string]int{"*:*": rounds * documents})
+}
+
+func usersTemplate(t *testing.T, o openSearchSystem) {
+	must(t, o.call("PUT", "/_index_template/chosen", []byte(`{"index_patterns":["chosen-storage"],"template":{"mappings":{
+		"dynamic_templates":[{"codes":{"match_mapping_type":"string","mapping":{"type":"keyword"}}}],
+		"properties":{"value":{"properties":{"lat":{"type":"float"},"raw":{"type":"object","enabled":false},"lines":{"type":"nested"}}}}}}}`), nil))
+	h := takeOver(t, o.destination(t, "chosen"), "only")
+	must(t, h.apply(10, put(10, "a", `{"lat":36.7378123,"city":"Los Banos","n":1,"raw":{"id":9007199254740993},"lines":[{"id":9007199254740993}]}`)))
+	must(t, h.apply(20, put(20, "b", `{"n":1.5}`)))
+	o.expectCounts(t, "chosen", map[string]int{"value.lat:>36": 1, "value.city:Los": 0, `value.city:"Los Banos"`: 1, "value.n:>1": 1})
+}
+
+func guessedNumbers(t *testing.T, o openSearchSystem) {
+	l := startLab(t)
+	run := func(name string, flags ...string) *process {
+		return l.startSink(t, o, name, append(flags, "--until", l.now(t).String())...)
+	}
+	// loadAsBefore leaves what a release without the templates did.
+	loadAsBefore := func(name string, values ...string) {
+		run(name).expectExit(t, 0, "")
+		index, id := "/"+name+"-storage", "~progress:"+name+".0"
+		var progress map[string]map[string]json.RawMessage
+		must(t, o.call("PUT", index+"/_mapping", []byte(`{"dynamic_templates":[]}`), nil), o.call("GET", index+"/_source/"+id, nil, &progress))
+		for i, value := range values {
+			key := fmt.Sprint(name, "/", i)
+			must(t, l.commit(t.Context(), map[string]string{key: value}))
+			must(t, o.call("PUT", index+"/_doc/"+url.PathEscape(key), fmt.Appendf(nil, `{"key":%q,"ts":"%s","deleted":false,"value":%s}`, key, l.now(t), value), nil))
+		}
+		delete(progress["rangefeed"], "numbers_checked")
+		delete(progress["rangefeed"], "history")
+		progress["rangefeed"]["checkpoint"], _ = json.Marshal(l.now(t))
+		body, err := json.Marshal(progress)
+		must(t, err, o.call("PUT", index+"/_doc/"+id, body, nil))
+	}
+
+	loadAsBefore("sound", `{"price":12,"total":0.5}`, `{"price":13.0,"total":19.99}`)
+	run("sound").expectExit(t, 0, "")
+	must(t, l.commit(t.Context(), map[string]string{"sound/2": `{"price":14,"miles":1}`}), l.commit(t.Context(), map[string]string{"sound/3": `{"miles":1.5}`}))
+	run("sound").expectExit(t, 0, "")
+	must(t, l.commit(t.Context(), map[string]string{"sound/4": `{"price":12.75}`}))
+	run("sound").expectExit(t, 1, `value.price is a long, which cannot hold the 12.75 of key "sound/4"`)
+	o.expectCounts(t, "sound", map[string]int{"value.price:12": 1, "value.miles:>1": 1})
+
+	loadAsBefore("rounded", `{"price":12,"in":{"total":0.5}}`, `{"price":"12.75"}`, `{"in":[{"total":16777217.01}]}`)
+	run("rounded", "--dead-letter").expectExit(t, 1, "value.in.total is a float")
+	refused := run("rounded")
+	refused.expectExit(t, 1, "value.price is a long")
+
+	run("reloaded", "--prefix", "rounded/").expectExit(t, 0, "")
+	o.expectCounts(t, "reloaded", map[string]int{"value.price:>12": 1, "value.in.total:>16777217": 1})
+
+	advice := regexp.MustCompile(`(?m)PUT (\S+) (\{".*\})$`).FindStringSubmatch(refused.output())
+	must(t, o.call("PUT", advice[1], []byte(advice[2]), nil))
+	run("rounded").expectExit(t, 0, "")
+}

@@ -1,0 +1,39 @@
+# The types of the fields of `value` in OpenSearch
+
+## The problem
+
+The sink left the mapping of `value` to OpenSearch, which types a field by its first content. We loaded a week of the USGS's earthquakes, from vega/vega-datasets, whose first magnitude is `2`.
+The field became a `long`, and `value.properties.mag:>=4.5` found 39 of the 85 such earthquakes, with no error anywhere. A first number with a fraction gives a `float`, which cannot tell 16777217.01 from 16777217.02.
+
+Two of the sink's own bulks could also map a new field at once, one as a `long` and one as a `float`. The loser got a 400, which the sink took for a refusal of a sound document.
+
+## Options
+
+| For | Option | Result |
+|---|---|---|
+| All fields | Leave `value` unindexed, or make it a `flat_object` | Not tried. The guide's first example searches `value`, and a `flat_object` compares numbers as text |
+| Numbers | Keep the guesses, with `coerce: false` | Not tried. It would be loud, but a price that begins at 12 would stop every new sink |
+| Numbers | **Make each a `double`** | Chosen. It finds 85 of 85 |
+| Large ids | Doubles too | They take 2^53 + 1 for 2^53, where the guessed `long` was right |
+| Large ids | A second, exact field under every number | Not tried. It doubles their share of the limit of 1,000 fields, and the plain search would still be wrong |
+| Large ids | **The sink maps a `long` before it sends the first** | Chosen. If the field is a `double` already, the document is refused |
+| Dates | Guess no dates | Rejected. As text, `due:2027-02-01` found all 3 documents of that year in place of 1, and `due:>=2027-02-01` found 1 in place of 2. That trades a rare refusal for a common wrong answer |
+| Dates | `ignore_malformed` | Not tried. Searches would miss the ignored text in silence |
+| Dates | **Keep dates, except under names such as `note`** | Chosen. Other text in a field of dates is still refused, loudly |
+| The race | **Send a document again after an `illegal_argument_exception`** | Chosen. It is refused only if it gets the same answer twice. Doubles alone would leave the race between a number and a string |
+
+The templates are added to the index after its creation, behind those of the user's index template. So one path serves new and old indexes.
+
+## Indexes that are already there
+
+A field cannot change its type, so nothing can mend an old index in place. Refusing every index with a guessed number would stop nearly every upgrade, although most such fields have never rounded anything.
+So the sink marks those fields in their `meta`, reads its documents once, and stops only if a number was rounded. From then on it checks each value before it sends it.
+
+The mark is in the mapping, and is no flag of the sink, because the choice to accept rounding belongs to one field, and must hold for all partitions.
+An old index does not say whether a plain `long` or `float` was guessed or came from a template, so both get the mark. In a new index the user's fields get none.
+
+## What is left
+
+A field whose first content is a string stays text, so a range over its later numbers compares spellings. We do not refuse those, since ids such as `"A1"` and `7` are common, and searches for equal values are right.
+
+**Tests.** The stories in `integration/opensearch_mapping_test.go`.
