@@ -5,6 +5,9 @@ package integration
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"regexp"
 	"strings"
@@ -114,4 +117,41 @@ func guessedNumbers(t *testing.T, o openSearchSystem) {
 	advice := regexp.MustCompile(`(?m)PUT (\S+) (\{".*\})$`).FindStringSubmatch(refused.output())
 	must(t, o.call("PUT", advice[1], []byte(advice[2]), nil))
 	run("rounded").expectExit(t, 0, "")
+}
+
+func widestTable(t *testing.T, o openSearchSystem) {
+	var columns, fields []string
+	for i := range 500 {
+		columns, fields = append(columns, fmt.Sprintf("c%d: text", i)), append(fields, fmt.Sprintf(`"c%d":"Fresno"`, i))
+	}
+	h := takeOver(t, o.table(t, o.URL, `wide: {prefix: "", columns: {`+strings.Join(columns, ", ")+`}}`), "only")
+	must(t, h.apply(10, put(10, "a", "{"+strings.Join(fields, ",")+"}")))
+	o.expectCounts(t, "wide", map[string]int{"c499:Fresno": 1, "value.c499:Fresno": 1})
+	refusesToOpen(t, o.table(t, o.URL, `long: {prefix: "", index: `+strings.Repeat("x", 240)+`}`), "at most 225 bytes")
+}
+
+func limitOnRequests(t *testing.T, o openSearchSystem) {
+	target, err := url.Parse(o.URL)
+	must(t, err)
+	for code, setting := range map[int]string{http.StatusRequestEntityTooLarge: "http.max_content_length", http.StatusGatewayTimeout: "timeout of a proxy"} {
+		direct, name := httputil.NewSingleHostReverseProxy(target), fmt.Sprint("limited", code)
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.ContentLength > 20_000 {
+				w.WriteHeader(code)
+				return
+			}
+			direct.ServeHTTP(w, r)
+		}))
+		t.Cleanup(proxy.Close)
+		h, want := takeOver(t, o.table(t, proxy.URL, name+`: {prefix: ""}`), "only"), numbered("load/", 0, 200, 1000)
+		var changes []client.Change
+		for key, value := range want {
+			changes = append(changes, put(10, key, value))
+		}
+		must(t, h.apply(10, changes...))
+		sameRows(t, o.read(t, name).rows, want)
+		if err := h.apply(20, put(20, "huge", document(1, 30_000))); err == nil || !strings.Contains(err.Error(), `key "huge"`) || !strings.Contains(err.Error(), setting) {
+			t.Errorf("after a %d for one document, the sink says %v", code, err)
+		}
+	}
 }

@@ -262,6 +262,8 @@ func TestOpenSearch(t *testing.T) {
 		"BulksThatRaceForAMappingLoseNoDocument":            racingBulks,
 		"UsersTemplateChoosesTypesFirst":                    usersTemplate,
 		"IndexWithGuessedNumbersIsNeverSilentlyWrong":       guessedNumbers,
+		"BulksShrinkToALimitOnRequests":                     limitOnRequests,
+		"WidestTableLoads":                                  widestTable,
 	} {
 		t.Run(title, func(t *testing.T) { story(t, o) })
 	}

@@ -24,6 +24,11 @@ const (
 	// read a few at a time: as many as should come to fetchBytes, by the size of the last ones.
 	minFetchDocuments, maxFetchDocuments = 2, 64
 	fetchBytes                           = 8 << 20
+
+	// An index may have 1,000 fields by default, and a text column takes four: itself, its source in the value, and the keyword of each.
+	// So a table with over manyColumns gets room for the most columns that a file may have, unless the user has set that limit.
+	manyColumns  = 150
+	wideSettings = `{"index.mapping.total_fields.limit":3000}`
 )
 
 type object = map[string]any
@@ -192,7 +197,7 @@ func (d *Destination) createIndex(ctx context.Context, s sink.Session, t *tables
 		"deleted":      object{"type": "boolean"},
 		"rangefeed":    object{"type": "object", "enabled": false},
 	}
-	for _, c := range t.Columns {
+	for _, c := range t.Columns[:min(len(t.Columns), manyColumns)] { // mapColumns makes room for the others.
 		fields[c.Name] = fieldMapping(c.Type)
 	}
 	mappings := object{"_meta": object{"rangefeed_sink": s.Name}, "properties": fields}
@@ -254,6 +259,11 @@ func (d *Destination) mapColumns(ctx context.Context, t *tables.Table, mapped ta
 	changed := t.ChangedSince(mapped)
 	if len(changed) == 0 {
 		return nil
+	}
+	if len(t.Columns) > manyColumns {
+		if err := d.call(ctx, http.MethodPut, storage(t)+"/_settings?preserve_existing=true", []byte(wideSettings), nil); err != nil {
+			return fmt.Errorf("make room for the %d columns of %s: %w", len(t.Columns), t.Index, err)
+		}
 	}
 	fields := object{}
 	for _, i := range changed {

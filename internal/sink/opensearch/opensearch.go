@@ -68,10 +68,8 @@ func New(cfg Config) (*Destination, error) {
 		return nil, errors.New("the URL must look like http://HOST:9200")
 	}
 	set := cfg.Tables
-	for _, t := range set.Tables {
-		if t.Index == "" || strings.ContainsAny(t.Index, `/\*?"<>|,#: `) {
-			return nil, fmt.Errorf("%q cannot name an index", t.Index)
-		}
+	if err := CheckTables(set); err != nil {
+		return nil, err
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: cfg.TLS, MaxIdleConnsPerHost: maxBulksInFlight + 1}
 	return &Destination{
@@ -117,6 +115,9 @@ type progressRecord struct {
 
 // Open implements sink.Destination.
 func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
+	if err := d.checkLengths(s); err != nil {
+		return nil, sink.Progress{}, err
+	}
 	stored, at, err := d.readProgress(ctx, s)
 	if err != nil {
 		return nil, sink.Progress{}, err
@@ -234,6 +235,20 @@ func status(err error) int {
 	return 0
 }
 
+// asLimit marks the error of a bulk if a smaller one might succeed.
+func asLimit(err error) error {
+	answer, _ := errors.AsType[*statusError](err)
+	switch {
+	case status(err) == http.StatusRequestEntityTooLarge:
+		return sink.TooLarge("OpenSearch's http.max_content_length, or a proxy's limit on requests,", answer)
+	case status(err) == http.StatusRequestTimeout || status(err) == http.StatusGatewayTimeout:
+		return sink.TooSlow("the timeout of a proxy before OpenSearch", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		return sink.TooSlow(fmt.Sprint("the sink's timeout of ", requestTimeout), err)
+	}
+	return err
+}
+
 // call makes a request, and decodes the answer into out unless that is nil.
 func (d *Destination) call(ctx context.Context, method, path string, body []byte, out any) error {
 	req, err := http.NewRequestWithContext(ctx, method, d.base+path, bytes.NewReader(body))
@@ -250,7 +265,9 @@ func (d *Destination) call(ctx context.Context, method, path string, body []byte
 	switch {
 	case err != nil:
 		return err
-	case resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusRequestEntityTooLarge:
+	case resp.StatusCode == http.StatusRequestEntityTooLarge: // Only a bulk of changes can be made smaller.
+		return sink.Fatal(fmt.Errorf("%s %s has %d bytes, so raise OpenSearch's http.max_content_length or a proxy's limit on requests: %w", method, path, len(body), &statusError{resp.StatusCode, answer}))
+	case resp.StatusCode == http.StatusUnauthorized:
 		return sink.Fatal(&statusError{resp.StatusCode, answer})
 	case resp.StatusCode >= http.StatusMultipleChoices:
 		return &statusError{resp.StatusCode, answer}

@@ -49,6 +49,25 @@ func (b *bulk) lines(i int) []byte {
 	return b.body[b.starts[i]:b.starts[i+1]]
 }
 
+// part returns the bulk of the changes with these indexes.
+func (b *bulk) part(indexes []int) (part bulk) {
+	if len(indexes) == len(b.changes) {
+		return *b
+	}
+	for _, i := range indexes {
+		part.add(b.changes[i], append(part.body, b.lines(i)...))
+	}
+	return part
+}
+
+func indexesOf(changes []client.Change) []int {
+	all := make([]int, len(changes))
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
 // A writer sends whatever has gathered as soon as a sender is free, so a bulk
 // is one change when idle and full under load. It never waits for a checkpoint.
 type writer struct {
@@ -172,6 +191,12 @@ func (w *writer) finish(bulks int, err error) {
 
 // send returns once each change is in the index, superseded there, or refused.
 func (w *writer) send(ctx context.Context, b bulk) error {
+	return sink.Send(w.session, indexesOf(b.changes), func(i int) client.Change { return b.changes[i] }, func(some []int) error {
+		return asLimit(w.sendAndRetry(ctx, b.part(some)))
+	})
+}
+
+func (w *writer) sendAndRetry(ctx context.Context, b bulk) error {
 	var untimed []client.Change
 	rejected := map[rejection]bool{}
 	for try := range maxBulkTries {
@@ -380,10 +405,7 @@ func (w *writer) checkTimed(ctx context.Context, written []client.Change) error 
 // latestFirst returns the indexes of changes in that order. Only one write can replace the document that was
 // read, and if that is a key's latest it settles all the others. Otherwise each version would take a try of its own.
 func latestFirst(changes []client.Change) []int {
-	order := make([]int, len(changes))
-	for i := range order {
-		order[i] = i
-	}
+	order := indexesOf(changes)
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(changes[b].TS, changes[a].TS) })
 	return order
 }
