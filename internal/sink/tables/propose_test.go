@@ -136,7 +136,8 @@ func proposeFor(t *testing.T, fields []string) Type {
 		}
 		var text string
 		isString := json.Unmarshal([]byte(field), &text) == nil
-		got, same := string(proposed.AppendText(nil, v)), false
+		got := string(proposed.AppendText(nil, v))
+		var same bool
 		switch {
 		case v.Null || got == field:
 			same = true
