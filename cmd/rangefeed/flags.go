@@ -69,7 +69,7 @@ func runNode(cmd *cobra.Command, cfg *node.Config, role func(context.Context, *n
 		return err
 	}
 	defer n.Close()
-	n.Log.Info("starting", "role", cfg.Role, "address", n.Addr, "data", n.Dir, "version", version)
+	n.Log.Info("starting", "role", cfg.Role, "address", n.Addr, "data", n.Dir, "version", fullVersion())
 	stopped := make(chan struct{})
 	defer close(stopped)
 	go func() {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime/debug"
+	"runtime"
 
 	"github.com/spf13/cobra"
-)
 
-const version = "0.1.0"
+	"github.com/rangefeed/rangefeed/internal/version"
+)
 
 // verbs holds the constructors of the commands, by the name of their parent.
 var verbs = map[string][]func() *cobra.Command{}
@@ -92,12 +92,5 @@ func execute(ctx context.Context, root *cobra.Command, line []string) (*cobra.Co
 }
 
 func fullVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		for _, s := range info.Settings {
-			if s.Key == "vcs.revision" {
-				return fmt.Sprintf("%s (%.12s, %s)", version, s.Value, info.GoVersion)
-			}
-		}
-	}
-	return version
+	return fmt.Sprintf("%s, %s, %s", version.Release(), version.Supported(), runtime.Version())
 }

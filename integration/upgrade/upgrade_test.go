@@ -21,9 +21,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
-// earlier is the last commit before the formats and the protocol rose.
-const earlier = "f9a35a2"
-
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -32,10 +29,10 @@ func check(t *testing.T, err error) {
 }
 
 // buildEarlier keeps its sources in one place, so that Go's cache serves the next run.
-func buildEarlier(t *testing.T) string {
+func buildEarlier(t *testing.T, earlier string) string {
 	root, err := filepath.Abs("../..")
 	check(t, err)
-	dir := filepath.Join(root, "bin", "test", "earlier")
+	dir := filepath.Join(root, "bin", "test", earlier)
 	cmd := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c",
 		`rm -rf "$1" && mkdir -p "$1" && git archive "$0" go.mod go.sum client cmd internal proto | tar -x -C "$1" &&
 		(cd "$1" && CGO_ENABLED=0 go build -buildvcs=false -o "$1.bin" ./cmd/rangefeed) && rm -r "$1"`, earlier, dir)
@@ -133,8 +130,18 @@ func (s site) says(n *cluster.Node, words string) {
 	check(s.T, os.Truncate(n.Log, 0))
 }
 
-func TestAStoppedClusterOfTheEarlierBuildStartsWithAllItsDataAndConsumers(t *testing.T) {
-	old, current := buildEarlier(t), clustertest.Binary(t)
+func TestAStoppedClusterOfAnEarlierBuildStartsWithAllItsDataAndConsumers(t *testing.T) {
+	// Each of these commits is the last that wrote its formats.
+	for _, earlier := range []string{"f9a35a2", "ee6a5eae"} {
+		t.Run(earlier, func(t *testing.T) {
+			t.Parallel()
+			upgradeFrom(t, earlier)
+		})
+	}
+}
+
+func upgradeFrom(t *testing.T, earlier string) {
+	old, current := buildEarlier(t, earlier), clustertest.Binary(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	s := site{T: t, ctx: ctx, link: filepath.Join(t.TempDir(), "rangefeed")}
@@ -197,7 +204,20 @@ func TestAStoppedClusterOfTheEarlierBuildStartsWithAllItsDataAndConsumers(t *tes
 	if got, _ := s.tail("--consumer", "audit"); !slices.Equal(got, all) {
 		t.Errorf("by its name a consumer gets %d changes, want %d", len(got), len(all))
 	}
+
+	// The earlier build's writers and consumers go on working, but its nodes are refused.
+	s.use(old)
 	write("archived")
+	if got, _ := s.tail(position...); len(got) != 18 || !slices.Equal(got[:9], unread) {
+		t.Errorf("the earlier build's consumer gets %q", got)
+	}
+	s.rangefeed("consumer", "ack", "audit", s.status().Now)
+	for _, role := range []string{"store", "capture"} {
+		out, err := exec.CommandContext(ctx, old, role, "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--control", strings.Join(s.ControlAddrs(), ",")).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "from before cluster versions") {
+			t.Errorf("the earlier build's %s node ends with %v:\n%s", role, err, out)
+		}
+	}
 	for _, n := range s.Nodes() {
 		if log := n.LogTail(); strings.Contains(log, "data aside") {
 			t.Errorf("%s has given up its data:\n%s", n.Name, log)
@@ -207,7 +227,7 @@ func TestAStoppedClusterOfTheEarlierBuildStartsWithAllItsDataAndConsumers(t *tes
 	// The earlier build would misread what this one has written.
 	s.Stop()
 	s.use(old)
-	s.says(s.Controls[0], "run the version that wrote it")
+	s.says(s.Controls[0], "run the release that wrote it")
 	s.says(s.Stores[0], "run the release that wrote it")
 	s.use(current)
 	s.start()

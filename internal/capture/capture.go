@@ -59,7 +59,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if cfg.Shard.Of <= 1 {
 		cfg.Shard = change.Partition{}
 	}
-	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Cache: true, Log: n.Log, Stuck: n.Stuck})
+	link, err := uplink.New(uplink.Config{Addresses: cfg.Control, Dial: n.Dial, Dir: n.Dir, Cache: true, Log: n.Log, Stuck: n.Stuck, Version: n.Version})
 	if err != nil {
 		return err
 	}

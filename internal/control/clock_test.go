@@ -20,6 +20,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -219,7 +220,7 @@ func TestAnOracleThatWaitsForATimestampCountsAsNoneAndGoesOnOnceItsClocksAreConf
 	}
 	controltest.Eventually(t, func() error {
 		memory := &pb.Memory{ClusterId: before.ClusterID, Timestamp: uint64(heard)}
-		if _, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Address: "127.0.0.1:1", Token: 1, Memory: memory}); err == nil {
+		if _, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), Address: "127.0.0.1:1", Token: 1, Memory: memory}); err == nil {
 			t.Fatal("a node that is ahead of the oracle has joined")
 		}
 		return measures("0")
@@ -243,7 +244,7 @@ func TestAConfirmationThatFallsShortOfAnAwaitedTimestampSaysSo(t *testing.T) {
 	admin, awaited := n.Admin(), before.Now.Add(week)
 	controltest.Eventually(t, func() error {
 		memory := &pb.Memory{ClusterId: before.ClusterID, Timestamp: uint64(awaited)}
-		if _, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Address: "127.0.0.1:1", Token: 1, Memory: memory}); err == nil {
+		if _, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), Address: "127.0.0.1:1", Token: 1, Memory: memory}); err == nil {
 			t.Fatal("a node that is ahead of the oracle has joined")
 		}
 		err := admin.ConfirmClock(ctx, time.Now())

@@ -14,6 +14,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -47,7 +48,7 @@ func TestAControlThatWasSetBackExportsNoOracle(t *testing.T) {
 	status, conn := c.Nodes[0].Status(), must(controltest.Dial(c.Nodes[0].Address))(t)
 	defer conn.Close()
 	later := &pb.Memory{ClusterId: status.ClusterID, Revision: 1 << 40, Settled: uint64(status.Now.Add(time.Hour))}
-	_, err := pb.NewControlClient(conn).Join(bounded(t), &pb.JoinRequest{Address: "127.0.0.1:1", Token: 1, Memory: later})
+	_, err := pb.NewControlClient(conn).Join(bounded(t), &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), Address: "127.0.0.1:1", Token: 1, Memory: later})
 	if err == nil || !strings.Contains(err.Error(), "set back") {
 		t.Fatalf("control has not stopped: %v", err)
 	}

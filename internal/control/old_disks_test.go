@@ -16,6 +16,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -55,7 +56,7 @@ func TestAnOrderToAcceptOldStoresIsNotCarriedOutAgainAfterARestoreOfControl(t *t
 		defer conn.Close()
 		var resp *pb.JoinResponse
 		controltest.Eventually(t, func() (err error) {
-			resp, err = pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{StoreId: joined.StoreId, Address: "store:1", Counter: writes, Token: writes})
+			resp, err = pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), StoreId: joined.StoreId, Address: "store:1", Counter: writes, Token: writes})
 			return err
 		})
 		return resp
@@ -74,7 +75,7 @@ func TestAnOrderToAcceptOldStoresIsNotCarriedOutAgainAfterARestoreOfControl(t *t
 	conn := must(controltest.Dial(n.Address))(t)
 	defer conn.Close()
 	for n.Status().Now < first.Add(time.Second) { // The oracle looks for orders five times meanwhile.
-		_, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{StoreId: joined.StoreId, Address: "store:1", Counter: 4, Token: 4})
+		_, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), StoreId: joined.StoreId, Address: "store:1", Counter: 4, Token: 4})
 		if err == nil || !strings.Contains(err.Error(), "restart control without them") {
 			t.Fatalf("an old disk got %v", err)
 		}
@@ -143,7 +144,7 @@ func TestAStoreOfAnotherHistoryDoesNotMakeTheOracleWaitForItsTimestamps(t *testi
 	conn := must(controltest.Dial(n.Address))(t)
 	defer conn.Close()
 	memory := &pb.Memory{ClusterId: status.ClusterID, Timestamp: ahead, Timeline: 7, Mark: ahead, Settled: ahead}
-	_, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Address: "store:1", Token: 1, Memory: memory})
+	_, err := pb.NewControlClient(conn).Join(ctx, &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), Address: "store:1", Token: 1, Memory: memory})
 	if err == nil || !strings.Contains(err.Error(), "a history that control does not have") {
 		t.Fatalf("the store got %v", err)
 	}
@@ -157,7 +158,7 @@ func TestALoneNodeMarksAnEarlierReleasesDirectoryAsItsOwn(t *testing.T) {
 	n := controltest.Start(t, controltest.Options{}).Nodes[0]
 	n.Status()
 	check(t, n.Stop())
-	const present, earlier = `"format":3`, `"format":2`
+	const present, earlier = `"format":4`, `"format":2`
 	path := filepath.Join(n.Dir, "member.json")
 	saved := func() string { return string(must(os.ReadFile(path))(t)) }
 	line, _, _ := strings.Cut(saved(), "\n")

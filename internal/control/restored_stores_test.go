@@ -10,6 +10,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -101,13 +102,13 @@ func TestAStoresEarlierProcessHasNoSayInTheTimelineOfItsSuccessor(t *testing.T) 
 	defer conn.Close()
 	control, id := pb.NewControlClient(conn), stores[0].ID
 	join := func(token uint64) uint64 {
-		return must(control.Join(ctx, &pb.JoinRequest{StoreId: id, ClusterId: cluster, Address: stores[0].Address, Token: token}))(t).Incarnation
+		return must(control.Join(ctx, &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), StoreId: id, ClusterId: cluster, Address: stores[0].Address, Token: token}))(t).Incarnation
 	}
 	told := func(incarnation uint64) (uint64, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		stream := must(control.Attend(ctx))(t)
-		_ = stream.Send(&pb.Report{Greeting: &pb.Greeting{ProtocolVersion: pb.ControlProtocolVersion, StoreId: id, Incarnation: incarnation}}) // Recv says why not.
+		_ = stream.Send(&pb.Report{Greeting: &pb.Greeting{StoreId: id, Incarnation: incarnation}}) // Recv says why not.
 		notice, err := stream.Recv()
 		return timeline.Chain(notice.GetTimelines()).Current(), err
 	}

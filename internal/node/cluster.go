@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -61,7 +62,7 @@ func (n *Node) checkCluster(call *tap.Info) error {
 type clusterStamp struct{ node *Node }
 
 func (s clusterStamp) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	stamp := map[string]string{}
+	stamp := map[string]string{version.Header: s.node.Version.Handshake().String()}
 	if id := s.node.cluster(); id != 0 {
 		stamp[callerClusterKey] = strconv.FormatUint(id, 10)
 	}

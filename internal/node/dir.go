@@ -12,21 +12,24 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 const (
 	lockFile   = "rangefeed.lock"
 	markerFile = "rangefeed.json"
 
-	// diskFormat rises when an older binary would misread a directory.
-	diskFormat = 4
+	// baseFormat is the format of a directory that has no cluster version. A marker's format is this
+	// plus the cluster version, so that releases from before cluster versions refuse later directories too.
+	baseFormat = 4
 
 	// A process that was just killed holds its lock and its port a little longer.
 	releaseWait = time.Second
 	releasePoll = 20 * time.Millisecond
 )
 
-// A marker says whose directory this is.
+// A marker says whose directory this is, and which cluster version it has.
 type marker struct {
 	Role   string `json:"role"`
 	Format int    `json:"format"`
@@ -51,8 +54,8 @@ func (n *Node) CheckDir() error {
 	return err
 }
 
-// claimDir locks dir, and marks it as role's unless it is already.
-func claimDir(dir, role string) (*flock.Flock, error) {
+// lockDir creates dir if it is missing, and locks it.
+func lockDir(dir string) (*flock.Flock, error) {
 	if dir == "" {
 		return nil, errors.New("no data directory: give one with --data")
 	}
@@ -72,40 +75,50 @@ func claimDir(dir, role string) (*flock.Flock, error) {
 			return nil, fmt.Errorf("data directory %s is in use by another process: stop that, or give this node its own --data", dir)
 		}
 	}
-	if err := checkMarker(dir, newMarker(role, diskFormat)); err != nil {
-		lock.Close()
-		return nil, err
-	}
 	return lock, nil
 }
 
-func checkMarker(dir string, want marker) error {
+// claimDir marks dir as role's unless it is already, and returns its cluster version.
+func claimDir(dir, role string, supports version.Range) (*version.State, error) {
 	path := filepath.Join(dir, markerFile)
-	b, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return writeMarker(path, want)
+	got, err := readMarker(path, newMarker(role, baseFormat))
+	switch {
+	case err != nil:
+		return nil, err
+	case got.Role != role:
+		return nil, fmt.Errorf("data directory %s belongs to a %s node, not a %s node: choose another --data", dir, got.Role, role)
+	case got.Format < baseFormat:
+		return nil, fmt.Errorf("data directory %s has format version %d, but this binary reads none before version %d: run the release that wrote it",
+			dir, got.Format, baseFormat)
+	case got.Format-baseFormat > int(supports.Newest):
+		return nil, fmt.Errorf("data directory %s has cluster version %d, but this binary supports only %s: run the release that wrote it, or a later one",
+			dir, got.Format-baseFormat, supports)
 	}
-	if err != nil {
-		return err
-	}
-	var got marker
-	switch err := json.Unmarshal(b, &got); {
-	case err != nil || got != newMarker(got.Role, got.Format):
-		// The marker guards against mistakes and holds no data. Each role's own
-		// files have their own checksums and versions.
-		slog.Warn("replacing a damaged file", "file", path)
-		return writeMarker(path, want)
-	case got.Role != want.Role:
-		return fmt.Errorf("data directory %s belongs to a %s node, not a %s node: choose another --data", dir, got.Role, want.Role)
-	case got.Format != want.Format:
-		return fmt.Errorf("data directory %s has format version %d, but this binary reads version %d: run the release that wrote it",
-			dir, got.Format, want.Format)
-	}
-	return nil
+	return version.NewState(supports, version.Cluster(got.Format-baseFormat), func(v version.Cluster) error {
+		return writeMarker(path, newMarker(role, baseFormat+int(v)))
+	}), nil
 }
 
-// writeMarker leaves the marker whole or absent after a power cut. An absent
-// one is written again, so the directory itself needs no sync.
+// readMarker writes and returns blank if the marker is absent or damaged.
+func readMarker(path string, blank marker) (marker, error) {
+	b, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return blank, writeMarker(path, blank)
+	}
+	if err != nil {
+		return marker{}, err
+	}
+	var got marker
+	if err := json.Unmarshal(b, &got); err != nil || got != newMarker(got.Role, got.Format) {
+		// The marker guards against mistakes and holds no data. Control tells the node
+		// the cluster version again, and refuses a binary that does not support it.
+		slog.Warn("replacing a damaged file", "file", path)
+		return blank, writeMarker(path, blank)
+	}
+	return got, nil
+}
+
+// writeMarker replaces the marker atomically and durably.
 func writeMarker(path string, m marker) error {
 	f, err := os.Create(path + ".new")
 	if err != nil {
@@ -114,5 +127,12 @@ func writeMarker(path string, m marker) error {
 	if err := errors.Join(json.NewEncoder(f).Encode(m), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), path)
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

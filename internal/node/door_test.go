@@ -29,6 +29,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 const healthCheck = "/grpc.health.v1.Health/Check"
@@ -130,7 +131,7 @@ func dialClogged(t *testing.T, n *Node) *rawPeer {
 func TestWhateverIsQueuedForAClientThatDoesNotReadIsCharged(t *testing.T) {
 	for name, provoke := range map[string]func(*rawPeer){
 		"unknown methods":   func(p *rawPeer) { p.send(p.open("/x/y"), nil, true) },
-		"refused calls":     func(p *rawPeer) { p.open("/x/y", "user-agent", "rangefeed-wire/0") },
+		"refused calls":     func(p *rawPeer) { p.open("/x/y", version.Header, "9/8-9") },
 		"malformed calls":   func(p *rawPeer) { p.open("/x/y", "content-type", strings.Repeat("a", 3<<10)) },
 		"errors":            func(p *rawPeer) { p.send(p.open(healthCheck), []byte{0xff}, true) },
 		"calls, then reset": func(p *rawPeer) { _ = p.WriteRSTStream(p.open("/x/y"), http2.ErrCodeCancel) },
@@ -261,7 +262,7 @@ func TestCallsLeaveNothingBehindOnceTheirConnectionHasClosed(t *testing.T) {
 		calls int
 		call  func(*rawPeer)
 	}{
-		"refusals with distant deadlines": {40_000, func(p *rawPeer) { p.open("/x/y", "user-agent", "rangefeed-wire/0", "grpc-timeout", "1000H") }},
+		"refusals with distant deadlines": {40_000, func(p *rawPeer) { p.open("/x/y", version.Header, "9/8-9", "grpc-timeout", "1000H") }},
 		"watches of unknown services": {1000, func(p *rawPeer) {
 			stream := p.open("/grpc.health.v1.Health/Watch")
 			p.send(stream, append([]byte{0x0a, 0x80, 0x7d}, strings.Repeat(rand.Text(), 1000)[:16_000]...), true)

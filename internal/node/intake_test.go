@@ -13,6 +13,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/net/http2"
+
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 const laggingMethod = "/tikvpb.Tikv/BatchRaft"
@@ -216,7 +218,7 @@ func TestOnlyWhatAHandlerWillReadMakesAConnectionWait(t *testing.T) {
 		"an unknown method":      func(p *rawPeer) { p.fillWindow(p.open("/x/y")) },
 		"a malformed method":     func(p *rawPeer) { p.fillWindow(p.open("x")) },
 		"an unknown encoding":    func(p *rawPeer) { p.fillWindow(p.open(healthCheck, "grpc-encoding", "x")) },
-		"a refused call":         func(p *rawPeer) { p.fillWindow(p.open(healthCheck, "user-agent", "rangefeed-wire/0")) },
+		"a refused call":         func(p *rawPeer) { p.fillWindow(p.open(healthCheck, version.Header, "9/8-9")) },
 		"a passed deadline":      func(p *rawPeer) { p.fillWindow(p.open(laggingMethod, "grpc-timeout", "0n")) },
 		"a stream with no call":  func(p *rawPeer) { p.fillWindow(1 << 20) },
 		"a watch":                func(p *rawPeer) { p.send(p.open("/grpc.health.v1.Health/Watch"), nil, true) },

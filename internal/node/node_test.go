@@ -17,12 +17,11 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 // echo answers a Get with its key.
@@ -137,13 +136,6 @@ func TestHealthFollowsReadiness(t *testing.T) {
 	}
 }
 
-func TestAnotherWireVersionIsRefused(t *testing.T) {
-	err := checkHealth(t.Context(), dial(t, start(t, Config{}), nil, grpc.WithUserAgent("rangefeed-wire/99")))
-	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "version 99") {
-		t.Fatal(err)
-	}
-}
-
 func TestOpenSaysWhatIsWrong(t *testing.T) {
 	running := start(t, Config{})
 	marked := func(role string, format int) string {
@@ -157,9 +149,9 @@ func TestOpenSaysWhatIsWrong(t *testing.T) {
 	for want, cfg := range map[string]Config{
 		"in use by another process": {Data: running.Dir, Listen: free},
 		"already in use":            {Data: t.TempDir(), Listen: running.Addr},
-		"belongs to a control node": {Data: marked("control", diskFormat), Listen: free},
+		"belongs to a control node": {Data: marked("control", baseFormat), Listen: free},
 		"has format version 3":      {Data: marked("store", 3), Listen: free}, // Its locks name no owner.
-		"format version 7":          {Data: marked("store", 7), Listen: free},
+		"has cluster version 70":    {Data: marked("store", baseFormat+70), Listen: free},
 		"0.0.0.0:0 is beyond":       {Data: t.TempDir(), Listen: "0.0.0.0:0"},
 		"--insecure":                {Data: t.TempDir(), Listen: ":0"},
 		"cannot advertise":          {Data: t.TempDir(), Listen: free, Advertise: "nowhere"},
@@ -203,13 +195,17 @@ func FuzzDamagedMarkerIsReplaced(f *testing.F) {
 	f.Add(len(`{"role":"c`), byte(1))
 	f.Add(len(`{"role":"capture","format":`), byte(2))
 	f.Fuzz(func(t *testing.T, at int, flip byte) {
-		dir, want := t.TempDir(), newMarker("capture", diskFormat)
+		dir, want := t.TempDir(), newMarker("capture", baseFormat)
 		b, _ := json.Marshal(want)
 		b[uint(at)%uint(len(b))] ^= flip
-		if err := errors.Join(os.WriteFile(filepath.Join(dir, markerFile), b, 0o600), checkMarker(dir, want)); err != nil {
+		claim := func(role string) error {
+			_, err := claimDir(dir, role, version.Supported())
+			return err
+		}
+		if err := errors.Join(os.WriteFile(filepath.Join(dir, markerFile), b, 0o600), claim("capture")); err != nil {
 			t.Fatalf("%s: %v", b, err)
 		}
-		if checkMarker(dir, newMarker("store", diskFormat)) == nil {
+		if claim("store") == nil {
 			t.Fatal("the directory is no longer marked")
 		}
 	})

@@ -7,16 +7,13 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/status"
 
 	"github.com/rangefeed/rangefeed/internal/certs"
 )
@@ -27,24 +24,6 @@ const MaxMessageBytes = 256 << 20
 // WriteBufferBytes go to the kernel at a time, which is what limits a replay. A server
 // writes fewer only when it has nothing more that it may send, and then gives up the buffer.
 const WriteBufferBytes = 128 << 10
-
-// wireVersion rises when an older binary would misread a message. It travels
-// in the user agent, which HTTP/2 sends in full only once per connection.
-const (
-	agentPrefix = "rangefeed-wire/"
-	wireVersion = "1"
-)
-
-// CheckVersion refuses a caller that speaks another version of our protocol.
-// Callers that name none, such as TiKV's clients, pass.
-func CheckVersion(userAgent string) error {
-	rest, ours := strings.CutPrefix(userAgent, agentPrefix)
-	if theirs, _, _ := strings.Cut(rest, " "); ours && theirs != wireVersion {
-		return status.Errorf(codes.FailedPrecondition,
-			"the caller speaks wire version %s and this node speaks %s: run the same release on both", theirs, wireVersion)
-	}
-	return nil
-}
 
 const (
 	// A receiver that stops reading buffers one window for each stream. A
@@ -84,7 +63,7 @@ func Dial(addr string, dir *certs.Dir, opts ...grpc.DialOption) (*grpc.ClientCon
 	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(creds),
 		grpc.WithNoProxy(),
-		grpc.WithUserAgent(agentPrefix + wireVersion),
+		grpc.WithUserAgent("rangefeed"),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 		grpc.WithInitialWindowSize(streamWindowBytes),
 		grpc.WithInitialConnWindowSize(connWindowBytes),

@@ -18,6 +18,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -56,7 +57,7 @@ func TestAStoreTakesATimestampBeforeItServesAndShowsItOnItsFirstFrame(t *testing
 		var first sync.Once
 		var self atomic.Pointer[transport.Addressee]
 		peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_ = transport.ReceiveFrames(w, r, *self.Load(), func(frame []byte) error {
+			_ = transport.ReceiveFrames(w, r, *self.Load(), new(version.State).Handshake(), func(frame []byte) error {
 				first.Do(func() { stamps <- support.ReadHeader(new(wire.NewReader(frame))).Stamp })
 				return nil
 			})

@@ -8,23 +8,14 @@ import (
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
-// StreamProtocolVersion rises when a change to stream.proto would mislead an
-// older node.
-const StreamProtocolVersion = 2
-
-// NewStreamTarget names a store in this build's protocol.
+// NewStreamTarget names a store.
 func NewStreamTarget(cluster, timeline, store uint64) *StreamTarget {
-	return &StreamTarget{Version: StreamProtocolVersion, Cluster: cluster, Timeline: timeline, Store: store}
+	return &StreamTarget{Cluster: cluster, Timeline: timeline, Store: store}
 }
 
 // Check returns the gRPC error with which a store refuses a call meant for t.
 // It calls timeline for the store's own only if t names one.
 func (t *StreamTarget) Check(cluster, store uint64, timeline func() uint64) error {
-	if t.GetVersion() != StreamProtocolVersion {
-		return status.Errorf(codes.Unimplemented,
-			"the caller speaks version %d of the stream protocol and store %d speaks version %d: run the same release on both",
-			t.GetVersion(), store, StreamProtocolVersion)
-	}
 	if t.GetCluster() != cluster || t.GetStore() != store {
 		return status.Errorf(codes.FailedPrecondition, "this is store %d of cluster %d, not store %d of cluster %d",
 			store, cluster, t.GetStore(), t.GetCluster())

@@ -265,11 +265,9 @@ func (x *Padding) GetFiller() []byte {
 // A StreamTarget names the store that the caller means to reach. Addresses
 // outlive stores and clusters, so any other store refuses the call.
 type StreamTarget struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the messages in this file.
-	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Cluster uint64 `protobuf:"varint,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Store   uint64 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"varint,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Store   uint64                 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"`
 	// The timeline that the caller's other changes are from, or 0 if it keeps none.
 	// A store in another may have been restored to an earlier state, and refuses.
 	Timeline      uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
@@ -305,13 +303,6 @@ func (x *StreamTarget) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StreamTarget.ProtoReflect.Descriptor instead.
 func (*StreamTarget) Descriptor() ([]byte, []int) {
 	return file_stream_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *StreamTarget) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
 }
 
 func (x *StreamTarget) GetCluster() uint64 {
@@ -1224,12 +1215,11 @@ const file_stream_proto_rawDesc = "" +
 	"\n" +
 	"\fstream.proto\x12\frangefeed.v1\x1a\vrange.proto\"!\n" +
 	"\aPadding\x12\x16\n" +
-	"\x06filler\x18\x01 \x01(\fR\x06filler\"t\n" +
+	"\x06filler\x18\x01 \x01(\fR\x06filler\"`\n" +
 	"\fStreamTarget\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x04R\acluster\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x1a\n" +
-	"\btimeline\x18\x04 \x01(\x06R\btimeline\"\xaf\x01\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimelineJ\x04\b\x01\x10\x02\"\xaf\x01\n" +
 	"\rStreamRequest\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.rangefeed.v1.StreamHelloR\x05hello\x12;\n" +
 	"\tsubscribe\x18\x02 \x03(\v2\x1d.rangefeed.v1.StreamSubscribeR\tsubscribe\x12\x14\n" +

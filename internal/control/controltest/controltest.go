@@ -20,6 +20,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/node"
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/uplink"
+	"github.com/rangefeed/rangefeed/internal/version"
 )
 
 // patience bounds every wait. It is generous, since only a failing test uses it up.
@@ -45,6 +46,8 @@ type Node struct {
 	// Advertise is the address that others dial, if not Address.
 	Advertise string
 	Security  node.Security
+	// Versions makes the node pose as another release.
+	Versions version.Range
 
 	t    testing.TB
 	stop func() error
@@ -167,7 +170,7 @@ func Dial(address string, opts ...grpc.DialOption) (*grpc.ClientConn, error) {
 func (n *Node) Start() {
 	n.t.Helper()
 	log := slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("control", filepath.Base(n.Dir))
-	opened, err := node.Open(node.Config{Role: "control", Data: n.Dir, Listen: n.Address, Advertise: n.Advertise, Security: n.Security, Log: log})
+	opened, err := node.Open(node.Config{Role: "control", Data: n.Dir, Listen: n.Address, Advertise: n.Advertise, Security: n.Security, Versions: n.Versions, Log: log})
 	if err != nil {
 		n.t.Fatal(err)
 	}

@@ -127,7 +127,7 @@ func TestADamagedNodeRejoinsAndKeepsItsData(t *testing.T) {
 		"the name of the log": func(n *testNode) {
 			check(n.t, os.Rename(n.logFile(), strings.Replace(n.logFile(), "0.wal", "f.wal", 1)))
 		},
-		"the identity": func(n *testNode) { n.replace(n.identityPath(), `"format":3`, `"format":2`) },
+		"the identity": func(n *testNode) { n.replace(n.identityPath(), `"format":4`, `"format":2`) },
 		"etcd's directory of another cluster": func(n *testNode) {
 			others := startThree(n.t)
 			stopAll(others...)

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/protoadapt"
 
 	"github.com/rangefeed/rangefeed/internal/rpc"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -66,10 +67,10 @@ func requests() map[string]proto.Message {
 		"Tikv/KvCheckTxnStatus": v2(&kvrpcpb.CheckTxnStatusRequest{Context: region, PrimaryKey: k, LockTs: past, CallerStartTs: past, RollbackIfNotExist: true}),
 		"Tikv/KvCleanup":        v2(&kvrpcpb.CleanupRequest{Context: region, Key: k, StartVersion: past}),
 		"Tikv/KvBatchRollback":  v2(&kvrpcpb.BatchRollbackRequest{Context: region, Keys: [][]byte{k, k}, StartVersion: past}),
-		"Control/Join":          &pb.JoinRequest{StoreId: 9, PreviousId: 9, Address: "127.0.0.1:1", Token: 1},
+		"Control/Join":          &pb.JoinRequest{Build: pb.NewBuild(version.Supported()), StoreId: 9, PreviousId: 9, Address: "127.0.0.1:1", Token: 1},
 		"Control/ListRanges":    &pb.ListRangesRequest{Start: k, End: k, Limit: 1},
 		"Control/Attend": &pb.Report{
-			Greeting: &pb.Greeting{ProtocolVersion: pb.ControlProtocolVersion},
+			Greeting: &pb.Greeting{},
 			Capture:  &pb.CaptureState{Info: &pb.CaptureInfo{Address: "127.0.0.1:1", Shards: 2}, HeldBy: &pb.Laggard{}},
 		},
 		"ControlPeer/Place":  &pb.PlaceRequest{Verb: pb.PlaceRequest_VERB_TRANSFER},

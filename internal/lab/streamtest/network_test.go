@@ -277,10 +277,9 @@ func TestAStoreRefusesCallsMeantForAnotherStoreClusterOrVersion(t *testing.T) {
 	}
 	defer conn.Close()
 	for target, want := range map[*pb.StreamTarget]codes.Code{
-		pb.NewStreamTarget(clusterID, 0, 2):                                   codes.FailedPrecondition,
-		pb.NewStreamTarget(clusterID+1, 0, 1):                                 codes.FailedPrecondition,
-		pb.NewStreamTarget(clusterID, timelineID+1, 1):                        codes.Unavailable,
-		{Version: pb.StreamProtocolVersion + 1, Cluster: clusterID, Store: 1}: codes.Unimplemented,
+		pb.NewStreamTarget(clusterID, 0, 2):            codes.FailedPrecondition,
+		pb.NewStreamTarget(clusterID+1, 0, 1):          codes.FailedPrecondition,
+		pb.NewStreamTarget(clusterID, timelineID+1, 1): codes.Unavailable,
 	} {
 		stream, err := pb.NewPublisherClient(conn).Stream(n.ctx)
 		if err == nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/store/engine"
 	"github.com/rangefeed/rangefeed/internal/store/wire"
+	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -30,7 +31,7 @@ func TestFramesKeepTheirOrderAndComeAgainAfterABrokenConnection(t *testing.T) {
 	arrivals := make(chan arrival)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		taken := 0
-		_ = ReceiveFrames(w, r, Addressee{Store: 1}, func(frame []byte) error {
+		_ = ReceiveFrames(w, r, Addressee{Store: 1}, thisRelease, func(frame []byte) error {
 			if taken++; taken > 5 {
 				return io.EOF
 			}
@@ -70,7 +71,7 @@ func TestAPeerThatIsNoLongerUsedCostsNoGoroutine(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var self Addressee // This server stands for every store.
 		_, _ = fmt.Sscanf(r.Header.Get(addresseeHeader), "store %d", &self.Store)
-		_ = ReceiveFrames(w, r, self, func([]byte) error {
+		_ = ReceiveFrames(w, r, self, thisRelease, func([]byte) error {
 			arrivals <- struct{}{}
 			return nil
 		})
@@ -108,10 +109,44 @@ func TestAPeerThatIsNoLongerUsedCostsNoGoroutine(t *testing.T) {
 	use(2)
 }
 
+var thisRelease = new(version.State).Handshake()
+
+func TestNoFrameOfANewVersionFollowsAnOldHandshake(t *testing.T) {
+	supports := version.Range{Oldest: 1, Newest: 2}
+	got := make(chan string, 1)
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = ReceiveFrames(w, r, Addressee{Store: 1}, version.Handshake{Active: 2, Supports: supports}, func(frame []byte) error {
+			select {
+			case got <- string(frame) + " after " + r.Header.Get(version.Header):
+			default:
+			}
+			return nil
+		})
+	}))
+	defer peer.Close()
+	state := version.NewState(supports, 1, nil)
+	transport := New(Config{Version: state, Address: func(uint64) string { return peer.Listener.Addr().String() }})
+	defer transport.Close()
+	transport.Send(1, []byte("old"))
+	if frame := <-got; frame != "old after 1/1-2" {
+		t.Fatal(frame)
+	}
+	if err := state.Raise(2); err != nil {
+		t.Fatal(err)
+	}
+	for len(got) == 0 { // Frames may be lost with a connection.
+		transport.Send(1, []byte("new"))
+		time.Sleep(10 * time.Millisecond)
+	}
+	if frame := <-got; frame != "new after 2/1-2" {
+		t.Fatal(frame)
+	}
+}
+
 func TestAPeerOfAnotherReleaseIsToldSo(t *testing.T) {
 	req := httptest.NewRequest(http.MethodPost, framesPath, nil)
 	req.Header.Set("Upgrade", "rangefeed-frames/0")
-	if err := ReceiveFrames(httptest.NewRecorder(), req, Addressee{}, nil); err == nil || !strings.Contains(err.Error(), "run the same release") {
+	if err := ReceiveFrames(httptest.NewRecorder(), req, Addressee{}, thisRelease, nil); err == nil || !strings.Contains(err.Error(), "run the same release") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -120,7 +155,8 @@ func TestFramesForAnotherStoreOrClusterAreRefused(t *testing.T) {
 	for _, meant := range []string{"", Addressee{Cluster: 7, Store: 2}.String(), Addressee{Cluster: 8, Store: 1}.String(), Addressee{Cluster: 7, Timeline: 9, Store: 1}.String()} {
 		req := httptest.NewRequest(http.MethodPost, framesPath, nil)
 		req.Header = http.Header{"Upgrade": {protocol}, addresseeHeader: {meant}}
-		if err := ReceiveFrames(httptest.NewRecorder(), req, Addressee{Cluster: 7, Store: 1}, nil); err == nil || !strings.Contains(err.Error(), "this is store 1 of cluster 7") {
+		req.Header.Set(version.Header, thisRelease.String())
+		if err := ReceiveFrames(httptest.NewRecorder(), req, Addressee{Cluster: 7, Store: 1}, thisRelease, nil); err == nil || !strings.Contains(err.Error(), "this is store 1 of cluster 7") {
 			t.Errorf("frames for %q got %v", meant, err)
 		}
 	}

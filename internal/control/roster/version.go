@@ -1,0 +1,27 @@
+package roster
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/version"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// ClusterVersion returns the active version, under control nodes that support the given ones.
+// A cluster that was stopped in an older version than they support goes on in their oldest.
+func ClusterVersion(r *pb.RosterRecord, control version.Range) version.Cluster {
+	return max(version.Cluster(r.ClusterVersion), control.Oldest)
+}
+
+// VersionAtJoin returns the version to record when a store joins, or an error if the
+// store does not support it. The first store of a new cluster gives it control's newest.
+func VersionAtJoin(r *pb.RosterRecord, control, store version.Range) (version.Cluster, error) {
+	v := ClusterVersion(r, control)
+	if LastID(r) == 0 {
+		v = control.Newest
+	}
+	return v, store.Admit("this store", v)
+}
+
+// buildBytes returns what a build adds to a store's entry.
+func buildBytes(b *pb.Build) int { return proto.Size(&pb.StoreInfo{Build: b}) }

@@ -1,0 +1,68 @@
+// Package version says which formats the nodes of a cluster use, on the network and on disk.
+//
+// One number, the cluster version, stands for all of those formats. Control keeps the active version.
+// A binary supports its newest version and the one before, so the nodes of two successive releases can
+// work together. Consumers and writers take no part in this: their protocols only gain fields.
+//
+// # Invariants
+//
+//   - A node has synced a version to its directory before it writes or accepts anything of that version.
+//   - A directory's version never falls, and a binary refuses a directory that is newer than it supports.
+//   - A binary opens the directories of every older version.
+//   - A call or a connection uses, in both directions, the version that its caller had when it began.
+//
+// # Changing a format
+//
+// If Latest has been released, add a constant after it and make that Latest. Write or send the new form only
+// if State.Active is at least that constant. Readers tell the forms apart by their bytes, and never
+// consult the version, so that all replicas apply an entry alike.
+package version
+
+import (
+	"fmt"
+	"runtime/debug"
+	"sync"
+)
+
+// Cluster is a cluster version.
+type Cluster uint32
+
+const (
+	// None is the version of a directory that is empty, or was last used before there were cluster versions.
+	None Cluster = iota
+	// First is the first cluster version.
+	First
+
+	// Latest is the newest version that this binary supports.
+	Latest = First
+)
+
+// A Range is the versions from Oldest to Newest, inclusive.
+type Range struct {
+	Oldest Cluster `json:"oldest"`
+	Newest Cluster `json:"newest"`
+}
+
+// Supported returns the versions in which this binary can run.
+func Supported() Range { return Range{max(First, Latest-1), Latest} }
+
+// Has reports whether v is in the range.
+func (r Range) Has(v Cluster) bool { return r.Oldest <= v && v <= r.Newest }
+
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprintf("cluster version %d", r.Newest)
+	}
+	return fmt.Sprintf("cluster versions %d to %d", r.Oldest, r.Newest)
+}
+
+// Release names this binary as Go recorded it: by its tag, or else by its commit.
+// It is "(devel)" for a build without version control information.
+func Release() string { return release() }
+
+var release = sync.OnceValue(func() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+})
