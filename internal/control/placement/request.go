@@ -32,6 +32,8 @@ func (p *Planner) usable(id uint64) error {
 		return refuseForNow("store %d is down", id)
 	case s.Stopping:
 		return refuseForNow("store %d is stopping", id)
+	case s.ailing:
+		return refuse("store %d is cut off from its peers, or keeps restarting", id)
 	case !s.planned:
 		return refuse("store %d is draining", id)
 	}

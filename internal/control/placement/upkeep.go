@@ -39,7 +39,7 @@ func (p *Planner) Upkeep() []*Task {
 		}
 	}
 	for id := range p.stores {
-		if s := &p.stores[id]; s.Up && (s.Stopping || s.Full || s.Damaged || !s.planned || p.lingers(s)) && s.leaders > 0 {
+		if s := &p.stores[id]; s.Up && (s.Stopping || s.Full || s.Damaged || s.ailing || !s.planned || p.lingers(s)) && s.leaders > 0 {
 			for _, r := range p.dir.Store(s.Id).Ranges {
 				if r.Leader == s.Id && p.affords(Evacuate, charge{store: s.Id}) {
 					begin(p.evacuate(r))
@@ -153,15 +153,6 @@ func (p *Planner) mend(r *directory.Range) *Task {
 // addsDamaged reports whether a move would give r to a damaged store. That retires only once its ranges have undamaged leaders.
 func (p *Planner) addsDamaged(r *directory.Range, to directory.Copyset) bool {
 	return slices.ContainsFunc(to[:], func(id uint64) bool { return p.at(id).Damaged && !r.VoterOn(id) })
-}
-
-// sharesARack reports whether some voters are on fewer racks than they could be.
-func (p *Planner) sharesARack(voters []uint64) bool {
-	stores := make([]uint64, len(voters))
-	for i, id := range voters {
-		stores[i] = pb.StoreOf(id)
-	}
-	return !p.plan.spread(stores...)
 }
 
 // nearest returns the planned copyset that costs a range the fewest moves, and of
