@@ -15,7 +15,7 @@ type reshaping struct {
 	then   func(fate) // May be nil.
 }
 
-func (p reshaping) settle(_ *Host, f fate) {
+func (p *reshaping) finish(f fate) {
 	if p.leader.reshaping = false; p.then != nil {
 		p.then(f)
 	}
@@ -23,7 +23,7 @@ func (p reshaping) settle(_ *Host, f fate) {
 
 // reshape follows a proposal that Raft has taken, unless it refused with err.
 func (h *Host) reshape(r *replica, err error, then func(fate)) bool {
-	r.leader.reshaping = h.propose(r, err, reshaping{r.leader, then})
+	r.leader.reshaping = h.propose(r, err, proposal{admin: &reshaping{r.leader, then}})
 	r.leader.shapedAt = r.leader.proposed
 	return r.leader.reshaping
 }

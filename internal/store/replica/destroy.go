@@ -36,10 +36,10 @@ func (h *Host) unload(r *replica) {
 		h.ordered.Delete(r)
 	}
 	h.logBytes -= r.log.Bytes
-	h.dropProposals(r, unknown)
-	h.wake(&r.parked)
+	h.results.decideAll(r, unknown)
+	h.results.wake(&r.parked)
 	if r.step != nil {
-		h.finishStep(r, pb.StepResponse_REFUSAL_NOT_LEADER, "the replica is gone")
+		h.results.orphans = append(h.results.orphans, r)
 	}
 }
 

@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/rangefeed/rangefeed/internal/timestamp"
-)
+import "github.com/rangefeed/rangefeed/internal/timestamp"
 
 // A fate is what became of a proposal.
 type fate int
@@ -15,48 +11,25 @@ const (
 	unknown      // Its place in the log was skipped.
 )
 
-type proposer interface{ settle(*Host, fate) }
-
+// A proposal is an entry that this replica has proposed, and has yet to see applied or lost.
 type proposal struct {
 	index, term uint64
-	proposer    proposer
+	// One of these made it.
+	request *Request
+	admin   *reshaping
 }
 
 // propose follows an entry that Raft has just taken, unless it refused with err.
-func (h *Host) propose(r *replica, err error, p proposer) bool {
+func (h *Host) propose(r *replica, err error, p proposal) bool {
 	if err != nil {
 		return false
 	}
 	r.leader.proposed++
-	r.proposals = append(r.proposals, proposal{r.leader.proposed, r.leader.term, p})
+	p.index, p.term = r.leader.proposed, r.leader.term
+	r.proposals = append(r.proposals, p)
 	h.counts.Proposals++
 	h.dirty.add(r)
 	return true
-}
-
-// settleProposals tells those whose fate an applied entry decides. One of an
-// earlier term can no longer be committed, wherever it stood.
-func (h *Host) settleProposals(r *replica, e *raftpb.Entry, tookEffect bool) {
-	for len(r.proposals) > 0 && (r.proposals[0].index <= e.GetIndex() || r.proposals[0].term < e.GetTerm()) {
-		p := r.proposals[0]
-		r.proposals[0] = proposal{}
-		if r.proposals = r.proposals[1:]; len(r.proposals) == 0 {
-			r.proposals = nil
-		}
-		if tookEffect && p.index == e.GetIndex() && p.term == e.GetTerm() {
-			p.proposer.settle(h, took)
-		} else {
-			p.proposer.settle(h, void)
-		}
-	}
-}
-
-func (h *Host) dropProposals(r *replica, f fate) {
-	dropped := r.proposals
-	r.proposals = nil
-	for _, p := range dropped {
-		p.proposer.settle(h, f)
-	}
 }
 
 // An inFlight is a proposal that holds the range's resolved timestamp below minCommit.
