@@ -5,8 +5,11 @@ import "github.com/rangefeed/rangefeed/internal/store/support"
 // maxFrameBytes is where a turn's messages spill into a further frame.
 const maxFrameBytes = 2 << 20
 
-// Send queues a message for the end of the turn.
+// Send queues a message for the end of the turn. One that is addressed to this store is dropped.
 func (s *Set) Send(m *Message) {
+	if s.Local(m.To) {
+		return
+	}
 	p := s.Of(m.To)
 	if p.out.add(m); len(p.out.messages) > maxFrameBytes {
 		s.sendFrame(p, false)

@@ -25,7 +25,6 @@ type absence struct {
 
 // eachLedWith visits the ranges that are led here, and their replicas on p.
 func (h *Host) eachLedWith(p *peers.Peer, visit func(r *replica, id uint64)) {
-	h.drainAll()
 	h.each(func(r *replica) {
 		if id := r.desc.ReplicaOn(p.Store); id != 0 && r.leader != nil {
 			visit(r, id)

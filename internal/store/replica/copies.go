@@ -89,7 +89,6 @@ func (h *Host) tendCopies() {
 	if bytes <= h.limits.CopyBytes {
 		return
 	}
-	h.drainAll()
 	for _, r := range ranges {
 		unwanted := r.applied
 		for _, c := range h.copies {

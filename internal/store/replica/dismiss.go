@@ -22,7 +22,7 @@ type reprieve struct {
 
 // dismiss destroys r, at once unless it needs a reprieve.
 func (h *Host) dismiss(r *replica, goneBelow uint64) {
-	if h.drain(r); r.gone {
+	if r.gone {
 		return
 	}
 	switch at, split := h.pendingSplit(r); {
@@ -52,7 +52,6 @@ func (h *Host) pendingSplit(r *replica) (logstore.Position, *pb.Split) {
 // learnBirth applies the split that made a range, if that is still to be done here. A
 // new range that needs this store for a quorum is one that control has never heard of.
 func (h *Host) learnBirth(born *pb.Range) {
-	h.drainAll()
 	if parent := h.holding(born.Start); parent != nil {
 		if at, split := h.pendingSplit(parent); slices.Contains(split.GetRangeIds(), born.Id) {
 			h.learnCommit(parent, at.Index, at.Term)

@@ -38,6 +38,7 @@ func (h *Host) SetLostStores(lost func(store uint64) bool) { h.rejoin.Lost = los
 
 // StartsRecorded takes control's answer to Config.RecordStarts: those of the starts that are on record.
 func (h *Host) StartsRecorded(recorded map[uint64]uint64) {
+	h.drainAll()
 	h.rejoin.StartsRecorded(recorded)
 	for _, r := range slices.Clone(h.catchingUp.members) {
 		if !r.gone && !r.rejoin.Rejoined {
@@ -49,7 +50,6 @@ func (h *Host) StartsRecorded(recorded map[uint64]uint64) {
 // answerRejoin tells a restarted replica what we know of it. A replica that has been
 // destroyed no longer knows, and must not seem to say that there was nothing.
 func (h *Host) answerRejoin(q rejoin.Query) {
-	h.drainAll()
 	if r := h.replicas[q.Range]; r != nil && r.id == q.To && r.desc != nil && r.lead == 0 && !r.voter() {
 		// The asker may be waiting for r's longer log, and r may not know that it is a voter.
 		h.learnCommit(r, q.Committed.Index, q.Committed.Term)
@@ -76,8 +76,8 @@ func (h *Host) answerRejoin(q rejoin.Query) {
 // receiveRejoinAnswer takes a recovery peer's answer.
 func (h *Host) receiveRejoinAnswer(r *replica, m *peers.Message) {
 	a, err := rejoin.ReadAnswer(m)
-	switch h.drain(r); {
-	case r.gone || err != nil || a.Incarnation != h.peers.Self.Incarnation:
+	switch {
+	case err != nil || a.Incarnation != h.peers.Self.Incarnation:
 	case h.rejoin.Hear(h.rejoinView(r), a):
 		h.behind(pb.StoreOf(a.From))
 	case !a.Destroyed:
@@ -122,10 +122,9 @@ func (h *Host) tryRejoin(r *replica) bool {
 	if !h.rejoin.TryRejoin(h.rejoinView(r)) {
 		return false
 	}
-	if h.drain(r); r.rejoin.Term > r.term { // Raft takes a term only from a message, so we pose as a leader.
+	if r.rejoin.Term > r.term { // Raft takes a term only from a message, so we pose as a leader.
 		h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(nobody)), To: &r.id, Term: new(r.rejoin.Term)})
-		h.stepRaft(r, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
-		h.drain(r)
+		h.stepNow(r, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 	}
 	return !r.gone
 }

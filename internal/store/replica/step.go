@@ -55,7 +55,7 @@ func (h *Host) Step(req *pb.StepRequest, done func(*pb.StepResponse)) {
 		if req.GetEnterJoint() != nil {
 			r.step.deadline = h.clock.Now + catchUpTime
 		}
-		h.waiting.add(r)
+		h.stepping.add(r)
 		h.advanceStep(r)
 	}
 }

@@ -133,3 +133,10 @@ func (h *Host) wakeOverdue(list []*Request) []*Request {
 		return overdue
 	})
 }
+
+// wakeParked wakes the requests that wait for r to have a leader, if it now has one.
+func (h *Host) wakeParked(r *replica) {
+	if len(r.parked) > 0 && !h.unavailable(r) {
+		h.wake(&r.parked)
+	}
+}
