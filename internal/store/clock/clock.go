@@ -22,6 +22,8 @@ type Clock struct {
 	// HighestFence is the highest that the store has heard of, from anyone. Every frame passes it on,
 	// so the votes that elect a leader bring it any fence that its predecessors had confirmed.
 	HighestFence timestamp.TS
+	// Horizon is the GC safe point: versions below it may have been collected.
+	Horizon timestamp.TS
 }
 
 // Observe takes in a fence of this store or another.

@@ -126,7 +126,7 @@ type loan struct {
 	size   txn.Size
 }
 
-// SetInFlight must be called when effects are proposed, and again when their fate is known.
+// SetInFlight must be called when effects are proposed, and again when their outcome is known.
 func (q *Quota) SetInFlight(e *txn.Effects, inFlight bool) {
 	size := e.Size()
 	if size.Keys == 0 {

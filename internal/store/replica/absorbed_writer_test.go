@@ -29,7 +29,7 @@ func TestALeaderThatAbsorbsALockThatItOnceTookDoesNotTakeItsWritersWord(t *testi
 	first.mute, c.nodes[3].diskHeld = true, true // The merge waits for store 3.
 	c.begin("a", c.mergeWith("z"))
 	c.until("the right range is frozen", func() bool { return first.replica("z").frozen })
-	second.host.transfer(second.replica("a"), first.replica("a").id)
+	second.host.replication.transfer(second.replica("a"), first.replica("a").id)
 	c.until("store 1 leads the left range", func() bool { return first.leads("a") })
 	c.nodes[3].diskHeld = false
 	c.until("it has absorbed the right one", func() bool { return first.leads("z") })

@@ -10,7 +10,7 @@ import (
 func (t *client) lockAhead(key string) (a *answer, minCommit timestamp.TS) {
 	t.Helper()
 	n := t.nodes[1]
-	n.host.ahead.by = maxLockAhead
+	n.host.scheduler.ahead.by = maxLockAhead
 	a = n.submit(t.prewrite(key))
 	t.settle()
 	minCommit = n.replica(key).table.Holders()[0].MinCommit()

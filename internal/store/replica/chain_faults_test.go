@@ -392,7 +392,7 @@ func (c *chain) give(n *node, key string, req *pb.StepRequest) {
 			}
 		})
 	})
-	if c.proposing != nil && r.leader != nil && r.leader.reshaping {
+	if c.proposing != nil && r.leader != nil && r.leader.adminInFlight {
 		c.proposing(n)
 	}
 }

@@ -231,7 +231,7 @@ func (c *chain) observe() {
 			c.learn(c.directory, desc)
 		}
 		n.reports, n.promises, n.changes = nil, nil, nil
-		n.host.each(func(r *replica) {
+		n.host.replicas.each(func(r *replica) {
 			if c.learn(c.applied, r.desc) {
 				c.changes++
 				c.note("store %d applies %s", n.id, sketch(r.desc))
@@ -293,7 +293,7 @@ func (c *chain) recover() {
 // current reports whether a store has caught up on a key's range, as far as anyone has committed.
 func (c *chain) current(n *node, key string) bool {
 	r := n.replica(key)
-	if r == nil || !r.desc.SameEpoch(c.applied[key]) || !r.rejoin.CaughtUp || r.lead == 0 || r.frozen || n.sync != nil || len(n.host.held) > 0 {
+	if r == nil || !r.desc.SameEpoch(c.applied[key]) || !r.rejoin.CaughtUp || r.lead == 0 || r.frozen || n.sync != nil || len(n.host.storage.held) > 0 {
 		return false
 	}
 	leader := c.leader(key)
@@ -323,10 +323,10 @@ func (c *chain) state() (s string) {
 		fate := c.stores[n.id]
 		s += fmt.Sprintf("store %d: up %t, old %t, lost %t, gone %t\n", n.id, n.host != nil, fate.old, fate.lost, fate.gone)
 		for id := range c.rangeIDs + 1 {
-			if n.host == nil || n.host.replicas[id] == nil {
+			if n.host == nil || n.host.replicas.byID[id] == nil {
 				continue
 			}
-			r := n.host.replicas[id]
+			r := n.host.replicas.byID[id]
 			s += fmt.Sprintf("  %d@%d of %d: %s, term %d, follows %d, applied %d, log %v, proposed %s, rejoin %+v\n",
 				n.id, r.id>>32, id, sketch(r.desc), r.term, pb.StoreOf(r.lead), r.applied, r.log.End(),
 				sketch(n.host.proposedJoint(r)), r.rejoin)

@@ -21,6 +21,14 @@ const (
 
 var errCopying = fmt.Errorf("%w: the range is written faster than a new replica of it can be filled", ErrOverloaded)
 
+// copies keeps the entries that followers will need after their snapshots.
+type copies struct {
+	*base
+	replicas *registry
+
+	underWay []*rangeCopy
+}
+
 // A rangeCopy lasts from the opening of a snapshot until its follower has caught up.
 type rangeCopy struct {
 	Transfer
@@ -35,45 +43,45 @@ type rangeCopy struct {
 	dueAt time.Duration
 }
 
-func (h *Host) beginCopy(r *replica, t Transfer) {
-	h.endCopy(t)
-	h.copies = append(h.copies, &rangeCopy{Transfer: t, r: r, has: r.applied})
+func (cp *copies) begin(r *replica, t Transfer) {
+	cp.end(t)
+	cp.underWay = append(cp.underWay, &rangeCopy{Transfer: t, r: r, has: r.applied})
 }
 
-func (h *Host) endCopy(t Transfer) {
-	h.copies = slices.DeleteFunc(h.copies, func(c *rangeCopy) bool { return c.Transfer == t })
+func (cp *copies) end(t Transfer) {
+	cp.underWay = slices.DeleteFunc(cp.underWay, func(c *rangeCopy) bool { return c.Transfer == t })
 }
 
-func (h *Host) copySent(t Transfer, installed bool) {
+func (cp *copies) sent(t Transfer, installed bool) {
 	if !installed {
-		h.endCopy(t)
-	} else if i := slices.IndexFunc(h.copies, func(c *rangeCopy) bool { return c.Transfer == t }); i >= 0 {
-		h.copies[i].installed, h.copies[i].movedAt = true, h.clock.Now
+		cp.end(t)
+	} else if i := slices.IndexFunc(cp.underWay, func(c *rangeCopy) bool { return c.Transfer == t }); i >= 0 {
+		cp.underWay[i].installed, cp.underWay[i].movedAt = true, cp.clock.Now
 	}
 }
 
-// copyIsOver also notes how far c has got.
-func (h *Host) copyIsOver(c *rangeCopy) bool {
+// isOver also notes how far c has got.
+func (cp *copies) isOver(c *rangeCopy) bool {
 	r := c.r
 	if r.gone || r.leader == nil || r.leader.term != c.term || !slices.Contains(r.desc.Replicas(), c.To) {
 		return true
 	}
 	match := r.progress(c.To).Match
 	if match > c.has {
-		c.has, c.movedAt = match, h.clock.Now
+		c.has, c.movedAt = match, cp.clock.Now
 	}
-	if c.holding && h.clock.Now >= c.dueAt {
+	if c.holding && cp.clock.Now >= c.dueAt {
 		if c.dueAt != 0 && match >= c.goal {
 			return true
 		}
-		c.goal, c.dueAt = r.applied, h.clock.Now+maxCopyLag
+		c.goal, c.dueAt = r.applied, cp.clock.Now+maxCopyLag
 	}
-	return match >= r.applied || c.installed && h.clock.Now-c.movedAt > copyPatience
+	return match >= r.applied || c.installed && cp.clock.Now-c.movedAt > copyPatience
 }
 
-// copied returns the ranges that are being copied, the longest log first, and the size of their logs.
-func (h *Host) copied() (ranges []*replica, bytes int) {
-	for _, c := range h.copies {
+// ranges returns the ranges that are being copied, the longest log first, and the size of their logs.
+func (cp *copies) ranges() (ranges []*replica, bytes int) {
+	for _, c := range cp.underWay {
 		if !slices.Contains(ranges, c.r) {
 			ranges, bytes = append(ranges, c.r), bytes+c.r.log.Bytes
 		}
@@ -82,35 +90,35 @@ func (h *Host) copied() (ranges []*replica, bytes int) {
 	return ranges, bytes
 }
 
-// tendCopies is their tick.
-func (h *Host) tendCopies() {
-	h.copies = slices.DeleteFunc(h.copies, h.copyIsOver)
-	ranges, bytes := h.copied()
-	if bytes <= h.limits.CopyBytes {
+// tick is their tick.
+func (cp *copies) tick() {
+	cp.underWay = slices.DeleteFunc(cp.underWay, cp.isOver)
+	ranges, bytes := cp.ranges()
+	if bytes <= cp.limits.CopyBytes {
 		return
 	}
 	for _, r := range ranges {
 		unwanted := r.applied
-		for _, c := range h.copies {
+		for _, c := range cp.underWay {
 			if c.r == r {
 				unwanted = min(unwanted, c.has)
 			}
 		}
 		if !r.gone {
-			h.logBytes -= r.log.Forget(unwanted)
+			cp.replicas.truncate(r, unwanted)
 		}
 	}
-	ranges, bytes = h.copied()
-	if bytes > 2*h.limits.CopyBytes {
+	ranges, bytes = cp.ranges()
+	if bytes > 2*cp.limits.CopyBytes {
 		// Ends of transactions cannot be refused. If they alone fill the room, the copy must begin again.
-		h.copies = slices.DeleteFunc(h.copies, func(c *rangeCopy) bool { return c.r == ranges[0] })
-	} else if bytes > h.limits.CopyBytes {
-		for _, c := range h.copies {
+		cp.underWay = slices.DeleteFunc(cp.underWay, func(c *rangeCopy) bool { return c.r == ranges[0] })
+	} else if bytes > cp.limits.CopyBytes {
+		for _, c := range cp.underWay {
 			c.holding = c.holding || c.r.log.Bytes >= bytes/len(ranges)
 		}
 	}
 }
 
-func (h *Host) heldForCopy(r *replica) bool {
-	return slices.ContainsFunc(h.copies, func(c *rangeCopy) bool { return c.r == r && c.holding })
+func (cp *copies) refusesLocks(r *replica) bool {
+	return slices.ContainsFunc(cp.underWay, func(c *rangeCopy) bool { return c.r == r && c.holding })
 }

@@ -25,7 +25,7 @@ func TestAStoreSaysWhomItsEmptyReplicaWaitsFor(t *testing.T) {
 	}
 	c.lose(3)
 	c.put("y")
-	if waiting := n.host.countWaiting(); len(waiting) > 0 {
+	if waiting := n.host.monitor.countWaiting(); len(waiting) > 0 {
 		t.Errorf("it still waits for %v", waiting)
 	}
 }

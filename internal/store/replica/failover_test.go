@@ -55,7 +55,7 @@ func TestACandidateThatLearnsOfACommitFromAVoterStillWinsAtOnce(t *testing.T) {
 		c.put(key)
 	}
 	c.link(1, 2).cut = true
-	c.run(2 * noticeInterval)
+	c.run(2 * heartbeatInterval)
 	c.nodes[1].losePower(0)
 	c.nodes[2].host.Suspect(1)
 	c.nodes[3].host.Suspect(1)

@@ -40,7 +40,7 @@ func FuzzRecoveryFromAnyRecords(f *testing.F) {
 		if err != nil {
 			return
 		}
-		h.each(func(r *replica) {
+		h.replicas.each(func(r *replica) {
 			if r.applied != r.log.Base || r.commit < r.applied || r.commit > r.log.Last() {
 				t.Fatalf("applied %d and committed %d, in a log from %d to %d", r.applied, r.commit, r.log.Base, r.log.Last())
 			}

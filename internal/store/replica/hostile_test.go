@@ -115,11 +115,11 @@ func FuzzAPeersMessagesAreTakenOrTripAnAssertion(f *testing.F) {
 		c := busyRig(t)
 		// The header has a test of its own, and would turn nearly every frame away.
 		for _, g := range frame.Grants {
-			c.nodes[1].host.receiveGrant(g)
+			c.nodes[1].host.roles.receiveGrant(g)
 		}
 		defer mayAssert(t)
 		for i := range frame.Messages {
-			c.nodes[1].host.receive(&frame.Messages[i])
+			c.nodes[1].host.inbox.receive(&frame.Messages[i])
 		}
 		c.run(time.Second)
 	})

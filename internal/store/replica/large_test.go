@@ -13,7 +13,7 @@ import (
 
 // locks counts those of the node's replicas.
 func (n *node) locks() (locks int) {
-	n.host.each(func(r *replica) {
+	n.host.replicas.each(func(r *replica) {
 		for _, h := range r.table.Holders() {
 			locks += h.Locks()
 		}

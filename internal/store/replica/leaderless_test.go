@@ -26,7 +26,7 @@ func TestAVoterThatTakesItselfForALearnerLearnsBetterFromACandidate(t *testing.T
 	c.nodes[1].submit(c.client().prewrite("other"))
 	c.settle()
 	r := c.nodes[2].replica("k")
-	c.nodes[2].host.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.lead), Term: new(r.term), Commit: new(r.log.Last())})
+	c.nodes[2].host.replicas.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(r.lead), Term: new(r.term), Commit: new(r.log.Last())})
 	c.nodes[1].losePower(0) // For good.
 	c.heal()
 	c.put("k")

@@ -257,7 +257,7 @@ func TestAFrozenRangeSaysNothingOfAPrimary(t *testing.T) {
 	left.clockStopped, right.clockStopped, c.nodes[2].diskHeld = true, true, true
 	c.begin("a", c.mergeWith("z"))
 	c.run(3 * TickInterval)
-	left.host.transfer(left.replica("z"), left.replica("z").desc.ReplicaOn(3))
+	left.host.replication.transfer(left.replica("z"), left.replica("z").desc.ReplicaOn(3))
 	c.run(3 * TickInterval)
 	if !right.leads("z") || !right.replica("z").frozen {
 		t.Fatal("the frozen range has no leader, so nothing is tested")

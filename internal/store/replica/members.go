@@ -23,7 +23,7 @@ import (
 // been no move. So control first records the counts of a majority, and admits no older disk of theirs.
 
 // beginMembersStep proposes a step that changes r's replicas, and returns as beginStep does.
-func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_Refusal, string) {
+func (op *operator) beginMembersStep(r *replica, finish func(outcome)) (pb.StepResponse_Refusal, string) {
 	before, next := r.desc, r.desc.AfterStep(r.step.StepRequest)
 	if next == nil {
 		return invalid, "the step does not fit the range's replicas"
@@ -32,39 +32,39 @@ func (h *Host) beginMembersStep(r *replica, finish func(fate)) (pb.StepResponse_
 		return busy, "an outgoing voter leads the range"
 	}
 	for _, id := range next.Incoming {
-		if !h.caughtUp(r, id) {
-			return h.awaitLearner(r, id), "a learner has not caught up"
+		if !op.replication.caughtUp(r, id) {
+			return op.awaitLearner(r, id), "a learner has not caught up"
 		}
 	}
-	if !next.HasQuorum(h.peers.Alive) {
+	if !next.HasQuorum(op.peers.Alive) {
 		return busy, "the range would be left without a quorum"
 	}
 	if before.Joint() && !r.step.Recorded {
-		counts := h.countsOfOldVoters(r)
+		counts := op.countsOfOldVoters(r)
 		if len(counts) <= len(before.OldVoters())/2 {
 			return busy, "too few of the old voters have saved the joint state"
 		}
 		r.step.counts = counts
 		return unrecorded, "control must first record the old voters' counts"
 	}
-	return proposed(h.reshape(r, r.raft.ProposeConfChange(confChange(before, next)), func(f fate) {
+	return proposed(op.proposer.followAdmin(r, r.raft.ProposeConfChange(confChange(before, next)), func(o outcome) {
 		for _, id := range before.Learners {
-			h.dismissIfRemoved(r, id)
+			op.roles.tellIfRemoved(r, id)
 		}
-		finish(f)
+		finish(o)
 	}))
 }
 
 // countsOfOldVoters returns those of the old voters that have saved all that r has applied. A peer's support
 // shows that it is still the process that said so, or has been checked since. A new range's first entry says nothing.
-func (h *Host) countsOfOldVoters(r *replica) (counts []*pb.Count) {
+func (op *operator) countsOfOldVoters(r *replica) (counts []*pb.Count) {
 	for _, id := range r.desc.OldVoters() {
 		switch {
 		case r.progress(id).Match < max(r.applied, firstIndex+1):
 		case id == r.id:
-			counts = append(counts, &pb.Count{Store: h.peers.Self.Store, Incarnation: h.peers.Self.Incarnation, Synced: h.peers.Self.Synced})
-		case h.peers.Alive(id) && slices.Contains(r.leader.supporters, id):
-			p := h.peers.Of(id)
+			counts = append(counts, &pb.Count{Store: op.peers.Self.Store, Incarnation: op.peers.Self.Incarnation, Synced: op.peers.Self.Synced})
+		case op.peers.Alive(id) && slices.Contains(r.leader.supporters, id):
+			p := op.peers.Of(id)
 			counts = append(counts, &pb.Count{Store: p.Store, Incarnation: p.Incarnation, Synced: p.Synced})
 		}
 	}
@@ -73,16 +73,16 @@ func (h *Host) countsOfOldVoters(r *replica) (counts []*pb.Count) {
 
 // awaitLearner tells, at the step's deadline, a learner that is getting there from one that is stuck.
 // A snapshot that stands still is ended by its sender.
-func (h *Host) awaitLearner(r *replica, id uint64) pb.StepResponse_Refusal {
+func (op *operator) awaitLearner(r *replica, id uint64) pb.StepResponse_Refusal {
 	s, p := r.step, r.progress(id)
 	if s.awaited != id {
 		s.awaited, s.match, s.copying = id, p.Match, true
 	}
 	s.copying = s.copying && p.State == tracker.StateSnapshot
-	if !h.peers.Alive(id) && p.State != tracker.StateSnapshot {
-		s.deadline = h.clock.Now
+	if !op.peers.Alive(id) && p.State != tracker.StateSnapshot {
+		s.deadline = op.clock.Now
 	}
-	if h.clock.Now >= s.deadline && (s.copying || p.Match > s.match) {
+	if op.clock.Now >= s.deadline && (s.copying || p.Match > s.match) {
 		return catchingUp
 	}
 	return busy
@@ -111,38 +111,21 @@ func confChange(before, next *pb.Range) *raftpb.ConfChangeV2 {
 	return change
 }
 
-func (h *Host) decodeMembers(data []byte) (*raftpb.ConfChangeV2, *pb.RangeCommand) {
+func (b *base) decodeMembers(data []byte) (*raftpb.ConfChangeV2, *pb.RangeCommand) {
 	change, c := &raftpb.ConfChangeV2{}, &pb.RangeCommand{}
-	h.must(proto.Unmarshal(data, change))
-	h.must(proto.Unmarshal(change.Context, c))
+	b.must(proto.Unmarshal(data, change))
+	b.must(proto.Unmarshal(change.Context, c))
 	return change, c
 }
 
 // proposedJoint returns the joint state that r has in its log and has yet to apply, or nil.
-func (h *Host) proposedJoint(r *replica) *pb.Range {
+func (b *base) proposedJoint(r *replica) *pb.Range {
 	for _, e := range slices.Backward(r.log.After(r.applied)) {
 		if e.GetType() == raftpb.EntryConfChangeV2 {
-			if _, c := h.decodeMembers(e.Data); c.Other.Joint() {
+			if _, c := b.decodeMembers(e.Data); c.Other.Joint() {
 				return c.Other
 			}
 		}
 	}
 	return nil
-}
-
-// applyMembers reports whether the change took effect.
-func (h *Host) applyMembers(r *replica, data []byte) bool {
-	change, c := h.decodeMembers(data)
-	if !r.desc.SameEpoch(c.Expect) || r.frozen || r.merge != nil {
-		return false
-	}
-	r.raft.ApplyConfChange(change)
-	h.peers.Meet(c.Other)
-	h.redescribe(r, c.Other)
-	for _, id := range c.Other.Learners {
-		if r.leader != nil && !slices.Contains(c.Expect.Replicas(), id) {
-			h.poke(r, id)
-		}
-	}
-	return true
 }

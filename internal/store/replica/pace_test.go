@@ -10,7 +10,7 @@ func TestABusyStoreStillTellsFollowersOfItsLastCommit(t *testing.T) {
 		c.put("k")
 		c.run(TickInterval)
 	}
-	if c.run(noticeInterval); len(c.nodes[2].versions("k")) != 3 {
+	if c.run(heartbeatInterval); len(c.nodes[2].versions("k")) != 3 {
 		t.Fatalf("a follower has only %v", c.nodes[2].versions("k"))
 	}
 }

@@ -1,14 +1,23 @@
 package replica
 
-import "github.com/rangefeed/rangefeed/internal/timestamp"
+import (
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
 
-// A fate is what became of a proposal.
-type fate int
+// The proposer keeps track of the entries that leaders give to Raft, until [results.decide] knows their outcome.
+type proposer struct {
+	*base
+	replicas *registry
+}
+
+// An outcome is what became of a proposal.
+type outcome int
 
 const (
-	took    fate = iota
-	void         // It never will take effect.
-	unknown      // Its place in the log was skipped.
+	outcomeApplied outcome = iota
+	outcomeDropped         // It never will take effect.
+	outcomeUnknown         // Its place in the log was skipped.
 )
 
 // A proposal is an entry that this replica has proposed, and has yet to see applied or lost.
@@ -16,19 +25,19 @@ type proposal struct {
 	index, term uint64
 	// One of these made it.
 	request *Request
-	admin   *reshaping
+	admin   *adminCommand
 }
 
-// propose follows an entry that Raft has just taken, unless it refused with err.
-func (h *Host) propose(r *replica, err error, p proposal) bool {
+// follow follows an entry that Raft has just taken, unless it refused with err.
+func (pr *proposer) follow(r *replica, err error, p proposal) bool {
 	if err != nil {
 		return false
 	}
 	r.leader.proposed++
 	p.index, p.term = r.leader.proposed, r.leader.term
 	r.proposals = append(r.proposals, p)
-	h.counts.Proposals++
-	h.dirty.add(r)
+	pr.counts.Proposals++
+	pr.replicas.dirty.add(r)
 	return true
 }
 
@@ -59,4 +68,37 @@ func (l *leadership) removeInFlight(index uint64) {
 	}
 	l.inFlight = l.inFlight[1:]
 	l.resolved.InFlight = l.inFlight[0].minCommit
+}
+
+// An adminCommand is a proposal that changes the range itself. A leader has at most
+// one in flight.
+type adminCommand struct {
+	leader *leadership
+	then   func(outcome) // May be nil.
+}
+
+func (p *adminCommand) finish(o outcome) {
+	if p.leader.adminInFlight = false; p.then != nil {
+		p.then(o)
+	}
+}
+
+// followAdmin follows a proposal that Raft has taken, unless it refused with err.
+func (pr *proposer) followAdmin(r *replica, err error, then func(outcome)) bool {
+	r.leader.adminInFlight = pr.follow(r, err, proposal{admin: &adminCommand{r.leader, then}})
+	r.leader.lastAdminIndex = r.leader.proposed
+	return r.leader.adminInFlight
+}
+
+func (r *replica) mayProposeAdmin() bool {
+	return r.serving() && !r.leader.adminInFlight && r.leader.transferUntil == 0
+}
+
+// proposeAdmin proposes c, for the range as it is now, and reports whether it could.
+func (pr *proposer) proposeAdmin(r *replica, c *pb.RangeCommand, then func(outcome)) bool {
+	if !r.mayProposeAdmin() {
+		return false
+	}
+	c.Expect = r.desc
+	return pr.followAdmin(r, r.raft.Propose(marshal([]byte{entryCommand}, c)), then)
 }

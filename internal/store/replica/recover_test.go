@@ -282,7 +282,7 @@ func TestALeaderThatInheritsItsOwnDemotionStepsDown(t *testing.T) {
 	c.settle()
 	heir := c.nodes[3]
 	c.nodes[1].losePower(0)
-	heir.host.stepRaft(heir.replica("k"), &raftpb.Message{
+	heir.host.replicas.stepRaft(heir.replica("k"), &raftpb.Message{
 		Type: raftpb.MsgTimeoutNow.Enum(), From: new(heir.replica("k").lead), Term: new(heir.replica("k").term),
 	})
 	c.until("it applies its demotion", func() bool { return !heir.replica("k").voter() })
@@ -428,7 +428,7 @@ func TestARemovedReplicaLeavesNoKeysWheneverThePowerIsCut(t *testing.T) {
 	c.put("k")
 	c.run(2 * saveInterval)
 	n := c.nodes[3]
-	n.host.destroy(n.replica("k"), math.MaxUint64)
+	n.host.lifecycle.destroy(n.replica("k"), math.MaxUint64)
 	n.eachPowerCut(func(kept int) {
 		if n.replica("k") == nil && n.versions("k") != nil {
 			t.Errorf("with %d groups kept, the store still has %v", kept, n.versions("k"))
@@ -455,8 +455,8 @@ func TestAPartOfASplitThatHasMovedOnLeavesNoKeysWheneverThePowerIsCut(t *testing
 	c.put("z")
 	c.run(2 * saveInterval)
 	n := c.nodes[3]
-	n.host.write(tombstone(2, math.MaxUint64))
-	n.host.applySplit(n.replica("a"), &pb.Split{Keys: [][]byte{[]byte("m")}, RangeIds: []uint64{2}})
+	n.host.storage.write(tombstone(2, math.MaxUint64))
+	n.host.applier.applySplit(n.replica("a"), &pb.Split{Keys: [][]byte{[]byte("m")}, RangeIds: []uint64{2}})
 	n.expectNoVacantKey(t, "z")
 }
 
@@ -479,8 +479,8 @@ func TestANoteOfVacantKeysDeletesNoneThatAReplicaHolds(t *testing.T) {
 	c.put("k")
 	c.run(2 * saveInterval)
 	n := c.nodes[3]
-	n.host.write(vacancy(span.Span{Start: []byte("j"), End: []byte("l")}))
-	n.host.disk.Commit()
+	n.host.storage.write(vacancy(span.Span{Start: []byte("j"), End: []byte("l")}))
+	n.host.storage.disk.Commit()
 	n.losePower(n.disk.Unsynced())
 	if n.start(); n.versions("k") == nil {
 		t.Error("the key is gone")

@@ -64,7 +64,7 @@ func TestSupportIsWithdrawnRangeByRange(t *testing.T) {
 		old := c.nodes[1]
 		old.clockStopped = true
 		c.link(2, 1).held, c.link(3, 1).cut = true, true
-		old.host.transfer(old.replica("z"), old.replica("z").desc.ReplicaOn(3))
+		old.host.replication.transfer(old.replica("z"), old.replica("z").desc.ReplicaOn(3))
 		c.replace(old, "z")
 		committed := c.put("z")
 		c.run(time.Second)
@@ -196,7 +196,7 @@ func TestAFrozenRangeStandsStillEvenUnderANewLeader(t *testing.T) {
 	c.nodes[2].diskHeld = true // The merge waits for its word.
 	c.begin("a", c.mergeWith("z"))
 	c.run(3 * TickInterval)
-	left.host.transfer(left.replica("z"), left.replica("z").desc.ReplicaOn(3))
+	left.host.replication.transfer(left.replica("z"), left.replica("z").desc.ReplicaOn(3))
 	c.run(3 * TickInterval)
 	if !right.leads("z") || !right.replica("z").frozen {
 		t.Fatal("the frozen range has no new leader, so nothing is tested")
@@ -230,7 +230,7 @@ func TestAReplicaThatAppliesASplitLateGivesTheRightHalfNoLaterTimestamp(t *testi
 
 	// The acknowledgements of the split arrive, and nothing later.
 	l := c.link(2, 1)
-	for len(slow.host.replicas) == 1 {
+	for len(slow.host.replicas.byID) == 1 {
 		frame, err := peers.DecodeFrame(l.frames[0])
 		c.must(err)
 		l.frames = l.frames[1:]

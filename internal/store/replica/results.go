@@ -18,23 +18,23 @@ type results struct {
 // A decision says what became of a proposal.
 type decision struct {
 	proposal
-	outcome fate
+	outcome outcome
 }
 
 // decide takes from r the proposals whose outcome an applied entry shows. One of an
 // earlier term can no longer be committed, wherever it stood.
 func (rs *results) decide(r *replica, e *raftpb.Entry, tookEffect bool) {
 	for len(r.proposals) > 0 && (r.proposals[0].index <= e.GetIndex() || r.proposals[0].term < e.GetTerm()) {
-		d := decision{r.proposals[0], void}
+		d := decision{r.proposals[0], outcomeDropped}
 		r.proposals[0] = proposal{}
 		if r.proposals = r.proposals[1:]; len(r.proposals) == 0 {
 			r.proposals = nil
 		}
 		if tookEffect && d.index == e.GetIndex() && d.term == e.GetTerm() {
-			d.outcome = took
+			d.outcome = outcomeApplied
 			// This cannot wait for delivery: the next entry may move the locks, or begin a term that must forget their writer.
-			if req := d.request; req != nil && req.outcome.Effects.Locks() {
-				r.table.Credit(req.outcome.Effects, req.Command.Writer)
+			if req := d.request; req != nil && req.evaluated.Effects.Locks() {
+				r.table.Credit(req.evaluated.Effects, req.Command.Writer)
 			}
 		}
 		rs.decided = append(rs.decided, d)
@@ -42,7 +42,7 @@ func (rs *results) decide(r *replica, e *raftpb.Entry, tookEffect bool) {
 }
 
 // decideAll takes all of r's proposals.
-func (rs *results) decideAll(r *replica, o fate) {
+func (rs *results) decideAll(r *replica, o outcome) {
 	for _, p := range r.proposals {
 		rs.decided = append(rs.decided, decision{p, o})
 	}

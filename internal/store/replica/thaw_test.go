@@ -15,7 +15,7 @@ func TestAFrozenRangeThawsThoughItsLeaderIsCutOffFromTheLeftOnes(t *testing.T) {
 	left.clockStopped, right.clockStopped, c.nodes[2].diskHeld = true, true, true
 	c.begin("a", c.mergeWith("z"))
 	c.run(3 * TickInterval)
-	left.host.transfer(left.replica("z"), left.replica("z").desc.ReplicaOn(3))
+	left.host.replication.transfer(left.replica("z"), left.replica("z").desc.ReplicaOn(3))
 	c.run(3 * TickInterval)
 	if !right.leads("z") || !right.replica("z").frozen {
 		t.Fatal("the frozen range has no new leader, so nothing is tested")
@@ -40,8 +40,8 @@ func TestALateNoteThawsNoOtherEpoch(t *testing.T) {
 	c.begin("a", c.mergeWith("z"))
 	c.until("the right range is frozen", func() bool { return n.replica("z").frozen })
 	r := n.replica("z")
-	n.host.receive(&peers.Message{Kind: peers.KindThaw, Range: r.rangeID, To: r.id, Index: r.desc.Version - 1, Commit: r.desc.ConfVersion})
-	n.host.receive(&peers.Message{Kind: peers.KindThaw, Range: r.rangeID, To: r.id, Index: r.desc.Version, Commit: r.desc.ConfVersion - 1})
+	n.host.inbox.receive(&peers.Message{Kind: peers.KindThaw, Range: r.rangeID, To: r.id, Index: r.desc.Version - 1, Commit: r.desc.ConfVersion})
+	n.host.inbox.receive(&peers.Message{Kind: peers.KindThaw, Range: r.rangeID, To: r.id, Index: r.desc.Version, Commit: r.desc.ConfVersion - 1})
 	if c.run(3 * TickInterval); !r.frozen {
 		t.Fatal("it has thawed")
 	}

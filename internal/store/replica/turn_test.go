@@ -39,7 +39,7 @@ func (n *node) slowDown(each time.Duration) {
 	n.rig.settle()
 	limits := n.rig.limits.Admission
 	limits.BulkBytes, limits.BytesPerTick = 100, largeKeys*len("a00000")/int(each/TickInterval)
-	n.host.limits.Admission, n.host.queue = limits, admission.NewQueue(limits, n.host.refuse)
+	n.host.limits.Admission, n.host.scheduler.queue = limits, admission.NewQueue(limits, n.host.scheduler.refuse)
 }
 
 func TestLargeTransactionsThatCommitTogetherHoldTheFeedOneAtATime(t *testing.T) {
@@ -254,7 +254,7 @@ func TestATurnOutlastsItsLocksByAThirdOfTheirTime(t *testing.T) {
 	began, second := first.now(), first.client().lockMany("n")
 	var ended timestamp.TS
 	committed := second.commitSoon(5*time.Second, func() {
-		if ended == 0 && !n.host.locked(first.start) {
+		if ended == 0 && !n.host.replicas.locked(first.start) {
 			ended = first.now()
 		}
 	})
@@ -278,8 +278,8 @@ func TestCommitsThatTheFeedHasOvertakenReadNothing(t *testing.T) {
 	tx, other := c.client().lockMany("a"), c.client()
 	ts := tx.commit("a", c.now())
 	c.until("the feed has ended the locks", func() bool { return n.locks() == 0 })
-	disk := &iterCounter{Engine: n.host.applier.Engine}
-	n.host.applier.Engine = disk
+	disk := &iterCounter{Engine: n.host.applier.txns.Engine}
+	n.host.applier.txns.Engine = disk
 	for i := 0; i < largeKeys; i += 17 {
 		tx.commit(fmt.Sprintf("a%05d", i), ts)
 	}

@@ -93,7 +93,7 @@ func (q *quietStore) insert() (took time.Duration, allocatedBytes uint64) {
 	prewrite := txn.Prewrite(&kvrpcpb.PrewriteRequest{
 		Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_Insert, Key: []byte(key)}}, PrimaryLock: []byte(key), StartVersion: uint64(start), LockTtl: 3000,
 	})
-	q.host.saveAll()
+	q.host.storage.saveAll()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	began := time.Now()
@@ -199,9 +199,9 @@ func TestAReplicaThatNeverGetsItsSnapshotLeavesMemory(t *testing.T) {
 	c := newRig(t, 4)
 	n := c.nodes[4]
 	c.begin("", &pb.StepRequest{Step: &pb.StepRequest_AddLearner{AddLearner: 4}})
-	c.until("the learner has heard from its leader", func() bool { return n.host.replicas[1] != nil && n.host.replicas[1].lead != 0 })
+	c.until("the learner has heard from its leader", func() bool { return n.host.replicas.byID[1] != nil && n.host.replicas.byID[1].lead != 0 })
 	c.isolate(4)
-	if c.run(2 * emptyLife); len(n.host.replicas) > 0 {
+	if c.run(2 * emptyLife); len(n.host.replicas.byID) > 0 {
 		t.Fatal("the empty replica is still loaded")
 	}
 	c.heal()

@@ -15,6 +15,16 @@ import (
 // time that versions are kept. Garbage thus adds about a tenth to them.
 const sweepsPerRetention = 10
 
+// The collector deletes the versions that are hidden below the horizon, one replica after another.
+type collector struct {
+	*base
+	replicas *registry
+	storage  *storage
+
+	spared    timestamp.TS // Sweeps stop here, if that is below the horizon.
+	sweepFrom []byte       // Where the pass over all replicas goes on.
+}
+
 // A Sweep collects one replica's garbage, a piece at a time. Each replica does
 // so by itself: no read that a store accepts can tell the difference.
 type Sweep struct {
@@ -34,24 +44,23 @@ type Sweep struct {
 	bytes, counted uint64
 }
 
-// NextSweep returns the next sweep that is due, or nil at the end of a pass over
-// all replicas. Call its Run elsewhere, and then FinishSweep.
-func (h *Host) NextSweep() (s *Sweep) {
-	horizon := min(h.horizon, h.spared)
-	h.ordered.AscendGreaterOrEqual(&replica{desc: &pb.Range{Start: h.sweepFrom}}, func(r *replica) bool {
+// nextSweep implements [Host.NextSweep].
+func (gc *collector) nextSweep() (s *Sweep) {
+	horizon := min(gc.clock.Horizon, gc.spared)
+	gc.replicas.byKey.AscendGreaterOrEqual(&replica{desc: &pb.Range{Start: gc.sweepFrom}}, func(r *replica) bool {
 		t := r.table
 		due := t.Swept < min(horizon, t.LastWrite) &&
-			(horizon >= t.LastWrite || horizon-t.Swept >= (max(h.clock.HighestFence, horizon)-horizon)/sweepsPerRetention)
+			(horizon >= t.LastWrite || horizon-t.Swept >= (max(gc.clock.HighestFence, horizon)-horizon)/sweepsPerRetention)
 		// A small range's size may be a split's guess, which would keep it from merging once it is quiet and empty.
 		measure := t.Unmeasured || horizon >= t.LastWrite && t.Bytes < minRemeasuredBytes
 		// Applying entries again could put back what a collected delete was hiding.
 		if (due || t.Unmeasured) && r.applied >= r.replayTo {
-			s = &Sweep{r: r, table: t, version: r.desc.Version, horizon: horizon, limit: h.limits.SweepVersions, whole: r.desc.Span(), rest: r.desc.Span(), measure: measure}
+			s = &Sweep{r: r, table: t, version: r.desc.Version, horizon: horizon, limit: gc.limits.SweepVersions, whole: r.desc.Span(), rest: r.desc.Span(), measure: measure}
 		}
 		return s == nil
 	})
-	if h.sweepFrom = nil; s != nil {
-		h.sweepFrom, s.view = span.Key(s.rest.Start).End, h.disk.View()
+	if gc.sweepFrom = nil; s != nil {
+		gc.sweepFrom, s.view = span.Key(s.rest.Start).End, gc.storage.disk.View()
 		s.counted = s.table.Bytes
 		s.table.Swept = s.horizon // A late commit below the horizon lowers it again.
 	}
@@ -74,11 +83,11 @@ func (s *Sweep) Run() (err error) {
 	return err
 }
 
-// FinishSweep deletes what Run found, and reports whether to Run again.
-func (h *Host) FinishSweep(s *Sweep) (more bool) {
+// finishSweep implements [Host.FinishSweep].
+func (gc *collector) finishSweep(s *Sweep) (more bool) {
 	r := s.r
 	if r.gone || r.table != s.table || r.desc.Version != s.version {
-		for _, heir := range h.overlapping(s.whole, math.MaxInt) {
+		for _, heir := range gc.replicas.overlapping(s.whole, math.MaxInt) {
 			heir.table.Swept = 0
 		}
 		return false
@@ -88,13 +97,13 @@ func (h *Host) FinishSweep(s *Sweep) (more bool) {
 		r.table.Bytes, r.table.Unmeasured, s.measure = s.bytes+written, false, false
 	}
 	r.table.Bytes -= min(r.table.Bytes, s.found.Bytes)
-	h.counts.GarbageBytes += s.found.Bytes
+	gc.counts.GarbageBytes += s.found.Bytes
 	if len(s.found.Garbage) > 0 {
-		h.save(r) // So that no entry whose version is deleted here is applied again.
+		gc.storage.save(r) // So that no entry whose version is deleted here is applied again.
 		for _, key := range s.found.Garbage {
-			h.disk.Delete(key)
+			gc.storage.disk.Delete(key)
 		}
-		h.disk.Commit()
+		gc.storage.disk.Commit()
 	}
 	switch {
 	case s.found.Resume != nil:
@@ -104,6 +113,6 @@ func (h *Host) FinishSweep(s *Sweep) (more bool) {
 	default:
 		return false
 	}
-	s.view = h.disk.View()
+	s.view = gc.storage.disk.View()
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/change"
+	"github.com/rangefeed/rangefeed/internal/store/peers"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -26,8 +27,20 @@ const (
 	unrecorded = pb.StepResponse_REFUSAL_UNRECORDED
 )
 
-// A step is one of control's orders, under way.
-type step struct {
+// The operator carries out control's steps: splits, merges, transfers of leadership and changes of members.
+type operator struct {
+	*base
+	peers       *peers.Set
+	replicas    *registry
+	proposer    *proposer
+	roles       *roles
+	replication *replication
+
+	stepping set // Has a step under way.
+}
+
+// An operatorStep is one of control's orders, under way.
+type operatorStep struct {
 	*pb.StepRequest
 	done     func(*pb.StepResponse)
 	deadline time.Duration
@@ -41,26 +54,25 @@ type step struct {
 	counts []*pb.Count
 }
 
-// Step carries out one of control's orders, and calls done in some later turn or this one.
-func (h *Host) Step(req *pb.StepRequest, done func(*pb.StepResponse)) {
-	h.drainAll()
-	r := h.replicas[req.GetRange().GetId()]
+// start implements [Host.Step].
+func (op *operator) start(req *pb.StepRequest, done func(*pb.StepResponse)) {
+	r := op.replicas.byID[req.GetRange().GetId()]
 	switch {
 	case r == nil || r.desc == nil:
 		done(&pb.StepResponse{Refusal: notLeader, Reason: ErrNoRange.Error()})
 	case r.step != nil:
 		done(&pb.StepResponse{Refusal: busy, Reason: "another step is under way"})
 	default:
-		r.step = &step{StepRequest: req, done: done, deadline: h.clock.Now + stepTime}
+		r.step = &operatorStep{StepRequest: req, done: done, deadline: op.clock.Now + stepTime}
 		if req.GetEnterJoint() != nil {
-			r.step.deadline = h.clock.Now + catchUpTime
+			r.step.deadline = op.clock.Now + catchUpTime
 		}
-		h.stepping.add(r)
-		h.advanceStep(r)
+		op.stepping.add(r)
+		op.advance(r)
 	}
 }
 
-func (h *Host) finishStep(r *replica, refusal pb.StepResponse_Refusal, reason string) {
+func (op *operator) finish(r *replica, refusal pb.StepResponse_Refusal, reason string) {
 	s := r.step
 	r.step = nil
 	response := &pb.StepResponse{Refusal: refusal, Reason: reason, Leader: pb.StoreOf(r.lead), Counts: s.counts}
@@ -68,62 +80,72 @@ func (h *Host) finishStep(r *replica, refusal pb.StepResponse_Refusal, reason st
 		response.Ranges = []*pb.RangeState{r.state()}
 	}
 	for _, id := range s.GetSplit().GetRangeIds() {
-		if part := h.replicas[id]; refusal == stepDone && part != nil && part.desc != nil {
+		if part := op.replicas.byID[id]; refusal == stepDone && part != nil && part.desc != nil {
 			response.Ranges = append(response.Ranges, part.state())
 		}
 	}
 	s.done(response)
 }
 
-func (h *Host) advanceStep(r *replica) {
+// tick gives every step that is under way another chance, and ends those that are overdue.
+func (op *operator) tick() {
+	op.stepping.keep(func(r *replica) bool {
+		op.advance(r)
+		return r.step != nil
+	})
+}
+
+// advance takes r's step, if it has one, as far as it can go just now.
+func (op *operator) advance(r *replica) {
 	s := r.step
 	switch {
+	case s == nil:
 	case s.begun:
-		h.awaitStep(r)
+		op.await(r)
 	case r.leader == nil:
-		h.finishStep(r, notLeader, "this store does not lead the range")
+		op.finish(r, notLeader, "this store does not lead the range")
 	case r.serving() && !r.desc.SameEpoch(s.Range):
-		h.finishStep(r, stale, "the range has changed")
-	case !r.desc.HasQuorum(h.peers.Alive):
-		h.finishStep(r, busy, "the range has no quorum")
+		op.finish(r, stale, "the range has changed")
+	case !r.desc.HasQuorum(op.peers.Alive):
+		op.finish(r, busy, "the range has no quorum")
 	default:
 		refusal, reason := busy, "the range is in the middle of another change"
-		if r.mayReshape() && !r.frozen && r.merge == nil {
-			refusal, reason = h.beginStep(r)
+		if r.mayProposeAdmin() && !r.frozen && r.merge == nil {
+			refusal, reason = op.begin(r)
 		}
-		if s.begun = refusal == stepDone; !s.begun && (refusal != busy || h.clock.Now >= s.deadline) {
-			h.finishStep(r, refusal, reason)
+		if s.begun = refusal == stepDone; !s.begun && (refusal != busy || op.clock.Now >= s.deadline) {
+			op.finish(r, refusal, reason)
 		}
 	}
 }
 
-// awaitStep ends the steps that outlast their first proposal.
-func (h *Host) awaitStep(r *replica) {
+// await ends the steps that outlast their first proposal.
+func (op *operator) await(r *replica) {
 	s := r.step
 	switch {
-	case s.GetTransfer() != 0 && r.leader == nil && (r.lead != 0 || h.clock.Now >= s.deadline):
-		h.finishStep(r, stepDone, "")
+	case s.GetTransfer() != 0 && r.leader == nil && (r.lead != 0 || op.clock.Now >= s.deadline):
+		op.finish(r, stepDone, "")
 	case s.GetTransfer() != 0 && r.leader != nil && r.leader.transferUntil == 0:
-		h.finishStep(r, busy, "the successor did not take over")
+		op.finish(r, busy, "the successor did not take over")
 	case s.GetMerge() != nil && r.merge == nil && !r.desc.SameEpoch(s.Range):
 		if r.desc.Span().Contains(s.GetMerge().Start) {
-			h.finishStep(r, stepDone, "")
+			op.finish(r, stepDone, "")
 		} else {
-			h.finishStep(r, busy, "the merge was called off: a replica was slow, or the right range changed")
+			op.finish(r, busy, "the merge was called off: a replica was slow, or the right range changed")
 		}
 	}
 }
 
-// beginStep returns stepDone if the step has begun, and busy if it may yet do so before its deadline.
-func (h *Host) beginStep(r *replica) (pb.StepResponse_Refusal, string) {
+// begin returns stepDone if the step has begun, and busy if it may yet do so before its deadline.
+func (op *operator) begin(r *replica) (pb.StepResponse_Refusal, string) {
 	s := r.step
-	finish := func(f fate) {
+	finish := func(o outcome) {
 		switch {
 		case r.step != s:
-		case f != took:
-			h.finishStep(r, busy, "the step was overtaken")
+		case o != outcomeApplied:
+			op.finish(r, busy, "the step was overtaken")
 		case s.GetMerge() == nil:
-			h.finishStep(r, stepDone, "")
+			op.finish(r, stepDone, "")
 		}
 	}
 	var command *pb.RangeCommand
@@ -132,30 +154,30 @@ func (h *Host) beginStep(r *replica) (pb.StepResponse_Refusal, string) {
 		if !validSplit(r.desc, order.Split) {
 			return invalid, "split keys must ascend, lie inside the range, and have an id each"
 		}
-		if !h.unused(order.Split.RangeIds) {
+		if !op.replicas.unused(order.Split.RangeIds) {
 			return invalid, "the new ranges need ids of their own"
 		}
 		command = &pb.RangeCommand{Kind: pb.RangeCommand_KIND_SPLIT, Split: order.Split}
 	case *pb.StepRequest_Merge:
-		if refusal, reason := h.checkMerge(r, order.Merge); refusal != stepDone {
+		if refusal, reason := op.checkMerge(r, order.Merge); refusal != stepDone {
 			return refusal, reason
 		}
-		command = &pb.RangeCommand{Kind: pb.RangeCommand_KIND_BEGIN_MERGE, Other: h.replicas[order.Merge.Id].desc}
+		command = &pb.RangeCommand{Kind: pb.RangeCommand_KIND_BEGIN_MERGE, Other: op.replicas.byID[order.Merge.Id].desc}
 	case *pb.StepRequest_Transfer:
 		to := r.desc.ReplicaOn(order.Transfer)
 		if !slices.Contains(r.desc.Voters, to) || to == r.id {
 			return invalid, "leadership can pass only to another voter"
 		}
-		if !h.caughtUp(r, to) || h.peers.Of(to).Slow() {
+		if !op.replication.caughtUp(r, to) || op.peers.Of(to).Slow() {
 			return busy, "the successor is down, slow or behind"
 		}
-		h.transfer(r, to)
-		s.deadline = h.clock.Now + stepTime
+		op.replication.transfer(r, to)
+		s.deadline = op.clock.Now + stepTime
 		return stepDone, ""
 	default:
-		return h.beginMembersStep(r, finish)
+		return op.beginMembersStep(r, finish)
 	}
-	return proposed(h.command(r, command, finish))
+	return proposed(op.proposer.proposeAdmin(r, command, finish))
 }
 
 func proposed(ok bool) (pb.StepResponse_Refusal, string) {
@@ -176,14 +198,8 @@ func validSplit(desc *pb.Range, split *pb.Split) bool {
 	return split != nil && len(split.Keys) == len(split.RangeIds)
 }
 
-// unused reports whether ids are distinct, and name no range that is known here.
-func (h *Host) unused(ids []uint64) bool {
-	distinct := slices.Compact(slices.Sorted(slices.Values(ids)))
-	return len(distinct) == len(ids) && !slices.ContainsFunc(ids, func(id uint64) bool { return id == 0 || h.replicas[id] != nil })
-}
-
-func (h *Host) checkMerge(left *replica, desc *pb.Range) (pb.StepResponse_Refusal, string) {
-	right := h.replicas[desc.GetId()]
+func (op *operator) checkMerge(left *replica, desc *pb.Range) (pb.StepResponse_Refusal, string) {
+	right := op.replicas.byID[desc.GetId()]
 	if right == nil || right.desc == nil || !right.desc.SameEpoch(desc) {
 		return stale, "the right range has changed"
 	}
@@ -193,7 +209,7 @@ func (h *Host) checkMerge(left *replica, desc *pb.Range) (pb.StepResponse_Refusa
 	if len(left.desc.Learners)+len(right.desc.Learners) > 0 || left.desc.Joint() || right.desc.Joint() {
 		return invalid, "a replica of one of the ranges is on the move"
 	}
-	if !right.mayReshape() || right.frozen || right.merge != nil {
+	if !right.mayProposeAdmin() || right.frozen || right.merge != nil {
 		return busy, "the right range is led elsewhere, or in the middle of another change"
 	}
 	if right.progress(right.id).Match <= firstIndex { // A leader applies a split before its own disk has it.
@@ -204,7 +220,7 @@ func (h *Host) checkMerge(left *replica, desc *pb.Range) (pb.StepResponse_Refusa
 		if twin == 0 {
 			return invalid, "the ranges are on different stores"
 		}
-		if !h.caughtUp(left, id) || !h.caughtUp(right, twin) {
+		if !op.replication.caughtUp(left, id) || !op.replication.caughtUp(right, twin) {
 			return busy, "a replica is down or behind"
 		}
 	}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rangefeed/rangefeed/internal/store/peers"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+)
+
+const (
+	// evacuationTime is how long one order from control lasts.
+	evacuationTime = 2 * time.Second
+	// sparingTime is how long a series of orders spares large commits. A pause as long ends the series.
+	sparingTime = 10 * time.Second
+	// A store has lost the oracle once its own fence has been fencelessAfter behind its peers'
+	// for as long again. The second wait is for a leap of the oracle's clock.
+	fencelessAfter = time.Second
+)
+
+// handover gives away the leaderships of a store that is stopping, slow, or cut off from the oracle.
+type handover struct {
+	*base
+	peers       *peers.Set
+	replicas    *registry
+	roles       *roles
+	replication *replication
+
+	stopping bool
+	// evacuateUntil ends control's order to lead nothing, and sparedUntil the exception for large commits.
+	evacuateUntil, sparedUntil time.Duration
+	fencedAt                   time.Duration // When its own fence was last about as fresh as its peers'.
+}
+
+// evacuate implements [Host.Evacuate].
+func (ho *handover) evacuate() {
+	if ho.evacuateUntil == 0 || ho.clock.Now >= ho.evacuateUntil+sparingTime {
+		ho.sparedUntil = ho.clock.Now + sparingTime
+	}
+	ho.evacuateUntil = ho.clock.Now + evacuationTime
+}
+
+// fenceless reports whether a store whose own latest fence is this one cannot reach the oracle.
+func (ho *handover) fenceless(fence timestamp.TS) bool {
+	return ho.clock.HighestFence.Sub(fence) >= fencelessAfter
+}
+
+// mustShed reports whether the store should lead nothing. One that alone cannot reach
+// control resolves nothing, and could not hear an order, so it needs none.
+func (ho *handover) mustShed() bool {
+	if !ho.fenceless(ho.clock.OwnFence) {
+		ho.fencedAt = ho.clock.Now
+	}
+	return ho.mustLeave() || ho.clock.Now < ho.evacuateUntil
+}
+
+// mustLeave is mustShed for the reasons that cannot wait.
+func (ho *handover) mustLeave() bool {
+	return ho.stopping || ho.clock.Now-ho.fencedAt >= fencelessAfter
+}
+
+// stop implements [Host.Stop].
+func (ho *handover) stop() { ho.stopping = true }
+
+// canHandOver implements [Host.CanHandOver].
+func (ho *handover) canHandOver() (can bool) {
+	ho.replicas.each(func(r *replica) {
+		if r.leader != nil && !can {
+			can = r.desc.HasQuorum(func(id uint64) bool { return id != r.id && !ho.peers.Quiet(id) })
+		}
+	})
+	return can
+}
+
+// fitToLead reports whether a replica's store is neither slow nor without the oracle.
+func (ho *handover) fitToLead(replica uint64) bool {
+	p := ho.peers.Of(replica)
+	return !p.Slow() && !ho.fenceless(p.Fence)
+}
+
+func (ho *handover) tick() {
+	if ho.mustShed() && ho.roles.led > 0 {
+		ho.shedLeaders()
+	}
+}
+
+// shedLeaders begins to transfer some of the ranges that are led here.
+func (ho *handover) shedLeaders() {
+	budget := maxShedPerTick
+	ho.replicas.each(func(r *replica) {
+		if budget == 0 || !r.serving() || r.leader.transferUntil != 0 {
+			return
+		}
+		if !ho.mustLeave() && ho.clock.Now < ho.sparedUntil && r.table.AmidLargeCommit(ho.clock.Now) {
+			return
+		}
+		// The choice turns with time, in case a successor is stopping too.
+		voters, turn := r.desc.Voters, r.rangeID+uint64(ho.clock.Now/transferTime)
+		for i := range uint64(len(voters)) {
+			if id := voters[(turn+i)%uint64(len(voters))]; id != r.id && (ho.stopping || ho.fitToLead(id)) && ho.replication.caughtUp(r, id) {
+				ho.replication.transfer(r, id)
+				ho.counts.Handovers++
+				budget--
+				return
+			}
+		}
+	})
+}
