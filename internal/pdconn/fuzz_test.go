@@ -26,12 +26,12 @@ func FuzzAnOraclesAnswerIsRefusedOrGivesTheTimestampsUpToIt(f *testing.F) {
 	f.Add(answer, uint8(2))
 	f.Fuzz(func(t *testing.T, answer []byte, more uint8) {
 		oracle := fixedOracle{answer: answer}
-		first, err := (&tsoStream{stream: oracle, cancel: func() {}}).take(t.Context(), 1+int(more))
+		last, err := tsoStream{stream: oracle}.Recv(1 + int(more))
 		if err != nil {
 			return
 		}
 		reply, _ := oracle.Recv()
-		last := first + timestamp.TS(more)
+		first := last - timestamp.TS(more)
 		if first == 0 || last < first || last.Time().UnixMilli() != reply.Timestamp.GetPhysical() || int64(last.Logical()) != reply.Timestamp.GetLogical() {
 			t.Fatalf("the answer %v gave %d timestamps from %s", reply, 1+int(more), first)
 		}

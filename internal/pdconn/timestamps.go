@@ -4,19 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/rangefeed/rangefeed/internal/hedge"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // MaxTimestamps is the most that one request may ask for.
-const MaxTimestamps = 10_000
+const MaxTimestamps = hedge.MaxCount
+
+// maxQueuedBatches bounds one lane's queue. All but its last batch have been granted by other lanes.
+const maxQueuedBatches = 64
 
 // Other nodes are asked to forward a request that no oracle has granted for forwardAfter, since only the link to it may be broken.
 // That outlasts a failover, and a busy oracle's queue. While they forward, the oracle itself is tried once in returnEvery.
@@ -69,45 +71,34 @@ func (c *Conn) nextBatch() (batch []request, count int) {
 	return batch, count
 }
 
-// A question is one batch, put to one or more nodes.
-type question struct {
-	count   int
-	answers chan grant
+// newTimestampClient returns a client with two lanes for each node. Only the oracle answers
+// on the first len(c.nodes) lanes, which are direct. On the others a node may forward the request.
+func (c *Conn) newTimestampClient() *hedge.Client {
+	return hedge.New(hedge.Config{
+		Lanes: 2 * len(c.nodes), MaxQueued: maxQueuedBatches, Delay: hedgeDelay, Timeout: callTimeout,
+		Open: func(ctx context.Context, lane int) (hedge.Stream, error) {
+			if c.isDirect(lane) {
+				ctx = metadata.AppendToOutgoingContext(ctx, pb.OracleOnlyHeader, "1")
+			}
+			stream, err := pdpb.NewPDClient(c.nodes[c.nodeOf(lane)]).Tso(ctx)
+			return tsoStream{c.header, stream}, err
+		},
+		Failed: func(lane int, err error) {
+			if c.favourite.Load() == c.nodeOf(lane) { // The others mostly say that they are not the oracle.
+				c.failure.Store(&err)
+			}
+		},
+	})
 }
 
-type grant struct {
-	asker int
-	first timestamp.TS
-}
+func (c *Conn) isDirect(lane int) bool { return lane < len(c.nodes) }
+func (c *Conn) nodeOf(lane int) int32  { return int32(lane % len(c.nodes)) }
 
-// An asker puts questions to one node, one at a time.
-type asker struct {
-	busy      atomic.Bool
-	questions chan question
-}
-
-func (a *asker) offer(q question) {
-	if a.busy.CompareAndSwap(false, true) {
-		a.questions <- q
-	}
-}
-
+// serveTimestamps hedges one batch of requests at a time, so that callers need no timers, and are answered in order.
 func (c *Conn) serveTimestamps(ctx context.Context) {
-	// Each node has one asker that only an oracle answers, and one whose requests it may forward.
-	askers := make([]asker, 2*len(c.nodes))
-	direct := askers[:len(c.nodes)]
-	offerTo := func(some []asker, q question) {
-		for i := range some {
-			some[i].offer(q)
-		}
-	}
-	for i := range askers {
-		askers[i].questions = make(chan question, 1)
-		c.workers.Go(func() { c.ask(ctx, i, &askers[i]) })
-	}
-	oracle, triedDirectly := 0, time.Now()
-	late := time.NewTimer(hedgeDelay)
-	defer late.Stop()
+	client := c.newTimestampClient()
+	c.workers.Go(func() { client.Run(ctx) })
+	oracle, triedDirectly := 0, time.Now() // The oracle's lane is the one that granted last.
 	for {
 		batch, count := c.nextBatch()
 		if count == 0 {
@@ -118,91 +109,42 @@ func (c *Conn) serveTimestamps(ctx context.Context) {
 				return
 			}
 		}
-		q := question{count, make(chan grant, 1)}
-		askers[oracle].offer(q)
-		began, forwarded := time.Now(), oracle >= len(direct)
-		if forwarded && began.Sub(triedDirectly) > returnEvery {
-			offerTo(direct, q)
+		began, forwarded := time.Now(), !c.isDirect(oracle)
+		tryDirectly := forwarded && began.Sub(triedDirectly) > returnEvery
+		if tryDirectly {
 			triedDirectly = began
 		}
-		late.Reset(hedgeDelay)
-		var g grant
-		for g.first == 0 {
-			select {
-			case g = <-q.answers:
-			case <-late.C:
-				if forwarded || time.Since(began) > forwardAfter {
-					offerTo(askers, q)
-				} else {
-					offerTo(direct, q)
-				}
-				late.Reset(hedgeDelay)
-			case <-ctx.Done():
-				return
+		grant, err := client.Take(ctx, hedge.Request{Count: count, Use: func(lane int, hedging bool) bool {
+			if hedging {
+				return c.isDirect(lane) || forwarded || time.Since(began) > forwardAfter
 			}
+			return lane == oracle || tryDirectly && c.isDirect(lane)
+		}})
+		if err != nil {
+			return
 		}
-		// A node that is cut off goes on answering look-ups from old news. The oracle has just shown that it is not.
-		oracle = g.asker
-		c.favourite.Store(int32(oracle % len(c.nodes)))
+		// A node that is cut off answers look-ups from stale data. The node that has just granted is not cut off.
+		oracle = grant.Lane
+		c.favourite.Store(c.nodeOf(oracle))
 		c.failure.Store(nil)
 		for _, r := range batch {
-			r.deliver(g.first)
-			g.first += timestamp.TS(r.count)
+			r.deliver(grant.First)
+			grant.First += timestamp.TS(r.count)
 		}
 	}
 }
 
-func (c *Conn) ask(ctx context.Context, index int, a *asker) {
-	node := index % len(c.nodes)
-	s := tsoStream{conn: c.nodes[node], header: c.header, direct: index == node}
-	defer s.close()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case q := <-a.questions:
-			first, err := s.take(ctx, q.count)
-			a.busy.Store(false)
-			if err != nil {
-				s.close() // Most often this node is just not the oracle.
-				if int(c.favourite.Load()) == node {
-					c.failure.Store(new(err))
-				}
-				continue
-			}
-			select {
-			case q.answers <- grant{index, first}:
-			default:
-			}
-		}
-	}
-}
-
-// A tsoStream opens on first use, and again after close.
+// A tsoStream is a hedge.Stream in PD's protocol.
 type tsoStream struct {
-	conn   *grpc.ClientConn
 	header *pdpb.RequestHeader
-	direct bool
 	stream pdpb.PD_TsoClient
-	cancel context.CancelFunc
 }
 
-func (s *tsoStream) take(ctx context.Context, count int) (_ timestamp.TS, err error) {
-	if s.stream == nil {
-		ctx, s.cancel = context.WithCancel(ctx)
-	}
-	defer time.AfterFunc(callTimeout, s.cancel).Stop()
-	if s.stream == nil {
-		if s.direct {
-			ctx = metadata.AppendToOutgoingContext(ctx, pb.OracleOnlyHeader, "1")
-		}
-		if s.stream, err = pdpb.NewPDClient(s.conn).Tso(ctx); err != nil {
-			return 0, err
-		}
-	}
-	if err := s.stream.Send(&pdpb.TsoRequest{Header: s.header, Count: uint32(count)}); err != nil {
-		return 0, err
-	}
+func (s tsoStream) Send(count int) error {
+	return s.stream.Send(&pdpb.TsoRequest{Header: s.header, Count: uint32(count)})
+}
+
+func (s tsoStream) Recv(count int) (timestamp.TS, error) {
 	reply, err := s.stream.Recv()
 	if err := refusal(reply, err); err != nil {
 		return 0, err
@@ -215,12 +157,5 @@ func (s *tsoStream) take(ctx context.Context, count int) (_ timestamp.TS, err er
 	if last < timestamp.TS(count) || last.Time().UnixMilli() != physical || int64(last.Logical()) != logical {
 		return 0, fmt.Errorf("the oracle's answer %v is not the last of %d timestamps", reply.GetTimestamp(), count)
 	}
-	return last - timestamp.TS(count-1), nil
-}
-
-func (s *tsoStream) close() {
-	if s.cancel != nil {
-		s.cancel()
-	}
-	s.stream = nil
+	return last, nil
 }
