@@ -148,7 +148,7 @@ func TestSinkStopsIfARestoreLosesOnlyAMoment(t *testing.T) {
 		}
 		must(t, t.run(t.index(), t.lab.now(t)))
 		t.write(spoiled)
-		var folded sink.Letter
+		var folded sink.DeadLetter
 		watched := gatedDestination{t.index(), func(p sink.Progress) {
 			for _, l := range p.Letters {
 				if l.ReplacedBy != 0 {

@@ -101,7 +101,7 @@ func TestReplayLeavesOutWhatTheDestinationMustNotGet(t *testing.T) {
 		"another table has it now": {"parent", client.Change{TS: 110}, "x@110"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			f, m, held := &scriptedFeed{}, &memory{fails: never}, &letters{}
+			f, m, held := &scriptedFeed{}, &memory{fails: never}, &letterSet{}
 			held.reset(nil)
 			c.change.Key = []byte("x")
 			err := errors.Join(f.run(t.Context(), m, testConfig()), held.add(c.table, c.change, errDown))
@@ -116,7 +116,7 @@ func TestReplayLeavesOutWhatTheDestinationMustNotGet(t *testing.T) {
 
 func TestLaterChangeSettlesALetterUnlessEveryVersionMatters(t *testing.T) {
 	for everyVersion, want := range map[bool]int{false: 1, true: 3} {
-		held := &letters{everyVersion: everyVersion}
+		held := &letterSet{everyVersion: everyVersion}
 		held.reset(nil)
 		for i, key := range []string{"a", "a", "b"} {
 			if err := held.add("t", client.Change{TS: client.Timestamp(i), Key: []byte(key)}, errDown); err != nil {
@@ -163,7 +163,7 @@ func TestLetterIsSettledByAChangeThatWasWrittenBeforeItsRefusal(t *testing.T) {
 
 // A key that fitted no table is read again, at the same checkpoint, for the table that is added for it.
 func TestLetterOfAnAddedTableTakesThePlaceOfTheStraysOwn(t *testing.T) {
-	held, row := &letters{}, client.Change{TS: 100, Row: true, Key: []byte("invoice/1/line/1")}
+	held, row := &letterSet{}, client.Change{TS: 100, Row: true, Key: []byte("invoice/1/line/1")}
 	held.reset(nil)
 	err := errors.Join(held.add("invoices", row, errDown), held.add("lines", row, errDown))
 	if got := held.list(); err != nil || len(got) != 1 || got[0].Table != "lines" {
@@ -173,7 +173,7 @@ func TestLetterOfAnAddedTableTakesThePlaceOfTheStraysOwn(t *testing.T) {
 
 func TestLettersStopAtTheirLimitWhichFitsOneRecord(t *testing.T) {
 	for _, key := range []string{"k", strings.Repeat("\x01", 4000)} {
-		held := &letters{}
+		held := &letterSet{}
 		held.reset(nil)
 		var err error
 		for i := 0; err == nil; i++ {
@@ -263,7 +263,7 @@ func TestSinkPassesTheLimitOnLettersOnlyForWhatTheStoreHasCorrected(t *testing.T
 				t.Fatalf("%s: it ended at %d with %v", name, d.progress.Checkpoint, err)
 			}
 			for _, p := range d.stored {
-				vouches := !slices.ContainsFunc(p.Letters, func(l Letter) bool { return l.ReplacedBy != 0 && l.TS == first+1 })
+				vouches := !slices.ContainsFunc(p.Letters, func(l DeadLetter) bool { return l.ReplacedBy != 0 && l.TS == first+1 })
 				if lacks := p.Checkpoint > first && p.Checkpoint < correctedBy; lacks == vouches {
 					t.Fatalf("%s: at %d, the destination lacks corrections: %t, and no letter says so: %t", name, p.Checkpoint, lacks, vouches)
 				}
@@ -300,7 +300,7 @@ func TestLetterAboveTheCheckpointStaysUntilItsChangeComesAgain(t *testing.T) {
 			}
 			const checkpoint = last - 3
 			d.progress.Checkpoint, d.progress.History, d.log = checkpoint, historyAt(checkpoint), nil
-			d.progress.Letters = []Letter{letterOf("test", client.Change{TS: last, Key: []byte("b")}, errDown)}
+			d.progress.Letters = []DeadLetter{letterOf("test", client.Change{TS: last, Key: []byte("b")}, errDown)}
 			cfg.Until = new(checkpoint)
 			if err := run(t.Context(), f, f.read, d, cfg); err != nil || len(d.progress.Letters) != 1 || len(d.log) > 0 {
 				t.Fatalf("a start wrote %v, left the letters %v, and ended with %v", d.log, d.progress.Letters, err)
@@ -316,7 +316,7 @@ func TestLetterAboveTheCheckpointStaysUntilItsChangeComesAgain(t *testing.T) {
 // The destination cannot fill in a column, so the table is sent again for it.
 func TestCuredLettersLeaveRoomForThoseOfANewColumn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, m, held := &scriptedFeed{}, &memory{fails: never}, &letters{}
+		f, m, held := &scriptedFeed{}, &memory{fails: never}, &letterSet{}
 		start := func(columns string) (err error) {
 			if m.tables, err = tables.Parse([]byte(`tables: {all: {pattern: "{k}", columns: {` + columns + `}}}`)); err != nil {
 				t.Fatal(err)

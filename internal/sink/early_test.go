@@ -63,7 +63,7 @@ func (f *scriptedFeed) readExactly(ctx context.Context, o client.Options) (reade
 }
 
 // resume runs a sink that has stored the first checkpoint, with these letters, to the last.
-func (x *index) resume(t *testing.T, cfg Config, letters ...Letter) error {
+func (x *index) resume(t *testing.T, cfg Config, letters ...DeadLetter) error {
 	f, loading := &scriptedFeed{}, cfg
 	x.memory, loading.Until = &memory{fails: never}, new(first)
 	if err := run(t.Context(), f, f.readExactly, x, loading); err != nil {

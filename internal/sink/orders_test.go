@@ -118,7 +118,7 @@ func TestLetterThatComesBackIsReplayedOnTheNextConnection(t *testing.T) {
 func TestRowIsLeftToTheReplayOnlyWhereThatWrites(t *testing.T) {
 	row := client.Change{TS: first, Row: true, Key: []byte("x")}
 	for _, keepsRefused := range []bool{false, true} {
-		held := &letters{keepsRefused: keepsRefused}
+		held := &letterSet{keepsRefused: keepsRefused}
 		held.reset(nil)
 		expectSuccess(t, held.add("t", row, errDown))
 		if written := held.sift([]client.Change{row}, true, nil); len(written)+held.count != 1 || (len(written) == 1) != keepsRefused {

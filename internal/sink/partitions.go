@@ -4,118 +4,178 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
 )
 
-// vouchTimeout is how long a commit waits for a cluster that may be down. It holds the destination's locks meanwhile.
-const vouchTimeout = 10 * time.Second
+// clusterTimeout is how long a commit waits for a cluster that may be down. The commit holds the destination's locks
+// meanwhile.
+const clusterTimeout = 10 * time.Second
 
-// errNewTimeline ends a connection to the destination, so that the next one reads the other partitions' positions afresh.
-var errNewTimeline = errors.New("the cluster has restarted or does not answer")
+// A partition may have begun since the last look, and Kafka shows a commit a moment after it has confirmed it. So a
+// missing partition is looked for maxMisses times more, after a pause that grows by missPause.
+const (
+	maxMisses = 3
+	missPause = 500 * time.Millisecond
+)
 
-// A sibling is another partition's position, as this copy last read it.
+// Each of these ends a connection, so that the next one reads the other partitions' progress afresh.
+var (
+	errNewTimeline    = errors.New("the cluster has restarted or does not answer")
+	errNewSibling     = errors.New("another partition has begun")
+	errSiblingDiffers = errors.New("the name of another partition has just passed to a new id")
+)
+
+// partitions keeps this partition consistent with the sink's others, its siblings. All must write to one destination,
+// from one history of the cluster, and with one tables file.
+type partitions struct {
+	*job
+	source   *source
+	reporter *reporter
+	stored   *lastStored
+	owner    *ownership
+	loads    *loads
+
+	// These are what the current connection has read.
+	timeline      string              // The cluster's, from before the siblings were read.
+	found         map[uint32]Progress // The siblings' progress.
+	dropped       []string            // What this partition's progress had dropped.
+	doubtfulDrops []string            // The tables to drop of which some partition has records.
+
+	// These outlast a connection.
+	siblings         map[uint32]sibling
+	firstSchemas     []Schema       // Those that the siblings had when this instance started.
+	missed           map[uint32]int // How many connections have not found a sibling that the cluster knows.
+	isNew            bool           // Whether this instance begins its partition.
+	met              bool           // Whether it has seen all siblings since it stored its progress.
+	metOtherTimeline bool           // Whether a sibling's position has been of an earlier timeline.
+	differs          error          // Set if a sibling began with another --snapshot. It counts only if isNew.
+}
+
+// A sibling is another partition's position, as this instance last read it.
 type sibling struct {
 	checkpoint client.Timestamp
 	history    string
 	timeline   string // The last in which the cluster is known to have held the position.
 }
 
-// noteSibling keeps another partition's position for vouch.
-func (r *runner) noteSibling(partition uint32, theirs Progress) {
-	if partition == r.cfg.Keys.Partition.Index {
-		return
-	}
-	r.family.note(partition, theirs)
-	if theirs.Version == 0 {
-		delete(r.siblings, partition)
-	} else if r.siblings[partition].history != theirs.History {
-		r.siblings[partition] = sibling{theirs.Checkpoint, theirs.History, theirs.Timeline}
-	}
-}
-
-// vouch fails unless the cluster holds the positions of all partitions, with p as this one's, and records that in p.
-//
-// A restore may lose one partition's position and not another's. If that one went on, the destination would
-// have parts of two histories, and what is complete in both would be a state that neither had. The
-// same goes for a partition that is given another cluster. Within one timeline no position is lost, so each is checked only once.
-func (r *runner) vouch(ctx context.Context, p Progress) (Progress, error) {
-	if r.cfg.Keys.Partition.Of == 1 {
-		return p, nil
-	}
-	brief, cancel := context.WithTimeout(ctx, vouchTimeout)
-	defer cancel()
-	current, err := r.currentTimeline(brief)
-	if err != nil && brief.Err() == nil {
-		return p, err
-	}
-	if err != nil || current != r.timeline {
-		return p, errNewTimeline
-	}
-	if client.TimelineOf(p.History) != current {
-		err := r.present(ctx, p.Checkpoint, p.History)
-		if last := r.stored.Load(); isBelowHorizon(err, p.Checkpoint) && (last == nil || !last.Loading && last.Checkpoint == p.Checkpoint) {
-			return p, nil // This commit has nothing from the feed, which will say so if anything is still to be read.
-		} else if err != nil {
-			return p, Fatal(err)
-		}
-	}
-	p.Timeline, p.AllHeld = current, r.slowest(p.Checkpoint)
-	for i := range r.cfg.Keys.Partition.Of {
-		if s, begun := r.siblings[i]; begun && s.timeline != current {
-			if err := r.present(ctx, s.checkpoint, s.history); err != nil {
-				return p, Fatal(fmt.Errorf("check the position of partition %d in this destination: %w", i, err))
-			}
-			s.timeline = current
-			r.siblings[i], r.metOtherTimeline = s, true
-		}
-	}
-	return p, nil
-}
-
-// slowest returns the least of this partition's checkpoint and those that were last read of the others.
-func (r *runner) slowest(own client.Timestamp) client.Timestamp {
-	for i := range r.cfg.Keys.Partition.Of {
-		if i != r.cfg.Keys.Partition.Index {
-			own = min(own, r.siblings[i].checkpoint)
-		}
-	}
-	return own
-}
-
-// vouchOnceMore follows the last commit. Readers need AllHeld if the partitions end in different timelines, and
-// of two that finish together neither has seen the other's last position. Afterwards, at least one of them does.
-func (r *runner) vouchOnceMore(ctx context.Context, w Writer, p Progress) error {
-	if !r.metOtherTimeline {
-		return nil
-	}
-	err := w.CheckSiblings(ctx)
-	if err == nil && r.slowest(p.Checkpoint) > p.AllHeld {
-		_, err = r.commit(ctx, w, p)
-	}
+// connecting comes before each connection reads the destination.
+func (s *partitions) connecting(ctx context.Context) (err error) {
+	s.found, s.doubtfulDrops = map[uint32]Progress{}, nil
+	s.timeline, err = s.currentTimeline(ctx)
 	return err
 }
 
-// currentTimeline is for comparing partitions. A sink with only one has no use for the answer, and gets "".
-func (r *runner) currentTimeline(ctx context.Context) (string, error) {
-	if r.cfg.Keys.Partition.Of == 1 {
-		return "", nil
+// noteOwn is given this partition's progress as a connection has found it.
+func (s *partitions) noteOwn(p Progress) {
+	if p.Version == 0 {
+		s.isNew = true
+	} else if !s.owner.claimed { // The answer to its first commit may have been lost.
+		s.isNew = s.isNew && p.Owner == s.owner.id
 	}
-	now, err := r.freshPosition(ctx)
-	return client.TimelineOf(now.history), err
 }
 
-// freshPosition is in the current timeline. The feed's own names an earlier one for as long as it is catching up.
-func (r *runner) freshPosition(ctx context.Context) (position, error) {
-	now, err := r.feed.Now(ctx)
-	if err != nil {
-		return position{}, Fatal(err)
+// noteSibling keeps another partition's progress and position.
+func (s *partitions) noteSibling(partition uint32, theirs Progress) {
+	if partition == s.cfg.Keys.Partition.Index {
+		return
 	}
-	trial, err := r.read(ctx, client.Options{From: &now, Until: &now, Keys: r.cfg.Keys})
-	if err != nil {
-		return position{}, Fatal(err)
+	s.found[partition] = theirs
+	if theirs.Version == 0 {
+		delete(s.siblings, partition)
+	} else if s.siblings[partition].history != theirs.History {
+		s.siblings[partition] = sibling{theirs.Checkpoint, theirs.History, theirs.Timeline}
 	}
-	trial.Close()
-	return position{now, trial.History()}, nil
+}
+
+// noteBeginning keeps the error that checkAllPresent returns if this partition turns out to be new.
+func (s *partitions) noteBeginning(partition uint32, theirs Progress) {
+	if recorded := theirs.Version == ProgressVersion && theirs.TakenOver == nil; !recorded || partition == s.cfg.Keys.Partition.Index {
+		return
+	}
+	if had := len(theirs.Unloaded) == 0; had != s.cfg.Snapshot {
+		s.differs = fmt.Errorf("partition %d was begun with --snapshot=%t, so the destination would have the earlier rows of only some keys; "+
+			"begin this one likewise, or load a new destination", partition, had)
+	}
+}
+
+// checkSnapshots refuses to go on while a partition lacks the snapshot that another began with. Both may have stored their progress before either was refused.
+func (s *partitions) checkSnapshots(own Progress) error {
+	own.Unloaded = except(own.Unloaded, s.cfg.Resend)
+	all := map[uint32]Progress{s.cfg.Keys.Partition.Index: own}
+	maps.Copy(all, s.found)
+	if !slices.ContainsFunc(slices.Collect(maps.Values(all)), func(p Progress) bool { return p.Snapshotted }) {
+		return nil
+	}
+	for _, i := range slices.Sorted(maps.Keys(all)) {
+		if i != s.cfg.Keys.Partition.Index && len(s.cfg.Resend) > 0 {
+			continue // Of two that lack it, one must be mended first.
+		}
+		if lacking := all[i].Unloaded; len(lacking) > 0 {
+			return fmt.Errorf("partition %d was begun without a snapshot and another with one, so the destination has the earlier rows of only some keys; "+
+				"give partition %[1]d --resend %s, or load a new destination", i, strings.Join(lacking, " --resend "))
+		}
+	}
+	return nil
+}
+
+// join follows an instance's first commit. It reports the partition to the cluster, and looks for the siblings again.
+func (s *partitions) join(ctx context.Context, w Writer) error {
+	if s.met || s.cfg.Keys.Partition.Of == 1 {
+		return nil
+	}
+	if err := s.reporter.holdName(ctx); err != nil {
+		return Fatal(err)
+	}
+	if s.isNew {
+		if err := w.CheckSiblings(ctx); err != nil {
+			return err
+		}
+	}
+	err := s.checkAllPresent(ctx)
+	s.met = err == nil
+	return err
+}
+
+// checkAllPresent fails if the cluster knows a partition of this sink that is not in this destination.
+//
+// A destination cannot show that it has only some partitions, but the cluster knows each that has stored progress. A
+// partition checks before it stores its first progress, and again once that is stored and reported, before any data.
+// So of two that begin together, at least one sees the other.
+func (s *partitions) checkAllPresent(ctx context.Context) error {
+	if s.isNew && !s.met && s.differs != nil {
+		return Fatal(s.differs)
+	}
+	for i := range s.cfg.Keys.Partition.Of {
+		if i == s.cfg.Keys.Partition.Index {
+			continue
+		}
+		name := fmt.Sprintf("%s.%d", s.cfg.Name, i)
+		if !s.reporter.isAnothers(ctx, name, s.found[i]) {
+			continue
+		}
+		if s.missed[i] == maxMisses {
+			return Fatal(fmt.Errorf("the cluster knows partition %d of this sink, but its progress is not in this destination, which would have only some of the keys; "+
+				"give all partitions the same destination and tables file, or if that one is retired or went to the wrong place, release its name with `rangefeed consumer delete %s`", i, name))
+		}
+		wait(ctx, time.Duration(s.missed[i])*missPause, nil)
+		s.missed[i]++
+		return errNewSibling
+	}
+	clear(s.missed)
+	return ctx.Err()
+}
+
+// siblingsFor returns what the cluster must know of the other partitions, if a name is to pass to p's new id.
+func (s *partitions) siblingsFor(p Progress) (siblings []client.SinkReport) {
+	for i := range s.cfg.Keys.Partition.Of {
+		if p.Formerly != "" && i != s.cfg.Keys.Partition.Index {
+			siblings = append(siblings, questionOf(fmt.Sprintf("%s.%d", s.cfg.Name, i), s.found[i]))
+		}
+	}
+	return siblings
 }

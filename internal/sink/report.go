@@ -127,7 +127,7 @@ func (r *reporter) isAnothers(ctx context.Context, name string, p Progress) bool
 	return isNameTaken(r.feed.ReportSink(ctx, questionOf(name, p)))
 }
 
-// askAsOwner fails if the name has become another's, and notes whether this copy has been superseded. If neither, the cluster sets these holds back.
+// askAsOwner fails if the name has become another's, and notes whether this instance has been superseded. If neither, the cluster sets these holds back.
 func (r *reporter) askAsOwner(ctx context.Context, setBack map[string]client.Timestamp) error {
 	question := r.current()
 	question.Process, question.Discarded, question.Length, question.SetBack = "", nil, nil, setBack
@@ -257,7 +257,7 @@ func (r *reporter) deliver(ctx context.Context, report client.SinkReport) error 
 	switch {
 	case isNameTaken(err):
 		r.named.Store(false)
-	case hasCode(err, client.SinkSuperseded): // Status rightly shows the other copy.
+	case hasCode(err, client.SinkSuperseded): // Status rightly shows the other instance.
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.supersededIn = report.Destination

@@ -92,9 +92,9 @@ func TestCorrectionOutlivesASiblingThatAwaitsItsRestart(t *testing.T) {
 		s := (&memory{tables: parse(t, `t: {prefix: t/, columns: {amount: "bigint from value.`+source+`"}}`)}).Needs().Schema
 		return Progress{Version: ProgressVersion}.adopt(s, true, nil)
 	}
-	r := &runner{schema: loading("amount").Schema}
+	r := &partitions{job: &job{schema: loading("amount").Schema}, stored: new(lastStored), owner: new(ownership), loads: new(loads)}
 	sibling := loading("net")
-	for _, r.adopted = range []bool{false, true} {
+	for _, r.loads.adopted = range []bool{false, true} {
 		if err := r.checkSibling(0, sibling); err != nil {
 			t.Errorf("the sibling has made no edit: %v", err)
 		}

@@ -153,7 +153,7 @@ func (w *writer) checkLettersWait(ctx context.Context, t *table) error {
 	var ts int64
 	rows, _ := w.conn.Query(ctx, fmt.Sprintf(`SELECT key, ts FROM %s WHERE ts = ANY($1)`, t.changes), pgx.QueryExecModeDescribeExec, times)
 	_, err := pgx.ForEachRow(rows, []any{&key, &ts}, func() error {
-		isThis := func(l sink.Letter) bool {
+		isThis := func(l sink.DeadLetter) bool {
 			return int64(l.TS) == ts && !l.Row && string(l.Key) == string(t.decodeKey(key))
 		}
 		if slices.ContainsFunc(w.stored.Letters, isThis) {

@@ -233,7 +233,7 @@ func (w *writer) checkPartitionUnused(ctx context.Context) error {
 
 // checkDeferred runs the deferred constraints while the transaction can still
 // be asked which rows break one. COMMIT would only fail, and take them along.
-func (w *writer) checkDeferred(ctx context.Context, letters []sink.Letter) error {
+func (w *writer) checkDeferred(ctx context.Context, letters []sink.DeadLetter) error {
 	_, err := w.conn.Exec(ctx, `SAVEPOINT deferred; SET CONSTRAINTS ALL IMMEDIATE`)
 	violation, ok := asRefusal(err)
 	if !ok {
@@ -250,7 +250,7 @@ func (w *writer) checkDeferred(ctx context.Context, letters []sink.Letter) error
 	if len(keys) > 0 {
 		culprit = fmt.Sprintf("the keys %q", keys)
 	}
-	if i := slices.IndexFunc(letters, func(l sink.Letter) bool { return l.Key != "" }); i >= 0 {
+	if i := slices.IndexFunc(letters, func(l sink.DeadLetter) bool { return l.Key != "" }); i >= 0 {
 		return sink.Fatal(fmt.Errorf("%s break a deferred constraint: %w; the store's may not, since the tables lack %d dead letters, such as that of %q, because %s: "+
 			"make those fit, or drop the constraint until the sink has passed the store's correction",
 			strings.Replace(culprit, "the store's", "the tables'", 1), detailed{violation}, len(letters), letters[i].Key, letters[i].Reason))

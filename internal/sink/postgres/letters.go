@@ -181,14 +181,14 @@ func (w *writer) Discarded(c client.Change, correctedBy client.Timestamp) {
 }
 
 // Discards implements sink.Ledger.
-func (w *writer) Discards(ctx context.Context, correctedBy client.Timestamp, visit func(sink.Letter)) error {
+func (w *writer) Discards(ctx context.Context, correctedBy client.Timestamp, visit func(sink.DeadLetter)) error {
 	var key []byte
 	var ts int64
 	var snapshot bool
 	rows, _ := w.conn.Query(ctx, w.d.sql(`SELECT key, ts, snapshot FROM {discards} WHERE corrected_by = $1 AND ts > 0 ORDER BY ts, key`), int64(correctedBy))
 	_, err := pgx.ForEachRow(rows, []any{&key, &ts, &snapshot}, func() error {
 		if w.session.Partition.Contains(key) {
-			visit(sink.Letter{Key: sink.Escaped(key), TS: client.Timestamp(ts), Row: snapshot})
+			visit(sink.DeadLetter{Key: sink.Escaped(key), TS: client.Timestamp(ts), Row: snapshot})
 		}
 		return nil
 	})
@@ -214,7 +214,7 @@ func (w *writer) isBehindLetter(c client.Change) bool {
 }
 
 // recordLetters stores the discards, and returns p's letters with their successors. It fails if a stored letter has gone in any other way.
-func (w *writer) recordLetters(ctx context.Context, p sink.Progress) ([]sink.Letter, error) {
+func (w *writer) recordLetters(ctx context.Context, p sink.Progress) ([]sink.DeadLetter, error) {
 	if !w.d.cfg.History {
 		return p.Letters, nil
 	}

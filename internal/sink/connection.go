@@ -1,0 +1,282 @@
+package sink
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// A commitFunc stores p with all that was written, and returns p as it was stored. A part that must commit in the
+// middle of a step is given one for that call.
+type commitFunc func(ctx context.Context, w Writer, p Progress) (Progress, error)
+
+// copy lasts as long as one connection to the destination.
+func (r *runner) copy(ctx context.Context) error {
+	if err := r.partitions.connecting(ctx); err != nil {
+		return err
+	}
+	acknowledged, err := r.losses.acknowledged(ctx)
+	if err != nil {
+		return err
+	}
+	superseded, last := r.reporter.isSuperseded(), r.stored.Load() // Before the destination is read.
+	w, p, err := r.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	r.reporter.notePlace(w.Place())
+	if p, err = r.claim(ctx, w, p, acknowledged); err != nil {
+		return err
+	}
+	if p, err = r.register(ctx, w, p, last, superseded); err != nil {
+		return err
+	}
+	if p, err = r.prepareTables(ctx, w, p); err != nil {
+		return err
+	}
+	r.cfg.Log.Info("copying", "sink", r.cfg.Consumer(), "from", p.Checkpoint, "snapshot", p.Loading)
+	for p.Loading {
+		if p, err = r.copyLoad(ctx, w, p); err != nil {
+			return err
+		}
+	}
+	return r.copyChanges(ctx, w, p)
+}
+
+// open connects to the destination.
+func (r *runner) open(ctx context.Context) (w Writer, _ Progress, _ error) {
+	r.discards.connecting()
+	r.deadLetters.connecting()
+	return r.destination.Open(ctx, Session{
+		Name:      r.cfg.Name,
+		Partition: r.cfg.Keys.Partition,
+		Returning: r.owner.claimed,
+		Timeline:  r.partitions.timeline,
+		Admit: func(stored Progress) error {
+			if err := r.owner.admit(ctx, stored); err != nil {
+				return err
+			}
+			return r.partitions.checkOwn(stored)
+		},
+		CheckSibling: r.partitions.checkSibling,
+		Schema:       r.schema,
+		DeadLetters:  r.cfg.DeadLetters,
+		Resend:       r.loads.resends(),
+		Refuse:       func(c client.Change, reason error) error { return r.deadLetters.refuse(ctx, w, c, reason) },
+		Unwanted:     r.discards.orders.versions,
+		Announce:     r.losses.announce,
+		Committed:    r.losses.noteCommitted,
+		replaying:    &r.deadLetters.replaying,
+		requests:     r.requests,
+	})
+}
+
+// claim makes this instance the owner of the stored progress, or of a new one. That comes before
+// any data, so that two instances that start together cannot load two different snapshots.
+func (r *runner) claim(ctx context.Context, w Writer, p Progress, acknowledged client.Timestamp) (_ Progress, err error) {
+	if err := r.partitions.checkDrops(); err != nil {
+		return p, err
+	}
+	if p, err = r.discards.logAgain(ctx, w, p); err != nil {
+		return p, err
+	}
+	r.partitions.noteOwn(p)
+	if p.Version == 0 {
+		p, err = r.firstProgress(ctx)
+	} else {
+		err = r.owner.askForName(ctx, p)
+	}
+	if errors.Is(err, errNewSibling) {
+		return p, err
+	} else if err != nil {
+		return p, Fatal(err)
+	}
+	if p, err = r.checkResumable(ctx, w, p, acknowledged); err != nil {
+		return p, err
+	}
+	if p.Version == earlierVersion {
+		if p, err = r.upgrade(ctx, r.source, p); err != nil {
+			return p, Fatal(err)
+		}
+	}
+	r.deadLetters.resume(p)
+	if p, err = r.owner.claim(ctx, w, p, r.commit); err != nil {
+		return p, err
+	}
+	p.Letters = r.deadLetters.letters.list()
+	r.noteStored(p)
+	return p, nil
+}
+
+// checkResumable fails if the cluster or the destination has lost something that p counts on, or if the command line does not suit p.
+func (r *runner) checkResumable(ctx context.Context, w Writer, p Progress, acknowledged client.Timestamp) (_ Progress, err error) {
+	if err := r.source.checkHistory(ctx, p); err != nil {
+		return p, err
+	}
+	if p, err = r.losses.checkAcknowledged(p, acknowledged); err != nil {
+		return p, err
+	}
+	if err := r.losses.checkLength(ctx, w, p); err != nil {
+		return p, err
+	}
+	first := !r.owner.claimed
+	if first {
+		if err := cmp.Or(r.partitions.checkSnapshots(p), r.checkOrders(p)); err != nil {
+			return p, Fatal(err)
+		}
+	}
+	if p, err = r.discards.resume(ctx, w, p, first); err != nil {
+		return p, Fatal(err)
+	}
+	return p, nil
+}
+
+// register follows a claim, and settles the sink's name and holds in the cluster. Last is the progress that this
+// instance had before it connected, if any. Superseded says that the cluster had told it of a later instance by then.
+func (r *runner) register(ctx context.Context, w Writer, p Progress, last *Progress, superseded bool) (_ Progress, err error) {
+	// A later instance reports only once it owns its destination. If this one still owns its own, there are two destinations.
+	copied := superseded && p.Destination == last.Destination
+	if copied || p.Formerly != "" {
+		// If the other destination has won some partition's name, it must have all. The cluster checks that again as it moves this name.
+		if err := r.partitions.checkAllPresent(ctx); err != nil {
+			return p, err
+		}
+	}
+	if p, err = r.owner.secureName(ctx, w, p, copied, r.commit); err != nil {
+		return p, err
+	}
+	return p, r.owner.placeHolds(ctx, w, p, last, r.partitions.isNew)
+}
+
+// prepareTables makes the destination ready for this connection's first row or change.
+func (r *runner) prepareTables(ctx context.Context, w Writer, p Progress) (_ Progress, err error) {
+	if err := r.loads.abandonResends(ctx, w, p, r.commit); err != nil {
+		return p, err
+	}
+	if err := r.partitions.join(ctx, w); err != nil {
+		return p, err
+	}
+	if err := r.early.checkEarly(ctx, w, p, r.partitions.siblings); err != nil {
+		return p, err
+	}
+	if p, err = r.loads.adoptSchema(ctx, w, p, r.commit); err != nil {
+		return p, err
+	}
+	return p, r.early.restoreTombstones(ctx, w, p)
+}
+
+// copyLoad does the first of p's loads.
+func (r *runner) copyLoad(ctx context.Context, w Writer, p Progress) (_ Progress, err error) {
+	if r.deadLetters.replaysBefore(p) {
+		if p, err = r.deadLetters.replay(ctx, w, p, r.commit); err != nil {
+			return p, err
+		}
+	}
+	if p, err = r.loads.gatherEvidence(ctx, w, p, r.commit); err != nil {
+		return p, err
+	}
+	r.cfg.Log.Info("loading a snapshot", "tables", strings.Join(p.Loads[0].Tables, ","), "again", p.Resending())
+	return r.pump(ctx, w, p, earlyChanges{})
+}
+
+// copyChanges follows the feed from p's checkpoint. It returns nil only at Config.Until.
+func (r *runner) copyChanges(ctx context.Context, w Writer, p Progress) (err error) {
+	// Each connection replays, since the destination may have lost the last replay.
+	if p, err = r.deadLetters.replay(ctx, w, p, r.commit); err != nil {
+		return err
+	}
+	for r.cfg.Until == nil || p.Checkpoint < *r.cfg.Until {
+		early, err := r.early.findEarly(ctx, w, r.cfg.Keys.Partition, p)
+		if err != nil {
+			return err
+		}
+		if p, err = r.pump(ctx, w, p, early); err != nil {
+			return err
+		}
+		if early.until == nil {
+			break
+		}
+	}
+	return r.partitions.finish(ctx, w, p, r.commit)
+}
+
+// firstProgress chooses where to begin, and makes sure that the feed will
+// serve it: a starting point that is stored stays for good.
+func (r *runner) firstProgress(ctx context.Context) (Progress, error) {
+	start, err := r.source.Now(ctx)
+	switch {
+	case err != nil:
+		return Progress{}, err
+	case r.cfg.From != nil:
+		start = *r.cfg.From
+	case r.cfg.Until != nil:
+		start = min(start, *r.cfg.Until)
+	}
+	// An acknowledgement under another sink's name would move that one's hold. One
+	// that takes the name after this has begun later, however long this instance is paused.
+	if err := r.reporter.askForName(ctx, Progress{}); err != nil {
+		return Progress{}, err
+	}
+	if err := r.partitions.checkAllPresent(ctx); err != nil {
+		return Progress{}, err
+	}
+	p := Progress{Version: ProgressVersion, Settings: r.settings, Destination: rand.Text(), Start: start, Checkpoint: start}
+	trial, err := r.source.read(ctx, r.options(p))
+	if err != nil {
+		return Progress{}, err
+	}
+	trial.Close()
+	if err := r.owner.ack(ctx, start); err != nil { // The trial has made sure that the name is no reader's.
+		return Progress{}, err
+	}
+	p.History = trial.History()
+	return r.loads.begin(p), nil
+}
+
+// commit stores p, with the dead letters as they are once the destination has judged all that was written.
+func (r *runner) commit(ctx context.Context, w Writer, p Progress) (Progress, error) {
+	if err := w.Flush(ctx); err != nil {
+		return p, err
+	}
+	p, err := r.partitions.checkPositions(ctx, p)
+	if err != nil {
+		return p, err
+	}
+	if err := r.deadLetters.checkFolded(ctx, p.Checkpoint); err != nil {
+		return p, err
+	}
+	p.Letters = r.deadLetters.settle(ctx, p)
+	givenUp := r.discards.givingUp.take()
+	if p, err = r.discards.noteDiscards(ctx, p, len(givenUp) > 0); err != nil {
+		return p, err
+	}
+	if err := w.Commit(ctx, p); err != nil {
+		return p, err
+	}
+	for _, l := range givenUp {
+		r.discards.logDiscard(l)
+	}
+	r.losses.noteCommitted()
+	r.noteStored(p)
+	if p.Unlogged != 0 {
+		p.Unlogged = 0
+		return r.commit(ctx, w, p)
+	}
+	return p, nil
+}
+
+func (r *runner) noteStored(p Progress) {
+	r.reporter.noteProgress(p, r.partitions.siblingsFor(p)) // First, so that whoever follows p reports it.
+	r.stored.Store(&p)
+	if p.Loading {
+		r.reporter.setState(client.SinkLoading)
+		return
+	}
+	r.reporter.setState(client.SinkRunning)
+	r.metrics.checkpoint.Set(float64(p.Checkpoint.Time().UnixMilli()) / 1000)
+}

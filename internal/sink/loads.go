@@ -1,0 +1,124 @@
+package sink
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// loads brings the destination's tables in line with this instance's tables file. It fills in new columns, orders the
+// snapshots that tables need, and gives up those that can never be read.
+type loads struct {
+	*job
+	source   *source
+	reporter *reporter
+
+	adopted   bool // Whether this instance has stored its tables file, with the loads for it.
+	abandoned bool // Whether it has given up a resend.
+	// mayFollow is adopted, for the goroutine of a Follower, which must not judge a table that is about to be mended.
+	mayFollow atomic.Bool
+}
+
+// resends returns the tables that the user wants sent again, until their loads are stored.
+func (ld *loads) resends() []string {
+	if ld.adopted {
+		return nil
+	}
+	return ld.cfg.Resend
+}
+
+// begin gives a new destination's progress its tables, and their snapshot if one is wanted.
+func (ld *loads) begin(p Progress) Progress {
+	p = ld.withPrefixes(p.adopt(ld.schema, true, nil))
+	p.Snapshotted = ld.cfg.Snapshot && ld.cfg.Keys.Partition.Of > 1
+	if !ld.cfg.Snapshot {
+		p.Loading, p.Loads, p.Unloaded = false, nil, slices.Sorted(maps.Keys(p.Since))
+	}
+	return p
+}
+
+// adoptSchema stores this instance's tables file as the sink's, with the loads that it calls for. A Backfiller first
+// gives the rows that it already has the file's new columns.
+func (ld *loads) adoptSchema(ctx context.Context, w Writer, p Progress, commit commitFunc) (_ Progress, err error) {
+	resend := ld.resends()
+	b, fills := w.(Backfiller)
+	if fills {
+		var unfilled int
+		for _, t := range ld.needs.Tables.Tables {
+			if p.hasRows(t.Name) {
+				unfilled += len(t.ChangedSince(p.Columns))
+			}
+		}
+		if unfilled > 0 {
+			ld.cfg.Log.Info("filling in new columns from the values that the destination holds", "columns", unfilled)
+			ld.reporter.setState(client.SinkLoading)
+		}
+		err = b.Backfill(ctx, p.Columns, func() error {
+			_, err := commit(ctx, w, p)
+			ld.reporter.setState(client.SinkLoading)
+			return err
+		})
+	}
+	next := ld.withPrefixes(ld.reloadAfterDrop(p, ld.inherit(p, p.adopt(ld.schema, fills, resend))))
+	if err == nil && slices.ContainsFunc(next.Loads, func(l Load) bool { return l.Again }) && len(next.Loads) > len(p.Loads) {
+		// A load that can never be done must not be stored, since its table has no answers until it is.
+		if refusal := ld.source.checkPosition(ctx, p.Checkpoint, p.History); refusal != nil {
+			return p, Fatal(refusal)
+		}
+	}
+	// The next connection is not told of resend, so what the destination has excused for it must be stored, even if it adds no load.
+	edits := !next.Equal(p.Schema)
+	if err == nil && (edits || !maps.Equal(next.Since, p.Since) || len(next.Loads) > len(p.Loads) || len(resend) > 0) {
+		p, err = commit(ctx, w, next)
+	}
+	ld.adopted = ld.adopted || err == nil
+	if edits && err == nil { // Another partition may have made another edit meanwhile.
+		err = w.CheckSiblings(ctx)
+	}
+	ld.mayFollow.Store(ld.adopted)
+	return p, err
+}
+
+// gatherEvidence gives p a history that covers all its keys, before a load's first row. The history so far may be that
+// of a feed's start, or lack the keys of a table that has been added.
+func (ld *loads) gatherEvidence(ctx context.Context, w Writer, p Progress, commit commitFunc) (Progress, error) {
+	if p.LoadedThrough != nil {
+		return p, nil
+	}
+	history, err := ld.source.historyWithEvidence(ctx, p.Checkpoint, p.History)
+	if err != nil {
+		return p, Fatal(err)
+	}
+	changed := history != p.History
+	if p.History = history; changed && ld.needs.KeyOrder { // Such a destination has rows before their commit.
+		return commit(ctx, w, p)
+	}
+	return p, nil
+}
+
+// abandonResends gives up loads whose snapshot has been collected, if their tables were complete without them, so that
+// those tables answer queries again. It then ends the sink.
+func (ld *loads) abandonResends(ctx context.Context, w Writer, p Progress, commit commitFunc) error {
+	ledger, ok := w.(Ledger)
+	needed := func(l Load) bool {
+		return !l.Spare || slices.ContainsFunc(l.Tables, func(table string) bool { return !ledger.Intact(table) })
+	}
+	if !ok || !p.Loading || slices.ContainsFunc(p.Loads, needed) {
+		return nil
+	}
+	refusal := ld.source.checkPosition(ctx, p.Checkpoint, p.History)
+	if !isBelowHorizon(refusal, p.Checkpoint) {
+		return nil
+	}
+	p.Loading, p.Loads, p.LoadedThrough = false, nil, nil
+	p.Abandons, ld.abandoned = true, true
+	if _, err := commit(ctx, w, p); err != nil {
+		ld.cfg.Log.Warn("the resend may not have been given up; start the sink again", "error", err)
+		return Fatal(refusal)
+	}
+	return Fatal(fmt.Errorf("the resend has been given up: %w", refusal))
+}

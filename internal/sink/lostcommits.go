@@ -1,0 +1,121 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+// A lossGuard notices that a destination with Needs.Appends has lost commits.
+//
+// A destination that loses its latest data together with its progress looks sound. Most are, and the sink fills them
+// again. But the readers of a log have already had what it lost, and would get it twice. So the cluster is told of
+// each commit before any reader can see it. Builds that wrote the earlier format left only their acknowledgements to
+// go by.
+type lossGuard struct {
+	*job
+	source   *source
+	reporter *reporter
+	owner    *ownership
+
+	announcedLength  uint64  // The log's, after the last commit that was announced.
+	committedMeasure uint64  // That of the last commit that is known to have succeeded.
+	refusedLength    *uint64 // The measure that the last connection found too small.
+}
+
+// measure is the number that the cluster keeps for a log. It rises when a commit is announced, and again when the
+// commit has succeeded, because a log that loses only a transaction's commit marker aborts that transaction.
+func measure(length uint64, committed bool) uint64 {
+	if committed {
+		return 2*length + 1
+	}
+	return 2 * length
+}
+
+// announce is Session.Announce. It skips an instance's first commit, which has no records, and comes before the
+// instance owns the destination.
+func (g *lossGuard) announce(ctx context.Context, length uint64) error {
+	if !g.owner.claimed {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
+	defer cancel()
+	g.announcedLength = length
+	g.reporter.noteLength(measure(length, false))
+	err := g.reporter.send(ctx)
+	if _, refused := errors.AsType[*client.RefusedError](err); err != nil && !refused { // Holding the name deals with a refusal.
+		return fmt.Errorf("tell the cluster of a commit: %w", err)
+	}
+	return nil
+}
+
+// noteCommitted follows a commit that has succeeded. The cluster learns of it with the next report.
+func (g *lossGuard) noteCommitted() {
+	if g.announcedLength > 0 {
+		g.committedMeasure = measure(g.announcedLength, true)
+		g.reporter.noteLength(g.committedMeasure)
+	}
+}
+
+// checkLength refuses a log that is shorter than this instance has committed, or an earlier one has reported. A
+// destination that is starting afresh is exempt.
+func (g *lossGuard) checkLength(ctx context.Context, w Writer, p Progress) error {
+	a, ok := w.(Appender)
+	if !ok || len(p.Since) == 0 {
+		return nil
+	}
+	length, committed, err := a.Length(ctx)
+	if err != nil {
+		return err
+	}
+	length = measure(length, committed)
+	question := questionOf(g.cfg.Consumer(), p)
+	question.Length = &length
+	if length >= g.committedMeasure && (g.owner.claimed || !hasCode(g.source.ReportSink(ctx, question), client.SinkRecordsLost)) {
+		return ctx.Err()
+	}
+	// Another instance may have committed since the length was read. If so, it will have grown by the next connection.
+	if g.refusedLength == nil || *g.refusedLength != length {
+		g.refusedLength = &length
+		return errors.New("the cluster knows of a commit that the destination did not have")
+	}
+	return g.lostTogether("the cluster knows of a later commit")
+}
+
+func (g *lossGuard) lostTogether(evidence string) error {
+	return Fatal(fmt.Errorf("the destination has lost records together with the progress for them, since %s; "+
+		"its readers could get changes twice, and miss others: stop them all, run `rangefeed consumer delete %s`, start the sink again, and then start the readers afresh",
+		evidence, g.cfg.Consumer()))
+}
+
+// acknowledged returns the sink's last acknowledgement, or zero if the destination is no log. It must be read before
+// the progress, or it might be that of another instance which has committed since.
+func (g *lossGuard) acknowledged(ctx context.Context) (client.Timestamp, error) {
+	if !g.needs.Appends {
+		return 0, nil
+	}
+	c, err := g.source.Consumer(ctx, g.cfg.Consumer())
+	if err != nil && !errors.Is(err, client.ErrNoConsumer) {
+		return 0, Fatal(fmt.Errorf("read the acknowledgement of consumer %q: %w", g.cfg.Consumer(), err))
+	}
+	return c.TS, nil
+}
+
+// checkAcknowledged fails if the destination is behind the checkpoint that the sink has acknowledged: it has lost
+// commits, and resuming would repeat records.
+//
+// Three cases are exempt. Progress that is still at its start may have had a rival, which acknowledged a later start
+// before it lost. The earlier format did not record such exemptions. And a destination whose tables all start afresh
+// has new readers.
+func (g *lossGuard) checkAcknowledged(p Progress, acknowledged client.Timestamp) (Progress, error) {
+	switch {
+	case acknowledged <= max(p.Checkpoint, p.Excused):
+	case p.Checkpoint == p.Start || p.Version == earlierVersion || len(p.Since) == 0:
+		p.Excused = acknowledged
+	default:
+		return p, g.lostTogether(fmt.Sprintf("it is at %s and this sink has acknowledged %s", p.Checkpoint, acknowledged))
+	}
+	return p, nil
+}

@@ -1,0 +1,96 @@
+package sink
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// checkOwn refuses this partition's progress unless this instance's settings and tables file continue it.
+func (s *partitions) checkOwn(stored Progress) error {
+	s.dropped = stored.Dropped
+	return s.checkSettings(stored, !s.loads.adopted)
+}
+
+// checkSibling is Session.CheckSibling. A sibling that still has the file that it had when this instance started has
+// made no edit since, and may only be waiting for its own restart.
+func (s *partitions) checkSibling(partition uint32, theirs Progress) error {
+	s.noteSibling(partition, theirs)
+	s.noteBeginning(partition, theirs)
+	if s.isNew && !s.owner.claimed && s.differs != nil { // The destination is looking again, within the first commit.
+		return Fatal(s.differs)
+	}
+	known := slices.ContainsFunc(s.firstSchemas, theirs.Equal)
+	if !known && !s.loads.adopted {
+		s.firstSchemas = append(s.firstSchemas, theirs.Schema)
+	}
+	mayCorrect := known || !s.loads.adopted
+	if s.isNew && !s.needs.SharedSchema { // Of two that begin together, the later one's file counts, whichever sees the other first.
+		mayCorrect = theirs.OwnerStarted < s.owner.started || mayCorrect && (s.loads.adopted || theirs.OwnerStarted == s.owner.started)
+	}
+	if err := cmp.Or(s.checkSettings(theirs, mayCorrect), s.checkLeftBehind(partition, theirs)); err != nil {
+		return err
+	}
+	if len(s.found) < int(s.cfg.Keys.Partition.Of)-1 {
+		return nil
+	}
+	return s.checkDrops()
+}
+
+// checkSettings refuses progress, of this partition or another, that this instance's command line or file does not continue.
+// With mayCorrect, the file may differ in the columns of a table that has never been complete.
+func (s *partitions) checkSettings(stored Progress, mayCorrect bool) error {
+	switch {
+	case stored.Version == 0:
+		return nil
+	case !stored.isKnown():
+		return Fatal(fmt.Errorf("the destination was written in format %s, and this binary knows format %d; use the binary that wrote it, or load a new destination",
+			strings.Join(append([]string{strconv.Itoa(stored.Version)}, stored.Requires...), " with "), ProgressVersion))
+	case stored.Loading != (len(stored.Loads) > 0):
+		return Fatal(errors.New("the sink's progress is damaged; restore it, or load a new destination"))
+	case stored.Settings != s.settings:
+		return Fatal(fmt.Errorf("the destination was loaded with [%s], not [%s]; use the old settings, or load a new destination", stored.Settings, s.settings))
+	}
+	err := s.schema.checkEdit(stored.Schema, func(table string) bool {
+		if slices.Contains(s.cfg.Drop, table) { // No period has counted a change of such a table.
+			return stored.Unanswered(table) || slices.Contains(stored.Blank, table) || slices.Contains(stored.Empty, table) || s.putOffDrop(table)
+		}
+		// An instance that is only connecting again has no edit to make. If it took back
+		// one that another partition has just made, the two would take turns for ever.
+		return mayCorrect && stored.Unanswered(table)
+	})
+	if err = cmp.Or(err, s.checkStrays(stored)); err != nil {
+		return Fatal(err)
+	}
+	return nil
+}
+
+// putOffDrop reports whether checkDrops will judge the drop of a table that has records, once all partitions have been read.
+func (s *partitions) putOffDrop(table string) bool {
+	if s.needs.SharedSchema || s.cfg.Keys.Partition.Of == 1 {
+		return false
+	}
+	if !slices.Contains(s.doubtfulDrops, table) {
+		s.doubtfulDrops = append(s.doubtfulDrops, table)
+	}
+	return true
+}
+
+// checkDrops lets a table that has records go only if some partition has already dropped it. That partition found no
+// records, and cannot undo the drop. So if the others could not follow, no tables file would start the sink again.
+func (s *partitions) checkDrops() error {
+	dropped := slices.Clone(s.dropped)
+	if own := s.stored.Load(); own != nil {
+		dropped = append(dropped, own.Dropped...)
+	}
+	for _, theirs := range s.found {
+		dropped = append(dropped, theirs.Dropped...)
+	}
+	if kept := except(s.doubtfulDrops, dropped); len(kept) > 0 {
+		return Fatal(fmt.Errorf("the destination has the table %s, which this sink lacks and would leave stale; %s; otherwise put it back; %s", kept[0], olderFile, DropRemedy(kept[0])))
+	}
+	return nil
+}

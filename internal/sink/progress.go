@@ -1,0 +1,127 @@
+package sink
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
+)
+
+// ProgressVersion is the version of Progress, and of the layout of every
+// destination that stores one. One of earlierVersion is taken over: see upgrade.
+//
+// Within this version, a fact that is new must be a field whose absence means that it has not
+// been recorded. If a build that does not know it could do harm, name it in Progress.Requires too.
+const (
+	ProgressVersion = 3
+	earlierVersion  = 2
+)
+
+// Progress is what a sink keeps in its destination, for one partition.
+type Progress struct {
+	Version  int    `json:"version"`
+	Owner    string `json:"owner"`    // The instance that may write.
+	Settings string `json:"settings"` // What was asked of the feed and the destination.
+
+	// Requires names what a build must know to go on from here. This one knows no such names.
+	Requires []string `json:"requires,omitempty"`
+	// TakenOver is the checkpoint at which the progress came from the earlier format. Up to there, discards and Unloaded are not recorded.
+	TakenOver *client.Timestamp `json:"taken_over,omitempty"`
+
+	// OwnerStarted is when that instance started, by the cluster's timestamps.
+	OwnerStarted client.Timestamp `json:"owner_started,omitempty"`
+
+	// Destination is random, and tells the cluster this destination from another.
+	Destination string `json:"destination"`
+	// Formerly is the id that the destination had until it was found to have been copied. It is kept until the cluster has the new id.
+	Formerly string `json:"formerly,omitempty"`
+	// Discarded is when a commit last gave a change up. The cluster keeps it too, and so knows a backup from before.
+	Discarded client.Timestamp `json:"discarded,omitempty"`
+	// Unlogged identifies, by their CorrectedBy, discards that are committed but may not have been
+	// printed for the operator. After a crash, the sink prints them again.
+	Unlogged client.Timestamp `json:"unlogged,omitempty"`
+	// CorrectedBy is a time above the checkpoint by which the store had corrected what was given up, and
+	// CorrectedIn is its history. A restore may lose those corrections alone.
+	CorrectedBy client.Timestamp `json:"corrected_by,omitempty"`
+	CorrectedIn string           `json:"corrected_in,omitempty"`
+
+	// Schema may grow from one start to the next, as Settings may not.
+	Schema
+	// Since says where each table's changes begin, exclusive. For a table that was
+	// added later, that is above Start.
+	Since map[string]client.Timestamp `json:"since"`
+	// Prefixes has those of the tables in Since. They outlast a table's place in Schema, which another partition may edit.
+	Prefixes map[string]Escaped `json:"prefixes,omitempty"`
+	// Unloaded lists the tables that were begun without a snapshot, and have not been sent since.
+	Unloaded []string `json:"unloaded,omitempty"`
+	// Snapshotted says that this is one of several partitions, and began with a snapshot.
+	Snapshotted bool `json:"snapshotted,omitempty"`
+	// Unswept lists the tables under whose prefixes a build of the earlier format may have skipped keys
+	// without making dead letters of them. A resend takes a table off the list.
+	Unswept []string `json:"unswept,omitempty"`
+	// Readded lists the tables that a restored backup lacked when the sink was started with --discards-repeated.
+	Readded []string `json:"readded,omitempty"`
+	// Blank lists the tables that were added, and have had no row or change yet.
+	Blank []string `json:"blank,omitempty"`
+	// Empty is the same for the tables of the first file. Those of a progress that has not recorded it count as having rows.
+	Empty []string `json:"empty,omitempty"`
+
+	// Start is where the sink's changes begin, exclusive.
+	Start client.Timestamp `json:"start"`
+	// Checkpoint says that the destination holds all changes at or below it,
+	// unless Loading.
+	Checkpoint client.Timestamp `json:"checkpoint"`
+	// History is the checkpoint's. With it, a cluster that does not hold what the
+	// destination was given refuses to go on.
+	History string `json:"history,omitempty"`
+	// Timeline and AllHeld are set if there are several partitions. In that timeline the
+	// cluster held this position, and what every partition had at or below AllHeld.
+	Timeline string           `json:"timeline,omitempty"`
+	AllHeld  client.Timestamp `json:"all_held,omitempty"`
+	// Excused is an acknowledgement that lay above the checkpoint, though the destination had lost nothing. See checkAcknowledged.
+	Excused client.Timestamp `json:"excused,omitempty"`
+	// Loading means that there are Loads to do, in their order. The first is in
+	// as far as the key LoadedThrough, inclusive.
+	Loading       bool   `json:"loading,omitempty"`
+	Loads         []Load `json:"loads,omitempty"`
+	LoadedThrough []byte `json:"loaded_through,omitempty"`
+	// Abandons tells a Writer that this commit gives the stored loads up, and does not finish them.
+	Abandons bool `json:"-"`
+
+	// Letters are the outstanding dead letters, in the feed's order.
+	Letters []DeadLetter `json:"dead_letters,omitempty"`
+
+	// Private belongs to the destination, which may set it as it commits. This package never reads it.
+	// Its stored name is that of its first use, in PostgreSQL.
+	Private json.RawMessage `json:"marks,omitempty"`
+}
+
+// Covers reports whether the progress has passed a change. If a Writer is given
+// such a change all the same, it is a dead letter that is being replayed.
+// The tables that have no load are at the checkpoint even while others are loaded.
+func (p Progress) Covers(set *tables.Set, c client.Change) bool {
+	return c.TS <= p.Checkpoint && (!p.Loading || !p.awaitsLoad(set.Lookup(c.Key)))
+}
+
+// awaitsLoad reports whether a table is in one of the loads. It may be nil.
+func (p Progress) awaitsLoad(t *tables.Table) bool {
+	return t != nil && slices.ContainsFunc(p.Loads, func(l Load) bool { return slices.Contains(l.Tables, t.Name) })
+}
+
+// LoadsAhead returns the loads that have yet to pass a key.
+func (p Progress) LoadsAhead(key []byte) []Load {
+	if len(p.Loads) > 0 && p.LoadedThrough != nil && bytes.Compare(key, p.LoadedThrough) <= 0 {
+		return p.Loads[1:]
+	}
+	return p.Loads
+}
+
+// RecordsDiscardsAbove reports whether every change above ts that was given up has a record.
+func (p Progress) RecordsDiscardsAbove(ts client.Timestamp) bool {
+	return p.Version == ProgressVersion && (p.TakenOver == nil || *p.TakenOver <= ts)
+}
+
+// Resending reports whether the rows that come next have been sent before.
+func (p Progress) Resending() bool { return len(p.Loads) > 0 && p.Loads[0].Again }

@@ -1,0 +1,161 @@
+package sink
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+)
+
+const (
+	// relaxedInterval is the least time between commits that nobody waits for:
+	// those with no changes, and those of a sink more than backlogAge behind.
+	relaxedInterval = time.Second
+	backlogAge      = 3 * time.Second
+
+	// siblingInterval is the least time between two looks at the other partitions' files.
+	siblingInterval = 2 * time.Second
+)
+
+// pump moves one load, or else the changes, from the feed to w. It commits when the cutter says so.
+func (r *runner) pump(ctx context.Context, w Writer, p Progress, early earlyChanges) (Progress, error) {
+	o := r.options(p)
+	o.Until = cmp.Or(early.until, o.Until)
+	feed, err := r.source.read(ctx, o)
+	if err != nil {
+		return p, Fatal(err)
+	}
+	defer feed.Close()
+	cut := &cutter{next: p, stored: p.Checkpoint, keyOrder: r.needs.KeyOrder, interval: r.cfg.Interval, last: time.Now()}
+	open := &openCommit{limit: r.commits}
+	var changes []client.Change
+	reported, looked := time.Now(), time.Now()
+	for {
+		b, err := nextBefore(ctx, feed, cut.due(time.Now()))
+		ended := errors.Is(err, io.EOF)
+		if err != nil && !ended {
+			return p, Fatal(err)
+		}
+		if r.reporter.isSuperseded() {
+			return p, errSuperseded
+		}
+		changes = slices.AppendSeq(changes[:0], b.All())
+		cut.wrote(b, changes)
+		early.brought(changes)
+		if p.loadsOnlySome() { // Tables may share a prefix.
+			changes = slices.DeleteFunc(changes, func(c client.Change) bool {
+				return !slices.Contains(p.Loads[0].Tables, r.needs.Tables.Lookup(c.Key).Name)
+			})
+		}
+		cut.next.noteRecords(r.needs.Tables, changes)
+		if err := open.write(ctx, w, r.deadLetters.letters.sift(changes, p.Resending(), w)); err != nil {
+			return p, err
+		}
+		if due := cut.due(time.Now()); !due.IsZero() && (ended || open.isFull() || !time.Now().Before(due)) {
+			// The end of a load fixes its table's columns, which another partition may have corrected.
+			endsLoad := len(cut.next.Loads) < len(p.Loads)
+			if endsLoad || time.Since(looked) >= siblingInterval {
+				if err := w.CheckSiblings(ctx); err != nil {
+					return p, err
+				}
+				looked = time.Now()
+			}
+			if err := r.early.checkPassed(ctx, w, early, cut.stored, cut.next.Checkpoint); err != nil {
+				return p, err
+			}
+			if cut.next, err = open.commit(ctx, w, cut.next, r.commit); err != nil {
+				return p, err
+			}
+			if endsLoad { // Of two partitions that end their loads together, at least one then sees the other.
+				if err := w.CheckSiblings(ctx); err != nil {
+					return p, err
+				}
+			}
+			r.pause = 0
+			r.metrics.changes.Add(float64(cut.changes))
+			cut.committed(time.Now())
+		}
+		reported = r.source.logProgress(b, reported)
+		if ended {
+			return cut.next, nil
+		}
+	}
+}
+
+// nextBefore returns an empty batch if none comes by the deadline, unless that is zero.
+func nextBefore(ctx context.Context, feed reader, deadline time.Time) (client.Batch, error) {
+	if deadline.IsZero() {
+		return feed.Next(ctx)
+	}
+	errDue := errors.New("a commit is due")
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, errDue)
+	defer cancel()
+	b, err := feed.Next(ctx)
+	if errors.Is(err, errDue) {
+		return client.Batch{}, nil
+	}
+	return b, err
+}
+
+// A cutter decides where and when to commit. It does no I/O.
+type cutter struct {
+	keyOrder bool
+	interval time.Duration
+
+	next    Progress         // What a commit would store.
+	atCut   bool             // Whether next is new, and describes all that was written.
+	changes int              // Written since the last commit.
+	last    time.Time        // Of that commit, or of the connection.
+	stored  client.Timestamp // The checkpoint in the destination.
+}
+
+func (c *cutter) wrote(b client.Batch, changes []client.Change) {
+	c.changes += len(changes)
+	switch {
+	case b.Checkpoint != nil:
+		c.atCut, c.next.Checkpoint = true, b.Checkpoint.TS
+		c.noteHistory(b.Checkpoint.History)
+		if c.next.Loading {
+			c.next.Loading, c.next.Loads, c.next.LoadedThrough = len(c.next.Loads) > 1, c.next.Loads[1:], nil
+		}
+	case len(changes) == 0:
+	case c.next.Loading:
+		c.atCut, c.next.LoadedThrough = true, slices.Clone(changes[len(changes)-1].Key)
+		c.noteHistory(b.History)
+	case !c.keyOrder:
+		// These lie above the checkpoint, and would be written again after a
+		// restart. A destination that asks for key order does not mind that.
+		c.atCut = false
+	}
+}
+
+// noteHistory passes over the history of a load of only some tables, which says nothing of the others' keys.
+func (c *cutter) noteHistory(history string) {
+	if !c.next.loadsOnlySome() {
+		c.next.History = history
+	}
+}
+
+// due returns when to commit, or the zero time if that must wait for a checkpoint.
+func (c *cutter) due(now time.Time) time.Time {
+	switch {
+	case !c.atCut:
+		return time.Time{}
+	case c.interval > relaxedInterval && c.next.Checkpoint.Sub(c.stored) > c.interval:
+		// Counting from the connection alone, an hourly sink would be two hours
+		// behind after a restart, and never commit if it were restarted every hour.
+		return c.last.Add(relaxedInterval)
+	case c.changes == 0 || now.Sub(c.next.Checkpoint.Time()) > backlogAge:
+		return c.last.Add(max(c.interval, relaxedInterval))
+	}
+	return c.last.Add(c.interval)
+}
+
+func (c *cutter) committed(now time.Time) {
+	c.atCut, c.changes, c.last = false, 0, now
+	c.stored = c.next.Checkpoint
+}
