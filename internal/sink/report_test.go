@@ -25,6 +25,8 @@ func (f *scriptedFeed) Consumer(context.Context, string) (client.Consumer, error
 }
 
 func (f *scriptedFeed) states() string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	var states []client.SinkState
 	for _, r := range f.reports {
 		states = append(states, r.State)
