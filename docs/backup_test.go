@@ -17,13 +17,13 @@ import (
 func TestABackupThatIsTakenAsThePageSaysCanBeRestoredAndTheRestoreUndone(t *testing.T) {
 	t.Parallel()
 	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(read(t, "backup.md"), -1)
-	if len(blocks) != 3 {
-		t.Fatalf("the page has %d blocks of commands, and this test knows three", len(blocks))
+	if len(blocks) != 4 {
+		t.Fatalf("the page has %d blocks of commands, and this test knows four", len(blocks))
 	}
 	if !clustertest.Has(t, "tar") {
 		t.Skip("tar is not installed")
 	}
-	backUp, moveAside, unpack := blocks[0][1], blocks[1][1], blocks[2][1]
+	backUp, moveAside, unpack, confirm := blocks[0][1], blocks[1][1], blocks[2][1], blocks[3][1]
 	c, backups := clustertest.Start(t, cluster.Config{Controls: 3, Captures: 1}), t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*stepTimeout)
 	defer cancel()
@@ -45,10 +45,13 @@ func TestABackupThatIsTakenAsThePageSaysCanBeRestoredAndTheRestoreUndone(t *test
 			run(script, "DATA="+n.Dir, "BACKUP="+filepath.Join(backups, n.Name+".tar"))
 		}
 	}
-	start := func() {
+	start := func(then ...string) {
 		t.Helper()
 		if err := c.Start(); err != nil {
 			t.Fatal(err)
+		}
+		for _, script := range then {
+			run(script)
 		}
 		if err := c.WaitReady(ctx); err != nil {
 			t.Fatal(err)
@@ -73,7 +76,7 @@ func TestABackupThatIsTakenAsThePageSaysCanBeRestoredAndTheRestoreUndone(t *test
 	c.Stop()
 	on(c.Nodes(), moveAside)
 	on(saved, unpack)
-	start()
+	start(confirm)
 	if got := run(state); got != atBackup {
 		t.Errorf("the backup had:\n%s\nThe restored cluster has:\n%s", atBackup, got)
 	}

@@ -53,6 +53,8 @@ func TestABackupThatRsyncKeepsUpAsThePageSaysHasTheLastCommit(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	must(t, l.Start(), l.WaitReady(ctx))
+	must(t, l.Start())
+	l.rangefeed(t, "restore", "--copied", "--control", control).expectExit(t, 0, "")
+	must(t, l.WaitReady(ctx))
 	l.rangefeed(t, "kv", "get", "invoice/1", "--control", control).expectExit(t, 0, "paid")
 }

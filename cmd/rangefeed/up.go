@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/control/quorum"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
@@ -103,7 +104,7 @@ func up(cmd *cobra.Command, cfg cluster.Config) (err error) {
 	}
 	starting, cancel := context.WithTimeout(ctx, upTimeout)
 	var confirming sync.WaitGroup
-	confirming.Go(func() { confirmClock(starting, c) })
+	confirming.Go(func() { confirmClock(starting, c, log) })
 	err = c.WaitReady(starting)
 	cancel()
 	confirming.Wait()
@@ -121,8 +122,8 @@ func up(cmd *cobra.Command, cfg cluster.Config) (err error) {
 }
 
 // confirmClock vouches for this machine's clock, so that a kept cluster starts after any time.
-// If it cannot, the wait for the cluster says why.
-func confirmClock(ctx context.Context, c *cluster.Cluster) {
+// If it cannot, the wait for the cluster says why. It cannot vouch for copied directories, so it tells the user of those.
+func confirmClock(ctx context.Context, c *cluster.Cluster, log io.Writer) {
 	admin, err := client.NewAdmin(client.AdminConfig{Control: c.ControlAddrs()})
 	if err != nil {
 		return
@@ -130,8 +131,11 @@ func confirmClock(ctx context.Context, c *cluster.Cluster) {
 	defer admin.Close()
 	for sleep.For(ctx, upWatchInterval) {
 		if admin.ConfirmClock(ctx, time.Now()) == nil {
-			return
+			break
 		}
+	}
+	if _, err := admin.Status(ctx); err != nil && strings.Contains(err.Error(), quorum.ErrCopied.Error()) {
+		fmt.Fprintf(log, "Waiting for a command in another terminal, because %v\n", err)
 	}
 }
 

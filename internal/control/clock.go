@@ -51,7 +51,7 @@ func (s *server) postConfirmClock(w http.ResponseWriter, r *http.Request) error 
 	if err := p.Err(); err != nil {
 		return err
 	}
-	if err := s.serving(); err != nil {
+	if err := s.servingButForCopies(); err != nil {
 		return answer(w, nil, err)
 	}
 	wall := s.quorum.Now()
@@ -69,7 +69,7 @@ func (s *server) postConfirmClock(w http.ResponseWriter, r *http.Request) error 
 			"if control's disks were set back, restore the latest; otherwise wait", wall.UTC().Format(time.RFC3339), awaited.Format(time.RFC3339))
 	}
 	for {
-		now, err := s.now(ctx)
+		now, err := s.oracle.NextForNode(ctx, 1)
 		switch lead := now.Time().Sub(wall); {
 		case err == nil && lead > confirmTolerance:
 			return httpapi.Conflict("timestamps are %s ahead of the clocks, and cannot go back", lead.Round(time.Second))

@@ -69,13 +69,17 @@ func (s *server) remindOfOrder(ctx context.Context) {
 	}
 }
 
-// postAcceptOldStores confirms Config.AcceptOldStores, and waits until the oracle has carried it out.
-func (s *server) postAcceptOldStores(w http.ResponseWriter, r *http.Request) error {
+func requireConfirmation(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.Body(w, r, maxBodyBytes)
 	if p.Require("confirm"); !p.Bool("confirm") {
-		p.Fail(`"confirm" must be true, since this gives up commits`)
+		p.Fail(`"confirm" must be true, since this can give up commits`)
 	}
-	if err := p.Err(); err != nil {
+	return p.Err()
+}
+
+// postAcceptOldStores confirms Config.AcceptOldStores, and waits until the oracle has carried it out.
+func (s *server) postAcceptOldStores(w http.ResponseWriter, r *http.Request) error {
+	if err := requireConfirmation(w, r); err != nil {
 		return err
 	}
 	if err := s.serving(); err != nil {

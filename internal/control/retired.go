@@ -25,7 +25,7 @@ func (s *server) deleteRetired(ctx context.Context) {
 			continue // It may not know its cluster yet.
 		}
 		// Data that is set aside after this has a wait of its own.
-		paths, err := disk.Retired(s.node.Dir, s.quorum.ClusterID())
+		paths, err := disk.Retired(s.node.Dir, s.quorum.FoundingID())
 		if err != nil || len(paths) == 0 || !s.outlastsRetired(ctx) {
 			continue
 		}

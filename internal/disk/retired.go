@@ -36,14 +36,14 @@ func Retire(nodeDir, name string, cluster uint64) (string, error) {
 		return "", err
 	}
 	// The new parents are synced first, or a power cut could leave the data in neither place.
-	if err := errors.Join(syncDir(parent), syncDir(nodeDir)); err != nil {
+	if err := errors.Join(SyncDir(parent), SyncDir(nodeDir)); err != nil {
 		return "", err
 	}
 	to := filepath.Join(holder, name)
 	if err := os.Rename(from, to); err != nil {
 		return "", err
 	}
-	return to, errors.Join(syncDir(holder), syncDir(nodeDir))
+	return to, errors.Join(SyncDir(holder), SyncDir(nodeDir))
 }
 
 // Retired lists the directories that Retire has made for one cluster's data. Those of
@@ -71,7 +71,8 @@ func DeleteRetired(nodeDir string, cluster uint64) error {
 	return err
 }
 
-func syncDir(path string) error {
+// SyncDir makes a directory's entries durable.
+func SyncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

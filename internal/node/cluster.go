@@ -22,8 +22,8 @@ const callerClusterKey = "rangefeed-caller-cluster"
 // A role calls it before it makes or serves any call.
 func (n *Node) SetCluster(id func() uint64) { n.cluster = id }
 
-// A restored copy of a cluster has the same id, but begins a timeline of its own. So calls also
-// carry a Stamp, under this key.
+// A copy of a cluster that was not noticed has the same id, but begins a timeline of its own.
+// So calls also carry a Stamp, under this key.
 const callerStampKey = "rangefeed-caller-timeline"
 
 // A Stamp is the latest timeline that a node has heard of, and that timeline's mark.

@@ -40,31 +40,50 @@ func (d *rememberingDisk) Sync() func() {
 // labelPrefix and a cluster's id name an empty file in the data, which can be read when nothing else can.
 const labelPrefix = "CLUSTER-"
 
-// label needs no sync: data without a label is only kept for longer.
+// label replaces any label from before a restore. It needs no sync: data without exactly one is only kept for longer.
 func (p *process) label(cluster uint64) error {
-	f, err := os.OpenFile(filepath.Join(p.dataDir(), fmt.Sprint(labelPrefix, cluster)), os.O_CREATE, 0o600)
-	if err != nil {
+	own := fmt.Sprint(labelPrefix, cluster)
+	labels, err := p.labels()
+	for _, name := range labels {
+		if name != own && p.clusterOf(name) == cluster {
+			err = errors.Join(err, os.Remove(filepath.Join(p.dataDir(), name)))
+		}
+	}
+	if err = errors.Join(err, os.WriteFile(filepath.Join(p.dataDir(), own), nil, 0o600)); err != nil {
 		return fmt.Errorf("the disk is full or failing: %w", err)
 	}
-	return f.Close()
+	return nil
+}
+
+func (p *process) labels() (names []string, _ error) {
+	entries, err := os.ReadDir(p.dataDir())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), labelPrefix) {
+			names = append(names, e.Name())
+		}
+	}
+	return names, nil
+}
+
+// clusterOf returns the cluster that a label names, or 0. Data that was restored with the whole cluster belongs to its new id.
+func (p *process) clusterOf(label string) uint64 {
+	cluster, _ := strconv.ParseUint(strings.TrimPrefix(label, labelPrefix), 10, 64) // Anything else names no cluster.
+	if view, _ := p.link.View(); view.Lineage.CopiedFrom(cluster) {
+		return view.ClusterID
+	}
+	return cluster
 }
 
 // owner returns the cluster that the data belongs to, or 0 unless it has exactly one label.
-func (p *process) owner() (cluster uint64, err error) {
-	entries, err := os.ReadDir(p.dataDir())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (p *process) owner() (uint64, error) {
+	labels, err := p.labels()
+	if len(labels) != 1 {
 		return 0, err
 	}
-	labels := 0
-	for _, e := range entries {
-		if id, ok := strings.CutPrefix(e.Name(), labelPrefix); ok {
-			cluster, _ = strconv.ParseUint(id, 10, 64) // Anything else names no cluster.
-			labels++
-		}
-	}
-	if labels != 1 {
-		return 0, nil
-	}
+	cluster := p.clusterOf(labels[0])
 	if served := cmp.Or(p.link.ClusterID(), cluster); cluster != 0 && served != cluster {
 		return 0, fmt.Errorf("%s belongs to another cluster (%d, and control serves %d): point --control at that cluster, or use an empty directory", p.dataDir(), cluster, served)
 	}

@@ -25,15 +25,20 @@ func clock(ts timestamp.TS) string { return ts.Time().Format(time.RFC3339Nano) }
 type Cluster struct {
 	ID           uint64
 	Timelines    Chain
+	Lineage      Lineage
 	Horizon, Now timestamp.TS
 }
 
-// CheckCluster returns a *DivergedError unless p is from the cluster with that id.
-func (p Position) CheckCluster(id uint64) error {
-	if p.Cluster == id {
-		return nil
+// CheckOrigin returns a *DivergedError unless p is from this cluster, or from a timeline that it has inherited from an ancestor.
+func (c Cluster) CheckOrigin(p Position) error {
+	switch {
+	case p.Cluster == c.ID:
+	case !c.Lineage.DescendsFrom(p.Cluster):
+		return &DivergedError{fmt.Sprintf("the position is from cluster %d, and this is cluster %d", p.Cluster, c.ID)}
+	case !c.Timelines.Has(p.Timeline) && !c.Timelines.mayHaveForgotten(p.TS), !c.Timelines.Continues(p.Timeline, p.Mark):
+		return setBack("the position is from cluster %d, and lies after the backup that cluster %d was restored from", p.Cluster, c.ID)
 	}
-	return &DivergedError{fmt.Sprintf("the position is from cluster %d, and this is cluster %d", p.Cluster, id)}
+	return nil
 }
 
 // An UncheckedError refuses a position that the cluster may or may not hold.
@@ -53,7 +58,7 @@ func (e *UncheckedError) Error() string { return e.Reason }
 // end of its timeline is no proof: a capture node goes on naming the last timeline that it
 // heard of, up to [Chain.Ceiling].
 func (c Cluster) Judge(p Position) (*Window, error) {
-	if err := p.CheckCluster(c.ID); err != nil {
+	if err := c.CheckOrigin(p); err != nil {
 		return nil, err
 	}
 	chain := c.Timelines

@@ -29,6 +29,8 @@ type View struct {
 	FirstRange *pb.Range
 	// Timelines may be behind; after Link.Horizon, only in their settled timestamps and marks.
 	Timelines timeline.Chain
+	// Lineage is at least as late as Timelines.
+	Lineage timeline.Lineage
 	// Secret is empty unless nodes have certificates.
 	Secret timeline.Secret
 }
@@ -89,6 +91,9 @@ func (l *Link) absorb(from *control, n *pb.Notice) {
 	}
 	next := *old
 	next.ClusterID, next.Timelines = n.ClusterId, timelines
+	if timelines.Current() != old.Timelines.Current() {
+		next.Lineage.Lineage = n.Lineage
+	}
 	next.Horizon = max(old.Horizon, timestamp.TS(n.Horizon))
 	next.FirstRange = cmp.Or(old.FirstRange, n.FirstRange)
 	next.Secret = cmp.Or(timeline.Secret(n.Secret), old.Secret)

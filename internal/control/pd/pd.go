@@ -116,7 +116,8 @@ func (s *server) admit(req *pdpb.RequestHeader) (*pdpb.ResponseHeader, error) {
 	}
 	own := s.Quorum.ClusterID()
 	if id := req.GetClusterId(); id != 0 && id != own {
-		return nil, status.Errorf(codes.FailedPrecondition, "mismatch cluster id: this is cluster %d, and the client was opened on %d", own, id)
+		// PD's own words for this make TiKV's Go client end its whole process, with no message if its log is off.
+		return nil, status.Errorf(codes.FailedPrecondition, "this is cluster %d, and the client was opened on another cluster (%d): if this one is meant, open a new client", own, id)
 	}
 	return &pdpb.ResponseHeader{ClusterId: own}, nil
 }

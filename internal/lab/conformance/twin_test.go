@@ -35,7 +35,7 @@ func TestAStoreWhoseCopyHasTakenItsIdJoinsAgain(t *testing.T) {
 			twin, err := s.Add(cluster.Store)
 			s.must(err)
 			original.Pause()
-			s.must(os.CopyFS(twin.Dir, os.DirFS(original.Dir)))
+			s.must(cluster.Snapshot(original.Dir, twin.Dir))
 			s.must(twin.Start())
 			if got := s.storeID(twin); got != id {
 				t.Fatalf("the copy of store %d joined as store %d", id, got)
@@ -69,7 +69,7 @@ func TestTwoCopiesThatStartTogetherDoNotKeepTakingTurns(t *testing.T) {
 	}
 	twin, err := s.Add(cluster.Store)
 	s.must(err)
-	s.must(os.CopyFS(twin.Dir, os.DirFS(original.Dir)))
+	s.must(cluster.Snapshot(original.Dir, twin.Dir))
 	s.must(original.Start())
 	time.Sleep(timeline.Lease / 2)
 	s.must(s.Start())
@@ -102,7 +102,7 @@ func TestPeersLeaveAnOriginalThatIsCutOffFromControl(t *testing.T) {
 	twin, err := s.Add(cluster.Store)
 	s.must(err)
 	original.Pause()
-	s.must(os.CopyFS(twin.Dir, os.DirFS(original.Dir)))
+	s.must(cluster.Snapshot(original.Dir, twin.Dir))
 	original.Resume()
 	s.Stores[2].Pause() // So the original takes part, and a peer sees it get ahead of the copy.
 	during := s.commit("invoice/2", "b")

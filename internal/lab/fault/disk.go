@@ -77,7 +77,7 @@ func (t *turn) oldDisk() error {
 		defer v.Resume()
 		time.Sleep(pauseLag)
 		// A node that has only just been wiped may have no directory to copy.
-		copied = os.CopyFS(backup, os.DirFS(v.Dir)) == nil
+		copied = cluster.Snapshot(v.Dir, backup) == nil
 		return nil
 	})
 	if err != nil || !copied || !sleep.For(t.ctx, t.between(minDiskAge, maxDiskAge)) {

@@ -1,0 +1,139 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/adminapi"
+	"github.com/rangefeed/rangefeed/internal/control/oracle"
+	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/control/roster"
+	"github.com/rangefeed/rangefeed/internal/httpapi"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// These are the calls by which an operator says what copied directories are. See docs/backup.md.
+
+var errNoCopies = httpapi.Conflict("control has not found its directories to be copies, and serves as the cluster that they came from. " +
+	"A snapshot of a disk is not noticed, nor is a backup that an earlier release wrote. If these are such copies, " +
+	"stop every node, create an empty file named rangefeed.copied in each directory, start the nodes and run this again")
+
+// servingButForCopies is serving, for the calls that must work while control waits for a decision on its copied directories.
+func (s *server) servingButForCopies() error {
+	if err := s.serving(); !errors.Is(err, quorum.ErrCopied) {
+		return err
+	}
+	return nil
+}
+
+// postRestore serves a decision on control's own directories.
+func (s *server) postRestore(decide func(context.Context) error) func(http.ResponseWriter, *http.Request) error {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := requireConfirmation(w, r); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), 3*quorumWait)
+		defer cancel()
+		err := s.servingButForCopies()
+		if err == nil {
+			err = decide(ctx)
+		}
+		return answer(w, s.describeRestore(), err)
+	}
+}
+
+// restoreCopied makes the copies a cluster of their own, whose parent is the one that they were copied from.
+func (s *server) restoreCopied(ctx context.Context) error {
+	// The loss must reach up to the present, so there must be an oracle that believes the clocks.
+	if err := s.oracle.Doubt(); err != nil {
+		return httpapi.Conflict("%v. Then run this again", err)
+	}
+	if _, err := s.oracle.NextForNode(ctx, 1); err != nil {
+		return err
+	}
+	waiting := s.quorum.CheckCopies() != nil
+	if err := s.quorum.Sync(ctx); err != nil {
+		return err
+	}
+	switch timelines, known := s.oracle.Timelines(); {
+	case !known:
+		return errNoTimelines
+	case s.oracle.Lineage().Parent().GetNextTimeline() == timelines.Current(): // The call is a repeat.
+	case !waiting:
+		return errNoCopies
+	default:
+		parent := &pb.Ancestor{ClusterId: s.quorum.ClusterID(), Copied: true}
+		err := s.oracle.Declare(ctx, oracle.Break{
+			Timeline: timelines.Current(), Parent: parent, LostFrom: timelines.Settled(),
+			Cause: fmt.Sprintf("the cluster was restored from copies of the directories of cluster %d", parent.ClusterId),
+		})
+		if err != nil {
+			return err
+		}
+		s.node.Log.Warn("the copied directories now serve as a new cluster", "cluster", s.quorum.ClusterID(), "parent", parent.ClusterId)
+	}
+	return s.quorum.AcceptCopies(ctx)
+}
+
+func (s *server) postAcceptCopy(w http.ResponseWriter, r *http.Request) error {
+	p := httpapi.Body(w, r, maxBodyBytes)
+	p.Require("store")
+	id := storeParam(p, "store")
+	if err := p.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 3*quorumWait)
+	defer cancel()
+	err := s.acceptCopy(ctx, id)
+	return answer(w, s.describeRestore(), err)
+}
+
+// acceptCopy lets the replicas of a store whose directory is a copy go on without the lost stores that they wait for.
+// Those may have had the only other copy of a commit, so it first declares a loss, and outwaits the feeds that have not heard of it.
+func (s *server) acceptCopy(ctx context.Context, id uint64) error {
+	if err := s.serving(); err != nil {
+		return err
+	}
+	record, err := s.roster.Get(ctx)
+	if err != nil {
+		return err
+	}
+	store, stats := roster.Find(record, id), s.live.Stats(id)
+	waitsForLost := func(p *pb.PeerStats) bool { return p.WaitingReplicas > 0 && roster.Find(record, p.StoreId).GetLost() }
+	timelines, known := s.oracle.Timelines()
+	switch {
+	case store.CopyAccepted():
+		return nil
+	case !known:
+		return errNoTimelines
+	case !s.live.Up(id) || !stats.GetCopied() || !slices.ContainsFunc(stats.GetPeers(), waitsForLost):
+		return httpapi.Conflict("store %d is not a running copy that waits for a lost store; `rangefeed status` names any that is", id)
+	}
+	err = s.oracle.Declare(ctx, oracle.Break{
+		Timeline: timelines.Current(), LostFrom: timelines.Settled(),
+		Cause: fmt.Sprintf("a copy of the directory of store %d was accepted after another store's disk was lost", id),
+	})
+	if err == nil {
+		err = s.outwaitLeases(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return s.roster.Update(ctx, func(r *pb.RosterRecord) error { return roster.AcceptCopy(r, id, store.Incarnation) })
+}
+
+func (s *server) describeRestore() adminapi.Restore {
+	return adminapi.Restore{ClusterID: s.quorum.ClusterID(), Lineage: s.describeLineage()}
+}
+
+func (s *server) describeLineage() adminapi.Lineage {
+	lineage := s.oracle.Lineage()
+	return adminapi.Lineage{
+		ParentID: lineage.Parent().GetClusterId(),
+		Losses:   httpapi.LossesOf(lineage.Unaccepted(s.localHorizon(), timestamp.Max, nil)),
+	}
+}

@@ -1,0 +1,70 @@
+package oracle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rangefeed/rangefeed/internal/control/quorum"
+	"github.com/rangefeed/rangefeed/internal/sleep"
+	"github.com/rangefeed/rangefeed/internal/timeline"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// A Break is a point at which the cluster's history does not simply go on: a restore, a promotion or a recovery.
+type Break struct {
+	// Timeline is the current one, in which the caller has decided on the break.
+	Timeline uint64
+	// Parent, if set, becomes the cluster's parent. If that has the cluster's own id, the cluster gets a new one.
+	Parent *pb.Ancestor
+	// Cause, if set, declares that commits above LostFrom may be lost, and says what happened.
+	Cause    string
+	LostFrom timestamp.TS
+}
+
+var errTimelineEnded = errors.New("a new timeline has begun meanwhile: try again")
+
+// Lineage is at least as late as the timelines that were read before it.
+func (o *Oracle) Lineage() timeline.Lineage {
+	return timeline.Lineage{Lineage: o.record.Local().Lineage}
+}
+
+// Declare records a break, and begins a timeline with it, so that every open feed is admitted again. A loss ends at
+// the mark. Declare returns once timestamps have passed that, so a feed that starts afterwards has nothing to accept.
+// Any node may call it.
+func (o *Oracle) Declare(ctx context.Context, b Break) error {
+	horizon, id, random := o.cfg.Horizon(), o.cfg.Quorum.ClusterID(), rand.Uint32()
+	if b.Parent.GetClusterId() == id {
+		id = quorum.NewClusterID()
+	}
+	var end timestamp.TS
+	err := o.record.Update(ctx, func(r *pb.OracleRecord) error {
+		timelines, lineage := timeline.Chain(r.Timelines), timeline.Lineage{Lineage: r.Lineage}
+		if current := timelines.Current(); uint32(current) == random {
+			return nil // This is its own result.
+		} else if current != b.Timeline {
+			return errTimelineEnded
+		}
+		end = timestamp.TS(r.Mark)
+		next := timelines.NextID(end, random)
+		if b.Parent != nil {
+			parent := proto.CloneOf(b.Parent)
+			parent.NextTimeline = next
+			lineage = lineage.Descend(parent, id)
+		}
+		if b.Cause != "" {
+			lineage = lineage.Lose(&pb.Loss{Id: fmt.Sprintf("%016x", next), From: uint64(b.LostFrom), Until: uint64(end), Cause: b.Cause}, horizon)
+		}
+		r.Timelines, r.Lineage = timelines.Trim(horizon).Begin(next, end).From(end+1), lineage.Lineage
+		return nil
+	})
+	for now := timestamp.TS(0); err == nil && now <= end; {
+		sleep.For(ctx, watchInterval)
+		now, err = o.NextForNode(ctx, 1)
+	}
+	return err
+}

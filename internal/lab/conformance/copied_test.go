@@ -1,0 +1,171 @@
+package conformance
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+	"github.com/rangefeed/rangefeed/internal/node"
+)
+
+// copyFiles copies the directories of stopped nodes file by file, which they notice.
+func (s site) copyFiles(nodes ...*cluster.Node) (putBack func(*cluster.Node) error) {
+	dir := s.TempDir()
+	for _, n := range nodes {
+		s.must(os.CopyFS(filepath.Join(dir, n.Name), os.DirFS(n.Dir)))
+	}
+	return func(n *cluster.Node) error {
+		return errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(filepath.Join(dir, n.Name))))
+	}
+}
+
+// startCopies stops the cluster, starts it with some directories put back, and requires that control asks what they are.
+func (s site) startCopies(putBack func(*cluster.Node) error, nodes []*cluster.Node) {
+	s.Helper()
+	each(s.Nodes(), (*cluster.Node).Kill)
+	for _, n := range nodes {
+		s.must(putBack(n))
+	}
+	s.must(s.Start())
+	for _, address := range s.ControlAddrs() {
+		s.says("rangefeed restore --copied", "status", "--control", address)
+		s.eventually("any control node can confirm the clock, as an old backup needs", func() bool {
+			return s.admin(address).ConfirmClock(s.context(), time.Now()) == nil
+		})
+	}
+}
+
+func (s site) says(words string, args ...string) {
+	s.Helper()
+	s.eventually(fmt.Sprintf("%v says %q", args, words), func() bool {
+		out, _ := s.command(args...).CombinedOutput()
+		return strings.Contains(string(out), words)
+	})
+}
+
+// decide runs a verb that decides on copies, and waits until the cluster is ready.
+func (s *site) decide(args ...string) (result client.Restore) {
+	s.Helper()
+	s.must(json.Unmarshal(s.rangefeed(0, append(args, "--json")...), &result))
+	s.restart(nil, intact)
+	return result
+}
+
+func (s site) fullStatus() *client.ClusterStatus {
+	s.Helper()
+	status, err := s.admin(s.ControlAddrs()...).Status(s.context())
+	s.must(err)
+	return status
+}
+
+func TestCopiedDirectoriesServeOnlyUnderANewIDThatKeepsTheParentsPositions(t *testing.T) {
+	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
+	original, saved := s.fullStatus().ClusterID, slices.Concat(s.Controls, s.Stores)
+	s.rangefeed(1, "restore", "--copied")
+	kept := s.feed("").position(s.commit("invoice/1", "a"))
+	s.Stop()
+	putBack := s.copyFiles(saved...)
+	s.restart(nil, intact)
+	lost := s.feed("").position(s.commit("invoice/1", "b"))
+
+	s.startCopies(putBack, saved)
+	// Neither a restart nor empty directories, one after another, make the copies pass for originals.
+	for i := range 2 {
+		s.startCopies(func(n *cluster.Node) error { return os.RemoveAll(n.Dir) }, s.Controls[i:i+1])
+	}
+	restored := s.decide("restore", "--copied")
+	if restored.ClusterID == original || restored.ParentID != original || len(restored.Losses) != 1 || restored.Losses[0].Until < client.Timestamp(lost.TS) {
+		t.Fatalf("cluster %d was restored as %+v, and had committed at %d", original, restored, lost.TS)
+	}
+	if again := s.decide("restore", "--copied"); again.ClusterID != restored.ClusterID {
+		t.Fatalf("a repeat of the command made cluster %d into %d", restored.ClusterID, again.ClusterID)
+	}
+	for range 2 {
+		s.holds("invoice/1", "a")
+		s.accepts(kept, "")
+		s.refuses(lost, "")
+		s.call(s.capture, `POST /v1/consumers/c/ack {"ts":"%d","history":%q}`, lost.TS, lost.History).is(409)
+		s.call(s.capture, `POST /v1/consumers/c/ack {"ts":"%d","history":%q}`, kept.TS, kept.History).is(200)
+		s.restart(s.Nodes(), intact)
+	}
+	if status := s.fullStatus(); status.ClusterID != restored.ClusterID || status.ParentID != original {
+		t.Fatalf("after restarts it is cluster %d, with parent %d", status.ClusterID, status.ParentID)
+	}
+}
+
+func TestNoClientTakesARestoredCopyAtTheSameAddressesForItsCluster(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	reader, err := client.New(client.Config{Addresses: s.CaptureAddrs()})
+	s.must(err)
+	defer reader.Close()
+	_, err = reader.Read(s.context(), client.Options{})
+	s.must(err)
+	s.commit("invoice/1", "a")
+	writer := s.db
+	open, err := writer.Begin()
+	s.must(errors.Join(err, open.Set([]byte("invoice/1"), []byte("b"))))
+	s.Stop()
+	s.startCopies(s.copyFiles(s.Nodes()...), s.Nodes())
+	s.decide("restore", "--copied")
+
+	soon := func() context.Context {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		t.Cleanup(cancel)
+		return ctx
+	}
+	if _, err := writer.GetTimestamp(soon()); err == nil {
+		t.Error("a writer of the original began a transaction in the copy")
+	}
+	if open.Commit(soon()) == nil {
+		t.Error("the copy acknowledged a commit to a writer of the original")
+	}
+	if _, err := reader.Now(s.context()); !errors.As(err, new(*client.HistoryDivergedError)) {
+		t.Errorf("a reader of the original got %v", err)
+	}
+	s.holds("invoice/1", "a")
+}
+
+func TestAStoreThatARestoreHasMissedNeitherJoinsNorStopsTheCopy(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	s.commit("invoice/1", "a")
+	s.Stop()
+	putBack, missed := s.copyFiles(s.Nodes()...), s.Stores[0]
+	s.restart(nil, intact)
+	s.commit("invoice/1", "b")
+	s.startCopies(putBack, slices.Concat(s.Controls, s.Stores[1:]))
+	s.rangefeed(0, "restore", "--copied")
+	s.exitsWith(missed, "use an empty directory")
+	// The restore has declared its loss, so the other copies do not wait for the store that is now lost.
+	s.restart([]*cluster.Node{missed}, func(n *cluster.Node) error { return os.RemoveAll(n.Dir) })
+	s.holds("invoice/1", "a")
+}
+
+func TestDirectoriesMoveToOtherDisksUnderTheSameID(t *testing.T) {
+	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
+	id, first := s.fullStatus().ClusterID, s.commit("invoice/1", "a")
+	for _, n := range s.Nodes() {
+		n.Stop()
+		s.restart([]*cluster.Node{n}, s.copyFiles(n))
+		s.must(n.WaitHealthy(s.context()))
+		s.eventually(n.Name+" counts as an original", func() bool {
+			_, err := os.Stat(filepath.Join(n.Dir, node.CopiedFile))
+			return errors.Is(err, os.ErrNotExist)
+		})
+	}
+	s.Stop()
+	s.startCopies(s.copyFiles(s.Nodes()...), s.Nodes())
+	if moved := s.decide("restore", "--moved"); moved.ClusterID != id || len(moved.Losses) > 0 {
+		t.Fatalf("cluster %d has become %+v", id, moved)
+	}
+	second := s.commit("invoice/2", "b")
+	s.same(s.feed("from=0").past(second[0].TS), first, second)
+}

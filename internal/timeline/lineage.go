@@ -1,0 +1,60 @@
+package timeline
+
+import (
+	"slices"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// maxAncestors bounds a lineage. The positions of an ancestor that has been forgotten are refused.
+const maxAncestors = 64
+
+// A Lineage lists the clusters that one was restored from, and the losses that it has declared.
+// The zero value is that of a cluster which has neither. No method changes it.
+type Lineage struct{ *pb.Lineage }
+
+// Parent returns the cluster that this one was restored from, or nil.
+func (l Lineage) Parent() *pb.Ancestor {
+	if n := len(l.GetAncestors()); n > 0 {
+		return l.Ancestors[n-1]
+	}
+	return nil
+}
+
+// DescendsFrom reports whether the cluster with that id is an ancestor.
+func (l Lineage) DescendsFrom(id uint64) bool {
+	return slices.ContainsFunc(l.GetAncestors(), func(a *pb.Ancestor) bool { return a.ClusterId == id })
+}
+
+// CopiedFrom reports whether this cluster runs on copies of the directories of the one with that id.
+func (l Lineage) CopiedFrom(id uint64) bool {
+	for _, a := range slices.Backward(l.GetAncestors()) {
+		if !a.Copied || a.ClusterId == id {
+			return a.Copied
+		}
+	}
+	return false
+}
+
+// Descend returns the lineage of a cluster that has been restored from parent, and has a new id.
+func (l Lineage) Descend(parent *pb.Ancestor, id uint64) Lineage {
+	ancestors := append(slices.Clip(l.GetAncestors()), parent)
+	return Lineage{&pb.Lineage{ClusterId: id, Ancestors: ancestors[max(len(ancestors)-maxAncestors, 0):], Losses: l.GetLosses()}}
+}
+
+// Lose returns the lineage with one more loss, and without those that no feed can reach any longer.
+func (l Lineage) Lose(loss *pb.Loss, horizon timestamp.TS) Lineage {
+	losses := append(l.Unaccepted(horizon, timestamp.Max, nil), loss)
+	return Lineage{&pb.Lineage{ClusterId: l.GetClusterId(), Ancestors: l.GetAncestors(), Losses: losses}}
+}
+
+// Unaccepted returns the losses that may have taken commits above from and at or below until, but for those with the given ids.
+func (l Lineage) Unaccepted(from, until timestamp.TS, accepted []string) (losses []*pb.Loss) {
+	for _, loss := range l.GetLosses() {
+		if max(uint64(from), loss.From) < min(uint64(until), loss.Until) && !slices.Contains(accepted, loss.Id) {
+			losses = append(losses, loss)
+		}
+	}
+	return losses
+}
