@@ -141,9 +141,9 @@ func TestWhateverIsQueuedForAClientThatDoesNotReadIsCharged(t *testing.T) {
 				n := start(t, Config{Role: role, Limits: Limits{ClientBytes: testClientBytes, Stall: time.Hour}})
 				p := dialClogged(t, n)
 				eventually(t, "the node's write waits", func() bool {
-					return slices.ContainsFunc(n.door.clients(), func(c *conn) bool { return c.outbox.stall.Load() > 0 })
+					return slices.ContainsFunc(n.limiter.clients(), func(c *conn) bool { return c.outbox.stall.Load() > 0 })
 				})
-				c := n.door.clients()[0]
+				c := n.limiter.clients()[0]
 				for i := 0; i < 1000 && p.flush() == nil; i++ {
 					for range 100 {
 						provoke(p)
@@ -211,7 +211,7 @@ func TestARequestIsChargedBeforeItIsFinishedAndMustBeFinishedSoon(t *testing.T) 
 			if code, err := p.awaitEnd(); code != fmt.Sprint(int(codes.Canceled)) {
 				t.Errorf("the call ended with the code %q, %v", code, err)
 			}
-			eventually(t, "it is charged as if it were decoded", func() bool { return patient.door.clientBytes.Load() > decodedFactor*size })
+			eventually(t, "it is charged as if it were decoded", func() bool { return patient.limiter.clientBytes() > decodedFactor*size })
 		})
 	}
 }
@@ -244,7 +244,7 @@ func TestAReplyIsChargedThoughItsClientAsksForCompression(t *testing.T) {
 	if _, err := p.awaitHeaders(); err != nil {
 		t.Fatal(err)
 	}
-	if charged := n.door.clientBytes.Load(); charged < 8<<20 {
+	if charged := n.limiter.clientBytes(); charged < 8<<20 {
 		t.Errorf("%d bytes are charged", charged)
 	}
 }
@@ -366,14 +366,14 @@ func TestHTTPHeadersAndBodiesAreBounded(t *testing.T) {
 		if resp, err := http.ReadResponse(bufio.NewReader(c), nil); err != nil || resp.StatusCode != want {
 			t.Fatalf("%.50q got %v, %v", request, resp, err)
 		}
-		eventually(t, "its connection is closed", func() bool { return n.door.open() == 0 })
+		eventually(t, "its connection is closed", func() bool { return n.limiter.open() == 0 })
 	}
 
 	hold(t, n, nil)
-	eventually(t, "an idle connection is charged nothing", func() bool { return n.door.clientBytes.Load() == 0 })
+	eventually(t, "an idle connection is charged nothing", func() bool { return n.limiter.clientBytes() == 0 })
 	unfinished := "GET /healthz HTTP/1.1\r\n" + strings.Repeat("A: b\r\n", 10_000)
 	fmt.Fprint(connect(t, n), unfinished)
-	eventually(t, "headers are charged before they end", func() bool { return n.door.clientBytes.Load() > int64(10*len(unfinished)) })
+	eventually(t, "headers are charged before they end", func() bool { return n.limiter.clientBytes() > int64(10*len(unfinished)) })
 }
 
 // However many calls a flood has sent, few are runnable at once, and so the oracle's goroutines get their turns.

@@ -29,7 +29,7 @@ func (echo) Raft(stream tikvpb.Tikv_RaftServer) error {
 func clogged(t *testing.T, n *Node) *rawPeer {
 	p := dialClogged(t, n)
 	eventually(t, "the node's write waits", func() bool {
-		return slices.ContainsFunc(n.door.clients(), func(c *conn) bool { return c.outbox.stall.Load() > 0 })
+		return slices.ContainsFunc(n.limiter.clients(), func(c *conn) bool { return c.outbox.stall.Load() > 0 })
 	})
 	return p
 }
@@ -85,7 +85,7 @@ func TestCallsThatHaveEndedCannotBeMadeToHoldMemory(t *testing.T) {
 				}
 			}
 			if held := liveHeap() - before; held > mostBytes {
-				t.Errorf("the node holds %d MiB, and has charged %d", held>>20, n.door.clientBytes.Load()>>20)
+				t.Errorf("the node holds %d MiB, and has charged %d", held>>20, n.limiter.clientBytes()>>20)
 			}
 		})
 	}
@@ -98,7 +98,7 @@ func TestAClientWhoseRepliesFillItsLinkIsNotChargedForRequestsThatWereRead(t *te
 	request := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded...)
 	n := start(t, Config{Role: "store", Limits: Limits{ClientBytes: testClientBytes}})
 	p := clogged(t, n)
-	c := n.door.clients()[0]
+	c := n.limiter.clients()[0]
 	for range 4 * testClientBytes / requestBytes {
 		p.send(p.open(healthCheck), nil, true) // As a store's real calls are, it is served as a stream.
 		stream := p.open("/tikvpb.Tikv/KvScan")
@@ -135,7 +135,7 @@ func TestADeadlineDoesNotKeepTheRepliesOfAClosedConnection(t *testing.T) {
 		call(stays, "/grpc.health.v1.Health/Watch", "3H", nil)
 		p.conn.Close()
 	}
-	eventually(t, "they are closed", func() bool { return n.door.open() == 1 })
+	eventually(t, "they are closed", func() bool { return n.limiter.open() == 1 })
 	began := time.Now()
 	eventually(t, "their replies are free", func() bool { return liveHeap() < before+2*replyBytes })
 	if took := time.Since(began); took > 5*time.Second { // Other timers bring a sweep about in the end.

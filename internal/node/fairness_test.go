@@ -34,7 +34,7 @@ func TestAClientCannotHaveOthersDroppedBySpreadingItsCallsOverConnections(t *tes
 		}
 	}
 	watch(ca.Dir(certs.Writer, "honest"), honestCalls)
-	honest, hog := n.door.clients()[0], ca.Dir(certs.Monitor, "hog")
+	honest, hog := n.limiter.clients()[0], ca.Dir(certs.Monitor, "hog")
 	for range connections {
 		watch(hog, callsEach)
 	}
@@ -62,7 +62,7 @@ func TestAMonitorsRequestsRunOnlyAFewAtATime(t *testing.T) {
 			}
 		})
 	}
-	eventually(t, "all have come", func() bool { return n.door.open() == requests && running.Load() > 0 })
+	eventually(t, "all have come", func() bool { return n.limiter.open() == requests && running.Load() > 0 })
 	if code, body := get(n, ca.Dir(certs.Monitor, "other"), "/metrics"); code != http.StatusOK {
 		t.Errorf("another monitor got %d %s", code, body)
 	}
@@ -82,17 +82,17 @@ func TestAReplyMayNotWaitForEverBehindAShutWindow(t *testing.T) {
 	if _, err := p.awaitHeaders(); err != nil {
 		t.Fatal(err)
 	}
-	since := n.door.checks.Load()
-	eventually(t, "the limit has passed twice", func() bool { return n.door.checks.Load() > since+2*stallChecks })
-	if charged := n.door.clientBytes.Load(); charged > 0 {
+	since := n.limiter.checks.Load()
+	eventually(t, "the limit has passed twice", func() bool { return n.limiter.checks.Load() > since+2*stallChecks })
+	if charged := n.limiter.clientBytes(); charged > 0 {
 		t.Errorf("the node still holds %d bytes", charged)
 	}
 }
 
-// awaitChecks waits until the door has looked at its connections so many more times.
+// awaitChecks waits until the limiter has looked at its connections so many more times.
 func awaitChecks(t *testing.T, n *Node, checks int64) {
-	since := n.door.checks.Load()
-	eventually(t, "the checks have passed", func() bool { return n.door.checks.Load() > since+checks })
+	since := n.limiter.checks.Load()
+	eventually(t, "the checks have passed", func() bool { return n.limiter.checks.Load() > since+checks })
 }
 
 func TestALargeReplyMayBeReadSlowly(t *testing.T) {
@@ -133,7 +133,7 @@ func TestAFeedMayWaitBehindAShutWindow(t *testing.T) {
 			if _, err := p.awaitHeaders(); err != nil {
 				t.Fatal(err)
 			}
-			c := n.door.clients()[0]
+			c := n.limiter.clients()[0]
 			if open {
 				p.send(p.open(healthCheck), nil, true)
 				_ = p.flush() // It fails only if the client has been dropped.
@@ -196,37 +196,37 @@ func TestFeedsOfManyPrefixesAreNotDroppedWhileTheyWaitToBeAccepted(t *testing.T)
 		}
 	}
 	const tooMany, sliceBytes = 10_000, 24
-	before := n.door.clientBytes.Load()
-	if ok, charged := open(make([][]byte, tooMany)), n.door.clientBytes.Load()-before; !ok || charged < tooMany*sliceBytes {
+	before := n.limiter.clientBytes()
+	if ok, charged := open(make([][]byte, tooMany)), n.limiter.clientBytes()-before; !ok || charged < tooMany*sliceBytes {
 		t.Errorf("a request of %d empty prefixes was charged %d bytes", tooMany, charged)
 	}
 }
 
 // gRPC loses a reply that is queued just after its call's reset. Only this event shows that.
 func TestAReplyToACallThatWasResetIsNotWaitedFor(t *testing.T) {
-	c := &conn{door: newDoor(Limits{})}
+	c := &conn{limiter: newConnLimiter(Limits{})}
 	reset := &call{conn: c, replies: backlog{conn: c}}
 	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), callKey{}, reset))
 	reset.replies.adjust(1, 0)
 	cancel()
-	bookkeeper{}.HandleRPC(ctx, &stats.OutPayload{})
+	statsHandler{}.HandleRPC(ctx, &stats.OutPayload{})
 	if checks := c.outbox.longestWait(2 * stallChecks); checks > 0 {
 		t.Errorf("it has waited for %d checks", checks)
 	}
 }
 
 func TestAReplyThatIsLostToAResetIsChargedForJustAsLongAsItIsKept(t *testing.T) {
-	c := &conn{door: newDoor(Limits{})}
-	c.tab.open.Store(true)
+	c := &conn{limiter: newConnLimiter(Limits{})}
+	c.memory.Open(&c.limiter.memory)
 	reset := &call{conn: c, replies: backlog{conn: c}}
 	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), callKey{}, reset))
 	written := reset.replies.track(nil).(rpc.Tracked).Queued(freeBytes)
 	cancel()
-	bookkeeper{}.HandleRPC(ctx, &stats.OutPayload{})
+	statsHandler{}.HandleRPC(ctx, &stats.OutPayload{})
 	charged := func() int64 {
 		runtime.GC()
 		c.queueEmptied()
-		c.outbox.writeOff()
+		c.outbox.releaseCollected()
 		return c.charged()
 	}
 	if bytes := charged(); bytes < freeBytes {
@@ -244,7 +244,7 @@ func TestAClientThatGivesUpOnCallsIsLeftWithNoCharge(t *testing.T) {
 	if _, err := health.Check(t.Context(), &grpc_health_v1.HealthCheckRequest{}); err != nil {
 		t.Fatal(err)
 	}
-	c := n.door.clients()[0]
+	c := n.limiter.clients()[0]
 	var callers sync.WaitGroup
 	for range 16 {
 		callers.Go(func() {

@@ -28,7 +28,7 @@ func (h healthService) Watch(req *healthpb.HealthCheckRequest, stream healthpb.H
 	return h.Server.Watch(req, stream)
 }
 
-// registerStrictly is for a node whose door lets clients send requests of any size. It declares
+// registerStrictly is for a node that lets clients send requests of any size. It declares
 // the unary calls as streams, which makes no difference on the wire, so as to read their requests itself.
 func (h healthService) registerStrictly(g *grpc.Server) {
 	g.RegisterService(&grpc.ServiceDesc{ServiceName: healthpb.Health_ServiceDesc.ServiceName, Streams: []grpc.StreamDesc{

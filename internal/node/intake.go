@@ -1,14 +1,11 @@
 package node
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
 	"net"
 	"slices"
 	"sync"
 
-	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
@@ -24,12 +21,8 @@ import (
 //
 // Other nodes' handlers may keep a request waiting, and take it only when it is whole. There the client is charged instead.
 
-const (
-	// intakeBufferBytes takes the place of gRPC's own buffer, which is of the same size.
-	intakeBufferBytes = 32 << 10
-	// waitingFrameBytes is about what a frame takes beside its buffer, in gRPC's queue and in its inbox.
-	waitingFrameBytes = 128
-)
+// waitingFrameBytes is about what a frame takes beside its buffer, in gRPC's queue and in its inbox.
+const waitingFrameBytes = 128
 
 // bufferSizes are those of the server's pool, in ascending order. With gRPC's own, frames of just over 1 KiB would take four times the window.
 var bufferSizes = []int{256, 3 << 9, 2 << 10, 3 << 10, 4 << 10, 6 << 10, 8 << 10, 12 << 10, 16 << 10, 32 << 10, rpc.WriteBufferBytes, 1 << 20}
@@ -43,20 +36,18 @@ func bufferFor(length int) int {
 }
 
 // An intake hands gRPC a connection's frames one at a time, and so knows which stream each new call has.
-// It does not check them: on malformed frames, gRPC closes the connection.
+// It throttles a client's frames and charges for them before gRPC sees them.
 type intake struct {
 	net.Conn
-	client *conn
-	door   *door
+	client  *conn
+	limiter *connLimiter
 
 	// Only the goroutine that reads touches these.
-	buffered *bufio.Reader
-	stream   uint32 // Of the present frame,
-	left     int    // and how much of it gRPC has yet to read.
-	frames   frameCount
+	reader frameReader
+	frames frameCount
 
 	mu      sync.Mutex
-	fell    sync.Cond // Signalled when unread does.
+	fell    sync.Cond // Signalled when unread falls.
 	unread  int64
 	inboxes map[uint32]*inbox
 }
@@ -78,66 +69,59 @@ type inbox struct {
 type waitingFrame struct{ end, overhead int64 }
 
 func newIntake(c *conn) *intake {
-	in := &intake{
-		Conn: c, client: c, door: c.door, buffered: bufio.NewReaderSize(c, intakeBufferBytes),
-		left: len(http2.ClientPreface), inboxes: map[uint32]*inbox{},
-	}
+	in := &intake{Conn: c, client: c, limiter: c.limiter, reader: newFrameReader(c), inboxes: map[uint32]*inbox{}}
 	in.fell.L = &in.mu
 	return in
 }
 
 func (in *intake) Read(p []byte) (int, error) {
-	if in.left == 0 {
+	if in.reader.left == 0 {
 		if err := in.beginFrame(); err != nil {
 			return 0, err
 		}
 	}
-	n, err := in.buffered.Read(p[:min(len(p), in.left)])
-	in.left -= n
+	n, data, err := in.reader.read(p)
+	if c := in.client; c.uploads != nil && c.isClient() {
+		if err := c.chargeUpload(&in.reader, data); err != nil {
+			return 0, err
+		}
+	}
 	return n, err
 }
 
 func (in *intake) beginFrame() error {
-	if in.client.dropped.Load() {
-		return net.ErrClosed // What is left in the buffer would take no turns.
+	c := in.client
+	if c.dropped.Load() {
+		return net.ErrClosed // The frames that are left in the buffer would not be throttled.
 	}
-	h, err := in.buffered.Peek(frameHeaderBytes)
-	if err != nil {
+	if err := in.reader.next(); err != nil {
 		return err
 	}
-	frame := parseFrameHeader(h)
-	if c := in.client; c.countsFrames() && c.isClient() && in.frames.add(frame) && !in.door.turns.take(c.serving, turnBytes) {
-		return net.ErrClosed
-	}
-	data := int(frame.Length)
-	in.stream, in.left = frame.StreamID, frameHeaderBytes+data
-	if frame.Type != http2.FrameData || data == 0 {
-		return nil
-	}
-	if frame.Flags.Has(http2.FlagDataPadded) {
-		if h, err = in.buffered.Peek(frameHeaderBytes + 1); err != nil {
-			return err
+	f := in.reader.frame
+	if c.isClient() {
+		c.chargeFrames(queuedBytesFor(f))
+		if c.countsFrames() && in.frames.add(f.FrameHeader) && !in.limiter.turns.take(c.serving, turnBytes) {
+			return net.ErrClosed
 		}
-		data = max(data-1-int(h[frameHeaderBytes]), 0)
 	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for !in.door.chargesMessages && in.unread > 0 && in.unread >= in.door.UnreadBytes-in.door.unreadBytes.Load() {
-		in.fell.Wait()
-	}
-	if b := in.inboxes[in.stream]; b != nil && data > 0 {
-		overhead := int64(bufferFor(int(frame.Length)) - data + waitingFrameBytes)
-		b.arrived, b.overhead = b.arrived+int64(data), b.overhead+overhead
-		b.frames = append(b.frames, waitingFrame{b.arrived, overhead})
-		b.recountLocked()
+	if f.data > 0 {
+		in.admitData(f)
 	}
 	return nil
 }
 
-func parseFrameHeader(h []byte) http2.FrameHeader {
-	return http2.FrameHeader{
-		Length: binary.BigEndian.Uint32(h) >> 8, Type: http2.FrameType(h[3]), Flags: http2.Flags(h[4]),
-		StreamID: binary.BigEndian.Uint32(h[5:]) &^ (1 << 31),
+// admitData counts a DATA frame as unread. On a store it first waits until there is room.
+func (in *intake) admitData(f frame) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for !in.limiter.chargesMessages && in.unread > 0 && in.unread >= in.limiter.UnreadBytes-in.limiter.unreadBytes.Load() {
+		in.fell.Wait()
+	}
+	if b := in.inboxes[f.StreamID]; b != nil {
+		overhead := int64(bufferFor(int(f.Length)) - f.data + waitingFrameBytes)
+		b.arrived, b.overhead = b.arrived+int64(f.data), b.overhead+overhead
+		b.frames = append(b.frames, waitingFrame{b.arrived, overhead})
+		b.recountLocked()
 	}
 }
 
@@ -145,7 +129,7 @@ func parseFrameHeader(h []byte) http2.FrameHeader {
 func (in *intake) open() *inbox {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	b := &inbox{intake: in, stream: in.stream, users: 1}
+	b := &inbox{intake: in, stream: in.reader.frame.StreamID, users: 1}
 	in.inboxes[b.stream] = b
 	return b
 }
@@ -160,8 +144,8 @@ func (b *inbox) recountLocked() {
 	change := max(b.arrived-b.asked, 0) + b.overhead - b.counted
 	b.counted += change
 	b.intake.unread += change
-	b.intake.door.unreadBytes.Add(change)
-	if b.intake.door.chargesMessages {
+	b.intake.limiter.unreadBytes.Add(change)
+	if b.intake.limiter.chargesMessages {
 		b.intake.client.charge(change)
 	}
 	if change < 0 {

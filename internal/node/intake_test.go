@@ -104,7 +104,7 @@ func TestAClientIsChargedForRequestsThatWaitForTheirHandler(t *testing.T) {
 	if _, err := p.awaitEnd(); err != nil {
 		t.Fatal(err)
 	}
-	if charged := n.door.clientBytes.Load(); charged < calls*(windowBytes-frameBytes) {
+	if charged := n.limiter.clientBytes(); charged < calls*(windowBytes-frameBytes) {
 		t.Errorf("each call is charged %d bytes", charged/calls)
 	}
 }
@@ -128,7 +128,7 @@ func TestAClientIsChargedForTheFramesOfRequestsThatWait(t *testing.T) {
 			if _, err := p.awaitEnd(); err != nil {
 				t.Fatal(err)
 			}
-			if held, charged := liveHeap()-before, n.door.clientBytes.Load(); held > charged {
+			if held, charged := liveHeap()-before, n.limiter.clientBytes(); held > charged {
 				t.Errorf("each call holds %d KiB, and is charged %d", held/calls>>10, charged/calls>>10)
 			}
 		})
@@ -157,7 +157,7 @@ func TestAClientIsChargedForThePaddingAndTheBuffersOfFramesThatWait(t *testing.T
 			if _, err := p.awaitEnd(); err != nil {
 				t.Fatal(err)
 			}
-			if held, charged := liveHeap()-before, n.door.clientBytes.Load(); held > charged {
+			if held, charged := liveHeap()-before, n.limiter.clientBytes(); held > charged {
 				t.Errorf("each call holds %d KiB, and is charged %d", held/calls>>10, charged/calls>>10)
 			}
 		})
@@ -181,7 +181,7 @@ func TestAnIdleStreamIsChargedForItsGoroutineToo(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if held, charged := inUse()-before, n.door.clientBytes.Load(); held > charged {
+	if held, charged := inUse()-before, n.limiter.clientBytes(); held > charged {
 		t.Errorf("each call holds %d bytes, and is charged %d", held/calls, charged/calls)
 	}
 }
@@ -195,7 +195,7 @@ func TestAStreamIsNotChargedForRequestsThatItsHandlerHasTaken(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	eventually(t, "nothing is counted", func() bool { return n.door.unreadBytes.Load() == 0 })
+	eventually(t, "nothing is counted", func() bool { return n.limiter.unreadBytes.Load() == 0 })
 }
 
 // With a limit of one byte, anything that stayed on the count would stop the connection for good.
@@ -242,7 +242,7 @@ func TestOnlyWhatAHandlerWillReadMakesAConnectionWait(t *testing.T) {
 					break
 				}
 			}
-			eventually(t, "nothing is counted", func() bool { return n.door.unreadBytes.Load() == 0 })
+			eventually(t, "nothing is counted", func() bool { return n.limiter.unreadBytes.Load() == 0 })
 		})
 	}
 }

@@ -73,16 +73,16 @@ func TestFullNodeStillAdmitsNodesAndAdmins(t *testing.T) {
 
 func TestNoRoleAndNoCertificateCanTakeEveryConnection(t *testing.T) {
 	const files = 8000
-	fill := func(d *door, role certs.Role, names int) (admitted int) {
+	fill := func(d *connLimiter, role certs.Role, names int) (admitted int) {
 		for i := range files {
-			if d.admit(&conn{door: d, caller: certs.Identity{Role: role, Name: fmt.Sprint(i % names)}}) == nil {
+			if d.admit(&conn{limiter: d, caller: certs.Identity{Role: role, Name: fmt.Sprint(i % names)}}) == nil {
 				admitted++
 			}
 		}
 		return admitted
 	}
-	fresh := func() *door {
-		d := newDoor(Limits{})
+	fresh := func() *connLimiter {
+		d := newConnLimiter(Limits{})
 		d.files = func() int { return files }
 		return d
 	}

@@ -25,7 +25,7 @@ import (
 // and its unsent replies. When all clients together pass Limits.ClientBytes, the one that
 // holds the most loses a connection. Making calls wait instead would let one client that never
 // reads stop all the others. A store bounds its writers' messages in its own request
-// path, and leaves only the rest to the door.
+// path, and leaves only the rest to the connection limiter.
 
 const (
 	// callBytes is about what a call takes besides its messages and its handler's stack, and stackBytes is that.
@@ -52,69 +52,41 @@ const (
 	parsedFactor, acceptedFactor = 16, 2
 )
 
-func (d *door) window() int64 {
-	if d.chargesMessages {
+func (l *connLimiter) window() int64 {
+	if l.chargesMessages {
 		return windowBytes
 	}
 	return storeWindowBytes
 }
 
-// A tab is what one client's connection is charged with.
-type tab struct {
-	// open is false for a connection that is not a client's, and once it is closed.
-	open  atomic.Bool
-	mu    sync.Mutex
-	bytes int64
-}
+// isClient is false for the connection of a node or an admin, and for one that was closed.
+func (c *conn) isClient() bool { return c.memory.IsOpen() }
 
-func (c *conn) isClient() bool { return c.tab.open.Load() }
-
-// charge adds bytes, which may be negative, to c's tab.
+// charge adds bytes, which may be negative, to c's memory account.
 func (c *conn) charge(bytes int64) {
-	if c == nil || bytes == 0 || !c.tab.open.Load() {
-		return
-	}
-	var total int64
-	c.tab.mu.Lock()
-	if c.tab.open.Load() {
-		c.tab.bytes += bytes
-		total = c.door.clientBytes.Add(bytes)
-	}
-	c.tab.mu.Unlock()
-	if bytes > 0 && total > c.door.ClientBytes {
-		c.door.evict()
+	if c != nil && int64(c.memory.Charge(int(bytes))) > c.limiter.ClientBytes && bytes > 0 {
+		c.limiter.evict()
 	}
 }
 
-// closeTab forgets c's charges, and all that follow. gRPC does not release the messages
-// that a closed connection leaves behind, but only drops them.
-func (c *conn) closeTab() {
-	c.tab.mu.Lock()
-	defer c.tab.mu.Unlock()
-	c.tab.open.Store(false)
-	c.door.clientBytes.Add(-c.tab.bytes)
-	c.tab.bytes = 0
-}
+func (c *conn) charged() int64 { return int64(c.memory.Used()) }
 
-func (c *conn) charged() int64 {
-	c.tab.mu.Lock()
-	defer c.tab.mu.Unlock()
-	return c.tab.bytes
-}
+// clientBytes returns what all clients together are charged.
+func (l *connLimiter) clientBytes() int64 { return int64(l.memory.Used()) }
 
 // evict closes connections until the rest are within the limit. It takes the largest of the certificate
 // that holds the most, or a client that spread its calls thinly could have the others dropped in its place.
-func (d *door) evict() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for d.clientBytes.Load() > d.ClientBytes {
+func (l *connLimiter) evict() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.clientBytes() > l.ClientBytes {
 		type share struct {
 			total, most int64
 			largest     *conn
 		}
 		shares := map[holder]share{}
 		var worst share
-		for c := range d.conns {
+		for c := range l.conns {
 			who, bytes := holder{c.caller.Role, c.caller.Name}, c.charged()
 			s := shares[who]
 			if s.total += bytes; bytes > s.most {
@@ -127,15 +99,15 @@ func (d *door) evict() {
 		if worst.largest == nil {
 			return
 		}
-		d.drop(worst.largest, "clients hold too much of this node's memory in calls and unread replies, and it held the most")
+		l.drop(worst.largest, "clients hold too much of this node's memory in calls and unread replies, and it held the most")
 	}
 }
 
-func (d *door) drop(c *conn, why string) {
+func (l *connLimiter) drop(c *conn, why string) {
 	c.dropped.Store(true)
-	c.closeTab()
+	c.memory.Close() // gRPC drops the messages of a closed connection without releasing them.
 	c.raw.Close()
-	d.dropped(c, why)
+	l.dropped(c, why)
 }
 
 // An httpRequest is the one that a client is sending, or that is being answered.
@@ -184,19 +156,19 @@ type backlog struct {
 	bytes, free int64
 	window      int64 // What the client can still send to the call, which nobody will read.
 	untimed     bool
-	latest      atomic.Pointer[receipt] // Of the reply that is being sent.
+	latest      atomic.Pointer[replyHandle] // Of the reply that is being sent.
 }
 
-// A debt is what one reply adds to its backlog.
-type debt struct {
+// A replyCharge is what one reply adds to its backlog.
+type replyCharge struct {
 	backlog *backlog
 	bytes   atomic.Int64
 }
 
-func (d *debt) settle() { d.backlog.adjust(-d.bytes.Swap(0), 0) }
+func (d *replyCharge) release() { d.backlog.adjust(-d.bytes.Swap(0), 0) }
 
-// A receipt goes with a reply. Once that is sent, nothing but gRPC's buffer refers to it.
-type receipt struct{ *debt }
+// A replyHandle goes with a reply. Once that is sent, nothing but gRPC's buffer refers to it.
+type replyHandle struct{ *replyCharge }
 
 // adjust changes the backlog, and what it may have free of charge.
 func (b *backlog) adjust(bytes, free int64) {
@@ -229,7 +201,7 @@ func (b *backlog) untime() {
 func (b *backlog) abandon() {
 	b.mu.Lock()
 	before := b.costLocked()
-	b.window = b.conn.door.window()
+	b.window = b.conn.limiter.window()
 	change := b.costLocked() - before
 	b.mu.Unlock()
 	b.conn.charge(change)
@@ -244,10 +216,10 @@ func (b *backlog) costLocked() int64 {
 
 func (b *backlog) track(reply any) any {
 	return rpc.Tracked{Message: reply, Progress: b.progress, Queued: func(bytes int) (written func()) {
-		r := &receipt{&debt{backlog: b}}
+		r := &replyHandle{&replyCharge{backlog: b}}
 		b.adjust(r.bytes.Add(int64(bytes+queuedMessageBytes)), 0)
 		b.latest.Store(r)
-		return func() { r.settle() }
+		return func() { r.release() }
 	}}
 }
 
@@ -255,7 +227,7 @@ func (b *backlog) track(reply any) any {
 func (c *conn) chargeCall(headers map[string][]string) (end func(drained bool)) {
 	const headerOverheadBytes = 64
 	bytes := int64(callBytes)
-	if c.door.chargesMessages {
+	if c.limiter.chargesMessages {
 		bytes += stackBytes
 	}
 	for name, values := range headers {
@@ -287,14 +259,14 @@ func timerSweep(ctx context.Context) (sweep func()) {
 	}
 }
 
-// A bookkeeper hears of what no interceptor does.
-type bookkeeper struct{}
+// A statsHandler sees the events of calls and connections that no interceptor does.
+type statsHandler struct{}
 
 type hangUpKey struct{}
 
 // TagConn has the calls of a client end with its connection. gRPC never cancels a call that
 // guardCall refuses, whose timer would otherwise stay until a deadline of the client's choosing.
-func (bookkeeper) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+func (statsHandler) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
 	if !connOf(ctx).isClient() {
 		return ctx
 	}
@@ -302,7 +274,7 @@ func (bookkeeper) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Con
 	return context.WithValue(ctx, hangUpKey{}, cancel)
 }
 
-func (bookkeeper) HandleConn(ctx context.Context, event stats.ConnStats) {
+func (statsHandler) HandleConn(ctx context.Context, event stats.ConnStats) {
 	if _, ended := event.(*stats.ConnEnd); ended {
 		if cancel, ok := ctx.Value(hangUpKey{}).(context.CancelFunc); ok {
 			cancel()
@@ -310,11 +282,11 @@ func (bookkeeper) HandleConn(ctx context.Context, event stats.ConnStats) {
 	}
 }
 
-func (bookkeeper) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+func (statsHandler) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
 
 // HandleRPC charges a call for its latest request as soon as that is decoded. gRPC then
 // waits for the client to say that it is the last, before it calls any interceptor.
-func (bookkeeper) HandleRPC(ctx context.Context, event stats.RPCStats) {
+func (statsHandler) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	switch e := event.(type) {
 	case *stats.InPayload:
 		if c := callOf(ctx); c != nil {
@@ -330,7 +302,7 @@ func (bookkeeper) HandleRPC(ctx context.Context, event stats.RPCStats) {
 		// The call was reset. gRPC never gives back a reply that was queued just after that.
 		if ctx.Err() != nil && context.Cause(ctx) != errRequestLate {
 			c.replies.untime()
-			c.conn.outbox.doubt(sent)
+			c.conn.outbox.noteMaybeDropped(sent)
 		}
 	case *stats.End:
 		callOf(ctx).chargeRequest(handlerReturned)
@@ -342,7 +314,7 @@ const handlerReturned = -1
 // chargeRequest replaces the charge for the previous request. A handler may leave
 // a goroutine behind that receives one more, which is then not charged.
 func (c *call) chargeRequest(bytes int64) {
-	if c == nil || !c.conn.door.chargesMessages {
+	if c == nil || !c.conn.limiter.chargesMessages {
 		return
 	}
 	c.mu.Lock()

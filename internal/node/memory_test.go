@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -92,9 +93,9 @@ func TestNothingStaysChargedOnceCallsHaveEnded(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		eventually(t, "the unread reply is charged", func() bool { return n.door.clientBytes.Load() > 8<<20 })
+		eventually(t, "the unread reply is charged", func() bool { return n.limiter.clientBytes() > 8<<20 })
 		cancel()
-		eventually(t, "nothing is charged", func() bool { return n.door.clientBytes.Load() == 0 && n.door.open() == 1 })
+		eventually(t, "nothing is charged", func() bool { return n.limiter.clientBytes() == 0 && n.limiter.open() == 1 })
 	})
 }
 
@@ -134,12 +135,28 @@ func TestAnHTTPClientThatLeavesALargeReplyUnreadIsDropped(t *testing.T) {
 	eventually(t, "all but one are dropped", func() bool { return len(ended) == readers-1 })
 }
 
+// meter reads a connection in pieces of at most so many bytes, until its first error.
+func meter(conn io.Reader, pieceBytes int) (*uploadMeter, error) {
+	m, r, piece := newUploadMeter(), newFrameReader(conn), make([]byte, pieceBytes)
+	for {
+		if r.left == 0 {
+			if err := r.next(); err != nil {
+				return m, err
+			}
+		}
+		_, data, err := r.read(piece)
+		if err = errors.Join(err, m.add(&r, data)); err != nil {
+			return m, err
+		}
+	}
+}
+
 // The script's bytes choose the frames, and the meter reads them in pieces of any size.
 func FuzzTheUploadMeterCountsExactlyTheUnfinishedRequests(f *testing.F) {
 	f.Add([]byte("\x00\x03\x01\x90\x20\x02\x00\x11\x41\xff\x61\x00\x82\x07"), uint8(1))
 	f.Add([]byte("\x00\x69\x01\x04\x21\x01\x01\x64\x02\x00\x42\x05"), uint8(200))
 	f.Fuzz(func(t *testing.T, script []byte, piece uint8) {
-		_ = newUploadMeter().read(append([]byte(http2.ClientPreface), script...)) // No bytes may make it panic.
+		_, _ = meter(strings.NewReader(http2.ClientPreface+string(script)), 1+int(piece)) // No bytes may make it panic.
 		const messageBytes = prefixBytes + 100
 		message := append(binary.BigEndian.AppendUint32([]byte{0}, messageBytes-prefixBytes), bytes.Repeat([]byte{1}, messageBytes-prefixBytes)...)
 		wire := bytes.NewBufferString(http2.ClientPreface)
@@ -165,11 +182,9 @@ func FuzzTheUploadMeterCountsExactlyTheUnfinishedRequests(f *testing.F) {
 			}
 			sent[stream] = (sent[stream] + size) % messageBytes
 		}
-		m := newUploadMeter()
-		for wire.Len() > 0 {
-			if err := m.read(wire.Next(1 + int(piece))); err != nil {
-				t.Fatal(err)
-			}
+		m, err := meter(wire, 1+int(piece))
+		if err != io.EOF {
+			t.Fatal(err)
 		}
 		var total int64
 		for stream, want := range sent {

@@ -25,10 +25,10 @@ func (n *Node) registerMetrics(role string) {
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rangefeed_node_connections", Help: "Open connections to this node.",
-	}, func() float64 { return float64(n.door.open()) })
+	}, func() float64 { return float64(n.limiter.open()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rangefeed_node_client_bytes", Help: "Memory in clients' calls, requests and unsent replies. On a store, it leaves out writers' messages.",
-	}, func() float64 { return float64(n.door.clientBytes.Load()) })
+	}, func() float64 { return float64(n.limiter.clientBytes()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rangefeed_node_ready", Help: "1 while /healthz answers 200.", ConstLabels: prometheus.Labels{"role": role},
 	}, func() float64 {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"weak"
 
+	"golang.org/x/net/http2"
+
 	"github.com/rangefeed/rangefeed/internal/rpc"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
@@ -29,7 +31,21 @@ const (
 	stallChecks = 30
 )
 
-// An outbox is what is known of a client's reading.
+// queuedBytesFor returns the most that gRPC can queue for its writer because of a frame, apart from the replies of handlers.
+func queuedBytesFor(f frame) int64 {
+	switch f.Type {
+	case http2.FrameData:
+		return 0
+	case http2.FrameHeaders:
+		return refusalBytes
+	case http2.FrameSettings:
+		return queuedMessageBytes + 2*int64(f.Length)
+	default:
+		return queuedMessageBytes
+	}
+}
+
+// An outbox tracks what gRPC has queued for a client, and whether the client is reading it.
 type outbox struct {
 	// Both of these have been charged. gRPC may have yet to act on the frames of the latest Read,
 	// so they are kept apart, and only the goroutine that reads touches their sum.
@@ -44,43 +60,43 @@ type outbox struct {
 	feeds atomic.Int32 // While one is open, the client may stall for as long as it likes.
 
 	// A client can also read its socket, and keep a call's window shut. These are the calls that
-	// have replies waiting, each with the door's count of checks at its latest progress.
+	// have replies waiting, each with the limiter's count of checks at its latest progress.
 	mu      sync.Mutex
 	waiting map[*backlog]int64
-	// doubtful has the replies that gRPC may have dropped without a word.
-	doubtful map[weak.Pointer[receipt]]*debt
+	// maybeDropped has the replies that gRPC may have dropped without telling us.
+	maybeDropped map[weak.Pointer[replyHandle]]*replyCharge
 }
 
-// doubt takes nil for a reply that is not charged.
-func (o *outbox) doubt(r *receipt) {
+// noteMaybeDropped keeps a reply charged until gRPC writes it or it is collected. It takes nil for a reply that is not charged.
+func (o *outbox) noteMaybeDropped(r *replyHandle) {
 	if r == nil || r.bytes.Load() == 0 {
 		return
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.doubtful == nil {
-		o.doubtful = map[weak.Pointer[receipt]]*debt{}
+	if o.maybeDropped == nil {
+		o.maybeDropped = map[weak.Pointer[replyHandle]]*replyCharge{}
 	}
-	o.doubtful[weak.Make(r)] = r.debt
+	o.maybeDropped[weak.Make(r)] = r.replyCharge
 }
 
-// writeOff settles the replies that have been collected as garbage. Only that proves that gRPC does not have them.
-func (o *outbox) writeOff() {
-	var gone []*debt
+// releaseCollected releases the replies that have been collected as garbage. Only that proves that gRPC does not have them.
+func (o *outbox) releaseCollected() {
+	var gone []*replyCharge
 	o.mu.Lock()
-	for r, d := range o.doubtful {
+	for r, d := range o.maybeDropped {
 		if d.bytes.Load() == 0 || r.Value() == nil {
 			gone = append(gone, d)
-			delete(o.doubtful, r)
+			delete(o.maybeDropped, r)
 		}
 	}
 	o.mu.Unlock()
 	for _, d := range gone {
-		d.settle()
+		d.release()
 	}
 }
 
-// noteProgress begins b's time anew, or ends it.
+// noteProgress restarts the stall timer of b's replies, or stops it if none waits.
 func (c *conn) noteProgress(b *backlog, waits bool) {
 	o := &c.outbox
 	o.mu.Lock()
@@ -92,7 +108,7 @@ func (c *conn) noteProgress(b *backlog, waits bool) {
 	if o.waiting == nil {
 		o.waiting = map[*backlog]int64{}
 	}
-	o.waiting[b] = c.door.checks.Load()
+	o.waiting[b] = c.limiter.checks.Load()
 }
 
 // longestWait returns for how many checks some call's replies have made no progress.
@@ -126,7 +142,7 @@ func (c *conn) chargeTrailer(drained bool) {
 	c.charge(trailerBytes)
 	c.outbox.queued.Add(trailerBytes)
 	if !drained {
-		c.outbox.room.Add(c.door.window())
+		c.outbox.room.Add(c.limiter.window())
 	}
 }
 
@@ -170,14 +186,14 @@ func (c *conn) writeWatched(p []byte) (written int, err error) {
 }
 
 // watchOutboxes counts its own checks and not the time, so that a pause of this process blames nobody.
-func (d *door) watchOutboxes(ctx context.Context) {
-	for sleep.For(ctx, d.Stall/stallChecks) {
-		checks := d.checks.Add(1)
-		for _, c := range d.clients() {
-			c.outbox.writeOff()
+func (l *connLimiter) watchOutboxes(ctx context.Context) {
+	for sleep.For(ctx, l.Stall/stallChecks) {
+		checks := l.checks.Add(1)
+		for _, c := range l.clients() {
+			c.outbox.releaseCollected()
 			switch o, stall := &c.outbox, c.outbox.stall.Load(); {
 			case o.longestWait(checks) > stallChecks, stall > stallChecks && o.feeds.Load() == 0:
-				d.drop(c, fmt.Sprintf("it has left its replies unread for %s", d.Stall))
+				l.drop(c, fmt.Sprintf("it has left its replies unread for %s", l.Stall))
 			case stall == 0:
 				if !o.wrote.Swap(false) {
 					c.queueEmptied()
@@ -189,10 +205,10 @@ func (d *door) watchOutboxes(ctx context.Context) {
 	}
 }
 
-func (d *door) clients() (clients []*conn) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for c := range d.conns {
+func (l *connLimiter) clients() (clients []*conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for c := range l.conns {
 		if c.isClient() {
 			clients = append(clients, c)
 		}

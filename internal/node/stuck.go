@@ -82,7 +82,7 @@ func (n *Node) keepWatch(ctx context.Context) {
 		case overdue != "" && n.Stuck() == nil:
 			err := fmt.Errorf("this node is stuck: it has waited %s for %s", n.watchdog.limit, overdue)
 			n.watchdog.stuck.Store(&err)
-			n.door.hangUp()
+			n.limiter.closeAll()
 			// Last, since the log may be on that disk.
 			n.Log.Error(err.Error() + "; it serves nobody until that ends: check the disk, or restart the node")
 		case overdue == "" && n.Stuck() != nil:

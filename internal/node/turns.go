@@ -6,16 +6,13 @@ import (
 	"runtime"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/rangefeed/rangefeed/internal/throttle"
 )
 
-// Go has no priorities. Each call of a client is a goroutine that takes its turn beside the oracle's
-// rounds, a store's loop or capture's streams, so enough calls stop those, and with them the checkpoint.
-// Refusing does not help, since a refusal costs about as much as an answer.
-//
-// So in a flood, a node lets in only so many bytes from clients for each round of the
-// scheduler. The rest wait in their sockets, and the connections take turns. With cores to
-// spare a round takes no time, and this holds nothing up.
+// In a flood, a node reads only so many bytes from clients in each round of the scheduler (see
+// package throttle). The rest wait in their sockets, and the connections take turns.
 //
 // A store's writers send it many bytes on few calls, and its handlers pace those. So over
 // gRPC it counts frames, and of a call's requests only what follows another call's.
@@ -25,7 +22,7 @@ const (
 	roundBytes = 4 << 10
 	turnBytes  = roundBytes / 2
 	// Until clients together send more than this, nobody waits for a turn, if the node keeps up.
-	calmBytesPerSecond, calmBurstBytes = 128 << 10, 32 << 10
+	allowedBytesPerSecond, allowedBurstBytes = 128 << 10, 32 << 10
 
 	// On a store, a frame counts as anyFrameBytes. One that is for another call than the last
 	// starts or wakes a goroutine, and most likely gives the loop work, so it counts as wakeBytes more.
@@ -35,44 +32,40 @@ const (
 	roundConns = 4
 )
 
+// turns throttles the bytes that a node reads from its clients.
 type turns struct {
-	calm  *calm
-	round *semaphore.Weighted
+	allowance *throttle.Allowance
+	throttle  *throttle.Throttle
 }
 
 func newTurns() *turns {
-	return &turns{newCalm(), semaphore.NewWeighted(int64(roundBytes * runtime.GOMAXPROCS(0)))}
+	perRound := roundBytes * runtime.GOMAXPROCS(0)
+	return &turns{
+		&throttle.Allowance{Rate: rate.NewLimiter(allowedBytesPerSecond, allowedBurstBytes), PerRound: perRound},
+		throttle.New(perRound, nil),
+	}
 }
 
-// take follows the reading of up to turnBytes. It holds their share of a round only while it
-// waits for a core, and never while it waits for the client. A node that is stopping gives no more
-// turns. The caller must then drop what it has read, or the flood would keep the node from stopping.
+// take follows the reading of up to turnBytes. It reports false if the node is stopping.
+// The caller must then drop what it has read, or a flood would keep the node from stopping.
 func (t *turns) take(serving context.Context, bytes int) bool {
-	if t.calm.admits(bytes) {
-		return true
-	}
-	if t.round.Acquire(serving, int64(bytes)) != nil {
-		return false
-	}
-	runtime.Gosched()
-	t.round.Release(int64(bytes))
-	return true
+	return t.allowance.Allow(bytes) || t.throttle.Wait(serving, bytes)
 }
 
 // readInTurn is for a client's connection.
 func (c *conn) readInTurn(p []byte) (int, error) {
 	if c.countsFrames() {
-		// Frames are charged once they are read, so those that may have to wait stay in the socket.
-		return c.read(p[:min(len(p), c.intake.left+turnBytes)])
+		// Frames that may have to wait for a turn stay in the socket.
+		return c.read(p[:min(len(p), c.intake.reader.left+turnBytes)])
 	}
 	n, err := c.read(p[:min(len(p), turnBytes)])
-	if !c.door.turns.take(c.serving, n) {
+	if !c.limiter.turns.take(c.serving, n) {
 		return 0, net.ErrClosed
 	}
 	return n, err
 }
 
-func (c *conn) countsFrames() bool { return c.intake != nil && !c.door.chargesMessages }
+func (c *conn) countsFrames() bool { return c.intake != nil && !c.limiter.chargesMessages }
 
 // A frameCount is what a connection has sent to a store since its last turn. It is a pure core.
 type frameCount struct {

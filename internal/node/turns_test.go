@@ -20,12 +20,12 @@ import (
 
 // stopRounds has whoever needs a turn wait, as if the scheduler's round took for ever.
 func stopRounds(t *testing.T, n *Node) (resume func()) {
-	turns, all := n.door.turns, int64(roundBytes*runtime.GOMAXPROCS(0))
-	turns.calm.rate.SetBurst(0)
-	if err := turns.round.Acquire(t.Context(), all); err != nil {
+	turns, all := n.limiter.turns, int64(roundBytes*runtime.GOMAXPROCS(0))
+	turns.allowance.Rate.SetBurst(0)
+	if err := turns.throttle.Round.Acquire(t.Context(), all); err != nil {
 		t.Fatal(err)
 	}
-	return func() { turns.round.Release(all) }
+	return func() { turns.throttle.Round.Release(all) }
 }
 
 // expectWait fails unless await, which reads c, returns only after resume.
@@ -90,10 +90,10 @@ func TestEveryKindOfFloodTakesTurnsOnEveryNode(t *testing.T) {
 func TestAnHTTPRequestTakesAWholeTurnHoweverShort(t *testing.T) {
 	n := start(t, Config{})
 	stopRounds(t, n)
-	n.door.turns.round.Release(turnBytes - 1)
+	n.limiter.turns.throttle.Round.Release(turnBytes - 1)
 	c := connect(t, n)
 	fmt.Fprint(c, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
-	expectWait(t, c, func() { n.door.turns.round.Release(1) }, func() error {
+	expectWait(t, c, func() { n.limiter.turns.throttle.Round.Release(1) }, func() error {
 		_, err := c.Read(make([]byte, 1))
 		return err
 	})
@@ -111,12 +111,12 @@ func TestCallsThatWaitForATurnAreNotReadAndDoNotOutliveTheirConnection(t *testin
 	if err := p.flush(); err != nil {
 		t.Fatal(err)
 	}
-	eventually(t, "a call waits for its turn", func() bool { return !n.door.turns.round.TryAcquire(0) })
-	if bytes := n.door.clientBytes.Load(); bytes > calls*refusalBytes/4 {
+	eventually(t, "a call waits for its turn", func() bool { return !n.limiter.turns.throttle.Round.TryAcquire(0) })
+	if bytes := n.limiter.clientBytes(); bytes > calls*refusalBytes/4 {
 		t.Errorf("the client is charged %d bytes", bytes)
 	}
-	c := n.door.clients()[0]
-	n.door.drop(c, "the test says so")
+	c := n.limiter.clients()[0]
+	n.limiter.drop(c, "the test says so")
 	if err := c.intake.beginFrame(); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("a dropped connection has yet another frame: %v", err)
 	}
@@ -160,7 +160,7 @@ func TestAFloodOfConnectionsLetsOtherGoroutinesRun(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var listener backlogged
 	listener.left.Store(conns)
-	n := &Node{listener: &listener, door: newDoor(Limits{}), Log: slog.New(slog.DiscardHandler)}
+	n := &Node{listener: &listener, limiter: newConnLimiter(Limits{}), Log: slog.New(slog.DiscardHandler)}
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { n.accept(t.Context(), nil, nil) })
@@ -182,7 +182,7 @@ func TestANodeThatIsStoppingReadsNoMoreOfAFlood(t *testing.T) {
 	stop()
 	for _, role := range []string{"control", "store", "capture"} {
 		n := start(t, Config{Role: role})
-		n.door.turns.calm.rate.SetBurst(0)
+		n.limiter.turns.allowance.Rate.SetBurst(0)
 		ours, theirs := net.Pipe()
 		go func() {
 			defer theirs.Close()

@@ -1,11 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-
-	"golang.org/x/net/http2"
 )
 
 // maxUploadBytes bounds the requests that are part of the way in on one client's connection,
@@ -19,36 +18,19 @@ var (
 )
 
 const (
-	frameHeaderBytes = 9 // Of HTTP/2: length (3 bytes), type, flags and stream (4).
-	prefixBytes      = 5 // Of a gRPC message: whether it is compressed, and its length (4).
+	prefixBytes = 5 // Of a gRPC message: whether it is compressed, and its length (4).
 	// frameOverheadBytes is about what gRPC takes to keep a frame, however short.
 	frameOverheadBytes = 64
 )
 
-// An uploadMeter follows the bytes that a client sends to the gRPC server, and counts those
-// of the requests that have yet to arrive in full. It is a pure core.
+// An uploadMeter counts the bytes of one connection's requests that have yet to arrive in full. It is a pure core.
 //
 // gRPC itself shows a request only once it has buffered all of it, and has one limit on size
-// for all callers, which must admit a store's report on thousands of ranges. The meter does
-// not check the stream: on malformed frames, gRPC closes the connection.
+// for all callers, which must admit a store's report on thousands of ranges.
 type uploadMeter struct {
-	// framesOnly has it pass over the requests, and count only queued.
-	framesOnly bool
-	// queued is the most that gRPC can have queued for its writer because of the frames so far,
-	// apart from the answers of handlers.
-	queued int64
-
 	bytes   int64
 	streams map[uint32]*partialRequest
 	checks  int64 // See checkAge.
-
-	skip   int // Bytes to pass over before the next frame.
-	header []byte
-	// These describe the DATA frame that is being read.
-	stream       uint32
-	left         int // Of its payload, with any padding.
-	padding      int
-	padded, last bool // Its next byte is the length of its padding; it ends the stream.
 }
 
 type partialRequest struct {
@@ -59,10 +41,10 @@ type partialRequest struct {
 }
 
 func newUploadMeter() *uploadMeter {
-	return &uploadMeter{skip: len(http2.ClientPreface), streams: map[uint32]*partialRequest{}}
+	return &uploadMeter{streams: map[uint32]*partialRequest{}}
 }
 
-// checkAge takes how many of the door's checks there have been, and fails if a request is older than
+// checkAge takes how many checks for stalls there have been, and fails if a request is older than
 // stallChecks. To call it for each read is enough, since gRPC drops a client that answers no pings.
 func (m *uploadMeter) checkAge(checks int64) error {
 	if checks == m.checks {
@@ -77,32 +59,25 @@ func (m *uploadMeter) checkAge(checks int64) error {
 	return nil
 }
 
-// read takes the connection's next bytes.
-func (m *uploadMeter) read(p []byte) error {
-	for len(p) > 0 {
-		var n int
-		switch {
-		case m.skip > 0:
-			n = min(len(p), m.skip)
-			m.skip -= n
-		case m.left > 0 && m.padded:
-			n, m.padded = 1, false
-			m.padding = min(int(p[0]), m.left-1)
-			m.consume(1 + m.padding)
-		case m.left > 0:
-			n = min(len(p), m.left)
-			if err := m.readData(p[:n]); err != nil {
-				return err
-			}
-			m.consume(n)
-		default:
-			n = min(len(p), frameHeaderBytes-len(m.header))
-			m.header = append(m.header, p[:n]...)
-			if len(m.header) == frameHeaderBytes {
-				m.beginFrame()
-			}
-		}
-		p = p[n:]
+// chargeUpload charges c for the data that r has just read. After an error gRPC closes the connection.
+func (c *conn) chargeUpload(r *frameReader, data []byte) error {
+	before := c.uploads.bytes
+	if err := cmp.Or(c.uploads.checkAge(c.limiter.checks.Load()), c.uploads.add(r, data)); err != nil {
+		c.limiter.dropped(c, err.Error())
+		return err
+	}
+	// It is charged as if decoded, or many requests could be finished and decoded at once, before any was charged.
+	c.charge(decodedFactor * (c.uploads.bytes - before))
+	return nil
+}
+
+// add takes the data, if any, that r has just read.
+func (m *uploadMeter) add(r *frameReader, data []byte) error {
+	if err := m.addData(r.frame.StreamID, data); err != nil {
+		return err
+	}
+	if r.left == 0 && r.frame.endsRequests() {
+		m.forget(r.frame.StreamID)
 	}
 	if m.bytes > maxUploadBytes {
 		return errUploadTooLarge
@@ -110,52 +85,15 @@ func (m *uploadMeter) read(p []byte) error {
 	return nil
 }
 
-func (m *uploadMeter) beginFrame() {
-	h := parseFrameHeader(m.header)
-	m.header, m.stream = m.header[:0], h.StreamID
-	length, kind, flags := int(h.Length), h.Type, h.Flags
-	switch kind {
-	case http2.FrameData:
-	case http2.FrameHeaders:
-		m.queued += refusalBytes
-	case http2.FrameSettings:
-		m.queued += queuedMessageBytes + 2*int64(length)
-	default:
-		m.queued += queuedMessageBytes
-	}
-	if kind == http2.FrameData && !m.framesOnly {
-		m.left, m.padding = length, 0
-		m.padded, m.last = flags.Has(http2.FlagDataPadded), flags.Has(http2.FlagDataEndStream)
-		m.consume(0)
-		return
-	}
-	m.skip = length
-	if kind == http2.FrameRSTStream {
-		m.forget()
-	}
-}
-
-// consume passes over some of a DATA frame, and ends the frame if nothing is left of it.
-func (m *uploadMeter) consume(n int) {
-	m.left -= n
-	if m.left > 0 {
-		return
-	}
-	m.skip = m.padding
-	if m.last {
-		m.forget()
-	}
-}
-
-func (m *uploadMeter) readData(p []byte) error {
+func (m *uploadMeter) addData(stream uint32, p []byte) error {
 	for len(p) > 0 {
-		r := m.streams[m.stream]
+		r := m.streams[stream]
 		if r == nil {
 			if p[0] != 0 {
 				return errCompressed
 			}
 			r = &partialRequest{began: m.checks}
-			m.streams[m.stream] = r
+			m.streams[stream] = r
 		}
 		var n int
 		if len(r.prefix) < prefixBytes {
@@ -171,17 +109,17 @@ func (m *uploadMeter) readData(p []byte) error {
 		r.bytes += int64(n) + frameOverheadBytes
 		m.bytes += int64(n) + frameOverheadBytes
 		if len(r.prefix) == prefixBytes && r.left == 0 {
-			m.forget()
+			m.forget(stream)
 		}
 		p = p[n:]
 	}
 	return nil
 }
 
-// forget ends the count for the present frame's stream.
-func (m *uploadMeter) forget() {
-	if r := m.streams[m.stream]; r != nil {
+// forget ends the count for a stream's unfinished request.
+func (m *uploadMeter) forget(stream uint32) {
+	if r := m.streams[stream]; r != nil {
 		m.bytes -= r.bytes
-		delete(m.streams, m.stream)
+		delete(m.streams, stream)
 	}
 }

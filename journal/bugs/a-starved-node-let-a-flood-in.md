@@ -5,7 +5,7 @@
 **Cause.** The test was right. Nobody waited for a turn while clients sent under 128 KiB a second, and that was judged by the clock alone. It is 4,700 small calls a second.
 A starved node sets up fewer than that, so the flood never looked like one, and each pause also earned it a new burst of over 1,000 calls. Nearly all the goroutines at the peak had not yet begun to run.
 
-**Fix.** [Below that rate](../../internal/node/calm.go), too, a node lets in only one round's bytes until the scheduler has made a round.
+**Fix.** [Below that rate](../../internal/throttle/allowance.go), too, a node lets in only one round's bytes until the scheduler has made a round.
 
 | On two cores shared by twelve such tests and other work | Runs | Peak of goroutines | Over 2,000 |
 |---|---|---|---|

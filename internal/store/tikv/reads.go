@@ -163,7 +163,7 @@ func (p *pending) reserve(bytes int) bool {
 }
 
 func (p *pending) setRoom(bytes int) {
-	p.stream.ledger.charge(p.stream.account, replies, bytes-p.room)
+	p.stream.account.of[replies].Charge(bytes - p.room)
 	p.room = bytes
 }
 
@@ -226,8 +226,8 @@ func (l *ledger) wakeOne(a *account) bool {
 		return false
 	}
 	if bytes > inlineReplyBytes && !p.reserve(bytes) {
-		l.charge(a, views, -1)
-		if bytes > smallBytes && a.used[replies] < limit.Connection && l.used[replies]+bytes > limit.largest() {
+		a.of[views].Charge(-1)
+		if bytes > smallBytes && a.of[replies].Used() < limit.Connection && l.pools[replies].Used()+bytes > limit.largest() {
 			l.starved = true
 		}
 		return false

@@ -213,11 +213,14 @@ func exchange(t *testing.T, conn *grpc.ClientConn, batch any, options ...grpc.Ca
 }
 
 // held returns what all connections together have been charged.
-func (s *store) held() [resources]int {
+func (s *store) held() (used [resources]int) {
 	l := s.server.ledgerOf(s)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.used
+	for r := range resources {
+		used[r] = l.pools[r].Used()
+	}
+	return used
 }
 
 func (s *store) awaitNothingHeld(t *testing.T) {

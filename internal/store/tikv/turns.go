@@ -1,10 +1,12 @@
 package tikv
 
 import (
+	"context"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
+
+	"github.com/rangefeed/rangefeed/internal/throttle"
 )
 
 const (
@@ -16,9 +18,9 @@ const (
 	calmStreams, repliesPerCore = 256, 4
 )
 
-// turns keep many streams from taking the loop's time.
+// turns throttle the streams, so that many of them cannot take the CPU from the store's loop.
 //
-// Go has no priorities, and a goroutine that has requests to decode runs for 10 ms at a time. Behind
+// A goroutine that has requests to decode runs for 10 ms at a time. Behind
 // a hundred of those the loop would run once a second, and so would every step of a push. And the loop must
 // queue or refuse all that they decode. So if many streams are busy, only a few decode for each turn of
 // the loop, and only turnRequests each. The slower the loop is, the less it is then given.
@@ -28,10 +30,8 @@ const (
 // One turn of the loop can also answer thousands of unary calls, each of which has a goroutine. Those
 // would all run before its next turn, and it would wait among them for the ledger. So they take turns too.
 type turns struct {
-	places    chan struct{}
-	awaitLoop func()
-	calm      int // How many streams may be busy before they take turns.
-	replying  chan struct{}
+	decoding, replying *throttle.Throttle
+	maxBusy            int // How many streams may be busy before they take turns.
 
 	mu           sync.Mutex
 	period       int64
@@ -49,8 +49,8 @@ func firstTurn() turn { return turn{requests: rand.N(turnRequests)} }
 
 func newTurns(cores int, awaitLoop func()) *turns {
 	return &turns{
-		places: make(chan struct{}, turnsPerCore*cores), awaitLoop: awaitLoop, calm: streamsPerCore * cores,
-		replying: make(chan struct{}, repliesPerCore*cores),
+		decoding: throttle.New(turnsPerCore*cores, awaitLoop), replying: throttle.New(repliesPerCore*cores, nil),
+		maxBusy: streamsPerCore * cores,
 	}
 }
 
@@ -63,21 +63,13 @@ func (ts *turns) due(t *turn, began time.Time) bool {
 	return ts.crowded(t, time.Since(began))
 }
 
-// take holds a place only while it waits for the loop and a core, and never while it waits for the client.
-func (ts *turns) take() {
-	ts.places <- struct{}{}
-	ts.awaitLoop()
-	runtime.Gosched() // Or the loop and the streams would wake each other, ahead of all else.
-	<-ts.places
-}
+// take waits for a turn to decode, which lasts until the loop has come round.
+func (ts *turns) take() { ts.decoding.Wait(context.Background(), 1) }
 
-// takeToReply holds a place only while it waits for a core.
-func (ts *turns) takeToReply() {
-	ts.replying <- struct{}{}
-	runtime.Gosched()
-	<-ts.replying
-}
+// takeToReply waits for a turn to reply.
+func (ts *turns) takeToReply() { ts.replying.Wait(context.Background(), 1) }
 
+// crowded counts t's stream as busy, and reports whether so many are busy that they must take turns.
 func (ts *turns) crowded(t *turn, now time.Duration) bool {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -91,5 +83,5 @@ func (ts *turns) crowded(t *turn, now time.Duration) bool {
 		t.period = ts.period
 		ts.busy++
 	}
-	return max(ts.busy, ts.before) > ts.calm
+	return max(ts.busy, ts.before) > ts.maxBusy
 }

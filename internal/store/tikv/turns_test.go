@@ -18,9 +18,7 @@ func TestOnlyManyBusyStreamsTakeTurns(t *testing.T) {
 		ts, began := newTurns(1, func() {}), time.Now()
 		// waits decodes a turn's worth on each stream while every place is taken, and counts the streams that then wait.
 		waits := func(streams []turn) int {
-			for range turnsPerCore {
-				ts.places <- struct{}{}
-			}
+			check(t, ts.decoding.Round.Acquire(t.Context(), turnsPerCore))
 			done := make(chan struct{}, len(streams))
 			for i := range streams {
 				go func() {
@@ -34,9 +32,7 @@ func TestOnlyManyBusyStreamsTakeTurns(t *testing.T) {
 			}
 			synctest.Wait()
 			waiting := len(streams) - len(done)
-			for range turnsPerCore {
-				<-ts.places
-			}
+			ts.decoding.Round.Release(turnsPerCore)
 			synctest.Wait()
 			return waiting
 		}
@@ -67,7 +63,7 @@ func TestAFloodWaitsForASlowLoopAndIsNotBlamedForThat(t *testing.T) {
 	c := s.client(t)
 	turns := s.server.ledgerOf(s).turns
 	turns.mu.Lock()
-	turns.calm = 0
+	turns.maxBusy = 0
 	turns.mu.Unlock()
 	for range streams {
 		send(t, c, times(requests, &kvrpcpb.GetRequest{Key: k, Version: 20}))
@@ -108,10 +104,8 @@ func TestManyCallsThatAreAnsweredAtOnceTakeTurnsToReply(t *testing.T) {
 	await(t, func() bool { return len(kept) == calls })
 	time.Sleep(100 * time.Millisecond) // For the last handlers to begin to wait.
 
-	places := s.server.ledgerOf(s).turns.replying
-	for range cap(places) {
-		places <- struct{}{}
-	}
+	round, places := s.server.ledgerOf(s).turns.replying.Round, int64(repliesPerCore*runtime.GOMAXPROCS(0))
+	check(t, round.Acquire(t.Context(), places))
 	for range calls {
 		(<-kept).Done(&kvrpcpb.GetResponse{}, nil)
 	}
@@ -123,9 +117,7 @@ func TestManyCallsThatAreAnsweredAtOnceTakeTurnsToReply(t *testing.T) {
 	if n := replied.Load(); n > calls/2 {
 		t.Errorf("%d of %d calls replied in one round", n, calls)
 	}
-	for range cap(places) {
-		<-places
-	}
+	round.Release(places)
 }
 
 func TestTurnsLetOtherGoroutinesRunHoweverQuickTheLoop(t *testing.T) {

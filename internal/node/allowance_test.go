@@ -7,19 +7,19 @@ import (
 	"testing"
 )
 
-// All of these bytes are within the calm rate, as a flood is for a node that is starved enough.
+// All of these bytes are within the allowed rate, as a flood is for a node that is starved enough.
 func TestBytesWithinTheCalmRateLetOtherGoroutinesRun(t *testing.T) {
 	const readBytes = 512
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	c := newCalm()
+	c := newTurns().allowance
 	var sinceOurTurn atomic.Int64
 	var finished atomic.Bool
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	reader.Go(func() {
 		defer finished.Store(true)
-		for range calmBurstBytes / readBytes {
-			if !c.admits(readBytes) {
+		for range allowedBurstBytes / readBytes {
+			if !c.Allow(readBytes) {
 				t.Error("a lone reader within the rate must wait for a turn")
 			}
 			sinceOurTurn.Add(readBytes)
