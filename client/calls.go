@@ -60,7 +60,7 @@ func (c *Client) Audit(ctx context.Context, from, until Timestamp, keys Keys) (S
 	if err != nil {
 		return Sum{}, err
 	}
-	reply, err := call(ctx, c, pb.FeedClient.Audit, &pb.FeedAuditRequest{From: uint64(from), Until: uint64(until), Keys: encoded})
+	reply, err := call(ctx, c, pb.FeedClient.Audit, &pb.FeedAuditRequest{From: uint64(from), Until: uint64(until), Keys: encoded, AcceptLoss: c.cfg.AcceptLoss})
 	return reply.Decode(), err
 }
 

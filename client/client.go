@@ -76,6 +76,8 @@ type Config struct {
 	// KeyOrder remembers, at 16 bytes each. Beyond it, the Reader waits for the
 	// checkpoint as in CommitOrder, unless it is an Options.Relay. Default 16 million.
 	MaxEarlyChanges int
+	// AcceptLoss has the ids of the losses that feeds and audits may overlap. See [DataLostError].
+	AcceptLoss []string
 	// Log hears of reconnects and of new consumers. Nil is silent.
 	Log *slog.Logger
 }

@@ -25,7 +25,7 @@
 // them into one order under one checkpoint.
 //
 // A Reader ends only for a reason that trying again cannot cure: a bad request,
-// a [*ResumeTooOldError], a [*HistoryDivergedError] or a [*BrokenFeedError].
+// a [*ResumeTooOldError], a [*HistoryDivergedError], a [*DataLostError] or a [*BrokenFeedError].
 //
 // A named consumer gets the changes since its last Ack again. To see each change
 // once across restarts of your own process too, store [Reader.Checkpoint] and

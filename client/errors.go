@@ -46,6 +46,19 @@ type HistoryDivergedError struct {
 
 func (e *HistoryDivergedError) Error() string { return e.Message }
 
+// A Loss declares that the cluster may lack commits that were once acknowledged, above From and at or below Until.
+type Loss = httpapi.Loss
+
+// A DataLostError refuses a feed or an audit that overlaps a loss, as after a restore. The cluster
+// holds the position, so nothing needs reloading. Once a person has decided to go on without
+// the lost commits, put the losses' ids in Config.AcceptLoss.
+type DataLostError struct {
+	Message string
+	Losses  []Loss
+}
+
+func (e *DataLostError) Error() string { return e.Message }
+
 // A BrokenFeedError says that what arrived breaks one of the feed's promises,
 // such as a digest that does not match. Nothing since the last checkpoint can
 // be trusted. It means a bug or bad hardware, so it is never retried.
@@ -103,6 +116,8 @@ func classify(address string, err error) error {
 	switch refusal.GetCode() {
 	case httpapi.CodeHistoryDiverged:
 		return &HistoryDivergedError{Message: s.Message()}
+	case httpapi.CodeDataLost:
+		return &DataLostError{Message: s.Message(), Losses: httpapi.LossesOf(refusal.GetLosses())}
 	case httpapi.CodeDeletionsDiffer:
 		return &deletionsError{refusal.GetDeletions()}
 	case pb.FeedOtherCluster:

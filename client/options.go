@@ -107,6 +107,8 @@ type Options struct {
 	// Sink makes Consumer the name of a program that calls [Client.ReportSink] and always
 	// gives its own From. It may then read any keys, and no other reader may use the name.
 	Sink bool
+	// AcceptLoss adds to Config.AcceptLoss, for this feed.
+	AcceptLoss []string
 	// Relay is for a server that passes many feeds on, as a capture node does. The Reader then
 	// reads no further ahead than it must, and calls Relay to be charged for the bytes that it holds.
 	// In KeyOrder it goes on beyond Config.MaxEarlyChanges with sums alone, and
@@ -130,6 +132,7 @@ func (o Options) encode() (*pb.FeedRequest, error) {
 		Consumer:      o.Consumer,
 		Sink:          o.Sink,
 		History:       o.History,
+		AcceptLoss:    o.AcceptLoss,
 	}
 	if o.From != nil {
 		req.From = new(uint64(*o.From))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,7 @@ func (c *Client) Read(ctx context.Context, o Options) (*Reader, error) {
 	if o.History = at.history; at.inSnapshot {
 		o.Snapshot, o.SnapshotAfter = true, bytes.Clone(at.key)
 	}
+	o.AcceptLoss = slices.Concat(c.cfg.AcceptLoss, o.AcceptLoss)
 	req, err := o.encode()
 	if err != nil {
 		return nil, err

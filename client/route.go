@@ -161,7 +161,8 @@ func (c *Client) survey(ctx context.Context, keys *pb.FeedKeys, limit time.Durat
 	case !slices.ContainsFunc(c.cfg.Addresses, func(address string) bool { return !foreign[address] }):
 		// If only some are, the cluster may be down and their addresses reused.
 		return nil, &HistoryDivergedError{Message: "the position is from another history (every listed address now answers for another cluster " +
-			"than the one that was being read). If that is the right cluster, build what was built from the feed afresh, from a snapshot"}
+			"than the one that was being read). If that was restored from a backup of it, start again from the saved position, which is then checked. " +
+			"If it is any other, and the right one, build what was built from the feed afresh, from a snapshot"}
 	case failure != nil:
 		return nil, failure
 	}

@@ -69,12 +69,19 @@ func WriteEnd(w io.Writer) error {
 // WriteError writes the last line of a feed that cannot go on. The horizon is
 // nil unless the code is resume_too_old.
 func WriteError(w io.Writer, code, message string, horizon *client.Timestamp) error {
+	return writeError(w, httpapi.Error{Code: code, Message: message, Horizon: horizon})
+}
+
+// WriteDataLost writes the last line of a feed that overlaps losses which its reader has not accepted.
+func WriteDataLost(w io.Writer, message string, losses []client.Loss) error {
+	return writeError(w, httpapi.Error{Code: httpapi.CodeDataLost, Message: message, Losses: losses})
+}
+
+func writeError(w io.Writer, e httpapi.Error) error {
 	return json.NewEncoder(w).Encode(struct {
-		Type    string            `json:"type"`
-		Code    string            `json:"code"`
-		Message string            `json:"message"`
-		Horizon *client.Timestamp `json:"horizon,omitempty"`
-	}{"error", code, message, horizon})
+		Type string `json:"type"`
+		httpapi.Error
+	}{"error", e})
 }
 
 // AppendField appends a JSON member as the feed writes bytes: under name if b is

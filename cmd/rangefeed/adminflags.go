@@ -14,10 +14,12 @@ type adminFlags struct {
 	control *[]string
 	certs   *string
 	json    *bool
+	// acceptLoss is empty unless the verb has added its flag.
+	acceptLoss []string
 }
 
 func newAdminFlags(cmd *cobra.Command) adminFlags {
-	return adminFlags{cmd, controlFlag(cmd), certsFlag(cmd), jsonFlag(cmd)}
+	return adminFlags{cmd: cmd, control: controlFlag(cmd), certs: certsFlag(cmd), json: jsonFlag(cmd)}
 }
 
 // run calls verb with a client of the control nodes, and explains a long wait.
@@ -30,7 +32,7 @@ func (f adminFlags) run(verb func(*client.Admin) error) error {
 }
 
 func (f adminFlags) runQuietly(verb func(*client.Admin) error) error {
-	admin, err := client.NewAdmin(client.AdminConfig{Control: *f.control, Certs: *f.certs})
+	admin, err := client.NewAdmin(client.AdminConfig{Control: *f.control, Certs: *f.certs, AcceptLoss: f.acceptLoss})
 	if err != nil {
 		return err
 	}

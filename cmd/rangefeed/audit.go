@@ -30,6 +30,7 @@ A TIMESTAMP is decimal, an RFC 3339 time, or a time ago such as -5m.`,
 	cmd.Flags().Var(optionalTimestamp{&until}, "until", "count changes at or below this (required)")
 	require(cmd, "from", "until")
 	keyFilterFlags(cmd, &keys)
+	acceptLossFlag(cmd, &flags.acceptLoss)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkInterval(from, until); err != nil {
 			return err

@@ -103,6 +103,11 @@ func keyFilterFlags(cmd *cobra.Command, keys *client.Keys) {
 	})
 }
 
+// acceptLossFlag adds --accept-loss.
+func acceptLossFlag(cmd *cobra.Command, ids *[]string) {
+	cmd.Flags().StringSliceVar(ids, "accept-loss", nil, "go on across the declared losses with these `IDS`, as after a restore; exit 5 at any other")
+}
+
 // checkInterval refuses an interval that ends before it begins.
 func checkInterval(from, until *client.Timestamp) error {
 	if from != nil && until != nil && *until < *from {

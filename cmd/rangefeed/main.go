@@ -26,6 +26,7 @@ const (
 	exitUsage    = 2
 	exitTooOld   = 3
 	exitDiverged = 4
+	exitDataLost = 5
 )
 
 func main() {
@@ -93,6 +94,9 @@ func exitCode(err error) int {
 	}
 	if _, ok := errors.AsType[*client.HistoryDivergedError](err); ok {
 		return exitDiverged
+	}
+	if _, ok := errors.AsType[*client.DataLostError](err); ok || code == httpapi.CodeDataLost {
+		return exitDataLost
 	}
 	switch _, tooOld := errors.AsType[*client.ResumeTooOldError](err); {
 	case tooOld, code == httpapi.CodeResumeTooOld:

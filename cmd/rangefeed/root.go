@@ -33,7 +33,8 @@ committed change, with checkpoints that promise nothing earlier is missing.
 
 Every flag has an environment twin: --control is RANGEFEED_CONTROL.
 Exit codes: 0 success, 1 failure, 2 bad usage, 3 resume point too old,
-4 position from another history. A crash ends by SIGABRT, but a node's with 2.`,
+4 position from another history, 5 a loss that has not been accepted.
+A crash ends by SIGABRT, but a node's with 2.`,
 		Example: `  rangefeed up                       # a local cluster
   rangefeed tail                     # in a second terminal
   rangefeed kv put load/17 booked    # in a third`,

@@ -21,6 +21,7 @@ const (
 	CodeBadRequest      = "bad_request"
 	CodeResumeTooOld    = "resume_too_old"
 	CodeHistoryDiverged = "history_diverged"
+	CodeDataLost        = "data_lost"
 	CodeDeletionsDiffer = "deletions_differ"
 	CodeUnavailable     = "unavailable"
 )
@@ -47,6 +48,7 @@ type Error struct {
 	Message   string        `json:"message"`
 	Horizon   *timestamp.TS `json:"horizon,omitempty"`   // With CodeResumeTooOld only.
 	Deletions *uint64       `json:"deletions,omitempty"` // With CodeDeletionsDiffer only.
+	Losses    []Loss        `json:"losses,omitempty"`    // With CodeDataLost only.
 }
 
 type errorBody struct {

@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -26,4 +28,33 @@ func LossesOf(encoded []*pb.Loss) (losses []Loss) {
 		losses = append(losses, Loss{ID: l.Id, From: timestamp.TS(l.From), Until: timestamp.TS(l.Until), Cause: l.Cause})
 	}
 	return losses
+}
+
+// Encode is the inverse of LossesOf.
+func (l Loss) Encode() *pb.Loss {
+	return &pb.Loss{Id: l.ID, From: uint64(l.From), Until: uint64(l.Until), Cause: l.Cause}
+}
+
+// DataLost refuses a feed or an audit that overlaps some losses. It returns nil if there are none.
+func DataLost(unaccepted []*pb.Loss) error {
+	if len(unaccepted) == 0 {
+		return nil
+	}
+	var ids, descriptions []string
+	losses := LossesOf(unaccepted)
+	for _, l := range losses {
+		ids, descriptions = append(ids, l.ID), append(descriptions, l.String())
+	}
+	e := Errorf(http.StatusConflict, CodeDataLost, "%s. To go on without them, add --accept-loss %s to the command, or accept_loss to the request; nothing needs reloading for that",
+		strings.Join(descriptions, "; "), strings.Join(ids, ","))
+	e.Losses = losses
+	return e
+}
+
+// AcceptedLosses returns the ids in a query's accept_loss, which may be repeated or have commas between them.
+func (p *Params) AcceptedLosses() (ids []string) {
+	for _, list := range p.repeated("accept_loss") {
+		ids = append(ids, strings.Split(string(list), ",")...)
+	}
+	return ids
 }

@@ -49,5 +49,5 @@ type fatalError struct{ error }
 func (e fatalError) Unwrap() error { return e.error }
 
 func isFatal(err error) bool {
-	return errors.As(err, new(fatalError)) || errors.As(err, new(objects.RefusedError))
+	return errors.As(err, new(fatalError)) || errors.As(err, new(objects.RefusedError)) || errors.As(err, new(*client.DataLostError))
 }

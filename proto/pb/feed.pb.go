@@ -182,7 +182,9 @@ type FeedRequest struct {
 	Deletions *uint64 `protobuf:"varint,21,opt,name=deletions,proto3,oneof" json:"deletions,omitempty"`
 	// The consumer is a sink. A name is a sink's, or else belongs to the keys of
 	// its first feed, and any other use is refused with name_taken.
-	Sink          bool `protobuf:"varint,40,opt,name=sink,proto3" json:"sink,omitempty"`
+	Sink bool `protobuf:"varint,40,opt,name=sink,proto3" json:"sink,omitempty"`
+	// The ids of losses that the reader accepts. A feed that overlaps any other is refused with data_lost.
+	AcceptLoss    []string `protobuf:"bytes,41,rep,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *FeedRequest) GetSink() bool {
 		return x.Sink
 	}
 	return false
+}
+
+func (x *FeedRequest) GetAcceptLoss() []string {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return nil
 }
 
 // A FeedBatch's parts are in the order of its fields.
@@ -752,7 +761,9 @@ type FeedRefusal struct {
 	// With resume_too_old.
 	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// With deletions_differ.
-	Deletions     uint64 `protobuf:"varint,3,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	Deletions uint64 `protobuf:"varint,3,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	// With data_lost.
+	Losses        []*Loss `protobuf:"bytes,4,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +817,13 @@ func (x *FeedRefusal) GetDeletions() uint64 {
 		return x.Deletions
 	}
 	return 0
+}
+
+func (x *FeedRefusal) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
 }
 
 type FeedDescribeRequest struct {
@@ -1050,7 +1068,9 @@ type FeedAuditRequest struct {
 	Shard *FeedPartition `protobuf:"bytes,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Count what the stores have kept, even below the horizon. That is no audit, but
 	// it is exact for the last few seconds, which a merged feed's history covers.
-	Kept          bool `protobuf:"varint,5,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept bool `protobuf:"varint,5,opt,name=kept,proto3" json:"kept,omitempty"`
+	// As in FeedRequest. Counts with shard or kept need none.
+	AcceptLoss    []string `protobuf:"bytes,6,rep,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1138,13 @@ func (x *FeedAuditRequest) GetKept() bool {
 		return x.Kept
 	}
 	return false
+}
+
+func (x *FeedAuditRequest) GetAcceptLoss() []string {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return nil
 }
 
 type FeedAckRequest struct {
@@ -1437,7 +1464,7 @@ var File_feed_proto protoreflect.FileDescriptor
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\frangefeed.v1\x1a\n" +
+	"feed.proto\x12\frangefeed.v1\x1a\rlineage.proto\x1a\n" +
 	"sink.proto\"5\n" +
 	"\rFeedPartition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x0e\n" +
@@ -1446,7 +1473,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x129\n" +
 	"\tpartition\x18\x03 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\tpartition\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\xe5\x03\n" +
+	"\bprefixes\x18\x04 \x03(\fR\bprefixes\"\x86\x04\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
@@ -1462,7 +1489,9 @@ const file_feed_proto_rawDesc = "" +
 	"\x05shard\x18\v \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x14 \x01(\tR\ahistory\x12!\n" +
 	"\tdeletions\x18\x15 \x01(\x04H\x02R\tdeletions\x88\x01\x01\x12\x12\n" +
-	"\x04sink\x18( \x01(\bR\x04sinkB\a\n" +
+	"\x04sink\x18( \x01(\bR\x04sink\x12\x1f\n" +
+	"\vaccept_loss\x18) \x03(\tR\n" +
+	"acceptLossB\a\n" +
 	"\x05_fromB\b\n" +
 	"\x06_untilB\f\n" +
 	"\n" +
@@ -1501,11 +1530,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x10\n" +
-	"\x03txn\x18\x04 \x01(\x04R\x03txn\"Y\n" +
+	"\x03txn\x18\x04 \x01(\x04R\x03txn\"\x85\x01\n" +
 	"\vFeedRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x1c\n" +
-	"\tdeletions\x18\x03 \x01(\x04R\tdeletions\"\x83\x01\n" +
+	"\tdeletions\x18\x03 \x01(\x04R\tdeletions\x12*\n" +
+	"\x06losses\x18\x04 \x03(\v2\x12.rangefeed.v1.LossR\x06losses\"\x83\x01\n" +
 	"\x13FeedDescribeRequest\x12*\n" +
 	"\x04keys\x18\x01 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\x12\x1f\n" +
 	"\vawait_peers\x18\x02 \x01(\bR\n" +
@@ -1524,13 +1554,15 @@ const file_feed_proto_rawDesc = "" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x10\n" +
 	"\x0eFeedNowRequest\"!\n" +
 	"\x0fFeedNowResponse\x12\x0e\n" +
-	"\x02ts\x18\x01 \x01(\x04R\x02ts\"\xaf\x01\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\"\xd0\x01\n" +
 	"\x10FeedAuditRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\x12*\n" +
 	"\x04keys\x18\x03 \x01(\v2\x16.rangefeed.v1.FeedKeysR\x04keys\x121\n" +
 	"\x05shard\x18\x04 \x01(\v2\x1b.rangefeed.v1.FeedPartitionR\x05shard\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"\x8d\x01\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\x12\x1f\n" +
+	"\vaccept_loss\x18\x06 \x03(\tR\n" +
+	"acceptLoss\"\x8d\x01\n" +
 	"\x0eFeedAckRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12!\n" +
@@ -1600,9 +1632,10 @@ var file_feed_proto_goTypes = []any{
 	(*FeedListConsumersRequest)(nil),   // 18: rangefeed.v1.FeedListConsumersRequest
 	(*FeedConsumers)(nil),              // 19: rangefeed.v1.FeedConsumers
 	(*FeedDeleteConsumerResponse)(nil), // 20: rangefeed.v1.FeedDeleteConsumerResponse
-	(*SinkRun)(nil),                    // 21: rangefeed.v1.SinkRun
-	(*SinkReport)(nil),                 // 22: rangefeed.v1.SinkReport
-	(*SinkReportResponse)(nil),         // 23: rangefeed.v1.SinkReportResponse
+	(*Loss)(nil),                       // 21: rangefeed.v1.Loss
+	(*SinkRun)(nil),                    // 22: rangefeed.v1.SinkRun
+	(*SinkReport)(nil),                 // 23: rangefeed.v1.SinkReport
+	(*SinkReportResponse)(nil),         // 24: rangefeed.v1.SinkReportResponse
 }
 var file_feed_proto_depIdxs = []int32{
 	0,  // 0: rangefeed.v1.FeedKeys.partition:type_name -> rangefeed.v1.FeedPartition
@@ -1613,35 +1646,36 @@ var file_feed_proto_depIdxs = []int32{
 	7,  // 5: rangefeed.v1.FeedBatch.heartbeat:type_name -> rangefeed.v1.FeedHeartbeat
 	5,  // 6: rangefeed.v1.FeedCheckpoint.sum:type_name -> rangefeed.v1.FeedSum
 	8,  // 7: rangefeed.v1.FeedHeartbeat.held_by:type_name -> rangefeed.v1.FeedHeldBy
-	1,  // 8: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	0,  // 9: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
-	1,  // 10: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
-	0,  // 11: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
-	21, // 12: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
-	17, // 13: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
-	2,  // 14: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
-	10, // 15: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
-	12, // 16: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
-	14, // 17: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
-	15, // 18: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
-	18, // 19: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
-	16, // 20: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	16, // 21: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
-	22, // 22: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
-	3,  // 23: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
-	11, // 24: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
-	13, // 25: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
-	5,  // 26: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
-	17, // 27: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
-	19, // 28: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
-	17, // 29: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
-	20, // 30: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
-	23, // 31: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	21, // 8: rangefeed.v1.FeedRefusal.losses:type_name -> rangefeed.v1.Loss
+	1,  // 9: rangefeed.v1.FeedDescribeRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	0,  // 10: rangefeed.v1.FeedNode.shard:type_name -> rangefeed.v1.FeedPartition
+	1,  // 11: rangefeed.v1.FeedAuditRequest.keys:type_name -> rangefeed.v1.FeedKeys
+	0,  // 12: rangefeed.v1.FeedAuditRequest.shard:type_name -> rangefeed.v1.FeedPartition
+	22, // 13: rangefeed.v1.FeedAckRequest.by:type_name -> rangefeed.v1.SinkRun
+	17, // 14: rangefeed.v1.FeedConsumers.consumers:type_name -> rangefeed.v1.FeedConsumer
+	2,  // 15: rangefeed.v1.Feed.Read:input_type -> rangefeed.v1.FeedRequest
+	10, // 16: rangefeed.v1.Feed.Describe:input_type -> rangefeed.v1.FeedDescribeRequest
+	12, // 17: rangefeed.v1.Feed.Now:input_type -> rangefeed.v1.FeedNowRequest
+	14, // 18: rangefeed.v1.Feed.Audit:input_type -> rangefeed.v1.FeedAuditRequest
+	15, // 19: rangefeed.v1.Feed.Ack:input_type -> rangefeed.v1.FeedAckRequest
+	18, // 20: rangefeed.v1.Feed.ListConsumers:input_type -> rangefeed.v1.FeedListConsumersRequest
+	16, // 21: rangefeed.v1.Feed.GetConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	16, // 22: rangefeed.v1.Feed.DeleteConsumer:input_type -> rangefeed.v1.FeedConsumerName
+	23, // 23: rangefeed.v1.Feed.ReportSink:input_type -> rangefeed.v1.SinkReport
+	3,  // 24: rangefeed.v1.Feed.Read:output_type -> rangefeed.v1.FeedBatch
+	11, // 25: rangefeed.v1.Feed.Describe:output_type -> rangefeed.v1.FeedNode
+	13, // 26: rangefeed.v1.Feed.Now:output_type -> rangefeed.v1.FeedNowResponse
+	5,  // 27: rangefeed.v1.Feed.Audit:output_type -> rangefeed.v1.FeedSum
+	17, // 28: rangefeed.v1.Feed.Ack:output_type -> rangefeed.v1.FeedConsumer
+	19, // 29: rangefeed.v1.Feed.ListConsumers:output_type -> rangefeed.v1.FeedConsumers
+	17, // 30: rangefeed.v1.Feed.GetConsumer:output_type -> rangefeed.v1.FeedConsumer
+	20, // 31: rangefeed.v1.Feed.DeleteConsumer:output_type -> rangefeed.v1.FeedDeleteConsumerResponse
+	24, // 32: rangefeed.v1.Feed.ReportSink:output_type -> rangefeed.v1.SinkReportResponse
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1649,6 +1683,7 @@ func file_feed_proto_init() {
 	if File_feed_proto != nil {
 		return
 	}
+	file_lineage_proto_init()
 	file_sink_proto_init()
 	file_feed_proto_msgTypes[2].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[3].OneofWrappers = []any{}

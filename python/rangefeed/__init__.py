@@ -4,10 +4,10 @@ For asyncio, import `rangefeed.aio`.
 """
 
 from .client import Client, Feed
-from .errors import BrokenFeed, Error, HistoryDiverged, Refused, ResumeTooOld, Unavailable
+from .errors import BrokenFeed, DataLost, Error, HistoryDiverged, Loss, Refused, ResumeTooOld, Unavailable
 from .events import Change, Checkpoint, Consumer, Event, Heartbeat, Progress, Row, Sum, Transaction, time_of
 
 __all__ = [
-    "BrokenFeed", "Change", "Checkpoint", "Client", "Consumer", "Error", "Event", "Feed", "Heartbeat",
-    "HistoryDiverged", "Progress", "Refused", "ResumeTooOld", "Row", "Sum", "Transaction", "Unavailable", "time_of",
+    "BrokenFeed", "Change", "Checkpoint", "Client", "Consumer", "DataLost", "Error", "Event", "Feed", "Heartbeat",
+    "HistoryDiverged", "Loss", "Progress", "Refused", "ResumeTooOld", "Row", "Sum", "Transaction", "Unavailable", "time_of",
 ]  # fmt: skip

@@ -46,7 +46,7 @@ class Client(BaseClient["Feed"]):
         partition: tuple[int, int] | None = None,
     ) -> Sum:
         """Has the stores count the changes above `from_ts` and at or below `until`, from their own data."""
-        return await _call(self._nodes, calls.audit(from_ts, until, calls.keys(prefix, start, end, partition)))
+        return await _call(self._nodes, calls.audit(from_ts, until, calls.keys(prefix, start, end, partition) | self._accept_loss))
 
     async def ack(self, name: str, ts: Timestamp) -> Consumer:
         """Creates or advances a named consumer, so that the history above `ts` is kept."""

@@ -1,5 +1,6 @@
 """The reasons for which a call or a feed ends. Anything else is retried."""
 
+from dataclasses import dataclass
 from typing import Any
 
 UNREADABLE = (ValueError, KeyError, TypeError, AttributeError, OverflowError, RecursionError)
@@ -36,6 +37,27 @@ class HistoryDiverged(Refused):
         super().__init__("history_diverged", message)
 
 
+@dataclass(frozen=True)
+class Loss:
+    """The cluster may lack commits that were once acknowledged, above `from_ts` and at or below `until`."""
+
+    id: str
+    from_ts: int
+    until: int
+    cause: str
+
+
+class DataLost(Refused):
+    """The feed or audit overlaps `losses`, as after a restore. Nothing needs reloading.
+
+    Once a person has decided to go on without the lost commits, give the client their ids as `accept_loss`.
+    """
+
+    def __init__(self, message: str, losses: list[Loss]) -> None:
+        super().__init__("data_lost", message)
+        self.losses = losses
+
+
 class DeletionsDiffer(Refused):
     """The request must name this count of its consumer's deletions. The clients ask again by themselves."""
 
@@ -58,6 +80,8 @@ def refusal(error: dict[str, Any]) -> Refused:
         return ResumeTooOld(error["message"], int(error["horizon"]))
     if error["code"] == "history_diverged":
         return HistoryDiverged(error["message"])
+    if error["code"] == "data_lost":
+        return DataLost(error["message"], [Loss(loss["id"], int(loss["from"]), int(loss["until"]), loss["cause"]) for loss in error["losses"]])
     if error["code"] == "deletions_differ":
         return DeletionsDiffer(error["message"], int(error["deletions"]))
     return Refused(error["code"], error["message"])

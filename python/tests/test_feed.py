@@ -13,7 +13,7 @@ from typing import Any
 from unittest import mock
 from urllib.parse import parse_qs, parse_qsl, urlsplit
 
-from rangefeed import BrokenFeed, Change, Checkpoint, Client, HistoryDiverged, Refused, ResumeTooOld, Row, Sum, Transaction, Unavailable, aio
+from rangefeed import BrokenFeed, Change, Checkpoint, Client, DataLost, HistoryDiverged, Loss, Refused, ResumeTooOld, Row, Sum, Transaction, Unavailable, aio
 
 logging.getLogger("rangefeed").disabled = True
 
@@ -128,6 +128,14 @@ class FeedTest(unittest.TestCase):
         feed = self.serve(stuck, [rows[2], checkpoint(10), END]).read(snapshot=True)
         self.assertEqual([event for event in feed if isinstance(event, Row)], rows)
         self.assertEqual([q.get("snapshot_after_base64") for q in self.queries], [None, "Yg=="])
+
+    def test_each_connection_accepts_the_same_losses_and_a_later_one_ends_the_feed(self) -> None:
+        lost = {"type": "error", "code": "data_lost", "message": "lost", "losses": [{"id": "c", "from": "9", "until": "20", "cause": "restored"}]}
+        client = self.serve([checkpoint(11)], [lost], accept_loss=["a", "b"])
+        with self.assertRaises(DataLost) as raised:
+            list(client.read())
+        self.assertEqual(raised.exception.losses, [Loss("c", 9, 20, "restored")])
+        self.assertEqual([q.get("accept_loss") for q in self.queries], ["a,b", "a,b"])
 
     def test_each_connection_resumes_with_the_history_of_its_position(self) -> None:
         progress = {"type": "progress", "after": "a", "ranges_done": 1, "ranges": 2, "history": "rows"}

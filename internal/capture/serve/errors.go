@@ -49,6 +49,7 @@ func refusal(err error) error {
 		lost     *timeline.DivergedError
 		unsure   *timeline.UncheckedError
 		relayed  *client.HistoryDivergedError
+		lossy    *client.DataLostError
 	)
 	switch {
 	case err == nil:
@@ -61,6 +62,8 @@ func refusal(err error) error {
 		return diverged(lost.Reason)
 	case errors.As(err, &unsure):
 		return unchecked(unsure)
+	case errors.As(err, &lossy):
+		return &httpapi.Error{Status: http.StatusConflict, Code: httpapi.CodeDataLost, Message: lossy.Message, Losses: lossy.Losses}
 	case errors.As(err, &relayed):
 		return httpapi.Errorf(http.StatusConflict, httpapi.CodeHistoryDiverged, "%s", relayed.Message)
 	case errors.As(err, &control) && control.Code == codes.InvalidArgument:
@@ -115,6 +118,9 @@ func grpcError(err error) error {
 	}
 	if e.Deletions != nil {
 		detail.Deletions = *e.Deletions
+	}
+	for _, loss := range e.Losses {
+		detail.Losses = append(detail.Losses, loss.Encode())
 	}
 	s, err := status.New(code, e.Message).WithDetails(detail)
 	if err != nil {

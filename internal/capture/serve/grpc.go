@@ -66,6 +66,7 @@ func (s service) Read(m *pb.FeedRequest, stream grpc.ServerStreamingServer[pb.Fe
 		consumer:      m.GetConsumer(),
 		sink:          m.GetSink(),
 		deletions:     m.Deletions,
+		acceptLoss:    m.GetAcceptLoss(),
 		forMerge:      len(metadata.ValueFromIncomingContext(stream.Context(), forMergeKey)) > 0,
 		shard:         m.GetShard().Decode(),
 		remote:        remoteOf(stream.Context()),
@@ -213,6 +214,7 @@ func (s service) Audit(ctx context.Context, m *pb.FeedAuditRequest) (*pb.FeedSum
 		Keys:      keys,
 		Partition: m.GetKeys().GetPartition().Decode(),
 	}}
+	r.acceptLoss, r.forEvidence = m.GetAcceptLoss(), r.kept || r.shard.Of != 0
 	sum, err := s.audit(ctx, &r)
 	return pb.NewFeedSum(sum), grpcError(discreet(ctx, err))
 }
@@ -236,9 +238,13 @@ func (s *Server) audit(ctx context.Context, r *request) (change.Sum, error) {
 	}
 	keys := r.keys()
 	keys.Kept = r.kept
-	return backfill.UnlessCutOff(ctx, s.leftBehind(r), func(ctx context.Context) (change.Sum, error) {
+	sum, err := backfill.UnlessCutOff(ctx, s.leftBehind(r), func(ctx context.Context) (change.Sum, error) {
 		return s.sumFromStores(ctx, r, keys, r.From, r.Until)
 	})
+	if err == nil {
+		err = s.checkLosses(r) // It may have waited for a range that has since been given up.
+	}
+	return sum, err
 }
 
 func (s service) Ack(ctx context.Context, m *pb.FeedAckRequest) (*pb.FeedConsumer, error) {

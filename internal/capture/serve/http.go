@@ -41,6 +41,7 @@ func parseQuery(r *http.Request) (request, error) {
 		req.Until = timestamp.Max
 	}
 	req.Keys, req.Partition = p.KeyFilter()
+	req.acceptLoss = p.AcceptedLosses()
 	req.snapshotAfter, _ = p.Bytes("snapshot_after")
 	if req.consumer, given = p.String("consumer"); given && req.consumer == "" {
 		p.Fail("consumer must not be empty")
@@ -74,6 +75,8 @@ func (s *Server) getFeed(w http.ResponseWriter, r *http.Request) error {
 		_ = ndjson.WriteEnd(w)
 	case !out.begun:
 		return e
+	case e.Code == httpapi.CodeDataLost:
+		_ = ndjson.WriteDataLost(w, e.Message, e.Losses)
 	case e.Status != http.StatusServiceUnavailable:
 		_ = ndjson.WriteError(w, e.Code, e.Message, e.Horizon)
 	}
@@ -150,6 +153,7 @@ func (s *Server) getAudit(w http.ResponseWriter, r *http.Request) error {
 	req.From, _ = p.Timestamp("from")
 	req.Until, _ = p.Timestamp("until")
 	req.Keys, req.Partition = p.KeyFilter()
+	req.acceptLoss = p.AcceptedLosses()
 	if err := p.Err(); err != nil {
 		return err
 	}

@@ -38,6 +38,9 @@ type request struct {
 	consumer      string
 	sink          bool
 	deletions     *uint64
+	acceptLoss    []string
+	// forEvidence is for a count that goes into a position, and so may overlap any loss.
+	forEvidence bool
 	// newConsumer says that the consumer has acknowledged nothing. It is set by admit.
 	newConsumer bool
 	// headOnly asks how a feed would begin, and so must create no consumer.
@@ -197,6 +200,9 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 			_, _ = s.cfg.Control.StartConsumer(ctx, r.consumer, r.From, &pb.Claim{Refused: true}, r.deletions)
 		}
 		return tooOld(r.From, horizon)
+	}
+	if err := s.checkLosses(r); err != nil {
+		return err
 	}
 	return s.startConsumer(ctx, r, hold, horizon)
 }

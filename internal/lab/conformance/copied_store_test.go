@@ -15,7 +15,8 @@ import (
 // Only two stores have a commit. One is lost, and the other, whose counts control has not heard, returns as an older copy.
 func TestACopiedStoreAndALostOneLoseNoCommitInSilence(t *testing.T) {
 	s, rig := startRiggedSite(t, cluster.Config{Captures: 1})
-	s.commit("invoice/1", "a")
+	open := s.feed("prefix=load/")
+	open.past(s.commit("invoice/1", "a")[0].TS)
 	leader := s.rangeOf("invoice/1").Leader
 	i := slices.IndexFunc(s.Stores, func(n *cluster.Node) bool { return s.storeID(n) == leader })
 	lost, copied, ignorant := s.Stores[i], s.Stores[(i+1)%3], s.Stores[(i+2)%3]
@@ -41,4 +42,7 @@ func TestACopiedStoreAndALostOneLoseNoCommitInSilence(t *testing.T) {
 		t.Fatalf("the commit at %d is gone, and the declared losses are %+v", commit, losses)
 	}
 	s.holds("invoice/1", "a")
+	if e := open.await("error"); e.Code != "data_lost" {
+		t.Errorf("a feed that stayed open ended with %+v", e)
+	}
 }

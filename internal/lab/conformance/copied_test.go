@@ -149,6 +149,22 @@ func TestAStoreThatARestoreHasMissedNeitherJoinsNorStopsTheCopy(t *testing.T) {
 	s.holds("invoice/1", "a")
 }
 
+func TestACaptureNodeOfTheOriginalJoinsTheCopyOnlyOnceItIsRestarted(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 1})
+	saved, capture := slices.Concat(s.Stores, s.Controls), s.Captures[0]
+	each(saved, (*cluster.Node).Kill)
+	each(saved, func(n *cluster.Node) { s.must(s.copyFiles(n)(n)) })
+	s.must(s.Start())
+	s.rangefeed(0, "restore", "--copied")
+	s.eventually("the capture node says why it waits", func() bool { return strings.Contains(capture.LogTail(), "restore this node too") })
+	if captures := s.fullStatus().Captures; len(captures) > 0 {
+		t.Fatalf("the copy has taken in %+v", captures)
+	}
+	s.restart(s.Captures, intact)
+	feed, changes := s.feed(""), s.commit("invoice/1", "a")
+	s.same(feed.past(changes[0].TS), changes)
+}
+
 func TestDirectoriesMoveToOtherDisksUnderTheSameID(t *testing.T) {
 	s := startSite(t, cluster.Config{Controls: 3, Captures: 1})
 	id, first := s.fullStatus().ClusterID, s.commit("invoice/1", "a")

@@ -156,8 +156,7 @@ func (s site) warehouse() (changes []string) {
 	return changes
 }
 
-// open starts the cluster of an archive. It has been stopped for years, so its clocks need an operator's word.
-func open(t *testing.T, archive string) site {
+func layOut(t *testing.T, archive string) site {
 	c, err := cluster.New(cluster.Config{Binary: clustertest.Binary(t), Dir: unpack(t, archive), Captures: 1})
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -165,12 +164,22 @@ func open(t *testing.T, archive string) site {
 		cancel()
 		check(t, errors.Join(c.Crashed(), c.Close()))
 	})
-	s := site{t, c, ctx}
-	check(t, s.Start())
-	for s.command("clock", "confirm", time.Now().Format(time.RFC3339)).Run() != nil && sleep.For(ctx, 100*time.Millisecond) {
-		check(t, s.Crashed())
+	return site{t, c, ctx}
+}
+
+// start confirms the clocks too, since the cluster may have been stopped for years.
+func (s site) start() {
+	check(s.T, s.Start())
+	for s.command("clock", "confirm", time.Now().Format(time.RFC3339)).Run() != nil && sleep.For(s.ctx, 100*time.Millisecond) {
+		check(s.T, s.Crashed())
 	}
-	check(t, s.WaitReady(ctx))
+}
+
+// open returns the cluster of an archive, once it is ready.
+func open(t *testing.T, archive string) site {
+	s := layOut(t, archive)
+	s.start()
+	check(t, s.WaitReady(s.ctx))
 	return s
 }
 

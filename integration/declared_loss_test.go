@@ -1,0 +1,61 @@
+//go:build integration
+
+package integration
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+// The ledger never saw the lost invoice, so its position is good and the restored stores' audit agrees with it.
+func TestALedgerClosesNoPeriodAcrossARestoreUntilItAcceptsTheLoss(test *testing.T) {
+	test.Parallel()
+	t := newLedger(test, startLab(test), startPostgres(test), "lossy")
+	l, backup := t.lab, t.TempDir()
+	put := func(key string) {
+		l.rangefeed(t, "kv", "put", "lossy/invoice"+key, `{"carrier":"a","amount":1}`, "--control", l.ControlAddrs()[0]).expectExit(t, 0, "")
+	}
+	count := func(query string, args ...any) (n int) {
+		must(t, t.conn.QueryRow(t.Context(), query, args...).Scan(&n))
+		return n
+	}
+	put("/1")
+	t.sync(0, "")
+	l.restart(t, func(n *cluster.Node) error { return os.CopyFS(filepath.Join(backup, n.Name), os.DirFS(n.Dir)) })
+	put("/2")
+	l.Stop()
+	for _, n := range l.Nodes() {
+		must(t, errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(filepath.Join(backup, n.Name)))))
+	}
+	admin, err := client.NewAdmin(client.AdminConfig{Control: l.ControlAddrs()})
+	must(t, err, l.Start())
+	defer admin.Close()
+	var restored client.Restore
+	eventually(t, "the copies serve", func() (err error) {
+		restored, err = admin.RestoreCopied(t.Context())
+		return err
+	})
+	l.feed, err = client.New(client.Config{Addresses: l.CaptureAddrs()}) // The first serves only the original.
+	must(t, err, l.WaitReady(t.Context()))
+	defer l.feed.Close()
+	put("/3")
+
+	const closedInLoss = `SELECT count(*) FROM lossy_closed_periods WHERE until_ts > $1`
+	loss, until := restored.Losses[0], l.now(t).Add(2*time.Second).String()
+	before := count(closedInLoss, int64(loss.From))
+	t.start("--until", until).expectExit(t, 5, "--accept-loss "+loss.ID)
+	if after := count(closedInLoss, int64(loss.From)); after != before {
+		t.Fatalf("%d periods closed before the loss was accepted", after-before)
+	}
+	t.start("--until", until, "--accept-loss", loss.ID).expectExit(t, 0, "")
+	if closed, rows := count(closedInLoss, int64(loss.Until)), count(`SELECT count(*) FROM `+t.invoices); closed == 0 || rows != 2 {
+		t.Fatalf("%d periods have closed after the loss, and the table has %d rows", closed, rows)
+	}
+	t.sync(0, "")
+}

@@ -1,0 +1,58 @@
+package conformance
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/lab/cluster"
+)
+
+func TestNoFeedOrAuditCrossesTheLossOfARestoreUntilItAcceptsThat(t *testing.T) {
+	s := startSite(t, cluster.Config{Captures: 2, Shards: 2})
+	kept := s.feed("").position(s.commit("invoice/1", "a"))
+	s.call(s.capture, `POST /v1/consumers/billing/ack {"ts":"%d"}`, kept.TS).is(200)
+	s.Stop()
+	putBack := s.copyFiles(s.Nodes()...)
+	s.restart(nil, intact)
+	lost := s.feed("").position(s.commit("invoice/2", "b"))
+	s.startCopies(putBack, s.Nodes())
+	losses := s.decide("restore", "--copied").Losses
+	fresh, id := s.feed(""), losses[0].ID
+	third := s.commit("invoice/3", "c")
+	s.same(fresh.past(third[0].TS), third)
+
+	from, until := fmt.Sprint(kept.TS), fmt.Sprint(third[0].TS)
+	for query, code := range map[string]int{"": 409, "&accept_loss=other": 409, "&accept_loss=other," + id: 200} {
+		if resp := s.request(s.capture, "GET /v1/feed?consumer=billing&until="+until+query, ""); resp.StatusCode != code {
+			t.Errorf("a bare name with %q got %s", query, resp.Status)
+		}
+		for _, address := range []string{s.capture, s.control} {
+			s.call(address, "GET /v1/audit?from=%s&until=%s%s", from, until, query).is(code)
+		}
+	}
+	s.call(s.control, "GET /v1/audit?from=0&until=%d", losses[0].From).is(200)
+	s.refuses(lost, "accept_loss="+id)
+	resumed := s.feed("from=%s&history=%s&accept_loss=%s", from, kept.History, id)
+	s.same(resumed.past(third[0].TS), third)
+	past := resumed.position(third)
+	s.feed("from=%d&history=%s", past.TS, past.History).await("checkpoint")
+
+	for want, verb := range map[string][]string{"invoice/3": {"tail", "--history", kept.History}, "count=1 ": {"audit"}} {
+		verb = append(verb, "--from", from, "--until", until)
+		s.rangefeed(5, verb...)
+		if out := s.rangefeed(0, append(verb, "--accept-loss", id)...); !strings.Contains(string(out), want) {
+			t.Errorf("%s printed %q", verb[0], out)
+		}
+	}
+	merging, err := client.New(client.Config{Addresses: s.CaptureAddrs()})
+	s.must(err)
+	defer merging.Close()
+	_, err = merging.Read(s.context(), client.Options{From: new(client.Timestamp(kept.TS))})
+	if e, ok := errors.AsType[*client.DataLostError](err); !ok || !slices.Equal(e.Losses, losses) {
+		t.Errorf("the Go client got %v", err)
+	}
+}
