@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangefeed/rangefeed/internal/lab/clients"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/lab/verify"
-	"github.com/rangefeed/rangefeed/internal/lab/witness"
 )
 
 func init() {
@@ -73,7 +73,7 @@ the command that repeats the run. It needs Linux, but not root.`,
 	f.BoolVar(&cfg.Keep, "keep", false, "keep that directory after a pass too")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := cmp.Or(checkNames("faults", cfg.Faults, verify.Faults()), checkNames("hostile", cfg.Hostile, witness.HostileWriters())); err != nil {
+		if err := cmp.Or(checkNames("faults", cfg.Faults, verify.Faults()), checkNames("hostile", cfg.Hostile, clients.HostileWriters())); err != nil {
 			return err
 		}
 		if cfg.Captures == 0 {
@@ -102,10 +102,10 @@ the command that repeats the run. It needs Linux, but not root.`,
 	return cmd
 }
 
-var witnessName = regexp.MustCompile(`^[a-zA-Z0-9-]{1,20}$`)
+var processName = regexp.MustCompile(`^[a-zA-Z0-9-]{1,20}$`)
 
 func newVerifyRecord() *cobra.Command {
-	var cfg witness.Config
+	var cfg clients.Config
 	cmd := &cobra.Command{
 		Use:   "record",
 		Short: "Run verify's clients against an existing cluster, and save their history",
@@ -134,10 +134,10 @@ cluster or a new prefix. The faults must heal within --patience of the end.`,
 	f.BoolVar(&cfg.Collect, "collect", false, "force garbage collection, which destroys the whole cluster's history; only for a lone recorder")
 	require(cmd, "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := checkNames("hostile", cfg.Hostile, witness.HostileWriters()); err != nil {
+		if err := checkNames("hostile", cfg.Hostile, clients.HostileWriters()); err != nil {
 			return err
 		}
-		if !witnessName.MatchString(cfg.Process) || cfg.Rate < 1 || cfg.Bulk < 0 {
+		if !processName.MatchString(cfg.Process) || cfg.Rate < 1 || cfg.Bulk < 0 {
 			return usageErrorf("--name must be 1 to 20 letters, digits and hyphens, --bulk at least zero, and --rate above zero")
 		}
 		if cfg.Control, cfg.Capture = *control, *capture; !f.Changed("seed") {

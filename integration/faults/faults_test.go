@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/clients"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/verify"
-	"github.com/rangefeed/rangefeed/internal/lab/witness"
 )
 
 // coresEach is what a run must have to itself before another goes beside it.
@@ -76,7 +76,7 @@ func mustHold(t *testing.T, cfg verify.Config) {
 	if t.Log("\n" + v.String()); v.Err() != nil {
 		t.Fail()
 	}
-	if cfg.Bulk > 0 && v.Commits[witness.BulkKind] == 0 {
+	if cfg.Bulk > 0 && v.Commits[clients.BulkKind] == 0 {
 		t.Error("none of the bulk load was committed")
 	}
 	if cfg.Racks > 0 && v.Faults[fault.RackLoss] == 0 {

@@ -7,9 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
 	"github.com/rangefeed/rangefeed/internal/lab/bench/result"
 	"github.com/rangefeed/rangefeed/internal/lab/lean"
+	"github.com/rangefeed/rangefeed/internal/lab/rawtxn"
 	"github.com/rangefeed/rangefeed/internal/lab/workload"
+	"github.com/rangefeed/rangefeed/internal/pdconn"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -25,29 +29,66 @@ const (
 
 // The endless locks come last, because nothing removes them for an hour.
 var awkwardClients = inTurn(after.seconds,
-	flood("heartbeats", func(ctx context.Context, h *hand, start timestamp.TS, serial int64) error {
+	flood("heartbeats", func(ctx context.Context, k rawKey, start timestamp.TS, serial int64) error {
 		// Each asks for a longer life than the last, so that none can be answered as a repeat.
-		return h.heartbeat(ctx, uint64(start), uint64(stockTTL.Milliseconds()+serial))
+		_, err := k.Heartbeat(ctx, k.key, uint64(start), uint64(stockTTL.Milliseconds()+serial))
+		return err
 	}),
-	flood("rollbacks", func(ctx context.Context, h *hand, _ timestamp.TS, _ int64) error { return h.rollBackAnother(ctx) }),
-	flood("reads", func(ctx context.Context, h *hand, start timestamp.TS, _ int64) error {
-		return h.read(ctx, uint64(start))
+	// Each rolls back a new transaction that never locked the key, as the loser of a conflict does.
+	flood("rollbacks", func(ctx context.Context, k rawKey, _ timestamp.TS, _ int64) error {
+		another, err := k.oracle.Timestamp(ctx)
+		if err == nil {
+			_, err = k.Rollback(ctx, k.key, uint64(another))
+		}
+		return err
 	}),
+	flood("reads", func(ctx context.Context, k rawKey, start timestamp.TS, _ int64) error { return k.read(ctx, start) }),
 	act{"overtaken", mainWindow, (*stage).overtakeCommit},
 	act{"old-live", mainWindow, (*stage).keepManyAlive},
 	act{"slow-client", mainWindow, (*stage).slowClient},
 	act{"endless-ttl", mainWindow, (*stage).leaveEndlessLocks},
 )
 
+// A rawKey sends single requests about one key.
+type rawKey struct {
+	rawtxn.Sender
+	key    string
+	oracle *pdconn.Conn
+	close  func()
+}
+
+func (s *Session) openKey(key []byte) rawKey {
+	u := rawtxn.NewUnary(s.oracle, s.tls())
+	return rawKey{u.Send, string(key), s.oracle, u.Close}
+}
+
+// lock reports whether the key is now locked.
+func (k rawKey) lock(ctx context.Context, value, primary []byte, start, ttl, minCommit uint64) bool {
+	refusal, err := k.Prewrite(ctx, &kvrpcpb.PrewriteRequest{
+		Mutations:   []*kvrpcpb.Mutation{{Key: []byte(k.key), Value: value}},
+		PrimaryLock: primary, StartVersion: start, LockTtl: ttl, MinCommitTs: minCommit, TxnSize: 1,
+	})
+	return err == nil && refusal == nil
+}
+
+// read reads past the key's lock, at a new timestamp.
+func (k rawKey) read(ctx context.Context, lockStart timestamp.TS) error {
+	now, err := k.oracle.Timestamp(ctx)
+	if err != nil {
+		return err
+	}
+	return k.ReadPast(ctx, k.key, uint64(lockStart), uint64(now))
+}
+
 // flood holds a transaction's locks through a window, while many clients send one
 // kind of request for its primary as fast as they are answered.
-func flood(name string, request func(ctx context.Context, h *hand, start timestamp.TS, serial int64) error) act {
+func flood(name string, request func(ctx context.Context, k rawKey, start timestamp.TS, serial int64) error) act {
 	return act{name, mainWindow, func(st *stage, ctx context.Context) error {
 		end, _ := ctx.Deadline()
 		return st.meddle(ctx, func(m *meddler) {
 			writes, locked := m.anywhere(), make(chan timestamp.TS, 1)
-			h := st.newHand(writes[0].Key)
-			defer h.close()
+			k := st.openKey(writes[0].Key)
+			defer k.close()
 			holder := &lean.Txn{Writes: writes, Hold: time.Until(end), TTL: stockTTL, Once: true, Locked: func(start timestamp.TS) { locked <- start }}
 			m.start(holder, func(r lean.Result) { st.note(name+": holder committed", truth(r.Outcome == lean.Committed)) })
 			var sent, answered atomic.Int64
@@ -56,7 +97,7 @@ func flood(name string, request func(ctx context.Context, h *hand, start timesta
 				var wg sync.WaitGroup
 				for range flooders {
 					wg.Go(func() {
-						for request(ctx, h, start, sent.Add(1)) == nil {
+						for request(ctx, k, start, sent.Add(1)) == nil {
 							answered.Add(1)
 						}
 					})
@@ -91,12 +132,12 @@ func (st *stage) overtakeCommit(ctx context.Context) error {
 func (st *stage) commitOvertaken(window context.Context, w lean.Write) (r lean.Result, _ error) {
 	ctx, cancel := st.untilGivingUp(window)
 	defer cancel()
-	h := st.newHand(w.Key)
-	defer h.close()
+	k := st.openKey(w.Key)
+	defer k.close()
 	silentFrom := time.Now().Add(seconds(st.cfg.Seconds) / 3)
 	r.Outcome = lean.Conflicted
 	start, err := st.oracle.Timestamp(ctx)
-	if err != nil || !h.prewrite(ctx, w.Value, w.Key, uint64(start), hourMillis, uint64(start)+1) {
+	if err != nil || !k.lock(ctx, w.Value, w.Key, uint64(start), hourMillis, uint64(start)+1) {
 		return r, ctx.Err()
 	}
 	for ; ; r.Pushed++ {
@@ -106,12 +147,12 @@ func (st *stage) commitOvertaken(window context.Context, w lean.Write) (r lean.R
 		}
 		commit, err := st.oracle.Timestamp(ctx)
 		if err == nil && overtaking {
-			err = h.read(ctx, uint64(start))
+			err = k.read(ctx, start)
 		}
 		if err != nil {
 			return r, err
 		}
-		refusal, err := h.commit(ctx, uint64(start), uint64(commit))
+		refusal, err := k.Commit(ctx, k.key, uint64(start), uint64(commit))
 		switch {
 		case err != nil:
 			return r, err
@@ -157,10 +198,10 @@ func (st *stage) keepManyAlive(ctx context.Context) error {
 // min_commit_ts, and with a primary that was written and one that never was.
 func (st *stage) leaveEndlessLocks(ctx context.Context) error {
 	lock := func(w lean.Write, primary []byte, start timestamp.TS, ttl, minCommit uint64) {
-		h := st.newHand(w.Key)
-		defer h.close()
+		k := st.openKey(w.Key)
+		defer k.close()
 		st.note("endless-ttl: locks asked for", 1)
-		st.note("endless-ttl: granted", truth(h.prewrite(ctx, w.Value, primary, uint64(start), ttl, minCommit)))
+		st.note("endless-ttl: granted", truth(k.lock(ctx, w.Value, primary, uint64(start), ttl, minCommit)))
 	}
 	var m meddler
 	for _, ttl := range []uint64{hourMillis, math.MaxUint64} {

@@ -1,7 +1,7 @@
 // Package verify runs a cluster of real processes under load and seeded faults,
 // heals it, and checks what its clients saw against every promise.
 //
-// It only ties the stages together: package fault does the harm, witness plays
+// It only ties the stages together: package fault does the harm, package clients plays
 // the clients, history keeps their record, and check judges it.
 package verify
 
@@ -19,11 +19,11 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/internal/lab/check"
+	"github.com/rangefeed/rangefeed/internal/lab/clients"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/fault"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/lab/setback"
-	"github.com/rangefeed/rangefeed/internal/lab/witness"
 )
 
 const (
@@ -59,7 +59,7 @@ type Config struct {
 	Rate     int           // Ordinary transactions offered per second.
 	Bulk     int           // Transactions that seldom conflict, offered per second beside those.
 	Faults   []string      // From Faults.
-	Hostile  []string      // From witness.HostileWriters. They write during the faults, and in the trial.
+	Hostile  []string      // From clients.HostileWriters. They write during the faults, and in the trial.
 	// Trial adds a second part to the run, which tests how long writers can hold
 	// the checkpoint, and that the cluster returns to calm.
 	Trial    bool
@@ -83,7 +83,7 @@ type Config struct {
 }
 
 // Faults lists what Config.Faults may name.
-func Faults() []string { return append(fault.Kinds(), reshape, witness.Collection, SetBack) }
+func Faults() []string { return append(fault.Kinds(), reshape, clients.Collection, SetBack) }
 
 // Defaults returns a run of one minute with every fault but the stuck disk, which
 // asks more of the kernel and changes the timing of every sync, and the loss of a
@@ -91,7 +91,7 @@ func Faults() []string { return append(fault.Kinds(), reshape, witness.Collectio
 func Defaults() Config {
 	faults := slices.DeleteFunc(Faults(), func(name string) bool { return name == fault.StuckDisk || name == fault.RackLoss })
 	return Config{Seed: 1, Duration: time.Minute, Patience: time.Minute, Rate: 200, Faults: faults, Overlap: 2,
-		Hostile: witness.HostileWriters(), Trial: true,
+		Hostile: clients.HostileWriters(), Trial: true,
 		Controls: 3, Stores: 5, Captures: 2, Shards: 1, Progress: io.Discard}
 }
 
@@ -175,10 +175,10 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 		return nil, nil, err
 	}
 	defer rig.Close()
-	w, err := witness.Open(ctx, witness.Config{
+	w, err := clients.Open(ctx, clients.Config{
 		Control: advertised(rig.Controls), Capture: advertised(rig.Captures), Process: "verify",
 		Seed: cfg.Seed, Rate: cfg.Rate, Bulk: cfg.Bulk, Retention: cfg.retention(), Patience: cfg.Patience, BankOnly: cfg.Captures == 0,
-		Reshape: slices.Contains(cfg.Faults, reshape), Collect: slices.Contains(cfg.Faults, witness.Collection), Hostile: cfg.Hostile,
+		Reshape: slices.Contains(cfg.Faults, reshape), Collect: slices.Contains(cfg.Faults, clients.Collection), Hostile: cfg.Hostile,
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, rig.Crashed())
@@ -224,7 +224,7 @@ func record(ctx context.Context, cfg Config, dir string) (*history.History, []Us
 
 // trial comes after the recovery, because that must do without the help of any
 // writer, while a return to calm must happen under load.
-func trial(ctx context.Context, cfg Config, dir string, w *witness.Witness, rig *fault.Rig, plan fault.Plan) (err error) {
+func trial(ctx context.Context, cfg Config, dir string, w *clients.Workload, rig *fault.Rig, plan fault.Plan) (err error) {
 	say := func(what string) {
 		fmt.Fprintf(cfg.Progress, "%s %7.1fs  %s\n", time.Now().Format("15:04:05.000"), w.Now().Seconds(), what)
 	}
@@ -336,9 +336,9 @@ func advertised(nodes []*cluster.Node) (addrs []string) {
 }
 
 // Record plays the clients for a while against a cluster whose faults, if any,
-// are someone else's doing. Those must heal within the witness's patience of the end.
-func Record(ctx context.Context, cfg witness.Config, duration time.Duration) (*history.History, error) {
-	w, err := witness.Open(ctx, cfg)
+// are someone else's doing. Those must heal within the workload's patience of the end.
+func Record(ctx context.Context, cfg clients.Config, duration time.Duration) (*history.History, error) {
+	w, err := clients.Open(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}

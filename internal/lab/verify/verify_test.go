@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/lab/clients"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster/clustertest"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
-	"github.com/rangefeed/rangefeed/internal/lab/witness"
 )
 
 // small returns a run that fits two cores.
@@ -73,7 +73,7 @@ func TestHistoriesOfTwoRecordersPassOnlyTogether(t *testing.T) {
 	for i, name := range names {
 		recorders.Go(func() {
 			var err error
-			histories[i], err = Record(t.Context(), witness.Config{Control: c.ControlAddrs(), Capture: c.CaptureAddrs(),
+			histories[i], err = Record(t.Context(), clients.Config{Control: c.ControlAddrs(), Capture: c.CaptureAddrs(),
 				Process: name, Prefix: "run/", Seed: uint64(i), Rate: 20, Patience: 2 * time.Minute, Reshape: true,
 				Hostile: Defaults().Hostile}, 5*time.Second)
 			if err != nil {

@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -27,11 +27,11 @@ const (
 
 // commit runs a transaction through the stock client. plan may read, and says
 // what to write.
-func (w *Witness) commit(ctx context.Context, kind string, plan func(start history.TS) ([]mutation, error)) error {
+func (w *Workload) commit(ctx context.Context, kind string, plan func(start history.TS) ([]mutation, error)) error {
 	return w.commitThrough(ctx, w.db, kind, plan)
 }
 
-func (w *Witness) commitThrough(ctx context.Context, db *txnkv.Client, kind string, plan func(start history.TS) ([]mutation, error)) error {
+func (w *Workload) commitThrough(ctx context.Context, db *txnkv.Client, kind string, plan func(start history.TS) ([]mutation, error)) error {
 	call := w.Now()
 	// Begin would take the timestamp itself, and wait for the oracle for ever.
 	start, err := w.timestamp(ctx)
@@ -77,27 +77,27 @@ func (w *Witness) commitThrough(ctx context.Context, db *txnkv.Client, kind stri
 }
 
 // write commits without reading. How it went is in the history.
-func (w *Witness) write(ctx context.Context, kind string, mutations ...mutation) {
+func (w *Workload) write(ctx context.Context, kind string, mutations ...mutation) {
 	_ = w.commit(ctx, kind, func(history.TS) ([]mutation, error) { return mutations, nil })
 }
 
-func (w *Witness) ordinary(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) ordinary(ctx context.Context, dice *rand.Rand) {
 	w.write(ctx, "ordinary", w.mutations(dice, 1+dice.IntN(4), w.keys.any)...)
 }
 
 // wide spreads over many ranges. It keeps to keys of its own, or it would always conflict.
-func (w *Witness) wide(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) wide(ctx context.Context, dice *rand.Rand) {
 	key := func(dice *rand.Rand) string { return w.keys.plain(dice.IntN(plainKeys/4)*4) + "/wide" }
 	w.write(ctx, "wide", w.mutations(dice, 1+dice.IntN(wideKeys), key)...)
 }
 
-func (w *Witness) huge(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) huge(ctx context.Context, dice *rand.Rand) {
 	size := pick(dice, 64<<10, 64<<10, 300<<10, 1<<20, maxValue)
 	w.write(ctx, "huge", mutation{w.keys.huge(dice.IntN(hugeKeys)), w.value(dice, size)},
 		mutation{key: w.keys.huge(hugeKeys)}, mutation{w.keys.plain(dice.IntN(plainKeys)), w.value(dice, 0)})
 }
 
-func (w *Witness) balance(account string, amount int) mutation {
+func (w *Workload) balance(account string, amount int) mutation {
 	return mutation{account, fmt.Appendf(nil, "%d %d", amount, w.serial.Add(1))}
 }
 
@@ -108,7 +108,7 @@ func balanceOf(row history.Write) int {
 	return balance
 }
 
-func (w *Witness) openBank(ctx context.Context) error {
+func (w *Workload) openBank(ctx context.Context) error {
 	return w.commit(ctx, "open-bank", func(history.TS) (ms []mutation, _ error) {
 		for i := range accounts {
 			ms = append(ms, w.balance(w.keys.account(i), openingBalance))
@@ -117,7 +117,7 @@ func (w *Witness) openBank(ctx context.Context) error {
 	})
 }
 
-func (w *Witness) transfer(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) transfer(ctx context.Context, dice *rand.Rand) {
 	order, amount := dice.Perm(accounts), 1+dice.IntN(100)
 	_ = w.commit(ctx, "transfer", func(start history.TS) (ms []mutation, _ error) {
 		rows, err := w.get(ctx, history.Read{Interval: w.Since(w.Now()), TS: start}, w.keys.account(order[0]), w.keys.account(order[1]))
@@ -128,13 +128,13 @@ func (w *Witness) transfer(ctx context.Context, dice *rand.Rand) {
 	})
 }
 
-func (w *Witness) countMoney(ctx context.Context, _ *rand.Rand) { w.scan(ctx, w.keys.bank()) }
+func (w *Workload) countMoney(ctx context.Context, _ *rand.Rand) { w.scan(ctx, w.keys.bank()) }
 
-func (w *Witness) scanSome(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) scanSome(ctx context.Context, dice *rand.Rand) {
 	w.scan(ctx, pick(dice, w.keys.under("hot/"), w.keys.under("plain/%02d", dice.IntN(plainKeys/100))))
 }
 
-func (w *Witness) useRegister(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) useRegister(ctx context.Context, dice *rand.Rand) {
 	call := w.Now()
 	key := w.keys.register(int(call / registerLife))
 	switch dice.IntN(10) {
@@ -150,7 +150,7 @@ func (w *Witness) useRegister(ctx context.Context, dice *rand.Rand) {
 }
 
 // get completes a read of some keys, and records it if it succeeds.
-func (w *Witness) get(ctx context.Context, read history.Read, keys ...string) ([]history.Write, error) {
+func (w *Workload) get(ctx context.Context, read history.Read, keys ...string) ([]history.Write, error) {
 	snapshot, found := w.db.GetSnapshot(uint64(read.TS)), map[string][]byte{}
 	if len(keys) == 1 {
 		entry, err := snapshot.Get(ctx, []byte(keys[0]))
@@ -175,7 +175,7 @@ func (w *Witness) get(ctx context.Context, read history.Read, keys ...string) ([
 }
 
 // scan reads a span with no empty values in it, and records it if it succeeds.
-func (w *Witness) scan(ctx context.Context, span history.Span) {
+func (w *Workload) scan(ctx context.Context, span history.Span) {
 	read := history.Read{Interval: w.Since(w.Now()), Scan: &span}
 	var err error
 	if read.TS, err = w.timestamp(ctx); err != nil {
@@ -190,12 +190,12 @@ func (w *Witness) scan(ctx context.Context, span history.Span) {
 	}
 }
 
-func (w *Witness) recordRead(read history.Read) {
+func (w *Workload) recordRead(read history.Read) {
 	read.Return = w.Now()
 	w.Update(func(h *history.History) { h.Reads = append(h.Reads, read) })
 }
 
-func (w *Witness) timestamp(ctx context.Context) (history.TS, error) {
+func (w *Workload) timestamp(ctx context.Context) (history.TS, error) {
 	ts, err := w.db.GetOracle().GetTimestamp(ctx, &oracle.Option{TxnScope: oracle.GlobalTxnScope})
 	for seen := w.newest.Load(); seen < ts && !w.newest.CompareAndSwap(seen, ts); {
 		seen = w.newest.Load()

@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -10,7 +10,7 @@ import (
 
 // readLibrary reads through the Go client. It hides its reconnects, so all that
 // it hands out is held to the promises of a single connection.
-func (w *Witness) readLibrary(ctx context.Context, conn *history.Conn, receive func(history.Event)) (err error) {
+func (w *Workload) readLibrary(ctx context.Context, conn *history.Conn, receive func(history.Event)) (err error) {
 	defer func() {
 		if tooOld, ok := errors.AsType[*client.ResumeTooOldError](err); ok {
 			conn.Ending, conn.Horizon = history.TooOld, history.TS(tooOld.Horizon)

@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 )
 
 func TestAStoreMayHaveForgottenOnlyWhatTheHorizonMayHavePassed(t *testing.T) {
-	w, refusal := &Witness{began: 100}, txn.Abort("%v", txn.ErrForgotten)
+	w, refusal := &Workload{began: 100}, txn.Abort("%v", txn.ErrForgotten)
 	if !w.forgotten(refusal, 100) {
 		t.Error("a transaction whose start the horizon has passed can never be settled")
 	}

@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/tikvrpc"
 
+	"github.com/rangefeed/rangefeed/internal/lab/rawtxn"
 	"github.com/rangefeed/rangefeed/internal/pdconn"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
@@ -27,11 +28,11 @@ const (
 // pileUp first builds something up, and then sends many small requests. A store would be
 // busy for minutes if each of those did work in proportion to what was built. It stops
 // with an error at the first step that the stores took nothing of.
-func (w *Witness) pileUp(ctx context.Context, dice *rand.Rand) error {
+func (w *Workload) pileUp(ctx context.Context, dice *rand.Rand) error {
 	mutations := w.ownKeys(dice, pileUpWriter)
 	mutations[0].value = w.value(dice, largestValue)
 	err := errNoTimestamp
-	w.byHand(ctx, pileUpWriter, mutations, true, func(t *handTxn) {
+	w.runManual(ctx, pileUpWriter, mutations, true, func(t *manualTxn) {
 		t.slack = callTimeout
 		t.prewrite(t.mutations...)
 		if err = t.err; err == nil {
@@ -85,7 +86,7 @@ func (w *Witness) pileUp(ctx context.Context, dice *rand.Rand) error {
 // nodes' traffic, and thousands of goroutines that were due to run would cut them off from each other.
 
 // manyTimestamps asks for n at once, and returns them in order.
-func (w *Witness) manyTimestamps(ctx context.Context, n int) ([]uint64, error) {
+func (w *Workload) manyTimestamps(ctx context.Context, n int) ([]uint64, error) {
 	oracle, err := pdconn.Open(ctx, w.cfg.Control, nil)
 	if err != nil {
 		return nil, err
@@ -115,7 +116,7 @@ type shot struct {
 
 // atOnce sends n requests together, and again those that no leader has answered. A store may
 // refuse what it has no time for, but it is an error if one has no answer, or if all are refused.
-func (w *Witness) atOnce(ctx context.Context, n int, cmd tikvrpc.CmdType, nth func(int) (key string, request any)) error {
+func (w *Workload) atOnce(ctx context.Context, n int, cmd tikvrpc.CmdType, nth func(int) (key string, request any)) error {
 	shots := make([]shot, n)
 	for i := range shots {
 		key, request := nth(i)
@@ -128,7 +129,7 @@ func (w *Witness) atOnce(ctx context.Context, n int, cmd tikvrpc.CmdType, nth fu
 		for i, reply := range replies {
 			if reply == nil {
 				left = append(left, shots[i])
-			} else if refusalIn(reply) == nil {
+			} else if rawtxn.Refusal(reply) == nil {
 				taken = true
 			}
 		}
@@ -143,7 +144,7 @@ func (w *Witness) atOnce(ctx context.Context, n int, cmd tikvrpc.CmdType, nth fu
 }
 
 // volley sends all the shots to the leader of the first, and waits for no reply between them. Those that fail have none.
-func (w *Witness) volley(ctx context.Context, shots []shot) (replies []any, err error) {
+func (w *Workload) volley(ctx context.Context, shots []shot) (replies []any, err error) {
 	replies = make([]any, len(shots))
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

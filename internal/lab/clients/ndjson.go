@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"bufio"
@@ -28,7 +28,7 @@ const backlogLines = 256
 
 // readHTTP reads the feed as a user with no library would, and fills in how the
 // connection began and ended. arrived may hear of a checkpoint before receive does.
-func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func(history.Event), arrived func(history.TS)) error {
+func (w *Workload) readHTTP(ctx context.Context, conn *history.Conn, receive func(history.Event), arrived func(history.TS)) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+conn.Node+"/v1/feed?"+feedQuery(conn.Request).Encode(), nil)
@@ -78,7 +78,7 @@ func (w *Witness) readHTTP(ctx context.Context, conn *history.Conn, receive func
 
 // decode has the consumers with a backlog take turns. They share a process with the proxies between the nodes and
 // with those that read ahead. Together they would take its cores, and so hold the checkpoint that they are to time.
-func (w *Witness) decode(text []byte, l *line, linesAhead int) error {
+func (w *Workload) decode(text []byte, l *line, linesAhead int) error {
 	if linesAhead > backlogLines {
 		w.backlogTurn.Lock()
 		defer w.backlogTurn.Unlock()

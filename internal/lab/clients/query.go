@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"bytes"
@@ -67,7 +67,7 @@ func feedQuery(r history.Request) url.Values {
 
 // ask makes a GET, or a POST if there is a body, and fails unless the answer is
 // 200. An answer that no good request should get is recorded as well.
-func (w *Witness) ask(ctx context.Context, node, path string, body map[string]any, reply any) error {
+func (w *Workload) ask(ctx context.Context, node, path string, body map[string]any, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	method, payload := http.MethodGet, []byte(nil)

@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -51,7 +51,7 @@ func (k keyspace) bulkBoundary(dice *rand.Rand) string {
 }
 
 // spreadBulk makes each block a range.
-func (w *Witness) spreadBulk(ctx context.Context, dice *rand.Rand) error {
+func (w *Workload) spreadBulk(ctx context.Context, dice *rand.Rand) error {
 	var keys []string
 	for block := range bulkBlocks {
 		keys = append(keys, w.keys.bulkKey(block, 0))
@@ -61,7 +61,7 @@ func (w *Witness) spreadBulk(ctx context.Context, dice *rand.Rand) error {
 
 // offerBulk starts transactions by the clock, however the earlier ones fare, until
 // ctx ends. It returns when they have all ended.
-func (w *Witness) offerBulk(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) offerBulk(ctx context.Context, dice *rand.Rand) {
 	var open sync.WaitGroup
 	defer open.Wait()
 	var slots [bulkBlocks]chan struct{}
@@ -90,7 +90,7 @@ func (w *Witness) offerBulk(ctx context.Context, dice *rand.Rand) {
 
 // bulkMutations mostly keeps to one block. Some keys lie elsewhere, so that a
 // primary and its secondaries can fail apart.
-func (w *Witness) bulkMutations(dice *rand.Rand, home int) []mutation {
+func (w *Workload) bulkMutations(dice *rand.Rand, home int) []mutation {
 	block := home
 	key := func(dice *rand.Rand) string {
 		key := w.keys.bulkKey(block, dice.IntN(blockKeys(block)))
@@ -103,7 +103,7 @@ func (w *Witness) bulkMutations(dice *rand.Rand, home int) []mutation {
 }
 
 // scanBulk reads a hundred keys that are being written.
-func (w *Witness) scanBulk(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) scanBulk(ctx context.Context, dice *rand.Rand) {
 	block := anyBlock(dice)
 	w.scan(ctx, w.keys.under("bulk/%03d/%02d", block, dice.IntN(blockKeys(block))/100))
 }

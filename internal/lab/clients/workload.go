@@ -1,4 +1,4 @@
-// Package witness plays every kind of client against a running cluster, and
+// Package clients plays every kind of client against a running cluster, and
 // writes down what each sent and got back.
 //
 // Its writers commit, roll back, dawdle and vanish, and the hostile ones break the
@@ -7,9 +7,9 @@
 // and forces garbage collection. It neither injects faults nor judges: the result
 // is a history for package check.
 //
-// Several witnesses, on any machines, may share a cluster and a key prefix.
+// Several workloads, on any machines, may share a cluster and a key prefix.
 // Nobody else may write under that prefix.
-package witness
+package clients
 
 import (
 	"context"
@@ -28,6 +28,7 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/client/kv"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/lab/rawtxn"
 	"github.com/rangefeed/rangefeed/internal/pdconn"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
@@ -42,7 +43,7 @@ const (
 // Config says where the cluster is and what to do to it.
 type Config struct {
 	Control, Capture []string
-	Process          string // Unique among the witnesses of a run.
+	Process          string // Unique among the workloads of a run.
 	Prefix           string // Every key begins with it. Empty: the cluster is ours alone.
 	Seed             uint64
 	Rate             int           // Ordinary transactions offered per second.
@@ -54,19 +55,20 @@ type Config struct {
 	// needs no capture node.
 	BankOnly bool
 	Reshape  bool // Split, merge, move and transfer ranges.
-	// Collect forces garbage collection. It would take from another witness the
+	// Collect forces garbage collection. It would take from another workload the
 	// commit records that settle its unknown outcomes, so use it only when alone.
 	Collect bool
 	// Hostile names the hostile writers to play, from HostileWriters.
 	Hostile []string
 }
 
-// A Witness is one process's clients.
-type Witness struct {
+// A Workload is one process's clients.
+type Workload struct {
 	*history.Recorder
 	cfg  Config
 	keys keyspace
 	db   *txnkv.Client
+	send rawtxn.Sender // Sends single requests through db.
 	feed *client.Client
 	web  *http.Client
 	// controls reaches each control node with no failover.
@@ -89,8 +91,8 @@ type Witness struct {
 }
 
 // Open connects, opens the bank and starts the standing consumers.
-func Open(ctx context.Context, cfg Config) (_ *Witness, err error) {
-	w := &Witness{Recorder: history.NewRecorder(cfg.Process), cfg: cfg, keys: keyspace{cfg.Prefix, cfg.Process, cfg.Bulk > 0},
+func Open(ctx context.Context, cfg Config) (_ *Workload, err error) {
+	w := &Workload{Recorder: history.NewRecorder(cfg.Process), cfg: cfg, keys: keyspace{cfg.Prefix, cfg.Process, cfg.Bulk > 0},
 		web: &http.Client{Transport: &http.Transport{}}}
 	w.life, w.stop = context.WithCancel(ctx)
 	opening, cancel := context.WithTimeout(ctx, cfg.Patience)
@@ -99,6 +101,7 @@ func Open(ctx context.Context, cfg Config) (_ *Witness, err error) {
 		w.stop()
 		return nil, err
 	}
+	w.send = rawtxn.Stock(w.db)
 	defer func() {
 		if err != nil {
 			w.Close()
@@ -146,7 +149,7 @@ func Open(ctx context.Context, cfg Config) (_ *Witness, err error) {
 
 // Load runs every client until ctx ends, and returns a channel that closes once
 // their last transactions have ended too, which a fault may hold up.
-func (w *Witness) Load(ctx context.Context) <-chan struct{} {
+func (w *Workload) Load(ctx context.Context) <-chan struct{} {
 	clients := &crowd{w: w, ctx: ctx}
 	every := clients.every
 	every(transferers, 40*time.Millisecond, w.transfer)
@@ -192,7 +195,7 @@ func (w *Witness) Load(ctx context.Context) <-chan struct{} {
 // A crowd is some clients that go on until its context ends.
 type crowd struct {
 	sync.WaitGroup
-	w   *Witness
+	w   *Workload
 	ctx context.Context
 }
 
@@ -218,7 +221,7 @@ func (c *crowd) writeOrdinarily() {
 }
 
 // Close stops the consumers, which completes the history.
-func (w *Witness) Close() {
+func (w *Workload) Close() {
 	w.stop()
 	w.background.Wait()
 	w.web.CloseIdleConnections()
@@ -233,10 +236,10 @@ func (w *Witness) Close() {
 
 // dice returns a generator for one client. Those made before the clients start,
 // and so the standing clients' choices, follow from the seed.
-func (w *Witness) dice() *rand.Rand { return rand.New(rand.NewPCG(w.cfg.Seed, w.serial.Add(1))) }
+func (w *Workload) dice() *rand.Rand { return rand.New(rand.NewPCG(w.cfg.Seed, w.serial.Add(1))) }
 
 // insist repeats an attempt until it succeeds or patience runs out.
-func (w *Witness) insist(attempt func(context.Context) error) error {
+func (w *Workload) insist(attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(w.life, w.cfg.Patience)
 	defer cancel()
 	for last := error(nil); ; {
@@ -254,7 +257,7 @@ func (w *Witness) insist(attempt func(context.Context) error) error {
 }
 
 // Expect records a goal, which was missed if err is not nil, and reports whether it was met.
-func (w *Witness) Expect(what string, err error) bool {
+func (w *Workload) Expect(what string, err error) bool {
 	goal := history.Goal{What: what}
 	if err != nil {
 		goal.Missed = fmt.Sprintf("at %.3fs: %v", w.Now().Seconds(), err)
@@ -264,7 +267,7 @@ func (w *Witness) Expect(what string, err error) bool {
 }
 
 // Note records something that has just been done to the cluster.
-func (w *Witness) Note(kind, detail string, lasted time.Duration) {
+func (w *Workload) Note(kind, detail string, lasted time.Duration) {
 	fault := history.Fault{Interval: w.Since(w.Now() - lasted), Kind: kind, Detail: detail}
 	w.Update(func(h *history.History) { h.Faults = append(h.Faults, fault) })
 }

@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -32,7 +32,7 @@ type ledger struct {
 
 // pin keeps the horizon below any commit timestamp taken from now on, until
 // unpin is called, so that the store can still say how that commit went.
-func (w *Witness) pin() (unpin func()) {
+func (w *Workload) pin() (unpin func()) {
 	l, id := &w.ledger, w.serial.Add(1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -48,7 +48,7 @@ func (w *Witness) pin() (unpin func()) {
 }
 
 // collectable returns the highest horizon that spares the anchor and the pins.
-func (w *Witness) collectable() history.TS {
+func (w *Workload) collectable() history.TS {
 	w.ledger.mu.Lock()
 	defer w.ledger.mu.Unlock()
 	ts := w.anchored()
@@ -60,7 +60,7 @@ func (w *Witness) collectable() history.TS {
 
 // nearCommit returns a timestamp no higher than limit, and if it can, one
 // at or right beside a recent commit's, where bounds are got wrong.
-func (w *Witness) nearCommit(dice *rand.Rand, limit history.TS) history.TS {
+func (w *Workload) nearCommit(dice *rand.Rand, limit history.TS) history.TS {
 	w.ledger.mu.Lock()
 	defer w.ledger.mu.Unlock()
 	recent := w.ledger.recent
@@ -72,7 +72,7 @@ func (w *Witness) nearCommit(dice *rand.Rand, limit history.TS) history.TS {
 }
 
 // conclude records a transaction, after asking the store about an outcome that is unknown or may be torn.
-func (w *Witness) conclude(record history.Txn, primary string, unpin func()) {
+func (w *Workload) conclude(record history.Txn, primary string, unpin func()) {
 	file := func() {
 		unpin()
 		w.Update(func(h *history.History) { h.Txns = append(h.Txns, record) })
@@ -90,9 +90,9 @@ func (w *Witness) conclude(record history.Txn, primary string, unpin func()) {
 	file()
 }
 
-// pursue repeats an attempt in the background until it succeeds or the witness
+// pursue repeats an attempt in the background until it succeeds or the workload
 // closes, and then calls done. Recovery is not complete before that.
-func (w *Witness) pursue(attempt func() bool, done func()) {
+func (w *Workload) pursue(attempt func() bool, done func()) {
 	w.ledger.unsettled.Add(1)
 	w.background.Go(func() {
 		for sleep.For(w.life, 2*retryPause) && !attempt() {
@@ -105,7 +105,7 @@ func (w *Witness) pursue(attempt func() bool, done func()) {
 
 // learnFates reports whether the store has told the fate of every key, if the
 // transaction may be torn. It ends no lock: that is for the stores to do.
-func (w *Witness) learnFates(record *history.Txn) bool {
+func (w *Workload) learnFates(record *history.Txn) bool {
 	if len(record.Strays) == 0 {
 		return true
 	}
@@ -114,7 +114,7 @@ func (w *Witness) learnFates(record *history.Txn) bool {
 	var fates []history.TS
 	for _, write := range record.Writes {
 		// The rollback of a key that has no lock bars a prewrite that is still on its way.
-		reply, err := w.call(ctx, string(write.Key), tikvrpc.CmdCheckTxnStatus, &kvrpcpb.CheckTxnStatusRequest{
+		reply, err := w.send.Call(ctx, string(write.Key), tikvrpc.CmdCheckTxnStatus, &kvrpcpb.CheckTxnStatusRequest{
 			PrimaryKey: []byte(write.Key), LockTs: uint64(record.StartTS), CurrentTs: uint64(record.StartTS), RollbackIfNotExist: true})
 		status, _ := reply.(*kvrpcpb.CheckTxnStatusResponse)
 		if err != nil || status.Error != nil && !w.forgotten(status.Error, record.StartTS) || status.LockTtl != 0 {
@@ -128,13 +128,13 @@ func (w *Witness) learnFates(record *history.Txn) bool {
 
 // forgotten reports whether a store has found neither a lock nor a commit of a transaction, and will
 // not call it rolled back, because the horizon has passed its start. The store cannot know that
-// no commit was collected. The witness does, since its pin has kept the horizon below any.
-func (w *Witness) forgotten(refusal *kvrpcpb.KeyError, start history.TS) bool {
+// no commit was collected. The workload does, since its pin has kept the horizon below any.
+func (w *Workload) forgotten(refusal *kvrpcpb.KeyError, start history.TS) bool {
 	return refusal.GetAbort() == txn.ErrForgotten.Error() && start <= w.collectable()
 }
 
 // settle reports whether the transaction's fate is known, after asking its primary if need be.
-func (w *Witness) settle(record *history.Txn, primary string) bool {
+func (w *Workload) settle(record *history.Txn, primary string) bool {
 	if record.Outcome != history.Unknown || record.Settled != "" {
 		return true
 	}
@@ -144,7 +144,7 @@ func (w *Witness) settle(record *history.Txn, primary string) bool {
 	if w.ledger.forceful.Load() {
 		now, _ = w.timestamp(ctx) // Zero only looks.
 	}
-	reply, err := w.call(ctx, primary, tikvrpc.CmdCheckTxnStatus,
+	reply, err := w.send.Call(ctx, primary, tikvrpc.CmdCheckTxnStatus,
 		&kvrpcpb.CheckTxnStatusRequest{PrimaryKey: []byte(primary), LockTs: uint64(record.StartTS), CurrentTs: uint64(now)})
 	if err != nil {
 		return false

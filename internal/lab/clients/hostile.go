@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"cmp"
@@ -11,10 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/tikv/client-go/v2/tikvrpc"
-
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/lab/rawtxn"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -52,31 +50,29 @@ const (
 type holder struct {
 	writer, kind string
 	pushable     bool // Whether it sends min_commit_ts, as clients do that can repeat a commit.
-	hold         func(t *handTxn, busy context.Context, begun func())
+	hold         func(t *manualTxn, busy context.Context, begun func())
 }
 
 var holders = []holder{
-	{floodWriter, "heartbeat-flood", true, func(t *handTxn, busy context.Context, begun func()) {
+	{floodWriter, "heartbeat-flood", true, func(t *manualTxn, busy context.Context, begun func()) {
 		t.flood(busy, 64, begun, func() error {
-			_, err := t.call(busy, t.primary(), tikvrpc.CmdTxnHeartBeat,
-				&kvrpcpb.TxnHeartBeatRequest{PrimaryLock: []byte(t.primary()), StartVersion: t.start(), AdviseLockTtl: t.ttl()})
+			_, err := t.send.Heartbeat(busy, t.primary(), t.start(), t.ttl())
 			return err
 		})
 	}},
-	{floodWriter, "rollback-flood", true, func(t *handTxn, busy context.Context, begun func()) {
+	{floodWriter, "rollback-flood", true, func(t *manualTxn, busy context.Context, begun func()) {
 		t.flood(busy, 200, begun, func() error {
 			stranger, err := t.w.timestamp(busy)
 			if err == nil {
-				_, err = t.call(busy, t.primary(), tikvrpc.CmdBatchRollback,
-					&kvrpcpb.BatchRollbackRequest{Keys: [][]byte{[]byte(t.primary())}, StartVersion: uint64(stranger)})
+				_, err = t.send.Rollback(busy, t.primary(), uint64(stranger))
 			}
 			return err
 		})
 	}},
-	{floodWriter, "read-flood", true, func(t *handTxn, busy context.Context, begun func()) {
+	{floodWriter, "read-flood", true, func(t *manualTxn, busy context.Context, begun func()) {
 		t.flood(busy, 64, begun, func() error { return t.readPast(busy) })
 	}},
-	{overtakenWriter, "overtaken", true, func(t *handTxn, busy context.Context, begun func()) {
+	{overtakenWriter, "overtaken", true, func(t *manualTxn, busy context.Context, begun func()) {
 		// A store that takes each refusal for a sign of a slow client waits longer and longer for it.
 		for range overtakings {
 			ts := t.timestamp()
@@ -86,13 +82,13 @@ var holders = []holder{
 			begun()
 		}
 	}},
-	{endlessWriter, "endless-ttl", true, func(_ *handTxn, _ context.Context, begun func()) { begun() }},
-	{endlessWriter, "endless-ttl", false, func(_ *handTxn, _ context.Context, begun func()) { begun() }},
+	{endlessWriter, "endless-ttl", true, func(_ *manualTxn, _ context.Context, begun func()) { begun() }},
+	{endlessWriter, "endless-ttl", false, func(_ *manualTxn, _ context.Context, begun func()) { begun() }},
 }
 
-func (w *Witness) plays(writer string) bool { return slices.Contains(w.cfg.Hostile, writer) }
+func (w *Workload) plays(writer string) bool { return slices.Contains(w.cfg.Hostile, writer) }
 
-func (w *Witness) holders() []holder {
+func (w *Workload) holders() []holder {
 	return slices.DeleteFunc(slices.Clone(holders), func(h holder) bool { return !w.plays(h.writer) })
 }
 
@@ -139,7 +135,7 @@ func (c *crowd) heatKey() {
 
 // writeHotKey retries at once, on top of the stock client's own retries. That
 // client makes the lowest key the primary, which is the hot one half of the time.
-func (w *Witness) writeHotKey(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) writeHotKey(ctx context.Context, dice *rand.Rand) {
 	other := dice.IntN(hotKeyOthers)
 	for range hotKeyTries {
 		mutations := []mutation{
@@ -155,16 +151,16 @@ func (w *Witness) writeHotKey(ctx context.Context, dice *rand.Rand) {
 }
 
 // ownKeys returns writes to two keys, mostly of different ranges, that nobody has written or will.
-func (w *Witness) ownKeys(dice *rand.Rand, kind string) []mutation {
+func (w *Workload) ownKeys(dice *rand.Rand, kind string) []mutation {
 	own := "/" + kind + "/" + w.cfg.Process + "/" + strconv.FormatUint(w.serial.Add(1), 10)
 	return []mutation{{w.keys.lonely(dice) + own, w.value(dice, 0)}, {key: w.keys.key("register") + own}}
 }
 
 // hold lets h loose on locks that last an hour, and returns an error if its attack did not begin. Unless
 // it has committed, it is rolled back in the end, as an operator would do, so that the whole store can be read.
-func (w *Witness) hold(ctx, busy context.Context, dice *rand.Rand, h holder, begun func()) error {
+func (w *Workload) hold(ctx, busy context.Context, dice *rand.Rand, h holder, begun func()) error {
 	err := errNoTimestamp
-	w.byHand(ctx, h.kind, w.ownKeys(dice, h.kind), h.pushable, func(t *handTxn) {
+	w.runManual(ctx, h.kind, w.ownKeys(dice, h.kind), h.pushable, func(t *manualTxn) {
 		t.slack = endlessTTL
 		t.pin()
 		t.prewrite(t.mutations...)
@@ -182,15 +178,15 @@ func (w *Witness) hold(ctx, busy context.Context, dice *rand.Rand, h holder, beg
 		}
 		cmd, request := t.endingOf(t.primary(), 0, false)
 		w.pursue(func() bool {
-			reply, err := w.call(w.life, t.primary(), cmd, request)
-			return err == nil && refusalIn(reply).GetRetryable() == ""
+			reply, err := w.send.Call(w.life, t.primary(), cmd, request)
+			return err == nil && rawtxn.Refusal(reply).GetRetryable() == ""
 		}, func() {})
 	})
 	return err
 }
 
 // struckSince returns an error unless one of the writers that attack over and over has done so since a time.
-func (w *Witness) struckSince(writer string, since time.Duration) error {
+func (w *Workload) struckSince(writer string, since time.Duration) error {
 	struck := false
 	w.Update(func(h *history.History) {
 		if writer == futureWriter {
@@ -208,7 +204,7 @@ func (w *Witness) struckSince(writer string, since time.Duration) error {
 }
 
 // flood has n clients repeat a request until busy ends, and then commits.
-func (t *handTxn) flood(busy context.Context, n int, answered func(), request func() error) {
+func (t *manualTxn) flood(busy context.Context, n int, answered func(), request func() error) {
 	var clients sync.WaitGroup
 	for range n {
 		clients.Go(func() {
@@ -226,7 +222,7 @@ func (t *handTxn) flood(busy context.Context, n int, answered func(), request fu
 }
 
 // readPast reads the primary through the stock client, which pushes its min_commit_ts above the read.
-func (t *handTxn) readPast(ctx context.Context) error {
+func (t *manualTxn) readPast(ctx context.Context) error {
 	read := history.Read{Interval: t.w.Since(t.w.Now())}
 	var err error
 	if read.TS, err = t.w.timestamp(ctx); err == nil {
@@ -236,9 +232,9 @@ func (t *handTxn) readPast(ctx context.Context) error {
 }
 
 // commitFromAfar plays an honest client whose commit timestamps are always stale when they arrive.
-func (w *Witness) commitFromAfar(ctx context.Context, dice *rand.Rand) error {
+func (w *Workload) commitFromAfar(ctx context.Context, dice *rand.Rand) error {
 	err := errNoTimestamp
-	w.byHand(ctx, distantWriter, w.ownKeys(dice, distantWriter), true, func(t *handTxn) {
+	w.runManual(ctx, distantWriter, w.ownKeys(dice, distantWriter), true, func(t *manualTxn) {
 		t.roundTrip, t.slack = distantRoundTrip, callTimeout
 		t.prewrite(t.mutations...)
 		t.commit()

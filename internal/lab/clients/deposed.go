@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -24,7 +24,7 @@ const (
 )
 
 // stamp asks for a timestamp as every transaction does.
-func (w *Witness) stamp(ctx context.Context, _ *rand.Rand) {
+func (w *Workload) stamp(ctx context.Context, _ *rand.Rand) {
 	call := w.Now()
 	if ts, err := w.timestamp(ctx); err == nil {
 		w.recordStamp(call, ts)
@@ -32,7 +32,7 @@ func (w *Witness) stamp(ctx context.Context, _ *rand.Rand) {
 }
 
 // pesterOracle asks one control node alone for timestamps.
-func (w *Witness) pesterOracle(node pdpb.PDClient) func(context.Context, *rand.Rand) {
+func (w *Workload) pesterOracle(node pdpb.PDClient) func(context.Context, *rand.Rand) {
 	header := &pdpb.RequestHeader{ClusterId: w.db.GetClusterID()}
 	return func(ctx context.Context, _ *rand.Rand) {
 		ctx, cancel := context.WithTimeout(ctx, pesterTimeout)
@@ -49,7 +49,7 @@ func (w *Witness) pesterOracle(node pdpb.PDClient) func(context.Context, *rand.R
 }
 
 // pesterLeader finds an account's leader, and goes on reading from that store.
-func (w *Witness) pesterLeader(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) pesterLeader(ctx context.Context, dice *rand.Rand) {
 	key := []byte(w.keys.account(dice.IntN(accounts)))
 	place, err := w.db.GetPDClient().GetRegion(ctx, key)
 	if err != nil || place == nil || place.Leader.GetStoreId() == 0 {
@@ -83,7 +83,7 @@ func (w *Witness) pesterLeader(ctx context.Context, dice *rand.Rand) {
 	}
 }
 
-func (w *Witness) recordStamp(call time.Duration, ts history.TS) {
+func (w *Workload) recordStamp(call time.Duration, ts history.TS) {
 	stamp := history.Stamp{Interval: w.Since(call), TS: ts}
 	w.Update(func(h *history.History) { h.Stamps = append(h.Stamps, stamp) })
 }

@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/lab/rawtxn"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -25,7 +26,7 @@ const (
 // Recover demands all that is due once the faults have healed and Load has
 // ended, and reports whether it got it. It stops at the first goal that is
 // missed, which the history records.
-func (w *Witness) Recover() bool {
+func (w *Workload) Recover() bool {
 	w.calm.Store(true)
 	dice := w.dice()
 	if !w.cfg.BankOnly {
@@ -52,7 +53,7 @@ func (w *Witness) Recover() bool {
 
 // outliveCheckpoints holds locks until every consumer has passed them, and then
 // commits: a live transaction neither stops the feed nor is aborted for it.
-func (w *Witness) outliveCheckpoints() bool {
+func (w *Workload) outliveCheckpoints() bool {
 	if w.cfg.BankOnly {
 		return true
 	}
@@ -62,7 +63,7 @@ func (w *Witness) outliveCheckpoints() bool {
 		own := fmt.Sprintf("/long/%s/%d", w.cfg.Process, w.serial.Add(1))
 		mutations := []mutation{{w.keys.hot(0) + own, w.value(dice, 0)}, {w.keys.plain(plainKeys-1) + own, w.value(dice, 0)}}
 		err := errNoTimestamp
-		w.byHand(ctx, "outlive", mutations, true, func(t *handTxn) {
+		w.runManual(ctx, "outlive", mutations, true, func(t *manualTxn) {
 			t.slack = 2 * w.cfg.Patience
 			t.prewrite(t.mutations...)
 			passed = t.err == nil && w.catchUp("checkpoints pass a live transaction")
@@ -74,12 +75,12 @@ func (w *Witness) outliveCheckpoints() bool {
 }
 
 // Await repeats an attempt until it succeeds or patience runs out, and records and reports which.
-func (w *Witness) Await(what string, attempt func(context.Context) error) bool {
+func (w *Workload) Await(what string, attempt func(context.Context) error) bool {
 	return w.Expect(what, w.insist(attempt))
 }
 
 // catchUp waits for every standing consumer to pass a fresh timestamp.
-func (w *Witness) catchUp(what string) bool {
+func (w *Workload) catchUp(what string) bool {
 	var target history.TS
 	if !w.Await("the oracle answers", func(ctx context.Context) (err error) { target, err = w.timestamp(ctx); return err }) {
 		return false
@@ -99,14 +100,14 @@ func (w *Witness) catchUp(what string) bool {
 	return met
 }
 
-func (w *Witness) allReady(ctx context.Context) (err error) {
+func (w *Workload) allReady(ctx context.Context) (err error) {
 	for _, node := range w.cfg.Control {
 		err = errors.Join(err, w.status(ctx, node))
 	}
 	return err
 }
 
-func (w *Witness) allSettled(context.Context) error {
+func (w *Workload) allSettled(context.Context) error {
 	w.ledger.forceful.Store(true)
 	if n := w.ledger.unsettled.Load(); n > 0 {
 		return fmt.Errorf("%d are not", n)
@@ -114,8 +115,8 @@ func (w *Witness) allSettled(context.Context) error {
 	return nil
 }
 
-// writeEverywhere writes each key on its own, since another witness may still be busy.
-func (w *Witness) writeEverywhere(ctx context.Context) error {
+// writeEverywhere writes each key on its own, since another workload may still be busy.
+func (w *Workload) writeEverywhere(ctx context.Context) error {
 	dice := w.dice()
 	for i := range hotKeys {
 		err := w.insist(func(ctx context.Context) error {
@@ -137,7 +138,7 @@ func (w *Witness) writeEverywhere(ctx context.Context) error {
 }
 
 // readEverything scans by hand, because client-go passes over empty values.
-func (w *Witness) readEverything(ctx context.Context) (err error) {
+func (w *Workload) readEverything(ctx context.Context) (err error) {
 	span := w.keys.all()
 	read := history.Read{Interval: w.Since(w.Now()), Scan: &span, Final: true}
 	if read.TS, err = w.timestamp(ctx); err != nil {
@@ -174,7 +175,7 @@ func (w *Witness) readEverything(ctx context.Context) (err error) {
 }
 
 // clearLocks reports whether a page met locks, and if so does what it can about them.
-func (w *Witness) clearLocks(ctx context.Context, page *kvrpcpb.ScanResponse) (bool, error) {
+func (w *Workload) clearLocks(ctx context.Context, page *kvrpcpb.ScanResponse) (bool, error) {
 	var locks []*txnlock.Lock
 	for _, pair := range append(page.Pairs[:len(page.Pairs):len(page.Pairs)], &kvrpcpb.KvPair{Error: page.Error}) {
 		if lock := pair.Error.GetLocked(); lock != nil {
@@ -186,7 +187,7 @@ func (w *Witness) clearLocks(ctx context.Context, page *kvrpcpb.ScanResponse) (b
 	if len(locks) == 0 {
 		return false, nil
 	}
-	wait, err := w.db.GetLockResolver().ResolveLocks(tikv.NewBackoffer(ctx, backoffMillis), 0, locks)
+	wait, err := w.db.GetLockResolver().ResolveLocks(tikv.NewBackoffer(ctx, rawtxn.BackoffMillis), 0, locks)
 	if err == nil && !sleep.For(ctx, min(retryPause, time.Duration(wait)*time.Millisecond)) {
 		err = fmt.Errorf("%s stays", locks[0])
 	}
@@ -195,7 +196,7 @@ func (w *Witness) clearLocks(ctx context.Context, page *kvrpcpb.ScanResponse) (b
 
 // replay has each capture node serve a snapshot and all the history that is
 // held, and the stores audit the same.
-func (w *Witness) replay() bool {
+func (w *Workload) replay() bool {
 	if w.cfg.BankOnly {
 		return true
 	}
@@ -223,7 +224,7 @@ func (w *Witness) replay() bool {
 }
 
 // Release deletes the named consumer, which would hold history back for days.
-func (w *Witness) Release(ctx context.Context) error {
+func (w *Workload) Release(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {

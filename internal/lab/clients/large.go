@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
+	"github.com/rangefeed/rangefeed/internal/lab/rawtxn"
 )
 
 const (
@@ -45,7 +46,7 @@ func (k keyspace) large(kind string, i int) string { return k.key("%s/%s/%05d", 
 // interleave runs a load whose transactions' keys alternate in one range. That splits when all
 // have their locks. Then one commits, and others commit only their primaries. It returns the
 // bytes that they locked, and why any of them could not take its locks.
-func (w *Witness) interleave(ctx context.Context, dice *rand.Rand, load bulkLoad) (locked int, _ error) {
+func (w *Workload) interleave(ctx context.Context, dice *rand.Rand, load bulkLoad) (locked int, _ error) {
 	txns, refusals := len(load.keys), make([]error, len(load.keys))
 	key := func(i int) string { return w.keys.large(load.kind, i) }
 	reshape := func(verb string, body map[string]any) {
@@ -70,7 +71,7 @@ func (w *Witness) interleave(ctx context.Context, dice *rand.Rand, load bulkLoad
 		clients.Go(func() {
 			defer prewritten()
 			refusals[client] = errNoTimestamp
-			w.byHand(ctx, load.kind, mutations, true, func(t *handTxn) {
+			w.runManual(ctx, load.kind, mutations, true, func(t *manualTxn) {
 				t.slack = largeTTL
 				t.prewriteInBatches()
 				refusals[client] = t.err
@@ -105,20 +106,20 @@ func closed(c <-chan struct{}) bool {
 
 // inBatches sends a request for each batch of the mutations, which must be in
 // key order. It stops at the first that fails or is refused.
-func (t *handTxn) inBatches(build func([]mutation) *tikvrpc.Request) (*kvrpcpb.KeyError, error) {
+func (t *manualTxn) inBatches(build func([]mutation) *tikvrpc.Request) (*kvrpcpb.KeyError, error) {
 	for left, n := t.mutations, 0; len(left) > 0; left = left[n:] {
 		reply, err := t.w.send(t.ctx, left[0].key, func(end string) *tikvrpc.Request {
 			n = sort.Search(min(len(left), largeBatch), func(i int) bool { return end != "" && left[i].key >= end })
 			return build(left[:n])
 		})
-		if refusal := refusalIn(reply); refusal != nil || err != nil {
+		if refusal := rawtxn.Refusal(reply); refusal != nil || err != nil {
 			return refusal, err
 		}
 	}
 	return nil, nil
 }
 
-func (t *handTxn) prewriteInBatches() {
+func (t *manualTxn) prewriteInBatches() {
 	beatAt := t.w.Now() + lockTTL
 	refusal, err := t.inBatches(func(batch []mutation) *tikvrpc.Request {
 		if t.w.Now() > beatAt {
@@ -132,7 +133,7 @@ func (t *handTxn) prewriteInBatches() {
 	}
 }
 
-func (t *handTxn) commitInBatches() {
+func (t *manualTxn) commitInBatches() {
 	refusal, _ := t.inBatches(func(batch []mutation) *tikvrpc.Request { // The stores finish what this does not.
 		req := &kvrpcpb.CommitRequest{StartVersion: t.start(), CommitVersion: uint64(t.record.CommitTS)}
 		for _, m := range batch {

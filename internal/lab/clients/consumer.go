@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -22,7 +22,7 @@ const (
 
 // A consumer reads one request, resuming from its last checkpoint.
 type consumer struct {
-	w    *Witness
+	w    *Workload
 	dice *rand.Rand
 	name string
 	history.Request
@@ -37,10 +37,10 @@ type consumer struct {
 	arrived    history.TS // The highest checkpoint that has come, though the changes before it may not be checked yet.
 }
 
-func (w *Witness) anchorName() string { return "verify-" + w.cfg.Process }
+func (w *Workload) anchorName() string { return "verify-" + w.cfg.Process }
 
 // anchored returns a timestamp up to which every change has been received.
-func (w *Witness) anchored() history.TS {
+func (w *Workload) anchored() history.TS {
 	if len(w.standing) == 0 {
 		return w.began
 	}
@@ -49,7 +49,7 @@ func (w *Witness) anchored() history.TS {
 }
 
 // startConsumers starts those that read from the beginning to the end.
-func (w *Witness) startConsumers() {
+func (w *Workload) startConsumers() {
 	all := history.Filter{Span: w.keys.all()}
 	odd := history.Filter{Span: all.Span, Partition: 1, Partitions: 2}
 	several := w.keys.several("plain/1", "bank/", "hot/0", "plain/10")
@@ -80,7 +80,7 @@ func (w *Witness) startConsumers() {
 }
 
 // roam reads a short lineage with any options.
-func (w *Witness) roam(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) roam(ctx context.Context, dice *rand.Rand) {
 	c := &consumer{w: w, dice: dice, name: "roamer", library: oneIn(dice, 4), restless: oneIn(dice, 2)}
 	c.Request = history.Request{Filter: w.keys.filter(dice), ByKey: oneIn(dice, 3), Before: oneIn(dice, 3), Snapshot: oneIn(dice, 4)}
 	now := w.anchored()

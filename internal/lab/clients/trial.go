@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -47,7 +47,7 @@ type Trial struct {
 // BeginTrial starts the load, records a baseline of so many pulses, and then adds
 // the writers of the hot key. calm tells whether the pulses in an interval were calm.
 // No fault may be in force, and Load must have ended.
-func (w *Witness) BeginTrial(baseline int, calm func(*history.History, history.Interval) bool) (*Trial, error) {
+func (w *Workload) BeginTrial(baseline int, calm func(*history.History, history.Interval) bool) (*Trial, error) {
 	opening, cancel := context.WithTimeout(w.life, w.cfg.Patience)
 	defer cancel()
 	db, err := kv.Open(opening, kv.Config{Control: w.cfg.Control})
@@ -142,7 +142,7 @@ func (t *Trial) record(phase history.Phase, began time.Duration) {
 
 // A siege is a phase in which every attack must happen.
 type siege struct {
-	w     *Witness
+	w     *Workload
 	mu    sync.Mutex
 	phase history.Phase
 }
@@ -205,7 +205,7 @@ func (t *Trial) Besiege() {
 	t.record(s.phase, began)
 }
 
-// FillStores is a siege by the largest transactions that the stores allow, if the witness plays
+// FillStores is a siege by the largest transactions that the stores allow, if the package clients plays
 // those. It has a siege to itself, or the time that their size buys would cover for the others.
 func (t *Trial) FillStores() {
 	w, began, phase := t.w, t.w.Now(), history.Phase{Kind: history.Siege}

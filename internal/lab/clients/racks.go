@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 const churners, churnPause = 16, 10 * time.Millisecond
 
 // Churn moves, merges and splits ranges, many at once, until ctx ends.
-func (w *Witness) Churn(ctx context.Context) {
+func (w *Workload) Churn(ctx context.Context) {
 	operators := &crowd{w: w, ctx: ctx}
 	operators.every(churners, churnPause, func(_ context.Context, dice *rand.Rand) {
 		w.reshapeBy(ctx, dice, pick(dice, "move", "move", "merge", "split"))
@@ -22,7 +22,7 @@ func (w *Witness) Churn(ctx context.Context) {
 
 // AwaitCheckpoint waits for some consumer of all keys to pass a fresh timestamp, and
 // reports whether one did. The others may be stalling on purpose.
-func (w *Witness) AwaitCheckpoint(what string) bool {
+func (w *Workload) AwaitCheckpoint(what string) bool {
 	var target history.TS
 	return w.Await(what, func(ctx context.Context) (err error) {
 		if target == 0 {
@@ -38,7 +38,7 @@ func (w *Witness) AwaitCheckpoint(what string) bool {
 }
 
 // checkpoint returns the highest of those standing consumers that wait for every range.
-func (w *Witness) checkpoint() (highest history.TS) {
+func (w *Workload) checkpoint() (highest history.TS) {
 	for _, c := range w.standing {
 		if _, checkpoint := c.position(); c.Covers(w.keys.all()) {
 			highest = max(highest, checkpoint)

@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"fmt"
@@ -135,7 +135,7 @@ func (m mutation) write() history.Write {
 }
 
 // value returns at least size bytes that no other write has.
-func (w *Witness) value(dice *rand.Rand, size int) []byte {
+func (w *Workload) value(dice *rand.Rand, size int) []byte {
 	v := fmt.Appendf(nil, "%s.%d.", w.cfg.Process, w.serial.Add(1))
 	for binary := oneIn(dice, 4); len(v) < size; {
 		if b := byte(dice.Uint32()); binary {
@@ -148,12 +148,12 @@ func (w *Witness) value(dice *rand.Rand, size int) []byte {
 }
 
 // mutations returns up to n puts and deletes of distinct keys.
-func (w *Witness) mutations(dice *rand.Rand, n int, key func(*rand.Rand) string) []mutation {
+func (w *Workload) mutations(dice *rand.Rand, n int, key func(*rand.Rand) string) []mutation {
 	return w.sizedMutations(dice, n, key, 0, 0, 0, 250, 250, 2000)
 }
 
 // sizedMutations draws each value's least size from sizes.
-func (w *Witness) sizedMutations(dice *rand.Rand, n int, key func(*rand.Rand) string, sizes ...int) (ms []mutation) {
+func (w *Workload) sizedMutations(dice *rand.Rand, n int, key func(*rand.Rand) string, sizes ...int) (ms []mutation) {
 	for range n {
 		m := mutation{key: key(dice)}
 		if !oneIn(dice, 6) {

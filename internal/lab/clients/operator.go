@@ -1,4 +1,4 @@
-package witness
+package clients
 
 import (
 	"context"
@@ -28,7 +28,7 @@ var Reshapings = []string{"split", "merge", "move", "transfer"}
 const Collection = "collect"
 
 // spread gives every store ranges to lead before the first fault.
-func (w *Witness) spread(ctx context.Context, dice *rand.Rand) error {
+func (w *Workload) spread(ctx context.Context, dice *rand.Rand) error {
 	var keys [][]byte
 	for range firstRanges {
 		keys = append(keys, []byte(w.keys.boundary(dice)))
@@ -36,11 +36,11 @@ func (w *Witness) spread(ctx context.Context, dice *rand.Rand) error {
 	return w.ask(ctx, pick(dice, w.cfg.Control...), "/v1/ranges/split", map[string]any{"keys_base64": keys, "scatter": true}, nil)
 }
 
-func (w *Witness) reshape(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) reshape(ctx context.Context, dice *rand.Rand) {
 	w.reshapeBy(ctx, dice, pick(dice, Reshapings...))
 }
 
-func (w *Witness) reshapeBy(ctx context.Context, dice *rand.Rand, verb string) {
+func (w *Workload) reshapeBy(ctx context.Context, dice *rand.Rand, verb string) {
 	began, key := time.Now(), w.keys.boundary(dice)
 	body := map[string]any{"key_base64": []byte(key)}
 	if verb == "split" {
@@ -52,7 +52,7 @@ func (w *Witness) reshapeBy(ctx context.Context, dice *rand.Rand, verb string) {
 }
 
 // status records the horizon that a control node shows, and fails unless it is ready.
-func (w *Witness) status(ctx context.Context, node string) error {
+func (w *Workload) status(ctx context.Context, node string) error {
 	var s struct {
 		Ready           bool
 		Now, Horizon    history.TS `json:",string"`
@@ -71,18 +71,18 @@ func (w *Witness) status(ctx context.Context, node string) error {
 	return nil
 }
 
-func (w *Witness) watchHorizon(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) watchHorizon(ctx context.Context, dice *rand.Rand) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	_ = w.status(ctx, pick(dice, w.cfg.Control...))
 }
 
 // holdHistory advances the one named consumer.
-func (w *Witness) holdHistory(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) holdHistory(ctx context.Context, dice *rand.Rand) {
 	_ = w.ack(ctx, dice, w.collectable())
 }
 
-func (w *Witness) ack(ctx context.Context, dice *rand.Rand, ts history.TS) error {
+func (w *Workload) ack(ctx context.Context, dice *rand.Rand, ts history.TS) error {
 	call, name := w.Now(), w.anchorName()
 	err := w.ask(ctx, pick(dice, w.cfg.Capture...), "/v1/consumers/"+name+"/ack", map[string]any{"ts": fmt.Sprint(ts)}, nil)
 	ack := history.Ack{Interval: w.Since(call), Consumer: name, TS: ts, OK: err == nil}
@@ -92,7 +92,7 @@ func (w *Witness) ack(ctx context.Context, dice *rand.Rand, ts history.TS) error
 
 // collect raises the horizon to a recent commit. Consumers resume just below, at
 // and just above it, while it rises, once it has, and once the garbage is gone.
-func (w *Witness) collect(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) collect(ctx context.Context, dice *rand.Rand) {
 	horizon, force := w.nearCommit(dice, w.collectable()), !oneIn(dice, 8)
 	var racers sync.WaitGroup
 	defer racers.Wait()
@@ -122,12 +122,12 @@ func (w *Witness) collect(ctx context.Context, dice *rand.Rand) {
 	}
 }
 
-func (w *Witness) auditSome(ctx context.Context, dice *rand.Rand) {
+func (w *Workload) auditSome(ctx context.Context, dice *rand.Rand) {
 	a, b := w.nearCommit(dice, w.anchored()), w.nearCommit(dice, w.anchored())
 	_ = w.audit(ctx, dice, w.keys.filter(dice), min(a, b), max(a, b))
 }
 
-func (w *Witness) audit(ctx context.Context, dice *rand.Rand, f history.Filter, from, until history.TS) error {
+func (w *Workload) audit(ctx context.Context, dice *rand.Rand, f history.Filter, from, until history.TS) error {
 	var reply struct {
 		Count  uint64
 		Digest string
