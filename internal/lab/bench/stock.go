@@ -28,12 +28,17 @@ var silenceStockClient = sync.OnceFunc(func() {
 // openStockClient opens TiKV's Go client as any application would. It does not go
 // through client/kv, which shortens the back-offs of the whole process.
 func (s *Session) openStockClient() (*txnkv.Client, error) {
-	silenceStockClient()
 	if s.certs != nil {
 		ca, cert, key := s.certs.Files()
 		config.UpdateGlobal(func(c *config.Config) { c.Security = config.NewSecurity(ca, cert, key, nil) })
 	}
-	db, err := txnkv.NewClient(s.target.Control)
+	return OpenStock(func() (*txnkv.Client, error) { return txnkv.NewClient(s.target.Control) })
+}
+
+// OpenStock has open make a client of TiKV's, silences its log, and loads its ranges.
+func OpenStock(open func() (*txnkv.Client, error)) (*txnkv.Client, error) {
+	silenceStockClient()
+	db, err := open()
 	if err != nil {
 		return nil, fmt.Errorf("open TiKV's client: %w", err)
 	}
@@ -99,7 +104,10 @@ func (d *stock) run(t *lean.Txn) (r lean.Result, known bool) {
 		defer cancel()
 	}
 	for began := time.Now(); ; r.Retries++ {
-		err := d.try(ctx, t, &r)
+		a, err := TryStock(ctx, d.db, t)
+		if r.CommitTS = a.CommitTS; a.Unknown {
+			r.Unknown, r.CommitTS = true, d.settle(a.start, a.primary)
+		}
 		switch {
 		case r.CommitTS != 0:
 			r.Outcome = lean.Committed
@@ -119,15 +127,25 @@ func (d *stock) run(t *lean.Txn) (r lean.Result, known bool) {
 	}
 }
 
-// try makes one attempt, and sets r.CommitTS if it committed.
-func (d *stock) try(ctx context.Context, t *lean.Txn, r *lean.Result) error {
-	start, err := d.db.GetTimestamp(ctx) // Begin would take it without a context.
+// An Attempt is how one try of a transaction ended.
+type Attempt struct {
+	CommitTS timestamp.TS // Zero unless it is known to have committed.
+	Unknown  bool         // The answer to its commit was lost.
+
+	// With Unknown, these say whom to ask about.
+	start   uint64
+	primary []byte
+}
+
+// TryStock makes one try of t through TiKV's Go client. Of t it heeds Writes, Intent and Locked.
+func TryStock(ctx context.Context, db *txnkv.Client, t *lean.Txn) (a Attempt, _ error) {
+	start, err := db.GetTimestamp(ctx) // Begin would take it without a context.
 	if err != nil {
-		return err
+		return a, err
 	}
-	txn, err := d.db.Begin(tikv.WithStartTS(start))
+	txn, err := db.Begin(tikv.WithStartTS(start))
 	if err != nil {
-		return err
+		return a, err
 	}
 	for _, w := range t.Writes {
 		if w.Delete {
@@ -136,7 +154,7 @@ func (d *stock) try(ctx context.Context, t *lean.Txn, r *lean.Result) error {
 			err = txn.Set(w.Key, w.Value)
 		}
 		if err != nil {
-			return err
+			return a, err
 		}
 	}
 	locked := sync.OnceFunc(func() {
@@ -145,18 +163,18 @@ func (d *stock) try(ctx context.Context, t *lean.Txn, r *lean.Result) error {
 		}
 	})
 	if t.Intent != lean.Commit {
-		return prewriteOnly(ctx, txn, t.Intent, locked)
+		return a, prewriteOnly(ctx, txn, t.Intent, locked)
 	}
 	txn.SetCommitTSUpperBoundCheck(func(uint64) bool { locked(); return true }) // The one hook between the two phases.
 	err = txn.Commit(ctx)
 	committer := transaction.TxnProbe{KVTxn: txn}.GetCommitter()
 	switch {
 	case err == nil:
-		r.CommitTS = timestamp.TS(committer.GetCommitTS())
+		a.CommitTS = timestamp.TS(committer.GetCommitTS())
 	case !committer.IsNil() && committer.GetCommitTS() != 0 && (committer.GetUndeterminedErr() != nil || ctx.Err() != nil):
-		r.Unknown, r.CommitTS = true, d.settle(start, committer.GetPrimaryKey())
+		a.Unknown, a.start, a.primary = true, start, committer.GetPrimaryKey()
 	}
-	return err
+	return a, err
 }
 
 func prewriteOnly(ctx context.Context, txn *transaction.KVTxn, intent lean.Intent, locked func()) error {

@@ -37,16 +37,20 @@ func NewLedger(p Plan) *Ledger {
 	return &Ledger{Intervals: map[int64][]Total{}, Histories: map[string][]Version{}, keyStride: p.keyStride()}
 }
 
-// Enter records a change. It hashes the change by the documented rule, with
-// none of the code that the stores and capture use.
-func (l *Ledger) Enter(ts timestamp.TS, key, value []byte, deleted bool) {
+// hash follows the documented rule, with none of the code that the stores and capture use.
+func (l *Ledger) hash(ts timestamp.TS, key, value []byte, deleted bool) uint64 {
 	op := byte('P')
 	if deleted {
 		op = 'D'
 	}
 	b := append(binary.BigEndian.AppendUint64(l.scratch[:0], uint64(ts)), op)
 	l.scratch = append(append(binary.BigEndian.AppendUint32(b, uint32(len(key))), key...), value...)
-	hash := xxhash.Sum64(l.scratch)
+	return xxhash.Sum64(l.scratch)
+}
+
+// Enter records a change.
+func (l *Ledger) Enter(ts timestamp.TS, key, value []byte, deleted bool) {
+	hash := l.hash(ts, key, value, deleted)
 	l.add(int64(ts>>timestamp.LogicalBits)/1000, Total{key[0], 1, hash, ts})
 	// The low bits of this hash choose the shard, and every shard should be sampled.
 	if xxhash.Sum64(key)>>32&(l.keyStride-1) == 0 {
