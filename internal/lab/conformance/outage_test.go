@@ -20,16 +20,7 @@ import (
 
 func TestARangeWithoutAQuorumHoldsOnlyItsOwnKeys(t *testing.T) {
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})
-	s.call(s.control, `POST /v1/ranges/split {"keys":["m"]}`).is(200)
-	// Stores 1 and 2 will stop, and the right-hand range is to do without them.
-	for key, want := range map[string][]int{"a": {1, 2, 3}, "m": {3, 4, 5}} {
-		for _, to := range want {
-			if have := s.rangeOf(key).Voters; !slices.Contains(have, to) {
-				from := have[slices.IndexFunc(have, func(id int) bool { return !slices.Contains(want, id) })]
-				s.place(`move {"key":%q,"from":%d,"to":%d}`, key, from, to)
-			}
-		}
-	}
+	s.splitAtMOverFiveStores()
 	s.place(`transfer {"key":"a","to":3}`)
 	stuck, stores := s.rangeOf("a"), s.status().Stores
 	all, others, byKey := s.feed(""), s.feed("start=m"), s.feed("order=key")
@@ -306,6 +297,20 @@ func TestVerbsSayWhyTheyWaitForAQuorumAndStopWhenTold(t *testing.T) {
 		// One that ignores the signal is killed when the test's patience ends.
 		if err := v.Wait(); v.ProcessState.ExitCode() != 1 || !strings.Contains(string(rest), "terminated") {
 			s.Errorf("%s, after SIGTERM: %v: %s", line, err, rest)
+		}
+	}
+}
+
+// splitAtMOverFiveStores puts the keys below m on stores 1 to 3, and the others on stores 3 to 5.
+// Only the former then lose their quorum with stores 1 and 2.
+func (s site) splitAtMOverFiveStores() {
+	s.call(s.control, `POST /v1/ranges/split {"keys":["m"]}`).is(200)
+	for key, want := range map[string][]int{"a": {1, 2, 3}, "m": {3, 4, 5}} {
+		for _, to := range want {
+			if have := s.rangeOf(key).Voters; !slices.Contains(have, to) {
+				from := have[slices.IndexFunc(have, func(id int) bool { return !slices.Contains(want, id) })]
+				s.place(`move {"key":%q,"from":%d,"to":%d}`, key, from, to)
+			}
 		}
 	}
 }
