@@ -58,7 +58,7 @@ func TestAStoreTakesATimestampBeforeItServesAndShowsItOnItsFirstFrame(t *testing
 		var self atomic.Pointer[transport.Addressee]
 		peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			_ = transport.ReceiveFrames(w, r, *self.Load(), new(version.State).Handshake(), func(frame []byte) error {
-				first.Do(func() { stamps <- support.ReadHeader(new(wire.NewReader(frame))).Stamp })
+				first.Do(func() { stamps <- support.ReadHeader(new(wire.NewReader(frame))).HighestFence })
 				return nil
 			})
 		}))

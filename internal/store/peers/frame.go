@@ -35,30 +35,31 @@ const (
 	// KindFrozen tells the left of a merge that the sender's store is ready. Its
 	// term is the left's conf_version.
 	KindFrozen
-	// KindRejoinAnswer and KindRejoinQuery belong to package rejoin, which says what their fields hold.
+	// KindRejoinAnswer and KindRejoinQuery belong to package rejoin, which encodes their bodies.
 	KindRejoinAnswer
 	KindRejoinQuery
 	// KindThaw tells the right of a merge that the left has called it off. Its index and commit are the right's version and conf_version in that merge.
 	KindThaw
 )
 
-// short reports whether a message of this kind ends with its term.
-func (k Kind) short() bool {
-	return k != KindRaft && k != KindRejoinAnswer && k != KindRejoinQuery && k != KindThaw
-}
+// hasBody reports whether a message of this kind has bytes of its own after its term.
+func (k Kind) hasBody() bool { return k == KindRejoinAnswer || k == KindRejoinQuery }
+
+// hasRaftFields reports whether a message of this kind has all the fields of Raft's after its term.
+func (k Kind) hasRaftFields() bool { return k == KindRaft || k == KindThaw }
 
 // A Message is from one replica of a range to another.
 type Message struct {
 	Kind                  Kind
 	Range, To, From, Term uint64
+	// Context is Raft's, or the body of a message of package rejoin.
+	Context []byte
 
-	// The rest is for Raft's messages, those of rejoin, and thaws.
+	// The rest is for Raft's messages and thaws.
 	RaftType                     raftpb.MessageType
 	LogTerm, Index, Commit, Hint uint64
 	Shared                       uint64 // The last entry that every replica is known to have.
-	AppliedTerm                  uint64 // Only in KindRejoinAnswer.
 	Reject                       bool
-	Context                      []byte
 	Entries                      []*raftpb.Entry
 }
 
@@ -77,13 +78,13 @@ func (m *Message) LogEnd() logstore.Position {
 
 func (m *Message) append(b []byte) []byte {
 	b = wire.AppendUints(b, uint64(m.Kind), m.Range, m.To, m.From, m.Term)
-	if m.Kind.short() {
+	if m.Kind.hasBody() {
+		return wire.AppendBytes(b, m.Context)
+	}
+	if !m.Kind.hasRaftFields() {
 		return b
 	}
 	b = wire.AppendUints(b, uint64(m.RaftType), m.LogTerm, m.Index, m.Commit, m.Hint, m.Shared, wire.Flag(m.Reject))
-	if m.Kind == KindRejoinAnswer {
-		b = wire.AppendUints(b, m.AppliedTerm)
-	}
 	return logstore.AppendEntries(wire.AppendBytes(b, m.Context), m.Entries)
 }
 
@@ -99,14 +100,14 @@ func DecodeFrame(b []byte) (Frame, error) {
 	for i := range f.Messages {
 		m := &f.Messages[i]
 		m.Kind, m.Range, m.To, m.From, m.Term = Kind(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint()
-		if m.Kind.short() {
+		if m.Kind.hasBody() {
+			m.Context = bytes.Clone(in.Bytes())
+		}
+		if !m.Kind.hasRaftFields() {
 			continue
 		}
 		m.RaftType, m.LogTerm, m.Index, m.Commit = raftpb.MessageType(in.Uint()), in.Uint(), in.Uint(), in.Uint()
 		m.Hint, m.Shared, m.Reject = in.Uint(), in.Uint(), in.Flag()
-		if m.Kind == KindRejoinAnswer {
-			m.AppliedTerm = in.Uint()
-		}
 		m.Context = bytes.Clone(in.Bytes())
 		m.Entries = logstore.ReadEntries(&in, m.Index)
 	}

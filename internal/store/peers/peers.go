@@ -152,7 +152,7 @@ func (s *Set) Receive(header *support.Header) (*Peer, support.News) {
 	p.silences.add(p.HeardAt - heardAt)
 	p.out.due = p.out.due || news.Reply
 	if !news.Ignore && !news.Behind {
-		s.clock.Observe(header.Stamp)
+		s.clock.Observe(header.HighestFence)
 		p.Fence, p.full = header.Probe.Fence, header.Full
 	}
 	return p, news

@@ -1,10 +1,9 @@
 package rejoin
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rangefeed/rangefeed/internal/store/logstore"
 	"github.com/rangefeed/rangefeed/internal/store/peers"
+	"github.com/rangefeed/rangefeed/internal/store/wire"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -39,48 +38,64 @@ func (q Query) Answer() Answer {
 	return Answer{Range: q.Range, To: q.From, From: q.To, Incarnation: q.Incarnation}
 }
 
-// Both travel in the fields that a frame has for Raft's messages. Only the functions below know which.
+// The readers ignore bytes after the fields that they know, so a later version can add fields at the end.
 
 // Message encodes the query.
 func (q Query) Message() *peers.Message {
-	return &peers.Message{
-		Kind: peers.KindRejoinQuery, Range: q.Range, To: q.To, From: q.From,
-		Term: q.Incarnation, Commit: q.Committed.Index, Hint: q.Committed.Term,
-	}
+	body := wire.AppendUints(nil, q.Incarnation, q.Committed.Term, q.Committed.Index)
+	return &peers.Message{Kind: peers.KindRejoinQuery, Range: q.Range, To: q.To, From: q.From, Context: body}
 }
 
 // ReadQuery decodes a message of the kind KindRejoinQuery.
-func ReadQuery(m *peers.Message) Query {
-	return Query{Range: m.Range, To: m.To, From: m.From, Incarnation: m.Term, Committed: logstore.Position{Term: m.Hint, Index: m.Commit}}
+func ReadQuery(m *peers.Message) (Query, error) {
+	in := wire.NewReader(m.Context)
+	q := Query{Range: m.Range, To: m.To, From: m.From, Incarnation: in.Uint(), Committed: readPosition(&in)}
+	return q, in.Err()
 }
 
 // Message encodes the answer.
 func (a Answer) Message() *peers.Message {
-	members, err := proto.Marshal(&pb.RangeCommand{Expect: votersOnly(a.Members), Other: votersOnly(a.ProposedJoint)})
-	if err != nil {
-		panic(err) // Only invalid strings can fail, and this has none.
-	}
-	return &peers.Message{
-		Kind: peers.KindRejoinAnswer, Range: a.Range, To: a.To, From: a.From,
-		Shared: a.Incarnation, Reject: a.Destroyed, Term: a.Term, LogTerm: a.LogEnd.Term, Index: a.LogEnd.Index,
-		Context: members, AppliedTerm: a.AppliedTerm, Commit: a.Acked.Index, Hint: a.Acked.Term,
-	}
+	body := wire.AppendUints(nil, a.Incarnation, wire.Flag(a.Destroyed), a.Term, a.LogEnd.Term, a.LogEnd.Index, a.AppliedTerm, a.Acked.Term, a.Acked.Index)
+	body = appendVoters(appendVoters(body, a.Members), a.ProposedJoint)
+	return &peers.Message{Kind: peers.KindRejoinAnswer, Range: a.Range, To: a.To, From: a.From, Context: body}
 }
 
 // ReadAnswer decodes a message of the kind KindRejoinAnswer.
 func ReadAnswer(m *peers.Message) (Answer, error) {
-	var members pb.RangeCommand
-	err := proto.Unmarshal(m.Context, &members)
-	return Answer{
+	in := wire.NewReader(m.Context)
+	a := Answer{
 		Range: m.Range, To: m.To, From: m.From,
-		Incarnation: m.Shared, Destroyed: m.Reject, Term: m.Term, LogEnd: m.LogEnd(),
-		Members: members.Expect, ProposedJoint: members.Other, AppliedTerm: m.AppliedTerm, Acked: logstore.Position{Term: m.Hint, Index: m.Commit},
-	}, err
+		Incarnation: in.Uint(), Destroyed: in.Flag(), Term: in.Uint(), LogEnd: readPosition(&in), AppliedTerm: in.Uint(), Acked: readPosition(&in),
+		Members: readVoters(&in), ProposedJoint: readVoters(&in),
+	}
+	return a, in.Err()
 }
 
-func votersOnly(d *pb.Range) *pb.Range {
-	if d == nil {
+func readPosition(in *wire.Reader) logstore.Position {
+	return logstore.Position{Term: in.Uint(), Index: in.Uint()}
+}
+
+// appendVoters encodes who votes in a range, which may be nil.
+func appendVoters(b []byte, desc *pb.Range) []byte {
+	if b = wire.AppendUints(b, wire.Flag(desc != nil)); desc == nil {
+		return b
+	}
+	b = wire.AppendUints(b, desc.ConfVersion)
+	for _, ids := range [][]uint64{desc.Voters, desc.Incoming, desc.Outgoing} {
+		b = wire.AppendUints(wire.AppendUints(b, uint64(len(ids))), ids...)
+	}
+	return b
+}
+
+func readVoters(in *wire.Reader) *pb.Range {
+	if !in.Flag() {
 		return nil
 	}
-	return &pb.Range{ConfVersion: d.ConfVersion, Voters: d.Voters, Incoming: d.Incoming, Outgoing: d.Outgoing}
+	list := func() (ids []uint64) {
+		for range in.Count() {
+			ids = append(ids, in.Uint())
+		}
+		return ids
+	}
+	return &pb.Range{ConfVersion: in.Uint(), Voters: list(), Incoming: list(), Outgoing: list()}
 }

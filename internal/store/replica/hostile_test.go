@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/store/peers"
+	"github.com/rangefeed/rangefeed/internal/store/rejoin"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -102,6 +103,7 @@ func FuzzAPeersMessagesAreTakenOrTripAnAssertion(f *testing.F) {
 		{RaftType: raftpb.MsgAppResp, Term: 7, Index: 8, Hint: 6, Reject: true},
 		{RaftType: raftpb.MsgPreVote, Term: 9, LogTerm: 8, Index: 20, Commit: 9, Hint: 7},
 		{RaftType: raftpb.MsgHeartbeat, Term: 9, Commit: 9, Shared: 9},
+		*rejoin.Query{Incarnation: 2}.Message(), *rejoin.Answer{Incarnation: 2, Term: 7}.Message(),
 		{Kind: peers.KindFrozen, Term: 1}, {Kind: peers.KindThaw, Index: 1, Commit: 1}, {Kind: peers.KindRemoved}, {Kind: peers.KindNotLeading, Term: 7},
 	} {
 		m.Range, m.From, m.To = 1, two, one

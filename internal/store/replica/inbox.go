@@ -70,8 +70,8 @@ func (in *inbox) receive(m *peers.Message) {
 	}
 	in.driver.drain()
 	if m.Kind == peers.KindRejoinQuery {
-		if in.peers.Local(m.To) && !in.peers.Local(m.From) {
-			in.rejoiner.answer(rejoin.ReadQuery(m))
+		if q, err := rejoin.ReadQuery(m); err == nil && in.peers.Local(m.To) && !in.peers.Local(m.From) {
+			in.rejoiner.answer(q)
 		}
 		return
 	}
