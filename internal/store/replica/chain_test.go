@@ -39,6 +39,7 @@ func TestRandomChainsOfMovesLoseNothingAndEndWithLeaders(t *testing.T) {
 func TestTheChainsThatNeedRareRules(t *testing.T) {
 	t.Parallel()
 	for rule, seed := range map[string]uint64{
+		"voters that replaced a replica may be old disks too": 330,
 		"a replaced replica hears all the new voters":         238,
 		"the log of a move's learner is not waited for":       303,
 		"a move that a later term has passed over is ignored": 1341,
