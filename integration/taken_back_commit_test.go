@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/sink"
 )
 
@@ -20,7 +19,6 @@ type afterLoad struct {
 	sink.Destination
 	ended    func() error
 	reopened func(sink.Appender, sink.Progress)
-	unheard  bool // Whether the sink learns of a success only from that result.
 }
 
 type afterLoadWriter struct {
@@ -31,9 +29,6 @@ type afterLoadWriter struct {
 }
 
 func (d afterLoad) Open(ctx context.Context, s sink.Session) (sink.Writer, sink.Progress, error) {
-	if d.unheard {
-		s.Committed = nil
-	}
 	w, p, err := d.Destination.Open(ctx, s)
 	if err != nil {
 		return nil, p, err
@@ -56,7 +51,7 @@ func (w *afterLoadWriter) Commit(ctx context.Context, p sink.Progress) error {
 // takeBackACommit has the broker lose the markers of a resend's commit and the decision for it, but none of its records. It then aborts that
 // transaction, which readers have had. A load leaves the checkpoint where it is, so no acknowledgement shows this.
 // The sink's commit ends with answer. It returns how that sink has ended, and checks that the next one is refused until its advice is followed.
-func takeBackACommit(t *testing.T, answer error, unheard bool) error {
+func takeBackACommit(t *testing.T, answer error) error {
 	const name = "taken"
 	k, l := startKafka(t, false), startLab(t)
 	run := func() *process {
@@ -78,7 +73,7 @@ func takeBackACommit(t *testing.T, answer error, unheard bool) error {
 		for deadline := time.Now().Add(patience); err == nil && p.Loading && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 			err = l.feed.ReportSink(t.Context(), question)
 		}
-	}, unheard}
+	}}
 	cfg := sink.Config{
 		Name: name, Kind: "kafka", Keys: client.Keys{Prefix: []byte(name + "/")}, Resend: []string{name}, Until: new(l.now(t)), Interval: time.Hour, Log: slog.New(slog.DiscardHandler),
 	}
@@ -104,22 +99,14 @@ func takeBackACommit(t *testing.T, answer error, unheard bool) error {
 
 func TestKafkaSinkStopsIfTheBrokerTakesBackItsLastCommit(t *testing.T) {
 	t.Parallel()
-	if err := takeBackACommit(t, nil, false); err == nil || !strings.Contains(err.Error(), "has lost records") {
+	if err := takeBackACommit(t, nil); err == nil || !strings.Contains(err.Error(), "has lost records") {
 		t.Errorf("the running sink has ended with %v", err)
 	}
 }
 
 func TestKafkaSinkRemembersASuccessThoughItsCommitThenFails(t *testing.T) {
 	t.Parallel()
-	if err := takeBackACommit(t, errors.New("the broker has gone before it showed the markers"), false); err == nil || !strings.Contains(err.Error(), "has lost records") {
+	if err := takeBackACommit(t, errors.New("the broker has gone before it showed the markers")); err == nil || !strings.Contains(err.Error(), "has lost records") {
 		t.Errorf("the running sink has ended with %v", err)
 	}
-}
-
-func TestKafkaSinkStopsIfTheBrokerTakesBackACommitThatItNeverHeardOf(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A Kafka sink can repeat its last commit if the brokers lose only the end of that transaction") {
-		return
-	}
-	_ = takeBackACommit(t, sink.Fatal(errors.New("it dies here")), true)
 }

@@ -42,6 +42,7 @@ with checkpoints. Readers that use isolation.level=read_committed see each chang
 	f.BoolVar(&cfg.Debezium, "debezium", false, "write Debezium's envelope, with checkpoints in TOPIC.checkpoints")
 	f.BoolVar(&cfg.Schemas, "debezium-schemas", true, "put a schema in each Debezium record, as Kafka Connect expects by default")
 	f.DurationVar(&cfg.TransactionTimeout, "transaction-timeout", 5*time.Minute, "how long the largest transaction may take to send")
+	f.BoolVar(&cfg.AllowLossyTopics, "allow-lossy-topics", false, "write even to topics that could lose acknowledged records in a power cut")
 	compression := f.String("compression", "", "`CODEC` for batches: none, snappy, lz4 or zstd (default none, but lz4 for records with schemas)")
 	secure, login := kafkaTLSFlags(cmd), kafkaLoginFlags(cmd)
 	require(cmd, "brokers")

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -54,15 +55,41 @@ connections.max.reauth.ms=3600000
 // Kafka is one broker that is its own controller.
 type Kafka struct {
 	*server
-	Addr string
+	Addr   string
+	extras kafkaExtras
 }
 
 // StartKafka starts a broker for the length of the test.
 func StartKafka(t testing.TB) *Kafka { return startKafka(t, kafkaExtras{}) }
 
-// StartKafkaWithACLs starts a broker that allows everything on a resource until that has an ACL.
+// KafkaACLs are the properties of a broker that allows everything on a resource until that has an ACL.
+const KafkaACLs = "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer\nallow.everyone.if.no.acl.found=true\n"
+
+// StartKafkaWithACLs starts a broker with KafkaACLs.
 func StartKafkaWithACLs(t testing.TB) *Kafka {
-	return startKafka(t, kafkaExtras{properties: "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer\nallow.everyone.if.no.acl.found=true\n"})
+	return startKafka(t, kafkaExtras{properties: KafkaACLs})
+}
+
+// StartStockKafka starts a broker that syncs nothing, as is Kafka's default. Classes is a directory of plug-ins, or empty.
+func StartStockKafka(t testing.TB, properties, classes string) *Kafka {
+	return startKafka(t, kafkaExtras{neverSyncs: true, properties: properties, java: []string{"-cp", Fetched("kafka", "*") + ":" + classes}})
+}
+
+// AddBroker starts another broker with the same settings, for which this one is the controller.
+func (k *Kafka) AddBroker(id int) *Kafka {
+	extras := k.extras
+	extras.id = id
+	return startKafka(k.t, extras)
+}
+
+// KafkaShell returns a command that runs a line of shell with Kafka's kafka-configs.sh on its path.
+func KafkaShell(t testing.TB, line string) *exec.Cmd {
+	dir := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\nexec java -XX:TieredStopAtLevel=1 -cp '%s' org.apache.kafka.tools.ConfigCommand \"$@\"\n", Fetched("kafka", "*"))
+	must(t, os.WriteFile(filepath.Join(dir, "kafka-configs.sh"), []byte(script), 0o700))
+	cmd := exec.Command("sh", "-ec", line)
+	cmd.Env = append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH"))
+	return cmd
 }
 
 // LoseRecords empties one partition of a topic while the broker is down, and leaves the topic's id as it is.
@@ -158,16 +185,28 @@ func StartSecuredKafka(t testing.TB, certs, jwks string) SecuredKafka {
 type kafkaExtras struct {
 	listeners, properties string
 	java, format          []string // Arguments of the JVM, and of the tool that formats the disk.
+	neverSyncs            bool
+	// A broker that joins another has an id, and the address of that one's controller.
+	id         int
+	controller string
 }
 
 func startKafka(t testing.TB, extras kafkaExtras) *Kafka {
 	addr, _ := address(t)
-	controller, _ := address(t)
-	k := &Kafka{server: newServer(t), Addr: addr}
+	if extras.id == 0 {
+		extras.controller, _ = address(t)
+	}
+	k := &Kafka{server: newServer(t), Addr: addr, extras: extras}
 	properties := filepath.Join(k.dir, "server.properties")
-	text := fmt.Sprintf(kafkaProperties, k.Addr, controller, filepath.Join(k.dir, "data"), extras.listeners) + extras.properties
+	text := fmt.Sprintf(kafkaProperties, k.Addr, extras.controller, filepath.Join(k.dir, "data"), extras.listeners) + extras.properties
+	if !extras.neverSyncs {
+		text += "log.flush.interval.messages=1\n"
+	}
+	if extras.id != 0 { // The last of two lines counts.
+		text += fmt.Sprintf("process.roles=broker\nnode.id=%d\nlisteners=PLAINTEXT://%s\n", extras.id, addr)
+	}
 	must(t, os.WriteFile(properties, []byte(text), 0o600))
-	run(t, Java("kafka", append([]string{"kafka.tools.StorageTool", "format", "--cluster-id", "cmFuZ2VmZWVkLXRlc3RzMQ", "--config", properties}, extras.format...)...))
+	run(t, Java("kafka", slices.Concat(extras.java, []string{"kafka.tools.StorageTool", "format", "--cluster-id", "cmFuZ2VmZWVkLXRlc3RzMQ", "--config", properties}, extras.format)...))
 	k.command = func() *exec.Cmd { return Java("kafka", append(extras.java, "kafka.Kafka", properties)...) }
 	k.ready = func(ctx context.Context) error {
 		c, err := kgo.NewClient(kgo.SeedBrokers(k.Addr))

@@ -19,8 +19,8 @@ We did not refuse Kafka 3 instead. That would have stopped sound sinks, and left
 **Cost.** The progress has a new field, of up to 25 bytes for each partition, which earlier builds ignore. Each record takes a checksum. Each start reads all that the sink's other partitions have written since its last commit.
 A commit after a connection has ended, even an idle one, makes up to three short reads of each partition. None of this has been timed.
 
-**Still open.** Only the epoch shows a loss in a partition that the sink has not written to since the upgrade, as a tester of the fixes showed on 3.9.1. An earlier build's progress names no record, and nothing else says what the partition had.
-The same goes for a compacted partition in which the sink's last record is a tombstone, since the cleaner removes those too. `TestKafkaNoticesALossUnderOneEpochWithNoRecordToLookFor` shows both, and is marked as expected to fail.
+**What this cannot notice.** Only the epoch shows a loss in a partition that the sink has not written to since the upgrade, as a tester of the fixes showed on 3.9.1. An earlier build's progress names no record, and nothing else says what the partition had.
+The same goes for a compacted partition in which the sink's last record is a tombstone, since the cleaner removes those too. So the sink now [refuses topics that can lose records](../kafka-durability.md).
 
 **Tests.** `TestKafkaNoticesLostRecordsUnderTheSameLeaderEpoch` sets the broker's metadata back, so it needs no second release of Kafka. It has a stopped sink, a running one, an open transaction, lost progress, and a topic that has lost nothing.
 It passes on 3.9.1 too, as do the three earlier tests that failed there for this cause. `TestKafkaSinkStopsIfTheBrokerTakesBackItsLastCommit` still fails on 3.9.1, without harm:

@@ -1,6 +1,6 @@
 # The Kafka sink repeated a commit that the brokers had taken back
 
-**Found by** a tester of the fixes. It is mended in part.
+**Found by** a tester of the fixes.
 
 **Symptom.** Let a reader with `read_committed` have the sink's last commit. Kill the broker, and cut that transaction's markers and the coordinator's decision off its logs, as a power cut may, but none of its records.
 The next sink exits with 0, and the reader gets the same records again. That happened to the rows of a resend whose sink had exited with 0, and to a change whose sink was killed before its acknowledgement.
@@ -11,7 +11,7 @@ The next sink exits with 0, and the reader gets the same records again. That hap
 The success goes with the next report, which is the next announcement, the report of an error, or the one at the exit.
 At first the sink noted it only once it had also seen the markers. A tester of the clients cut it off in between, and it repeated a commit whose success it had heard. It now notes that with the coordinator's answer.
 
-**Still open** is a sink that dies before that report, or never hears of the success. A second developer has checked that no fix is possible, as follows.
+**What no sink can notice** is such a loss after it has died before that report, or has never heard of the success. So it now [refuses topics that can lose records](../kafka-durability.md). A second developer has checked that the loss cannot be noticed, as follows.
 
 Take two runs. In both, the sink sends a whole transaction, announces it, and dies, the brokers restart, and the next sink starts after `--transaction-timeout`, by when the coordinator has aborted that transaction.
 In the first run the sink died just before it asked for the commit, and nothing was lost. In the second it died just after, a reader had the records, and the brokers lost the decision and the markers.
@@ -31,4 +31,4 @@ if the predecessor is alive and has gone on, it would commit half of that one's 
 
 **Cost.** One more request to the brokers each time a running sink connects again.
 
-**Tests.** `TestKafkaSinkStopsIfTheBrokerTakesBackItsLastCommit` and `TestKafkaSinkRemembersASuccessThoughItsCommitThenFails`. `TestKafkaSinkStopsIfTheBrokerTakesBackACommitThatItNeverHeardOf` is marked as expected to fail.
+**Tests.** `TestKafkaSinkStopsIfTheBrokerTakesBackItsLastCommit` and `TestKafkaSinkRemembersASuccessThoughItsCommitThenFails`.

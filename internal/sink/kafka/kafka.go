@@ -11,9 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -33,12 +31,9 @@ const (
 	// maxBatchBytes caps a topic's own limit. It has room for the largest
 	// value, and the one before it, with every byte escaped.
 	maxBatchBytes = 56 << 20
-	// smallBatchBytes is for the topics of progress, checkpoints and transactions.
+	// smallBatchBytes does the same for the topics of progress, checkpoints and transactions.
 	smallBatchBytes = 512 << 10
 )
-
-// validTopic is Kafka's rule, with room left for the suffixes of the sink's other topics.
-var validTopic = regexp.MustCompile(`^[A-Za-z0-9._-]{1,180}$`)
 
 // Config says where and how to write.
 type Config struct {
@@ -52,6 +47,9 @@ type Config struct {
 	// and so how long a dead sink with no successor holds up readers.
 	TransactionTimeout time.Duration
 	Options            []kgo.Opt // TLS, SASL and compression.
+	// AllowLossyTopics lets the sink write to topics that can lose acknowledged records, which spares a lone broker its syncs. It is off, since
+	// the sink cannot notice every such loss. Turn it on only for topics that you can afford to load again. See journal/kafka-durability.md.
+	AllowLossyTopics bool
 }
 
 // A Destination is some topics.
@@ -72,17 +70,8 @@ func New(cfg Config) (*Destination, error) {
 		return nil, errors.New("a topic needs at least one partition, and a transaction at least a second")
 	}
 	d := &Destination{cfg: cfg, tables: cfg.Tables}
-	for _, t := range d.tables.Tables {
-		if !validTopic.MatchString(t.Topic) {
-			return nil, fmt.Errorf("the topic %q must be 1 to 180 letters, digits, dots, dashes or underscores", t.Topic)
-		}
-		taken := cfg.Debezium && t.Topic == cfg.Name+transactionSuffix || strings.HasPrefix(t.Topic, cfg.Name+".progress."+cfg.Name+".")
-		for _, other := range d.tables.Tables {
-			taken = taken || t.Topic == other.Topic+ownerSuffix || cfg.Debezium && t.Topic == other.Topic+checkpointSuffix
-		}
-		if taken {
-			return nil, fmt.Errorf("the sink uses the topic %s itself, so give the table %s another", t.Topic, t.Name)
-		}
+	if err := d.checkNames(); err != nil {
+		return nil, err
 	}
 	return d, nil
 }
@@ -148,13 +137,14 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 	}
 	defer c.Close()
 	admin := kadm.NewClient(c)
-	if err := createTopics(ctx, admin, []newTopic{{w.progressTopic(w.session.Partition.Index), 1, progressConfigs}}); err != nil {
+	if err := createTopics(ctx, admin, []newTopic{newProgressTopic(w.progressTopic(w.session.Partition.Index))}); err != nil {
 		return stored, err
 	}
 	// Taking the transactional id fences whoever has it, so a stale copy must
 	// find out first that it is stale. It reads uncommitted records, since its
 	// own open transaction could hide its successor's.
-	if _, err := w.admit(ctx, admin, kgo.ReadUncommitted()); err != nil {
+	latest, err := w.admit(ctx, admin, kgo.ReadUncommitted())
+	if err != nil {
 		return stored, err
 	}
 	if _, err := w.readSiblings(ctx, admin); err != nil {
@@ -164,6 +154,13 @@ func (w *writer) open(ctx context.Context) (stored progressRecord, err error) {
 		return stored, err
 	}
 	if err := w.describeTopics(ctx, admin); err != nil {
+		return stored, err
+	}
+	owners, err := w.existingOwnerTopics(ctx, admin, latest.Progress)
+	if err == nil {
+		err = w.checkDurability(ctx, admin, owners...)
+	}
+	if err != nil {
 		return stored, err
 	}
 	brokers, err := admin.BrokerMetadata(ctx)
@@ -223,18 +220,21 @@ func (w *writer) fence(ctx context.Context) (err error) {
 	w.producer, err = w.connect(
 		kgo.TransactionalID(w.transactionalID()), kgo.TransactionTimeout(w.cfg.TransactionTimeout),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.WithHooks(&w.disconnects),
-		kgo.ProducerBatchMaxBytesFn(func(name string) int32 {
-			if t := w.byName[name]; t != nil {
-				return int32(t.maxBatchBytes)
-			}
-			return smallBatchBytes
-		}),
+		kgo.ProducerBatchMaxBytesFn(func(name string) int32 { return int32(w.batchBytes(name)) }),
 		kgo.MaxBufferedBytes(maxBufferedBytes), kgo.MaxBufferedRecords(maxBufferedRecords))
 	if err != nil {
 		return err
 	}
 	_, _, err = w.producer.ProducerID(ctx)
 	return err
+}
+
+// batchBytes returns the most that the sink sends to one of its topics at once.
+func (w *writer) batchBytes(name string) int {
+	if t := w.byName[name]; t != nil {
+		return t.maxBatchBytes
+	}
+	return w.maxProgressBytes
 }
 
 // admit reads the last progress, and asks whether this copy may follow it.
@@ -254,7 +254,7 @@ func (w *writer) admit(ctx context.Context, admin *kadm.Client, isolation kgo.Is
 func classify(err error) error {
 	for _, fatal := range []error{
 		kerr.SaslAuthenticationFailed, kerr.TopicAuthorizationFailed, kerr.TransactionalIDAuthorizationFailed,
-		kerr.ClusterAuthorizationFailed, kerr.InvalidTopicException, kerr.InvalidTransactionTimeout, kerr.PolicyViolation,
+		kerr.ClusterAuthorizationFailed, kerr.InvalidTopicException, kerr.InvalidTransactionTimeout, kerr.PolicyViolation, kerr.InvalidConfig,
 	} {
 		if errors.Is(err, fatal) {
 			return sink.Fatal(err)

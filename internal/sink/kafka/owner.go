@@ -17,17 +17,36 @@ import (
 const ownerSuffix = ".owner"
 
 // Compaction would keep the last claim, and it is the first that counts.
-var ownerConfigs = map[string]*string{"cleanup.policy": new("delete"), "retention.ms": new("-1"), "retention.bytes": new("-1")}
+var ownerSettings = settings{"cleanup.policy": "delete", "retention.ms": "-1", "retention.bytes": "-1"}
+
+// ownerTopics returns those in which this partition has yet to claim a table's topic.
+func (w *writer) ownerTopics(stored sink.Progress) (wanted []newTopic) {
+	for _, t := range w.topics {
+		if _, begun := stored.Since[t.table.Name]; !begun {
+			wanted = append(wanted, newTopic{name: t.name + ownerSuffix, partitions: 1, needed: ownerSettings})
+		}
+	}
+	return wanted
+}
+
+// existingOwnerTopics returns the names of those ownerTopics that are already there.
+func (w *writer) existingOwnerTopics(ctx context.Context, admin *kadm.Client, stored sink.Progress) (names []string, _ error) {
+	for _, t := range w.ownerTopics(stored) {
+		found, err := admin.ListTopics(ctx, t.name)
+		if err != nil {
+			return nil, err
+		}
+		if found.Has(t.name) {
+			names = append(names, t.name)
+		}
+	}
+	return names, nil
+}
 
 // claimTopics settles a race between sinks that all found a table's topic empty. Each appends a
 // claim to a topic of one partition, and the first wins. A claim is for one id, and so goes with the topic.
 func (w *writer) claimTopics(ctx context.Context, admin *kadm.Client, stored sink.Progress) error {
-	var wanted []newTopic
-	for _, t := range w.topics {
-		if _, begun := stored.Since[t.table.Name]; !begun {
-			wanted = append(wanted, newTopic{t.name + ownerSuffix, 1, ownerConfigs})
-		}
-	}
+	wanted := w.ownerTopics(stored)
 	if len(wanted) == 0 {
 		return nil
 	}

@@ -25,7 +25,7 @@ func (w *writer) checkTails(ctx context.Context, stored progressRecord) error {
 	defer stalled.Stop()
 
 	advanced := func() { stalled.Reset(openTimeout) }
-	if err := w.checkWitnesses(ctx, stored, advanced); err != nil {
+	if err := w.checkReceipts(ctx, stored, advanced); err != nil {
 		return err
 	}
 	for _, t := range w.written() {

@@ -24,88 +24,42 @@ import (
 )
 
 const (
-	// newTopicPause spaces the looks at topics that were just created.
-	newTopicPause = 50 * time.Millisecond
 	// scanWait bounds a fetch from the partitions that a scan has finished, behind which the others wait. The default is five seconds.
 	scanWait = 100 * time.Millisecond
 	// progressTailOffsets nearly always include the last progress, which only markers and aborted records follow.
 	progressTailOffsets = 4
 )
 
-var (
-	// Only closed segments are compacted, and a start may read the whole progress topic, so its segments are small.
-	progressConfigs = map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("1048576")}
-	// A broker deletes records after a week by default. The snapshot would go first, and with it every row that has not changed since.
-	tableConfigs = map[string]*string{"retention.ms": new("-1"), "retention.bytes": new("-1")}
-)
-
-type newTopic struct {
-	name       string
-	partitions int32
-	configs    map[string]*string
-}
-
-// readersTopics returns all that the sink writes to, but for its progress.
-func (w *writer) readersTopics() (all []newTopic) {
-	for _, name := range w.sideTopics() {
-		all = append(all, newTopic{name, 1, nil})
-	}
-	for _, table := range w.tables.Tables {
-		all = append(all, newTopic{table.Topic, w.cfg.Partitions, tableConfigs})
-	}
-	return all
-}
-
-// createTopics looks first, so that a user who made the topics needs no right to create any.
-func createTopics(ctx context.Context, admin *kadm.Client, wanted []newTopic) error {
-	var names, missing []string
-	for _, t := range wanted {
-		names = append(names, t.name)
-	}
-	found, err := admin.ListTopics(ctx, names...)
-	if err != nil {
-		return err
-	}
-	for _, t := range wanted {
-		if !errors.Is(found[t.name].Err, kerr.UnknownTopicOrPartition) {
-			continue
-		}
-		_, err := admin.CreateTopic(ctx, t.partitions, -1, t.configs, t.name)
-		if err != nil && !errors.Is(err, kerr.TopicAlreadyExists) { // The sink's partitions start together.
-			return fmt.Errorf("create topic %s: %w", t.name, err)
-		}
-		missing = append(missing, t.name)
-	}
-	return awaitTopics(ctx, admin, missing)
-}
-
-// awaitTopics waits until the brokers serve some new topics. Going on at once
-// would work after a retry, but leave a new sink with an error in status.
-func awaitTopics(ctx context.Context, admin *kadm.Client, names []string) error {
-	for len(names) > 0 {
-		ends, err := admin.ListEndOffsets(ctx, names...)
-		err = errors.Join(err, ends.Error())
-		if err == nil && len(ends) == len(names) {
-			break
-		}
-		select {
-		case <-time.After(newTopicPause):
-		case <-ctx.Done():
-			return fmt.Errorf("wait for the new topics %v: %w", names, errors.Join(ctx.Err(), err))
-		}
-	}
-	return nil
-}
-
 // describeTopics learns the shape of the tables' topics, and the ids of the others.
 func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
 	w.byName, w.topicIDs, w.sideIDs = map[string]*topic{}, map[string]string{}, map[string]string{}
+	progress := w.progressTopic(w.session.Partition.Index)
+	names := []string{progress}
+	for _, t := range w.readersTopics() {
+		names = append(names, t.name)
+	}
+	found, err := admin.ListTopics(ctx, names...)
+	if err := errors.Join(err, found.Error()); err != nil {
+		return fmt.Errorf("describe the topics %v: %w", names, err)
+	}
+	all, err := readSettings(ctx, admin, names...)
+	if err != nil {
+		return err
+	}
+	limits := map[string]int{}
+	for _, name := range names {
+		if limits[name], err = strconv.Atoi(all[name]["max.message.bytes"]); err != nil {
+			return fmt.Errorf("the broker did not give the max.message.bytes of topic %s", name)
+		}
+	}
+	w.maxProgressBytes = min(limits[progress], smallBatchBytes)
 	var partitions int
 	for _, table := range w.tables.Tables {
-		t, err := describeTopic(ctx, admin, table)
+		t, err := newTableTopic(table, found[table.Topic], all[table.Topic])
 		if err != nil {
 			return fmt.Errorf("describe topic %s: %w", table.Topic, err)
 		}
+		t.maxBatchBytes = min(limits[t.name], maxBatchBytes)
 		w.topics, w.byName[t.name], w.topicIDs[t.name] = append(w.topics, t), t, t.id
 		partitions += len(t.ends)
 	}
@@ -114,53 +68,20 @@ func (w *writer) describeTopics(ctx context.Context, admin *kadm.Client) error {
 			"load new topics with fewer, or share the tables among several sinks", partitions, maxPartitions))
 	}
 	for _, name := range w.sideTopics() {
-		found, err := admin.ListTopics(ctx, name)
-		if err := errors.Join(err, found.Error()); err != nil {
-			return fmt.Errorf("describe topic %s: %w", name, err)
-		}
-		t := &topic{name: name, id: found[name].ID.String(), maxBatchBytes: smallBatchBytes, ends: make([]atomic.Int64, 1)}
+		t := &topic{name: name, id: found[name].ID.String(), maxBatchBytes: min(limits[name], smallBatchBytes), ends: make([]atomic.Int64, 1)}
 		w.sides, w.byName[name], w.sideIDs[name] = append(w.sides, t), t, t.id
 	}
 	return nil
 }
 
-// sideTopics returns those that Debezium's format has beside the tables' own.
-func (w *writer) sideTopics() []string {
-	if !w.cfg.Debezium {
-		return nil
-	}
-	names := []string{w.cfg.Name + transactionSuffix}
-	for _, table := range w.tables.Tables {
-		names = append(names, table.Topic+checkpointSuffix)
-	}
-	return names
-}
-
-func describeTopic(ctx context.Context, admin *kadm.Client, table *tables.Table) (*topic, error) {
-	found, err := admin.ListTopics(ctx, table.Topic)
-	if err := errors.Join(err, found.Error()); err != nil {
-		return nil, err
-	}
-	partitions := len(found[table.Topic].Partitions)
+func newTableTopic(table *tables.Table, found kadm.TopicDetail, configs settings) (*topic, error) {
+	partitions := len(found.Partitions)
 	if partitions == 0 {
 		return nil, errors.New("it has no partitions yet")
 	}
 	t := &topic{
-		name: table.Topic, id: found[table.Topic].ID.String(), table: table, sums: make([]client.Sum, partitions), ends: make([]atomic.Int64, partitions),
+		name: table.Topic, id: found.ID.String(), table: table, sums: make([]client.Sum, partitions), ends: make([]atomic.Int64, partitions),
 		byKey: kgo.StickyKeyPartitioner(nil).ForTopic(table.Topic), // Murmur2, as Kafka's own producer does.
-	}
-	described, err := admin.DescribeTopicConfigs(ctx, t.name)
-	if err != nil {
-		return nil, err
-	}
-	configs := map[string]string{}
-	for _, resource := range described {
-		if resource.Err != nil {
-			return nil, resource.Err
-		}
-		for _, config := range resource.Configs {
-			configs[config.Key] = config.MaybeValue()
-		}
 	}
 	expires := configs["retention.ms"] != "-1" || configs["retention.bytes"] != "-1"
 	t.keepsAll = configs["cleanup.policy"] == "delete" && !expires
@@ -168,11 +89,6 @@ func describeTopic(ctx context.Context, admin *kadm.Client, table *tables.Table)
 		slog.Warn("the topic deletes old records, so a reader that starts later will lack the snapshot; set its retention.ms and retention.bytes to -1, or compact it",
 			"topic", t.name, "retention.ms", configs["retention.ms"], "retention.bytes", configs["retention.bytes"])
 	}
-	limit, err := strconv.Atoi(configs["max.message.bytes"])
-	if err != nil {
-		return nil, errors.New("the broker did not give its max.message.bytes")
-	}
-	t.maxBatchBytes = min(limit, maxBatchBytes)
 	return t, nil
 }
 

@@ -45,7 +45,7 @@ type topic struct {
 	settled []int64
 	// leaderEpochs are the partitions' as this connection found them.
 	leaderEpochs []int32
-	witnesses    witnesses
+	receipts     receipts
 
 	// keepsAll says that the topic's settings delete no record.
 	keepsAll bool
@@ -66,18 +66,20 @@ type writer struct {
 	format   format
 	producer *kgo.Client
 
-	disconnects disconnects // The producer's, since the last look at the witnesses.
+	maxProgressBytes int
+
+	disconnects disconnects // The producer's, since the last look at the receipts.
 
 	// ownProducers says of each producer that has been met whether it is, or was, this partition's.
 	ownProducers map[int64]bool
 
-	stored        sink.Progress
-	openedAt      int64    // The offset of the progress that Open found. Its marker has the next.
-	owed          []string // As in progressRecord.
-	starts        map[string][]int64
-	startsChecked time.Time
-	inTransaction bool
-	failed        atomic.Pointer[error]
+	stored                           sink.Progress
+	openedAt                         int64    // The offset of the progress that Open found. Its marker has the next.
+	owed                             []string // As in progressRecord.
+	starts                           map[string][]int64
+	startsChecked, durabilityChecked time.Time
+	inTransaction                    bool
+	failed                           atomic.Pointer[error]
 
 	row, sentRow []tables.Value
 	scratch      []byte
@@ -99,13 +101,23 @@ func (w *writer) producing(ctx context.Context) func(*kgo.Record) {
 	// The producer calls this for each partition's records in their order.
 	done := func(r *kgo.Record, err error) {
 		if err != nil {
-			w.failed.CompareAndSwap(nil, new(err))
+			w.failed.CompareAndSwap(nil, new(w.explain(r, err)))
 		} else if t := w.byName[r.Topic]; t != nil {
 			t.ends[r.Partition].Store(r.Offset + 1)
-			t.witnesses.acknowledged(r)
+			t.receipts.acknowledged(r)
 		}
 	}
 	return func(r *kgo.Record) { w.producer.Produce(ctx, r, done) }
+}
+
+// explain names the topic of a record that has failed. If a batch was too large, the topic's limit has
+// just been lowered, and the next connection keeps to it. But one record of a side topic cannot be made smaller.
+func (w *writer) explain(r *kgo.Record, err error) error {
+	size := len(r.Key) + len(r.Value) + batchOverheadBytes
+	if t := w.byName[r.Topic]; errors.Is(err, kerr.MessageTooLarge) && t != nil && t.table == nil && size > t.maxBatchBytes {
+		return sink.Fatal(fmt.Errorf("a record is too large for topic %s; raise that topic's max.message.bytes to at least %d: %w", r.Topic, 2*size, err))
+	}
+	return fmt.Errorf("write to topic %s: %w", r.Topic, err)
 }
 
 func (w *writer) begin() error {
@@ -255,6 +267,11 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			return classify(err)
 		}
 	}
+	if time.Since(w.durabilityChecked) >= durabilityInterval {
+		if err := w.checkDurability(ctx, kadm.NewClient(w.producer)); err != nil {
+			return classify(err)
+		}
+	}
 	produce := w.producing(ctx)
 	w.format.endTransaction(produce)
 	if w.cfg.Debezium { // Its checkpoints name offsets, which only the broker's answers give.
@@ -292,10 +309,10 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	}
 	w.followLoads(p)
 	record := progressRecord{Progress: p, TopicIDs: w.topicIDs, SideIDs: w.sideIDs, Lengths: lengths, LeaderEpochs: map[string][]int32{}, RowHashes: map[string]int64{}}
-	record.Owed, record.Starts, record.Placed, record.Witnesses = owed, w.starts, true, map[string][]witness{}
+	record.Owed, record.Starts, record.Placed, record.Receipts = owed, w.starts, true, map[string][]receipt{}
 	for _, t := range w.written() {
 		record.LeaderEpochs[t.name] = t.leaderEpochs
-		_, _, record.Witnesses[t.name] = t.witnesses.now()
+		_, _, record.Receipts[t.name] = t.receipts.now()
 	}
 	for _, t := range w.topics {
 		if t.rows.known {
@@ -321,7 +338,7 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 	w.inTransaction, w.stored, w.owed = false, p, owed
 	for _, t := range w.written() {
 		t.settled = t.lengths()
-		t.witnesses.resume(record.Witnesses[t.name], len(t.ends))
+		t.receipts.resume(record.Receipts[t.name], len(t.ends))
 	}
 	if err := w.producer.EndTransaction(ctx, kgo.TryCommit); err != nil {
 		return classify(err)

@@ -4,7 +4,6 @@ package integration
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 func TestKafkaNoticesALossThoughWhatMadeUpForItWasCompacted(t *testing.T) {
@@ -24,29 +22,6 @@ func TestKafkaNoticesALossThoughWhatMadeUpForItWasCompacted(t *testing.T) {
 		k.compactFirstRecord(t, name, partition)
 		if _, refused := openUnlessLost(t, k.destination(t, name)); refused != (name == "lost") {
 			t.Errorf("the topic %s is refused: %t", name, refused)
-		}
-	}
-}
-
-func TestKafkaNoticesALossUnderOneEpochWithNoRecordToLookFor(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "A Kafka sink can miss a loss of records if the broker keeps its leader epoch") {
-		return
-	}
-	k := startKafka(t, true)
-	written := k.loseUnderOneEpoch(t, map[string]client.Change{"earlier": put(1, "a", "1"), "tombstone": del(1, "a")}, "earlier", "tombstone")
-	k.compactFirstRecord(t, "tombstone", written["tombstone"])
-
-	var asEarlierBuilds map[string]json.RawMessage
-	progress := &kgo.Record{Topic: "earlier.progress.byhand.0", Key: []byte("progress")}
-	k.consume(t, progress.Topic, func(r *kgo.Record) { must(t, json.Unmarshal(r.Value, &asEarlierBuilds)) })
-	delete(asEarlierBuilds, "witnesses")
-	progress.Value, _ = json.Marshal(asEarlierBuilds)
-	must(t, k.plainProducer(t).ProduceSync(t.Context(), progress).FirstErr())
-
-	for name := range written {
-		if _, refused := openUnlessLost(t, k.destination(t, name)); !refused {
-			t.Errorf("the sink goes on in the topic %s", name)
 		}
 	}
 }

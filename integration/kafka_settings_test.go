@@ -1,0 +1,118 @@
+//go:build integration
+
+package integration
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+
+	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/integration/outside"
+)
+
+// The stories share one cluster, and so run in their order. It begins as one broker with Kafka's defaults.
+func TestKafkaSinkUnderTheBrokersSettings(t *testing.T) {
+	t.Parallel()
+	classes := t.TempDir()
+	start(t, exec.Command("javac", "-proc:none", "-cp", outside.Fetched("kafka", "*"), "-d", classes, "testdata/HostedPolicy.java")).expectExit(t, 0, "")
+	k := kafkaSystem{Kafka: outside.StartStockKafka(t, outside.KafkaACLs+"create.topic.policy.class.name=HostedPolicy\nmessage.max.bytes=20000\n", classes)}
+	l, admin := startLab(t), k.admin(t)
+	run := func(t *testing.T, name string, flags ...string) *process {
+		must(t, l.commit(t.Context(), map[string]string{name + "/1": "due"}))
+		return l.startSink(t, k, name, append(flags, "--until", l.now(t).String())...)
+	}
+	loads := func(t *testing.T, name string, flags ...string) {
+		run(t, name, flags...).expectExit(t, 0, "")
+		sameRows(t, k.read(t, name).rows, map[string]string{name + "/1": "due"})
+	}
+	followAdvice := func(t *testing.T, refused *process) {
+		lines := strings.Split(strings.TrimSpace(refused.output()), "start the sink again: ")
+		start(t, outside.KafkaShell(t, lines[len(lines)-1])).expectExit(t, 0, "")
+	}
+	alter := func(t *testing.T, change kadm.AlterConfig, topics ...string) {
+		_, err := admin.AlterTopicConfigs(t.Context(), []kadm.AlterConfig{change}, topics...)
+		must(t, err)
+	}
+	hidden := kadm.NewACLs().ResourcePatternType(kadm.ACLPatternLiteral).Topics("__transaction_state").Deny("User:*").DenyHosts("*").Operations(kadm.OpDescribeConfigs)
+	shown := kadm.NewACLs().ResourcePatternType(kadm.ACLPatternLiteral).Topics("__transaction_state").Allow("User:*").Operations(kadm.OpAll)
+
+	t.Run("LoneBrokerGetsNothingUntilThePrintedCommandHasRun", func(t *testing.T) {
+		refused := run(t, "stock")
+		refused.expectExit(t, 1, "acknowledged records of __transaction_state, and")
+		ends, err := admin.ListEndOffsets(t.Context(), "stock", "stock.progress.stock.0")
+		must(t, err, ends.Error())
+		ends.Each(func(end kadm.ListedOffset) {
+			if end.Offset > 0 {
+				t.Errorf("the sink has written to %s", end.Topic)
+			}
+		})
+		loads(t, "risked", "--allow-lossy-topics")
+		followAdvice(t, refused)
+		loads(t, "stock")
+	})
+
+	t.Run("TopicsThatStopSyncingStopTheSinkUntilOneCommandHasRun", func(t *testing.T) {
+		loads(t, "earlier")
+		h := takeOver(t, k.destination(t, "running"), "only")
+		alter(t, kadm.AlterConfig{Op: kadm.DeleteConfig, Name: "flush.messages"}, "earlier", "earlier.progress.earlier.0", "running")
+		eventually(t, "the running sink notices", func() error {
+			if err := h.apply(1); err == nil || !strings.Contains(err.Error(), "acknowledged records of running, and") {
+				return errors.Join(errors.New("it has not been refused"), err)
+			}
+			return nil
+		})
+		refused := run(t, "earlier")
+		refused.expectExit(t, 1, "acknowledged records of earlier, earlier.progress.earlier.0, and")
+		followAdvice(t, refused)
+		loads(t, "earlier")
+	})
+
+	t.Run("SideTopicsGetBatchesThatTheyTake", func(t *testing.T) {
+		debezium := kafkaSystem{Kafka: k.Kafka, debezium: true}
+		var backlog []client.Change
+		for i := range 3000 {
+			backlog = append(backlog, put(client.Timestamp(i+1), fmt.Sprint(i), "due"))
+		}
+		must(t, takeOver(t, debezium.destination(t, "small"), "only").apply(3000, backlog...))
+		must(t, atLeast(len(debezium.read(t, "small").rows), len(backlog)))
+
+		_, err := admin.CreateTopic(t.Context(), 1, -1, map[string]*string{"max.message.bytes": new("200"), "flush.messages": new("1")}, "tiny.checkpoints")
+		must(t, err)
+		run(t, "tiny", "--debezium").expectExit(t, 1, "too large for topic tiny.checkpoints; raise that topic's max.message.bytes")
+	})
+
+	t.Run("LoneBrokerMustShowItsTransactionLog", func(t *testing.T) {
+		_, allowErr := admin.CreateACLs(t.Context(), shown)
+		_, err := admin.CreateACLs(t.Context(), hidden)
+		must(t, allowErr, err)
+		eventually(t, "the log is hidden", func() error {
+			if _, err := admin.DescribeTopicConfigs(t.Context(), "__transaction_state"); err == nil {
+				return errors.New("it is shown")
+			}
+			return nil
+		})
+		run(t, "stock").expectExit(t, 1, "give it the rights Describe and DescribeConfigs")
+	})
+
+	k.AddBroker(2)
+	k.AddBroker(3)
+	eventually(t, "the brokers have joined", func() error {
+		brokers, err := admin.ListBrokers(t.Context())
+		return errors.Join(err, atLeast(len(brokers), 3))
+	})
+
+	t.Run("ThreeBrokersGetReplicatedTopicsEvenUnderAPolicy", func(t *testing.T) {
+		for _, name := range []string{"plain", "hosted"} {
+			loads(t, name)
+			topics, err := admin.ListTopics(t.Context(), name, name+".owner", name+".progress."+name+".0")
+			must(t, err, topics.Error())
+			topics.EachPartition(func(p kadm.PartitionDetail) { must(t, atLeast(len(p.Replicas), 3)) })
+		}
+		run(t, "hosted_wide", "--topic-partitions=9").expectExit(t, 1, "your plan allows 8 partitions")
+	})
+}

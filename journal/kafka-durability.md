@@ -1,0 +1,31 @@
+# Refusing Kafka topics that can lose records
+
+## The problem
+
+By default Kafka acknowledges a record that is only in one broker's memory. The sink has many checks for records that were lost afterwards, and two cases got past all of them:
+[a commit that is taken back before the sink has heard of it](bugs/the-brokers-took-back-a-commit.md), and [a loss under one leader epoch, with no record to look for](bugs/a-broker-lost-records-under-the-same-leader-epoch.md).
+We had shown that no sink can notice these, and wrongly concluded that they had no fix. A sink can prevent them.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| A warning, or a note in `status` | The default would still give wrong answers |
+| Check only the tables' topics | The first case needs only the loss of markers, and of the decision in `__transaction_state` |
+| Alter the topics' settings unasked | `__transaction_state` serves every producer in the cluster, and a higher `min.insync.replicas` changes when a topic is available |
+| **Refuse, and print the command** | Chosen. It costs a person with one broker one command |
+| Always refuse if `__transaction_state` is hidden | That would shut out hosted services. We refuse only with under three brokers, where Kafka's default of three replicas cannot be in force |
+
+The checks for lost records all stay. They still catch restored disks, and they are all that `--allow-lossy-topics` has.
+
+## Creating topics
+
+A hosted service may refuse a setting even if it has the default's value. So the sink asks for a dry run, which shows the defaults, and names only what they lack.
+Small segments for the progress topic are only a preference, and are left out if they are refused. Endless retention is not left out, since the snapshot would then expire.
+We tested this against a policy of our own on real brokers, and against no hosted service.
+
+## Cost
+
+COST
+
+**Tests.** `TestKafkaSinkUnderTheBrokersSettings` runs the printed commands with Kafka's own tool. It replaces two expected failures, which cut synced records off a broker's files, as only a disk that lies can do.
