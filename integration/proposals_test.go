@@ -3,8 +3,14 @@
 package integration
 
 import (
+	"crypto/rand"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+
+	"github.com/rangefeed/rangefeed/integration/outside"
 )
 
 func TestProposalOfTooManyTablesIsAFailure(t *testing.T) {
@@ -15,4 +21,50 @@ func TestProposalOfTooManyTablesIsAFailure(t *testing.T) {
 	}
 	must(t, l.commit(t.Context(), writes))
 	l.rangefeed(t, "tables", "propose", "--capture", l.CaptureAddrs()[0]).expectExit(t, 1, "the file has 66 tables")
+}
+
+func TestEveryDestinationLoadsAProposalForAwkwardNames(t *testing.T) {
+	t.Parallel()
+	l, file := startLab(t), filepath.Join(t.TempDir(), "tables.yaml")
+	writes := map[string]string{}
+	for _, key := range []string{"a/1", "put/1", "pg/1/class", "box/1", "box/1/owner", "box_checkpoints/1", "box_changes/1", "box_as_of/1", "box_pkey/1", "box_changes_ts_idx/1"} {
+		writes[key] = `{"xmin":1,"xmax":2,"cmin":3,"cmax":4,"ctid":5,"tableoid":6,"ts":7,"beforeId":8}`
+	}
+	wide := map[string]map[string]string{}
+	for i := range 10 {
+		wide[fmt.Sprint("o", i)] = map[string]string{}
+		for j := range 50 {
+			wide[fmt.Sprint("o", i)][fmt.Sprint("f", j)] = rand.Text()[:23]
+		}
+	}
+	value, err := json.Marshal(wide)
+	writes["wide/1"] = string(value)
+	must(t, err, l.commit(t.Context(), writes))
+	run := func(t *testing.T, args ...string) *process {
+		return l.rangefeed(t, append(args, "--capture", l.CaptureAddrs()[0])...)
+	}
+	proposal := run(t, "tables", "propose")
+	proposal.expectExit(t, 0, "the_xmin: bigint from value.xmin")
+	must(t, os.WriteFile(file, []byte(proposal.output()), 0o600))
+
+	byHand := filepath.Join(t.TempDir(), "by-hand.yaml")
+	must(t, os.WriteFile(byHand, []byte("tables: {boxes: {prefix: box/, columns: {xmin: bigint}}}"), 0o600))
+	run(t, "tables", "check", byHand).expectExit(t, 0, "sink postgres may refuse this file")
+	database := outside.StartPostgres(t).URL
+	run(t, "sink", "postgres", "--url", database, "--name", "byhand", "--tables", byHand).expectExit(t, 2, `"the_xmin: bigint from value.xmin"`)
+
+	for kind, flags := range map[string]func(*testing.T) []string{
+		"postgres":   func(*testing.T) []string { return []string{"--url", database, "--history"} },
+		"kafka":      func(t *testing.T) []string { return []string{"--brokers", outside.StartKafka(t).Addr, "--debezium"} },
+		"opensearch": func(t *testing.T) []string { return []string{"--url", outside.StartOpenSearch(t).URL} },
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			line := append([]string{"sink", kind, "--name", kind, "--tables", file}, flags(t)...)
+			for range 2 { // An update has the previous row too.
+				run(t, append(line, "--until", l.now(t).String())...).expectExit(t, 0, "")
+				eventually(t, "the row is written again", func() error { return l.commit(t.Context(), map[string]string{"wide/1": string(value)}) })
+			}
+		})
+	}
 }

@@ -12,12 +12,22 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rangefeed/rangefeed/client"
+	"github.com/rangefeed/rangefeed/internal/sink/kafka"
+	"github.com/rangefeed/rangefeed/internal/sink/opensearch"
+	"github.com/rangefeed/rangefeed/internal/sink/postgres"
 	"github.com/rangefeed/rangefeed/internal/sink/tables"
 	"github.com/rangefeed/rangefeed/internal/span"
 )
 
 // maxLooseKeys bounds the search for prefixes, which cannot skip keys that have none.
 const maxLooseKeys = 10_000
+
+// destinations have the strictest rules that each kind of sink may have for a tables file.
+var destinations = []tables.Destination{
+	{Name: "postgres", Check: func(set *tables.Set) error { return postgres.CheckTables(set, true) }},
+	{Name: "kafka", Check: kafka.CheckTables},
+	{Name: "opensearch", Check: opensearch.CheckTables},
+}
 
 func init() {
 	register(newTables)
@@ -66,7 +76,7 @@ over, and try them on all the data with "rangefeed tables check".`,
 			if err != nil {
 				return err
 			}
-			file := tables.Propose(samples)
+			file := tables.Propose(samples, destinations...)
 			if _, err := cmd.OutOrStdout().Write(file); err != nil || len(samples) == 0 {
 				return err
 			}
@@ -194,6 +204,11 @@ func checkTables(cmd *cobra.Command, c *client.Client, set *tables.Set) error {
 		return err
 	}
 	lines, ok := check.Report()
+	for _, d := range destinations { // The file may be meant for another kind, so this is no failure.
+		if err := d.Check(set); err != nil {
+			lines = append(lines, fmt.Sprintf("sink %s may refuse this file: %v", d.Name, err))
+		}
+	}
 	// A file may leave keys out on purpose, so these are no failure. One key stands for each gap.
 	for _, gap := range gapsAround(set.Prefixes()) {
 		err := eachRow(ctx, c, at, gap, func(row client.Change) bool {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/rangefeed/rangefeed/internal/sink/tables"
 )
 
 // validTopic is Kafka's rule, with room left for the suffixes of the sink's other topics.
@@ -19,6 +21,11 @@ func (d *Destination) sideTopics() []string {
 		names = append(names, table.Topic+checkpointSuffix)
 	}
 	return names
+}
+
+// CheckTables refuses tables whose topics would collide in either format, whatever the sink is named.
+func CheckTables(set *tables.Set) error {
+	return (&Destination{cfg: Config{Debezium: true}, tables: set}).checkNames()
 }
 
 // checkNames refuses the tables' topics if Kafka could not have them beside each other and beside the sink's own.

@@ -20,6 +20,11 @@ const (
 	maxProposedDepth  = 3
 	maxProposedFields = 64
 	maxProposedParts  = 8
+
+	// A row of PostgreSQL's has 8,160 bytes, a cell may take 24 of them, and a history has each column twice.
+	maxProposedColumns = 150
+	// One record of a Kafka sink's progress has the columns of all tables.
+	maxProposedColumnsInAll = 4096
 )
 
 // A Sample gathers some rows of one prefix, in order to propose their tables.
@@ -85,11 +90,29 @@ func (p *partShape) add(piece []byte) {
 }
 
 // Propose returns a tables file that every sampled row fits, and whose columns alter none of them.
-func Propose(samples []*Sample) []byte {
+// It gives tables and columns only names that all of the destinations take.
+func Propose(samples []*Sample, destinations ...Destination) []byte {
 	out := []byte("tables:\n")
 	var tableNames names
+	var count int
+	for _, s := range samples {
+		count += s.tables()
+	}
+	mostColumns := min(maxProposedColumns, maxProposedColumnsInAll/min(max(count, 1), maxTables))
+	allowsTable := func(name string) bool {
+		var all []*Table
+		for _, name := range append(slices.Clone(tableNames), name) {
+			all = append(all, Default(name).Tables[0])
+		}
+		return !strings.HasPrefix(name, "pg_") && allTake(destinations, newSet(all)) // A query would find PostgreSQL's catalog first.
+	}
+	allowsColumn := func(name string) bool {
+		set := Default("any")
+		set.Tables[0].Columns = []Column{{Name: name}}
+		return checkColumnName(name) == nil && allTake(destinations, set)
+	}
 	table := func(wanted, setting, keys string, d *draft, fromKey []Column) {
-		name := tableNames.add(wanted, "everything", func(string) bool { return true })
+		name := tableNames.add(wanted, "everything", allowsTable)
 		out = fmt.Appendf(out, "  %s: # From a sample of %d.\n    %s: %s\n", name, d.rows, setting, scalar(keys))
 		if format := d.format(); format != JSON {
 			out = fmt.Appendf(out, "    value: %s\n", format)
@@ -97,8 +120,13 @@ func Propose(samples []*Sample) []byte {
 		if d.value.isMap {
 			out = fmt.Appendf(out, "    # The values have over %d fields, and the later ones get no column.\n", maxProposedFields)
 		}
+		columns := d.columns(fromKey, allowsColumn)
+		if len(columns) > mostColumns {
+			out = fmt.Appendf(out, "    # %d more fields get no column, since not every destination could take them.\n", len(columns)-mostColumns)
+			columns = columns[:mostColumns]
+		}
 		out = append(out, "    columns:\n"...)
-		for _, c := range d.columns(fromKey) {
+		for _, c := range columns {
 			definition, note := c.Definition(), ""
 			if c.KeyPart > 0 || c.Source() == "value."+c.Name {
 				definition = c.Type.String()
@@ -125,6 +153,26 @@ func Propose(samples []*Sample) []byte {
 		}
 	}
 	return out
+}
+
+// tables returns how many are proposed for the sample.
+func (s *Sample) tables() (count int) {
+	for i := range s.byParts {
+		if s.byParts[i].rows > 0 && !s.irregular {
+			count++
+		}
+	}
+	return max(count, 1)
+}
+
+// A Destination is a kind of sink, with its rules for names.
+type Destination struct {
+	Name  string
+	Check func(*Set) error
+}
+
+func allTake(destinations []Destination, set *Set) bool {
+	return !slices.ContainsFunc(destinations, func(d Destination) bool { return d.Check(set) != nil })
 }
 
 var plainWord = regexp.MustCompile(`^[A-Za-z_-]+$`)
@@ -163,13 +211,13 @@ func (d *draft) format() Format {
 }
 
 // columns adds the value's fields to those from the key.
-func (d *draft) columns(columns []Column) []Column {
+func (d *draft) columns(columns []Column, allowed func(name string) bool) []Column {
 	var taken names
 	for _, c := range columns {
 		taken = append(taken, c.Name)
 	}
 	add := func(wanted string, c Column) {
-		c.Name = taken.add(wanted, "field", func(name string) bool { return checkColumnName(name) == nil })
+		c.Name = taken.add(wanted, "field", allowed)
 		columns = append(columns, c)
 	}
 	var walk func(s *shape, path []step, name string)
@@ -187,7 +235,7 @@ func (d *draft) columns(columns []Column) []Column {
 	if !d.notJSON {
 		walk(&d.value, nil, "")
 	}
-	return columns[:min(len(columns), maxColumns)]
+	return columns
 }
 
 // names hands out valid names, each once.
@@ -207,7 +255,7 @@ func (n *names) add(wanted, fallback string, allowed func(string) bool) string {
 		stem = "the_" + stem
 	}
 	name := stem
-	for i := 2; slices.Contains(*n, name); i++ {
+	for i := 2; slices.Contains(*n, name) || !allowed(name); i++ {
 		name = fmt.Sprint(stem, "_", i)
 	}
 	*n = append(*n, name)
