@@ -26,6 +26,6 @@ We tested this against a policy of our own on real brokers, and against no hoste
 
 ## Cost
 
-COST
+Not measured yet.
 
 **Tests.** `TestKafkaSinkUnderTheBrokersSettings` runs the printed commands with Kafka's own tool. It replaces two expected failures, which cut synced records off a broker's files, as only a disk that lies can do.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -26,6 +27,10 @@ const (
 
 	// commitHeader gives a delete's timestamp when a tombstone is all there is of it.
 	commitHeader = "rangefeed.commit_ts"
+
+	// oneKeyFieldFeature is in the Requires of a partition whose keys have no null field, which a connector would put into
+	// its primary key. A partition that began without it stays so, since a key's bytes pick its place in the topic.
+	oneKeyFieldFeature = "one_key_field"
 )
 
 // debeziumFormat is Debezium's envelope. Names of tables, columns and sinks need no escapes in JSON.
@@ -35,6 +40,8 @@ type debeziumFormat struct {
 	boundaries string // The topic.
 	// idSuffix tells apart the pieces of one transaction that several sinks write.
 	idSuffix string
+	// oneKeyField says that a key's schema has only the field that is set. See oneKeyFieldFeature.
+	oneKeyField bool
 
 	boundaryKey, boundaryValue, checkpointKey, checkpointValue wrapper
 
@@ -45,8 +52,8 @@ type debeziumFormat struct {
 
 type debeziumTable struct {
 	*tables.Table
-	key, envelope wrapper
-	events        int64 // In the open transaction.
+	textKey, bytesKey, eitherKey, envelope wrapper
+	events                                 int64 // In the open transaction.
 }
 
 func newDebeziumFormat(set *tables.Set, base string, schemas bool, s sink.Session) *debeziumFormat {
@@ -61,7 +68,10 @@ func newDebeziumFormat(set *tables.Set, base string, schemas bool, s sink.Sessio
 		boundaryKey: wrap(boundaryKeySchema), boundaryValue: wrap(boundarySchema), checkpointKey: wrap(checkpointKeySchema), checkpointValue: wrap(checkpointSchema),
 	}
 	for _, t := range set.Tables {
-		f.tables = append(f.tables, debeziumTable{Table: t, key: wrap(keySchema(t)), envelope: wrap(envelopeSchema(t))})
+		f.tables = append(f.tables, debeziumTable{
+			Table: t, envelope: wrap(envelopeSchema(t)),
+			textKey: wrap(keySchema(t, textKeyField)), bytesKey: wrap(keySchema(t, bytesKeyField)), eitherKey: wrap(keySchema(t, textKeyField, bytesKeyField)),
+		})
 	}
 	if s.Partition.Of > 1 {
 		f.idSuffix = fmt.Sprintf(":%d", s.Partition.Index)
@@ -71,8 +81,14 @@ func newDebeziumFormat(set *tables.Set, base string, schemas bool, s sink.Sessio
 
 func (f *debeziumFormat) appendKey(dst []byte, t *topic, key []byte) []byte {
 	table := &f.tables[t.table.Position]
-	dst = appendBytes(append(append(dst, table.key.before...), '{'), "key", key, table.Key)
-	return append(append(dst, '}'), table.key.after...)
+	schema := table.textKey
+	if !f.oneKeyField {
+		schema = table.eitherKey
+	} else if table.Key == tables.Bytes || !utf8.Valid(key) {
+		schema = table.bytesKey
+	}
+	dst = appendBytes(append(append(dst, schema.before...), '{'), "key", key, table.Key)
+	return append(append(dst, '}'), schema.after...)
 }
 
 func (f *debeziumFormat) owns(r *kgo.Record) bool {

@@ -33,6 +33,8 @@ const (
 	maxBatchBytes = 56 << 20
 	// smallBatchBytes does the same for the topics of progress, checkpoints and transactions.
 	smallBatchBytes = 512 << 10
+	// minBatchBytes is the lowest limit that the client accepts. The broker enforces a lower one.
+	minBatchBytes = 512
 )
 
 // Config says where and how to write.
@@ -99,7 +101,7 @@ func (d *Destination) connect(options ...kgo.Opt) (*kgo.Client, error) {
 }
 
 func (d *Destination) newWriter(s sink.Session) *writer {
-	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}, ownProducers: map[int64]bool{}}
+	w := &writer{Destination: d, session: s, format: feedFormat{s.Partition}, ownProducers: map[int64]bool{}, maxProgressBytes: smallBatchBytes}
 	if d.cfg.Debezium {
 		w.format = newDebeziumFormat(d.tables, w.cfg.Name, d.cfg.Schemas, s)
 	}
@@ -125,6 +127,9 @@ func (d *Destination) Open(ctx context.Context, s sink.Session) (sink.Writer, si
 	}
 	w.stored, w.owed, w.openedAt = last.Progress, last.Owed, last.offset
 	w.resumeDigests(last)
+	if f, ok := w.format.(*debeziumFormat); ok {
+		f.oneKeyField = d.cfg.Schemas && (last.Version == 0 || last.oneKeyField)
+	}
 	return w, w.stored, nil
 }
 
@@ -220,7 +225,7 @@ func (w *writer) fence(ctx context.Context) (err error) {
 	w.producer, err = w.connect(
 		kgo.TransactionalID(w.transactionalID()), kgo.TransactionTimeout(w.cfg.TransactionTimeout),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.WithHooks(&w.disconnects),
-		kgo.ProducerBatchMaxBytesFn(func(name string) int32 { return int32(w.batchBytes(name)) }),
+		kgo.ProducerBatchMaxBytesFn(func(name string) int32 { return int32(max(w.batchBytes(name), minBatchBytes)) }),
 		kgo.MaxBufferedBytes(maxBufferedBytes), kgo.MaxBufferedRecords(maxBufferedRecords))
 	if err != nil {
 		return err

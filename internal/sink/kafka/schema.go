@@ -68,15 +68,17 @@ func schemaName(t *tables.Table, suffix string) string {
 	return "rangefeed." + unfitForAvro.ReplaceAllString(t.Name, "_") + "." + suffix
 }
 
+var textKeyField, bytesKeyField = stringSchema.optional("key"), bytesSchema.optional("key_base64")
+
 // keySchema has no typed column, even from the key. A record's key picks its
 // partition and is what compaction compares, so adding a column must not change it.
-func keySchema(t *tables.Table) schema {
-	return structOf(schemaName(t, "Key"), stringSchema.optional("key"), bytesSchema.optional("key_base64"))
+func keySchema(t *tables.Table, fields ...schema) schema {
+	return structOf(schemaName(t, "Key"), fields...)
 }
 
 // envelopeSchema's name is how ExtractNewRecordState knows a change from other records.
 func envelopeSchema(t *tables.Table) schema {
-	row := structOf(schemaName(t, "Value"), keySchema(t).Fields...)
+	row := structOf(schemaName(t, "Value"), textKeyField, bytesKeyField)
 	for _, c := range t.Columns {
 		// Even a "not null" column is null in a previous value that did not fit it.
 		row.Fields = append(row.Fields, columnSchema(c.Type).optional(c.Name))

@@ -225,6 +225,9 @@ func (w *writer) readProgress(ctx context.Context, admin *kadm.Client, isolation
 	if err := json.Unmarshal(last, &stored); err != nil {
 		return stored, sink.Fatal(fmt.Errorf("read the sink's progress in topic %s: %w", w.progressTopic(partition), err))
 	}
+	if i := slices.Index(stored.Requires, oneKeyFieldFeature); i >= 0 {
+		stored.Requires, stored.oneKeyField = slices.Delete(stored.Requires, i, i+1), true
+	}
 	return stored, nil
 }
 

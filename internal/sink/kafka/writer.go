@@ -319,6 +319,9 @@ func (w *writer) Commit(ctx context.Context, p sink.Progress) error {
 			record.RowHashes[t.table.Name] = t.rows.sum
 		}
 	}
+	if f, ok := w.format.(*debeziumFormat); ok && f.oneKeyField {
+		record.Requires = append(slices.Clone(p.Requires), oneKeyFieldFeature)
+	}
 	progress, _ := json.Marshal(record)
 	last := &kgo.Record{Topic: w.progressTopic(w.session.Partition.Index), Key: []byte("progress"), Value: progress}
 	produce(last)
