@@ -27,7 +27,7 @@ const (
 
 	// An index may have 1,000 fields by default, and a text column takes four: itself, its source in the value, and the keyword of each.
 	// So a table with over manyColumns gets room for the most columns that a file may have, unless the user has set that limit.
-	manyColumns  = 150
+	manyColumns  = 100
 	wideSettings = `{"index.mapping.total_fields.limit":3000}`
 )
 
