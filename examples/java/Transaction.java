@@ -6,24 +6,33 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import org.tikv.common.PDClient;
 import org.tikv.common.TiSession;
-import org.tikv.common.region.RegionManager;
-import org.tikv.common.region.TiRegion;
+import org.tikv.common.util.ChannelFactory;
 import org.tikv.kvproto.Errorpb;
 import org.tikv.kvproto.Kvrpcpb.*;
+import org.tikv.kvproto.Metapb;
+import org.tikv.kvproto.PDGrpc;
+import org.tikv.kvproto.Pdpb;
 import org.tikv.kvproto.TikvGrpc;
 import org.tikv.shade.com.google.protobuf.ByteString;
 import org.tikv.shade.io.grpc.ManagedChannel;
 import org.tikv.shade.io.grpc.Status;
 import org.tikv.shade.io.grpc.StatusRuntimeException;
+import org.tikv.shade.io.grpc.stub.ClientCalls;
 
 /**
  * A transaction on a session of TiKV's Java client, to copy into your program. It uses only the
- * session's connections and its cache of ranges, because that client's own scans can skip keys, and
- * its committer can neither roll back nor tell an abort from an unknown outcome.
+ * session's connections, because that client's own scans can skip keys, its committer can neither
+ * roll back nor tell an abort from an unknown outcome, and it asks no control node but the oracle.
  *
  * <p>Threads may share a session, but not a transaction. To give one up before its commit, drop it.
  */
@@ -49,13 +58,15 @@ public final class Transaction {
   private static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
   /** It is longer than any key, and so above all. Stores refuse Java's scans that have no end. */
   private static final ByteString ABOVE_ALL = ByteString.copyFrom("\u00ff".repeat(4097).getBytes(java.nio.charset.StandardCharsets.ISO_8859_1));
+  /** It names this process in every request, so that stores let no other commit its transactions. */
+  private static final ByteString OWNER = ByteString.copyFromUtf8("rangefeed-owner/" + java.util.UUID.randomUUID());
 
-  private static final int PAGE_ROWS = 256, PAGE_BYTES = 1 << 20, BATCH_BYTES = 256 << 10, KEY_OVERHEAD_BYTES = 32, VERSION_BITS = 30;
+  private static final int PAGE_ROWS = 256, PAGE_BYTES = 1 << 20, BATCH_BYTES = 256 << 10, KEY_OVERHEAD_BYTES = 32, VERSION_BITS = 30, TRIES_PER_CONTROL_NODE = 3;
   private static final long GIVE_UP_MS = 30_000, FIRST_TRY_MS = 3_000, TIDYING_MS = 2_000, MAX_PAUSE_MS = 200;
   /** Locks outlive their transaction's last word by LIFE_MS. */
   private static final long LIFE_MS = 10_000, HEARTBEAT_MS = 1_000;
 
-  private final TiSession session;
+  private final Cluster cluster;
   private final long start, began = millis();
   private final boolean readOnly;
   /** A null value is a delete. */
@@ -76,19 +87,20 @@ public final class Transaction {
   private boolean committed;
   private Aborted aborted;
 
-  private Transaction(TiSession session, long start, boolean readOnly) {
-    this.session = session;
+  private Transaction(Cluster cluster, long start, boolean readOnly) {
+    this.cluster = cluster;
     this.start = start;
     this.readOnly = readOnly;
   }
 
   public static Transaction begin(TiSession session) {
-    return new Transaction(session, session.getTimestamp().getVersion(), false);
+    Cluster cluster = Cluster.of(session);
+    return new Transaction(cluster, cluster.timestamp(), false);
   }
 
   /** Returns a transaction that only reads, as of a timestamp. */
   public static Transaction snapshot(TiSession session, long ts) {
-    return new Transaction(session, ts, true);
+    return new Transaction(Cluster.of(session), ts, true);
   }
 
   /** Returns null if the key has no value. An empty value is one. */
@@ -220,7 +232,7 @@ public final class Transaction {
       for (int done = 0; done < keys.size(); ) {
         done = lockBatch(done);
       }
-      commitTs = session.getTimestamp().getVersion();
+      commitTs = cluster.timestamp();
     } catch (RuntimeException failure) {
       throw new Aborted(failure.toString(), true);
     }
@@ -294,7 +306,7 @@ public final class Transaction {
         } else if (error.hasCommitTsExpired()) {
           // Only this answer allows another timestamp, since no copy of an earlier try can succeed after it.
           patience.await(error);
-          commitTs = session.getTimestamp().getVersion();
+          commitTs = cluster.timestamp();
         } else if (!error.getRetryable().isEmpty() || rollBackPrimary(patience)) {
           throw new Aborted(error.toString(), true);
         } else {
@@ -357,18 +369,22 @@ public final class Transaction {
   }
 
   /** Returns where the batch ends that begins at first, and is for one range. */
-  private int batchEnd(int first, int most, TiRegion range, ToIntFunction<ByteString> size) {
+  private int batchEnd(int first, int most, Metapb.Region range, ToIntFunction<ByteString> size) {
     int end = first + 1;
     for (int total = size.applyAsInt(keys.get(first)); end < most; end++) {
       total += size.applyAsInt(keys.get(end)) + KEY_OVERHEAD_BYTES;
-      if (total > BATCH_BYTES || !range.getEndKey().isEmpty() && ORDER.compare(keys.get(end), range.getEndKey()) >= 0) {
+      if (total > BATCH_BYTES || !endsAbove(range, keys.get(end))) {
         break;
       }
     }
     return end;
   }
 
-  private record Leader(TiRegion range, Context context, TikvGrpc.TikvBlockingStub stub) {
+  private static boolean endsAbove(Metapb.Region range, ByteString key) {
+    return range.getEndKey().isEmpty() || ORDER.compare(key, range.getEndKey()) < 0;
+  }
+
+  private record Leader(Metapb.Region range, Context context, TikvGrpc.TikvBlockingStub stub) {
     Context passing(Set<Long> transactions) {
       return context.toBuilder().addAllResolvedLocks(transactions).build();
     }
@@ -381,42 +397,188 @@ public final class Transaction {
 
   /** Repeats a request until the leader of key's range answers it. */
   private <R> R call(ByteString key, Patience patience, Function<R, Errorpb.Error> refusalIn, Function<Leader, R> send) {
-    RegionManager ranges = session.getRegionManager();
-    for (long waitMs = FIRST_TRY_MS; ; ) {
-      TiRegion range;
+    long waitMs = FIRST_TRY_MS;
+    for (int tries = 0; ; tries++) {
+      Route route;
       ManagedChannel channel;
       try {
-        range = java.util.Objects.requireNonNull(ranges.getRegionByKey(key), "control has named no range");
-        String address = ranges.getStoreById(range.getLeader().getStoreId()).getStore().getAddress();
-        channel = session.getChannelFactory().getChannel(address, session.getPDClient().getHostMapping());
+        // A control node that is cut off from the leader keeps giving a stale answer, so the others get their turns.
+        route = cluster.locate(key, tries / TRIES_PER_CONTROL_NODE);
+        channel = cluster.store(route.leader.getStoreId());
       } catch (RuntimeException failure) {
         patience.await(failure);
         continue;
       }
       Object why;
+      long hint = 0;
       try {
-        R reply = send.apply(new Leader(range, range.getLeaderContext(), TikvGrpc.newBlockingStub(channel).withDeadlineAfter(waitMs, TimeUnit.MILLISECONDS)));
+        R reply = send.apply(new Leader(route.range, route.context(), TikvGrpc.newBlockingStub(channel).withDeadlineAfter(waitMs, TimeUnit.MILLISECONDS)));
         Errorpb.Error refusal = refusalIn.apply(reply);
         if (refusal.getSerializedSize() == 0) {
           return reply;
         } else if (refusal.hasRaftEntryTooLarge()) { // Stores add this to a refusal that no later try can change.
           throw new IllegalArgumentException(refusal.getMessage());
         } else if (refusal.hasStoreNotMatch()) {
-          ranges.invalidateStore(range.getLeader().getStoreId());
+          cluster.forgetStore(route.leader.getStoreId());
         }
+        hint = refusal.getNotLeader().getLeader().getStoreId();
         why = refusal;
       } catch (StatusRuntimeException failure) {
         Status.Code code = failure.getStatus().getCode();
-        if (code == Status.Code.OUT_OF_RANGE || code == Status.Code.PERMISSION_DENIED || code == Status.Code.UNAUTHENTICATED) {
+        if (code == Status.Code.OUT_OF_RANGE || forbidden(code)) {
           throw failure;
         }
         waitMs *= code == Status.Code.DEADLINE_EXCEEDED ? 2 : 1;
-        ranges.invalidateStore(range.getLeader().getStoreId()); // It may come back at another address.
+        cluster.forgetStore(route.leader.getStoreId()); // It may come back at another address.
         channel.resetConnectBackoff();
         why = failure;
       }
-      ranges.invalidateRegion(range);
+      cluster.reroute(route, hint);
       patience.await(why);
+    }
+  }
+
+  private static boolean forbidden(Status.Code code) {
+    return code == Status.Code.PERMISSION_DENIED || code == Status.Code.UNAUTHENTICATED;
+  }
+
+  private record Route(Metapb.Region range, Metapb.Peer leader) {
+    Context context() {
+      return Context.newBuilder().setRegionId(range.getId()).setRegionEpoch(range.getRegionEpoch()).setPeer(leader).setResourceGroupTag(OWNER).build();
+    }
+  }
+
+  /** What a session's transactions know of their cluster. Any control node answers any question, and forwards to the oracle if it must. */
+  private static final class Cluster {
+    private static final Map<TiSession, Cluster> ALL = new WeakHashMap<>();
+    private static final long SEEK_ORACLE_MS = 5_000;
+    private static final int LOGICAL_BITS = 18;
+
+    private final PDClient client;
+    private final ChannelFactory channels;
+    private final Pdpb.RequestHeader header;
+    private final CopyOnWriteArrayList<String> controls = new CopyOnWriteArrayList<>();
+    /** By the range's first key. */
+    private final ConcurrentSkipListMap<ByteString, Route> routes = new ConcurrentSkipListMap<>(ORDER);
+
+    private final Map<Long, String> stores = new ConcurrentHashMap<>();
+    /** The control node to ask first: the oracle, or after a failure the one that answered instead. */
+    private volatile String preferred;
+
+    private long seekAt = millis();
+
+    static synchronized Cluster of(TiSession session) {
+      return ALL.computeIfAbsent(session, Cluster::new);
+    }
+
+    private Cluster(TiSession session) {
+      client = session.getPDClient();
+      channels = session.getChannelFactory();
+      header = Pdpb.RequestHeader.newBuilder().setClusterId(client.getClusterId()).build();
+      client.getPdAddrs().forEach(url -> controls.addIfAbsent(url.getAuthority()));
+      preferred = controls.get(0);
+    }
+
+    long timestamp() {
+      seekOracle();
+      Pdpb.TsoRequest request = Pdpb.TsoRequest.newBuilder().setHeader(header).setCount(1).build();
+      for (Patience patience = new Patience(GIVE_UP_MS); ; ) {
+        try {
+          Pdpb.Timestamp ts = ask(0, to -> ClientCalls.blockingUnaryCall(to.getChannel(), PDGrpc.getTsoMethod(), to.getCallOptions(), request).getTimestamp());
+          return (ts.getPhysical() << LOGICAL_BITS) + ts.getLogical();
+        } catch (StatusRuntimeException failure) {
+          Status.Code code = failure.getStatus().getCode();
+          if (code == Status.Code.FAILED_PRECONDITION || forbidden(code)) { // The first comes from another cluster.
+            throw failure;
+          }
+          patience.await(failure);
+        }
+      }
+    }
+
+    /** Returns the cached route to a key, or asks control for it, passing over some nodes at first. */
+    Route locate(ByteString key, int passOver) {
+      Map.Entry<ByteString, Route> cached = routes.floorEntry(key);
+      if (cached != null && endsAbove(cached.getValue().range, key)) {
+        return cached.getValue();
+      }
+      Route route = ask(passOver, to -> {
+        Pdpb.GetRegionResponse reply = to.getRegion(Pdpb.GetRegionRequest.newBuilder().setHeader(header).setRegionKey(client.getCodec().encodePdQuery(key)).build());
+        if (!reply.hasRegion()) {
+          throw Status.NOT_FOUND.withDescription("control has named no range").asRuntimeException();
+        }
+        return new Route(client.getCodec().decodeRegion(reply.getRegion()), reply.getLeader());
+      });
+      routes.subMap(route.range.getStartKey(), false, key, true).clear(); // Ranges that were merged away would hide it.
+      routes.put(route.range.getStartKey(), route);
+      return route;
+    }
+
+    /** Points a route that has failed at the store which is said to lead, or forgets it if that has no replica. */
+    void reroute(Route route, long leader) {
+      ByteString key = route.range.getStartKey();
+      route.range.getPeersList().stream().filter(peer -> peer.getStoreId() == leader && leader != route.leader.getStoreId()).findAny()
+          .ifPresentOrElse(peer -> routes.replace(key, route, new Route(route.range, peer)), () -> routes.remove(key, route));
+    }
+
+    ManagedChannel store(long id) {
+      String address = stores.get(id);
+      if (address == null) {
+        address = ask(0, to -> to.getStore(Pdpb.GetStoreRequest.newBuilder().setHeader(header).setStoreId(id).build())).getStore().getAddress();
+        if (address.isEmpty()) {
+          routes.values().removeIf(route -> route.leader.getStoreId() == id);
+          throw new IllegalStateException("store " + id + " has no address");
+        }
+        stores.put(id, address);
+      }
+      return channel(address);
+    }
+
+    void forgetStore(long id) {
+      stores.remove(id);
+    }
+
+    /** Asks the control nodes in turn, and throws the last one's failure if none answers. */
+    private <R> R ask(int passOver, Function<PDGrpc.PDBlockingStub, R> question) {
+      int first = controls.indexOf(preferred) + passOver;
+      for (int i = 0; ; i++) {
+        String address = controls.get((first + i) % controls.size());
+        try {
+          return question.apply(control(address));
+        } catch (StatusRuntimeException failure) {
+          channel(address).resetConnectBackoff();
+          if (address.equals(preferred)) {
+            preferred = controls.get((first + i + 1) % controls.size());
+          }
+          if (i + 1 >= controls.size()) {
+            throw failure;
+          }
+        }
+      }
+    }
+
+    /** Learns of all control nodes, and returns to the oracle if it answers, which saves a hop. Nobody waits for that, or hears of its failure. */
+    private synchronized void seekOracle() {
+      if (millis() < seekAt) {
+        return;
+      }
+      seekAt = millis() + SEEK_ORACLE_MS;
+      CompletableFuture.runAsync(() -> {
+        Pdpb.GetMembersRequest request = Pdpb.GetMembersRequest.newBuilder().setHeader(header).build();
+        Pdpb.GetMembersResponse reply = control(preferred).getMembers(request);
+        reply.getMembersList().forEach(member -> controls.addIfAbsent(member.getName()));
+        control(reply.getLeader().getName()).getMembers(request);
+        controls.addIfAbsent(reply.getLeader().getName());
+        preferred = reply.getLeader().getName();
+      });
+    }
+
+    private PDGrpc.PDBlockingStub control(String address) {
+      return PDGrpc.newBlockingStub(channel(address)).withDeadlineAfter(FIRST_TRY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private ManagedChannel channel(String address) {
+      return channels.getChannel(address, client.getHostMapping());
     }
   }
 
