@@ -9,15 +9,11 @@ import (
 	"time"
 
 	"github.com/rangefeed/rangefeed/client"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // A control node with a slow disk answers probes at once, and all else late.
 func TestStatusLeavesAControlNodeWhoseDiskIsSlow(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "`rangefeed status` can time out while one control node's disk is very slow") {
-		return
-	}
 	slow := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/healthz" {
 			<-r.Context().Done()
@@ -35,5 +31,26 @@ func TestStatusLeavesAControlNodeWhoseDiskIsSlow(t *testing.T) {
 	defer cancel()
 	if _, err := admin.Status(ctx); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestStatusPrefersTheControlNodeThatHearsMostStores(t *testing.T) {
+	t.Parallel()
+	const none, one, two = `{}`, `{"stores":[{"cut_off":true}]}`, `{"stores":[{"cut_off":true},{"cut_off":true}]}`
+	for want, answers := range [][]string{{one, two, none}, {two, one, two}} {
+		var addresses []string
+		for _, answer := range answers {
+			node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, answer) }))
+			t.Cleanup(node.Close)
+			addresses = append(addresses, node.Listener.Addr().String())
+		}
+		admin, err := client.NewAdmin(client.AdminConfig{Control: addresses})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(admin.Close)
+		if status, err := admin.Status(t.Context()); err != nil || len(status.CutOff()) != want {
+			t.Errorf("of %v it chose %+v, %v", answers, status, err)
+		}
 	}
 }

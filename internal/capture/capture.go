@@ -37,7 +37,6 @@ import (
 	"github.com/rangefeed/rangefeed/internal/timeline"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
-	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
 // waitNotice is how long control may be missing before the log says so.
@@ -132,7 +131,7 @@ func (c *capture) unanswered(keys span.Set) *cursor.Blocker {
 
 func (c *capture) withoutQuorum(keys span.Set) *cursor.Blocker {
 	oldest := c.current.Load().cursors.Oldest(keys)
-	if oldest.Cause != pb.Cause_CAUSE_NO_QUORUM {
+	if !oldest.Cause.Unled() {
 		return nil
 	}
 	return cursor.BlockerOf(oldest)

@@ -64,6 +64,7 @@ func (in *intake) restart(ctx context.Context) error {
 		Previous:  in.previous.Add,
 		Now:       in.link.Timestamp,
 		Names:     in.link.Names,
+		Leader:    in.link.Leader,
 		Directory: in.link, Dial: in.dial, Log: in.node.Log, Metrics: in.node.Metrics,
 	})
 	in.mu.Lock()

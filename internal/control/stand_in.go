@@ -7,47 +7,56 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/internal/control/placement"
+	"github.com/rangefeed/rangefeed/internal/control/quorum"
 )
 
-// standInAfter is how long a store must be down for the oracle, and up for another node, before that one acts.
-const standInAfter = 2 * time.Second
+const (
+	// hearsayInterval is how often the control nodes compare what they hear. That rides on their hellos, and costs no message.
+	hearsayInterval = 500 * time.Millisecond
+	// missedAfter is how long a store must be down for the oracle, and up for another node, before a link is blamed.
+	missedAfter = 2 * time.Second
+)
 
-// standIn runs on every node, and takes the leaders from a store that the oracle does not hear, and so can give no order.
-// Its ranges would not be repaired or split, TiKV's clients would not find them, and nothing would help if capture lost it too.
+// standIn runs on every node. The oracle shows which stores it misses. The others vouch for those
+// that they hear, so that they are not taken for lost, and give the orders that the oracle cannot.
 func (s *server) standIn(ctx context.Context) {
-	every(ctx, standInAfter/4, func() {
-		stores := s.live.Stores(s.roster.Local())
-		var missed []uint64
-		if s.serving() == nil && s.oracle.Active() {
-			for _, store := range stores {
-				if store.Reachable() && !store.Up && time.Since(store.Since) >= standInAfter {
-					missed = append(missed, store.Id)
-				}
-			}
-		} else if s.serving() == nil {
-			s.evacuateMissed(stores, s.quorum.Missed())
+	var core placement.StandIn
+	every(ctx, hearsayInterval, func() {
+		stores, own := s.live.Stores(s.roster.Local()), s.hearing()
+		word, moreCaptures := quorum.Hearsay{Captures: own.Captures}, false
+		holder, _ := s.oracle.Holder()
+		serving, active := s.serving() == nil, s.oracle.Active()
+		if serving && active {
+			word.Missed = lastingly(stores, func(store placement.Store) bool { return store.Reachable() && !store.Up })
 		}
-		s.quorum.ShowMissed(missed)
-		s.quorum.ShowHeard(len(listener{s}.HearsStores()))
+		for _, peer := range s.quorum.Shown() {
+			s.live.Vouch(peer.Vouches)
+			if serving && !active && peer.Address == holder {
+				word.Vouches = lastingly(stores, func(store placement.Store) bool { return store.Up && slices.Contains(peer.Missed, store.Id) })
+				moreCaptures = own.Captures > peer.Captures
+			}
+		}
+		s.quorum.Show(own.Stores, word)
+		for _, id := range core.Evacuations(time.Now(), stores, word.Vouches, moreCaptures) {
+			var leads bool
+			if s.live.Directory(func(d *directory.Directory) { leads = d.Store(id).Leaders > 0 }); leads {
+				s.node.Log.Debug("the oracle does not hear every node, so this one tells a store to hand over its leaders", "store", id)
+				s.live.Evacuate(id)
+			}
+		}
 	})
 }
 
-// evacuateMissed does nothing if the oracle misses over a third of the stores, since the others could not carry their leaders.
-func (s *server) evacuateMissed(stores []placement.Store, missed []uint64) {
-	stores = slices.DeleteFunc(stores, func(store placement.Store) bool { return !store.Up })
-	missed = slices.DeleteFunc(missed, func(id uint64) bool {
-		return !slices.ContainsFunc(stores, func(store placement.Store) bool { return store.Id == id })
-	})
-	if len(missed) == 0 || 3*len(missed) > len(stores) {
-		return
-	}
+// lastingly returns the stores that pass a test, and have not come up or gone down for missedAfter.
+func lastingly(stores []placement.Store, test func(placement.Store) bool) (ids []uint64) {
 	for _, store := range stores {
-		var leads bool
-		s.live.Directory(func(d *directory.Directory) { leads = d.Store(store.Id).Leaders > 0 })
-		// Those leaders may go to a store that capture does not hear, and the oracle may hear too few stores to find that one slow.
-		if due := slices.Contains(missed, store.Id) || store.Slow && store.Unheard; due && leads && time.Since(store.Since) >= standInAfter {
-			s.node.Log.Debug("the oracle does not hear every store, so this node tells one to hand over its leaders", "store", store.Id)
-			s.live.Evacuate(store.Id)
+		if test(store) && time.Since(store.Since) >= missedAfter {
+			ids = append(ids, store.Id)
 		}
 	}
+	return ids
+}
+
+func (s *server) hearing() placement.Hearing {
+	return placement.Hearing{Stores: len(listener{s}.HearsStores()), Captures: len(listener{s}.HearsCaptures())}
 }

@@ -127,3 +127,19 @@ func TestAnAuditGoesOnWaitingBesideAnEmptyStoreThatNobodyCanDial(t *testing.T) {
 		t.Errorf("no other node would do better, and the audit gave %v", err)
 	}
 }
+
+// Each control node misses one store, so the oracle stays. The store that it misses has no peer to speak for it.
+func TestAStoreThatOnlyOtherControlNodesHearIsNotLost(t *testing.T) {
+	t.Parallel()
+	c := controltest.Start(t, controltest.Options{Nodes: 3})
+	for i := range c.Nodes {
+		controltest.NewStores(t, slices.Delete(c.Addresses(), i, i+1)).AddTo(fmt.Sprint("r", i))
+	}
+	controltest.Eventually(t, func() error {
+		status := c.Nodes[slices.Index(c.Addresses(), c.Nodes[0].Status().Oracle)].Status()
+		if len(status.CutOff()) != 1 || status.Racks != 3 {
+			return fmt.Errorf("the oracle counts %d racks, and has the stores %+v", status.Racks, status.Stores)
+		}
+		return nil
+	})
+}

@@ -6,6 +6,6 @@
 
 **Cause.** The admin client leaves a node only if its probe fails, and the probe touches no disk. Each of the reads behind a status waits while etcd commits to its database.
 
-**Fix** (not yet made). Ask the next node too after a few seconds, and take the first answer. Merely leaving the first would not do, since without a quorum each node needs seconds to say what it waits for.
+**Fix.** The client asks the next node too after two seconds, and takes the first answer. Merely leaving the first would not do, since without a quorum each node needs seconds to say what it waits for.
 
-**Tests.** `TestStatusLeavesAControlNodeWhoseDiskIsSlow` is marked as expected to fail.
+**Tests.** `TestStatusLeavesAControlNodeWhoseDiskIsSlow`.

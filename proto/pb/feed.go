@@ -124,6 +124,11 @@ func (c Cause) Name() string {
 	return strings.ToLower(strings.TrimPrefix(c.String(), "CAUSE_"))
 }
 
+// Unled reports whether the cause is that no leader with a quorum is heard.
+func (c Cause) Unled() bool {
+	return c == Cause_CAUSE_NO_QUORUM || c == Cause_CAUSE_NO_LEADER || c == Cause_CAUSE_BROKEN_LINK
+}
+
 // CheckConsumerName refuses a name that could not be shown, or is too long to keep.
 func CheckConsumerName(name string) error {
 	const maxBytes = 200

@@ -36,6 +36,8 @@ const (
 	// The store is heard from, but its watermark stands still: it cannot reach
 	// the oracle, or is overloaded.
 	Cause_CAUSE_STALLED Cause = 6
+	// Control hears the range's leader, and the capture node does not. No store gives this cause.
+	Cause_CAUSE_BROKEN_LINK Cause = 7
 )
 
 // Enum value maps for Cause.
@@ -48,6 +50,7 @@ var (
 		4: "CAUSE_MERGING",
 		5: "CAUSE_NO_LEADER",
 		6: "CAUSE_STALLED",
+		7: "CAUSE_BROKEN_LINK",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -57,6 +60,7 @@ var (
 		"CAUSE_MERGING":     4,
 		"CAUSE_NO_LEADER":   5,
 		"CAUSE_STALLED":     6,
+		"CAUSE_BROKEN_LINK": 7,
 	}
 )
 
@@ -487,7 +491,7 @@ const file_range_proto_rawDesc = "" +
 	"\tWatermark\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x121\n" +
 	"\blaggards\x18\x02 \x03(\v2\x15.rangefeed.v1.LaggardR\blaggards\x124\n" +
-	"\x16covered_without_quorum\x18\x03 \x01(\rR\x14coveredWithoutQuorum*\x95\x01\n" +
+	"\x16covered_without_quorum\x18\x03 \x01(\rR\x14coveredWithoutQuorum*\xac\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -496,7 +500,8 @@ const file_range_proto_rawDesc = "" +
 	"\x11CAUSE_CATCHING_UP\x10\x03\x12\x11\n" +
 	"\rCAUSE_MERGING\x10\x04\x12\x13\n" +
 	"\x0fCAUSE_NO_LEADER\x10\x05\x12\x11\n" +
-	"\rCAUSE_STALLED\x10\x06B)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
+	"\rCAUSE_STALLED\x10\x06\x12\x15\n" +
+	"\x11CAUSE_BROKEN_LINK\x10\aB)Z'github.com/rangefeed/rangefeed/proto/pbb\x06proto3"
 
 var (
 	file_range_proto_rawDescOnce sync.Once

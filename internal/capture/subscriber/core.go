@@ -38,6 +38,7 @@ type Core struct {
 	streams   map[uint64]*stream // By store.
 	counts    counts
 	names     []*pb.RangeName // In key order. They are kept out of the frontier, and only shown.
+	distant   distantLeader
 }
 
 // A stream mirrors what one store has said on its current connection.

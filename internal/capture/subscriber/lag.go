@@ -76,6 +76,8 @@ func (c *Core) why(st frontier.Status, now time.Time) string {
 	switch {
 	case st.Store == 0:
 		return "no store has claimed the range"
+	case st.Cause == pb.Cause_CAUSE_BROKEN_LINK:
+		return "control hears the store, and this node does not: look at the link between the two"
 	case s == nil:
 		return "this node has no stream from the store"
 	case s.delivering && now.Sub(s.heard) > quietAfter:

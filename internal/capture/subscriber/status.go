@@ -72,7 +72,7 @@ func (s *stream) amidFrame(now time.Time) bool {
 
 // explain adds what only the streams can tell. A dead leader reports nothing,
 // and a range that has a quorum replaces it before anyone asks what is late, so
-// keys without a leader that can be heard count as having no quorum.
+// keys without a leader that can be heard count as having no quorum, unless control hears one.
 func (c *Core) explain(st frontier.Status, now time.Time) frontier.Status {
 	switch s := c.streams[st.Store]; {
 	case s != nil && s.delivering && now.Sub(s.heard) > quietAfter:
@@ -81,6 +81,7 @@ func (c *Core) explain(st frontier.Status, now time.Time) frontier.Status {
 		st.Cause = pb.Cause_CAUSE_CATCHING_UP
 	case s == nil || now.Sub(s.heard) > quietAfter || st.Cause == pb.Cause_CAUSE_NO_LEADER:
 		st.Cause = pb.Cause_CAUSE_NO_QUORUM
+		st = c.blameLink(st, now)
 	case st.Cause != pb.Cause_CAUSE_UNSPECIFIED:
 		return st
 	case now.Sub(s.advanced) > quietAfter:

@@ -37,3 +37,12 @@ func (s *State) hearOfPeersLocked(st *store, peers []*pb.PeerStats, now time.Tim
 func (st *store) cutOff(now time.Time) bool {
 	return !st.up && now.Sub(st.vouched) < downAfter && st.vouched.Sub(st.heard) >= downAfter
 }
+
+// Vouch takes another control node's word that it hears some stores.
+func (s *State) Vouch(ids []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		s.storeLocked(id).vouched = time.Now()
+	}
+}

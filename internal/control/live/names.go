@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/rangefeed/rangefeed/internal/control/directory"
+	"github.com/rangefeed/rangefeed/internal/frontier"
+	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -32,6 +34,15 @@ func (s *State) Names(stranded ...*pb.Range) (names []*pb.RangeName) {
 		names = append(names, &pb.RangeName{RangeId: r.Id, Start: r.Start, End: r.End, Store: pb.StoreOf(r.Voters[max(down, 0)])})
 	}
 	return names
+}
+
+// Leader returns the store that is heard to lead a key's range with a quorum, or 0, and how far the key is resolved.
+func (s *State) Leader(key []byte) (store uint64, resolved timestamp.TS) {
+	var st frontier.Status
+	if s.Frontier(func(f *frontier.Frontier) { st = f.At(key) }); !st.Following || st.Cause.Unled() || !s.Up(st.Store) {
+		return 0, 0
+	}
+	return st.Store, st.Resolved
 }
 
 // Stranded returns some ranges whose stores are all down, in key order. It keeps those of the earlier ones that are unknown here.

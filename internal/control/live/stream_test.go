@@ -86,7 +86,7 @@ func FuzzReport(f *testing.F) {
 		for _, r := range []*pb.Report{set(1, "", "m", 2, 1), mark(1), report, mark(2), set(2, "", "", 1<<63, 1), mark(3)} {
 			_ = stream.Apply(r)
 		}
-		s.Tick()
+		s.Tick(&pb.RosterRecord{})
 		s.Directory(func(d *directory.Directory) {
 			if d.Len() == 0 || d.Leaderless() < 0 {
 				t.Errorf("%d of %d ranges are leaderless", d.Leaderless(), d.Len())

@@ -25,7 +25,7 @@ import (
 
 const (
 	planInterval = 100 * time.Millisecond
-	// balanceQuiet is how long after a scatter the balancer stays out of its way.
+	// balanceQuiet is how long after a scatter, or a call of PauseBalance, the balancer stays out of the way.
 	balanceQuiet = 2 * time.Second
 )
 
@@ -55,8 +55,8 @@ type Mover struct {
 	planner    *placement.Planner
 	observed   time.Time // When the planner was last told of the stores.
 	background map[*placement.Task]context.CancelFunc
-	scatters   int // Under way.
-	scattered  time.Time
+	scatters   int       // Under way.
+	paused     time.Time // When balance last was.
 }
 
 // New returns a Mover. It serves requests at once, and the planner while Run does.
@@ -101,6 +101,13 @@ func (m *Mover) Rest(left map[uint64]time.Duration) {
 	})
 }
 
+// PauseBalance keeps the balancer from starting anything for balanceQuiet.
+func (m *Mover) PauseBalance() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.paused = time.Now()
+}
+
 // Run does the planner's tasks until ctx ends. Only the oracle's node runs it.
 func (m *Mover) Run(ctx context.Context) {
 	var wg sync.WaitGroup
@@ -116,7 +123,7 @@ func (m *Mover) Run(ctx context.Context) {
 				m.cfg.Live.Evacuate(store)
 			}
 			tasks := p.Upkeep()
-			if m.scatters == 0 && time.Since(m.scattered) >= balanceQuiet {
+			if m.scatters == 0 && time.Since(m.paused) >= balanceQuiet {
 				tasks = append(tasks, p.Balance()...)
 			}
 			for _, t := range tasks {

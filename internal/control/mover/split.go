@@ -172,7 +172,7 @@ func (m *Mover) Scatter(ctx context.Context, keys [][]byte) error {
 		m.scatters++
 		chunks = p.Scatter(cuts)
 	})
-	defer m.plan(func(*placement.Planner, *directory.Directory) { m.scatters, m.scattered = m.scatters-1, time.Now() })
+	defer m.plan(func(*placement.Planner, *directory.Directory) { m.scatters, m.paused = m.scatters-1, time.Now() })
 
 	g, gctx := errgroup.WithContext(ctx)
 	g.SetLimit(maxScatterers)

@@ -7,7 +7,8 @@ import (
 
 // Every leader that moves parks its range's requests, misroutes its clients and restarts its
 // subscriptions. If moves grew with slowness they would feed it. So all that are made for slowness
-// or for balance come out of one budget for the whole cluster. Requests, drains and planned stops do not.
+// or for balance come out of one budget for the whole cluster. Requests, drains and planned stops do not,
+// and nor do stores that capture has not heard for some seconds, since every feed stands until the last of their leaders has moved.
 
 const (
 	// The budget holds one store's share of the leaders, or one in budgetDivisor of all
@@ -59,12 +60,14 @@ func (p *Planner) Evacuations() (stores []uint64) {
 		}
 	}
 	slices.SortStableFunc(due, func(a, b *store) int { return a.SlowSince.Compare(b.SlowSince) })
+	waiting := false // Some store waits for the budget, and no later one may spend it.
 	for _, s := range due {
-		lasting := p.now.Sub(s.SlowSince) >= lastingSpell
-		if !p.leaderMoves.affordsEvacuation(s.leaders) || !lasting && !p.leaderMoves.hasReserve() {
-			break
+		if lasting := p.now.Sub(s.SlowSince) >= lastingSpell; !lasting || !s.Unheard {
+			if waiting = waiting || !p.leaderMoves.affordsEvacuation(s.leaders) || !lasting && !p.leaderMoves.hasReserve(); waiting {
+				continue
+			}
+			p.leaderMoves.spent += float64(s.leaders)
 		}
-		p.leaderMoves.spent += float64(s.leaders)
 		s.evacuatedAt, stores = p.now, append(stores, s.Id)
 	}
 	return stores

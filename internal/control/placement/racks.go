@@ -8,24 +8,21 @@ import (
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
-// rack returns the store's rack. One without a name is a rack of its own.
-func (s Store) rack() string {
-	if s.Rack == "" {
-		return "\x00" + strconv.FormatUint(s.Id, 10)
+func (s Store) rack() string { return rackOf(s.Id, s.Rack) }
+
+// rackOf takes a store and the name of its rack. One without a name is a rack of its own.
+func rackOf(store uint64, name string) string {
+	if name == "" {
+		return "\x00" + strconv.FormatUint(store, 10)
 	}
-	return s.Rack
+	return name
 }
 
 // RacksUp counts the racks that have an active store that is up, or is only cut off from this node.
 func RacksUp(stores []Store) int {
-	return countRacks(stores, func(s Store) bool { return (s.Up || s.CutOff) && s.State == pb.StoreInfo_STATE_ACTIVE })
-}
-
-// countRacks counts the racks of the stores that pass a test.
-func countRacks(stores []Store, test func(Store) bool) int {
 	racks := map[string]bool{}
 	for _, s := range stores {
-		if test(s) {
+		if (s.Up || s.CutOff) && s.State == pb.StoreInfo_STATE_ACTIVE {
 			racks[s.rack()] = true
 		}
 	}

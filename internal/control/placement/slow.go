@@ -2,10 +2,12 @@ package placement
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/control/directory"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -28,9 +30,13 @@ type spell struct{ first, last time.Time }
 // A Judge tells which stores are slow. It marks only one that stands out from the others,
 // so a busy machine or network, which delays all alike, marks none. The zero value is ready to use.
 type Judge struct {
+	// Rack, if set, returns the name of a store's rack.
+	Rack func(store uint64) string
+
 	behindSince map[uint64]time.Time
 	spells      map[uint64]spell // The latest of each store that is slow.
 	unheard     map[uint64]bool  // By some shard, at the last look.
+	spareable   bool             // The other stores could lead all that those do.
 	stores      int              // That are up.
 }
 
@@ -79,9 +85,9 @@ func (j *Judge) Accuse(id uint64, stats func(store uint64) *pb.StoreStats, now t
 
 // mark reports whether a spell has only now begun. The others must be able to
 // carry the leaders, so a third of the stores at most are slow. But one that capture does not hear stops
-// every feed, which is worse than any load, so up to half of them may be slow for that.
+// every feed, which is worse than any load, so any that can be spared may be slow for that.
 func (j *Judge) mark(id uint64, now time.Time) bool {
-	if exempt := j.Slow(id) || j.Unheard(id, now) && j.mostAreHeard(); !exempt && len(j.spells) >= j.stores/3 {
+	if exempt := j.Slow(id) || j.Unheard(id, now) && j.spareable; !exempt && len(j.spells) >= j.stores/3 {
 		return false
 	}
 	since := j.SlowSince(id, now)
@@ -89,15 +95,22 @@ func (j *Judge) mark(id uint64, now time.Time) bool {
 	return since.IsZero()
 }
 
-// mostAreHeard reports whether every shard hears the same majority of the stores.
-func (j *Judge) mostAreHeard() bool {
-	missed := 0
-	for _, unheard := range j.unheard {
-		if unheard {
-			missed++
+// canSpare reports whether some of the stores that are up are a minority, or lie within a few racks of three or more.
+// A range spans three racks, so however many stores those have, it has a voter in another.
+func (j *Judge) canSpare(some map[uint64]bool, up map[uint64]*pb.StoreStats, racks int) bool {
+	return 2*len(some) < len(up) || j.countRacks(maps.Keys(some)) <= racks && j.countRacks(maps.Keys(up)) >= directory.Replicas
+}
+
+func (j *Judge) countRacks(stores iter.Seq[uint64]) int {
+	racks := map[string]bool{}
+	for id := range stores {
+		var name string
+		if j.Rack != nil {
+			name = j.Rack(id)
 		}
+		racks[rackOf(id, name)] = true
 	}
-	return 2*missed < j.stores
+	return len(racks)
 }
 
 // Observe takes the latest stats of each store that is up, and the state of each capture node that is.
@@ -115,8 +128,8 @@ func (j *Judge) Observe(now time.Time, stats map[uint64]*pb.StoreStats, captures
 		all = append(all, syncTime(id))
 	}
 	limit := max(slowSync, slowFactor*median(all))
-	cutOff, unheard := suspectedByMost(stats), unheardByAShard(stats, captures)
-	j.unheard = unheard
+	cutOff, unheard := suspectedByMost(stats), j.unheardByAShard(stats, captures)
+	j.unheard, j.spareable = unheard, j.canSpare(unheard, stats, 2) // Two shards may stand at the two ends of a link.
 	behind := func(id uint64) bool { return stats[id] != nil && (syncTime(id) > limit || cutOff[id] || unheard[id]) }
 	maps.DeleteFunc(j.behindSince, func(id uint64, _ time.Time) bool { return !behind(id) })
 	maps.DeleteFunc(j.spells, func(id uint64, s spell) bool { return stats[id] == nil || now.Sub(s.last) >= slowFor })
@@ -149,28 +162,28 @@ func suspectedByMost(stats map[uint64]*pb.StoreStats) map[uint64]bool {
 }
 
 // unheardByAShard returns the stores that some shard's best capture node does not hear. A checkpoint
-// needs one node that hears every leader, so every feed waits. A node that hears no more than half of the stores is itself at fault, and has no say.
-func unheardByAShard(stats map[uint64]*pb.StoreStats, captures []*pb.CaptureState) map[uint64]bool {
+// needs one node that hears every leader, so every feed waits. A node that misses half of the stores, in more than one rack, is itself at fault, and has no say.
+func (j *Judge) unheardByAShard(stats map[uint64]*pb.StoreStats, captures []*pb.CaptureState) map[uint64]bool {
 	type shard struct{ index, of uint32 }
-	heard, unheard := map[shard]map[uint64]bool{}, map[uint64]bool{}
+	fewest, unheard := map[shard]map[uint64]bool{}, map[uint64]bool{}
 	byAddress := func(a, b *pb.CaptureState) int {
 		return cmp.Compare(a.GetInfo().GetAddress(), b.GetInfo().GetAddress())
 	}
 	for _, c := range slices.SortedStableFunc(slices.Values(captures), byAddress) {
-		stores := map[uint64]bool{}
-		for _, id := range c.HeardStores {
-			if stats[id] != nil {
-				stores[id] = true
-			}
+		missed := make(map[uint64]bool, len(stats))
+		for id := range stats {
+			missed[id] = true
 		}
-		if s := (shard{c.GetInfo().GetShard(), c.GetInfo().GetShards()}); 2*len(stores) > len(stats) && len(stores) > len(heard[s]) {
-			heard[s] = stores
+		for _, id := range c.HeardStores {
+			delete(missed, id)
+		}
+		s := shard{c.GetInfo().GetShard(), c.GetInfo().GetShards()}
+		if best, known := fewest[s]; (!known || len(missed) < len(best)) && j.canSpare(missed, stats, 1) {
+			fewest[s] = missed
 		}
 	}
-	for _, stores := range heard {
-		for id := range stats {
-			unheard[id] = unheard[id] || !stores[id]
-		}
+	for _, missed := range fewest {
+		maps.Copy(unheard, missed)
 	}
 	return unheard
 }

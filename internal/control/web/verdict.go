@@ -21,6 +21,17 @@ type verdict struct {
 }
 
 func (r Reading) judge() verdict {
+	v := r.judgeCheckpoint()
+	if links := r.DescribeLinks(); links != "" {
+		v.Detail = "The network is broken " + links + ". " + v.Detail
+		if v.Tone == "good" {
+			v.Tone = "slow"
+		}
+	}
+	return v
+}
+
+func (r Reading) judgeCheckpoint() verdict {
 	slowest := r.slowestCapture()
 	switch {
 	case r.Oracle == "" && r.Waiting != "":
@@ -59,6 +70,10 @@ func (r Reading) judge() verdict {
 	if lag > stuck {
 		v.Tone = "bad"
 	}
+	if len(r.CutOff()) > 0 {
+		v.Detail = "This control node cannot see what the stores that are cut off from it lead. Another's page can say what holds the checkpoint."
+		return v
+	}
 	// The stores' own word comes first: capture sees a dead leader only as silence.
 	if o := r.Oldest; o.Resolved != 0 && r.rangeLag(o) > lag/2 {
 		v.Detail = r.explain(adminapi.HeldBy{Range: o.Range, Store: o.Store, Cause: o.Cause.Name(), Txn: o.Txn},
@@ -78,6 +93,8 @@ func (r Reading) judge() verdict {
 	v.Detail = "The stores are on time, so consumers can read from another capture node."
 	switch h := slowest.HeldBy; {
 	case h == nil:
+	case h.Cause == pb.Cause_CAUSE_BROKEN_LINK.Name():
+		v.Detail = fmt.Sprintf("Its link to store %d is broken. %s", h.Store, v.Detail)
 	case h.Range == 0:
 		v.Detail = "It is waiting for a range that no store has reported to it. " + v.Detail
 	case h.Cause == pb.Cause_CAUSE_CATCHING_UP.Name():

@@ -1,7 +1,9 @@
 package conformance
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,4 +69,67 @@ func TestABrokenLinkBetweenRacksMakesRepairGiveUpNeither(t *testing.T) {
 	if replicas["r1"] != 1 || replicas["r2"] != 1 || replicas["r3"] != 1 || status.Racks != 3 {
 		t.Errorf("%d racks are said to be up, and they have these replicas: %v", status.Racks, replicas)
 	}
+}
+
+func (s site) awaitLink(n *cluster.Node, words string) *client.ClusterStatus {
+	s.Helper()
+	return s.awaitStatus(n, "status names the link "+words, func(status *client.ClusterStatus) bool { return strings.Contains(status.DescribeLinks(), words) })
+}
+
+// The oracle misses two stores of five, and each capture node stands at one end of the link.
+func TestTheFeedGoesOnAcrossABrokenLinkBetweenUnevenRacks(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Controls: 3, Stores: 5, Racks: 3, Captures: 2})
+	s.place(`split {"keys":["b","c","d","e","f","g","h","i","j"],"scatter":true}`)
+	racks, from := s.racks(), s.now()
+	far, third, near := racks[0], racks[1], racks[2]
+	s.commit("a", "1", "e", "1", "j", "1")
+	mend := sever(rig, near.with(s.Captures[0]), far.with(s.Captures[1]))
+	s.awaitStatus(third.control, "the oracle is the node that hears all", func(status *client.ClusterStatus) bool { return status.Oracle == third.control.Addr() })
+	until := s.commit("a", "2", "e", "2", "j", "2")[0].TS
+	out := s.rangefeed(0, "tail", "--json", "--capture", strings.Join(s.CaptureAddrs(), ","), "--from", fmt.Sprint(uint64(from)), "--until", fmt.Sprint(uint64(until)))
+	if changes := strings.Count(string(out), `"type":"change"`); changes != 6 {
+		t.Errorf("the feed has %d of six changes: %s", changes, out)
+	}
+	for _, n := range s.Controls {
+		if status := s.awaitLink(n, fmt.Sprintf("between rack r1 and store %d in rack r3", s.storeID(near.stores[0]))); status.Oracle != third.control.Addr() {
+			t.Errorf("the oracle has moved on to %s", status.Oracle)
+		}
+	}
+	if out := string(s.rangefeed(0, "status")); !strings.Contains(out, "BROKEN between") || strings.Contains(out, "no quorum") {
+		t.Errorf("status says:\n%s", out)
+	}
+	mend()
+	s.awaitStatus(third.control, "all is well again", func(status *client.ClusterStatus) bool { return status.Ready && len(status.BrokenLinks) == 0 })
+}
+
+// The other capture node hears every store, so the leader stays where it is.
+func TestACaptureNodeThatMissesALeaderBlamesTheLinkUntilThatStoreDies(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Captures: 2})
+	id := s.storeID(s.Stores[0])
+	s.place(`transfer {"key":"a","to":%d}`, id)
+	sever(rig, namesOf(s.Captures[:1]), namesOf(s.Stores[:1]))
+	link := fmt.Sprintf("between capture node %s and store %d", s.Captures[0].Addr(), id)
+	for _, c := range s.awaitLink(s.Controls[0], link).Captures {
+		if h := c.HeldBy; c.Address == s.Captures[0].Addr() && (h == nil || h.Cause != "broken_link" || h.Store != uint64(id)) {
+			t.Errorf("status says that the checkpoint is held by %+v", h)
+		}
+	}
+	if h := s.feed("from=%d", s.now()).await("heartbeat").HeldBy; h == nil || h.Cause != "broken_link" || h.Store != id {
+		t.Errorf("a heartbeat says that the checkpoint is held by %+v", h)
+	}
+	s.eventually("the page names the link", func() bool { return strings.Contains(s.text(s.control, "/overview"), link) })
+	s.Stores[0].Kill()
+	s.Stores[1].Kill()
+	s.awaitStatus(s.Controls[0], "no link is blamed for dead stores", func(status *client.ClusterStatus) bool {
+		return len(status.BrokenLinks) == 0 && !slices.ContainsFunc(status.Captures, func(c client.CaptureStatus) bool { return c.HeldBy == nil || c.HeldBy.Cause != "no_quorum" })
+	})
+}
+
+func TestTheFeedGoesOnThoughItsOnlyCaptureNodeMissesARackWithHalfOfTheStores(t *testing.T) {
+	s, rig := startRiggedSite(t, cluster.Config{Stores: 4, Racks: 3, Captures: 1})
+	s.place(`split {"keys":["b","c","d","e","f","g","h"],"scatter":true}`)
+	from := s.now()
+	rig.Apply(fault.Rule{From: namesOf(s.racks()[0].stores), To: namesOf(s.Captures), Cut: true})
+	during := s.commit("a", "1", "h", "1")
+	s.same(s.feed("from=%d", from).past(during[0].TS), during)
 }
