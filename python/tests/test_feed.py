@@ -119,7 +119,7 @@ class FeedTest(unittest.TestCase):
 
     def test_after_a_long_stall_a_node_that_may_be_cut_off_is_still_left_soon(self) -> None:
         stuck = {"type": "heartbeat", "held_by": {"range": 1, "store": 2, "cause": "no_quorum"}}
-        client = self.serve(*([stuck] * n + [END] for n in (2, 2, 4, 8, 8)), [A, checkpoint(12, A), END])
+        client = self.serve(*([stuck] * n + [END] for n in (2, 4, 8, 8, 8)), [A, checkpoint(12, A), END])
         self.assertEqual(list(client.read().checkpoints()), [checkpoint(12, A)])
 
     def test_a_lone_address_is_dialled_again_since_it_may_lead_to_another_node(self) -> None:
