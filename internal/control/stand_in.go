@@ -22,7 +22,7 @@ const (
 func (s *server) standIn(ctx context.Context) {
 	var core placement.StandIn
 	every(ctx, hearsayInterval, func() {
-		stores, own := s.live.Stores(s.roster.Local()), s.hearing()
+		stores, own := s.live.Stores(s.roster.Local()), s.live.Hearing(s.roster.Local())
 		word, moreCaptures := quorum.Hearsay{Captures: own.Captures}, false
 		holder, _ := s.oracle.Holder()
 		serving, active := s.serving() == nil, s.oracle.Active()
@@ -55,8 +55,4 @@ func lastingly(stores []placement.Store, test func(placement.Store) bool) (ids [
 		}
 	}
 	return ids
-}
-
-func (s *server) hearing() placement.Hearing {
-	return placement.Hearing{Stores: len(listener{s}.HearsStores()), Captures: len(listener{s}.HearsCaptures())}
 }

@@ -3,6 +3,7 @@ package live
 import (
 	"time"
 
+	"github.com/rangefeed/rangefeed/internal/control/placement"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -45,4 +46,17 @@ func (s *State) Vouch(ids []uint64) {
 	for _, id := range ids {
 		s.storeLocked(id).vouched = time.Now()
 	}
+}
+
+// Hearing counts the stores and the capture nodes that are up.
+func (s *State) Hearing(r *pb.RosterRecord) placement.Hearing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := placement.Hearing{Captures: len(s.list.Captures)}
+	for _, e := range r.Stores {
+		if st := s.stores[e.Info.Id]; st != nil && st.up && e.Info.Reachable() {
+			h.Stores++
+		}
+	}
+	return h
 }
