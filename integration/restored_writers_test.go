@@ -21,7 +21,6 @@ import (
 	"github.com/rangefeed/rangefeed/client"
 	"github.com/rangefeed/rangefeed/integration/outside"
 	"github.com/rangefeed/rangefeed/internal/lab/cluster"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 )
 
 // backUpWhole copies every node's directory, and returns a function that starts the cluster from that copy.
@@ -169,14 +168,14 @@ func (h plainTxn) commit() (refusal *kvrpcpb.KeyError) {
 	return refusal
 }
 
-func TestALockedTransactionOutlivesARestartOfEveryNode(t *testing.T) {
+func TestARestartOfEveryNodeAbortsALockedTransactionCleanly(t *testing.T) {
 	t.Parallel()
 	l := startLab(t)
 	txn := plainTxn{l, t, uint64(l.now(t)), "account/1"}
 	txn.lock("account/1")
 	txn.lock("account/9")
 	l.restart(t, func(*cluster.Node) error { return nil })
-	if refusal := txn.commit(); refusal != nil || len(l.scan(t, "account/", l.now(t))) != 2 {
+	if refusal := txn.commit(); refusal.GetRetryable() == "" || len(l.scan(t, "account/", l.now(t))) != 0 {
 		t.Errorf("the commit got %v, and the store has %v", refusal, l.scan(t, "account/", l.now(t)))
 	}
 }
@@ -234,19 +233,15 @@ func TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks(t *testing.T
 
 func TestAStockClientDoesNotCommitWithoutALockThatARunningCopyLacks(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A transaction of TiKV's own clients can commit in part if a running cluster is copied between two of its prewrites") {
-		return
-	}
 	l := startLab(t)
 	stock, err := txnkv.NewClient(l.ControlAddrs())
-	must(t, err)
-	defer stock.Close()
-	l.db = stock
+	must(t, err, l.db.Close())
+	l.db = stock // The lab closes it.
 	l.commitAcrossARunningCopy(t)
 }
 
 // Each writer has two transactions. The copy has all the locks of one, and only the primary of the other.
-func TestOurWritersCommitAcrossARunningCopyOnlyIfItHasAllTheirLocks(t *testing.T) {
+func TestOurWritersAbortCleanlyAcrossARunningCopy(t *testing.T) {
 	t.Parallel()
 	l := startLab(t)
 	l.splitAt(t, "m")
@@ -265,7 +260,7 @@ func TestOurWritersCommitAcrossARunningCopyOnlyIfItHasAllTheirLocks(t *testing.T
 	for _, key := range []string{older.primary, "z/python/part", "z/java/part"} {
 		older.lock(key)
 	}
-	began, locked := l.now(t), make(chan error, len(callers))
+	locked := make(chan error, len(callers))
 	for _, who := range callers {
 		go func() {
 			_, err := who.do(storeCall{"lock", 0, fmt.Sprintf("a/%s=new,z/%[1]s=new", who.name), ""})
@@ -288,8 +283,7 @@ func TestOurWritersCommitAcrossARunningCopyOnlyIfItHasAllTheirLocks(t *testing.T
 		must(t, err)
 		now, aborted := l.now(t), strings.HasPrefix(told, "aborted")
 		rows := len(l.scan(t, "a/"+who.name, now)) + len(l.scan(t, "z/"+who.name, now))
-		alive := now.Time().Sub(began.Time()) < 10*time.Second
-		if aborted && rows != 0 || !aborted && rows != 2 || aborted && alive && strings.HasSuffix(who.name, "whole") {
+		if !aborted || rows != 0 {
 			t.Errorf("%s was told %q, and the store has %d of its 2 rows", who.name, told, rows)
 		}
 	}

@@ -88,7 +88,7 @@ So is one that [two stores lost out of reach of the third](bugs/two-old-disks-be
    [begins no batch once a restored store serves](bugs/a-capture-node-that-was-cut-off-served-its-log-for-ever.md).
 2. **Memory was restored too.** No process has started, and none remembers anything later.
 
-`TestNoBatchOfALostCommitArrivesAfterTheRestore` and `TestStoresThatAreAllSetBackWithTheirMemoryLoseNoCommitInSilence` show these, and are marked as expected to fail.
+Both lie [outside the fault model](../docs/guarantees.md#what-no-program-could-detect).
 
 ## What the tests showed
 

@@ -8,7 +8,7 @@
 // for as long as its callers go on trying. For that, a Commit that an overloaded
 // cluster refuses takes from half a second to ten, the longer the more others wait.
 // While a range has no quorum, or no store up, the rollbacks of its failed transactions do not pile up.
-// A transaction does not commit in part if a copy of the running cluster is restored under it.
+// No other writer can commit its transactions, even without certificates or with the same one.
 // And a writer that gives one start timestamp two primaries cannot make it panic.
 // Test for a deadline with errors.Is, since errors.Cause may give a cancellation.
 //

@@ -338,7 +338,7 @@ func TestControlHoldsALookUpOfAnUnreportedRangeUnlessAskedNotTo(t *testing.T) {
 	}
 
 	// Ten rounds of look-ups take over two seconds only if a client that Open returns has them take turns.
-	control := s.open(t).GetPDClient()
+	control := s.db.GetPDClient()
 	await(t, func() error {
 		began := time.Now()
 		var callers sync.WaitGroup

@@ -61,7 +61,7 @@ public final class Transaction {
   /** It names this process in every request, so that stores let no other commit its transactions. */
   private static final ByteString OWNER = ByteString.copyFromUtf8("rangefeed-owner/" + java.util.UUID.randomUUID());
 
-  private static final int PAGE_ROWS = 256, PAGE_BYTES = 1 << 20, BATCH_BYTES = 256 << 10, KEY_OVERHEAD_BYTES = 32, VERSION_BITS = 30, TRIES_PER_CONTROL_NODE = 3;
+  private static final int PAGE_ROWS = 256, PAGE_BYTES = 1 << 20, BATCH_BYTES = 256 << 10, KEY_OVERHEAD_BYTES = 32, TRIES_PER_CONTROL_NODE = 3;
   private static final long GIVE_UP_MS = 30_000, FIRST_TRY_MS = 3_000, TIDYING_MS = 2_000, MAX_PAUSE_MS = 200;
   /** Locks outlive their transaction's last word by LIFE_MS. */
   private static final long LIFE_MS = 10_000, HEARTBEAT_MS = 1_000;
@@ -75,8 +75,6 @@ public final class Transaction {
   private List<ByteString> keys;
 
   private int sent;
-  /** The last key of each batch but the primary's, and the era in which it was last seen locked. */
-  private final Map<ByteString, Long> seen = new TreeMap<>(ORDER);
   /** The last try of a page asked for askedRows, and the next asks for nextRows. */
   private int askedRows, nextRows;
 
@@ -239,7 +237,7 @@ public final class Transaction {
   }
 
   private int lockBatch(int first) throws Aborted {
-    record Locked(PrewriteResponse reply, int end, long era) {}
+    record Locked(PrewriteResponse reply, int end) {}
     ByteString primary = keys.get(0);
     for (Patience patience = new Patience(GIVE_UP_MS); ; ) {
       if (first == 0) {
@@ -254,12 +252,9 @@ public final class Transaction {
         int end = batchEnd(first, keys.size(), to.range, key -> key.size() + mutation(key).getValue().size() + primary.size());
         keys.subList(first, end).forEach(key -> request.addMutations(mutation(key)));
         sent = Math.max(sent, end);
-        return new Locked(to.stub.kvPrewrite(request.build()), end, to.era());
+        return new Locked(to.stub.kvPrewrite(request.build()), end);
       });
       if (locked.reply.getErrorsCount() == 0) {
-        if (first > 0) {
-          seen.put(keys.get(locked.end - 1), locked.era);
-        }
         return locked.end;
       }
       for (KeyError error : locked.reply.getErrorsList()) {
@@ -294,12 +289,7 @@ public final class Transaction {
   private void decide() throws Aborted, Unknown {
     try {
       for (Patience patience = new Patience(GIVE_UP_MS); ; ) {
-        CommitResponse reply = call(keys.get(0), patience, CommitResponse::getRegionError, to -> {
-          if (!stillLocked(to.era(), patience)) {
-            rollBackPrimary(patience); // The commit's answer then says whether an earlier try came first.
-          }
-          return commit(to, 0, 1);
-        });
+        CommitResponse reply = call(keys.get(0), patience, CommitResponse::getRegionError, to -> commit(to, 0, 1));
         KeyError error = reply.getError();
         if (!reply.hasError()) {
           return;
@@ -316,23 +306,6 @@ public final class Transaction {
     } catch (RuntimeException failure) {
       throw new Unknown("transaction " + start + " may have committed at " + commitTs, failure);
     }
-  }
-
-  /** Looks for the secondaries of an earlier timeline. A restored copy of a running cluster may have the primary and lack those. */
-  private boolean stillLocked(long era, Patience patience) {
-    for (Map.Entry<ByteString, Long> batch : seen.entrySet()) {
-      if (batch.getValue() != era) {
-        keepAlive(patience);
-        ByteString key = batch.getKey();
-        ScanLockResponse reply = call(key, patience, ScanLockResponse::getRegionError, to -> to.stub.kvScanLock(ScanLockRequest.newBuilder()
-            .setContext(to.context).setStartKey(key).setMaxVersion(start).setLimit(1).build()));
-        if (reply.getLocksList().stream().noneMatch(lock -> lock.getKey().equals(key) && lock.getLockVersion() == start)) {
-          return false;
-        }
-        batch.setValue(era);
-      }
-    }
-    return true;
   }
 
   /** Ends the secondaries as the primary has ended, which spares others a wait. */
@@ -387,11 +360,6 @@ public final class Transaction {
   private record Leader(Metapb.Region range, Context context, TikvGrpc.TikvBlockingStub stub) {
     Context passing(Set<Long> transactions) {
       return context.toBuilder().addAllResolvedLocks(transactions).build();
-    }
-
-    /** It rises with each timeline, and a store serves only its own. */
-    long era() {
-      return context.getRegionEpoch().getVersion() >>> VERSION_BITS;
     }
   }
 

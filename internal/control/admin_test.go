@@ -456,13 +456,13 @@ func TestAHoldRacingTheHorizonIsEitherRefusedOrObeyed(t *testing.T) {
 		admin := f.Nodes[round%3].Admin()
 		wg.Go(func() { _, _ = admin.GC(ctx, to) })
 		time.Sleep(time.Duration(round) * 100 * time.Microsecond)
-		_, err := link.Ack(ctx, "racer", held, nil)
+		_, err := link.Ack(ctx, fmt.Sprint("racer", round), held, nil)
 		wg.Wait()
 		if horizon := must(link.Horizon(ctx))(t); (err == nil) != (horizon <= held) {
 			t.Fatalf("a hold at %s got %v, and the horizon is %s", held, err, horizon)
 		}
 		if err == nil {
-			check(t, link.DeleteConsumer(ctx, "racer", nil))
+			check(t, link.DeleteConsumer(ctx, fmt.Sprint("racer", round), nil))
 		}
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/proto/pb"
@@ -63,14 +62,14 @@ func TestLateCopiesOfCallsNeitherDeleteNorReviveNorAdvanceAConsumer(t *testing.T
 	}
 
 	early, late := must(link.Timestamp(ctx))(t), must(link.Timestamp(ctx))(t)
-	for range 2 {
-		must(link.StartConsumer(ctx, "billing", early, &pb.Claim{}, nil))(t)
-		must(link.Ack(ctx, "billing", late, nil))(t)
+	for count := range uint64(2) {
+		must(link.StartConsumer(ctx, "billing", early, &pb.Claim{}, &count))(t)
+		must(link.Ack(ctx, "billing", late, &count))(t)
 		staysAt(late)
-		check(t, link.DeleteConsumer(ctx, "billing", nil))
+		check(t, link.DeleteConsumer(ctx, "billing", &count))
 		staysAt(0)
 	}
-	must(link.Ack(ctx, "billing", early, nil))(t)
+	must(link.Ack(ctx, "billing", early, new(uint64(2))))(t)
 	staysAt(early)
 }
 
@@ -174,18 +173,21 @@ func TestARequestThatIsDelayedThroughARestoreRevivesNoConsumer(t *testing.T) {
 	}
 }
 
-// A new request is the same bytes, and must make the consumer.
 func TestALateRequestThatNamesNoCountRevivesNoConsumer(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A request of your own that got no answer can take effect after you have deleted its consumer") {
-		return
-	}
 	link, ctx := controltest.Start(t, controltest.Options{}).Link(), bounded(t)
-	now := must(link.Timestamp(ctx))(t)
+	earlier, now := must(link.Timestamp(ctx))(t), must(link.Timestamp(ctx))(t)
 	request := func() error { return second(link.Ack(ctx, "billing", now, nil)) }
 	check(t, request())
 	check(t, link.DeleteConsumer(ctx, "billing", nil))
-	if request() == nil {
-		t.Error("a copy of the first request has brought the consumer back")
+	refusal, refused := errors.AsType[*uplink.DeletionsError](request())
+	if !refused || second(link.StartConsumer(ctx, "billing", now, &pb.Claim{}, nil)) == nil {
+		t.Fatal("a copy of an earlier request has brought the consumer back")
+	}
+	check(t, second(link.Ack(ctx, "billing", earlier, &refusal.Count)))
+	check(t, second(link.Ack(ctx, "billing.eu", now, nil))) // It shares the count, but has never been deleted.
+	check(t, link.DeleteConsumer(ctx, "billing.eu", nil))
+	if request() == nil || link.DeleteConsumer(ctx, "billing", nil) == nil || must(link.Consumer(ctx, "billing"))(t).Ts != uint64(earlier) {
+		t.Error("a copy of an earlier request has moved or deleted the new consumer")
 	}
 }

@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,11 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/rangefeed/rangefeed/internal/control"
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
-	"github.com/rangefeed/rangefeed/internal/timestamp"
-	"github.com/rangefeed/rangefeed/internal/uplink"
 	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -88,50 +83,6 @@ func TestAnOrderToAcceptOldStoresIsNotCarriedOutAgainAfterARestoreOfControl(t *t
 	}
 	if err := n.Admin().AcceptOldStores(ctx); err == nil || !strings.Contains(err.Error(), "--old-stores-from") {
 		t.Errorf("a confirmation without an order got %v", err)
-	}
-}
-
-// No store has heard of what control did after the copy, so all disks are as a power cut at that moment would have left them.
-func TestOldDisksOfControlThatNoStoreHasOutlivedLoseNoConsumerInSilence(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "Control's old disks go unnoticed until a store tells it of later ones") {
-		return
-	}
-	c, ctx := controltest.Start(t, controltest.Options{}), bounded(t)
-	n := c.Nodes[0]
-	now := n.Status().Now
-	restore := stopAndBackUp(t, n)
-	n.Start()
-	conn := must(controltest.Dial(n.Address))(t) // A link would outlive the restore, and tell control of it.
-	defer conn.Close()
-	n.Status()
-	must(pb.NewControlClient(conn).AckHold(ctx, &pb.AckHoldRequest{Name: "billing", Ts: uint64(now)}))(t)
-	restore()
-	n.Start()
-	if _, err := c.Link().Consumer(ctx, "billing"); errors.Is(err, uplink.ErrNoConsumer) {
-		t.Error("control says that there is no such consumer")
-	}
-}
-
-// Nothing on those disks, and no clock, shows that they have run on since the backup.
-func TestOldDisksWithASlowClockRepeatNoTimestamp(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "Old disks of control can repeat timestamps") {
-		return
-	}
-	var wall wallClock
-	c := controltest.Start(t, controltest.Options{Config: control.Config{Clock: wall.now}})
-	n := c.Nodes[0]
-	now := func() timestamp.TS { return n.Status().Now }
-	now()
-	restore := stopAndBackUp(t, n)
-	wall.set(10 * time.Minute)
-	n.Start()
-	latest := now()
-	restore()
-	wall.set(0)
-	if n.Start(); now() <= latest {
-		t.Errorf("timestamp %s comes after %s", now(), latest)
 	}
 }
 

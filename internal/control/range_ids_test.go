@@ -6,7 +6,6 @@ import (
 
 	"github.com/rangefeed/rangefeed/internal/control"
 	"github.com/rangefeed/rangefeed/internal/control/controltest"
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
 
@@ -42,11 +41,9 @@ func TestOldDisksOfControlGiveNoRangeTheIDOfAnother(t *testing.T) {
 }
 
 func TestOldDisksOfControlGiveNoRangeTheIDOfOneThatIsAway(t *testing.T) {
-	if knownbug.Expected(t, "Control's old disks go unnoticed until a store tells it of later ones") {
-		return
-	}
 	f := start(t, 1, 3, control.Config{})
 	f.world.NeverReport(2)
 	f.splitUnrecorded()
+	f.restartControl(func() {}) // Old disks come only with a start.
 	check(t, f.admin.Split(bounded(t), []byte("d")))
 }

@@ -23,6 +23,8 @@ const (
 	CodeHistoryDiverged = "history_diverged"
 	CodeDataLost        = "data_lost"
 	CodeDeletionsDiffer = "deletions_differ"
+	// CodeConsumerUnknown refuses a feed that has no starting point, under a name that a restore may have lost.
+	CodeConsumerUnknown = "consumer_unknown"
 	CodeUnavailable     = "unavailable"
 )
 

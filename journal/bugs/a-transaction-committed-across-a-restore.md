@@ -21,7 +21,7 @@ That is enough for a backup of a stopped cluster. The start after the backup beg
 Before they send the primary's commit to another timeline, they ask for each of those locks. If one is gone they roll the primary back, and send the commit all the same, since only its answer can tell whether an earlier try has committed.
 That costs no request unless a timeline has begun. `client/kv` remembers at least the latest 32,768 open transactions, and aborts one if a range does not answer it for 20 s.
 
-**Still open** for TiKV's own clients, if such a copy is restored within a transaction's time to live, which is 3 s for most of Go's and an hour for Java's.
+**That left it open** for TiKV's own clients, if such a copy is restored within a transaction's time to live, which is 3 s for most of Go's and an hour for Java's.
 The transaction locks its primary, the cluster is copied, it locks a secondary, and its commit reaches only the restored cluster. A transaction of one key across a power cut leaves the same disks and sends the same commit,
 and we promise to spare that one. So no store can be right in both. No request tells the two apart: a prewrite lists its secondaries only for an asynchronous commit, which is off by default, and its `txn_size` counts only its own range's keys.
 
@@ -29,6 +29,14 @@ The rule also needs the restored oracle to begin above the timestamps that were 
 Reads are not refused, because a timestamp from before a restart is a good one to read at. So a scan that runs through a restore can have rows from both sides of it.
 A Go client may remember a commit that the restore has lost. We tried that: its reads were right, and its write of a key that was still locked failed with an error until the lock had gone.
 
-**Tests.** `TestATransactionDoesNotCommitOnAReadThatARestoreHasLost`, `TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost`, `TestALockedTransactionOutlivesARestartOfEveryNode`, `TestAPutWaitsOutARestartOfEveryStore` and `TestScripts/timeline`.
-For a running copy they are `TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks`, `TestOurWritersCommitAcrossARunningCopyOnlyIfItHasAllTheirLocks` and `python/tests/test_writer.py`.
-`TestAStockClientDoesNotCommitWithoutALockThatARunningCopyLacks` is expected to fail.
+**Tests.** `TestATransactionDoesNotCommitOnAReadThatARestoreHasLost`, `TestATransactionDoesNotCommitWithoutALockThatARestoreHasLost`, `TestAPutWaitsOutARestartOfEveryStore` and `TestScripts/timeline`.
+For a running copy they are `TestATransactionDoesNotCommitWithoutALockThatARunningCopyLacks` and `TestOurWritersAbortCleanlyAcrossARunningCopy`.
+
+## The fix for every client
+
+"No store can be right in both" was wrong. It rested on our own rule that a living transaction outlives a restart, and none of the thirteen promises asks for that.
+A store now rolls back every primary that began before the timeline, at its commit or heartbeat. The cost is a clean, retryable abort for the transactions that had locked all their keys when the cluster restarted.
+The writers' search for their locks became useless, and is gone. So is [the comparison with the fence](a-timeline-ended-a-primary-early.md). The check `living-spared` excuses a transaction only if its range's epoch shows a new timeline.
+
+`TestAStockClientDoesNotCommitWithoutALockThatARunningCopyLacks` closed its client twice and panicked, so it would have "failed as expected" even after the fix.
+Once mended, it showed one row of two, and it now passes. `TestARestartOfEveryNodeAbortsALockedTransactionCleanly` replaces the test that demanded the commit.

@@ -30,4 +30,12 @@ and commits on a new one. In the other, it writes `a` and `z`, its prewrite of `
 TiKV's Go client even commits on another of its four connections while the first is open. The sender's address does not help: one client may have several, an impostor may have the victim's, and in plaintext it could as well send Raft's own messages.
 
 **Tests.** `TestOnlyTheCertificateThatLockedAPrimaryCanCommitIt`, `TestALockDoesNotFollowAPrimaryThatAnotherCertificateTook`, `TestACommitThatAnImpostorForestalledIsNotAcknowledged`, and on real processes
-`TestAnotherCertificateCannotCommitPartOfATransaction`. `TestAWriterCannotCommitAnothersPrimaryBeforeItsLastPrewrite` has no certificates, and is an expected failure.
+`TestAnotherCertificateCannotCommitPartOfATransaction`.
+
+## Our own writers send a secret
+
+That argument holds only for clients that we cannot change. Ours now send a random tag with each write, and the store hashes it into the owner. So they are protected without certificates, and from others who share theirs.
+The tag travels in the request's context, since TiKV's Go client batches requests on shared streams and passes on no metadata. It needs a prefix, because programs that were written for TiKV may set that field differently for each request.
+On a cluster without certificates these writers now pay for an owner, as above. For stock clients the case lies [outside the fault model](../../docs/guarantees.md#what-no-program-could-detect), and its expected failure is gone.
+
+**Test.** `TestWithoutCertificatesNoOtherWriterCanCommitOurWritersPrimaries`.

@@ -42,5 +42,5 @@ amount with every witness away, and five bugs are [planted](../../docs/planted-b
 
 Four tests restarted a store while another was away for good, and now tell the stores that it is lost. `TestAWitnessThatIsLostIsNotWaitedFor` replaces the test of the lapse, which expected the unsafe behaviour.
 
-`TestAnOldDiskAndALostWitnessLoseNoCommitInSilence` and `TestStoresThatAreAllSetBackWithTheirMemoryLoseNoCommitInSilence` show what no rule can catch, and are marked as expected to fail.
+`TestAnOldDiskAndALostWitnessLoseNoCommitInSilence` shows what no rule can catch, and is marked as expected to fail.
 [The record of histories](../two-histories.md) does not help: in both, every disk and process that is left is one that the true history had too.

@@ -9,9 +9,10 @@ It takes disks of control that were set back past a reservation of ids, [and tha
 
 **Fix.** Before each split, and once a second, the oracle compares the highest id that it has heard of with that record. If the id is beyond it, the record moves past that id and a whole reservation more.
 
-**Still open.** A split can come before any range of the lost reservation has been reported. Splits would have to wait until every key has a leader, so one dead range would stop them everywhere, for the sake of a fault that is outside the model.
-`TestOldDisksOfControlGiveNoRangeTheIDOfOneThatIsAway` is marked as expected to fail.
+**A second fix.** A split could still come before any range of the lost reservation had been reported. To make splits wait until every key has a leader would let one dead range stop them everywhere.
+Instead, from the second timeline on, each reservation begins above 64 times the cluster's age in milliseconds. No cluster makes ranges that fast, and [timestamps do not repeat](old-disks-of-control-repeated-timestamps.md), so that is above every lost id.
+A random skip would need no clock, but could land below lost ids and later grow into them.
 
-**Cost.** None.
+**Cost.** After a restart of the cluster, new ranges have long ids: ten digits after a day, and thirteen after a year.
 
-**Tests.** `TestOldDisksOfControlGiveNoRangeTheIDOfAnother`.
+**Tests.** `TestOldDisksOfControlGiveNoRangeTheIDOfAnother` and `TestOldDisksOfControlGiveNoRangeTheIDOfOneThatIsAway`.

@@ -2,6 +2,7 @@
 
 import bisect
 import random
+import secrets
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -23,7 +24,7 @@ _STORE_SECONDS = 2.0
 _STALE_SECONDS = 1.0
 """A control node that names the same failing leader for this long may be cut off, so the next is asked."""
 _MAX_PAUSE = 0.2
-_LOGICAL_BITS, _VERSION_BITS = 18, 30
+_LOGICAL_BITS = 18
 _OPTIONS = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
 _FINAL = {
     grpc.StatusCode.PERMISSION_DENIED: "forbidden",
@@ -58,8 +59,6 @@ class Place:
     address: str
     source: int = 0
     """The index of the control node that named it."""
-    era: int = 0
-    """It rises with each timeline, and a store serves only its own."""
 
     def reaches(self, key: bytes) -> bool:
         return not self.end or key < self.end
@@ -83,6 +82,7 @@ class Stores:
         self._places: list[Place] = []  # Sorted, and without overlaps.
         self._preferred = 0
         self._cluster = 0  # That of the first answer. Nodes of any other refuse us.
+        self._owner = b"rangefeed-owner/" + secrets.token_bytes(16)  # No writer without this tag can commit our transactions.
 
     def close(self) -> None:
         with self._lock:
@@ -125,9 +125,8 @@ class Stores:
         found = self._ask_control("GetRegion", [(2, encode_key(key))], 2, patience)
         region, source = found.message(2), self._preferred
         store = self._ask_control("GetStore", [(2, found.message(3).number(2))], 2, patience).message(2)
-        context = pack([(1, region.number(1)), (2, region.string(4)), (3, found.string(3)), (35, self._cluster)])
-        era = region.message(4).number(2) >> _VERSION_BITS
-        place = Place(decode_key(region.string(2)), decode_key(region.string(3)), context, store.text(2), source, era)
+        context = pack([(1, region.number(1)), (2, region.string(4)), (3, found.string(3)), (18, self._owner), (35, self._cluster)])
+        place = Place(decode_key(region.string(2)), decode_key(region.string(3)), context, store.text(2), source)
         with self._lock:
             self._places = [other for other in self._places if not (other.reaches(place.start) and place.reaches(other.start))]
             bisect.insort(self._places, place, key=lambda place: place.start)

@@ -8,7 +8,6 @@ import heapq
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from functools import partial
 from pathlib import Path
 
 from .errors import Error, Refused, Unavailable
@@ -27,7 +26,7 @@ _TIDYING_SECONDS = 2
 """How long to try to end locks. The stores end whatever is left."""
 
 _PUT, _DELETE = 0, 1
-_LOCKED, _RETRYABLE, _ABORT, _CONFLICT, _COMMIT_TS_EXPIRED, _PRIMARY_MISMATCH = 1, 2, 3, 4, 7, 11
+_LOCKED, _RETRYABLE, _ABORT, _CONFLICT, _COMMIT_TS_EXPIRED = 1, 2, 3, 4, 7
 
 
 class Aborted(Error):
@@ -168,7 +167,6 @@ class Transaction(Snapshot):
         self._began = self._spoke = time.monotonic()
         self._keys: list[bytes] | None = None  # Sorted, once commit() has been called. The first is the primary.
         self._sent = 0  # So many of them may be locked.
-        self._seen: dict[bytes, int] = {}  # The last key of each batch but the primary's, and the era in which it was last seen locked.
         self._commit_ts = 0  # Once it is set, all keys were locked, and a commit may have been sent.
         self._outcome: int | Aborted | None = None
         self._turn = threading.Lock()  # A call that its caller has given up, as asyncio does at a deadline, runs on in its thread.
@@ -243,10 +241,7 @@ class Transaction(Snapshot):
             place, reply = self._stores.call("KvPrewrite", keys[first], fields, patience)
             errors = reply.messages(2)
             if not errors:
-                end = _batch_end(keys, first, place, size)
-                if first > 0:
-                    self._seen[keys[end - 1]] = place.era
-                return end
+                return _batch_end(keys, first, place, size)
             for error in errors:
                 # It waits only for an older transaction, so that two never wait for each other.
                 if not error.has(_LOCKED) or error.message(_LOCKED).number(2) > self.ts:
@@ -265,9 +260,7 @@ class Transaction(Snapshot):
         """Commits the primary. It raises Aborted only on a store's proof."""
         patience = Patience(self._seconds)
 
-        def fields(place: Place) -> list[Field]:
-            if not self._still_locked(primary, place.era, patience):
-                self._roll_back(primary, patience)  # The commit's answer then says whether an earlier try came first.
+        def fields(_: Place) -> list[Field]:
             return [(2, self.ts), (3, primary), (4, self._commit_ts)]
 
         try:
@@ -286,20 +279,6 @@ class Transaction(Snapshot):
         except (Refused, Unavailable) as failure:
             raise Unknown(f"transaction {self.ts} may have committed at {self._commit_ts}: {failure}") from failure
         raise Aborted(_describe(error))
-
-    def _still_locked(self, primary: bytes, era: int, patience: Patience) -> bool:
-        """Looks for the secondaries of an earlier timeline. A restored copy of a running cluster may have the primary and lack those."""
-        for key in [key for key, seen in self._seen.items() if seen != era]:
-            self._keep_alive(primary, patience)
-            # A store answers this question of a secondary with its lock, and changes nothing.
-            _, reply = self._stores.call("KvCheckTxnStatus", key, partial(self._question, key), patience)
-            if not reply.message(2).has(_PRIMARY_MISMATCH):
-                return False
-            self._seen[key] = era
-        return True
-
-    def _question(self, key: bytes, _: Place) -> list[Field]:
-        return [(2, key), (3, self.ts)]
 
     def _roll_back(self, primary: bytes, patience: Patience) -> bool:
         _, reply = self._stores.call("KvBatchRollback", primary, lambda _: [(2, self.ts), (3, primary)], patience)

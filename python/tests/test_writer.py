@@ -1,10 +1,8 @@
 """The writer against stores that answer from a script."""
 
-import contextlib
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 from rangefeed import Error, Refused, Unavailable
 from rangefeed.stores import Place
@@ -16,7 +14,7 @@ EXPIRED = pack([(2, pack([(7, b"")]))])
 ROLLED_BACK = pack([(2, pack([(2, b"TxnLockNotFound")]))])
 REFUSED = pack([(2, pack([(3, b"no")]))])
 CONFLICT = pack([(2, pack([(4, pack([(3, b"z")]))]))])
-HELD = pack([(2, pack([(11, b"")]))])
+
 LOST = Unavailable("the reply was lost")
 
 
@@ -24,14 +22,14 @@ class Scripted:
     """Two ranges that meet at "m". Calls beyond the script succeed."""
 
     def __init__(self, *replies):
-        self.replies, self.calls, self.now, self.era = list(replies), [], 100, 1
+        self.replies, self.calls, self.now = list(replies), [], 100
 
     def timestamp(self, patience):
         self.now += 1
         return self.now
 
     def call(self, method, key, fields, patience, passing=()):
-        place = Place(b"", b"m", b"", "", era=self.era) if key < b"m" else Place(b"m", b"", b"", "", era=self.era)
+        place = Place(b"", b"m", b"", "") if key < b"m" else Place(b"m", b"", b"", "")
         request = Message(pack(fields(place)))
         if method == "KvTxnHeartBeat":
             return place, Message(OK)
@@ -77,37 +75,6 @@ class Outcomes(unittest.TestCase):
             stalled.wait()
             self.assertEqual((txn.commit(), first.result()), (101, 101))
         self.assertEqual(calls, ["Prewrite a", "Prewrite z", "Commit a 101", "Commit z 101"])
-
-    def test_after_a_new_timeline_the_primary_commits_only_if_the_other_locks_are_there(self):
-        for replies, ending in ([HELD], ["Commit a 101", "Commit z 101"]), ([OK, OK, ROLLED_BACK], ["BatchRollback a", "Commit a 101"]):
-            txn, calls = begin(OK, OK, LOST, *replies)
-            self.assertRaises(Unknown, txn.commit)
-            txn._stores.era += 1
-            with contextlib.suppress(Aborted):
-                txn.commit()
-            self.assertEqual(calls[3:6], ["CheckTxnStatus z", *ending])
-
-    def test_a_long_search_for_the_other_locks_keeps_the_primary_alive(self):
-        txn, calls = begin()
-        for key in range(20):
-            txn.put(f"z{key}", bytes(256 << 10))  # Each is a batch of its own.
-        call, now, beats = txn._stores.call, [txn._began], [txn._began]
-
-        def slow_after_a_restart(method, *args):
-            txn._stores.era = 2 if method == "KvCommit" else txn._stores.era
-            if method == "KvTxnHeartBeat":
-                beats.append(now[0])
-            elif method == "KvCheckTxnStatus":
-                now[0] += 1
-                txn._stores.replies.append(HELD)
-            return call(method, *args)
-
-        txn._stores.call = slow_after_a_restart
-        with mock.patch("rangefeed.writer.time") as clock:
-            clock.monotonic = lambda: now[0]
-            txn.commit()
-        self.assertGreaterEqual(sum(c.startswith("CheckTxnStatus") for c in calls), 20)
-        self.assertLess(max(later - earlier for earlier, later in zip(beats, beats[1:] + now)), 5)
 
     def test_only_a_late_commit_gets_another_timestamp(self):
         txn, calls = begin(OK, OK, EXPIRED)

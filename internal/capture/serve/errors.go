@@ -37,6 +37,12 @@ func nameTaken(message string) *httpapi.Error {
 	return httpapi.Errorf(http.StatusConflict, pb.SinkNameTaken, "%s", message)
 }
 
+// consumerUnknown refuses to start at the present under a name whose place a restore may have lost.
+func consumerUnknown(name string) *httpapi.Error {
+	return httpapi.Errorf(http.StatusConflict, httpapi.CodeConsumerUnknown, "this cluster was restored, and has no consumer named %q: if the restore lost it, "+
+		"a start at the present would skip changes. Ask for a snapshot, give a from, or first acknowledge the name at the timestamp where it should start", name)
+}
+
 // refusal turns an error of the layers below into an *httpapi.Error. Whatever is
 // not known to be final asks the caller to try again.
 func refusal(err error) error {

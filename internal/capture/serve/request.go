@@ -163,6 +163,9 @@ func (s *Server) settleFrom(ctx context.Context, r *request) error {
 	if r.consumer != "" {
 		g.Go(func() (err error) {
 			hold, err = s.cfg.Control.Consumer(gctx, r.consumer)
+			if errors.Is(err, uplink.ErrConsumerMayBeLost) && !r.hasFrom && !r.snapshot {
+				return consumerUnknown(r.consumer)
+			}
 			if errors.Is(err, uplink.ErrNoConsumer) {
 				return nil
 			}

@@ -259,7 +259,11 @@ func SkipLostDeletions(r *pb.HorizonRecord, name string, timeline uint64) {
 func Delete(r *pb.HorizonRecord, name string, sinksOthers ...string) {
 	CountDeletion(r, name)
 	r.Holds = slices.DeleteFunc(r.Holds, func(h *pb.Hold) bool {
-		return h.Name == name || slices.Contains(sinksOthers, h.Name) && h.Admit(pb.SinkOwner) == nil
+		goes := h.Name == name || slices.Contains(sinksOthers, h.Name) && h.Admit(pb.SinkOwner) == nil
+		if goes {
+			rememberDeleted(r, h.Name)
+		}
+		return goes
 	})
 }
 

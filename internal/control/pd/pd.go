@@ -52,7 +52,9 @@ type Config struct {
 	Timeline func() uint64
 	// Serving returns why the node must not answer, or nil.
 	Serving func() error
-	Log     *slog.Logger
+	// AwaitColdStart returns nil once writers may have timestamps, or why not when its context ends.
+	AwaitColdStart func(context.Context) error
+	Log            *slog.Logger
 }
 
 type server struct {
@@ -205,7 +207,10 @@ func (s *server) Tso(stream pdpb.PD_TsoServer) error {
 			return status.Errorf(codes.InvalidArgument, "there is one oracle, and none for the location %.64q: use the global scope", req.DcLocation)
 		}
 		ctx, cancel := context.WithTimeout(client, oracleWait)
-		last, err := next(ctx, req.Count)
+		var last timestamp.TS
+		if err = s.AwaitColdStart(ctx); err == nil {
+			last, err = next(ctx, req.Count)
+		}
 		cancel()
 		if err != nil {
 			// Clients look for these words to know that they should ask who leads.

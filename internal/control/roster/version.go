@@ -1,8 +1,6 @@
 package roster
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rangefeed/rangefeed/internal/version"
 	"github.com/rangefeed/rangefeed/proto/pb"
 )
@@ -23,5 +21,11 @@ func VersionAtJoin(r *pb.RosterRecord, control, store version.Range) (version.Cl
 	return v, store.Admit("this store", v)
 }
 
-// buildBytes returns what a build adds to a store's entry.
-func buildBytes(b *pb.Build) int { return proto.Size(&pb.StoreInfo{Build: b}) }
+// buildBytes returns the most that a build adds to a store's entry. Each join calls it for every store, for which proto.Size is too slow.
+func buildBytes(b *pb.Build) int {
+	const besidesRelease = 18
+	if b == nil {
+		return 0
+	}
+	return len(b.Release) + besidesRelease
+}

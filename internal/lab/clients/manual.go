@@ -8,10 +8,13 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
 
 	"github.com/rangefeed/rangefeed/internal/lab/history"
 	"github.com/rangefeed/rangefeed/internal/lab/rawtxn"
+	"github.com/rangefeed/rangefeed/internal/region"
 	"github.com/rangefeed/rangefeed/internal/sleep"
 )
 
@@ -29,6 +32,7 @@ type manualTxn struct {
 	minCommit uint64        // Zero, as the Python client sends, or just above the start.
 	slack     time.Duration // How far ahead it asks its locks to live.
 	roundTrip time.Duration // Added to each of its requests.
+	era       uint64        // Stands for the timeline in which its primary was locked, or an earlier one.
 	err       error
 	unpin     func() // Nil until it is about to take a commit timestamp.
 }
@@ -103,6 +107,9 @@ func (t *manualTxn) prewrite(mutations ...mutation) {
 
 func (t *manualTxn) lock(m mutation) error {
 	req := t.prewriteOf(m)
+	if m.key == t.primary() && t.record.AliveUntil == 0 {
+		t.era = t.currentEra()
+	}
 	refusal, err := t.send.Prewrite(t.ctx, req)
 	if refusal != nil {
 		err = errors.New(refusal.String())
@@ -124,6 +131,15 @@ func (t *manualTxn) prewriteOf(mutations ...mutation) *kvrpcpb.PrewriteRequest {
 		req.Mutations = append(req.Mutations, &kvrpcpb.Mutation{Op: op, Key: []byte(m.key), Value: m.value})
 	}
 	return req
+}
+
+// currentEra stands for the timeline in which the client last found the primary's range. It is 0 if that fails.
+func (t *manualTxn) currentEra() uint64 {
+	place, err := t.w.db.GetRegionCache().LocateKey(tikv.NewBackoffer(t.ctx, rawtxn.BackoffMillis), []byte(t.primary()))
+	if err != nil {
+		return 0
+	}
+	return region.Era(&metapb.RegionEpoch{Version: place.Region.GetVer()})
 }
 
 // granted notes that the store has acknowledged a time to live for the primary.
@@ -182,7 +198,8 @@ func (t *manualTxn) commitAt(ts history.TS, patience time.Duration) (again bool)
 		return true
 	default:
 		t.err = errors.New(refusal.String())
-		if now, err := t.w.timestamp(t.ctx); err == nil {
+		// A new timeline ends every open transaction, whatever its time to live.
+		if now, err := t.w.timestamp(t.ctx); err == nil && t.currentEra() == t.era {
 			t.record.EvictedBy = now
 		}
 	}

@@ -200,7 +200,8 @@ func TestARequestOverHTTPMayNameTheCountOfDeletions(t *testing.T) {
 	s.call(s.capture, "GET /v1/feed?deletions=0").names(400, "consumer")
 	s.call(s.capture, "GET /v1/consumers/billing").is(404)
 
-	s.call(s.capture, ack, "").is(200)
+	s.call(s.capture, ack, "").names(409, "deletions is 1")
+	s.call(s.capture, ack, `,"deletions":1`).is(200)
 	refused := s.call(s.capture, "DELETE /v1/consumers/billing?deletions=0").is(409)
 	if !strings.Contains(string(refused.body), `"deletions":1`) || refused.Error.Code != "deletions_differ" {
 		t.Errorf("the refusal is %s", refused.body)

@@ -42,7 +42,7 @@ func TestANameHasOneOwner(t *testing.T) {
 			}
 		}
 		s.call(s.capture, "DELETE /v1/consumers/dispatch").is(200)
-		s.feed("consumer=dispatch&partition=1/2")
+		s.feed("consumer=dispatch&partition=1/2&deletions=1")
 	})
 
 	s.run("a name that only an acknowledgement has made is its first feed's", func(s site) {

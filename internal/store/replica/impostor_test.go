@@ -9,7 +9,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
-	"github.com/rangefeed/rangefeed/internal/lab/knownbug"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 	"github.com/rangefeed/rangefeed/internal/timestamp"
 )
@@ -235,25 +234,6 @@ func TestACommitThatAnImpostorForestalledIsNotAcknowledged(t *testing.T) {
 		if !errors.Is(a.err, txn.ErrCommittedApart) {
 			t.Errorf("with an earlier timestamp: %v, the victim got %+v", early, a)
 		}
-	}
-}
-
-// Without certificates, a store cannot tell this from a client that has one key, and has connected again.
-func TestAWriterCannotCommitAnothersPrimaryBeforeItsLastPrewrite(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expected(t, "Without certificates, a writer can commit part of another's transaction before that one has locked all its keys") {
-		return
-	}
-	c := newRig(t, 3)
-	c.split("m")
-	victim := c.client().lock("a")
-	early := c.now()
-	c.call(from(impostor, victim.commitOf("a", early)))
-	c.run(TickInterval)
-	c.call(victim.prewrite("z"))
-	c.run(2 * time.Second)
-	if sent := c.nodes[1].feed(victim.start); len(sent) == 1 {
-		t.Fatalf("the transaction writes a and z, and the feed has %v", sent)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"net"
 
+	"github.com/rangefeed/rangefeed/internal/agent"
 	"github.com/rangefeed/rangefeed/internal/store/txn"
 )
 
@@ -47,6 +48,19 @@ func ownerOf(caller string) txn.Owner {
 	if caller == "" {
 		return 0
 	}
-	sum := sha256.Sum256([]byte(caller))
+	return hashOwner([]byte(caller))
+}
+
+// ownerWith returns the owner of a request with the given resource_group_tag. A
+// secret there sets its writer apart from others that have the same certificate, or none.
+func (s sender) ownerWith(tag []byte) txn.Owner {
+	if !agent.IsOwnerTag(tag) {
+		return s.owner
+	}
+	return hashOwner(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(s.owner)), tag...))
+}
+
+func hashOwner(name []byte) txn.Owner {
+	sum := sha256.Sum256(name)
 	return txn.Owner(max(binary.BigEndian.Uint64(sum[:]), 1))
 }

@@ -24,8 +24,8 @@ type Writer uint64
 // An Origin names the host from which a request came. Zero is one that is not known, and is lent nothing.
 type Origin uint64
 
-// An Owner names the certificate that took a lock, alike on every store and at all times. Without
-// certificates it is zero.
+// An Owner names who took a lock, by its certificate and the secret that our own writers send. It is the
+// same on every store and at all times, and zero for a writer that has neither.
 //
 // Only the client knows when all of a transaction's keys are locked, so nobody else may commit its primary.
 // An impostor can still lock that key first, and commit its own lock. So the commit of a primary is

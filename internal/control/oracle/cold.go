@@ -1,0 +1,28 @@
+package oracle
+
+import (
+	"context"
+
+	"github.com/rangefeed/rangefeed/internal/timestamp"
+	"github.com/rangefeed/rangefeed/proto/pb"
+)
+
+// Unchecked returns the epoch of a cold start whose timestamps have yet to be checked against the stores, or 0.
+// After a restore with slow clocks, they may have been handed out before.
+func (o *Oracle) Unchecked() uint64 { return o.record.Local().Unchecked }
+
+// MarkChecked records that the timestamps of that cold start have passed all that a restore may have lost.
+func (o *Oracle) MarkChecked(ctx context.Context, epoch uint64) error {
+	return o.record.Update(ctx, func(r *pb.OracleRecord) error {
+		if r.Unchecked == epoch {
+			r.Unchecked = 0
+		}
+		return nil
+	})
+}
+
+// Passed reports whether now is above every timestamp that was handed out before a clock showed the given reading,
+// supposing that this clock is right. No other clock counts just after an operator has confirmed control's.
+func (o *Oracle) Passed(now, reading timestamp.TS) bool {
+	return now > reading.Add(maxLead) || now <= timestamp.TS(o.record.Local().Confirmed)
+}
