@@ -2,7 +2,7 @@ export CGO_ENABLED = 0
 
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build demo quick test-in-process test-some-seeds test test-integration test-asleep test-awake fuzz mutants compare lint proto
+.PHONY: build demo quick test-in-process test-some-seeds test-race test test-integration test-asleep test-awake test-overload fuzz mutants compare lint proto
 
 build:
 	go build -o bin/rangefeed ./cmd/rangefeed
@@ -30,6 +30,10 @@ test-some-seeds:
 	go test -timeout 30m ./internal/lab/sim -seeds $(call per-core,2000) -pebble-seeds $(call per-core,200) \
 		-churn-seeds $(call per-core,200) -swap-seeds $(call per-core,100) -plaintext-seeds $(call per-core,250)
 
+# The race detector needs cgo, and so a C compiler.
+test-race:
+	@CGO_ENABLED=1 go test -race -timeout 60m $(IN_PROCESS)
+
 test:
 	go test -timeout 30m ./...
 
@@ -39,16 +43,20 @@ SLEEPER := ^TestOneWrongClockChangesNothingAfterALongPause$$
 test-integration:
 	integration/fetch.sh
 	$(MAKE) -j2 test-asleep test-awake
-	go test -tags overload -timeout 30m -v ./internal/lab/surge # It needs the cores to itself.
+	$(MAKE) test-overload
 
 test-asleep:
 	go test -tags integration -timeout 45m -run '$(SLEEPER)' ./internal/lab/hostile
-	go test -tags integration -run Tutorial ./docs
 
 test-awake:
 	go test -tags integration -timeout 45m ./integration/...
+	go test -tags integration -run Tutorial ./docs
 	go test -timeout 30m ./internal/lab/sim -run '^TestOddSeedsInPlaintext$$' -seed 251 -plaintext-seeds 750 # make test has the first 250.
 	integration/heavy.sh '$(SLEEPER)'
+
+# It needs the cores to itself.
+test-overload:
+	go test -tags overload -timeout 30m -v ./internal/lab/surge
 
 # Runs each fuzz test for FUZZTIME. FUZZ=Frame runs only those with that in their names.
 FUZZTIME ?= 1m
