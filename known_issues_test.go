@@ -46,7 +46,7 @@ func TestEachKnownIssueHasAMarkedTestAndEachMarkAKnownIssue(t *testing.T) {
 			t.Errorf("no test is marked with %q", entry[1])
 		}
 	}
-	for _, mark := range regexp.MustCompile(`knownbug\.Expected\([\w.]+, "(.+)"\)`).FindAllStringSubmatch(marked.String(), -1) {
+	for _, mark := range regexp.MustCompile(`knownbug\.Expected\([\w.]+, "([^"]+)",`).FindAllStringSubmatch(marked.String(), -1) {
 		if !listed[mark[1]] {
 			t.Errorf("the known issues lack %q", mark[1])
 		}

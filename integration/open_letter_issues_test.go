@@ -90,7 +90,7 @@ func TestCuredLettersGetANewColumnOnceInKafka(test *testing.T) {
 
 func TestCuredLettersLeaveRoomForThoseOfAFillInParquet(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "In OpenSearch and Parquet, dead letters that have come to fit still fill the sink's room while a new column is filled in") {
+	if knownbug.Expected(t, "In OpenSearch and Parquet, dead letters that have come to fit still fill the sink's room while a new column is filled in", "correct or delete all such keys") {
 		return
 	}
 	l, dir := startLab(t), t.TempDir()

@@ -14,7 +14,7 @@ import (
 
 func TestAPythonAuditLeavesAPausedNodeBehindAProxyThatBalancesRequests(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A Python audit can wait for a paused node behind a proxy that balances each request") {
+	if knownbug.Expected(t, "A Python audit can wait for a paused node behind a proxy that balances each request", "exited with -1, want 0") {
 		return
 	}
 	python, l := installPackage(t), startLab(t)

@@ -26,7 +26,7 @@ func TestOneCallersDeadlineDoesNotCostTheOthersTheirRanges(t *testing.T) {
 
 // The deadlines have passed before their requests are sent, so nothing that a server does can matter.
 func TestOneCallersDeadlineDoesNotCostTheStockClientItsRanges(t *testing.T) {
-	if knownbug.Expected(t, "After an overload from TiKV's Go client, little or nothing may commit") {
+	if knownbug.Expected(t, "After an overload from TiKV's Go client, little or nothing may commit", "a read whose deadline had passed gave|the client dropped all ranges") {
 		return
 	}
 	db, err := txnkv.NewClient(clustertest.Start(t, cluster.Config{}).ControlAddrs())

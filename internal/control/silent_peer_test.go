@@ -12,7 +12,7 @@ import (
 
 func TestAControlNodeStopsPromptlyThoughAPeerIsSilent(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A control node can take 12 s to stop while its peers are silent") {
+	if knownbug.Expected(t, "A control node can take 12 s to stop while its peers are silent", ": it took ") {
 		return
 	}
 	c := clustertest.Start(t, cluster.Config{Controls: 3})

@@ -9,7 +9,7 @@ import (
 
 // One store with a queue cannot make the oracle begin to shed. It should not keep it shedding either.
 func TestOneHotStoreDoesNotKeepTheOracleSheddingAfterAFault(t *testing.T) {
-	if knownbug.Expected(t, "Near its peak, a cluster with skewed keys may not calm after a store's fault") {
+	if knownbug.Expected(t, "Near its peak, a cluster with skewed keys may not calm after a store's fault", "are shed, and without that") {
 		return
 	}
 	const perSecond = 40_000

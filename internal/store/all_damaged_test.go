@@ -94,7 +94,7 @@ func TestADamagedStoreKeepsARangeWhoseOtherCopiesHaveDamageThatNoReadHasMet(t *t
 // The move leaves a learner, and each leader ends as it reads the snapshot for that.
 func TestAMoveOfARangeThatNoStoreCanReadDoesNotKeepEndingThem(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A move of a range that none of its stores can read keeps ending them") {
+	if knownbug.Expected(t, "A move of a range that none of its stores can read keeps ending them", "the stores have ended") {
 		return
 	}
 	s := startWithTables(t)

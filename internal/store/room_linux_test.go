@@ -14,7 +14,7 @@ import (
 // A store that ends instead never learns that it has been replaced.
 func TestAStoreWaitsForRoomThoughItsDiskHasNoByteLeft(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A store whose disk has no byte left ends at every start") {
+	if knownbug.Expected(t, "A store whose disk has no byte left ends at every start", "the disk is full or failing") {
 		return
 	}
 	const ample = 50 << 30

@@ -109,7 +109,9 @@ func (s *gaugedStore) start(freeBytes uint64) {
 	go func() { ended <- p.run(ctx) }()
 	s.stop = sync.OnceFunc(func() {
 		cancel()
-		must(s.t, <-ended)
+		if err := <-ended; err != nil {
+			s.t.Error(err) // Fatal would make OnceFunc panic.
+		}
 		n.Close()
 	})
 	s.t.Cleanup(s.stop)

@@ -518,7 +518,7 @@ func TestAPositionOfVeryLongBoundsIsCheckedWithAnyOtherKeys(t *testing.T) {
 }
 
 func TestAClusterThatWasNeverSetBackAcceptsAPositionFromTheMiddleOfALoopOfRestarts(t *testing.T) {
-	if knownbug.Expected(t, "A position from the middle of a loop of over 1,024 restarts can be refused") {
+	if knownbug.Expected(t, "A position from the middle of a loop of over 1,024 restarts can be refused", "a position got 410") {
 		return
 	}
 	w := newWorld(t)

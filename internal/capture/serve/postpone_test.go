@@ -177,7 +177,7 @@ func TestDroppedChangesComeOnceAndInOrderWhenTheirRangeReturns(t *testing.T) {
 }
 
 func TestKeyOrderGoesOnHoweverManyChangesTheClientHasToRemember(t *testing.T) {
-	if knownbug.Expected(t, "A reader with `order=key` can still stop while a range has no quorum") {
+	if knownbug.Expected(t, "A reader with `order=key` can still stop while a range has no quorum", "the change of the healthy range did not come") {
 		return
 	}
 	keyOrderGoesOn(t, client.Config{MaxEarlyChanges: 200}, false, 1000)

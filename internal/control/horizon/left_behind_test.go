@@ -72,7 +72,7 @@ func TestOnlyARefusalOfWhereItsConsumerHasReadToEndsTheGraceOfAHold(t *testing.T
 
 func TestCollectionGoesOnAtOnceAfterForceHasPassedAConsumerThatIsGone(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "After `gc --force` has passed a consumer that stays away, collection waits for 90 minutes") {
+	if knownbug.Expected(t, "After `gc --force` has passed a consumer that stays away, collection waits for 90 minutes", "an hour of history is kept") {
 		return
 	}
 	policy := Policy{Retention: time.Minute, MaxHold: 72 * time.Hour}

@@ -55,7 +55,7 @@ func TestAStoreInAFourthRackRelievesThreeFullOnes(t *testing.T) {
 
 func TestAFullStoreWithNoMoreReplicasThanOthersIsRelieved(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A full store sheds replicas only while it has more than others") {
+	if knownbug.Expected(t, "A full store sheds replicas only while it has more than others", "it keeps all of its replicas") {
 		return
 	}
 	w := newWorld(t, 30, 2, 2, 2)

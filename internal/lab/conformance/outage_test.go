@@ -134,7 +134,7 @@ func TestARangeWithNoStoreLeftIsStillNamedAfterARestartOfControl(t *testing.T) {
 }
 
 func TestARangeWhoseStoresWentDownWithControlIsNamed(t *testing.T) {
-	if knownbug.Expected(t, "A range whose stores all went down together with control is not named") {
+	if knownbug.Expected(t, "A range whose stores all went down together with control is not named", "has no quorum, and the checkpoint is held by") {
 		return
 	}
 	s := startSite(t, cluster.Config{Stores: 5, Captures: 1})

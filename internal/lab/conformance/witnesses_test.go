@@ -107,7 +107,7 @@ func TestARestartWhileAnotherStoreIsDownWaitsAndSaysForWhom(t *testing.T) {
 }
 
 func TestAStoreThatIsLostWhileAnotherRestartsIsReplacedUnasked(t *testing.T) {
-	if knownbug.Expected(t, "A store that is lost for good while another of its range restarts is not replaced") {
+	if knownbug.Expected(t, "A store that is lost for good while another of its range restarts is not replaced", "the checkpoint still waits for store") {
 		return
 	}
 	s := startSite(t, cluster.Config{Stores: 4, Captures: 1, Args: map[cluster.Role][]string{cluster.Control: {"--repair-after=4s"}}})

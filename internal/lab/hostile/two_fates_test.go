@@ -46,7 +46,7 @@ func TestTwoFatesOfOneStartDoNotCrashAReaderFromOurPackage(t *testing.T) {
 }
 
 func TestTwoFatesOfOneStartDoNotCrashTheStockClient(t *testing.T) {
-	if knownbug.Expected(t, "A writer that gives one start timestamp two primaries can crash TiKV's Go client in other processes") {
+	if knownbug.Expected(t, "A writer that gives one start timestamp two primaries can crash TiKV's Go client in other processes", "unexpected txn status saved to cache") {
 		return
 	}
 	tg := startTarget(t)

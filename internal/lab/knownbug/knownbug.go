@@ -1,8 +1,8 @@
 // Package knownbug marks a test that shows a bug which is still open.
 //
-// A marked test is never skipped. It runs in full, in a process of its own, so
-// that neither its failure nor its panic fails the suite. The README lists each
-// such bug under "Known issues", and the mark goes with the fix.
+// A marked test is never skipped. It runs in full, in a process of its own, and may fail
+// only with the symptom that its mark names. The README or docs/known-issues.md lists
+// each such bug, and the mark goes with the fix.
 //
 // With RANGEFEED_KNOWN_BUGS=fail, the marks have no effect, and the tests fail.
 package knownbug
@@ -30,13 +30,14 @@ const (
 // Expected runs the calling test as an expected failure, and reports whether it
 // has done so. The caller then returns:
 //
-//	if knownbug.Expected(t, "The title of its entry in the README") {
+//	if knownbug.Expected(t, "The title of the known issue", "a pattern of its failure") {
 //		return
 //	}
 //
-// A marked test that passes does not fail the suite either, because many of
-// these bugs are races, or depend on the machine. Its log says which happened.
-func Expected(t *testing.T, issue string) (ran bool) {
+// A failure that does not match the symptom, or a panic, fails the suite: that test would
+// still fail after a fix, and so shows nothing. A marked test that passes is accepted,
+// because many of these bugs are races, or depend on the machine.
+func Expected(t *testing.T, issue, symptom string) (ran bool) {
 	t.Helper()
 	if os.Getenv(unmarked) == "fail" {
 		return false
@@ -53,12 +54,21 @@ func Expected(t *testing.T, issue string) (ran bool) {
 	switch {
 	case !bytes.Contains(out, []byte("=== RUN   "+t.Name()+"\n")):
 		t.Errorf("the test of the known issue %q did not run: %v\n%s", issue, err, out)
-	case errors.As(err, &failed):
+	case errors.As(err, &failed) && !shows(out, symptom):
+		t.Errorf("the test of the known issue %q must fail with %q, and without a panic:\n%s", issue, symptom, out)
+	case failed != nil:
 		t.Logf("failed as expected, by the known issue %q:\n%s", issue, out[:min(len(out), maxShownBytes)])
 	default:
 		t.Logf("the known issue %q did not show in this run", issue)
 	}
 	return true
+}
+
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+
+// shows reports whether a failed test's output has the symptom, and no crash of the test itself.
+func shows(out []byte, symptom string) bool {
+	return regexp.MustCompile(symptom).Match(out) && !crash.Match(out)
 }
 
 // Excuse reports a failure that a known issue explains, for a test that also checks what the issue

@@ -11,25 +11,34 @@ func TestAMarkedTestRunsInFullAndItsFailureIsBorne(t *testing.T) {
 	if os.Getenv(unmarked) == "fail" && os.Getenv(traceDir) == "" {
 		return // The marks are off for the whole suite.
 	}
-	for name, fail := range map[string]func(*testing.T){
-		"an error (of any name)": func(t *testing.T) { t.Fatal("the bug") },
-		"a panic":                func(*testing.T) { panic("the bug") },
+	t.Run("an error (of any name)", func(t *testing.T) {
+		if os.Getenv(traceDir) == "" {
+			t.Setenv(traceDir, t.TempDir())
+		}
+		trace := filepath.Join(os.Getenv(traceDir), "ran")
+		if Expected(t, "An example", "the bug") {
+			if _, err := os.Stat(trace); err != nil {
+				t.Errorf("the test's body did not run: %v", err)
+			}
+			return
+		}
+		if err := os.WriteFile(trace, nil, 0o600); err != nil {
+			t.Error(err)
+		}
+		t.Fatal("the bug")
+	})
+}
+
+func TestOnlyTheStatedSymptomIsBorne(t *testing.T) {
+	for out, want := range map[string]bool{
+		"    a_test.go:1: the bug\n":                               true,
+		"    a_test.go:1: the bug\n        panic: in a node's log": true,
+		"    a_test.go:1: the cluster did not start\n":             false,
+		"    a_test.go:1: the bug\npanic: nil pointer\n":           false,
+		"panic: the bug\n":                                         false,
 	} {
-		t.Run(name, func(t *testing.T) {
-			if os.Getenv(traceDir) == "" {
-				t.Setenv(traceDir, t.TempDir())
-			}
-			trace := filepath.Join(os.Getenv(traceDir), "ran")
-			if Expected(t, "An example") {
-				if _, err := os.Stat(trace); err != nil {
-					t.Errorf("the test's body did not run: %v", err)
-				}
-				return
-			}
-			if err := os.WriteFile(trace, nil, 0o600); err != nil {
-				t.Error(err)
-			}
-			fail(t)
-		})
+		if got := shows([]byte(out), "the bug"); got != want {
+			t.Errorf("%q: got %v, want %v", out, got, want)
+		}
 	}
 }

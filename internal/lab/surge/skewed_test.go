@@ -16,7 +16,7 @@ import (
 
 // It takes the whole machine, as the reference load does.
 func TestSkewedKeysCalmAfterARackIsLost(t *testing.T) {
-	if knownbug.Expected(t, "Near its peak, a cluster with skewed keys may not calm after a store's fault") {
+	if knownbug.Expected(t, "Near its peak, a cluster with skewed keys may not calm after a store's fault", "it never calmed") {
 		return
 	}
 	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), "bench", "--scenario", "skewed", "--only", "lost-rack", "--generators", "4", "--json", "--data", t.TempDir())

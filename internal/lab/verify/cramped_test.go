@@ -40,7 +40,7 @@ func TestACrampedCaptureNodeDeliversTheLargestTransactions(t *testing.T) {
 }
 
 func TestNoWriterHoldsTheReadersOfACrampedCaptureNode(t *testing.T) {
-	if knownbug.Expected(t, "A capture node whose budgets are too small for a transaction keeps its readers waiting") {
+	if knownbug.Expected(t, "A capture node whose budgets are too small for a transaction keeps its readers waiting", "no-writer-holds is broken") {
 		return
 	}
 	v, _ := crampedRun(t, 20*time.Second, []string{"largest"}, nil)

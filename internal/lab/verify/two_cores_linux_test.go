@@ -21,7 +21,7 @@ func TestPromisesHoldUnderOverlappingFaultsOnTwoCores(t *testing.T) {
 
 // This is the writer that the small runs leave out.
 func TestTheLargestTransactionsDoNotHoldTenConsumersOnTwoCores(t *testing.T) {
-	if knownbug.Expected(t, "On crowded cores the largest transactions hold the checkpoint too long") {
+	if knownbug.Expected(t, "On crowded cores the largest transactions hold the checkpoint too long", "no-writer-holds is broken") {
 		return
 	}
 	onTwoCores(t, func(t *testing.T) {

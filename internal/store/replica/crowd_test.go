@@ -234,7 +234,7 @@ func (c *rig) endLittle(shares [hoarders][]*client) {
 // To the store this is a surge: the whole crowd is new, and most writers are refused.
 func TestAClientWhoseCrowdIsNewHasNobodyShed(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A writer that crowds the stores can have everybody's transactions shed") {
+	if knownbug.Expected(t, "A writer that crowds the stores can have everybody's transactions shed", "the store tells the oracle of a delay") {
 		return
 	}
 	c := newRig(t, 3)
@@ -263,7 +263,7 @@ func TestASurgeOfLastingTransactionsIsShedLikeAnyOther(t *testing.T) {
 // On real processes, 135,000 open transactions took all of a store's core, and held the checkpoint for 5 s.
 func TestNewConnectionsCannotOpenEverMoreTransactions(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A writer with thousands of connections can hold the checkpoint for over two seconds") {
+	if knownbug.Expected(t, "A writer with thousands of connections can hold the checkpoint for over two seconds", "transactions are open, and the store takes more") {
 		return
 	}
 	const most = 4 * 4096

@@ -20,7 +20,7 @@ func TestAMinutesLocksKeepALargeTransactionOutForAtMostSeventySeconds(t *testing
 
 func TestAnHoursLocksKeepALargeTransactionOutForAtMostSeventySeconds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, outlastsItsWriter) {
+	if knownbug.Expected(t, outlastsItsWriter, "a large transaction locked") {
 		return
 	}
 	awaitRoomForALargeTransaction(t, longTTL)
@@ -51,7 +51,7 @@ func TestLocksOfFiveSecondsKeepTheReserveForAtMostEight(t *testing.T) {
 
 func TestOrdinaryLocksKeepTheReserveForAtMostEightSeconds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, outlastsItsWriter) {
+	if knownbug.Expected(t, outlastsItsWriter, "another writer has been refused for") {
 		return
 	}
 	awaitTheReserve(t, ordinaryTTL)
@@ -86,7 +86,7 @@ func TestAFullStoreTakesASmallTransactionOfAnHour(t *testing.T) {
 
 func TestAWriterThatPassedForManyKeepsASmallTransactionOfAnHourOutForAtMostEightSeconds(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, outlastsItsWriter) {
+	if knownbug.Expected(t, outlastsItsWriter, "after eight seconds it is still told") {
 		return
 	}
 	c := newRig(t, 3)

@@ -314,7 +314,7 @@ func TestMergesDoNotMakeAFullStoreTakeEverMoreLocks(t *testing.T) {
 
 func TestAWriterThatStaysAndPassesForManyDoesNotStopTheOthers(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A writer that stays, and passes for many, can keep a store full of young locks") {
+	if knownbug.Expected(t, "A writer that stays, and passes for many, can keep a store full of young locks", "another writer has been refused for") {
 		return
 	}
 	c := newRig(t, 3)
@@ -536,7 +536,7 @@ func TestAStoreThatMustEvictSparesALockThatWasTakenBeforeOtherLeadersOverfilledI
 
 func TestAStoreThatMustEvictHonoursThePrimaryOfABriefLockInItsReserve(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expected(t, "A store whose reserve of locks is used up may not honour a primary's long time to live") {
+	if knownbug.Expected(t, "A store whose reserve of locks is used up may not honour a primary's long time to live", "the commit of z was refused") {
 		return
 	}
 	c := newRig(t, 3)

@@ -108,7 +108,7 @@ func (it *gatedIterator) Next() bool {
 
 // The engine passes over collected garbage in one move, which can neither be counted beforehand nor stopped.
 func TestAShortScanDoesNotWaitForScansOfGarbage(t *testing.T) {
-	if knownbug.Expected(t, "Scans of collected garbage can keep a store's other scans waiting") {
+	if knownbug.Expected(t, "Scans of collected garbage can keep a store's other scans waiting", "the read took") {
 		return
 	}
 	sendBehindLongScans(t, times(1, &kvrpcpb.ScanRequest{Limit: 1, Version: 20}))
