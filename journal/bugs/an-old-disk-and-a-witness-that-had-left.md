@@ -28,4 +28,4 @@ before a range becomes joint waits for the incoming store, as one in the joint s
 Draining 2,988 replicas from one of nine stores took 14.3 s both at `3b47792` and with this fix, in medians of three runs on 32 cores. The whole run took 13% more CPU, with all fixes since then.
 
 **Tests.** `TestAnOldDiskFromBeforeAMoveIsRefusedThoughItWasCutOffFromControl` lost the commit on real processes without the first rule. `TestAnOldDiskLosesNoCommitThoughAStoreThatTheRangeHasLeftIsLost` now starts
-from the oldest disk that control would admit, and fails without either rule. See also `TestAWitnessNamesTheMembersOfAMoveThatItHasYetToApply` and `TestARecordedCountBindsLaterJoinsAndNoneThatCameFirst`.
+from the oldest disk that control would admit, and fails without either rule. See also `TestARecoveryPeerNamesTheMembersOfAMoveThatItHasYetToApply` and `TestARecordedCountBindsLaterJoinsAndNoneThatCameFirst`.

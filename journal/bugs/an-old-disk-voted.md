@@ -40,7 +40,7 @@ Calm lag did not change. At the reference load on such a machine, its p99 was 81
 **Tests.** `old_disk_test.go` in `store` and in `store/replica`, `replica/proof_test.go`, `conformance/one_old_disk_test.go` and `conformance/witnesses_test.go`. The simulation sets disks back by any
 amount with every witness away, and five bugs are [planted](../../docs/planted-bugs.md) in the rule.
 
-Four tests restarted a store while another was away for good, and now tell the stores that it is lost. `TestAWitnessThatIsLostIsNotWaitedFor` replaces the test of the lapse, which expected the unsafe behaviour.
+Four tests restarted a store while another was away for good, and now tell the stores that it is lost. `TestARecoveryPeerThatIsLostIsNotWaitedFor` replaces the test of the lapse, which expected the unsafe behaviour.
 
 `TestAnOldDiskAndALostWitnessLoseNoCommitInSilence` shows what no rule can catch, and is marked as expected to fail.
 [The record of histories](../two-histories.md) does not help: in both, every disk and process that is left is one that the true history had too.

@@ -11,4 +11,4 @@ only in memory, so after its restart it could not tell that one had gone back on
 new store. A merge stays frozen for one more sync. Within 30 seeds the simulation set back the leader's own disk instead, so followers
 now save their counts too, with every entry that they take during a merge.
 
-**Test.** `TestADiskThatLostTheFreezeOfAMergeIsCaughtThoughEveryWitnessHasRestarted`.
+**Test.** `TestADiskThatLostTheFreezeOfAMergeIsCaughtThoughEveryRecoveryPeerHasRestarted`.

@@ -35,14 +35,16 @@ func TestRandomChainsOfMovesLoseNothingAndEndWithLeaders(t *testing.T) {
 	}
 }
 
-// Each of these failed when the rule that it names was taken out. A change to the store or the chain may move that to other seeds.
+// Each of these has failed when the rule that it names was taken out. A change to the store or the chain may move that to other seeds.
 func TestTheChainsThatNeedRareRules(t *testing.T) {
 	t.Parallel()
 	for rule, seed := range map[string]uint64{
-		"voters that replaced a replica may be old disks too": 330,
-		"a replaced replica hears all the new voters":         238,
-		"the log of a move's learner is not waited for":       303,
-		"a move that a later term has passed over is ignored": 1341,
+		"a proposed move matters only until a replica rejoins":  5123,
+		"a move from before the applied term is not waited for": 7305,
+		"voters that replaced a replica may be old disks too":   330,
+		"a replaced replica hears all the new voters":           238,
+		"the log of a move's learner is not waited for":         303,
+		"a move that a later term has passed over is ignored":   1341,
 	} {
 		t.Run(rule, func(t *testing.T) { runChain(t, seed) })
 	}

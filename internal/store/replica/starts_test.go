@@ -15,7 +15,7 @@ func (c *rig) restartAll() {
 	c.run(2 * time.Second)
 }
 
-func TestNoReplicaTakesPartBeforeControlHasItsStartAndThoseOfItsWitnesses(t *testing.T) {
+func TestNoReplicaTakesPartBeforeControlHasItsStartAndThoseOfItsRecoveryPeers(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)
 	c.restartAll()
@@ -31,14 +31,14 @@ func TestNoReplicaTakesPartBeforeControlHasItsStartAndThoseOfItsWitnesses(t *tes
 }
 
 // The second start of store 3 may be from a later disk than the first, which had vouched for the others.
-func TestAWitnessThatRestartsBeforeItIsOnRecordIsAskedAgain(t *testing.T) {
+func TestARecoveryPeerThatRestartsBeforeItIsOnRecordIsAskedAgain(t *testing.T) {
 	t.Parallel()
 	for _, heardFirst := range []bool{true, false} {
 		c := newRig(t, 3)
 		c.restartAll()
-		witness := c.nodes[3]
+		peer := c.nodes[3]
 		c.isolate(3)
-		if witness.restart(); heardFirst {
+		if peer.restart(); heardFirst {
 			c.link(3, 1).cut, c.link(3, 2).cut = false, false
 			c.run(time.Second)
 		}

@@ -47,7 +47,7 @@ func TestAnOldDiskDoesNotFollowALeaderThatItHasHelpedToDepose(t *testing.T) {
 }
 
 // Store 3 and the old disk agree on who the voters are, and the third of those has nothing to say against it.
-func TestAWitnessWhoseReplicaHasBeenDestroyedDoesNotVouch(t *testing.T) {
+func TestARecoveryPeerWhoseReplicaHasBeenDestroyedDoesNotVouch(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 5)
 	c.run(time.Second)
@@ -150,7 +150,7 @@ func TestAnEmptyReplicaKeepsItsProofWhileItsSnapshotIsOnTheWay(t *testing.T) {
 	}
 }
 
-// forgetCounts leaves only the logs to give an old disk away, as after a restart of the witnesses.
+// forgetCounts leaves only the logs to give an old disk away, as after a restart of the recovery peers.
 func (c *rig) forgetCounts() {
 	for _, n := range c.running() {
 		for _, p := range n.host.peers.All() {
@@ -173,19 +173,19 @@ func TestAnOldDiskCastsNoVoteInATermInWhichItMayHaveVoted(t *testing.T) {
 	n.restartFrom(old)
 	c.forgetCounts()
 	r := n.replica("k")
-	c.until("it has heard its witnesses", func() bool { return r.rejoin.Rejoined })
+	c.until("it has heard its recovery peers", func() bool { return r.rejoin.Rejoined })
 	n.host.inbox.receive(&peers.Message{Range: r.rangeID, To: r.id, From: rival.id, RaftType: raftpb.MsgVote, Term: winner.term, LogTerm: winner.term, Index: winner.log.Last()})
 	if n.host.driver.drainOne(r); r.term != winner.term || r.vote == rival.id {
 		t.Fatalf("it helped to elect store 3 in term %d, and now votes for store %d in term %d", winner.term, pb.StoreOf(r.vote), r.term)
 	}
 }
 
-// The witnesses have answered for the parent alone, which says nothing of what the new range has done since.
-func TestARangeThatAnOldDiskSplitsOffAgainAsksItsOwnWitnesses(t *testing.T) {
+// The recovery peers have answered for the parent alone, which says nothing of what the new range has done since.
+func TestARangeThatAnOldDiskSplitsOffAgainAsksItsOwnRecoveryPeers(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)
 	c.run(time.Second)
-	witness, n := c.nodes[1], c.nodes[2]
+	peer, n := c.nodes[1], c.nodes[2]
 	c.begin("m", c.splitAt("m"))
 	c.until("store 2 has synced the split", func() bool {
 		_, split := n.host.pendingSplit(n.replica("a"))
@@ -195,15 +195,15 @@ func TestARangeThatAnOldDiskSplitsOffAgainAsksItsOwnWitnesses(t *testing.T) {
 	c.run(time.Second)
 	c.link(1, 3).cut = true
 	commit := c.put("z")
-	witness.restart()
+	peer.restart()
 	n.restartFrom(old)
 	c.heal()
 	c.forgetCounts()
-	c.until("it has heard its witnesses", func() bool { return n.replica("a").rejoin.Rejoined })
+	c.until("it has heard its recovery peers", func() bool { return n.replica("a").rejoin.Rejoined })
 	if n.replica("a") != n.replica("z") {
 		t.Fatal("it has split already, so nothing is tested")
 	}
-	witness.losePower(0)
+	peer.losePower(0)
 	c.neverAnswersWithout("z", commit)
 	if n.behind || c.leader("a") == nil {
 		t.Fatal("the parent has not gone on, so nothing is tested")
@@ -344,18 +344,18 @@ func TestAnOldDiskLosesNoCommitThoughAStoreThatTheRangeHasLeftIsLost(t *testing.
 }
 
 // Control has recorded stores 1 and 3, so store 2 may start from before the move. Store 3 has the move in its log, and must say so.
-func TestAWitnessNamesTheMembersOfAMoveThatItHasYetToApply(t *testing.T) {
+func TestARecoveryPeerNamesTheMembersOfAMoveThatItHasYetToApply(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 4)
 	c.lead("k", 2)
 	c.run(time.Second)
-	old, witness := c.nodes[2].disk.Crash(0), c.nodes[3]
+	old, peer := c.nodes[2].disk.Crash(0), c.nodes[3]
 	c.moveAsControlWould("k", 1, 4, func() {
-		if witness.host.proposedJoint(witness.replica("k")) != nil {
+		if peer.host.proposedJoint(peer.replica("k")) != nil {
 			c.link(2, 3).cut, c.link(2, 3).frames = true, nil
 		}
 	})
-	if witness.replica("k").desc.Joint() || witness.host.proposedJoint(witness.replica("k")) == nil {
+	if peer.replica("k").desc.Joint() || peer.host.proposedJoint(peer.replica("k")) == nil {
 		t.Fatal("store 3 was to have the move in its log only")
 	}
 	commit := c.put("k")
@@ -368,7 +368,7 @@ func TestAWitnessNamesTheMembersOfAMoveThatItHasYetToApply(t *testing.T) {
 	c.neverAnswersWithout("k", commit)
 }
 
-// If the witness's disk were now set back too, the commit would be gone, so control must begin a timeline.
+// If the recovery peer's disk were now set back too, the commit would be gone, so control must begin a timeline.
 func TestAStoreSaysWhichPeerHasWhatItsOldDiskStillLacks(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)

@@ -32,13 +32,13 @@ func (n *node) restartFrom(old *engine.Memory) {
 }
 
 // keepsCommit gives the stores that lack a commit every chance to elect one of
-// themselves: the witness is in touch with both, but too slow to win.
-func (c *rig) keepsCommit(witness *node, key string, commit timestamp.TS) {
+// themselves: the recovery peer is in touch with both, but too slow to win.
+func (c *rig) keepsCommit(peer *node, key string, commit timestamp.TS) {
 	c.Helper()
 	c.heal()
-	witness.diskHeld = true
+	peer.diskHeld = true
 	c.run(10 * time.Second)
-	witness.diskHeld = false
+	peer.diskHeld = false
 	if slices.ContainsFunc(c.running(), func(n *node) bool { return n.behind }) {
 		c.Fatal("a count of synced writes gave the old disk away, so nothing is tested")
 	}
@@ -58,7 +58,7 @@ func TestALeaderWhoseDiskLostASyncThatNobodySawCannotUndoItsCommit(t *testing.T)
 	c.keepsCommit(c.nodes[2], "k", commit)
 }
 
-func TestAWitnessThatIsSlowToSpeakIsWaitedFor(t *testing.T) {
+func TestARecoveryPeerThatIsSlowToSpeakIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)
 	writer := c.client().lock("k")
@@ -72,7 +72,7 @@ func TestAWitnessThatIsSlowToSpeakIsWaitedFor(t *testing.T) {
 	c.keepsCommit(c.nodes[2], "k", commit)
 }
 
-func TestAWitnessThatIsCutOffAfterItHasSpokenIsWaitedFor(t *testing.T) {
+func TestARecoveryPeerThatIsCutOffAfterItHasSpokenIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)
 	writer := c.client().lock("k")
@@ -88,7 +88,7 @@ func TestAWitnessThatIsCutOffAfterItHasSpokenIsWaitedFor(t *testing.T) {
 	c.keepsCommit(c.nodes[2], "k", commit)
 }
 
-func TestAWitnessThatIsLostIsNotWaitedFor(t *testing.T) {
+func TestARecoveryPeerThatIsLostIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)
 	c.nodes[1].diskHeld, c.link(1, 3).cut = true, true
@@ -118,7 +118,7 @@ func TestALostSyncThatHeldAWholeNewRangeCannotUndoItsCommit(t *testing.T) {
 	c.keepsCommit(c.nodes[2], "z", commit)
 }
 
-func TestALeaderThatHasRestartedIsStillAWitnessOfItsFollowersDisk(t *testing.T) {
+func TestALeaderThatHasRestartedIsStillARecoveryPeerOfItsFollowersDisk(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)
 	writer := c.client().lock("k")
@@ -133,7 +133,7 @@ func TestALeaderThatHasRestartedIsStillAWitnessOfItsFollowersDisk(t *testing.T) 
 	c.keepsCommit(leader, "k", commit)
 }
 
-func TestAWitnessVouchesForEntriesThatItHadAppliedAndSaved(t *testing.T) {
+func TestARecoveryPeerVouchesForEntriesThatItHadAppliedAndSaved(t *testing.T) {
 	t.Parallel()
 	c := newRig(t, 3)
 	writer := c.client().lock("k")
@@ -151,7 +151,7 @@ func TestAWitnessVouchesForEntriesThatItHadAppliedAndSaved(t *testing.T) {
 }
 
 // No log could make up for that: the right range's ends with the merge.
-func TestADiskThatLostTheFreezeOfAMergeIsCaughtThoughEveryWitnessHasRestarted(t *testing.T) {
+func TestADiskThatLostTheFreezeOfAMergeIsCaughtThoughEveryRecoveryPeerHasRestarted(t *testing.T) {
 	t.Parallel()
 	for _, victim := range []uint64{1, 3} { // The leader, and a follower.
 		c := newRig(t, 3)
