@@ -15,7 +15,7 @@ stepping Raft groups side by side, moving apply off the loop, and parking reques
 | 4. The rest of `Host` became 23 parts, each of which holds only parts below it | 0, against step 3 |
 | 5. Rejoining got its own messages, in place of borrowed fields of Raft's | Not compared, since frames changed |
 
-`Host` now has 40 methods, all public, and no state but its parts. Two of them, `Flush` and `Tick`, give the order of the work.
+`Host` now has 38 methods, all public, and no state but its parts. Two of them, `Flush` and `Tick`, give the order of the work.
 The largest type in the store is `engine.Pebble`, which then had 59.
 
 **The digest made the moves safe.** Each seed's digest covers every frame that was sent and when, the number of events, and the
